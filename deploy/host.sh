@@ -85,7 +85,8 @@ stop_all() {
 
 case ${1-} in
   control)
-    ip=$(getent ahostsv4 "$address" | awk 'NR == 1 { print $1 }') || fail "$address has no IPv4 address"
+    ip=$(python3 -c 'import socket, sys; print(socket.gethostbyname(sys.argv[1]))' "$address" 2>/dev/null) ||
+      fail "$address has no IPv4 address"
     start etcd "$bin/etcd" --name "$address" --data-dir data --initial-cluster "${etcd_peers#,}" \
       --listen-client-urls "http://$ip:$((port - 2))" --advertise-client-urls "http://$address:$((port - 2))" \
       --listen-peer-urls "http://$ip:$((port - 3))" --initial-advertise-peer-urls "http://$address:$((port - 3))" \
