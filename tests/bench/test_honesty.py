@@ -82,6 +82,16 @@ def test_a_stall_delays_every_request_that_was_due_in_it(port):
     assert total["longest_pause_ms"] >= 1000
 
 
+def test_a_large_slot_map_is_asked_for_sparingly_in_trouble(port):
+    large_map = encode([[first, first + 3, [b"127.0.0.1", port]] for first in range(0, 16384, 4)])
+    faults = {"CLUSTER": lambda store, words: large_map,
+              "GET": lambda store, words: b"-MOVED 1 127.0.0.1:%d\r\n" % port}
+    with ToyStore(port, faults, every=1) as store:
+        began = time.monotonic()
+        assert bench(port, "--ops=set,get", "--rate=100", "--timeout=1s", "--no-read-back")["total"]["errors"]["MOVED"]
+        assert store.calls["CLUSTER"] <= 2 + 5 * (time.monotonic() - began)
+
+
 def test_a_write_counts_only_once_its_barrier_passes(port):
     with ToyStore(port, {"WAIT": lambda store, words: encode(0)}, every=5) as store:
         result = bench(port, OPS, "--peer=kvrocks")

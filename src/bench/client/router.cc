@@ -12,6 +12,8 @@ namespace {
 // A failover looks longer by up to the first of these.
 constexpr Duration kAskInTroubleEvery = 10ms;
 constexpr Duration kAskEvery = 2s;
+// A range is about 220 bytes. Asking for a large map without pause would slow the nodes, which looks like more trouble.
+constexpr Duration kAskGapPerRange = 50us;
 constexpr Duration kScoutPatience = 2s;
 constexpr size_t kMaxScouts = 8;
 // A silent node may be frozen, and then it will send no -MOVED.
@@ -98,7 +100,8 @@ void Router::Maintain(Instant now, Instant expiry, std::vector<Request*>& expire
     server->Connect((connections_ + among - 1) / among, now);
   }
   std::erase_if(scouts_, [&](const auto& entry) { return now - entry.second.since > kScoutPatience; });
-  if (now - asked_at_ >= (in_trouble_ || !has_map() ? kAskInTroubleEvery : kAskEvery)) AskForMap(now);
+  const Duration in_trouble_every = std::max(kAskInTroubleEvery, kAskGapPerRange * std::ssize(map_));
+  if (now - asked_at_ >= (in_trouble_ || !has_map() ? in_trouble_every : kAskEvery)) AskForMap(now);
 }
 
 // Nodes are asked in turn, and one that has not answered is passed over, so a frozen node delays nothing.
@@ -128,8 +131,9 @@ void Router::Adopt(SlotMap map) {
   backups_.clear();
   nudge_keys_.clear();
   backup_lists_.assign(map_.size(), {});
-  std::set<Address> informants(options_.seeds.begin(), options_.seeds.end());
   const DataShape& data = options_.data;
+  // One seed, in case every listed node goes. All parts have the same seeds, and must not all ask each.
+  std::set<Address> informants{options_.seeds[data.part % options_.seeds.size()]};
   for (size_t i = 0; i < map_.size(); ++i) {
     const SlotRange& range = map_[i];
     if (data.parts_by_slot &&
