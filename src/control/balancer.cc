@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kWeighInterval = 1s;
 // In a surge every node lags a little, and moving their votes about would only add to it.
 constexpr Duration kLaggardInterval = 10s;
+// A node that took over more than it can carry never ends its replay, and must be relieved all the same.
+constexpr Duration kLongestRecovery = 5s;
 
 }  // namespace
 
@@ -58,15 +60,33 @@ void Balancer::RelieveLaggard() {
 void Balancer::Spread(bool reweighed) {
   std::vector<Readiness> readiness;
   for (ShardId id = 0; id < shards_.all().size(); ++id) readiness.push_back(shards_.ReadinessOf(id));
-  if (!reweighed && readiness == readiness_ && fleet_version_ == fleet_.version()) return;
+  std::set<NodeId> recovering = Recovering(readiness);
+  if (!reweighed && readiness == readiness_ && recovering == recovering_ && fleet_version_ == fleet_.version()) return;
   readiness_ = readiness;
+  recovering_ = std::move(recovering);
   fleet_version_ = fleet_.version();
-  for (const ShardId id : Balance(fleet_, std::move(readiness), skew_.weights())) {
+  const auto holds = [this](NodeId node) { return recovering_.contains(node) || shards_.Busy(node); };
+  const auto on_move = [this](ShardId id) {
     runtime_.Count("control.moved_for_balance");
     if (fleet_.placement(id)->mergers != shards_.all()[id].record.active->mergers) assessor_.NoteMergersMoved();
     shards_.ProposeAssigned(id);
     fleet_version_ = 0;
+  };
+  Balance(fleet_, std::move(readiness), skew_.weights(), {holds, on_move});
+}
+
+std::set<NodeId> Balancer::Recovering(const std::vector<Readiness>& readiness) const {
+  std::set<NodeId> nodes;
+  for (ShardId id = 0; id < readiness.size(); ++id) {
+    const auto& placement = fleet_.placement(id);
+    const auto& mended_at = shards_.all()[id].mended_at;
+    const bool recent = mended_at && runtime_.Now() - *mended_at < kLongestRecovery;
+    if (!placement || !recent || readiness[id] >= Readiness::kCopyingFiles) continue;
+    for (const Process& member : placement->members) {
+      if (fleet_.Of(member.node).role == Role::kWrite) nodes.insert(member.node);
+    }
   }
+  return nodes;
 }
 
 }  // namespace tercet::control

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "control/assessor.h"
@@ -20,6 +21,8 @@ class Balancer {
   bool WeighShards();
   void RelieveLaggard();
   void Spread(bool reweighed);
+  // The write nodes of the shards that have yet to replay or copy their log after a fault.
+  std::set<NodeId> Recovering(const std::vector<Readiness>& readiness) const;
 
   Runtime& runtime_;
   Fleet& fleet_;
@@ -30,6 +33,7 @@ class Balancer {
   Instant relieve_at_;
   // What Balance was last given.
   std::vector<Readiness> readiness_;
+  std::set<NodeId> recovering_;
   uint64_t fleet_version_ = 0;
 };
 

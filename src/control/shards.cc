@@ -104,12 +104,12 @@ bool Shards::Serves(ShardId id) const {
 Readiness Shards::ReadinessOf(ShardId id) const {
   const Shard& shard = shards_[id];
   if (shard.storing || shard.record.proposal || shard.needs_epoch || shard.repaired_for != fleet_.version() ||
-      !Serves(id) || shard.serving()->replaying) {
+      !Serves(id) || shard.serving()->replaying || runtime_.Now() < shard.turn_ends) {
     return Readiness::kChanging;
   }
   const ShardReport& report = *shard.serving();
-  return report.log_copied && report.files_copied && report.waiting_for.empty() ? Readiness::kSettled
-                                                                                : Readiness::kCopying;
+  if (!report.log_copied || !report.waiting_for.empty()) return Readiness::kCopyingLog;
+  return report.files_copied ? Readiness::kSettled : Readiness::kCopyingFiles;
 }
 
 bool Shards::OnReport(const Process& from, const ShardReport& report) {
@@ -232,6 +232,7 @@ void Shards::ReviewProposal(ShardId id, Shard& shard) {
                          });
   if (!maimed && !failed && !misplaced) return;
   runtime_.Count("control.proposal_replaced");
+  shard.mended_at = runtime_.Now();
   Propose(id, std::move(*next));
 }
 
@@ -241,7 +242,8 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
   // An owner that only the leader can't hear is left in peace.
   const bool unreported = active && Stalled(shard) && fleet_.Of(active->owner().node).presence == Presence::kUp;
   if (active && fleet_.Of(active->owner().node).presence == Presence::kSilent) shard.alive_at = runtime_.Now();
-  const bool due = maimed || shard.needs_epoch || CallsForNewEpoch(shard.of_active) || unreported;
+  const bool failed = shard.needs_epoch || CallsForNewEpoch(shard.of_active) || unreported;
+  const bool due = maimed || failed;
   if (!maimed && BackingOff(shard)) return;
   // A new epoch gets to serve before it is improved on.
   const bool starting = !shard.of_active || Says(shard.of_active, ShardPhase::kOpened);
@@ -249,12 +251,22 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
   if (!due && shard.repaired_for == fleet_.version()) return;
 
   std::optional<Placement> next = Repaired(id, due);
-  if (next && (due || *next != *active)) {
-    if (unreported) runtime_.Count("control.shard_unreported");
-    Propose(id, std::move(*next));
-  } else {
+  if (!next || (!due && *next == *active)) {
     shard.repaired_for = fleet_.version();
+    return;
   }
+  const Haste haste = failed || !Serves(id) ? Haste::kNow : HasteOf(fleet_, *active);
+  if (haste != Haste::kAtLeisure) {
+    shard.mended_at = runtime_.Now();
+  } else if (shard.serving()->log_copied && !shard.serving()->replaying) {
+    shard.mended_at.reset();
+  }
+  if (haste != Haste::kNow) {
+    if (!pace_.Allows(*active, *next, haste, runtime_.Now())) return runtime_.Count("control.change_put_off");
+    TakeTurn(shard, *next, haste);
+  }
+  if (unreported) runtime_.Count("control.shard_unreported");
+  Propose(id, std::move(*next));
 }
 
 bool Shards::Maimed(const Placement& placement) const {
@@ -278,7 +290,16 @@ std::optional<Placement> Shards::Repaired(ShardId id, bool new_epoch) const {
   return Repair(fleet_, id, needs);
 }
 
-void Shards::ProposeAssigned(ShardId id) { Propose(id, fleet_.placement(id).value()); }
+void Shards::TakeTurn(Shard& shard, const Placement& next, Haste haste) {
+  const uint64_t log_bytes = runtime_.Chaos("control.long_turn") ? kGiB : shard.serving()->debt_bytes;
+  shard.turn_ends = pace_.TakeTurn(*shard.record.active, next, log_bytes, haste, runtime_.Now());
+}
+
+void Shards::ProposeAssigned(ShardId id) {
+  const Placement& next = fleet_.placement(id).value();
+  TakeTurn(shards_[id], next, Haste::kAtLeisure);
+  Propose(id, next);
+}
 
 void Shards::Salvage(ShardId id) {
   shards_[id].salvage = shards_[id].needs_epoch = true;

@@ -8,6 +8,7 @@
 #include "cluster/report.h"
 #include "control/meter.h"
 #include "control/placement/balance.h"
+#include "control/placement/pace.h"
 #include "control/publisher.h"
 #include "control/state/ledger.h"
 #include "control/state/records.h"
@@ -35,7 +36,9 @@ struct Shard {
   bool salvage = false;
   unsigned attempts = 0;  // Proposals in close succession.
   Instant proposed_at;
-  uint64_t repaired_for = 0;  // The version of the fleet that the placement is known to suit.
+  uint64_t repaired_for = 0;         // The version of the fleet that the placement is known to suit.
+  Instant turn_ends;                 // Of its last change. See Pace.
+  std::optional<Instant> mended_at;  // When a fault last called for a change, unless it is known to be over.
 
   // The active owner's report, if that says that it serves.
   const ShardReport* serving() const;
@@ -72,8 +75,10 @@ class Shards {
   // To be called about ten times a second.
   void Tick();
 
-  // Proposes the placement that the fleet now has for the shard.
+  // Proposes the placement that the fleet now has for the shard. Requires: the shard serves.
   void ProposeAssigned(ShardId id);
+  // Whether the node must wait for its turn before a change that no fault forces.
+  bool Busy(NodeId node) const { return pace_.Busy(node, Haste::kAtLeisure, runtime_.Now()); }
   void Salvage(ShardId id);
 
  private:
@@ -87,6 +92,7 @@ class Shards {
   bool Stalled(const Shard& shard) const;
   bool BackingOff(const Shard& shard) const;
   std::optional<Placement> Repaired(ShardId id, bool new_epoch) const;
+  void TakeTurn(Shard& shard, const Placement& next, Haste haste);
   void Propose(ShardId id, Placement next);
   void Activate(ShardId id);
   void Store(ShardId id);
@@ -95,6 +101,7 @@ class Shards {
   Ledger& ledger_;
   Fleet& fleet_;
   Publisher& publisher_;
+  Pace pace_{fleet_};
   std::vector<Shard> shards_;
   bool started_ = false;
   bool blank_allowed_ = false;

@@ -28,7 +28,11 @@ void FakeNode::See(ShardId shard, const ShardEntry& entry) {
 
   Placement& served = stage_.served[shard];
   stage_.forks += stage_.fresh_starts.erase(entry.active->epoch);
-  if (served.epoch < entry.active->epoch) served = *entry.active;
+  if (served.epoch < entry.active->epoch) {
+    if (!served.HasMember(self_) || served.owner() != self_)
+      stage_.replayed_at[shard] = world_.Now() + stage_.replay_time;
+    served = *entry.active;
+  }
   for (const Process& holder : entry.active->Holders()) {
     if (stage_.files_at[shard].emplace(holder.node, world_.Now() + stage_.copy_time).second) ++stage_.copies;
   }
@@ -62,6 +66,8 @@ NodeReport FakeNode::Report() {
 ShardReport FakeNode::Serving(ShardId shard, const Placement& active) {
   ShardReport report{.shard = shard, .epoch = active.epoch, .phase = ShardPhase::kServing, .log_copied = true};
   report.highest_epoch = highest_epoch;
+  report.debt_bytes = stage_.log_bytes;
+  report.replaying = world_.Now() < stage_.replayed_at[shard];
   report.writes = static_cast<uint64_t>(writes_[shard]);
   for (const Process& holder : active.Holders()) {
     if (stage_.files_at[shard][holder.node] > world_.Now() || stage_.dead.contains(holder.node)) continue;

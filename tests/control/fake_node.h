@@ -16,6 +16,9 @@ struct Stage {
   Duration copy_time = 200ms;  // For a holder to get the files of a shard that is new to it.
   std::map<ShardId, std::map<NodeId, Instant>> files_at;
   uint64_t copies = 0;
+  uint64_t log_bytes = 0;  // Of each shard.
+  Duration replay_time{};  // For a new owner.
+  std::map<ShardId, Instant> replayed_at;
   std::map<ShardId, uint64_t> writes_per_second;
   std::set<NodeId> lagging;
   std::set<NodeId> dead;

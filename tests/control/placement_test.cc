@@ -61,7 +61,7 @@ class Planning : public testing::Test {
       for (ShardId shard = 0; shard < fleet->shard_count(); ++shard) {
         readiness.push_back(Repair(*fleet, shard) ? Readiness::kSettled : Readiness::kChanging);
       }
-      if (made == 0) made = Balance(*fleet, readiness, weights).size();
+      if (made == 0) made = Balance(*fleet, readiness, weights, Brake()).size();
       if (made == 0) return moves;
       moves += made;
     }
@@ -165,9 +165,9 @@ TEST_F(Planning, NewNodeOfEachRoleGetsItsShareOnSharedMachines) {
 TEST_F(Planning, OnlySettledShardsMove) {
   Build(3, all_roles, 64);
   for (const Role role : all_roles) Add(role, 9);
-  std::vector readiness(64, Readiness::kCopying);
+  std::vector readiness(64, Readiness::kCopyingLog);
   readiness[17] = Readiness::kSettled;
-  EXPECT_EQ(Balance(*fleet, readiness, {}), std::vector<ShardId>{17});
+  EXPECT_EQ(Balance(*fleet, readiness, {}, Brake()), std::vector<ShardId>{17});
 }
 
 TEST_F(Planning, OneGiantShardEndsUpAlone) {

@@ -36,15 +36,22 @@ constexpr double kRoundingError = 1e-9;
 struct Round {
   Fleet& fleet;
   std::vector<Readiness> readiness;
+  const Brake& brake;
   std::vector<ShardId> moved;
 
-  bool Settled(ShardId shard) const { return readiness[shard] == Readiness::kSettled; }
+  bool Movable(ShardId shard, Duty duty) const {
+    return readiness[shard] >= (duty >= Duty::kMerger ? Readiness::kSettled : Readiness::kCopyingFiles) &&
+           !brake.holds(PlacementOf(shard).owner().node);
+  }
   const Placement& PlacementOf(ShardId shard) const { return fleet.placement(shard).value(); }
 
+  static bool Sound(const Worker& node) {
+    return node.available() && !node.shaky && !node.refusing_hand_offs && node.unreachable.empty();
+  }
+
   bool CanReceive(const Worker& node, const Policy& policy) const {
-    if (!node.available() || node.shaky || node.refusing_hand_offs || !node.unreachable.empty()) return false;
-    // An owner has taken a shard in once it has replayed it.
-    const Readiness done = policy.duty == Duty::kOwner ? Readiness::kCopying : Readiness::kSettled;
+    if (!Sound(node) || brake.holds(node.id())) return false;
+    const Readiness done = policy.role == Role::kWrite ? Readiness::kCopyingLog : Readiness::kSettled;
     const auto arriving =
         std::ranges::count_if(node.shards(policy.duty), [&](auto id) { return readiness[id] < done; });
     return static_cast<size_t>(arriving) < policy.intake;
@@ -63,9 +70,12 @@ struct Round {
     std::optional<Placement> next = Staff(fleet, shard, wanted, owner);
     if (!next || owner.presence != Presence::kUp || !Contains(Places(*next, duty), to.process)) return false;
     if (next->members.size() < PlacementOf(shard).members.size() || next->Holders() != wanted.Holders()) return false;
+    const auto stray = [&](const Process& member) { return !wanted.HasFollower(member); };
+    if (duty == Duty::kMember && std::ranges::any_of(next->members, stray)) return false;
     fleet.Assign(shard, *next);
     readiness[shard] = Readiness::kChanging;
     moved.push_back(shard);
+    brake.on_move(shard);
     return true;
   }
 
@@ -75,12 +85,22 @@ struct Round {
   }
 };
 
+bool CanStandBy(const Fleet& fleet, const Placement& placement, const Worker& from, const Worker& to) {
+  const Worker& owner = fleet.Of(placement.owner().node);
+  const auto in_the_way = [&](const Process& member) {
+    return member != from.process && member.machine == to.process.machine &&
+           (member == owner.process || !placement.HasBackup(member) || DisplacesVoter(placement, to.process));
+  };
+  return owner.HelpedBy(to.id()) < owner.standby_limit() && std::ranges::none_of(placement.members, in_the_way);
+}
+
 // Evens out one duty: again and again, the emptiest node takes a shard from the fullest that has one to give.
 class Leveller {
  public:
   Leveller(Round& round, const Policy& policy, const std::vector<double>& weights)
       : round_(round), policy_(policy), weights_(weights) {
     double total = 0;
+    double shares = 0;
     for (const Worker* node : round.fleet.Alive(policy.role)) {
       if (node->presence != Presence::kUp) continue;
       const auto& shards = node->shards(policy.duty);
@@ -89,12 +109,11 @@ class Leveller {
       total += load;
       nodes_.push_back({node, load});
       if (round.CanReceive(*node, policy)) takers_.insert(Rank(nodes_.size() - 1));
-      if (std::ranges::any_of(shards, [&](ShardId shard) { return round.Settled(shard); })) {
-        givers_.insert(Rank(nodes_.size() - 1));
-      }
+      shares += Share(*node);
+      givers_.insert(Rank(nodes_.size() - 1));
     }
-    const double mean = total / static_cast<double>(std::max<size_t>(nodes_.size(), 1));
-    slack_ = mean * (weights.empty() ? policy.slack : kWeightedSlack);
+    mean_ = nodes_.empty() ? 0 : total / shares;
+    slack_ = mean_ * (weights.empty() ? policy.slack : kWeightedSlack);
   }
 
   void Run() {
@@ -108,9 +127,11 @@ class Leveller {
   bool Waiting() const {
     if (nodes_.empty()) return false;
     const Node& emptiest = *std::ranges::min_element(nodes_, {}, &Node::load);
+    const bool held = round_.brake.holds(emptiest.worker->id());
     return std::ranges::any_of(nodes_, [&](const Node& node) {
-      return std::ranges::any_of(node.worker->shards(policy_.duty),
-                                 [&](ShardId id) { return !round_.Settled(id) && Helps(Weight(id), node, emptiest); });
+      return std::ranges::any_of(node.worker->shards(policy_.duty), [&](ShardId id) {
+        return Helps(Weight(id), node, emptiest) && (held || !round_.Movable(id, policy_.duty));
+      });
     });
   }
 
@@ -122,9 +143,8 @@ class Leveller {
   using Ranked = std::set<std::pair<double, size_t>>;
 
   double Weight(ShardId shard) const { return weights_.empty() ? 1 : weights_[shard]; }
-  double Level(const Node& node, double change = 0) const {
-    return (node.load + change) / (policy_.duty == Duty::kMerger ? node.worker->merge_share : 1);
-  }
+  double Share(const Worker& node) const { return policy_.duty == Duty::kMerger ? node.merge_share : 1; }
+  double Level(const Node& node, double change = 0) const { return (node.load + change) / Share(*node.worker); }
   Ranked::value_type Rank(size_t node) const { return {Level(nodes_[node]), node}; }
 
   // Each such move lowers the fuller of the two, so moves can't go round in a circle.
@@ -134,31 +154,37 @@ class Leveller {
 
   bool Feed(size_t taker) {
     const Node& to = nodes_[taker];
+    bool fuller_is_busy = false;
     for (const auto& [level, giver] : givers_ | std::views::reverse) {
       if (!Helps(weights_.empty() ? 1 : 0, nodes_[giver], to)) return false;
+      // What a node gave from its own share it would later have to get back.
+      if (fuller_is_busy && level <= mean_ + kRoundingError) return false;
       if (const auto shard = MoveOne(nodes_[giver], to)) {
         const size_t from = giver;
         Adjust(from, -Weight(*shard));
         Adjust(taker, Weight(*shard));
         return true;
       }
+      fuller_is_busy = fuller_is_busy || std::ranges::any_of(nodes_[giver].worker->shards(policy_.duty), [&](auto id) {
+                         return !round_.Movable(id, policy_.duty);
+                       });
     }
     return false;
   }
 
   void Adjust(size_t node, double change) {
     const bool takes = takers_.erase(Rank(node)) > 0;
-    const bool gives = givers_.erase(Rank(node)) > 0;
+    givers_.erase(Rank(node));
     nodes_[node].load += change;
     if (takes) takers_.insert(Rank(node));
-    if (gives) givers_.insert(Rank(node));
+    givers_.insert(Rank(node));
   }
 
   std::optional<ShardId> MoveOne(const Node& from, const Node& to) {
     // First the weight that comes closest to evening the two out, and then the best fit.
     std::vector<std::tuple<double, int, ShardId>> choices;
     for (const ShardId shard : from.worker->shards(policy_.duty)) {
-      if (!round_.Settled(shard) || !Helps(Weight(shard), from, to)) continue;
+      if (!round_.Movable(shard, policy_.duty) || !Helps(Weight(shard), from, to)) continue;
       if (const Penalty misfit = Misfit(shard, *from.worker, *to.worker)) {
         choices.emplace_back(std::abs(from.load - to.load - 2 * Weight(shard)), *misfit, shard);
       }
@@ -184,7 +210,9 @@ class Leveller {
     }
     const int unfamiliar = apart + (round_.fleet.Of(placement.owner().node).helpers.contains(to.id()) ? 0 : 2);
     if (policy_.duty == Duty::kMember) {
-      return Allow(same_machine || !OnMachine(placement.members, machine), unfamiliar);
+      const Worker& owner = round_.fleet.Of(placement.owner().node);
+      const bool relieves = owner.HelpedBy(from.id()) > owner.standby_limit();
+      return Allow(CanStandBy(round_.fleet, placement, from, to), unfamiliar + (relieves ? 0 : 4));
     }
     const int cost = unfamiliar + (round_.fleet.OnceHeld(shard, to.id()) ? 0 : 4);
     if (policy_.duty == Duty::kBackup) return Allow(same_machine || !OnMachine(placement.Holders(), machine), cost);
@@ -198,13 +226,14 @@ class Leveller {
   std::vector<Node> nodes_;
   Ranked takers_;
   Ranked givers_;
+  double mean_ = 0;
   double slack_ = 0;
 };
 
 // Moves backups off their merger's machine, where another machine is free.
 void Separate(Round& round) {
   for (ShardId shard = 0; shard < round.readiness.size() && round.moved.size() < kMovesPerRound; ++shard) {
-    if (!round.Settled(shard)) continue;
+    if (!round.Movable(shard, Duty::kBackup)) continue;
     const Placement& placement = round.PlacementOf(shard);
     const auto crowded = std::ranges::find_if(placement.backups, [&](const Process& backup) {
       return !placement.mergers.empty() && backup.machine == placement.mergers.front().machine;
@@ -218,18 +247,39 @@ void Separate(Round& round) {
   }
 }
 
+// Gives shards another standby where one would take over more than half of an owner's.
+void SpreadStandbys(Round& round) {
+  for (ShardId shard = 0; shard < round.readiness.size() && round.moved.size() < kMovesPerRound; ++shard) {
+    if (!round.Movable(shard, Duty::kMember)) continue;
+    const Placement& placement = round.PlacementOf(shard);
+    const Worker& owner = round.fleet.Of(placement.owner().node);
+    const Worker& standby = round.fleet.Of(placement.members[1].node);
+    // With two write nodes among the members, either can take over.
+    const bool alone = round.fleet.Of(placement.members.back().node).role != Role::kWrite;
+    if (standby.role != Role::kWrite || !alone || owner.HelpedBy(standby.id()) <= owner.standby_limit()) continue;
+    const Worker* other = Pick(round.fleet, {shard, Role::kWrite, Duty::kMember, owner.id()}, [&](const Worker& node) {
+      return Allow(Round::Sound(node) && CanStandBy(round.fleet, placement, standby, node));
+    });
+    if (other != nullptr && round.CanReceive(*other, kStandbys)) round.Move(shard, Duty::kMember, standby, *other);
+  }
+}
+
 }  // namespace
 
-std::vector<ShardId> Balance(Fleet& fleet, std::vector<Readiness> readiness, const std::vector<double>& weights) {
+std::vector<ShardId> Balance(Fleet& fleet, std::vector<Readiness> readiness, const std::vector<double>& weights,
+                             const Brake& brake) {
   const std::vector<double> alike;
-  Round round{fleet, std::move(readiness)};
+  Round round{fleet, std::move(readiness), brake};
   Leveller owners(round, kOwners, weights);
   owners.Run();
   Leveller(round, kMergers, alike).Run();
   Separate(round);
   Leveller(round, kBackups, alike).Run();
   // A new standby unsettles its shard for a while, which must not hold up a move of ownership.
-  if (!owners.Waiting()) Leveller(round, kStandbys, alike).Run();
+  if (!owners.Waiting()) {
+    SpreadStandbys(round);
+    Leveller(round, kStandbys, alike).Run();
+  }
   return std::move(round.moved);
 }
 

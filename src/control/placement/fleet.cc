@@ -9,6 +9,11 @@ constexpr size_t kFormerHoldersKept = 4;
 
 }  // namespace
 
+size_t Worker::HelpedBy(NodeId other) const {
+  const auto found = helpers.find(other);
+  return found == helpers.end() ? 0 : found->second;
+}
+
 bool Fleet::SetCondition(const Condition& condition) {
   Worker& worker = workers_[condition.process.node];
   if (static_cast<const Condition&>(worker) == condition) return false;

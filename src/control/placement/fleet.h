@@ -36,6 +36,8 @@ struct Condition {
   friend bool operator==(const Condition&, const Condition&) = default;
 };
 
+inline constexpr ptrdiff_t kFullLog = 3;
+
 // kMember is a place in the log other than the owner's, and kMerger includes standing in.
 enum class Duty : uint8_t { kOwner, kMember, kMerger, kBackup };
 
@@ -49,6 +51,10 @@ struct Worker : Condition {
   bool staying() const { return alive() && !draining && !leaving && !disk_full; }
   bool available() const { return staying() && presence == Presence::kUp; }
   bool Reaches(NodeId other) const { return !Contains(unreachable, other); }
+  // In how many of the shards that this node owns the other has a duty.
+  size_t HelpedBy(NodeId other) const;
+  // The most of its shards that should have one standby. With two, each takes over half when it fails.
+  size_t standby_limit() const { return (shards(Duty::kOwner).size() + 1) / 2; }
 };
 
 // What placement is decided from: the condition of each node, and where each shard is or is about to be.

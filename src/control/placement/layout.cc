@@ -21,13 +21,21 @@ class Ring {
 
   // Adds the shard's node when the ring is turned by `turn` of `turns` parts.
   void Seat(std::vector<Process>& places, ShardId shard, size_t turn = 0, size_t turns = 1) const {
-    const size_t size = nodes_.size();
-    if (size == 0) return;
-    const size_t offset = size >= turns ? size * turn / turns : turn;
-    places.push_back(nodes_[(shard * size / shard_count_ + offset) % size]->process);
+    if (!nodes_.empty()) places.push_back(At(shard, Offset(turn, turns)));
   }
 
+  // The shard's node when the ring is turned back by one of `turns` parts. Requires: the ring has a node.
+  const Process& Behind(ShardId shard, size_t turns) const { return At(shard, nodes_.size() - Offset(1, turns)); }
+  bool InSecondHalf(ShardId shard) const { return (2 * shard * nodes_.size() / shard_count_) % 2 == 1; }
+
  private:
+  size_t Offset(size_t turn, size_t turns) const {
+    return nodes_.size() >= turns ? nodes_.size() * turn / turns : turn;
+  }
+  const Process& At(ShardId shard, size_t offset) const {
+    return nodes_[(shard * nodes_.size() / shard_count_ + offset) % nodes_.size()]->process;
+  }
+
   size_t shard_count_;
   std::vector<const Worker*> nodes_;
 };
@@ -44,17 +52,23 @@ void LayOut(Fleet& fleet) {
     Placement draft;
     writers.Seat(draft.members, shard);
     if (draft.members.empty()) return;
-    writers.Seat(draft.members, shard, 1, turns);
     mergers.Seat(draft.mergers, shard);
     for (size_t copy = 1; copy <= fleet.backup_copies(); ++copy)
       backups.Seat(draft.backups, shard, turns - copy, turns);
+    // Two owners back each other, so a second standby is no further peer.
+    const Process behind = writers.Behind(shard, turns);
+    if (writers.InSecondHalf(shard) && !DisplacesVoter(draft, behind)) {
+      draft.members.push_back(behind);
+    } else {
+      writers.Seat(draft.members, shard, 1, turns);
+    }
     // Staff mends what the rings got wrong where machines differ.
     if (const auto placement = Staff(fleet, shard, draft, fleet.Of(draft.owner().node))) {
       fleet.Assign(shard, *placement);
       readiness[shard] = Readiness::kSettled;
     }
   }
-  while (!Balance(fleet, readiness, {}).empty()) {
+  while (!Balance(fleet, readiness, {}, Brake()).empty()) {
   }
 }
 

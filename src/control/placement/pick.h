@@ -26,11 +26,12 @@ const Worker* Pick(const Fleet& fleet, const Vacancy& vacancy, Judge judge) {
   const Worker& owner = fleet.Of(vacancy.owner);
   const size_t quota = fleet.Quota(vacancy.role, vacancy.duty);
   const bool holds_files = vacancy.duty >= Duty::kMerger;
+  const bool standby = vacancy.role == Role::kWrite && vacancy.duty == Duty::kMember;
   // Ties go to the next node after the owner, so that owners form a ring and not a crowd.
   const size_t start = std::ranges::upper_bound(nodes, vacancy.owner, {}, &Worker::id) - nodes.begin();
 
   const Worker* best = nullptr;
-  std::tuple<int, size_t, bool, bool, size_t> best_rank;
+  std::tuple<int, size_t, bool, bool, bool, size_t> best_rank;
   for (size_t i = start; i < start + nodes.size(); ++i) {
     const Worker& node = *nodes[i < nodes.size() ? i : i - nodes.size()];
     const Penalty penalty = node.presence == Presence::kUp ? Penalty(judge(node)) : std::nullopt;
@@ -38,8 +39,10 @@ const Worker* Pick(const Fleet& fleet, const Vacancy& vacancy, Judge judge) {
     const size_t load = node.shards(vacancy.duty).size();
     const size_t trouble = node.unreachable.size() + (node.shaky ? 1 : 0) + (node.refusing_hand_offs ? 1 : 0);
     const bool has_files = holds_files && fleet.OnceHeld(vacancy.shard, node.id());
-    const bool familiar = load < quota && owner.helpers.contains(node.id());
-    const std::tuple rank(*penalty, trouble, !has_files, !familiar, load);
+    const size_t helps = owner.HelpedBy(node.id());
+    const bool overused = standby && helps >= owner.standby_limit();
+    const bool familiar = load < quota && helps > 0;
+    const std::tuple rank(*penalty, trouble, !has_files, overused, !familiar, load);
     if (best == nullptr || rank < best_rank) {
       best = &node;
       best_rank = rank;

@@ -8,8 +8,6 @@
 namespace tercet::control {
 namespace {
 
-constexpr size_t kFullLog = 3;
-
 class Staffing {
  public:
   Staffing(const Fleet& fleet, ShardId shard, const Placement& old, const Worker& owner)
@@ -133,7 +131,7 @@ class Staffing {
   // Members
 
   bool HasRoomFor(const Worker& node) const {
-    return next_.members.size() < kFullLog && node.role != Role::kMerge &&
+    return std::ssize(next_.members) < kFullLog && node.role != Role::kMerge &&
            !OnMachine(next_.members, node.process.machine);
   }
 
@@ -152,19 +150,13 @@ class Staffing {
 
   template <class Test>
   bool AddMember(Role role, Test test) {
-    if (next_.members.size() == kFullLog) return false;
+    if (std::ssize(next_.members) == kFullLog) return false;
     return Enlist(Find(role, Duty::kMember, [&](const Worker& node) {
       // A listed backup follows the log anyway, and another node should leave its machine free for it.
-      const bool displaces = !next_.HasBackup(node.process) && DisplacesVoter(node);
+      const bool displaces = !next_.HasBackup(node.process) && DisplacesVoter(next_, node.process);
       const bool stranger = role == Role::kBackup && !next_.HasBackup(node.process);
       return Allow(HasRoomFor(node) && test(node), (stranger ? 2 : 0) + (displaces ? 1 : 0));
     }));
-  }
-
-  bool DisplacesVoter(const Worker& node) const {
-    return std::ranges::none_of(next_.backups, [&](const Process& backup) {
-      return backup.machine != node.process.machine && backup.machine != owner_.process.machine;
-    });
   }
 
   void ChooseMembers() {
@@ -206,6 +198,14 @@ class Staffing {
 
 std::optional<Placement> Staff(const Fleet& fleet, ShardId shard, const Placement& old, const Worker& owner) {
   return Staffing(fleet, shard, old, owner).Run();
+}
+
+bool DisplacesVoter(const Placement& placement, const Process& member) {
+  const auto can_vote = [&](const Process& backup) { return backup.machine != placement.owner().machine; };
+  return std::ranges::any_of(placement.backups, can_vote) &&
+         std::ranges::none_of(placement.backups, [&](const Process& backup) {
+           return can_vote(backup) && backup.machine != member.machine;
+         });
 }
 
 }  // namespace tercet::control

@@ -10,4 +10,7 @@ namespace tercet::control {
 // the epoch of `old`, which may be blank. Empty if the log can't have a second machine.
 std::optional<Placement> Staff(const Fleet& fleet, ShardId shard, const Placement& old, const Worker& owner);
 
+// Whether `member` is on the machine of the only backup that could vote.
+bool DisplacesVoter(const Placement& placement, const Process& member);
+
 }  // namespace tercet::control

@@ -1,0 +1,64 @@
+#include "control/placement/pace.h"
+
+#include <algorithm>
+#include <chrono>
+#include <set>
+
+namespace tercet::control {
+namespace {
+
+constexpr double kLogBytesPerSecond = 64 * kMiB;
+// What a change costs that moves no log, against one that does. The shard still pauses, and its writes then come at
+// once.
+constexpr double kEpochAlone = 0.25;
+// However long the logs, the turns of a node's whole share take no more than this. For each haste that can wait.
+constexpr std::array<Duration, 2> kLongestSweep = {2s, 4s};
+constexpr Duration kLongestTurn = 500ms;
+// Changes are reviewed ten times a second, so each review starts all the turns that begin before the next.
+constexpr Duration kLead = 100ms;
+
+}  // namespace
+
+Haste HasteOf(const Fleet& fleet, const Placement& active) {
+  const Worker& owner = fleet.Of(active.owner().node);
+  const auto votes = [&](const Process& member) { return fleet.Runs(member) && !fleet.Of(member.node).disk_full; };
+  if (!votes(active.owner()) || std::ranges::count_if(active.members, votes) < 2 || !owner.unreachable.empty()) {
+    return Haste::kNow;
+  }
+  const auto lasts = [&](const Process& member) { return votes(member) && !fleet.Of(member.node).leaving; };
+  return std::ranges::count_if(active.members, lasts) < kFullLog ? Haste::kSoon : Haste::kAtLeisure;
+}
+
+bool Pace::Busy(NodeId node, Haste haste, Instant now) const {
+  const auto busy = [&](Haste lane) {
+    const auto& until = busy_until_[static_cast<size_t>(lane)];
+    const auto found = until.find(node);
+    return found != until.end() && now + kLead < found->second;
+  };
+  return busy(haste) || busy(Haste::kSoon);
+}
+
+bool Pace::Allows(const Placement& from, const Placement& to, Haste haste, Instant now) const {
+  return !Busy(from.owner().node, haste, now) && !Busy(to.owner().node, haste, now);
+}
+
+Instant Pace::TakeTurn(const Placement& from, const Placement& to, uint64_t log_bytes, Haste haste, Instant now) {
+  const auto lane = static_cast<size_t>(haste);
+  const auto follows = [&](const Process& process) { return from.HasFollower(process); };
+  const bool moves_log = to.owner() != from.owner() || !std::ranges::all_of(to.members, follows) ||
+                         !std::ranges::all_of(to.backups, follows);
+  const auto share = static_cast<double>(fleet_.Quota(Role::kWrite, Duty::kOwner));
+  const double seconds = std::min({static_cast<double>(log_bytes) / kLogBytesPerSecond,
+                                   Seconds(kLongestSweep[lane]) / share, Seconds(kLongestTurn)});
+  const auto turn =
+      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds * (moves_log ? 1 : kEpochAlone)));
+  Instant last = now;
+  for (const NodeId node : std::set{from.owner().node, to.owner().node}) {
+    Instant& until = busy_until_[lane][node];
+    until = std::max(until, now) + turn;
+    last = std::max(last, until - kLead);
+  }
+  return last;
+}
+
+}  // namespace tercet::control

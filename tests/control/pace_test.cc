@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "control/rig.h"
+
+namespace tercet::test {
+namespace {
+
+// Three owners, each with 250 MiB of log.
+class Pacing : public testing::Test {
+ protected:
+  void Begin(Rig::Shape shape = {.write = 3}) {
+    rig = std::make_unique<Rig>(shape);
+    ASSERT_TRUE(rig->AwaitHealthy());
+    rig->stage.log_bytes = 12 * kMiB;
+    rig->world.RunFor(6s);
+  }
+
+  // The most proposals in any tenth of a second until `done`, which must come within `limit`.
+  uint64_t WorstBurst(const std::function<bool()>& done, Duration limit) {
+    uint64_t worst = 0;
+    for (const Instant end = rig->world.Now() + limit; !done() && rig->world.Now() < end;) {
+      const uint64_t before = rig->proposals();
+      rig->world.RunFor(100ms);
+      worst = std::max(worst, rig->proposals() - before);
+    }
+    EXPECT_TRUE(done());
+    return worst;
+  }
+
+  size_t Votes(const std::string& name) {
+    return rig->Count([&](const Placement& placed) { return Names(placed.members, NodeIdOf(name)); });
+  }
+  uint64_t moves() const { return rig->world.counter("control.moved_for_balance"); }
+
+  std::unique_ptr<Rig> rig;
+};
+
+TEST_F(Pacing, TwoStandbysShareTheShardsOfADeadOwnerAtOnce) {
+  for (const char* name : {"write-1", "write-2", "write-3"}) {
+    SCOPED_TRACE(name);
+    Begin();
+    for (int round = 0; round < 2; ++round) {
+      const uint64_t before = moves();
+      rig->Kill(name);
+      EXPECT_TRUE(rig->Await([&] { return rig->Owned(name) == 0; }, 50ms));
+      ASSERT_TRUE(rig->AwaitHealthy());
+      EXPECT_LE(moves() - before, 1);
+      rig->Start(name);
+      ASSERT_TRUE(rig->Await([&] { return rig->Owned(name) >= 21; }, 15s));
+      ASSERT_TRUE(rig->AwaitHealthy());
+    }
+  }
+}
+
+TEST_F(Pacing, NothingMovesForBalanceFromANodeThatReplaysAfterAFault) {
+  Begin({.write = 5});
+  rig->stage.replay_time = 3s;
+  rig->Kill("write-1");
+  rig->world.RunFor(2900ms);
+  EXPECT_EQ(moves(), 0);
+  rig->stage.replay_time = 0s;
+  ASSERT_TRUE(rig->AwaitHealthy());
+  EXPECT_EQ(rig->Owned("write-2"), 16);
+}
+
+TEST_F(Pacing, ANodeThatNeverEndsItsReplayIsRelieved) {
+  Begin({.write = 5});
+  rig->stage.replay_time = 1h;
+  rig->Kill("write-1");
+  const auto even = [&] {
+    return std::ranges::all_of(std::array{"write-2", "write-3", "write-4", "write-5"},
+                               [&](const char* name) { return rig->Owned(name) == 16; });
+  };
+  EXPECT_TRUE(rig->Await(even, 10s));
+}
+
+TEST_F(Pacing, ADeadBackupsVotesAreReplacedInTurnsWithinTwoSeconds) {
+  Begin({.write = 3, .backup = 1, .backup_copies = 1});
+  rig->Kill("backup-1");
+  EXPECT_LE(WorstBurst([&] { return Votes("backup-1") == 0; }, 2100ms), 16);
+}
+
+TEST_F(Pacing, AShardThatCannotCommitWaitsForNoTurn) {
+  Begin({.write = 3, .backup = 1, .backup_copies = 1});
+  ASSERT_TRUE(rig->Remove("write-3"));
+  rig->world.RunFor(300ms);
+  rig->Kill("write-1");
+  EXPECT_TRUE(rig->Await([&] { return rig->Owned("write-1") == 0; }, 50ms));
+}
+
+TEST_F(Pacing, AReplacementBackupGetsItsShardsInTurns) {
+  Begin();
+  rig->Kill("backup-1");
+  rig->world.RunFor(3s);
+  rig->Add("backup-3");
+  EXPECT_LE(WorstBurst([&] { return rig->Naming("backup-3") == 64; }, 4500ms), 6);
+}
+
+TEST_F(Pacing, ANewWriteNodeGetsItsShareInTurnsWhileABackupCopiesEverything) {
+  Begin();
+  rig->stage.copy_time = 1h;
+  rig->stage.replay_time = 1s;
+  rig->Kill("backup-1");
+  rig->Add("backup-3");
+  rig->Add("write-4");
+  const Instant began = rig->world.Now();
+  ASSERT_TRUE(rig->Await([&] { return rig->Owned("write-4") > 0; }, 6s));
+  rig->world.RunFor(1s);
+  EXPECT_LE(rig->Owned("write-4"), 8);
+  EXPECT_TRUE(rig->Await([&] { return rig->Owned("write-4") == 16; }, 10s));
+  EXPECT_LT(Seconds(rig->world.Now() - began), 8);
+}
+
+TEST_F(Pacing, TheClusterIsNotHealthyBetweenTurns) {
+  Begin();
+  rig->Add("write-4");
+  rig->world.RunFor(10ms);
+  ASSERT_TRUE(rig->AwaitHealthy());
+  EXPECT_EQ(rig->Owned("write-4"), 16);
+}
+
+}  // namespace
+}  // namespace tercet::test
