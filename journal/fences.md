@@ -18,10 +18,12 @@ added or tightened, and the removal was repeated.
 | Only the named process acknowledges \* | `Fence.OnlyTheNamedProcessCanAcknowledge` |
 | Only the named process joins \* | `Fence.ARestartedNodeDoesNotJoinAnEpochThatNamesItsLastProcess` |
 | All members but one are sealed | `EpochChange.OneSealOfThreeIsNotEnough` |
-| A restarted member is not fresh; then all must answer, unless written off | `EpochChange.ARestartedMemberDoesNotCountWhileAnotherIsSilent` |
+| A restarted member is not fresh; then all must answer | `EpochChange.ARestartedMemberDoesNotCountWhileAnotherIsSilent` |
 | Vouching | `EpochChange.EmptyDisksSayUnknownAndNotThatTheLogEnds` |
-| The owner's seal alone is enough only before activation \* | `Succession.TheOwnerAloneFencesOnlyAnEpochThatItNeverActivated` |
-| ... and only from the same process \* | `Succession.ARestartedOwnerCannotSayThatItNeverActivatedAnEpoch` |
+| The owner's seal alone is enough only if the epoch never opened \* | `Rollback.AnOwnerThatOpenedAnEpochCannotSayThatNothingFollowedIt` |
+| ... and only from the same process \* | `Rollback.ARestartedOwnerCannotSayThatItNeverOpenedAnEpoch` |
+| Two members have a witness | `Rollback.TheWitnessOfTwoMembersTellsOfTheForgottenEpoch` |
+| A salvage waits for parties that are up | `EpochChange.ASalvageWaitsForAMemberThatIsOnlySlow` |
 | A seal is answered after a sync | `Owner.WritesInFlightAtAPlannedMoveAllSucceed` |
 | A sealed member stops | `EpochChange.AWokenOwnerAcknowledgesNothingAndConfirmsNoRead` |
 | A sealed owner stops | `Backup.ARebuildInASurgeEndsAndDelaysNoWrite` |
@@ -70,7 +72,7 @@ added or tightened, and the removal was repeated.
 | A rebuilt top shows nothing older than the last \* | `Backup.ALocalReadDoesNotGoBackwardWhenTheTopIsRebuilt` |
 | A top is rebuilt after a salvage \* | `Salvage.ALostLogRefusesAndThenGoesOnFromTheDeepFiles` |
 | A down node is forgotten only when all is copied | `Removal.ADownNodeWithTheOnlyFilesIsNotForgottenAndDrainsWhenItReturns` |
-| ... and written off only after 20 s | `Removal.AnEpochChangeStillWaitsForAMemberThatIsBrieflyDown` |
+| A removal does not stand in for its answer | `Removal.AnEpochChangeStillWaitsForADeadMember` |
 
 Two removals are still not caught:
 

@@ -58,11 +58,39 @@ already covers it. Vouching matters only when two disks are lost, which a script
 A reading by someone who had not written the code found what the model could not, because it has no release: a member that
 restarted was taken for a former member, dropped its records, and went on vouching.
 
-## A hole that is left
+## Four holes, and what closing them cost
 
-Finding an epoch that etcd forgot relies on two proposals sealing a common member. An epoch with two members needs one
-seal, so two proposals can miss each other if etcd loses a write during a partition. Demanding both seals would make a
-two-member epoch unable to survive a failure, which is far more likely.
+Three were known and written down as limits. A limit that loses data is a bug, so they were closed; the fourth turned up on
+the way.
 
-One cure, only reasoned: let the epoch's merge node remember proposals too, and require two of those three. It holds no log,
-so it would only have to answer a seal with the proposals that it has seen.
+**Two members and an etcd that goes backward.** Finding an epoch that etcd forgot relies on two proposals sealing a common
+node. An epoch with two members needed one seal, so two proposals could miss each other during a partition.
+
+| Option | Why, or why not |
+|---|---|
+| Demand both seals | A two-member epoch could then survive no failure, which is far more likely than a rollback. |
+| A new controller waits for most nodes | A majority of a list that etcd has also rolled back is no quorum. |
+| The merge node as a witness, in memory | No new file, but a blackout plus one empty disk would need an operator. |
+| The merge node as a witness, with a log store that holds no record | Chosen. It reuses the seal, the sync and vouching as they are, and removed a special case: every role now has logs. |
+
+The price: a two-member epoch that loses a member and its witness together now waits. On two machines that each run all
+roles, replacing a dead one needs `tercet salvage` for about half the shards. Nothing else can tell that case from a partition.
+
+**The owner's word on an epoch that it never activated.** This was thought safe, and the model agreed, since it had only two
+proposals. With three it is not. etcd makes epoch 2 active, its owner never hears so, and epoch 3 takes over from the other two
+members. etcd then forgets both. Epoch 4 learns of 2, takes its owner's word that it never served, and forks from epoch 1. No
+seed had found it in over 100,000; it showed while writing out why any two proposals intersect. The owner now speaks alone
+only for an epoch that it never reported as opened. `models/rollback.pml` has no records, and so has room for the third
+proposal: it finds both forks.
+
+**Writing off a dead member.** `tercet remove` used to stand in for a dead member's answer after 20 s. If another member ran on an
+old image, writes were lost silently. Ways to detect an image were considered and none is sound: inode numbers and birth times
+survive a block snapshot, a token in `/run` does not survive the power cut that matters, and only the dead owner knew how far
+the others had acknowledged. So that decision now belongs to `tercet salvage`, which says what it risks. In the simulator 65 of
+3,001 seeds need that command, where they needed only `remove`. The checker still allows them no loss, and none had one. That also
+gave salvage its first test under random faults.
+
+**A second cluster.** With etcd emptied, blank nodes that reported first created one. An explicit `init` command would be the
+whole cure, but starting the processes is all that creating a cluster may take. So controllers remember their cluster, on disk
+if they have a folder. They do so only once a node carries its id, since otherwise a crash in the first milliseconds would leave a
+cluster that nobody can rebuild.

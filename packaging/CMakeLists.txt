@@ -10,7 +10,8 @@ foreach(role write merge backup)
   tercet_unit(${role} "${role} node" "node --role ${role} --name %H-${role}-%i --data ${data}"
               "RequiresMountsFor=${data}" "StateDirectory=tercet/${role}-%i\nStateDirectoryMode=0700")
 endforeach()
-tercet_unit(control controller control "After=etcd.service" "")
+tercet_unit(control controller "control --data /var/lib/tercet/control-%i" "After=etcd.service"
+            "StateDirectory=tercet/control-%i\nStateDirectoryMode=0700")
 
 install(TARGETS tercet)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME tercet.conf)

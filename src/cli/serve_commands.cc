@@ -97,6 +97,7 @@ Result<> RunController(ControlFlags flags) {
     if (!advertise) return Fail(advertise.error());
     flags.controller.advertise = *advertise;
   }
+  flags.controller.has_data_folder = !flags.runtime.data_folder.empty();
   const auto created = RuntimeAt(listen, flags.runtime);
   if (!created) return Fail(created.error());
   PosixRuntime& runtime = **created;
@@ -154,6 +155,8 @@ Command ControlCommand() {
                   {"--listen", Endpoint(controller.listen), "Its one port, for nodes, admin commands and HTTP.",
                    kRequired},
                   {"--advertise", Text(flags->advertise, "HOST[:PORT]"), "Where others reach it, if not at --listen."},
+                  {"--data", Text(flags->runtime.data_folder, "DIR"),
+                   "Where it remembers its cluster, so that it never creates another if etcd is emptied."},
                   {"--shards", ShardCount([&controller](uint32_t count) { controller.shards = count; }),
                    "Shards of a new cluster: a power of two, fixed for good."},
                   {"--expected-nodes", Count(controller.expected_nodes, 1, 100'000),

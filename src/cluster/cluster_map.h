@@ -19,8 +19,6 @@ struct NodeInfo {
   Role role = Role::kWrite;
   Address address;  // Clients, peers and HTTP share this one port.
   bool up = false;
-  // It has long been down and the operator is removing it, so no epoch change waits for its answer.
-  bool written_off = false;
 
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };

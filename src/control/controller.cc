@@ -30,6 +30,7 @@ class Service : public Controller {
       : runtime_(runtime),
         registry_(std::move(registry)),
         options_(std::move(options)),
+        memory_(runtime, *registry_, options_.has_data_folder),
         peers_(runtime, {.self = {NodeId{runtime.Random()}, Incarnation{runtime.Random()}},
                          .secret = options_.secret,
                          .suspect_after = options_.settings.suspect_after}),
@@ -61,7 +62,7 @@ class Service : public Controller {
                                  .http = [this](std::unique_ptr<Stream> stream) { http_.Accept(std::move(stream)); }});
     if (!door) return Fail(door.error());
     door_ = std::move(*door);
-    return {};
+    return memory_.Open();
   }
 
   bool leading() const override { return leader_ != nullptr; }
@@ -88,7 +89,7 @@ class Service : public Controller {
     }
     ledger_ = std::make_unique<Ledger>(runtime_, *registry_, election_key, items,
                                        [this] { election_.StepDown("etcd no longer has its election key"); });
-    leader_ = std::make_unique<Leader>(runtime_, peers_, options_, *ledger_, *records);
+    leader_ = std::make_unique<Leader>(runtime_, peers_, options_, memory_, *ledger_, *records);
   }
 
   void Retire() {
@@ -136,6 +137,7 @@ class Service : public Controller {
   Runtime& runtime_;
   std::unique_ptr<Registry> registry_;
   ControllerOptions options_;
+  ClusterMemory memory_;
   Peers peers_;
   HttpServer http_;
   std::unique_ptr<FrontDoor> door_;

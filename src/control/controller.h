@@ -18,10 +18,11 @@ struct ControllerOptions {
   uint32_t shards = 64;  // Used only when this controller creates the cluster.
   // A new cluster is created once this many nodes have reported, or else once arrivals have paused.
   uint32_t expected_nodes = 0;
+  bool has_data_folder = false;  // Then it remembers its cluster through a restart.
   Settings settings;
 };
 
-// A running controller. It keeps no state of its own, and acts only while etcd has it elected.
+// A running controller. It keeps nothing but the id of its cluster, and acts only while etcd has it elected.
 class Controller {
  public:
   static Result<std::unique_ptr<Controller>> Start(Runtime& runtime, std::unique_ptr<Registry> registry,

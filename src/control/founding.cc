@@ -19,15 +19,17 @@ constexpr Duration kExpectedGivenUp = 15s;
 
 }  // namespace
 
-Founding DecideFounding(const Roster& roster, const Fleet& fleet, uint32_t expected_nodes, Duration quiet) {
+Founding DecideFounding(const std::optional<ClusterRecord>& remembered, const Roster& roster, const Fleet& fleet,
+                        uint32_t expected_nodes, Duration quiet) {
   std::map<std::pair<uint64_t, uint32_t>, size_t> votes;
   size_t arrived = 0;
   for (const auto& [id, node] : roster.nodes()) {
     if (fleet.Of(id).presence == Presence::kUp) ++arrived;
     if (node.cluster_id != 0 && IsShardCount(node.shard_count)) ++votes[{node.cluster_id, node.shard_count}];
   }
+  if (remembered) votes = {{{remembered->cluster_id, remembered->shard_count}, 1}};
   if (!votes.empty()) {
-    // A stray from another cluster must not win by coming first.
+    // Running nodes get the time to report, and a stray from another cluster must not win by coming first.
     if (quiet < kArrivalsPaused) return {.why = "etcd is empty, and is about to be rebuilt from the nodes"};
     const auto [cluster_id, shard_count] =
         std::ranges::max_element(votes, {}, [](auto& vote) { return vote.second; })->first;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "control/placement/fleet.h"
@@ -13,12 +14,14 @@ struct Founding {
 
   Step step = Step::kWait;
   std::string why;  // For kWait, in plain words.
-  // For kRebuild: what most nodes carry.
+  // For kRebuild: what the controller remembers, or else what most nodes carry.
   uint64_t cluster_id = 0;
   uint32_t shard_count = 0;
 };
 
-// Never creates a cluster while a node carries the id of one. `quiet` is the time since a node last arrived.
-Founding DecideFounding(const Roster& roster, const Fleet& fleet, uint32_t expected_nodes, Duration quiet);
+// Never creates a cluster while the controller remembers one, or a node carries the id of one. `quiet` is the time
+// since a node last arrived.
+Founding DecideFounding(const std::optional<ClusterRecord>& remembered, const Roster& roster, const Fleet& fleet,
+                        uint32_t expected_nodes, Duration quiet);
 
 }  // namespace tercet::control

@@ -20,8 +20,6 @@ constexpr Duration kTick = 100ms;
 // Nodes that had a frozen leader need a timeout of 1 s to leave it.
 constexpr Duration kListenFor = 1500ms;
 constexpr Duration kAudienceSettlesAfter = 5s;
-// Longer than a restart or a passing partition, whose end is worth waiting for.
-constexpr Duration kWrittenOffAfter = 20s;
 constexpr Duration kMapRequestInterval = 200ms;
 // A document for 4,000 nodes takes about 100 ms to make. This keeps it for 400 ms, and for next to nothing in a small
 // cluster.
@@ -30,9 +28,11 @@ constexpr Duration kLongestStatusLife = 400ms;
 
 }  // namespace
 
-Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, Ledger& ledger, const Records& records)
+Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory, Ledger& ledger,
+               const Records& records)
     : runtime_(runtime),
       options_(options),
+      memory_(memory),
       ledger_(ledger),
       term_(runtime.Random() | 1),
       elected_at_(runtime.Now()),
@@ -79,7 +79,8 @@ void Leader::Advance() {
 }
 
 void Leader::Found() {
-  const Founding founding = DecideFounding(roster_, fleet_, options_.expected_nodes, runtime_.Now() - arrival_at_);
+  const Founding founding =
+      DecideFounding(memory_.cluster(), roster_, fleet_, options_.expected_nodes, runtime_.Now() - arrival_at_);
   founding_waits_for_ = founding.why;
   if (founding.step == Founding::Step::kWait) return;
   created_ = founding.step == Founding::Step::kCreate;
@@ -122,17 +123,8 @@ void Leader::Act() {
 }
 
 bool Leader::AllGaveEpochs() const {
-  // Two members remember each epoch that has taken a write, so one node can be done without.
-  size_t excused = 0;
   return cluster_.knows_all_nodes && !roster_.nodes().empty() &&
-         std::ranges::all_of(roster_.nodes(), [&](const auto& entry) {
-           return entry.second.gave_epochs || (WrittenOff(entry.second) && ++excused == 1);
-         });
-}
-
-bool Leader::WrittenOff(const Node& node) const {
-  const Detector::Finding& finding = detector_.Of(node.id());
-  return node.record.draining && finding.health == Health::kDown && runtime_.Now() - finding.since > kWrittenOffAfter;
+         std::ranges::all_of(roster_.nodes(), [](const auto& entry) { return entry.second.gave_epochs; });
 }
 
 // Nodes
@@ -156,6 +148,7 @@ CheckInReply Leader::OnCheckIn(const CheckIn& check_in) {
     return reply;
   }
 
+  if (check_in.cluster_id == cluster_.cluster_id) memory_.Remember(cluster_);
   TakeMemories(node, check_in);
   bool knows_more = false;
   for (const ShardReport& report : check_in.report.shards) {
@@ -180,8 +173,7 @@ std::optional<CheckInReply> Leader::Admit(const CheckIn& check_in) {
         .verdict = Verdict::kRefused,
         .why = fmt::format(
             "the data folder belongs to cluster {:016x}, and the controllers run cluster "
-            "{:016x}: point --control at its own cluster, or use an empty data folder. If etcd was emptied, "
-            "keep this folder, and see \"A second cluster\" in the runbook",
+            "{:016x}: point --control at its own cluster, or use an empty data folder",
             check_in.cluster_id, cluster_.cluster_id)};
   }
   const NodeId id = check_in.node.process.node;
@@ -265,7 +257,6 @@ void Leader::Refresh(const Node& node) {
 NodeInfo Leader::InfoOf(const Node& node) const {
   NodeInfo info = node.info();
   info.up = detector_.Of(node.id()).health != Health::kDown && !node.record.placeholder;
-  info.written_off = WrittenOff(node);
   return info;
 }
 
@@ -344,7 +335,6 @@ Result<AdminReply> Leader::Remove(const std::string& name) {
   }
   roster_.Drain(id);
   Refresh(*node);
-  publisher_.SetNode(InfoOf(*node));
   if (std::string progress = dead ? StillNeeded(outlook, *node) : DrainProgress(outlook, *node); !progress.empty()) {
     return AdminReply{.text = std::move(progress)};
   }

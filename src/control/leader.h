@@ -7,6 +7,7 @@
 
 #include "control/admin_messages.h"
 #include "control/balancer.h"
+#include "control/cluster_memory.h"
 #include "control/controller.h"
 #include "control/view/status.h"
 
@@ -16,7 +17,8 @@ namespace tercet::control {
 // have reported, and from then on keeps every shard placed.
 class Leader {
  public:
-  Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, Ledger& ledger, const Records& records);
+  Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory, Ledger& ledger,
+         const Records& records);
 
   CheckInReply OnCheckIn(const CheckIn& check_in);
   void OnLinkBroken(NodeId node) { detector_.OnLinkBroken(node); }
@@ -42,7 +44,6 @@ class Leader {
   void Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards);
   void Act();
   bool AllGaveEpochs() const;
-  bool WrittenOff(const Node& node) const;
 
   std::optional<CheckInReply> Admit(const CheckIn& check_in);
   void TakeMemories(Node& node, const CheckIn& check_in);
@@ -60,6 +61,7 @@ class Leader {
 
   Runtime& runtime_;
   const ControllerOptions& options_;
+  ClusterMemory& memory_;
   Ledger& ledger_;
   uint64_t term_;
   Instant elected_at_;

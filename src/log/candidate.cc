@@ -51,7 +51,7 @@ void Candidate::Tick() {
 void Candidate::SendSeals() {
   if (decided_ || outbid_by_ != 0) return;
   for (auto it = parent(); it != epochs_.end(); ++it) {
-    for (const Process& member : it->second.placement.members) SendSeal(it->first, member);
+    for (const Process& party : PartiesTo(it->second.placement)) SendSeal(it->first, party);
     if (!proposal_.salvage) continue;
     for (const auto& [id, node] : context_.map.nodes) {
       if (node.up && node.role != Role::kMerge) SendSeal(it->first, Process{id});
@@ -102,8 +102,7 @@ void Candidate::Decide() {
     opening = Begin(proposal_.next);
   } else if (proposal_.salvage) {
     opening = DecideSalvage(from->second);
-  } else if (std::all_of(from, epochs_.cend(),
-                         [this](const auto& entry) { return IsFenced(entry.second, context_.map); }) &&
+  } else if (std::all_of(from, epochs_.cend(), [](const auto& entry) { return IsFenced(entry.second); }) &&
              !AwaitsOwner(from->second)) {
     opening = Continue(from->second, proposal_.next);
   }
@@ -114,6 +113,12 @@ void Candidate::Decide() {
 
 std::optional<Opening> Candidate::DecideSalvage(const SealedEpoch& parent) {
   if (!recalled_ || context_.runtime.Now() - began_ < kSalvageWait) return std::nullopt;
+  // The operator accepts the loss of what is gone, not of what is slow.
+  for (auto it = epochs_.find(parent.placement.epoch); it != epochs_.end(); ++it) {
+    for (const NodeId id : Silent(it->second)) {
+      if (const NodeInfo* node = context_.map.Find(id); node != nullptr && node->up) return std::nullopt;
+    }
+  }
   context_.runtime.Count("log.salvaged");
   return Salvage(parent, *recalled_, proposal_.next);
 }
@@ -121,16 +126,18 @@ std::optional<Opening> Candidate::DecideSalvage(const SealedEpoch& parent) {
 std::string Candidate::WaitingFor() const {
   if (decided_ || context_.runtime.Now() - began_ < kStuckAfter) return {};
   for (auto it = parent(); it != epochs_.end(); ++it) {
-    const SealedEpoch& sealed = it->second;
-    if (IsFenced(sealed, context_.map)) continue;
+    if (IsFenced(it->second)) continue;
     std::vector<std::string> silent;
-    for (const Process& member : sealed.placement.members) {
-      const NodeInfo* node = context_.map.Find(member.node);
-      if (node != nullptr && !node->written_off && !sealed.replies.contains(member.node)) silent.push_back(node->name);
+    for (const NodeId id : Silent(it->second)) {
+      const NodeInfo* node = context_.map.Find(id);
+      silent.push_back(node != nullptr ? node->name : "a node that is no longer listed");
     }
     if (silent.empty()) break;
-    return fmt::format("{} to come back or be removed, as the latest writes may be only there",
-                       fmt::join(silent, " and "));
+    return fmt::format(
+        "{} to come back, as {}", fmt::join(silent, " and "),
+        IsFencedIfDisksAreTrue(it->second)
+            ? "others have restarted; a salvage loses nothing unless one runs on an old image of its disk"
+            : "the latest writes may be known only there");
   }
   return "a disk with the end of its log: too many of its members have lost theirs";
 }

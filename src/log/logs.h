@@ -10,7 +10,7 @@
 
 namespace tercet {
 
-// All the logs of a write node or a backup. It passes messages, ticks and changes of the map to each shard's.
+// All the logs of a node. It passes messages, ticks and changes of the map to each shard's.
 class Logs {
  public:
   Logs(Runtime& runtime, const Settings& settings, Peers& peers, const ClusterMap& map, const Identity& identity,

@@ -39,6 +39,7 @@ void ShardLog::OnMapChanged(const ShardEntry& entry) {
   if (entry.active) {
     const Placement& active = *entry.active;
     Promise(active.epoch);
+    unopened_.erase(unopened_.begin(), unopened_.lower_bound(active.epoch));
     if (leader_ && leader_->epoch() == active.epoch) leader_->Activate();
     if (follower_ && follower_->epoch() < active.epoch && !active.HasFollower(self)) {
       follower_.reset();
@@ -59,6 +60,7 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
     return listener_.OnNews();
   }
   last_stood_ = epoch;
+  unopened_.insert(epoch);
   Candidate::Hooks hooks{[this, epoch](Opening opening) {
                            context_.runtime.Post(life_.Bind([this, epoch, opening = std::move(opening)]() mutable {
                              if (candidate_ && candidate_->proposal().next.epoch == epoch) Lead(std::move(opening));
@@ -82,7 +84,10 @@ void ShardLog::Lead(Opening opening) {
   const Process self = context_.peers.self();
   follower_ = std::make_unique<Follower>(context_, shard_, opening, [this, self](const Ack& ack) { OnAck(self, ack); });
   Leader::Hooks hooks{[this](const Append& append, const Record* record) { Deliver(append, record); },
-                      [this] { listener_.OnNews(); },
+                      [this, epoch] {
+                        unopened_.erase(epoch);
+                        listener_.OnNews();
+                      },
                       [this](const Record& record) {
                         listener_.OnCommitted(shard_, record);
                         if (record.kind() == RecordKind::kActive) listener_.OnNews();
@@ -155,8 +160,10 @@ void ShardLog::OnSeal(const Seal& seal, bool vouches, Responder<Seal> respond) {
   const auto& active = context_.store.memory(shard_).active;
   if (!active || active->epoch < seal.proposal.epoch) context_.store.RememberProposal(shard_, seal.proposal);
 
-  SealReply reply{
-      .promised = seal.proposal.epoch, .vouches = vouches, .fresh = seal.member == context_.peers.self().incarnation};
+  SealReply reply{.promised = seal.proposal.epoch,
+                  .vouches = vouches,
+                  .fresh = seal.member == context_.peers.self().incarnation,
+                  .never_opened = unopened_.contains(seal.epoch)};
   if (follower_ && follower_->epoch() == seal.epoch) reply.commit = follower_->commit();
   context_.store.wal().AfterSync(
       life_.Bind([this, seal, reply = std::move(reply), respond = std::move(respond)]() mutable {
@@ -185,7 +192,10 @@ Result<Standing> ShardLog::standing() {
   return Standing{leader->placement(), leader->opening().lineage, leader->copied()};
 }
 
-bool ShardLog::leftover() const { return context_.store.HasRecords(shard_) && !(follower_ && follower_->votes()); }
+bool ShardLog::leftover() const {
+  const bool keeps = context_.store.HasRecords(shard_) || !context_.store.memory(shard_).proposals.empty();
+  return keeps && !(follower_ && follower_->votes());
+}
 
 void ShardLog::OnStanding(const Standing& standing) {
   const Placement& placement = standing.placement;

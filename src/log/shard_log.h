@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "log/candidate.h"
 #include "log/feed.h"
@@ -26,7 +27,8 @@ class LogListener {
   virtual void OnNews() = 0;
 };
 
-// One node's part in one shard's log, through all its epochs: candidate, leader, follower, or only a keeper of records.
+// One node's part in one shard's log, through all its epochs: candidate, leader, follower, or only a keeper of records
+// or a witness of seals.
 //
 // Invariant: once it has answered a seal or joined an epoch, it takes part in no earlier epoch. That promise lives in
 // memory only, because a restarted node is a new process and so a member of no earlier epoch.
@@ -51,7 +53,8 @@ class ShardLog {
   void Tick();
 
   Result<Standing> standing();
-  // Whether it keeps records although it is no member, and so should ask the owner whether it may drop them.
+  // Whether it keeps records or proposals although it is no member, and so should ask the owner whether it may drop
+  // them.
   bool leftover() const;
   void OnStanding(const Standing& standing);
 
@@ -72,7 +75,8 @@ class ShardLog {
   LogListener& listener_;
 
   Epoch promised_;
-  Epoch last_stood_;  // No proposal is carried out twice, since that could write an index twice.
+  Epoch last_stood_;          // No proposal is carried out twice, since that could write an index twice.
+  std::set<Epoch> unopened_;  // Its own proposals that it has never reported as opened.
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Follower> follower_;

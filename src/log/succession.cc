@@ -49,28 +49,40 @@ Lineage LineageOf(const SealedEpoch& parent, const Account& account, LogIndex co
   return lineage;
 }
 
+// How many of the parties say so.
+size_t CountOf(const SealedEpoch& sealed, bool SealReply::*claim) {
+  return static_cast<size_t>(std::ranges::count_if(PartiesTo(sealed.placement), [&](const Process& party) {
+    const auto reply = sealed.replies.find(party.node);
+    return reply != sealed.replies.end() && reply->second.*claim;
+  }));
+}
+
 }  // namespace
 
-bool IsFenced(const SealedEpoch& sealed, const ClusterMap& map) {
-  size_t fresh = 0;
-  size_t vouching = 0;
-  bool all_answered = true;
-  for (const Process& member : sealed.placement.members) {
-    const auto reply = sealed.replies.find(member.node);
-    if (reply == sealed.replies.end()) {
-      const NodeInfo* node = map.Find(member.node);
-      all_answered &= node == nullptr || node->written_off;
-      continue;
-    }
-    fresh += reply->second.fresh ? 1 : 0;
-    vouching += reply->second.vouches ? 1 : 0;
-    // Only its owner can activate an epoch.
-    if (!sealed.activated && reply->second.fresh && member == sealed.placement.owner()) return true;
+std::vector<Process> PartiesTo(const Placement& placement) {
+  std::vector<Process> parties = placement.members;
+  if (parties.size() == 2 && !placement.mergers.empty()) parties.push_back(placement.mergers.front());
+  return parties;
+}
+
+std::vector<NodeId> Silent(const SealedEpoch& sealed) {
+  std::vector<NodeId> silent;
+  for (const Process& party : PartiesTo(sealed.placement)) {
+    if (!sealed.replies.contains(party.node)) silent.push_back(party.node);
   }
-  // Two members commit, so all but one must be sealed. A restarted one may be running on an old image of its disk
-  // and can't tell, so its word counts only when nobody is left who could contradict it.
-  const size_t needed = sealed.placement.members.size() - 1;
-  return fresh >= needed || (all_answered && vouching >= needed);
+  return silent;
+}
+
+// Any two of three parties include one of the two members that committed a record, and one of the two parties that
+// another proposal sealed. A restarted party may be running on an old image of its disk and can't tell, so its word
+// counts only when nobody is left who could contradict it.
+bool IsFenced(const SealedEpoch& sealed) {
+  return CountOf(sealed, &SealReply::never_opened) > 0 || CountOf(sealed, &SealReply::fresh) >= 2 ||
+         (Silent(sealed).empty() && IsFencedIfDisksAreTrue(sealed));
+}
+
+bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed) {
+  return CountOf(sealed, &SealReply::vouches) >= PartiesTo(sealed.placement).size() - 1;
 }
 
 std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next) {

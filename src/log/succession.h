@@ -4,22 +4,32 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/cluster_map.h"
 #include "log/messages.h"
 
-// The rules of the epoch change: when enough members are sealed, and where the log then ends. They do no I/O.
+// The rules of the epoch change: when enough nodes are sealed, and where the log then ends. They do no I/O.
 
 namespace tercet {
 
-// An earlier epoch, and what its members said when they were sealed.
+// An earlier epoch, and what its parties said when they were sealed.
 struct SealedEpoch {
   Placement placement;
   bool activated = false;
   std::map<NodeId, SealReply> replies;
 };
 
-// Whether nothing more can commit in the epoch, and all that did is among the replies.
-bool IsFenced(const SealedEpoch& sealed, const ClusterMap& map);
+// Whom a seal of the epoch goes to: its members, and if they are only two, its merge node as a witness. The witness
+// holds no record. It only remembers who sealed it.
+std::vector<Process> PartiesTo(const Placement& placement);
+
+// The parties that have not answered.
+std::vector<NodeId> Silent(const SealedEpoch& sealed);
+
+// Whether nothing more can commit in the epoch, and all that did, and every proposal that followed it, is among the
+// replies.
+bool IsFenced(const SealedEpoch& sealed);
+
+// The same, provided that no party runs on an old image of its disk. Only an operator can know that.
+bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed);
 
 // The opening of `next` after `parent`, which is fenced; nothing if the replies lack its log's start.
 std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next);

@@ -142,7 +142,10 @@ void Client::Record(check::Operation operation) {
 void Client::RefreshSlots() {
   if (stage_.Now() < next_refresh_) return;
   next_refresh_ = stage_.Now() + kRetryPause;
-  LinkTo(stage_.AnyServer()).connection.Send({"CLUSTER", "SLOTS"}, [this](const Reply& reply) { slots_.Take(reply); });
+  std::string node = stage_.AnyServer();
+  // One whose connection has failed is likely to be silent again.
+  if (links_.contains(node) && !links_.at(node).connection.open()) node = stage_.AnyServer();
+  LinkTo(node).connection.Send({"CLUSTER", "SLOTS"}, [this](const Reply& reply) { slots_.Take(reply); });
 }
 
 }  // namespace tercet::probe

@@ -121,11 +121,10 @@ class RunningNode final : public Node, ControlLink::Host {
 
   NodeReport Report() override {
     NodeReport report;
-    Logs* logs = role_->logs();
-    if (logs != nullptr) report.shards = logs->Reports();
+    report.shards = role_->logs().Reports();
     role_->Describe(report);
     report.leaving = context_.leaving;
-    report.load.log_bytes = logs != nullptr ? logs->store().wal().disk_bytes() : 0;
+    report.load.log_bytes = role_->logs().store().wal().disk_bytes();
     report.load.disk_total_bytes = space_.total_bytes;
     report.load.disk_free_bytes = space_.free_bytes;
     report.load.disk_full = context_.disk_full;
@@ -147,8 +146,7 @@ class RunningNode final : public Node, ControlLink::Host {
   }
 
   Result<> RecoverLog() {
-    if (role_->logs() == nullptr) return {};
-    return role_->logs()->Recover().map([this](bool damaged) {
+    return role_->logs().Recover().map([this](bool damaged) {
       if (!damaged) return;
       runtime_.Count("log.damaged_at_start");
       runtime_.Log(Severity::kWarning, "the log is damaged; this node will copy what it needs from others");
@@ -163,9 +161,7 @@ class RunningNode final : public Node, ControlLink::Host {
     return SaveIdentity(runtime_.disk(), identity_);
   }
 
-  std::vector<KnownEpoch> KnownEpochs() override {
-    return role_->logs() != nullptr ? role_->logs()->KnownEpochs() : std::vector<KnownEpoch>();
-  }
+  std::vector<KnownEpoch> KnownEpochs() override { return role_->logs().KnownEpochs(); }
 
   void OnJoined(uint64_t cluster_id, uint32_t shard_count) override {
     identity_.cluster_id = cluster_id;
@@ -183,7 +179,7 @@ class RunningNode final : public Node, ControlLink::Host {
 
   void OnMapChanged(const std::vector<ShardId>& changed) override {
     neighbourhood_.OnMapChanged(changed);
-    if (Logs* logs = role_->logs()) logs->OnMapChanged(changed);
+    role_->logs().OnMapChanged(changed);
     role_->OnMapChanged(changed);
     AdmitEarlyClients();
   }
@@ -196,8 +192,7 @@ class RunningNode final : public Node, ControlLink::Host {
         life_.Bind([this](const Result<DiskSpace>& space) {
           if (!space) return;
           space_ = *space;
-          context_.disk_full = space_.free_bytes < ReservedBytes(space_) ||
-                               (role_->logs() != nullptr && role_->logs()->store().wal().full());
+          context_.disk_full = space_.free_bytes < ReservedBytes(space_) || role_->logs().store().wal().full();
         }));
   }
 

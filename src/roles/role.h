@@ -32,8 +32,8 @@ class RoleService {
  public:
   virtual ~RoleService() = default;
 
+  virtual Logs& logs() = 0;
   // Null for a merge node.
-  virtual Logs* logs() { return nullptr; }
   virtual Backend* backend() { return nullptr; }
 
   virtual void OnMapChanged(const std::vector<ShardId>& /*changed*/) {}

@@ -239,10 +239,27 @@ TEST_F(EpochChange, ARestartedMemberIsNotReleasedFromItsOwnEpoch) {
   node('b').map.shards[0] = {first};
   world.RunFor(2s);
   host('a').CutPower();
+  host('a').drive().Wipe();
+  Boot('a');
   world.HealAll();
-  node('c').map.nodes.erase(NodeIdOf("a"));
   Change("cbd", first);
   EXPECT_EQ(node('c').shown, Texts{"one"});
+}
+
+TEST_F(EpochChange, ASalvageWaitsForAMemberThatIsOnlySlow) {
+  const Placement first = Change("abc", {});
+  world.Isolate(host('c'));
+  ASSERT_TRUE(Write('a', "one"));
+  host('a').CutPower();
+  node('d').map.nodes[NodeIdOf("a")].up = false;
+  host('b').Pause(true);
+  world.HealAll();
+  const Placement second = Propose("dc", first, true);
+  world.RunFor(10s);
+  host('b').Pause(false);
+  world.RunFor(2s);
+  Activate(second);
+  EXPECT_EQ(node('d').shown, Texts{"one"});
 }
 
 TEST_F(EpochChange, SalvageKeepsWhatIsLeft) {
@@ -253,6 +270,7 @@ TEST_F(EpochChange, SalvageKeepsWhatIsLeft) {
   host('a').CutPower();
   host('b').CutPower();
   world.HealAll();
+  for (const char* name : {"a", "b"}) node('d').map.nodes[NodeIdOf(name)].up = false;
   const Placement second = Propose("dc", first, true);
   world.RunFor(3s);
   Activate(second);

@@ -3,7 +3,7 @@
 namespace tercet {
 namespace {
 
-constexpr std::string_view kNames = "abcde";
+constexpr std::string_view kNames = "abcdew";
 constexpr uint16_t kPort = 7000;
 
 char NameOf(NodeId node) {
@@ -60,6 +60,7 @@ Placement LogTest::Propose(std::string_view members, const std::optional<Placeme
                            ShardId shard) {
   Placement next{.epoch = {++epochs_, world.random().Next()}};
   for (const char name : members) next.members.push_back(node(name).peers.self());
+  next.mergers = {node('w').peers.self()};
   Tell(members.front(), shard, {active, Proposal{next, false, salvage}});
   return next;
 }

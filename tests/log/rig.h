@@ -36,7 +36,8 @@ class LogNode : public LogListener, public Consumer {
   std::vector<std::string> shown;
 };
 
-// Five machines, a to e. The test plays the controller, and tells each node only what it wants it to know.
+// Five machines, a to e, and w, which is the merge node of every epoch. The test plays the controller, and tells each
+// node only what it wants it to know.
 class LogTest : public testing::Test {
  protected:
   using Texts = std::vector<std::string>;

@@ -11,7 +11,6 @@ class Succession : public testing::Test {
   Succession() {
     for (const char* name : {"a", "b", "c"}) {
       sealed.placement.members.push_back({NodeIdOf(name), Incarnation{1}, MachineIdOf(name)});
-      map.nodes[NodeIdOf(name)] = {};
     }
   }
 
@@ -21,31 +20,35 @@ class Succession : public testing::Test {
   }
 
   SealedEpoch sealed{{.epoch = {1, 1}}, true};
-  ClusterMap map;
   const Placement next{.epoch = {2, 2}};
 };
 
-TEST_F(Succession, TheOwnerAloneFencesOnlyAnEpochThatItNeverActivated) {
-  Answer("a", 1);
-  EXPECT_FALSE(IsFenced(sealed, map));
+TEST_F(Succession, TheOwnerAloneFencesOnlyAnEpochThatItNeverOpened) {
+  SealReply& owners = Answer("a", 1);
+  EXPECT_FALSE(IsFenced(sealed));
   sealed.activated = false;
-  EXPECT_TRUE(IsFenced(sealed, map));
+  EXPECT_FALSE(IsFenced(sealed));
+  owners.never_opened = true;
+  EXPECT_TRUE(IsFenced(sealed));
 }
 
-TEST_F(Succession, ARestartedOwnerCannotSayThatItNeverActivatedAnEpoch) {
-  sealed.activated = false;
-  Answer("a", 1).fresh = false;
-  EXPECT_FALSE(IsFenced(sealed, map));
-}
-
-TEST_F(Succession, AMemberThatIsWrittenOffIsNotAwaitedAndDoesNotVouch) {
+TEST_F(Succession, RestartedMembersCountOnlyOnceAllHaveAnsweredAndTwoVouch) {
   Answer("a", 5).fresh = false;
   Answer("b", 5).fresh = false;
-  EXPECT_FALSE(IsFenced(sealed, map));
-  map.nodes[NodeIdOf("c")].written_off = true;
-  EXPECT_TRUE(IsFenced(sealed, map));
+  EXPECT_FALSE(IsFenced(sealed));
+  sealed.replies[NodeIdOf("c")] = {};
+  EXPECT_TRUE(IsFenced(sealed));
   sealed.replies[NodeIdOf("b")].vouches = false;
-  EXPECT_FALSE(IsFenced(sealed, map));
+  EXPECT_FALSE(IsFenced(sealed));
+}
+
+TEST_F(Succession, OnlyAnEpochOfTwoMembersHasAWitness) {
+  sealed.placement.mergers = {{NodeIdOf("w"), Incarnation{1}, MachineIdOf("w")}};
+  Answer("a", 5);
+  Answer("w", 0);
+  EXPECT_FALSE(IsFenced(sealed));
+  sealed.placement.members.pop_back();
+  EXPECT_TRUE(IsFenced(sealed));
 }
 
 TEST_F(Succession, ADiskThatDoesNotVouchMayGiveTheEndButIsNoSecondCopy) {

@@ -97,6 +97,37 @@ TEST_F(ControlPlane, AnEmptyEtcdDoesNotCreateAShardAgainWhileItsNodesAreDown) {
   EXPECT_EQ(Read("k"), Values{"v"});
 }
 
+class TwoControllers : public Script {
+ protected:
+  TwoControllers() : Script({.shards = 1, .controllers = 2}) {}
+
+  void ExpectNoSecondClusterUnder(const std::string& controller) {
+    Put("k", "v");
+    world.RunFor(2s);
+    const std::vector<std::string> old_nodes = cluster.Nodes();
+    cluster.host("control-2").CutPower();
+    LoseEtcdAndAllPower(cluster);
+    Start(controller);
+    const std::string blank = cluster.Add(Role::kWrite);
+    for (const Role role : {Role::kWrite, Role::kMerge, Role::kMerge, Role::kBackup, Role::kBackup}) cluster.Add(role);
+    world.RunFor(1min);
+    EXPECT_EQ(client.Run(Get("k"), blank).error, "CLUSTERDOWN");
+
+    for (const std::string& name : old_nodes) Start(name);
+    EXPECT_EQ(Read("k"), Values{"v"});
+    EXPECT_EQ(world.counter("control.created"), 1);
+  }
+};
+
+// One of the two has led, and the other has not.
+TEST_F(TwoControllers, BlankNodesAndAnEmptyEtcdCreateNoSecondClusterUnderTheOne) {
+  ExpectNoSecondClusterUnder("control-1");
+}
+
+TEST_F(TwoControllers, BlankNodesAndAnEmptyEtcdCreateNoSecondClusterUnderTheOther) {
+  ExpectNoSecondClusterUnder("control-2");
+}
+
 TEST_F(ControlPlane, AnOldEtcdLosesNoWriteOfTheEpochsThatItForgot) {
   const auto image = cluster.etcd().Snapshot();
   Workload workload(cluster);

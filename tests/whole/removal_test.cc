@@ -54,7 +54,7 @@ TEST_F(Removal, ADeadNodeIsForgottenAsSoonAsItsCopiesAreMadeGood) {
 }
 
 // The write is on the owner and the backup. The backup then loses it unknowingly, so only the owner can tell.
-TEST_F(Removal, AnEpochChangeStillWaitsForAMemberThatIsBrieflyDown) {
+TEST_F(Removal, AnEpochChangeStillWaitsForADeadMember) {
   const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
   const sim::DiskImage image = cluster.host("backup-1").drive().Save();
   cluster.host(members[1]).CutPower();
@@ -66,7 +66,7 @@ TEST_F(Removal, AnEpochChangeStillWaitsForAMemberThatIsBrieflyDown) {
   Start(members[1]);
   world.RunFor(3s);
 
-  EXPECT_THAT(Refusal(members[0], 10s), HasSubstr("keep its disk"));
+  EXPECT_THAT(Refusal(members[0], 5min), HasSubstr("keep its disk"));
   Start(members[0]);
   EXPECT_EQ(Read("k"), Values{"v"});
 }
@@ -80,6 +80,8 @@ TEST_F(Removal, ADrainThatHasBegunIsNeverReportedAsRefused) {
   world.RunFor(3s);
   EXPECT_THAT(ask().value().progress, HasSubstr("two machines"));
   Start("backup-1");
+  world.RunFor(3s);
+  ASSERT_THAT(cluster.Salvage().value(), HasSubstr("loses nothing unless"));
   EXPECT_TRUE(Succeeded(cluster.Remove("write-2")));
 }
 
@@ -119,7 +121,9 @@ TEST_F(Removal, OneThatEtcdForgetsCanBeDoneAgain) {
   EXPECT_TRUE(Succeeded(cluster.Remove("write-2")));
 }
 
-TEST_F(Removal, AMachineThatNeverReturnsFromABlackoutIsWrittenOff) {
+TEST_F(Removal, AMachineThatNeverReturnsFromABlackoutGoesAfterASalvageThatLosesNothing) {
+  Put("{k}deep", "v");
+  HandOver();
   Put("k", "v");
   const std::string owner = cluster.OwnerOf("k");
   for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
@@ -127,8 +131,11 @@ TEST_F(Removal, AMachineThatNeverReturnsFromABlackoutIsWrittenOff) {
     if (name != owner) Start(name);
   }
   world.RunFor(1min);
-  EXPECT_THAT(Stuck(), HasSubstr(owner + " to come back or be removed"));
+  EXPECT_THAT(Stuck(), HasSubstr(owner + " to come back"));
+  EXPECT_THAT(Refusal(owner, 1min), HasSubstr("tercet salvage"));
+  EXPECT_THAT(cluster.Salvage().value(), HasSubstr("loses nothing unless"));
   EXPECT_TRUE(Succeeded(cluster.Remove(owner, 5s)));
+  EXPECT_EQ(Read("{k}deep"), Values{"v"});
   EXPECT_EQ(Read("k"), Values{"v"});
 }
 

@@ -57,7 +57,6 @@ Result<> LaunchTercet(const Layout& layout, Member& member) {
   const auto add = [&](std::initializer_list<std::string> words) { command.insert(command.end(), words); };
   if (member.is_node()) {
     add({"node", "--name", member.name, "--role", member.role, "--machine", member.name});
-    add({"--data", layout.DataPath(member)});
     for (const Address& controller : layout.Controllers()) add({"--control", ToString(controller)});
   } else {
     add({"control", "--shards", std::to_string(layout.shards), "--expected-nodes", std::to_string(layout.first_nodes)});
@@ -65,7 +64,8 @@ Result<> LaunchTercet(const Layout& layout, Member& member) {
       if (other.role == kEtcd) add({"--etcd", layout.Url(other.address())});
     }
   }
-  add({"--listen", ToString(member.address()), "--secret-file", layout.SecretPath()});
+  add({"--data", layout.DataPath(member), "--listen", ToString(member.address()), "--secret-file",
+       layout.SecretPath()});
   if (layout.tls) {
     add({"--tls-cert-file", layout.CertPath(member.name), "--tls-key-file", layout.KeyPath(member.name)});
     add({"--tls-ca-file", layout.CertPath(kAuthority)});

@@ -99,7 +99,7 @@ std::string StuckOn(const Outlook& outlook, ShardId id) {
   if (std::string words = shard.waiting_for(); !words.empty()) return words;
   if (!outlook.acting) return "";
   if (!record.active && !outlook.shards.blank_allowed() && !shard.salvage) {
-    return "etcd and the nodes that are up know nothing of it: start the nodes that are down, or remove them";
+    return "etcd and the nodes that are up know nothing of it: start the nodes that are down";
   }
   if (!serves && record.proposal && (shard.attempts > 2 || outlook.now - shard.proposed_at > kSlowChange)) {
     return fmt::format("{} to open epoch {}", outlook.roster.NameOf(record.proposal->next.owner().node),

@@ -34,7 +34,7 @@ class BackupNode final : public RoleService, public Backend, LogListener {
     });
   }
 
-  Logs* logs() override { return &logs_; }
+  Logs& logs() override { return logs_; }
   Backend* backend() override { return this; }
 
   void Describe(NodeReport& report) override {

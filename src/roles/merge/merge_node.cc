@@ -6,12 +6,15 @@
 namespace tercet {
 namespace {
 
-class MergeNode final : public RoleService {
+class MergeNode final : public RoleService, LogListener {
  public:
   MergeNode(NodeContext& node, std::shared_ptr<FileStore> durable)
-      : holder_(node.runtime, node.settings, node.peers, node.map(), std::move(durable), [](ShardId) {}) {
+      : holder_(node.runtime, node.settings, node.peers, node.map(), std::move(durable), [](ShardId) {}),
+        logs_(node.runtime, node.settings, node.peers, node.map(), node.identity, *this) {
     ServeRecalls(node.peers, holder_);
   }
+
+  Logs& logs() override { return logs_; }
 
   void Describe(NodeReport& report) override {
     report.deep = holder_.load();
@@ -19,7 +22,10 @@ class MergeNode final : public RoleService {
   }
 
  private:
+  void OnNews() override {}
+
   Holder holder_;
+  Logs logs_;  // Hold no record: the node is only a witness of seals.
 };
 
 }  // namespace

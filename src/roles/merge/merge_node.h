@@ -4,7 +4,7 @@
 
 namespace tercet {
 
-// A merge node: it holds deep files, takes hand-offs and does the heavy merges. It has no log and no clients.
+// A merge node: it holds deep files, takes hand-offs and does the heavy merges. It has no clients.
 Result<std::unique_ptr<RoleService>> MakeMergeNode(NodeContext& node);
 
 }  // namespace tercet

@@ -42,7 +42,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
         ticker_(node.runtime, kTick, [this] { Tick(); }),
         period_(node.runtime, kPeriod, [this] { traffic_.EndPeriod(kPeriod); }) {}
 
-  Logs* logs() override { return &logs_; }
+  Logs& logs() override { return logs_; }
   Backend* backend() override { return this; }
 
   void OnMapChanged(const std::vector<ShardId>& changed) override {

@@ -116,6 +116,7 @@ Result<> Cluster::Start(const std::string& name) {
                                  .secret = kSecret,
                                  .shards = shape_.shards,
                                  .expected_nodes = shape_.writes + shape_.merges + shape_.backups,
+                                 .has_data_folder = true,
                                  .settings = shape_.settings})
                   .map(own);
   }

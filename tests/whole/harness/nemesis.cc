@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kSupervisionInterval = 50ms;
 // A status may be a second old, and rest on reports that are older still.
 constexpr Duration kStatusLag = 3s;
+constexpr Duration kGoneForGoodAfter = 20s;
 
 }  // namespace
 
@@ -48,6 +49,28 @@ void Nemesis::Heal() {
   }
   leaving_.insert(removed_.begin(), removed_.end());
   RepeatRemovals();
+  world_.After(kGoneForGoodAfter, life_.Bind([this] { SalvageWithoutLoss(); }));
+}
+
+// A shard that has lost a machine for good while another of its nodes restarted needs an operator's word that the
+// restart was on the true disk. It was, as only one disk is lost at a time, so the checker still allows no loss.
+void Nemesis::SalvageWithoutLoss() {
+  cluster_.admin().Status(life_.Bind([this](const Result<std::string>& text) {
+    world_.After(kStatusLag, life_.Bind([this] { SalvageWithoutLoss(); }));
+    if (!text) return;
+    const nlohmann::json stuck = nlohmann::json::parse(*text).at("stuck_shards");
+    const auto needs_only_the_word = [this](const nlohmann::json& shard) {
+      const auto cause = shard.at("waiting_for").get<std::string>();
+      return std::ranges::any_of(leaving_, [&](const std::string& gone) {
+        return removed_.contains(gone) && (cause.find("a salvage loses nothing") != std::string::npos ||
+                                           cause.find("know nothing of it") != std::string::npos);
+      });
+    };
+    if (stuck.empty() || !std::all_of(stuck.begin(), stuck.end(), needs_only_the_word)) return;
+    world_.Log("the operator salvages");
+    ++struck_["fault.salvaged_without_loss"];
+    cluster_.admin().Salvage([](const auto& /*report*/) {});
+  }));
 }
 
 // After etcd has gone backward, status may list a removed node again, at any time. An operator would remove it again.

@@ -80,6 +80,7 @@ class Nemesis {
   void WatchHealth();
   void ContinueRemoval();
   void RepeatRemovals();
+  void SalvageWithoutLoss();
 
   Cluster& cluster_;
   sim::World& world_;

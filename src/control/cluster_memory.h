@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "control/state/records.h"
+#include "runtime/runtime.h"
+
+namespace tercet::control {
+
+// Which cluster this controller serves, kept outside etcd, so that an emptied etcd and blank nodes can't pass for a new
+// cluster. A cluster is remembered only once some node carries its id: before that it can't have taken a write.
+class ClusterMemory {
+ public:
+  // With `durable`, the memory outlasts the process.
+  ClusterMemory(Runtime& runtime, Registry& registry, bool durable);
+
+  // Blocks. Then it learns the cluster from etcd, also while another controller leads.
+  Result<> Open();
+
+  const std::optional<ClusterRecord>& cluster() const { return cluster_; }
+  // Blocks if the cluster is news.
+  void Remember(const ClusterRecord& cluster);
+
+ private:
+  void AskEtcd();
+
+  Runtime& runtime_;
+  Registry& registry_;
+  const bool durable_;
+  std::optional<ClusterRecord> cluster_;
+  Lifetime life_;
+};
+
+}  // namespace tercet::control

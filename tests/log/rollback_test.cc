@@ -1,0 +1,99 @@
+// etcd forgets an epoch that has taken writes, and a partition hides that epoch's members from the next proposal.
+
+#include "log/rig.h"
+
+namespace tercet {
+namespace {
+
+class Rollback : public LogTest {
+ protected:
+  void Split(std::string_view some, std::string_view others) {
+    for (const char one : some) {
+      for (const char other : others) world.Partition(host(one), host(other));
+    }
+  }
+
+  // The proposal must wait for the partition to heal, and then go on from the forgotten epoch.
+  void ExpectNoFork(std::string_view members, const Placement& remembered) {
+    const char owner = members.front();
+    const Placement next = Propose(members, remembered);
+    world.RunFor(3s);
+    ASSERT_EQ(PhaseAt(owner), ShardPhase::kSealing);
+    world.HealAll();
+    world.RunFor(3s);
+    Activate(next);
+    EXPECT_EQ(node(owner).shown, Texts{"forgotten"});
+  }
+
+  Placement ForgetAnEpochAfterOneOfTwoMembers() {
+    Placement first = Change("ab", {});
+    Split("ac", "bd");
+    Change("ac", first);
+    EXPECT_TRUE(Write('a', "forgotten"));
+    return first;
+  }
+};
+
+TEST_F(Rollback, TheWitnessOfTwoMembersTellsOfTheForgottenEpoch) {
+  ExpectNoFork("bd", ForgetAnEpochAfterOneOfTwoMembers());
+}
+
+TEST_F(Rollback, OneOfTwoMembersIsNotEnoughWithoutTheWitness) {
+  const Placement first = ForgetAnEpochAfterOneOfTwoMembers();
+  Split("w", "bd");
+  ExpectNoFork("bd", first);
+}
+
+TEST_F(Rollback, TheWitnessRemembersThroughAPowerCut) {
+  const Placement first = Change("ab", {});
+  Split("acd", "be");
+  Change("cd", first);
+  ASSERT_TRUE(Write('c', "forgotten"));
+  for (const char name : {'a', 'w'}) host(name).CutPower();
+  host('a').drive().Wipe();
+  for (const char name : {'a', 'w'}) Boot(name);
+  world.Heal(host('a'), host('b'));
+  ExpectNoFork("be", first);
+}
+
+// etcd made the second epoch active, but its owner never heard so, and the third took over from its other members.
+TEST_F(Rollback, AnOwnerThatOpenedAnEpochCannotSayThatNothingFollowedIt) {
+  const Placement first = Change("abc", {});
+  const Placement second = Propose("dec", first);
+  ASSERT_EQ(PhaseAt('d'), ShardPhase::kOpened);
+  Split("abd", "ce");
+  Change("ec", second);
+  ASSERT_TRUE(Write('e', "forgotten"));
+  ExpectNoFork("ab", first);
+}
+
+TEST_F(Rollback, AProposalThatNeverOpenedNeedsOnlyItsOwnersWord) {
+  const Placement first = Change("abc", {});
+  for (const char name : {'d', 'e'}) host(name).CutPower();
+  Propose("ade", first);
+  ASSERT_EQ(PhaseAt('a'), ShardPhase::kSealing);
+  Change("abc", first);
+}
+
+TEST_F(Rollback, ARestartedOwnerCannotSayThatItNeverOpenedAnEpoch) {
+  const Placement first = Change("abc", {});
+  for (const char name : {'d', 'e'}) host(name).CutPower();
+  Propose("ade", first);
+  host('a').Kill();
+  Boot('a');
+  Propose("abc", first);
+  world.RunFor(3s);
+  EXPECT_EQ(PhaseAt('a'), ShardPhase::kSealing);
+}
+
+TEST_F(Rollback, AWitnessForgetsProposalsOnceALaterEpochServes) {
+  const Placement second = Change("ac", Change("ab", {}));
+  ASSERT_EQ(node('w').logs.store().memory(0).proposals.size(), 1U);
+  node('w').map.shards[0] = {second};
+  world.RunFor(2s);
+  EXPECT_TRUE(node('w').logs.store().memory(0).proposals.empty());
+  EXPECT_EQ(node('w').logs.store().memory(0).active, second);
+}
+
+}  // namespace
+}  // namespace tercet
