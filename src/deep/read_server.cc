@@ -10,7 +10,11 @@ namespace {
 
 constexpr uint64_t kReplyBytes = 8 * kMiB;  // Only an answer that travels alone may be larger.
 constexpr size_t kKeysPerJob = 16;          // Few enough that one request's disk reads run side by side.
-constexpr size_t kMaxDiskJobs = 16384;      // Past this, reads that need the disk are refused.
+// Past this many unsent bytes for one asker, large replies are refused. Those of a pipeline of large values would
+// otherwise pile up until the link is reset.
+constexpr uint64_t kMostBacklogBytes = 32 * kMiB;
+constexpr uint64_t kSmallReplyBytes = 256 * kKiB;
+constexpr size_t kMaxDiskJobs = 16384;  // Past this, reads that need the disk are refused.
 
 uint64_t SizeOf(const Answer& answer) {
   uint64_t bytes = 0;
@@ -31,6 +35,7 @@ struct ReadServer::Request {
   std::vector<DeepAnswer> answers;
   std::atomic<uint64_t> reply_bytes = 0;
   size_t jobs = 0;
+  NodeId asker{};
   Responder<DeepQueries> respond;
 
   bool full() const { return reply_bytes.load(std::memory_order_relaxed) > kReplyBytes; }
@@ -47,18 +52,19 @@ struct ReadServer::Request {
 };
 
 ReadServer::ReadServer(Runtime& runtime, Peers& peers, RemoteReader& remote, Hooks hooks)
-    : runtime_(runtime), remote_(remote), hooks_(std::move(hooks)) {
-  peers.Serve<DeepQueries>(life_.Bind([this](const Process&, DeepQueries message, Responder<DeepQueries> respond) {
+    : runtime_(runtime), peers_(peers), remote_(remote), hooks_(std::move(hooks)) {
+  peers.Serve<DeepQueries>(life_.Bind([this](const Process& from, DeepQueries message, Responder<DeepQueries> respond) {
     if (message.queries.size() > DeepQueries::kMaxQueries) {
       respond(Fail(Code::kInvalid, "too many queries in one message"));
       return;
     }
-    Serve(std::move(message.queries), std::move(respond));
+    Serve(from.node, std::move(message.queries), std::move(respond));
   }));
 }
 
-void ReadServer::Serve(std::vector<DeepQuery> queries, Responder<DeepQueries> respond) {
+void ReadServer::Serve(NodeId asker, std::vector<DeepQuery> queries, Responder<DeepQueries> respond) {
   const auto request = std::make_shared<Request>();
+  request->asker = asker;
   request->queries = std::move(queries);
   request->trees.resize(request->queries.size());
   request->answers.resize(request->queries.size());
@@ -114,7 +120,12 @@ void ReadServer::Reply(Request& request) {
     const std::optional<Error>& error = request.answers[i].error;
     if (error && IsDiskFault(*error)) hooks_.on_failure(request.queries[i].shard);
   }
-  std::exchange(request.respond, {})(std::move(request.answers));
+  Result<std::vector<DeepAnswer>> reply = std::move(request.answers);
+  if (request.reply_bytes > kSmallReplyBytes && peers_.Backlog(request.asker) > kMostBacklogBytes) {
+    runtime_.Count("deep.replies_refused");
+    reply = Fail(Code::kOverloaded, "too many answers are waiting to be sent");
+  }
+  std::exchange(request.respond, {})(std::move(reply));
 }
 
 void ReadServer::Read(DeepQuery query, AnswerCallback done) {

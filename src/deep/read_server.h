@@ -24,13 +24,14 @@ class ReadServer {
  private:
   struct Request;
 
-  void Serve(std::vector<DeepQuery> queries, Responder<DeepQueries> respond);
+  void Serve(NodeId asker, std::vector<DeepQuery> queries, Responder<DeepQueries> respond);
   void ReadFromDisk(const std::shared_ptr<Request>& request, std::vector<size_t> indexes);
   void Reply(Request& request);
   void Conclude(DeepQuery query, Result<Answer> answer, AnswerCallback done);
   Result<Answer> ReadFromMemory(const Tree& tree, const Query& query);
 
   Runtime& runtime_;
+  Peers& peers_;
   RemoteReader& remote_;
   Hooks hooks_;
   size_t disk_jobs_ = 0;

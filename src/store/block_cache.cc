@@ -15,9 +15,17 @@ namespace {
 
 constexpr uint64_t kMaxStripes = 32;
 constexpr uint64_t kMinStripeBytes = 4 * kMiB;  // Leaves room for the root of a very large table.
-constexpr uint64_t kOverheadBytes = 256;  // Of a block's place in the queue, map slot, frame header and alignment.
-constexpr uint64_t kGuideAgeFactor = 16;  // An unused guide stays this many times as long as unused data.
+constexpr uint64_t kPaddingBytes = 128;         // Allocated with a block: its frame's header, alignment and owner.
+constexpr uint64_t kEntryBytes = 160;           // Its place in the queue and the map.
+constexpr uint64_t kGuideAgeFactor = 16;        // An unused guide stays this many times as long as unused data.
 constexpr uint64_t kAdmitOneIn = 8;
+
+// The allocator has four sizes for each doubling, and a data block is just over a power of two.
+uint64_t Cost(const Bytes& block) {
+  const uint64_t bytes = block.size() + kPaddingBytes;
+  const uint64_t step = std::bit_floor(bytes) / 4;
+  return (bytes + step - 1) / step * step + kEntryBytes;
+}
 
 struct KeyHash {
   using is_avalanching = void;
@@ -74,7 +82,6 @@ class alignas(64) BlockCache::Stripe {
     uint64_t bytes = 0;
   };
 
-  static uint64_t Cost(const Bytes& block) { return block.size() + kOverheadBytes; }
   bool Fits(const Bytes& block) const { return data_.bytes + guides_.bytes + Cost(block) <= budget_; }
   uint64_t Age(const Queue& queue) const { return inserts_ - queue.places.front().queued_at + 1; }
 

@@ -85,5 +85,26 @@ TEST_F(Reads, AnswersTooLargeForOneReplyAllArrive) {
   EXPECT_EQ(rig_.world.counter("peer.message_too_large"), 0U);
 }
 
+TEST_F(Reads, AFloodOfLargeAnswersDoesNotPileUpOnTheLink) {
+  ASSERT_TRUE(rig_.HandOff({{Rig::Key(0), std::string(4 * kMiB, 'v')}}));
+  rig_.world.SlowHost(rig_.host("m1"), {.bytes_per_second = 200 * kMiB});
+  size_t most = 0;
+  int ended = 0;
+  for (int i = 0; i < 30; ++i) {
+    reader_({.keys = {Rig::Key(0)}}, rig_.committed().covered, UINT64_MAX, [&](const Result<Answer>& answer) {
+      EXPECT_TRUE(answer);
+      ++ended;
+    });
+  }
+  ASSERT_TRUE(rig_.world.RunUntil(
+      [&] {
+        most = std::max(most, rig_.node("m1").peers->Backlog(NodeIdOf("w1")));
+        return ended == 30;
+      },
+      10s));
+  EXPECT_LE(most, 44 * kMiB);
+  EXPECT_GT(rig_.world.counter("deep.replies_refused"), 0U);
+}
+
 }  // namespace
 }  // namespace tercet::deep

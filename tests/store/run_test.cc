@@ -146,7 +146,7 @@ TEST(Search, RefusesAnAnswerPastTheLimit) {
 
 TEST(BlockCache, KeepsGuidesAndHotDataThroughAStreamOfData) {
   BlockCache cache(kMiB);
-  const Bytes block(std::string(4096, 'b'));
+  const Bytes block(std::string(3900, 'b'));
   for (uint64_t i = 0; i < 50; ++i) cache.Insert({1, i}, BlockCache::Class::kGuide, block);
   for (uint64_t i = 0; i < 20000; ++i) {
     cache.Insert({2, i}, BlockCache::Class::kData, block);
@@ -155,6 +155,12 @@ TEST(BlockCache, KeepsGuidesAndHotDataThroughAStreamOfData) {
   }
   for (uint64_t i = 0; i < 50; ++i) EXPECT_TRUE(cache.Find({1, i}));
   EXPECT_FALSE(cache.Find({2, 1}));
+}
+
+TEST(BlockCache, ChargesABlockWhatTheAllocatorGivesIt) {
+  BlockCache cache(kMiB);
+  cache.Insert({1, 0}, BlockCache::Class::kData, Bytes(std::string(4100, 'b')));
+  EXPECT_GT(cache.bytes(), 5 * kKiB);
 }
 
 TEST(BlockCache, TakesFewOffersOnceFullButSoonTakesARepeatedOne) {
@@ -169,7 +175,7 @@ TEST(BlockCache, TakesFewOffersOnceFullButSoonTakesARepeatedOne) {
 
 TEST(BlockCache, LetsDataReplaceGuidesThatAreNoLongerUsed) {
   BlockCache cache(kMiB);
-  const Bytes block(std::string(4096, 'b'));
+  const Bytes block(std::string(3900, 'b'));
   for (uint64_t i = 0; i < 1000; ++i) cache.Insert({1, i}, BlockCache::Class::kGuide, block);
   for (uint64_t i = 0; i < 20000; ++i) cache.Insert({2, i}, BlockCache::Class::kData, block);
   EXPECT_TRUE(cache.Find({2, 20000 - 150}));
