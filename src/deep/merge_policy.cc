@@ -35,17 +35,6 @@ uint64_t DeadBytes(const RunInfo& run) {
   return bytes;
 }
 
-// What a merge of everything would free if each newer entry replaced an average one of the oldest run.
-uint64_t PossibleGarbage(std::span<const RunInfo> runs) {
-  const RunInfo& oldest = runs.back();
-  const uint64_t entry_bytes = oldest.LiveBytes() / std::max<uint64_t>(oldest.entries, 1);
-  uint64_t bytes = DeadBytes(oldest);
-  for (const RunInfo& run : runs.first(runs.size() - 1)) {
-    bytes += run.LiveBytes() + DeadBytes(run) + run.tombstones * entry_bytes;
-  }
-  return bytes;
-}
-
 // Takes the deadest files first, since they free the most for each byte moved.
 void ChooseReclaim(std::span<const RunInfo> inputs, MergePlan& plan) {
   std::vector<ValueFileUse> uses;
@@ -100,9 +89,9 @@ bool WorthSettling(const ShardShape& shape, double garbage) {
 
 std::optional<MergePlan> PlanFullMerge(const ShardShape& shape) {
   if (!AllFree(shape, 0, shape.runs.size())) return std::nullopt;
-  const uint64_t bytes = PossibleGarbage(shape.runs);
-  const double garbage = Ratio(bytes, shape.runs.back().LiveBytes());
-  if (shape.runs.size() > 1 && garbage >= kMaxGarbage && bytes >= kLeastGarbageBytes) {
+  const Bulk bulk = BulkOf(shape);
+  const double garbage = Ratio(bulk.garbage_bytes, bulk.settled_bytes);
+  if (shape.runs.size() > 1 && garbage >= kMaxGarbage && bulk.garbage_bytes >= kLeastGarbageBytes) {
     // Bounded, because a young shard has a huge ratio and little to lose. A plain cap would make ties, and starve some.
     return Plan(shape, 0, shape.runs.size(), 2 * garbage / (1 + garbage));
   }
@@ -160,7 +149,20 @@ Bulk& Bulk::operator+=(const Bulk& other) {
   return *this;
 }
 
-Bulk BulkOf(std::span<const RunInfo> runs) { return {1, runs.size(), runs.back().LiveBytes(), PossibleGarbage(runs)}; }
+// An overwrite is taken to free its own size, and a tombstone an average entry of the oldest run. The sample of keys
+// says little of the few that have large values, so all of those count as overwrites: their merge costs only a pointer.
+Bulk BulkOf(const ShardShape& shape) {
+  const RunInfo& oldest = shape.runs.back();
+  const uint64_t entry_bytes = oldest.LiveBytes() / std::max<uint64_t>(oldest.entries, 1);
+  Bulk bulk{1, shape.runs.size(), oldest.LiveBytes(), DeadBytes(oldest)};
+  for (size_t i = 0; i + 1 < shape.runs.size(); ++i) {
+    const RunInfo& run = shape.runs[i];
+    const auto growth = static_cast<uint64_t>(static_cast<double>(run.table.bytes) * (1 - shape.overwriting[i]));
+    bulk.settled_bytes += growth;
+    bulk.garbage_bytes += run.LiveBytes() - growth + DeadBytes(run) + run.tombstones * entry_bytes;
+  }
+  return bulk;
+}
 
 double Strain(const Bulk& bulk, uint64_t least_bytes) {
   const double garbage = Ratio(bulk.garbage_bytes, std::max(bulk.settled_bytes, least_bytes));

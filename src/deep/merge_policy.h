@@ -17,10 +17,11 @@ inline constexpr size_t kSlowAtRuns = 24;
 inline constexpr size_t kStopAtRuns = 40;
 
 struct ShardShape {
-  std::span<const RunInfo> runs;  // All of the manifest's, newest first.
-  std::vector<bool> free;         // For each: its files are here, and no other merge has it.
-  Duration idle{0};               // Since the last hand-off.
-  Duration settle_after{0};       // The idle time after which less garbage is worth a merge.
+  std::span<const RunInfo> runs;    // All of the manifest's, newest first.
+  std::vector<bool> free;           // For each: its files are here, and no other merge has it.
+  std::vector<double> overwriting;  // For each: its OverwritingShare, or 1 if that is not known.
+  Duration idle{0};                 // Since the last hand-off.
+  Duration settle_after{0};         // The idle time after which less garbage is worth a merge.
 };
 
 struct MergePlan {
@@ -36,14 +37,14 @@ struct MergePlan {
 struct Bulk {
   size_t shards = 0;
   size_t runs = 0;
-  uint64_t settled_bytes = 0;  // Live in the oldest runs.
+  uint64_t settled_bytes = 0;  // What full merges would surely keep.
   uint64_t garbage_bytes = 0;  // What full merges might free.
 
   Bulk& operator+=(const Bulk& other);
 };
 
 // Requires: there is a run.
-Bulk BulkOf(std::span<const RunInfo> runs);
+Bulk BulkOf(const ShardShape& shape);
 
 // How far a node's levels are out of shape, in space or in runs. Up to 0 they are in shape, and 1 is the bound.
 // Fewer settled bytes than `least_bytes` count as that many, since a small tree's garbage harms nobody.

@@ -32,6 +32,7 @@ Merger::Merger(HolderParts& parts, ShardId shard, const Manifest& committed, Tas
       committed_(committed),
       on_change_(std::move(on_change)),
       proposer_(parts, shard, committed),
+      overwrites_(parts.runtime, parts.store, shard, [this] { on_change_(); }),
       admitted_at_(parts.runtime.Now()) {
   parts_.merges.Join(shard_, *this);
 }
@@ -134,14 +135,17 @@ uint64_t Merger::debt_bytes() const {
 
 void Merger::Replan() {
   planned_at_ = parts_.runtime.Now();
-  ShardShape shape{committed_.runs, {}, planned_at_ - admitted_at_, 2 * parts_.settings.hand_off_after};
+  ShardShape shape{committed_.runs, {}, {}, planned_at_ - admitted_at_, 2 * parts_.settings.hand_off_after};
   runs_here_ = 0;
-  for (const RunInfo& run : committed_.runs) {
+  overwrites_.ForgetAllBut(shape.runs);
+  for (const RunInfo& run : shape.runs) {
     const bool here = AllSound(*parts_.store, shard_, run.Files());
     runs_here_ += here ? 1 : 0;
-    shape.free.push_back(here && !InUse(run.table.id));
+    const std::optional<double> share = overwrites_.ShareOf(shape.runs.subspan(shape.free.size()));
+    shape.overwriting.push_back(share.value_or(1));
+    shape.free.push_back(here && share && !InUse(run.table.id));
   }
-  bulk_ = runs_here_ > 0 && runs_here_ == committed_.runs.size() ? BulkOf(committed_.runs) : Bulk();
+  bulk_ = runs_here_ > 0 && runs_here_ == committed_.runs.size() ? BulkOf(shape) : Bulk();
   plans_.clear();
   if (planned_at_ >= no_merge_before_ && !Replaced()) plans_ = PlanMerges(shape);
   if (!plans_.empty()) parts_.merges.OnPlansChanged();

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "deep/overwrites.h"
 #include "deep/proposer.h"
 
 namespace tercet::deep {
@@ -55,6 +56,7 @@ class Merger final : private MergePool::Client {
   const Manifest& committed_;
   Task on_change_;
   Proposer proposer_;
+  Overwrites overwrites_;
   std::optional<RunInfo> offer_;
   bool admitted_ = false;  // The offer's files are being pulled, or are here.
   Instant offered_at_;

@@ -6,6 +6,8 @@ namespace tercet::deep {
 namespace {
 
 constexpr Duration kKeepReplacedFor = 2s;  // Longer than a request may wait.
+// A tree that keeps a merge's inputs on the disk goes sooner, unless it is being read.
+constexpr Duration kKeepUnreadFor = 200ms;
 constexpr size_t kMaxReplaced = 32;
 
 }  // namespace
@@ -30,7 +32,7 @@ void Trees::Adopt(const Manifest& manifest, Instant now) {
     tree->runs.push_back(std::move(*run));
   }
   // Trees with the same `covered` give the same answers, so the inputs of a merge can go at once.
-  if (sound_ && newest_->mark.covered != manifest.covered) replaced_.push_front({newest_, now + kKeepReplacedFor});
+  if (sound_ && newest_->mark.covered != manifest.covered) replaced_.push_front({newest_, now, now});
   if (replaced_.size() > kMaxReplaced) replaced_.pop_back();
   newest_ = std::move(tree);
   sound_ = true;
@@ -51,7 +53,14 @@ Result<std::shared_ptr<const Run>> Trees::OpenRun(const RunInfo& info) const {
 }
 
 bool Trees::Expire(Instant now) {
-  return std::erase_if(replaced_, [now](const Replaced& old) { return old.until <= now; }) > 0;
+  for (Replaced& old : replaced_) {
+    if (std::exchange(old.read, false)) old.read_at = now;
+  }
+  const auto in_newest = [this](const auto& run) { return Contains(newest_->runs, run); };
+  return std::erase_if(replaced_, [&](const Replaced& old) {
+           return now - old.since >= kKeepReplacedFor ||
+                  (now - old.read_at >= kKeepUnreadFor && !std::ranges::all_of(old.tree->runs, in_newest));
+         }) > 0;
 }
 
 void Trees::Clear() {
@@ -65,7 +74,9 @@ Result<std::shared_ptr<const Tree>> Trees::Find(LogIndex oldest, LogIndex newest
   if (!newest_) return Fail(Code::kUnavailable, "this node does not have all of the shard's files");
   if (sound_ && fits(*newest_)) return newest_;
   for (const Replaced& old : replaced_) {
-    if (fits(*old.tree)) return old.tree;
+    if (!fits(*old.tree)) continue;
+    old.read = true;
+    return old.tree;
   }
   if (newest_->mark.covered > newest) return Fail(Code::kStale, "the deep levels have moved past this read");
   return Fail(Code::kUnavailable, "this node's files of the shard are behind or damaged");

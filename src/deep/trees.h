@@ -42,7 +42,9 @@ class Trees {
  private:
   struct Replaced {
     std::shared_ptr<const Tree> tree;
-    Instant until;
+    Instant since;
+    Instant read_at;
+    mutable bool read = false;  // Since the last Expire.
   };
 
   Result<std::shared_ptr<const Run>> OpenRun(const RunInfo& info) const;

@@ -78,6 +78,10 @@ struct Found {
 };
 Result<Found> Search(std::span<const Entry> newest, const Runs& runs, const Query& query, bool keep_tombstones, Io io);
 
+// Blocks. About what share of the bytes of the first run's table has keys that a later run of `runs` has too. It tries
+// a few dozen keys on their filters.
+Result<double> OverwritingShare(const Runs& runs);
+
 // The row for a state that came from a batch. `row.key` is left empty.
 Result<Row> RowOf(std::string_view state, bool keys_only);
 

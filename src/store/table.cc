@@ -50,6 +50,26 @@ Result<Bytes> Table::Block(FramePlace extent, BlockKind kind, Allowance& allowan
   return block;
 }
 
+Result<std::string> Table::KeyNear(uint64_t offset, Allowance& allowance) const {
+  std::string key;
+  // Finds the first child of a guide that ends past `offset`, or else its last.
+  const auto child_of = [&](const Bytes& guide) -> Result<FramePlace> {
+    BlockCursor cursor;
+    FramePlace child;
+    bool sound = cursor.Open(guide.view());
+    while (sound && child.offset + child.bytes <= offset && (sound = cursor.Next()) && cursor.valid()) {
+      std::string_view value = cursor.value();
+      sound = TakeExtent(value, child);
+      key = cursor.key();
+    }
+    if (!sound) return file_->Damage("a block is malformed");
+    return child;
+  };
+  auto child = Root(allowance).and_then(child_of);
+  if (child && child->bytes > 0) child = Block(*child, BlockKind::kIndex, allowance).and_then(child_of);
+  return child.map([&](FramePlace /*data*/) { return std::move(key); });
+}
+
 Result<Bytes> Table::ReadBlock(FramePlace extent, BlockKind kind, Allowance& allowance) const {
   if (!file_->Holds(extent.offset, extent.bytes)) return file_->Damage("an index points outside the file");
   if (auto spent = allowance.Spend(extent.bytes); !spent) return Fail(spent.error());

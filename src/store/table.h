@@ -21,6 +21,8 @@ class Table {
   // The bytes may not outlive the table.
   Result<Bytes> Root(Allowance& allowance) const;
   Result<Bytes> Block(FramePlace extent, BlockKind kind, Allowance& allowance) const;
+  // The last key of the data block at `offset` in the file, or of one next to it. Empty if there are no keys.
+  Result<std::string> KeyNear(uint64_t offset, Allowance& allowance) const;
 
  private:
   static constexpr uint64_t kUnread = UINT64_MAX;

@@ -176,7 +176,7 @@ TEST(Flow, AFullDiskKeepsRoomForTheLogAndRecovers) {
   drive.faults().capacity_bytes = 3 * kMiB;
   ASSERT_TRUE(rig.AwaitHandOff());
 
-  ASSERT_TRUE(rig.HandOff(rig.Values(1000, 1000, 1000)));
+  ASSERT_TRUE(rig.HandOff(rig.Values(0, 1400, 1000)));
   uint64_t most_used = 0;
   rig.world.RunUntil(
       [&] {

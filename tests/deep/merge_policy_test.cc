@@ -17,7 +17,7 @@ RunInfo RunOf(uint64_t bytes, uint64_t tombstones = 0) {
 }
 
 ShardShape ShapeOf(const std::vector<RunInfo>& runs, Duration idle = 0s) {
-  return {runs, std::vector<bool>(runs.size(), true), idle, 60s};
+  return {runs, std::vector<bool>(runs.size(), true), std::vector<double>(runs.size(), 1), idle, 60s};
 }
 
 struct Costs {
