@@ -61,7 +61,7 @@ void RemoteReader::Dispatch(std::shared_ptr<Pending> read) {
   const Instant now = runtime_.Now();
   if (now >= read->deadline) {
     runtime_.Count("deep.reads_unanswered");
-    Finish(*read, Fail(Code::kUnavailable, fmt::format("no node with the files of shard {} answers", query.shard)));
+    Finish(*read, Fail(WhyUnanswered(*read)));
     return;
   }
   const uint32_t number = ++read->attempt;
@@ -85,16 +85,34 @@ void RemoteReader::Dispatch(std::shared_ptr<Pending> read) {
   flush_.Request();
 }
 
+bool RemoteReader::Answering(NodeId node, Duration within) const {
+  const auto answered = answered_at_.find(node);
+  return answered != answered_at_.end() && runtime_.Now() - answered->second < within;
+}
+
+Error RemoteReader::WhyUnanswered(const Pending& read) const {
+  const ShardId shard = read.query.shard;
+  if (read.met_overload || std::ranges::any_of(read.overdue, [this](NodeId node) { return !peers_.Suspected(node); }))
+    return {Code::kOverloaded, fmt::format("the nodes with the files of shard {} can't keep up with reads", shard)};
+  return {Code::kUnavailable, fmt::format("no node with the files of shard {} answers", shard)};
+}
+
 std::optional<NodeId> RemoteReader::Choose(const Pending& read, const ReadRoute& route, Instant now) const {
   constexpr int kSlow = 1;
   constexpr int kNotKnownWhole = 2;
   constexpr int kSuspected = 4;
   std::optional<NodeId> best;
   int best_penalty = 0;
+  // When all holders are busy, a place in a second one's queue only makes every queue longer.
+  const bool queued =
+      std::ranges::any_of(read.overdue, [this](NodeId node) { return Answering(node, kHedgeBusyAfter); });
   const auto consider = [&](NodeId node, int penalty) {
     if (best && best_penalty <= penalty) return;
     if (node == peers_.self().node || Contains(read.overdue, node) || Contains(read.refused, node)) return;
-    if (const auto slow = slow_until_.find(node); slow != slow_until_.end() && slow->second > now) penalty += kSlow;
+    if (const auto slow = slow_until_.find(node); slow != slow_until_.end() && slow->second > now) {
+      if (queued) return;
+      penalty += kSlow;
+    }
     if (peers_.Suspected(node)) penalty += kSuspected;
     if (best && best_penalty <= penalty) return;
     best = node;
@@ -118,7 +136,8 @@ void RemoteReader::WaitForNextRound(std::shared_ptr<Pending> read) {
   runtime_.After(kRoundPause, life_.Bind([this] {
     for (auto& waiting : std::exchange(next_round_, {})) {
       waiting->refused.clear();
-      if (runtime_.Now() - waiting->overdue_since >= kAskAgainAfter) waiting->overdue.clear();
+      if (runtime_.Now() - waiting->overdue_since >= kAskAgainAfter)
+        std::erase_if(waiting->overdue, [this](NodeId node) { return !Answering(node, kAskAgainAfter); });
       if (waiting->done) Dispatch(std::move(waiting));
     }
   }));
@@ -136,7 +155,8 @@ void RemoteReader::Send(NodeId node, std::vector<Attempt> attempts) {
     const std::vector<Attempt> asked = std::exchange(*sent, {});
     if (answers) answered_at_[node] = runtime_.Now();
     if (!answers || answers->size() != asked.size()) {
-      answers = std::vector<DeepAnswer>(asked.size(), {.error = Error{Code::kUnavailable, {}}});
+      const bool late = !answers && answers.error().code == Code::kTimeout && !peers_.Suspected(node);
+      answers = std::vector<DeepAnswer>(asked.size(), {.error = Error{late ? Code::kOverloaded : Code::kUnavailable}});
     }
     for (size_t i = 0; i < asked.size(); ++i) OnAnswer(node, asked[i], std::move((*answers)[i]));
   }));
@@ -177,6 +197,7 @@ void RemoteReader::OnAnswer(NodeId node, const Attempt& attempt, DeepAnswer answ
     Finish(read, Fail(std::move(*answer.error)));
   } else if (answer.error || (!read.query.query.range && answer.answer.rows.size() != read.query.query.keys.size())) {
     read.refused.push_back(node);
+    read.met_overload |= answer.error && answer.error->code == Code::kOverloaded;
   } else {
     Finish(read, std::move(answer.answer));
   }

@@ -26,7 +26,7 @@ class RemoteReader {
   RemoteReader(Runtime& runtime, Peers& peers, const ClusterMap& map, Duration timeout);
 
   void SetRoute(ShardId shard, ReadRoute route) { routes_[shard] = std::move(route); }
-  // May answer before it returns. Fails with kOverloaded when very many reads are waiting.
+  // May answer before it returns. Fails with kOverloaded when very many reads are waiting, or holders are up and late.
   void Read(DeepQuery query, AnswerCallback done);
 
  private:
@@ -36,6 +36,7 @@ class RemoteReader {
     Instant deadline;
     uint32_t attempt = 0;  // Only the latest attempt starts another.
     bool alone = false;
+    bool met_overload = false;
     std::vector<NodeId> overdue;  // Asked, and silent so far.
     Instant overdue_since;        // For the last of them.
     std::vector<NodeId> refused;  // In this round.
@@ -53,6 +54,8 @@ class RemoteReader {
   };
 
   void Dispatch(std::shared_ptr<Pending> read);
+  bool Answering(NodeId node, Duration within) const;
+  Error WhyUnanswered(const Pending& read) const;
   std::optional<NodeId> Choose(const Pending& read, const ReadRoute& route, Instant now) const;
   void WaitForNextRound(std::shared_ptr<Pending> read);
   void Send(NodeId node, std::vector<Attempt> attempts);

@@ -61,7 +61,8 @@ void FedTop::Read(LogIndex position, Query query, Instant deadline, AnswerCallba
   snapshot->Read([&runtime = runtime_, self = std::weak_ptr(self_), query = std::move(query), deadline,
                   done = std::move(done)](Result<Answer> answer) mutable {
     if (answer || answer.error().code == Code::kInvalid) return done(std::move(answer));
-    Error error{Code::kUnavailable, "the slot's data can't be read now: " + answer.error().message};
+    Error error{answer.error().code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
+                "the slot's data can't be read now: " + answer.error().message};
     if (runtime.Now() >= deadline) return done(Fail(std::move(error)));
     runtime.Count("top.read_repeated");
     runtime.After(

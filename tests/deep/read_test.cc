@@ -77,6 +77,28 @@ TEST_F(Reads, TheQueriesOfOneTurnShareMessages) {
   EXPECT_EQ(sizes, (std::vector<size_t>{DeepQueries::kMaxQueries, 300 - DeepQueries::kMaxQueries}));
 }
 
+TEST_F(Reads, WhenEveryHolderIsSlowAReadIsNotSentToAllAgainAndAgain) {
+  int asked = 0;
+  for (const char* name : {"m1", "b1"}) {
+    rig_.StartPuppet(name).peers->Serve<DeepQueries>([&](const Process&, const DeepQueries& message, auto respond) {
+      const size_t count = message.queries.size();
+      asked += static_cast<int>(count);
+      rig_.world.After(600ms, [count, respond = std::move(respond)]() mutable {
+        respond(std::vector<DeepAnswer>(count, {.answer = {std::vector<Row>(1)}}));
+      });
+    });
+  }
+  rig_.world.RunFor(2s);
+  int answered = 0;
+  for (int i = 0; i < 1000; ++i) {
+    reader_({.keys = {Rig::Key(i)}}, 0, UINT64_MAX, [&](const Result<Answer>& answer) { answered += answer ? 1 : 0; });
+    rig_.world.RunFor(10ms);
+  }
+  rig_.world.RunFor(1s);
+  EXPECT_EQ(answered, 1000);
+  EXPECT_LT(asked, 2000);
+}
+
 TEST_F(Reads, AnswersTooLargeForOneReplyAllArrive) {
   Writes writes;
   for (int i = 0; i < 20; ++i) writes[Rig::Key(i)] = std::string(4 * kMiB, static_cast<char>('a' + i));

@@ -17,6 +17,9 @@ class Debt : public Script {
 
   void SetUp() override {
     Script::SetUp();
+    RunUpDebt();
+  }
+  void RunUpDebt() {
     cluster.host("merge-1").StallPool(Pool::kCopy, true);
     for (int i = 0; Write(); ++i) ASSERT_LT(i, 100);
   }
@@ -50,6 +53,44 @@ TEST_F(Debt, AChangeOfEpochDoesNotMakeWaitingWritesLookLikeAnOutage) {
   world.RunFor(5s);
   ASSERT_GT(cluster.PlacementOf("k").epoch, epoch);
   for (const auto& outcome : outcomes) ASSERT_THAT(outcome->value().error, testing::StartsWith("OVERLOADED"));
+}
+
+// The brake lets go at any moment of their wait, and the DEL must then wait for the SET to commit.
+TEST_F(Debt, AWriteAdmittedAtTheEndOfItsWaitIsNotTakenForAnOutage) {
+  const std::string owner = cluster.OwnerOf("k");
+  for (Duration wait = 0ms; wait < 1500ms; wait += 50ms) {
+    world.RunFor(1s);
+    for (const char* member : {"write-1", "write-2", "backup-1"}) cluster.host(member).drive().faults().delay = 40ms;
+    const auto outcomes = {Begin(client, Set("k", "v"), owner), Begin(client, Del({"k"}), owner)};
+    world.RunFor(wait);
+    cluster.host("merge-1").StallPool(Pool::kCopy, false);
+    world.RunFor(5s);
+    for (const auto& outcome : outcomes) ASSERT_THAT(outcome->value().error, testing::AnyOf("", "OVERLOADED"));
+    for (const char* member : {"write-1", "write-2", "backup-1"}) cluster.host(member).drive().faults().delay = 0ms;
+    RunUpDebt();
+  }
+}
+
+using SlowHolders = Script;
+
+TEST_F(SlowHolders, AnUpdateWhoseLookupIsLateIsRefusedAsOverloadAndFencesNothing) {
+  Put("{k}old", "deep");
+  HandOver();
+  world.ForceChaos("deep.read_on_worker", true);
+  for (const Role role : {Role::kMerge, Role::kBackup}) {
+    for (const std::string& holder : cluster.Nodes(role)) cluster.host(holder).StallPool(Pool::kRead, true);
+  }
+  const std::string owner = cluster.OwnerOf("k");
+  std::vector outcomes{Begin(client, Del({"{k}old"}), owner)};
+  for (int i = 0; i < 4000; ++i) {
+    outcomes.push_back(Begin(client, Set("{k}new", std::to_string(i)), owner));
+    world.RunFor(1ms);
+  }
+  world.RunFor(1s);
+  EXPECT_EQ(outcomes.front()->value().error, "OVERLOADED");
+  for (const auto& outcome : outcomes) ASSERT_THAT(outcome->value().error, testing::AnyOf("", "OVERLOADED"));
+  EXPECT_EQ(outcomes.back()->value().error, "");
+  EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
 }  // namespace

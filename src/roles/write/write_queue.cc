@@ -43,7 +43,7 @@ void WriteQueue::Update(Slot slot, Query reads, Decide decide, Ticket ticket) {
 }
 
 void WriteQueue::Enqueue(Pending pending) {
-  pending.deadline = context_.node.runtime.Now() + context_.node.settings.request_timeout;
+  pending.deadline = Deadline();
   pending.bytes = kPendingOverhead + pending.batch.size();
   context_.queued_bytes += pending.bytes;
   gate_.push_back(std::move(pending));
@@ -140,7 +140,7 @@ void WriteQueue::AdvanceSlot(Slot slot) {
     --locked_slots_;
     return;
   }
-  batches_.WhenCommitted(slot, queue.front().deadline, lookups_.Bind([this, slot](const Result<>& committed) {
+  batches_.WhenCommitted(slot, Deadline(), lookups_.Bind([this, slot](const Result<>& committed) {
     if (!committed) return OnLookedUp(slot, 1, {}, Fail(committed.error()));
     LookUp(slot, kWritesPerLookup);
   }));
@@ -160,7 +160,8 @@ void WriteQueue::LookUp(Slot slot, size_t most_writes) {
   auto done = lookups_.Bind([this, slot, count, keys = query.keys](Result<Answer> answer) mutable {
     OnLookedUp(slot, count, std::move(keys), std::move(answer));
   });
-  lookup_(std::move(query), queue.front().deadline, std::move(done));
+  // With only what the wait for the debt has left of a write's time, any hitch would look like an outage.
+  lookup_(std::move(query), Deadline(), std::move(done));
 }
 
 void WriteQueue::OnLookedUp(Slot slot, size_t count, std::vector<std::string> keys, Result<Answer> answer) {
@@ -172,6 +173,8 @@ void WriteQueue::OnLookedUp(Slot slot, size_t count, std::vector<std::string> ke
     if (count > 1) return LookUp(slot, 1);
     Refuse(queue.front(), answer.error());
     queue.pop_front();
+  } else if (!answer && answer.error().code == Code::kOverloaded) {
+    for (const Pending& pending : std::exchange(queue, {})) Refuse(pending, answer.error());
   } else if (!answer) {
     const Error error{Code::kUnavailable, answer.error().message};
     for (const Pending& pending : std::exchange(queue, {})) Refuse(pending, error);
