@@ -73,6 +73,32 @@ TEST_F(Backup, ARebuildInASurgeEndsAndDelaysNoWrite) {
   EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
+// Old log is read record by record, which on a busy disk is slower than it is written.
+TEST_F(Backup, ALongRebuildReplaysNoLog) {
+  StoreHistory();
+  Surge(1s);
+  Wipe("backup-1");
+  Start("backup-1");
+  const uint64_t replayed = world.counter("log.records_replayed");
+  Surge(1s);
+  for (int second = 0; second < 30 && !Listed(); ++second) Surge(1s);
+  EXPECT_EQ(Client(cluster, Source::kBackup).Run(Prefix("hot"), "backup-1").keys.size(), 64U);
+  EXPECT_EQ(world.counter("log.records_replayed"), replayed);
+  EXPECT_TRUE(EveryAnswerRight(cluster));
+}
+
+TEST_F(Backup, AShortRebuildDoesNotWaitForAHandOff) {
+  Put("k", "deep");
+  HandOver();
+  cluster.host(cluster.OwnerOf("k")).StallPool(Pool::kFlush, true);
+  Put("{k}new", "only in the log");
+  Wipe("backup-1");
+  Start("backup-1");
+  EXPECT_EQ(Client(cluster, Source::kBackup).Insist(MGet({"k", "{k}new"}), 3s, "backup-1").found,
+            (Values{"deep", "only in the log"}));
+  EXPECT_TRUE(EveryAnswerRight(cluster));
+}
+
 TEST_F(Backup, AFrozenOneIsReportedAndHoldsUpNeitherWritesNorTheLog) {
   Put("k", "v");
   cluster.host("backup-1").Pause(true);

@@ -1,5 +1,6 @@
 #include "roles/backup/backup_shard.h"
 
+#include <algorithm>
 #include <functional>
 
 namespace tercet {
@@ -20,14 +21,29 @@ BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& 
       log_(log),
       tops_(tops),
       holder_(holder),
-      top_(node.runtime, tops, shard, log, holder.Reader(shard), nullptr),
       asking_readers_(node.runtime, std::bind_front(&BackupShard::AskAndRead, this)),
       proved_readers_(node.runtime, std::bind_front(&BackupShard::ReadOrRedirect, this)),
-      caught_up_(node.runtime.Now()) {}
+      caught_up_(node.runtime.Now()),
+      skipped_(!holder.Covered(shard)) {
+  StartTop();
+  if (skipped_) top_->top().Forget(log.follower()->opening().index());
+}
+
+void BackupShard::StartTop() { top_.emplace(node_.runtime, tops_, shard_, log_, holder_.Reader(shard_), nullptr); }
+
+void BackupShard::ReplayIfStillSkipped() {
+  const std::optional<LogIndex> covered = holder_.Covered(shard_);
+  const Follower& follower = *log_.follower();
+  if (!covered || follower.commit() == 0) return;
+  skipped_ = false;
+  if (std::max(*covered, follower.covered()) >= top_->top().floor()) return;
+  node_.runtime.Count("backup.skipped_log_replayed");
+  StartTop();
+}
 
 bool BackupShard::whole() {
   const std::optional<LogIndex> covered = holder_.Covered(shard_);
-  return covered && *covered >= top_.top().floor();
+  return covered && *covered >= top_->top().floor();
 }
 
 void BackupShard::Ask() {
@@ -60,37 +76,38 @@ void BackupShard::AskAndRead(Query query, Instant deadline, AnswerCallback done)
 
 void BackupShard::ReadAt(LogIndex position, Query query, AnswerCallback done) {
   if (!readable_ || !whole()) return done(Fail(Moved()));
-  top_.Read(position, std::move(query), node_.runtime.Now() + kPatience, std::move(done));
+  top_->Read(position, std::move(query), node_.runtime.Now() + kPatience, std::move(done));
 }
 
 void BackupShard::ReadOrRedirect(Query query, Instant deadline, AnswerCallback done) {
-  top_.Read(proof_->position, std::move(query), deadline, [done = std::move(done)](Result<Answer> answer) mutable {
+  top_->Read(proof_->position, std::move(query), deadline, [done = std::move(done)](Result<Answer> answer) mutable {
     if (!answer && answer.error().code != Code::kInvalid) answer = Fail(Moved());
     done(std::move(answer));
   });
 }
 
 void BackupShard::OnNewEpoch() {
-  top_.Repair();
+  top_->Repair();
   log_.follower()->SetReadable(readable_);
   if (!asking_.empty()) Ask();
 }
 
 void BackupShard::OnTreeChanged() {
-  if (const auto covered = holder_.Covered(shard_)) top_.top().Forget(*covered);
+  if (const auto covered = holder_.Covered(shard_)) top_->top().Forget(*covered);
 }
 
 void BackupShard::Tick() {
   const Instant now = node_.runtime.Now();
   Follower& follower = *log_.follower();
+  if (skipped_) ReplayIfStillSkipped();
   OnTreeChanged();
   // With no tree under it, or none in sight, what the deep levels already cover is only a burden.
-  if (!whole() || tops_.bytes() > node_.settings.debt_limit_bytes * 2) top_.top().Forget(follower.covered());
-  top_.Tick();
+  if (!whole() || tops_.bytes() > node_.settings.debt_limit_bytes * 2) top_->top().Forget(follower.covered());
+  top_->Tick();
   log_.Pump();
   if (!asking_.empty()) asking_.Expire(now, Moved());
 
-  const bool caught_up = follower.commit() != 0 && top_.applied() >= follower.commit();
+  const bool caught_up = follower.commit() != 0 && top_->applied() >= follower.commit();
   if (caught_up || follower.commit() == 0) caught_up_ = now;
   readable_ = whole() && !node_.leaving && (caught_up || (readable_ && lag() < kMostLag));
   follower.SetReadable(readable_);
@@ -101,7 +118,7 @@ void BackupShard::Redirect() {
   asking_readers_.Flush();
   proved_readers_.Flush();
   asking_.FailAll(Moved());
-  top_.FailWaiting(Moved());
+  top_->FailWaiting(Moved());
 }
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "deep/holder.h"
 #include "roles/fed_top.h"
@@ -11,6 +12,9 @@ namespace tercet {
 
 // A shard on one of its backups: a top that follows the log, over the deep files that the holder mirrors.
 // It answers only while the two together are a whole tree.
+//
+// One that joins with no files skips the older log, since hand-offs will most likely have covered it by the time that
+// the files are here. Replaying it for all shards at once would keep each of them behind for the whole copy.
 class BackupShard {
  public:
   // Requires: the log has a follower.
@@ -36,6 +40,8 @@ class BackupShard {
     LogIndex position = 0;  // Covers all that was acknowledged or read before `asked`.
   };
 
+  void StartTop();
+  void ReplayIfStillSkipped();
   bool whole();
   void Ask();
   void AskAndRead(Query query, Instant deadline, AnswerCallback done);
@@ -47,12 +53,13 @@ class BackupShard {
   ShardLog& log_;
   Tops& tops_;
   Holder& holder_;
-  FedTop top_;
+  std::optional<FedTop> top_;  // Never empty.
   ReadBatcher asking_readers_;
   ReadBatcher proved_readers_;
 
   bool readable_ = false;
   Instant caught_up_;
+  bool skipped_;  // Its top lacks the log from before it joined, and it has answered nothing.
   std::optional<Proof> proof_;
   Instant last_asked_;
   uint64_t questions_ = 0;
