@@ -7,6 +7,8 @@ namespace {
 
 // What a merged byte earns at a strain of one half.
 constexpr double kGear = 0.5;
+// About where the strain settles. Gearing from less would let hand-offs slow down for as long as it takes to get there.
+constexpr double kEngageAt = 0.5;
 
 }  // namespace
 
@@ -27,8 +29,9 @@ void Intake::Withdraw(ShardId shard) {
 
 void Intake::Tick(double strain, uint64_t merged_bytes) {
   // Credit is not saved: a tick at a slight strain earns enough to outlast a severe one.
-  if (strain_ <= 0 || credit_ > 0) credit_ = 0;
-  strain_ = strain;
+  const bool binding = engaged_ && (credit_ < 0 || !line_.empty());
+  if (!engaged_ || credit_ > 0) credit_ = 0;
+  engaged_ = strain >= kEngageAt || (binding && strain > 0);
   if (strain > 0 && strain < 1) credit_ += static_cast<double>(merged_bytes) * kGear * (1 - strain) / strain;
   while (!line_.empty() && open()) {
     const Waiting next = line_.front();

@@ -30,12 +30,12 @@ class Intake {
     uint64_t bytes = 0;
   };
 
-  bool open() const { return strain_ <= 0 || credit_ > 0; }
+  bool open() const { return !engaged_ || credit_ > 0; }
 
   Callback<ShardId> on_turn_;
   std::deque<Waiting> line_;  // Holds each shard at most once.
   std::set<ShardId> called_;
-  double strain_ = 0;
+  bool engaged_ = false;
   double credit_ = 0;  // One hand-off may take more than is left, and later ones wait until that is paid off.
 };
 

@@ -39,6 +39,19 @@ TEST_F(Gear, UnderStrainHandOffsFollowMergesInOrder) {
   EXPECT_THAT(called, ElementsAre(7, 3, 9, 7));
 }
 
+TEST_F(Gear, ItEngagesLateAndHoldsForAsLongAsHandOffsWait) {
+  intake.Tick(0.4, 0);
+  EXPECT_TRUE(intake.Ask(1, kGiB));
+  intake.Tick(0.5, 0);
+  EXPECT_FALSE(intake.Ask(2, kMiB));
+  intake.Tick(0.2, 0);
+  EXPECT_THAT(called, IsEmpty());
+  intake.Tick(0.2, kMiB);
+  EXPECT_THAT(called, ElementsAre(2));
+  intake.Tick(0.2, 0);
+  EXPECT_TRUE(intake.Ask(3, kGiB));
+}
+
 TEST_F(Gear, AtTheBoundNothingPassesUntilTheStrainIsGone) {
   intake.Tick(1, kGiB);
   EXPECT_FALSE(intake.Ask(1, 1));

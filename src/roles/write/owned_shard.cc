@@ -187,10 +187,6 @@ void OwnedShard::Drain(Callback<Result<>> done) {
   batches_.WhenCommitted(std::nullopt, Deadline(), std::move(done));
 }
 
-uint64_t OwnedShard::debt_bytes() const {
-  return top_ ? std::max(top_->top().bytes(), context_.logs.store().bytes(shard_)) : 0;
-}
-
 void OwnedShard::TrimLogSoon() {
   if (!top_ || replaying_ || top_->top().offer()) return;
   if (context_.logs.store().bytes(shard_) > top_->top().bytes() * 5 / 4) top_->top().HandOverSoon();

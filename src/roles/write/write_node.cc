@@ -163,8 +163,12 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
 
   void MeasureDebt() {
     debt_bytes_ = 0;
-    for (const OwnedShard* shard : shards_) debt_bytes_ += shard->debt_bytes();
-    admission_.Update(node_.runtime.Now(), debt_bytes_);
+    uint64_t log_bytes = 0;
+    for (const OwnedShard* shard : shards_) {
+      debt_bytes_ += shard->debt_bytes();
+      log_bytes += shard->log_bytes();
+    }
+    admission_.Update(node_.runtime.Now(), debt_bytes_, log_bytes);
     context_.saturated = !tops_.has_room() || logs_.store().wal().backlog_bytes() > kMostLogBacklogBytes;
   }
 
