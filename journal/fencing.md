@@ -50,7 +50,7 @@ earlier entries and a round. Under load the empty batch shares a sync that happe
 Its first run did find one. A proposal that is not known to be active counts as fenced once its owner says that it never
 activated it. In the model the other two members had committed the active record while the owner's disk still lacked it,
 so the owner's answer was wrong and history forked. The code was safe, because a seal waits for the owner's own sync, but
-I had not known that the shortcut rested on that. The model now has it as a rule of its own, `NO_SYNC_AT_SEAL`.
+I had not known that the shortcut rested on that. The shortcut later turned out to be wrong in another way too; see below.
 
 I expected a counterexample from letting empty disks vouch, and there is none with one fault: waiting for every member
 already covers it. Vouching matters only when two disks are lost, which a script tests.
@@ -81,7 +81,7 @@ proposals. With three it is not. etcd makes epoch 2 active, its owner never hear
 members. etcd then forgets both. Epoch 4 learns of 2, takes its owner's word that it never served, and forks from epoch 1. No
 seed had found it in over 100,000; it showed while writing out why any two proposals intersect. The owner now speaks alone
 only for an epoch that it never reported as opened. `models/rollback.pml` has no records, and so has room for the third
-proposal: it finds both forks.
+proposal: it finds both forks, and no error in 55 million states as built.
 
 **Writing off a dead member.** `tercet remove` used to stand in for a dead member's answer after 20 s. If another member ran on an
 old image, writes were lost silently. Ways to detect an image were considered and none is sound: inode numbers and birth times

@@ -51,4 +51,5 @@ before anyone can tell whether they are fully copied. These were reasoned about,
 | Keep it listed, and mark it *written off* after 20 s down | Chosen. Seals stop waiting for it, the removal ends only when all is copied, and a node that returns drains as usual |
 
 What is left: if another member runs on an image of its own disk, taken during its last process, writing off the one node
-that knows better loses the writes since. Nothing can detect that.
+that knows better loses the writes since. Nothing can detect that. So the choice was later reversed in favour of the first
+option, with a report that says when nothing is lost: see [fencing](fencing.md#four-holes-and-what-closing-them-cost).

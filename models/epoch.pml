@@ -5,6 +5,9 @@
  * on an intact disk, an empty one or an old image, or etcd forgetting that epoch 2 became active. A message is a step
  * that can happen at any later time or never, so delay, loss and reordering need no channels.
  *
+ * The witness of an epoch of two members is left to rollback.pml. Without it this model allows more, so here etcd forgets
+ * only the successor of an epoch of three.
+ *
  * A record is named by the epoch that made it and its index. Each -DNO_... flag takes one rule out, and must produce
  * a counterexample; `models/check` runs them all.
  */
@@ -122,13 +125,11 @@ inline seal(e, old, n) {
 #endif
     node[n].sealedBy = node[n].sealedBy | BIT(e);
 
-#ifndef NO_SYNC_AT_SEAL
     if  /* the other two can commit without the owner's disk, so an owner syncs all that it has sent */
     :: n == epoch[old].owner && IN(epoch[old].original, n) && epoch[old].open > 0 ->
        for (i : epoch[old].open .. epoch[old].last) { node[n].synced[old] = node[n].synced[old] | BIT(i) }
     :: else
     fi;
-#endif
     end = 0;
     for (i : 1 .. INDEXES - 1) { end = (IN(node[n].synced[old], i) -> i : end) }
     epoch[e].activated = epoch[e].activated | (end > epoch[old].open -> BIT(old) : 0);
@@ -155,7 +156,7 @@ inline seal(e, old, n) {
 #endif
 #define FENCED(e, old) (COUNT(HEARD(e, old).fresh) >= NEEDED(old) || \
     (ALL_ANSWERED(e, old) && COUNT(HEARD(e, old).vouching) >= NEEDED(old)) || \
-    (!IN(epoch[e].activated, old) && IN(HEARD(e, old).fresh, epoch[old].owner)))
+    (IN(HEARD(e, old).fresh, epoch[old].owner) && (epoch[old].open == 0 || ACKS(old, epoch[old].open) < 2)))
 
 inline decide(e) {
   atomic {
