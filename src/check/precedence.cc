@@ -43,6 +43,9 @@ class Precedence {
       LinkVersionsInLanes(accesses);
     }
     LinkLanes();
+    for (const auto& [earlier, later] : timeline_.barrier_orders) {
+      if (timeline_.steps[later].happened) graph_.Link(earlier, later);
+    }
     for (StepId step = 1; step < timeline_.steps.size(); ++step) LinkWritesSeenTogether(step);
     for (const auto& path : graph_.Solve(findings.room())) Report(path, findings);
     for (StepId id = 0; id < timeline_.steps.size(); ++id) {

@@ -28,9 +28,11 @@ std::optional<Slot> SlotOf(const Operation& operation) {
   if (operation.kind != Kind::kScan) {
     return operation.keys.empty() ? std::nullopt : std::optional(tercet::SlotOf(operation.keys.front()));
   }
-  const std::string& from = operation.range.from;
-  const std::string_view shared(from.begin(), std::ranges::mismatch(from, operation.range.to).in1);
-  return TagOf(shared) ? std::optional(tercet::SlotOf(shared)) : std::nullopt;
+  const Range& range = operation.range;
+  const std::optional<std::string_view> tag = TagOf(range.from);
+  if (!tag || range.to.empty()) return std::nullopt;
+  const std::string through_tag(range.from.data(), tag->data() + tag->size() + 1);
+  return range.to <= Range::Prefix(through_tag).to ? std::optional(tercet::SlotOf(through_tag)) : std::nullopt;
 }
 
 const char* ScanFault(const Operation& scan) {
@@ -161,6 +163,11 @@ class Builder {
   void Add(const Operation& operation) {
     const std::optional<Slot> slot = SlotOf(operation);
     Step step = TimesOf(operation);
+    if (std::exchange(connection_, operation.connection) != operation.connection) {
+      lanes_.clear();
+      since_barrier_.clear();
+      barrier_ = kNone;
+    }
     if (slot && operation.connection != 0) step.lane = EnterLane(operation, *slot);
     if (!Matters(operation)) return;
     touched_.clear();
@@ -169,11 +176,21 @@ class Builder {
     } else {
       ListNamed(operation);
     }
-    if (slot || operation.source == Source::kOwner) return AddStep(step, touched_);
-    // A backup's scan across slots is atomic only within each.
-    std::map<Slot, std::vector<Access>> parts;
-    for (const Access& access : touched_) parts[tercet::SlotOf(timeline_.keys[access.key])].push_back(access);
-    for (const auto& part : parts) AddStep(step, part.second);
+    // A scan of an empty range is answered at once, so it orders nothing.
+    if (operation.connection != 0 && !touched_.empty()) OrderAgainstBarriers(step, !slot);
+    AddStep(step, touched_);
+  }
+
+  // A scan across slots is a barrier: it follows all that its connection sent earlier, and precedes all the rest.
+  void OrderAgainstBarriers(const Step& step, bool is_barrier) {
+    const StepId id = timeline_.steps.size();
+    if (barrier_ != kNone) timeline_.barrier_orders.emplace_back(barrier_, id);
+    if (is_barrier) {
+      for (const StepId earlier : std::exchange(since_barrier_, {})) timeline_.barrier_orders.emplace_back(earlier, id);
+      barrier_ = id;
+    } else if (step.happened) {
+      since_barrier_.push_back(id);
+    }
   }
 
   Step TimesOf(const Operation& operation) const {
@@ -187,7 +204,6 @@ class Builder {
   }
 
   uint32_t EnterLane(const Operation& operation, Slot slot) {
-    if (std::exchange(connection_, operation.connection) != operation.connection) lanes_.clear();
     Lane& lane = lanes_[slot];
     if (lane.number == kNone) lane.number = lane_count_++;
     if (IsRead(operation)) return lane.number;
@@ -251,7 +267,10 @@ class Builder {
   std::unordered_map<std::string_view, KeyId> key_ids_;
   std::vector<Access> touched_;
   uint64_t connection_ = 0;
-  std::map<Slot, Lane> lanes_;  // Of `connection_`.
+  // These three are of `connection_`.
+  std::map<Slot, Lane> lanes_;
+  StepId barrier_ = kNone;
+  std::vector<StepId> since_barrier_;
   uint32_t lane_count_ = 0;
 };
 

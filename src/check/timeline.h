@@ -68,6 +68,8 @@ struct Timeline {
   std::vector<Step> steps;
   std::vector<Access> accesses;               // By step, and then by key.
   std::vector<std::vector<AccessId>> by_key;  // Each starts with step 0's.
+  // Steps of one connection, the earlier first, of which one is a scan across slots.
+  std::vector<std::pair<StepId, StepId>> barrier_orders;
   // A write that was refused with a code that clients retry, and one that was accepted behind it.
   std::vector<std::pair<const Operation*, const Operation*>> overtakings;
 

@@ -141,12 +141,28 @@ TEST(Checker, CatchesHalfOfAWrite) {
                {MSet(0, 1, keys, "a").Uncertain(), MGet(2, 3, {"{t}x"}, {"a"}), MGet(4, 5, {"{t}y"}, {kAbsent})});
 }
 
-TEST(Checker, ScanOfAWriteNodeIsOneSnapshotAcrossShards) {
-  ExpectRight({MSet(1, 2, {"x"}, "1"), MSet(3, 4, {"y"}, "1"), Scan(0, 9, {"x"})});
-  ExpectBreach(Breach::kNotAtomic, {MSet(1, 2, {"x"}, "1"), MSet(3, 4, {"y"}, "1"), Scan(0, 9, {"y"})});
-  ExpectBreach(Breach::kNotAtomic,
-               {MSet(0, 9, {"x"}, "1"), MSet(0, 9, {"y"}, "1"), Scan(0, 9, {"x"}), Scan(0, 9, {"y"})});
-  ExpectRight({MSet(1, 2, {"x"}, "1"), MSet(3, 4, {"y"}, "1"), Scan(0, 9, {"y"}).From(Source::kBackup)});
+TEST(Checker, ScanOfAnyNodeIsOneSnapshotAcrossShards) {
+  for (const Source source : {Source::kOwner, Source::kBackup, Source::kLocal}) {
+    const Breach breach = source == Source::kLocal ? Breach::kStaleLocalRead : Breach::kNotAtomic;
+    const auto scan = [source](const char* key) { return Op(Scan(0, 9, {key}).From(source)); };
+    ExpectRight({MSet(1, 2, {"x"}, "1"), MSet(3, 4, {"y"}, "1"), scan("x")});
+    ExpectBreach(breach, {MSet(1, 2, {"x"}, "1"), MSet(3, 4, {"y"}, "1"), scan("y")});
+    ExpectBreach(breach, {MSet(0, 9, {"x"}, "1"), MSet(0, 9, {"y"}, "1"), scan("x"), scan("y")});
+  }
+}
+
+TEST(Checker, ScanAcrossShardsIsOrderedAgainstItsWholeConnection) {
+  ExpectBreach(Breach::kConnectionOrder, {Set(0, 5, "1").Sent(1), Scan(0, 5, {}).Sent(2)});
+  ExpectBreach(Breach::kConnectionOrder, {Scan(0, 5, {"k"}).Sent(1), Set(0, 5, "1").Sent(2)});
+  ExpectRight({Set(0, 5, "1").Sent(1).Uncertain(), Scan(0, 5, {}).Sent(2), Get(6, 7, "1")});
+  ExpectBreach(Breach::kStaleLocalRead, {Set(0, 1, "1"), Scan(2, 3, {"k"}).From(Source::kLocal).Sent(1),
+                                         Get(4, 5, kAbsent).From(Source::kLocal).Sent(2)});
+}
+
+TEST(Checker, PrefixOfATagIsOrderedAgainstItsSlotAlone) {
+  const Op scan = Scan(0, 5, {}, Range::Prefix("{t}")).Sent(2);
+  ExpectBreach(Breach::kConnectionOrder, {MSet(0, 5, {"{t}x"}, "1").Sent(1), scan});
+  ExpectRight({MSet(0, 5, {"x"}, "1").Sent(1), MSet(0, 1, {"{t}x"}, "1").Sent(3), scan, MGet(2, 3, {"x"}, {kAbsent})});
 }
 
 TEST(Checker, ScanIsCompleteAndOrderedUpToItsLimit) {
