@@ -18,16 +18,16 @@ std::vector<Command> Greeting(const std::string& password, check::Source reads) 
 
 }  // namespace
 
-Connection::Connection(Stage& stage, Runtime& runtime, const std::string& node, check::Source reads)
+Connection::Connection(Stage& stage, Runtime& runtime, std::string node, check::Source reads)
     : stage_(stage),
       runtime_(runtime),
-      address_(stage.AddressOf(node)),
+      node_(std::move(node)),
       greeting_(Greeting(stage.Password(), reads)),
       watchdog_(runtime, 1s, [this] { CheckSilence(); }) {}
 
 void Connection::Send(const Command& command, Callback<Reply> done) {
   if (!stream_) {
-    stream_ = runtime_.network().Connect(address_);
+    stream_ = runtime_.network().Connect(stage_.AddressOf(node_));
     stream_->SetHandler(this);
     for (const Command& each : greeting_) stream_->Write(EncodeCommand(each));
     greetings_due_ = greeting_.size();
@@ -48,14 +48,14 @@ size_t Connection::OnInput(const Bytes& input) {
     Result<Reply> reply = ParseReply(rest);
     if (!reply && reply.error().code == Code::kWouldBlock) break;
     if (!reply) {
-      stage_.Misfit(ToString(address_) + " does not speak RESP2");
+      stage_.Misfit(node_ + " does not speak RESP2");
     }
     if (greetings_due_ > 0) {
       if (--greetings_due_ == 0) stream_->Write(std::exchange(held_, {}));
       continue;
     }
     if (waiting_.empty()) {
-      stage_.Misfit(ToString(address_) + " sent a reply that nobody asked for: " + reply->ToString());
+      stage_.Misfit(node_ + " sent a reply that nobody asked for: " + reply->ToString());
     }
     Callback<Reply> done = std::move(waiting_.front());
     waiting_.pop_front();

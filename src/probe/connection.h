@@ -18,7 +18,7 @@ namespace tercet::probe {
 // and -NOTSENT for one that was still waiting for the answer to the greeting.
 class Connection : private StreamHandler {
  public:
-  Connection(Stage& stage, Runtime& runtime, const std::string& node, check::Source reads);
+  Connection(Stage& stage, Runtime& runtime, std::string node, check::Source reads);
 
   void Send(const Command& command, Callback<Reply> done);
   bool idle() const { return waiting_.empty(); }
@@ -31,7 +31,7 @@ class Connection : private StreamHandler {
 
   Stage& stage_;
   Runtime& runtime_;
-  const Address address_;
+  const std::string node_;
   const std::vector<Command> greeting_;
   std::unique_ptr<Stream> stream_;
   size_t greetings_due_ = 0;

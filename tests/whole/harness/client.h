@@ -17,7 +17,7 @@ class Seat : public Stage {
   Duration Now() override { return cluster_.world().Now().time_since_epoch(); }
   bool RunUntil(const std::function<bool()>& done, Duration limit) override;
   void RunFor(Duration duration) override { cluster_.world().RunFor(duration); }
-  Address AddressOf(const std::string& node) override { return Cluster::AddressOf(node); }
+  Address AddressOf(const std::string& node) override { return cluster_.AddressOf(node); }
   std::string NodeAt(const Address& address) override { return address.host; }
   std::string AnyServer() override;
   std::string Password() override { return ""; }

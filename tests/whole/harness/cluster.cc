@@ -12,7 +12,6 @@
 namespace tercet::whole {
 namespace {
 
-constexpr uint16_t kPort = 6380;
 constexpr const char* kSecret = "the secret of a simulated cluster";
 constexpr Duration kPollInterval = 250ms;
 // A status may be this old.
@@ -45,11 +44,13 @@ Shape Shape::Random(sim::Random& random) {
   settings.memtable_bytes = random.OneOf<uint64_t>({32, 64, 256}) * kKiB;
   settings.cache_bytes = random.OneOf<uint64_t>({32, 256, 4096}) * kKiB;
   settings.top_bytes = random.OneOf<uint64_t>({32, 256, 1024}) * kKiB;
-  settings.debt_limit_bytes = random.OneOf<uint64_t>({2, 16, 16}) * kMiB;
+  settings.debt_limit_bytes = random.OneOf<uint64_t>({256 * kKiB, 2 * kMiB, 16 * kMiB, 16 * kMiB});
   settings.large_value_bytes = random.OneOf<uint64_t>({64, 256, 1024});
   settings.log_segment_bytes = random.OneOf<uint64_t>({64, 256}) * kKiB;
   settings.backup_copies = random.OneOf<uint64_t>({1, 2, 2});
   settings.hand_off_after = random.OneOf<Duration>({200ms, 1s, 30s});
+  settings.copy_bytes_per_second = random.OneOf<uint64_t>({64 * kKiB, kGiB, kGiB, kGiB});
+  settings.merge_bytes_per_second = random.OneOf<uint64_t>({64 * kKiB, 0, 0, 0});
   settings.scrub_every = random.OneOf<Duration>({5s, 24h});
   return shape;
 }
@@ -57,10 +58,11 @@ Shape Shape::Random(sim::Random& random) {
 std::string Shape::ToString() const {
   return fmt::format(
       "{} shards, {} write, {} merge, {} backup ({} copies), {} control; KiB: memtable {}, cache {}, top {}, debt {}, "
-      "segment {}; large values from {}, hand-off after {} s",
+      "segment {}, copies {}/s, merges {}/s; large values from {}, hand-off after {} s",
       shards, writes, merges, backups, settings.backup_copies, controllers, settings.memtable_bytes / kKiB,
       settings.cache_bytes / kKiB, settings.top_bytes / kKiB, settings.debt_limit_bytes / kKiB,
-      settings.log_segment_bytes / kKiB, settings.large_value_bytes, Seconds(settings.hand_off_after));
+      settings.log_segment_bytes / kKiB, settings.copy_bytes_per_second / kKiB, settings.merge_bytes_per_second / kKiB,
+      settings.large_value_bytes, Seconds(settings.hand_off_after));
 }
 
 Cluster::Cluster(uint64_t seed, const Shape& shape) : shape_(shape), world_(seed), etcd_(world_) {
@@ -75,8 +77,6 @@ Cluster::Cluster(uint64_t seed, const Shape& shape) : shape_(shape), world_(seed
 Node* Cluster::node(const std::string& name) {
   return host(name).running() ? members_.at(name).node.lock().get() : nullptr;
 }
-
-Address Cluster::AddressOf(const std::string& name) { return {name, kPort}; }
 
 std::vector<std::string> Cluster::Nodes(std::optional<Role> role) const {
   std::vector<std::string> names;
@@ -98,18 +98,10 @@ Result<> Cluster::Start(const std::string& name) {
   const auto own = [&member](auto process) { member.host->Own(std::move(process)); };
   Result<> started;
   if (member.role) {
-    started = Node::Start(runtime, {.role = *member.role,
-                                    .name = name,
-                                    .machine = member.machine,
-                                    .listen = AddressOf(name),
-                                    .advertise = AddressOf(name),
-                                    .controllers = ControllerAddresses(),
-                                    .secret = kSecret,
-                                    .settings = shape_.settings})
-                  .map([&](std::shared_ptr<Node> node) {
-                    member.node = node;
-                    own(std::move(node));
-                  });
+    started = Node::Start(runtime, OptionsOf(name, AddressOf(name))).map([&](std::shared_ptr<Node> node) {
+      member.node = node;
+      own(std::move(node));
+    });
   } else {
     started = Controller::Start(runtime, etcd_.Connect(runtime, name),
                                 {.listen = AddressOf(name),
@@ -122,6 +114,19 @@ Result<> Cluster::Start(const std::string& name) {
   }
   if (!started) runtime.Halt("can't start: " + started.error().message);
   return started;
+}
+
+void Cluster::Relocate(const std::string& name) {
+  host(name).Kill();
+  ++members_.at(name).port;
+}
+
+sim::Host& Cluster::StartTwin(const std::string& name, const sim::DiskImage& image) {
+  const std::string host_name = fmt::format("twin-{}", ++enrolled_["twin"]);
+  sim::Host& twin = *(members_[host_name] = {.host = &world_.AddHost(host_name), .retired = true}).host;
+  twin.drive().Restore(image);
+  if (auto node = Node::Start(twin.Boot(), OptionsOf(name, AddressOf(host_name)))) twin.Own(std::move(*node));
+  return twin;
 }
 
 void Cluster::Stop(const std::string& name) {
@@ -204,9 +209,21 @@ std::string Cluster::Enroll(std::optional<Role> role) {
   return name;
 }
 
+NodeOptions Cluster::OptionsOf(const std::string& name, const Address& address) const {
+  return {.role = members_.at(name).role.value(),
+          .name = name,
+          .machine = MachineOf(name),
+          .listen = address,
+          .advertise = address,
+          .controllers = ControllerAddresses(),
+          .secret = kSecret,
+          .settings = shape_.settings};
+}
+
 std::vector<Address> Cluster::ControllerAddresses() const {
   std::vector<Address> addresses;
-  std::ranges::transform(controllers_, std::back_inserter(addresses), AddressOf);
+  addresses.reserve(controllers_.size());
+  for (const std::string& name : controllers_) addresses.push_back(AddressOf(name));
   return addresses;
 }
 

@@ -45,7 +45,7 @@ class Cluster {
   // Null while it does not run.
   Node* node(const std::string& name);
   const std::string& MachineOf(const std::string& name) const { return members_.at(name).machine; }
-  static Address AddressOf(const std::string& name);
+  Address AddressOf(const std::string& name) const { return {name, members_.at(name).port}; }
 
   // Leave out the nodes that have been retired.
   std::vector<std::string> Nodes(std::optional<Role> role = std::nullopt) const;
@@ -55,6 +55,10 @@ class Cluster {
   std::string Add(Role role);
   // Starts a node or a controller on whatever its disk now holds. If it still runs, kills it first.
   Result<> Start(const std::string& name);
+  // Kills a node. It will have another address when it next starts.
+  void Relocate(const std::string& name);
+  // Starts a second process under a node's name, on a new host whose disk holds `image`. The caller ends it.
+  sim::Host& StartTwin(const std::string& name, const sim::DiskImage& image);
   // Asks a node to leave, as SIGTERM does, and ends it once it has. Returns at once.
   void Stop(const std::string& name);
   // Switches a node off for good.
@@ -101,9 +105,11 @@ class Cluster {
     std::string machine;
     std::weak_ptr<Node> node;
     bool retired = false;
+    uint16_t port = 6380;
   };
 
   std::string Enroll(std::optional<Role> role);
+  NodeOptions OptionsOf(const std::string& name, const Address& address) const;
   std::vector<Address> ControllerAddresses() const;
 
   Shape shape_;

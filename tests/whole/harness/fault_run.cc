@@ -52,7 +52,9 @@ std::optional<Trouble> DemandRecovery(Cluster& cluster, Nemesis& nemesis, Worklo
 RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
   sim::Random random(~seed);
   const Shape shape = Shape::Random(random);
-  const Duration gap = random.OneOf<Duration>({300ms, 700ms, 1500ms});
+  // Some runs are slow and long, so that faults outlast the controller's graces and probations.
+  const int stretch = random.OneIn(10) ? 8 : 1;
+  const Nemesis::Pace pace{stretch * random.OneOf<Duration>({300ms, 700ms, 1500ms}), stretch * 4s};
   const bool strike_at_creation = random.OneIn(10);
   std::vector<std::string> faults = options.faults.value_or(DrawFaults(random));
   RunResult result{.details = fmt::format("seed {}: {}\nfaults: {}\n", seed, shape.ToString(), fmt::join(faults, ","))};
@@ -67,8 +69,8 @@ RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
   } else {
     cluster.world().SetChaos(chaos);
     Workload workload(cluster);
-    Nemesis nemesis(cluster, faults, gap, workload.hosts());
-    cluster.world().RunFor(options.length);
+    Nemesis nemesis(cluster, faults, pace, workload.hosts());
+    cluster.world().RunFor(stretch * options.length);
     cluster.world().SetChaos(false);
     nemesis.Heal();
     trouble = DemandRecovery(cluster, nemesis, workload);

@@ -31,6 +31,9 @@ std::span<const Nemesis::Fault> Nemesis::Faults() {
       {"blackout", &Nemesis::Blackout},
       {"restart", &Nemesis::Restart},
       {"pause", &Nemesis::Pause},
+      {"stall", &Nemesis::StallPool},
+      {"relocate", &Nemesis::Relocate},
+      {"twin", &Nemesis::StartTwin},
       {"isolate", &Nemesis::Isolate},
       {"split", &Nemesis::Split},
       {"cut-link", &Nemesis::CutLink},
@@ -49,6 +52,7 @@ std::span<const Nemesis::Fault> Nemesis::Faults() {
       {"etcd-old", &Nemesis::RollBackEtcd},
       {"add", &Nemesis::AddNode},
       {"remove", &Nemesis::RemoveNode},
+      {"ambush", &Nemesis::Ambush},
   });
   return kFaults;
 }
@@ -94,6 +98,31 @@ std::string Nemesis::Pause() {
   host.Pause(true);
   Later([&host] { host.Pause(false); });
   return host.name();
+}
+
+std::string Nemesis::StallPool() {
+  sim::Host& host = cluster_.host(AnyNode());
+  const Pool pool = random_.Pick(kPools);
+  host.StallPool(pool, true);
+  Later([&host, pool] { host.StallPool(pool, false); });
+  return host.name() + ", pool " + std::to_string(static_cast<int>(pool));
+}
+
+std::string Nemesis::Relocate() {
+  std::string node = AnyNode();
+  cluster_.Relocate(node);
+  return node;
+}
+
+// The twin may take the node's place, and its disk goes when it does, so this is a loss.
+std::string Nemesis::StartTwin() {
+  const std::string node = TakeLoss(true);
+  if (node.empty()) return "";
+  const bool cloned = random_.OneIn(2);
+  twin_ = &cluster_.StartTwin(node, cloned ? cluster_.host(node).drive().Save() : sim::DiskImage());
+  twinned_.insert(node);
+  Later([twin = twin_] { twin->CutPower(); });
+  return node + (cloned ? " on a copy of its disk" : " on an empty disk");
 }
 
 std::string Nemesis::Isolate() {
@@ -269,6 +298,24 @@ std::string Nemesis::RemoveNode() {
   if (!leaving_.empty() || !CanSpare(cluster_, node)) return "";
   leaving_.insert(node);
   return node;
+}
+
+// Lies in wait for a step of a move or a recovery, and strikes within a round trip of it.
+std::string Nemesis::Ambush() {
+  const char* step =
+      random_.OneOf({"control.proposed", "log.epoch_opened", "control.activated", "log.tail_fetched", "log.backfilled",
+                     "log.released", "deep.install_accepted", "deep.shards_released", "control.elected"});
+  StrikeWhenCounted(step, world_.counter(step), world_.Now() + 3 * pace_.gap);
+  return std::string("at the next ") + step;
+}
+
+void Nemesis::StrikeWhenCounted(std::string_view counter, uint64_t count, Instant deadline) {
+  if (world_.counter(counter) > count) {
+    ++struck_["fault.ambush_sprung"];
+    Strike();
+  } else if (world_.Now() < deadline) {
+    world_.After(250us, fault_life_.Bind([=, this] { StrikeWhenCounted(counter, count, deadline); }));
+  }
 }
 
 }  // namespace tercet::whole

@@ -20,15 +20,15 @@ std::vector<std::string> Nemesis::FaultNames() {
   return names;
 }
 
-Nemesis::Nemesis(Cluster& cluster, std::vector<std::string> faults, Duration gap, std::vector<sim::Host*> bystanders)
+Nemesis::Nemesis(Cluster& cluster, std::vector<std::string> faults, Pace pace, std::vector<sim::Host*> bystanders)
     : cluster_(cluster),
       world_(cluster.world()),
       random_(world_.random()),
       faults_(std::move(faults)),
-      gap_(gap),
+      pace_(pace),
       bystanders_(std::move(bystanders)),
       etcd_image_(cluster.etcd().Snapshot()) {
-  if (!faults_.empty()) world_.After(random_.Between(0s, gap_), fault_life_.Bind([this] { Strike(); }));
+  if (!faults_.empty()) world_.After(random_.Between(0s, pace_.gap), fault_life_.Bind([this] { KeepStriking(); }));
   Supervise();
 }
 
@@ -37,11 +37,13 @@ void Nemesis::Heal() {
   healed_ = true;
   fault_life_.Reset();
   world_.HealAll();
+  if (twin_ != nullptr) twin_->CutPower();
   cluster_.etcd().SetDown(false);
   cluster_.etcd().LoseReplies(0);
   for (const std::string& name : Processes()) {
     sim::Host& host = cluster_.host(name);
     host.Pause(false);
+    for (const Pool pool : kPools) host.StallPool(pool, false);
     host.CrashAtDiskCall(sim::Crash::kKill, 0);
     host.drive().faults() = {};
     cluster_.etcd().Isolate(name, false);
@@ -103,7 +105,9 @@ sim::Host& Nemesis::AnyHostBut(const sim::Host& host) {
 }
 
 // Some faults end before anyone notices, some in the middle of the failover, and some long after it.
-Duration Nemesis::AnyLength() { return random_.Between(0s, random_.OneOf<Duration>({50ms, 800ms, 800ms, 4s})); }
+Duration Nemesis::AnyLength() {
+  return random_.Between(0s, random_.OneOf<Duration>({50ms, 800ms, 800ms, pace_.longest}));
+}
 
 void Nemesis::Later(Task undo) { world_.After(AnyLength(), fault_life_.Bind(std::move(undo))); }
 
@@ -124,9 +128,13 @@ void Nemesis::Strike() {
     world_.Log("fault " + name + ": " + victim);
     ++struck_["fault." + name];
   }
+}
+
+void Nemesis::KeepStriking() {
+  Strike();
   // A second fault often lands in the few milliseconds of an epoch change.
-  const Duration gap = random_.Between(0s, random_.OneIn(3) ? 20ms : 3 * gap_);
-  world_.After(gap, fault_life_.Bind([this] { Strike(); }));
+  const Duration gap = random_.Between(0s, random_.OneIn(3) ? 20ms : 3 * pace_.gap);
+  world_.After(gap, fault_life_.Bind([this] { KeepStriking(); }));
 }
 
 void Nemesis::Supervise() {
@@ -136,6 +144,7 @@ void Nemesis::Supervise() {
     const Instant due = restart_at_.try_emplace(name, world_.Now() + (healed_ ? 0s : AnyLength())).first->second;
     if (world_.Now() >= due) Revive(name);
   }
+  if (twin_ != nullptr && twin_->running()) lost_disk_back_at_ = world_.Now();
   WatchHealth();
   ContinueRemoval();
   world_.After(kSupervisionInterval, life_.Bind([this] { Supervise(); }));
@@ -143,7 +152,8 @@ void Nemesis::Supervise() {
 
 void Nemesis::Revive(const std::string& name) {
   const std::string& reason = cluster_.host(name).halt_reason();
-  if (!reason.empty() && !unsound_disks_.contains(name) && unprovoked_halt_.empty()) {
+  const bool lost_to_twin = twinned_.contains(name) && reason.find("already running") != std::string::npos;
+  if (!reason.empty() && !lost_to_twin && !unsound_disks_.contains(name) && unprovoked_halt_.empty()) {
     unprovoked_halt_ = name + " halted: " + reason;
   }
   restart_at_.erase(name);

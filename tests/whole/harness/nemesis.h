@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <span>
@@ -19,8 +20,13 @@ class Nemesis {
  public:
   static std::vector<std::string> FaultNames();
 
-  // Draws from `faults`, about one in each `gap`. Partitions may also cut off `bystanders`.
-  Nemesis(Cluster& cluster, std::vector<std::string> faults, Duration gap, std::vector<sim::Host*> bystanders);
+  struct Pace {
+    Duration gap;      // About one fault strikes in this time.
+    Duration longest;  // No fault lasts longer.
+  };
+
+  // Draws from `faults`. Partitions may also cut off `bystanders`.
+  Nemesis(Cluster& cluster, std::vector<std::string> faults, Pace pace, std::vector<sim::Host*> bystanders);
 
   // Ends all faults and strikes no more. Removals that have begun go on.
   void Heal();
@@ -37,6 +43,7 @@ class Nemesis {
     std::string (Nemesis::*strike)();
   };
   static std::span<const Fault> Faults();
+  static constexpr std::array kPools = {Pool::kLog, Pool::kRead, Pool::kFlush, Pool::kMerge, Pool::kCopy};
 
   // In faults.cc.
   std::string Kill();
@@ -45,6 +52,9 @@ class Nemesis {
   std::string Blackout();
   std::string Restart();
   std::string Pause();
+  std::string StallPool();
+  std::string Relocate();
+  std::string StartTwin();
   std::string Isolate();
   std::string Split();
   std::string CutLink();
@@ -63,6 +73,8 @@ class Nemesis {
   std::string RollBackEtcd();
   std::string AddNode();
   std::string RemoveNode();
+  std::string Ambush();
+  void StrikeWhenCounted(std::string_view counter, uint64_t count, Instant deadline);
 
   std::vector<std::string> Processes() const;
   std::string AnyNode();
@@ -75,6 +87,7 @@ class Nemesis {
   std::string TakeLoss(bool noticeable);
 
   void Strike();
+  void KeepStriking();
   void Supervise();
   void Revive(const std::string& name);
   void WatchHealth();
@@ -86,7 +99,7 @@ class Nemesis {
   sim::World& world_;
   sim::Random& random_;
   const std::vector<std::string> faults_;
-  const Duration gap_;
+  const Pace pace_;
   const std::vector<sim::Host*> bystanders_;
   Counters struck_;
   bool healed_ = false;
@@ -95,6 +108,8 @@ class Nemesis {
   std::set<std::string> unsound_disks_;
   std::string unprovoked_halt_;
 
+  sim::Host* twin_ = nullptr;
+  std::set<std::string> twinned_;
   std::string lost_disk_;  // Whose loss the cluster has yet to make good.
   bool loss_is_final_ = false;
   Instant lost_disk_back_at_;
