@@ -30,7 +30,6 @@ HEAVY_LOAD = ("--mix=large", "--meters=20", "--rate=300")
 NODE_ROLES = ("write", "merge", "backup")
 # Only says when to stop waiting for something that should take a second or two.
 DEADLINE = 90
-_FETCH = "import sys, urllib.request as u; print(u.build_opener(u.ProxyHandler({})).open(sys.argv[1]).read().decode())"
 
 
 def entry(status, name):
@@ -159,9 +158,7 @@ class Rig(IsolatedCluster):
 
     def metric(self, name, pattern):
         """The sum of one process's metrics whose name and labels hold `pattern`."""
-        node = self.node(name)
-        page = self.inside(sys.executable, "-I", "-c", _FETCH, f"http://{node['host']}:{node['port']}/metrics")
-        return sum(float(value) for value in re.findall(rf"^[^#\s]*(?:{pattern})\S* (\S+)$", page, re.MULTILINE))
+        return sum(value for series, value in self.metrics(name).items() if re.search(pattern, series))
 
     def leader(self):
         def leading():

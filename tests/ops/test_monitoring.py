@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from ops.watch import ROOT, get
+from ops.watch import ROOT
 from support.cluster import Cluster
 
 RULES = ROOT / "packaging/alerts.yml"
@@ -24,7 +24,7 @@ def pages(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("metrics") / "cluster", shards=4, control=3) as cluster:
         cluster.run("bench", "--meters=100", "--rate=1k", "--duration=1s")
         names = [node["name"] for node in cluster.nodes() if node["role"] != "etcd"]
-        return {name: {path: get(cluster, name, path) for path in ("metrics", "health")} for name in names}
+        return {name: {path: cluster.page(name, path) for path in ("metrics", "health")} for name in names}
 
 
 def test_every_process_is_healthy_and_has_valid_metrics(pages):

@@ -11,7 +11,7 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
-from ops.watch import ROOT, SMALL, get, load, metric, url
+from ops.watch import ROOT, SMALL, load, metric
 from support.cluster import Cluster, wait_until
 
 SCREENSHOTS = ROOT / "build/screenshots"
@@ -68,7 +68,7 @@ def controllers(cluster):
 
 
 def test_it_shows_load_a_copy_and_a_failure_as_they_happen(cluster, browser):
-    address = url(cluster, controllers(cluster)[0])
+    address = cluster.url(controllers(cluster)[0])
     browser.open(address)
     browser.wait_for("Healthy", "#health")
     assert "16 of 16 shards serve" in browser.text() and browser.text(".figure") == "0"
@@ -90,9 +90,9 @@ def test_it_shows_load_a_copy_and_a_failure_as_they_happen(cluster, browser):
 
 def test_a_follower_leads_to_the_leader_and_a_dead_leader_is_not_shown_as_live(cluster, browser):
     leader, follower, _ = controllers(cluster)
-    browser.open(url(cluster, follower))
+    browser.open(cluster.url(follower))
     browser.wait_for("shards serve")
-    assert browser.driver.current_url == url(cluster, leader)
+    assert browser.driver.current_url == cluster.url(leader)
     cluster.kill(leader)
     browser.wait_for("No answer", "#health")
     assert browser.read("document.querySelector('main').className") == "stale"
@@ -125,8 +125,8 @@ def huge(cluster):
     """The address of a stand-in for the controller of a huge cluster."""
     cluster.wait_status(lambda status: status["shards"]["serving"] == 16)
     leader = controllers(cluster)[0]
-    status = enlarged(json.loads(get(cluster, leader, "status.json")))
-    pages = {"/": get(cluster, leader, ""), "/status.json": json.dumps(status)}
+    status = enlarged(json.loads(cluster.page(leader, "status.json")))
+    pages = {"/": cluster.page(leader, ""), "/status.json": json.dumps(status)}
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from ops.watch import get, load, log_of, metric
+from ops.watch import load, log_of, metric
 from support.cluster import PORTS_PER_CLUSTER, Cluster, tercet, wait_until
 
 
@@ -120,10 +120,10 @@ def test_the_secret_is_in_no_packet_log_page_or_command_line(tmp_path, tls):
             refused = tercet("status", "--control", f"{control['host']}:{control['port']}", "--secret-file",
                              tmp_path / "wrong", *["--tls-ca-file", cluster.ca_file] * tls, check=False)
             assert "the secrets differ" in refused.stderr
-            shown = [refused.stderr, get(cluster, "control-1", "status.json"), cluster.run("status", "--json").stdout]
+            shown = [refused.stderr, cluster.page("control-1", "status.json"), cluster.run("status", "--json").stdout]
             for node in cluster.nodes():
                 shown += [log_of(cluster, node["name"]), Path(f"/proc/{node['pid']}/cmdline").read_text()]
-                shown += [get(cluster, node["name"], "metrics")] if node["role"] != "etcd" else []
+                shown += [cluster.page(node["name"], "metrics")] if node["role"] != "etcd" else []
         packets = (tmp_path / "packets").read_bytes()
         for telltale in (b"a-meter-reading", b"\xf7TERCET\n", b"POST /v3/"):
             assert (telltale in packets) == (not tls)
@@ -141,8 +141,8 @@ def test_only_the_holder_of_the_secret_sees_keys(tmp_path):
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as writer:
             try:
                 cluster.wait_status(lambda status: "private-meter" in str(status["hottest_tags"]), what="a hot tag")
-                pages = [get(cluster, "control-1", path) for path in ("", "status.json", "health")]
-                pages += [get(cluster, node["name"], "metrics") for node in cluster.nodes() if node["role"] != "etcd"]
+                pages = [cluster.page("control-1", path) for path in ("", "status.json", "health")]
+                pages += [cluster.page(node["name"], "metrics") for node in cluster.nodes() if node["role"] != "etcd"]
             finally:
                 writer.kill()
         assert "private-meter" not in "".join(pages)

@@ -1,9 +1,7 @@
-"""What the tests of operation share: a process's web pages, and load in the background."""
+"""What the tests of operation share: a process's metrics and log, and load in the background."""
 
 import json
-import ssl
 import subprocess
-import urllib.request
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -14,22 +12,10 @@ ROOT = Path(__file__).parents[2]
 SMALL = {"memtable_bytes": "2MiB", "top_bytes": "4MiB"}
 
 
-def url(cluster, name, path=""):
-    node = cluster.node(name)
-    return f"{'https' if cluster.ca_file else 'http'}://{node['host']}:{node['port']}/{path}"
-
-
-def get(cluster, name, path):
-    tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=cluster.ca_file))
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls)
-    with opener.open(url(cluster, name, path), timeout=30) as page:
-        return page.read().decode()
-
-
 def metric(cluster, name, series):
     """An event that has not happened has no series, and counts as 0."""
-    samples = dict(line.rsplit(" ", 1) for line in get(cluster, name, "metrics").splitlines())
-    return float(samples.get(series, 0) if series.startswith("tercet_events_total") else samples[series])
+    samples = cluster.metrics(name)
+    return samples.get(series, 0) if series.startswith("tercet_events_total") else samples[series]
 
 
 def log_of(cluster, name):

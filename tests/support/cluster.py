@@ -14,8 +14,10 @@ import select
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
 
 TERCET = os.path.abspath(os.environ.get("TERCET", Path(__file__).parents[2] / "build/release/tercet"))
@@ -130,6 +132,30 @@ class Cluster:
 
     def node(self, name):
         return next(node for node in self.nodes() if node["name"] == name)
+
+    def resident_bytes(self, name, peak=False):
+        """Zero for a process that has gone."""
+        try:
+            status = Path(f"/proc/{self.node(name)['pid']}/status").read_text()
+        except OSError:
+            return 0
+        size = status.partition("VmHWM:" if peak else "VmRSS:")[2].split()
+        return int(size[0]) * 1024 if size else 0
+
+    def url(self, name, path=""):
+        node = self.node(name)
+        return f"{'https' if self.ca_file else 'http'}://{node['host']}:{node['port']}/{path}"
+
+    def page(self, name, path):
+        tls = urllib.request.HTTPSHandler(context=self.ca_file and ssl.create_default_context(cafile=self.ca_file))
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls)
+        with opener.open(self.url(name, path), timeout=30) as page:
+            return page.read().decode()
+
+    def metrics(self, name):
+        """One process's series, named with their labels. An event that has not happened has none."""
+        lines = [line.rsplit(" ", 1) for line in self.page(name, "metrics").splitlines() if line and line[0] != "#"]
+        return {series: float(value) for series, value in lines}
 
     def status(self):
         return json.loads(self.run("status", "--json").stdout)

@@ -7,6 +7,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 
 from support.cluster import TERCET, Cluster, wait_until
 
@@ -20,6 +21,7 @@ nft 'add table ip faults; add chain ip faults cuts {{ type filter hook input pri
 echo ready
 exec cat
 """
+_FETCH = "import sys, urllib.request as u; print(u.build_opener(u.ProxyHandler({})).open(sys.argv[1]).read().decode())"
 
 
 class Job:
@@ -80,6 +82,9 @@ class IsolatedCluster(Cluster):
                               env={**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin"})
         assert not check or done.returncode == 0, f"{command} exited with {done.returncode}:\n{done.stderr}"
         return done.stdout
+
+    def page(self, name, path):
+        return self.inside(sys.executable, "-I", "-c", _FETCH, self.url(name, path))
 
     def spawn(self, command, *flags):
         job = Job([*self._enter, TERCET, command, f"--dir={self.dir}", *flags],
