@@ -78,6 +78,12 @@ Node* Cluster::node(const std::string& name) {
   return host(name).running() ? members_.at(name).node.lock().get() : nullptr;
 }
 
+// A slot map can name no host at all, for a node that only a placement remembers.
+Address Cluster::AddressOf(const std::string& name) const {
+  const auto member = members_.find(name);
+  return {name, member != members_.end() ? member->second.port : uint16_t{0}};
+}
+
 std::vector<std::string> Cluster::Nodes(std::optional<Role> role) const {
   std::vector<std::string> names;
   for (const auto& [name, member] : members_) {

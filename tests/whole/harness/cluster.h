@@ -45,7 +45,7 @@ class Cluster {
   // Null while it does not run.
   Node* node(const std::string& name);
   const std::string& MachineOf(const std::string& name) const { return members_.at(name).machine; }
-  Address AddressOf(const std::string& name) const { return {name, members_.at(name).port}; }
+  Address AddressOf(const std::string& name) const;
 
   // Leave out the nodes that have been retired.
   std::vector<std::string> Nodes(std::optional<Role> role = std::nullopt) const;

@@ -14,13 +14,6 @@ Role RoleOf(const Cluster& cluster, const std::string& node) {
   return Contains(cluster.Nodes(Role::kMerge), node) ? Role::kMerge : Role::kBackup;
 }
 
-// Whether the log and the files would still have two machines each.
-bool CanSpare(const Cluster& cluster, const std::string& node) {
-  const auto left = [&](Role role) { return cluster.Nodes(role).size() - (RoleOf(cluster, node) == role ? 1 : 0); };
-  return left(Role::kWrite) > 0 && left(Role::kMerge) > 0 && left(Role::kWrite) + left(Role::kBackup) > 1 &&
-         left(Role::kMerge) + left(Role::kBackup) > 1;
-}
-
 }  // namespace
 
 std::span<const Nemesis::Fault> Nemesis::Faults() {
@@ -52,9 +45,19 @@ std::span<const Nemesis::Fault> Nemesis::Faults() {
       {"etcd-old", &Nemesis::RollBackEtcd},
       {"add", &Nemesis::AddNode},
       {"remove", &Nemesis::RemoveNode},
+      {"remove-dead", &Nemesis::RemoveDeadNode},
+      {"split-forget", &Nemesis::SplitAndForget},
+      {"blank-nodes", &Nemesis::StartBlankNodesOnEmptyEtcd},
       {"ambush", &Nemesis::Ambush},
   });
   return kFaults;
+}
+
+// Whether the log and the files would still have two machines each.
+bool Nemesis::CanSpare(const std::string& node) const {
+  const auto left = [&](Role role) { return cluster_.Nodes(role).size() - (RoleOf(cluster_, node) == role ? 1 : 0); };
+  return left(Role::kWrite) > 0 && left(Role::kMerge) > 0 && left(Role::kWrite) + left(Role::kBackup) > 1 &&
+         left(Role::kMerge) + left(Role::kBackup) > 1;
 }
 
 std::string Nemesis::Kill() {
@@ -295,27 +298,9 @@ std::string Nemesis::AddNode() {
 
 std::string Nemesis::RemoveNode() {
   std::string node = AnyNode();
-  if (!leaving_.empty() || !CanSpare(cluster_, node)) return "";
+  if (!leaving_.empty() || !CanSpare(node)) return "";
   leaving_.insert(node);
   return node;
-}
-
-// Lies in wait for a step of a move or a recovery, and strikes within a round trip of it.
-std::string Nemesis::Ambush() {
-  const char* step =
-      random_.OneOf({"control.proposed", "log.epoch_opened", "control.activated", "log.tail_fetched", "log.backfilled",
-                     "log.released", "deep.install_accepted", "deep.shards_released", "control.elected"});
-  StrikeWhenCounted(step, world_.counter(step), world_.Now() + 3 * pace_.gap);
-  return std::string("at the next ") + step;
-}
-
-void Nemesis::StrikeWhenCounted(std::string_view counter, uint64_t count, Instant deadline) {
-  if (world_.counter(counter) > count) {
-    ++struck_["fault.ambush_sprung"];
-    Strike();
-  } else if (world_.Now() < deadline) {
-    world_.After(250us, fault_life_.Bind([=, this] { StrikeWhenCounted(counter, count, deadline); }));
-  }
 }
 
 }  // namespace tercet::whole

@@ -64,8 +64,9 @@ void Nemesis::SalvageWithoutLoss() {
     const auto needs_only_the_word = [this](const nlohmann::json& shard) {
       const auto cause = shard.at("waiting_for").get<std::string>();
       return std::ranges::any_of(leaving_, [&](const std::string& gone) {
-        return removed_.contains(gone) && (cause.find("a salvage loses nothing") != std::string::npos ||
-                                           cause.find("know nothing of it") != std::string::npos);
+        const auto says = [&cause](const std::string& words) { return cause.find(words) != std::string::npos; };
+        const bool awaited = says(gone + " to come back") || says("unknown-") || says("no longer listed");
+        return removed_.contains(gone) && ((awaited && says("a salvage loses nothing")) || says("know nothing of it"));
       });
     };
     if (stuck.empty() || !std::all_of(stuck.begin(), stuck.end(), needs_only_the_word)) return;
@@ -110,6 +111,11 @@ Duration Nemesis::AnyLength() {
 }
 
 void Nemesis::Later(Task undo) { world_.After(AnyLength(), fault_life_.Bind(std::move(undo))); }
+
+void Nemesis::KeepDown(const std::string& name, Duration length) {
+  cluster_.host(name).CutPower();
+  restart_at_[name] = world_.Now() + length;
+}
 
 std::string Nemesis::TakeLoss(bool noticeable) {
   if (!lost_disk_.empty()) return "";

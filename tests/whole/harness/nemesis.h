@@ -73,16 +73,26 @@ class Nemesis {
   std::string RollBackEtcd();
   std::string AddNode();
   std::string RemoveNode();
+
+  // In plots.cc: faults of several steps, which chance would seldom put together.
+  std::string SplitAndForget();
+  void SplitAgain(int rounds_left, std::vector<sim::FakeEtcd::Image> images);
+  std::string StartBlankNodesOnEmptyEtcd();
+  std::string RemoveDeadNode();
   std::string Ambush();
-  void StrikeWhenCounted(std::string_view counter, uint64_t count, Instant deadline);
+  // Runs `task` just after the counter rises, or else at the deadline.
+  void WhenCounted(std::string_view counter, Instant deadline, Task task);
 
   std::vector<std::string> Processes() const;
+  bool CanSpare(const std::string& node) const;
   std::string AnyNode();
   sim::Host& AnyProcess();
   sim::Host& AnyHostBut(const sim::Host& host);
   Duration AnyLength();
   // Runs `undo` after a random time, unless Heal comes first.
   void Later(Task undo);
+  // Cuts a process's power, and keeps it down for `length`.
+  void KeepDown(const std::string& name, Duration length);
   // Uses up the one loss that is allowed, on a node that it returns. Empty if none is allowed now.
   std::string TakeLoss(bool noticeable);
 
@@ -103,6 +113,7 @@ class Nemesis {
   const std::vector<sim::Host*> bystanders_;
   Counters struck_;
   bool healed_ = false;
+  bool splitting_ = false;
 
   std::map<std::string, Instant> restart_at_;
   std::set<std::string> unsound_disks_;

@@ -1,0 +1,100 @@
+// The faults of a Nemesis that take several steps.
+
+#include "whole/harness/nemesis.h"
+
+namespace tercet::whole {
+namespace {
+
+constexpr size_t kMostNodesToDouble = 7;
+
+}  // namespace
+
+// The controllers reach one group of nodes after another, and at times etcd forgets what the earlier groups did.
+std::string Nemesis::SplitAndForget() {
+  if (std::exchange(splitting_, true)) return "";
+  SplitAgain(static_cast<int>(random_.Between(2, 5)), {});
+  return "everyone";
+}
+
+void Nemesis::SplitAgain(int rounds_left, std::vector<sim::FakeEtcd::Image> images) {
+  const std::vector<std::string> names = Processes();
+  std::set<std::string> near(cluster_.controllers().begin(), cluster_.controllers().end());
+  std::string told = "the controllers reach";
+  for (const std::string& name : cluster_.Nodes()) {
+    if (rounds_left > 0 && random_.Below(5) < 2) continue;
+    near.insert(name);
+    told += " " + name;
+  }
+  for (const std::string& a : names) {
+    for (const std::string& b : names) {
+      if (a >= b) continue;
+      const sim::Host& one = cluster_.host(a);
+      const sim::Host& other = cluster_.host(b);
+      near.contains(a) == near.contains(b) ? world_.Heal(one, other) : world_.Partition(one, other);
+    }
+  }
+  world_.Log(told);
+  splitting_ = rounds_left > 0;
+  if (!splitting_) return;
+
+  if (!images.empty() && random_.OneIn(2)) {
+    world_.Log("etcd goes back, under new controllers");
+    cluster_.etcd().RollBack(random_.Pick(images));
+    for (const std::string& name : cluster_.controllers()) KeepDown(name, 0s);
+  }
+  images.push_back(cluster_.etcd().Snapshot());
+  Task next = [this, rounds_left, images = std::move(images)] { SplitAgain(rounds_left - 1, images); };
+  const Duration length = random_.Between(1s, 4s);
+  // Splitting again just as an epoch becomes active keeps its owner from hearing so.
+  if (random_.OneIn(3)) return WhenCounted("control.activated", world_.Now() + length, std::move(next));
+  world_.After(length, fault_life_.Bind(std::move(next)));
+}
+
+// As many new nodes start as a new cluster would have, while etcd is empty and the old nodes are down.
+std::string Nemesis::StartBlankNodesOnEmptyEtcd() {
+  // The promises assume that something remembers the cluster. In its first second a controller may not.
+  const auto remembers = [this](const std::string& name) {
+    return Contains(cluster_.host(name).drive().Files(), std::string("controller/cluster"));
+  };
+  if (cluster_.Nodes().size() > kMostNodesToDouble || !std::ranges::all_of(cluster_.controllers(), remembers))
+    return "";
+  cluster_.etcd().Wipe();
+  for (const std::string& name : cluster_.controllers()) KeepDown(name, AnyLength());
+  for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
+    for (const std::string& name : cluster_.Nodes(role)) {
+      KeepDown(name, pace_.longest);
+      cluster_.Add(role);
+    }
+  }
+  return "everyone";
+}
+
+// The operator takes a node for dead and removes it. It returns, unless the removal ends first.
+std::string Nemesis::RemoveDeadNode() {
+  std::string node = RemoveNode();
+  if (!node.empty()) KeepDown(node, pace_.longest);
+  return node;
+}
+
+// Lies in wait for a step of a move or a recovery, and strikes within a round trip of it.
+std::string Nemesis::Ambush() {
+  const char* step =
+      random_.OneOf({"control.proposed", "log.epoch_opened", "control.activated", "log.tail_fetched", "log.backfilled",
+                     "log.released", "deep.install_accepted", "deep.shards_released", "control.elected"});
+  WhenCounted(step, world_.Now() + 3 * pace_.gap, [this, step, before = world_.counter(step)] {
+    if (world_.counter(step) == before) return;
+    ++struck_["fault.ambush_sprung"];
+    Strike();
+  });
+  return std::string("at the next ") + step;
+}
+
+void Nemesis::WhenCounted(std::string_view counter, Instant deadline, Task task) {
+  auto look = [this, counter, deadline, task = std::move(task), before = world_.counter(counter)]() mutable {
+    if (world_.counter(counter) > before || world_.Now() >= deadline) return task();
+    WhenCounted(counter, deadline, std::move(task));
+  };
+  world_.After(250us, fault_life_.Bind(std::move(look)));
+}
+
+}  // namespace tercet::whole
