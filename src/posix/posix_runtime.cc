@@ -1,5 +1,6 @@
 #include "posix/posix_runtime.h"
 
+#include <fcntl.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 
@@ -21,8 +22,11 @@ constexpr unsigned kReadThreads = 16;
 constexpr unsigned kFlushThreads = 2;
 constexpr unsigned kCopyThreads = 4;
 constexpr unsigned kHelperThreads = 4;
-// Lets the loop and the log go first, yet leaves merges a third of a contended core, as debt must drain.
-constexpr int kBackgroundNiceness = 3;
+// Every write waits for the loop and the log several times, so they go before a crowd of workers on their core.
+constexpr int kWorkerNiceness = 5;
+// Lets reads go first, yet leaves merges a third of a core that they share with one, as debt must drain.
+constexpr int kBackgroundNiceness = kWorkerNiceness + 3;
+constexpr rlim_t kReservedDescriptors = 1 << 16;
 
 class Impl final : public PosixRuntime {
  public:
@@ -31,9 +35,9 @@ class Impl final : public PosixRuntime {
       : log_from_(options.log_from),
         loop_(std::move(loop)),
         disk_(std::move(disk)),
-        pools_{{{*loop_, {"tercet-log", 1}},
-                {*loop_, {"tercet-read", kReadThreads}},
-                {*loop_, {"tercet-flush", kFlushThreads}},
+        pools_{{{*loop_, {.name = "tercet-log", .urgent = true}},
+                {*loop_, {"tercet-read", kReadThreads, kWorkerNiceness}},
+                {*loop_, {"tercet-flush", kFlushThreads, kWorkerNiceness}},
                 {*loop_, {"tercet-merge", std::max(options.merge_threads, 1U), kBackgroundNiceness}},
                 {*loop_, {"tercet-copy", kCopyThreads, kBackgroundNiceness}}}},
         helper_(*loop_, {"tercet-net", kHelperThreads}),
@@ -112,18 +116,21 @@ class Impl final : public PosixRuntime {
   std::string halt_reason_;
 };
 
-void RaiseOpenFileLimit() {
+// Once a process has threads, the kernel holds up every accept and open for 20 ms or more whenever the table of
+// descriptors grows. So it is grown now, by using a high number for a moment.
+void MakeRoomForDescriptors() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  const Fd high(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_max, kReservedDescriptors) - 1));
 }
 
 }  // namespace
 }  // namespace posix
 
 Result<std::unique_ptr<PosixRuntime>> PosixRuntime::Create(Options options) {
-  posix::RaiseOpenFileLimit();
+  posix::MakeRoomForDescriptors();
   auto loop = posix::EventLoop::Create();
   if (!loop) return Fail(loop.error());
   Result<std::unique_ptr<Disk>> disk;

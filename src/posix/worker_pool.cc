@@ -1,7 +1,9 @@
 #include "posix/worker_pool.h"
 
 #include <pthread.h>
+#include <sched.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 namespace tercet::posix {
 
@@ -9,9 +11,9 @@ void WorkerPool::Run(Task work, Task done) {
   std::unique_lock lock(mutex_);
   if (closing_) return;
   jobs_.push_back({std::move(work), std::move(done)});
-  const bool short_handed = jobs_.size() > idle_;
+  const bool short_handed = jobs_.size() + running_ > threads_.size();
   lock.unlock();
-  wake_.notify_one();
+  sem_post(&wake_);
   if (short_handed && threads_.size() < options_.threads) StartThread();
 }
 
@@ -20,7 +22,7 @@ void WorkerPool::Shutdown() {
   closing_ = true;
   const std::deque<Job> dropped = std::exchange(jobs_, {});
   lock.unlock();
-  wake_.notify_all();
+  for (size_t i = 0; i < threads_.size(); ++i) sem_post(&wake_);
   for (std::thread& thread : std::exchange(threads_, {})) thread.join();
 }
 
@@ -29,22 +31,24 @@ void WorkerPool::StartThread() {
     pthread_setname_np(pthread_self(), options_.name.c_str());
     // On Linux, niceness belongs to the calling thread.
     setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + options_.niceness);
+    const sched_param no_priority{};
+    if (!options_.urgent) pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
     Work();
   });
 }
 
 void WorkerPool::Work() {
   while (true) {
+    TEMP_FAILURE_RETRY(sem_wait(&wake_));
     std::unique_lock lock(mutex_);
-    ++idle_;
-    wake_.wait(lock, [this] { return closing_ || !jobs_.empty(); });
-    --idle_;
     if (closing_) return;
+    ++running_;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
     lock.unlock();
     job.work();
     job.work = nullptr;
+    --running_;
     loop_.Submit(std::move(job.done));
   }
 }

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <string>
@@ -17,11 +19,15 @@ class WorkerPool {
   struct Options {
     std::string name;  // Of the threads, as top shows it.
     unsigned threads = 1;
-    int niceness = 0;  // Added to the process's.
+    int niceness = 0;     // Added to the process's.
+    bool urgent = false;  // A thread that wakes may take the core from another, such as the loop.
   };
 
-  WorkerPool(EventLoop& loop, Options options) : loop_(loop), options_(std::move(options)) {}
-  ~WorkerPool() { Shutdown(); }
+  WorkerPool(EventLoop& loop, Options options) : loop_(loop), options_(std::move(options)) { sem_init(&wake_, 0, 0); }
+  ~WorkerPool() {
+    Shutdown();
+    sem_destroy(&wake_);
+  }
 
   // Runs `work` and destroys it on a worker, and then runs `done` on the loop. Call it on the loop.
   void Run(Task work, Task done);
@@ -41,10 +47,12 @@ class WorkerPool {
   const Options options_;
   std::vector<std::thread> threads_;
 
+  // Counts the jobs. Signalling a condition variable would make the loop wait until an earlier woken worker has run.
+  sem_t wake_{};
+  std::atomic<size_t> running_ = 0;
+
   std::mutex mutex_;  // Guards the rest.
-  std::condition_variable wake_;
   std::deque<Job> jobs_;
-  size_t idle_ = 0;
   bool closing_ = false;
 };
 
