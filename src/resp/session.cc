@@ -8,6 +8,9 @@
 namespace tercet::resp {
 namespace {
 
+// More would make the turns of a busy loop long, and each write waits for several.
+constexpr size_t kBytesPerTurn = 32 * kKiB;
+
 // Three signs that everything sent before a refusal has been read. A read this short has emptied the socket.
 constexpr size_t kShortReadBytes = 2 * kKiB;
 // Silence, for longer than a round trip.
@@ -56,6 +59,7 @@ size_t Session::Consume(std::string_view input) {
   input_.Clear();
   size_t consumed = 0;
   while (consumed < input.size() && !closing_) {
+    if (consumed >= kBytesPerTurn) YieldTurn();
     if (!HasRoom()) {
       Pause(true);
       break;
@@ -85,6 +89,14 @@ size_t Session::Consume(std::string_view input) {
   return consumed;
 }
 
+void Session::YieldTurn() {
+  yielded_ = true;
+  context_.runtime.After({}, life_.Bind([this] {
+    yielded_ = false;
+    context_.wake(id_);
+  }));
+}
+
 size_t Session::AwaitRest(size_t size) {
   // Waiting for room could deadlock, with the memory full of halves of commands.
   if (!context_.RequestFits(size) && parser_.can_abandon()) {
@@ -99,7 +111,7 @@ size_t Session::AwaitRest(size_t size) {
 
 bool Session::HasRoom() const {
   const bool may_queue = context_.reply_bytes < kNodeReplyBytes && client_.access != Access::kNone;
-  return output_.bytes() < (may_queue ? kMaxQueuedOutputBytes : kSmallBytes) && pipeline_.has_room();
+  return !yielded_ && output_.bytes() < (may_queue ? kMaxQueuedOutputBytes : kSmallBytes) && pipeline_.has_room();
 }
 
 void Session::Pause(bool paused) {

@@ -34,6 +34,7 @@ class Session final : public StreamHandler {
   size_t Consume(std::string_view input);
   // Makes room for a command that is `size` bytes or more. Returns the bytes to consume if it is refused instead.
   size_t AwaitRest(size_t size);
+  void YieldTurn();
   bool HasRoom() const;
   void Pause(bool paused);
   void Close();
@@ -51,6 +52,7 @@ class Session final : public StreamHandler {
   Dispatcher dispatcher_;
 
   bool paused_ = false;
+  bool yielded_ = false;        // It has had its share of this turn of the loop.
   bool backlog_ = false;        // Input has been paused since the last OnInput began.
   bool write_waiting_ = false;  // The next command is a write that the backend would not accept.
   bool closing_ = false;        // No more commands will be taken.
