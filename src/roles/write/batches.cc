@@ -18,7 +18,7 @@ Batches::Batches(WriteContext& context, ShardId shard)
       last_batch_of_slot_(kSlotCount / context.node.map().shards.size()) {}
 
 void Batches::Open() {
-  draft_.reserve(std::min(kBatchBytes, usual_bytes_ * 2));
+  draft_.reserve(std::min(kBatchBytes + kBatchBytes / 4, usual_bytes_ + usual_bytes_ / 2));
   draft_.append(Record::Draft());
   tickets_.reserve(usual_writes_ * 2);
   opened_ = context_.node.runtime.Now();

@@ -40,7 +40,6 @@ class Batches {
   void WhenCommitted(std::optional<Slot> slot, Instant deadline, Callback<Result<>> done);
   // Whether the log has stopped committing, so that further writes would only become uncertain too.
   bool stalled() const { return stalled_; }
-  bool idle() const { return tickets_.empty() && in_log_.empty() && orphans_.empty(); }
 
   uint64_t writes() const { return writes_; }
   uint64_t write_bytes() const { return write_bytes_; }
