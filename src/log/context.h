@@ -4,6 +4,7 @@
 #include "log/fetcher.h"
 #include "log/log_store.h"
 #include "log/outbox.h"
+#include "log/slicer.h"
 
 namespace tercet {
 
@@ -16,6 +17,7 @@ struct LogContext {
   Outbox& outbox;
   Fetcher& fetcher;
   uint64_t unapplied_bytes = 0;  // Records that feeds keep in memory.
+  Slicer slicer{runtime};
 };
 
 }  // namespace tercet

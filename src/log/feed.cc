@@ -5,12 +5,13 @@ namespace {
 
 // For all of a node's feeds together. Those that are behind get only half, or they would put the others behind too.
 constexpr uint64_t kMostFreshBytes = 64 * kMiB;
+constexpr uint64_t kMostCreditBytes = 64 * kKiB;
 constexpr Duration kRetry = 20ms;
 
 }  // namespace
 
-Feed::Feed(LogContext& context, ShardId shard, Consumer& consumer, Task on_fetched)
-    : context_(context), shard_(shard), consumer_(consumer), on_fetched_(std::move(on_fetched)) {}
+Feed::Feed(LogContext& context, ShardId shard, Consumer& consumer, Task on_ready)
+    : context_(context), shard_(shard), consumer_(consumer), on_ready_(std::move(on_ready)) {}
 
 Feed::~Feed() {
   while (!fresh_.empty()) DropFront(fresh_);
@@ -29,6 +30,7 @@ void Feed::Offer(const Record& record, const Follower& follower) {
     fresh_.pop_back();
   }
   if (!fresh_.empty() && fresh_.back().index() >= record.index()) return;
+  if (replaying_) credit_bytes_ = std::min(credit_bytes_, kMostCreditBytes) + record.bytes().size();
   const bool behind = consumer_.applied() < follower.commit();
   if (context_.unapplied_bytes > (behind ? kMostFreshBytes / 2 : kMostFreshBytes) ||
       context_.runtime.Chaos("log.forget_fresh_record"))
@@ -38,53 +40,77 @@ void Feed::Offer(const Record& record, const Follower& follower) {
   fresh_.push_back(behind ? record.Detached() : record);
 }
 
-const Record* Feed::Next(std::deque<Record>& records, const Lineage& lineage) {
+bool Feed::Leads(std::deque<Record>& records, const Lineage& lineage) {
   const LogIndex wanted = consumer_.applied() + 1;
   while (!records.empty()) {
     const Record& front = records.front();
     if (front.index() > wanted) break;
-    if (front.index() == wanted && lineage.Includes(front.epoch(), wanted)) return &front;
+    if (front.index() == wanted && lineage.Includes(front.epoch(), wanted)) return true;
     DropFront(records);
   }
-  return nullptr;
+  return false;
+}
+
+bool Feed::Apply(std::deque<Record>& records) {
+  const Record& record = records.front();
+  const uint64_t bytes = record.bytes().size();
+  if (credit_bytes_ >= bytes) {
+    credit_bytes_ -= bytes;
+  } else if (replaying_ && !context_.slicer.Take(bytes)) {
+    if (!std::exchange(awaits_slice_, true)) {
+      context_.slicer.Wait(life_.Bind([this] {
+        awaits_slice_ = false;
+        Resume();
+      }));
+    }
+    return false;
+  }
+  consumer_.Apply(record.index(), record.batch());
+  DropFront(records);
+  return true;
 }
 
 void Feed::Pump(const Follower& follower) {
   const LogIndex before = consumer_.applied();
   starved_ &= before < follower.commit();
-  if (before >= follower.commit()) return;
-  if (before < follower.covered()) consumer_.SkipTo(follower.covered());
+  if (before < follower.commit() && before < follower.covered()) consumer_.SkipTo(follower.covered());
   const Lineage& lineage = follower.opening().lineage;
   while (consumer_.applied() < follower.commit() && consumer_.has_room()) {
     const LogIndex wanted = consumer_.applied() + 1;
     if (lineage.At(wanted).lost()) {
       consumer_.Apply(lineage.SpanEnd(wanted), {});
-    } else if (const Record* fresh = Next(fresh_, lineage)) {
-      consumer_.Apply(wanted, fresh->batch());
-      DropFront(fresh_);
+    } else if (Leads(fresh_, lineage)) {
+      if (!Apply(fresh_)) break;
     } else if (!consumer_.has_room_to_replay()) {
       break;
-    } else if (const Record* fetched = Next(fetched_, lineage)) {
-      consumer_.Apply(wanted, fetched->batch());
-      DropFront(fetched_);
+    } else if (Leads(fetched_, lineage)) {
+      if (!Apply(fetched_)) break;
     } else {
       Replay(follower, fresh_.empty() ? follower.commit() : std::min(follower.commit(), fresh_.front().index() - 1));
       break;
     }
   }
+  // A new epoch has no commit position at first.
+  replaying_ &= follower.commit() == 0 || consumer_.applied() < follower.commit();
   if (consumer_.applied() == before) return;
   starved_ = false;
   consumer_.OnProgress();
 }
 
+void Feed::Resume() {
+  on_ready_();
+  if (!awaits_slice_) place_.reset();
+}
+
 void Feed::Replay(const Follower& follower, LogIndex last) {
   if (fetching_ || context_.runtime.Now() < retry_at_) return;
-  fetching_ = true;
+  fetching_ = replaying_ = true;
   const Lineage& lineage = follower.opening().lineage;
   const LogIndex first = consumer_.applied() + 1;
   const Extent wanted{lineage.At(first).epoch, first, std::min(last, lineage.SpanEnd(first))};
   context_.fetcher.Fetch(shard_, wanted, lineage.Keepers(), Fetcher::Purpose::kReplay,
-                         life_.Bind([this](std::vector<Record> records) {
+                         life_.Bind([this](std::vector<Record> records, Fetcher::Place place) {
+                           place_ = std::move(place);
                            fetching_ = false;
                            starved_ = records.empty();
                            if (starved_) retry_at_ = context_.runtime.Now() + kRetry;
@@ -94,7 +120,7 @@ void Feed::Replay(const Follower& follower, LogIndex last) {
                              context_.unapplied_bytes += record.bytes().size();
                              fetched_.push_back(std::move(record));
                            }
-                           on_fetched_();
+                           Resume();
                          }));
 }
 

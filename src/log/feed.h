@@ -22,11 +22,12 @@ class Consumer {
 };
 
 // Gives a consumer the committed records of one shard, in order, across epochs. Fresh records come from memory; the
-// rest are replayed from this node's log or another's.
+// rest are replayed from this node's log or another's. A feed that replays applies as much as arrives for its shard,
+// so that it falls no further behind, and beyond that only what the node's slicer allows.
 class Feed {
  public:
-  // `on_fetched` asks for another call of Pump.
-  Feed(LogContext& context, ShardId shard, Consumer& consumer, Task on_fetched);
+  // `on_ready` asks for another call of Pump.
+  Feed(LogContext& context, ShardId shard, Consumer& consumer, Task on_ready);
   ~Feed();
 
   // Keeps a record that is not yet committed, if memory allows.
@@ -36,16 +37,24 @@ class Feed {
   bool starved() const { return starved_; }
 
  private:
-  const Record* Next(std::deque<Record>& records, const Lineage& lineage);
+  // Drops what is outdated, and returns whether the first record is the one that the consumer needs next.
+  bool Leads(std::deque<Record>& records, const Lineage& lineage);
   void DropFront(std::deque<Record>& records);
+  // Returns false if the record must wait for a later turn.
+  bool Apply(std::deque<Record>& records);
+  void Resume();
   void Replay(const Follower& follower, LogIndex last);
 
   LogContext& context_;
   const ShardId shard_;
   Consumer& consumer_;
-  Task on_fetched_;
+  Task on_ready_;
   std::deque<Record> fresh_;  // In rising order, with gaps.
   std::deque<Record> fetched_;
+  Fetcher::Place place_;  // Of `fetched_`, while only the slicer holds it up.
+  bool replaying_ = false;
+  uint64_t credit_bytes_ = 0;
+  bool awaits_slice_ = false;
   bool fetching_ = false;
   bool starved_ = false;
   Instant retry_at_;

@@ -36,7 +36,7 @@ Fetcher::Fetcher(Peers& peers, LogStore& store) : peers_(peers), store_(store) {
 }
 
 void Fetcher::Fetch(ShardId shard, const Extent& wanted, const std::vector<NodeId>& sources, Purpose purpose,
-                    Callback<std::vector<Record>> done) {
+                    Done done) {
   auto job = std::make_unique<Job>(Job{{shard, wanted}, {sources.begin(), sources.end()}, purpose, std::move(done)});
   queues_[purpose].waiting.push_back(std::move(job));
   StartWaiting(purpose);
@@ -77,9 +77,10 @@ void Fetcher::TryNextSource(std::unique_ptr<Job> job) {
 }
 
 void Fetcher::Finish(std::unique_ptr<Job> job, std::vector<Record> records) {
-  ++queues_[job->purpose].free_places;
-  StartWaiting(job->purpose);
-  job->done(std::move(records));
+  job->done(std::move(records), Place(nullptr, [this, purpose = job->purpose](void*) {
+              ++queues_[purpose].free_places;
+              StartWaiting(purpose);
+            }));
 }
 
 }  // namespace tercet

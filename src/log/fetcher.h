@@ -18,18 +18,22 @@ class Fetcher {
     kBackfill,  // Fewer still: they compete with live records for the log's disk.
   };
 
+  // Only so many fetches of one purpose run at a time. Each keeps its place until its caller drops this, so that
+  // records arrive no faster than they are used. It must not outlive the fetcher.
+  using Place = std::shared_ptr<void>;
+  using Done = Callback<std::vector<Record>, Place>;
+
   Fetcher(Peers& peers, LogStore& store);
 
   // Gives consecutive records from the start of `wanted`, or none if neither this node nor any of `sources` did.
-  void Fetch(ShardId shard, const Extent& wanted, const std::vector<NodeId>& sources, Purpose purpose,
-             Callback<std::vector<Record>> done);
+  void Fetch(ShardId shard, const Extent& wanted, const std::vector<NodeId>& sources, Purpose purpose, Done done);
 
  private:
   struct Job {
     FetchRecords request;
     std::deque<NodeId> sources;
     Purpose purpose = Purpose::kTail;
-    Callback<std::vector<Record>> done;
+    Done done;
   };
   struct Queue {
     size_t free_places = 0;

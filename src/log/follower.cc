@@ -27,7 +27,8 @@ void Follower::OnAppend(const Append& append, const Record* record) {
   const bool gap =
       append.last > last_ + (record != nullptr ? 1 : 0) || (record != nullptr && record->kind() == RecordKind::kOpen);
   if (record != nullptr && votes_) {
-    if (owner || context_.store.wal().backlog_bytes() < kMostBacklogBytes) {
+    if (owner ||
+        (context_.store.wal().backlog_bytes() < kMostBacklogBytes && !context_.runtime.Chaos("log.shed_record"))) {
       context_.store.Add(*record);
     } else {
       context_.runtime.Count("log.records_shed");
@@ -79,28 +80,63 @@ void Follower::Advance() {
   held_ = held;
 
   if (context_.store.wal().backlog_bytes() > kCalmBacklogBytes) return;
-  if (held_ < last_) FetchAfter(std::max(held_, trimmed), last_, Fetcher::Purpose::kTail, fetching_tail_);
-  if (whole_ < held_ && commit_ != 0) FetchAfter(whole_, held_, Fetcher::Purpose::kBackfill, backfilling_);
+  if (held_ < last_ && !fetching_tail_) {
+    if (const auto gap = Gap(std::max(held_, trimmed), last_)) FetchTail(*gap);
+  }
+  if (whole_ < held_ && commit_ != 0 && !backfilling_) {
+    if (const auto gap = Gap(whole_, held_)) Backfill(*gap);
+  }
   starved_ &= held_ < last_ || whole_ < held_;
 }
 
-void Follower::FetchAfter(LogIndex after, LogIndex last, Fetcher::Purpose purpose, bool& busy) {
-  if (busy) return;
+std::optional<Extent> Follower::Gap(LogIndex after, LogIndex last) const {
   const Lineage& lineage = opening_.lineage;
   const LogIndex first = context_.store.Reach(shard_, lineage, after, false) + 1;
-  if (first > last) return;
-  Extent wanted{lineage.At(first).epoch, first, std::min(last, lineage.SpanEnd(first))};
-  wanted.last = context_.store.FirstHeld(shard_, wanted) - 1;
-  busy = true;
-  context_.runtime.Count(purpose == Fetcher::Purpose::kTail ? "log.tail_fetched" : "log.backfilled");
-  context_.fetcher.Fetch(shard_, wanted, lineage.Keepers(), purpose,
-                         life_.Bind([this, &busy](const std::vector<Record>& records) {
-                           busy = false;
-                           starved_ = records.empty();
-                           if (sealed() || records.empty()) return;
-                           for (const Record& record : records) context_.store.Add(record);
-                           Advance();
+  if (first > last) return std::nullopt;
+  Extent gap{lineage.At(first).epoch, first, std::min(last, lineage.SpanEnd(first))};
+  gap.last = context_.store.FirstHeld(shard_, gap) - 1;
+  return gap;
+}
+
+void Follower::FetchTail(const Extent& gap) {
+  fetching_tail_ = true;
+  context_.runtime.Count("log.tail_fetched");
+  // The last records of an epoch are often only with its owner, and writes wait while others are asked in vain.
+  std::vector<NodeId> sources = opening_.lineage.Keepers();
+  const std::vector<NodeId>& makers = opening_.lineage.At(gap.first).keepers;
+  std::ranges::stable_partition(sources, [&](NodeId id) {
+    const NodeInfo* node = context_.map.Find(id);
+    return !makers.empty() && id == makers.front() && node != nullptr && node->up;
+  });
+  context_.fetcher.Fetch(shard_, gap, sources, Fetcher::Purpose::kTail,
+                         life_.Bind([this](const std::vector<Record>& records, const Fetcher::Place&) {
+                           fetching_tail_ = false;
+                           OnFetched(records);
                          }));
+}
+
+void Follower::Backfill(const Extent& gap) {
+  backfilling_ = true;
+  context_.runtime.Count("log.backfilled");
+  auto on_fetched = [this](const std::vector<Record>& records, Fetcher::Place place) {
+    // The node's next piece waits for this one's sync, so no live record shares its sync with more than one.
+    backfill_place_ = std::move(place);
+    OnFetched(records);
+    context_.store.wal().AfterSync(life_.Bind([this, go_on = !records.empty()] {
+      backfill_place_.reset();
+      backfilling_ = false;
+      if (go_on) Advance();
+    }));
+  };
+  context_.fetcher.Fetch(shard_, gap, opening_.lineage.Keepers(), Fetcher::Purpose::kBackfill,
+                         life_.Bind(std::move(on_fetched)));
+}
+
+void Follower::OnFetched(const std::vector<Record>& records) {
+  starved_ = records.empty();
+  if (sealed() || records.empty()) return;
+  for (const Record& record : records) context_.store.Add(record);
+  Advance();
 }
 
 void Follower::Seal(Epoch by) {

@@ -42,7 +42,11 @@ class Follower {
  private:
   void SendAck();
   void Advance();
-  void FetchAfter(LogIndex after, LogIndex last, Fetcher::Purpose purpose, bool& busy);
+  // The first records in (after, last] that are not here.
+  std::optional<Extent> Gap(LogIndex after, LogIndex last) const;
+  void FetchTail(const Extent& gap);
+  void Backfill(const Extent& gap);
+  void OnFetched(const std::vector<Record>& records);
 
   LogContext& context_;
   const ShardId shard_;
@@ -60,6 +64,7 @@ class Follower {
   bool readable_ = false;
   bool fetching_tail_ = false;
   bool backfilling_ = false;
+  Fetcher::Place backfill_place_;
   bool starved_ = false;
   Rounds questions_;
 

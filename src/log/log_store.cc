@@ -12,6 +12,7 @@ constexpr LogIndex kNoEnd = std::numeric_limits<LogIndex>::max();
 constexpr uint64_t kRecordOverhead = 128;
 constexpr uint64_t kReadBytes = 1 * kMiB;
 constexpr size_t kReadRecords = 1024;
+constexpr uint64_t kMoveBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -115,6 +116,7 @@ void LogStore::Read(ShardId shard, const Extent& wanted, Callback<std::vector<Re
     if (bytes > kReadBytes && !places.empty()) break;
     places.push_back({shard, wanted.epoch, index, *location});
   }
+  if (places.empty()) return runtime_.Post(life_.Bind([done = std::move(done)]() mutable { done({}); }));
   ReadPlaces(std::move(places), std::move(done));
 }
 
@@ -293,19 +295,29 @@ void LogStore::EmptySparseSegments() {
     }
   }
   std::ranges::sort(places, {}, &Place::location);
-  moving_ = true;
-  ReadPlaces(places, [this, places](const std::vector<Record>& records) {
+  Move({places.begin(), places.end()});
+}
+
+// A piece for each sync, since live records wait for the copying and then for the disk.
+void LogStore::Move(std::deque<Place> rest) {
+  moving_ = !rest.empty();
+  if (!moving_) return;
+  std::vector<Place> places;
+  for (uint64_t bytes = 0; !rest.empty() && bytes < kMoveBytes; rest.pop_front()) {
+    if (StillAt(rest.front())) bytes += places.emplace_back(rest.front()).location.bytes;
+  }
+  ReadPlaces(places, [this, places, rest = std::move(rest)](const std::vector<Record>& records) mutable {
     std::vector<Location> copies;
     copies.reserve(records.size());
     for (const Record& record : records) copies.push_back(wal_.Append(record.bytes().view()));
-    wal_.AfterSync([this, places, copies = std::move(copies)] {
-      moving_ = false;
+    wal_.AfterSync([this, places, rest = std::move(rest), copies = std::move(copies)]() mutable {
       runtime_.Count("log.records_moved", copies.size());
       for (size_t i = 0; i < copies.size(); ++i) {
         const Place& place = places[i];
         wal_.Release(StillAt(place) ? shards_.at(place.shard).series.at(place.epoch).Put(place.index, copies[i])
                                     : copies[i]);
       }
+      Move(std::move(rest));
     });
   });
 }

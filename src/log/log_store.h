@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -101,6 +102,7 @@ class LogStore {
   };
   void ReadPlaces(std::vector<Place> places, Callback<std::vector<Record>> done);
   bool StillAt(const Place& place) const;
+  void Move(std::deque<Place> rest);
 
   Runtime& runtime_;
   Callback<ShardId, bool> on_change_;
@@ -110,6 +112,7 @@ class LogStore {
   std::set<Location> unreadable_;
   bool moving_ = false;
   Ticker ticker_;
+  Lifetime life_;
 };
 
 }  // namespace tercet

@@ -28,7 +28,7 @@ void Outbox::Send(NodeId to, const Ack& ack) {
 }
 
 void Outbox::Flush(NodeId to, Pending& pending) {
-  if (peers_.Backlog(to) > kMostBacklogBytes) {
+  if (peers_.Backlog(to) > kMostBacklogBytes || runtime_.Chaos("log.drop_appends")) {
     runtime_.Count("log.appends_dropped", pending.frame.appends.size());
     pending.frame.appends.clear();
   }

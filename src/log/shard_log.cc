@@ -60,6 +60,8 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
     return listener_.OnNews();
   }
   last_stood_ = epoch;
+  // Its last records must leave before its seals, or the members would refuse them and then have to fetch them.
+  if (leader_) Promise(epoch);
   unopened_.insert(epoch);
   Candidate::Hooks hooks{[this, epoch](Opening opening) {
                            context_.runtime.Post(life_.Bind([this, epoch, opening = std::move(opening)]() mutable {
