@@ -34,7 +34,7 @@ RemoteReader::RemoteReader(Runtime& runtime, Peers& peers, const ClusterMap& map
       }) {}
 
 void RemoteReader::Read(DeepQuery query, AnswerCallback done) {
-  if (pending_count_ >= kMaxPending) {
+  if (pending_count_ >= kMaxPending || runtime_.Chaos("deep.refuse_read")) {
     runtime_.Count("deep.reads_overloaded");
     done(Fail(Code::kOverloaded, "too many reads are waiting for the deep levels"));
     return;

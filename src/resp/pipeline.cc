@@ -247,7 +247,8 @@ void Pipeline::StartWrite(Job& job, Lane& lane) {
 std::vector<Mutation> Pipeline::Decide(Job& job, std::span<const Row> rows) {
   std::vector<Mutation> changes;
   job.Run(rows, changes);
-  if (job.kind == Job::Kind::kUpdate && !context_.ReplyFits(job.reply.size())) {
+  if (job.kind == Job::Kind::kUpdate &&
+      (!context_.ReplyFits(job.reply.size()) || context_.runtime.Chaos("resp.refuse_reply"))) {
     context_.runtime.Count("resp.reply_refused");
     job.Refuse(kRepliesFull);
     changes.clear();
@@ -268,7 +269,8 @@ void Pipeline::OnAnswer(Job& job, const Result<Answer>& answer) {
 
   const size_t size = job.reply.size();
   if (job.sequence_ != static_cast<uint32_t>(head_) &&
-      (reply_bytes_ + size > kMaxHeldReplyBytes || context_.reply_bytes + size > kNodeReplyBytes)) {
+      (reply_bytes_ + size > kMaxHeldReplyBytes || context_.reply_bytes + size > kNodeReplyBytes ||
+       context_.runtime.Chaos("resp.park_read"))) {
     context_.runtime.Count("resp.read_parked");
     job.reply.Clear();
     job.state_ = Job::State::kParked;

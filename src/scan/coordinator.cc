@@ -19,7 +19,7 @@ class ScanCoordinator::Impl {
   void Gather(Query query, AnswerCallback done) {
     if (!query.range) return done(Fail(Code::kInvalid, "a scan needs a range"));
     if (query.limit == 0 || !query.range->Contains(query.range->start)) return done(Answer{});
-    if (scans_.size() >= kMostScans) {
+    if (scans_.size() >= kMostScans || shared_.runtime.Chaos("scan.refuse")) {
       shared_.runtime.Count("scan.refused");
       return done(Fail(Code::kOverloaded, "too many scans across shards are waiting on this node"));
     }

@@ -22,6 +22,7 @@ bool Holds::Blocks(std::string_view key) {
 bool Holds::Begin(uint64_t id, const KeyRange& range, Duration duration, uint32_t refusals) {
   Settle();
   if (credit_ + kOverdraftPerRefusal * std::min(refusals, kMostCountedRefusals) <= Duration::zero()) return false;
+  if (runtime_.Chaos("scan.refuse_hold")) return false;
   ranges_.emplace(id, range);
   runtime_.After(std::min(duration, kLongest), life_.Bind([this, id] {
     if (ranges_.contains(id)) runtime_.Count("scan.hold_expired");

@@ -22,6 +22,7 @@ class Storm {
     rig_.settings.hand_off_after = random_.OneOf({1s, 30s});
     rig_.settings.scrub_every = 10s;
     rig_.world.SetChaos(true);
+    rig_.world.ForceChaos("deep.refuse_read", false);  // Every read must be answered.
     rig_.Start("w2");
     for (const char* name : kHolders) rig_.Start(name);
     PlaceAtRandom();

@@ -143,6 +143,7 @@ TEST(RandomOrdering, APipelineGivesTheRepliesOfOneCommandAtATime) {
 
     Harness pipelined({}, seed);
     pipelined.world.SetChaos(true);
+    pipelined.world.ForceChaos("resp.refuse_reply", false);
     ASSERT_EQ(pipelined.Connect().Pipeline(lines), expected) << "seed " << seed;
     EXPECT_THAT(pipelined.Connect().Call("INFO clients"), testing::HasSubstr("request_bytes:0\r\nreply_bytes:0\r\n"));
   }

@@ -1,5 +1,7 @@
 // The faults of a Nemesis that take several steps.
 
+#include <fmt/format.h>
+
 #include "whole/harness/nemesis.h"
 
 namespace tercet::whole {
@@ -7,24 +9,32 @@ namespace {
 
 constexpr size_t kMostNodesToDouble = 7;
 
+// Just enough nodes to serve: a write node, one or two more for the log, and a merge node.
+std::set<std::string> AnyGroup(Cluster& cluster) {
+  sim::Random& random = cluster.world().random();
+  std::vector<std::string> keepers = cluster.Nodes(Role::kWrite);
+  const std::vector<std::string> merges = cluster.Nodes(Role::kMerge);
+  std::set<std::string> group = {random.Pick(keepers)};
+  std::ranges::copy(cluster.Nodes(Role::kBackup), std::back_inserter(keepers));
+  const size_t wanted = std::min(keepers.size(), random.OneOf<size_t>({2, 2, 3}));
+  while (group.size() < wanted) group.insert(random.Pick(keepers));
+  group.insert(random.Pick(merges));
+  return group;
+}
+
 }  // namespace
 
 // The controllers reach one group of nodes after another, and at times etcd forgets what the earlier groups did.
 std::string Nemesis::SplitAndForget() {
   if (std::exchange(splitting_, true)) return "";
-  SplitAgain(static_cast<int>(random_.Between(2, 5)), {});
+  SplitAgain(static_cast<int>(random_.Between(3, 8)), {});
   return "everyone";
 }
 
 void Nemesis::SplitAgain(int rounds_left, std::vector<sim::FakeEtcd::Image> images) {
   const std::vector<std::string> names = Processes();
-  std::set<std::string> near(cluster_.controllers().begin(), cluster_.controllers().end());
-  std::string told = "the controllers reach";
-  for (const std::string& name : cluster_.Nodes()) {
-    if (rounds_left > 0 && random_.Below(5) < 2) continue;
-    near.insert(name);
-    told += " " + name;
-  }
+  std::set<std::string> near = rounds_left > 0 ? AnyGroup(cluster_) : std::set(names.begin(), names.end());
+  near.insert(cluster_.controllers().begin(), cluster_.controllers().end());
   for (const std::string& a : names) {
     for (const std::string& b : names) {
       if (a >= b) continue;
@@ -33,18 +43,19 @@ void Nemesis::SplitAgain(int rounds_left, std::vector<sim::FakeEtcd::Image> imag
       near.contains(a) == near.contains(b) ? world_.Heal(one, other) : world_.Partition(one, other);
     }
   }
-  world_.Log(told);
+  world_.Log(fmt::format("together are {}", fmt::join(near, " ")));
   splitting_ = rounds_left > 0;
   if (!splitting_) return;
 
   if (!images.empty() && random_.OneIn(2)) {
     world_.Log("etcd goes back, under new controllers");
-    cluster_.etcd().RollBack(random_.Pick(images));
+    cluster_.etcd().RollBack(random_.OneIn(2) ? images.back() : random_.Pick(images));
     for (const std::string& name : cluster_.controllers()) KeepDown(name, 0s);
   }
   images.push_back(cluster_.etcd().Snapshot());
   Task next = [this, rounds_left, images = std::move(images)] { SplitAgain(rounds_left - 1, images); };
-  const Duration length = random_.Between(1s, 4s);
+  // New controllers wait some seconds for nodes that they have never heard.
+  const Duration length = random_.Between(1s, 10s);
   // Splitting again just as an epoch becomes active keeps its owner from hearing so.
   if (random_.OneIn(3)) return WhenCounted("control.activated", world_.Now() + length, std::move(next));
   world_.After(length, fault_life_.Bind(std::move(next)));
