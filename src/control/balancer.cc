@@ -60,12 +60,14 @@ void Balancer::RelieveLaggard() {
 void Balancer::Spread(bool reweighed) {
   std::vector<Readiness> readiness;
   for (ShardId id = 0; id < shards_.all().size(); ++id) readiness.push_back(shards_.ReadinessOf(id));
-  std::set<NodeId> recovering = Recovering(readiness);
-  if (!reweighed && readiness == readiness_ && recovering == recovering_ && fleet_version_ == fleet_.version()) return;
+  if (!reweighed && readiness == readiness_ && fleet_version_ == fleet_.version()) return;
   readiness_ = readiness;
-  recovering_ = std::move(recovering);
   fleet_version_ = fleet_.version();
-  const auto holds = [this](NodeId node) { return recovering_.contains(node) || shards_.Busy(node); };
+  const auto holds = [this, recovering = Recovering(readiness)](NodeId node) {
+    const bool held = recovering.contains(node) || shards_.Busy(node);
+    if (held) fleet_version_ = 0;
+    return held;
+  };
   const auto on_move = [this](ShardId id) {
     runtime_.Count("control.moved_for_balance");
     if (fleet_.placement(id)->mergers != shards_.all()[id].record.active->mergers) assessor_.NoteMergersMoved();

@@ -33,8 +33,7 @@ class Balancer {
   Instant relieve_at_;
   // What Balance was last given.
   std::vector<Readiness> readiness_;
-  std::set<NodeId> recovering_;
-  uint64_t fleet_version_ = 0;
+  uint64_t fleet_version_ = 0;  // Zero if it has more to do in any case.
 };
 
 }  // namespace tercet::control

@@ -35,6 +35,7 @@ class Steps {
     return shared;
   }
 
+  MapVersion latest_version() const { return latest_version_; }
   Bytes Whole() const { return Bytes(Encode(MakeWholeStep(latest_, latest_version_))); }
 
  private:
@@ -75,6 +76,7 @@ class LightNode {
     if (std::ranges::any_of(neighbours_, [this](NodeId node) { return stage_.dead.contains(node); })) reporter_.Hurry();
   }
   size_t neighbours() const { return neighbours_.size(); }
+  bool has_latest_map() const { return version_ == steps_.latest_version(); }
 
  private:
   CheckIn Compose(const CheckInReply& last) {

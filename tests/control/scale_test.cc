@@ -91,6 +91,9 @@ TEST_F(Scale, FourThousandNodesStartFailOverAndChangeLeader) {
   ASSERT_TRUE(rig.Remove("node-2") && rig.Remove("node-3"));
   ASSERT_TRUE(Healthy(10));
 
+  // A node that the last step has not reached when its leader dies does need a whole map.
+  const auto informed = [](const Seat& seat) { return !seat.host->running() || seat.node->has_latest_map(); };
+  ASSERT_TRUE(rig.Await([&] { return std::ranges::all_of(seats, informed); }, 250ms));
   const uint64_t whole_maps = rig.world.counter("control.whole_map_sent");
   rig.controller(rig.Leader().value()).Kill();
   KillMachines(1, 2);

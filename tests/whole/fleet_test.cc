@@ -17,7 +17,8 @@ TEST(Fleet, OutlivesAMassFailureAndCostsANodeNoMoreWhenLarger) {
   EXPECT_GT(large->shards_past_cover, 0);
   EXPECT_GT(large->acknowledged_writes, 0);
   EXPECT_EQ(large->idle_etcd_writes, 0);
-  EXPECT_LT(large->mean_peers, 1.25 * small->mean_peers);
+  EXPECT_LT(large->peers.mean, 1.25 * small->peers.mean);
+  EXPECT_LT(large->peers_after_faults.mean, 1.25 * large->peers.mean);
   EXPECT_LT(large->idle_frames, 1.25 * small->idle_frames);
   EXPECT_LT(large->failover, 2 * small->failover);
 }

@@ -1,18 +1,22 @@
 #include "control/placement/fleet.h"
 
 #include <algorithm>
+#include <span>
 
 namespace tercet::control {
 namespace {
 
 constexpr size_t kFormerHoldersKept = 4;
 
+uint32_t CountOf(const Worker::Tally& counts, NodeId node) {
+  const auto found = counts.find(node);
+  return found == counts.end() ? 0 : found->second;
+}
+
 }  // namespace
 
-size_t Worker::HelpedBy(NodeId other) const {
-  const auto found = helpers.find(other);
-  return found == helpers.end() ? 0 : found->second;
-}
+uint32_t Worker::TiesTo(NodeId other) const { return CountOf(ties, other); }
+uint32_t Worker::BackedBy(NodeId standby) const { return CountOf(standbys, standby); }
 
 bool Fleet::SetCondition(const Condition& condition) {
   Worker& worker = workers_[condition.process.node];
@@ -37,7 +41,10 @@ void Fleet::Assign(ShardId shard, const Placement& placement) {
   if (state.placement) {
     Count(shard, *state.placement, false);
     std::vector<NodeId>& former = state.former_holders;
-    for (const Process& holder : state.placement->Holders()) former.push_back(holder.node);
+    // One that is sound has only been relieved, and soon deletes the files.
+    for (const Process& holder : state.placement->Holders()) {
+      if (!Of(holder.node).sound()) former.push_back(holder.node);
+    }
     std::erase_if(former, [holders = placement.Holders()](NodeId node) { return Names(holders, node); });
     if (former.size() > kFormerHoldersKept) former.erase(former.begin(), former.end() - kFormerHoldersKept);
   }
@@ -46,23 +53,38 @@ void Fleet::Assign(ShardId shard, const Placement& placement) {
 }
 
 void Fleet::Count(ShardId shard, const Placement& placement, bool add) {
-  auto& helpers = workers_[placement.owner().node].helpers;
-  const auto count = [&](NodeId node, Duty duty) {
-    std::set<ShardId>& shards = workers_[node].duties[static_cast<size_t>(duty)];
+  const auto tally = [add](Worker::Tally& counts, NodeId node) {
+    if ((add ? ++counts[node] : --counts[node]) == 0) counts.erase(node);
+  };
+  const auto tie = [&](const Process& one, const Process& other) {
+    tally(workers_[one.node].ties, other.node);
+    tally(workers_[other.node].ties, one.node);
+  };
+  const auto list = [&](const Process& process, Duty duty) {
+    std::set<ShardId>& shards = workers_[process.node].duties[static_cast<size_t>(duty)];
     if (add) {
       shards.insert(shard);
     } else {
       shards.erase(shard);
     }
-    if (duty == Duty::kOwner) return;
-    helpers[node] += add ? 1 : -1;
-    if (helpers[node] == 0) helpers.erase(node);
   };
-  for (const Process& member : placement.members) {
-    count(member.node, member == placement.owner() ? Duty::kOwner : Duty::kMember);
+  const Process& owner = placement.owner();
+  list(owner, Duty::kOwner);
+  for (const Process& member : std::span(placement.members).subspan(1)) {
+    list(member, Duty::kMember);
+    if (placement.HasBackup(member)) continue;
+    tie(owner, member);
+    tally(workers_[owner.node].standbys, member.node);
   }
-  for (const Process& merger : placement.mergers) count(merger.node, Duty::kMerger);
-  for (const Process& backup : placement.backups) count(backup.node, Duty::kBackup);
+  for (const Process& merger : placement.mergers) {
+    list(merger, Duty::kMerger);
+    tie(owner, merger);
+    for (const Process& backup : placement.backups) tie(merger, backup);
+  }
+  for (const Process& backup : placement.backups) {
+    list(backup, Duty::kBackup);
+    tie(owner, backup);
+  }
 }
 
 const Worker& Fleet::Of(NodeId node) const {

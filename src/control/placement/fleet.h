@@ -1,7 +1,8 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include <array>
-#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -41,18 +42,25 @@ inline constexpr ptrdiff_t kFullLog = 3;
 // kMember is a place in the log other than the owner's, and kMerger includes standing in.
 enum class Duty : uint8_t { kOwner, kMember, kMerger, kBackup };
 
+inline bool HoldsFiles(Duty duty) { return duty >= Duty::kMerger; }
+
 struct Worker : Condition {
+  using Tally = boost::container::flat_map<NodeId, uint32_t>;
+
   std::array<std::set<ShardId>, 4> duties;
-  std::map<NodeId, uint32_t> helpers;  // The other nodes of the shards that it owns, and how often each is named.
+  Tally ties;      // Its peers, with the shards that it has in common with each.
+  Tally standbys;  // Of the shards that it owns.
 
   NodeId id() const { return process.node; }
   const std::set<ShardId>& shards(Duty duty) const { return duties[static_cast<size_t>(duty)]; }
   bool alive() const { return presence <= Presence::kSilent; }
   bool staying() const { return alive() && !draining && !leaving && !disk_full; }
   bool available() const { return staying() && presence == Presence::kUp; }
+  // Fit to be given shards that could stay where they are.
+  bool sound() const { return available() && !shaky && !refusing_hand_offs && unreachable.empty(); }
   bool Reaches(NodeId other) const { return !Contains(unreachable, other); }
-  // In how many of the shards that this node owns the other has a duty.
-  size_t HelpedBy(NodeId other) const;
+  uint32_t TiesTo(NodeId other) const;
+  uint32_t BackedBy(NodeId standby) const;
   // The most of its shards that should have one standby. With two, each takes over half when it fails.
   size_t standby_limit() const { return (shards(Duty::kOwner).size() + 1) / 2; }
 };

@@ -4,7 +4,8 @@
 #include <optional>
 #include <tuple>
 
-#include "control/placement/fleet.h"
+#include "control/placement/band.h"
+#include "control/placement/ties.h"
 
 namespace tercet::control {
 
@@ -19,30 +20,32 @@ struct Vacancy {
 };
 
 // The best node that is up for a vacancy, or null. After the least penalty, it prefers a node in good order, one that
-// may still have the files, one that the owner already works with and that has room, and then the least loaded.
+// may still have the files, one that has room and the fewest new peers to gain, and then the least loaded.
 template <class Judge>
 const Worker* Pick(const Fleet& fleet, const Vacancy& vacancy, Judge judge) {
   const std::vector<const Worker*>& nodes = fleet.Alive(vacancy.role);
   const Worker& owner = fleet.Of(vacancy.owner);
-  const size_t quota = fleet.Quota(vacancy.role, vacancy.duty);
-  const bool holds_files = vacancy.duty >= Duty::kMerger;
+  const auto quota = static_cast<double>(fleet.Quota(vacancy.role, vacancy.duty));
+  const double room = BandAround(quota, vacancy.role, vacancy.duty, nodes.size()).high;
+  const auto& placement = fleet.placement(vacancy.shard);
+  Partners partners = placement ? PartnersOf(*placement, vacancy.duty) : Partners();
+  if (vacancy.duty != Duty::kOwner && placement) partners.front() = vacancy.owner;
   const bool standby = vacancy.role == Role::kWrite && vacancy.duty == Duty::kMember;
   // Ties go to the next node after the owner, so that owners form a ring and not a crowd.
   const size_t start = std::ranges::upper_bound(nodes, vacancy.owner, {}, &Worker::id) - nodes.begin();
 
   const Worker* best = nullptr;
-  std::tuple<int, size_t, bool, bool, bool, size_t> best_rank;
+  std::tuple<int, size_t, bool, bool, bool, double, size_t> best_rank;
   for (size_t i = start; i < start + nodes.size(); ++i) {
     const Worker& node = *nodes[i < nodes.size() ? i : i - nodes.size()];
     const Penalty penalty = node.presence == Presence::kUp ? Penalty(judge(node)) : std::nullopt;
     if (!penalty) continue;
     const size_t load = node.shards(vacancy.duty).size();
     const size_t trouble = node.unreachable.size() + (node.shaky ? 1 : 0) + (node.refusing_hand_offs ? 1 : 0);
-    const bool has_files = holds_files && fleet.OnceHeld(vacancy.shard, node.id());
-    const size_t helps = owner.HelpedBy(node.id());
-    const bool overused = standby && helps >= owner.standby_limit();
-    const bool familiar = load < quota && helps > 0;
-    const std::tuple rank(*penalty, trouble, !has_files, overused, !familiar, load);
+    const bool has_files = HoldsFiles(vacancy.duty) && fleet.OnceHeld(vacancy.shard, node.id());
+    const bool overused = standby && owner.BackedBy(node.id()) >= owner.standby_limit();
+    const bool full = static_cast<double>(load) >= room;
+    const std::tuple rank(*penalty, trouble, !has_files, overused, full, full ? 0 : TieCost(node, partners), load);
     if (best == nullptr || rank < best_rank) {
       best = &node;
       best_rank = rank;

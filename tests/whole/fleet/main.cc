@@ -17,6 +17,7 @@ int main(int argc, char** argv) {
   app.add_option("--shards", options.shards, "A power of two");
   app.add_option("--single-failures", options.single_failures, "Machines that lose power one by one");
   app.add_option("--lost-at-once", options.lost_at_once, "Machines that lose power together");
+  app.add_option("--replaced", options.replaced, "Nodes that are then removed, and made up for by new ones");
   CLI11_PARSE(app, argc, argv);
   if (!std::has_single_bit(options.shards) || options.shards > tercet::kSlotCount ||
       options.lost_at_once > options.machines / 2) {
@@ -37,8 +38,13 @@ int main(int argc, char** argv) {
                                        {"nodes", options.machines * options.nodes_per_machine},
                                        {"shards", options.shards},
                                        {"healthy_ms", figures->until_healthy / std::chrono::milliseconds(1)},
-                                       {"mean_peers", figures->mean_peers},
-                                       {"most_peers", figures->most_peers},
+                                       {"mean_peers", figures->peers.mean},
+                                       {"most_peers", figures->peers.most},
+                                       {"mean_peers_after_faults", figures->peers_after_faults.mean},
+                                       {"most_peers_after_faults", figures->peers_after_faults.most},
+                                       {"replaced", options.replaced},
+                                       {"mean_peers_after_replacements", figures->peers_after_replacements.mean},
+                                       {"most_peers_after_replacements", figures->peers_after_replacements.most},
                                        {"idle_frames", figures->idle_frames},
                                        {"idle_etcd_writes", figures->idle_etcd_writes},
                                        {"failover_ms", figures->failover / std::chrono::milliseconds(1)},

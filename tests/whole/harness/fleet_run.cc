@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <set>
@@ -16,6 +17,7 @@ constexpr Duration kIdleFor = 2s;
 constexpr Duration kFailureGap = 1s;
 constexpr Duration kOffFor = 3s;
 constexpr Duration kMassOutage = 8s;
+constexpr std::array kReplacedTogether = {Role::kWrite, Role::kBackup, Role::kMerge, Role::kWrite, Role::kBackup};
 
 Shape ShapeOf(const FleetOptions& options) {
   const uint32_t fifth = options.machines / 5 * options.nodes_per_machine;
@@ -40,7 +42,7 @@ class FleetRun {
     figures_.until_healthy = cluster_.world().Now().time_since_epoch();
     Idle();
     Workload workload(cluster_, 6, 20ms);
-    auto result = FailOneByOne().and_then([this] { return LoseMany(); });
+    auto result = FailOneByOne().and_then([this] { return LoseMany(); }).and_then([this] { return ReplaceNodes(); });
     workload.Drain();
     figures_.acknowledged_writes = workload.acknowledged_writes();
     if (result) result = ReadBack(cluster_, TagsToReadBack(workload));
@@ -79,17 +81,41 @@ class FleetRun {
     const auto nodes = static_cast<double>(names.size());
     figures_.idle_frames = static_cast<double>(world.counter("peer.frame_sent") - frames) / nodes / Seconds(kIdleFor);
     figures_.idle_etcd_writes = cluster_.etcd().commits() - commits;
+    figures_.peers = CountPeers();
+    Say(fmt::format("idle: {:.0f} frames a node and second; {} etcd writes", figures_.idle_frames,
+                    figures_.idle_etcd_writes));
+  }
+
+  PeerCount CountPeers() {
+    const std::vector<std::string> names = cluster_.Nodes();
     std::vector<ShardId> shards(options_.shards);
     std::iota(shards.begin(), shards.end(), 0);
+    PeerCount count;
     for (const std::string& name : names) {
       Neighbourhood neighbourhood(cluster_.node(name)->map(), NodeIdOf(name));
       neighbourhood.OnMapChanged(shards);
       const size_t peers = neighbourhood.Nodes().size();
-      figures_.mean_peers += static_cast<double>(peers) / nodes;
-      figures_.most_peers = std::max(figures_.most_peers, peers);
+      count.mean += static_cast<double>(peers) / static_cast<double>(names.size());
+      count.most = std::max(count.most, peers);
     }
-    Say(fmt::format("idle: {:.1f} peers a node, at most {}; {:.0f} frames a node and second; {} etcd writes",
-                    figures_.mean_peers, figures_.most_peers, figures_.idle_frames, figures_.idle_etcd_writes));
+    Say(fmt::format("{:.1f} peers a node, at most {}", count.mean, count.most));
+    return count;
+  }
+
+  Result<> ReplaceNodes() {
+    figures_.peers_after_faults = CountPeers();
+    for (uint32_t done = 0; done < options_.replaced; done += kReplacedTogether.size()) {
+      for (const Role role : kReplacedTogether) {
+        const std::vector<std::string> names = cluster_.Nodes(role);
+        const std::string& name = names[cluster_.world().random().Below(names.size())];
+        if (auto removed = cluster_.Remove(name); !removed) return removed;
+      }
+      for (const Role role : kReplacedTogether) cluster_.Add(role);
+      cluster_.world().RunFor(kFailureGap);
+      if (auto healthy = AwaitHealthy("after replacements"); !healthy) return healthy;
+    }
+    figures_.peers_after_replacements = CountPeers();
+    return {};
   }
 
   void SwitchOff(const std::string& machine) {

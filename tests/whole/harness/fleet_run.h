@@ -15,14 +15,21 @@ struct FleetOptions {
   uint32_t shards = 4096;
   uint32_t single_failures = 10;  // Machines that lose power one by one, each for a few seconds.
   uint32_t lost_at_once = 50;
+  uint32_t replaced = 0;  // Nodes that are removed, five at a time, and made up for by new ones.
   std::function<void(const std::string&)> say = [](const std::string&) {};
+};
+
+struct PeerCount {
+  double mean = 0;
+  size_t most = 0;
 };
 
 // Times are simulated.
 struct FleetFigures {
   Duration until_healthy{};
-  double mean_peers = 0;
-  size_t most_peers = 0;
+  PeerCount peers;
+  PeerCount peers_after_faults;
+  PeerCount peers_after_replacements;
   double idle_frames = 0;  // For each node and second.
   uint64_t idle_etcd_writes = 0;
   Duration failover{};
@@ -30,7 +37,8 @@ struct FleetFigures {
   uint64_t acknowledged_writes = 0;
 };
 
-// Runs a large cluster under a checked workload: creation, idling, machines failing one by one, and many lost at once.
+// Runs a large cluster under a checked workload: creation, idling, machines failing one by one, many lost at once,
+// and nodes replaced.
 // Fails on a wrong answer, if a shard that lost two members serves or gives no reason, or if any other does not serve.
 Result<FleetFigures> RunFleet(const FleetOptions& options);
 

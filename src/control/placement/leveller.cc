@@ -1,0 +1,203 @@
+#include "control/placement/leveller.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <optional>
+#include <ranges>
+#include <utility>
+
+#include "control/placement/ties.h"
+
+namespace tercet::control {
+namespace {
+
+// Measured weights are noisy, and a move must be worth more than the noise. As shares of the mean.
+constexpr double kWeightedOver = 0.03;
+constexpr double kWeightedUnder = 0.15;
+
+// What counts for a move or against it, in new peers.
+constexpr double kGap = 5;  // For a whole share between the two nodes. The wider it is, the more shards can follow.
+constexpr double kGapAmongFew = 1000;  // From the fullest to the emptiest takes the fewest moves.
+constexpr double kHasTheLog = 1;
+constexpr double kAdjacent = 0.01;  // Neighbouring shards keep the slot map short.
+constexpr double kAnotherMove = 8;
+
+}  // namespace
+
+Leveller::Leveller(Round& round, Role role, Duty duty, const std::vector<double>& weights)
+    : round_(round), duty_(duty), weights_(weights) {
+  double loads = 0;
+  double shares = 0;
+  for (const Worker* worker : round.fleet().Alive(role)) {
+    if (!worker->available()) continue;
+    Node& node = nodes_[worker->id()];
+    node.worker = worker;
+    for (const ShardId shard : worker->shards(duty)) node.load += Weight(shard);
+    node.share = duty == Duty::kMerger ? worker->merge_share : 1;
+    node.takes = worker->sound() && round.HasIntake(*worker, duty);
+    loads += node.load;
+    if (worker->sound() || node.load > 0) shares += node.share;
+  }
+  for (auto& [id, node] : nodes_) {
+    node.share *= shares > 0 ? loads / shares : 0;
+    node.band = weights.empty() ? BandAround(node.share, role, duty, nodes_.size())
+                                : Band{node.share * (1 - kWeightedUnder), node.share * (1 + kWeightedOver)};
+  }
+}
+
+bool Leveller::Level() {
+  for (auto& [id, node] : nodes_) {
+    while (!round_.full() && node.takes && node.load < node.band.low && Feed(node)) {
+    }
+  }
+  for (auto& [id, node] : nodes_) {
+    while (!round_.full() && node.load > node.band.high && Relieve(node)) {
+    }
+  }
+  return !waiting_;
+}
+
+// Such a move lowers the fuller of the two.
+bool Leveller::Helps(double weight, const Node& from, const Node& to) const {
+  const double noise =
+      weights_.empty() ? kRoundingError : (from.load > from.band.high ? kWeightedOver : kWeightedUnder);
+  return (to.load + weight) / to.share + noise < from.load / from.share;
+}
+
+bool Leveller::Unready(const Node& node) const {
+  return !std::ranges::all_of(node.worker->shards(duty_), [this](ShardId id) { return round_.Ready(id, duty_); });
+}
+
+bool Leveller::Feed(Node& to) {
+  // What a node gave from its own share it would later have to get back.
+  const bool surplus_later = std::ranges::any_of(
+      nodes_ | std::views::values, [this](const Node& node) { return node.load > node.band.high && Unready(node); });
+  std::vector<Option> options;
+  for (auto& [id, from] : nodes_) {
+    if (!Helps(0, from, to) || (surplus_later && from.load <= from.share)) continue;
+    for (const ShardId shard : from.worker->shards(duty_)) options.push_back({shard, &from, &to});
+  }
+  return MakeBest(options);
+}
+
+bool Leveller::Relieve(Node& from) {
+  std::vector<Node*> emptiest;
+  for (auto& [id, node] : nodes_) {
+    if (node.takes && Helps(0, from, node)) emptiest.push_back(&node);
+  }
+  std::ranges::stable_sort(emptiest, {}, [](const Node* node) { return node->load / node->share; });
+  emptiest.resize(std::min(emptiest.size(), kFewNodes));
+  std::vector<Option> options;
+  for (const ShardId shard : from.worker->shards(duty_)) {
+    for (Node* to : emptiest) options.push_back({shard, &from, to});
+    if (few()) continue;
+    for (Node* to : Near(shard)) options.push_back({shard, &from, to});
+  }
+  return MakeBest(options);
+}
+
+// The takers that talk with one of the shard's partners.
+std::vector<Leveller::Node*> Leveller::Near(ShardId shard) {
+  std::vector<Node*> near;
+  for (const NodeId partner : PartnersOf(round_.PlacementOf(shard), duty_)) {
+    for (const auto& [peer, shards] : round_.fleet().Of(partner).ties) {
+      const auto found = nodes_.find(peer);
+      if (found != nodes_.end() && found->second.takes && !Contains(near, &found->second))
+        near.push_back(&found->second);
+    }
+  }
+  return near;
+}
+
+Leveller::Harm Leveller::HarmOf(const Option& option) const {
+  const auto& [shard, from, to] = option;
+  if (from->load - Weight(shard) < from->band.low || to->load + Weight(shard) > to->band.high) return Harm::kLeavesBand;
+  const bool has_files = HoldsFiles(duty_) && round_.fleet().OnceHeld(shard, to->worker->id());
+  return has_files ? Harm::kBringsBackFiles : Harm::kKeepsBands;
+}
+
+double Leveller::TieChange(const Option& option) const {
+  const Partners partners = PartnersOf(round_.PlacementOf(option.shard), duty_);
+  return TieCost(*option.to->worker, partners) - TieCost(*option.from->worker, partners, 1);
+}
+
+double Leveller::Cost(const Option& option) const {
+  const auto& [shard, from, to] = option;
+  const Placement& placement = round_.PlacementOf(shard);
+  const Process& taker = to->worker->process;
+  const double gap = from->load / from->share - to->load / to->share;
+  double cost = TieChange(option) - gap * (few() ? kGapAmongFew : kGap);
+  const auto& taken = to->worker->shards(duty_);
+  if (taken.contains(shard - 1) || taken.contains(shard + 1)) cost -= kAdjacent;
+  if (duty_ == Duty::kOwner && placement.HasMember(taker)) cost -= kHasTheLog;
+  if (duty_ == Duty::kMerger && OnMachine(placement.backups, taker.machine)) cost += kAnotherMove;
+  if (!weights_.empty()) {
+    const double gain = Weight(shard) * (from->load - to->load - Weight(shard));
+    cost -= kAnotherMove * std::floor(std::log2(gain));
+  }
+  return cost;
+}
+
+bool Leveller::MakeBest(const std::vector<Option>& options) {
+  std::array<std::vector<Option>, 3> by_harm;
+  for (const Option& option : options) {
+    if (!Helps(Weight(option.shard), *option.from, *option.to)) continue;
+    waiting_ = waiting_ || !round_.Ready(option.shard, duty_);
+    by_harm[static_cast<size_t>(HarmOf(option))].push_back(option);
+  }
+  for (const std::vector<Option>& alike : by_harm) {
+    std::vector<std::pair<double, size_t>> ranked;
+    for (size_t i = 0; i < alike.size(); ++i) {
+      if (round_.Allows(MoveOf(alike[i]))) ranked.emplace_back(Cost(alike[i]), i);
+    }
+    std::ranges::make_heap(ranked, std::greater<>());
+    for (; !ranked.empty(); ranked.pop_back()) {
+      std::ranges::pop_heap(ranked, std::greater<>());
+      const Option& best = alike[ranked.back().second];
+      // The brake soon lets go, and the second best would cost peers for good.
+      if (round_.Holds(MoveOf(best))) {
+        waiting_ = true;
+        return false;
+      }
+      if (Make(best)) return true;
+    }
+  }
+  return false;
+}
+
+bool Leveller::Make(const Option& option) {
+  if (!round_.Make(MoveOf(option))) return false;
+  option.from->load -= Weight(option.shard);
+  option.to->load += Weight(option.shard);
+  option.to->takes = round_.HasIntake(*option.to->worker, duty_);
+  return true;
+}
+
+bool Leveller::MayGather(const Option& option) const {
+  const auto& [shard, from, to] = option;
+  const Harm harm = HarmOf(option);
+  if (HoldsFiles(duty_)) return harm == Harm::kBringsBackFiles && Helps(1, *from, *to);
+  return harm != Harm::kLeavesBand && (duty_ == Duty::kMember || to->load + Weight(shard) <= from->load);
+}
+
+void Leveller::Gather() {
+  if (few()) return;
+  for (auto& [id, from] : nodes_) {
+    for (const ShardId shard : std::set(from.worker->shards(duty_))) {
+      if (round_.full()) return;
+      if (from.load - Weight(shard) < from.band.low || !round_.Ready(shard, duty_)) continue;
+      std::optional<Option> best;
+      double least = -kRoundingError;
+      for (Node* to : Near(shard)) {
+        const Option option{shard, &from, to};
+        if (!MayGather(option) || TieChange(option) >= least || !round_.Allows(MoveOf(option))) continue;
+        least = TieChange(option);
+        best = option;
+      }
+      if (best && !round_.Holds(MoveOf(*best))) Make(*best);
+    }
+  }
+}
+
+}  // namespace tercet::control

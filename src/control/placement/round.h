@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "control/placement/fleet.h"
+
+namespace tercet::control {
+
+enum class Readiness : uint8_t {
+  kChanging,      // Between epochs, or its owner is replaying.
+  kCopyingLog,    // Serving, while a member catches up or something is missing.
+  kCopyingFiles,  // Only a holder is catching up.
+  kSettled,
+};
+
+// Holds moves back from write nodes that are busy for a while.
+struct Brake {
+  std::function<bool(NodeId)> holds = [](NodeId) { return false; };
+  // Told of each move as it is made, which may make nodes busy.
+  std::function<void(ShardId)> on_move = [](ShardId) {};
+};
+
+// One duty of one shard passes between two nodes of a role.
+struct Move {
+  ShardId shard = 0;
+  Duty duty = Duty::kOwner;
+  const Worker* from = nullptr;
+  const Worker* to = nullptr;
+};
+
+// The moves of one call of Balance, and the rules that each must keep. No shard moves twice.
+class Round {
+ public:
+  Round(Fleet& fleet, std::vector<Readiness> readiness, const Brake& brake);
+
+  const Fleet& fleet() const { return fleet_; }
+  const Placement& PlacementOf(ShardId shard) const { return fleet_.placement(shard).value(); }
+  const Worker& OwnerOf(ShardId shard) const { return fleet_.Of(PlacementOf(shard).owner().node); }
+  const std::vector<ShardId>& moved() const { return moved_; }
+  // It has as many moves as one call has time for.
+  bool full() const;
+
+  // Whether the shard has caught up enough for this duty to move.
+  bool Ready(ShardId shard, Duty duty) const;
+  // Whether the shard is ready and the rules about machines and standbys let it go there.
+  bool Allows(const Move& move) const;
+  // Whether the brake puts the move off.
+  bool Holds(const Move& move) const;
+  // Whether the node has room for one more shard that must catch up.
+  bool HasIntake(const Worker& node, Duty duty) const;
+  // Returns false, and changes nothing, if Repair would undo the move or it would drag another node along.
+  bool Make(const Move& move);
+
+ private:
+  Fleet& fleet_;
+  std::vector<Readiness> readiness_;
+  const Brake& brake_;
+  std::vector<ShardId> moved_;
+};
+
+}  // namespace tercet::control
