@@ -3,55 +3,100 @@
 #include <algorithm>
 #include <limits>
 #include <numeric>
+#include <utility>
 
 namespace tercet::control {
 namespace {
 
-// The busiest owner's load, against the mean, that counts as skew.
-constexpr double kSkew = 1.25;
-constexpr Duration kSkewLasts = 6s;
-// Requests a second. While the busiest owner has fewer, evenness gains nothing.
+// An owner's load against the mean, and how long that must last.
+constexpr double kSharpSkew = 1.25;
+constexpr Duration kSharpSkewLasts = 6s;
+constexpr double kMildSkew = 1.12;
+constexpr Duration kMildSkewLasts = 20s;
+constexpr double kSmoothing = 0.2;  // The share of the newest rate.
+// Requests a second. While an owner has fewer, evenness gains it nothing.
 constexpr double kNoticeableRate = 500;
 constexpr Duration kForgetAfterIdle = 30s;
 // Even an idle shard takes memory, and may wake.
-constexpr double kIdleWeight = 0.1;
+constexpr double kIdleWeight = 0.02;
+
+double LoadOf(const Worker& owner, const std::vector<double>& rates) {
+  double load = 0;
+  for (const ShardId shard : owner.shards(Duty::kOwner)) load += rates[shard];
+  return load;
+}
+
+// The owners with `skew` times the mean load or more.
+std::vector<NodeId> Overloaded(const Fleet& fleet, const std::vector<double>& rates, double skew) {
+  const auto& owners = fleet.Alive(Role::kWrite);
+  const auto available = std::max<ptrdiff_t>(std::ranges::count_if(owners, &Worker::available), 1);
+  const double mean = std::reduce(rates.begin(), rates.end()) / static_cast<double>(available);
+  std::vector<NodeId> overloaded;
+  double busiest = 0;
+  double least_throttled = std::numeric_limits<double>::infinity();
+  for (const Worker* owner : owners) {
+    const double load = LoadOf(*owner, rates);
+    if (load >= std::max(skew * mean, kNoticeableRate)) overloaded.push_back(owner->id());
+    busiest = std::max(busiest, load);
+    if (owner->throttling) least_throttled = std::min(least_throttled, load);
+  }
+  // A throttled owner only seems to have room. Shards moved to it would be throttled too.
+  if (least_throttled < busiest) overloaded.clear();
+  return overloaded;
+}
 
 }  // namespace
 
 bool SkewWatch::Observe(const Fleet& fleet, const std::vector<double>& rates, Instant now) {
-  double busiest = 0;
-  double total = 0;
-  double owners = 0;
-  double least_throttled = std::numeric_limits<double>::infinity();
-  for (const Worker* node : fleet.Alive(Role::kWrite)) {
-    double load = 0;
-    for (const ShardId shard : node->shards(Duty::kOwner)) load += rates[shard];
-    busiest = std::max(busiest, load);
-    if (node->throttling) least_throttled = std::min(least_throttled, load);
-    total += load;
-    owners += node->available() ? 1 : 0;
-  }
-  if (busiest >= kNoticeableRate) busy_at_ = now;
-  // A throttled owner only seems to have room. Shards moved to it would be throttled too.
-  if (least_throttled < busiest || busiest < kNoticeableRate || busiest * owners < kSkew * total) {
-    skewed_since_.reset();
-    if (weights_.empty() || now - busy_at_ < kForgetAfterIdle) return false;
+  const auto noticeable = [&](const Worker* owner) { return LoadOf(*owner, rates) >= kNoticeableRate; };
+  if (std::ranges::any_of(fleet.Alive(Role::kWrite), noticeable)) noticeable_at_ = now;
+  const bool mild = MildSkewHasLasted(fleet, rates, now);
+  if (SharpSkewHasLasted(fleet, rates, now)) {
+    Weigh(sums_);
+  } else if (mild) {
+    Weigh(smoothed_);
+  } else if (!weights_.empty() && now - noticeable_at_ >= kForgetAfterIdle) {
     weights_.clear();
-    return true;
+  } else {
+    return false;
   }
+  return true;
+}
 
-  if (!skewed_since_) {
-    skewed_since_ = now;
+bool SkewWatch::SharpSkewHasLasted(const Fleet& fleet, const std::vector<double>& rates, Instant now) {
+  if (Overloaded(fleet, rates, kSharpSkew).empty()) {
+    sharp_since_.reset();
+    return false;
+  }
+  if (!sharp_since_) {
+    sharp_since_ = now;
     sums_.assign(rates.size(), 0);
   }
   std::ranges::transform(sums_, rates, sums_.begin(), std::plus<>());
-  if (now - *skewed_since_ < kSkewLasts) return false;
-  skewed_since_.reset();
-  const double mean = std::reduce(sums_.begin(), sums_.end()) / static_cast<double>(sums_.size());
-  weights_.resize(sums_.size());
-  std::ranges::transform(sums_, weights_.begin(),
-                         [mean](double sum) { return kIdleWeight + (1 - kIdleWeight) * sum / mean; });
-  return true;
+  return now - *sharp_since_ >= kSharpSkewLasts;
+}
+
+// It must be the same owner throughout: moves can't keep up with a load that wanders.
+bool SkewWatch::MildSkewHasLasted(const Fleet& fleet, const std::vector<double>& rates, Instant now) {
+  smoothed_.resize(rates.size());
+  std::ranges::transform(smoothed_, rates, smoothed_.begin(),
+                         [](double old, double rate) { return old + kSmoothing * (rate - old); });
+  std::map<NodeId, Instant> before = std::exchange(busy_since_, {});
+  bool lasted = false;
+  for (const NodeId owner : Overloaded(fleet, smoothed_, kMildSkew)) {
+    const Instant since = busy_since_[owner] = before.try_emplace(owner, now).first->second;
+    lasted = lasted || now - since >= kMildSkewLasts;
+  }
+  return lasted;
+}
+
+void SkewWatch::Weigh(const std::vector<double>& loads) {
+  sharp_since_.reset();
+  busy_since_.clear();
+  const double mean = std::reduce(loads.begin(), loads.end()) / static_cast<double>(loads.size());
+  weights_.resize(loads.size());
+  std::ranges::transform(loads, weights_.begin(),
+                         [mean](double load) { return kIdleWeight + (1 - kIdleWeight) * load / mean; });
 }
 
 }  // namespace tercet::control

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -20,10 +21,16 @@ class SkewWatch {
   const std::vector<double>& weights() const { return weights_; }
 
  private:
+  bool SharpSkewHasLasted(const Fleet& fleet, const std::vector<double>& rates, Instant now);
+  bool MildSkewHasLasted(const Fleet& fleet, const std::vector<double>& rates, Instant now);
+  void Weigh(const std::vector<double>& loads);
+
   std::vector<double> weights_;
-  std::vector<double> sums_;  // Of the rates since the skew began.
-  std::optional<Instant> skewed_since_;
-  Instant busy_at_;
+  std::vector<double> sums_;  // Of the rates since the sharp skew began.
+  std::optional<Instant> sharp_since_;
+  std::vector<double> smoothed_;
+  std::map<NodeId, Instant> busy_since_;  // The owners that are mildly overloaded.
+  Instant noticeable_at_;
 };
 
 }  // namespace tercet::control
