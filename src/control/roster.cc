@@ -34,6 +34,7 @@ void Node::Take(const CheckIn& check_in, Instant now) {
   reads.Note(from.load.reads, now);
   refused_writes.Note(from.load.refused_writes, now);
   copied_bytes.Note(from.deep.copied_bytes, now);
+  copy_pace.Note(from.deep.missing_bytes > 0, copied_bytes.rate(), now);
   hand_off_bytes.Note(from.deep.hand_off_bytes, now);
   merged_bytes.Note(from.deep.merged_bytes, now);
 }

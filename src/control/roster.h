@@ -8,6 +8,7 @@
 
 #include "cluster/messages.h"
 #include "cluster/role_name.h"
+#include "control/copy_pace.h"
 #include "control/meter.h"
 #include "control/node_table.h"
 #include "control/state/ledger.h"
@@ -26,6 +27,7 @@ struct Node {
   uint32_t shard_count = 0;
   NodeReport report;  // The last, without its shards.
   Meter writes, write_bytes, reads, refused_writes, copied_bytes, hand_off_bytes, merged_bytes;
+  CopyPace copy_pace;
 
   const NodeInfo& info() const { return record.info; }
   NodeId id() const { return record.info.process.node; }

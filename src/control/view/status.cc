@@ -177,7 +177,7 @@ class Document {
       const auto left = tally_.catching_up.find(node->id());
       if (left == tally_.catching_up.end() || node->info().role == Role::kWrite) continue;
       const DeepLoad& deep = node->report.deep;
-      const double rate = node->copied_bytes.rate();
+      const double rate = node->copy_pace.bytes_per_second();
       const auto missing = static_cast<double>(deep.missing_bytes);
       list.push_back({{"node", node->info().name},
                       {"shards_left", left->second},
