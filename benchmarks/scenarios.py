@@ -7,6 +7,7 @@
 """
 
 import argparse
+import contextlib
 import json
 import math
 import shutil
@@ -23,6 +24,7 @@ import redis
 from redis.crc import key_slot
 
 from rig import ROOT, Json, Rig, core_list, running
+from rivals import short_of_cpu
 from timelines import MIB, Record, errors, node_of, nodes_of, p99_ms, rates, seconds_of
 
 Options = argparse.Namespace
@@ -62,6 +64,12 @@ def longest_pause(record: Record, report: Json, when: str, start: float, end: fl
     record.figure(f"Longest pause of a slot's writes, {when}", "50 ms", f"{pause:.0f} ms", pause <= 50)
 
 
+def share_after(record: Record, rig: Rig, name: str, added: float, write_nodes: int) -> None:
+    shared = rig.first(added, lambda sample: node_of(sample, name)["writes_per_second"]
+                       >= 0.9 * sample["writes_per_second"] / write_nodes > 0, added + 15) - added
+    record.figure("A new write node carries 90% of its share after", "10 s", f"{shared:.1f} s", shared <= 10)
+
+
 def resize(options: Options) -> Record:
     record = Record("Add and remove a node of each role")
     roles = ("write", "merge", "backup")
@@ -78,9 +86,7 @@ def resize(options: Options) -> Record:
             record.figure(f"Removing a {role} node takes", "", f"{rig.now() - began:.1f} s")
         report = finish()
 
-        shared = rig.first(first_at, lambda sample: node_of(sample, "write-3")["writes_per_second"]
-                           >= 0.9 * sample["writes_per_second"] / 3 > 0, first_at + step) - first_at
-        record.figure("A new write node carries 90% of its share after", "10 s", f"{shared:.1f} s", shared <= 10)
+        share_after(record, rig, "write-3", first_at, 3)
         copied = sum(node["copied_bytes"] for node in rig.between(0, first_at + 2 * step)[-1]["nodes"])
         record.figure("Deep files moved for write nodes", "none", f"{copied} bytes", copied == 0)
         longest_pause(record, report, "while nothing moves", first_at - step, first_at)
@@ -152,11 +158,12 @@ def debt(options: Options) -> Record:
     second_at = surge_at + options.surge_seconds
     third_at = second_at + options.settle_seconds
     end = third_at + options.settle_seconds // 2
-    capped = {"merge_bytes_per_second": options.merge_mib * MIB}
-    with running(options, {"write": 2, "merge": 1, "backup": 2}, {"merge": 3}, DEBT_SETTINGS) as rig:
+    with running(options, {"write": 2, "merge": 1, "backup": 2}, {"merge": 3}, DEBT_SETTINGS) as rig, \
+            contextlib.ExitStack() as stack:
         rig.load("readers", f"{SECOND_PART} --meters 4000 {ONLY_PRELOAD}")()
         writes = load_small_tree(rig, options)
-        slow_down(rig, "merge-1", options.merge_mib * MIB)
+        rig.cluster.wait_status(lambda status: status["merge_debt_bytes"] == 0)
+        stack.enter_context(short_of_cpu(rig.cluster, options.merging_cores, options.rivals, end + 60))
         timing = f"{rig.begin()} --duration {end}s"
         finish = rig.load("meters", f"{timing} {writes} --rate {2 * options.debt_rate / 3.3} --surge contiguous "
                           f"--hot-share 1 --surge-factor 3.3 --surge-start {surge_at}s --surge-length {end}s")
@@ -164,9 +171,9 @@ def debt(options: Options) -> Record:
         finish_reads = rig.load("readers", f"{timing} --threads 1 --ops get --rate 4000")
         rig.at(surge_at, "surge")
         added = rig.at(second_at, "second merge node")
-        name = rig.add("merge", capped)
+        name = rig.add("merge")
         rig.at(third_at, "third merge node")
-        rig.add("merge", capped)
+        rig.add("merge")
         report, reads = finish(), finish_reads()
 
         slowed = rig.first(surge_at, lambda sample: any(node["throttling"] for node in sample["nodes"]), second_at)
@@ -229,7 +236,7 @@ def slow_merger(options: Options) -> Record:
     end = 150
     with running(options, {"write": 2, "merge": 3, "backup": 2}, {}, DEBT_SETTINGS) as rig:
         writes = load_small_tree(rig, options)
-        slow_down(rig, "merge-1", options.merge_mib * MIB // 8)
+        slow_down(rig, "merge-1", 2 * MIB)
         finish = rig.load("meters", f"{rig.begin()} --duration {end}s {writes} --rate {2 * options.debt_rate}")
         rig.at(0, "load")
         report = finish()
@@ -272,7 +279,7 @@ def ask_directly(rig: Rig, name: str, meters: int, until: float) -> list[tuple[f
             if set(answers) - {KEYS_PER_METER}:
                 sys.exit(f"{name} answered from a half-built shard: {answers}")
             counts.append((rig.now(), len(answers)))
-            time.sleep(0.5)
+            time.sleep(0.25)
     return counts
 
 
@@ -288,6 +295,22 @@ def replace_backup(rig: Rig, name: str, when: float) -> float:
     return began
 
 
+def judge_progress(record: Record, shown: list[tuple[float, Json]], answered: list[tuple[float, int]]) -> None:
+    """`shown` has a copy's entries in status, and `answered` is from ask_directly."""
+    ended = shown[-1][0]
+    for progress in (0.25, 0.5, 0.75):
+        when, copy = next(entry for entry in shown if entry[1]["progress"] >= progress)
+        left = copy["seconds_left"] or math.inf
+        record.figure(f"Time left at {progress:.0%}, by status and in fact", "within 25%, or 2 s",
+                      f"{left} and {ended - when:.0f} s", abs(left - (ended - when)) <= max(2, (ended - when) / 4))
+        count = next((count for at, count in answered if at >= when), SHARDS)
+        record.figure("Shards that it answers for then, and whole by status", "",
+                      f"{count} and {SHARDS - copy['shards_left']}")
+    delay = max(next((at for at, count in answered if count >= SHARDS - copy["shards_left"]), math.inf) - when
+                for when, copy in shown)
+    record.figure("Longest that answers trail the whole shards", "1 s", f"{max(delay, 0):.1f} s", delay <= 1)
+
+
 def catch_up(options: Options, backups: int, gigabytes: float) -> Record:
     record = Record(f"Backup catch-up: {'the only backup' if backups == 1 else 'one of two backups'}")
     meters = round(2e9 * gigabytes / STORED_BYTES_PER_LARGE_METER)
@@ -295,7 +318,8 @@ def catch_up(options: Options, backups: int, gigabytes: float) -> Record:
     first_at = 50
     second_at, end = first_at + span, first_at + 2 * span
     name = "backup-1"
-    with running(options, {"write": 3, "merge": 3, "backup": backups}, {}, {"top_bytes": "256MiB"}) as rig:
+    settings = {"top_bytes": "256MiB"}
+    with running(options, {"write": 3, "merge": 3, "backup": backups}, {"write": 4}, settings) as rig:
         rig.load("history", f"{SECOND_PART} --mix large --meters {meters} --threads 2 {ONLY_PRELOAD}")()
         rig.load("meters", f"{FIRST_PART} --meters 40k {ONLY_PRELOAD}")()
         rig.cluster.wait_status(lambda status: status["healthy"] and status["merge_debt_bytes"] == 0, timeout=600)
@@ -314,6 +338,8 @@ def catch_up(options: Options, backups: int, gigabytes: float) -> Record:
         size = node_of(rig.between(done, second_at)[0], name)["deep_bytes"]
 
         again = replace_backup(rig, name, second_at)
+        joined = rig.at(again + 3, "add a write node")
+        newcomer = rig.add("write")
         restarts = []
         for share, victim in [(0.3, name), (0.6, "backup-2" if backups > 1 else "merge-1")]:
             rig.first(rig.now() + 1, lambda sample: node_of(sample, name)["deep_bytes"] > share * size, end)
@@ -335,13 +361,12 @@ def catch_up(options: Options, backups: int, gigabytes: float) -> Record:
         calm, copying = p99_ms(report, "write", 10, first_at), p99_ms(report, "write", began, done)
         record.figure("Write p99 against calm", "1.5 times", f"{copying / calm:.2f} ({calm:.1f} to {copying:.1f} ms)",
                       copying <= 1.5 * calm)
-        middle = next(sample for sample in rig.between(began, done) if node_of(sample, name)["deep_bytes"] > size / 2)
-        shown = next(copy for copy in middle["copies"] if copy["node"] == name)
-        record.figure("Status, halfway", "progress, time left", f"{shown['progress']:.0%}, {shown['seconds_left']} s "
-                      f"left; it took {done - middle['time']:.0f} s")
-        count = next(count for when, count in answered if when >= middle["time"])
-        record.figure("Shards that it answers for, halfway", "the whole ones",
-                      f"{count}; {SHARDS - shown['shards_left']} are whole", count >= SHARDS - shown["shards_left"] > 0)
+        steady = p99_ms(report, "write", began + 3, done)
+        record.figure("The same, after the first 3 s", "1.5 times", f"{steady / calm:.2f} ({steady:.1f} ms)",
+                      steady <= 1.5 * calm)
+        judge_progress(record, [(sample["time"], copy) for sample in rig.between(began + 1, done)
+                                for copy in sample["copies"] if copy["node"] == name], answered)
+        share_after(record, rig, newcomer, joined, 4)
         totals = [node_of(sample, name)["copied_bytes"] for sample in rig.between(again + 1, min(done_again + 1, end))]
         pulled = max(totals[:len(rig.between(again + 1, restarts[0]))]) + totals[-1]
         record.figure("With a restart of each end", "resumes", f"{pulled / 1e9:.1f} GB in {done_again - again:.0f} s",
@@ -379,14 +404,16 @@ def main() -> None:
                         help="a folder on another disk for the first write and merge nodes, so backups have their own")
     parser.add_argument("--out", type=Path, help="a folder for results and plots, in place of the repository's")
     parser.add_argument("--load-cores", type=core_list, default="0-1", help="the generator, the controller and etcd")
-    for role, cores in {"write": "2-4", "merge": "5-7", "backup": "8-11"}.items():
+    for role, cores in {"write": "2-5", "merge": "6-8", "backup": "9-12"}.items():
         parser.add_argument(f"--{role}-cores", type=core_list, default=cores, help=f"divided among the {role} nodes")
+    parser.add_argument("--merging-cores", type=core_list, default="13-15",
+                        help="in debt, one for the merge threads of each of three merge nodes")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of every node")
     for flag, default, meaning in [
         ("resize-rate", 200_000, "writes a second in resize"),
         ("debt-rate", 170_000, "writes a second in the surge of debt, and in slow-merger"),
         ("debt-meters", 100_000, "meters in debt and slow-merger"),
-        ("merge-mib", 16, "the cap on each merge node in debt, in MiB a second"),
+        ("rivals", 8, "busy loops on each of --merging-cores"),
         ("surge-seconds", 600, "of debt, before a merge node is added"),
         ("settle-seconds", 140, "of debt, with two merge nodes"),
         ("catch-up-rate", 300_000, "writes a second during a catch-up"),
