@@ -364,7 +364,10 @@ def catch_up(options: Options, backups: int, gigabytes: float) -> Record:
         steady = p99_ms(report, "write", began + 3, done)
         record.figure("The same, after the first 3 s", "1.5 times", f"{steady / calm:.2f} ({steady:.1f} ms)",
                       steady <= 1.5 * calm)
-        judge_progress(record, [(sample["time"], copy) for sample in rig.between(began + 1, done)
+        # Until every shard has been given to it, status counts only those that have.
+        placed = rig.first(began + 1, lambda sample: node_of(sample, name)["shards"] == SHARDS
+                           and sample["shards"]["moving"] == 0, done)
+        judge_progress(record, [(sample["time"], copy) for sample in rig.between(placed, done)
                                 for copy in sample["copies"] if copy["node"] == name], answered)
         share_after(record, rig, newcomer, joined, 4)
         totals = [node_of(sample, name)["copied_bytes"] for sample in rig.between(again + 1, min(done_again + 1, end))]
