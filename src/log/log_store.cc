@@ -16,10 +16,11 @@ constexpr uint64_t kMoveBytes = 256 * kKiB;
 
 }  // namespace
 
-LogStore::LogStore(Runtime& runtime, uint64_t segment_bytes, Callback<ShardId, bool> on_change)
+LogStore::LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId, bool> on_change)
     : runtime_(runtime),
       on_change_(std::move(on_change)),
-      wal_(runtime, segment_bytes),
+      debt_limit_bytes_(settings.debt_limit_bytes),
+      wal_(runtime, settings.log_segment_bytes),
       ticker_(runtime, 1s, [this] { EmptySparseSegments(); }) {}
 
 Result<bool> LogStore::Recover() {
@@ -281,7 +282,7 @@ std::vector<ShardId> LogStore::Shards() const {
 // An idle or stuck shard must not pin the log, so its few records are copied to the head.
 void LogStore::EmptySparseSegments() {
   if (moving_ || wal_.full()) return;
-  const std::set<SegmentId> sparse = wal_.SparseSegments();
+  const std::set<SegmentId> sparse = wal_.SparseSegments(debt_limit_bytes_);
   if (sparse.empty()) return;
   std::vector<Place> places;
   for (const auto& [id, shard] : shards_) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/settings.h"
 #include "log/lineage.h"
 #include "log/series.h"
 #include "log/wal.h"
@@ -39,7 +40,7 @@ struct EpochHolding {
 class LogStore {
  public:
   // `on_change` runs when records of a shard have been synced, or found unreadable.
-  LogStore(Runtime& runtime, uint64_t segment_bytes, Callback<ShardId, bool /*damage*/> on_change);
+  LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId, bool /*damage*/> on_change);
 
   // Blocks. Returns whether the disk has lost records, in which case the node must not vouch for its past.
   Result<bool> Recover();
@@ -106,6 +107,7 @@ class LogStore {
 
   Runtime& runtime_;
   Callback<ShardId, bool> on_change_;
+  const uint64_t debt_limit_bytes_;
   Wal wal_;
   std::map<ShardId, Shard> shards_;
   // Records whose read has failed. They are fetched again, but kept meanwhile: the failure may pass.

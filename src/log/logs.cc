@@ -12,8 +12,7 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
            LogListener& listener)
     : identity_(identity),
       listener_(listener),
-      store_(runtime, settings.log_segment_bytes,
-             [this](ShardId shard, bool damage) { Of(shard).OnStoreChanged(damage); }),
+      store_(runtime, settings, [this](ShardId shard, bool damage) { Of(shard).OnStoreChanged(damage); }),
       outbox_(runtime, peers),
       fetcher_(peers, store_),
       context_{runtime, peers, map, store_, outbox_, fetcher_},

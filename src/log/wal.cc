@@ -256,17 +256,18 @@ void Wal::Read(std::vector<Location> locations, Callback<std::vector<Record>> do
   runtime_.Compute(Pool::kRead, std::move(read), life_.Bind(std::move(done)));
 }
 
-std::set<SegmentId> Wal::SparseSegments() const {
+std::set<SegmentId> Wal::SparseSegments(uint64_t ample_bytes) const {
   constexpr uint64_t kMostMovedBytes = 16 * kMiB;
   uint64_t live_bytes = 0;
   for (const auto& [id, segment] : segments_) live_bytes += segment.live_bytes;
   // Shards are handed over in turn, so in steady state half of the log is dead, and that is no reason to copy.
   const bool wasteful = segments_.size() > 3 * live_bytes / segment_bytes_ + 3;
+  const uint64_t sparse_bytes = segment_bytes_ / (segments_.size() * segment_bytes_ > ample_bytes ? 3 : 8);
   std::set<SegmentId> sparse;
   uint64_t moved_bytes = 0;
   for (const auto& [id, segment] : segments_) {
     if (id >= synced_.segment || moved_bytes >= kMostMovedBytes) break;
-    if (segment.damaged || (wasteful && segment.live_bytes < segment_bytes_ / 8)) {
+    if (segment.damaged || (wasteful && segment.live_bytes < sparse_bytes)) {
       sparse.insert(id);
       moved_bytes += segment.live_bytes;
     }

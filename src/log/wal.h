@@ -34,8 +34,9 @@ class Wal {
   // Gives the records at `locations`, up to the first that can't be read.
   void Read(std::vector<Location> locations, Callback<std::vector<Record>> done);
 
-  // Segments that are worth emptying: a few live records keep each of them on disk, or it is damaged.
-  std::set<SegmentId> SparseSegments() const;
+  // Segments that are worth emptying: a few live records keep each of them on disk, or it is damaged. In a log of over
+  // `ample_bytes` there is always one, unless a third of the log is live.
+  std::set<SegmentId> SparseSegments(uint64_t ample_bytes) const;
 
   uint64_t disk_bytes() const;
   uint64_t backlog_bytes() const { return open_->size() + (writing_ ? spare_->size() : 0); }

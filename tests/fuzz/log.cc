@@ -59,7 +59,8 @@ bool Run(std::string_view input) {
                    .and_then([&](const std::unique_ptr<File>& file) { return file->Write(0, content); })
                    .has_value());
 
-  LogStore store(runtime, 256 * kKiB, [](ShardId, bool damage) { TERCET_CHECK(!damage); });
+  LogStore store(runtime, Settings{.log_segment_bytes = 256 * kKiB},
+                 [](ShardId, bool damage) { TERCET_CHECK(!damage); });
   const auto damaged = store.Recover();
   if (!damaged) return false;
   // Time enough to move the records out of a damaged segment.

@@ -30,6 +30,20 @@ TEST_F(LogDisk, AnIdleShardDoesNotPinTheLog) {
   EXPECT_EQ(node('a').shown.front(), "idle");
 }
 
+TEST_F(LogDisk, PastTheDebtLimitTheLogStaysWithinThreeTimesWhatIsLive) {
+  Change("abc", {});
+  Change("abc", {}, 1);
+  constexpr uint64_t kRounds = 200;
+  for (uint64_t i = 0; i < kRounds; ++i) {
+    ASSERT_TRUE(Write('a', std::string(16 * kKiB, 'x')));
+    ASSERT_TRUE(Write('a', std::string(64 * kKiB, 'x'), 1));
+    Leader* leader = node('a').log(1).serving();
+    leader->AppendInstall({leader->commit(), {}});
+    ASSERT_LT(BytesOnDisk(node('b')), std::max(4 * kMiB, 3 * i * 16 * kKiB) + 8 * 256 * kKiB);
+  }
+  EXPECT_EQ(node('a').shown.size(), kRounds);
+}
+
 TEST_F(LogDisk, AMemberThatFellBehindTheCheckpointGoesOnFromIt) {
   Change("abc", {});
   world.Isolate(host('c'));
@@ -71,7 +85,7 @@ TEST_F(LogDisk, ReadErrorsThatPassCostNoRecordsAtStart) {
   ASSERT_TRUE(Write('a', "one"));
   host('b').drive().faults().read_fails_one_in = 30;
   for (int start = 0; start < 100; ++start) {
-    LogStore store(host('b').Boot(), 256 * kKiB, [](ShardId, bool) {});
+    LogStore store(host('b').Boot(), Settings{.log_segment_bytes = 256 * kKiB}, [](ShardId, bool) {});
     ASSERT_TRUE(store.Recover());
     ASSERT_EQ(store.FirstHeld(0, {first.epoch, 3, 3}), 3U);
   }
