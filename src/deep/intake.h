@@ -12,7 +12,8 @@ namespace tercet::deep {
 //
 // Each merged byte earns room for some bytes of hand-offs: without limit at a strain of 0, and none at 1. So the strain
 // settles where the node takes exactly what it can merge, whatever its speed, and hand-offs come as steadily as merges
-// advance. They are admitted in the order in which they were offered.
+// advance. They are admitted in the order in which they were offered. The gear engages only midway, and then holds for
+// as long as it keeps a hand-off waiting.
 class Intake {
  public:
   // `on_turn` runs when a shard that was told to wait may ask again.
