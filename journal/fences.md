@@ -59,6 +59,7 @@ added or tightened, and the removal was repeated.
 | A write that changes nothing commits too | `Owner.OneThatIsCutOffDoesNotSayThatAConditionFailed` |
 | A new owner reads at the commit position | `Owner.ANewOneReadsNothingOlderThanItsLogWhileItReplays` |
 | Writes in flight are resolved by the lineage | `Owner.AWriteThatItsSuccessorLacksIsNotAcknowledged` |
+| No write is accepted behind a refusal that the connection has yet to hear \* | `UnheardRefusal.NoWriteIsAcceptedBehindItInTheSameTurn` |
 | The slot lock | `Owner.AWriteDoesNotSlipBetweenALookupAndItsResult` |
 | A lookup waits for the slot's earlier writes | `Owner.AConditionalWriteSeesTheUncommittedWriteBeforeIt` |
 | A lookup ends with its epoch \* | `Owner.ALookupEndsWithItsEpoch` |
@@ -74,15 +75,24 @@ added or tightened, and the removal was repeated.
 | A down node is forgotten only when all is copied | `Removal.ADownNodeWithTheOnlyFilesIsNotForgottenAndDrainsWhenItReturns` |
 | A removal does not stand in for its answer | `Removal.AnEpochChangeStillWaitsForADeadMember` |
 
-Two removals are still not caught:
+One removal is still not caught: **a folder that is given another name forgets its processes.** By reasoning it is redundant:
+processes are drawn at random, so another node's folder never lists the one that a placement names.
 
-- **No write is accepted behind a refusal that the connection has yet to hear** (`Outcomes::UnheardRefusal`). The window lies
-  inside one turn of the loop, and no script reaches it. Nor did 150 seeds.
-- **A folder that is given another name forgets its processes.** By reasoning this one is redundant: processes are drawn at
-  random, so another node's folder never lists the one that a placement names.
+The window of `Outcomes::UnheardRefusal` lies inside one turn of the loop, and 150 seeds missed it. Its script pauses the owner
+until a failed lookup and the next write are both waiting.
 
 The 150 seeds also missed the four other removals that they were tried on: a proposal carried out twice, both fences of
 scans, and the top after a salvage.
+
+Seeds were then aimed at the two forks of a forgetful etcd, with `--faults split-forget --seconds 40`, on 400 seeds each:
+
+| Fence removed | Random halves, 1 to 4 s each (500 seeds of 14 s) | Groups just large enough to serve, 1 to 10 s each |
+|---|---|---|
+| The witness of two members | 0 failed | 5 failed, 4 of them with wrong answers |
+| The owner speaks alone only if the epoch never opened | 0 | 0 |
+
+The first fault looked thorough and found nothing, so a new fault is worth trying on a fence that has been taken out. The second
+fork needs three proposals and a cut within one round trip; only its script and the model hold it.
 
 ## Rules that a model's counterexample called for
 

@@ -55,6 +55,19 @@ tercet_sim --seeds 900001-904000 --faults power,blackout,mid-io,isolate,split,cu
 | Time for fetches from dead nodes | The same on safety: `shown` must still be exactly the tail. It dropped the two checks that the epoch opens, and then serves, within 300 ms, which are not promised with two members dead. |
 | The scan load test, 20 to 7 s | The shares of held time and of writes are the same, and more than 20 answers in 7 s is stricter. It is weaker on starvation: with a deadline of 6 s, only a scan begun in the first second can be seen to starve, against 14 s before. Set back to 20 s, all 16 seeds pass, so the change hid nothing. |
 
+### With the witness and the end of write-offs
+
+| Change | As strict as before? |
+|---|---|
+| Three `Succession` tests replaced | Yes. The owner's word is tested more narrowly, and the restarted owner moved to `Rollback.*`, on real nodes. Putting the old rules back fails two tests for the owner and three for the witness. |
+| `ARestartedMemberIsNotReleasedFromItsOwnEpoch`: the owner is wiped, not forgotten | Yes. With that fence taken out it still fails, and it is the only test of the log that does. |
+| `SalvageKeepsWhatIsLeft` marks the dead nodes down | Yes. That is what a controller would say. |
+| The log's rig has a witness in every epoch | The same on safety. It hides the two-member epoch with no merge node, which now needs both members. |
+| `AnEpochChangeStillWaitsForADeadMember`, 10 s to 5 min | Stricter. |
+| Two `Removal` tests now salvage | Weaker on progress, on purpose: one restart beside one dead member needs an operator. |
+| The fault run salvages | Weaker on progress, likewise, and the same on answers. It also salvaged a shard that waited for a live node, which would have hidden a failure to recover; now the node must be gone. |
+| The probe asks another node for the map | Yes. No assertion changed. |
+
 ## Not checked
 
 - **Real power loss and real partitions on this code.** The runs in [docs/scaling.md](../docs/scaling.md) were not part of this
@@ -67,4 +80,4 @@ tercet_sim --seeds 900001-904000 --faults power,blackout,mid-io,isolate,split,cu
 ## Afterwards
 
 The scan load test is back at 20 s, with the stricter rate of answers. Chaos is switched on again after a slow creation. The
-drain test can still pass without a crash in the middle, if the drain ends first.
+crashes in a move now land in its middle by construction.

@@ -19,6 +19,13 @@ The first two were only reasoned about.
 
 A read after `READONLY LOCAL` needed no checker of its own: it is a read whose start is moved back by up to 2 s.
 
+## Scans across slots
+
+At first a backup's scan across slots was checked one slot at a time, though the manual promised a snapshot. Making it one step
+showed a second gap: `PREFIX {m1}` is recorded as the range from `{m1}` to `{m1~`, whose bounds share no whole tag. So the most common
+scan of a meter had counted as a scan across slots, and its order on the connection was never checked. Both are now checked, as is
+the order of a wide scan against its whole connection. The system passed all three unchanged.
+
 ## Evidence
 
 - On 20,000 random histories of 8 operations on one key, more than 2,000 of them wrong, the verdict equals that of trying
