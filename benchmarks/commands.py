@@ -3,61 +3,34 @@
 
     benchmarks/commands.py --dir /srv/scratch --meters 2000 100000
 
-It needs redis-py.
+It needs redis-py. $TERCET names the program.
 """
 
 import argparse
 import contextlib
-import json
 import random
-import shutil
 import statistics
-import subprocess
+import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import redis
 
-HERE = Path(__file__).resolve().parent
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests/support"))
+from cluster import Cluster  # noqa: E402
+
 KEYS_PER_METER = 50
 VALUE_BYTES = 16 << 20
 
 
-class Cluster:
-    def __init__(self, options: argparse.Namespace) -> None:
-        self.options = options
-        self.folder = options.dir / "commands"
-        self.client: Any = None
-
-    def tercet(self, *words: str) -> str:
-        command = [self.options.tercet, *words, "--dir", str(self.folder)]
-        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
-
-    def up(self, hand_off_after: str) -> None:
-        self.tercet("local", "up", "--port", str(self.options.port), "--set", "backup_copies=1",
-                    "--set", f"hand_off_after={hand_off_after}")
-        self.client = redis.RedisCluster("127.0.0.1", self.options.port)
-
-    def owner(self, key: str) -> Any:
-        return self.client.get_node_from_key(key).redis_connection
-
-    def await_hand_offs(self) -> None:
-        time.sleep(2)
-        while json.loads(self.tercet("status", "--json"))["debt_bytes"] > 1 << 20:
-            time.sleep(0.5)
+def connect(cluster: Any) -> Any:
+    return redis.RedisCluster(cluster.host, cluster.port)
 
 
-@contextlib.contextmanager
-def running(options: argparse.Namespace) -> Iterator[Cluster]:
-    cluster = Cluster(options)
-    try:
-        cluster.up("1h")
-        yield cluster
-    finally:
-        cluster.tercet("local", "down")
-        shutil.rmtree(cluster.folder)
+def owner(client: Any, key: str) -> Any:
+    return client.get_node_from_key(key).redis_connection
 
 
 def measure(name: str, call: Callable[[int], object], repeats: int) -> None:
@@ -67,22 +40,22 @@ def measure(name: str, call: Callable[[int], object], repeats: int) -> None:
         start = time.perf_counter()
         call(i)
         times.append((time.perf_counter() - start) * 1e3)
-    print(f"  {name:58} median {statistics.median(times):9.2f} ms   worst {max(times):9.2f} ms", flush=True)
+    print(f"  {name:42} median {statistics.median(times):7.2f} ms, worst {max(times):7.2f}", flush=True)
 
 
 def key_of(meter: int, register: int) -> str:
     return f"{{m{meter:08}}}:reg:{register:02}"
 
 
-def make_tombstones(cluster: Cluster, tag: str, count: int) -> None:
+def make_tombstones(client: Any, tag: str, count: int) -> None:
     """Leaves `count` deleted keys in front of a live one."""
-    owner = cluster.owner(tag)
+    node = owner(client, tag)
     chunks = [[f"{tag}{i:09}" for i in range(first, min(first + 5000, count))] for first in range(0, count, 5000)]
     for chunk in chunks:
-        owner.mset(dict.fromkeys(chunk, "x" * 100))
-    owner.set(f"{tag}z", "last")
+        node.mset(dict.fromkeys(chunk, "x" * 100))
+    node.set(f"{tag}z", "last")
     for chunk in chunks:
-        owner.delete(*chunk)
+        node.delete(*chunk)
 
 
 def walk(node: Any, pages: int) -> None:
@@ -91,15 +64,15 @@ def walk(node: Any, pages: int) -> None:
         cursor, _keys = node.scan(cursor, count=1000)
 
 
-def time_commands(cluster: Cluster, meters: int, tombstones: int, register: int) -> None:
-    client, node = cluster.client, cluster.owner("{gone}")
+def time_commands(client: Any, meters: int, tombstones: int, register: int) -> None:
+    node = owner(client, "{gone}")
 
     def cold(i: int, offset: int) -> str:
         return key_of(i * 7919 % meters, register + offset)
 
     def multi(i: int) -> None:
         key = cold(i, 3)
-        cluster.owner(key).pipeline().get(key).set(key, "v").execute()
+        owner(client, key).pipeline().get(key).set(key, "v").execute()
 
     measure("GET, cold", lambda i: client.get(cold(i, 0)), 200)
     measure("SET", lambda i: client.set(cold(i, 0), "v"), 200)
@@ -113,47 +86,48 @@ def time_commands(cluster: Cluster, meters: int, tombstones: int, register: int)
         measure(f"RANGE across shards, LIMIT {limit}",
                 lambda i: node.execute_command("RANGE", cold(i, 0), "{n", "LIMIT", limit), 20)  # noqa: B023
     measure("SCAN, 20 pages of 1,000", lambda _: walk(node, 20), 3)
-    measure("GET of 16 MiB", lambda i: client.get(f"big{i}"), 4)
+    measure("GET of 16 MiB", lambda i: client.get(f"big{i}"), 8)
 
 
-def time_size(options: argparse.Namespace, meters: int) -> None:
+def time_size(folder: Path, meters: int) -> None:
     tombstones = meters * 5
-    with running(options) as cluster:
-        cluster.tercet("bench", "--meters", str(meters), "--ops", "set", "--duration", "1s", "--no-read-back")
-        make_tombstones(cluster, "{gone}", tombstones)
+    with Cluster(folder / "commands", {"backup_copies": 1, "hand_off_after": "1h"}) as cluster:
+        cluster.run("bench", f"--meters={meters}", "--ops=set", "--duration=1s", "--no-read-back")
+        client = connect(cluster)
+        make_tombstones(client, "{gone}", tombstones)
         print(f"{meters * KEYS_PER_METER} keys, in the top levels")
         value = random.Random(1).randbytes(VALUE_BYTES)
-        measure("SET of 16 MiB", lambda i: cluster.client.set(f"big{i}", value), 4)
-        time_commands(cluster, meters, tombstones, 0)
+        measure("SET of 16 MiB", lambda i: client.set(f"big{i}", value), 8)
+        time_commands(client, meters, tombstones, 0)
 
         for where in ("the log", "the deep levels"):
-            cluster.tercet("local", "down")
+            cluster.stop()
             print(f"{meters * KEYS_PER_METER} keys, restarted with all of them in {where}")
-            measure("start-up until every shard serves", lambda _: cluster.up("1s"), 1)
-            measure("then GETs from 500 meters", lambda _: read_every_shard(cluster), 1)
-            cluster.await_hand_offs()
-        time_commands(cluster, meters, tombstones, 10)
+            measure("start-up until every shard serves",
+                    lambda _: cluster.run("local", "up", "--set=backup_copies=1", "--set=hand_off_after=1s"), 1)
+            measure("then GETs from 500 meters", lambda _: read_every_shard(connect(cluster)), 1)
+            time.sleep(2)
+            cluster.wait_status(lambda status: status["debt_bytes"] < 1 << 20, what="the hand-offs")
+        time_commands(connect(cluster), meters, tombstones, 10)
 
 
-def read_every_shard(cluster: Cluster) -> None:
+def read_every_shard(client: Any) -> None:
     """An owner refuses reads while neither it nor a backup has replayed the log."""
     keys = [key_of(meter, 9) for meter in range(500)]
     while keys:
         with contextlib.suppress(redis.exceptions.ClusterDownError):
-            cluster.owner(keys[-1]).get(keys[-1])
+            owner(client, keys[-1]).get(keys[-1])
             keys.pop()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--dir", type=Path, required=True, help="a scratch folder on the disk to measure")
-    parser.add_argument("--tercet", default=str(HERE.parent / "build/release/tercet"))
-    parser.add_argument("--port", type=int, default=7400)
     parser.add_argument("--meters", type=int, nargs="+", default=[2000, 100_000], help="one cluster for each size")
     options = parser.parse_args()
     options.dir.mkdir(parents=True, exist_ok=True)
     for meters in options.meters:
-        time_size(options, meters)
+        time_size(options.dir, meters)
 
 
 if __name__ == "__main__":

@@ -1,35 +1,51 @@
 #!/usr/bin/env python3
-"""Runs the same workloads against Tercet and its peers, on the same cores and disk, and prints one line for each.
+"""Runs the same workloads against Tercet and its peers, on the same cores and disk.
 
-    benchmarks/compare.py --dir /srv/scratch                      everything in docs/benchmarks.md
-    benchmarks/compare.py --dir /srv/scratch --stores tercet valkey --cases state
+    benchmarks/compare.py --dir /srv/scratch                      the comparisons in docs/benchmarks.md
+    benchmarks/compare.py --dir /srv/scratch --stores valkey tercet --cases state --runs 1
 
-A line has the rate, the rate for each core-second of all servers, and p99, then that of any reads beside the writes.
-`disk` is bytes written for each user byte, all copies together, and `rss` the peak memory of the largest process.
-`debt` is at the start and the end. `deep` is the mean and the peak of one copy's deep files, against the live data
-before compression.
+It prints a line for each run of each case, and then the median and range of each figure:
+
+  rate, core   writes or requests a second, and for each core-second of all servers
+  p99          in ms; and then that of any other kind of read
+  rss          MiB of the largest process
+  disk         bytes written for each user byte, all copies together
+  debt         MiB, at the end less at the start
+  deep, peak   the mean and the peak of one copy's deep files, against the live data as compressed
+  turns        how many times the run wrote as much as the live data
 """
 
 import argparse
 import concurrent.futures
 import contextlib
+import itertools
 import json
 import shlex
 import shutil
 import statistics
 import subprocess
 import sys
+import time
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 HERE = Path(__file__).resolve().parent
+Figures = dict[str, float]
 
 # With these budgets the four nodes that take writes and the two merge nodes may use 896 MiB together. The tops are
 # small beside the data, so that a short run spans several deep merges.
 TERCET_SETTINGS = "--set memtable_bytes=128MiB --set cache_bytes=64MiB --set top_bytes=256MiB"
-TERCET_STORES = {"tercet": "--set backup_copies=1", "tercet-default": "", "tercet-tls": "--set backup_copies=1 --tls"}
+ONE_BACKUP = "--set backup_copies=1"
+TERCET_STORES = {"tercet": ONE_BACKUP, "tercet-default": "", "tercet-tls": f"{ONE_BACKUP} --tls",
+                 "tercet-small": ONE_BACKUP, "tercet-tenfold": ONE_BACKUP}
+# These have this much of the data, and run for this share of the time.
+RESIZED = {"tercet-small": (0.25, 0.5), "tercet-tenfold": (2.5, 2)}
+# What the variants run, unless --cases says.
+MAIN_CASES = {"tercet-default": ("state", "history", "large"), "tercet-tls": ("state",),
+              **dict.fromkeys(RESIZED, ("state",))}
 PEER_PAIRS = 6
 # Each data set is about 4.5 GiB of keys and values.
 METERS = {"state": 500_000, "history": 6_500, "large": 6_000}
@@ -54,7 +70,6 @@ class Case:
 CASES = {
     "state": Case("state", "--ops set {pipes}", long=True),
     "unpipelined": Case("state", "--ops set --connections 4000 --depth 1"),
-    "mixed": Case("state", "{pipes}"),
     "get-hot": Case("state", f"--ops get-hot --backup-share 0 {READ_PIPES}", "read"),
     "get-deep": Case("state", f"--ops get --backup-share 0 {READ_PIPES}", "read"),
     "get-absent": Case("state", f"--ops get-absent --backup-share 0 {READ_PIPES}", "read"),
@@ -63,7 +78,8 @@ CASES = {
     "backup-deep": Case("state", f"--ops get --backup-share 1 {READ_PIPES}", "backup_read"),
     "backup-absent": Case("state", f"--ops get-absent --backup-share 1 {READ_PIPES}", "backup_read"),
     "backup-scan": Case("state", "--ops scan --backup-share 1 --connections 48 --depth 10", "backup_scan"),
-    "surge": Case("state", "--ops get=6,get-hot=2,get-absent=1,scan=1 --rate 10k", "read", in_surge=True),
+    "surge": Case("state", "--ops get=6,get-hot=2,get-absent=1,scan=1 --rate 10k", "read",
+                  tercet_only=True, in_surge=True),
     "mset": Case("state", "--ops mset --connections 32 --depth 100", tercet_only=True),
     "multi": Case("state", "--ops multi --connections 32 --depth 100", tercet_only=True),
     "ifnewer": Case("state", "--ops ifnewer {pipes}", tercet_only=True),
@@ -71,7 +87,7 @@ CASES = {
     "range": Case("state", "--ops range --backup-share 0 --connections 8 --depth 1", "range", tercet_only=True),
     "del": Case("state", "--ops del {pipes}", tercet_only=True),
     "history": Case("history", "--ops set {pipes} --large-share 0.03", long=True),
-    "history-steady": Case("history", "--ops set --connections 32 --depth 100", long=True),
+    "history-steady": Case("history", "--ops set --connections 32 --depth 100", tercet_only=True, long=True),
     "large": Case("large", "--ops set {pipes}", long=True),
 }
 
@@ -81,13 +97,13 @@ def run(command: str) -> str:
 
 
 @contextlib.contextmanager
-def running(store: str, mix: str, options: argparse.Namespace) -> Iterator[str]:
+def running(store: str, mix: str, options: argparse.Namespace, more: str) -> Iterator[str]:
     """Starts a fresh store, and gives the flags with which the bench finds it."""
     folder = options.dir / store
     pinned = f"taskset -c {options.server_cores}"
     if store in TERCET_STORES:
         start = f"{options.tercet} local up --dir {folder} --port {options.port} {TERCET_SETTINGS}"
-        run(f"{pinned} {start} {TERCET_STORES[store]} {options.up}")
+        run(f"{pinned} {start} {TERCET_STORES[store]} {more}")
         flags, stop = f"--dir {folder}", f"{options.tercet} local down --dir {folder}"
     else:
         tuning = {"kvrocks": "rocksdb.enable_blob_files yes", "valkey": "auto-aof-rewrite-percentage 100"}
@@ -101,69 +117,110 @@ def running(store: str, mix: str, options: argparse.Namespace) -> Iterator[str]:
         shutil.rmtree(folder)
 
 
-def millis(value: float | None) -> str:
-    return "late" if value is None else f"{value:.1f}"
+def compressed_share(mix: str, options: argparse.Namespace) -> float:
+    """What the mix's keys and values take in the deep levels when none was overwritten, for each of their bytes."""
+    with running("tercet", mix, options, "--shards 2 --set hand_off_after=100ms") as target:
+        loaded = json.loads(run(f"{options.bench} bench {target} --json --mix {mix} --meters {METERS[mix] // 50} "
+                                "--ops get --duration 1s --no-read-back"))
+        time.sleep(2.5)  # For the last merges and reports.
+        return float(deep_bytes(target, options) / loaded["preload"]["written_bytes"])
 
 
-def describe(result: dict[str, Any], case: Case, live_bytes: int) -> str:
+def deep_bytes(target: str, options: argparse.Namespace) -> int:
+    """All that the merge nodes have on their disks, merges under way included."""
+    status = run(f"taskset -c {options.load_cores} {options.tercet} status --json {target}")
+    return int(json.loads(status)["deep_bytes"])
+
+
+def figures_of(result: dict[str, Any], case: Case) -> Figures:
     total = result["total"]
-    measured = total[case.measures]
     writes = case.measures == "write"
-    done = measured["keys" if writes else "done"]
-    line = (f"{done / result['seconds']:8.0f}/s {done / sum(total['cpu_seconds'].values()):7.0f}/core-s "
-            f"p99 {millis(measured['p99_ms'])} ms")
-    line += "".join(f" {kind} {millis(total[kind]['p99_ms'])}" for kind in READ_KINDS
-                    if kind != case.measures and total[kind]["done"])
-    if writes:
-        line += f" disk x{total['disk_bytes_per_user_byte']:.2f} rss {total['largest_resident_bytes'] >> 20} MiB"
-    debts = [second["debts"] for second in result["timeline"][result["warmup_seconds"]:] if second["debts"]]
-    if case.long and debts:
-        line += f" debt {debts[0]['debt_bytes'] >> 20}-{debts[-1]['debt_bytes'] >> 20} MiB"
-    if case.long and result["deep_bytes"]:
-        deep = [size / live_bytes for size in result["deep_bytes"][-result["seconds"]:]]
-        line += f" deep x{statistics.mean(deep):.2f}-{max(deep):.2f}"
-    return line + (f" errors {total['errors']}" if total["errors"] else "")
+    done = total[case.measures]["keys" if writes else "done"]
+    figures = {"rate": done / result["seconds"], "core": done / sum(total["cpu_seconds"].values())}
+    for kind in (case.measures, *READ_KINDS):
+        if total[kind]["done"]:
+            p99 = total[kind]["p99_ms"]
+            figures["p99" if kind == case.measures else kind] = float("inf") if p99 is None else p99
+    figures["rss"] = total["largest_resident_bytes"] >> 20
+    if case.long:
+        figures["disk"] = total["disk_bytes_per_user_byte"]
+        if debts := [second["debts"] for second in result["timeline"][result["warmup_seconds"]:] if second["debts"]]:
+            figures["debt"] = (debts[-1]["debt_bytes"] - debts[0]["debt_bytes"]) >> 20
+    return {**figures, **total["errors"]}
 
 
-def bench(command: str, status: str | None) -> dict[str, Any]:
-    """Runs the bench, and adds the size of one copy of the deep files in each second."""
-    sizes = []
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        output = pool.submit(run, command)
-        while status and not concurrent.futures.wait([output], timeout=1).done:
-            sizes.append(json.loads(run(status))["deep_bytes"])
-        return {**json.loads(output.result()), "deep_bytes": sizes}
+def bench(command: str) -> dict[str, Any]:
+    return dict(json.loads(run(command)))
 
 
-def measure(store: str, mix: str, names: list[str], options: argparse.Namespace) -> None:
+def measure(store: str, mix: str, names: list[str], options: argparse.Namespace) -> Iterator[tuple[str, Figures]]:
     connections, depth = (LARGE_PIPES if mix == "large" else SMALL_PIPES)[store.split("-")[0]].split()
     pipes = f"--rate {options.rate}" if options.rate else f"--connections {connections} --depth {depth}"
+    data_share, time_share = RESIZED.get(store, (1, 1))
     state = options.dir / "keys.state"
-    label = options.label or store
+    state.unlink(missing_ok=True)
     live_bytes = 0
-    with running(store, mix, options) as target:
-        status = f"taskset -c {options.load_cores} {options.tercet} status --json {target}"
+    weighs = store == "tercet" and any(CASES[name].long for name in names)
+    share = compressed_share(mix, options) if weighs else 0
+    with running(store, mix, options, options.up) as target, concurrent.futures.ThreadPoolExecutor() as pool:
         for name in names:
             case = CASES[name]
-            seconds = options.seconds if case.long else options.short_seconds
+            seconds = round(options.seconds * time_share) if case.long else options.short_seconds
+            seconds *= 3 if case.in_surge else 1
             read_back = name == names[-1] and not options.no_read_back
-            command = (f"taskset -c {options.load_cores} {options.bench or options.tercet} bench {target} --json "
-                       f"--mix {mix} --meters {round(METERS[mix] * options.scale)} --threads 8 "
+            command = (f"taskset -c {options.load_cores} {options.bench} bench {target} --json --mix {mix} "
+                       f"--meters {round(METERS[mix] * options.scale * data_share)} --threads 8 "
                        f"--warmup {max(seconds // 6, 1)}s --duration {seconds}s --timeout 30s")
             checked = f"{command} --state {state} {'' if read_back else '--no-read-back'}"
             if case.in_surge:
                 if not state.exists():
-                    run(f"{command} --state {state} --no-read-back --ops get")
-                with concurrent.futures.ThreadPoolExecutor() as pool:
-                    surge = pool.submit(bench, f"{checked} {SURGE} --rate {options.surge_rate}", None)
-                    result = bench(f"{command} --no-preload --no-read-back {case.flags}", None)
-                print(f"{label:14} {'surge-writes':14} {describe(surge.result(), Case(mix, SURGE), 0)}")
-            else:
-                result = bench(f"{checked} {case.flags.format(pipes=pipes)}",
-                               status if case.long and store in TERCET_STORES else None)
+                    live_bytes = bench(f"{checked} --ops get")["preload"]["written_bytes"]
+                surge = pool.submit(bench, f"{checked} {SURGE} --rate {options.surge_rate}")
+                yield name, figures_of(bench(f"{command} --no-preload --no-read-back {case.flags}"), case)
+                yield "surge-writes", figures_of(surge.result(), Case(mix, SURGE))
+                continue
+            # A read-back would be sampled too, so it comes after.
+            load = pool.submit(bench, f"{command} --state {state} --no-read-back {case.flags.format(pipes=pipes)}")
+            sizes = []
+            while weighs and case.long and not concurrent.futures.wait([load], timeout=1).done:
+                sizes.append(deep_bytes(target, options))
+            result = load.result()
             live_bytes = live_bytes or result["preload"]["written_bytes"]
-            print(f"{label:14} {name:14} {describe(result, case, live_bytes)}", flush=True)
+            figures = figures_of(result, case)
+            if sizes:
+                deep = [size / (live_bytes * share) for size in sizes[-seconds:]]
+                figures |= {"deep": statistics.mean(deep), "peak": max(deep)}
+            if case.long:
+                figures["turns"] = result["total"]["written_bytes"] / live_bytes
+            if read_back:
+                run(f"{checked} --verify-only")
+            yield name, figures
     state.unlink()
+
+
+def shown(value: float) -> str:
+    return f"{value:.0f}" if abs(value) >= 100 else f"{value:.3g}"
+
+
+def cases_of(store: str, mix: str, options: argparse.Namespace) -> list[str]:
+    return [name for name in options.cases or MAIN_CASES.get(store, CASES)
+            if CASES[name].mix == mix and (store in TERCET_STORES or not CASES[name].tercet_only)]
+
+
+def compare(options: argparse.Namespace) -> None:
+    runs: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for _run, mix, store in itertools.product(range(options.runs), METERS, options.stores):
+        names = cases_of(store, mix, options)
+        for name, figures in measure(store, mix, names, options) if names else ():
+            title = f"{options.label or store} {name}:"
+            print(title, *(f"{figure} {shown(value)}" for figure, value in figures.items()), flush=True)
+            for figure, value in figures.items():
+                runs[title][figure].append(value)
+    if options.runs > 1:
+        print("\nMedians and ranges")
+        for title, series in runs.items():
+            print(title, *(f"{figure} {shown(statistics.median(values))} ({shown(min(values))}-{shown(max(values))})"
+                           for figure, values in series.items()))
 
 
 def main() -> None:
@@ -171,29 +228,25 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, required=True, help="a scratch folder on the disk to measure")
     parser.add_argument("--tercet", default=str(HERE.parent / "build/release/tercet"))
     parser.add_argument("--bench", help="another build, to generate the load with")
-    parser.add_argument("--stores", nargs="+", choices=[*TERCET_STORES, "valkey", "kvrocks"],
-                        default=["tercet", "tercet-default", "valkey", "kvrocks"])
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    stores = [*TERCET_STORES, "valkey", "kvrocks"]
+    parser.add_argument("--stores", nargs="+", choices=stores, default=stores)
+    parser.add_argument("--cases", nargs="+", choices=CASES)
+    parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--server-cores", default="0-15")
     parser.add_argument("--load-cores", default="16-31")
     parser.add_argument("--port", type=int, default=7400)
-    parser.add_argument("--seconds", type=int, default=60, help="of each mix's main case")
-    parser.add_argument("--short-seconds", type=int, default=8, help="of the other cases")
+    parser.add_argument("--seconds", type=int, default=30, help="of each mix's main case")
+    parser.add_argument("--short-seconds", type=int, default=4, help="of the other cases; thrice as long for the surge")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the data")
     parser.add_argument("--up", default="", help="more flags for `tercet local up`")
     parser.add_argument("--rate", help="writes a second, in place of the closed loop of the pipelined write cases")
-    parser.add_argument("--surge-rate", default="50k", help="writes a second, which the surge multiplies by 3.3")
+    parser.add_argument("--surge-rate", default="200k", help="writes a second, which the surge multiplies by 3.3")
     parser.add_argument("--no-read-back", action="store_true", help="don't check every key on every copy at the end")
     parser.add_argument("--label", help="starts each line, in place of the store's name")
     options = parser.parse_args()
+    options.bench = options.bench or options.tercet
     options.dir.mkdir(parents=True, exist_ok=True)
-    (options.dir / "keys.state").unlink(missing_ok=True)
-    for mix in METERS:
-        for store in options.stores:
-            names = [name for name in options.cases
-                     if CASES[name].mix == mix and (store in TERCET_STORES or not CASES[name].tercet_only)]
-            if names:
-                measure(store, mix, names, options)
+    compare(options)
 
 
 if __name__ == "__main__":

@@ -130,12 +130,8 @@ class Rig:
             if answer.returncode != 0:
                 continue
             sample = json.loads(answer.stdout) | {"time": self.now()}
-            pids = {node["name"]: node["pid"] for node in self.cluster.nodes()}
             for node in sample["nodes"]:
-                node["resident_bytes"] = 0
-                with contextlib.suppress(OSError, KeyError):  # It has been stopped.
-                    pages = Path(f"/proc/{pids[node['name']]}/statm").read_text().split()[1]
-                    node["resident_bytes"] = int(pages) * os.sysconf("SC_PAGESIZE")
+                node["resident_bytes"] = self.cluster.resident_bytes(node["name"])
             self.samples.append(sample)
 
 
