@@ -49,9 +49,8 @@ std::optional<std::vector<Entry>> MergeToLimit(std::vector<Entries> sources, con
 struct PinnedTop {
   std::vector<MemtableSlice> slices;
   std::shared_ptr<const Runs> runs;
-  bool keep_tombstones = false;
 
-  Result<Found> Find(const Query& query, Io io) const {
+  Result<Found> Find(const Query& query, bool keep_tombstones, Io io) const {
     const bool on_loop = io == Io::kMemoryOnly;
     std::vector<Entries> sources;
     for (const MemtableSlice& slice : slices) {
@@ -118,7 +117,7 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
  public:
   RangeRead(Runtime& runtime, std::vector<MemtableSlice> slices, LowerLevels lower, Query query)
       : runtime_(runtime),
-        pinned_(std::make_shared<PinnedTop>(PinnedTop{std::move(slices), lower.runs, lower.needs_deep()})),
+        pinned_(std::make_shared<PinnedTop>(PinnedTop{std::move(slices), lower.runs})),
         lower_(std::move(lower)),
         query_(std::move(query)),
         top_(query_.range),
@@ -172,9 +171,13 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
 
   void AskTop() {
     waiting_ = true;
+    // Tombstones matter only while the deep levels have rows left for them to hide.
+    const bool keep_tombstones = deep_.starved() || deep_.front() != nullptr;
     SearchSoon(
         runtime_,
-        [pinned = pinned_, query = top_.NextQuery(query_, needed())](Io io) { return pinned->Find(query, io); },
+        [pinned = pinned_, query = top_.NextQuery(query_, needed()), keep_tombstones](Io io) {
+          return pinned->Find(query, keep_tombstones, io);
+        },
         [self = shared_from_this()](Result<Found> page) { self->OnPage(self->top_, std::move(page)); });
   }
 
