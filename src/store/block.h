@@ -55,40 +55,39 @@ class BlockBuilder {
   std::vector<uint32_t> restarts_;
 };
 
-// Safe on any bytes: a method returns false if it meets malformed ones. It does not check the order of keys.
-class BlockCursor {
+// The parts of a block. It and the two classes after it are safe on any bytes: a method returns false if it meets
+// malformed ones. None checks the order of keys.
+class BlockView {
  public:
-  BlockCursor() {}  // NOLINT(modernize-use-equals-default): as for KeyBuffer.
-
-  // Leaves the cursor before the first entry. `block` must outlive its use.
-  [[nodiscard]] bool Open(std::string_view block);
-
-  bool valid() const { return valid_; }
-  std::string_view key() const { return key_.view(); }
-  std::string_view value() const { return value_; }
-
-  [[nodiscard]] bool First();
-  [[nodiscard]] bool Last();
-  // To the first key that is `target` or later.
-  [[nodiscard]] bool Seek(std::string_view target);
-  [[nodiscard]] bool Prev();
-  [[nodiscard]] bool Next() {
-    valid_ = false;
-    if (next_ == entries_.size()) return true;
-    std::string_view rest(entries_.data() + next_, entries_.size() - next_);
-    Stored stored;
-    if (!Take(rest, stored) || stored.shared > key_.size()) return false;
-    Land(next_, stored);
-    return true;
-  }
-
- private:
   struct Stored {
     uint64_t shared = 0;
     std::string_view suffix;
     std::string_view value;
   };
 
+  // `block` must outlive its use.
+  [[nodiscard]] bool Open(std::string_view block);
+
+  std::string_view entries() const { return entries_; }
+  size_t restart_count() const { return restart_count_; }
+  size_t RestartOffset(size_t index) const {
+    return LoadRaw<uint32_t>(entries_.data() + entries_.size() + index * sizeof(uint32_t));
+  }
+
+  // Consumes the first entry of `in`.
+  [[gnu::always_inline]] static bool Take(std::string_view& in, Stored& stored) {
+    uint64_t suffix = 0;
+    uint64_t value = 0;
+    if (!TakeKeyLength(in, stored.shared) || !TakeKeyLength(in, suffix) || !TakeValueLength(in, value)) return false;
+    if (suffix > in.size() || value > in.size() - suffix || value == 0) return false;
+    if (stored.shared > kMaxKeyBytes || stored.shared + suffix > kMaxKeyBytes) return false;
+    stored.suffix = {in.data(), suffix};
+    stored.value = {in.data() + suffix, value};
+    in.remove_prefix(suffix + value);
+    return true;
+  }
+
+ private:
   static bool TakeKeyLength(std::string_view& in, uint64_t& length) {
     if (in.empty() || (in[0] & 0x80) != 0) [[unlikely]] {
       return GetVarint(in, length);
@@ -107,34 +106,129 @@ class BlockCursor {
     return true;
   }
 
-  [[gnu::always_inline]] static bool Take(std::string_view& in, Stored& stored) {
-    uint64_t suffix = 0;
-    uint64_t value = 0;
-    if (!TakeKeyLength(in, stored.shared) || !TakeKeyLength(in, suffix) || !TakeValueLength(in, value)) return false;
-    if (suffix > in.size() || value > in.size() - suffix || value == 0) return false;
-    if (stored.shared > kMaxKeyBytes || stored.shared + suffix > kMaxKeyBytes) return false;
-    stored.suffix = {in.data(), suffix};
-    stored.value = {in.data() + suffix, value};
-    in.remove_prefix(suffix + value);
+  std::string_view entries_;
+  size_t restart_count_ = 0;
+};
+
+// Looks for the first key that is `target` or later. Each step reads one entry and prefetches the next, so searches
+// that take turns wait for memory side by side.
+class BlockSearch {
+ public:
+  void Start(const BlockView& block, std::string_view target) {
+    block_ = block;
+    target_ = target;
+    low_ = matched_ = 0;
+    high_ = block.restart_count();
+    ended_ = found_ = false;
+    Aim();
+  }
+
+  bool ended() const { return ended_; }
+  [[nodiscard]] bool Step() { return high_ - low_ > 1 ? Halve() : Pass(); }
+  [[nodiscard]] bool Finish() {
+    while (!ended_) {
+      if (!Step()) return false;
+    }
     return true;
   }
 
+  // Once it has ended.
+  bool found() const { return found_; }
+  bool exact() const {
+    return found_ && matched_ == target_.size() && entry_.shared + entry_.suffix.size() == matched_;
+  }
+  const BlockView::Stored& entry() const { return entry_; }  // It shares its first bytes with the target too.
+  size_t offset() const { return offset_; }
+
+ private:
+  size_t middle() const { return (low_ + high_) / 2; }
+  std::string_view rest() const { return {block_.entries().data() + offset_, block_.entries().size() - offset_}; }
+
+  void Aim() {
+    offset_ = high_ == 0 ? 0 : std::min(block_.RestartOffset(middle()), block_.entries().size());
+    __builtin_prefetch(block_.entries().data() + offset_);
+  }
+
+  bool Halve() {
+    std::string_view in = rest();
+    if (!BlockView::Take(in, entry_) || entry_.shared != 0) return false;
+    const bool before = CompareKeys(entry_.suffix, target_) <= 0;
+    const size_t tried = middle();
+    low_ = before ? tried : low_;
+    high_ = before ? high_ : tried;
+    Aim();
+    return true;
+  }
+
+  // The keys that are passed over are never put together: it is enough to know how much of the target the last one has.
+  bool Pass() {
+    std::string_view in = rest();
+    ended_ = in.empty();
+    if (ended_) return true;
+    if (!BlockView::Take(in, entry_)) return false;
+    if (entry_.shared <= matched_) {
+      const std::string_view wanted(target_.data() + entry_.shared, target_.size() - entry_.shared);
+      const size_t common = CommonPrefix(entry_.suffix, wanted);
+      matched_ = entry_.shared + common;
+      ended_ = found_ = CompareAfter(common, entry_.suffix, wanted) >= 0;
+      if (ended_) return true;
+    }
+    offset_ = block_.entries().size() - in.size();
+    __builtin_prefetch(in.data());
+    return true;
+  }
+
+  BlockView block_;
+  std::string_view target_;
+  size_t low_ = 0;  // The entry lies from this restart point on, and not past the one at `high_`.
+  size_t high_ = 0;
+  size_t offset_ = 0;
+  size_t matched_ = 0;
+  BlockView::Stored entry_;
+  bool ended_ = false;
+  bool found_ = false;
+};
+
+class BlockCursor {
+ public:
+  BlockCursor() {}  // NOLINT(modernize-use-equals-default): as for KeyBuffer.
+
+  // Leaves the cursor before the first entry. `block` must outlive its use.
+  [[nodiscard]] bool Open(std::string_view block);
+
+  bool valid() const { return valid_; }
+  std::string_view key() const { return key_.view(); }
+  std::string_view value() const { return value_; }
+
+  [[nodiscard]] bool First();
+  [[nodiscard]] bool Last();
+  // To the first key that is `target` or later.
+  [[nodiscard]] bool Seek(std::string_view target);
+  [[nodiscard]] bool Prev();
+  [[nodiscard]] bool Next() {
+    valid_ = false;
+    std::string_view rest(block_.entries().data() + next_, block_.entries().size() - next_);
+    if (rest.empty()) return true;
+    BlockView::Stored stored;
+    if (!BlockView::Take(rest, stored) || stored.shared > key_.size()) return false;
+    Land(next_, stored);
+    return true;
+  }
+
+ private:
   // Makes `stored`, which lies at `offset`, the current entry. Requires: `key_` starts with the bytes that it shares.
-  void Land(size_t offset, const Stored& stored) {
+  void Land(size_t offset, const BlockView::Stored& stored) {
     at_ = offset;
-    next_ = stored.value.data() + stored.value.size() - entries_.data();
+    next_ = stored.value.data() + stored.value.size() - block_.entries().data();
     value_ = stored.value;
     key_.Assign(stored.shared, stored.suffix);
     valid_ = true;
   }
 
-  size_t RestartOffset(size_t index) const { return LoadRaw<uint32_t>(restarts_ + index * sizeof(uint32_t)); }
   bool Restart(size_t offset);
   bool LastBefore(size_t offset);
 
-  std::string_view entries_;
-  const char* restarts_ = nullptr;
-  size_t restart_count_ = 0;
+  BlockView block_;
   size_t at_ = 0;
   size_t next_ = 0;
   bool valid_ = false;

@@ -47,6 +47,12 @@ class alignas(64) BlockCache::Stripe {
     return item.block;
   }
 
+  std::string_view Locate(Key key) {
+    const std::lock_guard lock(mutex_);
+    const auto found = items_.find(key);
+    return found == items_.end() ? std::string_view() : found->second.block.view();
+  }
+
   bool Admits(const Bytes& block) {
     const std::lock_guard lock(mutex_);
     return Fits(block) || ++offers_ % kAdmitOneIn == 0;
@@ -118,6 +124,8 @@ BlockCache::~BlockCache() = default;
 BlockCache::Stripe& BlockCache::StripeOf(Key key) { return *stripes_[(KeyHash()(key) >> 24) & (stripes_.size() - 1)]; }
 
 std::optional<Bytes> BlockCache::Find(Key key) { return StripeOf(key).Find(key); }
+
+std::string_view BlockCache::Locate(Key key) { return StripeOf(key).Locate(key); }
 
 void BlockCache::Insert(Key key, Class kind, Bytes block) { StripeOf(key).Insert(key, kind, std::move(block)); }
 

@@ -28,6 +28,8 @@ class BlockCache {
   uint64_t NewFile() { return next_file_++; }
 
   std::optional<Bytes> Find(Key key);
+  // Where the block lies, or empty. Only for prefetching: its bytes may go at any time.
+  std::string_view Locate(Key key);
   // Does nothing if the key is present, or the block is too large for the budget.
   void Insert(Key key, Class kind, Bytes block);
   // Inserts a data block if there is room, and otherwise one in eight. Reads that are spread too widely to gain from

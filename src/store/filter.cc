@@ -30,6 +30,10 @@ void BuildFilter(std::span<const uint64_t> hashes, Buffer& filter) {
   }
 }
 
+void PrefetchFilter(std::string_view filter, uint64_t hash) {
+  __builtin_prefetch(filter.data() + LineOffset(filter.size(), hash));
+}
+
 bool FilterMayHold(std::string_view filter, uint64_t hash) {
   const char* line = filter.data() + LineOffset(filter.size(), hash);
   uint64_t missing = 0;

@@ -16,6 +16,8 @@ void BuildFilter(std::span<const uint64_t> hashes, Buffer& filter);
 
 inline bool IsFilter(std::string_view bytes) { return !bytes.empty() && bytes.size() % kFilterLineBytes == 0; }
 
+// Reads nothing.
+void PrefetchFilter(std::string_view filter, uint64_t hash);
 // Requires: IsFilter(filter).
 bool FilterMayHold(std::string_view filter, uint64_t hash);
 

@@ -40,22 +40,26 @@ Result<Bytes> ValueOf(const State& state, const LocalRun* run, Allowance& allowa
 
 }  // namespace
 
-Result<Row> MakeRow(std::string_view state, const LocalRun* run, bool keys_only, Allowance& allowance, Slab& slab) {
+Result<> FillRow(Row& row, std::string_view state, const LocalRun* run, bool keys_only, Allowance& allowance,
+                 Slab& slab) {
   const auto parsed = run != nullptr ? run->Parse(state) : ParseState(state);
   if (!parsed) return Fail(parsed.error());
   if (parsed->form == Form::kPointer && run == nullptr) return Fail(Code::kCorrupt, "a batch points into a value file");
-  Row row{.live = parsed->form != Form::kTombstone, .size = parsed->size, .version = parsed->version};
-  if (keys_only || !row.live) return row;
+  row.live = parsed->form != Form::kTombstone;
+  row.size = parsed->size;
+  row.version = parsed->version;
+  if (keys_only || !row.live) return {};
   auto value = ValueOf(*parsed, run, allowance, slab);
   if (!value) return Fail(value.error());
   row.value = std::move(*value);
-  return row;
+  return {};
 }
 
 Result<Row> RowOf(std::string_view state, bool keys_only) {
   Allowance allowance(Io::kBlocking);
   Slab slab;
-  return MakeRow(state, nullptr, keys_only, allowance, slab);
+  Row row;
+  return FillRow(row, state, nullptr, keys_only, allowance, slab).map([&] { return std::move(row); });
 }
 
 }  // namespace tercet

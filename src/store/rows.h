@@ -5,8 +5,9 @@
 
 namespace tercet {
 
-// The row for `state`, which came from the table of `run`, or from a batch if that is null. `row.key` is left empty.
+// Sets all but the key of a new row from `state`, which came from the table of `run`, or from a batch if that is null.
 // The value is a copy, so that a small row never pins a whole block.
-Result<Row> MakeRow(std::string_view state, const LocalRun* run, bool keys_only, Allowance& allowance, Slab& slab);
+Result<> FillRow(Row& row, std::string_view state, const LocalRun* run, bool keys_only, Allowance& allowance,
+                 Slab& slab);
 
 }  // namespace tercet

@@ -1,3 +1,4 @@
+#include "store/key_search.h"
 #include "store/merged_cursor.h"
 #include "store/paging.h"
 #include "store/range_source.h"
@@ -14,13 +15,11 @@ class Searcher {
       : newest_(newest), runs_(runs), query_(query), allowance_(io, query.keys.size()) {}
 
   Result<Found> Keys() {
-    found_.rows.reserve(query_.keys.size());
-    found_.decided.reserve(query_.keys.size());
-    for (const std::string& key : query_.keys) {
-      const auto decided = Step().and_then([&] { return Lookup(key); });
-      if (!decided) return Fail(decided.error());
-      if (!*decided) found_.rows.emplace_back();
-      found_.decided.push_back(*decided);
+    const size_t count = query_.keys.size();
+    found_.rows.resize(count);
+    found_.decided.resize(count);
+    for (size_t first = 0; first < count; first += KeySearch::kMostKeys) {
+      if (auto done = LookUp(first, std::min(count, first + KeySearch::kMostKeys)); !done) return Fail(done.error());
     }
     return std::move(found_);
   }
@@ -37,8 +36,10 @@ class Searcher {
     for (MergedCursor cursor(std::move(pointers), query_.reverse); cursor.valid();) {
       const RangeSource& source = cursor.source();
       if (keep_tombstones || !IsTombstone(source.state())) {
-        if (auto added = AddRow(source.key(), source.state(), source.run()); !added) return Fail(added.error());
-        live += found_.rows.back().live ? 1 : 0;
+        Row& row = found_.rows.emplace_back();
+        row.key = source.key();
+        if (auto filled = Fill(row, source.state(), source.run()); !filled) return Fail(filled.error());
+        live += row.live ? 1 : 0;
         found_.cut_short = found_.rows.size() - live == Found::kMaxTombstones;
         if (live == query_.limit || found_.cut_short) break;
       }
@@ -50,22 +51,30 @@ class Searcher {
  private:
   Result<> Step() { return allowance_.Spend(Allowance::kStepWork); }
 
-  // Adds the key's row if it has one.
-  Result<bool> Lookup(std::string_view key) {
-    const auto added = [] { return true; };
-    const auto entry = std::ranges::lower_bound(newest_, key, {}, &Entry::key);
-    if (entry != newest_.end() && entry->key == key) return AddRow({}, entry->state, nullptr).map(added);
-    const uint64_t hash = Hash(key);
-    for (const auto& handle : runs_) {
-      const LocalRun& run = LocalRun::Of(*handle);
-      TableCursor cursor(run.table(), allowance_);
-      auto may_hold = cursor.MayHold(key, hash);
-      if (!may_hold) return may_hold;
-      if (!*may_hold) continue;
-      if (auto placed = cursor.Seek(key); !placed) return Fail(placed.error());
-      if (cursor.valid() && cursor.key() == key) return AddRow({}, cursor.state(), &run).map(added);
+  // Decides what it can of the query's keys [first, end).
+  Result<> LookUp(size_t first, size_t end) {
+    if (auto spent = allowance_.Spend((end - first) * Allowance::kStepWork); !spent) return spent;
+    KeySearch search(allowance_);
+    for (size_t i = first; i < end; ++i) {
+      const std::string_view key = query_.keys[i];
+      const auto entry = std::ranges::lower_bound(newest_, key, {}, &Entry::key);
+      if (entry != newest_.end() && entry->key == key) {
+        if (auto decided = Decide(i, entry->state, nullptr); !decided) return decided;
+      } else if (!runs_.empty()) {
+        search.Add(key, i);
+      }
     }
-    return false;
+    for (auto next = runs_.begin(); next != runs_.end() && !search.empty(); ++next) {
+      const LocalRun& run = LocalRun::Of(**next);
+      const auto decide = [this, &run](size_t i, std::string_view state) { return Decide(i, state, &run); };
+      if (auto searched = search.SearchIn(run.table(), decide); !searched) return searched;
+    }
+    return {};
+  }
+
+  Result<> Decide(size_t index, std::string_view state, const LocalRun* run) {
+    found_.decided[index] = true;
+    return Fill(found_.rows[index], state, run);
   }
 
   // Those that have anything in the range, newest first.
@@ -80,13 +89,11 @@ class Searcher {
     return sources;
   }
 
-  Result<> AddRow(std::string_view key, std::string_view state, const LocalRun* run) {
-    auto row = MakeRow(state, run, query_.keys_only, allowance_, values_);
-    if (!row) return Fail(row.error());
-    if (row->live) answer_bytes_ += query_.range ? ReplyBytes(key, row->value.size()) : row->value.size();
+  // A range's row has its key already.
+  Result<> Fill(Row& row, std::string_view state, const LocalRun* run) {
+    if (auto filled = FillRow(row, state, run, query_.keys_only, allowance_, values_); !filled) return filled;
+    if (row.live) answer_bytes_ += query_.range ? ReplyBytes(row) : row.value.size();
     if (answer_bytes_ > kMaxRequestBytes) return Fail(ReplyTooLarge());
-    row->key = key;
-    found_.rows.push_back(std::move(*row));
     return {};
   }
 

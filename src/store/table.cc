@@ -7,10 +7,6 @@ namespace {
 
 constexpr size_t kMaxKeptRootBytes = 1 * kKiB;  // Enough for about 130,000 short keys.
 
-bool TakeExtent(std::string_view& in, FramePlace& extent) {
-  return GetVarint(in, extent.offset) && GetVarint(in, extent.bytes);
-}
-
 }  // namespace
 
 Result<FramePlace> Table::RootExtent(Allowance& allowance) const {
@@ -42,9 +38,24 @@ Result<Bytes> Table::Root(Allowance& allowance) const {
 
 Result<Bytes> Table::Block(FramePlace extent, BlockKind kind, Allowance& allowance) const {
   if (auto spent = allowance.Spend(Allowance::kStepWork); !spent) return Fail(spent.error());
+  if (auto cached = file_->folder().cache().Find({file_->cache_id(), extent.offset})) return std::move(*cached);
+  return Load(extent, kind, allowance);
+}
+
+std::string_view Table::Prefetch(FramePlace extent) const {
+  const std::string_view block = file_->folder().cache().Locate({file_->cache_id(), extent.offset});
+  if (block.empty()) return block;
+  // The restart points end the block, and its count of references lies just after it.
+  const auto end = reinterpret_cast<uintptr_t>(block.data()) + block.size();
+  for (uintptr_t at = end - 128; at <= end + 64; at += 64) {
+    __builtin_prefetch(reinterpret_cast<const char*>(at));  // NOLINT(performance-no-int-to-ptr)
+  }
+  return block;
+}
+
+Result<Bytes> Table::Load(FramePlace extent, BlockKind kind, Allowance& allowance) const {
   BlockCache& cache = file_->folder().cache();
   const BlockCache::Key key{file_->cache_id(), extent.offset};
-  if (auto cached = cache.Find(key)) return std::move(*cached);
   auto block = ReadBlock(extent, kind, allowance);
   if (block) kind == BlockKind::kData ? cache.Offer(key, *block) : cache.Insert(key, BlockCache::Class::kGuide, *block);
   return block;
@@ -62,7 +73,7 @@ Result<std::string> Table::KeyNear(uint64_t offset, Allowance& allowance) const 
       sound = TakeExtent(value, child);
       key = cursor.key();
     }
-    if (!sound) return file_->Damage("a block is malformed");
+    if (!sound) return Malformed();
     return child;
   };
   auto child = Root(allowance).and_then(child_of);

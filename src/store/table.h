@@ -11,6 +11,11 @@
 
 namespace tercet {
 
+// Consumes a child's place from the value of a root's or an index's entry.
+inline bool TakeExtent(std::string_view& in, FramePlace& extent) {
+  return GetVarint(in, extent.offset) && GetVarint(in, extent.bytes);
+}
+
 // A finished table, read through the block cache. Thread-safe.
 class Table {
  public:
@@ -21,6 +26,11 @@ class Table {
   // The bytes may not outlive the table.
   Result<Bytes> Root(Allowance& allowance) const;
   Result<Bytes> Block(FramePlace extent, BlockKind kind, Allowance& allowance) const;
+  // As Block, for one that is not in the cache.
+  Result<Bytes> Load(FramePlace extent, BlockKind kind, Allowance& allowance) const;
+  // Starts to fetch what a use of the block reads first, if it is in the cache. The view is BlockCache::Locate's.
+  std::string_view Prefetch(FramePlace extent) const;
+  tl::unexpected<Error> Malformed() const { return file_->Damage("a block is malformed"); }
   // The last key of the data block at `offset` in the file, or of one next to it. Empty if there are no keys.
   Result<std::string> KeyNear(uint64_t offset, Allowance& allowance) const;
 
@@ -67,7 +77,7 @@ class TableCursor {
   // Opens each level below `level`, and puts its cursor where `place` says.
   template <class Place>
   Result<> Descend(size_t level, Place place);
-  tl::unexpected<Error> Malformed() const { return table_.file().Damage("a block is malformed"); }
+  tl::unexpected<Error> Malformed() const { return table_.Malformed(); }
 
   const Table& table_;
   Allowance& allowance_;

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "store/table.h"
+
+namespace tercet {
+
+// Looks for a few dozen keys in one table after another. A lookup is mostly a chain of waits for memory, so the keys
+// take each step together, and their waits overlap.
+class KeySearch {
+ public:
+  static constexpr size_t kMostKeys = 32;
+  using OnFound = Function<Result<>(size_t id, std::string_view state)>;
+
+  explicit KeySearch(Allowance& allowance) : allowance_(allowance) {}
+
+  bool empty() const { return wanted_.empty(); }
+  void Add(std::string_view key, size_t id) { wanted_.push_back({key, Hash(key), id}); }
+  // Passes on the state of each key that the table has, and drops that key.
+  Result<> SearchIn(const Table& table, OnFound on_found);
+
+ private:
+  struct Wanted {
+    std::string_view key;
+    uint64_t hash = 0;
+    size_t id = 0;
+    bool found = false;
+  };
+  // A key on its way down one table.
+  struct Probe {
+    Wanted* wanted = nullptr;
+    FramePlace place;  // Of its next block.
+    FramePlace filter;
+    bool cached = false;
+    Bytes block;
+    BlockSearch search;
+  };
+
+  Result<> FindPartitions(const Table& table);
+  Result<> Filter(const Table& table);
+  // Searches each probe's next block, and calls `on_ended(probe)` while the block is held.
+  template <class OnEnded>
+  Result<> Descend(const Table& table, BlockKind kind, OnEnded on_ended);
+
+  Allowance& allowance_;
+  boost::container::static_vector<Wanted, kMostKeys> wanted_;
+  boost::container::static_vector<Probe, kMostKeys> probes_;
+};
+
+}  // namespace tercet
