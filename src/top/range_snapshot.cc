@@ -76,6 +76,7 @@ class Pages {
   explicit Pages(std::optional<KeyRange> range) : unread_(std::move(range)) {}
 
   bool starved() const { return next_ == rows_.size() && unread_; }
+  const KeyRange& unread() const { return *unread_; }  // Requires: starved().
   Row* front() { return next_ < rows_.size() ? &rows_[next_] : nullptr; }
   size_t size() const { return rows_.size() - next_; }
   void Pop() { ++next_; }
@@ -121,7 +122,8 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
         lower_(std::move(lower)),
         query_(std::move(query)),
         top_(query_.range),
-        deep_(lower_.needs_deep() ? query_.range : std::nullopt) {}
+        deep_(lower_.needs_deep() && !(lower_.gaps && lower_.gaps->Covers(*query_.range)) ? query_.range
+                                                                                          : std::nullopt) {}
 
   void Start(AnswerCallback done) {
     done_ = std::move(done);
@@ -185,6 +187,8 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
     waiting_ = true;
     lower_.deep(deep_.NextQuery(query_, needed() + std::min(top_.Tombstones(), kMostSpareRows)), lower_.floor,
                 lower_.position, [self = shared_from_this()](Result<Answer> page) {
+                  if (page && self->lower_.gaps)
+                    self->lower_.gaps->Learn(self->deep_.unread(), self->query_.reverse, page->rows);
                   self->OnPage(self->deep_,
                                std::move(page).map([](Answer&& answer) { return Found{std::move(answer.rows)}; }));
                 });

@@ -51,6 +51,7 @@ void ShardTop::Forget(LogIndex covered) {
   if (covered <= floor_) return;
   floor_ = covered;
   era_ = context_.rows->NewEra();
+  gaps_ = nullptr;
   applied_ = std::max(applied_, covered);
   if (offer_ && offer_->info().upto <= covered) offer_.reset();
 
@@ -82,8 +83,11 @@ std::unique_ptr<Snapshot> ShardTop::Pin(Query query, DeepReader deep) {
   boost::container::small_vector<Memtable*, 4> memtables{active_.get()};
   for (const Frozen& frozen : frozen_) memtables.push_back(frozen.memtable.get());
   const auto pin = query.range ? PinRange : PinKeys;
+  const bool across_tags = query.range && !EntryIndex::GroupOf(*query.range);
+  if (across_tags && !gaps_) gaps_ = std::make_shared<DeepGaps>();
   auto snapshot = pin(context_.runtime, {memtables.data(), memtables.size()},
-                      {runs_, std::move(deep), floor_, applied_, context_.rows, era_}, std::move(query));
+                      {runs_, std::move(deep), floor_, applied_, context_.rows, era_, across_tags ? gaps_ : nullptr},
+                      std::move(query));
   CountMemory();  // Reads build indexes.
   return snapshot;
 }

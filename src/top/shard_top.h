@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "top/budget.h"
+#include "top/deep_gaps.h"
 #include "top/memtable.h"
 #include "top/row_cache.h"
 #include "top/small_merge.h"
@@ -84,6 +85,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   LogIndex applied_;
   LogIndex last_write_ = 0;
   RowCache::Era era_ = context_.rows->NewEra();
+  std::shared_ptr<DeepGaps> gaps_;  // Made by the first scan of an era.
 
   std::unique_ptr<Memtable> active_;
   LogIndex active_after_ = 0;

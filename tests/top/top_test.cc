@@ -244,6 +244,24 @@ TEST(Top, ScansPastVeryManyTombstones) {
   EXPECT_LT(shard.deep_reads, 100);
 }
 
+TEST(Top, ARangeInWhichTheDeepLevelsHadNothingIsNotAskedAgainUntilTheyChange) {
+  for (const bool reverse : {false, true}) {
+    Node node(1, {});
+    Shard shard(node, 0, false);
+    shard.WriteDeep({{"a", "1"}, {"x", "2"}});
+    const auto read = [&](const char* start, const char* end) {
+      return Describe(*shard.Read({.range = KeyRange{start, end}, .limit = 1, .reverse = reverse}));
+    };
+    EXPECT_EQ(read(reverse ? "" : "b", reverse ? "w" : "").size(), 1U);
+    shard.Write({{"m", "3"}});
+    EXPECT_THAT(read("c", "n"), ElementsAre("m = 1:3"));
+    EXPECT_EQ(shard.deep_reads, 1);
+    EXPECT_THAT(reverse ? read("a", "c") : read("n", "y"), ElementsAre(reverse ? "a = 1:1" : "x = 1:2"));
+    shard.WriteDeep({{"d", "4"}});
+    EXPECT_THAT(read("c", "e"), ElementsAre("d = 1:4"));
+  }
+}
+
 TEST(Top, OnlyTheFinalAnswerCountsTowardTheSizeLimit) {
   Node node(1, {});
   Shard shard(node, 0, false);

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "store/query.h"
+
+namespace tercet {
+
+// The latest few ranges in which one shard's deep levels had no key. A scan across shards first surveys each shard and
+// then reads it, and most have nothing on its page, so this spares them the second question. Use it on the loop only.
+//
+// A gap holds for every later pin of the same top at the same floor: a key that is live then, and was not at the
+// position of the gap, has a write in the top.
+class DeepGaps {
+ public:
+  // Notes what lies before the first of `rows`, which answer a query of `range`.
+  void Learn(KeyRange range, bool reverse, const std::vector<Row>& rows) {
+    if (!rows.empty() && reverse) range.start = rows.front().key + '\0';
+    if (!rows.empty() && !reverse) {
+      if (rows.front().key.empty()) return;
+      range.end = rows.front().key;
+    }
+    if (range.start.size() + range.end.size() > kMostKeyBytes) return;
+    if (gaps_.size() == kMostGaps) gaps_.pop_front();
+    gaps_.push_back(std::move(range));
+  }
+
+  bool Covers(const KeyRange& range) const {
+    return std::ranges::any_of(gaps_, [&range](const KeyRange& gap) {
+      return gap.start <= range.start && (gap.end.empty() || (!range.end.empty() && range.end <= gap.end));
+    });
+  }
+
+ private:
+  static constexpr size_t kMostGaps = 32;
+  static constexpr size_t kMostKeyBytes = 512;
+
+  std::deque<KeyRange> gaps_;
+};
+
+}  // namespace tercet
