@@ -53,6 +53,9 @@ class MergedCursor {
     std::array<uint64_t, 2> words{};
     if (key.size() >= sizeof(words)) {
       std::memcpy(words.data(), key.data(), sizeof(words));
+    } else if (key.size() > sizeof(uint64_t)) {
+      words = {LoadRaw<uint64_t>(key.data()),
+               LoadRaw<uint64_t>(key.data() + key.size() - sizeof(uint64_t)) >> 8 * (sizeof(words) - key.size())};
     } else {
       CopyShort(reinterpret_cast<char*>(words.data()), key);
     }

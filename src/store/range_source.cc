@@ -53,7 +53,10 @@ Result<> RangeSource::Next() {
 void RangeSource::Settle() {
   if (cursor_) {
     current_ = {cursor_->key(), cursor_->state()};
-    valid_ = cursor_->valid() && query_->range->Contains(current_.key);
+    // The seek has seen to the bound at which the scan starts.
+    const KeyRange& range = *query_->range;
+    valid_ = cursor_->valid() && (query_->reverse ? CompareKeys(current_.key, range.start) >= 0
+                                                  : range.end.empty() || CompareKeys(current_.key, range.end) < 0);
   } else {
     valid_ = !entries_.empty();
     if (valid_) current_ = query_->reverse ? entries_.back() : entries_.front();
