@@ -15,8 +15,8 @@ constexpr size_t kCrowdedWidth = 4;
 constexpr double kMaxGarbage = 0.5;
 constexpr double kStopAtGarbage = 1.5;  // Of a whole node.
 constexpr double kMaxIdleGarbage = 0.1;
-constexpr double kMaxDeadValues = 0.25;
-constexpr double kDeadValuesAfterReclaim = 0.125;
+constexpr double kMaxDeadValues = 0.3;
+constexpr double kDeadValuesAfterReclaim = 0.2;
 
 constexpr uint64_t kLeastGarbageBytes = 256 * kKiB;     // Less is not worth the syncs while writes go on.
 constexpr double kSettleBytesPerSecond = 256.0 * kKiB;  // Bounds what a trickle of deletions can cause.
