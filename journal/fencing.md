@@ -87,8 +87,11 @@ proposal: it finds both forks, and no error in 55 million states as built.
 old image, writes were lost silently. Ways to detect an image were considered and none is sound: inode numbers and birth times
 survive a block snapshot, a token in `/run` does not survive the power cut that matters, and only the dead owner knew how far
 the others had acknowledged. So that decision now belongs to `tercet salvage`, which says what it risks. In the simulator 65 of
-3,001 seeds need that command, where they needed only `remove`. The checker still allows them no loss, and none had one. That also
-gave salvage its first test under random faults.
+3,001 seeds need that command, where they needed only `remove`. The checker still allows them no loss, and none had one. 
+
+The first version ran the full salvage there, while status said that it would lose nothing. An independent reader broke that within
+minutes: a full salvage also gives up deep files whose holders are merely still off. What the operator waives is now part of the
+proposal, so the promise in status holds whatever happens between the status and the command.
 
 **A second cluster.** With etcd emptied, blank nodes that reported first created one. An explicit `init` command would be the
 whole cure, but starting the processes is all that creating a cluster may take. So controllers remember their cluster, on disk

@@ -23,11 +23,18 @@ struct NodeInfo {
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };
 
+// What an operator gives up through `tercet salvage`, so that a stuck shard can go on.
+enum class Waiver : uint8_t {
+  kNone,
+  kSilence,  // The answers of nodes that are down. The others have everything, if their disks are true.
+  kLoss,     // Whatever the nodes that are up can't give.
+};
+
 // An epoch that a controller has recorded but not yet made active. Its owner carries it out.
 struct Proposal {
   Placement next;
   bool await_owner = false;  // The active epoch's owner is thought alive, so it is worth a short wait for its seal.
-  bool salvage = false;      // The operator accepts a loss: go on with whatever the nodes that are up can give.
+  Waiver waiver = Waiver::kNone;
 
   friend bool operator==(const Proposal&, const Proposal&) = default;
 };

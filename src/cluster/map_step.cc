@@ -47,7 +47,7 @@ class StepWriter {
     if (entry.proposal) {
       shard.next = Index(entry.proposal->next);
       shard.await_owner = entry.proposal->await_owner;
-      shard.salvage = entry.proposal->salvage;
+      shard.waiver = entry.proposal->waiver;
     }
     step_.shards.push_back(std::move(shard));
   }
@@ -105,7 +105,7 @@ ShardEntry Resolve(const MapStep& step, const MapStep::Shard& shard) {
     entry.active = Resolve(step, *shard.active);
     for (const uint32_t i : shard.readers) entry.readers.push_back(entry.active->backups[i].node);
   }
-  if (shard.next) entry.proposal = Proposal{Resolve(step, *shard.next), shard.await_owner, shard.salvage};
+  if (shard.next) entry.proposal = Proposal{Resolve(step, *shard.next), shard.await_owner, shard.waiver};
   return entry;
 }
 

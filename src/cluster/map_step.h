@@ -23,7 +23,7 @@ struct MapStep {
     std::optional<Indexed> active;
     std::optional<Indexed> next;
     bool await_owner = false;
-    bool salvage = false;
+    Waiver waiver = Waiver::kNone;
     std::vector<uint32_t> readers;  // Indexes into the active placement's backups.
   };
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/placement.h"
+#include "cluster/cluster_map.h"
 
 namespace tercet {
 
@@ -21,10 +21,11 @@ struct ShardReport {
   Epoch epoch;
   ShardPhase phase = ShardPhase::kSealing;
   uint64_t highest_epoch = 0;
-  std::string waiting_for;    // In plain words, when the shard is stuck on missing seals, log or files.
-  bool replaying = false;     // The owner's top is still being rebuilt: don't move the shard for balance.
-  bool log_copied = false;    // Every member holds all the log that is still needed.
-  bool files_copied = false;  // Every holder has held a whole tree in this epoch, and none has lost it.
+  std::string waiting_for;       // In plain words, when the shard is stuck on missing seals, log or files.
+  Waiver needs = Waiver::kLoss;  // To go on without that.
+  bool replaying = false;        // The owner's top is still being rebuilt: don't move the shard for balance.
+  bool log_copied = false;       // Every member holds all the log that is still needed.
+  bool files_copied = false;     // Every holder has held a whole tree in this epoch, and none has lost it.
   std::vector<NodeId> whole_holders;
   std::vector<NodeId> readers;  // Backups that can answer reads.
   std::vector<NodeId> lagging;  // Members that have trailed the commit position for seconds.

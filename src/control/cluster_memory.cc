@@ -1,5 +1,7 @@
 #include "control/cluster_memory.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "runtime/small_file.h"
@@ -30,7 +32,7 @@ Result<> ClusterMemory::Open() {
                   "the data folder can't be read; mend it, or empty it while etcd is whole: " + stored.error().message);
     }
   }
-  AskEtcd();
+  if (!cluster_) AskEtcd();
   return {};
 }
 
@@ -43,8 +45,15 @@ void ClusterMemory::AskEtcd() {
   }));
 }
 
+Result<> ClusterMemory::Check(const Records& records) const {
+  if (!cluster_ || !records.cluster || records.cluster->cluster_id == cluster_->cluster_id) return {};
+  return Fail(Code::kInvalid, fmt::format("etcd holds cluster {:016x}, and this controller has served {:016x}: check "
+                                          "--etcd, or start the controller on an empty data folder",
+                                          records.cluster->cluster_id, cluster_->cluster_id));
+}
+
 void ClusterMemory::Remember(const ClusterRecord& cluster) {
-  if (cluster_ && cluster_->cluster_id == cluster.cluster_id) return;
+  if (cluster_) return;
   cluster_ = cluster;
   if (!durable_) return;
   if (const auto saved = WriteSmallFile(runtime_.disk(), kFolder, kFile, kVersion, Encode(cluster)); !saved) {

@@ -18,7 +18,9 @@ class ClusterMemory {
   Result<> Open();
 
   const std::optional<ClusterRecord>& cluster() const { return cluster_; }
-  // Blocks if the cluster is news.
+  // Fails if etcd holds another cluster.
+  Result<> Check(const Records& records) const;
+  // Blocks the first time. It never changes its mind.
   void Remember(const ClusterRecord& cluster);
 
  private:

@@ -87,6 +87,10 @@ class Service : public Controller {
       election_.StepDown(records.error().message, kAbstainFor);
       return;
     }
+    if (const Result<> same = memory_.Check(*records); !same) {
+      election_.StepDown(same.error().message, kAbstainFor);
+      return;
+    }
     ledger_ = std::make_unique<Ledger>(runtime_, *registry_, election_key, items,
                                        [this] { election_.StepDown("etcd no longer has its election key"); });
     leader_ = std::make_unique<Leader>(runtime_, peers_, options_, memory_, *ledger_, *records);

@@ -52,6 +52,8 @@ std::string Shard::waiting_for() const {
   return word ? word->report.waiting_for : "";
 }
 
+Waiver Shard::needs() const { return record.proposal && of_proposal ? of_proposal->report.needs : Waiver::kLoss; }
+
 Shards::Shards(Runtime& runtime, Ledger& ledger, Fleet& fleet, Publisher& publisher)
     : runtime_(runtime), ledger_(ledger), fleet_(fleet), publisher_(publisher), review_(runtime, [this] {
         ReviewRequested();
@@ -67,7 +69,7 @@ void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
     if (!record.active && !record.proposal) continue;
     const Placement& latest = record.proposal ? record.proposal->next : *record.active;
     shard.highest_epoch = latest.epoch.number;
-    shard.salvage = record.proposal && record.proposal->salvage;
+    shard.waiver = record.proposal ? record.proposal->waiver : Waiver::kNone;
     fleet_.Assign(record.shard, latest);
   }
 }
@@ -159,7 +161,7 @@ bool Shards::Adopt(const KnownEpoch& known) {
   shard.highest_epoch = std::max(shard.highest_epoch, epoch.number);
   shard.of_active.reset();
   shard.of_proposal.reset();
-  shard.salvage = false;
+  shard.waiver = Waiver::kNone;
   fleet_.Assign(known.shard, known.placement);
   Store(known.shard);
   // It was active whether or not etcd says so.
@@ -205,7 +207,7 @@ void Shards::Review(ShardId id) {
   Shard& shard = shards_[id];
   if (shard.storing) return;
   publisher_.SetShard(id, EntryOf(id));
-  if (!shard.record.active && !blank_allowed_ && !shard.salvage) return;
+  if (!shard.record.active && !blank_allowed_ && shard.waiver == Waiver::kNone) return;
   if (shard.record.proposal) {
     ReviewProposal(id, shard);
   } else {
@@ -302,7 +304,8 @@ void Shards::ProposeAssigned(ShardId id) {
 }
 
 void Shards::Salvage(ShardId id) {
-  shards_[id].salvage = shards_[id].needs_epoch = true;
+  shards_[id].waiver = shards_[id].needs();
+  shards_[id].needs_epoch = true;
   shards_[id].attempts = 0;
   Request(id);
 }
@@ -324,7 +327,7 @@ void Shards::Propose(ShardId id, Placement next) {
   next.epoch = {++shard.highest_epoch, runtime_.Random()};
   fleet_.Assign(id, next);
   const bool await_owner = record.active && fleet_.Runs(record.active->owner());
-  record.proposal = Proposal{std::move(next), await_owner, shard.salvage};
+  record.proposal = Proposal{std::move(next), await_owner, shard.waiver};
   Store(id);
 }
 
@@ -337,7 +340,7 @@ void Shards::Activate(ShardId id) {
     shard.reads.Restart();
   }
   // A salvage that came too late for this proposal is no longer needed, unless the operator asks again.
-  if (std::exchange(shard.salvage, false)) shard.needs_epoch = false;
+  if (std::exchange(shard.waiver, Waiver::kNone) != Waiver::kNone) shard.needs_epoch = false;
   record.active = std::move(record.proposal->next);
   record.proposal.reset();
   shard.of_active = std::exchange(shard.of_proposal, std::nullopt);

@@ -33,7 +33,7 @@ struct Shard {
   Meter writes, reads;
 
   bool needs_epoch = false;
-  bool salvage = false;
+  Waiver waiver = Waiver::kNone;
   unsigned attempts = 0;  // Proposals in close succession.
   Instant proposed_at;
   uint64_t repaired_for = 0;         // The version of the fleet that the placement is known to suit.
@@ -44,6 +44,8 @@ struct Shard {
   const ShardReport* serving() const;
   // What it is stuck on, in the words of the owner. Empty if it is not.
   std::string waiting_for() const;
+  // The least that lets it go on, if it is stuck.
+  Waiver needs() const;
 };
 
 // Takes each shard from epoch to epoch: records proposals, replaces those that can't succeed, and activates.

@@ -22,7 +22,7 @@ Candidate::Candidate(LogContext& context, ShardId shard, const std::optional<Pla
       began_(context.runtime.Now()) {
   if (active) Learn(*active, true);
   if (const auto& remembered = context_.store.memory(shard).active) Learn(*remembered, true);
-  if (proposal_.salvage)
+  if (salvages())
     hooks_.recall_checkpoint(life_.Bind([this](Checkpoint checkpoint) { recalled_ = std::move(checkpoint); }));
   context_.runtime.Post(life_.Bind([this] { Tick(); }));
 }
@@ -52,7 +52,7 @@ void Candidate::SendSeals() {
   if (decided_ || outbid_by_ != 0) return;
   for (auto it = parent(); it != epochs_.end(); ++it) {
     for (const Process& party : PartiesTo(it->second.placement)) SendSeal(it->first, party);
-    if (!proposal_.salvage) continue;
+    if (!salvages()) continue;
     for (const auto& [id, node] : context_.map.nodes) {
       if (node.up && node.role != Role::kMerge) SendSeal(it->first, Process{id});
     }
@@ -61,7 +61,7 @@ void Candidate::SendSeals() {
 
 void Candidate::SendSeal(Epoch epoch, const Process& member) {
   if (epochs_.at(epoch).replies.contains(member.node) || !asking_.emplace(epoch, member.node).second) return;
-  const Seal seal{shard_, epoch, member.incarnation, proposal_.next, proposal_.salvage};
+  const Seal seal{shard_, epoch, member.incarnation, proposal_.next, salvages()};
   context_.peers.Call(member.node, seal, kSealTimeout,
                       life_.Bind([this, epoch, node = member.node](Result<SealReply> reply) {
                         asking_.erase({epoch, node});
@@ -100,10 +100,9 @@ void Candidate::Decide() {
   std::optional<Opening> opening;
   if (from == epochs_.end()) {
     opening = Begin(proposal_.next);
-  } else if (proposal_.salvage) {
+  } else if (salvages()) {
     opening = DecideSalvage(from->second);
-  } else if (std::all_of(from, epochs_.cend(), [](const auto& entry) { return IsFenced(entry.second); }) &&
-             !AwaitsOwner(from->second)) {
+  } else if (Fenced() && !AwaitsOwner(from->second)) {
     opening = Continue(from->second, proposal_.next);
   }
   if (!opening) return;
@@ -111,35 +110,51 @@ void Candidate::Decide() {
   hooks_.on_decided(std::move(*opening));
 }
 
+bool Candidate::Fenced() const {
+  if (proposal_.waiver == Waiver::kSilence && OnlySilenceIsInTheWay() && AllThatAreUpAnswered()) return true;
+  return std::all_of(parent(), epochs_.cend(), [](const auto& entry) { return IsFenced(entry.second); });
+}
+
+bool Candidate::OnlySilenceIsInTheWay() const {
+  const auto from = parent();
+  return std::all_of(
+             from, epochs_.cend(),
+             [](const auto& entry) { return IsFenced(entry.second) || IsFencedIfDisksAreTrue(entry.second); }) &&
+         Continue(from->second, proposal_.next);
+}
+
+// An operator gives up what is gone, not what is slow.
+bool Candidate::AllThatAreUpAnswered() const {
+  const auto up = [this](NodeId id) { return context_.map.Find(id) != nullptr && context_.map.Find(id)->up; };
+  return std::none_of(parent(), epochs_.cend(),
+                      [&](const auto& entry) { return std::ranges::any_of(Silent(entry.second), up); });
+}
+
 std::optional<Opening> Candidate::DecideSalvage(const SealedEpoch& parent) {
-  if (!recalled_ || context_.runtime.Now() - began_ < kSalvageWait) return std::nullopt;
-  // The operator accepts the loss of what is gone, not of what is slow.
-  for (auto it = epochs_.find(parent.placement.epoch); it != epochs_.end(); ++it) {
-    for (const NodeId id : Silent(it->second)) {
-      if (const NodeInfo* node = context_.map.Find(id); node != nullptr && node->up) return std::nullopt;
-    }
-  }
+  if (!recalled_ || context_.runtime.Now() - began_ < kSalvageWait || !AllThatAreUpAnswered()) return std::nullopt;
   context_.runtime.Count("log.salvaged");
   return Salvage(parent, *recalled_, proposal_.next);
 }
 
-std::string Candidate::WaitingFor() const {
-  if (decided_ || context_.runtime.Now() - began_ < kStuckAfter) return {};
-  for (auto it = parent(); it != epochs_.end(); ++it) {
-    if (IsFenced(it->second)) continue;
-    std::vector<std::string> silent;
-    for (const NodeId id : Silent(it->second)) {
-      const NodeInfo* node = context_.map.Find(id);
-      silent.push_back(node != nullptr ? node->name : "a node that is no longer listed");
-    }
-    if (silent.empty()) break;
-    return fmt::format(
-        "{} to come back, as {}", fmt::join(silent, " and "),
-        IsFencedIfDisksAreTrue(it->second)
-            ? "others have restarted; a salvage loses nothing unless one runs on an old image of its disk"
-            : "the latest writes may be known only there");
+void Candidate::Describe(ShardReport& report) const {
+  if (decided_ || context_.runtime.Now() - began_ < kStuckAfter) return;
+  const auto unfenced =
+      std::find_if(parent(), epochs_.cend(), [](const auto& entry) { return !IsFenced(entry.second); });
+  std::vector<std::string> silent;
+  for (const NodeId id : unfenced != epochs_.end() ? Silent(unfenced->second) : std::vector<NodeId>()) {
+    const NodeInfo* node = context_.map.Find(id);
+    silent.push_back(node != nullptr ? node->name : "a node that is no longer listed");
   }
-  return "a disk with the end of its log: too many of its members have lost theirs";
+  if (silent.empty()) {
+    report.waiting_for = "a disk with the end of its log: too many of its members have lost theirs";
+    return;
+  }
+  if (OnlySilenceIsInTheWay()) report.needs = Waiver::kSilence;
+  report.waiting_for = fmt::format(
+      "{} to come back{}", fmt::join(silent, " and "),
+      report.needs == Waiver::kSilence
+          ? ". If it is gone for good, a salvage loses nothing unless another node runs on an old image of its disk"
+          : ", as the latest writes may be known only there");
 }
 
 }  // namespace tercet

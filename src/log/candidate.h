@@ -1,8 +1,8 @@
 #pragma once
 
 #include <set>
-#include <string>
 
+#include "cluster/report.h"
 #include "log/context.h"
 #include "log/succession.h"
 
@@ -26,8 +26,8 @@ class Candidate {
   const Proposal& proposal() const { return proposal_; }
   // The number of a later proposal that makes this one hopeless, or zero.
   uint64_t outbid_by() const { return outbid_by_; }
-  // In plain words, once it has been stuck for a while.
-  std::string WaitingFor() const;
+  // Says what it waits for, once it has been stuck for a while.
+  void Describe(ShardReport& report) const;
 
   void Tick();
 
@@ -37,6 +37,10 @@ class Candidate {
   void SendSeal(Epoch epoch, const Process& member);
   void OnReply(Epoch epoch, NodeId node, SealReply reply);
   void Decide();
+  bool salvages() const { return proposal_.waiver == Waiver::kLoss; }
+  bool Fenced() const;
+  bool OnlySilenceIsInTheWay() const;
+  bool AllThatAreUpAnswered() const;
   std::optional<Opening> DecideSalvage(const SealedEpoch& parent);
   bool AwaitsOwner(const SealedEpoch& parent) const;
   // The latest activated epoch, and all that follow it.

@@ -213,9 +213,10 @@ void ShardLog::OnStanding(const Standing& standing) {
 std::optional<ShardReport> ShardLog::Report() const {
   if (candidate_) {
     const uint64_t outbid_by = candidate_->outbid_by();
-    return ShardReport{shard_, candidate_->proposal().next.epoch,
-                       outbid_by != 0 ? ShardPhase::kOutbid : ShardPhase::kSealing, outbid_by,
-                       candidate_->WaitingFor()};
+    ShardReport report{shard_, candidate_->proposal().next.epoch,
+                       outbid_by != 0 ? ShardPhase::kOutbid : ShardPhase::kSealing, outbid_by};
+    candidate_->Describe(report);
+    return report;
   }
   if (ended_) return ended_;
   if (!leader_) return std::nullopt;

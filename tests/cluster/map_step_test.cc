@@ -43,7 +43,7 @@ TEST(MapStep, DeltaAndWholeMapAgree) {
   ClusterMap by_whole = map;
   map.nodes.erase(ProcessOf(0).node);
   map.nodes[ProcessOf(1).node].process = ProcessOf(1, 1);
-  map.shards[5].proposal = Proposal{{{2, 9}, {ProcessOf(1, 1), ProcessOf(6)}}, true, true};
+  map.shards[5].proposal = Proposal{{{2, 9}, {ProcessOf(1, 1), ProcessOf(6)}}, true, Waiver::kLoss};
 
   EXPECT_EQ(Send(MakeStep(map, {1, 1}, {1, 2}, {ProcessOf(0).node, ProcessOf(1).node}, {5}), by_delta),
             std::vector<ShardId>{5});

@@ -91,7 +91,8 @@ ShardReport FakeNode::Proposing(ShardId shard, const ShardEntry& entry) const {
   const auto dead = [this](const Process& member) { return stage_.dead.contains(member.node); };
   if (proposal.next.epoch.number <= highest_epoch) {
     report.phase = ShardPhase::kOutbid;
-  } else if (entry.active && std::ranges::count_if(entry.active->members, dead) > 1 && !proposal.salvage) {
+  } else if (entry.active && std::ranges::count_if(entry.active->members, dead) > 1 &&
+             proposal.waiver == Waiver::kNone) {
     report.phase = ShardPhase::kSealing;
     report.waiting_for = "seals from dead members";
   }

@@ -254,7 +254,7 @@ TEST_F(EpochChange, ASalvageWaitsForAMemberThatIsOnlySlow) {
   node('d').map.nodes[NodeIdOf("a")].up = false;
   host('b').Pause(true);
   world.HealAll();
-  const Placement second = Propose("dc", first, true);
+  const Placement second = Propose("dc", first, Waiver::kLoss);
   world.RunFor(10s);
   host('b').Pause(false);
   world.RunFor(2s);
@@ -271,7 +271,7 @@ TEST_F(EpochChange, SalvageKeepsWhatIsLeft) {
   host('b').CutPower();
   world.HealAll();
   for (const char* name : {"a", "b"}) node('d').map.nodes[NodeIdOf(name)].up = false;
-  const Placement second = Propose("dc", first, true);
+  const Placement second = Propose("dc", first, Waiver::kLoss);
   world.RunFor(3s);
   Activate(second);
   EXPECT_TRUE(Write('d', "new"));

@@ -57,12 +57,12 @@ void LogTest::Tell(char name, ShardId shard, const ShardEntry& entry) {
   Settle();
 }
 
-Placement LogTest::Propose(std::string_view members, const std::optional<Placement>& active, bool salvage,
+Placement LogTest::Propose(std::string_view members, const std::optional<Placement>& active, Waiver waiver,
                            ShardId shard) {
   Placement next{.epoch = {++epochs_, world.random().Next()}};
   for (const char name : members) next.members.push_back(node(name).peers.self());
   next.mergers = {node('w').peers.self()};
-  Tell(members.front(), shard, {active, Proposal{next, false, salvage}});
+  Tell(members.front(), shard, {active, Proposal{next, false, waiver}});
   return next;
 }
 
@@ -71,7 +71,7 @@ void LogTest::Activate(const Placement& placement, ShardId shard) {
 }
 
 Placement LogTest::Change(std::string_view members, const std::optional<Placement>& active, ShardId shard) {
-  Placement next = Propose(members, active, false, shard);
+  Placement next = Propose(members, active, Waiver::kNone, shard);
   EXPECT_EQ(node(members.front()).log(shard).Report().value().phase, ShardPhase::kOpened);
   Activate(next, shard);
   EXPECT_NE(node(members.front()).log(shard).serving(), nullptr);

@@ -50,7 +50,7 @@ class LogTest : public testing::Test {
   void Settle() { world.RunFor(300ms); }
 
   // `members` are names, the owner first. Only the owner hears of it.
-  Placement Propose(std::string_view members, const std::optional<Placement>& active, bool salvage = false,
+  Placement Propose(std::string_view members, const std::optional<Placement>& active, Waiver waiver = Waiver::kNone,
                     ShardId shard = 0);
   // Tells the owner that etcd has made the epoch active.
   void Activate(const Placement& placement, ShardId shard = 0);

@@ -128,6 +128,21 @@ TEST_F(TwoControllers, BlankNodesAndAnEmptyEtcdCreateNoSecondClusterUnderTheOthe
   ExpectNoSecondClusterUnder("control-2");
 }
 
+TEST_F(ControlPlane, AControllerDoesNotLeadAnotherClustersEtcd) {
+  Put("k", "v");
+  Cluster other(2);
+  ASSERT_TRUE(Succeeded(other.AwaitHealthy()));
+  const auto own = cluster.etcd().Snapshot();
+  cluster.host("control-1").Kill();
+  cluster.etcd().RollBack(other.etcd().Snapshot());
+  Start("control-1");
+  world.RunFor(30s);
+  for (const std::string& name : cluster.Nodes()) EXPECT_EQ(cluster.host(name).halt_reason(), "");
+  EXPECT_EQ(Read("k"), Values{"v"});
+  cluster.etcd().RollBack(own);
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
 TEST_F(ControlPlane, AnOldEtcdLosesNoWriteOfTheEpochsThatItForgot) {
   const auto image = cluster.etcd().Snapshot();
   Workload workload(cluster);

@@ -121,6 +121,20 @@ TEST_F(Removal, OneThatEtcdForgetsCanBeDoneAgain) {
   EXPECT_TRUE(Succeeded(cluster.Remove("write-2")));
 }
 
+TEST_F(Removal, ASalvageThatIsSaidToLoseNothingWaitsForFilesOnAMachineThatIsOnlyLate) {
+  Put("k", "deep");
+  HandOver();
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
+  for (const char* name : {"write-1", "write-2"}) Start(name);
+  for (const Role role : {Role::kMerge, Role::kBackup}) cluster.Add(role);
+  world.RunFor(90s);
+  ASSERT_THAT(cluster.Salvage().value(), HasSubstr("loses nothing unless"));
+  world.RunFor(1min);
+  EXPECT_THAT(Stuck(), HasSubstr("deep files"));
+  Start("merge-1");
+  EXPECT_EQ(Read("k"), Values{"deep"});
+}
+
 TEST_F(Removal, AMachineThatNeverReturnsFromABlackoutGoesAfterASalvageThatLosesNothing) {
   Put("{k}deep", "v");
   HandOver();

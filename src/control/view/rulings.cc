@@ -98,7 +98,7 @@ std::string StuckOn(const Outlook& outlook, ShardId id) {
   if (!serves && !outlook.waiting_for.empty()) return outlook.waiting_for;
   if (std::string words = shard.waiting_for(); !words.empty()) return words;
   if (!outlook.acting) return "";
-  if (!record.active && !outlook.shards.blank_allowed() && !shard.salvage) {
+  if (!record.active && !outlook.shards.blank_allowed() && shard.waiver == Waiver::kNone) {
     return "etcd and the nodes that are up know nothing of it: start the nodes that are down";
   }
   if (!serves && record.proposal && (shard.attempts > 2 || outlook.now - shard.proposed_at > kSlowChange)) {
@@ -120,10 +120,12 @@ std::vector<ShardId> Salvageable(const Outlook& outlook) {
 
 std::string DescribeLoss(const Outlook& outlook, const std::vector<ShardId>& shards) {
   if (shards.empty()) return "No shard is stuck, so nothing was changed.";
+  const bool lossless =
+      std::ranges::all_of(shards, [&](ShardId id) { return outlook.shards.all()[id].needs() == Waiver::kSilence; });
   std::string text = fmt::format(
-      "{} shards go on with what the nodes that are up can give. Acknowledged writes to their slots may be missing, "
-      "and older values or deleted keys may show again.",
-      shards.size());
+      "{} shards go on with what the nodes that are up can give. {}", shards.size(),
+      lossless ? "Nothing is given up: a shard that also lacks files or log will show as stuck again."
+               : "Acknowledged writes to their slots may be missing, and older values or deleted keys may show again.");
   for (size_t i = 0; i < std::min(shards.size(), kLossesListed); ++i) {
     text += fmt::format("\nshard {} (slots {}) no longer waits: {}", shards[i], SlotsOf(outlook, shards[i]),
                         StuckOn(outlook, shards[i]));
