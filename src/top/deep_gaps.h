@@ -33,7 +33,7 @@ class DeepGaps {
   }
 
  private:
-  static constexpr size_t kMostGaps = 32;
+  static constexpr size_t kMostGaps = 16;
   static constexpr size_t kMostKeyBytes = 512;
 
   std::deque<KeyRange> gaps_;

@@ -15,6 +15,8 @@ __extension__ using Rank = unsigned __int128;
 constexpr size_t kPlaceBits = 32;
 constexpr size_t kRankedBytes = sizeof(Rank) - kPlaceBits / 8;
 constexpr size_t kHeadBytes = 48;
+// A sort takes 80 bytes for each entry, which for tiny ones is several times the memtable.
+constexpr size_t kMostSortedAtOnce = 128 * 1024;
 
 uint32_t PlaceOf(Rank rank) { return static_cast<uint32_t>(rank); }
 
@@ -92,6 +94,19 @@ std::span<const Entry> SortedEntries::Get() {
 
 void SortedEntries::Sort() {
   std::vector<Entry> fresh;
+  std::span<const Entry> old = earlier_ ? earlier_->Get() : std::span<const Entry>();
+  const auto sort_in = [&] {
+    std::vector<Entry> sorted = SortKeepingLast(fresh);
+    fresh.clear();
+    if (!old.empty()) {
+      std::vector<Entry> both;
+      both.reserve(sorted.size() + old.size());
+      std::ranges::set_union(sorted, old, std::back_inserter(both), {}, &Entry::key, &Entry::key);
+      sorted = std::move(both);
+    }
+    entries_ = std::move(sorted);
+    old = entries_;
+  };
   for (std::string_view batch : batches_) {
     // Each entry says where the next begins, so without a prefetch the cache misses would come one after another.
     constexpr size_t kLine = 64;
@@ -100,18 +115,12 @@ void SortedEntries::Sort() {
     while (const auto entry = TakeEntry(batch)) {
       const char* const goal = batch.data() + std::min(batch.size(), kAheadBytes);
       for (fetched = std::max(fetched, batch.data()); fetched < goal; fetched += kLine) __builtin_prefetch(fetched);
+      if (fresh.size() == kMostSortedAtOnce) sort_in();
       fresh.push_back(*entry);
     }
   }
-  fresh = SortKeepingLast(fresh);
-  if (earlier_) {
-    const std::span<const Entry> old = earlier_->Get();
-    entries_.reserve(fresh.size() + old.size());
-    std::ranges::set_union(fresh, old, std::back_inserter(entries_), {}, &Entry::key, &Entry::key);
-    earlier_.reset();
-  } else {
-    entries_ = std::move(fresh);
-  }
+  sort_in();
+  earlier_.reset();
   ready_.store(true, std::memory_order_release);
 }
 
