@@ -167,10 +167,11 @@ def measure(store: str, mix: str, names: list[str], options: argparse.Namespace)
             case = CASES[name]
             seconds = round(options.seconds * time_share) if case.long else options.short_seconds
             seconds *= 3 if case.in_surge else 1
+            warmup = max(seconds // 6, 3 if case.measures in READ_KINDS else 1)  # Reads wait for caches to fill.
             read_back = name == names[-1] and not options.no_read_back
             command = (f"taskset -c {options.load_cores} {options.bench} bench {target} --json --mix {mix} "
                        f"--meters {round(METERS[mix] * options.scale * data_share)} --threads 8 "
-                       f"--warmup {max(seconds // 6, 1)}s --duration {seconds}s --timeout 30s")
+                       f"--warmup {warmup}s --duration {seconds}s --timeout 30s")
             checked = f"{command} --state {state} {'' if read_back else '--no-read-back'}"
             if case.in_surge:
                 if not state.exists():
