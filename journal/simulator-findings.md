@@ -53,3 +53,13 @@ before anyone can tell whether they are fully copied. These were reasoned about,
 What is left: if another member runs on an image of its own disk, taken during its last process, writing off the one node
 that knows better loses the writes since. Nothing can detect that. So the choice was later reversed in favour of the first
 option, with a report that says when nothing is lost: see [fencing](fencing.md#four-holes-and-what-closing-them-cost).
+
+## Two more from wider faults
+
+**A salvage took an old manifest.** It preferred what the holders remembered unless the log's checkpoint covered more. A merge
+covers no more, and holders save a second late, so after a blackout the salvage could name a merge's deleted inputs and give up
+all of a shard's deep data. The higher version now wins. `Salvage.StartsFromTheLogsManifestIfTheHoldersRememberAnOlderOne` took three
+tries to fail on the old code: the merge must end after the save, and the inputs' removal must survive, so it kills and cuts no power.
+
+**A drain that never ended.** A node that knew nothing of a shard ignored that shard's changes in the map. A late open record then
+made it a member of a dead epoch, and nothing told it again. A shard's log now starts from the map's active epoch.

@@ -22,8 +22,6 @@ Candidate::Candidate(LogContext& context, ShardId shard, const std::optional<Pla
       began_(context.runtime.Now()) {
   if (active) Learn(*active, true);
   if (const auto& remembered = context_.store.memory(shard).active) Learn(*remembered, true);
-  if (salvages())
-    hooks_.recall_checkpoint(life_.Bind([this](Checkpoint checkpoint) { recalled_ = std::move(checkpoint); }));
   context_.runtime.Post(life_.Bind([this] { Tick(); }));
 }
 
@@ -131,7 +129,14 @@ bool Candidate::AllThatAreUpAnswered() const {
 }
 
 std::optional<Opening> Candidate::DecideSalvage(const SealedEpoch& parent) {
-  if (!recalled_ || context_.runtime.Now() - began_ < kSalvageWait || !AllThatAreUpAnswered()) return std::nullopt;
+  if (context_.runtime.Now() - began_ < kSalvageWait || !AllThatAreUpAnswered()) return std::nullopt;
+  if (std::exchange(recalled_for_, parent.placement.epoch) != parent.placement.epoch) {
+    recalled_.reset();
+    recall_.Reset();
+    hooks_.recall_checkpoint(LastCheckpoint(parent),
+                             recall_.Bind([this](Checkpoint checkpoint) { recalled_ = std::move(checkpoint); }));
+  }
+  if (!recalled_) return std::nullopt;
   context_.runtime.Count("log.salvaged");
   return Salvage(parent, *recalled_, proposal_.next);
 }

@@ -17,8 +17,8 @@ class Candidate {
   struct Hooks {
     Callback<Opening> on_decided;  // At most once.
     Task on_outbid;
-    // For a salvage: the latest checkpoint that any holder of deep files remembers.
-    Callback<Callback<Checkpoint>> recall_checkpoint;
+    // For a salvage: the log's last checkpoint, or a later one that a holder of deep files remembers.
+    Callback<const Checkpoint&, Callback<Checkpoint>> recall_checkpoint;
   };
 
   Candidate(LogContext& context, ShardId shard, const std::optional<Placement>& active, Proposal proposal, Hooks hooks);
@@ -53,7 +53,9 @@ class Candidate {
   const Instant began_;
   std::map<Epoch, SealedEpoch> epochs_;
   std::set<std::pair<Epoch, NodeId>> asking_;
+  Epoch recalled_for_;
   std::optional<Checkpoint> recalled_;
+  Lifetime recall_;
   uint64_t outbid_by_ = 0;
   bool decided_ = false;
   Lifetime life_;

@@ -69,7 +69,9 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
                            }));
                          },
                          [this] { listener_.OnNews(); },
-                         [this](Callback<Checkpoint> done) { listener_.RecallCheckpoint(shard_, std::move(done)); }};
+                         [this](const Checkpoint& logged, Callback<Checkpoint> done) {
+                           listener_.RecallCheckpoint(shard_, logged, std::move(done));
+                         }};
   candidate_ = std::make_unique<Candidate>(context_, shard_, entry.active, proposal, std::move(hooks));
 }
 

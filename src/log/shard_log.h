@@ -22,7 +22,7 @@ class LogListener {
   virtual void OnCommitted(ShardId /*shard*/, const Record& /*record*/) {}
   // The epoch is about to be sealed here. This is the last chance to append.
   virtual void OnSealing(ShardId /*shard*/) {}
-  virtual void RecallCheckpoint(ShardId /*shard*/, Callback<Checkpoint> /*done*/) {}
+  virtual void RecallCheckpoint(ShardId /*shard*/, const Checkpoint& /*logged*/, Callback<Checkpoint> /*done*/) {}
   // The controller should hear of a change at once.
   virtual void OnNews() = 0;
 };

@@ -108,11 +108,14 @@ std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next
 
 Opening Begin(const Placement& next) { return Opening{next, Lineage{{SpanOf(next, 1)}}, 0, {}}; }
 
-Opening Salvage(const SealedEpoch& parent, const Checkpoint& fallback, const Placement& next) {
+Checkpoint LastCheckpoint(const SealedEpoch& parent) {
+  const EpochHolding* holding = AccountOf(parent).latest_checkpoint;
+  return holding != nullptr ? holding->checkpoint : Checkpoint{};
+}
+
+Opening Salvage(const SealedEpoch& parent, const Checkpoint& checkpoint, const Placement& next) {
   const Account account = AccountOf(parent);
-  const bool from_log =
-      account.latest_checkpoint != nullptr && account.latest_checkpoint->checkpoint.covered > fallback.covered;
-  Opening opening{next, {}, 0, from_log ? account.latest_checkpoint->checkpoint : fallback};
+  Opening opening{next, {}, 0, checkpoint};
   const LogIndex covered = opening.checkpoint.covered;
   const Lineage known = LineageOf(parent, account, covered);
 

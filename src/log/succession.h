@@ -37,8 +37,10 @@ std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next
 // The opening of a new shard.
 Opening Begin(const Placement& next);
 
-// The opening of `next` from whatever the replies hold, with the rest marked as lost. `fallback` is the checkpoint that
-// the holders of the deep files remember.
-Opening Salvage(const SealedEpoch& parent, const Checkpoint& fallback, const Placement& next);
+// The latest that the replies hold. It covers nothing if they hold none.
+Checkpoint LastCheckpoint(const SealedEpoch& parent);
+
+// The opening of `next` from `checkpoint` and whatever later records the replies hold, with the rest marked as lost.
+Opening Salvage(const SealedEpoch& parent, const Checkpoint& checkpoint, const Placement& next);
 
 }  // namespace tercet

@@ -16,11 +16,15 @@ struct RecallManifest {
 struct Recall {
   size_t unanswered = 1;
   Manifest newest;
+  Checkpoint logged;
   Callback<Checkpoint> done;
 
   void OnAnswer(std::optional<Manifest> manifest) {
     if (manifest && manifest->version > newest.version) newest = std::move(*manifest);
     if (--unanswered > 0) return;
+    // Not by what they cover: a merge changes the files and covers no more.
+    const auto from_log = Decode<Manifest>(logged.manifest);
+    if (from_log && from_log->version >= newest.version) return done(std::move(logged));
     newest.version += kVersionLeap;
     done(Checkpoint{newest.covered, Bytes(Encode(newest))});
   }
@@ -34,8 +38,9 @@ void ServeRecalls(Peers& peers, const Holder& holder) {
   });
 }
 
-void RecallCheckpoint(Peers& peers, const ClusterMap& map, ShardId shard, Callback<Checkpoint> done) {
-  const auto recall = std::make_shared<Recall>(Recall{.done = std::move(done)});
+void RecallCheckpoint(Peers& peers, const ClusterMap& map, ShardId shard, const Checkpoint& logged,
+                      Callback<Checkpoint> done) {
+  const auto recall = std::make_shared<Recall>(Recall{.logged = logged, .done = std::move(done)});
   for (const auto& [id, node] : map.nodes) {
     if (!node.up || node.role == Role::kWrite) continue;
     ++recall->unanswered;

@@ -25,7 +25,9 @@ class LogNode : public LogListener, public Consumer {
   void Apply(LogIndex index, std::string_view batch) override;
   void SkipTo(LogIndex covered) override { applied_index = covered; }
   void OnProgress() override {}
-  void RecallCheckpoint(ShardId /*shard*/, Callback<Checkpoint> done) override { done({}); }
+  void RecallCheckpoint(ShardId /*shard*/, const Checkpoint& logged, Callback<Checkpoint> done) override {
+    done(logged);
+  }
 
   ClusterMap map;
   Identity identity;

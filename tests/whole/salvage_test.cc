@@ -72,6 +72,31 @@ TEST_F(Salvage, ALostLogRefusesAndThenGoesOnFromTheDeepFiles) {
   EXPECT_EQ(Read(spared), Values{"still serving"});
 }
 
+// Holders save a manifest a moment late, and by then a merge's inputs are gone.
+TEST_F(Salvage, StartsFromTheLogsManifestIfTheHoldersRememberAnOlderOne) {
+  const Placement placement = cluster.PlacementOf(tag);
+  sim::Host& merger = cluster.host(cluster.MergerOf(tag));
+  merger.StallPool(Pool::kMerge, true);
+  std::string value;
+  const auto merged = [&] { return world.counter("deep.merges_started") > 0; };
+  for (int i = 0; !merged(); ++i) {
+    ASSERT_LT(i, 100);
+    Put(tag, value = Noise(100));
+    world.RunUntil(merged, 3s);
+  }
+  world.RunFor(3s);
+  merger.StallPool(Pool::kMerge, false);
+  world.RunFor(800ms);
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).Kill();
+  for (const std::string& name : Names({placement.members[0], placement.members[1]})) Wipe(name);
+  for (const std::string& name : cluster.Nodes()) Start(name);
+  world.RunFor(10s);
+  ASSERT_THAT(cluster.Salvage().value(), HasSubstr("shard 0 "));
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_EQ(world.counter("deep.runs_lost"), 0);
+  EXPECT_EQ(Read(tag), Values{value});
+}
+
 TEST_F(Salvage, TheOneMemberThatIsLeftGivesAllItHas) {
   std::vector<Process> members = cluster.PlacementOf(tag).members;
   Put(tag, "only in the log");

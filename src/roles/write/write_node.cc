@@ -117,8 +117,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     if (context_.queued_bytes > 0) advance_.Request();
   }
   void OnSealing(ShardId shard) override { Of(shard).OnSealing(); }
-  void RecallCheckpoint(ShardId shard, Callback<Checkpoint> done) override {
-    tercet::RecallCheckpoint(node_.peers, node_.map(), shard, std::move(done));
+  void RecallCheckpoint(ShardId shard, const Checkpoint& logged, Callback<Checkpoint> done) override {
+    tercet::RecallCheckpoint(node_.peers, node_.map(), shard, logged, std::move(done));
   }
   void OnNews() override { node_.control.ReportSoon(); }
 

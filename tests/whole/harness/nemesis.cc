@@ -63,10 +63,10 @@ void Nemesis::SalvageWithoutLoss() {
     const nlohmann::json stuck = nlohmann::json::parse(*text).at("stuck_shards");
     const auto needs_only_the_word = [this](const nlohmann::json& shard) {
       const auto cause = shard.at("waiting_for").get<std::string>();
-      return std::ranges::any_of(leaving_, [&](const std::string& gone) {
+      return std::ranges::any_of(removed_, [&](const std::string& gone) {
         const auto says = [&cause](const std::string& words) { return cause.find(words) != std::string::npos; };
         const bool awaited = says(gone + " to come back") || says("unknown-") || says("no longer listed");
-        return removed_.contains(gone) && ((awaited && says("a salvage loses nothing")) || says("know nothing of it"));
+        return (awaited && says("a salvage loses nothing")) || says("know nothing of it");
       });
     };
     if (stuck.empty() || !std::all_of(stuck.begin(), stuck.end(), needs_only_the_word)) return;
