@@ -148,6 +148,7 @@ def slow_down(rig: Rig, name: str, bytes_per_second: int) -> None:
 
 
 DEBT_LIMIT = 256 * MIB
+LOG_LIMIT = 6 * DEBT_LIMIT
 DEBT_SETTINGS = {"debt_limit_bytes": DEBT_LIMIT, "top_bytes": "64MiB", "memtable_bytes": "64MiB",
                  "cache_bytes": "64MiB", "log_segment_bytes": "16MiB"}
 
@@ -157,7 +158,7 @@ def debt(options: Options) -> Record:
     surge_at = 40
     second_at = surge_at + options.surge_seconds
     third_at = second_at + options.settle_seconds
-    end = third_at + options.settle_seconds // 2
+    end = third_at + options.settle_seconds
     with running(options, {"write": 2, "merge": 1, "backup": 2}, {"merge": 3}, DEBT_SETTINGS) as rig, \
             contextlib.ExitStack() as stack:
         rig.load("readers", f"{SECOND_PART} --meters 4000 {ONLY_PRELOAD}")()
@@ -181,15 +182,13 @@ def debt(options: Options) -> Record:
         record.figure("Absorbs, slows, refuses", "in that order",
                       f"slows after {slowed - surge_at:.0f} s, refuses after {refused - surge_at:.0f} s",
                       surge_at + 1 < slowed < refused < math.inf)
-        settled = math.ceil(min(refused + 2, second_at - 1))
+        settled = math.ceil(min(refused, second_at - 1))
         drain = fmean(rates(report, settled, second_at))
         record.figure("Offered against drained", "2 times or more",
                       f"{options.debt_rate / drain:.2f} ({drain:.0f} writes/s)", options.debt_rate >= 2 * drain)
-        # At the first refusals the merge node is still absorbing, and the rate is still on its way down.
-        for start in (settled, min(settled + 30, second_at - 1)):
-            low, high = (extreme(rates(report, start, second_at)) / drain - 1 for extreme in (min, max))
-            record.figure(f"Each second against the mean, from {start - surge_at} s into the surge", "within 20%",
-                          f"{low:+.0%} to {high:+.0%}", max(-low, high) <= 0.2)
+        low, high = (extreme(rates(report, settled, second_at)) / drain - 1 for extreme in (min, max))
+        record.figure("Each second against the mean, from the first refusal", "within 20%",
+                      f"{low:+.0%} to {high:+.0%}", max(-low, high) <= 0.2)
         for kind in ("read", "backup_read"):
             calm, surging = p99_ms(reads, kind, 5, surge_at), p99_ms(reads, kind, surge_at, second_at)
             record.figure(f"{kind.replace('_', ' ').capitalize()} p99 against calm", "3 times",
@@ -200,9 +199,10 @@ def debt(options: Options) -> Record:
                                           ("files", "merge", "deep_bytes"), ("memory", "backup", "resident_bytes")]:
             sizes = [max(node[name_of_field] for node in nodes_of(sample, role)) // MIB for sample in surge]
             early, late = max(sizes[:len(sizes) // 2]), max(sizes[len(sizes) // 2:])
+            limit = {"debt": DEBT_LIMIT // MIB, "log": LOG_LIMIT // MIB}.get(what)
             record.figure(f"Peak {what} of a {role} node, in each half of the surge",
-                          f"{DEBT_LIMIT // MIB} MiB" if what == "debt" else "level", f"{early}, {late} MiB",
-                          max(early, late) <= DEBT_LIMIT // MIB if what == "debt" else late <= 1.2 * early)
+                          f"{limit} MiB" if limit else "level", f"{early}, {late} MiB",
+                          max(early, late) <= limit if limit else late <= 1.2 * early)
         blamed = fmean(sample["add_role"] == "merge" for sample in rig.between(settled, second_at))
         record.figure("Status says to add merge nodes", "throughout", f"{blamed:.0%} of the time", blamed > 0.99)
 
@@ -217,8 +217,8 @@ def debt(options: Options) -> Record:
                       f"{doubled / drain:.2f} ({doubled:.0f} writes/s)", doubled >= 1.8 * drain)
         calm, last = (fmean(sample["debt_bytes"] / MIB for sample in rig.between(stop - 15, stop))
                       for stop in (surge_at, end))
-        record.figure("Debt with three, against calm", "no brake", f"{last:.0f} against {calm:.0f} MiB",
-                      last < DEBT_LIMIT / MIB)
+        record.figure("Debt with three, against calm", "within 25%", f"{last:.0f} against {calm:.0f} MiB",
+                      last < 1.25 * calm)
         only_moved(record, report, "OVERLOADED")
 
         record.add_load(report, rig)
@@ -418,7 +418,7 @@ def main() -> None:
         ("debt-meters", 100_000, "meters in debt and slow-merger"),
         ("rivals", 50, "busy loops on each of --merging-cores"),
         ("surge-seconds", 600, "of debt, before a merge node is added"),
-        ("settle-seconds", 140, "of debt, with two merge nodes"),
+        ("settle-seconds", 140, "of debt, with two merge nodes and again with three"),
         ("catch-up-rate", 300_000, "writes a second during a catch-up"),
         ("gigabytes", 20, "that the only backup holds"),
         ("pair-gigabytes", 12, "that each of two backups holds"),
