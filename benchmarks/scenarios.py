@@ -416,7 +416,7 @@ def main() -> None:
         ("resize-rate", 200_000, "writes a second in resize"),
         ("debt-rate", 170_000, "writes a second in the surge of debt, and in slow-merger"),
         ("debt-meters", 100_000, "meters in debt and slow-merger"),
-        ("rivals", 50, "busy loops on each of --merging-cores"),
+        ("rivals", 43, "busy loops on each of --merging-cores"),
         ("surge-seconds", 600, "of debt, before a merge node is added"),
         ("settle-seconds", 140, "of debt, with two merge nodes and again with three"),
         ("catch-up-rate", 300_000, "writes a second during a catch-up"),

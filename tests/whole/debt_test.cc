@@ -55,6 +55,20 @@ TEST_F(Debt, AChangeOfEpochDoesNotMakeWaitingWritesLookLikeAnOutage) {
   for (const auto& outcome : outcomes) ASSERT_THAT(outcome->value().error, testing::StartsWith("OVERLOADED"));
 }
 
+TEST_F(Debt, TheWaitingWritesAreNotAllRefusedInOneTurn) {
+  world.RunFor(1s);
+  const std::string owner = cluster.OwnerOf("k");
+  std::map<int64_t, int> refused_by_millisecond;
+  for (int i = 0; i < 3000; ++i) {
+    client.Submit(
+        Set("k", std::to_string(i)),
+        [&](const check::Operation& write) { ++refused_by_millisecond[write.end_ns / 1'000'000]; }, owner);
+    world.RunFor(1ms);
+  }
+  world.RunFor(2s);
+  for (const auto& [when, count] : refused_by_millisecond) ASSERT_LT(count, 100);
+}
+
 // The brake lets go at any moment of their wait, and the DEL must then wait for the SET to commit.
 TEST_F(Debt, AWriteAdmittedAtTheEndOfItsWaitIsNotTakenForAnOutage) {
   const std::string owner = cluster.OwnerOf("k");

@@ -30,7 +30,9 @@ struct WriteContext {
   uint64_t queued_bytes = 0;
   uint64_t uncommitted_bytes = 0;
   bool saturated = false;  // Its memtables or its own log's disk are behind.
-  Instant shedding_until;  // Writes are being refused for debt.
+  // Between these, writes are being refused for debt.
+  Instant shedding_since;
+  Instant shedding_until;
   NodeLoad totals;
 
   bool admitting() const { return admission.open() && uncommitted_bytes < kMostUncommittedBytes && !saturated; }

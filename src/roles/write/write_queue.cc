@@ -12,7 +12,8 @@ constexpr uint64_t kPendingOverhead = 256;
 // Updates that wait for one slot share one lookup, so that a pipeline of them does not pay a round trip each.
 constexpr size_t kWritesPerLookup = 256;
 // Once debt has made one write wait in vain, others are refused this many times sooner. If all waited in full, the
-// queues would fill, and the rest of the overload would pile up in sockets, with no answer.
+// queues would fill, and the rest of the overload would pile up in sockets, with no answer. The wait shrinks
+// gradually, since refusing most of the queue in one turn would hold up reads.
 constexpr int kSheddingHaste = 5;
 constexpr Duration kSheddingLasts = 500ms;
 
@@ -119,7 +120,9 @@ void WriteQueue::RefuseLate() {
     return RefuseAll(Down());
   }
   const bool in_debt = !context_.admission.open();
-  const Duration cut = in_debt && now < context_.shedding_until ? timeout - timeout / kSheddingHaste : 0s;
+  if (now >= context_.shedding_until) context_.shedding_since = now;
+  const Duration cut =
+      in_debt ? std::min((now - context_.shedding_since) * kSheddingHaste, timeout - timeout / kSheddingHaste) : 0s;
   for (; !gate_.empty() && gate_.front().deadline - cut < now; gate_.pop_front()) {
     if (in_debt) context_.shedding_until = now + kSheddingLasts;
     Refuse(gate_.front(),
