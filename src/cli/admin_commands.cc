@@ -6,11 +6,11 @@
 #include <thread>
 
 #include "base/text.h"
-#include "cli/admin_session.h"
+#include "cli/admin/status_view.h"
+#include "cli/cluster_flags.h"
 #include "cli/commands.h"
 #include "cli/flags/values.h"
 #include "cli/local/local_cluster.h"
-#include "cli/status_view.h"
 
 namespace tercet::cli {
 namespace {
@@ -83,7 +83,9 @@ Result<> Salvage(AdminSession& session, const AdminFlags&) {
 
 auto InSession(std::shared_ptr<AdminFlags> flags, Result<> (*run)(AdminSession&, const AdminFlags&)) {
   return [flags = std::move(flags), run] {
-    return AdminSession::Open(flags->cluster).and_then([&](AdminSession session) { return run(session, *flags); });
+    return flags->cluster.Resolved().and_then(AdminSession::Open).and_then([&](AdminSession session) {
+      return run(session, *flags);
+    });
   };
 }
 

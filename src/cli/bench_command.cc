@@ -8,7 +8,7 @@
 #include <random>
 
 #include "bench/bench.h"
-#include "cli/admin_session.h"
+#include "cli/cluster_flags.h"
 #include "cli/commands.h"
 #include "cli/flags/values.h"
 #include "cli/local/layout.h"
@@ -155,7 +155,7 @@ Result<bench::Probes> FindServers(BenchFlags& flags) {
     return Fail(Code::kInvalid, "say where to send the load: --connect HOST:PORT, or --dir DIR for a local cluster");
   }
   if (dir.empty() && flags.cluster.controllers.empty()) return probes;
-  return AdminSession::Open(flags.cluster).map([&](AdminSession opened) {
+  return flags.cluster.Resolved().and_then(AdminSession::Open).map([&](AdminSession opened) {
     probes.debts = [session = std::make_shared<AdminSession>(std::move(opened))] {
       std::map<std::string, uint64_t> debts;
       const auto status = session->Status().value_or(nlohmann::ordered_json::object());

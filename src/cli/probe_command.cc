@@ -1,6 +1,6 @@
 #include <memory>
 
-#include "cli/admin_session.h"
+#include "cli/cluster_flags.h"
 #include "cli/commands.h"
 #include "cli/flags/tls_flags.h"
 #include "cli/flags/values.h"

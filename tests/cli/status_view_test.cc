@@ -1,4 +1,4 @@
-#include "cli/status_view.h"
+#include "cli/admin/status_view.h"
 
 #include <gmock/gmock.h>
 

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "cli/flags/values.h"
 #include "posix/whole_file.h"
 
 namespace tercet::cli {
@@ -99,6 +100,12 @@ std::vector<Member*> Layout::WithRole(std::string_view role) {
     if (member.role == role) found.push_back(&member);
   }
   return found;
+}
+
+Result<ClusterAccess> Layout::Access() const {
+  ClusterAccess access{.controllers = Controllers(), .source_host = std::string(kAdminHost)};
+  if (tls) access.tls = TlsOptions{.ca_file = CertPath(kAuthority)};
+  return SecretFile(access.secret).take(SecretPath()).map([&] { return access; });
 }
 
 std::vector<Address> Layout::Controllers() const {

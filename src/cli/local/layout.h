@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cli/admin/session.h"
 #include "cli/local/child.h"
 #include "runtime/network.h"
 
@@ -52,6 +53,8 @@ struct Layout {
   Member* Find(std::string_view name);
   std::vector<Member*> WithRole(std::string_view role);
   std::vector<Address> Controllers() const;
+  // Reads the secret.
+  Result<ClusterAccess> Access() const;
 
   std::string DataPath(const Member& member) const { return dir + "/" + member.name; }
   std::string LogFolder() const { return dir + "/logs"; }

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "cli/admin_session.h"
+#include "cli/admin/session.h"
 #include "cli/local/launch.h"
 
 namespace tercet::cli {
@@ -20,7 +20,7 @@ constexpr Duration kJoinPatience = 2s;
 
 Result<> AwaitStatus(const Layout& layout, Duration patience, const std::vector<Member>& watched,
                      const std::function<std::string(const Json&)>& missing) {
-  auto session = AdminSession::Open({.dir = layout.dir});
+  auto session = layout.Access().and_then(AdminSession::Open);
   if (!session) return Fail(session.error());
   return Retry(patience, [&]() -> Result<> {
     for (const Member& member : watched) {

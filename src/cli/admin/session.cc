@@ -1,37 +1,12 @@
-#include "cli/admin_session.h"
+#include "cli/admin/session.h"
 
 #include <nlohmann/json.hpp>
 
-#include "cli/flags/tls_flags.h"
-#include "cli/flags/values.h"
-#include "cli/local/layout.h"
-
 namespace tercet::cli {
 
-std::vector<Flag> ClusterFlags::With(std::vector<Flag> more) {
-  more.insert(more.begin(), {
-                                {"--control", EndpointList(controllers), "The cluster's controllers."},
-                                {"--secret-file", SecretFile(secret), "The cluster's secret."},
-                                {"--dir", Text(dir, "DIR"), "A local cluster's folder, in place of those two."},
-                            });
-  return WithTlsFlags(std::move(more), tls, "--tls", "toward the cluster");
-}
-
-Result<ClusterFlags> ClusterFlags::Resolved() const {
-  if (dir.empty()) return *this;
-  const auto layout = Layout::Load(dir);
-  if (!layout) return Fail(layout.error());
-  ClusterFlags cluster{.dir = dir, .controllers = layout->Controllers()};
-  if (layout->tls) cluster.tls = TlsOptions{.ca_file = layout->CertPath(kAuthority)};
-  return SecretFile(cluster.secret).take(layout->SecretPath()).map([&] { return cluster; });
-}
-
-Result<AdminSession> AdminSession::Open(const ClusterFlags& flags) {
-  const auto resolved = flags.Resolved();
-  if (!resolved) return Fail(resolved.error());
-  const ClusterFlags& cluster = *resolved;
-  PosixRuntime::Options options{.log_from = Severity::kError, .tls = cluster.tls};
-  if (!flags.dir.empty()) options.source_host = kAdminHost;
+Result<AdminSession> AdminSession::Open(const ClusterAccess& cluster) {
+  const PosixRuntime::Options options{
+      .source_host = cluster.source_host, .log_from = Severity::kError, .tls = cluster.tls};
   if (cluster.controllers.empty()) {
     return Fail(Code::kInvalid, "say which cluster: --control HOST:PORT, or --dir DIR for a local one");
   }

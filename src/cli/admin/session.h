@@ -3,29 +3,22 @@
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 
-#include "cli/flags/command.h"
 #include "control/admin.h"
 #include "posix/posix_runtime.h"
 
 namespace tercet::cli {
 
-// How an admin command finds its cluster.
-struct ClusterFlags {
-  std::string dir;  // If set, it wins over the others.
+struct ClusterAccess {
   std::vector<Address> controllers;
   std::string secret;
   std::optional<TlsOptions> tls;
-
-  // With `dir`, the same cluster as the other flags would name it.
-  Result<ClusterFlags> Resolved() const;
-  // These flags, around `more`.
-  std::vector<Flag> With(std::vector<Flag> more);
+  std::string source_host;  // Empty: the kernel chooses.
 };
 
 // AdminClient's requests, as blocking calls.
 class AdminSession {
  public:
-  static Result<AdminSession> Open(const ClusterFlags& flags);
+  static Result<AdminSession> Open(const ClusterAccess& cluster);
 
   Result<nlohmann::ordered_json> Status();
   Result<AdminClient::Removal> Remove(const std::string& name);
