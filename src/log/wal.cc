@@ -13,6 +13,10 @@ namespace {
 
 constexpr Duration kFullDiskRetry = 100ms;
 constexpr size_t kLeastFreeSegments = 4;
+// A disk that discards what is removed holds up every sync meanwhile. And the log may soon want the files again.
+constexpr uint64_t kRemovedBytesPerSecond = 64 * kMiB;
+// One shard's records are a small part of a segment, and the kernel's read-ahead would put all the rest before syncs.
+constexpr ptrdiff_t kReadsInFlight = 4;
 
 // The segments that must exist, kept outside their folder so that recovery notices when some have gone.
 constexpr const char* kListFolder = "node";
@@ -68,7 +72,8 @@ Wal::Wal(Runtime& runtime, uint64_t segment_bytes)
       segment_bytes_(std::min(segment_bytes, kGiB)),
       writer_(std::make_shared<Writer>()),
       flush_(runtime, [this] { Flush(); }),
-      retire_(runtime, [this] { RetireEmptySegments(); }) {}
+      retire_(runtime, [this] { RetireEmptySegments(); }),
+      shrink_(runtime, 1s, [this] { RemoveSurplus(); }) {}
 
 Result<bool> Wal::Recover(Callback<Location, const Record&> on_record) {
   Disk& disk = runtime_.disk();
@@ -217,24 +222,31 @@ void Wal::RetireEmptySegments() {
 }
 
 void Wal::Free(const std::vector<SegmentId>& segments) {
-  std::vector<SegmentId> surplus;
   for (const SegmentId id : segments) {
     if (segments_.extract(id).mapped().damaged) {
-      surplus.push_back(id);
+      Remove(id);
     } else {
       free_.push_back(id);
     }
   }
-  for (; free_.size() > kLeastFreeSegments + segments_.size() / 4; free_.pop_front()) surplus.push_back(free_.front());
-  for (const SegmentId id : surplus) {
-    // A file that stays is found again at the next start, and holds nothing that misleads.
-    runtime_.Offload(
-        Pool::kCopy,
-        [&disk = runtime_.disk(), id] {
-          std::ignore = disk.Remove(SegmentPath(id)).and_then([&] { return disk.SyncFolder(kLogFolder); });
-        },
-        [] {});
+}
+
+void Wal::RemoveSurplus() {
+  const size_t wanted = kLeastFreeSegments + segments_.size() / 4;
+  for (uint64_t bytes = 0; free_.size() > wanted && bytes < kRemovedBytesPerSecond; bytes += segment_bytes_) {
+    Remove(free_.front());
+    free_.pop_front();
   }
+}
+
+// A file that stays is found again at the next start, and holds nothing that misleads.
+void Wal::Remove(SegmentId id) {
+  runtime_.Offload(
+      Pool::kCopy,
+      [&disk = runtime_.disk(), id] {
+        std::ignore = disk.Remove(SegmentPath(id)).and_then([&] { return disk.SyncFolder(kLogFolder); });
+      },
+      [] {});
 }
 
 void Wal::Read(std::vector<Location> locations, Callback<std::vector<Record>> done) {
@@ -242,9 +254,13 @@ void Wal::Read(std::vector<Location> locations, Callback<std::vector<Record>> do
     std::vector<Record> records;
     Result<std::unique_ptr<File>> file;
     SegmentId open = 0;
-    for (const Location& location : locations) {
+    auto ahead = locations.begin();
+    for (auto at = locations.begin(); at != locations.end(); ++at) {
+      const Location& location = *at;
       if (std::exchange(open, location.segment) != location.segment)
         file = disk.Open(SegmentPath(open), OpenMode::kRead);
+      for (; file && ahead != locations.end() && ahead->segment == open && ahead - at < kReadsInFlight; ++ahead)
+        (*file)->Prefetch(ahead->offset, ahead->bytes);
       std::string bytes(location.bytes, '\0');
       if (!file || !(*file)->Read(location.offset, bytes)) break;
       auto record = Record::Parse(Bytes(std::move(bytes)));

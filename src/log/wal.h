@@ -58,6 +58,8 @@ class Wal {
   void OnWritten(const Result<>& written, SegmentId reused, Instant began);
   void RetireEmptySegments();
   void Free(const std::vector<SegmentId>& segments);
+  void RemoveSurplus();
+  void Remove(SegmentId id);
 
   Runtime& runtime_;
   const uint64_t segment_bytes_;
@@ -79,6 +81,7 @@ class Wal {
 
   Deferred flush_;
   Deferred retire_;
+  Ticker shrink_;
   Lifetime life_;
 };
 

@@ -39,6 +39,10 @@ class PosixFile final : public File {
     return Fail(Code::kWouldBlock, "not cached");
   }
 
+  void Prefetch(uint64_t offset, uint64_t size) override {
+    posix_fadvise(fd_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
+  }
+
   Result<> Write(uint64_t offset, std::string_view bytes) override {
     while (!bytes.empty()) {
       const ssize_t put = TEMP_FAILURE_RETRY(pwrite(fd_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));

@@ -22,6 +22,8 @@ class File {
   virtual Result<> Read(uint64_t offset, std::span<char> into) = 0;
   // As Read, but fails with kWouldBlock unless the kernel has the bytes cached. Allowed on the event loop.
   virtual Result<> ReadCached(uint64_t offset, std::span<char> into) = 0;
+  // Starts reading exactly this range, so that a Read of it soon sets off no read-ahead. Promises nothing.
+  virtual void Prefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
   virtual Result<> Write(uint64_t offset, std::string_view bytes) = 0;
   // Starts writing a range back, so that a later Sync is short and stalls no other file's. Promises nothing.
   virtual void StartWriteback(uint64_t offset, uint64_t size) = 0;
