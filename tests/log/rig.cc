@@ -13,7 +13,8 @@ char NameOf(NodeId node) {
 }  // namespace
 
 LogNode::LogNode(Runtime& runtime, const std::string& name, const ClusterMap& map, std::map<NodeId, Address> directory)
-    : map(map),
+    : runtime(runtime),
+      map(map),
       identity(LoadIdentity(runtime.disk()).value()),
       peers(runtime, {Process{NodeIdOf(name), Incarnation{runtime.Random()}, MachineIdOf(name)}, "secret"}),
       logs(runtime, Settings{.debt_limit_bytes = 4 * kMiB, .log_segment_bytes = 256 * kKiB}, peers, this->map, identity,

@@ -20,15 +20,21 @@ class LogNode : public LogListener, public Consumer {
   ShardLog& log(ShardId shard = 0) { return logs.Of(shard); }
 
   void OnNews() override {}
+  void OnSealing(ShardId shard) override {
+    if (!last_words.empty()) log(shard).serving()->AppendWrites(Record::Draft(last_words));
+  }
   LogIndex applied() const override { return applied_index; }
   bool has_room() const override { return true; }
   void Apply(LogIndex index, std::string_view batch) override;
   void SkipTo(LogIndex covered) override { applied_index = covered; }
-  void OnProgress() override {}
+  void OnProgress() override {
+    most_shown_at_once = std::max(most_shown_at_once, shown.size() - std::exchange(shown_before, shown.size()));
+  }
   void RecallCheckpoint(ShardId /*shard*/, const Checkpoint& logged, Callback<Checkpoint> done) override {
     done(logged);
   }
 
+  Runtime& runtime;
   ClusterMap map;
   Identity identity;
   Peers peers;
@@ -36,6 +42,9 @@ class LogNode : public LogListener, public Consumer {
   std::unique_ptr<Listener> listener;
   LogIndex applied_index = 0;
   std::vector<std::string> shown;
+  size_t shown_before = 0;
+  size_t most_shown_at_once = 0;
+  std::string last_words;  // If set, it writes this as its epoch is sealed.
 };
 
 // Five machines, a to e, and w, which is the merge node of every epoch. The test plays the controller, and tells each

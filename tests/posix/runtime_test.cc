@@ -1,6 +1,8 @@
+#include <sched.h>
 #include <sys/resource.h>
 
 #include <csignal>
+#include <fstream>
 #include <future>
 #include <numeric>
 #include <set>
@@ -94,7 +96,7 @@ TEST_F(Loop, NoCompletionIsLostWhileTheLoopSleeps) {
   EXPECT_EQ(left, 0);
 }
 
-TEST_F(Loop, OnlyBackgroundThreadsAreNiced) {
+TEST_F(Loop, TheLoopAndTheLogAreNotNiced) {
   const int usual = getpriority(PRIO_PROCESS, 0);
   std::map<Pool, int> niceness;
   for (const Pool pool : {Pool::kMerge, Pool::kLog}) {
@@ -105,6 +107,32 @@ TEST_F(Loop, OnlyBackgroundThreadsAreNiced) {
   EXPECT_GE(niceness[Pool::kMerge], std::min(usual + 1, 19));
   EXPECT_EQ(niceness[Pool::kLog], usual);
   EXPECT_EQ(getpriority(PRIO_PROCESS, 0), usual);
+}
+
+TEST_F(Loop, WorkersGiveWayToTheLoop) {
+  std::map<Pool, std::pair<int, int>> ranks;
+  for (const Pool pool : {Pool::kRead, Pool::kFlush, Pool::kMerge}) {
+    runtime_->Compute(
+        pool, [] { return std::pair(sched_getscheduler(0), getpriority(PRIO_PROCESS, 0)); },
+        [&, pool](std::pair<int, int> rank) { ranks[pool] = rank; });
+  }
+  ASSERT_TRUE(Until([&] { return ranks.size() == 3; }));
+  for (const auto& [pool, rank] : ranks) {
+    EXPECT_EQ(rank.first, SCHED_BATCH);
+    EXPECT_GE(rank.second, std::min(getpriority(PRIO_PROCESS, 0) + 1, 19));
+  }
+}
+
+TEST_F(Loop, TheDescriptorTableNeedNotGrowForClients) {
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "FDSize:") {
+  }
+  rlim_t size = 0;
+  status >> size;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_GE(size, std::min<rlim_t>(limit.rlim_cur, 32768));
 }
 
 TEST_F(Loop, SignalsBecomeTasks) {

@@ -1,0 +1,102 @@
+#include "log/rig.h"
+
+// Work on old log must leave room for live writes: in each turn of the loop, and in each sync.
+
+namespace tercet {
+namespace {
+
+class LogPacing : public LogTest {
+ protected:
+  void WriteMany(size_t count, size_t bytes, ShardId shard = 0) {
+    Leader* leader = node('a').log(shard).serving();
+    for (size_t i = 0; i < count; ++i) leader->AppendWrites(Record::Draft(std::string(bytes, 'x')));
+  }
+
+  // From now on, `most_backlog_bytes` is the most that has waited for one of the node's syncs.
+  void WatchBacklog(char name) {
+    watch_.emplace(node(name).runtime, 100us, [this, name] {
+      most_backlog_bytes = std::max(most_backlog_bytes, node(name).logs.store().wal().backlog_bytes());
+    });
+  }
+
+  uint64_t Counted(char name, std::string_view event) {
+    const Counters& counters = node(name).runtime.counters();
+    const auto found = counters.find(event);
+    return found == counters.end() ? 0 : found->second;
+  }
+
+  uint64_t most_backlog_bytes = 0;
+
+ private:
+  std::optional<Ticker> watch_;
+};
+
+TEST_F(LogPacing, AReplayTakesASliceOfEachTurn) {
+  const Placement first = Change("abc", {});
+  WriteMany(500, 8 * kKiB);
+  Settle();
+  Change("dbc", first);
+  world.RunFor(2s);
+  EXPECT_EQ(node('d').shown.size(), 500U);
+  EXPECT_LE(node('d').most_shown_at_once * 8 * kKiB, 64 * kKiB);
+}
+
+TEST_F(LogPacing, ABackfillPutsOnePieceInEachSync) {
+  const Placement first = Change("abc", {});
+  WriteMany(1000, 8 * kKiB);
+  Settle();
+  host('d').drive().faults().delay = 20ms;
+  WatchBacklog('d');
+  Change("abd", first);
+  world.RunFor(2s);
+  EXPECT_TRUE(node('a').log().serving()->copied());
+  EXPECT_LT(most_backlog_bytes, kMiB + 64 * kKiB);
+}
+
+TEST_F(LogPacing, SparseSegmentsAreEmptiedInPieces) {
+  Change("abc", {});
+  Change("abc", {}, 1);
+  for (int i = 0; i < 60; ++i) {
+    WriteMany(1, 24 * kKiB);
+    WriteMany(1, 256 * kKiB, 1);
+    world.RunFor(20ms);
+  }
+  Settle();
+  host('b').drive().faults().delay = 1ms;
+  WatchBacklog('b');
+  Leader* leader = node('a').log(1).serving();
+  leader->AppendInstall({leader->commit(), {}});
+  world.RunFor(3s);
+  EXPECT_GE(Counted('b', "log.records_moved"), 50U);
+  EXPECT_LT(most_backlog_bytes, 300 * kKiB);
+}
+
+TEST_F(LogPacing, AnOwnerThatStaysLeavesNoTailToFetch) {
+  const Placement first = Change("abc", {});
+  node('a').last_words = "last";
+  Change("abc", first);
+  for (const char name : {'b', 'c'}) {
+    EXPECT_EQ(node(name).shown, Texts{"last"});
+    EXPECT_EQ(Counted(name, "log.tail_fetched"), 0U);
+  }
+}
+
+TEST_F(LogPacing, SpareSegmentsAreNotAllRemovedAtOnce) {
+  Change("abc", {});
+  for (int i = 0; i < 280; ++i) {
+    WriteMany(1, 256 * kKiB);
+    world.RunFor(20ms);
+  }
+  Leader* leader = node('a').log().serving();
+  leader->AppendInstall({leader->commit(), {}});
+  const sim::Drive& drive = host('b').drive();
+  const size_t before = drive.Files().size();
+  ASSERT_TRUE(world.RunUntil([&] { return drive.Files().size() < before - 10; }, 5s));
+  world.RunFor(500ms);
+  EXPECT_GT(drive.Files().size(), 20U);
+  world.RunFor(1s);
+  EXPECT_LT(drive.Files().size(), 10U);
+}
+
+}  // namespace
+}  // namespace tercet
