@@ -4,12 +4,13 @@
     benchmarks/failover.py --peak --dir /mnt/fast
     benchmarks/failover.py --rate 700k --dir /mnt/fast
 
-Each event gets a new local cluster with default settings, in a network namespace of its own. `tercet bench` supplies
+The trials run on one local cluster with default settings, in a network namespace of its own. `tercet bench` supplies
 the open-loop load, and `tercet probe` measures. Both check every answer. $TERCET names the program.
 """
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -50,18 +51,21 @@ def worst(title: str, shards: list[Json], goal_ms: int = BYSTANDER_GOAL_MS) -> P
     return Pause(title, goal_ms, *(max(shard[f"{kind}_pause_ms"] for shard in shards) for kind in ("write", "read")))
 
 
+@contextlib.contextmanager
+def starting_on(cores: list[int]) -> Iterator[None]:
+    """Processes that start meanwhile get these cores."""
+    before = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    yield
+    os.sched_setaffinity(0, before)
+
+
 class Stand:
     """A cluster under load, on which trials run one after another."""
 
     def __init__(self, cluster: Any, options: argparse.Namespace) -> None:
         self.cluster = cluster
         self.options = options
-
-    def spawn(self, cores: list[int], *command: str) -> Any:
-        os.sched_setaffinity(0, cores)
-        job = self.cluster.spawn(*command)
-        os.sched_setaffinity(0, self.options.server_cores)
-        return job
 
     def await_level(self) -> None:
         """Waits until every shard has all its copies, and each node about its share."""
@@ -78,8 +82,9 @@ class Stand:
         self.await_level()
         time.sleep(self.options.settle)
         history = self.cluster.dir.parent / "history.jsonl"
-        probe = self.spawn(self.options.probe_cores, "probe", f"--history={history}", "--duration=1h",
-                           f"--canary-every={self.options.canary_every}")
+        with starting_on(self.options.probe_cores):
+            probe = self.cluster.spawn("probe", f"--history={history}", "--duration=1h",
+                                       f"--canary-every={self.options.canary_every}")
         probe.await_output(probe.totals, "the probe to start")
         act()
         enough = time.time() + self.options.hold
@@ -120,7 +125,8 @@ def fault(role: str, action: str, stand: Stand, number: int) -> list[Pause]:
         cluster.mend()
         if action == "pause":
             cluster.resume(victim)
-        cluster.up()
+        with starting_on(stand.options.server_cores):
+            cluster.up()
 
     shards = stand.watch(act, undo)
     if role != "write":
@@ -134,7 +140,8 @@ def fault(role: str, action: str, stand: Stand, number: int) -> list[Pause]:
 def resize(role: str, stand: Stand, _: int) -> list[Pause]:
     """Adds a node, and then removes the oldest."""
     def add() -> None:
-        stand.cluster.add(role)
+        with starting_on(stand.options.server_cores):
+            stand.cluster.add(role)
         stand.await_level()
 
     oldest = stand.cluster.nodes(role)[0]
@@ -155,16 +162,16 @@ EVENTS: dict[str, Callable[[Stand, int], list[Pause]]] = {
 @contextlib.contextmanager
 def new_stand(options: argparse.Namespace) -> Iterator[Stand]:
     shape = {name: getattr(options, name) for name in ("write", "merge", "backup", "shards")}
-    os.sched_setaffinity(0, options.server_cores)
-    with (tempfile.TemporaryDirectory(dir=options.dir) as folder,
-          IsolatedCluster(Path(folder).resolve() / "cluster", **shape) as cluster):
+    os.sync()  # Or the kernel would write what other programs left in the middle of a trial.
+    with tempfile.TemporaryDirectory(dir=options.dir) as folder, contextlib.ExitStack() as stack:
+        with starting_on(options.server_cores):
+            cluster = stack.enter_context(IsolatedCluster(Path(folder).resolve() / "cluster", **shape))
         yield Stand(cluster, options)
 
 
 def start_load(stand: Stand, *flags: str) -> Any:
-    cores = stand.options.load_cores
-    load = stand.spawn(cores, "bench", "--duration=24h", f"--threads={min(len(cores), 8)}", *flags,
-                       *stand.options.bench_flags)
+    threads = min(len(stand.options.load_cores), 8)
+    load = stand.cluster.spawn("bench", "--duration=24h", f"--threads={threads}", *flags, *stand.options.bench_flags)
     load.await_output(lambda: "writes/s" in load.stderr(), "the preload", 3600)
     return load
 
@@ -173,17 +180,17 @@ def finish_load(load: Any) -> str:
     return f"{json.loads(load.finish())['total']['writes_per_second']:.0f} writes/s on average, every answer right"
 
 
-def measure(event: str, options: argparse.Namespace) -> list[Pause]:
+def measure(options: argparse.Namespace) -> list[Pause]:
     pauses = []
     with new_stand(options) as stand:
         load = start_load(stand, f"--rate={options.rate}")
         time.sleep(options.warmup)
-        for number in range(options.trials):
+        for event, number in itertools.product(options.events, range(options.trials)):
             for pause in EVENTS[event](stand, number):
                 pauses.append(pause)
                 print(f"{pause.title}, trial {number + 1}: writes {pause.writes_ms} ms, reads {pause.reads_ms} ms",
                       file=sys.stderr)
-        print(f"{event}: {finish_load(load)}", file=sys.stderr)
+        print(finish_load(load), file=sys.stderr)
     return pauses
 
 
@@ -226,8 +233,9 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
+    os.sched_setaffinity(0, options.load_cores)
     if not options.peak:
-        print_table([pause for event in options.events for pause in measure(event, options)])
+        print_table(measure(options))
         return
     with new_stand(options) as stand:
         load = start_load(stand)
