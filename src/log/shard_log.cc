@@ -8,7 +8,11 @@ constexpr Duration kStarvedAfter = 3s;
 }  // namespace
 
 ShardLog::ShardLog(LogContext& context, ShardId shard, LogListener& listener)
-    : context_(context), shard_(shard), listener_(listener), fed_(context.runtime.Now()) {}
+    : context_(context), shard_(shard), listener_(listener), fed_(context.runtime.Now()) {
+  // No later change of the map may come to end a follower of an epoch that has ended already.
+  const std::vector<ShardEntry>& entries = context.map.shards;
+  if (shard < entries.size() && entries[shard].active) promised_ = entries[shard].active->epoch;
+}
 
 void ShardLog::SetConsumer(Consumer* consumer) {
   feed_ = consumer != nullptr ? std::make_unique<Feed>(context_, shard_, *consumer, [this] { Pump(); }) : nullptr;

@@ -262,6 +262,14 @@ TEST_F(EpochChange, ASalvageWaitsForAMemberThatIsOnlySlow) {
   EXPECT_EQ(node('d').shown, Texts{"one"});
 }
 
+// It would follow that epoch for ever, and so never give up its records or be removed.
+TEST_F(EpochChange, ANodeNewToAShardDoesNotJoinAnEpochThatItsMapHasEnded) {
+  node('c').map.shards.at(1).active = Placement{.epoch = {100}, .members = {node('d').peers.self()}};
+  node('c').logs.OnMapChanged({1});
+  Propose("abc", {}, Waiver::kNone, 1);
+  EXPECT_EQ(node('c').log(1).follower(), nullptr);
+}
+
 TEST_F(EpochChange, SalvageKeepsWhatIsLeft) {
   const Placement first = Change("abc", {});
   ASSERT_TRUE(Write('a', "kept"));
