@@ -1,7 +1,6 @@
 #pragma once
 
 #include <limits>
-#include <ranges>
 #include <vector>
 
 #include "log/record.h"
@@ -36,12 +35,11 @@ struct Lineage {
   }
   bool Includes(Epoch epoch, LogIndex index) const { return At(index).epoch == epoch; }
 
-  // Every node that may have a record, the most recent members first. Among an epoch's members the owner comes last,
-  // and a backup first, since clients wait least for that.
+  // Every node that may have a record, the most recent members first.
   std::vector<NodeId> Keepers() const {
     std::vector<NodeId> keepers;
     for (auto span = spans.rbegin(); span != spans.rend(); ++span) {
-      for (const NodeId node : std::views::reverse(span->keepers)) {
+      for (const NodeId node : span->keepers) {
         if (!Contains(keepers, node)) keepers.push_back(node);
       }
     }
