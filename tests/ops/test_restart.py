@@ -16,17 +16,34 @@ GREETING = b"\xf7TERCET\n"
 FUTURE = 99
 
 
+def deep_files(cluster, name):
+    """The name of each by its id. A file that is fetched again gets another name."""
+    return {path.name.split(".")[0]: path.name for path in Path(cluster.node(name)["data_dir"]).glob("deep/*.data")}
+
+
+def holdings(cluster):
+    return {node["name"]: node["shards"] for node in cluster.status()["nodes"] if node["role"] != "write"}
+
+
 @pytest.mark.parametrize("shape", [{}, {"write": 3, "merge": 3, "backup": 4, "control": 3}], ids=["small", "spares"])
 def test_restarting_every_process_in_turn_gives_only_redirects_and_copies_nothing(tmp_path, shape):
     with Cluster(tmp_path / "cluster", SMALL, shards=16, **shape) as cluster:
         holders = [node["name"] for node in cluster.nodes("merge") + cluster.nodes("backup")]
         with load(cluster) as report:
             cluster.wait_status(lambda status: status["healthy"] and status["deep_bytes"] > 8e6, what="deep files")
+            held, copied = holdings(cluster), dict.fromkeys(holders, 0)
             for name in [node["name"] for node in cluster.nodes() if node["role"] != "etcd"]:
                 cluster.kill(name, signal.SIGTERM)
+                before = deep_files(cluster, name)
                 cluster.start(name)
                 cluster.wait_healthy()
-                assert {each: metric(cluster, each, COPIED) for each in holders} == dict.fromkeys(holders, 0), name
+                if cluster.node(name)["role"] == "backup":
+                    # It fetches the files that were made while it was away, and none that it had.
+                    copied[name] = metric(cluster, name, COPIED)
+                    after = deep_files(cluster, name)
+                    assert {before[each] == after[each] for each in before.keys() & after.keys()} == {True}
+                assert {each: metric(cluster, each, COPIED) for each in holders} == copied, name
+                assert holdings(cluster) == held, name
         assert report["ok"], report["wrong_examples"] or report["failure"]
         errors = [second["errors"] for second in (*report["timeline"], report["tail"])]
         assert set().union(*errors) == {"MOVED"}, f"each second from {report['start_unix_ms']}: {errors}"
