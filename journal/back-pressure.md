@@ -32,7 +32,7 @@ With the gear the deep files level off near 1,050 MiB, for 470 MiB freshly loade
 | In a simulated test with large values, 6.7 times the live data | One tick at a strain of nearly 0 earned a huge credit, which faded too slowly. Our first guess, that the test's bound was a little tight, was wrong | Credit is not saved |
 | Three merge nodes drained 160,000/s, not three times 72,000 | A newcomer is idle, so it counted as having room, and the others were relieved on top of the even split. A unit test gave it 27 of 64 shards | Relief waits 10 s after a merge node joins |
 
-The write nodes' own brake (`admission.cc`) needed no change.
+We thought then that the write nodes' own brake needed no change. It did; see below.
 
 ## The ten-minute run on a shared disk
 
@@ -41,16 +41,88 @@ writes/s, around 72,900. Then, for a minute, the rate swung from 9,000 to 191,00
 lightly loaded cluster on the same disk had a p99 of over 2 s in that minute, while other work used the machine, so we blame
 the disk. Debt stayed under its limit, and no answer was wrong. Two merge nodes drained 1.86 times as much.
 
-We then repeated it in memory, with the last change; [resizing](../docs/resizing.md) has those figures. The surge was smooth,
-but reads stalled for 2 s when the second merge node joined, and the run had `CLUSTERDOWN` errors. A build and another cluster
-were using the same cores just then. The two runs before it had no such stall at that step. The logs were not kept, so
-this is open.
+We then repeated it in memory, with the last change. The surge was smooth, but when the second merge node joined the run had
+5,329 `CLUSTERDOWN` and 158,875 writes on closed connections.
+
+## Where `CLUSTERDOWN` came from
+
+Our guess was a stall of 2 s, from a build on the same cores, which made shards look down. The saved timeline said otherwise: read
+p99 climbed through 223, 729, 1,560 and 2,080 ms over seven seconds, while writes kept committing. That is a queue growing. And 2% of
+the writes are `DEL`, which looks its key up in the deep levels.
+
+Six busy loops on the cores of the merge nodes and backups, for 12 s from the join, gave the same curve, with 10,510 `CLUSTERDOWN`
+and 160,000 writes on closed connections. A run with no such load still had 7 `CLUSTERDOWN`. There were three causes:
+
+| Cause | Change |
+|---|---|
+| A lookup that timed out was "unavailable". That is `CLUSTERDOWN`, which raises the connection's fence for the slot. A client that never stops writing leaves no moment to lift a fence, so after a second its connection is closed | Holders that are up and late mean `OVERLOADED`, which fences nothing |
+| A read that was 100 ms late went to every holder, and to all again every 200 ms. In a simulated test with holders 600 ms late, 1,000 reads became 4,064 | A holder that answers is not asked twice, nor left for one that is also slow: 1,627 |
+| An update had one deadline for the debt and for its lookup. One admitted at the last moment had no time left to wait for a commit. A script reproduces this; we take it to be the 7 | Each step of a lookup has a timeout of its own |
+
+The same run with the busy loops then gave only `OVERLOADED`. Reads still took seconds, as the holders really had no CPU.
+Never asking an unsuspected holder again was our first version, and the deep levels' random test failed on it at once: a query
+can be lost without its link being suspected. A holder that answers nothing is therefore still asked again.
+
+## The brake: from a curve to a measured drain rate
+
+The first brake made the rate a function of the debt alone, `limit / 16 s * (1 - p) / p` for the share `p` of the upper half. It
+needs no estimate, but has two faults, both of which follow from that formula:
+
+- It nears the drain rate with a time constant of `8 p²` seconds, behind the merge node's gear, which had one of about 16 s. An open
+  loop is refused 4 s after it is first slowed, so refusals began with the rate still 32 to 40% too high.
+- It does not scale. At the default limit of 8 GiB and a drain of 20 MB/s, one hand-off of 250 MB moves the rate by 34 MB/s. That
+  is stop and go, and the scenario, with its 256 MiB, could not show it. We found it by working out the slope.
+
+| Option | |
+|---|---|
+| A steeper curve, and a stiffer gear | Only reasoned. Faster, but it passes each hand-off and each finished merge on as a step |
+| Merge nodes tell owners their rate | Only reasoned. A new message, and it misses every other reason for slow hand-offs |
+| Measure the drain from the trimming of the logs, over the last third of them, and lean on the debt only slightly | Built (`drain_meter.h`). It has no time scale of its own |
+| Engage the merge node's gear at a strain of 0.5, near where it settles, and hold it while hand-offs wait | Built with it. It absorbs at full speed, and has no long tail |
+
+Short runs with the merge node capped at 16 MiB/s, one each, a surge of 110 to 150 s:
+
+| | Before | After |
+|---|---|---|
+| Seconds against the mean, from 2 s after the first refusal | -25% to +40% | -5% to +6% |
+| Two merge nodes against one | 1.62 | 1.76 |
+| Peak debt of a write node | 226 MiB | 193 MiB |
+
+The price is that writers are slowed from 70% of the limit, where the old curve let a large limit fill to 95% first. A slow merge
+node is also relieved later, after 55 s in place of 16, because it holds nothing back until its gear engages. No writer was slowed
+in either run.
+
+A model of one write node (`admission_test.cc`) then checked limits from 64 MiB to 8 GiB. It caught a floor on the rate, meant
+for when nothing drains, that at 8 GiB was twice the drain rate. By reasoning we also found that a log which arrives in a
+failover looked like a huge growth for few writes, and so like a slow drain; such jumps are ignored.
+
+When refusals began, a second's worth of waiting writes was refused in one turn, and reads had a p99 of 70 to 100 ms in that
+second. The wait now shrinks over a quarter of a second.
+
+## Merge nodes that are short of CPU
+
+A cap in bytes shows that the work divides, but bypasses the thread pool and the real cost of merges. One core merges for about 3
+million of the surge's writes a second, far more than ten cores can offer. So each merge node's merge threads now share a core with
+busy loops. With 8 loops it kept up with 170,000 writes/s, with 21 it drained 159,000, and with 50 it drained 58,900, within -12% to
++9% each second; two such nodes drained 2.07 times that. We had expected a core to be seven times slower. The node's other threads
+run elsewhere, or reads would wait behind the loops.
+
+## The log on disk
+
+A write node's log peaked at 5 times its debt limit. Its own shards' records are up to one limit, and as a standby it has about as
+much again. Shards are handed over in turn, so about half of each segment is dead. That explains 4 to 5. But the only rule that
+bounded it emptied segments under an eighth live, so the true bound was 16 limits.
+
+| Option | |
+|---|---|
+| Keep the log within 1.5 times its live records | Only reasoned. It would copy records all through an ordinary overload |
+| Always empty segments under a third live | Only reasoned. At low rates padding alone puts them there, so it would cost disk writes for a log that is small anyway |
+| Do that only once the log is larger than the debt limit | Built. The bound is three times the live records, so 6 limits |
 
 ## Left as it is
 
-- For about 20 s after the first refusals the rate is a quarter above its final level, while the strain is still rising.
-  A stiffer gear should shorten that, and pass each finished merge on as a step. We did not try it.
-- A new merge node takes every waiting hand-off before it has the old files, so it starts out strained. The rate jumps,
-  sags for half a minute, and then settles at double.
+- A new merge node takes every waiting hand-off before it has the old files, so it starts out strained. With the byte cap the rate
+  jumped to double, sagged to 1.2 times for 20 s, and then settled. With merge nodes short of CPU there was hardly a sag.
 - Refusals begin only when a write has waited for `request_timeout`. Where queues turn over faster, clients just wait. A bulk
   loader looks the same as an overload, and waiting is what it wants.
+- With very few shards on a write node, one hand-off is a large part of its debt, and the brake will let go and take hold by turns.
