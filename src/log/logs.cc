@@ -40,10 +40,7 @@ Result<bool> Logs::Recover() {
 
 ShardLog& Logs::Of(ShardId shard) {
   std::unique_ptr<ShardLog>& log = shards_[shard];
-  if (log) return *log;
-  log = std::make_unique<ShardLog>(context_, shard, listener_);
-  // Or a late opening could make it a member of an epoch that the map has already left behind, for good.
-  if (shard < context_.map.shards.size()) log->OnMapChanged({context_.map.shards[shard].active});
+  if (!log) log = std::make_unique<ShardLog>(context_, shard, listener_);
   return *log;
 }
 

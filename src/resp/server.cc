@@ -44,6 +44,7 @@ class RespServer::Impl final : public WriteListener {
   }
 
   size_t connections() const { return context_.connections; }
+  uint64_t commands() const { return context_.commands_received; }
 
   bool idle() const {
     return std::ranges::all_of(seats_, [](const Seat& seat) { return !seat.session || seat.session->idle(); });
@@ -115,6 +116,8 @@ RespServer::~RespServer() = default;
 void RespServer::Accept(std::unique_ptr<Stream> stream) { impl_->Accept(std::move(stream)); }
 
 size_t RespServer::connections() const { return impl_->connections(); }
+
+uint64_t RespServer::commands() const { return impl_->commands(); }
 
 bool RespServer::idle() const { return impl_->idle(); }
 

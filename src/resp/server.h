@@ -25,6 +25,8 @@ class RespServer {
 
   void Accept(std::unique_ptr<Stream> stream);
   size_t connections() const;
+  // How many have been received so far.
+  uint64_t commands() const;
   // Whether every command received so far has been answered.
   bool idle() const;
 

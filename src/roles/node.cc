@@ -18,7 +18,7 @@ constexpr size_t kRememberedIncarnations = 1024;
 constexpr size_t kMaxEarlyClients = 4096;
 constexpr Duration kSpaceTick = 500ms;
 constexpr Duration kLeaveTick = 20ms;
-// Clients need a moment to be redirected after the last shard has gone.
+// A node that has no shard left stays until clients have sent it nothing for this long.
 constexpr Duration kLeaveLinger = 500ms;
 constexpr Duration kLongestLeave = 5s;
 
@@ -108,10 +108,11 @@ class RunningNode final : public Node, ControlLink::Host {
     if (std::exchange(context_.leaving, true)) return;
     control_.ReportSoon();
     const Instant began = runtime_.Now();
-    leave_ticker_ =
-        std::make_unique<Ticker>(runtime_, kLeaveTick, [this, began, needed = began, done = std::move(done)]() mutable {
+    leave_ticker_ = std::make_unique<Ticker>(
+        runtime_, kLeaveTick, [this, began, needed = began, seen = uint64_t{0}, done = std::move(done)]() mutable {
           const Instant now = runtime_.Now();
-          if (neighbourhood_.Votes()) needed = now;
+          const uint64_t commands = clients_ ? clients_->commands() : 0;
+          if (std::exchange(seen, commands) != commands || neighbourhood_.Votes()) needed = now;
           const bool free = now - needed > kLeaveLinger && (!clients_ || clients_->idle());
           if (done && (free || now - began > kLongestLeave)) runtime_.Post(std::exchange(done, nullptr));
         });

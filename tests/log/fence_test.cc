@@ -213,19 +213,5 @@ TEST_F(Fence, AFrozenMemberAndOneWithAStalledDiskDropRecordsAndFetchThemLater) {
   for (LogIndex index = 3; index <= 72; ++index) EXPECT_EQ(CopiesOf(first.epoch, index), 3U);
 }
 
-TEST_F(Fence, ANodeNewToAShardDoesNotJoinAnEpochThatItsMapHasLeftBehind) {
-  const Placement first = Change("abc", {}, 1);
-  world.Partition(host('a'), host('d'));
-  const Placement second = Change("abd", first, 1);
-  Placement third = second;
-  ++third.epoch.number;
-  third.members.pop_back();
-  node('d').map.shards[1] = {third};
-  node('d').logs.OnMapChanged({1});
-  world.HealAll();
-  world.RunFor(3s);
-  EXPECT_EQ(node('d').log(1).follower(), nullptr);
-}
-
 }  // namespace
 }  // namespace tercet

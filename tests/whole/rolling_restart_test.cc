@@ -1,0 +1,72 @@
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+using Leaving = Script;
+
+// On a busy machine a client can take longer than any fixed time to hear of the new map.
+TEST_F(Leaving, ANodeRedirectsForAsLongAsAClientKeepsAsking) {
+  const std::string owner = cluster.OwnerOf("k");
+  cluster.Stop(owner);
+  ASSERT_TRUE(world.RunUntil([&] { return cluster.OwnerOf("k") != owner; }, 1s));
+  for (int request = 0; request < 20; ++request) {
+    world.RunFor(100ms);
+    ASSERT_EQ(client.Run(Set("k", "v"), owner).error, "MOVED") << "request " << request;
+  }
+  EXPECT_TRUE(world.RunUntil([&] { return !cluster.host(owner).running(); }, 1s));
+}
+
+// Stalls one process or disk after another, each for less than it takes to be suspected.
+class BusyMachine {
+ public:
+  explicit BusyMachine(Cluster& cluster) : cluster_(cluster) { Stall(); }
+
+ private:
+  void Stall() {
+    sim::World& world = cluster_.world();
+    const std::vector<std::string> names = cluster_.Nodes();
+    sim::Host& host = cluster_.host(world.random().OneIn(8) ? "control-1" : world.random().Pick(names));
+    const Duration length = world.random().Between(0ms, 250ms);
+    if (world.random().OneIn(2)) {
+      host.Pause(true);
+    } else {
+      host.drive().faults().delay = length / 4;
+    }
+    world.After(length, [&host] {
+      host.Pause(false);
+      host.drive().faults().delay = {};
+    });
+    world.After(length + 20ms, life_.Bind([this] { Stall(); }));
+  }
+
+  Cluster& cluster_;
+  Lifetime life_;
+};
+
+class RollingRestart : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RollingRestart, GivesOnlyRedirectsOnABusyMachine) {
+  const Shape spares{.shards = 8, .writes = 3, .merges = 3, .backups = 4, .controllers = 3};
+  Cluster cluster(GetParam(), GetParam() % 2 == 0 ? spares : Shape{.shards = 8});
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  Workload workload(cluster);
+  const BusyMachine busy(cluster);
+  for (const std::string& name : cluster.Nodes()) {
+    cluster.Stop(name);
+    ASSERT_TRUE(cluster.world().RunUntil([&] { return !cluster.host(name).running(); }, 10s));
+    cluster.world().RunFor(cluster.world().random().Between(0ms, 300ms));
+    ASSERT_TRUE(Succeeded(cluster.Start(name)));
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
+  // NOTSENT is no reply: the client could not connect to the node that was down.
+  for (const check::Operation& operation : cluster.history()) {
+    ASSERT_THAT(operation.error, testing::AnyOf("", "MOVED", "NOTSENT")) << check::FormatOperation(operation);
+  }
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, RollingRestart, testing::Range<uint64_t>(1, 5), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace tercet::whole
