@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 
@@ -21,6 +22,7 @@ class Meter {
   void Restart() { at_.reset(); }
 
   double rate() const { return rate_; }
+  uint64_t whole_rate() const { return static_cast<uint64_t>(std::llround(rate_)); }
 
  private:
   static constexpr Duration kShortestSpan = 400ms;

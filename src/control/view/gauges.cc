@@ -38,21 +38,20 @@ constexpr Figure kShards[] = {
     {"stuck", "tercet_cluster_shards_stuck", "Shards that wait for a node or for the operator."},
 };
 
-double Ratio(const Json& part, const Json& whole, double otherwise) {
-  return whole.get<double>() > 0 ? part.get<double>() / whole.get<double>() : otherwise;
+double Ratio(uint64_t part, uint64_t whole, double otherwise) {
+  return whole > 0 ? static_cast<double>(part) / static_cast<double>(whole) : otherwise;
 }
 
-void AddRole(Metrics& metrics, const Json& nodes, const std::string& role) {
+void AddRole(Metrics& metrics, const std::vector<NodeRow>& rows, const std::string& role) {
   double least_free = 1;
   double full = 0;
   for (const std::string state : {"up", "catching-up", "draining", "down"}) {
     double count = 0;
-    for (const Json& node : nodes) {
-      if (node["role"].get_ref<const std::string&>() != role || node["state"].get_ref<const std::string&>() != state)
-        continue;
+    for (const NodeRow& row : rows) {
+      if (row.state != state || RoleName(row.role()) != role) continue;
       ++count;
-      least_free = std::min(least_free, Ratio(node["disk_free_bytes"], node["disk_total_bytes"], 1));
-      full += node["disk_full"].get<bool>() ? 1 : 0;
+      least_free = std::min(least_free, Ratio(row.load().disk_free_bytes, row.load().disk_total_bytes, 1));
+      full += row.load().disk_full ? 1 : 0;
     }
     metrics.Gauge("tercet_cluster_nodes", "Nodes by role and state.", count, {{"role", role}, {"state", state}});
   }
@@ -62,7 +61,7 @@ void AddRole(Metrics& metrics, const Json& nodes, const std::string& role) {
 
 }  // namespace
 
-std::string RenderGauges(const Json& status) {
+std::string RenderGauges(const Json& status, const std::vector<NodeRow>& rows) {
   Metrics metrics;
   metrics.Gauge("tercet_cluster_healthy", "1 if every shard serves, is fully copied and is not being moved.",
                 status["healthy"].get<bool>() ? 1 : 0);
@@ -73,11 +72,11 @@ std::string RenderGauges(const Json& status) {
     metrics.Gauge(figure.name, figure.help, status["shards"][figure.field].get<double>());
   }
   double debt_ratio = 0;
-  for (const Json& node : status["nodes"]) {
-    debt_ratio = std::max(debt_ratio, Ratio(node["debt_bytes"], node["debt_limit_bytes"], 0));
+  for (const NodeRow& row : rows) {
+    debt_ratio = std::max(debt_ratio, Ratio(row.debt_bytes(), row.load().debt_limit_bytes, 0));
   }
   metrics.Gauge("tercet_cluster_debt_ratio", "The highest debt of a write node, against its limit.", debt_ratio);
-  for (const char* role : {"write", "merge", "backup"}) AddRole(metrics, status["nodes"], role);
+  for (const char* role : {"write", "merge", "backup"}) AddRole(metrics, rows, role);
   return metrics.Text();
 }
 

@@ -4,13 +4,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <nlohmann/json.hpp>
-#include <numeric>
-#include <tuple>
+#include <optional>
 #include <utility>
 
 #include "control/view/bottleneck.h"
 #include "control/view/gauges.h"
+#include "control/view/node_row.h"
 #include "control/view/rulings.h"
 #include "control/view/shard_tally.h"
 
@@ -20,23 +21,16 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr size_t kHottestListed = 10;
-constexpr size_t kFieldsOfNode = 40;
 
 uint64_t Whole(double rate) { return static_cast<uint64_t>(std::llround(rate)); }
 
-class Document {
+// All of the status but its list of nodes.
+class Summary {
  public:
-  explicit Document(const Outlook& outlook) : outlook_(outlook), tally_(TallyShards(outlook)) {
-    for (const auto& [id, node] : outlook.roster.nodes()) nodes_.push_back(&node);
-    // Shorter names first, so that write-9 comes before write-10.
-    std::ranges::sort(nodes_, {}, [](const Node* node) {
-      return std::tuple(node->info().role, node->info().name.size(), std::string_view(node->info().name));
-    });
-  }
+  Summary(const Outlook& outlook, const ShardTally& tally, const std::vector<NodeRow>& rows)
+      : outlook_(outlook), tally_(tally), rows_(rows) {}
 
   Json Build(bool with_tags) const {
-    Json nodes = Json::array();
-    for (const Node* node : nodes_) nodes.push_back(Describe(*node));
     Json stuck = Stuck();
     const Bottleneck bottleneck = FindBottleneck(outlook_);
     Json status = {{"healthy", Healthy()},
@@ -49,116 +43,62 @@ class Document {
                      {"single_copy", tally_.single_copy},
                      {"moving", tally_.moving},
                      {"stuck", stuck.size()}}}};
-    AddTotals(status, nodes);
+    AddTotals(status);
     status["bottleneck"] = bottleneck.words;
     status["add_role"] = bottleneck.add ? Json(RoleName(*bottleneck.add)) : Json();
     status["stuck_shards"] = std::move(stuck);
     status["copies"] = Copies();
     status["hottest_shards"] = HottestShards();
     if (with_tags) status["hottest_tags"] = HottestTags();
-    status["nodes"] = std::move(nodes);
     return status;
   }
 
  private:
-  bool Down(const Node& node) const { return outlook_.detector.SeemsDown(node.id()); }
-
   bool Healthy() const {
     const size_t total = outlook_.shard_count;
     return outlook_.acting && tally_.serving == total && tally_.fully_copied == total && tally_.moving == 0 &&
-           std::ranges::none_of(nodes_, [this](const Node* node) {
+           std::ranges::none_of(rows_, [this](const NodeRow& row) {
+             const Node& node = *row.node;
              // A node on probation is about to get its share back.
-             const bool owed = !Down(*node) && outlook_.now < outlook_.detector.Of(node->id()).shaky_until;
-             const bool handing_over = node->record.draining && !Down(*node) && node->report.shards_kept > 0;
-             return owed || handing_over || outlook_.detector.InDoubt(node->id());
+             const bool owed = !row.down() && outlook_.now < outlook_.detector.Of(node.id()).shaky_until;
+             const bool handing_over = node.record.draining && !row.down() && node.report.shards_kept > 0;
+             return owed || handing_over || outlook_.detector.InDoubt(node.id());
            });
   }
 
-  std::string_view StateOf(const Node& node) const {
-    if (Down(node)) return "down";
-    if (node.record.draining) return "draining";
-    return tally_.catching_up.contains(node.id()) ? "catching-up" : "up";
+  // Over the nodes of a role, or of all.
+  template <class Figure>
+  uint64_t Sum(std::optional<Role> role, Figure figure) const {
+    uint64_t sum = 0;
+    for (const NodeRow& row : rows_) sum += role.value_or(row.role()) == row.role() ? figure(row) : 0;
+    return sum;
   }
 
-  Json Describe(const Node& node) const {
-    static const Node kNoFigures;
-    const Node& live = Down(node) ? kNoFigures : node;
-    const NodeLoad& load = live.report.load;
-    const DeepLoad& deep = live.report.deep;
-    const NodeInfo& info = node.info();
-    const Worker& worker = outlook_.fleet.Of(node.id());
-    const Duty holding = info.role == Role::kMerge ? Duty::kMerger : Duty::kBackup;
-    Json unreachable = Json::array();
-    for (const NodeId id : worker.unreachable) unreachable.push_back(outlook_.roster.NameOf(id));
-
-    // Appends directly: an ordered object searches all its fields for each new one, and copies them as it grows.
-    Json::object_t entry;
-    entry.reserve(kFieldsOfNode);
-    const auto add = [&entry](const char* name, auto value) { entry.emplace_back(name, std::move(value)); };
-    add("name", info.name);
-    add("role", RoleName(info.role));
-    add("state", StateOf(node));
-    add("machine", info.machine);
-    add("address", node.record.placeholder ? "" : ToString(info.address));
-    add("reporting", worker.presence == Presence::kUp);
-    add("unreachable", std::move(unreachable));
-    add("shards", worker.shards(info.role == Role::kWrite ? Duty::kOwner : holding).size());
-    add("log_shards", worker.shards(Duty::kMember).size());
-    add("shards_kept", live.report.shards_kept);
-    add("writes_per_second", Whole(live.writes.rate()));
-    add("write_bytes_per_second", Whole(live.write_bytes.rate()));
-    add("reads_per_second", Whole(live.reads.rate()));
-    add("refused_writes_per_second", Whole(live.refused_writes.rate()));
-    add("refused_writes", load.refused_writes);
-    add("commit_p99_us", load.commit_p99_us);
-    add("throttling", load.throttling);
-    add("debt_bytes", info.role == Role::kWrite ? load.debt_bytes : 0);
-    add("debt_limit_bytes", load.debt_limit_bytes);
-    add("log_bytes", load.log_bytes);
-    add("top_bytes", load.top_bytes);
-    add("backup_lag_ms", load.backup_lag_ms);
-    add("deep_bytes", deep.deep_bytes);
-    add("missing_bytes", deep.missing_bytes);
-    add("merge_debt_bytes", deep.merge_debt_bytes);
-    add("merge_busy", deep.merge_busy);
-    add("refusing_hand_offs", deep.refusing_hand_offs);
-    add("hand_off_bytes_per_second", Whole(live.hand_off_bytes.rate()));
-    add("merged_bytes_per_second", Whole(live.merged_bytes.rate()));
-    add("copied_bytes_per_second", Whole(live.copied_bytes.rate()));
-    add("copied_bytes", deep.copied_bytes);
-    add("hand_offs_installed", deep.hand_offs_installed);
-    add("merges_installed", deep.merges_installed);
-    add("installs_refused", deep.installs_refused);
-    add("files_repaired", deep.files_repaired);
-    add("disk_total_bytes", load.disk_total_bytes);
-    add("disk_free_bytes", load.disk_free_bytes);
-    add("disk_full", load.disk_full);
-    return entry;
+  uint64_t Most(Role role, uint64_t NodeLoad::*figure) const {
+    uint64_t most = 0;
+    for (const NodeRow& row : rows_) most = std::max(most, row.role() == role ? row.load().*figure : 0);
+    return most;
   }
 
-  static void AddTotals(Json& status, const Json& nodes) {
-    const auto fold = [&nodes](const char* field, std::string_view role, auto combine) {
-      uint64_t total = 0;
-      for (const Json& node : nodes) {
-        if (role.empty() || node["role"].get_ref<const std::string&>() == role) {
-          total = combine(total, node[field].get<uint64_t>());
-        }
-      }
-      return total;
+  void AddTotals(Json& status) const {
+    const auto rate = [](Meter Node::*meter) {
+      return [meter](const NodeRow& row) { return (row.figures->*meter).whole_rate(); };
     };
-    const auto most = [](uint64_t a, uint64_t b) { return std::max(a, b); };
-    for (const char* field :
-         {"debt_bytes", "writes_per_second", "write_bytes_per_second", "refused_writes_per_second"}) {
-      status[field] = fold(field, "write", std::plus<>());
-    }
-    for (const char* field :
-         {"merge_debt_bytes", "deep_bytes", "hand_off_bytes_per_second", "merged_bytes_per_second"}) {
-      status[field] = fold(field, "merge", std::plus<>());
-    }
-    status["reads_per_second"] = fold("reads_per_second", "", std::plus<>());
-    status["commit_p99_us"] = fold("commit_p99_us", "write", most);
-    status["backup_debt_bytes"] = fold("missing_bytes", "backup", std::plus<>());
-    status["backup_lag_ms"] = fold("backup_lag_ms", "backup", most);
+    const auto deep = [](uint64_t DeepLoad::*figure) {
+      return [figure](const NodeRow& row) { return row.deep().*figure; };
+    };
+    status["debt_bytes"] = Sum(Role::kWrite, std::mem_fn(&NodeRow::debt_bytes));
+    status["writes_per_second"] = Sum(Role::kWrite, rate(&Node::writes));
+    status["write_bytes_per_second"] = Sum(Role::kWrite, rate(&Node::write_bytes));
+    status["refused_writes_per_second"] = Sum(Role::kWrite, rate(&Node::refused_writes));
+    status["merge_debt_bytes"] = Sum(Role::kMerge, deep(&DeepLoad::merge_debt_bytes));
+    status["deep_bytes"] = Sum(Role::kMerge, deep(&DeepLoad::deep_bytes));
+    status["hand_off_bytes_per_second"] = Sum(Role::kMerge, rate(&Node::hand_off_bytes));
+    status["merged_bytes_per_second"] = Sum(Role::kMerge, rate(&Node::merged_bytes));
+    status["reads_per_second"] = Sum(std::nullopt, rate(&Node::reads));
+    status["commit_p99_us"] = Most(Role::kWrite, &NodeLoad::commit_p99_us);
+    status["backup_debt_bytes"] = Sum(Role::kBackup, deep(&DeepLoad::missing_bytes));
+    status["backup_lag_ms"] = Most(Role::kBackup, &NodeLoad::backup_lag_ms);
   }
 
   Json Stuck() const {
@@ -173,7 +113,8 @@ class Document {
 
   Json Copies() const {
     Json list = Json::array();
-    for (const Node* node : nodes_) {
+    for (const NodeRow& row : rows_) {
+      const Node* node = row.node;
       const auto left = tally_.catching_up.find(node->id());
       if (left == tally_.catching_up.end() || node->info().role == Role::kWrite) continue;
       const DeepLoad& deep = node->report.deep;
@@ -203,17 +144,16 @@ class Document {
       list.push_back({{"shard", id},
                       {"slots", SlotsOf(outlook_, id)},
                       {"owner", outlook_.roster.NameOf(shards[id].record.active->owner().node)},
-                      {"writes_per_second", Whole(shards[id].writes.rate())},
-                      {"reads_per_second", Whole(shards[id].reads.rate())}});
+                      {"writes_per_second", shards[id].writes.whole_rate()},
+                      {"reads_per_second", shards[id].reads.whole_rate()}});
     }
     return list;
   }
 
   Json HottestTags() const {
     std::vector<std::pair<const HotTag*, const Node*>> ranked;
-    for (const Node* node : nodes_) {
-      if (Down(*node)) continue;
-      for (const HotTag& tag : node->report.load.hot_tags) ranked.emplace_back(&tag, node);
+    for (const NodeRow& row : rows_) {
+      for (const HotTag& tag : row.load().hot_tags) ranked.emplace_back(&tag, row.node);
     }
     std::ranges::stable_sort(ranked, std::greater<>(), [](const auto& hot) { return hot.first->writes_per_second; });
     ranked.resize(std::min(ranked.size(), kHottestListed));
@@ -225,17 +165,24 @@ class Document {
   }
 
   const Outlook& outlook_;
-  ShardTally tally_;
-  std::vector<const Node*> nodes_;
+  const ShardTally& tally_;
+  const std::vector<NodeRow>& rows_;
 };
 
 }  // namespace
 
 std::string RenderStatus(const Outlook& outlook, Format format) {
-  const Json status = Document(outlook).Build(format == Format::kOperatorJson);
-  if (format == Format::kMetrics) return RenderGauges(status);
+  const ShardTally tally = TallyShards(outlook);
+  const std::vector<NodeRow> rows = ListNodes(outlook, tally);
+  const Json summary = Summary(outlook, tally, rows).Build(format == Format::kOperatorJson);
+  if (format == Format::kMetrics) return RenderGauges(summary, rows);
   // Tags and names are any bytes.
-  return status.dump(-1, ' ', false, Json::error_handler_t::replace);
+  std::string text = summary.dump(-1, ' ', false, Json::error_handler_t::replace);
+  text.back() = ',';
+  text += "\"nodes\":";
+  AppendJson(outlook, rows, text);
+  text += '}';
+  return text;
 }
 
 }  // namespace tercet::control
