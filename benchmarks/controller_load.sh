@@ -8,6 +8,8 @@ set -euo pipefail
 build=$(realpath "$1") dir=$(realpath -m "$2") port=$3 nodes=$4 shards=$5
 hosts=(127.0.9.1 127.0.9.2 127.0.9.3)
 measured_seconds=20
+nodes_per_process=100
+crowds=()
 
 mkdir "$dir"
 ln -s "$build/tercet" "$(command -v etcd)" "$dir"
@@ -19,7 +21,7 @@ on() {
     --bin "$dir" --secrets "$dir" --data "$dir/$1" --logs "$dir/logs-$1" "${@:2}"
 }
 clean_up() {
-  kill "${crowd-}" || true
+  kill "${crowds[@]}" || true
   for host in "${hosts[@]}"; do on "$host" stop; done
   rm -r "$dir"
 }
@@ -44,8 +46,11 @@ await_serving() {
 
 for host in "${hosts[@]}"; do on "$host" control --shards "$shards" --expected-nodes "$nodes"; done
 began=$(now_ms)
-"$build/tests/controller_crowd" --nodes "$nodes" --port "$port" --control "$(IFS=, && echo "${hosts[*]/%/:$((port - 1))}")" &
-crowd=$!
+for ((first = 0; first < nodes; first += nodes_per_process)); do
+  "$build/tests/controller_crowd" --first $first --nodes $((nodes - first < nodes_per_process ? nodes - first : nodes_per_process)) \
+    --port "$port" --control "$(IFS=, && echo "${hosts[*]/%/:$((port - 1))}")" &
+  crowds+=($!)
+done
 leader=$(await_serving)
 serve_ms=$(($(now_ms) - began))
 
@@ -55,8 +60,11 @@ cpu_before=$(cpu_ms "$pid") revision_before=$(revision)
 sleep $measured_seconds
 percent=$((($(cpu_ms "$pid") - cpu_before) / measured_seconds / 10)) etcd_writes=$(($(revision) - revision_before))
 
+status_ms=$(curl --silent --output /dev/null --write-out '%{time_starttransfer}' "http://$leader:$((port - 1))/status.json" |
+  awk '{ printf "%d", $1 * 1000 }')
+
 began=$(now_ms)
 kill -KILL "$pid"
 await_serving >/dev/null
-printf '{"nodes": %d, "shards": %d, "serve_ms": %d, "cpu_percent": %d, "etcd_writes": %d, "takeover_ms": %d}\n' \
-  "$nodes" "$shards" $serve_ms $percent $etcd_writes $(($(now_ms) - began))
+printf '{"nodes": %d, "shards": %d, "serve_ms": %d, "cpu_percent": %d, "etcd_writes": %d, "status_ms": %d, "takeover_ms": %d}\n' \
+  "$nodes" "$shards" $serve_ms $percent $etcd_writes "$status_ms" $(($(now_ms) - began))

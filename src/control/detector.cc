@@ -1,6 +1,7 @@
 #include "control/detector.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/messages.h"
 
@@ -12,6 +13,8 @@ constexpr Duration kSilentAfter = 2 * kReportInterval + 200ms;
 constexpr Duration kLostAfter = 2s;
 constexpr Duration kAccusationLife = kReportInterval + 200ms;
 constexpr Duration kProbeGap = 80ms;
+// When thousands are quiet, the leader is new or overloaded, and dialling them all would keep it from hearing any.
+constexpr size_t kQuietProbedPerTick = 32;
 // How long a suspicion must outlast proof that the accused is alive, for the link to be at fault.
 constexpr Duration kBrokenAfter = 150ms;
 // A node that has just come back has yet to be redialled.
@@ -29,6 +32,7 @@ Detector::Detector(Runtime& runtime, Peers& peers, Duration suspect_after, Callb
       peers_(peers),
       probe_timeout_(suspect_after / 2),
       changed_(std::move(changed)),
+      grew_at_(runtime.Now()),
       ticked_at_(runtime.Now()) {}
 
 void Detector::Track(const Process& process) {
@@ -149,13 +153,20 @@ void Detector::Tick() {
   const bool was_paused = now - std::exchange(ticked_at_, now) > kLateTick;
   reporting_ = std::ranges::count_if(
       subjects_, [now](const auto& entry) { return now - entry.second.reported_at <= kSilentAfter; });
+  if (reporting_ > most_reporting_) {
+    most_reporting_ = reporting_;
+    grew_at_ = now;
+  }
   if (was_paused || reporting_ == 0) hold_until_ = now + kLostAfter;
+  std::vector<std::pair<Instant, NodeId>> quiet;
   for (auto& [id, subject] : subjects_) {
-    const bool quiet = now - std::max({subject.heard_at, subject.tracked_at, subject.probed_at}) > kSilentAfter;
-    if (quiet && !was_paused) SendProbe(subject);
+    const Instant since = std::max({subject.heard_at, subject.tracked_at, subject.probed_at});
+    if (now - since > kSilentAfter && !subject.lost && !was_paused) quiet.emplace_back(since, id);
     if (!subject.accusations.empty()) DropStaleAccusations(subject, subject.lost);
     Judge(subject);
   }
+  std::ranges::sort(quiet);
+  for (const auto& [since, id] : quiet | std::views::take(kQuietProbedPerTick)) SendProbe(subjects_.at(id));
 }
 
 void Detector::Judge(Subject& subject) {

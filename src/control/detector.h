@@ -51,6 +51,8 @@ class Detector {
   // Something is amiss with it, and the outcome is open.
   bool InDoubt(NodeId node) const;
   size_t reporting() const { return reporting_; }
+  // When that last reached a new high.
+  Instant grew_at() const { return grew_at_; }
 
  private:
   // One node's standing suspicion of another.
@@ -100,6 +102,8 @@ class Detector {
   Callback<NodeId> changed_;
   NodeTable<Subject> subjects_;
   size_t reporting_ = 0;
+  size_t most_reporting_ = 0;
+  Instant grew_at_;
   Instant ticked_at_;
   Instant hold_until_;  // Until then, silence alone convicts nobody.
   Lifetime life_;

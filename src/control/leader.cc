@@ -35,7 +35,6 @@ Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options,
       memory_(memory),
       ledger_(ledger),
       term_(runtime.Random() | 1),
-      elected_at_(runtime.Now()),
       arrival_at_(runtime.Now()),
       roster_(runtime, peers, ledger, records.nodes),
       detector_(runtime, peers, options.settings.suspect_after,
@@ -171,10 +170,9 @@ std::optional<CheckInReply> Leader::Admit(const CheckIn& check_in) {
     runtime_.Count("control.stray_refused");
     return CheckInReply{
         .verdict = Verdict::kRefused,
-        .why = fmt::format(
-            "the data folder belongs to cluster {:016x}, and the controllers run cluster "
-            "{:016x}: point --control at its own cluster, or use an empty data folder",
-            check_in.cluster_id, cluster_.cluster_id)};
+        .why = fmt::format("the data folder belongs to cluster {:016x}, and the controllers run cluster "
+                           "{:016x}: point --control at its own cluster, or use an empty data folder",
+                           check_in.cluster_id, cluster_.cluster_id)};
   }
   const NodeId id = check_in.node.process.node;
   const bool newcomer = roster_.Find(id) == nullptr;
@@ -267,8 +265,8 @@ std::optional<Address> Leader::AddressOf(NodeId id) const {
 }
 
 size_t Leader::audience() const {
-  return runtime_.Now() - elected_at_ < kAudienceSettlesAfter ? std::numeric_limits<size_t>::max()
-                                                              : detector_.reporting();
+  return runtime_.Now() - detector_.grew_at() < kAudienceSettlesAfter ? std::numeric_limits<size_t>::max()
+                                                                      : detector_.reporting();
 }
 
 // Operators

@@ -27,7 +27,7 @@ class Leader {
   // Large clusters get a recent document again, so that watchers can't keep the leader busy.
   const std::string& Status(Format format);
   std::optional<Address> AddressOf(NodeId node) const;
-  // How many nodes are in touch. All, until they have had the time to be.
+  // How many nodes are in touch. All, while they are still arriving.
   size_t audience() const;
 
  private:
@@ -64,7 +64,6 @@ class Leader {
   ClusterMemory& memory_;
   Ledger& ledger_;
   uint64_t term_;
-  Instant elected_at_;
   Stage stage_ = Stage::kFounding;
   Instant stage_since_;
   Instant arrival_at_;

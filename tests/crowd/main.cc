@@ -1,4 +1,4 @@
-// Stands in for thousands of nodes before real controllers. benchmarks/controller_load.sh runs it.
+// Stands in for many nodes before real controllers. benchmarks/controller_load.sh runs it.
 
 #include <fmt/core.h>
 
@@ -15,10 +15,12 @@ constexpr uint32_t kNodesPerMachine = 4;
 constexpr std::array kRoles = {Role::kWrite, Role::kWrite, Role::kMerge, Role::kBackup, Role::kBackup};
 
 int Main(int argc, char** argv) {
+  uint32_t first = 0;
   uint32_t count = 0;
   uint16_t port = 0;
   std::vector<std::string> controllers;
   CLI::App app(fmt::format("Reports to controllers whose secret is '{}', until it is killed.", kSecret));
+  app.add_option("--first", first, "The number of its first node")->check(CLI::Range(0, 16'000));
   app.add_option("--nodes", count)->required()->check(CLI::Range(1, 16'000));
   app.add_option("--port", port, "Each node has it, on a loopback address of its own")->required();
   app.add_option("--control", controllers)->required()->delimiter(',')->check([](const std::string& text) {
@@ -33,9 +35,9 @@ int Main(int argc, char** argv) {
   LightNode::Surroundings around{stopped_clock, stage, steps, {}, Peers::Options().suspect_after};
   for (const std::string& text : controllers) around.controllers.push_back(ParseAddress(text).value());
   std::deque<LightNode> nodes;
-  for (uint32_t i = 0; i < count; ++i) {
+  for (uint32_t i = first; i < first + count; ++i) {
     // Real nodes are not in step, and reports that come together cost less.
-    runtime->After(kReportInterval * i / count, [&, i] {
+    runtime->After(Duration(runtime->Random() % kReportInterval.count()), [&, i] {
       const std::string name = fmt::format("node-{}", i);
       const std::string machine = fmt::format("machine-{}", i / kNodesPerMachine);
       nodes.emplace_back(around, *runtime,
