@@ -12,6 +12,7 @@
 #include "cli/flags/tls_flags.h"
 #include "cli/flags/values.h"
 #include "control/controller.h"
+#include "control/etcd/etcd.h"
 #include "posix/posix_runtime.h"
 #include "roles/node.h"
 

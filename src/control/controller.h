@@ -3,10 +3,9 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/settings.h"
-#include "control/registry.h"
+#include "control/etcd/registry.h"
 #include "runtime/runtime.h"
 
 namespace tercet {
@@ -33,8 +32,5 @@ class Controller {
   // Gives up the lead, so that a successor need not wait for the lease. `done` runs when the process can exit.
   virtual void Leave(Task done) = 0;
 };
-
-// etcd's v3 JSON gateway at any of `urls`.
-Result<std::unique_ptr<Registry>> ConnectEtcd(Runtime& runtime, const std::vector<std::string>& urls);
 
 }  // namespace tercet

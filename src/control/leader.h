@@ -1,15 +1,13 @@
 #pragma once
 
-#include <array>
 #include <optional>
-#include <set>
 #include <string>
 
-#include "control/admin_messages.h"
-#include "control/balancer.h"
-#include "control/cluster_memory.h"
 #include "control/controller.h"
-#include "control/view/status.h"
+#include "control/desk.h"
+#include "control/membership.h"
+#include "control/shards/balancer.h"
+#include "control/state/cluster_memory.h"
 
 namespace tercet::control {
 
@@ -21,22 +19,16 @@ class Leader {
          const Records& records);
 
   CheckInReply OnCheckIn(const CheckIn& check_in);
-  void OnLinkBroken(NodeId node) { detector_.OnLinkBroken(node); }
+  void OnLinkBroken(NodeId node) { members_.OnLinkBroken(node); }
   Result<AdminReply> OnAdmin(const AdminRequest& request);
 
-  // Large clusters get a recent document again, so that watchers can't keep the leader busy.
-  const std::string& Status(Format format);
+  const std::string& Status(Format format) { return desk_.Status(format); }
   std::optional<Address> AddressOf(NodeId node) const;
   // How many nodes are in touch. All, while they are still arriving.
   size_t audience() const;
 
  private:
   enum class Stage : uint8_t { kFounding, kRecording, kListening, kActing };
-
-  struct Rendered {
-    std::string text;
-    Instant stale_at;
-  };
 
   void Tick();
   void Advance();
@@ -48,16 +40,8 @@ class Leader {
   std::optional<CheckInReply> Admit(const CheckIn& check_in);
   void TakeMemories(Node& node, const CheckIn& check_in);
   void ListNodes(const std::vector<NodeInfo>& nodes, bool complete);
-  void ListAbsentees(const Placement& placement);
-  void OnListed(NodeId id);
-  void OnDelisted(NodeId id);
-  void RefreshChanged();
-  void Refresh(const Node& node);
-  NodeInfo InfoOf(const Node& node) const;
 
   Outlook Look();
-  Result<AdminReply> Remove(const std::string& name);
-  Result<AdminReply> Salvage();
 
   Runtime& runtime_;
   const ControllerOptions& options_;
@@ -72,17 +56,12 @@ class Leader {
   bool created_ = false;  // By this leader, so that no shard can have a past.
   std::string founding_waits_for_;
 
-  Roster roster_;
-  Detector detector_;
-  Assessor assessor_;
   Fleet fleet_;
   Publisher publisher_;
   Shards shards_;
+  Membership members_;
   Balancer balancer_;
-
-  std::set<NodeId> changed_;
-  std::array<Rendered, 3> rendered_;
-  Deferred refresh_;
+  Desk desk_;
   Ticker ticker_;
   Lifetime life_;
 };

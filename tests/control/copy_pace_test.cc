@@ -1,4 +1,4 @@
-#include "control/copy_pace.h"
+#include "control/nodes/copy_pace.h"
 
 #include <gtest/gtest.h>
 

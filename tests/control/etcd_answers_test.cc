@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "control/controller.h"
+#include "control/etcd/etcd.h"
 #include "sim/world.h"
 
 namespace tercet {

@@ -9,7 +9,7 @@
 
 #include <filesystem>
 
-#include "control/controller.h"
+#include "control/etcd/etcd.h"
 #include "posix/posix_runtime.h"
 
 namespace tercet {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "control/registry.h"
+#include "control/etcd/registry.h"
 #include "runtime/runtime.h"
 #include "sim/world.h"
 

@@ -189,6 +189,37 @@ TEST_F(Leadership, RecordOfAnUnknownVersionIsRefused) {
   EXPECT_THAT(rig.Status()["error"].get<std::string>(), HasSubstr("run a newer controller"));
 }
 
+TEST(Takeover, ALeaderThatNodesAreStillFindingDoesNotYield) {
+  Rig rig({.write = 4, .merge = 4, .backup = 4, .controllers = 2});
+  ASSERT_TRUE(rig.AwaitHealthy());
+  const unsigned old = rig.Leader().value();
+  sim::Host& successor = rig.controller(1 - old);
+  for (const auto& [name, seat] : rig.seats()) rig.world.Partition(*seat.host, successor);
+  rig.StopController(old);
+  ASSERT_TRUE(rig.Await([&] { return rig.Leader() == 1 - old; }, 1s));
+  rig.StartController(old);
+  for (const auto& [name, seat] : rig.seats()) {
+    rig.world.Heal(*seat.host, successor);
+    rig.world.RunFor(2s);
+  }
+  EXPECT_EQ(rig.world.counter("control.yielded"), 0);
+  EXPECT_TRUE(rig.AwaitHealthy());
+}
+
+TEST(Takeover, QuietNodesAreProbedAFewAtATimeUntilAllHaveBeen) {
+  Rig rig({.write = 80, .merge = 40, .backup = 80, .shards = 128});
+  ASSERT_TRUE(rig.AwaitHealthy());
+  for (const auto& [name, seat] : rig.seats()) seat.host->Pause(true);
+  const auto probes = [&] { return rig.world.counter("control.probed"); };
+  const uint64_t before = probes();
+  for (int tick = 0; tick < 20; ++tick) {
+    const uint64_t so_far = probes();
+    rig.world.RunFor(100ms);
+    EXPECT_LE(probes() - so_far, 64);
+  }
+  EXPECT_GE(probes() - before, 200);
+}
+
 TEST(Founding, FollowerPointsToALeaderThatIsNotListed) {
   Rig rig({.write = 0, .merge = 0, .backup = 0, .controllers = 2});
   ASSERT_TRUE(rig.Await([&] { return rig.Leader().has_value(); }, 1s));

@@ -1,6 +1,8 @@
 // The Registry on etcd's v3 JSON gateway. The gateway leaves out fields that are false or zero, writes 64-bit numbers
 // as strings, and ignores fields that it does not know.
 
+#include "control/etcd/etcd.h"
+
 #include <fmt/core.h>
 #include <openssl/evp.h>
 
@@ -8,7 +10,6 @@
 #include <stdexcept>
 #include <utility>
 
-#include "control/controller.h"
 #include "control/etcd/http_client.h"
 
 namespace tercet {

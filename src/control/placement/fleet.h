@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "cluster/cluster_map.h"
-#include "control/node_table.h"
+#include "control/placement/node_table.h"
 
 namespace tercet::control {
 

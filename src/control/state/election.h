@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/messages.h"
-#include "control/registry.h"
+#include "control/etcd/registry.h"
 #include "runtime/schedule.h"
 
 namespace tercet::control {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "control/registry.h"
+#include "control/etcd/registry.h"
 #include "runtime/schedule.h"
 
 namespace tercet::control {

@@ -10,7 +10,7 @@
 
 #include "base/codec.h"
 #include "cluster/cluster_map.h"
-#include "control/registry.h"
+#include "control/etcd/registry.h"
 
 namespace tercet::control {
 

@@ -2,9 +2,9 @@
 
 #include <string>
 
-#include "control/detector.h"
-#include "control/roster.h"
-#include "control/shards.h"
+#include "control/nodes/detector.h"
+#include "control/nodes/roster.h"
+#include "control/shards/shards.h"
 
 namespace tercet::control {
 

@@ -1,4 +1,4 @@
-#include "control/assessor.h"
+#include "control/nodes/assessor.h"
 
 #include <algorithm>
 

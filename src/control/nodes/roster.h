@@ -8,9 +8,9 @@
 
 #include "cluster/messages.h"
 #include "cluster/role_name.h"
-#include "control/copy_pace.h"
-#include "control/meter.h"
-#include "control/node_table.h"
+#include "control/nodes/copy_pace.h"
+#include "control/nodes/meter.h"
+#include "control/placement/node_table.h"
 #include "control/state/ledger.h"
 #include "control/state/records.h"
 #include "peer/peers.h"

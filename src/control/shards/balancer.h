@@ -3,9 +3,9 @@
 #include <set>
 #include <vector>
 
-#include "control/assessor.h"
+#include "control/nodes/assessor.h"
 #include "control/placement/skew.h"
-#include "control/shards.h"
+#include "control/shards/shards.h"
 
 namespace tercet::control {
 

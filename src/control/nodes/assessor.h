@@ -2,10 +2,10 @@
 
 #include <array>
 
-#include "control/detector.h"
-#include "control/node_table.h"
+#include "control/nodes/detector.h"
+#include "control/nodes/roster.h"
 #include "control/placement/fleet.h"
-#include "control/roster.h"
+#include "control/placement/node_table.h"
 
 namespace tercet::control {
 

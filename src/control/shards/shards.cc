@@ -1,4 +1,4 @@
-#include "control/shards.h"
+#include "control/shards/shards.h"
 
 #include <algorithm>
 #include <utility>
@@ -10,49 +10,16 @@ namespace tercet::control {
 namespace {
 
 constexpr Duration kReportLife = 2 * kReportInterval + 200ms;
-// Doubles with each attempt, so that an epoch change that is merely slow gets through in the end.
-constexpr Duration kStalledAfter = 2s;
-constexpr Duration kFirstBackoff = 10ms;
-constexpr unsigned kStallDoublings = 4;
-constexpr unsigned kBackoffDoublings = 8;
 // A shard that has served this long starts afresh with its attempts.
 constexpr Duration kRecoveredAfter = 5s;
 // Keeps a turn of the loop to some milliseconds.
 constexpr size_t kReviewsPerTurn = 256;
 
-bool Says(const std::optional<Shard::Word>& word, ShardPhase phase) { return word && word->report.phase == phase; }
-
 bool CallsForNewEpoch(const std::optional<Shard::Word>& word) {
   return Says(word, ShardPhase::kOutbid) || Says(word, ShardPhase::kSealed);
 }
 
-bool IsAbout(const ShardReport& report, const Process& from, const Placement& placement) {
-  return report.epoch == placement.epoch && from == placement.owner();
-}
-
-// A new epoch's owner has yet to hear from the holders, so for a moment what was known of them stands.
-std::vector<Process> WholeHolders(const Shard& shard, const ShardReport& report, Instant now) {
-  const bool new_epoch = now - shard.changed_at < 2 * kReportInterval;
-  std::vector<Process> holders = shard.record.active->Holders();
-  std::erase_if(holders, [&](const Process& holder) {
-    const bool presumed = new_epoch && (report.deep_bytes == 0 || Contains(shard.whole, holder));
-    return !presumed && !report.files_copied && !Contains(report.whole_holders, holder.node);
-  });
-  return holders;
-}
-
 }  // namespace
-
-const ShardReport* Shard::serving() const {
-  return Says(of_active, ShardPhase::kServing) ? &of_active->report : nullptr;
-}
-
-std::string Shard::waiting_for() const {
-  const auto& word = record.proposal ? of_proposal : of_active;
-  return word ? word->report.waiting_for : "";
-}
-
-Waiver Shard::needs() const { return record.proposal && of_proposal ? of_proposal->report.needs : Waiver::kLoss; }
 
 Shards::Shards(Runtime& runtime, Ledger& ledger, Fleet& fleet, Publisher& publisher)
     : runtime_(runtime), ledger_(ledger), fleet_(fleet), publisher_(publisher), review_(runtime, [this] {
@@ -116,35 +83,9 @@ Readiness Shards::ReadinessOf(ShardId id) const {
 
 bool Shards::OnReport(const Process& from, const ShardReport& report) {
   if (report.shard >= shards_.size()) return true;
-  const Instant now = runtime_.Now();
-  Shard& shard = shards_[report.shard];
-  const ShardRecord& record = shard.record;
-  const uint64_t highest = std::max(report.highest_epoch, report.epoch.number);
-  const bool known = highest <= std::exchange(shard.highest_epoch, std::max(shard.highest_epoch, highest));
-  const bool serving = report.phase == ShardPhase::kServing;
-
-  if (record.proposal && IsAbout(report, from, record.proposal->next)) {
-    shard.of_proposal = {report, now};
-    if (!report.waiting_for.empty()) shard.alive_at = now;
-    if (report.phase != ShardPhase::kSealing) Request(report.shard);
-    return known;
-  }
-  if (!record.active || !IsAbout(report, from, *record.active)) {
-    return known && (!serving || (record.active && report.epoch.number <= record.active->epoch.number));
-  }
-
-  const bool news = !Says(shard.of_active, report.phase) || shard.of_active->report.readers != report.readers;
-  shard.of_active = {report, now};
-  if (!record.proposal && (serving || !report.waiting_for.empty())) shard.alive_at = now;
-  if (serving) {
-    shard.writes.Note(report.writes, now);
-    shard.reads.Note(report.reads, now);
-    shard.readers = record.active->backups;
-    std::erase_if(shard.readers, [&](const Process& backup) { return !Contains(report.readers, backup.node); });
-    shard.whole = WholeHolders(shard, report, now);
-  }
-  if (news) Request(report.shard);
-  return known;
+  const Shard::Heard heard = shards_[report.shard].Hear(from, report, runtime_.Now());
+  if (heard.news) Request(report.shard);
+  return heard.known;
 }
 
 bool Shards::Adopt(const KnownEpoch& known) {
@@ -180,7 +121,7 @@ void Shards::Tick() {
   for (ShardId id = 0; id < shards_.size(); ++id) {
     const Shard& shard = shards_[id];
     const bool quiet = !shard.record.proposal && shard.serving() != nullptr && !shard.needs_epoch &&
-                       shard.repaired_for == fleet_.version() && !Stalled(shard);
+                       shard.repaired_for == fleet_.version() && !shard.Stalled(runtime_.Now());
     if (!quiet) routine_.insert(routine_.end(), id);
   }
   review_.Request();
@@ -222,8 +163,8 @@ void Shards::ReviewProposal(ShardId id, Shard& shard) {
   }
   const Placement& proposed = shard.record.proposal->next;
   const bool maimed = Maimed(proposed);
-  const bool failed = shard.needs_epoch || CallsForNewEpoch(shard.of_proposal) || Stalled(shard);
-  if (!maimed && (BackingOff(shard) || (!failed && shard.repaired_for == fleet_.version()))) return;
+  const bool failed = shard.needs_epoch || CallsForNewEpoch(shard.of_proposal) || shard.Stalled(runtime_.Now());
+  if (!maimed && (shard.BackingOff(runtime_.Now()) || (!failed && shard.repaired_for == fleet_.version()))) return;
   shard.repaired_for = fleet_.version();
   std::optional<Placement> next = Repaired(id, maimed || failed);
   if (!next) return;
@@ -242,11 +183,12 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
   const std::optional<Placement>& active = shard.record.active;
   const bool maimed = !active || Maimed(*active);
   // An owner that only the leader can't hear is left in peace.
-  const bool unreported = active && Stalled(shard) && fleet_.Of(active->owner().node).presence == Presence::kUp;
+  const bool unreported =
+      active && shard.Stalled(runtime_.Now()) && fleet_.Of(active->owner().node).presence == Presence::kUp;
   if (active && fleet_.Of(active->owner().node).presence == Presence::kSilent) shard.alive_at = runtime_.Now();
   const bool failed = shard.needs_epoch || CallsForNewEpoch(shard.of_active) || unreported;
   const bool due = maimed || failed;
-  if (!maimed && BackingOff(shard)) return;
+  if (!maimed && shard.BackingOff(runtime_.Now())) return;
   // A new epoch gets to serve before it is improved on.
   const bool starting = !shard.of_active || Says(shard.of_active, ShardPhase::kOpened);
   if (!due && starting && runtime_.Now() - shard.changed_at < kReportLife) return;
@@ -273,16 +215,6 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
 
 bool Shards::Maimed(const Placement& placement) const {
   return !std::ranges::all_of(placement.members, [this](const Process& member) { return fleet_.Runs(member); });
-}
-
-bool Shards::Stalled(const Shard& shard) const {
-  const unsigned doublings = std::min(std::max(shard.attempts, 1U) - 1, kStallDoublings);
-  return runtime_.Now() - shard.alive_at > kStalledAfter * (1U << doublings);
-}
-
-bool Shards::BackingOff(const Shard& shard) const {
-  return shard.attempts > 2 &&
-         runtime_.Now() - shard.proposed_at < kFirstBackoff * (1U << std::min(shard.attempts - 2, kBackoffDoublings));
 }
 
 std::optional<Placement> Shards::Repaired(ShardId id, bool new_epoch) const {
@@ -319,7 +251,7 @@ void Shards::Propose(ShardId id, Placement next) {
                          now - shard.changed_at > kRecoveredAfter;
   // Backoff is for faults that may recur. A new process is a new hope.
   const bool new_cause = record.proposal ? Maimed(record.proposal->next) : record.active && Maimed(*record.active);
-  const bool planned = !record.proposal && shard.serving() != nullptr && !Stalled(shard);
+  const bool planned = !record.proposal && shard.serving() != nullptr && !shard.Stalled(runtime_.Now());
   shard.attempts = recovered || new_cause || planned ? 1 : shard.attempts + 1;
   shard.proposed_at = now;
   shard.needs_epoch = false;

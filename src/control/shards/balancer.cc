@@ -1,4 +1,4 @@
-#include "control/balancer.h"
+#include "control/shards/balancer.h"
 
 #include <optional>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "control/publisher.h"
+#include "control/shards/publisher.h"
 
 #include <algorithm>
 #include <utility>

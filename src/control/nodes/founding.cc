@@ -1,4 +1,4 @@
-#include "control/founding.h"
+#include "control/nodes/founding.h"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "control/roster.h"
+#include "control/nodes/roster.h"
 
 #include <fmt/core.h>
 

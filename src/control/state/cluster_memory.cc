@@ -1,4 +1,4 @@
-#include "control/cluster_memory.h"
+#include "control/state/cluster_memory.h"
 
 #include <fmt/core.h>
 

@@ -1,7 +1,6 @@
-#include "control/detector.h"
+#include "control/nodes/detector.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "cluster/messages.h"
 
@@ -13,8 +12,9 @@ constexpr Duration kSilentAfter = 2 * kReportInterval + 200ms;
 constexpr Duration kLostAfter = 2s;
 constexpr Duration kAccusationLife = kReportInterval + 200ms;
 constexpr Duration kProbeGap = 80ms;
-// When thousands are quiet, the leader is new or overloaded, and dialling them all would keep it from hearing any.
-constexpr size_t kQuietProbedPerTick = 32;
+// When thousands are out of touch, the leader is new or overloaded, and dialling them all would keep it from hearing
+// any.
+constexpr size_t kUnaccusedProbedPerTick = 32;
 // How long a suspicion must outlast proof that the accused is alive, for the link to be at fault.
 constexpr Duration kBrokenAfter = 150ms;
 // A node that has just come back has yet to be redialled.
@@ -125,12 +125,17 @@ void Detector::SetBroken(Subject& one, NodeId other, bool broken) {
 }
 
 void Detector::OnLinkBroken(NodeId node) {
-  if (Subject* subject = Find(node)) SendProbe(*subject);
+  if (Subject* subject = Find(node)) ProbeUnaccused(*subject);
+}
+
+void Detector::ProbeUnaccused(Subject& subject) {
+  if (unaccused_probed_++ < kUnaccusedProbedPerTick) SendProbe(subject);
 }
 
 void Detector::SendProbe(Subject& subject) {
   const Instant now = runtime_.Now();
   if (subject.probing || subject.lost || now - subject.probed_at < kProbeGap) return;
+  runtime_.Count("control.probed");
   subject.probing = true;
   subject.probed_at = now;
   peers_.Call(subject.process.node, Probe{}, probe_timeout_,
@@ -166,7 +171,8 @@ void Detector::Tick() {
     Judge(subject);
   }
   std::ranges::sort(quiet);
-  for (const auto& [since, id] : quiet | std::views::take(kQuietProbedPerTick)) SendProbe(subjects_.at(id));
+  for (const auto& [since, id] : quiet) ProbeUnaccused(subjects_.at(id));
+  unaccused_probed_ = 0;
 }
 
 void Detector::Judge(Subject& subject) {

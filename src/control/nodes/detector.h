@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "control/node_table.h"
+#include "control/placement/node_table.h"
 #include "peer/peers.h"
 
 namespace tercet::control {
@@ -91,6 +91,7 @@ class Detector {
   void DropStaleAccusations(Subject& accuser, bool all = false);
   void SetBroken(Subject& one, NodeId other, bool broken);
   void SendProbe(Subject& subject);
+  void ProbeUnaccused(Subject& subject);
   void Judge(Subject& subject);
   void NoteFall(Subject& subject);
   bool Accused(const Subject& subject) const;
@@ -104,6 +105,7 @@ class Detector {
   size_t reporting_ = 0;
   size_t most_reporting_ = 0;
   Instant grew_at_;
+  size_t unaccused_probed_ = 0;  // Since the last tick.
   Instant ticked_at_;
   Instant hold_until_;  // Until then, silence alone convicts nobody.
   Lifetime life_;

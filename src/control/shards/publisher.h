@@ -5,7 +5,7 @@
 #include <set>
 
 #include "cluster/map_step.h"
-#include "control/node_table.h"
+#include "control/placement/node_table.h"
 #include "peer/peers.h"
 #include "runtime/schedule.h"
 

@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
+#include "control/nodes/roster.h"
 #include "control/placement/fleet.h"
-#include "control/roster.h"
 
 namespace tercet::control {
 

@@ -1,0 +1,88 @@
+#include "control/desk.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "control/view/rulings.h"
+
+namespace tercet::control {
+namespace {
+
+// A document for 4,000 nodes is 3 MB. This keeps it for 400 ms, and for next to nothing in a small cluster.
+constexpr Duration kStatusLifePerNode = 100us;
+constexpr Duration kLongestStatusLife = 400ms;
+
+}  // namespace
+
+Desk::Desk(Runtime& runtime, const Ledger& ledger, Membership& members, Shards& shards, Function<Outlook()> look)
+    : runtime_(runtime), ledger_(ledger), members_(members), shards_(shards), look_(std::move(look)) {}
+
+const std::string& Desk::Status(Format format) {
+  Rendered& rendered = rendered_[static_cast<size_t>(format)];
+  if (runtime_.Now() >= rendered.stale_at) {
+    rendered.text = RenderStatus(look_(), format);
+    const Duration life = kStatusLifePerNode * static_cast<int64_t>(members_.roster().nodes().size());
+    rendered.stale_at = runtime_.Now() + std::min(life, kLongestStatusLife);
+  }
+  return rendered.text;
+}
+
+Result<AdminReply> Desk::OnAdmin(const AdminRequest& request) {
+  switch (request.verb) {
+    case AdminRequest::Verb::kStatus:
+      return AdminReply{.text = Status(Format::kOperatorJson)};
+    case AdminRequest::Verb::kRemove:
+      return Remove(request.name);
+    case AdminRequest::Verb::kSalvage:
+      return Salvage();
+  }
+  return Fail(Code::kInvalid, "the controller does not know this request: upgrade it");
+}
+
+Result<AdminReply> Desk::Remove(const std::string& name) {
+  const Outlook outlook = look_();
+  const Node* node = outlook.roster.FindByName(name);
+  if (node == nullptr) {
+    const auto id = outlook.roster.FindRemoved(name);
+    // After etcd has been emptied the node may only be late, and its drain already under way.
+    if (!id && !outlook.acting) return AdminReply{.text = "the controller is still hearing from the nodes"};
+    if (!id) return Fail(Code::kInvalid, fmt::format("there is no node named {}: `tercet status` lists them", name));
+    const bool stored = ledger_.Stored(NodeKey(*id));
+    return AdminReply{.finished = stored,
+                      .text = fmt::format("{} {}", name, stored ? "is removed" : "is being forgotten")};
+  }
+  const NodeId id = node->id();
+  const bool dead = outlook.detector.Of(id).health == Detector::Health::kDown;
+  if (const Result<> allowed = CheckRemoval(outlook, *node); !allowed) {
+    // A drain that has begun goes on, so it must not be reported as refused.
+    if (!node->record.draining) return Fail(allowed.error());
+    if (dead) return AdminReply{.text = allowed.error().message};
+  }
+  members_.Drain(id);
+  if (std::string progress = dead ? StillNeeded(outlook, *node) : DrainProgress(outlook, *node); !progress.empty()) {
+    return AdminReply{.text = std::move(progress)};
+  }
+  // Even a node that keeps nothing may have to say so, about an epoch that etcd has forgotten.
+  bool all_serve = outlook.acting;
+  for (ShardId shard = 0; shard < shards_.all().size(); ++shard) all_serve = all_serve && shards_.Serves(shard);
+  if (!all_serve)
+    return AdminReply{.text = fmt::format("{} stays until every shard serves: see `tercet status`", name)};
+  runtime_.Log(Severity::kInfo, fmt::format("{} is removed", name));
+  members_.Remove(id);
+  return Remove(name);
+}
+
+Result<AdminReply> Desk::Salvage() {
+  const Outlook outlook = look_();
+  if (!outlook.waiting_for.empty())
+    return Fail(Code::kInvalid, fmt::format("can't salvage yet: {}", outlook.waiting_for));
+  const std::vector<ShardId> stuck = Salvageable(outlook);
+  AdminReply reply{.finished = true, .text = DescribeLoss(outlook, stuck)};
+  if (!stuck.empty()) runtime_.Log(Severity::kWarning, reply.text);
+  for (const ShardId id : stuck) shards_.Salvage(id);
+  return reply;
+}
+
+}  // namespace tercet::control

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "control/admin_messages.h"
+#include "control/membership.h"
+#include "control/view/status.h"
+
+namespace tercet::control {
+
+// Answers operators: status, the removal of a node, and salvage.
+class Desk {
+ public:
+  Desk(Runtime& runtime, const Ledger& ledger, Membership& members, Shards& shards, Function<Outlook()> look);
+
+  Result<AdminReply> OnAdmin(const AdminRequest& request);
+  // Large clusters get a recent document again, so that watchers can't keep the leader busy.
+  const std::string& Status(Format format);
+
+ private:
+  struct Rendered {
+    std::string text;
+    Instant stale_at;
+  };
+
+  Result<AdminReply> Remove(const std::string& name);
+  Result<AdminReply> Salvage();
+
+  Runtime& runtime_;
+  const Ledger& ledger_;
+  Membership& members_;
+  Shards& shards_;
+  Function<Outlook()> look_;
+  std::array<Rendered, 3> rendered_;
+};
+
+}  // namespace tercet::control

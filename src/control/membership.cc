@@ -1,0 +1,122 @@
+#include "control/membership.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace tercet::control {
+
+Membership::Membership(Runtime& runtime, Peers& peers, Duration suspect_after, const Parts& parts,
+                       const std::vector<NodeRecord>& records)
+    : runtime_(runtime),
+      fleet_(parts.fleet),
+      publisher_(parts.publisher),
+      shards_(parts.shards),
+      roster_(runtime, peers, parts.ledger, records),
+      detector_(runtime, peers, suspect_after, [this](NodeId id) { OnChanged(id); }),
+      assessor_(runtime, roster_, detector_),
+      refresh_(runtime, [this] { RefreshChanged(); }) {
+  for (const auto& [id, node] : roster_.nodes()) OnListed(id);
+}
+
+std::optional<CheckInReply> Membership::Admit(const NodeInfo& info) {
+  const NodeId id = info.process.node;
+  const bool newcomer = roster_.Find(id) == nullptr;
+  if (auto reply = roster_.Admit(info)) return reply;
+  if (newcomer) assessor_.NoteNewcomer(info.role);
+  if (!Of(id).reported()) OnListed(id);
+  return std::nullopt;
+}
+
+void Membership::OnReport(Node& node, const CheckIn& check_in) {
+  const bool leaves = check_in.report.leaving && !node.report.leaving;
+  node.Take(check_in, runtime_.Now());
+  detector_.OnReport(node.id(), check_in.hears, check_in.report.suspects);
+  if (leaves) Refresh(node);
+}
+
+void Membership::Drain(NodeId id) {
+  roster_.Drain(id);
+  Refresh(Of(id));
+}
+
+void Membership::Remove(NodeId id) {
+  roster_.Remove(id);
+  OnDelisted(id);
+}
+
+void Membership::ExpelStrays(uint64_t cluster_id) {
+  std::vector<NodeId> strays;
+  for (const auto& [id, node] : roster_.nodes()) {
+    if (node.cluster_id != 0 && node.cluster_id != cluster_id) strays.push_back(id);
+  }
+  for (const NodeId id : strays) {
+    roster_.Expel(id);
+    OnDelisted(id);
+  }
+}
+
+void Membership::Tick() {
+  detector_.Tick();
+  assessor_.Tick();
+  for (const auto& [id, node] : roster_.nodes()) Refresh(node);
+}
+
+void Membership::OnChanged(NodeId id) {
+  changed_.insert(id);
+  refresh_.Request();
+}
+
+void Membership::ListAbsent(const NodeInfo& info) {
+  if (info.role <= Role::kBackup && roster_.AddAbsent(info)) OnListed(info.process.node);
+}
+
+void Membership::ListAbsentees(const Placement& placement) {
+  for (const Process& process : Everyone(placement)) {
+    const Role holder = placement.HasBackup(process) ? Role::kBackup : Role::kMerge;
+    const Role role = placement.HasHolder(process) ? holder : Role::kWrite;
+    if (roster_.AddPlaceholder(process, role)) OnListed(process.node);
+  }
+}
+
+void Membership::OnListed(NodeId id) {
+  detector_.Track(roster_.Find(id)->info().process);
+  OnChanged(id);
+}
+
+void Membership::OnDelisted(NodeId id) {
+  detector_.Forget(id);
+  assessor_.Forget(id);
+  fleet_.Forget(id);
+  publisher_.RemoveNode(id);
+  shards_.OnNodeChanged(id);
+}
+
+void Membership::RefreshChanged() {
+  for (const NodeId id : std::exchange(changed_, {})) {
+    if (const Node* node = roster_.Find(id)) {
+      Refresh(*node);
+      publisher_.SetNode(InfoOf(*node));
+    }
+  }
+}
+
+void Membership::Refresh(const Node& node) {
+  const Condition condition = assessor_.Assess(node);
+  const bool was_alive = fleet_.Of(node.id()).alive();
+  if (!fleet_.SetCondition(condition)) return;
+  if (publisher_.started() && was_alive != fleet_.Of(node.id()).alive()) {
+    runtime_.Log(was_alive ? Severity::kWarning : Severity::kInfo,
+                 fmt::format("{} is {}", node.info().name, was_alive ? "down" : "up"));
+  }
+  publisher_.SetNode(InfoOf(node));
+  shards_.OnNodeChanged(node.id());
+}
+
+NodeInfo Membership::InfoOf(const Node& node) const {
+  NodeInfo info = node.info();
+  info.up = detector_.Of(node.id()).health != Detector::Health::kDown && !node.record.placeholder;
+  return info;
+}
+
+}  // namespace tercet::control

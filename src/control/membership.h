@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "control/nodes/assessor.h"
+#include "control/shards/shards.h"
+
+namespace tercet::control {
+
+// The nodes of the cluster. Whatever it learns of one, it passes on to the fleet, the map and the node's shards.
+class Membership {
+ public:
+  struct Parts {
+    Ledger& ledger;
+    Fleet& fleet;
+    Publisher& publisher;
+    Shards& shards;
+  };
+
+  Membership(Runtime& runtime, Peers& peers, Duration suspect_after, const Parts& parts,
+             const std::vector<NodeRecord>& records);
+
+  const Roster& roster() const { return roster_; }
+  const Detector& detector() const { return detector_; }
+  Assessor& assessor() { return assessor_; }
+  // Requires: the node is listed.
+  Node& Of(NodeId id) { return *roster_.Find(id); }
+  // Its entry in the map.
+  NodeInfo InfoOf(const Node& node) const;
+
+  // As Roster::Admit.
+  std::optional<CheckInReply> Admit(const NodeInfo& info);
+  void OnReport(Node& node, const CheckIn& check_in);
+  void OnLinkBroken(NodeId node) { detector_.OnLinkBroken(node); }
+  // These list nodes that only others have spoken of.
+  void ListAbsent(const NodeInfo& info);
+  void ListAbsentees(const Placement& placement);
+
+  void Drain(NodeId id);
+  void Remove(NodeId id);
+  // Drops the nodes that carry the id of another cluster.
+  void ExpelStrays(uint64_t cluster_id);
+
+  // To be called about ten times a second.
+  void Tick();
+  // Passes on now what would otherwise wait for the end of this turn of the loop.
+  void RefreshChanged();
+
+ private:
+  void OnChanged(NodeId id);
+  void OnListed(NodeId id);
+  void OnDelisted(NodeId id);
+  void Refresh(const Node& node);
+
+  Runtime& runtime_;
+  Fleet& fleet_;
+  Publisher& publisher_;
+  Shards& shards_;
+  Roster roster_;
+  Detector detector_;
+  Assessor assessor_;
+  std::set<NodeId> changed_;
+  Deferred refresh_;
+};
+
+}  // namespace tercet::control

@@ -1,0 +1,81 @@
+#include "control/shards/shard.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/messages.h"
+
+namespace tercet::control {
+namespace {
+
+// Doubles with each attempt, so that an epoch change that is merely slow gets through in the end.
+constexpr Duration kStalledAfter = 2s;
+constexpr Duration kFirstBackoff = 10ms;
+constexpr unsigned kStallDoublings = 4;
+constexpr unsigned kBackoffDoublings = 8;
+
+bool IsAbout(const ShardReport& report, const Process& from, const Placement& placement) {
+  return report.epoch == placement.epoch && from == placement.owner();
+}
+
+// A new epoch's owner has yet to hear from the holders, so for a moment what was known of them stands.
+std::vector<Process> WholeHolders(const Shard& shard, const ShardReport& report, Instant now) {
+  const bool new_epoch = now - shard.changed_at < 2 * kReportInterval;
+  std::vector<Process> holders = shard.record.active->Holders();
+  std::erase_if(holders, [&](const Process& holder) {
+    const bool presumed = new_epoch && (report.deep_bytes == 0 || Contains(shard.whole, holder));
+    return !presumed && !report.files_copied && !Contains(report.whole_holders, holder.node);
+  });
+  return holders;
+}
+
+}  // namespace
+
+const ShardReport* Shard::serving() const {
+  return Says(of_active, ShardPhase::kServing) ? &of_active->report : nullptr;
+}
+
+std::string Shard::waiting_for() const {
+  const auto& word = record.proposal ? of_proposal : of_active;
+  return word ? word->report.waiting_for : "";
+}
+
+Waiver Shard::needs() const { return record.proposal && of_proposal ? of_proposal->report.needs : Waiver::kLoss; }
+
+bool Shard::Stalled(Instant now) const {
+  const unsigned doublings = std::min(std::max(attempts, 1U) - 1, kStallDoublings);
+  return now - alive_at > kStalledAfter * (1U << doublings);
+}
+
+bool Shard::BackingOff(Instant now) const {
+  return attempts > 2 && now - proposed_at < kFirstBackoff * (1U << std::min(attempts - 2, kBackoffDoublings));
+}
+
+Shard::Heard Shard::Hear(const Process& from, const ShardReport& report, Instant now) {
+  const uint64_t highest = std::max(report.highest_epoch, report.epoch.number);
+  const bool known = highest <= std::exchange(highest_epoch, std::max(highest_epoch, highest));
+  const bool serves = report.phase == ShardPhase::kServing;
+
+  if (record.proposal && IsAbout(report, from, record.proposal->next)) {
+    of_proposal = {report, now};
+    if (!report.waiting_for.empty()) alive_at = now;
+    return {known, report.phase != ShardPhase::kSealing};
+  }
+  if (!record.active || !IsAbout(report, from, *record.active)) {
+    return {.known = known && (!serves || (record.active && report.epoch.number <= record.active->epoch.number))};
+  }
+
+  const bool news = !Says(of_active, report.phase) || of_active->report.readers != report.readers;
+  of_active = {report, now};
+  if (!record.proposal && (serves || !report.waiting_for.empty())) alive_at = now;
+  if (serves) {
+    writes.Note(report.writes, now);
+    reads.Note(report.reads, now);
+    readers = record.active->backups;
+    std::erase_if(readers, [&](const Process& backup) { return !Contains(report.readers, backup.node); });
+    whole = WholeHolders(*this, report, now);
+  }
+  return {known, news};
+}
+
+}  // namespace tercet::control
