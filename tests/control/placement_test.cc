@@ -1,3 +1,4 @@
+#include <cmath>
 #include <random>
 
 #include "control/planning.h"
@@ -71,13 +72,16 @@ TEST_F(Planning, OneGiantShardEndsUpAlone) {
   EXPECT_EQ(Settle(weights), 0);
 }
 
-TEST_F(Planning, AnyConditionsGiveLawfulPlacementsThatComeToRest) {
-  for (unsigned seed = 0; seed < 1500 && !HasFailure(); ++seed) {
+class AnyConditions : public Planning {
+ protected:
+  // `scale` multiplies the shards, and the most nodes and machines.
+  void Try(unsigned seed, size_t scale) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
-    Reset(8, random() % 4);
-    const unsigned machines = 2 + random() % 7;
-    for (unsigned count = 3 + random() % 9; count > 0; --count) Add(all_roles[random() % 3], random() % machines);
+    Reset(8 * scale, random() % 4);
+    const unsigned machines = 2 + random() % (7 * scale);
+    for (unsigned count = 3 + random() % (9 * scale); count > 0; --count)
+      Add(all_roles[random() % 3], random() % machines);
     LayOut(*fleet);
     for (int step = 0; step < 12; ++step) {
       const NodeId node = nodes[random() % nodes.size()];
@@ -94,8 +98,10 @@ TEST_F(Planning, AnyConditionsGiveLawfulPlacementsThatComeToRest) {
           }
         });
       }
-      Settle();
-      for (ShardId shard = 0; shard < 8; ++shard) {
+      std::vector<double> weights(step % 4 == 3 ? fleet->shard_count() : 0);
+      for (double& weight : weights) weight = std::exp2(random() % 5) / 6;
+      Settle(weights);
+      for (ShardId shard = 0; shard < fleet->shard_count(); ++shard) {
         if (const auto placement = Repair(*fleet, shard)) ExpectLawful(*placement);
       }
     }
@@ -105,6 +111,14 @@ TEST_F(Planning, AnyConditionsGiveLawfulPlacementsThatComeToRest) {
     Settle();
     EXPECT_EQ(Repair(*fleet, 0).has_value(), WhyUnplaceable(*fleet).empty());
   }
+};
+
+TEST_F(AnyConditions, GiveLawfulPlacementsThatComeToRest) {
+  for (unsigned seed = 0; seed < 1500 && !HasFailure(); ++seed) Try(seed, 1);
+}
+
+TEST_F(AnyConditions, ComeToRestAlsoWhereShardsAreGathered) {
+  for (unsigned seed = 1200; seed < 1300 && !HasFailure(); ++seed) Try(seed, 8);
 }
 
 }  // namespace

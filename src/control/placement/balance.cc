@@ -41,7 +41,7 @@ void SplitStandbys(Round& round) {
     if (!round.Ready(shard, Duty::kMember)) continue;
     const Worker& owner = round.OwnerOf(shard);
     const Worker& standby = fleet.Of(round.PlacementOf(shard).members[1].node);
-    if (owner.BackedBy(standby.id()) > owner.standby_limit()) {
+    if (standby.role == Role::kWrite && owner.BackedBy(standby.id()) > owner.standby_limit()) {
       PassOn(round, shard, Duty::kMember, standby, [](const Worker&) { return true; });
     }
   }

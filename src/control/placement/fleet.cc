@@ -15,7 +15,7 @@ uint32_t CountOf(const Worker::Tally& counts, NodeId node) {
 
 }  // namespace
 
-uint32_t Worker::TiesTo(NodeId other) const { return CountOf(ties, other); }
+uint32_t Worker::TiesTo(NodeId other, Duty duty) const { return CountOf(ties(duty), other); }
 uint32_t Worker::BackedBy(NodeId standby) const { return CountOf(standbys, standby); }
 
 bool Fleet::SetCondition(const Condition& condition) {
@@ -56,9 +56,9 @@ void Fleet::Count(ShardId shard, const Placement& placement, bool add) {
   const auto tally = [add](Worker::Tally& counts, NodeId node) {
     if ((add ? ++counts[node] : --counts[node]) == 0) counts.erase(node);
   };
-  const auto tie = [&](const Process& one, const Process& other) {
-    tally(workers_[one.node].ties, other.node);
-    tally(workers_[other.node].ties, one.node);
+  const auto tie = [&](const Process& one, const Process& other, Worker::Tally Worker::*ties = &Worker::file_ties) {
+    tally(workers_[one.node].*ties, other.node);
+    tally(workers_[other.node].*ties, one.node);
   };
   const auto list = [&](const Process& process, Duty duty) {
     std::set<ShardId>& shards = workers_[process.node].duties[static_cast<size_t>(duty)];
@@ -73,7 +73,7 @@ void Fleet::Count(ShardId shard, const Placement& placement, bool add) {
   for (const Process& member : std::span(placement.members).subspan(1)) {
     list(member, Duty::kMember);
     if (placement.HasBackup(member)) continue;
-    tie(owner, member);
+    tie(owner, member, &Worker::log_ties);
     tally(workers_[owner.node].standbys, member.node);
   }
   for (const Process& merger : placement.mergers) {

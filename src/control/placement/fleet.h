@@ -48,7 +48,9 @@ struct Worker : Condition {
   using Tally = boost::container::flat_map<NodeId, uint32_t>;
 
   std::array<std::set<ShardId>, 4> duties;
-  Tally ties;      // Its peers, with the shards that it has in common with each.
+  // Its peers, with the shards that it has in common with each: where one of the two holds the files, and otherwise.
+  Tally file_ties;
+  Tally log_ties;
   Tally standbys;  // Of the shards that it owns.
 
   NodeId id() const { return process.node; }
@@ -59,7 +61,9 @@ struct Worker : Condition {
   // Fit to be given shards that could stay where they are.
   bool sound() const { return available() && !shaky && !refusing_hand_offs && unreachable.empty(); }
   bool Reaches(NodeId other) const { return !Contains(unreachable, other); }
-  uint32_t TiesTo(NodeId other) const;
+  // The ties that go with a duty. An owner's standbys are left out, since they are chosen to suit it.
+  const Tally& ties(Duty duty) const { return duty == Duty::kMember ? log_ties : file_ties; }
+  uint32_t TiesTo(NodeId other, Duty duty) const;
   uint32_t BackedBy(NodeId standby) const;
   // The most of its shards that should have one standby. With two, each takes over half when it fails.
   size_t standby_limit() const { return (shards(Duty::kOwner).size() + 1) / 2; }

@@ -7,8 +7,6 @@
 #include <ranges>
 #include <utility>
 
-#include "control/placement/ties.h"
-
 namespace tercet::control {
 namespace {
 
@@ -101,7 +99,7 @@ bool Leveller::Relieve(Node& from) {
 std::vector<Leveller::Node*> Leveller::Near(ShardId shard) {
   std::vector<Node*> near;
   for (const NodeId partner : PartnersOf(round_.PlacementOf(shard), duty_)) {
-    for (const auto& [peer, shards] : round_.fleet().Of(partner).ties) {
+    for (const auto& [peer, shards] : round_.fleet().Of(partner).ties(duty_)) {
       const auto found = nodes_.find(peer);
       if (found != nodes_.end() && found->second.takes && !Contains(near, &found->second))
         near.push_back(&found->second);
@@ -117,9 +115,8 @@ Leveller::Harm Leveller::HarmOf(const Option& option) const {
   return has_files ? Harm::kBringsBackFiles : Harm::kKeepsBands;
 }
 
-double Leveller::TieChange(const Option& option) const {
-  const Partners partners = PartnersOf(round_.PlacementOf(option.shard), duty_);
-  return TieCost(*option.to->worker, partners) - TieCost(*option.from->worker, partners, 1);
+double Leveller::TieChange(const Partners& partners, const Worker& from, const Worker& to) const {
+  return TieCost(to, duty_, partners) - TieCost(from, duty_, partners, 1);
 }
 
 double Leveller::Cost(const Option& option) const {
@@ -127,7 +124,8 @@ double Leveller::Cost(const Option& option) const {
   const Placement& placement = round_.PlacementOf(shard);
   const Process& taker = to->worker->process;
   const double gap = from->load / from->share - to->load / to->share;
-  double cost = TieChange(option) - gap * (few() ? kGapAmongFew : kGap);
+  double cost =
+      TieChange(PartnersOf(placement, duty_), *from->worker, *to->worker) - gap * (few() ? kGapAmongFew : kGap);
   const auto& taken = to->worker->shards(duty_);
   if (taken.contains(shard - 1) || taken.contains(shard + 1)) cost -= kAdjacent;
   if (duty_ == Duty::kOwner && placement.HasMember(taker)) cost -= kHasTheLog;
@@ -181,22 +179,51 @@ bool Leveller::MayGather(const Option& option) const {
   return harm != Harm::kLeavesBand && (duty_ == Duty::kMember || to->load + Weight(shard) <= from->load);
 }
 
+// The shard that the taker could give in return, so that both nodes together have looser ties.
+std::optional<Leveller::Option> Leveller::FindTrade(const Option& option) const {
+  if (HoldsFiles(duty_) || !weights_.empty() || !option.from->takes) return std::nullopt;
+  const Partners given = PartnersOf(round_.PlacementOf(option.shard), duty_);
+  const auto without = [](Partners partners, const Partners& others) {
+    const auto shared = [&](NodeId node) { return std::ranges::find(others, node) != others.end(); };
+    partners.erase(std::remove_if(partners.begin(), partners.end(), shared), partners.end());
+    return partners;
+  };
+  const Worker& from = *option.from->worker;
+  const Worker& to = *option.to->worker;
+  for (const ShardId shard : to.shards(duty_)) {
+    const Option back{shard, option.to, option.from};
+    const Partners taken = PartnersOf(round_.PlacementOf(shard), duty_);
+    const double change = TieChange(without(given, taken), from, to) + TieChange(without(taken, given), to, from);
+    if (change < -kRoundingError && round_.Allows(MoveOf(back)) && round_.Plan(MoveOf(back))) return back;
+  }
+  return std::nullopt;
+}
+
 void Leveller::Gather() {
   if (few()) return;
   for (auto& [id, from] : nodes_) {
     for (const ShardId shard : std::set(from.worker->shards(duty_))) {
-      if (round_.full()) return;
-      if (from.load - Weight(shard) < from.band.low || !round_.Ready(shard, duty_)) continue;
-      std::optional<Option> best;
-      double least = -kRoundingError;
-      for (Node* to : Near(shard)) {
-        const Option option{shard, &from, to};
-        if (!MayGather(option) || TieChange(option) >= least || !round_.Allows(MoveOf(option))) continue;
-        least = TieChange(option);
-        best = option;
-      }
-      if (best && !round_.Holds(MoveOf(*best))) Make(*best);
+      if (!round_.full() && round_.Ready(shard, duty_)) Gather(shard, from);
     }
+  }
+}
+
+void Leveller::Gather(ShardId shard, Node& from) {
+  const Partners partners = PartnersOf(round_.PlacementOf(shard), duty_);
+  std::vector<std::pair<double, Node*>> takers;
+  for (Node* to : Near(shard)) {
+    const double change = TieChange(partners, *from.worker, *to->worker);
+    if (change < -kRoundingError && round_.Allows(MoveOf({shard, &from, to}))) takers.emplace_back(change, to);
+  }
+  std::ranges::stable_sort(takers, {}, &std::pair<double, Node*>::first);
+  for (const auto& [change, to] : takers) {
+    const Option option{shard, &from, to};
+    const bool alone = MayGather(option);
+    const std::optional<Option> trade = alone ? std::nullopt : FindTrade(option);
+    if (!alone && !trade) continue;
+    if (round_.Holds(MoveOf(option)) || (trade && round_.Holds(MoveOf(*trade)))) return;
+    if (Make(option) && trade) Make(*trade);
+    return;
   }
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "control/placement/band.h"
 #include "control/placement/round.h"
+#include "control/placement/ties.h"
 
 namespace tercet::control {
 
@@ -18,7 +20,7 @@ class Leveller {
 
   // Returns false if a move that is needed has had to wait.
   bool Level();
-  // Moves shards to nodes that have their like already, where that costs no evenness.
+  // Moves or trades shards to nodes that have their like already, where that costs no evenness.
   void Gather();
 
  private:
@@ -46,11 +48,13 @@ class Leveller {
   std::vector<Node*> Near(ShardId shard);
   bool Unready(const Node& node) const;
   Harm HarmOf(const Option& option) const;
-  double TieChange(const Option& option) const;
+  double TieChange(const Partners& partners, const Worker& from, const Worker& to) const;
   double Cost(const Option& option) const;
   bool MakeBest(const std::vector<Option>& options);
   bool Make(const Option& option);
+  void Gather(ShardId shard, Node& from);
   bool MayGather(const Option& option) const;
+  std::optional<Option> FindTrade(const Option& option) const;
 
   Round& round_;
   Duty duty_;

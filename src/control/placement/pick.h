@@ -45,7 +45,8 @@ const Worker* Pick(const Fleet& fleet, const Vacancy& vacancy, Judge judge) {
     const bool has_files = HoldsFiles(vacancy.duty) && fleet.OnceHeld(vacancy.shard, node.id());
     const bool overused = standby && owner.BackedBy(node.id()) >= owner.standby_limit();
     const bool full = static_cast<double>(load) >= room;
-    const std::tuple rank(*penalty, trouble, !has_files, overused, full, full ? 0 : TieCost(node, partners), load);
+    const std::tuple rank(*penalty, trouble, !has_files, overused, full,
+                          full ? 0 : TieCost(node, vacancy.duty, partners), load);
     if (best == nullptr || rank < best_rank) {
       best = &node;
       best_rank = rank;

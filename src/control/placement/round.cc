@@ -1,7 +1,6 @@
 #include "control/placement/round.h"
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
 #include "control/placement/staffing.h"
@@ -68,7 +67,7 @@ bool Round::HasIntake(const Worker& node, Duty duty) const {
   return arriving < (duty == Duty::kBackup ? kBackupIntake : kOtherIntake);
 }
 
-bool Round::Make(const Move& move) {
+std::optional<Placement> Round::Plan(const Move& move) const {
   const Process& to = move.to->process;
   Placement wanted = PlacementOf(move.shard);
   if (move.duty == Duty::kOwner) {
@@ -79,11 +78,17 @@ bool Round::Make(const Move& move) {
   }
   const Worker& owner = fleet_.Of(wanted.owner().node);
   std::optional<Placement> next = Staff(fleet_, move.shard, wanted, owner);
-  if (!next || owner.presence != Presence::kUp || !Contains(Places(*next, move.duty), to)) return false;
+  if (!next || owner.presence != Presence::kUp || !Contains(Places(*next, move.duty), to)) return std::nullopt;
   if (next->members.size() < PlacementOf(move.shard).members.size() || next->Holders() != wanted.Holders())
-    return false;
+    return std::nullopt;
   const auto stray = [&](const Process& member) { return !wanted.HasFollower(member); };
-  if (move.duty == Duty::kMember && std::ranges::any_of(next->members, stray)) return false;
+  if (move.duty == Duty::kMember && std::ranges::any_of(next->members, stray)) return std::nullopt;
+  return next;
+}
+
+bool Round::Make(const Move& move) {
+  const std::optional<Placement> next = Plan(move);
+  if (!next) return false;
   fleet_.Assign(move.shard, *next);
   readiness_[move.shard] = Readiness::kChanging;
   moved_.push_back(move.shard);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "control/placement/fleet.h"
@@ -50,7 +51,9 @@ class Round {
   bool Holds(const Move& move) const;
   // Whether the node has room for one more shard that must catch up.
   bool HasIntake(const Worker& node, Duty duty) const;
-  // Returns false, and changes nothing, if Repair would undo the move or it would drag another node along.
+  // The shard's placement after the move. Empty if Repair would undo it, or it would drag another node along.
+  std::optional<Placement> Plan(const Move& move) const;
+  // Returns false, and changes nothing, if there is no such plan.
   bool Make(const Move& move);
 
  private:

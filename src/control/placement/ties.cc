@@ -13,9 +13,9 @@ Partners PartnersOf(const Placement& placement, Duty duty) {
   return partners;
 }
 
-double TieCost(const Worker& node, const Partners& partners, uint32_t own) {
+double TieCost(const Worker& node, Duty duty, const Partners& partners, uint32_t own) {
   double cost = 0;
-  for (const NodeId partner : partners) cost += 1.0 / (node.TiesTo(partner) + 1 - own);
+  for (const NodeId partner : partners) cost += 1.0 / (node.TiesTo(partner, duty) + 1 - own);
   return cost;
 }
 
