@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kFullDiskRetry = 100ms;
 constexpr size_t kLeastFreeSegments = 4;
-// A disk that discards what is removed holds up every sync meanwhile. And the log may soon want the files again.
+// A disk that discards what is removed holds up every sync meanwhile.
 constexpr uint64_t kRemovedBytesPerSecond = 64 * kMiB;
 // One shard's records are a small part of a segment, and the kernel's read-ahead would put all the rest before syncs.
 constexpr ptrdiff_t kReadsInFlight = 4;
@@ -232,7 +232,8 @@ void Wal::Free(const std::vector<SegmentId>& segments) {
 }
 
 void Wal::RemoveSurplus() {
-  const size_t wanted = kLeastFreeSegments + segments_.size() / 4;
+  // Shards that began together hand over together, and the log then shrinks to a third and grows again.
+  const size_t wanted = kLeastFreeSegments + 2 * segments_.size();
   for (uint64_t bytes = 0; free_.size() > wanted && bytes < kRemovedBytesPerSecond; bytes += segment_bytes_) {
     Remove(free_.front());
     free_.pop_front();
