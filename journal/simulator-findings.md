@@ -5,6 +5,9 @@ Bugs in the product that simulated runs exposed. A seed replays only on its own 
 At 8052c6f, seeds 100,001 to 200,000 had no loss and no wrong answer. One did not recover, and is listed below. With its
 fix and packed batches, seeds 300,001 to 312,000 had no failure.
 
+Faults were then added for what those seeds could not reach: twins, new addresses, stalled pools, ambushes on the steps of a
+move, shared machines, faults longer than the controller's graces, and the three cases that had been documented as limits.
+
 ## Losses
 
 | Seen as | Cause | Fix | Script |
@@ -38,6 +41,20 @@ still created. The old nodes then stop, with their data intact.
 | A shard that only a salvage could free (only with `--faults` narrowed to removals, lost disks and etcd) | Deduced from the log: etcd forgot a proposal, and its owner, which kept nothing, was removed. With another member dead, too few were left to fence it | The last fix was too narrow: no removal ends before every shard serves | `Removal.ANodeThatKeepsNothingStaysWhileAShardMayNeedItsAnswer` |
 | No backup listed (1 of the next 100,000 seeds) | etcd was emptied during a drain, so the operator was told that there was no such node; then an older etcd brought the drain back | A controller that is still hearing from the nodes asks the operator to wait | None |
 | No backup listed | A drain had begun, its node crashed, and the repeated request was refused. The node went on draining | A drain that has begun reports the obstacle as progress | `Removal.ADrainThatHasBegunIsNeverReportedAsRefused` |
+
+## A rolling restart that lost requests
+
+It failed in 2 of about 115 runs on a busy machine, and two fixes had rested on guesses. Making the machine busy on purpose, and
+logging why each connection ended, gave three separate causes.
+
+| Provoked by | Seen as | Cause | Fix | Test |
+|---|---|---|---|---|
+| Every sync stalled for 400 ms in each 1.3 s | 6 of 8 runs lost requests after 450 to 480 ms of silence | A former owner can answer its last writes only once its successor's records are synced. The bench gave it up by a timer, and no length of timer is right | The bench gives up only a node that leaves a `PING` unanswered | `test_hand_over.py` |
+| Five clusters on one core; in the simulator, stalls of up to 250 ms | The node closed a connection with 100 requests on it; 2 of 60 simulated restarts | A leaving node exited 500 ms after its last vote, though clients were still sending | It stays until they have been quiet for that long | `Leaving.*`, `RollingRestart.*` |
+| Either | A restarted backup had copied 0.2 to 0.9 MB | The test was wrong: those were files made while it was away | It demands that no file be fetched twice, and that no other node copy any | `test_restart.py` |
+
+With these, 24 of 24 runs passed: 20 with stalls of 400 or 700 ms, 2 on one core, and 2 plain. The one `-CLUSTERDOWN` was never seen
+again, so its cause is still a guess.
 
 ## Removing a node that will never answer
 

@@ -39,6 +39,8 @@ Shape Shape::Random(sim::Random& random) {
     // The log and the files each need two machines.
     ++shape.writes;
     shape.merges = 2;
+  } else if (random.OneIn(4)) {
+    shape.nodes_per_machine = 2;
   }
   Settings& settings = shape.settings;
   settings.memtable_bytes = random.OneOf<uint64_t>({32, 64, 256}) * kKiB;
@@ -57,12 +59,13 @@ Shape Shape::Random(sim::Random& random) {
 
 std::string Shape::ToString() const {
   return fmt::format(
-      "{} shards, {} write, {} merge, {} backup ({} copies), {} control; KiB: memtable {}, cache {}, top {}, debt {}, "
+      "{} shards, {} write, {} merge, {} backup ({} copies), {} control, {} on a machine; KiB: memtable {}, cache {}, "
+      "top {}, debt {}, "
       "segment {}, copies {}/s, merges {}/s; large values from {}, hand-off after {} s",
-      shards, writes, merges, backups, settings.backup_copies, controllers, settings.memtable_bytes / kKiB,
-      settings.cache_bytes / kKiB, settings.top_bytes / kKiB, settings.debt_limit_bytes / kKiB,
-      settings.log_segment_bytes / kKiB, settings.copy_bytes_per_second / kKiB, settings.merge_bytes_per_second / kKiB,
-      settings.large_value_bytes, Seconds(settings.hand_off_after));
+      shards, writes, merges, backups, settings.backup_copies, controllers, nodes_per_machine,
+      settings.memtable_bytes / kKiB, settings.cache_bytes / kKiB, settings.top_bytes / kKiB,
+      settings.debt_limit_bytes / kKiB, settings.log_segment_bytes / kKiB, settings.copy_bytes_per_second / kKiB,
+      settings.merge_bytes_per_second / kKiB, settings.large_value_bytes, Seconds(settings.hand_off_after));
 }
 
 Cluster::Cluster(uint64_t seed, const Shape& shape) : shape_(shape), world_(seed), etcd_(world_) {

@@ -55,7 +55,13 @@ std::span<const Nemesis::Fault> Nemesis::Faults() {
 
 // Whether the log and the files would still have two machines each.
 bool Nemesis::CanSpare(const std::string& node) const {
-  const auto left = [&](Role role) { return cluster_.Nodes(role).size() - (RoleOf(cluster_, node) == role ? 1 : 0); };
+  const auto left = [&](Role role) {
+    std::set<std::string> machines;
+    for (const std::string& name : cluster_.Nodes(role)) {
+      if (name != node) machines.insert(cluster_.MachineOf(name));
+    }
+    return machines.size();
+  };
   return left(Role::kWrite) > 0 && left(Role::kMerge) > 0 && left(Role::kWrite) + left(Role::kBackup) > 1 &&
          left(Role::kMerge) + left(Role::kBackup) > 1;
 }
@@ -222,9 +228,12 @@ std::string Nemesis::FailDisk() {
 std::string Nemesis::WipeDisk() {
   std::string node = TakeLoss(true);
   if (node.empty()) return node;
-  cluster_.host(node).CutPower();
-  cluster_.host(node).drive().Wipe();
-  return node;
+  for (const std::string& name : cluster_.Nodes()) {
+    if (cluster_.MachineOf(name) != cluster_.MachineOf(node)) continue;
+    cluster_.host(name).CutPower();
+    cluster_.host(name).drive().Wipe();
+  }
+  return "the machine of " + node;
 }
 
 // Takes images of all disks the first time, and puts one back the next.
