@@ -14,7 +14,7 @@ struct Settings {
   uint64_t debt_limit_bytes = 8 * kGiB;
   uint64_t large_value_bytes = 1 * kKiB;  // Values from this size up are compressed alone and kept in value files.
   uint64_t log_segment_bytes = 64 * kMiB;
-  uint64_t copy_bytes_per_second = 1 * kGiB;  // Cap on copying old files, at each end.
+  uint64_t copy_bytes_per_second = 2 * kGiB;  // Cap on copying old files, at each end.
   uint64_t merge_bytes_per_second = 0;        // Cap on heavy merges; 0 is none.
   uint64_t merge_threads = 2;
   uint64_t backup_copies = 2;  // Read by controllers.

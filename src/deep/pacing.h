@@ -75,7 +75,7 @@ class CopyRate {
   }
 
  private:
-  static constexpr double kLeastShare = 1.0 / 16;  // A floor, so that a copy always finishes.
+  static constexpr double kLeastShare = 1.0 / 32;  // A floor, so that a copy always finishes.
   static constexpr uint64_t kLeastRate = 16 * kKiB;
 
   uint64_t cap_;
