@@ -38,7 +38,11 @@ Fetcher::Fetcher(Peers& peers, LogStore& store) : peers_(peers), store_(store) {
 void Fetcher::Fetch(ShardId shard, const Extent& wanted, const std::vector<NodeId>& sources, Purpose purpose,
                     Done done) {
   auto job = std::make_unique<Job>(Job{{shard, wanted}, {sources.begin(), sources.end()}, purpose, std::move(done)});
-  queues_[purpose].waiting.push_back(std::move(job));
+  auto& waiting = queues_[purpose].waiting;
+  // A replay chases a growing log. On a slow disk a few at a time still catch up, where all together never would.
+  const auto before = std::ranges::find_if(
+      waiting, [&](const auto& other) { return purpose == Purpose::kReplay && other->request.shard > shard; });
+  waiting.insert(before, std::move(job));
   StartWaiting(purpose);
 }
 

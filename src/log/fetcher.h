@@ -14,7 +14,7 @@ class Fetcher {
  public:
   enum class Purpose : uint8_t {
     kTail,      // A commit or an epoch change waits for it.
-    kReplay,    // A few at a time.
+    kReplay,    // A few at a time, lowest shards first.
     kBackfill,  // Fewer still: they compete with live records for the log's disk.
   };
 

@@ -98,5 +98,26 @@ TEST_F(LogPacing, SpareSegmentsAreNotAllRemovedAtOnce) {
   EXPECT_LT(drive.Files().size(), 10U);
 }
 
+TEST(Fetcher, ReplaysOfLowShardsGoFirstAndEachHoldsItsPlace) {
+  sim::World world(1);
+  Runtime& runtime = world.AddHost("a").Boot();
+  Peers peers(runtime, {Process{NodeIdOf("a"), Incarnation{1}, MachineIdOf("a")}, "secret"});
+  LogStore store(runtime, Settings{}, [](ShardId, bool) {});
+  Fetcher fetcher(peers, store);
+  std::vector<ShardId> served;
+  std::deque<Fetcher::Place> places;
+  for (const ShardId shard : {9, 8, 7, 6, 4, 5}) {
+    fetcher.Fetch(shard, {}, {}, Fetcher::Purpose::kReplay, [&, shard](const auto&, Fetcher::Place place) {
+      served.push_back(shard);
+      places.push_back(std::move(place));
+    });
+  }
+  world.RunFor(1s);
+  EXPECT_EQ(served, (std::vector<ShardId>{9, 8, 7}));
+  places.clear();
+  world.RunFor(1s);
+  EXPECT_EQ(served, (std::vector<ShardId>{9, 8, 7, 4, 5, 6}));
+}
+
 }  // namespace
 }  // namespace tercet
