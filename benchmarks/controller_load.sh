@@ -30,6 +30,7 @@ trap clean_up EXIT
 now_ms() { echo $((${EPOCHREALTIME/[.,]/} / 1000)); }
 metric() { curl --silent "http://$1/metrics" | awk -v name="$2" '$1 == name { print $2 + 0 }'; }
 cpu_ms() { awk '{ sum += $1 } END { printf "%d", sum / 1e6 }' "/proc/$1"/task/*/schedstat; }
+wake_ups() { awk '$1 == "voluntary_ctxt_switches:" { print $2 }' "/proc/$1/status"; }
 revision() { metric "${hosts[0]}:$((port - 2))" etcd_debugging_mvcc_current_revision; }
 # Prints the leader's host once it says that every shard serves.
 await_serving() {
@@ -56,15 +57,15 @@ serve_ms=$(($(now_ms) - began))
 
 sleep 5
 pid=$(<"$dir/$leader/control/pid")
-cpu_before=$(cpu_ms "$pid") revision_before=$(revision)
+cpu_before=$(cpu_ms "$pid") wake_ups_before=$(wake_ups "$pid") revision_before=$(revision)
 sleep $measured_seconds
 percent=$((($(cpu_ms "$pid") - cpu_before) / measured_seconds / 10)) etcd_writes=$(($(revision) - revision_before))
-
+wake_ups=$((($(wake_ups "$pid") - wake_ups_before) / measured_seconds))
 status_ms=$(curl --silent --output /dev/null --write-out '%{time_starttransfer}' "http://$leader:$((port - 1))/status.json" |
   awk '{ printf "%d", $1 * 1000 }')
 
 began=$(now_ms)
 kill -KILL "$pid"
 await_serving >/dev/null
-printf '{"nodes": %d, "shards": %d, "serve_ms": %d, "cpu_percent": %d, "etcd_writes": %d, "status_ms": %d, "takeover_ms": %d}\n' \
-  "$nodes" "$shards" $serve_ms $percent $etcd_writes "$status_ms" $(($(now_ms) - began))
+printf '{"nodes": %d, "shards": %d, "serve_ms": %d, "cpu_percent": %d, "wake_ups": %d, "etcd_writes": %d, "status_ms": %d, "takeover_ms": %d}\n' \
+  "$nodes" "$shards" $serve_ms $percent $wake_ups $etcd_writes "$status_ms" $(($(now_ms) - began))
