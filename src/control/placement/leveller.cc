@@ -68,6 +68,10 @@ bool Leveller::Unready(const Node& node) const {
 }
 
 bool Leveller::Feed(Node& to) {
+  if (round_.Holds(*to.worker)) {
+    waiting_ = true;
+    return false;
+  }
   // What a node gave from its own share it would later have to get back.
   const bool surplus_later = std::ranges::any_of(
       nodes_ | std::views::values, [this](const Node& node) { return node.load > node.band.high && Unready(node); });
@@ -154,11 +158,11 @@ bool Leveller::MakeBest(const std::vector<Option>& options) {
       std::ranges::pop_heap(ranked, std::greater<>());
       const Option& best = alike[ranked.back().second];
       // The brake soon lets go, and the second best would cost peers for good.
-      if (round_.Holds(MoveOf(best))) {
-        waiting_ = true;
-        return false;
-      }
-      if (Make(best)) return true;
+      const bool held = round_.Holds(MoveOf(best));
+      if (!held && !Make(best)) continue;
+      round_.NoteWeighed(options.size());
+      waiting_ = waiting_ || held;
+      return !held;
     }
   }
   return false;

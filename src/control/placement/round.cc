@@ -9,6 +9,7 @@ namespace tercet::control {
 namespace {
 
 constexpr size_t kMovesPerRound = 128;
+constexpr size_t kWeighedPerRound = 250'000;
 constexpr ptrdiff_t kBackupIntake = 16;
 // An owner or a merger helps from its first write or hand-off, so it takes many shards at once.
 constexpr ptrdiff_t kOtherIntake = 256;
@@ -23,7 +24,7 @@ std::vector<Process>& Places(Placement& placement, Duty duty) {
 Round::Round(Fleet& fleet, std::vector<Readiness> readiness, const Brake& brake)
     : fleet_(fleet), readiness_(std::move(readiness)), brake_(brake) {}
 
-bool Round::full() const { return moved_.size() >= kMovesPerRound; }
+bool Round::full() const { return moved_.size() >= kMovesPerRound || weighed_ >= kWeighedPerRound; }
 
 bool Round::Ready(ShardId shard, Duty duty) const {
   return readiness_[shard] >= (HoldsFiles(duty) ? Readiness::kSettled : Readiness::kCopyingFiles);
@@ -57,9 +58,7 @@ bool Round::Allows(const Move& move) const {
   return false;
 }
 
-bool Round::Holds(const Move& move) const {
-  return brake_.holds(PlacementOf(move.shard).owner().node) || brake_.holds(move.to->id());
-}
+bool Round::Holds(const Move& move) const { return Holds(OwnerOf(move.shard)) || Holds(*move.to); }
 
 bool Round::HasIntake(const Worker& node, Duty duty) const {
   const Readiness done = HoldsFiles(duty) ? Readiness::kSettled : Readiness::kCopyingLog;

@@ -40,8 +40,10 @@ class Round {
   const Placement& PlacementOf(ShardId shard) const { return fleet_.placement(shard).value(); }
   const Worker& OwnerOf(ShardId shard) const { return fleet_.Of(PlacementOf(shard).owner().node); }
   const std::vector<ShardId>& moved() const { return moved_; }
-  // It has as many moves as one call has time for.
+  // It has made as many moves, or weighed as many, as one call has time for.
   bool full() const;
+  // Only for a search that ended in a move or at the brake, so that those that never can don't shut others out.
+  void NoteWeighed(size_t moves) { weighed_ += moves; }
 
   // Whether the shard has caught up enough for this duty to move.
   bool Ready(ShardId shard, Duty duty) const;
@@ -49,6 +51,7 @@ class Round {
   bool Allows(const Move& move) const;
   // Whether the brake puts the move off.
   bool Holds(const Move& move) const;
+  bool Holds(const Worker& node) const { return brake_.holds(node.id()); }
   // Whether the node has room for one more shard that must catch up.
   bool HasIntake(const Worker& node, Duty duty) const;
   // The shard's placement after the move. Empty if Repair would undo it, or it would drag another node along.
@@ -61,6 +64,7 @@ class Round {
   std::vector<Readiness> readiness_;
   const Brake& brake_;
   std::vector<ShardId> moved_;
+  size_t weighed_ = 0;
 };
 
 }  // namespace tercet::control
