@@ -99,7 +99,9 @@ Result<> RunController(ControlFlags flags) {
     flags.controller.advertise = *advertise;
   }
   flags.controller.has_data_folder = !flags.runtime.data_folder.empty();
-  const auto created = RuntimeAt(listen, flags.runtime);
+  PosixRuntime::Options runtime_options = flags.runtime;
+  runtime_options.turn_gap = 500us;
+  const auto created = RuntimeAt(listen, std::move(runtime_options));
   if (!created) return Fail(created.error());
   PosixRuntime& runtime = **created;
   auto registry = ConnectEtcd(runtime, flags.etcd);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <thread>
 
 #include "base/check.h"
 
@@ -90,7 +91,16 @@ void EventLoop::Run() {
   }
 }
 
+void EventLoop::AwaitTurn() {
+  // A failover's quick exchanges pass in this allowance.
+  constexpr int kBurst = 200;
+  const Instant now = BootClock();
+  next_turn_at_ = std::max(next_turn_at_, now - kBurst * turn_gap_) + turn_gap_;
+  std::this_thread::sleep_for(next_turn_at_ - now);
+}
+
 void EventLoop::Poll() {
+  if (turn_gap_ > Duration{}) AwaitTurn();
   const int count =
       epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), PrepareToSleep() ? -1 : 0);
   TERCET_CHECK(count >= 0 || errno == EINTR);

@@ -36,6 +36,9 @@ class EventLoop {
   // Also cancels events that this turn has yet to deliver.
   void Unwatch(int fd, Watcher& watcher);
 
+  // Holds a loop that would wake more often than this, for long, to one turn in each `gap`.
+  void SpaceTurns(Duration gap) { turn_gap_ = gap; }
+
   void Post(Task task) { posted_.push_back(std::move(task)); }
   void After(Duration delay, Task task);
   // Runs `task` at the end of the turn, when no posted task is left.
@@ -63,6 +66,7 @@ class EventLoop {
   EventLoop() = default;
 
   void Poll();
+  void AwaitTurn();
   bool PrepareToSleep();
   void RunSubmitted();
   void RunTimers();
@@ -76,6 +80,8 @@ class EventLoop {
   std::vector<Timer> timers_;  // A heap, earliest first.
   uint64_t timer_count_ = 0;
   Instant alarm_at_;
+  Duration turn_gap_{};
+  Instant next_turn_at_;
   std::vector<Task> posted_;
   std::vector<Task> at_turn_end_;
   std::vector<Task> running_;

@@ -41,7 +41,9 @@ class Impl final : public PosixRuntime {
                 {*loop_, {"tercet-merge", std::max(options.merge_threads, 1U), kBackgroundNiceness}},
                 {*loop_, {"tercet-copy", kCopyThreads, kBackgroundNiceness}}}},
         helper_(*loop_, {"tercet-net", kHelperThreads}),
-        network_(*this, *loop_, helper_, source) {}
+        network_(*this, *loop_, helper_, source) {
+    loop_->SpaceTurns(options.turn_gap);
+  }
 
   // Tasks own streams and files, so they go first.
   ~Impl() override {

@@ -17,6 +17,8 @@ class PosixRuntime : public Runtime {
     std::string data_folder;  // Created and locked. Empty for a process that has no disk.
     std::string source_host;  // The address that outgoing connections come from. Empty: the kernel chooses.
     unsigned merge_threads = 2;
+    // For a process with thousands of quiet peers, where waking for each message costs more than handling it.
+    Duration turn_gap{};
     Severity log_from = Severity::kInfo;
     std::optional<TlsOptions> tls;       // If set, every stream of Listen and Connect uses TLS.
     std::optional<TlsOptions> etcd_tls;  // For etcd's https URLs. If unset: `tls`, or else the system's authorities.

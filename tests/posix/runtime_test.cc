@@ -38,6 +38,16 @@ TEST_F(Loop, TimersRunInOrderAndNeverEarly) {
   EXPECT_THAT(order, ElementsAre(0, 1, 2));
 }
 
+TEST_F(Loop, TurnsAreSpacedOnceABurstIsSpent) {
+  runtime_ = MakeRuntime({.turn_gap = 1ms});
+  const Instant start = runtime_->Now();
+  for (int turn = 0; turn < 300; ++turn) {
+    runtime_->Stop();
+    ASSERT_TRUE(runtime_->Run());
+  }
+  EXPECT_GE(runtime_->Now() - start, 99ms);
+}
+
 TEST_F(Loop, PostedTasksAndTheirsRunBeforeOutputLeaves) {
   Server server(*runtime_);
   const Probe client(runtime_->network().Connect(server.address));
