@@ -77,6 +77,32 @@ TEST_F(Skew, AMildSkewThatWandersMovesNothing) {
   EXPECT_EQ(rig.proposals(), 64);
 }
 
+TEST_F(Skew, ASlowOrAFastOwnerIsNoSkew) {
+  for (const uint64_t rate : {100, 1000}) {
+    for (const auto& [shard, placement] : rig.stage.served) {
+      rates[shard] = placement.owner().node == NodeIdOf("write-1") ? rate : 500;
+    }
+    Run(60);
+    EXPECT_EQ(rig.proposals(), 64);
+  }
+}
+
+TEST_F(Skew, SharesBecomeEqualAgainWhenTheHotShardCools) {
+  rates[3] = 60'000;
+  Run(15);
+  rates[3] = 500;
+  Run(15);
+  for (const char* name : {"write-1", "write-2", "write-3"}) EXPECT_GE(rig.Owned(name), 21);
+  ExpectRest();
+}
+
+TEST_F(Skew, NoHotShardGoesToAThrottledOwner) {
+  rig["write-3"].node->base.load.throttling = true;
+  rates[3] = rates[9] = 17'000;
+  Run(60);
+  EXPECT_EQ(rig.proposals(), 64);
+}
+
 TEST_F(Skew, AShardTooHotToShareDoesNotStirTheOthers) {
   rates[3] = 60'000;
   Run(30);

@@ -13,12 +13,29 @@ constexpr double kSharpSkew = 1.25;
 constexpr Duration kSharpSkewLasts = 6s;
 constexpr double kMildSkew = 1.12;
 constexpr Duration kMildSkewLasts = 20s;
+constexpr double kHot = 2.5;        // Times the median shard.
+constexpr double kAlike = 1.25;     // Weights that differ by less are not worth keeping.
 constexpr double kSmoothing = 0.2;  // The share of the newest rate.
 // Requests a second. While an owner has fewer, evenness gains it nothing.
 constexpr double kNoticeableRate = 500;
-constexpr Duration kForgetAfterIdle = 30s;
+constexpr Duration kForgetAfter = 30s;
 // Even an idle shard takes memory, and may wake.
 constexpr double kIdleWeight = 0.02;
+
+// A served rate also tells how fast the owner is, and a slow one must not be given more. So only a shard that is far
+// above the median is believed, and all others count alike.
+std::vector<double> KeepOnlyHot(std::vector<double> rates) {
+  std::vector<double> sorted = rates;
+  std::ranges::sort(sorted);
+  const double hot = kHot * sorted[sorted.size() / 2];
+  const auto cold_end = std::ranges::upper_bound(sorted, hot);
+  const double cold = std::reduce(sorted.begin(), cold_end) / static_cast<double>(cold_end - sorted.begin());
+  std::ranges::replace_if(
+      rates, [hot](double rate) { return rate <= hot; }, cold);
+  return rates;
+}
+
+bool Alike(const std::vector<double>& loads) { return std::ranges::max(loads) <= kAlike * std::ranges::min(loads); }
 
 double LoadOf(const Worker& owner, const std::vector<double>& rates) {
   double load = 0;
@@ -47,20 +64,20 @@ std::vector<NodeId> Overloaded(const Fleet& fleet, const std::vector<double>& ra
 
 }  // namespace
 
-bool SkewWatch::Observe(const Fleet& fleet, const std::vector<double>& rates, Instant now) {
+bool SkewWatch::Observe(const Fleet& fleet, const std::vector<double>& served, Instant now) {
+  const std::vector<double> rates = KeepOnlyHot(served);
+  const std::vector<double> before = weights_;
   const auto noticeable = [&](const Worker* owner) { return LoadOf(*owner, rates) >= kNoticeableRate; };
-  if (std::ranges::any_of(fleet.Alive(Role::kWrite), noticeable)) noticeable_at_ = now;
+  if (!Alike(rates) && std::ranges::any_of(fleet.Alive(Role::kWrite), noticeable)) hot_at_ = now;
   const bool mild = MildSkewHasLasted(fleet, rates, now);
   if (SharpSkewHasLasted(fleet, rates, now)) {
     Weigh(sums_);
   } else if (mild) {
     Weigh(smoothed_);
-  } else if (!weights_.empty() && now - noticeable_at_ >= kForgetAfterIdle) {
+  } else if (now - hot_at_ >= kForgetAfter) {
     weights_.clear();
-  } else {
-    return false;
   }
-  return true;
+  return weights_ != before;
 }
 
 bool SkewWatch::SharpSkewHasLasted(const Fleet& fleet, const std::vector<double>& rates, Instant now) {
@@ -93,6 +110,8 @@ bool SkewWatch::MildSkewHasLasted(const Fleet& fleet, const std::vector<double>&
 void SkewWatch::Weigh(const std::vector<double>& loads) {
   sharp_since_.reset();
   busy_since_.clear();
+  weights_.clear();
+  if (Alike(loads)) return;
   const double mean = std::reduce(loads.begin(), loads.end()) / static_cast<double>(loads.size());
   weights_.resize(loads.size());
   std::ranges::transform(loads, weights_.begin(),

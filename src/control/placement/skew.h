@@ -13,9 +13,9 @@ namespace tercet::control {
 // loads have been uneven for a while, so that noise in an even load never moves a shard.
 class SkewWatch {
  public:
-  // `rates` gives each shard's requests a second. To be called about once a second. Returns whether the weights
+  // `served` gives each shard's requests a second. To be called about once a second. Returns whether the weights
   // changed.
-  bool Observe(const Fleet& fleet, const std::vector<double>& rates, Instant now);
+  bool Observe(const Fleet& fleet, const std::vector<double>& served, Instant now);
 
   // For Balance.
   const std::vector<double>& weights() const { return weights_; }
@@ -30,7 +30,7 @@ class SkewWatch {
   std::optional<Instant> sharp_since_;
   std::vector<double> smoothed_;
   std::map<NodeId, Instant> busy_since_;  // The owners that are mildly overloaded.
-  Instant noticeable_at_;
+  Instant hot_at_;                        // When a shard was last hot, under a load that matters.
 };
 
 }  // namespace tercet::control
