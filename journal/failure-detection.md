@@ -55,4 +55,4 @@ They moved because a dead owner's shards all go to their one standby, and the ba
 node replays.
 
 Tried so far: keeping a replay out of the memory of live writes, and indexing it as it goes ([write path](write-path.md)).
-Not tried: holding back moves until the replay ends, or spreading an owner's standbys over two nodes.
+Moves are now held back until the replay ends, and an owner has two standbys ([pace](pace.md)).
