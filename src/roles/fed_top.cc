@@ -5,8 +5,6 @@ namespace {
 
 constexpr Duration kRetry = 5ms;
 
-Error Behind() { return {Code::kUnavailable, "this node is still replaying the slot's log"}; }
-
 LogIndex LastLoss(const Lineage& lineage) {
   LogIndex last = 0;
   for (size_t i = 0; i + 1 < lineage.spans.size(); ++i) {
@@ -77,7 +75,7 @@ void FedTop::Read(LogIndex position, Query query, Instant deadline, AnswerCallba
 void FedTop::Tick() {
   Repair();
   OnProgress();
-  if (!waiting_.empty()) waiting_.Expire(runtime_.Now(), Behind());
+  if (!waiting_.empty()) waiting_.Expire(runtime_.Now(), StillReplaying());
 }
 
 void FedTop::FailWaiting(const Error& error) { waiting_.FailAll(error); }

@@ -8,6 +8,8 @@
 
 namespace tercet {
 
+inline Error StillReplaying() { return {Code::kUnavailable, "this node is still replaying the slot's log"}; }
+
 // A shard's top, kept up to date from its log, and the reads that are answered through it. Owners and backups share it.
 class FedTop : public Consumer {
  public:

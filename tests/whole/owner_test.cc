@@ -145,6 +145,24 @@ TEST_F(Owner, ANewOneReadsNothingOlderThanItsLogWhileItReplays) {
   EXPECT_GT(world.counter("write.read_from_backup"), 0);
 }
 
+TEST_F(Owner, AScanHoldsNoWritesWhileANewOneReplays) {
+  world.SlowLink(cluster.host(owner), cluster.host("backup-1"), {3ms});
+  Client reader(cluster, check::Source::kBackup);
+  const auto scan = Begin(reader, Prefix("k"), "backup-1");
+  for (int i = 0; i < 1000 && world.counter("scan.conflict") == 0; ++i, world.RunFor(200us))
+    client.Submit(Set("k", std::to_string(i)), [](const check::Operation&) {});
+  ASSERT_EQ(world.counter("scan.conflict"), 1);
+  cluster.host(standby).StallPool(Pool::kRead, true);
+  cluster.host(owner).Kill();
+  ASSERT_TRUE(AwaitNewOwner());
+  world.RunFor(1s);
+  EXPECT_GT(world.counter("scan.held"), 1);
+  EXPECT_EQ(world.counter("scan.hold_expired"), 0);
+  cluster.host(standby).StallPool(Pool::kRead, false);
+  world.RunFor(2s);
+  EXPECT_EQ(scan->value().error, "");
+}
+
 TEST_F(Owner, AConditionalWriteSeesTheUncommittedWriteBeforeIt) {
   for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 20ms;
   Begin(client, Set("n", "10"), owner);

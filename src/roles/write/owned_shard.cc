@@ -146,8 +146,7 @@ void OwnedShard::ReadFromBackup(NodeId backup, Query query, Instant deadline, An
   const ReadForOwner request{shard_, query, commit_};
   auto on_reply = [this, query = std::move(query), deadline, done = std::move(done)](Result<Answer> answer) mutable {
     if (answer || answer.error().code == Code::kInvalid) return done(std::move(answer));
-    if (context_.node.runtime.Now() >= deadline)
-      return done(Fail(Code::kUnavailable, "this node is still replaying the slot's log"));
+    if (context_.node.runtime.Now() >= deadline) return done(Fail(StillReplaying()));
     ReadAgainSoon(std::move(query), deadline, std::move(done));
   };
   // A large read may need longer than a frozen backup is worth, so each try gets as long as all before it took.
@@ -184,6 +183,8 @@ void OwnedShard::Confirm(Epoch epoch, Callback<Result<>> done) {
 
 void OwnedShard::Drain(Callback<Result<>> done) {
   if (log_.serving() == nullptr) return done(Fail(Down()));
+  // The scan holds writes on every owner until it has pinned, which would take the rest of the replay.
+  if (replaying_ && top_->applied() < commit_) return done(Fail(StillReplaying()));
   batches_.WhenCommitted(std::nullopt, Deadline(), std::move(done));
 }
 
