@@ -27,8 +27,6 @@ most later seconds were at 10 to 15 ms. In those three, every shard changes epoc
 is not yet handed over, about 750 MiB, twice: to store it and to replay it. Write nodes with one core each serve that, and
 nothing paces it. That is our reading of the timeline and the code; we took no profile.
 
-Not tried: putting off a shard's replay until its files are there.
-
 ## Resting between fetches of old log
 
 Removing a write node also changes every shard's epoch, and shows the same spike. So we made replay rest twice, and backfill
@@ -43,14 +41,41 @@ four times, as long as each fetch took ([patch](patches/resting-fetches.patch)),
 | Time to remove a write node, and a backup | 2.6 s, 4.2 s | 5.6 s, 7.8 s |
 
 That is no gain that we can tell from noise, for twice the time with fewer copies, so it was dropped. The spike lasts one
-second either way, which points at 64 epoch changes at once. Spreading planned moves over time is the next thing to try.
+second either way, which points at 64 epoch changes at once.
+
+Changes of epoch are now spread over time, and replay and backfill go in slices behind live writes ([failover](../docs/failover.md)). Together with the
+change below, the first second has a p99 of about 22 ms and the next 13, against 8.6 calm.
 
 ## Whole, and not answering
 
 In both runs with every node on the one busy disk, the backup answered for none of about 30 whole shards halfway through.
-With the write nodes' data in memory it answered for all of them, also in both runs. It must have replayed a shard's log before
-it answers, and that is read from the write nodes' disk record by record, for whole and unfinished shards alike. We take
-that to be the cause, and have not confirmed it. Replaying whole shards first is the next thing to try.
+With the write nodes' data in memory it answered for all of them, also in both runs. We first filed this under "two backups",
+but the number of backups has nothing to do with it.
+
+A backup must have applied a shard's log before it answers. It replayed the old log of all 64 shards at once, three fetches at a
+time, and the source reads each record with a call of its own, from a file that is not cached. Each shard makes some hundreds of records
+a second. Meanwhile it can keep only 32 MiB of fresh records for shards that are behind, so those too had to be fetched later.
+On a busy disk no shard ever caught up. That is from the code and from the contrast between disk and memory; we took no profile.
+
+| Option | |
+|---|---|
+| Replay whole shards first | Only reasoned. Each shard would still wait seconds for its replay, and all of the log would still be read |
+| Have the owner hand everything over when a backup joins | Only reasoned. It is a burst of 64 hand-offs, at the worst moment |
+| Start the top at the new epoch, and wait for hand-offs to cover the gap | Only reasoned. The first shards, and all of a small or idle cluster, would wait up to 30 s |
+| The same, but replay a shard whose files are whole before the gap is covered | Built. A long copy replays only its first few shards |
+
+With every node on one disk again (6.2 GB, 495 MB/s), it answered for 6, 34 and 50 shards when status counted 10, 33 and 48 as whole.
+It never trailed status by more than 0.7 s. That run also had the slicing of replays, so it does not show which change did more; a
+simulated test shows that nothing is replayed. Write p99 was 94 ms against 68 calm there, as that disk was already slow for the
+live load, and the copy had 67% of the spare bandwidth.
+
+## The cap, and the time left
+
+With the disk at 1,370 MB/s, 10 GB took 14 s: 56% of the spare bandwidth. After its ramp the copy sat at the default cap of
+1 GiB/s, and the write p99 was 0.99 times calm. So the cap is now 2 GiB/s, with the same floor.
+
+The time left came from the rate of the last half second, and once said 12 s with 34 to go. It now comes from a mean over the last
+quarter of the copy so far. A fixed window would be too long for a copy of seconds, or too short for one of a day.
 
 ## Traps in measuring
 
@@ -58,4 +83,5 @@ that to be the cause, and have not confirmed it. Replaying whole shards first is
   the only backup is gone, and copied everything. The script now renames the folder and deletes it in the background.
 - The same happens when the only backup takes over 1.5 s to restart: merge nodes copied 20 GB in 15 s, and the backup's own
   copy slowed meanwhile. Merge nodes need room for that second copy.
-- The time left in status comes from the present rate. It said 12 s with 34 s to go, because the copy later backed off.
+- In the first two seconds the new backup has not been given all of its shards, so "64 less the shards left" is not the number of
+  whole ones. That made answers seem to trail by 4.5 s.
