@@ -421,7 +421,7 @@ def main() -> None:
         ("settle-seconds", 140, "of debt, with two merge nodes and again with three"),
         ("catch-up-rate", 300_000, "writes a second during a catch-up"),
         ("gigabytes", 20, "that the only backup holds"),
-        ("pair-gigabytes", 12, "that each of two backups holds"),
+        ("pair-gigabytes", 20, "that each of two backups holds"),
         ("least-copy-mb", 300, "the slowest catch-up that the load outlasts, in MB a second"),
     ]:
         parser.add_argument(f"--{flag}", type=int, default=default, help=f"{meaning} (default {default})")
