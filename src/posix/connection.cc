@@ -11,6 +11,8 @@ namespace {
 
 // Handlers set tighter limits of their own. This one stops a handler that forgets to.
 constexpr size_t kMaxUnconsumedBytes = 4 * kMaxRequestBytes;
+// With one message in each turn, a busy standby would fall behind an owner whose turns are shorter.
+constexpr size_t kBytesPerTurn = 2 * kMiB;
 
 }  // namespace
 
@@ -97,14 +99,24 @@ void Connection::OnEvents(uint32_t events) {
 }
 
 void Connection::Receive() {
+  for (size_t total = 0; total < kBytesPerTurn && socket_ && listening();) {
+    const size_t bytes = ReceiveOnce();
+    if (bytes == 0) return;
+    total += bytes;
+  }
+}
+
+// Returns the bytes read if they filled the room, so that more may be waiting. Otherwise zero.
+size_t Connection::ReceiveOnce() {
   if (input_.unconsumed().size() > kMaxUnconsumedBytes) {
     Fail({Code::kInvalid, "the other end sent a message that is too long"});
-    return;
+    return 0;
   }
-  const auto got = transport_->Receive(socket_.get(), input_.Room());
+  const std::span<char> room = input_.Room();
+  const auto got = transport_->Receive(socket_.get(), room);
   if (!got) {
     Fail(got.error());
-    return;
+    return 0;
   }
   if (transport_->has_output(output_) && (interest_ & EPOLLOUT) == 0) FlushSoon();
   if (got->ended) {
@@ -117,6 +129,7 @@ void Connection::Receive() {
     Offer();
     ReceiveHeldSoon();
   }
+  return !got->ended && got->bytes == room.size() ? got->bytes : 0;
 }
 
 // As a timer, not a posted task, so that a busy stream can't keep one turn going.

@@ -32,6 +32,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   void OnEvents(uint32_t events) override;
   bool listening() const { return handler_ != nullptr && !paused_ && !loop_.halted(); }
   void Receive();
+  size_t ReceiveOnce();
   void ReceiveHeldSoon();
   void Offer();
   void OfferEnd();

@@ -15,7 +15,6 @@ constexpr size_t kShortBytes = 16 * kKiB;
 constexpr size_t kLongBytes = 64 * kKiB;
 // Lets the read that ends a long message see the header of the next.
 constexpr size_t kOverhang = 512;
-// One stream gets no more than this in a turn of the loop.
 constexpr size_t kLongestRead = 1 * kMiB;
 
 }  // namespace

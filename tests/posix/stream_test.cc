@@ -41,6 +41,25 @@ INSTANTIATE_TEST_SUITE_P(Tls, Streams, testing::Bool());
 
 TEST_P(Streams, ComeFromTheSourceHost) { EXPECT_EQ(accepted_->remote().host, "127.0.0.2"); }
 
+TEST_P(Streams, SeveralLongMessagesArriveInOneTurn) {
+  constexpr size_t kSize = 80 * kKiB;
+  constexpr size_t kCount = 400;
+  size_t received = 0;
+  size_t offers = 0;
+  size_t most_offers = 0;
+  Handler reader;
+  reader.on_input = [&](const Bytes& input) {
+    if (offers++ == 0) runtime_->Post([&] { most_offers = std::max(most_offers, std::exchange(offers, 0)); });
+    received += input.size() / kSize;
+    if (input.size() % kSize != 0) accepted_->Expect(kSize);
+    return input.size() - input.size() % kSize;
+  };
+  accepted_->SetHandler(&reader);
+  client_.stream->Write(Noise(kCount * kSize));
+  ASSERT_TRUE(Until([&] { return received == kCount; }));
+  EXPECT_GT(most_offers, 2U);
+}
+
 TEST_P(Streams, MessagesOfEverySizeArriveWholeAndStaySoWhileKept) {
   std::mt19937_64 random(1);
   std::vector<std::string> sent;
