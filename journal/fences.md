@@ -24,6 +24,7 @@ added or tightened, and the removal was repeated.
 | ... and only from the same process \* | `Rollback.ARestartedOwnerCannotSayThatItNeverOpenedAnEpoch` |
 | Two members have a witness | `Rollback.TheWitnessOfTwoMembersTellsOfTheForgottenEpoch` |
 | A salvage waits for parties that are up | `EpochChange.ASalvageWaitsForAMemberThatIsOnlySlow` |
+| One that is said to lose nothing waives only a silent node | `Removal.ASalvageThatIsSaidToLoseNothingWaitsForFilesOnAMachineThatIsOnlyLate` |
 | A seal is answered after a sync | `Owner.WritesInFlightAtAPlannedMoveAllSucceed` |
 | A sealed member stops | `EpochChange.AWokenOwnerAcknowledgesNothingAndConfirmsNoRead` |
 | A sealed owner stops | `Backup.ARebuildInASurgeEndsAndDelaysNoWrite` |

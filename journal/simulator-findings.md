@@ -6,7 +6,9 @@ At 8052c6f, seeds 100,001 to 200,000 had no loss and no wrong answer. One did no
 fix and packed batches, seeds 300,001 to 312,000 had no failure.
 
 Faults were then added for what those seeds could not reach: twins, new addresses, stalled pools, ambushes on the steps of a
-move, shared machines, faults longer than the controller's graces, and the three cases that had been documented as limits.
+move, shared machines, faults longer than the controller's graces, and the three cases that had been documented as limits. They
+found the salvage that took an old manifest, below, and a second cluster in the first second of a cluster's life, before a
+controller that does not lead has learnt its id. After the fixes, 14,500 fresh seeds and 5,000 with narrowed `--faults` had no failure.
 
 ## Losses
 
