@@ -48,10 +48,14 @@ Result<> KeySearch::Descend(const Table& table, BlockKind kind, OnEnded on_ended
   };
   for (Probe& probe : probes_) probe.cached = !table.Prefetch(probe.place).empty();
   boost::container::static_vector<Probe*, kMostKeys> searching;
+  Result<Bytes> block;
+  std::optional<uint64_t> offset;
   for (Probe& probe : probes_) {
-    auto block = probe.cached ? table.Block(probe.place, kind, allowance_) : table.Load(probe.place, kind, allowance_);
+    // The keys of one meter share blocks, which a full cache may not take.
+    if (probe.place.offset != offset) block = table.Block(probe.place, kind, allowance_);
     if (!block) return Fail(block.error());
-    probe.block = std::move(*block);
+    offset = probe.place.offset;
+    probe.block = *block;
     BlockView view;
     if (!view.Open(probe.block.view())) return table.Malformed();
     probe.search.Start(view, probe.wanted->key);
@@ -59,7 +63,7 @@ Result<> KeySearch::Descend(const Table& table, BlockKind kind, OnEnded on_ended
       searching.push_back(&probe);
       continue;
     }
-    // A block that was just read is in the processor's cache, and the next one can have the same memory.
+    // A block that was just read is in the processor's cache, and a later one can have the same memory.
     if (!probe.search.Finish()) return table.Malformed();
     if (auto ended = end(probe); !ended) return ended;
   }

@@ -38,8 +38,12 @@ Result<Bytes> Table::Root(Allowance& allowance) const {
 
 Result<Bytes> Table::Block(FramePlace extent, BlockKind kind, Allowance& allowance) const {
   if (auto spent = allowance.Spend(Allowance::kStepWork); !spent) return Fail(spent.error());
-  if (auto cached = file_->folder().cache().Find({file_->cache_id(), extent.offset})) return std::move(*cached);
-  return Load(extent, kind, allowance);
+  BlockCache& cache = file_->folder().cache();
+  const BlockCache::Key key{file_->cache_id(), extent.offset};
+  if (auto cached = cache.Find(key)) return std::move(*cached);
+  auto block = ReadBlock(extent, kind, allowance);
+  if (block) kind == BlockKind::kData ? cache.Offer(key, *block) : cache.Insert(key, BlockCache::Class::kGuide, *block);
+  return block;
 }
 
 std::string_view Table::Prefetch(FramePlace extent) const {
@@ -50,14 +54,6 @@ std::string_view Table::Prefetch(FramePlace extent) const {
   for (uintptr_t at = end - 128; at <= end + 64; at += 64) {
     __builtin_prefetch(reinterpret_cast<const char*>(at));  // NOLINT(performance-no-int-to-ptr)
   }
-  return block;
-}
-
-Result<Bytes> Table::Load(FramePlace extent, BlockKind kind, Allowance& allowance) const {
-  BlockCache& cache = file_->folder().cache();
-  const BlockCache::Key key{file_->cache_id(), extent.offset};
-  auto block = ReadBlock(extent, kind, allowance);
-  if (block) kind == BlockKind::kData ? cache.Offer(key, *block) : cache.Insert(key, BlockCache::Class::kGuide, *block);
   return block;
 }
 

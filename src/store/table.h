@@ -26,8 +26,6 @@ class Table {
   // The bytes may not outlive the table.
   Result<Bytes> Root(Allowance& allowance) const;
   Result<Bytes> Block(FramePlace extent, BlockKind kind, Allowance& allowance) const;
-  // As Block, for one that is not in the cache.
-  Result<Bytes> Load(FramePlace extent, BlockKind kind, Allowance& allowance) const;
   // Starts to fetch what a use of the block reads first, if it is in the cache. The view is BlockCache::Locate's.
   std::string_view Prefetch(FramePlace extent) const;
   tl::unexpected<Error> Malformed() const { return file_->Damage("a block is malformed"); }

@@ -95,7 +95,7 @@ class ModelRun {
                 .keys_only = random_.OneIn(4)};
     const std::string key = RandomKey();
     if (random_.OneIn(3)) {
-      for (uint64_t n = random_.Below(20); n > 0; --n) query.keys.push_back(RandomKey());
+      for (uint64_t n = random_.Below(80); n > 0; --n) query.keys.push_back(RandomKey());
     } else if (random_.OneIn(2) && !key.empty() && key.back() != '\xff') {
       query.range = {key, key};
       ++query.range->end.back();
