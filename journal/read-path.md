@@ -84,13 +84,40 @@ Medians in milliseconds from `benchmarks/commands.py`, with 2 million keys. They
 Tombstones were the worst gap. Reading the code showed that each page of 4,096 merged all the memtables' remaining ones,
 which is quadratic; the second figures follow that fix, though the deep one shows how much is noise.
 
+## Second round: keys side by side
+
+At 25 million keys a deep `GET` cost its holder 7.3 µs, and an absent one 2.0. `BlockCursor::Seek`, `BlockCache::Find` and the
+filter took 40% and 67% of that. Prefetching for one key had failed above, as it has nothing else to do meanwhile. A query's
+other keys are that something: `KeySearch` takes up to 32 through root, filter, index and data together, and each step of a
+binary search prefetches the next and yields. The count of references was a miss of its own, so `BlockCache::Locate` gives
+a block's address without taking it.
+
+| µs of CPU on the merge node, 3 s runs at a load of 45 to 90 | Before | After |
+|---|---|---|
+| Deep `GET` | 7.3 | 4.0 to 5.3 |
+| Absent `GET` | 2.0 | 0.6 to 0.9 |
+
+The data was loaded again between the two, and may have had fewer runs after.
+
+| Other changes | Before | After |
+|---|---|---|
+| `PREFIX` behind 200,000 tombstones: no rows are made for them once the deep levels have nothing to hide | 43 ms | 25 ms |
+| `RANGE` over four meters, per core-second: a top remembers where the deep levels had no key | 394-400 | 426-508 |
+
+We expected the second to halve the cost. It took a third off the holder and nothing off the owner, whose time is the
+bookkeeping of 64 shards in four steps. Skipping the survey when there is no `LIMIT` would do more, but the survey is also what
+refuses a huge reply before 64 shards build theirs. [Large values](memory.md#large-buffers) were page faults.
+
+Three suspects were innocent. A `SCAN` of 1,000 keys takes the server 0.7 ms, and the rest was redis-py. RESP parsing is 1.4% of
+the CPU under small writes. No function of a merge has over 1.1%, but for LZ4 (4%) and the hashes.
+
 ## What is left
 
-- A deep `GET` costs its holder 7 to 8 µs here: about a quarter in `pread`, a quarter in waiting for the cache's map, the
-  filter and the index, and a tenth in LZ4 and the checksum. Taking a batch's keys through those steps side by side was
-  not tried.
-- A scan across shards seeks in every run of every shard twice, once to survey and once to fetch.
-- A `SET` of 16 MiB takes 120 to 160 ms, and start-up reads the log on one thread at about 400 MB/s.
+- A deep `GET`'s holder spends about 40% in `pread` and 13% in LZ4 and the checksum. Mapping the files would save much of the
+  first, but turns a disk error into a signal.
+- Its owner spends 1.5 to 2.5 µs with no function over 5%: about eight allocations, and three copies of the key kept for retries.
+- A range still seeks in one run after another, and waits for memory as keys did.
+- Tombstones are stepped over one by one, at about 100 ns each, until a merge with the oldest run drops them.
 - An unpipelined request is one `recv` and one `sendmsg`, and its profile is mostly the kernel's TCP and wake-ups.
 - A reply waits for those before it on its connection, so reads that share one with writes have the writes' latency. In a
   surge of 86,000 writes a second their p99 was 17 to 25 ms, against 2.9 ms on connections of their own, and 4.4 ms from

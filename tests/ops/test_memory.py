@@ -1,4 +1,4 @@
-"""A node's memory stays within the formula of docs/sizing.md."""
+"""A node's memory stays within the formula of docs/memory.md."""
 
 import pytest
 import redis
