@@ -82,3 +82,14 @@ tries to fail on the old code: the merge must end after the save, and the inputs
 
 **A drain that never ended.** A node that knew nothing of a shard ignored that shard's changes in the map. A late open record then
 made it a member of a dead epoch, and nothing told it again. A shard's log now starts from the map's active epoch.
+
+## Two from a mistake on real machines
+
+A script wiped a whole live cluster by accident, and four blank nodes heard the old controller for 300 ms. Two things were wrong
+with what followed, and no seed had reached either, as seeds lose one disk at a time.
+
+- **The shards started again, empty.** Every listed node had said that it knew no epoch, which passed for "never created", although
+  the nodes' own map showed the shards as active. So an empty etcd plus the loss of a shard's three members dropped its deep files
+  silently. The map now counts as a memory, and the shard waits for a salvage.
+- **Two shards never got their second backup,** while status said healthy. That backup had promised itself to a higher epoch of the old
+  map, and the owner ignored its refusal because it had no vote. Any follower's refusal now ends the epoch.

@@ -156,9 +156,7 @@ std::optional<CheckInReply> Leader::Admit(const CheckIn& check_in) {
 void Leader::TakeMemories(Node& node, const CheckIn& check_in) {
   if (check_in.epochs) {
     node.gave_epochs = true;
-    for (const KnownEpoch& known : *check_in.epochs) {
-      if (shards_.Adopt(known)) members_.ListAbsentees(known.placement);
-    }
+    for (const KnownEpoch& known : *check_in.epochs) Adopt(known);
   }
   if (!check_in.founders.empty()) ListNodes(check_in.founders, true);
   if (!check_in.map) return;
@@ -167,9 +165,20 @@ void Leader::TakeMemories(Node& node, const CheckIn& check_in) {
     return;
   }
   if (!publisher_.started() && !publisher_.inherited()) publisher_.Inherit(*whole);
+  // A shard whose nodes have all lost their disks must not pass for one that was never created.
+  ClusterMap map;
+  std::vector<ShardId> listed;
+  ApplyStep(*whole, map, listed);
+  for (const ShardId id : listed) {
+    if (map.shards[id].active && !shards_.all()[id].record.active) Adopt({id, *map.shards[id].active});
+  }
   // A map with gaps may itself come from a rebuild that was cut short.
   ListNodes(whole->nodes,
             std::ranges::all_of(whole->shards, [](const auto& shard) { return shard.active || shard.next; }));
+}
+
+void Leader::Adopt(const KnownEpoch& known) {
+  if (shards_.Adopt(known)) members_.ListAbsentees(known.placement);
 }
 
 // etcd may have forgotten nodes, and one of those may be all that knows a shard.

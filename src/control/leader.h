@@ -39,6 +39,7 @@ class Leader {
 
   std::optional<CheckInReply> Admit(const CheckIn& check_in);
   void TakeMemories(Node& node, const CheckIn& check_in);
+  void Adopt(const KnownEpoch& known);
   void ListNodes(const std::vector<NodeInfo>& nodes, bool complete);
 
   Outlook Look();

@@ -159,7 +159,7 @@ void ShardLog::Deliver(const Append& append, const Record* record) {
 void ShardLog::OnAck(const Process& from, const Ack& ack) {
   if (!leader_ || leader_->epoch() != ack.epoch) return;
   if (ack.sealed_by == 0) return leader_->OnAck(from, ack);
-  if (leader_->placement().HasMember(from)) StopLeading(ack.sealed_by);
+  if (leader_->placement().HasFollower(from)) StopLeading(ack.sealed_by);
 }
 
 void ShardLog::OnSeal(const Seal& seal, bool vouches, Responder<Seal> respond) {

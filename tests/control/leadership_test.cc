@@ -146,19 +146,38 @@ TEST_F(Leadership, RebuildAfterEveryProcessRestartedListsPlaceholders) {
   ExpectEtcdHasWhatServes();
 }
 
-TEST_F(Leadership, ShardThatNobodyRemembersIsNotStartedEmpty) {
-  for (const auto& [name, seat] : rig.seats()) rig.Kill(name);
-  rig.etcd.Wipe();
-  rig["merge-1"].disk.epochs.clear();
-  rig.Start("merge-1");
-  rig.Add("write-8");
-  rig.Add("write-9");
-  rig.world.RunFor(1min);
-  EXPECT_EQ(rig.Owned("write-8"), 0);
-  EXPECT_TRUE(rig.stage.fresh_starts.empty());
-  EXPECT_THAT(rig.Status()["stuck_shards"][0]["waiting_for"].get<std::string>(), HasSubstr("know nothing of it"));
-  EXPECT_TRUE(rig.Salvage());
-  EXPECT_TRUE(rig.AwaitHealthy());
+class Forgotten : public Leadership {
+ protected:
+  void LoseEtcdAndEveryNode() {
+    for (const auto& [name, seat] : rig.seats()) rig.Kill(name);
+    rig.etcd.Wipe();
+    rig["merge-1"].disk.epochs.clear();
+  }
+  void ExpectShardsToWaitForASalvage(const std::string& cause) {
+    rig.Start("merge-1");
+    rig.Add("write-8");
+    rig.Add("write-9");
+    rig.world.RunFor(1min);
+    EXPECT_EQ(rig.Owned("write-8"), 0);
+    EXPECT_TRUE(rig.stage.fresh_starts.empty());
+    EXPECT_THAT(rig.Status()["stuck_shards"][0]["waiting_for"].get<std::string>(), HasSubstr(cause));
+    EXPECT_TRUE(rig.Salvage());
+    EXPECT_TRUE(rig.AwaitHealthy());
+  }
+};
+
+TEST_F(Forgotten, ShardThatNobodyRemembersIsNotStartedEmpty) {
+  LoseEtcdAndEveryNode();
+  const unsigned leader = rig.Leader().value();
+  rig.controller(leader).Kill();
+  rig.StartController(leader);
+  ExpectShardsToWaitForASalvage("know nothing of it");
+}
+
+// The new nodes get the old leader's map before it notices that etcd is empty.
+TEST_F(Forgotten, ShardThatOnlyAMapRemembersWaitsForItsMembers) {
+  LoseEtcdAndEveryNode();
+  ExpectShardsToWaitForASalvage("seals from dead members");
 }
 
 TEST_F(Leadership, RollbackUnderTheSameLeaderIsWrittenOver) {

@@ -86,6 +86,24 @@ TEST_F(Rollback, ARestartedOwnerCannotSayThatItNeverOpenedAnEpoch) {
   EXPECT_EQ(PhaseAt('a'), ShardPhase::kSealing);
 }
 
+// Otherwise it would never follow the shard, and nobody would know.
+TEST_F(Rollback, ABackupWithNoVoteThatKnowsOfALaterEpochEndsThisOne) {
+  Placement forgotten = Change("abc", {});
+  Placement next = forgotten;
+  forgotten.epoch.number = 9;
+  node('d').map.shards[0] = {forgotten};
+  node('d').logs.OnMapChanged({0});
+
+  const Placement first = next;
+  ++next.epoch.number;
+  next.backups = {node('d').peers.self()};
+  node('a').map.shards[0] = {first, Proposal{next}};
+  node('a').logs.OnMapChanged({0});
+  Settle();
+  EXPECT_EQ(PhaseAt('a'), ShardPhase::kOutbid);
+  EXPECT_EQ(node('a').log().Report()->highest_epoch, 9U);
+}
+
 TEST_F(Rollback, AWitnessForgetsProposalsOnceALaterEpochServes) {
   const Placement second = Change("ac", Change("ab", {}));
   ASSERT_EQ(node('w').logs.store().memory(0).proposals.size(), 1U);

@@ -128,6 +128,40 @@ TEST_F(TwoControllers, BlankNodesAndAnEmptyEtcdCreateNoSecondClusterUnderTheOthe
   ExpectNoSecondClusterUnder("control-2");
 }
 
+class OneBackup : public Script {
+ protected:
+  OneBackup() : Script({.shards = 1, .backups = 1}) {}
+};
+
+TEST_F(OneBackup, AnEmptyEtcdDoesNotCreateAShardAgainWhoseLogIsLostToo) {
+  Put("k", "v");
+  HandOver();
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  cluster.host("control-1").Kill();
+  cluster.etcd().Wipe();
+  for (const std::string& name : members) Wipe(name);
+  for (const std::string& name : members) Start(name);
+  Start("control-1");
+  world.RunFor(1min);
+  EXPECT_EQ(client.Insist(Get("k"), 2s).error, "CLUSTERDOWN");
+  ASSERT_TRUE(Succeeded(cluster.Salvage()));
+  EXPECT_EQ(Read("k"), Values{"v"});
+}
+
+TEST_F(OneBackup, NorDoesALeaderThatTakesOverInTheMiddleOfTheRebuild) {
+  Put("k", "v");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  cluster.host("control-1").Kill();
+  cluster.etcd().Wipe();
+  for (const std::string& name : members) Wipe(name);
+  Start("control-1");
+  world.RunFor(10s);
+  Start("control-1");
+  for (const std::string& name : members) Start(name);
+  world.RunFor(1min);
+  EXPECT_EQ(client.Insist(Get("k"), 2s).error, "CLUSTERDOWN");
+}
+
 TEST_F(ControlPlane, AControllerDoesNotLeadAnotherClustersEtcd) {
   Put("k", "v");
   Cluster other(2);
