@@ -15,7 +15,7 @@ constexpr Duration kLongestTimeout = 24h * 365;
 
 CallId Calls::Start(Duration timeout, Done done) {
   if (free_.empty()) {
-    if (calls_.size() == kMaxCalls) {
+    if (calls_.size() == kMaxCalls || runtime_.Chaos("peer.refuse_call")) {
       runtime_.Count("peer.too_many_calls");
       Report(std::move(done), {Code::kOverloaded, "too many requests are waiting for other nodes"});
       return {};

@@ -29,7 +29,7 @@ void Route::Send(const FrameHeader& header, std::span<const Bytes> body) {
     if (header.kind != Kind::kRequest || board_.calls.Assign(header.call, current_)) current_->Send(header, body);
     return;
   }
-  if (waiting_bytes_ > kMaxBacklogBytes) {
+  if (waiting_bytes_ > kMaxBacklogBytes || board_.local.runtime.Chaos("peer.overflow")) {
     board_.local.runtime.Count("peer.backlog_overflow");
     FailWaiting({Code::kTimeout, "too much was waiting for a link"});
   }

@@ -201,6 +201,7 @@ TEST_P(Delivery, ChaosLosesRepeatsAndReorders) {
 
 TEST_P(Delivery, EveryCallEndsOnceAndRightlyUnderFaults) {
   world_.SetChaos(true);
+  world_.ForceChaos("peer.refuse_call", false);  // No call may fail but by a timeout.
   a_.peers->Watch({b_.id});
   sim::Random& random = world_.random();
   std::vector<int> endings(4000);

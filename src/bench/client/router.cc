@@ -18,8 +18,9 @@ constexpr Duration kScoutPatience = 2s;
 constexpr size_t kMaxScouts = 8;
 // A silent node may be frozen, and then it will send no -MOVED.
 constexpr Duration kTroubleSilence = 100ms;
-// A frozen node has been silent for this long before it loses its slots. One that gave them up still owes its replies.
-constexpr Duration kUnlistedPatience = 600ms;
+// A node that has lost its slots is given up if it leaves a PING unanswered for this long. One that gave them up
+// answers that at once, though its replies to writes may wait for slow disks.
+constexpr Duration kPingPatience = 250ms;
 constexpr Duration kNudgeEvery = 10ms;
 
 }  // namespace
@@ -92,7 +93,10 @@ Server& Router::ServerAt(const Address& address, bool is_backup) {
 void Router::Maintain(Instant now, Instant expiry, std::vector<Request*>& expired) {
   for (const auto& [_, server] : servers_) {
     const bool listed = owners_.contains(server.get()) || backups_.contains(server.get());
-    if (server->BreakSilent(now, listed ? options_.timeout : kUnlistedPatience) > kTroubleSilence) Doubt();
+    if (server->BreakSilent(now, options_.timeout) > kTroubleSilence) {
+      Doubt();
+      if (!listed && server->Ping(now) > kPingPatience) server->BreakSilent(now, kTroubleSilence);
+    }
     auto& queue = server->queue();
     for (; !queue.empty() && queue.front()->due < expiry; queue.pop_front()) expired.push_back(queue.front());
     if (!Wanted(*server) && queue.empty()) continue;

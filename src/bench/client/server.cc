@@ -55,6 +55,18 @@ Duration Server::BreakSilent(Instant now, Duration limit) {
   return longest;
 }
 
+Duration Server::Ping(Instant now) {
+  if (!pinger_) pinger_ = std::make_unique<Exchange>(runtime_, options_, address_);
+  if (!pinger_->idle()) return now - pinged_at_;
+  pinged_at_ = now;
+  std::string command;
+  wire::AppendCommand(command, {"PING"});
+  pinger_->Ask(command, 1, [this](const Result<wire::Reply>& reply) {
+    if (!reply) pinger_.reset();
+  });
+  return {};
+}
+
 void Server::Nudge(std::string_view key) {
   if (!nudger_) nudger_ = std::make_unique<Exchange>(runtime_, options_, address_);
   if (!nudger_->idle()) return;

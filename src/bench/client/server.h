@@ -35,6 +35,8 @@ class Server final : Connection::Owner {
   bool AllReady() const { return ready_.size() == connections_.size() && !ready_.empty(); }
   // Breaks the connections that have been silent for `limit`, and returns the longest silence.
   Duration BreakSilent(Instant now, Duration limit);
+  // Sends a PING on a connection of its own, unless one is under way. Returns how long that one has waited.
+  Duration Ping(Instant now);
   // A lone barrier can wait for a second or more, unless other traffic makes the replica report. This is that traffic.
   void Nudge(std::string_view key);
 
@@ -56,6 +58,8 @@ class Server final : Connection::Owner {
   bool announced_ = false;
   Instant connect_after_;
   std::unique_ptr<Exchange> nudger_;
+  std::unique_ptr<Exchange> pinger_;
+  Instant pinged_at_;
 };
 
 }  // namespace tercet::bench
