@@ -1,0 +1,70 @@
+# Why slots paused
+
+**Problem.** A standby's death, and any planned move, must hold a slot's writes for at most 50 ms. On the disk at 375,000 writes/s
+(70% of the peak of seven cores), four trials gave 462 to 761 ms for a killed standby, 172 to 316 ms for a killed owner, and 37 to
+195 ms with no fault at all. [docs/failover.md](../docs/failover.md) has the present figures.
+
+**Method.** A [patch](patches/pause-trace.patch) logs on one clock every turn of a loop over 8 ms, with its CPU time, faults and
+context switches, every sync over 10 ms, each step of each epoch change, and each gap that a canary sees. Beside it,
+`perf record` of `sched:sched_switch` showed what a loop waited for, and of `block:block_bio_queue` who used the disk.
+
+## The wrong guess
+
+We expected to have to shorten the epoch change, thought to take 15 to 45 ms. With calm loops it takes 11 ms at the median and 23
+at the 90th percentile (639 changes): about 3 ms each to seal, open, activate and commit. It is a dozen turns of several loops and
+three syncs, so it only multiplies whatever else is slow. All the gain came from those other things.
+
+## Causes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| One standby took all of a dead owner's shards, and the balancer moved half of them on 100 ms later | Moved shards paused 460 to 950 ms | Two standbys for each owner, and [paced changes](../docs/control.md#pace) |
+| A replay applied 3 MiB in a turn, and up to 32 MiB of kept records at its end | Turns of 30 to 50 ms, all CPU, for 3 s | 64 KiB in a turn, beyond what arrives for the shard |
+| A dozen connections each brought 256 KiB of backlog to a turn | The input phase alone took 12 to 30 ms | 32 KiB each |
+| The loop slept inside `pthread_cond_signal`: glibc 2.36 waits there for a worker that was woken earlier and has not run | 662 times in 7 s | A semaphore |
+| Woken workers took the loop's core | 890 preemptions in 7 s; 28 ms behind read threads | `SCHED_BATCH` and niceness |
+| The table of descriptors doubles with a `synchronize_rcu`, just when clients reconnect | `accept4` slept 21 and 24 ms on both survivors | Grown at the start |
+| Emptying sparse segments copied 16 MiB into a fresh buffer | Turns of 28 to 104 ms with 12,000 page faults, on whole seconds | 256 KiB for each sync |
+| Read-ahead (8 MiB on this disk) read every shard's log to replay a few | 600 MB/s of reads, and syncs of 10 to 22 ms | `POSIX_FADV_WILLNEED` on the records' own pages: about half the bytes |
+| Spare segments were removed six at a time, and made again soon after. The disk is mounted with `discard` | Syncs of 20 to 54 ms | More spares, removed slowly |
+| An owner's seal overtook its last records, so members fetched them from its disk | Found by reading | The records leave first |
+| A scan across shards held writes while it waited for a replay, until the hold expired | Writes of three shards paused 60 to 88 ms, while reads, loops and disk were calm | The hold ends at once |
+| A standby read one long frame in a turn, so it fell behind when clients sent a frozen owner's backlog | Pauses of 127 to 189 ms with turns of only 11 ms | Up to 2 MiB in a turn |
+
+The first five changes went in together, so only their sum was measured: a killed standby fell to 153 and 95 ms in two single
+trials in memory. With the sixth, and on the disk, four trials gave 51 to 115 ms.
+
+The 32 KiB cost nothing that we could tell from noise. With 2,000 requests in flight on each connection, in memory, two runs of 6 s
+gave 442,000 and 423,000 writes per core-second with the limit, and 371,000 and 496,000 without. Reads of absent keys gave 769,000
+and 749,000 against 810,000 and 626,000.
+
+## How to pace a replay
+
+| Option | Outcome |
+|---|---|
+| Rest between fetches | [Tried earlier](catch-up.md). It slows an idle node too, and leaves the long turns |
+| Only smaller fetches | Reasoned: one hot shard's log could grow faster than it is fetched |
+| A share of the loop's time | Reasoned: the simulator's turns take no time, so it could not be tested there |
+| A slice of each turn, and credit for what arrives meanwhile | Chosen. It is fast on an idle loop, and never loses ground on a busy one |
+
+## What went wrong
+
+- **Shards took turns to replay.** Without read-ahead, and beside a restarted node that read its whole log, eleven shards needed 8 and
+  11 s in two trials of ten, against 2 to 5 s. On a disk with few operations a second they might never have caught up. Now three finish
+  before the next begin.
+- **Asking a backup first for old log,** to spare the write nodes, gave nodes links to peers that they otherwise never need. The
+  test of a large fleet caught it, and it was undone.
+- **Removing one spare segment a second** still stalled syncs for 50 ms, since five nodes on one disk did so in the same instant.
+- **Runs in memory mislead.** There, far more reads went to workers, and the cores were fuller than on the disk.
+- **Other programs' writes** caused the longest stalls of all: one file of 294 MB held every sync for 110 ms, and the kernel's writeback
+  of 760 MB turned one trial into 339 ms.
+
+## What is left
+
+- Nine processes share seven cores and one disk. Of 38 turns over 15 ms in one run, 31 did not sleep, and most of those waited for a core.
+  The other seven slept; the one such sleep that we caught, of 55 ms, was on a lock of the allocator. Niceness may lengthen those. They
+  are worst when all nodes first flush, some 17 s into the load, which is why the first trial of a run is often the worst.
+- Two survivors at 70% of three nodes' peak have little to spare, and after a freeze clients send them a second's backlog at once.
+- A held write keeps the later writes of its whole shard waiting, for up to 80 ms if a scan's coordinator is slow.
+- Not built: letting writes follow the active record at once, and sending the open record with the seals when the owner stays. Each
+  saves one sync of five, about 3 ms, and the second changes the proved protocol.
