@@ -20,7 +20,7 @@ enum class Pool : uint8_t {
   kLog,    // One thread, in order: writes and syncs of the log.
   kRead,   // Short disk reads that a client waits for.
   kFlush,  // Memtable flushes and small merges.
-  kMerge,  // Heavy merges.
+  kMerge,  // Heavy merges, and sorting memtables for scans.
   kCopy,   // Copies between nodes, scrubs and removals.
 };
 

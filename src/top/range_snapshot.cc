@@ -50,14 +50,22 @@ struct PinnedTop {
   std::vector<MemtableSlice> slices;
   std::shared_ptr<const Runs> runs;
 
+  bool sorted() const {
+    return std::ranges::all_of(slices, [](const MemtableSlice& slice) { return !slice.older || slice.older->ready(); });
+  }
+  void Sort() const {
+    for (const MemtableSlice& slice : slices) {
+      if (slice.older) slice.older->Get();
+    }
+  }
+
+  // Requires: sorted().
   Result<Found> Find(const Query& query, bool keep_tombstones, Io io) const {
     const bool on_loop = io == Io::kMemoryOnly;
     std::vector<Entries> sources;
     for (const MemtableSlice& slice : slices) {
       sources.push_back(Within(slice.recent, *query.range));
-      if (!slice.older) continue;
-      if (on_loop && !slice.older->ready()) return Fail(Code::kWouldBlock, "a memtable must be sorted");
-      sources.push_back(Within(slice.older->Get(), *query.range));
+      if (slice.older) sources.push_back(Within(slice.older->Get(), *query.range));
     }
     std::erase_if(sources, [](Entries source) { return source.empty(); });
     if (sources.size() < 2) return Search(sources.empty() ? Entries() : sources[0], *runs, query, keep_tombstones, io);
@@ -173,6 +181,11 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
 
   void AskTop() {
     waiting_ = true;
+    if (!pinned_->sorted()) {
+      // A scan across shards sorts all of a node's memtables. On the many read threads that would crowd out the loop.
+      return runtime_.Offload(
+          Pool::kMerge, [pinned = pinned_] { pinned->Sort(); }, [self = shared_from_this()] { self->AskTop(); });
+    }
     // Tombstones matter only while the deep levels have rows left for them to hide.
     const bool keep_tombstones = deep_.starved() || deep_.front() != nullptr;
     SearchSoon(

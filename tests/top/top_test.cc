@@ -35,6 +35,14 @@ TEST(Top, HandsOverByAgeOnce) {
   EXPECT_EQ(node.world.counter("top.merged_for_offer"), 0U);
 }
 
+TEST(Top, AScanSortsOnTheFewBackgroundThreads) {
+  Node node(1, Settings{});
+  Shard shard(node, 0, true);
+  for (int i = 0; i < 200; ++i) shard.Write({{std::to_string(i), node.Noise(150)}});
+  node.host.StallPool(Pool::kRead, true);
+  EXPECT_EQ(shard.Read({.range = KeyRange{}})->rows.size(), 200U);
+}
+
 TEST(Top, HandOverSoonCoversRecordsWithNoWrites) {
   Node node(1);
   Shard shard(node, 0, true);
