@@ -30,6 +30,7 @@ three syncs, so it only multiplies whatever else is slow. All the gain came from
 | An owner's seal overtook its last records, so members fetched them from its disk | Found by reading | The records leave first |
 | A scan across shards held writes while it waited for a replay, until the hold expired | Writes of three shards paused 60 to 88 ms, while reads, loops and disk were calm | The hold ends at once |
 | A standby read one long frame in a turn, so it fell behind when clients sent a frozen owner's backlog | Pauses of 127 to 189 ms with turns of only 11 ms | Up to 2 MiB in a turn |
+| The first scan across shards sorted every memtable at once, on sixteen threads a node | The first trial of every run paused 80 to 141 ms, with read threads on every core | Two threads: 73 ms in one run |
 
 The first five changes went in together, so only their sum was measured: a killed standby fell to 153 and 95 ms in two single
 trials in memory. With the sixth, and on the disk, four trials gave 51 to 115 ms.
@@ -55,15 +56,17 @@ and 749,000 against 810,000 and 626,000.
 - **Asking a backup first for old log,** to spare the write nodes, gave nodes links to peers that they otherwise never need. The
   test of a large fleet caught it, and it was undone.
 - **Removing one spare segment a second** still stalled syncs for 50 ms, since five nodes on one disk did so in the same instant.
+- **We blamed the first trial's pause on the nodes' first flush.** But it moved when the warm-up did: it came with the probe's first scan.
 - **Runs in memory mislead.** There, far more reads went to workers, and the cores were fuller than on the disk.
-- **Other programs' writes** caused the longest stalls of all: one file of 294 MB held every sync for 110 ms, and the kernel's writeback
-  of 760 MB turned one trial into 339 ms.
+- **Another program's writes** spoiled one run: each of its files of 294 MB held every sync for 110 ms.
 
 ## What is left
 
 - Nine processes share seven cores and one disk. Of 38 turns over 15 ms in one run, 31 did not sleep, and most of those waited for a core.
-  The other seven slept; the one such sleep that we caught, of 55 ms, was on a lock of the allocator. Niceness may lengthen those. They
-  are worst when all nodes first flush, some 17 s into the load, which is why the first trial of a run is often the worst.
+  The other seven slept; the one such sleep that we caught, of 55 ms, was on a lock of the allocator. Niceness may lengthen those.
+- The top's files are left to the kernel, which writes 600 to 1,000 MB at once when it starts background writeback. Syncs then take 45
+  to 120 ms. Writing them back a megabyte at a time, as deep files are, should cure that. It was not tried: most of those files now
+  die unwritten, so it would add to the disk's bytes.
 - Two survivors at 70% of three nodes' peak have little to spare, and after a freeze clients send them a second's backlog at once.
 - A held write keeps the later writes of its whole shard waiting, for up to 80 ms if a scan's coordinator is slow.
 - Not built: letting writes follow the active record at once, and sending the open record with the seals when the owner stays. Each
