@@ -119,10 +119,10 @@ def running(store: str, mix: str, options: argparse.Namespace, more: str) -> Ite
 
 def compressed_share(mix: str, options: argparse.Namespace) -> float:
     """What the mix's keys and values take in the deep levels when none was overwritten, for each of their bytes."""
-    with running("tercet", mix, options, "--shards 2 --set hand_off_after=100ms") as target:
-        loaded = json.loads(run(f"{options.bench} bench {target} --json --mix {mix} --meters {METERS[mix] // 50} "
+    with running("tercet", mix, options, "--shards 16 --set hand_off_after=2s") as target:
+        loaded = json.loads(run(f"{options.bench} bench {target} --json --mix {mix} --meters {METERS[mix] // 100} "
                                 "--ops get --duration 1s --no-read-back"))
-        time.sleep(2.5)  # For the last merges and reports.
+        time.sleep(3.5)  # Each shard hands over once, so that its one run is compressed.
         return float(deep_bytes(target, options) / loaded["preload"]["written_bytes"])
 
 
