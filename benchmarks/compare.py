@@ -12,6 +12,7 @@ It prints a line for each run of each case, and then the median and range of eac
   disk         bytes written for each user byte, all copies together
   debt         MiB, at the end less at the start
   deep, peak   the mean and the peak of one copy's deep files, against the live data as compressed
+  lz4          what the live data takes as compressed, for each of its bytes
   turns        how many times the run wrote as much as the live data
 """
 
@@ -190,7 +191,7 @@ def measure(store: str, mix: str, names: list[str], options: argparse.Namespace)
             figures = figures_of(result, case)
             if sizes:
                 deep = [size / (live_bytes * share) for size in sizes[-seconds:]]
-                figures |= {"deep": statistics.mean(deep), "peak": max(deep)}
+                figures |= {"deep": statistics.mean(deep), "peak": max(deep), "lz4": share}
             if case.long:
                 figures["turns"] = result["total"]["written_bytes"] / live_bytes
             if read_back:
