@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
-"""Fails if a file under src/ includes a part that CMakeLists.txt does not let its own part use.
+"""Fails if a file under src/ includes a part that CMakeLists.txt does not let its own part use, or if the
+folders of one part include each other in a circle.
 
 The compiler can't tell, since all parts share one include path.
 """
 
+import graphlib
 import re
 import sys
 from collections.abc import Iterator
@@ -25,13 +27,20 @@ def usable_parts() -> dict[str, set[str]]:
 
 def violations() -> Iterator[str]:
     usable = usable_parts()
+    folders: graphlib.TopologicalSorter[str] = graphlib.TopologicalSorter()
     for source in sorted([*ROOT.glob("src/*/**/*.h"), *ROOT.glob("src/*/**/*.cc")]):
         path = source.relative_to(ROOT)
         part = path.parts[1]
         for number, line in enumerate(source.read_text().splitlines(), 1):
-            included = re.match(r'#include "([^/"]+)/', line)
-            if included and included[1] not in usable.get(part, ()):
-                yield f"{path}:{number}: CMakeLists.txt does not let {part} use {included[1]}"
+            included = re.match(r'#include "(([^/"]+)[^"]*)/', line)
+            if included and included[2] not in usable.get(part, ()):
+                yield f"{path}:{number}: CMakeLists.txt does not let {part} use {included[2]}"
+            if included and f"src/{included[1]}" != str(path.parent):
+                folders.add(str(path.parent), f"src/{included[1]}")
+    try:
+        folders.prepare()
+    except graphlib.CycleError as cycle:
+        yield "each of these folders is included by the next: " + ", ".join(cycle.args[1])
 
 
 if __name__ == "__main__":

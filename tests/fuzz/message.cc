@@ -9,7 +9,7 @@
 #include "fuzz/targets.h"
 #include "log/identity.h"
 #include "log/messages.h"
-#include "roles/messages.h"
+#include "roles/common/messages.h"
 #include "scan/messages.h"
 
 namespace tercet::fuzz {

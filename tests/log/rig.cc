@@ -49,6 +49,7 @@ void LogTest::Boot(char name) {
   for (const char other : kNames) directory[NodeIdOf(std::string(1, other))] = {std::string(1, other), kPort};
   const auto node = std::make_shared<LogNode>(host(name).Boot(), std::string(1, name), map, std::move(directory));
   nodes_[name] = node.get();
+  processes_[name] = node->peers.self();
   host(name).Own(node);
 }
 
@@ -61,8 +62,8 @@ void LogTest::Tell(char name, ShardId shard, const ShardEntry& entry) {
 Placement LogTest::Propose(std::string_view members, const std::optional<Placement>& active, Waiver waiver,
                            ShardId shard) {
   Placement next{.epoch = {++epochs_, world.random().Next()}};
-  for (const char name : members) next.members.push_back(node(name).peers.self());
-  next.mergers = {node('w').peers.self()};
+  for (const char name : members) next.members.push_back(processes_.at(name));
+  next.mergers = {processes_.at('w')};
   Tell(members.front(), shard, {active, Proposal{next, false, waiver}});
   return next;
 }

@@ -84,6 +84,7 @@ class LogTest : public testing::Test {
 
   std::map<char, sim::Host*> hosts_;
   std::map<char, LogNode*> nodes_;
+  std::map<char, Process> processes_;  // The latest of each, dead or alive.
   uint64_t epochs_ = 0;
 };
 

@@ -3,9 +3,9 @@
 #include <set>
 
 #include "roles/backup/backup_shard.h"
-#include "roles/messages.h"
-#include "roles/outcomes.h"
-#include "roles/recall.h"
+#include "roles/common/messages.h"
+#include "roles/common/outcomes.h"
+#include "roles/common/recall.h"
 #include "scan/scans.h"
 
 namespace tercet {

@@ -4,9 +4,9 @@
 #include <optional>
 
 #include "deep/holder.h"
-#include "roles/fed_top.h"
-#include "roles/read_batcher.h"
-#include "roles/role.h"
+#include "roles/common/fed_top.h"
+#include "roles/common/read_batcher.h"
+#include "roles/common/role.h"
 
 namespace tercet {
 

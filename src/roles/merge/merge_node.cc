@@ -1,7 +1,7 @@
 #include "roles/merge/merge_node.h"
 
 #include "deep/holder.h"
-#include "roles/recall.h"
+#include "roles/common/recall.h"
 
 namespace tercet {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "roles/role.h"
+#include "roles/common/role.h"
 
 namespace tercet {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "roles/wait_list.h"
+#include "roles/common/wait_list.h"
 #include "roles/write/write_context.h"
 
 namespace tercet {

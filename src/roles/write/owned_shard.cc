@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "roles/messages.h"
+#include "roles/common/messages.h"
 
 namespace tercet {
 namespace {

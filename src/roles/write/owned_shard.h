@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "roles/fed_top.h"
-#include "roles/read_batcher.h"
+#include "roles/common/fed_top.h"
+#include "roles/common/read_batcher.h"
 #include "roles/write/write_queue.h"
 
 namespace tercet {

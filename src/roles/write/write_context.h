@@ -1,8 +1,8 @@
 #pragma once
 
 #include "deep/steward.h"
-#include "roles/outcomes.h"
-#include "roles/role.h"
+#include "roles/common/outcomes.h"
+#include "roles/common/role.h"
 #include "roles/write/admission.h"
 #include "roles/write/pacer.h"
 #include "roles/write/traffic.h"

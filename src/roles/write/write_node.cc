@@ -1,7 +1,7 @@
 #include "roles/write/write_node.h"
 
 #include "base/slot.h"
-#include "roles/recall.h"
+#include "roles/common/recall.h"
 #include "roles/write/owned_shard.h"
 
 namespace tercet {

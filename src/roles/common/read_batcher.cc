@@ -1,4 +1,4 @@
-#include "roles/read_batcher.h"
+#include "roles/common/read_batcher.h"
 
 #include <algorithm>
 #include <iterator>

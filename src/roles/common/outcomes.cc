@@ -1,4 +1,4 @@
-#include "roles/outcomes.h"
+#include "roles/common/outcomes.h"
 
 namespace tercet {
 

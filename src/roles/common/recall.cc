@@ -1,4 +1,4 @@
-#include "roles/recall.h"
+#include "roles/common/recall.h"
 
 namespace tercet {
 namespace {

@@ -1,4 +1,4 @@
-#include "roles/fed_top.h"
+#include "roles/common/fed_top.h"
 
 namespace tercet {
 namespace {

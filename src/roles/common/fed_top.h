@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "log/shard_log.h"
-#include "roles/wait_list.h"
+#include "roles/common/wait_list.h"
 #include "top/top.h"
 
 namespace tercet {
