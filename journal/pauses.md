@@ -65,8 +65,17 @@ and 749,000 against 810,000 and 626,000.
 - Nine processes share seven cores and one disk. Of 38 turns over 15 ms in one run, 31 did not sleep, and most of those waited for a core.
   The other seven slept; the one such sleep that we caught, of 55 ms, was on a lock of the allocator. Niceness may lengthen those.
 - The top's files are left to the kernel, which writes 600 to 1,000 MB at once when it starts background writeback. Syncs then take 45
-  to 120 ms. Writing them back a megabyte at a time, as deep files are, should cure that. It was not tried: most of those files now
-  die unwritten, so it would add to the disk's bytes.
+  to 120 ms. The earlier runs rarely met that; the later ones did every 20 s or so, with only 1 GB dirty. We think that 18 loop devices, used
+  by other work then, shrank this disk's share of the kernel's threshold. An ordinary machine with less memory would meet it too.
+  Writing those files back a megabyte at a time, as deep files are ([patch](patches/write-back-top.patch)), is the likely cure:
+
+  | A write node is added, on the disk | Trials | Worst | Median | Syncs over 30 ms in the run |
+  |---|---|---|---|---|
+  | Left to the kernel | 10 | 283 ms | 158 ms | 486 in 4.5 minutes |
+  | Written back | 4 | 79 ms | 44 ms | 18 in 2 minutes |
+
+  The loop devices were gone by the end of the second run, so this is no fair comparison. It was not adopted, because most of those
+  files now die unwritten, and what it adds to the disk's bytes and takes from the peak was not measured.
 - Two survivors at 70% of three nodes' peak have little to spare, and after a freeze clients send them a second's backlog at once.
 - A held write keeps the later writes of its whole shard waiting, for up to 80 ms if a scan's coordinator is slow.
 - Not built: letting writes follow the active record at once, and sending the open record with the seals when the owner stays. Each
