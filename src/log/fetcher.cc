@@ -40,8 +40,11 @@ void Fetcher::Fetch(ShardId shard, const Extent& wanted, const std::vector<NodeI
   auto job = std::make_unique<Job>(Job{{shard, wanted}, {sources.begin(), sources.end()}, purpose, std::move(done)});
   auto& waiting = queues_[purpose].waiting;
   // A replay chases a growing log. On a slow disk a few at a time still catch up, where all together never would.
-  const auto before = std::ranges::find_if(
-      waiting, [&](const auto& other) { return purpose == Purpose::kReplay && other->request.shard > shard; });
+  // Shards that get nothing go last, in turn. Otherwise a few with silent sources would hold every place for good.
+  const bool ranked = purpose == Purpose::kReplay && !starved_.contains(shard);
+  const auto before = std::ranges::find_if(waiting, [&](const auto& other) {
+    return ranked && (other->request.shard > shard || starved_.contains(other->request.shard));
+  });
   waiting.insert(before, std::move(job));
   StartWaiting(purpose);
 }
@@ -81,6 +84,10 @@ void Fetcher::TryNextSource(std::unique_ptr<Job> job) {
 }
 
 void Fetcher::Finish(std::unique_ptr<Job> job, std::vector<Record> records) {
+  if (job->purpose == Purpose::kReplay) {
+    starved_.erase(job->request.shard);
+    if (records.empty()) starved_.insert(job->request.shard);
+  }
   job->done(std::move(records), Place(nullptr, [this, purpose = job->purpose](void*) {
               ++queues_[purpose].free_places;
               StartWaiting(purpose);

@@ -47,6 +47,7 @@ class Fetcher {
   Peers& peers_;
   LogStore& store_;
   std::map<Purpose, Queue> queues_;
+  std::set<ShardId> starved_;  // Those whose last replay got nothing.
   Lifetime life_;
 };
 

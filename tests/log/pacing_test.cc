@@ -119,5 +119,31 @@ TEST(Fetcher, ReplaysOfLowShardsGoFirstAndEachHoldsItsPlace) {
   EXPECT_EQ(served, (std::vector<ShardId>{9, 8, 7, 4, 5, 6}));
 }
 
+TEST(Fetcher, ShardsWhoseLogNobodyHasDoNotKeepHigherOnesFromReplaying) {
+  sim::World world(1);
+  Runtime& runtime = world.AddHost("a").Boot();
+  Peers peers(runtime, {Process{NodeIdOf("a"), Incarnation{1}, MachineIdOf("a")}, "secret"});
+  LogStore store(runtime, Settings{}, [](ShardId, bool) {});
+  Fetcher fetcher(peers, store);
+  std::map<ShardId, size_t> turns;
+  std::deque<std::pair<ShardId, Fetcher::Place>> running;
+  const auto fetch = [&](ShardId shard) {
+    fetcher.Fetch(shard, {}, {}, Fetcher::Purpose::kReplay, [&, shard](const auto&, Fetcher::Place place) {
+      ++turns[shard];
+      running.emplace_back(shard, std::move(place));
+    });
+  };
+  constexpr ShardId kShards = 9;
+  for (ShardId shard = 0; shard < kShards; ++shard) fetch(shard);
+  // Each holds its place for as long as a silent source takes, gets nothing, and asks again.
+  for (ShardId step = 0; step < 3 * kShards; ++step) {
+    world.RunFor(200ms);
+    const ShardId ended = running.front().first;
+    running.pop_front();
+    fetch(ended);
+  }
+  for (ShardId shard = 0; shard < kShards; ++shard) EXPECT_GE(turns[shard], 3U) << shard;
+}
+
 }  // namespace
 }  // namespace tercet
