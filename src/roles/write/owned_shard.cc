@@ -114,7 +114,7 @@ void OwnedShard::AskForConfirmation() {
 void OwnedShard::Read(Query query, AnswerCallback done) {
   ++reads_;
   ++context_.totals.reads;
-  readers_.Read(std::move(query), Deadline(), std::move(done));
+  readers_.Read(std::move(query), context_.Deadline(), std::move(done));
 }
 
 void OwnedShard::ReadConfirmed(Query query, Instant deadline, AnswerCallback done) {
@@ -150,7 +150,7 @@ void OwnedShard::ReadFromBackup(NodeId backup, Query query, Instant deadline, An
     ReadAgainSoon(std::move(query), deadline, std::move(done));
   };
   // A large read may need longer than a frozen backup is worth, so each try gets as long as all before it took.
-  const Duration timeout = kBackupTimeout + (Deadline() - deadline);
+  const Duration timeout = kBackupTimeout + (context_.Deadline() - deadline);
   context_.node.peers.Call(backup, request, timeout, life_.Bind(std::move(on_reply)));
 }
 
@@ -165,7 +165,7 @@ void OwnedShard::Pin(Query query, Callback<Result<ScanHost::Pinned>> done) {
   const Leader* leader = log_.serving();
   if (leader == nullptr || !top_) return done(Fail(Down()));
   if (top_->applied() >= commit_) return done(ScanHost::Pinned{leader->epoch(), top_->Pin(std::move(query))});
-  top_->WhenApplied(commit_, Deadline(),
+  top_->WhenApplied(commit_, context_.Deadline(),
                     [this, query = std::move(query), done = std::move(done)](const Result<>& applied) mutable {
                       if (!applied) return done(Fail(applied.error()));
                       Pin(std::move(query), std::move(done));
@@ -173,7 +173,7 @@ void OwnedShard::Pin(Query query, Callback<Result<ScanHost::Pinned>> done) {
 }
 
 void OwnedShard::Confirm(Epoch epoch, Callback<Result<>> done) {
-  WhenConfirmed(Deadline(), [this, epoch, done = std::move(done)](const Result<>& confirmed) mutable {
+  WhenConfirmed(context_.Deadline(), [this, epoch, done = std::move(done)](const Result<>& confirmed) mutable {
     const Leader* leader = log_.serving();
     if (confirmed && (leader == nullptr || leader->epoch() != epoch))
       return done(Fail(Code::kUnavailable, "the slot changed hands"));
@@ -185,7 +185,7 @@ void OwnedShard::Drain(Callback<Result<>> done) {
   if (log_.serving() == nullptr) return done(Fail(Down()));
   // The scan holds writes on every owner until it has pinned, which would take the rest of the replay.
   if (replaying_ && top_->applied() < commit_) return done(Fail(StillReplaying()));
-  batches_.WhenCommitted(std::nullopt, Deadline(), std::move(done));
+  batches_.WhenCommitted(std::nullopt, context_.Deadline(), std::move(done));
 }
 
 void OwnedShard::TrimLogSoon() {

@@ -39,7 +39,6 @@ class OwnedShard {
   void Describe(ShardReport& report);
 
  private:
-  Instant Deadline() const { return context_.node.runtime.Now() + context_.node.settings.request_timeout; }
   void BeginServing(const Leader& leader);
   void WhenConfirmed(Instant deadline, Callback<Result<>> done);
   void AskForConfirmation();

@@ -35,6 +35,8 @@ struct WriteContext {
   Instant shedding_until;
   NodeLoad totals;
 
+  // For a request that starts to wait now.
+  Instant Deadline() const { return node.runtime.Now() + node.settings.request_timeout; }
   bool admitting() const { return admission.open() && uncommitted_bytes < kMostUncommittedBytes && !saturated; }
 };
 

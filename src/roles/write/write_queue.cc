@@ -44,7 +44,7 @@ void WriteQueue::Update(Slot slot, Query reads, Decide decide, Ticket ticket) {
 }
 
 void WriteQueue::Enqueue(Pending pending) {
-  pending.deadline = Deadline();
+  pending.deadline = context_.Deadline();
   pending.bytes = kPendingOverhead + pending.batch.size();
   context_.queued_bytes += pending.bytes;
   gate_.push_back(std::move(pending));
@@ -143,7 +143,7 @@ void WriteQueue::AdvanceSlot(Slot slot) {
     --locked_slots_;
     return;
   }
-  batches_.WhenCommitted(slot, Deadline(), lookups_.Bind([this, slot](const Result<>& committed) {
+  batches_.WhenCommitted(slot, context_.Deadline(), lookups_.Bind([this, slot](const Result<>& committed) {
     if (!committed) return OnLookedUp(slot, 1, {}, Fail(committed.error()));
     LookUp(slot, kWritesPerLookup);
   }));
@@ -164,7 +164,7 @@ void WriteQueue::LookUp(Slot slot, size_t most_writes) {
     OnLookedUp(slot, count, std::move(keys), std::move(answer));
   });
   // With only what the wait for the debt has left of a write's time, any hitch would look like an outage.
-  lookup_(std::move(query), Deadline(), std::move(done));
+  lookup_(std::move(query), context_.Deadline(), std::move(done));
 }
 
 void WriteQueue::OnLookedUp(Slot slot, size_t count, std::vector<std::string> keys, Result<Answer> answer) {

@@ -47,7 +47,6 @@ class WriteQueue {
   // A slot is locked while this is not empty. It is then either in `due_`, or has a lookup under way.
   Queue& QueueOf(Slot slot) { return by_slot_[slot & (by_slot_.size() - 1)]; }
   bool Locked(Slot slot) { return locked_slots_ > 0 && !QueueOf(slot).empty(); }
-  Instant Deadline() const { return context_.node.runtime.Now() + context_.node.settings.request_timeout; }
   bool Held(const Pending& pending) const;
   void Enqueue(Pending pending);
   void Append(const Pending& pending);
