@@ -68,3 +68,30 @@ etcd's users and roles must be off.
 `HELLO`, `CLUSTER SLOTS`, `SHARDS` and `NODES`, `COMMAND`, `CONFIG GET`, `INFO`, `AUTH` and `RESET` were put beside a
 Valkey 9.1 cluster node in RESP3, and have the same types. A dead node's health is `fail`, as Redis's source has it,
 although client documents say `failed`. Valkey's extra shard `id`, key specifications and ACL categories are left out.
+
+## A second round, for the changes after 96433e8
+
+About 5,000 changed lines of `src/` were read, by someone who wrote none of them. It found no mismatch with a document,
+and one stall.
+
+**Replays could wait for good.** A node fetches for three replays at a time, lowest shards first. A shard whose log is
+only on a frozen or cut-off node holds its place for 200 ms, gets nothing, and asks again. With a few more such shards
+than places, one of them is always waiting, so no higher shard would replay, although its log was at hand. This was
+found by reading and shown on the fetcher alone, where the higher of nine shards never got a turn; it was not seen on a
+cluster. Now a shard whose last fetch got nothing goes last, in turn
+(`Fetcher.ShardsWhoseLogNobodyHasDoNotKeepHigherOnesFromReplaying`). Plain turns for all would undo the reason for the
+order, which is that a few replays at a time catch up on a slow disk.
+
+| Read and left | Finding |
+|---|---|
+| jemalloc | In 5.3.0 the first arena keeps a threshold of 8 MiB whatever the option says (jemalloc issue 2809). A small program confirmed that, and that the `mallctl` lifts it. The binary's own statistics show both options taken |
+| `SCHED_BATCH` | Setting it keeps the thread's niceness, in the same program |
+| Semaphores | `sem_wait` is repeated on `EINTR`. Each post follows a job or the closing flag, so no worker wakes to an empty queue |
+| `POSIX_FADV_WILLNEED` | A length of 0 would mean the rest of the file, but no record is empty. It covers only synced records, so the log mixes no more cached and direct access than before |
+| Descriptor table | It does not shrink when the high descriptor closes. A failure to make that one costs only time |
+| epoll | It is level-triggered, so a connection that stops at its share of a turn is reported again |
+| etcd, Redis | No new kind of request or reply. A controller that knows no cluster lists the state once a second until it does |
+| Remembered gaps of the deep levels | They would be wrong for a snapshot older than the gap. A snapshot consults them only as it is pinned |
+
+A search for repeated lines gave 11 pairs, all alike only in shape. By eye, a request's deadline was worked out in two
+classes of the write node, and is now in one.

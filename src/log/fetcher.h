@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "log/messages.h"
 #include "peer/peers.h"
