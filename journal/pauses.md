@@ -80,3 +80,5 @@ and 749,000 against 810,000 and 626,000.
 - A held write keeps the later writes of its whole shard waiting, for up to 80 ms if a scan's coordinator is slow.
 - Not built: letting writes follow the active record at once, and sending the open record with the seals when the owner stays. Each
   saves one sync of five, about 3 ms, and the second changes the proved protocol.
+
+A first run of merge nodes, stopped after nine trials, gave 60 ms for adding one and 50 ms for removing one.
