@@ -1,6 +1,7 @@
 """Makes merge nodes short of CPU, so that a few cores can offer several times what they drain."""
 
 import contextlib
+import itertools
 import os
 import subprocess
 import threading
@@ -12,7 +13,7 @@ MERGE_THREAD = "tercet-merge"
 
 
 def pin_merge_threads(cluster: Any, cores: list[int]) -> None:
-    for node, core in zip(cluster.nodes("merge"), cores):
+    for node, core in zip(cluster.nodes("merge"), itertools.cycle(cores)):
         with contextlib.suppress(OSError):  # It has been stopped.
             for thread in Path(f"/proc/{node['pid']}/task").iterdir():
                 if (thread / "comm").read_text().strip() == MERGE_THREAD:

@@ -159,7 +159,7 @@ def debt(options: Options) -> Record:
     second_at = surge_at + options.surge_seconds
     third_at = second_at + options.settle_seconds
     end = third_at + options.settle_seconds
-    with running(options, {"write": 2, "merge": 1, "backup": 2}, {"merge": 3}, DEBT_SETTINGS) as rig, \
+    with running(options, {"write": 2, "merge": 1, "backup": 2}, {"merge": 6}, DEBT_SETTINGS) as rig, \
             contextlib.ExitStack() as stack:
         rig.load("readers", f"{SECOND_PART} --meters 4000 {ONLY_PRELOAD}")()
         writes = load_small_tree(rig, options)
@@ -173,8 +173,10 @@ def debt(options: Options) -> Record:
         rig.at(surge_at, "surge")
         added = rig.at(second_at, "second merge node")
         name = rig.add("merge")
-        rig.at(third_at, "third merge node")
-        rig.add("merge")
+        # Smaller hand-offs cost more to merge, so a normal debt takes well over the offered rate's worth of them.
+        rig.at(third_at, "four more")
+        for _ in range(4):
+            rig.add("merge")
         report, reads = finish(), finish_reads()
 
         slowed = rig.first(surge_at, lambda sample: any(node["throttling"] for node in sample["nodes"]), second_at)
@@ -217,7 +219,7 @@ def debt(options: Options) -> Record:
                       f"{doubled / drain:.2f} ({doubled:.0f} writes/s)", doubled >= 1.8 * drain)
         calm, last = (fmean(sample["debt_bytes"] / MIB for sample in rig.between(stop - 15, stop))
                       for stop in (surge_at, end))
-        record.figure("Debt with three, against calm", "within 25%", f"{last:.0f} against {calm:.0f} MiB",
+        record.figure("Debt with six, against calm", "within 25%", f"{last:.0f} against {calm:.0f} MiB",
                       last < 1.25 * calm)
         only_moved(record, report, "OVERLOADED")
 
@@ -407,10 +409,10 @@ def main() -> None:
                         help="a folder on another disk for the first write and merge nodes, so backups have their own")
     parser.add_argument("--out", type=Path, help="a folder for results and plots, in place of the repository's")
     parser.add_argument("--load-cores", type=core_list, default="0-1", help="the generator, the controller and etcd")
-    for role, cores in {"write": "2-5", "merge": "6-8", "backup": "9-12"}.items():
+    for role, cores in {"write": "2-5", "merge": "6-8,6-8", "backup": "9-12"}.items():
         parser.add_argument(f"--{role}-cores", type=core_list, default=cores, help=f"divided among the {role} nodes")
     parser.add_argument("--merging-cores", type=core_list, default="13-15",
-                        help="in debt, one for the merge threads of each of three merge nodes")
+                        help="in debt, for the merge threads; merge nodes take them in turn")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of every node")
     for flag, default, meaning in [
         ("resize-rate", 200_000, "writes a second in resize"),
@@ -418,7 +420,7 @@ def main() -> None:
         ("debt-meters", 100_000, "meters in debt and slow-merger"),
         ("rivals", 43, "busy loops on each of --merging-cores"),
         ("surge-seconds", 600, "of debt, before a merge node is added"),
-        ("settle-seconds", 140, "of debt, with two merge nodes and again with three"),
+        ("settle-seconds", 120, "of debt, with two merge nodes and again with six"),
         ("catch-up-rate", 300_000, "writes a second during a catch-up"),
         ("gigabytes", 20, "that the only backup holds"),
         ("pair-gigabytes", 20, "that each of two backups holds"),
