@@ -92,7 +92,7 @@ class Record:
 
     def draw(self, path: Path) -> None:
         panels = list(dict.fromkeys(name.split(": ")[0] for name in self.series))
-        figure = Figure(figsize=(10, 1.9 * len(panels) + 0.8), layout="constrained")
+        figure = Figure(figsize=(10, 1.9 * len(panels) + 1.2), layout="constrained")
         figure.suptitle(self.title)
         axes = dict(zip(panels, figure.subplots(len(panels), sharex=True)))
         for name, values in self.series.items():
@@ -110,7 +110,7 @@ class Record:
             for when, _ in self.events:
                 axis.axvline(when, color="grey", linestyle=":", linewidth=1)
         marks = axes[panels[0]].secondary_xaxis("top")
-        marks.set_ticks(*zip(*self.events), rotation=20, ha="left", fontsize=8)
+        marks.set_ticks(*zip(*self.events), rotation=60, ha="left", rotation_mode="anchor", fontsize=8)
         axes[panels[-1]].set_xlabel("seconds")
         path.parent.mkdir(parents=True, exist_ok=True)
         figure.savefig(path, dpi=80)

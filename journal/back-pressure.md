@@ -107,6 +107,15 @@ busy loops. With 8 loops it kept up with 170,000 writes/s, with 21 it drained 15
 +9% each second; two such nodes drained 2.07 times that. We had expected a core to be seven times slower. The node's other threads
 run elsewhere, or reads would wait behind the loops.
 
+Two ten-minute runs with 43 loops both had -20% to +16%, and 2.07 and 2.10 for two nodes. That is within the goal with nothing to
+spare. It is not stop and go: the rate drifts between 52,000 and 74,000 over one to two minutes, and the debt is high when it is low,
+so the drain itself varies. The same figures twice point at the merges and not at noise. Our guess, untested, is that all shards were
+loaded together and so reach their tier merges together.
+
+In the first of them three merge nodes, which drain 1.2 times the offered rate at a high debt, stopped the refusals but left the debt
+at 341 MiB against 134 calm. We had taken the drain rate for a constant. Earlier trials show that it is not: five times the CPU of
+one such node only just carried the load at a normal debt. The scenario now ends with six.
+
 ## The log on disk
 
 A write node's log peaked at 5 times its debt limit. Its own shards' records are up to one limit, and as a standby it has about as

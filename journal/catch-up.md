@@ -77,8 +77,12 @@ With the disk at 1,370 MB/s, 10 GB took 14 s: 56% of the spare bandwidth. After 
 The time left came from the rate of the last half second, and once said 12 s with 34 to go. It now comes from a mean over the last
 quarter of the copy so far. A fixed window would be too long for a copy of seconds, or too short for one of a day.
 
+With 20 GB it said 8 s with 10 to go in one run, and 8 s with 13 to go in the other, whose last 2 GB went at under half the rate. We
+did not find out why. No mean of the past foresees that.
+
 ## Traps in measuring
 
+- One `dd` is a poor measure of this disk. It wrote 311 MB/s a minute before the copy ran at 908, and 1,370 MB/s half an hour earlier.
 - Deleting the old backup's 4 GB took 5 s on a disk mounted with `discard`. Meanwhile merge nodes stood in, as they should when
   the only backup is gone, and copied everything. The script now renames the folder and deletes it in the background.
 - The same happens when the only backup takes over 1.5 s to restart: merge nodes copied 20 GB in 15 s, and the backup's own
