@@ -74,8 +74,16 @@ and 749,000 against 810,000 and 626,000.
   | Left to the kernel | 10 | 283 ms | 158 ms | 486 in 4.5 minutes |
   | Written back | 4 | 79 ms | 44 ms | 18 in 2 minutes |
 
-  The loop devices were gone by the end of the second run, so this is no fair comparison. It was not adopted, because most of those
-  files now die unwritten, and what it adds to the disk's bytes and takes from the peak was not measured.
+  The loop devices were gone by the end of the second run, so this is no fair comparison. A fair one followed on a quiet machine, at
+  1 million writes/s for 40 s (one run each):
+
+  | The top's files | Disk bytes for each user byte | p99 | p99.9 |
+  |---|---|---|---|
+  | Left to the kernel | 3.7 | 16 ms | 24 ms |
+  | Written back | 5.8 | 31 ms | 81 ms |
+
+  Nine tenths of those bytes otherwise die unwritten, so it was not adopted. That machine had room for 10 GB of dirty pages and kept
+  them for ten minutes. With less room than the tops need, the patch may well win.
 - Two survivors at 70% of three nodes' peak have little to spare, and after a freeze clients send them a second's backlog at once.
 - A held write keeps the later writes of its whole shard waiting, for up to 80 ms if a scan's coordinator is slow.
 - Not built: letting writes follow the active record at once, and sending the open record with the seals when the owner stays. Each
