@@ -38,6 +38,12 @@ void Route::Send(const FrameHeader& header, std::span<const Bytes> body) {
   DialSoon();
 }
 
+size_t Route::backlog() const {
+  size_t bytes = waiting_bytes_;
+  for (const auto& link : links_) bytes += link->backlog();
+  return bytes;
+}
+
 void Route::Adopt(const std::shared_ptr<Link>& link) {
   if (links_.size() >= kMaxLinks) Dismiss(*links_[links_[0].get() == current_ ? 1 : 0], "newer links replaced it");
   link->SetOwner(*this);

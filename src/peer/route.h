@@ -60,7 +60,8 @@ class Route final : public Link::Owner {
 
   bool linked() const { return current_ != nullptr; }
   bool empty() const { return links_.empty() && waiting_.empty(); }
-  size_t backlog() const { return linked() ? current_->backlog() : waiting_bytes_; }
+  // Of all links, as a reply goes back on the one that asked.
+  size_t backlog() const;
 
  private:
   struct Waiting {

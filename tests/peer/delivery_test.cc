@@ -96,6 +96,15 @@ TEST_P(Delivery, ResetsALinkWhoseBacklogPassesTheLimit) {
   EXPECT_LT(a_.peers->Backlog(b_.id), 64 * kMiB);
 }
 
+TEST_P(Delivery, TheBacklogCountsAReplyOnTheAskersOwnLink) {
+  a_.peers->Send(b_.id, Note{1});
+  b_.peers->Send(a_.id, Note{1});
+  world_.RunFor(100ms);
+  world_.SlowLink(*b_.host, *a_.host, {.bytes_per_second = 2 * kMiB});
+  a_.peers->Call(b_.id, Echo{std::string(8 * kMiB, 'x')}, 10s, [](const auto&) {});
+  EXPECT_TRUE(world_.RunUntil([&] { return b_.peers->Backlog(a_.id) > 4 * kMiB; }, 6s));
+}
+
 TEST_P(Delivery, BulkDoesNotDelayLive) {
   world_.SlowLink(*a_.host, *b_.host, {.bytes_per_second = 2 * kMiB});
   a_.peers->Send(b_.id, Note{1, std::string(8 * kMiB, 'x')}, Lane::kBulk);
