@@ -13,7 +13,6 @@ import statistics
 import subprocess
 import sys
 import time
-import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -31,26 +30,16 @@ def cpu_seconds(node: Json) -> float:
     return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{node['pid']}/task").glob("*/schedstat")) / 1e9
 
 
-def resident_mb(node: Json) -> float:
-    status = dict(line.split(":", 1) for line in Path(f"/proc/{node['pid']}/status").read_text().splitlines())
-    return int(status["VmRSS"].split()[0]) * 1024 / 1e6
-
-
-def metric(node: Json, name: str) -> float:
-    with urllib.request.urlopen(f"http://{node['host']}:{node['port']}/metrics", timeout=10) as page:
-        return next(float(line.split()[-1]) for line in page.read().decode().splitlines() if line.startswith(name))
-
-
 def spread(values: list[float]) -> Json:
     return {"mean": round(statistics.mean(values), 2), "most": round(max(values), 2)}
 
 
 def idle(cluster: Any) -> Json:
     def frames() -> list[float]:
-        return [metric(node, 'tercet_events_total{event="peer.frame_sent"}') for node in nodes]
+        return [cluster.metrics(node["name"])['tercet_events_total{event="peer.frame_sent"}'] for node in nodes]
 
     def revision() -> float:
-        return metric(cluster.nodes("etcd")[0], "etcd_debugging_mvcc_current_revision")
+        return float(cluster.metrics("etcd-1")["etcd_debugging_mvcc_current_revision"])
 
     nodes = [node for role in ("write", "merge", "backup") for node in cluster.nodes(role)]
     measured = [*nodes, leader(cluster)]
@@ -62,12 +51,13 @@ def idle(cluster: Any) -> Json:
     seconds = time.monotonic() - began
     return {"node_cpu_percent": spread(percents[:-1]),
             "node_frames_per_second": spread([(now - then) / seconds for now, then in zip(frames(), frames_before)]),
-            "node_resident_mb": spread([resident_mb(node) for node in nodes]),
+            "node_resident_mb": spread([cluster.resident_bytes(node["name"]) / 1e6 for node in nodes]),
             "controller_cpu_percent": round(percents[-1], 1), "etcd_writes": revision() - revision_before}
 
 
 def leader(cluster: Any) -> Json:
-    return next(node for node in cluster.nodes("control") if metric(node, "tercet_controller_leading"))
+    return next(node for node in cluster.nodes("control")
+                if cluster.metrics(node["name"])["tercet_controller_leading"])
 
 
 def start_load(cluster: Any, *flags: str) -> subprocess.Popen[str]:
