@@ -29,6 +29,7 @@ std::string DescribeWorkload(const Options& options) {
   text += options.rate > 0 ? fmt::format("open loop at {}/s", FormatCount(options.rate))
                            : fmt::format("closed loop, {} x {}", options.connections, options.depth);
   if (data.parts_by_slot) text += "; parts by slot";
+  if (options.sets_apart) text += "; sets apart";
   if (options.surge == Surge::kNone) return text;
   return text + fmt::format("; {}x {} surge from {} for {}", options.surge_factor,
                             options.surge == Surge::kScattered ? "scattered" : "contiguous",

@@ -247,6 +247,8 @@ Command BenchCommand() {
           {"--connections", Count(options.connections, 1, 1'000'000), "Connections, shared among the write nodes."},
           {"--depth", OptionalCount(flags->depth, 1, 1'000'000, options.depth),
            "Requests in flight on each connection; 10000 in an open loop."},
+          {"--sets-apart", Switch(options.sets_apart),
+           "Give SET and MSET connections of their own, so that no read holds up their replies."},
           {"--threads", Count(options.threads, 1, 1024), "Threads of the generator."},
           {"--tick", Time(options.tick, 10us, 50ms), "How often an open loop sends what has come due."},
           {"--timeout", Time(options.timeout, 100ms, 1h), "When to give up on a request."},

@@ -1,6 +1,7 @@
 """The bench against a store that lies, and against one whose faults are within the promises."""
 
 import json
+import threading
 import time
 
 import pytest
@@ -90,6 +91,18 @@ def test_a_large_slot_map_is_asked_for_sparingly_in_trouble(port):
         began = time.monotonic()
         assert bench(port, "--ops=set,get", "--rate=100", "--timeout=1s", "--no-read-back")["total"]["errors"]["MOVED"]
         assert store.calls["CLUSTER"] <= 2 + 5 * (time.monotonic() - began)
+
+
+@pytest.mark.parametrize("flags, shared", [((), True), (("--sets-apart",), False)])
+def test_sets_can_have_connections_of_their_own(port, flags, shared):
+    sessions = {"SET": set(), "GET": set()}
+
+    def noting(command):
+        return lambda store, words: sessions[command].add(threading.current_thread()) or store.obey(command, words)
+
+    with ToyStore(port, {command: noting(command) for command in sessions}, every=1):
+        assert bench(port, "--ops=set,get", *flags)["ok"]
+    assert all(sessions.values()) and bool(sessions["SET"] & sessions["GET"]) == shared
 
 
 def test_a_write_counts_only_once_its_barrier_passes(port):

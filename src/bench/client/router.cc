@@ -52,10 +52,11 @@ bool Router::Connected() const {
 }
 
 bool Router::Submit(Request& request) {
-  const auto& [owner, backups] = routes_[request.slot];
+  const auto& [owner, sets, backups] = routes_[request.slot];
   if (request.needs_backup && backups->size() < std::max<size_t>(1, options_.expected_backups)) return false;
   const bool to_backup = request.wants_backup && !backups->empty();
-  (to_backup ? (*backups)[request.backup_choice % backups->size()] : owner)->Enqueue(request);
+  const bool is_set = request.op == Op::kSet || request.op == Op::kMset;
+  (to_backup ? (*backups)[request.backup_choice % backups->size()] : is_set ? sets : owner)->Enqueue(request);
   return true;
 }
 
@@ -63,8 +64,7 @@ void Router::Redirect(Slot slot, std::string_view error) {
   Doubt();
   const auto address = wire::ParseMoved(error);
   if (!address) return;
-  routes_[slot].owner = &ServerAt(*address, false);
-  owners_.insert(routes_[slot].owner);
+  routes_[slot] = RouteTo(*address, routes_[slot].backups);
   map_patched_ = true;
 }
 
@@ -83,11 +83,18 @@ void Router::Note(const Address& address, const Error& why) {
   if (why.code == Code::kInvalid) owner_.OnFatal({why.code, last_problem_});
 }
 
-Server& Router::ServerAt(const Address& address, bool is_backup) {
-  auto& server = servers_[{address, is_backup}];
+Server& Router::ServerAt(const Address& address, Use use) {
+  auto& server = servers_[{address, use}];
   Server::Owner& self = *this;
-  if (!server) server = std::make_unique<Server>(runtime_, options_, speaker_, self, address, is_backup);
+  if (!server) server = std::make_unique<Server>(runtime_, options_, speaker_, self, address, use == Use::kBackup);
   return *server;
+}
+
+Router::Route Router::RouteTo(const Address& owner, const std::vector<Server*>* backups) {
+  const Route route{&ServerAt(owner, Use::kOwner), &ServerAt(owner, options_.sets_apart ? Use::kSets : Use::kOwner),
+                    backups};
+  owners_.insert({route.owner, route.sets});
+  return route;
 }
 
 void Router::Maintain(Instant now, Instant expiry, std::vector<Request*>& expired) {
@@ -143,14 +150,13 @@ void Router::Adopt(SlotMap map) {
     if (data.parts_by_slot &&
         (PartOfSlot(range.last, data.parts) < data.part || PartOfSlot(range.first, data.parts) > data.part))
       continue;
-    Server* owner = &ServerAt(range.owner, false);
-    owners_.insert(owner);
+    const Route route = RouteTo(range.owner, &backup_lists_[i]);
     informants.insert(range.owner);
     for (const Address& backup : range.backups) {
-      backups_.insert(backup_lists_[i].emplace_back(&ServerAt(backup, true)));
+      backups_.insert(backup_lists_[i].emplace_back(&ServerAt(backup, Use::kBackup)));
       informants.insert(backup);
     }
-    for (size_t slot = range.first; slot <= range.last; ++slot) routes_[slot] = {owner, &backup_lists_[i]};
+    for (size_t slot = range.first; slot <= range.last; ++slot) routes_[slot] = route;
   }
   informants_.assign(informants.begin(), informants.end());
   next_informant_ = runtime_.Random() % informants_.size();

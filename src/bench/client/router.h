@@ -40,8 +40,10 @@ class Router final : Server::Owner {
   void Maintain(Instant now, Instant expiry, std::vector<Request*>& expired);
 
  private:
+  enum class Use { kOwner, kSets, kBackup };
   struct Route {
     Server* owner = nullptr;
+    Server* sets = nullptr;  // The same as `owner`, unless they go apart.
     const std::vector<Server*>* backups = nullptr;
   };
   struct Scout {
@@ -54,7 +56,9 @@ class Router final : Server::Owner {
   void OnBroken(Server& server, const Error& why) override;
   void Note(const Address& address, const Error& why);
 
-  Server& ServerAt(const Address& address, bool is_backup);
+  Server& ServerAt(const Address& address, Use use);
+  // A route through `owner`, which is wanted from now on.
+  Route RouteTo(const Address& owner, const std::vector<Server*>* backups);
   bool Wanted(const Server& server) const;
   void AskForMap(Instant now);
   void Adopt(SlotMap map);
@@ -66,7 +70,7 @@ class Router final : Server::Owner {
   Owner& owner_;
   const size_t connections_;
 
-  std::map<std::pair<Address, bool>, std::unique_ptr<Server>> servers_;  // Every node ever listed.
+  std::map<std::pair<Address, Use>, std::unique_ptr<Server>> servers_;  // Every node ever listed.
   SlotMap map_;
   Instant map_time_;
   bool map_patched_ = false;

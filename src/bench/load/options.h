@@ -79,6 +79,7 @@ struct Options {
   double backup_share = 0.3;  // Of reads.
   bool local_reads = false;   // Backups are read after READONLY LOCAL.
   Duration backup_staleness{};
+  bool sets_apart = false;  // SET and MSET have connections of their own.
 
   double rate = 0;  // Writes a second, of all parts; reads if there are no writes. Zero: a closed loop.
   uint32_t threads = 1;
