@@ -24,20 +24,26 @@ def against_nodes(axes: Any, title: str, lines: dict[str, tuple[list[Json], Call
 
 
 def over_time(axes: Any, title: str, name: str) -> None:
-    axes.plot([second[0] / 1e3 for second in results(name)[0]["timeline"]])
-    axes.set(title=title, xlabel="second", ylabel="thousand writes/s", ylim=(0, None))
+    timeline = results(name)[0]["timeline"]
+    axes.plot([second[0] / 1e6 for second in timeline])
+    axes.set(title=title, xlabel="second", ylabel="million writes/s (blue)", ylim=(0, 2.5))
+    pauses = axes.twinx()
+    pauses.plot([second[2] for second in timeline], color="tab:orange")
+    pauses.set(ylabel="longest pause of a slot, ms (orange)", yscale="log", ylim=(10, 1e5))
 
 
 def main() -> None:
     simulated, local = results("scaling-simulated.jsonl"), results("scaling-one-machine.jsonl")
-    figure = Figure(figsize=(12, 11), layout="constrained")
-    (per_core, surge), (faults, controller), (frames, failover) = figure.subplots(3, 2)
+    figure = Figure(figsize=(12, 14), layout="constrained")
+    (surge, faults), (larger, largest), (per_core, controller), (frames, failover) = figure.subplots(4, 2)
     for machines in "12", "155":
         window = results(f"scaling-{machines}-machines.json")[0]["windows"]["all"]
         per_core.bar(f"{machines} real machines", window["writes_per_core_second"] / 1e3, color="tab:blue")
     per_core.set(title="Thousand writes/s for each core that servers used")
-    over_time(surge, "155 real machines: a surge, then faults", "scaling-155-machines-surge.json")
-    over_time(faults, "12 real machines: faults, and two power cuts of all", "scaling-12-machines-faults.json")
+    over_time(surge, "42 real machines: the surge", "scaling-42-machines-surge.json")
+    over_time(faults, "42 real machines: faults at peak", "scaling-42-machines-faults.json")
+    over_time(larger, "168 real machines: the surge, with faults", "scaling-168-machines-faults.json")
+    over_time(largest, "786 real machines: the surge, with leaders falling", "scaling-786-machines.json")
     against_nodes(frames, "Messages that an idle node sends a second", {
         "simulated": (simulated, lambda row: row["idle_frames"]),
         "processes on one machine": (local, lambda row: row["idle"]["node_frames_per_second"]["mean"])})

@@ -2,7 +2,7 @@
 
 The plan was the simulator at 1,000 machines, then 300 processes, then 12, 50, 200 and 1,000 real machines. Four requests
 for about 12 machines were refused over 50 minutes, so most of the work was done on one busy machine. Then 12 could be
-had, and 155 of the 200 asked for, with time for one run of each kind and none to tune.
+had, and 155 of the 200 asked for, with time for one run of each kind and none to tune. A second round had 12, 42, 168 and 786.
 
 ## Found
 
@@ -32,15 +32,81 @@ A generator that talks to every write node sends less than one write a packet in
 40 threads and 80 nodes make 0.6 a millisecond on each connection. That measures the clients' fan-out, so
 `--parts-by-slot` gives each part one range of slots. This was reasoned, not compared.
 
-## Open: slow slots after faults on 155 machines
+## Where p99 comes from
 
-From the power cut of a write machine to the end of the load, p99 was often 1 to 3 s, against 0.13 s before. Nine of the
-twelve generators each had a few slots that stayed slow. Status showed every shard serving, no move after second 49, and a
-worst commit p99 near 0.2 s, so the wait was outside the log. The two write nodes that had failed used 0.13 and 0.15 of a
-core, like a third that had not, and all three machines were 67% busy.
+On one-core machines p99 missed 25 ms at every rate. The second round began with four two-core write machines at 330,000
+writes/s, 10 to 20 s a trial.
 
-A guess, not tested: a node that returns takes its share from all over the slots, and each shard keeps its backups and its
-merger. So it has many more peers and clients than the 5 and 1 or 2 that it began with, and sends many more packets through
-a tunnel that was already full. That 67% was nearly the same at 600,000 and at 2 million writes/s suggests a limit on
-packets. If so, giving a returning owner its former shards would cure it. The peers in docs/scaling.md were counted before
-any fault.
+| Trial | p99 |
+|---|---|
+| Default mix, one connection from each of two threads to each owner | 89 to 524 ms |
+| Eight or 32 times the connections | 62, 53 ms |
+| `SET` alone | 17 to 19 ms, and 18 at 600,000/s |
+| `SET` with `DEL`, with scans, with `GET` | 27, 33, 62 ms |
+| Default mix, `SET`s on connections of their own | 39 to 46 ms |
+| That, with sends on a connection at least 1 or 2 ms apart | 37, 44 ms, against 43 |
+| That, with turns of the loop at least 0.5 or 1 ms apart | 45, 41 ms |
+| Default mix on four-core write machines | 18 ms; 15 with `SET`s apart, and 17 with spaced sends too |
+
+The first guess was that replies wait behind reads. That was true, but left 40 ms. The second was the count of packets, which
+reads more than double. Spacing the sends ([patch](patches/spaced-sends.patch)) saved up to a third of them and no latency, so
+it was dropped. What settled it was a one-byte echo beside the load: its own p99 went from 4 ms to 15 to 22 ms, on just those
+machines that showed 16 to 27% of a core as stolen. The host stops a machine that has used its cores, tunnels included.
+That echo should have been the first measurement.
+
+At 2 million writes/s each slot is busier, and the order on a connection matters more. On the two least disturbed generators,
+p99 was 49 ms with the default mix, 39 with `SET`s apart, 31 without `DEL`, and 17 with both. The whole cluster's 27 ms also holds
+stalls of 100 to 170 ms on a few machines, which were not traced.
+
+## Slow slots
+
+On 155 machines some slots had stayed 1 to 3 s slow after faults, and failover took 3.3 s. The guess was that a returning
+node has many more peers. The simulator confirmed that, and it was [changed](locality.md).
+
+The symptom came back on 42 machines **before any fault**: 3 to 4% of writes were never sent, and others took 8 s. One write
+machine had 85% of a core stolen, and each owner had two connections. A connection's window of 8,192 commands divided by that
+machine's latency is probably below the 70,000 writes/s that were offered on it. Without that machine, with six times the
+connections and a newer binary, p99 was 65 ms. When that machine alone was added back, it rose to 0.5 to 1.2 s and stayed
+there. So one slow machine is enough; whether that was the cause on 155 can't be known. Placement does not weigh speed.
+
+The same run showed 1,521 moves of 256 shards under even load, because a slow or fast machine looked like a skew of the keys.
+That was changed too. And in trouble each thread of the generator fetched the slot map 100 times a second, which is 90 MB/s at
+4,096 ranges; it now waits in proportion to the map. That was found by reading, and its effect was not measured.
+
+## Open: the control plane on 786 machines
+
+A fifth of the machines asked for did not start, and getting the rest took 21 minutes. That left time for one run, at f682982,
+and none for a second. The rehearsal with 456 nodes had shown nothing of what followed, though it made 519 moves for
+balance.
+
+- The cluster was created 4 s after the start, and its leader lost its lease 5 s later, before any fault. Seven more did, after
+  5 to 71 s each. etcd logged slow reads meanwhile. Each controller shared a four-core machine with an etcd member.
+- A leader's machine had a core idle, but sent 220,000 segments a second and repeated 1,000 of them. A follower's sent 2,000.
+- The leaders sent 21,482 whole maps, about ten for each node, and made 31,289 proposals for 4,096 shards. 19,205 were for balance.
+- Status often showed over 3,800 shards as moving, and as few as 3,485 serving. It was healthy at 148 s, and no longer once
+  the load began. Nodes were found down 116 times, of which at most 12 were faults.
+- A probe that ran before the first healthy status found no violation, but gave up its read-back on a scan that got no answer.
+  A later probe's read-back passed.
+
+The likely loop: a mass of changes overruns the 1 MiB of steps that the leader keeps, so nodes get whole maps. Those go at up to
+400 MB/s, which is more than the link carries. The lease's renewals and the probes wait behind them, so the leader falls, or
+finds live nodes down, and either makes more changes. The simulator and the stand-ins on loopback have no such limit on a link.
+
+To try, in this order: give the leader's link 50 MB/s in the simulator, to reproduce it; bound the bytes of map in flight by
+what nodes have acknowledged; make no move for balance while many nodes lack the map; and keep etcd off the controllers'
+machines. Why an even first layout needed thousands of moves is also unexplained.
+
+## Mistakes in running it
+
+Wiping and restarting all machines in one command let blank nodes hear the old controller, which spoiled several runs. In one,
+a healthy cluster never listed a second backup for some shards; that led to two fixes in the product.
+
+The first try at doubling gave backups no gain (668,000 to 638,000 reads/s) and write nodes about 1.2 times. Every generator
+then talked to every node with a short pipeline, so added nodes only made smaller packets. `--parts-by-slot` and deeper
+pipelines gave the figures in the docs. The merge node was at first too fast to be the bottleneck, so the debt limit was cut.
+
+An earlier run on 12 one-core machines cut the power of every server and etcd twice, at 50,000 writes/s. Writes paused for
+6.1 s, and nothing was lost.
+
+`deploy/cluster.sh` was run once against eight real sshd processes on loopback. It failed at first, as `getent` finds no IPv4
+address on a host that has only loopback.
