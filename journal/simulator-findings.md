@@ -93,3 +93,13 @@ with what followed, and no seed had reached either, as seeds lose one disk at a 
   silently. The map now counts as a memory, and the shard waits for a salvage.
 - **Two shards never got their second backup,** while status said healthy. That backup had promised itself to a higher epoch of the old
   map, and the owner ignored its refusal because it had no vote. Any follower's refusal now ends the epoch.
+
+## Five in 80,000 seeds
+
+All were removals that never ended; none gave a wrong answer.
+
+- **Four:** a node was removed while a proposal that had named it was replaced but not yet superseded. The next owner had to seal
+  that proposal, and its other party was dead. A removed node used to count as having answered, which had hidden this. A removal now waits
+  while any shard has had a proposal replaced since its active epoch.
+- **One:** a former member had been sealed by a proposal that etcd then forgot, so no owner's epoch was late enough to release it. It now
+  tells the owner, who ends its epoch.

@@ -64,9 +64,15 @@ Result<AdminReply> Desk::Remove(const std::string& name) {
   if (std::string progress = dead ? StillNeeded(outlook, *node) : DrainProgress(outlook, *node); !progress.empty()) {
     return AdminReply{.text = std::move(progress)};
   }
-  // Even a node that keeps nothing may have to say so, about an epoch that etcd has forgotten.
+  // Even a node that keeps nothing may have to say so, about an epoch that etcd has forgotten or a proposal that was
+  // replaced.
+  const auto settled = [this](ShardId shard) {
+    const ShardRecord& record = shards_.all()[shard].record;
+    return shards_.Serves(shard) &&
+           (!record.proposal || record.proposal->next.epoch.number == record.active->epoch.number + 1);
+  };
   bool all_serve = outlook.acting;
-  for (ShardId shard = 0; shard < shards_.all().size(); ++shard) all_serve = all_serve && shards_.Serves(shard);
+  for (ShardId shard = 0; shard < shards_.all().size(); ++shard) all_serve = all_serve && settled(shard);
   if (!all_serve)
     return AdminReply{.text = fmt::format("{} stays until every shard serves: see `tercet status`", name)};
   runtime_.Log(Severity::kInfo, fmt::format("{} is removed", name));

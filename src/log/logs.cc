@@ -26,8 +26,9 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
     if (seal.shard >= kSlotCount) return respond(Fail(Code::kInvalid, "no such shard"));
     Of(seal.shard).OnSeal(seal, Contains(identity_.incarnations, seal.member), std::move(respond));
   });
-  peers.Serve<AskStanding>([this](const Process&, const AskStanding& ask, Responder<AskStanding> respond) {
+  peers.Serve<AskStanding>([this](const Process& from, const AskStanding& ask, Responder<AskStanding> respond) {
     if (ask.shard >= kSlotCount) return respond(Fail(Code::kInvalid, "no such shard"));
+    Of(ask.shard).OnKeeperPromised(from.node, ask.promised);
     respond(Of(ask.shard).standing());
   });
 }
@@ -70,8 +71,8 @@ void Logs::AskOwner(ShardId shard, Callback<Result<Standing>> done) {
   const ClusterMap& map = context_.map;
   const bool known = shard < map.shards.size() && map.shards[shard].active;
   const NodeId owner = known ? map.shards[shard].active->owner().node : context_.peers.self().node;
-  context_.peers.Call(owner, AskStanding{shard}, kLeftoverTick,
-                      [done = std::move(done)](Result<Standing> standing) mutable {
+  context_.peers.Call(owner, AskStanding{shard, store_.HasRecords(shard) ? Of(shard).promised() : Epoch{}},
+                      kLeftoverTick, [done = std::move(done)](Result<Standing> standing) mutable {
                         if (standing && standing->lineage.spans.empty())
                           standing = Fail(Code::kCorrupt, "a standing has no lineage");
                         done(std::move(standing));

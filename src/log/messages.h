@@ -81,6 +81,7 @@ struct AskStanding {
   static constexpr std::string_view kName = "log.standing";
   using Reply = Standing;
   ShardId shard = 0;
+  Epoch promised;  // If the asker has records: it can drop them only for an epoch that is at least this late.
 };
 
 }  // namespace tercet

@@ -200,6 +200,11 @@ Result<Standing> ShardLog::standing() {
   return Standing{leader->placement(), leader->opening().lineage, leader->copied()};
 }
 
+void ShardLog::OnKeeperPromised(NodeId keeper, Epoch epoch) {
+  if (serving() != nullptr && leader_->epoch() < epoch && !Names(leader_->placement().members, keeper))
+    StopLeading(epoch.number);
+}
+
 bool ShardLog::leftover() const {
   const bool keeps = context_.store.HasRecords(shard_) || !context_.store.memory(shard_).proposals.empty();
   return keeps && !(follower_ && follower_->votes());

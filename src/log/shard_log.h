@@ -52,7 +52,10 @@ class ShardLog {
   void OnStoreChanged(bool damage);
   void Tick();
 
+  Epoch promised() const;
   Result<Standing> standing();
+  // A former member may be sealed by a proposal that etcd has forgotten. Only a later epoch can release it.
+  void OnKeeperPromised(NodeId keeper, Epoch epoch);
   // Whether it keeps records or proposals although it is no member, and so should ask the owner whether it may drop
   // them.
   bool leftover() const;
@@ -62,7 +65,6 @@ class ShardLog {
   std::optional<ShardReport> Report() const;
 
  private:
-  Epoch promised() const;
   void Promise(Epoch epoch);
   void StopLeading(uint64_t superseded_by);
   void Stand(const ShardEntry& entry, const Proposal& proposal);

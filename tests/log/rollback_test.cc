@@ -104,6 +104,25 @@ TEST_F(Rollback, ABackupWithNoVoteThatKnowsOfALaterEpochEndsThisOne) {
   EXPECT_EQ(node('a').log().Report()->highest_epoch, 9U);
 }
 
+// Otherwise it would keep its records, and so could never be removed.
+TEST_F(Rollback, AFormerMemberThatAForgottenProposalSealedEndsAnEarlierEpoch) {
+  const Placement first = Change("abc", {});
+  Split("c", "abd");
+  const Placement second = Change("abd", first);
+  Propose("ce", first);
+  ASSERT_EQ(PhaseAt('c'), ShardPhase::kSealing);
+  node('c').map.shards[0] = {second};
+  node('c').logs.OnMapChanged({0});
+  world.ResetConnections(host('c'), host('a'));
+  world.ResetConnections(host('c'), host('b'));
+  world.RunFor(3s);
+  ASSERT_NE(node('a').log().serving(), nullptr);
+  world.HealAll();
+  world.RunFor(3s);
+  EXPECT_EQ(PhaseAt('a'), ShardPhase::kSealed);
+  EXPECT_EQ(node('a').log().Report()->highest_epoch, 3U);
+}
+
 TEST_F(Rollback, AWitnessForgetsProposalsOnceALaterEpochServes) {
   const Placement second = Change("ac", Change("ab", {}));
   ASSERT_EQ(node('w').logs.store().memory(0).proposals.size(), 1U);

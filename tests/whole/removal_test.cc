@@ -108,6 +108,23 @@ TEST_F(Removal, ANodeThatKeepsNothingStaysWhileAShardMayNeedItsAnswer) {
   EXPECT_TRUE(Succeeded(cluster.Remove(idle)));
 }
 
+// Its owner is dead, and nobody knows yet. The proposal that replaces the newcomer's will have to seal that one too.
+TEST_F(Removal, ANodeStaysWhileAProposalThatNamedItIsNotSuperseded) {
+  for (Duration delay = 0ms; delay < 600ms; delay += 20ms) {
+    Cluster fresh(1, {.shards = 4, .writes = 2, .merges = 1, .backups = 3});
+    ASSERT_TRUE(Succeeded(fresh.AwaitHealthy()));
+    fresh.host("write-2").CutPower();
+    const std::string newcomer = fresh.Add(Role::kWrite);
+    fresh.world().RunFor(delay + 5ms);
+    const auto ask = [&](auto done) { fresh.admin().Remove(newcomer, done); };
+    for (int tries = 0; !fresh.Await<AdminClient::Removal>(ask).value().finished; fresh.world().RunFor(10ms))
+      ASSERT_LT(++tries, 3000);
+    fresh.Retire(newcomer);
+    fresh.world().RunFor(10s);
+    EXPECT_EQ(fresh.Status().value().at("shards").at("serving"), 4) << delay / 1ms;
+  }
+}
+
 TEST_F(Removal, OneThatEtcdForgetsCanBeDoneAgain) {
   const auto image = cluster.etcd().Snapshot();
   const auto finished = [&] {
