@@ -103,3 +103,13 @@ All were removals that never ended; none gave a wrong answer.
   while any shard has had a proposal replaced since its active epoch.
 - **One:** a former member had been sealed by a proposal that etcd then forgot, so no owner's epoch was late enough to release it. It now
   tells the owner, who ends its epoch.
+
+## A fork in the next 30,000
+
+etcd was emptied and only blank nodes were up. The leader rightly waited. But its reply to a repeated report left out that it was
+rebuilding, so a blank node took the next map for the list of the cluster's founders. A later leader believed that list, found that
+nobody on it knew the shards, and started them empty. Every reply now says so, and a node assumes it unless told otherwise. The
+flag had the unsafe value as its default.
+
+One more seed was the generator's fault: it replaced a merge node by one on the only other holder's machine, and the removal was
+rightly refused. It now adds a second node then, as the refusal asks.

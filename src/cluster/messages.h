@@ -53,7 +53,7 @@ struct CheckInReply {
   uint64_t term = 0;
   bool wants_epochs = false;
   bool wants_map = false;
-  bool rebuilding = false;  // etcd was emptied, and the leader may not know every node.
+  bool rebuilding = true;  // The leader may not know every node, so its map is no list of founders.
 };
 
 // A node's regular report.

@@ -112,6 +112,7 @@ CheckInReply Leader::OnCheckIn(const CheckIn& check_in) {
   const Instant now = runtime_.Now();
   Node& node = members_.Of(check_in.node.process.node);
   CheckInReply reply{.verdict = stage_ < Stage::kListening ? Verdict::kAskAgain : Verdict::kAccepted, .term = term_};
+  reply.rebuilding = Rebuilding();
   // A node that gets no answers can't be told what to do, so its reports do not make it up.
   if (check_in.sequence <= node.sequence || check_in.leaderless) return reply;
 
@@ -130,7 +131,7 @@ CheckInReply Leader::OnCheckIn(const CheckIn& check_in) {
     knows_more = !shards_.OnReport(node.info().process, report) || knows_more;
   }
   reply.wants_epochs = !check_in.epochs && (!node.gave_epochs || knows_more);
-  reply.rebuilding = !cluster_.knows_all_nodes;
+  reply.rebuilding = Rebuilding();
   const bool needs_map = (stage_ == Stage::kListening && !publisher_.inherited()) || !cluster_.knows_all_nodes;
   if (needs_map && check_in.map_version.term != 0 && now >= ask_for_map_at_) {
     ask_for_map_at_ = now + kMapRequestInterval;

@@ -36,6 +36,7 @@ class Leader {
   void Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards);
   void Act();
   bool AllGaveEpochs() const;
+  bool Rebuilding() const { return stage_ < Stage::kListening || !cluster_.knows_all_nodes; }
 
   std::optional<CheckInReply> Admit(const CheckIn& check_in);
   void TakeMemories(Node& node, const CheckIn& check_in);

@@ -174,6 +174,26 @@ TEST_F(Forgotten, ShardThatNobodyRemembersIsNotStartedEmpty) {
   ExpectShardsToWaitForASalvage("know nothing of it");
 }
 
+// Or a blank node would take the next map's nodes for all there are, and a later leader would start the shards empty.
+TEST_F(Forgotten, EvenTheReplyToARepeatedReportSaysThatNodesMayBeMissing) {
+  LoseEtcdAndEveryNode();
+  rig.world.RunFor(10s);
+  sim::Host& host = rig.world.AddHost("blank");
+  Runtime& runtime = host.Boot();
+  const Process self{NodeIdOf("blank"), Incarnation{1}, MachineIdOf("blank")};
+  const auto peers = std::make_shared<Peers>(runtime, Peers::Options{.self = self, .secret = kSecret});
+  host.Own(peers);
+  const CheckIn check_in{.node = {self, "blank", "blank", Role::kWrite, {"blank", 1}, true}, .sequence = 1};
+  size_t replies = 0;
+  for (int round = 0; round < 3; ++round, rig.world.RunFor(200ms)) {
+    peers->Call(peers->Alias(rig.addresses()[rig.Leader().value()]), check_in, 1s, [&](Result<CheckInReply> reply) {
+      EXPECT_TRUE(reply.value().rebuilding);
+      ++replies;
+    });
+  }
+  EXPECT_EQ(replies, 3U);
+}
+
 // The new nodes get the old leader's map before it notices that etcd is empty.
 TEST_F(Forgotten, ShardThatOnlyAMapRemembersWaitsForItsMembers) {
   LoseEtcdAndEveryNode();

@@ -266,6 +266,8 @@ std::string Nemesis::ReplaceMachine() {
   const std::string node = leaving_.empty() ? TakeLoss(true) : "";
   if (node.empty()) return "";
   const std::string successor = cluster_.Add(RoleOf(cluster_, node));
+  // The successor may share a machine with the only other node that could hold a copy.
+  if (!CanSpare(node)) cluster_.Add(RoleOf(cluster_, node));
   cluster_.Retire(node);
   removed_.insert(node);
   Later([this, node] { leaving_.insert(node); });
