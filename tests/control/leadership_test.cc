@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/messages.h"
 #include "control/rig.h"
 #include "control/state/records.h"
 
