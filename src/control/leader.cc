@@ -47,7 +47,7 @@ void Leader::Tick() {
   members_.Tick();
   Advance();
   if (stage_ != Stage::kActing) return;
-  balancer_.Run();
+  if (MayBalance()) balancer_.Run();
   shards_.Tick();
 }
 
@@ -99,6 +99,9 @@ void Leader::Act() {
   publisher_.Start(map);
   shards_.Start();
 }
+
+// Every move adds to what every node must be sent. And shards that wait for the map would pass for a skew.
+bool Leader::MayBalance() const { return stage_ == Stage::kActing && !publisher_.congested(); }
 
 bool Leader::AllGaveEpochs() const {
   return cluster_.knows_all_nodes && !members_.roster().nodes().empty() &&
@@ -205,7 +208,7 @@ Outlook Leader::Look() {
   members_.RefreshChanged();
   const bool acting = stage_ == Stage::kActing;
   // Whatever move is due must show as under way.
-  if (acting) balancer_.Run();
+  if (MayBalance()) balancer_.Run();
   return {.roster = members_.roster(),
           .detector = members_.detector(),
           .fleet = fleet_,
@@ -214,6 +217,7 @@ Outlook Leader::Look() {
           .cluster_id = cluster_.cluster_id,
           .shard_count = cluster_.cluster_id != 0 ? cluster_.shard_count : options_.shards,
           .acting = acting,
+          .map_congested = publisher_.congested(),
           .waiting_for = acting ? WhyUnplaceable(fleet_) : founding_waits_for_};
 }
 

@@ -35,6 +35,7 @@ class Leader {
   void Found();
   void Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards);
   void Act();
+  bool MayBalance() const;
   bool AllGaveEpochs() const;
   bool Rebuilding() const { return stage_ < Stage::kListening || !cluster_.knows_all_nodes; }
 

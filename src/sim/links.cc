@@ -1,5 +1,7 @@
 #include "sim/links.h"
 
+#include <algorithm>
+
 namespace tercet::sim {
 namespace {
 
@@ -33,7 +35,7 @@ void Links::SetPowered(HostId host, bool powered) {
 
 void Links::HealAll() {
   pairs_.clear();
-  for (HostState& host : hosts_) host = {false, host.powered, {}};
+  for (HostState& host : hosts_) host = {.powered = host.powered};
   Retry();
 }
 
@@ -51,6 +53,14 @@ Slowness Links::Draw(HostId from, HostId to) {
   Add(total, hosts_[to].slowness);
   if (const auto pair = pairs_.find({from, to}); pair != pairs_.end()) Add(total, pair->second.slowness);
   return total;
+}
+
+Duration Links::Depart(HostId from, size_t bytes) {
+  HostState& host = hosts_[from];
+  if (host.uplink_rate == 0) return {};
+  host.uplink_free =
+      std::max(host.uplink_free, scheduler_.now()) + Duration(bytes * Duration(1s).count() / host.uplink_rate);
+  return host.uplink_free - scheduler_.now();
 }
 
 void Links::Retry() {

@@ -24,6 +24,7 @@ class Links {
   void SetPowered(HostId host, bool powered);
   void SetSlowness(HostId from, HostId to, Slowness slowness) { pairs_[{from, to}].slowness = slowness; }
   void SetSlowness(HostId host, Slowness slowness) { hosts_[host].slowness = slowness; }
+  void LimitUplink(HostId host, uint64_t bytes_per_second) { hosts_[host].uplink_rate = bytes_per_second; }
   void HealAll();
 
   bool Passes(HostId from, HostId to) const;
@@ -31,12 +32,16 @@ class Links {
   void AwaitRepair(Task retry) { waiting_.push_back(std::move(retry)); }
   // Draws the latency of one packet, and gives the link's rate.
   Slowness Draw(HostId from, HostId to);
+  // Queues bytes behind all that the host has sent to anyone. Returns how long they take to leave it.
+  Duration Depart(HostId from, size_t bytes);
 
  private:
   struct HostState {
     bool isolated = false;
     bool powered = true;
     Slowness slowness;
+    uint64_t uplink_rate = 0;
+    Instant uplink_free;
   };
   struct PairState {
     bool cut = false;

@@ -123,7 +123,7 @@ void Socket::Close(std::optional<Kind> last_packet) {
 void Socket::Send(Kind kind, std::string bytes) {
   scheduler_.Trace(Hash(bytes));
   const Slowness link = links_.Draw(host_, peer_->host_);
-  link_free_ = std::max(link_free_, scheduler_.now());
+  link_free_ = std::max(link_free_, scheduler_.now() + links_.Depart(host_, bytes.size()));
   if (link.bytes_per_second != 0) link_free_ += Duration(bytes.size() * Duration(1s).count() / link.bytes_per_second);
   const Instant arrival = std::max(link_free_ + link.delay, under_way_.empty() ? Instant() : under_way_.back().arrival);
   under_way_.push_back({kind, scheduler_.now(), arrival, std::move(bytes)});

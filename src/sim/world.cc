@@ -148,6 +148,12 @@ void World::SlowLink(const Host& a, const Host& b, Slowness slowness) {
 
 void World::SlowHost(const Host& host, Slowness slowness) { impl_->fabric.links.SetSlowness(IdOf(host), slowness); }
 
+void World::LimitUplink(const Host& host, uint64_t bytes_per_second) {
+  impl_->fabric.links.LimitUplink(IdOf(host), bytes_per_second);
+}
+
+Duration World::UplinkWait(const Host& host) { return impl_->fabric.links.Depart(IdOf(host), 0); }
+
 void World::HealAll() { impl_->fabric.links.HealAll(); }
 
 void World::ResetConnections(const Host& a, const Host& b) {

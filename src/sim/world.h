@@ -79,7 +79,11 @@ class World {
   void SlowLink(const Host& a, const Host& b, Slowness slowness);
   // Slows all the links of one host.
   void SlowHost(const Host& host, Slowness slowness);
-  // Ends every partition, isolation and slowness.
+  // All that the host sends, on any connection, then waits in one queue and leaves at this rate.
+  void LimitUplink(const Host& host, uint64_t bytes_per_second);
+  // How long a byte that the host sent now would wait in that queue.
+  Duration UplinkWait(const Host& host);
+  // Ends every partition, isolation, slowness and limit.
   void HealAll();
   // Resets every connection between the two. Bytes under way are lost.
   void ResetConnections(const Host& a, const Host& b);

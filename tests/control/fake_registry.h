@@ -53,6 +53,8 @@ class FakeEtcd {
       isolated_.erase(name);
     }
   }
+  // The calls of the client that has the host's name then wait behind all else that the host sends.
+  void ShareUplink(const Host& host) { uplinks_[host.name()] = &host; }
   // That share of the calls times out, half of them after taking effect.
   void LoseReplies(unsigned percent) { lost_percent_ = percent; }
 
@@ -97,8 +99,12 @@ class FakeEtcd {
    private:
     template <class Work, class Done>
     void Call(Work work, Done done) {
-      runtime_.After(Delay(), life_.Bind([this, work = std::move(work), done = std::move(done)]() mutable {
-        const bool reachable = !etcd_.down_ && !etcd_.isolated_.contains(name_);
+      const auto uplink = etcd_.uplinks_.find(name_);
+      const Duration wait = uplink == etcd_.uplinks_.end() ? Duration() : etcd_.world_.UplinkWait(*uplink->second);
+      const bool in_time = wait < kCallTimeout;
+      const Duration there = Delay() + (in_time ? wait : Duration());
+      runtime_.After(there, life_.Bind([this, in_time, work = std::move(work), done = std::move(done)]() mutable {
+        const bool reachable = in_time && !etcd_.down_ && !etcd_.isolated_.contains(name_);
         const bool lost = runtime_.Random() % 100 < etcd_.lost_percent_;
         const bool applied = reachable && (!lost || runtime_.Random() % 2 == 0);
         decltype(work()) result = Fail(Code::kTimeout, "etcd did not answer");
@@ -194,6 +200,7 @@ class FakeEtcd {
   int64_t last_lease_ = 0;
   Duration latency_ = 2ms;
   bool down_ = false;
+  std::map<std::string, const Host*> uplinks_;
   unsigned lost_percent_ = 0;
   std::set<std::string> isolated_;
   uint64_t commits_ = 0;

@@ -30,8 +30,10 @@ class Steps {
       const Placement& latest = entry.proposal ? entry.proposal->next : *entry.active;
       for (const Process& process : control::Everyone(latest)) shared.naming[process.node].push_back(shard);
     }
+    const MapVersion version = shared.step.version;
+    if (version.term == latest_version_.term && version.number <= latest_version_.number) return shared;
     ApplyStep(shared.step, latest_, changed);
-    latest_version_ = shared.step.version;
+    latest_version_ = version;
     return shared;
   }
 

@@ -1,4 +1,4 @@
-// 4,000 nodes on 1,000 machines.
+// Thousands of nodes.
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
@@ -22,20 +22,17 @@ class Scale : public testing::Test {
     unsigned machine;
   };
 
-  Scale() {
-    for (unsigned i = 0; i < 4 * kMachines; ++i) {
-      NodeInfo info{.name = fmt::format("node-{}", i),
-                    .machine = fmt::format("machine-{}", i / 4),
-                    .role = static_cast<Role>(std::min(i % 4, 2U))};
-      info.address = {info.name, 7000};
-      sim::Host& host = rig.world.AddHost(info.name);
-      Runtime& runtime = host.Boot();
-      info.process = {NodeIdOf(info.name), Incarnation{runtime.Random()}, MachineIdOf(info.machine)};
-      const auto node = std::make_shared<LightNode>(
-          LightNode::Surroundings{rig.world, rig.stage, steps, rig.addresses()}, runtime, info);
-      host.Own(node);
-      seats.push_back({&host, node.get(), info.process.node, i / 4});
-    }
+  void AddNode(Role role, unsigned machine) {
+    NodeInfo info{
+        .name = fmt::format("node-{}", seats.size()), .machine = fmt::format("machine-{}", machine), .role = role};
+    info.address = {info.name, 7000};
+    sim::Host& host = rig.world.AddHost(info.name);
+    Runtime& runtime = host.Boot();
+    info.process = {NodeIdOf(info.name), Incarnation{runtime.Random()}, MachineIdOf(info.machine)};
+    const auto node = std::make_shared<LightNode>(LightNode::Surroundings{rig.world, rig.stage, steps, rig.addresses()},
+                                                  runtime, info);
+    host.Own(node);
+    seats.push_back({&host, node.get(), info.process.node, machine});
   }
 
   void KillMachines(unsigned first, unsigned end) {
@@ -76,6 +73,7 @@ class Scale : public testing::Test {
 };
 
 TEST_F(Scale, FourThousandNodesStartFailOverAndChangeLeader) {
+  for (unsigned i = 0; i < 4 * kMachines; ++i) AddNode(static_cast<Role>(std::min(i % 4, 2U)), i / 4);
   Time(
       "start", [this] { return rig.stage.served.size() == kShards; }, 15s);
   ASSERT_TRUE(Healthy(10));
@@ -108,6 +106,64 @@ TEST_F(Scale, FourThousandNodesStartFailOverAndChangeLeader) {
   auto shards = rig.Status()["shards"];
   EXPECT_EQ(shards["stuck"], WithDeadMembers(2) + WithDeadMembers(3));
   EXPECT_EQ(shards["serving"], WithDeadMembers(0));
+}
+
+// Three nodes of one role on each of 750 machines, under controllers whose links carry 50 MB/s.
+class NarrowLink : public Scale {
+ protected:
+  NarrowLink() {
+    for (unsigned i = 0; i < rig.addresses().size(); ++i) {
+      rig.world.LimitUplink(rig.controller(i), 50'000'000);
+      rig.etcd.ShareUplink(rig.controller(i));
+    }
+  }
+
+  void StartMachines(unsigned first, unsigned end, Duration gap) {
+    for (unsigned machine = first; machine < end; ++machine) {
+      const Role role = machine % 6 == 0 ? Role::kMerge : machine % 12 < 6 ? Role::kWrite : Role::kBackup;
+      for (int i = 0; i < 3; ++i) AddNode(role, machine);
+      rig.world.RunFor(gap);
+    }
+  }
+
+  bool Informed() const {
+    return std::ranges::all_of(seats,
+                               [](const Seat& seat) { return !seat.host->running() || seat.node->has_latest_map(); });
+  }
+
+  uint64_t Count(const std::string& name) const { return rig.world.counter("control." + name); }
+};
+
+TEST_F(NarrowLink, KeepsItsLeaderAndMovesNothingWhileTheMapSpreads) {
+  StartMachines(0, 750, 3ms);
+  const auto settled = [this] { return rig.stage.served.size() == kShards || Count("stepped_down") > 0; };
+  Time("start", settled, 20s);
+  ASSERT_EQ(Count("stepped_down"), 0);
+
+  // Most nodes still lack the map, and owners pass them.
+  rig.world.RunFor(4s);
+  ASSERT_FALSE(Informed());
+  EXPECT_EQ(rig.proposals(), kShards);
+  KillMachines(1, 2);
+  Time(
+      "one_machine", [this] { return FailedOver(); }, 1s);
+  EXPECT_EQ(Count("moved_for_balance"), 0);
+
+  ASSERT_TRUE(Healthy(20));
+  EXPECT_EQ(Count("stepped_down"), 0);
+  EXPECT_EQ(Count("node_down"), 3);
+  EXPECT_EQ(Count("proposal_replaced") + Count("shard_unreported"), 0);
+  EXPECT_LE(Count("map_bytes_sent"), 600 * kKiB * seats.size());
+}
+
+TEST_F(NarrowLink, TakesInNodesThatArriveAfterTheClusterIsCreated) {
+  StartMachines(0, 360, 3ms);
+  ASSERT_TRUE(rig.Await([this] { return Count("created") == 1; }, 5s));
+  StartMachines(360, 384, 100ms);
+  ASSERT_TRUE(Healthy(40));
+  EXPECT_EQ(Count("stepped_down") + Count("node_down"), 0);
+  EXPECT_EQ(rig.proposals(), kShards + Count("moved_for_balance"));
+  for (const Seat& seat : seats) ASSERT_GT(seat.node->neighbours(), 0);
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 #include "control/shards/publisher.h"
 
 #include <algorithm>
+#include <limits>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -9,15 +11,24 @@
 namespace tercet::control {
 namespace {
 
-// A round reaches 4,000 nodes in 200 ms, and sends at most 400 MB a second.
+// A round reaches 4,000 nodes in 200 ms.
 constexpr Duration kSpreadInterval = 5ms;
 constexpr size_t kNodesPerSpread = 100;
-constexpr size_t kBytesPerSpread = 2 * kMiB;
-constexpr size_t kBytesForOwners = 64 * kMiB;
+constexpr size_t kEveryNode = std::numeric_limits<size_t>::max();
+
+// At 50 MB/s even the wider one is through well within a probe's time. It leaves room for owners in any case.
+constexpr size_t kWindow = 4 * kMiB;
+constexpr size_t kWindowForOwners = 6 * kMiB;
+// A round of updates this small takes 10 MB/s at most, and is not worth the receipts.
+constexpr size_t kSmallUpdate = 512;
+constexpr Duration kReceiptTimeout = 1s;
 
 constexpr size_t kHistoryBytes = 1 * kMiB;
-// A whole map is encoded once and sent with the steps since, up to this many.
+// Steps up to this size are sent without asking whether a whole map is smaller.
+constexpr size_t kFewStepBytes = 64 * kKiB;
+// A whole map is encoded once and sent with the steps since, up to this many, and up to this part of its size.
 constexpr size_t kStepsAfterWhole = 100;
+constexpr size_t kPartOfWhole = 8;
 // A node that is this far behind in reading gets nothing more until it reports.
 constexpr size_t kMaxBacklog = 1 * kMiB;
 // A report that left before an update arrived does not mean that the update is lost.
@@ -25,6 +36,13 @@ constexpr Duration kStepInTransit = 250ms;
 constexpr Duration kWholeInTransit = 1s;
 
 Bytes AsElement(const MapStep& step) { return Bytes(Encode(Encode(step))); }
+
+std::vector<const Placement*> PlacementsOf(const ShardEntry& entry) {
+  std::vector<const Placement*> placements;
+  if (entry.proposal) placements.push_back(&entry.proposal->next);
+  if (entry.active) placements.push_back(&*entry.active);
+  return placements;
+}
 
 }  // namespace
 
@@ -41,6 +59,7 @@ void Publisher::Start(const ClusterMap& map) {
   started_ = true;
   map_.cluster_id = map.cluster_id;
   map_.shards.resize(map.shards.size());
+  changed_in_.resize(map.shards.size());
   std::vector<NodeId> gone;
   for (const auto& [id, node] : map_.nodes) {
     if (map.Find(id) == nullptr) gone.push_back(id);
@@ -54,14 +73,14 @@ void Publisher::Start(const ClusterMap& map) {
 void Publisher::SetNode(const NodeInfo& node) {
   const NodeInfo* known = map_.Find(node.process.node);
   if (!started_ || (known != nullptr && *known == node)) return;
-  if (!node.up || (known != nullptr && known->process != node.process)) subscribers_.erase(node.process.node);
+  if (!node.up || (known != nullptr && known->process != node.process)) Unsubscribe(node.process.node);
   map_.nodes[node.process.node] = node;
   changed_nodes_.insert(node.process.node);
   flush_.Request();
 }
 
 void Publisher::RemoveNode(NodeId node) {
-  subscribers_.erase(node);
+  Unsubscribe(node);
   if (!started_ || map_.nodes.erase(node) == 0) return;
   changed_nodes_.insert(node);
   flush_.Request();
@@ -71,103 +90,164 @@ void Publisher::SetShard(ShardId shard, ShardEntry entry) {
   if (!started_ || map_.shards[shard] == entry) return;
   map_.shards[shard] = std::move(entry);
   changed_shards_.insert(shard);
+  changed_in_[shard] = number_ + 1;
   flush_.Request();
 }
 
 void Publisher::OnReport(NodeId node, MapVersion version, bool missed_update) {
   Subscriber& subscriber = subscribers_[node];
-  if (missed_update || runtime_.Now() >= subscriber.resend_at) {
+  if (missed_update || (subscriber.unacknowledged == 0 && runtime_.Now() >= subscriber.resend_at)) {
     subscriber.has.reset();
     if (version.term == term_ && version.number <= number_) subscriber.has = version.number;
     if (version == inherited_) subscriber.has = 0;
   }
-  if (started_ && subscriber.has != number_) Enqueue(node, subscriber);
+  if (!started_) return;
+  // An owner that has just restarted, or just found this leader, was not there to be put first.
+  const auto waits_for_it = [node](const ShardEntry& entry) {
+    return entry.proposal && entry.proposal->next.owner().node == node;
+  };
+  const bool first = !subscriber.has && !subscriber.queued && std::ranges::any_of(map_.shards, waits_for_it);
+  Enqueue(node, first ? kOwner : kOther);
+}
+
+bool Publisher::Withholds(ShardId shard) const {
+  const auto waits = [&](const Process& process) {
+    const auto found = subscribers_.find(process.node);
+    return found != subscribers_.end() && found->second.queued && found->second.has < changed_in_[shard];
+  };
+  return congested_ && std::ranges::any_of(PlacementsOf(map_.shards[shard]), [&](const Placement* placement) {
+           return std::ranges::any_of(Everyone(*placement), waits);
+         });
+}
+
+void Publisher::Unsubscribe(NodeId node) {
+  const auto found = subscribers_.find(node);
+  if (found == subscribers_.end()) return;
+  unacknowledged_ -= found->second.unacknowledged;
+  subscribers_.erase(node);
 }
 
 void Publisher::Flush() {
-  if (changed_nodes_.empty() && changed_shards_.empty() && number_ > 0) return;
-  const std::vector<NodeId> nodes(changed_nodes_.begin(), changed_nodes_.end());
-  const std::vector<ShardId> shards(changed_shards_.begin(), changed_shards_.end());
-  changed_nodes_.clear();
-  changed_shards_.clear();
-  steps_.push_back(AsElement(MakeStep(map_, VersionOf(number_), VersionOf(number_ + 1), nodes, shards)));
-  ++number_;
-  step_bytes_ += steps_.back().size();
-  const size_t limit = runtime_.Chaos("control.short_history") ? 0 : kHistoryBytes;
-  for (; step_bytes_ > limit && steps_.size() > 1; steps_.pop_front()) step_bytes_ -= steps_.front().size();
-
-  PushToInvolved(shards);
-  if (!std::exchange(spreading_, true)) runtime_.After(kSpreadInterval, life_.Bind([this] { Spread(); }));
+  if (!changed_nodes_.empty() || !changed_shards_.empty() || number_ == 0) {
+    const std::vector<NodeId> nodes(changed_nodes_.begin(), changed_nodes_.end());
+    const std::vector<ShardId> shards(changed_shards_.begin(), changed_shards_.end());
+    changed_nodes_.clear();
+    changed_shards_.clear();
+    steps_.push_back(
+        {AsElement(MakeStep(map_, VersionOf(number_), VersionOf(number_ + 1), nodes, shards)), step_bytes_});
+    ++number_;
+    step_bytes_ += steps_.back().element.size();
+    const size_t limit = runtime_.Chaos("control.short_history") ? 0 : kHistoryBytes;
+    while (BytesSince(oldest_base()) > limit && steps_.size() > 1) steps_.pop_front();
+    for (const ShardId shard : shards) EnqueueInvolved(shard);
+    SpreadSoon();
+  }
+  // Writes wait for the owners.
+  Serve(kOwner, kEveryNode);
+  Serve(kNamed, kEveryNode);
+  // A round that the window holds up goes on with each receipt, and not only at its own pace.
+  round_allowance_ -= Serve(kOther, round_allowance_);
 }
 
-void Publisher::PushToInvolved(const std::vector<ShardId>& shards) {
-  std::vector<const Placement*> placements;
-  for (const ShardId shard : shards) {
-    const ShardEntry& entry = map_.shards[shard];
-    if (entry.proposal) placements.push_back(&entry.proposal->next);
-    if (entry.active) placements.push_back(&*entry.active);
-  }
-  size_t pushed = 0;
-  const auto push = [&](const Process& process, size_t limit) {
-    const auto found = subscribers_.find(process.node);
-    if (found != subscribers_.end() && pushed < limit) pushed += Push(found->first, found->second);
-  };
-  // Writes wait for the owners. In a bulk change nearly everyone else is involved too, and gets the paced round.
-  for (const Placement* placement : placements) push(placement->owner(), kBytesForOwners);
-  for (const Placement* placement : placements) {
-    for (const Process& process : Everyone(*placement)) push(process, kBytesPerSpread);
+void Publisher::EnqueueInvolved(ShardId shard) {
+  for (const Placement* placement : PlacementsOf(map_.shards[shard])) {
+    Enqueue(placement->owner().node, kOwner);
+    for (const Process& process : Everyone(*placement)) Enqueue(process.node, kNamed);
   }
 }
 
-void Publisher::Enqueue(NodeId node, Subscriber& subscriber) {
-  if (!std::exchange(subscriber.queued, true)) queue_.push_back(node);
+void Publisher::Enqueue(NodeId node, Rank rank) {
+  const auto found = subscribers_.find(node);
+  if (found == subscribers_.end()) return;
+  Subscriber& subscriber = found->second;
+  if (subscriber.has == number_ || subscriber.queued.value_or(kRanks) <= rank) return;
+  subscriber.queued = rank;
+  queues_[rank].push_back(node);
+  SpreadSoon();
+}
+
+void Publisher::SpreadSoon() {
   if (!std::exchange(spreading_, true)) runtime_.After(kSpreadInterval, life_.Bind([this] { Spread(); }));
 }
 
 void Publisher::Spread() {
+  if (queues_[kOther].empty() && std::exchange(queued_number_, number_) != number_) {
+    for (const auto& [node, subscriber] : subscribers_) Enqueue(node, kOther);
+  }
+  round_allowance_ = kNodesPerSpread;
   Flush();
-  if (queue_.empty() && std::exchange(queued_number_, number_) != number_) {
-    for (auto& [node, subscriber] : subscribers_) {
-      if (subscriber.has != number_) Enqueue(node, subscriber);
-    }
+  spreading_ = false;
+  const bool drained = std::ranges::all_of(queues_, [](const auto& queue) { return queue.empty(); });
+  if (drained) {
+    congested_ = false;
+    round_allowance_ = 0;
   }
-  size_t bytes = 0;
-  for (size_t count = 0; count < kNodesPerSpread && bytes < kBytesPerSpread && !queue_.empty(); ++count) {
-    if (const auto found = subscribers_.find(queue_.front()); found != subscribers_.end()) {
-      found->second.queued = false;
-      bytes += Push(found->first, found->second);
-    }
-    queue_.pop_front();
-  }
-  spreading_ = !queue_.empty() || queued_number_ != number_;
-  if (spreading_) runtime_.After(kSpreadInterval, life_.Bind([this] { Spread(); }));
+  if (!drained || queued_number_ != number_) SpreadSoon();
 }
 
-size_t Publisher::Push(NodeId node, Subscriber& subscriber) {
-  if (subscriber.has == number_ || peers_.Backlog(node) > kMaxBacklog) return 0;
-  std::vector<Bytes> parts(1);
-  const bool whole = !subscriber.has || *subscriber.has < oldest_base();
-  if (whole) {
-    if (whole_number_ == 0 || whole_number_ < oldest_base() || number_ - whole_number_ > kStepsAfterWhole) {
-      whole_ = AsElement(MakeWholeStep(map_, VersionOf(number_)));
-      whole_number_ = number_;
+size_t Publisher::Serve(Rank rank, size_t most_nodes) {
+  size_t served = 0;
+  for (std::deque<NodeId>& queue = queues_[rank]; served < most_nodes && !queue.empty(); queue.pop_front()) {
+    const auto found = subscribers_.find(queue.front());
+    if (found == subscribers_.end() || found->second.queued != rank) continue;
+    if (unacknowledged_ >= (rank == kOwner ? kWindowForOwners : kWindow)) {
+      if (!std::exchange(congested_, true)) runtime_.Count("control.map_congested");
+      break;
     }
+    found->second.queued.reset();
+    Push(found->first, found->second);
+    ++served;
+  }
+  return served;
+}
+
+void Publisher::Push(NodeId node, Subscriber& subscriber) {
+  if (subscriber.has == number_ || peers_.Backlog(node) > kMaxBacklog) return;
+  std::vector<Bytes> parts(1);
+  const bool whole = ChooseWhole(subscriber);
+  if (whole) {
     runtime_.Count("control.whole_map_sent");
     parts.push_back(whole_);
   }
   const uint64_t from = whole ? whole_number_ : *subscriber.has;
-  parts.insert(parts.end(), steps_.end() - static_cast<ptrdiff_t>(number_ - from), steps_.end());
+  for (const Step& step : steps_ | std::views::drop(from - oldest_base())) parts.push_back(step.element);
   std::string head;
   PutVarint(head, term_);
   PutVarint(head, parts.size() - 1);
   parts.front() = Bytes(std::move(head));
 
-  size_t bytes = 0;
-  for (const Bytes& part : parts) bytes += part.size();
+  const size_t bytes = (whole ? whole_.size() : 0) + BytesSince(from);
+  runtime_.Count("control.map_bytes_sent", bytes);
   peers_.SendParts(node, Lane::kLive, TypeOf<MapUpdate>(), std::move(parts));
   subscriber.has = number_;
   subscriber.resend_at = runtime_.Now() + (whole ? kWholeInTransit : kStepInTransit);
-  return bytes;
+  if (bytes > kSmallUpdate) AwaitReceipt(node, subscriber, bytes);
+}
+
+// A probe travels behind the update, so its answer says that the update has arrived.
+void Publisher::AwaitReceipt(NodeId node, Subscriber& subscriber, size_t bytes) {
+  subscriber.unacknowledged += bytes;
+  unacknowledged_ += bytes;
+  peers_.Call(node, Probe{}, kReceiptTimeout, subscriber.life.Bind([this, &subscriber, bytes](const Result<Process>&) {
+    subscriber.unacknowledged -= bytes;
+    unacknowledged_ -= bytes;
+    if (congested_) flush_.Request();
+  }));
+}
+
+bool Publisher::ChooseWhole(const Subscriber& subscriber) {
+  const bool can_step = subscriber.has >= oldest_base();
+  if (can_step && BytesSince(*subscriber.has) <= kFewStepBytes) return false;
+  if (whole_number_ == 0 || whole_number_ < oldest_base() || number_ - whole_number_ > kStepsAfterWhole ||
+      BytesSince(whole_number_) > whole_.size() / kPartOfWhole) {
+    whole_ = AsElement(MakeWholeStep(map_, VersionOf(number_)));
+    whole_number_ = number_;
+  }
+  return !can_step || whole_.size() + BytesSince(whole_number_) < BytesSince(*subscriber.has);
+}
+
+uint64_t Publisher::BytesSince(uint64_t number) const {
+  return number == number_ ? 0 : step_bytes_ - steps_[number - oldest_base()].bytes_before;
 }
 
 MapVersion Publisher::VersionOf(uint64_t number) const {

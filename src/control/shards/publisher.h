@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "cluster/map_step.h"
 #include "control/placement/node_table.h"
@@ -12,7 +14,8 @@
 namespace tercet::control {
 
 // Keeps the nodes' maps current. The changes of one turn of the loop make one step, which is encoded once. The nodes
-// that a changed shard names get it at once, and the others in a paced round.
+// that a changed shard names get it first, and the others in a paced round. Only a window of bytes is unacknowledged
+// at a time, since the lease's renewals and the probes wait behind whatever the leader's link has yet to carry.
 class Publisher {
  public:
   Publisher(Runtime& runtime, Peers& peers, uint64_t term);
@@ -32,19 +35,40 @@ class Publisher {
   // A node says which map it has, and whether it had to drop an update.
   void OnReport(NodeId node, MapVersion version, bool missed_update);
 
+  // Whether nodes have had to wait for the window, and some still wait.
+  bool congested() const { return congested_; }
+  // Whether a node that the shard names still waits to be sent its latest entry.
+  bool Withholds(ShardId shard) const;
+
  private:
+  enum Rank : uint8_t { kOwner, kNamed, kOther, kRanks };
+
   struct Subscriber {
     std::optional<uint64_t> has;  // Counting what is on its way. Empty: it needs a whole map.
     Instant resend_at;
-    bool queued = false;
+    std::optional<Rank> queued;
+    size_t unacknowledged = 0;
+    Lifetime life;
+  };
+  struct Step {
+    Bytes element;  // Of MapUpdate::steps.
+    uint64_t bytes_before = 0;
   };
 
+  void Unsubscribe(NodeId node);
   void Flush();
-  void PushToInvolved(const std::vector<ShardId>& shards);
-  void Enqueue(NodeId node, Subscriber& subscriber);
+  void EnqueueInvolved(ShardId shard);
+  void Enqueue(NodeId node, Rank rank);
+  void SpreadSoon();
   void Spread();
-  // Returns the bytes sent.
-  size_t Push(NodeId node, Subscriber& subscriber);
+  // Returns how many nodes it served.
+  size_t Serve(Rank rank, size_t most_nodes);
+  void Push(NodeId node, Subscriber& subscriber);
+  void AwaitReceipt(NodeId node, Subscriber& subscriber, size_t bytes);
+  // Brings `whole_` near enough to the present, if that is what the node should get.
+  bool ChooseWhole(const Subscriber& subscriber);
+  // Requires: `number` is at least oldest_base().
+  uint64_t BytesSince(uint64_t number) const;
   MapVersion VersionOf(uint64_t number) const;
   uint64_t oldest_base() const { return number_ - steps_.size(); }
 
@@ -57,16 +81,19 @@ class Publisher {
   uint64_t number_ = 0;
   std::set<NodeId> changed_nodes_;
   std::set<ShardId> changed_shards_;
+  std::vector<uint64_t> changed_in_;  // For each shard, the step of its latest change.
 
-  // These two are encoded as elements of MapUpdate::steps.
-  std::deque<Bytes> steps_;  // The last leads to `number_`.
-  Bytes whole_;
+  std::deque<Step> steps_;   // The last leads to `number_`.
+  uint64_t step_bytes_ = 0;  // Of all steps so far.
+  Bytes whole_;              // An element of MapUpdate::steps.
   uint64_t whole_number_ = 0;
-  size_t step_bytes_ = 0;
 
   NodeTable<Subscriber> subscribers_;
-  std::deque<NodeId> queue_;  // Subscribers that are behind, once each.
+  std::array<std::deque<NodeId>, kRanks> queues_;  // An entry counts only while its subscriber is `queued` there.
   uint64_t queued_number_ = 0;
+  size_t round_allowance_ = 0;  // How many more nodes the round may serve in this interval.
+  size_t unacknowledged_ = 0;
+  bool congested_ = false;
   bool spreading_ = false;
   Deferred flush_;
   Lifetime life_;

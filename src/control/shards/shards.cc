@@ -148,6 +148,8 @@ void Shards::Review(ShardId id) {
   Shard& shard = shards_[id];
   if (shard.storing) return;
   publisher_.SetShard(id, EntryOf(id));
+  // Nodes can't be late with what they have not been told.
+  if (publisher_.Withholds(id)) shard.alive_at = runtime_.Now();
   if (!shard.record.active && !blank_allowed_ && shard.waiver == Waiver::kNone) return;
   if (shard.record.proposal) {
     ReviewProposal(id, shard);

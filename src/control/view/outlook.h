@@ -17,8 +17,9 @@ struct Outlook {
   Instant now;
   uint64_t cluster_id = 0;
   uint32_t shard_count = 0;
-  bool acting = false;      // The leader has heard enough to decide.
-  std::string waiting_for;  // What keeps shards from being placed, in plain words, if anything does.
+  bool acting = false;         // The leader has heard enough to decide.
+  bool map_congested = false;  // Nodes wait for the map, and moves for balance wait for them.
+  std::string waiting_for;     // What keeps shards from being placed, in plain words, if anything does.
 };
 
 }  // namespace tercet::control

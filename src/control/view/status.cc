@@ -56,8 +56,8 @@ class Summary {
  private:
   bool Healthy() const {
     const size_t total = outlook_.shard_count;
-    return outlook_.acting && tally_.serving == total && tally_.fully_copied == total && tally_.moving == 0 &&
-           std::ranges::none_of(rows_, [this](const NodeRow& row) {
+    return outlook_.acting && !outlook_.map_congested && tally_.serving == total && tally_.fully_copied == total &&
+           tally_.moving == 0 && std::ranges::none_of(rows_, [this](const NodeRow& row) {
              const Node& node = *row.node;
              // A node on probation is about to get its share back.
              const bool owed = !row.down() && outlook_.now < outlook_.detector.Of(node.id()).shaky_until;
