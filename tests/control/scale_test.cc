@@ -35,6 +35,22 @@ class Scale : public testing::Test {
     seats.push_back({&host, node.get(), info.process.node, machine});
   }
 
+  // Three nodes of one role on each.
+  void StartMachines(unsigned first, unsigned end, Duration gap) {
+    for (unsigned machine = first; machine < end; ++machine) {
+      const Role role = machine % 6 == 0 ? Role::kMerge : machine % 12 < 6 ? Role::kWrite : Role::kBackup;
+      for (int i = 0; i < 3; ++i) AddNode(role, machine);
+      rig.world.RunFor(gap);
+    }
+  }
+
+  bool Informed() const {
+    return std::ranges::all_of(seats,
+                               [](const Seat& seat) { return !seat.host->running() || seat.node->has_latest_map(); });
+  }
+
+  uint64_t Count(const std::string& name) const { return rig.world.counter("control." + name); }
+
   void KillMachines(unsigned first, unsigned end) {
     for (const Seat& seat : seats) {
       if (seat.machine < first || seat.machine >= end) continue;
@@ -90,8 +106,7 @@ TEST_F(Scale, FourThousandNodesStartFailOverAndChangeLeader) {
   ASSERT_TRUE(Healthy(10));
 
   // A node that the last step has not reached when its leader dies does need a whole map.
-  const auto informed = [](const Seat& seat) { return !seat.host->running() || seat.node->has_latest_map(); };
-  ASSERT_TRUE(rig.Await([&] { return std::ranges::all_of(seats, informed); }, 250ms));
+  ASSERT_TRUE(rig.Await([this] { return Informed(); }, 250ms));
   const uint64_t whole_maps = rig.world.counter("control.whole_map_sent");
   rig.controller(rig.Leader().value()).Kill();
   KillMachines(1, 2);
@@ -108,7 +123,35 @@ TEST_F(Scale, FourThousandNodesStartFailOverAndChangeLeader) {
   EXPECT_EQ(shards["serving"], WithDeadMembers(0));
 }
 
-// Three nodes of one role on each of 750 machines, under controllers whose links carry 50 MB/s.
+TEST_F(Scale, ANewLeaderFinishesTheFirstLayout) {
+  StartMachines(0, 240, 3ms);
+  ASSERT_TRUE(rig.Await([this] { return Count("created") == 1; }, 5s));
+  const uint64_t commits = rig.etcd.commits();
+  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.etcd.commits() >= commits + 10; }, 5s));
+  rig.controller(rig.Leader().value()).Kill();
+  ASSERT_TRUE(Healthy(30));
+  EXPECT_GT(rig.proposals(), kShards + kShards / 2);
+  EXPECT_LT(Count("moved_for_balance"), kShards / 10);
+}
+
+TEST_F(Scale, NothingMovesForBalanceWhileManyNodesAreSilent) {
+  StartMachines(0, 240, 3ms);
+  ASSERT_TRUE(Healthy(10));
+  const sim::Host& leader = rig.controller(rig.Leader().value());
+  for (const Seat& seat : seats) {
+    if (seat.machine % 5 < 2) rig.world.Partition(*seat.host, leader);
+  }
+  rig.world.RunFor(1500ms);
+  StartMachines(240, 246, 0ms);
+  rig.world.RunFor(1s);
+  EXPECT_EQ(Count("moved_for_balance"), 0);
+  rig.world.HealAll();
+  rig.world.RunFor(1s);
+  ASSERT_TRUE(Healthy(20));
+  for (const Seat& seat : seats) ASSERT_GT(seat.node->neighbours(), 0);
+}
+
+// Each controller's link carries 50 MB/s, its calls to etcd included.
 class NarrowLink : public Scale {
  protected:
   NarrowLink() {
@@ -117,21 +160,6 @@ class NarrowLink : public Scale {
       rig.etcd.ShareUplink(rig.controller(i));
     }
   }
-
-  void StartMachines(unsigned first, unsigned end, Duration gap) {
-    for (unsigned machine = first; machine < end; ++machine) {
-      const Role role = machine % 6 == 0 ? Role::kMerge : machine % 12 < 6 ? Role::kWrite : Role::kBackup;
-      for (int i = 0; i < 3; ++i) AddNode(role, machine);
-      rig.world.RunFor(gap);
-    }
-  }
-
-  bool Informed() const {
-    return std::ranges::all_of(seats,
-                               [](const Seat& seat) { return !seat.host->running() || seat.node->has_latest_map(); });
-  }
-
-  uint64_t Count(const std::string& name) const { return rig.world.counter("control." + name); }
 };
 
 TEST_F(NarrowLink, KeepsItsLeaderAndMovesNothingWhileTheMapSpreads) {

@@ -49,6 +49,7 @@ void LayOut(Fleet& fleet) {
   const size_t turns = std::max<size_t>(fleet.backup_copies() + 1, 3);
   std::vector<Readiness> readiness(fleet.shard_count(), Readiness::kChanging);
   for (ShardId shard = 0; shard < fleet.shard_count(); ++shard) {
+    if (fleet.placement(shard)) continue;
     Placement draft;
     writers.Seat(draft.members, shard);
     if (draft.members.empty()) return;

@@ -1,8 +1,10 @@
 #include "control/shards/balancer.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
+#include "control/placement/band.h"
 #include "control/placement/repair.h"
 
 namespace tercet::control {
@@ -14,12 +16,26 @@ constexpr Duration kLaggardInterval = 10s;
 // A node that took over more than it can carry never ends its replay, and must be relieved all the same.
 constexpr Duration kLongestRecovery = 5s;
 
+// Shares count only the nodes that report. Moves that suit a part of the cluster would be undone when the rest is
+// heard.
+bool ManyAreSilent(const Fleet& fleet) {
+  constexpr size_t kOneIn = 20;
+  size_t alive = 0;
+  size_t silent = 0;
+  for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
+    alive += fleet.Alive(role).size();
+    silent += std::ranges::count(fleet.Alive(role), Presence::kSilent, &Worker::presence);
+  }
+  return silent > std::max(kFewNodes, alive / kOneIn);
+}
+
 }  // namespace
 
 Balancer::Balancer(Runtime& runtime, Fleet& fleet, Shards& shards, Assessor& assessor)
     : runtime_(runtime), fleet_(fleet), shards_(shards), assessor_(assessor) {}
 
 void Balancer::Run() {
+  if (ManyAreSilent(fleet_)) return;
   const Instant now = runtime_.Now();
   bool reweighed = false;
   if (now >= weigh_at_) {

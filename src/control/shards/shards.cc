@@ -50,7 +50,7 @@ void Shards::Start() {
 void Shards::AllowBlank() {
   blank_allowed_ = true;
   const auto unplaced = [](const Shard& shard) { return !shard.record.active && !shard.record.proposal; };
-  if (std::ranges::all_of(shards_, unplaced)) LayOut(fleet_);
+  if (std::ranges::any_of(shards_, unplaced)) LayOut(fleet_);
   Tick();
 }
 
