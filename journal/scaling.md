@@ -73,7 +73,7 @@ The same run showed 1,521 moves of 256 shards under even load, because a slow or
 That was changed too. And in trouble each thread of the generator fetched the slot map 100 times a second, which is 90 MB/s at
 4,096 ranges; it now waits in proportion to the map. That was found by reading, and its effect was not measured.
 
-## Open: the control plane on 786 machines
+## The control plane on 786 machines
 
 A fifth of the machines asked for did not start, and getting the rest took 21 minutes. That left time for one run, at f682982,
 and none for a second. The rehearsal with 456 nodes had shown nothing of what followed, though it made 519 moves for
@@ -88,13 +88,60 @@ balance.
 - A probe that ran before the first healthy status found no violation, but gave up its read-back on a scan that got no answer.
   A later probe's read-back passed.
 
-The likely loop: a mass of changes overruns the 1 MiB of steps that the leader keeps, so nodes get whole maps. Those go at up to
-400 MB/s, which is more than the link carries. The lease's renewals and the probes wait behind them, so the leader falls, or
-finds live nodes down, and either makes more changes. The simulator and the stand-ins on loopback have no such limit on a link.
+### Reproduced
 
-To try, in this order: give the leader's link 50 MB/s in the simulator, to reproduce it; bound the bytes of map in flight by
-what nodes have acknowledged; make no move for balance while many nodes lack the map; and keep etcd off the controllers'
-machines. Why an even first layout needed thousands of moves is also unexplained.
+The simulator limited each connection, but never a host. It now can: all that the host sends waits in one queue, calls to etcd
+too. That queue has no bound and drops nothing, which a real one does, and the simulator charges no CPU. With 50 MB/s, and 2,250
+stand-ins that start on 750 machines in 2 s, the collapse needed no fault and no load. One run each:
+
+| In the first minute | Before | After |
+|---|---|---|
+| Leases lost | 7 in 62 s | 0 |
+| Shards that had served | 2,013 | All 4,096, by 16 s |
+| Proposals, and those for balance | 17,341 and 3,621 | 4,096 and 0 |
+| Live nodes found down | 19 | 0 |
+| Whole maps, and all bytes of map | 21,857 and 6.9 GB | 2,856 and 1.1 GB |
+| From a settled cluster: one machine killed | 51 ms | 44 ms |
+| From a settled cluster: 38 killed | 3.6 s, and the lease lost | 0.6 s |
+
+There were three causes.
+
+1. **Nothing bounded the map in flight.** Every node's first map is 1.1 to 1.7 GB in all, and it was handed to the kernel within
+   seconds. Renewals waited behind it. Owners that had not yet got their proposal looked stalled, and got another. Each new
+   leader found nodes at many versions, and began again. Now a window of acknowledged bytes bounds it, owners go first within it,
+   and no shard is stalled for what its nodes have not been sent.
+2. **A first layout that was cut short was finished badly.** Only a leader that found *no* shard placed used the rings. Any other
+   placed the rest as repairs, which fill nodes to the top of their band and leave others empty, and then levelled that.
+   Killing the leader with 2,706 shards not yet in etcd, on an unlimited link, led to 10,159 moves. With the rest laid out, it is 81.
+3. **Balance ran on whichever nodes were reporting.** Shares and bands count only those, so the leveller worked toward the best
+   layout of 207 or 288 of 480 write nodes, and later back. Now it waits while over a twentieth are silent, and while nodes wait for the map.
+
+The counters of the real run can't say how its 19,205 moves divide among these. It had two more sources. A node that is found down
+and returns cost about 58 moves in the simulator, and there were 116. And the leaders weighed shards for skew 9 times, presumably
+because paused shards made the others look hot; that was not reproduced, and is only held off with the rest of balance.
+
+### Options
+
+| Option | Outcome |
+|---|---|
+| A lower fixed rate | Not built: it is wrong for every link but one. |
+| A window, with the nodes' reports as receipts | Not built: two reports a second would carry about 16 MB/s. |
+| A window, with a probe behind each update as its receipt | Chosen. It needs no new message, and held at 12.5 MB/s too. A receipt is given up after 1 s, so that silent nodes can't hold the window, which makes 6 MB/s the floor. |
+| A longer history of steps | Not built; see below. A node now gets the smaller of the steps and a whole map. |
+| At once only what concerns a node, and merged steps later | Not built. Two nodes at one version would hold different maps, and a new leader goes on from one of them. It is the next thing to try: every node still gets every change, so 150 machines that join 600 cost 3.5 GB. |
+| No balance while nodes arrive | Not built. That join took 5,216 moves when the window held balance until all had arrived, and 5,149 when nothing did. |
+
+### Wrong guesses
+
+- That whole maps were the waste, and too short a history their cause. The history was already larger than a whole map, so steps
+  were sent where a whole map was cheaper. On an unlimited link there are now more whole maps, 3,573 against 2,250, for the same bytes.
+- That late nodes caused the moves. The log shows that all 2,250 had joined before the cluster was created.
+- That silence alone moves shards. Cutting 40% of a settled cluster off from the leader moved 35. It matters once the layout is disturbed.
+
+### Still open
+
+- None of this has run on 786 machines. There, etcd shared the controllers' machines and links, and the leader used 0.5 to 0.85 of a core.
+- The first layout holds the leader's loop for 0.5 to 0.9 s at this size, against a lease of 2 s.
 
 ## Mistakes in running it
 
