@@ -99,6 +99,18 @@ a block's address without taking it.
 
 The data was loaded again between the two, and may have had fewer runs after.
 
+On a quiet guest, three runs each beside Kvrocks at 52d04a0, in thousands per core-second:
+
+| | Hot | Deep | Absent | Backups: hot | Deep |
+|---|---|---|---|---|---|
+| `baseline` | 66-93 | 42-57 | 151-202 | 75-107 | 73-88 |
+| 52d04a0 | 107-145 | 95-111 | 214-253 | 123-167 | 105-131 |
+| Kvrocks | 49-51 | 45-48 | 86-94 | 47-53 | 41-49 |
+
+The published series, on another guest at 296f54e, has only 77 to 85 for owners' deep keys. Between the two lie a change that
+reuses a query's last block, changes to the write path, and an unpipelined write case run just before the reads. They were
+not bisected. These reads follow writes, so tops are full and shards have more runs than in the profiles above, which flattered us.
+
 | Other changes | Before | After |
 |---|---|---|
 | `PREFIX` behind 200,000 tombstones: no rows are made for them once the deep levels have nothing to hide | 43 ms | 25 ms |
