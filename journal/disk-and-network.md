@@ -38,3 +38,27 @@ Writes per core-second; p99 in ms; disk bytes per user byte, all copies together
 
 `MALLOC_CONF=thp:always,oversize_threshold:0` gave 262,000 writes per core-second against 257,000, and 227 MiB in the largest
 process against 207 (*state*, closed loop, one run each). It was not adopted.
+
+## The highest rate on one disk
+
+Open-loop `SET`s of *state* on 20 to 40 million keys, one backup copy, 256 MiB tops, at commits from 2dee81e to dfbcc7c. `fio` wrote
+1.4 GB/s to this disk for 45 s. It is mounted with `discard`. One run each, and other work used other cores.
+
+| Rate | Server cores | Length | p99 | Note |
+|---|---|---|---|---|
+| 1 million | 9, shared with compilers | 30 to 40 s | 740 to 2,300 ms | The log threads stalled for only 1.4 s in all: it measured the neighbours |
+| 1 million | 7 | 40 s | 16 ms | 520 to 990 MB/s on the device |
+| 1.5 and 2 million | 10 | 35 s | Fell behind | 1.1 and 1.3 million were taken. The device spent up to 4.6 s a second on discards, and wrote 800 to 990 MB/s |
+| 1 million | 10 | 10 minutes | 770 ms | Half the seconds were over 25 ms. Discards passed 1 s a second in about a quarter of the samples |
+| 600,000 | 7 shared; 4 | 10 minutes | 1,510; 650 ms | Both were short of CPU in the merge waves, so they say little of the disk |
+
+A write costs the device about 750 bytes: 390 in three logs, and the rest in two copies of the deep levels. So 2 million needs all that
+this disk has, and we guessed wrongly that ordering the I/O would be enough. Two things showed that are ours to mend, and neither was built:
+
+- **Merges come in waves.** Under even load all shards reach the garbage limit together, and at 600,000 writes/s the device swings between
+  330 and 1,050 MB/s each minute. A different phase for each shard's first full merge should level that.
+- **Deleted files are discarded,** and the stalls fall in those seconds. The log reuses its files; deep files could too. We did not try a
+  mount without `discard`.
+
+Not adopted: writing the top's files back early ([pauses](pauses.md#what-is-left)); AVX2 checksums, which are 1.7 to 2.8 times as fast
+on bytes in cache but need a dispatcher that Debian's static xxHash lacks, for at most 4% of the CPU of *large*.
