@@ -114,8 +114,10 @@ flag had the unsafe value as its default.
 One more seed was the generator's fault: it replaced a merge node by one on the only other holder's machine, and the removal was
 rightly refused. It now adds a second node then, as the refusal asks.
 
-## Left open
+## A damaged record that only its owner had
 
-Seed 2033805 at ec3a55e stays stuck on "a node that holds part of its log". Its log has two members. The owner wrote while cut off, and
-its log file was then damaged. Probably an unacknowledged record is then nowhere readable, yet counts toward the log's end; we did not
-confirm that. A cure would be that a member with damage beyond its commit position neither vouches nor counts as fresh.
+Seed 2033805 at ec3a55e stayed stuck. The owner of a log of two had written while cut off, and its file was then damaged. The record was
+unacknowledged and nowhere readable, yet counted toward the log's end. The owner still had it in memory, and now writes it again.
+
+Left open: if the damage shows only after the epoch is sealed, the shard waits for a salvage. A cure would be that a member with damage
+beyond its commit position neither vouches nor counts as fresh.

@@ -122,7 +122,7 @@ Command SalvageCommand() {
   const auto flags = std::make_shared<AdminFlags>();
   return {
       .name = "salvage",
-      .summary = "Accept a loss: let shards that wait for lost copies go on with what is left.",
+      .summary = "Let stuck shards go on without the nodes that are gone. Status says whether that can lose writes.",
       .flags = flags->cluster.With({}),
       .run = InSession(flags, Salvage),
       .takes_config = true,

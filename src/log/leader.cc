@@ -134,6 +134,10 @@ void Leader::AdvanceCommit() {
   }
 }
 
+void Leader::RestoreUncommitted() {
+  for (const Record& record : uncommitted_) context_.store.Add(record);
+}
+
 void Leader::Tick() {
   const bool slow_tick = ++ticks_ % kSlowTicks == 0;
   const Instant now = context_.runtime.Now();

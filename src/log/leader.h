@@ -44,6 +44,8 @@ class Leader {
   void Announce();
 
   void OnAck(const Process& from, const Ack& ack);
+  // After damage to the disk: no other node may have these records.
+  void RestoreUncommitted();
   void Tick();
 
   bool copied() const;

@@ -183,6 +183,7 @@ void ShardLog::OnSeal(const Seal& seal, bool vouches, Responder<Seal> respond) {
 }
 
 void ShardLog::OnStoreChanged(bool damage) {
+  if (damage && leader_) leader_->RestoreUncommitted();
   if (follower_) follower_->OnStoreChanged(damage);
 }
 

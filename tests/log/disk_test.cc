@@ -71,6 +71,21 @@ TEST_F(LogDisk, DamageBeforeTheEndStopsANodeVouching) {
   EXPECT_EQ(node('b').identity.incarnations.size(), 2U);
 }
 
+TEST_F(LogDisk, AnOwnerRestoresFromMemoryARecordThatOnlyItHad) {
+  Change("ab", {});
+  const uint64_t offset = node('a').logs.store().wal().disk_bytes();
+  world.Partition(host('a'), host('b'));
+  ASSERT_FALSE(Write('a', std::string(1000, 'x')));
+  world.ResetConnections(host('a'), host('b'));
+  world.RunFor(10s);
+  ASSERT_TRUE(host('a').drive().Damage(SegmentPath(1), offset + 500));
+  world.HealAll();
+  world.RunFor(5s);
+  ASSERT_GT(world.counter("log.damaged_record"), 0U);
+  EXPECT_TRUE(Write('a', "after"));
+  EXPECT_EQ(node('b').shown, (Texts{std::string(1000, 'x'), "after"}));
+}
+
 TEST_F(LogDisk, AMissingSegmentStopsANodeVouching) {
   Change("abc", {});
   ASSERT_TRUE(Write('a', "one"));

@@ -234,7 +234,7 @@ Result<> LocalForget(const std::string& dir, const std::string& name) {
     const Member* member = cluster.Find(name);
     if (member == nullptr) return {};  // It was started by hand.
     return Stop({member}).and_then([&] {
-      fmt::print("Stopped it. Its folder {} is no longer needed.\n", cluster.DataPath(*member));
+      fmt::print("Its folder {} is no longer needed.\n", cluster.DataPath(*member));
       cluster.retired.push_back(name);
       std::erase_if(cluster.members, [&](const Member& each) { return each.name == name; });
       return cluster.Save();

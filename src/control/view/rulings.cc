@@ -127,7 +127,7 @@ std::string DescribeLoss(const Outlook& outlook, const std::vector<ShardId>& sha
       lossless ? "Nothing is given up: a shard that also lacks files or log will show as stuck again."
                : "Acknowledged writes to their slots may be missing, and older values or deleted keys may show again.");
   for (size_t i = 0; i < std::min(shards.size(), kLossesListed); ++i) {
-    text += fmt::format("\nshard {} (slots {}) no longer waits: {}", shards[i], SlotsOf(outlook, shards[i]),
+    text += fmt::format("\nshard {} (slots {}) was stuck on: {}", shards[i], SlotsOf(outlook, shards[i]),
                         StuckOn(outlook, shards[i]));
   }
   if (shards.size() > kLossesListed) text += "\nand slots";
