@@ -16,9 +16,9 @@ constexpr Duration kSpreadInterval = 5ms;
 constexpr size_t kNodesPerSpread = 100;
 constexpr size_t kEveryNode = std::numeric_limits<size_t>::max();
 
-// At 50 MB/s even the wider one is through well within a probe's time. It leaves room for owners in any case.
-constexpr size_t kWindow = 4 * kMiB;
-constexpr size_t kWindowForOwners = 6 * kMiB;
+// At 20 MB/s even the wider one is through in half of a probe's time. It leaves room for owners in any case.
+constexpr size_t kWindow = 1 * kMiB;
+constexpr size_t kWindowForOwners = 2 * kMiB;
 // A round of updates this small takes 10 MB/s at most, and is not worth the receipts.
 constexpr size_t kSmallUpdate = 512;
 constexpr Duration kReceiptTimeout = 1s;
