@@ -100,7 +100,7 @@ stand-ins that start on 750 machines in 2 s, the collapse needed no fault and no
 | Shards that had served | 2,013 | All 4,096, by 16 s |
 | Proposals, and those for balance | 17,341 and 3,621 | 4,096 and 0 |
 | Live nodes found down | 19 | 0 |
-| Whole maps, and all bytes of map | 21,857 and 6.9 GB | 2,856 and 1.1 GB |
+| Whole maps, and all bytes of map | 21,857 and 6.9 GB | 3,045 and 1.1 GB |
 | From a settled cluster: one machine killed | 51 ms | 44 ms |
 | From a settled cluster: 38 killed | 3.6 s, and the lease lost | 0.6 s |
 
@@ -120,27 +120,43 @@ The counters of the real run can't say how its 19,205 moves divide among these. 
 and returns cost about 58 moves in the simulator, and there were 116. And the leaders weighed shards for skew 9 times, presumably
 because paused shards made the others look hot; that was not reproduced, and is only held off with the rest of balance.
 
+### On 30 real machines
+
+2,241 idle nodes, 83 to a two-core machine, with the controllers' links capped at 50 MB/s. The runs were made in the order 2, 1, 3, 4.
+
+| | Window, and with owners waiting | Watched for | Every shard serves | Leases lost | Live nodes found down | Proposals | For balance |
+|---|---|---|---|---|---|---|---|
+| 1 | None, nor the other changes | 85 s | Never; 1,196 at best | 9 | 108 | 12,298 | 4,587 |
+| 2 | 4 and 6 MiB | 110 s | 50 s, but never healthy | 0 | 1,633 | 13,451 | 374 |
+| 3 | 1 and 2 MiB | 85 s | 36 s | 0 | 0 | 4,096 | 0 |
+| 4 | 1 and 2 MiB | 68 s | 35 s | 0 | 0 | 4,096 | 0 |
+
+The first window, of 4 MiB, was faultless in the simulator and not here. The map left at only about 21 MB/s, so the window was 200 to
+300 ms of queue, and a probe has 200 ms. The nodes' machines were also nearly out of CPU, so wider bursts may have made neighbours
+suspect each other; the two were not separated. No test in the repository tells the two windows apart.
+
 ### Options
 
 | Option | Outcome |
 |---|---|
 | A lower fixed rate | Not built: it is wrong for every link but one. |
-| A window, with the nodes' reports as receipts | Not built: two reports a second would carry about 16 MB/s. |
-| A window, with a probe behind each update as its receipt | Chosen. It needs no new message, and held at 12.5 MB/s too. A receipt is given up after 1 s, so that silent nodes can't hold the window, which makes 6 MB/s the floor. |
+| A window, with the nodes' reports as receipts | Not built: two reports a second would carry about 4 MB/s. |
+| A window, with a probe behind each update as its receipt | Chosen. It needs no new message, and held at 12.5 MB/s too. A receipt is given up after 1 s, so that silent nodes can't hold the window. |
 | A longer history of steps | Not built; see below. A node now gets the smaller of the steps and a whole map. |
 | At once only what concerns a node, and merged steps later | Not built. Two nodes at one version would hold different maps, and a new leader goes on from one of them. It is the next thing to try: every node still gets every change, so 150 machines that join 600 cost 3.5 GB. |
-| No balance while nodes arrive | Not built. That join took 5,216 moves when the window held balance until all had arrived, and 5,149 when nothing did. |
+| No balance while nodes arrive | Not built. That join took 5,165 moves when the window held balance until all had arrived, and 5,149 when nothing did. |
 
 ### Wrong guesses
 
 - That whole maps were the waste, and too short a history their cause. The history was already larger than a whole map, so steps
-  were sent where a whole map was cheaper. On an unlimited link there are now more whole maps, 3,573 against 2,250, for the same bytes.
+  were sent where a whole map was cheaper. On an unlimited link there are now more whole maps, 3,331 against 2,250, for a tenth fewer bytes.
 - That late nodes caused the moves. The log shows that all 2,250 had joined before the cluster was created.
 - That silence alone moves shards. Cutting 40% of a settled cluster off from the leader moved 35. It matters once the layout is disturbed.
 
 ### Still open
 
-- None of this has run on 786 machines. There, etcd shared the controllers' machines and links, and the leader used 0.5 to 0.85 of a core.
+- None of this has run on 786 machines, or under load. There, etcd shared the controllers' machines and links, and the leader used 0.5 to 0.85 of a core.
+- A wide, distant link is underused: 1 MiB a round trip is 50 MB/s at 20 ms.
 - The first layout holds the leader's loop for 0.5 to 0.9 s at this size, against a lease of 2 s.
 
 ## Mistakes in running it
