@@ -119,5 +119,5 @@ rightly refused. It now adds a second node then, as the refusal asks.
 Seed 2033805 at ec3a55e stayed stuck. The owner of a log of two had written while cut off, and its file was then damaged. The record was
 unacknowledged and nowhere readable, yet counted toward the log's end. The owner still had it in memory, and now writes it again.
 
-Left open: if the damage shows only after the epoch is sealed, the shard waits for a salvage. A cure would be that a member with damage
+Left open: if the damage shows only after the epoch is sealed, the shard waits for a salvage; seed 3003451 at dedf91c seems to be that. A cure would be that a member with damage
 beyond its commit position neither vouches nor counts as fresh.

@@ -150,9 +150,11 @@ std::optional<CheckInReply> Leader::Admit(const CheckIn& check_in) {
     runtime_.Count("control.stray_refused");
     return CheckInReply{
         .verdict = Verdict::kRefused,
-        .why = fmt::format("the data folder belongs to cluster {:016x}, and the controllers run cluster "
-                           "{:016x}: point --control at its own cluster, or use an empty data folder",
-                           check_in.cluster_id, cluster_.cluster_id)};
+        .why = fmt::format(
+            "the data folder belongs to cluster {:016x}, and the controllers run cluster "
+            "{:016x}: point --control at its own cluster, or use an empty data folder. If etcd was emptied, "
+            "keep this folder, and see \"Replace an etcd member\" in the runbook",
+            check_in.cluster_id, cluster_.cluster_id)};
   }
   return members_.Admit(check_in.node);
 }
