@@ -41,7 +41,7 @@ process against 207 (*state*, closed loop, one run each). It was not adopted.
 
 ## The highest rate on one disk
 
-Open-loop `SET`s of *state* on 20 to 40 million keys, one backup copy, 256 MiB tops, at commits from 2dee81e to dfbcc7c. `fio` wrote
+Open-loop `SET`s of *state* on 20 to 40 million keys, one backup copy, 256 MiB tops, at commits from a80b185 to dfbcc7c. `fio` wrote
 1.4 GB/s to this disk for 45 s. It is mounted with `discard`. One run each, and other work used other cores.
 
 | Rate | Server cores | Length | p99 | Note |
@@ -51,6 +51,9 @@ Open-loop `SET`s of *state* on 20 to 40 million keys, one backup copy, 256 MiB t
 | 1.5 and 2 million | 10 | 35 s | Fell behind | 1.1 and 1.3 million were taken. The device spent up to 4.6 s a second on discards, and wrote 800 to 990 MB/s |
 | 1 million | 10 | 10 minutes | 770 ms | Half the seconds were over 25 ms. Discards passed 1 s a second in about a quarter of the samples |
 | 600,000 | 7 shared; 4 | 10 minutes | 1,510; 650 ms | Both were short of CPU in the merge waves, so they say little of the disk |
+
+Six runs at 2 million on an idle guest (1.3 to 2.0 GB/s by `dd`) gave no figures: our summary script failed on a second without a p99,
+which each run had.
 
 A write costs the device about 750 bytes: 390 in three logs, and the rest in two copies of the deep levels. So 2 million needs all that
 this disk has, and we guessed wrongly that ordering the I/O would be enough. Two things showed that are ours to mend, and neither was built:
