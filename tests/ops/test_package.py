@@ -35,7 +35,7 @@ def prefix(request):
         yield root, root / ("usr" if request.param == "package" else "usr/local")
 
 
-def test_a_local_cluster_and_the_bench_run(prefix):
+def test_a_local_cluster_and_the_bench_work(prefix):
     root, usr = prefix
     port, claim = reserve_ports()
 
