@@ -121,3 +121,13 @@ unacknowledged and nowhere readable, yet counted toward the log's end. The owner
 
 Left open: if the damage shows only after the epoch is sealed, the shard waits for a salvage; seed 3003451 at dedf91c seems to be that. A cure would be that a member with damage
 beyond its commit position neither vouches nor counts as fresh.
+
+## Three in 70,000 at 602dbab
+
+None gave a wrong answer.
+
+- **Seed 4051646 lost files.** A merge node died and was removed 60 ms later, on a report from before it had taken its first files. The
+  other copy was on a failing disk. A running node must now send two more reports after it seems drained; a dead one is removed only once
+  its shards are copied.
+- **Seeds 4032769 and 4044685 are open,** and not diagnosed. Both have etcd going backward several times, with a split. In the second, two
+  disks were also wiped 6 s apart, and a shard waits for the end of its log.

@@ -62,8 +62,12 @@ Result<AdminReply> Desk::Remove(const std::string& name) {
   }
   members_.Drain(id);
   if (std::string progress = dead ? StillNeeded(outlook, *node) : DrainProgress(outlook, *node); !progress.empty()) {
+    drained_at_.erase(node->info().process);
     return AdminReply{.text = std::move(progress)};
   }
+  // Its last report may be from before it took its last files, and so may the next, which can be on its way.
+  if (!dead && node->sequence < drained_at_.try_emplace(node->info().process, node->sequence).first->second + 2)
+    return AdminReply{.text = fmt::format("{} has yet to confirm that it keeps nothing", name)};
   // Even a node that keeps nothing may have to say so, about an epoch that etcd has forgotten or a proposal that was
   // replaced.
   const auto settled = [this](ShardId shard) {
@@ -76,6 +80,7 @@ Result<AdminReply> Desk::Remove(const std::string& name) {
   if (!all_serve)
     return AdminReply{.text = fmt::format("{} stays until every shard serves: see `tercet status`", name)};
   runtime_.Log(Severity::kInfo, fmt::format("{} is removed", name));
+  drained_at_.erase(node->info().process);
   members_.Remove(id);
   return Remove(name);
 }

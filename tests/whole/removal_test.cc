@@ -125,6 +125,15 @@ TEST_F(Removal, ANodeStaysWhileAProposalThatNamedItIsNotSuperseded) {
   }
 }
 
+TEST_F(Removal, ANodeThatHasJustDiedIsNotRemovedOnTheWordOfAnOldReport) {
+  const std::string idle = cluster.Add(Role::kMerge);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  cluster.host(idle).CutPower();
+  const uint64_t downs = world.counter("control.node_down");
+  ASSERT_TRUE(Succeeded(cluster.Remove(idle)));
+  EXPECT_GT(world.counter("control.node_down"), downs);
+}
+
 TEST_F(Removal, OneThatEtcdForgetsCanBeDoneAgain) {
   const auto image = cluster.etcd().Snapshot();
   const auto finished = [&] {
