@@ -108,13 +108,9 @@ class Holder::Impl {
     copy_rate_.Adjust();
     puller_.Tick();
     merges_.Tick();
-    deep::Bulk bulk;
-    for (const auto& [shard, mirror] : mirrors_) {
-      mirror->Tick();
-      if (const deep::Merger* merger = mirror->merger()) bulk += merger->bulk();
-    }
+    for (const auto& [shard, mirror] : mirrors_) mirror->Tick();
     // With no merge to wait for, holding hand-offs back would gain nothing.
-    intake_.Tick(merges_.idle() ? 0 : deep::Strain(bulk, settings_.top_bytes), merges_.TakeProgress());
+    intake_.Tick(merges_.idle() ? 0 : deep::Strain(merges_.bulk(), settings_.top_bytes), merges_.TakeProgress());
     if (parts_.runtime.Now() >= next_scrub_ && !scrubber_.sweeping()) StartScrub();
   }
 

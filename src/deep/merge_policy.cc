@@ -12,8 +12,9 @@ constexpr size_t kCrowdedRuns = 18;              // From here runs are merged ev
 constexpr size_t kCrowdedWidth = 4;
 
 // Shares of the live bytes.
-constexpr double kMaxGarbage = 0.5;
-constexpr double kStopAtGarbage = 1.5;  // Of a whole node.
+constexpr double kMergeAtGarbage = 0.5;
+constexpr double kMaxGarbage = 1.5;      // Of one shard, and of a whole node.
+constexpr double kSteadyGarbage = 0.33;  // Of a whole node.
 constexpr double kMaxIdleGarbage = 0.1;
 constexpr double kMaxDeadValues = 0.3;
 constexpr double kDeadValuesAfterReclaim = 0.2;
@@ -91,11 +92,14 @@ std::optional<MergePlan> PlanFullMerge(const ShardShape& shape) {
   if (!AllFree(shape, 0, shape.runs.size())) return std::nullopt;
   const Bulk bulk = BulkOf(shape);
   const double garbage = Ratio(bulk.garbage_bytes, bulk.settled_bytes);
-  if (shape.runs.size() > 1 && garbage >= kMaxGarbage && bulk.garbage_bytes >= kLeastGarbageBytes) {
+  const bool settle = WorthSettling(shape, garbage);
+  if (shape.runs.size() > 1 && garbage >= kMergeAtGarbage && bulk.garbage_bytes >= kLeastGarbageBytes) {
     // Bounded, because a young shard has a huge ratio and little to lose. A plain cap would make ties, and starve some.
-    return Plan(shape, 0, shape.runs.size(), 2 * garbage / (1 + garbage));
+    MergePlan plan = Plan(shape, 0, shape.runs.size(), 2 * garbage / (1 + garbage));
+    plan.can_wait = !settle && garbage < kMaxGarbage;
+    return plan;
   }
-  if (WorthSettling(shape, garbage)) return Plan(shape, 0, shape.runs.size(), 0);
+  if (settle) return Plan(shape, 0, shape.runs.size(), 0);
   return std::nullopt;
 }
 
@@ -146,6 +150,7 @@ Bulk& Bulk::operator+=(const Bulk& other) {
   runs += other.runs;
   settled_bytes += other.settled_bytes;
   garbage_bytes += other.garbage_bytes;
+  claimed_bytes += other.claimed_bytes;
   return *this;
 }
 
@@ -161,12 +166,17 @@ Bulk BulkOf(const ShardShape& shape) {
     bulk.settled_bytes += growth;
     bulk.garbage_bytes += run.LiveBytes() - growth + DeadBytes(run) + run.tombstones * entry_bytes;
   }
+  if (!shape.free.back()) bulk.claimed_bytes = bulk.garbage_bytes;
   return bulk;
+}
+
+bool HasRoom(const Bulk& bulk) {
+  return Ratio(bulk.garbage_bytes - bulk.claimed_bytes, bulk.settled_bytes) <= kSteadyGarbage;
 }
 
 double Strain(const Bulk& bulk, uint64_t least_bytes) {
   const double garbage = Ratio(bulk.garbage_bytes, std::max(bulk.settled_bytes, least_bytes));
-  return std::max((garbage - kMaxGarbage) / (kStopAtGarbage - kMaxGarbage),
+  return std::max((garbage - kMergeAtGarbage) / (kMaxGarbage - kMergeAtGarbage),
                   (Ratio(bulk.runs, bulk.shards) - kCrowdedRuns) / (kStopAtRuns - kCrowdedRuns));
 }
 

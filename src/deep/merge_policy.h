@@ -31,6 +31,7 @@ struct MergePlan {
   std::set<FileId> reclaim;
   uint64_t work_bytes = 0;  // What it will read.
   double urgency = 0;       // 1 is a shard at the edge of its bound on runs or on space.
+  bool can_wait = false;    // For as long as the node HasRoom.
 };
 
 // What a merge node's shards add up to.
@@ -39,6 +40,7 @@ struct Bulk {
   size_t runs = 0;
   uint64_t settled_bytes = 0;  // What full merges would surely keep.
   uint64_t garbage_bytes = 0;  // What full merges might free.
+  uint64_t claimed_bytes = 0;  // The part of that whose merges have begun.
 
   Bulk& operator+=(const Bulk& other);
 };
@@ -49,6 +51,10 @@ Bulk BulkOf(const ShardShape& shape);
 // How far a node's levels are out of shape, in space or in runs. Up to 0 they are in shape, and 1 is the bound.
 // Fewer settled bytes than `least_bytes` count as that many, since a small tree's garbage harms nobody.
 double Strain(const Bulk& bulk, uint64_t least_bytes);
+
+// Whether the node's garbage is within its bound. As the bound is on the sum, shards that fill together are merged in
+// turn and not in waves, and each one only when it has about twice the mean garbage.
+bool HasRoom(const Bulk& bulk);
 
 // The merges worth doing now, best first. They are alternatives: starting one changes the others.
 std::vector<MergePlan> PlanMerges(const ShardShape& shape);

@@ -48,6 +48,12 @@ bool MergePool::Writing(ShardId shard) const {
   return std::ranges::any_of(jobs_, [shard](const auto& job) { return job->shard == shard; });
 }
 
+Bulk MergePool::bulk() const {
+  Bulk sum;
+  for (const auto& [shard, client] : clients_) sum += client->bulk();
+  return sum;
+}
+
 void MergePool::Schedule() {
   while (StartMostUrgent()) runtime_.Count("deep.merges_started");
   while (steps_ < threads_ && !ready_.empty()) {
@@ -68,10 +74,12 @@ void MergePool::Schedule() {
 bool MergePool::StartMostUrgent() {
   const auto with_oldest =
       static_cast<size_t>(std::ranges::count_if(jobs_, [](const auto& job) { return job->includes_oldest; }));
+  const bool has_room = HasRoom(bulk());
   Client* chosen = nullptr;
   const MergePlan* best = nullptr;
   for (const auto& [shard, client] : clients_) {
     const auto plan = std::ranges::find_if(client->plans(), [&](const MergePlan& candidate) {
+      if (candidate.can_wait && has_room) return false;
       return (candidate.includes_oldest ? with_oldest : jobs_.size() - with_oldest) < threads_;
     });
     if (plan == client->plans().end() || (best != nullptr && plan->urgency <= best->urgency)) continue;

@@ -23,6 +23,7 @@ class MergePool {
    public:
     virtual ~Client() = default;
 
+    virtual const Bulk& bulk() const = 0;
     virtual const std::vector<MergePlan>& plans() const = 0;
     // Calls Add unless the plan has become impossible. Either way, plans() no longer has the plan afterwards.
     virtual void Start(MergePlan plan) = 0;
@@ -49,6 +50,7 @@ class MergePool {
 
   // Whether a job, even an abandoned one, may be writing files of the shard.
   bool Writing(ShardId shard) const;
+  Bulk bulk() const;
   double busy() const { return busy_; }
   bool idle() const { return jobs_.empty(); }
   // The input of the steps begun since the last call.

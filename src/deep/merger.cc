@@ -128,7 +128,7 @@ void Merger::AddFilesTo(std::set<FileId>& files) const {
 }
 
 uint64_t Merger::debt_bytes() const {
-  uint64_t bytes = plans_.empty() ? 0 : plans_.front().work_bytes;
+  uint64_t bytes = plans_.empty() || plans_.front().can_wait ? 0 : plans_.front().work_bytes;
   for (const Running& running : running_) bytes += running.job->bytes_left;
   return bytes;
 }
@@ -148,7 +148,7 @@ void Merger::Replan() {
   bulk_ = runs_here_ > 0 && runs_here_ == committed_.runs.size() ? BulkOf(shape) : Bulk();
   plans_.clear();
   if (planned_at_ >= no_merge_before_ && !Replaced()) plans_ = PlanMerges(shape);
-  if (!plans_.empty()) parts_.merges.OnPlansChanged();
+  parts_.merges.OnPlansChanged();  // Even with no plan here, the bulk may end another shard's wait.
 }
 
 // Only saves work: the map may be stale, and the steward is what fences a replaced merger.

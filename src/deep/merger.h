@@ -31,7 +31,7 @@ class Merger final : private MergePool::Client {
   void AddFilesTo(std::set<FileId>& files) const;
   uint64_t debt_bytes() const;
   // Empty until all of the shard's files are here, since only then can its garbage be merged away.
-  const Bulk& bulk() const { return bulk_; }
+  const Bulk& bulk() const override { return bulk_; }
   bool holding_back() const;
 
  private:
