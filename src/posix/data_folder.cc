@@ -53,8 +53,15 @@ class PosixFile final : public File {
     return {};
   }
 
-  void StartWriteback(uint64_t offset, uint64_t size) override {
-    sync_file_range(fd_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), SYNC_FILE_RANGE_WRITE);
+  Result<> WriteBack(uint64_t end) override {
+    const int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
+    if (sync_file_range(fd_.get(), 0, static_cast<off_t>(end), flags) != 0) return SystemFailure("can't write", path_);
+    return {};
+  }
+
+  Result<> Truncate(uint64_t size) override {
+    if (ftruncate(fd_.get(), static_cast<off_t>(size)) != 0) return SystemFailure("can't truncate", path_);
+    return {};
   }
 
   Result<> Sync() override {

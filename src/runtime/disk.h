@@ -25,8 +25,11 @@ class File {
   // Starts reading exactly this range, so that a Read of it soon sets off no read-ahead. Promises nothing.
   virtual void Prefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
   virtual Result<> Write(uint64_t offset, std::string_view bytes) = 0;
-  // Starts writing a range back, so that a later Sync is short and stalls no other file's. Promises nothing.
-  virtual void StartWriteback(uint64_t offset, uint64_t size) = 0;
+  // Waits for the last write-back and starts one of all before `end`, so that a writer has little in the disk's queue
+  // and its Sync is short. It makes nothing durable, but a failure counts as that of a Sync.
+  virtual Result<> WriteBack(uint64_t end) = 0;
+  // Requires: the file has at least `size` bytes.
+  virtual Result<> Truncate(uint64_t size) = 0;
   // After a failure the file's unsynced content is unknown for good: never sync it again.
   virtual Result<> Sync() = 0;
   virtual Result<uint64_t> Size() = 0;

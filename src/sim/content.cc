@@ -18,6 +18,11 @@ void Content::Write(uint64_t offset, std::string_view bytes) {
   Put(offset, bytes);
 }
 
+void Content::Truncate(uint64_t size) {
+  changes_.push_back({size, 0, bytes_.size(), bytes_.substr(size)});
+  bytes_.resize(size);
+}
+
 void Content::Sync() {
   const auto abandoned = std::ranges::find(changes_, State::kAbandoned, &Change::state);
   changes_.erase(changes_.begin(), abandoned);
@@ -46,7 +51,10 @@ void Content::LosePower(Random& random) {
   Fate fate = any_fate();
   for (size_t i = 0; i < changes_.size(); ++i) {
     if (!same_fate) fate = any_fate();
-    if (fate == Fate::kKept || changes_[i].state == State::kSynced) {
+    const bool kept = fate == Fate::kKept || changes_[i].state == State::kSynced;
+    if (changes_[i].size == 0) {
+      if (kept) bytes_.resize(changes_[i].offset);
+    } else if (kept) {
       Put(changes_[i].offset, written[i]);
     } else if (fate == Fate::kTorn) {
       PutSomeSectors(changes_[i].offset, written[i], random);

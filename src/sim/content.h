@@ -19,6 +19,7 @@ class Content {
   const std::string& bytes() const { return bytes_; }
 
   void Write(uint64_t offset, std::string_view bytes);
+  void Truncate(uint64_t size);
   void Sync();
   // As on Linux, the writes so far may stay readable, yet no later sync makes them durable.
   void FailSync();
@@ -30,7 +31,7 @@ class Content {
   enum class State : uint8_t { kUnsynced, kAbandoned, kSynced };
   struct Change {
     uint64_t offset = 0;
-    uint64_t size = 0;
+    uint64_t size = 0;  // 0 for a truncation at `offset`.
     uint64_t old_file_size = 0;
     std::string old_bytes;
     State state = State::kUnsynced;

@@ -66,21 +66,29 @@ class Drive::Handle final : public File {
     return {};
   }
 
-  void StartWriteback(uint64_t /*offset*/, uint64_t /*size*/) override {}
+  Result<> WriteBack(uint64_t /*end*/) override { return ReachDevice(); }
+
+  Result<> Truncate(uint64_t bytes) override {
+    if (drive_.Strikes(drive_.faults_.write_fails_one_in)) return Fail(Code::kIo, "simulated write error");
+    if (inode_->linked) drive_.used_bytes_ -= size() - bytes;
+    inode_->content.Truncate(bytes);
+    return {};
+  }
 
   Result<> Sync() override {
-    if (drive_.Strikes(drive_.faults_.sync_fails_one_in)) {
-      inode_->content.FailSync();
-      return Fail(Code::kIo, "simulated sync error");
-    }
-    inode_->content.Sync();
-    return {};
+    return ReachDevice().map([this] { inode_->content.Sync(); });
   }
 
   Result<uint64_t> Size() override { return size(); }
 
  private:
   uint64_t size() const { return inode_->content.bytes().size(); }
+
+  Result<> ReachDevice() {
+    if (!drive_.Strikes(drive_.faults_.sync_fails_one_in)) return {};
+    inode_->content.FailSync();
+    return Fail(Code::kIo, "simulated sync error");
+  }
 
   bool Misaligned(uint64_t offset, std::string_view buffer) const {
     return mode_ == OpenMode::kDirect &&

@@ -26,7 +26,12 @@ class ProcessDisk::Handle final : public File {
   Result<> Write(uint64_t offset, std::string_view bytes) override {
     return disk_.Guard(Access::kChange, [&] { return file_->Write(offset, bytes); });
   }
-  void StartWriteback(uint64_t offset, uint64_t size) override { file_->StartWriteback(offset, size); }
+  Result<> WriteBack(uint64_t end) override {
+    return disk_.Guard(Access::kChange, [&] { return file_->WriteBack(end); });
+  }
+  Result<> Truncate(uint64_t size) override {
+    return disk_.Guard(Access::kChange, [&] { return file_->Truncate(size); });
+  }
   Result<> Sync() override {
     return disk_.Guard(Access::kSync, [&] { return file_->Sync(); });
   }

@@ -24,8 +24,9 @@ Result<> FileWriter::Write(std::string_view bytes) {
   // The last page is left out, as the next write would have to wait for it or write it again.
   const uint64_t whole_pages = hash_.bytes() - hash_.bytes() % kDiskBlockBytes;
   if (file_->folder().durable() && whole_pages - written_back_ >= kWritebackBytes) {
-    descriptor_->StartWriteback(written_back_, whole_pages - written_back_);
     written_back_ = whole_pages;
+    // The kernel tells of a failure only once, so the file remembers it for Seal and for any later writer.
+    if (auto started = descriptor_->WriteBack(whole_pages); !started) file_->Damage(started.error().message);
   }
   return {};
 }
@@ -36,6 +37,7 @@ Result<> FileWriter::Flush() {
 }
 
 Result<> FileWriter::Seal() {
+  if (file_->damaged()) return Fail(Code::kIo, file_->path() + " could not be written back");
   Result<> sealed = Open();
   if (sealed && file_->folder().durable()) {
     sealed = descriptor_->Sync().and_then([&] { return file_->RenameFinished(); });
