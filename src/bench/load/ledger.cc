@@ -1,6 +1,8 @@
 #include "bench/load/ledger.h"
 
 #include <fmt/core.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -45,8 +47,15 @@ struct Ledger::Stored {
   Bytes states;
 };
 
-Ledger::Ledger(const DataShape& shape)
-    : dataset_(shape), states_(size_t{dataset_.meters()} * shape.keys_per_meter), counters_(dataset_.meters()) {}
+Ledger::Ledger(const DataShape& shape) : dataset_(shape), counters_(dataset_.meters()) {
+  const size_t keys = size_t{dataset_.meters()} * shape.keys_per_meter;
+  states_.reserve(keys);
+  // Keys are drawn at random, so with small pages each would cost a walk of the page tables too.
+  void* start = states_.data();
+  size_t bytes = keys * sizeof(State);
+  if (std::align(getpagesize(), 0, start, bytes) != nullptr) madvise(start, bytes, MADV_HUGEPAGE);
+  states_.resize(keys);
+}
 
 Result<> Ledger::Save(const std::string& path) const {
   Stored stored{dataset_.shape(), preloaded_, {}, ViewOf(counters_), ViewOf(states_)};
