@@ -31,7 +31,7 @@ class StoredFile {
 };
 
 // A file that is arriving from another node. Calls block, and come from one thread at a time. What has arrived
-// survives a restart, and is found again by FileStore::Receive.
+// is found again by FileStore::Receive, and survives a restart unless it is written over a spare.
 class IncomingFile {
  public:
   virtual ~IncomingFile() = default;
@@ -66,7 +66,7 @@ class FileStore {
   // Blocks, and reads what has arrived so far. It takes over from an earlier IncomingFile for the same file, whose
   // calls then fail with kStale, as they do after Discard.
   virtual Result<std::unique_ptr<IncomingFile>> Receive(ShardId shard, const FileInfo& info) = 0;
-  // Of every file that is listed, held or being written.
+  // Of every file that is listed, held, being written or spare.
   virtual uint64_t total_bytes() const = 0;
   // The FileId::maker of the files that WriteRun and RunMerge make here. Those are listed on a worker, before the loop
   // hears of them, so whoever discards unknown files must spare this maker's while such work is under way.

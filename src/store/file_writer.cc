@@ -39,6 +39,9 @@ Result<> FileWriter::Flush() {
 Result<> FileWriter::Seal() {
   if (file_->damaged()) return Fail(Code::kIo, file_->path() + " could not be written back");
   Result<> sealed = Open();
+  if (sealed && file_->on_spare()) {
+    sealed = descriptor_->Truncate(hash_.bytes());
+  }
   if (sealed && file_->folder().durable()) {
     sealed = descriptor_->Sync().and_then([&] { return file_->RenameFinished(); });
   }

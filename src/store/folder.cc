@@ -5,31 +5,38 @@ namespace {
 
 // A last handle may go on a worker, which has no way to wake the loop, so the loop looks.
 constexpr Duration kSweepEvery = 100ms;
+constexpr Duration kSpareLife = 5s;
 
 }  // namespace
 
-Folder::Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<BlockCache> cache, size_t descriptor_limit)
+Folder::Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<BlockCache> cache, const Limits& limits)
     : disk_(disk),
       path_(std::move(path)),
       durable_(durable),
       cache_(std::move(cache)),
-      descriptors_(descriptor_limit) {}
+      least_spare_bytes_(limits.least_spare_bytes),
+      descriptors_(limits.descriptors) {}
 
 void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
   runtime.After(kSweepEvery, [&runtime, folder = std::move(folder)] {
     const bool in_use = folder.use_count() > 1;
     std::vector<std::string> doomed;
+    std::vector<Spares::Spare> retired;
     {
       const std::lock_guard lock(folder->mutex_);
       doomed.swap(folder->doomed_);
+      retired.swap(folder->retired_);
     }
-    if (doomed.empty()) {
+    for (const FileName& name : folder->spares_.Expire(kSpareLife / kSweepEvery))
+      doomed.push_back(folder->PathOf(name));
+    if (doomed.empty() && retired.empty()) {
       if (in_use) Sweep(runtime, folder);
       return;
     }
     runtime.Offload(
         Pool::kCopy,
-        [folder, doomed = std::move(doomed)]() mutable {
+        [folder, doomed = std::move(doomed), retired = std::move(retired)]() mutable {
+          folder->MakeSpares(retired);
           for (std::string& path : doomed) folder->RemoveNow(std::move(path));
         },
         [&runtime, folder] { Sweep(runtime, folder); });
@@ -39,6 +46,33 @@ void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
 void Folder::RemoveLater(std::string path) {
   const std::lock_guard lock(mutex_);
   doomed_.push_back(std::move(path));
+}
+
+void Folder::Retire(const FileName& name, uint64_t bytes) {
+  // A scratch file usually goes before the kernel has written it, and so never has blocks.
+  if (!durable_ || bytes < least_spare_bytes_ || bytes > most_spare_bytes()) return RemoveLater(PathOf(name));
+  const std::lock_guard lock(mutex_);
+  retired_.push_back({name, bytes});
+}
+
+void Folder::MakeSpares(const std::vector<Spares::Spare>& retired) {
+  std::vector<Spares::Spare> drafts;
+  for (const Spares::Spare& file : retired) {
+    Spares::Spare draft = file;
+    draft.name.stage = Stage::kDraft;
+    if (disk_.Rename(PathOf(file.name), PathOf(draft.name))) {
+      drafts.push_back(draft);
+    } else {
+      RemoveNow(PathOf(file.name));
+    }
+  }
+  // The old name must be gone for good, or a power cut could bring it back over another file's content.
+  const bool renamed = !drafts.empty() && disk_.SyncFolder(path_);
+  for (const Spares::Spare& draft : drafts) {
+    for (const FileName& unwanted : renamed ? spares_.Add(draft, most_spare_bytes()) : std::vector{draft.name}) {
+      RemoveNow(PathOf(unwanted));
+    }
+  }
 }
 
 void Folder::RemoveNow(std::string path) {

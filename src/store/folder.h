@@ -10,15 +10,21 @@
 #include "store/block_cache.h"
 #include "store/descriptors.h"
 #include "store/file_name.h"
+#include "store/spares.h"
 
 namespace tercet {
 
 // What the files of one FileStore share. They keep it alive, so they may outlive the store. Thread-safe.
 class Folder {
  public:
-  Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<BlockCache> cache, size_t descriptor_limit);
+  struct Limits {
+    size_t descriptors = 0;
+    uint64_t least_spare_bytes = 0;
+  };
 
-  // Carries out RemoveLater on a worker, for as long as anyone else holds `folder`. Call it on the loop.
+  Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<BlockCache> cache, const Limits& limits);
+
+  // Carries out RemoveLater and Retire on a worker, for as long as anyone else holds `folder`. Call it on the loop.
   static void Sweep(Runtime& runtime, std::shared_ptr<Folder> folder);
 
   Disk& disk() const { return disk_; }
@@ -26,24 +32,34 @@ class Folder {
   bool durable() const { return durable_; }
   BlockCache& cache() const { return *cache_; }
   Descriptors& descriptors() { return descriptors_; }
+  Spares& spares() { return spares_; }
   std::atomic<uint64_t>& total_bytes() { return total_bytes_; }
 
   std::string PathOf(const FileName& name) const { return path_ + "/" + name.ToString(); }
   // Touches neither the disk nor the runtime, so it is safe on any thread, and while the process is taken down.
   void RemoveLater(std::string path);
+  // As RemoveLater, for a sound and finished file, which may serve as a spare first.
+  void Retire(const FileName& name, uint64_t bytes);
   // Blocks. A removal that fails is tried again later.
   void RemoveNow(std::string path);
 
  private:
+  uint64_t most_spare_bytes() const { return total_bytes_ / 10; }
+  // Blocks.
+  void MakeSpares(const std::vector<Spares::Spare>& retired);
+
   Disk& disk_;
   const std::string path_;
   const bool durable_;
   const std::shared_ptr<BlockCache> cache_;
+  const uint64_t least_spare_bytes_;
   Descriptors descriptors_;
+  Spares spares_;
   std::atomic<uint64_t> total_bytes_ = 0;
 
   std::mutex mutex_;
   std::vector<std::string> doomed_;  // At most one path for each file on the disk.
+  std::vector<Spares::Spare> retired_;
 };
 
 }  // namespace tercet

@@ -6,13 +6,22 @@
 
 namespace tercet {
 
-LocalFile::LocalFile(std::shared_ptr<Folder> folder, const FileName& name)
-    : folder_(std::move(folder)), name_(name), cache_id_(folder_->cache().NewFile()) {}
+LocalFile::LocalFile(std::shared_ptr<Folder> folder, const FileName& name, uint64_t expected_bytes)
+    : folder_(std::move(folder)),
+      name_(name),
+      spare_(folder_->spares().Take(expected_bytes)),
+      cache_id_(folder_->cache().NewFile()) {}
 
 LocalFile::~LocalFile() {
   folder_->descriptors().Erase(cache_id_);
+  const uint64_t bytes = bytes_;
   SetBytes(0);
-  if (!kept_ && !removed_) folder_->RemoveLater(path());
+  if (kept_ || removed_) return;
+  if (name_.stage == Stage::kFinished && !damaged_) {
+    folder_->Retire(name_, bytes);
+  } else {
+    folder_->RemoveLater(path());
+  }
 }
 
 Result<Bytes> LocalFile::ReadRaw(uint64_t offset, uint64_t size) const {
@@ -81,7 +90,10 @@ void LocalFile::SetBytes(uint64_t bytes) {
 Result<> LocalFile::RenameFinished() {
   FileName finished = name_;
   finished.stage = Stage::kFinished;
-  return folder_->disk().Rename(path(), folder_->PathOf(finished)).map([&] { name_.stage = finished.stage; });
+  return folder_->disk().Rename(path(), folder_->PathOf(finished)).map([&] {
+    name_.stage = finished.stage;
+    spare_.reset();
+  });
 }
 
 void LocalFile::RemoveNow() {

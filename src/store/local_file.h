@@ -15,7 +15,9 @@ inline constexpr size_t kPieceBytes = 256 * kKiB;
 // One file in a folder, at any stage. Unless it is kept, it leaves the disk after its last handle.
 class LocalFile final : public StoredFile, public std::enable_shared_from_this<LocalFile> {
  public:
-  LocalFile(std::shared_ptr<Folder> folder, const FileName& name);
+  // A new file of about `expected_bytes` takes a spare if one fits, and has its name and its old tail until it is
+  // sealed.
+  LocalFile(std::shared_ptr<Folder> folder, const FileName& name, uint64_t expected_bytes = 0);
   ~LocalFile() override;
 
   FileId id() const override { return name_.id; }
@@ -27,7 +29,8 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
   Folder& folder() const { return *folder_; }
   ShardId shard() const { return name_.shard; }
   uint64_t cache_id() const { return cache_id_; }
-  std::string path() const { return folder_->PathOf(name_); }
+  std::string path() const { return folder_->PathOf(spare_.value_or(name_)); }
+  bool on_spare() const { return spare_.has_value(); }
   bool Holds(uint64_t offset, uint64_t size) const { return offset <= bytes_ && size <= bytes_ - offset; }
 
   Result<> Read(uint64_t offset, std::span<char> into) const;
@@ -50,6 +53,7 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
 
   const std::shared_ptr<Folder> folder_;
   FileName name_;
+  std::optional<FileName> spare_;
   const uint64_t cache_id_;
   uint64_t bytes_ = 0;
   bool removed_ = false;

@@ -7,15 +7,18 @@ namespace {
 
 // For each store. Reads of a file that is not open must leave the event loop, so it is generous.
 constexpr size_t kDescriptorLimit = 2048;
+// To reuse a smaller file would save less than its two renames cost.
+constexpr uint64_t kLeastSpareBytes = 256 * kKiB;
 
 }  // namespace
 
 Result<std::shared_ptr<FileStore>> FileStore::Open(Runtime& runtime, std::string folder, Kind kind,
                                                    std::shared_ptr<BlockCache> cache) {
-  const size_t descriptor_limit = runtime.Chaos("store.few_descriptors") ? 2 : kDescriptorLimit;
+  const Folder::Limits limits{runtime.Chaos("store.few_descriptors") ? 2 : kDescriptorLimit,
+                              runtime.Chaos("store.small_spares") ? 1 : kLeastSpareBytes};
   const bool tiny_blocks = runtime.Chaos("store.tiny_blocks");
-  auto shared = std::make_shared<Folder>(runtime.disk(), std::move(folder), kind == Kind::kDurable, std::move(cache),
-                                         descriptor_limit);
+  auto shared =
+      std::make_shared<Folder>(runtime.disk(), std::move(folder), kind == Kind::kDurable, std::move(cache), limits);
   auto store = std::make_shared<LocalStore>(shared, runtime.Random(), tiny_blocks);
   if (auto recovered = store->Recover(); !recovered) return Fail(recovered.error());
   Folder::Sweep(runtime, std::move(shared));
@@ -112,9 +115,9 @@ void LocalStore::Discard(ShardId shard, FileId id) {
   listings_.erase(found);
 }
 
-std::shared_ptr<LocalFile> LocalStore::NewDraft(ShardId shard) {
+std::shared_ptr<LocalFile> LocalStore::NewDraft(ShardId shard, uint64_t expected_bytes) {
   const uint64_t number = next_copy_++;
-  return std::make_shared<LocalFile>(folder_, FileName{shard, {maker_, number}, number, Stage::kDraft});
+  return std::make_shared<LocalFile>(folder_, FileName{shard, {maker_, number}, number, Stage::kDraft}, expected_bytes);
 }
 
 Result<> LocalStore::Seal(std::span<FileWriter* const> writers) {
@@ -133,11 +136,12 @@ void LocalStore::AddSealed(const std::shared_ptr<LocalFile>& file) {
   SetFinished(listings_[{file->shard(), file->id()}], file);
 }
 
-std::shared_ptr<Arrival> LocalStore::ArrivalOf(ShardId shard, FileId id) {
+std::shared_ptr<Arrival> LocalStore::ArrivalOf(ShardId shard, const FileInfo& info) {
   const std::lock_guard lock(mutex_);
-  Listing& listing = listings_[{shard, id}];
+  Listing& listing = listings_[{shard, info.id}];
   if (!listing.arrival) {
-    SetArrival(listing, std::make_shared<LocalFile>(folder_, FileName{shard, id, next_copy_++, Stage::kPartial}));
+    SetArrival(listing, std::make_shared<LocalFile>(folder_, FileName{shard, info.id, next_copy_++, Stage::kPartial},
+                                                    info.bytes));
   }
   return listing.arrival;
 }

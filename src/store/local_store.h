@@ -32,7 +32,7 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   std::vector<FileId> List(ShardId shard) const override;
   void Discard(ShardId shard, FileId id) override;
   Result<std::unique_ptr<IncomingFile>> Receive(ShardId shard, const FileInfo& info) override;
-  uint64_t total_bytes() const override { return folder_->total_bytes(); }
+  uint64_t total_bytes() const override { return folder_->total_bytes() + folder_->spares().bytes(); }
   uint64_t maker() const override { return maker_; }
 
   std::shared_ptr<LocalFile> FindLocal(ShardId shard, FileId id) const;
@@ -40,7 +40,7 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   bool tiny_blocks() const { return tiny_blocks_; }
 
   // Does no I/O.
-  std::shared_ptr<LocalFile> NewDraft(ShardId shard);
+  std::shared_ptr<LocalFile> NewDraft(ShardId shard, uint64_t expected_bytes);
   // Blocks. Makes written files and their names durable, if the store is. After a failure they must be removed.
   Result<> Seal(std::span<FileWriter* const> writers);
   void AddSealed(const std::shared_ptr<LocalFile>& file);
@@ -61,7 +61,7 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   };
 
   void Adopt(const FileName& name);
-  std::shared_ptr<Arrival> ArrivalOf(ShardId shard, FileId id);
+  std::shared_ptr<Arrival> ArrivalOf(ShardId shard, const FileInfo& info);
   // These require the lock.
   void SetFinished(Listing& listing, const std::shared_ptr<LocalFile>& file);
   void SetArrival(Listing& listing, const std::shared_ptr<LocalFile>& file);

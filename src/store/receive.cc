@@ -74,7 +74,7 @@ class Receiver final : public IncomingFile {
 Result<std::unique_ptr<IncomingFile>> LocalStore::Receive(ShardId shard, const FileInfo& info) {
   // A second round starts from nothing, which can't fail.
   for (;;) {
-    const std::shared_ptr<Arrival> arrival = ArrivalOf(shard, info.id);
+    const std::shared_ptr<Arrival> arrival = ArrivalOf(shard, info);
     const std::lock_guard lock(arrival->mutex);
     auto receiver = std::make_unique<Receiver>(shared_from_this(), arrival, info);
     if (receiver->Resume()) return receiver;

@@ -10,11 +10,25 @@ namespace {
 // All of a merge's input files share this much read-ahead.
 constexpr size_t kReadAheadBytes = 8 * kMiB;
 
+// A merge down to the oldest run mostly finds overwrites, and any other mostly finds distinct keys.
+RunWriter::Forecast ForecastOf(const Runs& inputs, const RunMerge::Options& options) {
+  RunWriter::Forecast forecast;
+  for (const auto& run : inputs) {
+    const RunInfo& info = run->info();
+    forecast.table_bytes = options.drop_tombstones ? std::max(forecast.table_bytes, info.table.bytes)
+                                                   : forecast.table_bytes + info.table.bytes;
+    for (const ValueFileUse& use : info.values) {
+      if (options.reclaim.contains(use.file.id)) forecast.value_bytes += use.live_bytes;
+    }
+  }
+  return forecast;
+}
+
 // The state of a merge from its first step to its last.
 class MergeWork {
  public:
   MergeWork(LocalStore& store, const Runs& inputs, const RunMerge::Options& options)
-      : writer_(store, options.write),
+      : writer_(store, options.write, ForecastOf(inputs, options)),
         inputs_(inputs),
         options_(options),
         piece_bytes_(std::min(kPieceBytes, kReadAheadBytes / (inputs.size() + options.reclaim.size() + 1))) {}

@@ -34,10 +34,11 @@ Result<> AddEntries(RunWriter& writer, std::span<const Entry> entries) {
 
 }  // namespace
 
-RunWriter::RunWriter(LocalStore& store, const WriteOptions& options)
-    : table_file_(store.NewDraft(options.shard)),
+RunWriter::RunWriter(LocalStore& store, const WriteOptions& options, const Forecast& forecast)
+    : table_file_(store.NewDraft(options.shard, forecast.table_bytes)),
       store_(store),
       large_value_bytes_(std::max<uint64_t>(options.large_value_bytes, 1)),
+      expected_value_bytes_(forecast.value_bytes),
       table_(table_file_, ShapedFor(store, options)) {}
 
 Result<> RunWriter::AddValue(std::string_view key, const State& state) {
@@ -46,7 +47,11 @@ Result<> RunWriter::AddValue(std::string_view key, const State& state) {
 }
 
 Result<> RunWriter::AddMoved(std::string_view key, State state, std::string_view stored) {
-  if (!value_file_) value_file_.emplace(store_.NewDraft(table_file_.file()->shard())).pending().Room(kPieceBytes);
+  if (!value_file_) {
+    value_file_.emplace(store_.NewDraft(table_file_.file()->shard(), expected_value_bytes_))
+        .pending()
+        .Room(kPieceBytes);
+  }
   const FileId id = value_file_->file()->id();
   const uint64_t offset = value_file_->size();
   state.form = Form::kPointer;
@@ -103,7 +108,7 @@ void RunWriter::Abandon() {
 
 Result<std::shared_ptr<const Run>> WriteRun(FileStore& store, const WriteOptions& options,
                                             std::span<const Entry> entries, LogIndex after, LogIndex upto) {
-  RunWriter writer(LocalStore::Of(store), options);
+  RunWriter writer(LocalStore::Of(store), options, {});
   auto run = AddEntries(writer, entries).and_then([&] { return writer.Finish(after, upto); });
   if (!run) writer.Abandon();
   return run;

@@ -13,8 +13,14 @@ namespace tercet {
 // Writes a table, and a value file if it meets large values. Keys come in order. Calls block.
 class RunWriter {
  public:
+  // Rough sizes of the new files, for the choice of spares.
+  struct Forecast {
+    uint64_t table_bytes = 0;
+    uint64_t value_bytes = 0;
+  };
+
   // Does no I/O.
-  RunWriter(LocalStore& store, const WriteOptions& options);
+  RunWriter(LocalStore& store, const WriteOptions& options, const Forecast& forecast);
 
   // Whether `state` surely goes in the table as it is, as nearly all do. The others must be parsed.
   bool Passes(std::string_view state) const {
@@ -48,6 +54,7 @@ class RunWriter {
   std::optional<FileWriter> value_file_;
   LocalStore& store_;
   const uint64_t large_value_bytes_;
+  const uint64_t expected_value_bytes_;
   uint64_t tombstones_ = 0;
   std::map<FileId, Use> uses_;
   std::string encoded_;

@@ -60,6 +60,28 @@ TEST(MergePolicy, OverwritesCostFewRewritesAndBoundedSpaceAndRuns) {
   }
 }
 
+TEST(MergePolicy, AFullMergeWaitsForItsNodeUnlessTheShardIsIdleOrFarOut) {
+  const RunInfo old = RunOf(100 * kMiB);
+  EXPECT_TRUE(PlanMerges(ShapeOf({RunOf(60 * kMiB), old})).at(0).can_wait);
+  EXPECT_FALSE(PlanMerges(ShapeOf({RunOf(60 * kMiB), old}, 60s)).at(0).can_wait);
+  EXPECT_FALSE(PlanMerges(ShapeOf({RunOf(80 * kMiB), RunOf(80 * kMiB), old})).at(0).can_wait);
+}
+
+TEST(MergePolicy, ANodeHasRoomAgainOnceEnoughMergesHaveBegun) {
+  const std::vector runs{RunOf(60 * kMiB), RunOf(100 * kMiB)};
+  const auto node_with = [&](int merging) {
+    Bulk bulk;
+    for (int i = 0; i < 10; ++i) {
+      ShardShape shape = ShapeOf(runs);
+      shape.free.assign(2, i >= merging);
+      bulk += BulkOf(shape);
+    }
+    return bulk;
+  };
+  EXPECT_FALSE(HasRoom(node_with(4)));
+  EXPECT_TRUE(HasRoom(node_with(5)));
+}
+
 TEST(MergePolicy, NewRunsMergeWhileOldOnesAreBusyOrMissing) {
   const std::vector<RunInfo> runs(9, RunOf(kMiB));
   ShardShape shape = ShapeOf(runs);

@@ -37,6 +37,11 @@ TEST(SimDrive, OnlySyncedWritesAreSureToSurvive) {
               ElementsAre("new"));
 }
 
+TEST(SimDrive, ATruncationNeedsASyncToo) {
+  EXPECT_THAT(Outcomes([](Drive&, File& file) { ASSERT_TRUE(file.Truncate(1)); }), ElementsAre("o", "old"));
+  EXPECT_THAT(Outcomes([](Drive&, File& file) { ASSERT_TRUE(file.Truncate(1) && file.Sync()); }), ElementsAre("o"));
+}
+
 TEST(SimDrive, WritesTearAtSectors) {
   const auto outcomes = Outcomes([](Drive&, File& file) { ASSERT_TRUE(file.Write(0, std::string(1024, 'x'))); });
   EXPECT_TRUE(outcomes.contains(std::string(512, 'x')));

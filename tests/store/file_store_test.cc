@@ -70,6 +70,18 @@ TEST(FileStore, LeavesOtherFilesAlone) {
   EXPECT_THAT(machine.drive().Files(), SizeIs(1));
 }
 
+// The kernel reports a failed write-back once, and a later sync then succeeds.
+TEST(Receive, AFailedWriteBackIsNotForgottenByTheSync) {
+  Machine machine;
+  const std::string content(2 * kMiB, 'x');
+  const auto incoming = Must(machine.store->Receive(kShard, InfoFor(kId, content)));
+  machine.drive().faults().sync_fails_one_in = 1;
+  Must(incoming->Append(content));
+  machine.drive().faults().sync_fails_one_in = 0;
+  EXPECT_EQ(CodeOf(incoming->Finish()), Code::kIo);
+  EXPECT_THAT(machine.drive().Files(), IsEmpty());
+}
+
 TEST(Receive, ResumesAfterARestart) {
   Machine machine;
   Must(Must(machine.store->Receive(kShard, Info()))->Append(kContent.substr(0, 9)));
