@@ -22,6 +22,7 @@ constexpr Duration kReloadDelay = 100ms;
 constexpr Duration kAbstainFor = 5s;
 constexpr Duration kKnockLife = 3s;
 constexpr size_t kMaxKnocks = 20'000;
+constexpr size_t kDeletionsAtOnce = 128;  // etcd's limit.
 
 // The process: its port, its place in the election, and a Leader for as long as it is elected.
 class Service : public Controller {
@@ -87,6 +88,7 @@ class Service : public Controller {
       election_.StepDown(records.error().message, kAbstainFor);
       return;
     }
+    if (memory_.FindsFalseStart(*records)) return Clear(election_key, items);
     if (const Result<> same = memory_.Check(*records); !same) {
       election_.StepDown(same.error().message, kAbstainFor);
       return;
@@ -94,6 +96,22 @@ class Service : public Controller {
     ledger_ = std::make_unique<Ledger>(runtime_, *registry_, election_key, items,
                                        [this] { election_.StepDown("etcd no longer has its election key"); });
     leader_ = std::make_unique<Leader>(runtime_, peers_, options_, memory_, *ledger_, *records);
+  }
+
+  // Deletes some of the items, and starts over. The cluster's key goes last, as it alone says whose the others are.
+  void Clear(const Registry::Expect& election_key, const std::vector<Registry::Item>& items) {
+    std::vector<Registry::Change> deletions;
+    for (const Registry::Item& item : items) {
+      if (deletions.size() < kDeletionsAtOnce && (item.key != ClusterKey() || items.size() == 1)) {
+        deletions.push_back({item.key});
+      }
+    }
+    runtime_.Count("control.false_start_cleared");
+    runtime_.Log(Severity::kWarning, "etcd holds the start of another cluster, with no active shard: deleting it");
+    registry_->Commit({election_key}, std::move(deletions), term_.Bind([this, election_key](const auto& revision) {
+      if (!revision) return election_.StepDown(revision.error().message);
+      Load(election_key);
+    }));
   }
 
   void Retire() {

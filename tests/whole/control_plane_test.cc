@@ -57,6 +57,26 @@ TEST(LateCreation, NewNodesDoNotCreateASecondClusterBeforeListedOnesReport) {
   EXPECT_EQ(cluster.world().counter("control.created"), 1);
 }
 
+TEST(LateCreation, AnEtcdFromAFalseStartIsRebuiltLikeAnEmptyOne) {
+  Cluster cluster(1, {.shards = 4});
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.world().counter("control.created") > 0; }, 10s));
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
+  cluster.world().RunFor(1s);
+  const auto false_start = cluster.etcd().Snapshot();
+  LoseEtcdAndAllPower(cluster);
+  ASSERT_TRUE(Succeeded(cluster.Start("control-1")));
+  for (const std::string& name : cluster.Nodes()) ASSERT_TRUE(Succeeded(cluster.Start(name)));
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  ASSERT_EQ(cluster.world().counter("control.created"), 2);
+  Client client(cluster);
+  ASSERT_EQ(client.Insist(Set("k", "v")).error, "");
+
+  cluster.etcd().RollBack(false_start);
+  ASSERT_TRUE(Succeeded(cluster.Start("control-1")));
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_EQ(client.Insist(Get("k")).found, Values{"v"});
+}
+
 class ControlPlane : public Script {
  protected:
   ControlPlane() : Script({.shards = 1}) {}

@@ -14,6 +14,11 @@ constexpr const char* kFile = "cluster";
 constexpr uint32_t kVersion = 1;
 constexpr Duration kAskEvery = 1s;
 
+bool HoldsActiveCluster(const Records& records) {
+  const auto active = [](const ShardRecord& shard) { return shard.active.has_value(); };
+  return records.cluster && std::ranges::any_of(records.shards, active);
+}
+
 }  // namespace
 
 ClusterMemory::ClusterMemory(Runtime& runtime, Registry& registry, bool durable)
@@ -39,10 +44,13 @@ Result<> ClusterMemory::Open() {
 void ClusterMemory::AskEtcd() {
   registry_.List(std::string(kStatePrefix), life_.Bind([this](const Result<std::vector<Registry::Item>>& items) {
     const auto records = items.and_then(ParseRecords);
-    const auto active = [](const ShardRecord& shard) { return shard.active.has_value(); };
-    if (records && records->cluster && std::ranges::any_of(records->shards, active)) return Remember(*records->cluster);
+    if (records && HoldsActiveCluster(*records)) return Remember(*records->cluster);
     runtime_.After(kAskEvery, life_.Bind([this] { AskEtcd(); }));
   }));
+}
+
+bool ClusterMemory::FindsFalseStart(const Records& records) const {
+  return !Check(records) && !HoldsActiveCluster(records);
 }
 
 Result<> ClusterMemory::Check(const Records& records) const {

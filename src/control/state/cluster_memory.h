@@ -18,6 +18,8 @@ class ClusterMemory {
   Result<> Open();
 
   const std::optional<ClusterRecord>& cluster() const { return cluster_; }
+  // Whether etcd holds another cluster that has no active shard. That says no more than an empty etcd does.
+  bool FindsFalseStart(const Records& records) const;
   // Fails if etcd holds another cluster.
   Result<> Check(const Records& records) const;
   // Blocks the first time. It never changes its mind.
