@@ -3,7 +3,8 @@
  *
  * Four nodes. Epoch 1 serves; epochs 2 and 3 are proposed at any time and may overlap. One fault may strike: a restart
  * on an intact disk, an empty one or an old image, or etcd forgetting that epoch 2 became active. A message is a step
- * that can happen at any later time or never, so delay, loss and reordering need no channels.
+ * that can happen at any later time or never, so delay, loss and reordering need no channels. Besides, the furthest end
+ * that a seal finds may be unreadable, unless a disk has been lost.
  *
  * The witness of an epoch of two members is left to rollback.pml. Without it this model allows more, so here etcd forgets
  * only the successor of an epoch of three.
@@ -158,11 +159,21 @@ inline seal(e, old, n) {
     (ALL_ANSWERED(e, old) && COUNT(HEARD(e, old).vouching) >= NEEDED(old)) || \
     (IN(HEARD(e, old).fresh, epoch[old].owner) && (epoch[old].open == 0 || ACKS(old, epoch[old].open) < 2)))
 
+#ifdef NO_WORD_ON_TAIL
+#define NEVER_COMMITTED(e) true
+#else
+#define NEVER_COMMITTED(e) (HEARD(e, PARENT(e)).vouching == epoch[PARENT(e)].members)
+#endif
+
 inline decide(e) {
   atomic {
     epoch[e].phase == sealing && LEADS(e) && FENCED(e, PARENT(e)) && (!IN(epoch[e].known, 2) || FENCED(e, 2)) &&
     HEARD(e, PARENT(e)).furthest > 0 ->
-    epoch[e].last = HEARD(e, PARENT(e)).furthest;
+    if
+    :: epoch[e].last = HEARD(e, PARENT(e)).furthest
+    :: !diskLost && NEVER_COMMITTED(e) && HEARD(e, PARENT(e)).second > 0 ->  /* a broken tail is left out */
+       epoch[e].last = HEARD(e, PARENT(e)).second
+    fi;
     for (i : 1 .. epoch[e].last) { epoch[e].maker[i] = epoch[PARENT(e)].maker[i] }
 #ifdef NO_TAIL_COPY
     epoch[e].copyAfter = epoch[e].last;

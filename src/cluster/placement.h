@@ -39,6 +39,11 @@ struct Placement {
   std::vector<Process> mergers;
 
   const Process& owner() const { return members.front(); }
+  // Only a log of two members has one. A merger that is named with no incarnation is none.
+  const Process* witness() const {
+    const bool named = !mergers.empty() && mergers.front().incarnation != Incarnation{};
+    return members.size() == 2 && named ? &mergers.front() : nullptr;
+  }
   bool HasMember(const Process& process) const { return Contains(members, process); }
   bool HasBackup(const Process& process) const { return Contains(backups, process); }
   bool HasFollower(const Process& process) const { return HasMember(process) || HasBackup(process); }

@@ -6,8 +6,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kSealTimeout = 500ms;
-// Without the old owner's seal its writes in flight end as uncertain, so a live one is worth a wait.
-constexpr Duration kOwnerWait = 1s;
+constexpr Duration kUsefulAnswerWait = 1s;
 constexpr Duration kStuckAfter = 1500ms;
 constexpr Duration kSalvageWait = 2s;
 
@@ -81,10 +80,14 @@ void Candidate::OnReply(Epoch epoch, NodeId node, SealReply reply) {
   Decide();
 }
 
-bool Candidate::AwaitsOwner(const SealedEpoch& parent) const {
+// Without the old owner's seal its writes in flight end as uncertain. And a broken tail can be copied or left out only
+// with the last member's answer.
+bool Candidate::AwaitsUsefulAnswer(const SealedEpoch& parent) const {
+  if (context_.runtime.Now() - began_ >= kUsefulAnswerWait) return false;
+  if (HolderOfBrokenTail(parent) && !Silent(parent).empty()) return true;
   const Process& owner = parent.placement.owner();
   const bool alive = owner == context_.peers.self() || (proposal_.await_owner && !context_.peers.Suspected(owner.node));
-  return alive && !parent.replies.contains(owner.node) && context_.runtime.Now() - began_ < kOwnerWait;
+  return alive && !parent.replies.contains(owner.node);
 }
 
 void Candidate::Decide() {
@@ -100,7 +103,7 @@ void Candidate::Decide() {
     opening = Begin(proposal_.next);
   } else if (salvages()) {
     opening = DecideSalvage(from->second);
-  } else if (Fenced() && !AwaitsOwner(from->second)) {
+  } else if (Fenced() && !AwaitsUsefulAnswer(from->second)) {
     opening = Continue(from->second, proposal_.next);
   }
   if (!opening) return;

@@ -42,7 +42,7 @@ class Candidate {
   bool OnlySilenceIsInTheWay() const;
   bool AllThatAreUpAnswered() const;
   std::optional<Opening> DecideSalvage(const SealedEpoch& parent);
-  bool AwaitsOwner(const SealedEpoch& parent) const;
+  bool AwaitsUsefulAnswer(const SealedEpoch& parent) const;
   // The latest activated epoch, and all that follow it.
   std::map<Epoch, SealedEpoch>::const_iterator parent() const;
 

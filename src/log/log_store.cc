@@ -244,7 +244,10 @@ EpochHolding LogStore::Holding(ShardId id, Epoch epoch) const {
   }
 
   LogIndex end = start - 1;
-  for (const Location* next = series.Find(start); next != nullptr && wal_.Synced(*next);) next = series.Find(++end + 1);
+  for (const Location* next = series.Find(start); next != nullptr && wal_.Synced(*next); next = series.Find(end + 1)) {
+    ++end;
+    if (unreadable_.contains(*next)) holding.damaged = end;
+  }
   if (end < start) return EpochHolding{.activated = holding.activated};
   holding.end = end;
   holding.activated |= end > start;

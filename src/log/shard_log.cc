@@ -4,6 +4,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kStarvedAfter = 3s;
+constexpr Duration kSecondLookAfter = 1s;
 
 }  // namespace
 
@@ -35,6 +36,7 @@ void ShardLog::StopLeading(uint64_t superseded_by) {
   const bool was_active = leader_->last() > leader_->opening().index();
   ended_ = ShardReport{shard_, leader_->epoch(), was_active ? ShardPhase::kSealed : ShardPhase::kOutbid, superseded_by};
   leader_.reset();
+  second_look_.reset();
   listener_.OnNews();
 }
 
@@ -88,6 +90,7 @@ void ShardLog::Lead(Opening opening) {
   }
   Promise(epoch);
   ended_.reset();
+  sealed_at_ = context_.runtime.Now();
   context_.runtime.Count("log.epoch_opened");
   const Process self = context_.peers.self();
   follower_ = std::make_unique<Follower>(context_, shard_, opening, [this, self](const Ack& ack) { OnAck(self, ack); });
@@ -103,6 +106,31 @@ void ShardLog::Lead(Opening opening) {
   leader_ = std::make_unique<Leader>(context_, shard_, std::move(opening), std::move(hooks));
   listener_.OnFollowing(shard_);
   leader_->Start();
+}
+
+// The only copy of the tail may have been lost since the seal. An opening is never changed, so if the seals would now
+// give an earlier end, the epoch makes way for another.
+void ShardLog::Reconsider() {
+  if (!leader_ || leader_->opened()) return second_look_.reset();
+  if (second_look_) return second_look_->Tick();
+  if (context_.runtime.Now() - sealed_at_ < kSecondLookAfter) return;
+  const ShardEntry& entry = context_.map.shards[shard_];
+  if (!entry.proposal || entry.proposal->next.epoch != leader_->epoch() || entry.proposal->waiver == Waiver::kLoss)
+    return;
+  const auto on_decided = [this](const Opening& opening) {
+    context_.runtime.Post(life_.Bind([this, opening] { OnSecondLook(opening); }));
+  };
+  second_look_ =
+      std::make_unique<Candidate>(context_, shard_, entry.active, *entry.proposal, Candidate::Hooks{on_decided, [] {}});
+}
+
+void ShardLog::OnSecondLook(const Opening& opening) {
+  if (!leader_ || leader_->epoch() != opening.placement.epoch || leader_->opened()) return;
+  second_look_.reset();
+  sealed_at_ = context_.runtime.Now();
+  if (opening.index() >= leader_->opening().index()) return;
+  context_.runtime.Count("log.opening_given_up");
+  StopLeading(leader_->epoch().number);
 }
 
 bool ShardLog::Join(const Process& from, const Record& record) {
@@ -193,6 +221,7 @@ void ShardLog::Tick() {
   if (follower_) follower_->Tick();
   Pump();
   if (!(follower_ && follower_->starved()) && !(feed_ && feed_->starved())) fed_ = context_.runtime.Now();
+  Reconsider();
 }
 
 Result<Standing> ShardLog::standing() {

@@ -69,6 +69,8 @@ class ShardLog {
   void StopLeading(uint64_t superseded_by);
   void Stand(const ShardEntry& entry, const Proposal& proposal);
   void Lead(Opening opening);
+  void Reconsider();
+  void OnSecondLook(const Opening& opening);
   bool Join(const Process& from, const Record& record);
   void Deliver(const Append& append, const Record* record);
 
@@ -81,6 +83,8 @@ class ShardLog {
   std::set<Epoch> unopened_;  // Its own proposals that it has never reported as opened.
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<Leader> leader_;
+  std::unique_ptr<Candidate> second_look_;  // Repeats the seals of the leader's epoch, while that can't open.
+  Instant sealed_at_;                       // When they were last answered.
   std::unique_ptr<Follower> follower_;
   std::unique_ptr<Feed> feed_;
   std::optional<ShardReport> ended_;  // Why it no longer leads or stands, until the map moves on.

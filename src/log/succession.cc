@@ -57,11 +57,39 @@ size_t CountOf(const SealedEpoch& sealed, bool SealReply::*claim) {
   }));
 }
 
+bool OtherMembersVouch(const SealedEpoch& sealed, NodeId but) {
+  return std::ranges::all_of(sealed.placement.members, [&](const Process& member) {
+    const auto reply = sealed.replies.find(member.node);
+    return member.node == but || (reply != sealed.replies.end() && reply->second.vouches);
+  });
+}
+
+std::optional<Opening> ContinueFromFurthest(const SealedEpoch& parent, const Placement& next) {
+  const Account account = AccountOf(parent);
+  if (account.latest_checkpoint == nullptr || account.end < account.committed) return std::nullopt;
+  const Checkpoint& checkpoint = account.latest_checkpoint->checkpoint;
+  if (checkpoint.covered < account.trimmed) return std::nullopt;
+
+  std::vector<LogIndex> ends;
+  for (const auto& [node, reply] : parent.replies) {
+    if (reply.vouches) ends.push_back(reply.holding.end);
+  }
+  std::ranges::sort(ends, std::greater());
+  const LogIndex on_two = ends.size() >= 2 ? ends[1] : 0;
+  // Two members synced the parent's opening, and all before it, or the parent would not have become active.
+  const LogIndex opened = account.opening != nullptr ? account.opening->index() : 0;
+
+  Opening opening{next, LineageOf(parent, account, checkpoint.covered),
+                  std::max({on_two, opened, account.committed, checkpoint.covered}), checkpoint};
+  opening.lineage.spans.push_back(SpanOf(next, account.end + 1));
+  return opening;
+}
+
 }  // namespace
 
 std::vector<Process> PartiesTo(const Placement& placement) {
   std::vector<Process> parties = placement.members;
-  if (parties.size() == 2 && !placement.mergers.empty()) parties.push_back(placement.mergers.front());
+  if (const Process* witness = placement.witness()) parties.push_back(*witness);
   return parties;
 }
 
@@ -85,25 +113,24 @@ bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed) {
   return CountOf(sealed, &SealReply::vouches) >= PartiesTo(sealed.placement).size() - 1;
 }
 
-std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next) {
-  const Account account = AccountOf(parent);
-  if (account.latest_checkpoint == nullptr || account.end < account.committed) return std::nullopt;
-  const Checkpoint& checkpoint = account.latest_checkpoint->checkpoint;
-  if (checkpoint.covered < account.trimmed) return std::nullopt;
-
-  std::vector<LogIndex> ends;
-  for (const auto& [node, reply] : parent.replies) {
-    if (reply.vouches) ends.push_back(reply.holding.end);
+std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed) {
+  for (const auto& [node, reply] : sealed.replies) {
+    const auto lacks_it = [holder = node, damaged = reply.holding.damaged](const auto& other) {
+      return other.first == holder || other.second.holding.end < damaged;
+    };
+    if (reply.holding.damaged != 0 && std::ranges::all_of(sealed.replies, lacks_it)) return node;
   }
-  std::ranges::sort(ends, std::greater());
-  const LogIndex on_two = ends.size() >= 2 ? ends[1] : 0;
-  // Two members synced the parent's opening, and all before it, or the parent would not have become active.
-  const LogIndex opened = account.opening != nullptr ? account.opening->index() : 0;
+  return std::nullopt;
+}
 
-  Opening opening{next, LineageOf(parent, account, checkpoint.covered),
-                  std::max({on_two, opened, account.committed, checkpoint.covered}), checkpoint};
-  opening.lineage.spans.push_back(SpanOf(next, account.end + 1));
-  return opening;
+std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next) {
+  if (const auto holder = HolderOfBrokenTail(parent); holder && OtherMembersVouch(parent, *holder)) {
+    // What it knows to be committed or trimmed still stands, and stops this if another disk is an old image.
+    SealedEpoch rest = parent;
+    rest.replies.at(*holder).holding = {};
+    if (auto opening = ContinueFromFurthest(rest, next)) return opening;
+  }
+  return ContinueFromFurthest(parent, next);
 }
 
 Opening Begin(const Placement& next) { return Opening{next, Lineage{{SpanOf(next, 1)}}, 0, {}}; }

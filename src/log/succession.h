@@ -31,7 +31,11 @@ bool IsFenced(const SealedEpoch& sealed);
 // The same, provided that no party runs on an old image of its disk. Only an operator can know that.
 bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed);
 
-// The opening of `next` after `parent`, which is fenced; nothing if the replies lack its log's start.
+// The party, if any, whose log can't be read to its end, and has its damage beyond the end of every other reply.
+std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed);
+
+// The opening of `next` after `parent`, which is fenced; nothing if the replies lack its log's start. A broken tail is
+// left out only if every other member vouches that it never had it, since then it can't have committed.
 std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next);
 
 // The opening of a new shard.

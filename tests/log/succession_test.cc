@@ -66,6 +66,22 @@ TEST_F(Succession, WhenOnlyOneVouchesAllOfItsLogIsCopied) {
   EXPECT_EQ(Continue(sealed, next).value().copy_after, 1U);
 }
 
+TEST_F(Succession, ABrokenTailIsLeftOutOnlyIfEveryOtherMemberVouchesThatItNeverHadIt) {
+  const auto end = [this] { return Continue(sealed, next).value().index() - 1; };
+  SealReply& damaged = Answer("a", 9);
+  damaged.holding.damaged = 7;
+  Answer("b", 6);
+  EXPECT_EQ(end(), 9U);
+  Answer("c", 4).vouches = false;
+  EXPECT_EQ(end(), 9U);
+  Answer("c", 7);
+  EXPECT_EQ(end(), 9U);
+  Answer("c", 4);
+  EXPECT_EQ(end(), 6U);
+  damaged.commit = 7;
+  EXPECT_EQ(end(), 9U);
+}
+
 TEST_F(Succession, NoEpochOpensBelowAKnownCommit) {
   Answer("a", 4).commit = 5;
   Answer("b", 4);

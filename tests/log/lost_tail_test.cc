@@ -1,0 +1,85 @@
+// The end of a sealed log is on one disk only, and can't be read there. Indexes are as in epoch_change_test.cc.
+
+#include "log/rig.h"
+
+namespace tercet {
+namespace {
+
+class LostTail : public LogTest {
+ protected:
+  uint64_t EndOfFile(char name) { return node(name).logs.store().wal().disk_bytes(); }
+  void DamageRecordAt(char name, uint64_t offset) {
+    ASSERT_TRUE(host(name).drive().Damage(SegmentPath(1), offset + text.size() / 2));
+  }
+  // The write reaches nobody else, even later.
+  void WriteOnTheOwnerAlone() {
+    for (const char name : {'b', 'c'}) world.Partition(host('a'), host(name));
+    ASSERT_FALSE(Write('a', text));
+    for (const char name : {'b', 'c'}) world.ResetConnections(host('a'), host(name));
+  }
+
+  const std::string text = std::string(1000, 'x');
+};
+
+TEST_F(LostTail, ADamagedRecordThatNoOtherMemberHadIsLeftOut) {
+  const Placement first = Change("abc", {});
+  ASSERT_TRUE(Write('a', "before"));
+  const uint64_t offset = EndOfFile('a');
+  WriteOnTheOwnerAlone();
+  DamageRecordAt('a', offset);
+  Propose("abc", first);
+  world.HealAll();
+  world.RunFor(10s);
+  ASSERT_GT(world.counter("log.damaged_record"), 0U);
+  ASSERT_EQ(PhaseAt('a'), ShardPhase::kOutbid);
+
+  Change("abc", first);
+  EXPECT_TRUE(Write('a', "after"));
+  for (const char name : {'a', 'b', 'c'}) EXPECT_EQ(node(name).shown, (Texts{"before", "after"}));
+}
+
+// b does not know that the record committed, so to b and c it looks just as above.
+TEST_F(LostTail, ADamagedRecordThatASilentMemberMayHaveIsWaitedFor) {
+  const Placement first = Change("abc", {});
+  const uint64_t offset = EndOfFile('b');
+  world.Partition(host('a'), host('c'));
+  node('a').log().serving()->AppendWrites(Record::Draft(text));
+  ASSERT_TRUE(world.RunUntil([&] { return !node('a').shown.empty(); }, 1s));
+  host('a').CutPower();
+  world.ResetConnections(host('a'), host('c'));
+  world.HealAll();
+  DamageRecordAt('b', offset);
+  Propose("cb", first);
+  world.RunFor(10s);
+  ASSERT_LT(node('b').log().follower()->commit(), 3U);
+  ASSERT_GT(world.counter("log.damaged_record"), 0U);
+  const Placement third = Propose("cb", first);
+  world.RunFor(30s);
+  ASSERT_EQ(PhaseAt('c'), ShardPhase::kSealing);
+
+  Boot('a');
+  world.RunFor(10s);
+  Activate(third);
+  EXPECT_EQ(node('c').shown, Texts{text});
+}
+
+TEST_F(LostTail, AnOpeningIsGivenUpIfTheTailsOnlyHolderDiesAfterItsSeal) {
+  const Placement first = Change("abc", {});
+  WriteOnTheOwnerAlone();
+  host('a').StallPool(Pool::kRead, true);
+  for (const char name : {'b', 'c'}) world.Partition(host('d'), host(name));
+  Propose("de", first);
+  world.HealAll();
+  ASSERT_TRUE(world.RunUntil([&] { return node('d').log().follower() != nullptr; }, 5s));
+  ASSERT_EQ(node('d').log().follower()->opening().index(), 4U);
+  host('a').CutPower();
+  world.RunFor(20s);
+  ASSERT_EQ(PhaseAt('d'), ShardPhase::kOutbid);
+
+  Change("de", first);
+  EXPECT_TRUE(Write('d', "after"));
+  EXPECT_EQ(node('e').shown, Texts{"after"});
+}
+
+}  // namespace
+}  // namespace tercet
