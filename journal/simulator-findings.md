@@ -119,8 +119,17 @@ rightly refused. It now adds a second node then, as the refusal asks.
 Seed 2033805 at ec3a55e stayed stuck. The owner of a log of two had written while cut off, and its file was then damaged. The record was
 unacknowledged and nowhere readable, yet counted toward the log's end. The owner still had it in memory, and now writes it again.
 
-Left open: if the damage shows only after the epoch is sealed, the shard waits for a salvage; seed 3003451 at dedf91c seems to be that. A cure would be that a member with damage
-beyond its commit position neither vouches nor counts as fresh.
+Seed 3003451 at dedf91c was the same, but the damage showed only after the seal, when the memory was gone.
+
+| Option | Why, or why not |
+|---|---|
+| A member with damage beyond its commit position neither vouches nor counts as fresh | Safe, but one read error that passes would then stop a shard whose third member is dead, even if the second has the record. |
+| The member cuts its end at the damage | Loses a write that it and a silent member had synced, if it had not yet heard of the commit. `LostTail.ADamagedRecordThatASilentMemberMayHaveIsWaitedFor` shows it. |
+| The member reports the damage, and the new owner leaves the tail out only if every other member vouches that it never had it | Chosen. Every other case is decided as before. `models/epoch.pml` finds the loss without the condition. |
+
+The first seal can't know of damage that nobody has read yet. A new proposal every few seconds would find it, but every party remembers
+every proposal, so a long wait would grow without bound. The owner instead repeats the seals of its own proposal, and gives up only if the
+end has moved. That also cured a case that no seed had reported: the tail's only holder dies after its seal, and is no member of the new epoch.
 
 ## Three in 70,000 at 602dbab
 
@@ -129,5 +138,12 @@ None gave a wrong answer.
 - **Seed 4051646 lost files.** A merge node died and was removed 60 ms later, on a report from before it had taken its first files. The
   other copy was on a failing disk. A running node must now send two more reports after it seems drained; a dead one is removed only once
   its shards are copied.
-- **Seeds 4032769 and 4044685 are open,** and not diagnosed. Both have etcd going backward several times, with a split. In the second, two
-  disks were also wiped 6 s apart, and a shard waits for the end of its log.
+- **Seed 4044685 needed a salvage** after two wipes, the first made good before the second. The guess that the generator had exceeded
+  the copies was wrong. etcd had gone back to before the first wipe, and a new leader, which could not hear that node, named its dead
+  process as a witness. So the epoch began with a party that could never vouch. With the faults narrowed to
+  `wipe,etcd-old,split-forget,kill,split,flap,ambush` for 20 s, 3 of 2,000 seeds showed it, one with a member in that place; after the fix,
+  none did. A party must now have reported to the leader (`StaleMerger.*`, `StaleBackup.*`). Replacing the unheard merger would copy all its
+  files after every slow start, and letting a disk vouch for any process that the leader knew would let an old image vouch.
+- **Seed 4032769 had no leader.** A creation was cut short before any node had its id, etcd forgot it, and the cluster was created again.
+  Then etcd was restored to the first attempt, which the controller refused as another cluster's. An etcd with no active shard now counts
+  as empty (`LateCreation.AnEtcdFromAFalseStartIsRebuiltLikeAnEmptyOne`).

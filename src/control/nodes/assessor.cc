@@ -61,6 +61,7 @@ Condition Assessor::Assess(const Node& node) {
   return {.process = node.info().process,
           .role = node.info().role,
           .presence = PresenceOf(node),
+          .unheard = !finding.seen,
           .draining = node.record.draining,
           .leaving = node.report.leaving,
           .disk_full = now < history.full_until,

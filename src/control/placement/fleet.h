@@ -25,6 +25,7 @@ struct Condition {
   Process process;
   Role role = Role::kWrite;
   Presence presence = Presence::kGone;
+  bool unheard = false;  // It has not reported in this term, so `process` is only what etcd or a map lists.
   bool draining = false;
   bool leaving = false;
   bool disk_full = false;

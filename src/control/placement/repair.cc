@@ -113,6 +113,18 @@ std::optional<Placement> ReplaceLagging(const Fleet& fleet, ShardId shard, NodeI
   return Staff(fleet, shard, next, owner);
 }
 
+std::optional<Placement> WithHeardParties(const Fleet& fleet, ShardId shard, Placement wanted) {
+  const auto unheard = [&](const Process& process) { return fleet.Of(process.node).unheard; };
+  const Worker& owner = fleet.Of(wanted.owner().node);
+  const bool thinned = std::erase_if(wanted.members, unheard) > 0;
+  std::optional<Placement> next = thinned ? Staff(fleet, shard, wanted, owner) : std::move(wanted);
+  if (!next || std::ranges::any_of(next->members, unheard)) return std::nullopt;
+  if (const Process* witness = next->witness(); witness != nullptr && unheard(*witness)) {
+    next->mergers.front().incarnation = {};
+  }
+  return next;
+}
+
 std::string WhyUnplaceable(const Fleet& fleet) {
   const auto& writers = fleet.Alive(Role::kWrite);
   if (writers.empty()) return "no write node is up: start one";

@@ -21,6 +21,13 @@ std::optional<Placement> Repair(const Fleet& fleet, ShardId shard, const RepairN
 // The placement with a less loaded node of the same role as a member in place of `member`, if there is one.
 std::optional<Placement> ReplaceLagging(const Fleet& fleet, ShardId shard, NodeId member);
 
+// `wanted`, changed so that every party to it is a process that the leader has heard. Empty if no such log is possible.
+//
+// An etcd that has gone backward lists processes that are long dead, and whose disks may have been replaced since. Such
+// a party could never vouch, so the epoch would begin with its one loss already spent. A merger is not replaced for
+// this, which would copy its files, but only loses its place as the witness.
+std::optional<Placement> WithHeardParties(const Fleet& fleet, ShardId shard, Placement wanted);
+
 // Why no shard can be placed, in plain words. Empty if they can.
 std::string WhyUnplaceable(const Fleet& fleet);
 

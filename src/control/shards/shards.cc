@@ -223,7 +223,9 @@ std::optional<Placement> Shards::Repaired(ShardId id, bool new_epoch) const {
   const ShardRecord& record = shards_[id].record;
   RepairNeeds needs{.new_epoch = new_epoch};
   if (record.active && record.proposal) needs.to_seal = record.active->members;
-  return Repair(fleet_, id, needs);
+  std::optional<Placement> next = Repair(fleet_, id, needs);
+  if (!next || (!new_epoch && next == fleet_.placement(id))) return next;
+  return WithHeardParties(fleet_, id, std::move(*next));
 }
 
 void Shards::TakeTurn(Shard& shard, const Placement& next, Haste haste) {
@@ -232,9 +234,10 @@ void Shards::TakeTurn(Shard& shard, const Placement& next, Haste haste) {
 }
 
 void Shards::ProposeAssigned(ShardId id) {
-  const Placement& next = fleet_.placement(id).value();
-  TakeTurn(shards_[id], next, Haste::kAtLeisure);
-  Propose(id, next);
+  std::optional<Placement> next = WithHeardParties(fleet_, id, fleet_.placement(id).value());
+  if (!next) return fleet_.Assign(id, shards_[id].record.active.value());
+  TakeTurn(shards_[id], *next, Haste::kAtLeisure);
+  Propose(id, std::move(*next));
 }
 
 void Shards::Salvage(ShardId id) {
