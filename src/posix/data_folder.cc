@@ -55,8 +55,9 @@ class PosixFile final : public File {
 
   Result<> WriteBack(uint64_t end) override {
     const int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
-    if (sync_file_range(fd_.get(), 0, static_cast<off_t>(end), flags) != 0) return SystemFailure("can't write", path_);
-    return {};
+    // Sandboxes such as gVisor lack the call, which leaves all of the work to Sync.
+    if (sync_file_range(fd_.get(), 0, static_cast<off_t>(end), flags) == 0 || errno == ENOSYS) return {};
+    return SystemFailure("can't write", path_);
   }
 
   Result<> Truncate(uint64_t size) override {

@@ -1,3 +1,8 @@
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
 #include <array>
 #include <thread>
 
@@ -49,6 +54,32 @@ TEST_F(DataFolder, ErrorsHaveTheCodesThatCallersActOn) {
   std::array<char, 4> into{};
   EXPECT_EQ(file->Read(0, into).error().code, Code::kCorrupt);
   EXPECT_EQ(file->ReadCached(0, into).error().code, Code::kWouldBlock);
+}
+
+// On a thread of its own, for which the kernel fails every sync_file_range with `error`.
+Result<> WriteBackFailingWith(File& file, uint32_t error) {
+  Result<> result;
+  std::jthread([&] {
+    std::array<sock_filter, 4> steps = {{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_sync_file_range, 0, 1),
+                                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error),
+                                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog filter{steps.size(), steps.data()};
+    ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+    result = file.WriteBack(kDiskBlockBytes);
+  }).join();
+  return result;
+}
+
+TEST_F(DataFolder, AWriteBackFailsWithTheDiskButNotWithAKernelThatLacksIt) {
+  const auto file = *disk_.Open("table", OpenMode::kWrite);
+  ASSERT_TRUE(file->Write(0, Noise(2 * kDiskBlockBytes)));
+  EXPECT_TRUE(file->WriteBack(kDiskBlockBytes));
+  EXPECT_FALSE(WriteBackFailingWith(*file, EIO));
+  EXPECT_TRUE(WriteBackFailingWith(*file, ENOSYS));
+  ASSERT_TRUE(file->Truncate(7));
+  EXPECT_EQ(file->Size(), 7);
 }
 
 TEST_F(DataFolder, DirectWritesAreSeenByOrdinaryReads) {
