@@ -25,8 +25,11 @@ Result<> FileWriter::Write(std::string_view bytes) {
   const uint64_t whole_pages = hash_.bytes() - hash_.bytes() % kDiskBlockBytes;
   if (file_->folder().durable() && whole_pages - written_back_ >= kWritebackBytes) {
     written_back_ = whole_pages;
-    // The kernel tells of a failure only once, so the file remembers it for Seal and for any later writer.
-    if (auto started = descriptor_->WriteBack(whole_pages); !started) file_->Damage(started.error().message);
+    // The kernel tells of a failure only once, so a later Sync would succeed.
+    return descriptor_->WriteBack(whole_pages).map_error([this](Error error) {
+      file_->Damage(error.message);
+      return error;
+    });
   }
   return {};
 }
@@ -37,11 +40,8 @@ Result<> FileWriter::Flush() {
 }
 
 Result<> FileWriter::Seal() {
-  if (file_->damaged()) return Fail(Code::kIo, file_->path() + " could not be written back");
   Result<> sealed = Open();
-  if (sealed && file_->on_spare()) {
-    sealed = descriptor_->Truncate(hash_.bytes());
-  }
+  if (sealed && file_->on_spare()) sealed = descriptor_->Truncate(hash_.bytes());
   if (sealed && file_->folder().durable()) {
     sealed = descriptor_->Sync().and_then([&] { return file_->RenameFinished(); });
   }

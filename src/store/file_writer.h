@@ -18,7 +18,7 @@ class FileWriter {
   const std::shared_ptr<LocalFile>& file() const { return file_; }
   uint64_t size() const { return hash_.bytes() + pending_.size(); }
 
-  // Writes at once. It may be called again after a failure. Requires: nothing is pending.
+  // Writes at once. After a failure that leaves the file damaged, abandon it. Requires: nothing is pending.
   Result<> Write(std::string_view bytes);
 
   // Small writes gather here. Call Drain after each, and Flush after the last.

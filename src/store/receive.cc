@@ -34,7 +34,9 @@ class Receiver final : public IncomingFile {
     if (bytes.size() > expected_.bytes - writer_.size()) {
       return Fail(Code::kInvalid, fmt::format("{} would pass its {} bytes", arrival_->file->path(), expected_.bytes));
     }
-    return writer_.Write(bytes);
+    Result<> written = writer_.Write(bytes);
+    if (!written && arrival_->file->damaged()) Drop();
+    return written;
   }
 
   Result<std::shared_ptr<StoredFile>> Finish() override {
@@ -56,7 +58,7 @@ class Receiver final : public IncomingFile {
     return Fail(Code::kStale, "the incoming file was finished, discarded or taken over");
   }
 
-  // At once: a restart must not find a file whose sync has failed, and sync it again.
+  // At once: a restart must not find a file whose sync or write-back has failed, and sync it again.
   void Drop() {
     store_->EndArrival(*arrival_, false);
     writer_.Abandon();

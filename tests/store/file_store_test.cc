@@ -76,10 +76,24 @@ TEST(Receive, AFailedWriteBackIsNotForgottenByTheSync) {
   const std::string content(2 * kMiB, 'x');
   const auto incoming = Must(machine.store->Receive(kShard, InfoFor(kId, content)));
   machine.drive().faults().sync_fails_one_in = 1;
-  Must(incoming->Append(content));
+  EXPECT_EQ(CodeOf(incoming->Append(content)), Code::kIo);
   machine.drive().faults().sync_fails_one_in = 0;
-  EXPECT_EQ(CodeOf(incoming->Finish()), Code::kIo);
+  EXPECT_EQ(CodeOf(incoming->Finish()), Code::kStale);
   EXPECT_THAT(machine.drive().Files(), IsEmpty());
+}
+
+// The next process would read the lost bytes from the page cache, and never hear of the failure.
+TEST(Receive, AFailedWriteBackIsNotForgottenByARestart) {
+  Machine machine;
+  const std::string content(3 * kMiB, 'x');
+  machine.drive().faults().sync_fails_one_in = 1;
+  std::ignore = Must(machine.store->Receive(kShard, InfoFor(kId, content)))->Append(content.substr(kMiB));
+  machine.drive().faults() = {};
+  machine.Restart();
+  Must(Deliver(*machine.store, InfoFor(kId, content), content));
+  machine.host.CutPower();
+  machine.Restart();
+  EXPECT_TRUE(ContentOf(*machine.store, kId) == content);
 }
 
 TEST(Receive, ResumesAfterARestart) {
