@@ -16,7 +16,10 @@ tercet_unit(control controller "control --data /var/lib/tercet/control-%i" "Afte
 install(TARGETS tercet)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME tercet.conf)
 install(FILES tercet.toml alerts.yml DESTINATION share/tercet)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tercet)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/images DESTINATION share/doc/tercet)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/tercet)
+install(CODE "set(docs [[${PROJECT_SOURCE_DIR}/docs]])\nset(staging [[${CMAKE_CURRENT_BINARY_DIR}/docs]])")
+install(SCRIPT install_pages.cmake)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

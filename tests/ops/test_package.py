@@ -1,6 +1,7 @@
 """Both ways to install, tried away from the checkout, by a user who is not root."""
 
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -49,6 +50,13 @@ def test_a_local_cluster_and_the_bench_work(prefix):
             assert (root / "demo/secret").stat().st_uid != 0
         finally:
             tercet("local", "down")
+
+
+def test_every_link_in_the_manual_leads_to_an_installed_file(prefix):
+    manual = prefix[1] / "share/doc/tercet"
+    links = {link for page in manual.glob("*.md") for link in re.findall(r"]\((?!https?:)([^)#]+)", page.read_text())}
+    assert "runbook.md" in links
+    assert [link for link in links if not (manual / link).is_file()] == []
 
 
 def test_systemd_accepts_the_units(prefix):
