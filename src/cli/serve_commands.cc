@@ -98,7 +98,6 @@ Result<> RunController(ControlFlags flags) {
     if (!advertise) return Fail(advertise.error());
     flags.controller.advertise = *advertise;
   }
-  flags.controller.has_data_folder = !flags.runtime.data_folder.empty();
   PosixRuntime::Options runtime_options = flags.runtime;
   runtime_options.turn_gap = 500us;
   const auto created = RuntimeAt(listen, std::move(runtime_options));
@@ -128,7 +127,8 @@ Command NodeCommand() {
               {"--data", Text(flags->runtime.data_folder, "DIR"), "Its data folder, made if missing.", kRequired},
               {"--listen", Endpoint(node.listen), "Its one port, for clients, peers and HTTP.", kRequired},
               {"--control", EndpointList(node.controllers), "The controllers.", kRequired},
-              {"--name", Text(node.name, "NAME"), "Unique in the cluster. Default: from the role and the address."},
+              {"--name", Text(node.name, "NAME"),
+               "Unique in the cluster. Default: the name in the data folder, or else the role and the address."},
               {"--machine", Text(node.machine, "NAME"), "Copies go on distinct machines. Default: the host name."},
               {"--advertise", Text(flags->advertise, "HOST[:PORT]"), "Where others reach it, if not at --listen."},
               {"--secret-file", SecretFile(node.secret), std::string(kSecretHelp)},
@@ -159,7 +159,7 @@ Command ControlCommand() {
                    kRequired},
                   {"--advertise", Text(flags->advertise, "HOST[:PORT]"), "Where others reach it, if not at --listen."},
                   {"--data", Text(flags->runtime.data_folder, "DIR"),
-                   "Where it remembers its cluster, so that it never creates another if etcd is emptied."},
+                   "Where it remembers its cluster, so that it never creates another if etcd is emptied.", kRequired},
                   {"--shards", ShardCount([&controller](uint32_t count) { controller.shards = count; }),
                    "Shards of a new cluster: a power of two, fixed for good."},
                   {"--expected-nodes", Count(controller.expected_nodes, 1, 100'000),

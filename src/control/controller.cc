@@ -31,7 +31,7 @@ class Service : public Controller {
       : runtime_(runtime),
         registry_(std::move(registry)),
         options_(std::move(options)),
-        memory_(runtime, *registry_, options_.has_data_folder),
+        memory_(runtime, *registry_),
         peers_(runtime, {.self = {NodeId{runtime.Random()}, Incarnation{runtime.Random()}},
                          .secret = options_.secret,
                          .suspect_after = options_.settings.suspect_after}),

@@ -17,7 +17,6 @@ struct ControllerOptions {
   uint32_t shards = 64;  // Used only when this controller creates the cluster.
   // A new cluster is created once this many nodes have reported, or else once arrivals have paused.
   uint32_t expected_nodes = 0;
-  bool has_data_folder = false;  // Then it remembers its cluster through a restart.
   Settings settings;
 };
 

@@ -173,7 +173,8 @@ def accepts(port):
 def test_listening_beyond_loopback_needs_credentials(planned, tmp_path):
     (tmp_path / "secret").write_text("words\n")
     listen, nobody = f"--listen=0.0.0.0:{planned.port}", f"127.0.0.1:{planned.port + 1}"
-    node = ["node", "--role=write", f"--data={tmp_path}/data", listen, f"--control={nobody}"]
+    data = f"--data={tmp_path}/data"
+    node = ["node", "--role=write", data, listen, f"--control={nobody}"]
     for arguments, flag in [(node, "--secret-file"), ([*node, f"--secret-file={tmp_path}/secret"], "--password-file"),
-                            (["control", listen, f"--etcd=http://{nobody}"], "--secret-file")]:
+                            (["control", data, listen, f"--etcd=http://{nobody}"], "--secret-file")]:
         assert f"give {flag}" in tercet(*arguments, check=False, timeout=10).stderr

@@ -68,9 +68,15 @@ def test_a_name_in_use(cluster, tmp_path):
         f"{cluster.host}:{cluster.port + 93}", *reach(cluster))
 
 
-def test_no_etcd_at_the_url(cluster):
+def test_a_controller_with_nowhere_to_remember_its_cluster(cluster):
     etcd, listen = (f"{cluster.host}:{cluster.port + offset}" for offset in (91, 92))
-    line = first_line_with("etcd", "control", "--etcd", f"http://{etcd}", "--listen", listen)
+    done = tercet("control", "--etcd", f"http://{etcd}", "--listen", listen, check=False, timeout=10)
+    assert done.returncode == 2 and "--data" in done.stderr
+
+
+def test_no_etcd_at_the_url(cluster, tmp_path):
+    etcd, listen = (f"{cluster.host}:{cluster.port + offset}" for offset in (91, 92))
+    line = first_line_with("etcd", "control", "--etcd", f"http://{etcd}", "--listen", listen, "--data", tmp_path)
     assert f"can't reach etcd at {etcd}" in line and "start etcd, or correct --etcd" in line
 
 

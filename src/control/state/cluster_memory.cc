@@ -21,21 +21,16 @@ bool HoldsActiveCluster(const Records& records) {
 
 }  // namespace
 
-ClusterMemory::ClusterMemory(Runtime& runtime, Registry& registry, bool durable)
-    : runtime_(runtime), registry_(registry), durable_(durable) {}
-
 Result<> ClusterMemory::Open() {
-  if (durable_) {
-    const auto stored = runtime_.disk()
-                            .MakeFolder(kFolder)
-                            .and_then([this] { return ReadSmallFile(runtime_.disk(), kFolder, kFile, kVersion); })
-                            .and_then(Decode<ClusterRecord>);
-    if (stored) {
-      cluster_ = *stored;
-    } else if (stored.error().code != Code::kNotFound) {
-      return Fail(stored.error().code,
-                  "the data folder can't be read; mend it, or empty it while etcd is whole: " + stored.error().message);
-    }
+  const auto stored = runtime_.disk()
+                          .MakeFolder(kFolder)
+                          .and_then([this] { return ReadSmallFile(runtime_.disk(), kFolder, kFile, kVersion); })
+                          .and_then(Decode<ClusterRecord>);
+  if (stored) {
+    cluster_ = *stored;
+  } else if (stored.error().code != Code::kNotFound) {
+    return Fail(stored.error().code,
+                "the data folder can't be read; mend it, or empty it while etcd is whole: " + stored.error().message);
   }
   if (!cluster_) AskEtcd();
   return {};
@@ -63,7 +58,6 @@ Result<> ClusterMemory::Check(const Records& records) const {
 void ClusterMemory::Remember(const ClusterRecord& cluster) {
   if (cluster_) return;
   cluster_ = cluster;
-  if (!durable_) return;
   if (const auto saved = WriteSmallFile(runtime_.disk(), kFolder, kFile, kVersion, Encode(cluster)); !saved) {
     runtime_.Halt("the data folder can't be written: " + saved.error().message);
   }

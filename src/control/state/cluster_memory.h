@@ -7,12 +7,11 @@
 
 namespace tercet::control {
 
-// Which cluster this controller serves, kept outside etcd, so that an emptied etcd and blank nodes can't pass for a new
+// Which cluster this controller serves, kept on its disk, so that an emptied etcd and blank nodes can't pass for a new
 // cluster. A cluster is remembered only once some node carries its id: before that it can't have taken a write.
 class ClusterMemory {
  public:
-  // With `durable`, the memory outlasts the process.
-  ClusterMemory(Runtime& runtime, Registry& registry, bool durable);
+  ClusterMemory(Runtime& runtime, Registry& registry) : runtime_(runtime), registry_(registry) {}
 
   // Blocks. Then it learns the cluster from etcd, also while another controller leads.
   Result<> Open();
@@ -30,7 +29,6 @@ class ClusterMemory {
 
   Runtime& runtime_;
   Registry& registry_;
-  const bool durable_;
   std::optional<ClusterRecord> cluster_;
   Lifetime life_;
 };

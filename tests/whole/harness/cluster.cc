@@ -117,7 +117,6 @@ Result<> Cluster::Start(const std::string& name) {
                                  .secret = kSecret,
                                  .shards = shape_.shards,
                                  .expected_nodes = shape_.writes + shape_.merges + shape_.backups,
-                                 .has_data_folder = true,
                                  .settings = shape_.settings})
                   .map(own);
   }
