@@ -114,7 +114,8 @@ that node refused to start, and a wait for every node to be up ran out. It ran o
 - The runbook said that a restart copies no deep data, but a backup fetches the files made while it was away. The runbook was corrected.
 - etcd exits when its disk is full, so on the runbook's three machines a node that fills a shared disk takes a member with it. Nothing was
   lost, and it came back when it was started again.
-- Under partition, a read or a scan sometimes gets `-OVERLOADED` where `-CLUSTERDOWN` would name the cause better. Left as it is.
+- Under partition, a read or a scan sometimes gets `-OVERLOADED` where `-CLUSTERDOWN` would name the cause better. The simulator
+  showed one way: scans that wait for a node fill the queue. That refusal now names what they wait for. It showed none for a single read.
 - **This check missed a fork.** After ec3a55e the simulator found one that needs blank nodes, an empty etcd, a repeated report and a second
   leader, and f5b9ee2 fixed it. Four runs here had blank nodes with an empty etcd, and none met the rest.
 

@@ -21,6 +21,7 @@ class ScanCoordinator::Impl {
     if (query.limit == 0 || !query.range->Contains(query.range->start)) return done(Answer{});
     if (scans_.size() >= kMostScans || shared_.runtime.Chaos("scan.refuse")) {
       shared_.runtime.Count("scan.refused");
+      if (shared_.obstacle) return done(Fail(Code::kUnavailable, "scans are held up: " + *shared_.obstacle));
       return done(Fail(Code::kOverloaded, "too many scans across shards are waiting on this node"));
     }
     const auto place = scans_.emplace(scans_.end());

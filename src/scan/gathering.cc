@@ -219,6 +219,7 @@ void Gathering::Retry(Error why) {
   if (why.code == Code::kInvalid) return Finish(Fail(std::move(why)));
   if (holding_since_ && why.code == Code::kOverloaded) ++refusals_;
   EndAttempt();
+  if (why.code == Code::kUnavailable || why.code == Code::kTimeout) shared_.obstacle = why.message;
   last_error_ = std::move(why);
   if (std::exchange(written_, false)) {
     shared_.runtime.Count("scan.conflict");
@@ -233,6 +234,7 @@ void Gathering::Retry(Error why) {
 
 void Gathering::Finish(Result<Answer> answer) {
   EndAttempt();
+  if (answer) shared_.obstacle.reset();
   life_.Reset();
   std::exchange(done_, nullptr)(std::move(answer));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/settings.h"
@@ -20,6 +21,8 @@ struct Coordination {
   const ClusterMap& map;
   // Scans that need a hold wait for this and then start together, so that their holds overlap rather than add up.
   Instant next_hold{};
+  // What a scan last found out of reach, unless one has succeeded since.
+  std::optional<std::string> obstacle{};
 };
 
 // One scan across shards: survey, pin, check and fetch, again and again until it succeeds or its deadline passes.

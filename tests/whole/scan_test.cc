@@ -1,5 +1,8 @@
 // What an owner does for a scan across shards.
 
+#include <deque>
+#include <set>
+
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -23,6 +26,31 @@ TEST_F(Scans, OneEndsThoughWritesIntoItsRangeNeverPause) {
   ASSERT_TRUE(scan->has_value());
   EXPECT_EQ(scan->value().error, "");
   EXPECT_GT(world.counter("scan.held"), 0);
+}
+
+TEST_F(Scans, AFullQueueIsCalledAnOverloadOnlyWhileScansGetThrough) {
+  Put("k", "v");
+  // A connection runs one scan at a time.
+  std::deque<Client> readers;
+  for (int i = 0; i < 1100; ++i) readers.emplace_back(cluster, check::Source::kBackup);
+  const auto flood = [&] {
+    const auto errors = std::make_shared<std::set<std::string>>();
+    for (Client& each : readers)
+      each.Submit(
+          Prefix("k"), [errors](const check::Operation& done) { errors->insert(done.error); }, "backup-1");
+    world.RunFor(100ms);
+    errors->erase("");
+    return *errors;
+  };
+  cluster.host("control-1").Kill();
+  Cut("write-1", "backup-1");
+  Begin(reader, Prefix("k"), "backup-1");
+  world.RunFor(2s);
+  EXPECT_EQ(flood(), std::set<std::string>{"CLUSTERDOWN"});
+  world.HealAll();
+  world.RunFor(20s);
+  world.SlowLink(cluster.host("write-1"), cluster.host("backup-1"), {5ms});
+  EXPECT_EQ(flood(), std::set<std::string>{"OVERLOADED"});
 }
 
 // An owner that stays does not see the writes that the epoch change commits for it.
