@@ -77,12 +77,19 @@ TEST_F(Resize, LastingSkewIsEvenedOutOnce) {
 }
 
 TEST_F(Resize, AThrottledOwnerIsNotTakenForAnIdleOne) {
-  rig["write-1"].node->base.load.throttling = true;
-  for (const auto& [shard, placement] : rig.stage.served) {
-    rig.stage.writes_per_second[shard] = placement.owner().node == NodeIdOf("write-1") ? 100 : 2000;
+  Grow("write-3");
+  const auto proposals = rig.proposals();
+  // Once most shards are throttled, the others pass for hot ones.
+  std::set<NodeId> throttled;
+  for (const char* name : {"write-1", "write-2"}) {
+    rig[name].node->base.load.throttling = true;
+    throttled.insert(NodeIdOf(name));
+    for (const auto& [shard, placement] : rig.stage.served) {
+      rig.stage.writes_per_second[shard] = throttled.contains(placement.owner().node) ? 100 : 2000;
+    }
+    rig.world.RunFor(1min);
+    EXPECT_EQ(rig.proposals(), proposals);
   }
-  rig.world.RunFor(1min);
-  EXPECT_EQ(rig.proposals(), 64);
 }
 
 TEST_F(Resize, NoisyEvenLoadMovesNothing) {

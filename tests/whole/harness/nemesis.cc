@@ -12,6 +12,18 @@ constexpr Duration kSupervisionInterval = 50ms;
 constexpr Duration kStatusLag = 3s;
 constexpr Duration kGoneForGoodAfter = 20s;
 
+// Whether status lists some node as down, and each such node is gone for good.
+bool OnlyTheGoneAreDown(const nlohmann::json& nodes, const std::set<std::string>& gone) {
+  bool any = false;
+  for (const nlohmann::json& node : nodes) {
+    if (node.at("reporting").get<bool>()) continue;
+    const auto name = node.at("name").get<std::string>();
+    if (!gone.contains(name) && !name.starts_with("unknown-")) return false;
+    any = true;
+  }
+  return any;
+}
+
 }  // namespace
 
 std::vector<std::string> Nemesis::FaultNames() {
@@ -60,13 +72,17 @@ void Nemesis::SalvageWithoutLoss() {
   cluster_.admin().Status(life_.Bind([this](const Result<std::string>& text) {
     world_.After(kStatusLag, life_.Bind([this] { SalvageWithoutLoss(); }));
     if (!text) return;
-    const nlohmann::json stuck = nlohmann::json::parse(*text).at("stuck_shards");
-    const auto needs_only_the_word = [this](const nlohmann::json& shard) {
+    const nlohmann::json status = nlohmann::json::parse(*text);
+    const nlohmann::json& stuck = status.at("stuck_shards");
+    const bool only_the_gone_are_down = OnlyTheGoneAreDown(status.at("nodes"), removed_);
+    const auto needs_only_the_word = [&](const nlohmann::json& shard) {
       const auto cause = shard.at("waiting_for").get<std::string>();
       return std::ranges::any_of(removed_, [&](const std::string& gone) {
         const auto says = [&cause](const std::string& words) { return cause.find(words) != std::string::npos; };
         const bool awaited = says(gone + " to come back") || says("unknown-") || says("no longer listed");
-        return (awaited && says("a salvage loses nothing")) || says("know nothing of it");
+        // A shard that was never created looks the same as one that only a lost machine knew.
+        const bool never_created = only_the_gone_are_down && says("know nothing of it");
+        return (awaited && says("a salvage loses nothing")) || never_created;
       });
     };
     if (stuck.empty() || !std::all_of(stuck.begin(), stuck.end(), needs_only_the_word)) return;
