@@ -64,7 +64,9 @@ class Session {
       auto worker = std::make_unique<Worker>(**runtime, options_, ledger_, thread);
       threads_.push_back({std::move(*runtime), std::move(worker)});
     }
-    return Connect();
+    return RunUnwatched(Phase::kConnect).and_then([this] {
+      return options_.load ? RunUnwatched(Phase::kSurvey) : Result<>();
+    });
   }
 
   Report Run() {
@@ -131,14 +133,16 @@ class Session {
     return {};
   }
 
-  Result<> Connect() {
+  Result<> RunUnwatched(Phase phase) {
     Board board(main_->Now(), Board::kUntilDone);
-    return RunPhase(Phase::kConnect, board, [](size_t) {});
+    return RunPhase(phase, board, [](size_t) {});
   }
 
   Result<> ReadBack() {
     std::this_thread::sleep_for(options_.backup_staleness * 11 / 10);
-    return Connect().and_then([&] { return Sweep(Phase::kReadBack, "Read back", Kind::kScan, report_.read_back); });
+    return RunUnwatched(Phase::kConnect).and_then([&] {
+      return Sweep(Phase::kReadBack, "Read back", Kind::kScan, report_.read_back);
+    });
   }
 
   Result<> Sweep(Phase phase, std::string_view verb, Kind counted, Tally& total) {

@@ -15,6 +15,7 @@ constexpr Duration kConnectPatience = 3s;
 constexpr int kSweepPatienceFactor = 6;
 constexpr size_t kSweepBytes = 8 * kMiB;
 constexpr size_t kMaxSweepRequests = 256;
+constexpr uint32_t kSurveyedMeters = 16;
 // Past this, an open loop counts each new request as failed.
 constexpr size_t kMaxOutstanding = 1 << 20;
 // A generator that is behind still reads its replies.
@@ -32,6 +33,12 @@ bool IsHopeless(std::string_view error) {
          error.starts_with("ERR syntax");
 }
 
+Error WouldDestroy(std::string_view key) {
+  return {Code::kInvalid, fmt::format("{} holds data that no bench wrote, and this run would destroy it; "
+                                      "use a cluster without real meters",
+                                      key)};
+}
+
 }  // namespace
 
 Worker::Worker(Runtime& runtime, const Options& options, Ledger& ledger, uint32_t thread)
@@ -41,7 +48,8 @@ Worker::Worker(Runtime& runtime, const Options& options, Ledger& ledger, uint32_
       connections_((options.connections + options.threads - 1 - thread) / options.threads),
       referee_(options, ledger,
                {.wrong = [this](std::string description) { scorer_->Wrong(std::move(description)); },
-                .unchecked = [this] { scorer_->Unchecked(); }}),
+                .unchecked = [this] { scorer_->Unchecked(); },
+                .foreign = [this](std::string_view key) { OnFatal(WouldDestroy(key)); }}),
       traffic_(options, ledger, thread),
       router_(runtime, options, referee_, *this, std::max<size_t>(1, connections_),
               thread == 0 && options.barrier != Barrier::kNone),
@@ -87,9 +95,10 @@ void Worker::Feed() {
   if (board_ == nullptr) return;
   const Instant now = runtime_.Now();
   if (!board_->aborted()) {
-    const bool more = phase_ == Phase::kConnect ? AwaitConnections(now)
-                      : phase_ == Phase::kLoad  ? FeedLoad(now)
-                                                : FeedSweep(now);
+    const bool more = phase_ == Phase::kConnect  ? AwaitConnections(now)
+                      : phase_ == Phase::kSurvey ? FeedSurvey(now)
+                      : phase_ == Phase::kLoad   ? FeedLoad(now)
+                                                 : FeedSweep(now);
     if (more || outstanding() > 0) return;
   }
   scorer_->Finish();
@@ -104,6 +113,16 @@ bool Worker::AwaitConnections(Instant now) {
   router_.Doubt();
   if (waited > options_.timeout) OnFatal({Code::kUnavailable, "can't get the slot map from " + router_.last_problem()});
   return true;
+}
+
+bool Worker::FeedSurvey(Instant now) {
+  for (; swept_ < traffic_.meters(); swept_ += std::max(1U, traffic_.meters() / kSurveyedMeters)) {
+    Request& request = NewRequest(now);
+    request.op = Op::kSurvey;
+    request.meter = traffic_.MeterAt(swept_);
+    Launch(request, now);
+  }
+  return false;
 }
 
 bool Worker::FeedSweep(Instant now) {
@@ -245,7 +264,7 @@ void Worker::GiveUp(Request& request, Instant now) {
   free_.push_back(&request);
   if (phase_ == Phase::kLoad) return;
   OnFatal({Code::kTimeout,
-           fmt::format("gave up on {} meter {} (slot {}): {}", phase_ == Phase::kPreload ? "writing" : "reading back",
+           fmt::format("gave up on {} meter {} (slot {}): {}", phase_ == Phase::kPreload ? "writing" : "reading",
                        ledger_.dataset().Tag(request.meter).view(), request.slot,
                        request.error.empty() ? router_.last_problem() : fmt::format("{:?}", request.error))});
 }

@@ -124,6 +124,22 @@ def test_a_saved_state_finds_a_later_loss(port, tmp_path):
         assert bench(port, state, "--verify-only")["wrong_examples"][0].startswith("{m00000003}:reg:04")
 
 
+@pytest.mark.parametrize("flags", [(), ("--no-preload",)])
+def test_real_data_is_left_alone(port, flags):
+    readings = {b"{m%08d}:reg:07" % meter: b"230.4 V at 1799156765" for meter in range(500, 1000)}
+    with ToyStore(port) as store:
+        store.data.update(readings)
+        done = tercet("bench", f"--connect=127.0.0.1:{port}", "--meters=1000", "--duration=1s", *flags, check=False)
+    assert done.returncode == 1 and ":reg:07 holds data that no bench wrote" in done.stderr
+    assert store.data == readings
+
+
+def test_the_data_of_any_other_run_is_overwritten(port):
+    with ToyStore(port):
+        for seed, mix in enumerate(["state", "history", "large", "state"]):
+            assert bench(port, f"--seed={seed}", f"--mix={mix}")["ok"]
+
+
 def test_a_missing_command_ends_the_run_with_its_cause(port):
     with ToyStore(port):
         assert "unknown command 'RANGE'" in bench(port, "--ops=range")["failure"]

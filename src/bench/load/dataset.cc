@@ -131,4 +131,9 @@ std::optional<Version> Dataset::VersionOf(Key key, std::string_view value, std::
   return scratch == value ? std::optional(version) : std::nullopt;
 }
 
+bool Dataset::LooksGenerated(std::string_view value) {
+  const std::string_view piece = value.substr(0, 2 * kPieceBytes);
+  return piece.size() >= 2 * kVersionChars && piece.ends_with(piece.substr(0, piece.size() / 2));
+}
+
 }  // namespace tercet::bench

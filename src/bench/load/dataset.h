@@ -64,6 +64,8 @@ class Dataset {
   void AppendValue(Key key, Version version, std::string& out) const;
   // Empty unless `value` is, byte for byte, one of this key's values.
   std::optional<Version> VersionOf(Key key, std::string_view value, std::string& scratch) const;
+  // Whether `value` has the form of those of any run, whatever its seed and mix.
+  static bool LooksGenerated(std::string_view value);
 
  private:
   uint32_t Number(Meter meter) const;

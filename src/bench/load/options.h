@@ -32,7 +32,8 @@ enum class Op : uint8_t {
   kGetAbsent,
   kScan,
   kRange,
-  kGetCounter
+  kGetCounter,
+  kSurvey
 };
 // The operations that a workload may name.
 inline constexpr std::array<std::string_view, 11> kOpNames = {"set", "del",     "ifnewer",    "incr", "mset", "multi",

@@ -109,6 +109,7 @@ void Referee::EncodeRead(Request& request, Instant now, std::string& out) {
     return wire::AppendCommand(out, {"GET", dataset_.AbsentName(FirstKey(request)).view()});
   if (request.op == Op::kGetCounter)
     return wire::AppendCommand(out, {"GET", dataset_.CounterName(request.meter).view()});
+  if (request.op == Op::kSurvey) return EncodeMget(request.meter, out);
   if (request.op != Op::kScan && request.op != Op::kRange) {
     note_floor(FirstKey(request));
     return wire::AppendCommand(out, {"GET", dataset_.NameOf(FirstKey(request)).view()});
@@ -122,12 +123,17 @@ void Referee::EncodeRead(Request& request, Instant now, std::string& out) {
     return wire::AppendCommand(out, {"RANGE", dataset_.Prefix(request.meter).view(), end.view()});
   }
   if (!options_.scan_with_mget) return wire::AppendCommand(out, {"PREFIX", dataset_.Prefix(request.meter).view()});
-  wire::AppendHeader(out, '*', 1 + per_meter);
+  EncodeMget(request.meter, out);
+}
+
+void Referee::EncodeMget(Meter meter, std::string& out) {
+  wire::AppendHeader(out, '*', 1 + dataset_.keys_per_meter());
   wire::AppendBulk(out, "MGET");
-  for (uint32_t i = 0; i < per_meter; ++i) wire::AppendBulk(out, dataset_.NameOf({request.meter, i}).view());
+  for (uint32_t i = 0; i < dataset_.keys_per_meter(); ++i) wire::AppendBulk(out, dataset_.NameOf({meter, i}).view());
 }
 
 void Referee::Judge(Request& request, wire::Reply reply, Instant now) {
+  if (request.op == Op::kSurvey) return Survey(request.meter, reply);
   bool well_formed = false;
   if (request.op == Op::kIncr || request.op == Op::kGetCounter) {
     well_formed = JudgeCounter(request, reply[0]);
@@ -147,6 +153,13 @@ void Referee::Judge(Request& request, wire::Reply reply, Instant now) {
   Wrong(request, dataset_.Tag(request.meter),
         fmt::format("answered '{}' with an impossible reply, which starts {:?}", kOpNames[op],
                     reply[0].text.substr(0, 40)));
+}
+
+void Referee::Survey(Meter meter, wire::Reply reply) {
+  for (uint32_t i = 1; i < reply.size(); ++i) {
+    if (reply[i].type == kBulk && !Dataset::LooksGenerated(reply[i].text))
+      return findings_.foreign(dataset_.NameOf({meter, i - 1}).view());
+  }
 }
 
 bool Referee::JudgeWrite(const Request& request, wire::Reply reply) {

@@ -12,6 +12,7 @@ class Referee final : public Speaker {
   struct Findings {
     Callback<std::string> wrong;
     Task unchecked;
+    Callback<std::string_view> foreign;  // A survey found that this key holds someone else's data.
   };
 
   Referee(const Options& options, Ledger& ledger, Findings findings);
@@ -27,7 +28,9 @@ class Referee final : public Speaker {
   void EncodeWrite(Request& request, std::string& out);
   void EncodePair(Request& request, Key key, std::string& out);
   void EncodeRead(Request& request, Instant now, std::string& out);
+  void EncodeMget(Meter meter, std::string& out);
 
+  void Survey(Meter meter, wire::Reply reply);
   // Each returns false if the reply does not even have the right form.
   bool JudgeWrite(const Request& request, wire::Reply reply);
   bool JudgeCounter(const Request& request, const wire::Token& token);
