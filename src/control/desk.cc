@@ -80,7 +80,7 @@ Result<AdminReply> Desk::Remove(const std::string& name) {
   if (!all_serve)
     return AdminReply{.text = fmt::format("{} stays until every shard serves: see `tercet status`", name)};
   runtime_.Log(Severity::kInfo, fmt::format("{} is removed", name));
-  drained_at_.erase(node->info().process);
+  std::erase_if(drained_at_, [id](const auto& entry) { return entry.first.node == id; });
   members_.Remove(id);
   return Remove(name);
 }

@@ -134,7 +134,7 @@ CheckInReply Leader::OnCheckIn(const CheckIn& check_in) {
     knows_more = !shards_.OnReport(node.info().process, report) || knows_more;
   }
   reply.wants_epochs = !check_in.epochs && (!node.gave_epochs || knows_more);
-  reply.rebuilding = Rebuilding();
+  reply.rebuilding = Rebuilding();  // Its memories may have ended that.
   const bool needs_map = (stage_ == Stage::kListening && !publisher_.inherited()) || !cluster_.knows_all_nodes;
   if (needs_map && check_in.map_version.term != 0 && now >= ask_for_map_at_) {
     ask_for_map_at_ = now + kMapRequestInterval;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <string>
 
 #include "base/settings.h"
 #include "cluster/cluster_map.h"

@@ -1,7 +1,6 @@
 #include "bench/load/traffic.h"
 
 #include <algorithm>
-#include <bit>
 #include <numeric>
 
 namespace tercet::bench {

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <csignal>
 #include <list>
-#include <map>
 #include <system_error>
 
 #include "cli/flags/config_file.h"

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-
 #include "cluster/map_step.h"
 
 namespace tercet::control {
