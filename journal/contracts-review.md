@@ -1,7 +1,7 @@
 # The code against the documents of Linux, etcd and Redis
 
 The simulator and the fake etcd were written beside the code, and could share its wrong beliefs. So the code was read
-against the sources below. No mismatch that was found could lose a write or give a wrong value.
+against the sources below. No mismatch that was found could give a wrong value, and one could leave a copy of a file not durable.
 
 ## Fixed
 
@@ -36,7 +36,6 @@ Sources: man-pages 6.03, and the kernel's source and mailing lists where named.
 | Short transfers, `EINTR` | `pread` and `pwrite` loop. Sockets don't block, and the signal handler has `SA_RESTART` |
 | Direct I/O | Addresses, sizes and offsets are multiples of 4 KiB. A file system that refuses it stops the node at its first log write, with the cause; that was read, not run |
 | `RWF_NOWAIT` | Anything but a full read goes to a worker, which covers the false 0 of Linux 5.9 and 5.10 |
-| `sync_file_range` | Only starts write-back. With no wait flag it takes no error away from the later sync |
 | `flock` | On the folder, opened for reading. NFS needs a descriptor for writing, so a node should refuse to start there |
 | epoll | Events already fetched are dropped when their socket closes. `EPOLLHUP` is handled on a paused socket |
 | `SIOCOUTQ` | tcp(7) says "unsent", but `tcp_ioctl` gives unacknowledged bytes, which is what the code needs |
@@ -59,7 +58,7 @@ The simulator's disk is still kinder in small ways. Making a folder and removing
 
 Omitted fields, numbers as strings, pages read at the first page's revision, the limit of 128 operations, and a keepalive
 with no `TTL` are handled, and run against 3.4.23 in `RealEtcd`. `https` with client certificates runs in
-`tests/ops/test_security.py`. **No 3.5 or 3.6 server was at hand**, so they are known only from their documents and issues.
+`tests/ops/test_security.py`. The third round ran 3.5.
 The controller has no etcd user name, and the gateway takes no user from a certificate (etcd pull request 10366), so
 etcd's users and roles must be off.
 
@@ -95,3 +94,34 @@ order, which is that a few replays at a time catch up on a slow disk.
 
 A search for repeated lines gave 11 pairs, all alike only in shape. By eye, a request's deadline was worked out in two
 classes of the write node, and is now in one.
+
+## A third round, for the changes after 0cdb926
+
+| Mismatch | Source | Test |
+|---|---|---|
+| `sync_file_range` with `WAIT_BEFORE` hands over a failed write-back, and no later sync hears of it. The process remembered that, but left an incoming file on the disk until its transfer ended. After a restart in between, the file was resumed from the page cache and counted as a durable copy. It is now removed at once | sync_file_range(2); `file_fdatawait_range` in `fs/sync.c` | `Receive.AFailedWriteBackIsNotForgottenByARestart`, which lost the content in a power cut before the fix |
+| gVisor answers `ENOSYS` to `WAIT_BEFORE` without `WAIT_AFTER`, and WSL 1 to any form. As the call's errors now count, no deep file over 1 MiB could have been written there | gVisor's source; RocksDB pull request 5416 | `DataFolder.AWriteBackFailsWithTheDiskButNotWithAKernelThatLacksIt`, under a seccomp filter. Neither system was run |
+
+| Read and left | Finding |
+|---|---|
+| The range of a write-back | A length of 0 would mean the whole file, but it is at least 1 MiB. The call makes nothing durable, and nothing relies on it for that |
+| `ftruncate` of a spare | `fdatasync` follows it, and covers a change of size. The finished name comes only after that |
+| Spares in a power cut | The draft's name is synced before the first overwrite, and a start removes drafts. So no finished name can hold another file's bytes. The hash is of what was written, and blocks' checksums are seeded with the file's id, so an old block that survived would fail its check |
+| Readers of a spare | A file is retired only when its last handle has gone, and its descriptor with it. Cached blocks go by a number that is never used again |
+| Hard links | Files used to be immutable. A copy of a running node's folder made of hard links would now change under its owner. Nothing supports such copies, and the log already reused its segments |
+| etcd | The only new request is a transaction of up to 128 deletions, which is etcd's limit for each of its lists |
+| Redis | No new kind of request or reply |
+
+**etcd 3.5 has now been run**, from Debian's later releases. `RealEtcd` passed on 3.5.16 and 3.5.30. On 3.5.30, so did the 41
+tests of `test_local.py`, `test_security.py`, `test_restart.py` and `test_control_plane.py`. Neither Debian nor conda-forge
+had 3.6, so it is still known only from its documents and issues.
+
+Two caveats in the manual stood in for fixes.
+
+- A controller without `--data` forgot its cluster. The flag is now required. A default folder lost: under the working
+  folder it would silently differ between starts, which is the same forgetting with nothing to show for it.
+- The load generator writes keys that are named as real meters are. It now reads a sample first, and refuses to run over
+  values that it did not make. Reading every key would have been sure, and would double the requests of a preload.
+
+A search for repeated lines gave 69 pairs, 67 of them alike only in shape: lists of constants and of fields. The other two
+are the overrides of one interface, and a test's `using` lines. A search for names that are never read found none.
