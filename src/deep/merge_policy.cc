@@ -13,8 +13,8 @@ constexpr size_t kCrowdedWidth = 4;
 
 // Shares of the live bytes.
 constexpr double kMergeAtGarbage = 0.5;
-constexpr double kMaxGarbage = 1.5;      // Of one shard, and of a whole node.
-constexpr double kSteadyGarbage = 0.33;  // Of a whole node.
+constexpr double kMaxGarbage = 1.5;     // Of one shard, and of a whole node.
+constexpr double kSteadyGarbage = 0.3;  // Of a whole node.
 constexpr double kMaxIdleGarbage = 0.1;
 constexpr double kMaxDeadValues = 0.3;
 constexpr double kDeadValuesAfterReclaim = 0.2;
