@@ -40,10 +40,12 @@ Figures = dict[str, float]
 # small beside the data, so that a short run spans several deep merges.
 TERCET_SETTINGS = "--set memtable_bytes=128MiB --set cache_bytes=64MiB --set top_bytes=256MiB"
 ONE_BACKUP = "--set backup_copies=1"
+# A model of the same cluster at a quarter of the size, so that ten times its data fits on a small disk.
+QUARTER = f"{ONE_BACKUP} --shards 16 --set memtable_bytes=32MiB --set cache_bytes=16MiB --set top_bytes=64MiB"
 TERCET_STORES = {"tercet": ONE_BACKUP, "tercet-default": "", "tercet-tls": f"{ONE_BACKUP} --tls",
-                 "tercet-small": ONE_BACKUP, "tercet-tenfold": ONE_BACKUP}
+                 "tercet-small": QUARTER, "tercet-tenfold": QUARTER}
 # These have this much of the data, and run for this share of the time.
-RESIZED = {"tercet-small": (0.25, 0.5), "tercet-tenfold": (2.5, 2)}
+RESIZED = {"tercet-small": (0.25, 0.7), "tercet-tenfold": (2.5, 3)}
 # What the variants run, unless --cases says.
 MAIN_CASES = {"tercet-default": ("state", "history", "large"), "tercet-tls": ("state",),
               **dict.fromkeys(RESIZED, ("state",))}
