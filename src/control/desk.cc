@@ -61,12 +61,14 @@ Result<AdminReply> Desk::Remove(const std::string& name) {
     if (dead) return AdminReply{.text = allowed.error().message};
   }
   members_.Drain(id);
+  std::optional<uint64_t>& drained_at = members_.Of(id).drained_at;
   if (std::string progress = dead ? StillNeeded(outlook, *node) : DrainProgress(outlook, *node); !progress.empty()) {
-    drained_at_.erase(node->info().process);
+    drained_at.reset();
     return AdminReply{.text = std::move(progress)};
   }
+  if (!dead && !drained_at) drained_at = node->sequence;
   // Its last report may be from before it took its last files, and so may the next, which can be on its way.
-  if (!dead && node->sequence < drained_at_.try_emplace(node->info().process, node->sequence).first->second + 2)
+  if (!dead && node->sequence < *drained_at + 2)
     return AdminReply{.text = fmt::format("{} has yet to confirm that it keeps nothing", name)};
   // Even a node that keeps nothing may have to say so, about an epoch that etcd has forgotten or a proposal that was
   // replaced.
@@ -80,7 +82,6 @@ Result<AdminReply> Desk::Remove(const std::string& name) {
   if (!all_serve)
     return AdminReply{.text = fmt::format("{} stays until every shard serves: see `tercet status`", name)};
   runtime_.Log(Severity::kInfo, fmt::format("{} is removed", name));
-  std::erase_if(drained_at_, [id](const auto& entry) { return entry.first.node == id; });
   members_.Remove(id);
   return Remove(name);
 }

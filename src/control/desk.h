@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <string>
 
 #include "control/admin_messages.h"
@@ -34,7 +33,6 @@ class Desk {
   Shards& shards_;
   Function<Outlook()> look_;
   std::array<Rendered, 3> rendered_;
-  std::map<Process, uint64_t> drained_at_;  // The number of the report by which a node first seemed drained.
 };
 
 }  // namespace tercet::control

@@ -112,10 +112,15 @@ bool Leader::AllGaveEpochs() const {
 
 CheckInReply Leader::OnCheckIn(const CheckIn& check_in) {
   if (auto reply = Admit(check_in)) return std::move(*reply);
+  CheckInReply reply = Hear(members_.Of(check_in.node.process.node), check_in);
+  // This very report may have completed the list of nodes.
+  reply.rebuilding = stage_ < Stage::kListening || !cluster_.knows_all_nodes;
+  return reply;
+}
+
+CheckInReply Leader::Hear(Node& node, const CheckIn& check_in) {
   const Instant now = runtime_.Now();
-  Node& node = members_.Of(check_in.node.process.node);
   CheckInReply reply{.verdict = stage_ < Stage::kListening ? Verdict::kAskAgain : Verdict::kAccepted, .term = term_};
-  reply.rebuilding = Rebuilding();
   // A node that gets no answers can't be told what to do, so its reports do not make it up.
   if (check_in.sequence <= node.sequence || check_in.leaderless) return reply;
 
@@ -134,7 +139,6 @@ CheckInReply Leader::OnCheckIn(const CheckIn& check_in) {
     knows_more = !shards_.OnReport(node.info().process, report) || knows_more;
   }
   reply.wants_epochs = !check_in.epochs && (!node.gave_epochs || knows_more);
-  reply.rebuilding = Rebuilding();  // Its memories may have ended that.
   const bool needs_map = (stage_ == Stage::kListening && !publisher_.inherited()) || !cluster_.knows_all_nodes;
   if (needs_map && check_in.map_version.term != 0 && now >= ask_for_map_at_) {
     ask_for_map_at_ = now + kMapRequestInterval;

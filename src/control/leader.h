@@ -37,9 +37,9 @@ class Leader {
   void Act();
   bool MayBalance() const;
   bool AllGaveEpochs() const;
-  bool Rebuilding() const { return stage_ < Stage::kListening || !cluster_.knows_all_nodes; }
 
   std::optional<CheckInReply> Admit(const CheckIn& check_in);
+  CheckInReply Hear(Node& node, const CheckIn& check_in);
   void TakeMemories(Node& node, const CheckIn& check_in);
   void Adopt(const KnownEpoch& known);
   void ListNodes(const std::vector<NodeInfo>& nodes, bool complete);

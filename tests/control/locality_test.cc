@@ -16,7 +16,7 @@ class Locality : public Planning {
     Reset(shards);
     live_.clear();
     for (size_t i = 0; i < size; ++i) Join(kRoles[i % kRoles.size()]);
-    LayOut(*fleet);
+    LayOutAndRefine();
   }
 
   void Join(Role role) { live_.push_back(Add(role, nodes.size())); }

@@ -1,3 +1,5 @@
+#include "control/placement/pace.h"
+
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -119,6 +121,17 @@ TEST_F(Pacing, TheClusterIsNotHealthyBetweenTurns) {
   rig->world.RunFor(10ms);
   ASSERT_TRUE(rig->AwaitHealthy());
   EXPECT_EQ(rig->Owned("write-4"), 16);
+}
+
+TEST(Turns, LeaveNoTraceOfNodesThatHaveGone) {
+  const control::Fleet fleet(2);
+  control::Pace pace(fleet);
+  Instant now;
+  for (uint64_t node = 1; node <= 100; ++node, now += 1s) {
+    const Placement placement{.members = {{.node = NodeId{node}}}};
+    pace.TakeTurn(placement, placement, kGiB, control::Haste::kAtLeisure, now);
+  }
+  EXPECT_EQ(pace.turns_remembered(), 1);
 }
 
 }  // namespace

@@ -82,7 +82,7 @@ class AnyConditions : public Planning {
     const unsigned machines = 2 + random() % (7 * scale);
     for (unsigned count = 3 + random() % (9 * scale); count > 0; --count)
       Add(all_roles[random() % 3], random() % machines);
-    LayOut(*fleet);
+    LayOutAndRefine();
     for (int step = 0; step < 12; ++step) {
       const NodeId node = nodes[random() % nodes.size()];
       const NodeId other = nodes[random() % nodes.size()];

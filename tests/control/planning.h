@@ -34,7 +34,13 @@ class Planning : public testing::Test {
     for (unsigned machine = 0; machine < machines; ++machine) {
       for (const Role role : roles) Add(role, machine);
     }
+    LayOutAndRefine();
+  }
+
+  void LayOutAndRefine() {
     LayOut(*fleet);
+    while (RefineLayout(*fleet, [](ShardId) { return true; })) {
+    }
   }
 
   template <class Edit>

@@ -108,11 +108,27 @@ TEST_F(Scale, FourThousandNodesStartFailOverAndChangeLeader) {
   // A node that the last step has not reached when its leader dies does need a whole map.
   ASSERT_TRUE(rig.Await([this] { return Informed(); }, 250ms));
   const uint64_t whole_maps = rig.world.counter("control.whole_map_sent");
-  rig.controller(rig.Leader().value()).Kill();
+  const unsigned first_leader = rig.Leader().value();
+  rig.controller(first_leader).Kill();
   KillMachines(1, 2);
   Time(
       "new_leader", [this] { return FailedOver(); }, 5s);
   EXPECT_EQ(rig.world.counter("control.whole_map_sent"), whole_maps);
+
+  // This leader dies while its last step is on its way, so the next finds the nodes at different versions.
+  rig.StartController(first_leader);
+  ASSERT_TRUE(Healthy(30));
+  Time(
+      "informed", [this] { return Informed(); }, 5s);
+  KillMachines(52, 53);
+  ASSERT_TRUE(rig.Await([this] { return FailedOver(); }, 50ms));
+  ASSERT_FALSE(Informed());
+  rig.controller(rig.Leader().value()).Kill();
+  KillMachines(53, 54);
+  Time(
+      "new_leader_in_mid_step", [this] { return FailedOver(); }, 5s);
+  Time(
+      "all_informed", [this] { return Informed(); }, 10s);
 
   KillMachines(2, 52);
   Time(
@@ -132,6 +148,15 @@ TEST_F(Scale, ANewLeaderFinishesTheFirstLayout) {
   ASSERT_TRUE(Healthy(30));
   EXPECT_GT(rig.proposals(), kShards + kShards / 2);
   EXPECT_LT(Count("moved_for_balance"), kShards / 10);
+}
+
+TEST_F(Scale, TheFirstLayoutTakesManyTurnsAndOutlivesAFaultBetweenThem) {
+  StartMachines(0, 450, 3ms);
+  ASSERT_TRUE(rig.Await([this] { return Count("layout_refined") > 0; }, 5s));
+  EXPECT_EQ(rig.proposals(), 0);
+  KillMachines(1, 2);
+  ASSERT_TRUE(Healthy(40));
+  EXPECT_EQ(WithDeadMembers(0), kShards);
 }
 
 TEST_F(Scale, NothingMovesForBalanceWhileManyNodesAreSilent) {

@@ -23,6 +23,7 @@ struct Node {
   // From the current process, in this term.
   uint64_t sequence = 0;
   bool gave_epochs = false;
+  std::optional<uint64_t> drained_at;  // The `sequence` at which it first seemed drained.
   uint64_t cluster_id = 0;
   uint32_t shard_count = 0;
   NodeReport report;  // The last, without its shards.

@@ -47,7 +47,6 @@ void LayOut(Fleet& fleet) {
   const Ring mergers(fleet, Role::kMerge);
   const Ring backups(fleet, Role::kBackup);
   const size_t turns = std::max<size_t>(fleet.backup_copies() + 1, 3);
-  std::vector<Readiness> readiness(fleet.shard_count(), Readiness::kChanging);
   for (ShardId shard = 0; shard < fleet.shard_count(); ++shard) {
     if (fleet.placement(shard)) continue;
     Placement draft;
@@ -66,11 +65,15 @@ void LayOut(Fleet& fleet) {
     // Staff mends what the rings got wrong where machines differ.
     if (const auto placement = Staff(fleet, shard, draft, fleet.Of(draft.owner().node))) {
       fleet.Assign(shard, *placement);
-      readiness[shard] = Readiness::kSettled;
     }
   }
-  while (!Balance(fleet, readiness, {}, Brake()).empty()) {
-  }
+}
+
+bool RefineLayout(Fleet& fleet, const std::function<bool(ShardId)>& is_draft) {
+  std::vector<Readiness> readiness;
+  for (ShardId shard = 0; shard < fleet.shard_count(); ++shard)
+    readiness.push_back(fleet.placement(shard) && is_draft(shard) ? Readiness::kSettled : Readiness::kChanging);
+  return !Balance(fleet, std::move(readiness), {}, Brake()).empty();
 }
 
 }  // namespace tercet::control

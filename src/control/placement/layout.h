@@ -1,11 +1,15 @@
 #pragma once
 
+#include <functional>
+
 #include "control/placement/fleet.h"
 
 namespace tercet::control {
 
-// Gives every shard of a new cluster its first placement, in balance. Each node gets whole ranges of shards, so it has
-// few peers whatever the size of the cluster. Shards that an earlier leader has placed stay as they are.
+// Drafts a first placement for every shard of a new cluster. Each node gets whole ranges of shards, so it has few peers
+// whatever the size of the cluster. Shards that an earlier leader has placed stay as they are.
 void LayOut(Fleet& fleet);
+// Makes one round of moves among the drafts. Returns false once they are in balance, which can take a hundred rounds.
+bool RefineLayout(Fleet& fleet, const std::function<bool(ShardId)>& is_draft);
 
 }  // namespace tercet::control

@@ -52,6 +52,8 @@ Instant Pace::TakeTurn(const Placement& from, const Placement& to, uint64_t log_
                                    Seconds(kLongestSweep[lane]) / share, Seconds(kLongestTurn)});
   const auto turn =
       std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds * (moves_log ? 1 : kEpochAlone)));
+  // Nodes come and go, so a turn that is over leaves no trace.
+  std::erase_if(busy_until_[lane], [now](const auto& entry) { return entry.second <= now; });
   Instant last = now;
   for (const NodeId node : std::set{from.owner().node, to.owner().node}) {
     Instant& until = busy_until_[lane][node];

@@ -29,6 +29,7 @@ class Pace {
   bool Allows(const Placement& from, const Placement& to, Haste haste, Instant now) const;
   // Returns when the later of the two stops being busy with this change.
   Instant TakeTurn(const Placement& from, const Placement& to, uint64_t log_bytes, Haste haste, Instant now);
+  size_t turns_remembered() const { return busy_until_[0].size() + busy_until_[1].size(); }
 
  private:
   const Fleet& fleet_;

@@ -19,6 +19,8 @@ bool CallsForNewEpoch(const std::optional<Shard::Word>& word) {
   return Says(word, ShardPhase::kOutbid) || Says(word, ShardPhase::kSealed);
 }
 
+bool Unplaced(const Shard& shard) { return !shard.record.active && !shard.record.proposal; }
+
 }  // namespace
 
 Shards::Shards(Runtime& runtime, Ledger& ledger, Fleet& fleet, Publisher& publisher)
@@ -49,9 +51,17 @@ void Shards::Start() {
 
 void Shards::AllowBlank() {
   blank_allowed_ = true;
-  const auto unplaced = [](const Shard& shard) { return !shard.record.active && !shard.record.proposal; };
-  if (std::ranges::any_of(shards_, unplaced)) LayOut(fleet_);
-  Tick();
+  if (std::ranges::none_of(shards_, Unplaced)) return Tick();
+  LayOut(fleet_);
+  Refine();
+}
+
+// The lease must be renewed meanwhile, so each round has its own turn of the loop.
+void Shards::Refine() {
+  refining_ = RefineLayout(fleet_, [this](ShardId id) { return Unplaced(shards_[id]); });
+  if (!refining_) return Tick();
+  runtime_.Count("control.layout_refined");
+  runtime_.After(1ms, life_.Bind([this] { Refine(); }));
 }
 
 ShardEntry Shards::EntryOf(ShardId id) const {
@@ -146,7 +156,7 @@ void Shards::ReviewRequested() {
 
 void Shards::Review(ShardId id) {
   Shard& shard = shards_[id];
-  if (shard.storing) return;
+  if (shard.storing || (refining_ && Unplaced(shard))) return;
   publisher_.SetShard(id, EntryOf(id));
   // Nodes can't be late with what they have not been told.
   if (publisher_.Withholds(id)) shard.alive_at = runtime_.Now();

@@ -48,6 +48,7 @@ class Shards {
   void Salvage(ShardId id);
 
  private:
+  void Refine();
   void Request(ShardId id);
   void ReviewRequested();
   void Review(ShardId id);
@@ -69,6 +70,7 @@ class Shards {
   std::vector<Shard> shards_;
   bool started_ = false;
   bool blank_allowed_ = false;
+  bool refining_ = false;  // The first placements are still drafts.
   std::set<ShardId> urgent_;
   std::set<ShardId> routine_;
   Deferred review_;
