@@ -8,6 +8,7 @@ set -euo pipefail
 build=$(realpath "$1") dir=$(realpath -m "$2") port=$3 nodes=$4 shards=$5
 hosts=(127.0.9.1 127.0.9.2 127.0.9.3)
 measured_seconds=20
+joining_seconds=10
 nodes_per_process=100
 crowds=()
 
@@ -19,6 +20,11 @@ ulimit -n "$(ulimit -Hn)"
 on() {
   "$(dirname "$0")/../deploy/host.sh" --address "$1" --control "$(IFS=, && echo "${hosts[*]}")" --port "$port" \
     --bin "$dir" --secrets "$dir" --data "$dir/$1" --logs "$dir/logs-$1" "${@:2}"
+}
+start_crowd() {
+  "$build/tests/controller_crowd" --first "$1" --nodes "$2" --port "$port" \
+    --control "$(IFS=, && echo "${hosts[*]/%/:$((port - 1))}")" &
+  crowds+=($!)
 }
 clean_up() {
   kill "${crowds[@]}" || true
@@ -48,9 +54,7 @@ await_serving() {
 for host in "${hosts[@]}"; do on "$host" control --shards "$shards" --expected-nodes "$nodes"; done
 began=$(now_ms)
 for ((first = 0; first < nodes; first += nodes_per_process)); do
-  "$build/tests/controller_crowd" --first $first --nodes $((nodes - first < nodes_per_process ? nodes - first : nodes_per_process)) \
-    --port "$port" --control "$(IFS=, && echo "${hosts[*]/%/:$((port - 1))}")" &
-  crowds+=($!)
+  start_crowd $first $((nodes - first < nodes_per_process ? nodes - first : nodes_per_process))
 done
 leader=$(await_serving)
 serve_ms=$(($(now_ms) - began))
@@ -64,8 +68,16 @@ wake_ups=$((($(wake_ups "$pid") - wake_ups_before) / measured_seconds))
 status_ms=$(curl --silent --output /dev/null --write-out '%{time_starttransfer}' "http://$leader:$((port - 1))/status.json" |
   awk '{ printf "%d", $1 * 1000 }')
 
+# A machine of four nodes joins each second, so the map keeps changing.
+cpu_before=$(cpu_ms "$pid") began=$(now_ms)
+for ((i = 0; i < joining_seconds; i++)); do
+  start_crowd $((nodes + 4 * i)) 4
+  sleep 1
+done
+joining_percent=$((100 * ($(cpu_ms "$pid") - cpu_before) / ($(now_ms) - began)))
+
 began=$(now_ms)
 kill -KILL "$pid"
 await_serving >/dev/null
-printf '{"nodes": %d, "shards": %d, "serve_ms": %d, "cpu_percent": %d, "wake_ups": %d, "etcd_writes": %d, "status_ms": %d, "takeover_ms": %d}\n' \
-  "$nodes" "$shards" $serve_ms $percent $wake_ups $etcd_writes "$status_ms" $(($(now_ms) - began))
+printf '{"nodes": %d, "shards": %d, "serve_ms": %d, "cpu_percent": %d, "joining_cpu_percent": %d, "wake_ups": %d, "etcd_writes": %d, "status_ms": %d, "takeover_ms": %d}\n' \
+  "$nodes" "$shards" $serve_ms $percent $joining_percent $wake_ups $etcd_writes "$status_ms" $(($(now_ms) - began))

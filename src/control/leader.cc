@@ -20,6 +20,8 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kListenFor = 1500ms;
 constexpr Duration kAudienceSettlesAfter = 5s;
 constexpr Duration kMapRequestInterval = 200ms;
+// Looking for moves takes 20 ms in a cluster of thousands, which is too much for every tick.
+constexpr Duration kBalanceGapPerNode = 200us;
 
 }  // namespace
 
@@ -47,7 +49,10 @@ void Leader::Tick() {
   members_.Tick();
   Advance();
   if (stage_ != Stage::kActing) return;
-  if (MayBalance()) balancer_.Run();
+  if (MayBalance() && runtime_.Now() >= balance_at_) {
+    balance_at_ = runtime_.Now() + kBalanceGapPerNode * static_cast<int64_t>(members_.roster().nodes().size());
+    balancer_.Run();
+  }
   shards_.Tick();
 }
 

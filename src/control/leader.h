@@ -55,6 +55,7 @@ class Leader {
   Instant stage_since_;
   Instant arrival_at_;
   Instant ask_for_map_at_;
+  Instant balance_at_;
   ClusterRecord cluster_;
   bool created_ = false;  // By this leader, so that no shard can have a past.
   std::string founding_waits_for_;

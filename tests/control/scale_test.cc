@@ -159,6 +159,20 @@ TEST_F(Scale, TheFirstLayoutTakesManyTurnsAndOutlivesAFaultBetweenThem) {
   EXPECT_EQ(WithDeadMembers(0), kShards);
 }
 
+TEST_F(Scale, AMapThatKeepsChangingIsSentInFewerUpdatesAndStillReachesEveryNode) {
+  StartMachines(0, 240, 3ms);
+  ASSERT_TRUE(Healthy(10));
+  rig.world.RunFor(1s);
+  const uint64_t before = Count("map_update_sent");
+  for (unsigned machine = 0; machine < 20; ++machine) {
+    KillMachines(machine, machine + 1);
+    rig.world.RunFor(100ms);
+  }
+  // Four fast rounds, 4,000 a second, and the nodes that the shards name.
+  EXPECT_LT(Count("map_update_sent") - before, 14'000);
+  EXPECT_TRUE(rig.Await([this] { return Informed(); }, 5s));
+}
+
 TEST_F(Scale, NothingMovesForBalanceWhileManyNodesAreSilent) {
   StartMachines(0, 240, 3ms);
   ASSERT_TRUE(Healthy(10));

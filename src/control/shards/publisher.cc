@@ -14,6 +14,10 @@ namespace {
 // A round reaches 4,000 nodes in 200 ms.
 constexpr Duration kSpreadInterval = 5ms;
 constexpr size_t kNodesPerSpread = 100;
+// While the map keeps changing, rounds follow each other. Only the first few have that pace, which is enough for a
+// failover. Later ones are slower, and carry more steps.
+constexpr size_t kFastRounds = 4;
+constexpr Duration kSustainedGap = 250us;  // Between two nodes.
 constexpr size_t kEveryNode = std::numeric_limits<size_t>::max();
 
 // At 20 MB/s even the wider one is through in half of a probe's time. It leaves room for owners in any case.
@@ -146,7 +150,9 @@ void Publisher::Flush() {
   Serve(kOwner, kEveryNode);
   Serve(kNamed, kEveryNode);
   // A round that the window holds up goes on with each receipt, and not only at its own pace.
-  round_allowance_ -= Serve(kOther, round_allowance_);
+  const size_t served = Serve(kOther, round_allowance_);
+  round_allowance_ -= served;
+  rounds_paid_at_ = std::max(rounds_paid_at_, runtime_.Now()) + kSustainedGap * static_cast<int64_t>(served);
 }
 
 void Publisher::EnqueueInvolved(ShardId shard) {
@@ -174,7 +180,8 @@ void Publisher::Spread() {
   if (queues_[kOther].empty() && std::exchange(queued_number_, number_) != number_) {
     for (const auto& [node, subscriber] : subscribers_) Enqueue(node, kOther);
   }
-  round_allowance_ = kNodesPerSpread;
+  const Duration credit = kSustainedGap * static_cast<int64_t>(kFastRounds * subscribers_.size());
+  round_allowance_ = rounds_paid_at_ < runtime_.Now() + credit ? kNodesPerSpread : 0;
   Flush();
   spreading_ = false;
   const bool drained = std::ranges::all_of(queues_, [](const auto& queue) { return queue.empty(); });
@@ -217,6 +224,7 @@ void Publisher::Push(NodeId node, Subscriber& subscriber) {
   parts.front() = Bytes(std::move(head));
 
   const size_t bytes = (whole ? whole_.size() : 0) + BytesSince(from);
+  runtime_.Count("control.map_update_sent");
   runtime_.Count("control.map_bytes_sent", bytes);
   peers_.SendParts(node, Lane::kLive, TypeOf<MapUpdate>(), std::move(parts));
   subscriber.has = number_;

@@ -92,6 +92,7 @@ class Publisher {
   std::array<std::deque<NodeId>, kRanks> queues_;  // An entry counts only while its subscriber is `queued` there.
   uint64_t queued_number_ = 0;
   size_t round_allowance_ = 0;  // How many more nodes the round may serve in this interval.
+  Instant rounds_paid_at_;      // When the rounds so far would have ended at the sustained pace.
   size_t unacknowledged_ = 0;
   bool congested_ = false;
   bool spreading_ = false;
