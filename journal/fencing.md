@@ -45,7 +45,9 @@ earlier entries and a round. Under load the empty batch shares a sync that happe
 
 ## What the model showed
 
-`models/epoch.pml` has no error in 52 million states, with two overlapping proposals and one fault.
+`models/epoch.pml` has no error in 168 million states, with two overlapping proposals, one fault, and a lost tail. This page once
+said 52 million, and 55 million for the other model. The first is where the search runs out of its 16 GB, and both models have over
+twice as many states, so those searches had not been complete. States are now stored as hashes, and both searches end.
 
 Its first run did find one. A proposal that is not known to be active counts as fenced once its owner says that it never
 activated it. In the model the other two members had committed the active record while the owner's disk still lacked it,
@@ -81,7 +83,7 @@ proposals. With three it is not. etcd makes epoch 2 active, its owner never hear
 members. etcd then forgets both. Epoch 4 learns of 2, takes its owner's word that it never served, and forks from epoch 1. No
 seed had found it in over 100,000; it showed while writing out why any two proposals intersect. The owner now speaks alone
 only for an epoch that it never reported as opened. `models/rollback.pml` has no records, and so has room for the third
-proposal: it finds both forks, and no error in 55 million states as built.
+proposal: it finds both forks, and no error in 124 million states as built.
 
 **Writing off a dead member.** `tercet remove` used to stand in for a dead member's answer after 20 s. If another member ran on an
 old image, writes were lost silently. Ways to detect an image were considered and none is sound: inode numbers and birth times

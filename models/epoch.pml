@@ -3,8 +3,8 @@
  *
  * Four nodes. Epoch 1 serves; epochs 2 and 3 are proposed at any time and may overlap. One fault may strike: a restart
  * on an intact disk, an empty one or an old image, or etcd forgetting that epoch 2 became active. A message is a step
- * that can happen at any later time or never, so delay, loss and reordering need no channels. Besides, the furthest end
- * that a seal finds may be unreadable, unless a disk has been lost.
+ * that can happen at any later time or never, so delay, loss and reordering need no channels. The furthest end that a
+ * seal finds may also be unreadable. That may follow a fault that lost no disk, and is the last.
  *
  * The witness of an epoch of two members is left to rollback.pml. Without it this model allows more, so here etcd forgets
  * only the successor of an epoch of three.
@@ -37,7 +37,7 @@ typedef Epoch {
   byte open, copyAfter, last, commit, writes;
   byte acked[NODES];    /* as the owner has heard */
   byte known, activated;  /* sets of earlier epochs, as its candidate has learned of them */
-  Replies from[EPOCHS]
+  Replies from[2]       /* of epochs 1 and 2 */
 }
 
 typedef Node {
@@ -114,7 +114,7 @@ inline activate(e) {
 /* ---- The candidate: src/log/candidate.cc and succession.cc ---- */
 
 #define PARENT(e) (IN(epoch[e].activated, 2) -> 2 : 1)
-#define HEARD(e, old) epoch[e].from[old]
+#define HEARD(e, old) epoch[e].from[(old) - 1]
 
 inline seal(e, old, n) {
   atomic {
@@ -172,6 +172,7 @@ inline decide(e) {
     if
     :: epoch[e].last = HEARD(e, PARENT(e)).furthest
     :: !diskLost && NEVER_COMMITTED(e) && HEARD(e, PARENT(e)).second > 0 ->  /* a broken tail is left out */
+       faulted = true;
        epoch[e].last = HEARD(e, PARENT(e)).second
     fi;
     for (i : 1 .. epoch[e].last) { epoch[e].maker[i] = epoch[PARENT(e)].maker[i] }
