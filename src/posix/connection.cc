@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "base/ids.h"
+#include "base/prefetch.h"
 
 namespace tercet::posix {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kMaxUnconsumedBytes = 4 * kMaxRequestBytes;
 // With one message in each turn, a busy standby would fall behind an owner whose turns are shorter.
 constexpr size_t kBytesPerTurn = 2 * kMiB;
+constexpr size_t kHandlerBytes = 512;  // About a client's session.
 
 }  // namespace
 
@@ -98,6 +100,11 @@ void Connection::OnEvents(uint32_t events) {
   }
 }
 
+void Connection::Prefetch() const {
+  PrefetchBytes(transport_.get(), 1);
+  PrefetchBytes(handler_, kHandlerBytes);
+}
+
 void Connection::Receive() {
   for (size_t total = 0; total < kBytesPerTurn && socket_ && listening();) {
     const size_t bytes = ReceiveOnce();
@@ -173,7 +180,7 @@ void Connection::Resume() {
 
 void Connection::FlushSoon() {
   if (!socket_ || std::exchange(flush_posted_, true)) return;
-  loop_.AtTurnEnd([self = shared_from_this()] { self->Flush(); });
+  loop_.AtTurnEnd(shared_from_this());
 }
 
 void Connection::Flush() {

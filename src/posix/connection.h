@@ -30,6 +30,8 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   class Handle;
 
   void OnEvents(uint32_t events) override;
+  void OnTurnEnd() override { Flush(); }
+  void Prefetch() const override;
   bool listening() const { return handler_ != nullptr && !paused_ && !loop_.halted(); }
   void Receive();
   size_t ReceiveOnce();

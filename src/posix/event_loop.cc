@@ -8,8 +8,23 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace tercet::posix {
+namespace {
+
+constexpr size_t kWatcherBytes = 320;  // About a connection's.
+
+// Each watcher makes a system call, which is time enough for the next two to arrive from memory.
+template <class Item, class Projection>
+void PrefetchNext(std::span<Item> rest, Projection watcher_of) {
+  if (rest.size() > 1) PrefetchBytes(watcher_of(rest[1]), kWatcherBytes);
+  if (!rest.empty() && watcher_of(rest[0]) != nullptr) watcher_of(rest[0])->Prefetch();
+}
+
+EventLoop::Watcher* WatcherOf(const epoll_event& event) { return static_cast<EventLoop::Watcher*>(event.data.ptr); }
+
+}  // namespace
 
 Instant BootClock() {
   timespec now{};
@@ -39,7 +54,8 @@ void EventLoop::DropTasks() {
   // Destroying one task may queue another.
   while (!timers_.empty() || !posted_.empty() || !at_turn_end_.empty() || !submitted_.empty()) {
     std::exchange(timers_, {});
-    for (auto* tasks : {&posted_, &at_turn_end_, &submitted_}) std::exchange(*tasks, {});
+    std::exchange(at_turn_end_, {});
+    for (auto* tasks : {&posted_, &submitted_}) std::exchange(*tasks, {});
   }
 }
 
@@ -86,7 +102,7 @@ void EventLoop::Run() {
     RunSubmitted();
     RunTimers();
     while (!posted_.empty()) RunBatch(posted_);
-    RunBatch(at_turn_end_);
+    EndTurn();
     if (stopping_ && stopping_.exchange(false)) return;
   }
 }
@@ -111,7 +127,8 @@ void EventLoop::Poll() {
   for (ready_ = std::span(events_).first(std::max(count, 0)); !ready_.empty();) {
     const epoll_event event = ready_.front();
     ready_ = ready_.subspan(1);
-    if (event.data.ptr != nullptr && !halted_) static_cast<Watcher*>(event.data.ptr)->OnEvents(event.events);
+    PrefetchNext(ready_, WatcherOf);
+    if (event.data.ptr != nullptr && !halted_) WatcherOf(event)->OnEvents(event.events);
   }
 }
 
@@ -150,6 +167,15 @@ void EventLoop::RunTimers() {
     timers_.pop_back();
     task();
   }
+}
+
+void EventLoop::EndTurn() {
+  ending_.swap(at_turn_end_);
+  for (size_t i = 0; i < ending_.size() && !halted_; ++i) {
+    PrefetchNext(std::span(ending_).subspan(i + 1), [](const auto& watcher) { return watcher.get(); });
+    std::exchange(ending_[i], nullptr)->OnTurnEnd();
+  }
+  ending_.clear();
 }
 
 void EventLoop::RunBatch(std::vector<Task>& tasks) {

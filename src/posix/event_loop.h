@@ -26,6 +26,9 @@ class EventLoop {
    public:
     virtual ~Watcher() = default;
     virtual void OnEvents(uint32_t events) = 0;
+    virtual void OnTurnEnd() {}
+    // It is next in line. With thousands of connections, nothing of one is still in the processor's cache.
+    virtual void Prefetch() const {}
   };
 
   static Result<std::unique_ptr<EventLoop>> Create();
@@ -41,8 +44,8 @@ class EventLoop {
 
   void Post(Task task) { posted_.push_back(std::move(task)); }
   void After(Duration delay, Task task);
-  // Runs `task` at the end of the turn, when no posted task is left.
-  void AtTurnEnd(Task task) { at_turn_end_.push_back(std::move(task)); }
+  // Calls OnTurnEnd when no posted task is left.
+  void AtTurnEnd(std::shared_ptr<Watcher> watcher) { at_turn_end_.push_back(std::move(watcher)); }
   void Submit(Task task);
 
   // Returns at the end of the turn in which Stop was called, or at once after Halt.
@@ -70,6 +73,7 @@ class EventLoop {
   bool PrepareToSleep();
   void RunSubmitted();
   void RunTimers();
+  void EndTurn();
   void RunBatch(std::vector<Task>& tasks);
 
   Fd epoll_;
@@ -83,7 +87,8 @@ class EventLoop {
   Duration turn_gap_{};
   Instant next_turn_at_;
   std::vector<Task> posted_;
-  std::vector<Task> at_turn_end_;
+  std::vector<std::shared_ptr<Watcher>> at_turn_end_;
+  std::vector<std::shared_ptr<Watcher>> ending_;
   std::vector<Task> running_;
   bool halted_ = false;
   std::atomic<bool> stopping_ = false;

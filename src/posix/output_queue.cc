@@ -73,7 +73,8 @@ ssize_t OutputQueue::SendTo(int socket) {
   }
   if (!tail_.empty() && count < parts.size()) parts[count++] = {tail_.data(), tail_.size()};
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = count};
-  const ssize_t sent = sendmsg(socket, &message, MSG_NOSIGNAL);
+  const ssize_t sent = count == 1 ? send(socket, parts[0].iov_base, parts[0].iov_len, MSG_NOSIGNAL)
+                                  : sendmsg(socket, &message, MSG_NOSIGNAL);
   if (sent > 0) Drop(sent);
   return sent;
 }

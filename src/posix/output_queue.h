@@ -21,7 +21,7 @@ class OutputQueue {
   // The first piece. Requires: !empty().
   std::string_view front() const { return first_ < pieces_.size() ? pieces_[first_].view() : tail_; }
   void Drop(size_t bytes);
-  // One sendmsg, with its result. Drops what was sent.
+  // One system call, with its result. Drops what was sent.
   ssize_t SendTo(int socket);
 
  private:

@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "posix/data_folder.h"
 #include "posix/log_line.h"
+#include "posix/scheduling.h"
 #include "posix/tcp_network.h"
 #include "posix/terminate_signal.h"
 
@@ -93,6 +94,7 @@ class Impl final : public PosixRuntime {
   bool Chaos(std::string_view /*site*/) override { return false; }
 
   Result<> Run() override {
+    ScheduleAsUrgent();
     loop_->Run();
     if (loop_->halted()) return Fail(Code::kIo, halt_reason_);
     return {};

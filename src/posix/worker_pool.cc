@@ -1,9 +1,9 @@
 #include "posix/worker_pool.h"
 
 #include <pthread.h>
-#include <sched.h>
-#include <sys/resource.h>
 #include <unistd.h>
+
+#include "posix/scheduling.h"
 
 namespace tercet::posix {
 
@@ -29,10 +29,7 @@ void WorkerPool::Shutdown() {
 void WorkerPool::StartThread() {
   threads_.emplace_back([this] {
     pthread_setname_np(pthread_self(), options_.name.c_str());
-    // On Linux, niceness belongs to the calling thread.
-    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + options_.niceness);
-    const sched_param no_priority{};
-    if (!options_.urgent) pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
+    options_.urgent ? ScheduleAsUrgent(options_.niceness) : ScheduleAsBatch(options_.niceness);
     Work();
   });
 }
