@@ -17,6 +17,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/strings.h"
 #include "base/units.h"
 
 namespace tercet {
@@ -69,13 +70,14 @@ void Write(std::string& out, const T& value, Gaps* gaps = nullptr) {
     PutVarint(out, static_cast<uint64_t>(value));
   } else if constexpr (std::is_same_v<T, double> || std::is_same_v<T, Duration>) {
     out.append(RawBytes(value));
-  } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>) {
+  } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view> ||
+                       std::is_same_v<T, Bytes>) {
     PutVarint(out, value.size());
     if constexpr (std::is_same_v<T, Bytes>) {
       if (gaps != nullptr && value.size() >= kLeastSharedBytes) return void(gaps->emplace_back(out.size(), value));
     }
     out.append(std::string_view(value.data(), value.size()));
-  } else if constexpr (kIs<T, std::vector>) {
+  } else if constexpr (kIs<T, std::vector> || std::is_same_v<T, Strings>) {
     PutVarint(out, value.size());
     for (const auto& item : value) Write(out, item, gaps);
   } else if constexpr (kIs<T, std::optional>) {
@@ -109,6 +111,10 @@ class Reader {
       ok_ = ok_ && count <= rest_.size();
       value.reserve(std::min(count, kMostReserved));
       for (uint64_t i = 0; ok_ && i < count; ++i) Read(value.emplace_back());
+    } else if constexpr (std::is_same_v<T, Strings>) {
+      const uint64_t count = Varint();
+      value.Reserve(std::min(count, kMostReserved), 0);
+      for (uint64_t i = 0; ok_ && i < count; ++i) value.Add(Take(Varint()));
     } else if constexpr (kIs<T, std::optional>) {
       if (Varint() != 0) Read(value.emplace());
     } else {

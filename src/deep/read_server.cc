@@ -16,12 +16,6 @@ constexpr uint64_t kMostBacklogBytes = 32 * kMiB;
 constexpr uint64_t kSmallReplyBytes = 256 * kKiB;
 constexpr size_t kMaxDiskJobs = 16384;  // Past this, reads that need the disk are refused.
 
-uint64_t SizeOf(const Answer& answer) {
-  uint64_t bytes = 0;
-  for (const Row& row : answer.rows) bytes += ReplyBytes(row);
-  return bytes;
-}
-
 bool NeedsDisk(const Result<Answer>& answer) { return !answer && answer.error().code == Code::kWouldBlock; }
 bool IsDiskFault(const Error& error) { return error.code == Code::kCorrupt || error.code == Code::kIo; }
 Error Overloaded() { return {Code::kOverloaded, "too many reads are waiting for the disk"}; }
@@ -45,7 +39,7 @@ struct ReadServer::Request {
       answers[index].error = std::move(answer.error());
       return;
     }
-    reply_bytes.fetch_add(SizeOf(*answer), std::memory_order_relaxed);
+    reply_bytes.fetch_add(ReplyBytes(*answer), std::memory_order_relaxed);
     answers[index].ask_alone = queries.size() > 1 && full();
     if (!answers[index].ask_alone) answers[index].answer = std::move(*answer);
   }

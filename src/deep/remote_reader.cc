@@ -21,9 +21,7 @@ constexpr size_t kBatchWork = DeepQueries::kMaxQueries;
 constexpr size_t kRangeWork = 8;
 
 uint64_t KeyBytes(const Query& query) {
-  uint64_t bytes = query.range ? query.range->start.size() + query.range->end.size() : 0;
-  for (const std::string& key : query.keys) bytes += key.size();
-  return bytes;
+  return query.range ? query.range->start.size() + query.range->end.size() : query.keys.bytes();
 }
 
 }  // namespace

@@ -68,15 +68,19 @@ void Leader::AppendInstall(const Checkpoint& checkpoint) {
   AppendRecord(RecordKind::kInstall, Record::Draft(Encode(checkpoint)));
 }
 
-void Leader::Confirm(Task task) {
+void Leader::Confirm(Task task, Ask whom) {
+  ask_all_ |= whom == Ask::kAll;
   confirmations_.Wait(std::move(task));
   round_.Request();
 }
 
 void Leader::BeginRound() {
   confirmations_.Begin();
+  const bool ask_all = std::exchange(ask_all_, false);
   for (const Peer& peer : peers_) {
-    if (peer.votes && !is_self(peer)) Send(peer, nullptr, false);
+    if (!peer.votes || is_self(peer)) continue;
+    Send(peer, nullptr, false);
+    if (!ask_all && !context_.peers.Suspected(peer.process.node)) break;
   }
 }
 

@@ -39,7 +39,9 @@ class Leader {
   void AppendInstall(const Checkpoint& checkpoint);
 
   // Runs `task` once another member has said, after this call, that the epoch stands. It never runs if the epoch ends.
-  void Confirm(Task task);
+  // kOne saves messages, but the caller must ask again if that member is slow.
+  enum class Ask : uint8_t { kAll, kOne };
+  void Confirm(Task task, Ask whom = Ask::kAll);
   // Tells every follower the commit position now, rather than with the next record or tick.
   void Announce();
 
@@ -84,6 +86,7 @@ class Leader {
   LogIndex covered_;
   std::deque<Record> uncommitted_;
   Rounds confirmations_;
+  bool ask_all_ = false;  // In the next round.
   uint64_t ticks_ = 0;
 
   Deferred round_;

@@ -54,7 +54,7 @@ class GetJob final : public Job {
 
   Query MakeQuery() const override {
     Query query;
-    query.keys.emplace_back(key_.data(), key_.size());
+    query.keys.Add({key_.data(), key_.size()});
     return query;
   }
   size_t request_bytes() const override { return sizeof(GetJob) + key_.size(); }

@@ -259,6 +259,7 @@ std::vector<Mutation> Pipeline::Decide(Job& job, std::span<const Row> rows) {
 
 void Pipeline::OnAnswer(Job& job, const Result<Answer>& answer) {
   context_.wake(session_);
+  __builtin_prefetch(&At(job.sequence_));
   job.position_ = answer ? std::optional(answer->position) : std::nullopt;
   std::vector<Mutation> none;
   const Job::Outcome outcome = answer ? job.Run(answer->rows, none) : job.Recover(answer.error(), context_.topology);

@@ -124,8 +124,7 @@ size_t Transaction::bytes() const {
 
 Query Transaction::MakeQuery() const {
   Query query{.keys_only = !needs_values_};
-  query.keys.reserve(cells_.size());
-  for (const Cell& cell : cells_) query.keys.emplace_back(cell.key);
+  for (const Cell& cell : cells_) query.keys.Add(cell.key);
   return query;
 }
 

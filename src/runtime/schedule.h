@@ -6,6 +6,11 @@
 
 namespace tercet {
 
+// Runs `task` when the clock next shows a multiple of `period`. Many such tasks share one turn of the loop.
+inline void AtNextBeat(Runtime& runtime, Duration period, Task task) {
+  runtime.After(period - runtime.Now().time_since_epoch() % period, std::move(task));
+}
+
 // Runs a task at a fixed interval until it is destroyed. The task may destroy it.
 class Ticker {
  public:

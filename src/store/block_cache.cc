@@ -2,12 +2,10 @@
 
 #include <algorithm>
 #include <bit>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <mutex>
 
-#include "base/codec.h"
-#include "base/hash.h"
+#include "store/block_map.h"
 #include "store/file_store.h"
 
 namespace tercet {
@@ -16,9 +14,9 @@ namespace {
 constexpr uint64_t kMaxStripes = 32;
 constexpr uint64_t kMinStripeBytes = 4 * kMiB;  // Leaves room for the root of a very large table.
 constexpr uint64_t kPaddingBytes = 128;         // Allocated with a block: its frame's header, alignment and owner.
-constexpr uint64_t kEntryBytes = 160;           // Its place in the queue and the map.
+constexpr uint64_t kEntryBytes = 224;           // Its place in the queue and the map.
 constexpr uint64_t kGuideAgeFactor = 16;        // An unused guide stays this many times as long as unused data.
-constexpr uint64_t kAdmitOneIn = 8;
+constexpr uint64_t kBytesPerOffer = 16 * kKiB;  // Offers are remembered for about a third as many blocks as fit.
 
 // The allocator has four sizes for each doubling, and a data block is just over a power of two.
 uint64_t Cost(const Bytes& block) {
@@ -27,46 +25,47 @@ uint64_t Cost(const Bytes& block) {
   return (bytes + step - 1) / step * step + kEntryBytes;
 }
 
-struct KeyHash {
-  using is_avalanching = void;
-  size_t operator()(const BlockCache::Key& key) const { return Hash(RawBytes(key)); }
-};
+uint64_t HashOf(BlockCache::Key key) {
+  constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
+  uint64_t hash = (key.file * kOdd + key.offset) * kOdd;
+  hash = (hash ^ hash >> 32) * kOdd;
+  return hash ^ hash >> 32;
+}
 
 }  // namespace
 
 class alignas(64) BlockCache::Stripe {
  public:
-  explicit Stripe(uint64_t budget) : budget_(budget) {}
+  explicit Stripe(uint64_t budget) : budget_(budget), offers_(budget / kBytesPerOffer + 1) {}
 
-  std::optional<Bytes> Find(Key key) {
+  template <class Use>
+  bool Find(Key key, Use use) {
     const std::lock_guard lock(mutex_);
-    const auto found = items_.find(key);
-    if (found == items_.end()) return std::nullopt;
-    Item& item = found->second;
-    item.referenced = true;
-    return item.block;
+    BlockMap::Item* item = items_.Find(key, HashOf(key));
+    if (item == nullptr) return false;
+    item->referenced = true;
+    use(item->block);
+    return true;
   }
 
-  std::string_view Locate(Key key) {
-    const std::lock_guard lock(mutex_);
-    const auto found = items_.find(key);
-    return found == items_.end() ? std::string_view() : found->second.block.view();
-  }
+  void Prefetch(Key key) const { items_.Prefetch(HashOf(key)); }
 
-  bool Admits(const Bytes& block) {
+  bool Admits(Key key, const Bytes& block) {
+    const uint64_t hash = HashOf(key);
+    const auto mark = static_cast<uint16_t>(hash);
     const std::lock_guard lock(mutex_);
-    return Fits(block) || ++offers_ % kAdmitOneIn == 0;
+    return Fits(block) || std::exchange(offers_[(hash >> 32) * offers_.size() >> 32], mark) == mark;
   }
 
   void Insert(Key key, Class kind, Bytes block) {
     if (Cost(block) > budget_) return;
     const std::lock_guard lock(mutex_);
-    if (items_.contains(key)) return;
+    if (items_.Find(key, HashOf(key)) != nullptr) return;
     while (!Fits(block)) EvictOne();
     Queue& queue = kind == Class::kData ? data_ : guides_;
     queue.places.push_back({key, ++inserts_});
     queue.bytes += Cost(block);
-    items_.emplace(key, Item{std::move(block)});
+    items_.Insert(key, HashOf(key), std::move(block));
   }
 
   uint64_t bytes() {
@@ -75,10 +74,6 @@ class alignas(64) BlockCache::Stripe {
   }
 
  private:
-  struct Item {
-    Bytes block;
-    bool referenced = false;  // A hit only sets this, and so touches no queue; eviction does the moving.
-  };
   struct Place {
     Key key;
     uint64_t queued_at = 0;
@@ -95,23 +90,24 @@ class alignas(64) BlockCache::Stripe {
     const bool guide =
         data_.places.empty() || (guides_.bytes > budget_ / 4 && Age(guides_) > kGuideAgeFactor * Age(data_));
     Queue& queue = guide ? guides_ : data_;
-    const auto oldest = items_.find(queue.places.front().key);
+    const Key key = queue.places.front().key;
+    BlockMap::Item& oldest = *items_.Find(key, HashOf(key));
     queue.places.pop_front();
-    if (std::exchange(oldest->second.referenced, false)) {
-      queue.places.push_back({oldest->first, inserts_});
+    if (std::exchange(oldest.referenced, false)) {
+      queue.places.push_back({key, inserts_});
       return;
     }
-    queue.bytes -= Cost(oldest->second.block);
-    items_.erase(oldest);
+    queue.bytes -= Cost(oldest.block);
+    items_.Erase(oldest);
   }
 
   const uint64_t budget_;
   std::mutex mutex_;
-  boost::unordered_flat_map<Key, Item, KeyHash> items_;
+  BlockMap items_;
   Queue data_;
   Queue guides_;
   uint64_t inserts_ = 0;
-  uint64_t offers_ = 0;
+  std::vector<uint16_t> offers_;  // Marks of blocks that were turned away.
 };
 
 BlockCache::BlockCache(uint64_t budget_bytes) {
@@ -121,16 +117,32 @@ BlockCache::BlockCache(uint64_t budget_bytes) {
 
 BlockCache::~BlockCache() = default;
 
-BlockCache::Stripe& BlockCache::StripeOf(Key key) { return *stripes_[(KeyHash()(key) >> 24) & (stripes_.size() - 1)]; }
+BlockCache::Stripe& BlockCache::StripeOf(Key key) const {
+  return *stripes_[(HashOf(key) >> 24) & (stripes_.size() - 1)];
+}
 
-std::optional<Bytes> BlockCache::Find(Key key) { return StripeOf(key).Find(key); }
+std::optional<Bytes> BlockCache::Find(Key key) {
+  std::optional<Bytes> found;
+  StripeOf(key).Find(key, [&found](const Bytes& block) { found = block; });
+  return found;
+}
 
-std::string_view BlockCache::Locate(Key key) { return StripeOf(key).Locate(key); }
+bool BlockCache::Peek(Key key, absl::FunctionRef<void(std::string_view)> use) {
+  return StripeOf(key).Find(key, [use](const Bytes& block) { use(block.view()); });
+}
+
+void BlockCache::Prefetch(Key key) const { StripeOf(key).Prefetch(key); }
+
+std::string_view BlockCache::Locate(Key key) {
+  std::string_view found;
+  StripeOf(key).Find(key, [&found](const Bytes& block) { found = block.view(); });
+  return found;
+}
 
 void BlockCache::Insert(Key key, Class kind, Bytes block) { StripeOf(key).Insert(key, kind, std::move(block)); }
 
 void BlockCache::Offer(Key key, const Bytes& block) {
-  if (Stripe& stripe = StripeOf(key); stripe.Admits(block)) stripe.Insert(key, Class::kData, block);
+  if (Stripe& stripe = StripeOf(key); stripe.Admits(key, block)) stripe.Insert(key, Class::kData, block);
 }
 
 uint64_t BlockCache::bytes() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <memory>
 #include <optional>
@@ -28,18 +30,22 @@ class BlockCache {
   uint64_t NewFile() { return next_file_++; }
 
   std::optional<Bytes> Find(Key key);
+  // Calls `use` under a lock if the block is here, which for a glance costs less than taking a reference.
+  bool Peek(Key key, absl::FunctionRef<void(std::string_view)> use);
+  // Starts to fetch the key's entry, and takes no lock.
+  void Prefetch(Key key) const;
   // Where the block lies, or empty. Only for prefetching: its bytes may go at any time.
   std::string_view Locate(Key key);
   // Does nothing if the key is present, or the block is too large for the budget.
   void Insert(Key key, Class kind, Bytes block);
-  // Inserts a data block if there is room, and otherwise one in eight. Reads that are spread too widely to gain from
-  // the cache then seldom pay for an eviction, while a block that is hot soon gets in.
+  // Inserts a data block if there is room, or if it was offered a short while ago too. Reads that are spread too widely
+  // to gain from the cache then seldom pay for an eviction, while a block that is hot soon gets in.
   void Offer(Key key, const Bytes& block);
   uint64_t bytes() const;
 
  private:
   class Stripe;
-  Stripe& StripeOf(Key key);
+  Stripe& StripeOf(Key key) const;
 
   std::vector<std::unique_ptr<Stripe>> stripes_;
   std::atomic<uint64_t> next_file_ = 0;

@@ -1,12 +1,25 @@
 #include "store/key_search.h"
 
+#include "base/prefetch.h"
 #include "store/filter.h"
 
 namespace tercet {
+namespace {
+
+constexpr size_t kMostPrefetchedRootBytes = 4 * kKiB;
+
+// The restart points end a block, and its count of references lies just after it.
+void PrefetchEnd(std::string_view block) {
+  const size_t tail = std::min(block.size(), 2 * kCacheLineBytes);
+  PrefetchBytes(block.data() + block.size() - tail, tail + kCacheLineBytes * 3 / 2);
+}
+
+}  // namespace
 
 Result<> KeySearch::FindPartitions(const Table& table) {
   const auto root = table.Root(allowance_);
   if (!root) return Fail(root.error());
+  if (wanted_.size() > 1 && root->size() <= kMostPrefetchedRootBytes) PrefetchBytes(root->data(), root->size());
   BlockView view;
   if (!view.Open(root->view())) return table.Malformed();
   probes_.clear();
@@ -19,18 +32,25 @@ Result<> KeySearch::FindPartitions(const Table& table) {
     probe.wanted = &wanted;
     std::string_view value = search.entry().value;
     if (!TakeExtent(value, probe.place) || !TakeExtent(value, probe.filter)) return table.Malformed();
-    PrefetchFilter(table.Prefetch(probe.filter), wanted.hash);
   }
   return {};
 }
 
+void KeySearch::Locate(const Table& table, FramePlace Probe::*block) {
+  for (const Probe& probe : probes_) table.Prefetch(probe.*block);
+  for (Probe& probe : probes_) probe.cached = table.Locate(probe.*block);
+}
+
 Result<> KeySearch::Filter(const Table& table) {
+  Locate(table, &Probe::filter);
+  for (const Probe& probe : probes_) {
+    if (!probe.cached.empty()) PrefetchFilter(probe.cached, probe.wanted->hash);
+  }
   size_t kept = 0;
   for (const Probe& probe : probes_) {
-    const auto filter = table.Block(probe.filter, BlockKind::kFilter, allowance_);
-    if (!filter) return Fail(filter.error());
-    if (!IsFilter(filter->view())) return table.Malformed();
-    if (!FilterMayHold(filter->view(), probe.wanted->hash)) continue;
+    const auto may_hold = table.MayHold(probe.filter, probe.wanted->hash, allowance_);
+    if (!may_hold) return Fail(may_hold.error());
+    if (!*may_hold) continue;
     probes_[kept].wanted = probe.wanted;
     probes_[kept++].place = probe.place;
   }
@@ -46,7 +66,16 @@ Result<> KeySearch::Descend(const Table& table, BlockKind kind, OnEnded on_ended
     probe.block = {};
     return ended;
   };
-  for (Probe& probe : probes_) probe.cached = !table.Prefetch(probe.place).empty();
+  const auto start = [](Probe& probe) {
+    BlockView view;
+    if (!view.Open(probe.block.view())) return false;
+    probe.search.Start(view, probe.wanted->key);
+    return true;
+  };
+  Locate(table, &Probe::place);
+  for (const Probe& probe : probes_) {
+    if (!probe.cached.empty()) PrefetchEnd(probe.cached);
+  }
   boost::container::static_vector<Probe*, kMostKeys> searching;
   Result<Bytes> block;
   std::optional<uint64_t> offset;
@@ -56,16 +85,16 @@ Result<> KeySearch::Descend(const Table& table, BlockKind kind, OnEnded on_ended
     if (!block) return Fail(block.error());
     offset = probe.place.offset;
     probe.block = *block;
-    BlockView view;
-    if (!view.Open(probe.block.view())) return table.Malformed();
-    probe.search.Start(view, probe.wanted->key);
-    if (probe.cached) {
+    if (!probe.cached.empty()) {
       searching.push_back(&probe);
       continue;
     }
     // A block that was just read is in the processor's cache, and a later one can have the same memory.
-    if (!probe.search.Finish()) return table.Malformed();
+    if (!start(probe) || !probe.search.Finish()) return table.Malformed();
     if (auto ended = end(probe); !ended) return ended;
+  }
+  for (Probe* probe : searching) {
+    if (!start(*probe)) return table.Malformed();
   }
   for (size_t left = searching.size(); left > 0;) {
     for (size_t i = 0; i < left;) {

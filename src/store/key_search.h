@@ -7,7 +7,8 @@
 namespace tercet {
 
 // Looks for a few dozen keys in one table after another. A lookup is mostly a chain of waits for memory, so the keys
-// take each step together, and their waits overlap.
+// take each step together, and their waits overlap. Taking a lock waits for every earlier prefetch to find its
+// page, so no step does both.
 class KeySearch {
  public:
   static constexpr size_t kMostKeys = 32;
@@ -32,12 +33,13 @@ class KeySearch {
     Wanted* wanted = nullptr;
     FramePlace place;  // Of its next block.
     FramePlace filter;
-    bool cached = false;
+    std::string_view cached;  // Where its next block lay a moment ago, if in the cache.
     Bytes block;
     BlockSearch search;
   };
 
   Result<> FindPartitions(const Table& table);
+  void Locate(const Table& table, FramePlace Probe::*block);
   Result<> Filter(const Table& table);
   // Searches each probe's next block, and calls `on_ended(probe)` while the block is held.
   template <class OnEnded>

@@ -24,6 +24,11 @@ inline KeyRange RangeThrough(const KeyRange& range, const std::string& key, bool
 // What a row of a range counts toward kMaxRequestBytes. Its framing counts too, which bounds the number of rows.
 inline uint64_t ReplyBytes(std::string_view key, uint64_t value_bytes) { return key.size() + value_bytes + 16; }
 inline uint64_t ReplyBytes(const Row& row) { return ReplyBytes(row.key, row.value.size()); }
+inline uint64_t ReplyBytes(const Answer& answer) {
+  uint64_t bytes = 0;
+  for (const Row& row : answer.rows) bytes += ReplyBytes(row);
+  return bytes;
+}
 
 inline Error ReplyTooLarge() {
   return {Code::kInvalid, "the reply would be larger than " + std::to_string(kMaxRequestBytes / kMiB) +

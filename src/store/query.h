@@ -10,6 +10,7 @@
 #include "base/callback.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/strings.h"
 
 namespace tercet {
 
@@ -23,7 +24,7 @@ struct KeyRange {
 
 // A read of one shard: of `range` if there is one, and else of `keys`.
 struct Query {
-  std::vector<std::string> keys;
+  Strings keys;
   std::optional<KeyRange> range;
   uint32_t limit = UINT32_MAX;  // On a range's live rows.
   bool reverse = false;

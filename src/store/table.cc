@@ -5,7 +5,7 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMaxKeptRootBytes = 1 * kKiB;  // Enough for about 130,000 short keys.
+constexpr size_t kMaxKeptRootBytes = 4 * kKiB;  // Enough for about 500,000 short keys.
 
 }  // namespace
 
@@ -38,23 +38,27 @@ Result<Bytes> Table::Root(Allowance& allowance) const {
 
 Result<Bytes> Table::Block(FramePlace extent, BlockKind kind, Allowance& allowance) const {
   if (auto spent = allowance.Spend(Allowance::kStepWork); !spent) return Fail(spent.error());
-  BlockCache& cache = file_->folder().cache();
-  const BlockCache::Key key{file_->cache_id(), extent.offset};
-  if (auto cached = cache.Find(key)) return std::move(*cached);
+  const BlockCache::Key key = KeyOf(extent);
+  if (auto cached = cache().Find(key)) return std::move(*cached);
   auto block = ReadBlock(extent, kind, allowance);
-  if (block) kind == BlockKind::kData ? cache.Offer(key, *block) : cache.Insert(key, BlockCache::Class::kGuide, *block);
+  if (block)
+    kind == BlockKind::kData ? cache().Offer(key, *block) : cache().Insert(key, BlockCache::Class::kGuide, *block);
   return block;
 }
 
-std::string_view Table::Prefetch(FramePlace extent) const {
-  const std::string_view block = file_->folder().cache().Locate({file_->cache_id(), extent.offset});
-  if (block.empty()) return block;
-  // The restart points end the block, and its count of references lies just after it.
-  const auto end = reinterpret_cast<uintptr_t>(block.data()) + block.size();
-  for (uintptr_t at = end - 128; at <= end + 64; at += 64) {
-    __builtin_prefetch(reinterpret_cast<const char*>(at));  // NOLINT(performance-no-int-to-ptr)
+Result<bool> Table::MayHold(FramePlace extent, uint64_t hash, Allowance& allowance) const {
+  if (auto spent = allowance.Spend(Allowance::kStepWork); !spent) return Fail(spent.error());
+  std::optional<bool> may_hold;
+  const auto test = [&](std::string_view filter) {
+    if (IsFilter(filter)) may_hold = FilterMayHold(filter, hash);
+  };
+  if (!cache().Peek(KeyOf(extent), test)) {
+    const auto filter = Block(extent, BlockKind::kFilter, allowance);
+    if (!filter) return Fail(filter.error());
+    test(filter->view());
   }
-  return block;
+  if (!may_hold) return Malformed();
+  return *may_hold;
 }
 
 Result<std::string> Table::KeyNear(uint64_t offset, Allowance& allowance) const {
@@ -133,10 +137,7 @@ Result<bool> TableCursor::MayHold(std::string_view start, uint64_t hash) {
   FramePlace index;
   FramePlace extent;
   if (!TakeExtent(value, index) || !TakeExtent(value, extent)) return Malformed();
-  const auto filter = table_.Block(extent, BlockKind::kFilter, allowance_);
-  if (!filter) return Fail(filter.error());
-  if (!IsFilter(filter->view())) return Malformed();
-  return FilterMayHold(filter->view(), hash);
+  return table_.MayHold(extent, hash, allowance_);
 }
 
 Result<> TableCursor::Seek(std::string_view start) {

@@ -26,8 +26,11 @@ class Table {
   // The bytes may not outlive the table.
   Result<Bytes> Root(Allowance& allowance) const;
   Result<Bytes> Block(FramePlace extent, BlockKind kind, Allowance& allowance) const;
-  // Starts to fetch what a use of the block reads first, if it is in the cache. The view is BlockCache::Locate's.
-  std::string_view Prefetch(FramePlace extent) const;
+  // False if the filter at `extent` surely lacks `hash`.
+  Result<bool> MayHold(FramePlace extent, uint64_t hash, Allowance& allowance) const;
+  // As BlockCache's.
+  void Prefetch(FramePlace extent) const { cache().Prefetch(KeyOf(extent)); }
+  std::string_view Locate(FramePlace extent) const { return cache().Locate(KeyOf(extent)); }
   tl::unexpected<Error> Malformed() const { return file_->Damage("a block is malformed"); }
   // The last key of the data block at `offset` in the file, or of one next to it. Empty if there are no keys.
   Result<std::string> KeyNear(uint64_t offset, Allowance& allowance) const;
@@ -35,6 +38,8 @@ class Table {
  private:
   static constexpr uint64_t kUnread = UINT64_MAX;
 
+  BlockCache& cache() const { return file_->folder().cache(); }
+  BlockCache::Key KeyOf(FramePlace extent) const { return {file_->cache_id(), extent.offset}; }
   Result<Bytes> ReadBlock(FramePlace extent, BlockKind kind, Allowance& allowance) const;
 
   const std::shared_ptr<LocalFile> file_;

@@ -6,13 +6,16 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "base/prefetch.h"
 #include "base/slot.h"
 
 namespace tercet {
 namespace {
 
-// Cells are prefetched for this many keys at a time, so that their cache misses overlap.
-constexpr size_t kPrefetchKeys = 16;
+// Cells, then nodes, then keys are prefetched for this many keys at a time, so that their cache misses overlap.
+constexpr size_t kPrefetchKeys = 32;
+
+constexpr size_t kAheadBytes = 1024;
 
 std::optional<std::string_view> GroupOfKey(std::string_view key) {
   const auto tag = TagOf(key);
@@ -64,16 +67,29 @@ void EntryIndex::Table::Reserve(size_t more) {
 void EntryIndex::Add(std::string_view batch) {
   std::array<Entry, kPrefetchKeys> entries;
   std::array<uint32_t, kPrefetchKeys> hashes{};
+  std::array<uint32_t, kPrefetchKeys> likely{};
+  size_t fetched_bytes = 0;
   for (size_t count = kPrefetchKeys; count == kPrefetchKeys;) {
     for (count = 0; count < kPrefetchKeys; ++count) {
+      const size_t left = batch.size();
+      for (; fetched_bytes < std::min(left, kAheadBytes); fetched_bytes += kCacheLineBytes)
+        __builtin_prefetch(batch.data() + fetched_bytes);
       const auto entry = TakeEntry(batch);
       if (!entry) break;
+      fetched_bytes -= std::min(fetched_bytes, left - batch.size());
       entries[count] = *entry;
     }
     keys_.Reserve(count);
     for (size_t i = 0; i < count; ++i) {
       hashes[i] = Checksum(entries[i].key);
       keys_.Prefetch(hashes[i]);
+    }
+    for (size_t i = 0; i < count; ++i) {
+      likely[i] = keys_.Get(hashes[i], AnyNode);
+      if (likely[i] != kNone) __builtin_prefetch(&nodes_[likely[i]]);
+    }
+    for (size_t i = 0; i < count; ++i) {
+      if (likely[i] != kNone) __builtin_prefetch(nodes_[likely[i]].key);
     }
     for (size_t i = 0; i < count; ++i) Insert(entries[i], hashes[i]);
   }
@@ -95,6 +111,8 @@ std::optional<Entry> EntryIndex::Find(std::string_view key) const {
   if (id == kNone) return std::nullopt;
   return nodes_[id].entry();
 }
+
+void EntryIndex::Prefetch(std::string_view key) const { keys_.Prefetch(Checksum(key)); }
 
 std::optional<std::string_view> EntryIndex::GroupOf(const KeyRange& range) {
   const auto group = GroupOfKey(range.start);

@@ -13,6 +13,7 @@ class EntryIndex {
  public:
   void Add(std::string_view batch);
   std::optional<Entry> Find(std::string_view key) const;
+  void Prefetch(std::string_view key) const;
 
   // The start of every key in `range`, through the end of a complete {tag}, if they all have the same.
   static std::optional<std::string_view> GroupOf(const KeyRange& range);
@@ -45,7 +46,9 @@ class EntryIndex {
 
     // Makes room for `more` calls of Put.
     void Reserve(size_t more);
-    void Prefetch(uint32_t hash) const { __builtin_prefetch(&cells_[hash & (cells_.size() - 1)]); }
+    void Prefetch(uint32_t hash) const {
+      if (!cells_.empty()) __builtin_prefetch(&cells_[hash & (cells_.size() - 1)]);
+    }
     // The node that has `hash` and `matches`, or kNone.
     template <class Matches>
     uint32_t Get(uint32_t hash, Matches matches) const;

@@ -48,9 +48,9 @@ void AskDeep(const std::shared_ptr<KeyRead>& read, const DeepReader& deep_reader
   if (asked == 0 || !lower.needs_deep()) return done(Finish(*read, std::move(found)));
 
   Query rest{.keys_only = read->query.keys_only};
-  rest.keys.reserve(asked);
+  rest.keys.Reserve(asked, read->query.keys.bytes());
   for (size_t i = 0; i < found.rows.size(); ++i) {
-    if (!found.decided[i]) rest.keys.push_back(read->query.keys[i]);
+    if (!found.decided[i]) rest.keys.Add(read->query.keys[i]);
   }
   auto fill_in = [read, found = std::move(found), asked, done = std::move(done)](Result<Answer> deep) mutable {
     if (!deep) return done(std::move(deep));
@@ -98,7 +98,10 @@ std::optional<Entry> FindNewest(std::span<Memtable* const> memtables, std::strin
 std::unique_ptr<Snapshot> PinKeys(Runtime& runtime, std::span<Memtable* const> memtables, LowerLevels lower,
                                   Query query) {
   KeyRead read{runtime, std::move(lower), std::move(query)};
-  for (const std::string& key : read.query.keys) {
+  if (read.query.keys.size() > 1) {
+    for (Memtable* memtable : memtables) memtable->Prefetch(read.query.keys);
+  }
+  for (const std::string_view key : read.query.keys) {
     const auto entry = FindNewest(memtables, key);
     if (!entry) continue;
     if (read.query.keys.size() == 1 && entry->state.size() <= kMostEagerStateBytes) {

@@ -8,9 +8,9 @@
 namespace tercet {
 namespace {
 
-// A shard that is read is indexed in steps that are still in the CPU's cache. One that is not leaves as much
-// unindexed as a first read can catch up with in a millisecond or two.
-constexpr uint64_t kIndexStepBytes = 16 * kKiB;
+// A shard that is read often is indexed by its reads: all shards commit in the same turn of the loop, and indexing
+// them there would make it long. One that is not read leaves as much as a first read can index in a millisecond or two.
+constexpr uint64_t kIndexStepBytes = 128 * kKiB;
 constexpr uint64_t kMostUnindexedBytes = 4 * kMiB;
 constexpr int kMemtablesExpectingReads = 4;
 
@@ -80,6 +80,11 @@ void Memtable::PrepareToRead() {
 std::optional<Entry> Memtable::Find(std::string_view key) {
   PrepareToRead();
   return index_.Find(key);
+}
+
+void Memtable::Prefetch(const Strings& keys) {
+  PrepareToRead();
+  for (const std::string_view key : keys) index_.Prefetch(key);
 }
 
 MemtableSlice Memtable::Slice(const KeyRange& range) {

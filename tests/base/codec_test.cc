@@ -42,6 +42,17 @@ TEST(Codec, SharedPiecesMakeTheSameEncoding) {
   EXPECT_EQ(std::string(pieces[0].view()).append(pieces[1].view()).append(pieces[2].view()), Encode(sample));
 }
 
+TEST(Codec, PackedStringsAreEncodedLikeAVectorOfThem) {
+  const std::vector<std::string> items{"a", "", std::string(300, 'x'), "b"};
+  const std::string encoded = Encode(items);
+  const auto packed = Decode<Strings>(Bytes(encoded));
+  ASSERT_TRUE(packed);
+  EXPECT_TRUE(std::ranges::equal(*packed, items));
+  EXPECT_EQ(Encode(*packed), encoded);
+  for (size_t size = 0; size < encoded.size(); ++size) EXPECT_FALSE(Decode<Strings>(Bytes(encoded.substr(0, size))));
+  EXPECT_FALSE(Decode<Strings>(Bytes(Encode(UINT64_MAX))));
+}
+
 TEST(Slot, MatchesRedis) {
   EXPECT_EQ(SlotOf("123456789"), 0x31c3);
   EXPECT_EQ(SlotOf("{foo}:bar"), 12182);

@@ -113,7 +113,8 @@ Answer MemoryBackend::Evaluate(std::optional<ShardId> shard, const Query& query)
     return !shard || ShardOf(SlotOf(key), map_.shards.size()) == *shard;
   };
   Answer answer{.position = position_};
-  for (const std::string& key : query.keys) {
+  for (const std::string_view name : query.keys) {
+    const std::string key(name);
     TERCET_CHECK(in_shard(key));
     const auto found = rows_.find(key);
     answer.rows.push_back(found == rows_.end() ? Row{} : found->second);

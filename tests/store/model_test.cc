@@ -95,7 +95,7 @@ class ModelRun {
                 .keys_only = random_.OneIn(4)};
     const std::string key = RandomKey();
     if (random_.OneIn(3)) {
-      for (uint64_t n = random_.Below(80); n > 0; --n) query.keys.push_back(RandomKey());
+      for (uint64_t n = random_.Below(80); n > 0; --n) query.keys.Add(RandomKey());
     } else if (random_.OneIn(2) && !key.empty() && key.back() != '\xff') {
       query.range = {key, key};
       ++query.range->end.back();
@@ -108,7 +108,10 @@ class ModelRun {
   static std::vector<std::pair<std::string, Cell>> Expected(const Model& whole, const Query& query, bool tombstones) {
     std::vector<std::pair<std::string, Cell>> rows;
     rows.reserve(query.keys.size());
-    for (const std::string& key : query.keys) rows.emplace_back("", whole.contains(key) ? whole.at(key) : Cell());
+    for (const std::string_view name : query.keys) {
+      const std::string key(name);
+      rows.emplace_back("", whole.contains(key) ? whole.at(key) : Cell());
+    }
     if (!query.range) return rows;
     std::ranges::copy_if(whole, std::back_inserter(rows), [&](const auto& item) {
       return query.range->Contains(item.first) && (tombstones || item.second.value);
@@ -136,7 +139,7 @@ class ModelRun {
       ASSERT_EQ(row.version, cell.version);
       ASSERT_EQ(row.size, cell.value.value_or("").size());
       ASSERT_EQ(row.value.view(), query.keys_only ? "" : cell.value.value_or(""));
-      ASSERT_TRUE(query.range || found->decided[i] == whole.contains(query.keys[i]));
+      ASSERT_TRUE(query.range || found->decided[i] == whole.contains(std::string(query.keys[i])));
     }
   }
 

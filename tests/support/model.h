@@ -18,7 +18,8 @@ inline Row ModelRow(std::string key, const std::string& value, bool keys_only) {
 
 inline Answer Ask(const Model& model, const Query& query) {
   Answer answer;
-  for (const std::string& key : query.keys) {
+  for (const std::string_view name : query.keys) {
+    const std::string key(name);
     const auto found = model.find(key);
     answer.rows.push_back(found == model.end() ? Row{} : ModelRow("", found->second, query.keys_only));
   }

@@ -24,7 +24,7 @@ Shard::Changes AnyChanges(Node& node) {
 Query AnyQuery(sim::Random& random) {
   Query query{.keys_only = random.OneIn(4)};
   if (random.OneIn(3)) {
-    for (uint64_t i = random.OneOf({1, 1, 8}); i > 0; --i) query.keys.push_back(AnyKey(random));
+    for (uint64_t i = random.OneOf({1, 1, 8}); i > 0; --i) query.keys.Add(AnyKey(random));
     return query;
   }
   const std::string meter = "{m" + std::to_string(random.Below(12));

@@ -231,7 +231,7 @@ TEST(Top, RememberedRowsStayRightAsTheyOverwriteEachOther) {
   const Model model = shard.At(1);
   for (int i = 0; i < 3000; ++i) {
     Query query{.keys_only = random.OneIn(4)};
-    for (int key = 0; key < 2; ++key) query.keys.push_back(std::to_string(random.Between(0, 120)));
+    for (int key = 0; key < 2; ++key) query.keys.Add(std::to_string(random.Between(0, 120)));
     ASSERT_EQ(Describe(*shard.Read(query)), Describe(Ask(model, query)));
   }
   EXPECT_GT(shard.deep_reads, 500);

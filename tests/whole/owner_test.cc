@@ -94,6 +94,32 @@ TEST_F(Owner, OneThatIsCutOffAnswersNoRead) {
   EXPECT_EQ(client.Run(Get("k"), owner).error, "CLUSTERDOWN");
 }
 
+TEST_F(Owner, AnAnswerFromBeforeAChangeOfEpochIsReadAgain) {
+  ASSERT_EQ(Read("k"), Values{"old"});
+  const Epoch epoch = cluster.PlacementOf("k").epoch;
+  for (const std::string& member : {standby, std::string("backup-1")}) cluster.host(member).Pause(true);
+  const auto read = Begin(client, Get("k"), owner);
+  world.RunFor(10ms);
+  const uint64_t repeated = world.counter("write.read_after_confirmation");
+  for (const std::string& member : {standby, std::string("backup-1")}) Start(member);
+  ASSERT_TRUE(world.RunUntil([&] { return read->has_value(); }, 1min));
+  ASSERT_NE(cluster.PlacementOf("k").epoch, epoch);
+  EXPECT_EQ(read->value().found, Values{"old"});
+  EXPECT_EQ(world.counter("write.read_after_confirmation"), repeated + 1);
+}
+
+TEST_F(Owner, ACrowdOfReadsDoesNotWaitForAFrozenStandby) {
+  ASSERT_EQ(Read("k"), Values{"old"});
+  cluster.host(standby).Pause(true);
+  for (int round = 0; round < 10; ++round) {
+    int answered = 0;
+    for (int i = 0; i < 200; ++i) {
+      client.Submit(Get("k"), [&](const check::Operation& done) { answered += done.found == Values{"old"} ? 1 : 0; });
+    }
+    ASSERT_TRUE(world.RunUntil([&] { return answered == 200; }, 15ms));
+  }
+}
+
 // A write that changes nothing is a read, and needs the same confirmation.
 TEST_F(Owner, OneThatIsCutOffDoesNotSayThatAConditionFailed) {
   CutFromCluster(owner);

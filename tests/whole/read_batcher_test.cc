@@ -12,7 +12,7 @@ using testing::ElementsAre;
 // Its reader answers each key with the key itself, and finds queries of more than `most_keys` too large.
 class ReadBatching : public testing::Test {
  protected:
-  void Read(std::vector<std::string> keys, bool keys_only = false) {
+  void Read(Strings keys, bool keys_only = false) {
     batcher.Read({.keys = std::move(keys), .keys_only = keys_only}, Instant::max(), [this](const Result<Answer>& got) {
       std::string& text = answers.emplace_back(got ? "" : got.error().message);
       for (size_t i = 0; got && i < got->rows.size(); ++i) text += got->rows[i].value.view();
@@ -23,12 +23,15 @@ class ReadBatching : public testing::Test {
     query_sizes.push_back(query.keys.size());
     if (query.keys.size() > most_keys) return done(Fail(Code::kInvalid, "too large"));
     Answer answer;
-    for (const std::string& key : query.keys) answer.rows.push_back({.value = Bytes(key)});
+    for (const std::string_view key : query.keys) answer.rows.push_back({.value = Bytes::Copy(key)});
+    if (slow) return late.push_back([done = std::move(done), answer]() mutable { done(answer); });
     done(std::move(answer));
   }
 
   sim::World world{1};
   size_t most_keys = 100;
+  bool slow = false;
+  std::vector<Task> late;
   std::vector<size_t> query_sizes;
   std::vector<std::string> answers;
   ReadBatcher batcher{world.AddHost("node").Boot(),
@@ -49,6 +52,35 @@ TEST_F(ReadBatching, BoundsAQuery) {
   for (int i = 0; i < 70; ++i) Read({"a"});
   world.RunFor(1ms);
   EXPECT_THAT(query_sizes, ElementsAre(32, 32, 6));
+}
+
+TEST_F(ReadBatching, JoinsLaterTurnsWhileACrowdIsInFlight) {
+  slow = true;
+  for (int i = 0; i < 8; ++i) Read({"a"});
+  for (int i = 0; i < 3; ++i) {
+    world.RunFor(100us);
+    Read({"b"});
+  }
+  world.RunFor(100us);
+  EXPECT_THAT(query_sizes, ElementsAre(8));
+  late.at(0)();
+  world.RunFor(100us);
+  EXPECT_THAT(query_sizes, ElementsAre(8, 3));
+}
+
+TEST_F(ReadBatching, DoesNotWaitLongForACrowdThatIsStuck) {
+  slow = true;
+  for (int i = 0; i < 8; ++i) Read({"a"});
+  world.RunFor(1ms);
+  Read({"b"});
+  world.RunFor(5ms);
+  EXPECT_THAT(query_sizes, ElementsAre(8, 1));
+}
+
+TEST_F(ReadBatching, LoneReadsDoNotWaitForEachOther) {
+  slow = true;
+  for (int i = 0; i < 8; ++i, world.RunFor(100us)) Read({"a"});
+  EXPECT_EQ(query_sizes.size(), 8U);
 }
 
 TEST_F(ReadBatching, RefusesOnlyTheReadThatIsTooLargeAlone) {

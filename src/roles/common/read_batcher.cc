@@ -3,41 +3,44 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/prefetch.h"
+
 namespace tercet {
 namespace {
 
 // Enough to make the cost of a query small for each key. If they are on disk, one worker reads them one by one.
 constexpr size_t kBatchKeys = 32;
-
-// Moves the next `count` items out of a list.
-template <class Iterator>
-auto Take(Iterator& next, uint32_t count) {
-  const auto first = std::make_move_iterator(std::exchange(next, next + count));
-  return std::vector(first, first + count);
-}
+constexpr size_t kUsualKeyBytes = 24;
+constexpr size_t kBusyKeys = 4;
+constexpr Duration kLongestWait = 4ms;
 
 }  // namespace
 
 ReadBatcher::ReadBatcher(Runtime& runtime, Reader reader)
-    : runtime_(runtime), reader_(std::make_shared<Reader>(std::move(reader))), flush_(runtime, [this] { Flush(); }) {}
+    : runtime_(runtime), reader_(std::move(reader)), flush_(runtime, [this] { FlushUnlessBusy(); }) {}
 
 void ReadBatcher::Read(Query query, Instant deadline, AnswerCallback done) {
-  if (query.range || query.keys.size() > kBatchKeys / 2) return (*reader_)(std::move(query), deadline, std::move(done));
+  if (query.range || query.keys.size() > kBatchKeys / 2) return reader_(std::move(query), deadline, std::move(done));
   Batch& batch = open_[query.keys_only ? 1 : 0];
   if (batch.members.size() == 1) {
-    batch.keys.reserve(kBatchKeys);
+    batch.keys.Reserve(kBatchKeys, kBatchKeys * kUsualKeyBytes);
     batch.members.reserve(kBatchKeys);
   }
   batch.members.push_back({std::move(done), static_cast<uint32_t>(query.keys.size())});
-  if (batch.keys.empty()) {
-    batch.keys = std::move(query.keys);
-  } else {
-    std::ranges::move(query.keys, std::back_inserter(batch.keys));
-  }
+  batch.keys.Append(query.keys);
   batch.deadline = std::min(batch.deadline, deadline);
   batch.keys_only = query.keys_only;
   if (batch.keys.size() >= kBatchKeys) return Send(std::exchange(batch, {}));
-  flush_.Request();
+  if (batch.members.size() == 1) flush_.Request();
+}
+
+void ReadBatcher::FlushUnlessBusy() {
+  if (keys_in_flight_ < kBusyKeys) return Flush();
+  if (std::exchange(timer_set_, true)) return;
+  AtNextBeat(runtime_, kLongestWait, life_.Bind([this] {
+    timer_set_ = false;
+    Flush();
+  }));
 }
 
 void ReadBatcher::Flush() {
@@ -48,23 +51,28 @@ void ReadBatcher::Flush() {
 
 void ReadBatcher::Send(Batch batch) {
   if (batch.members.size() == 1) {
-    return (*reader_)({.keys = std::move(batch.keys), .keys_only = batch.keys_only}, batch.deadline,
-                      std::move(batch.members.front().done));
+    return reader_({.keys = std::move(batch.keys), .keys_only = batch.keys_only}, batch.deadline,
+                   std::move(batch.members.front().done));
   }
+  keys_in_flight_ += batch.keys.size();
   Query query{.keys = batch.keys, .keys_only = batch.keys_only};
   const Instant deadline = batch.deadline;
-  (*reader_)(
-      std::move(query), deadline,
-      [&runtime = runtime_, weak = std::weak_ptr(reader_), batch = std::move(batch)](Result<Answer> answer) mutable {
-        if (answer && answer->rows.size() != batch.keys.size()) {
-          answer = Fail(Code::kUnavailable, "a read had a malformed answer");
-        }
-        if (answer || answer.error().code != Code::kInvalid) return Share(batch, std::move(answer));
-        // Together their values are too large for one answer.
-        runtime.Count("read.batch_split");
-        if (const auto reader = weak.lock()) return ReadApart(batch, *reader);
-        Share(batch, Fail(Code::kUnavailable, "the slot is changing hands"));
-      });
+  reader_(std::move(query), deadline,
+          [weak = std::weak_ptr(self_), batch = std::move(batch)](Result<Answer> answer) mutable {
+            const auto self = weak.lock();
+            if (self) (*self)->OnAnswered(batch.keys.size());
+            if (answer && answer->rows.size() != batch.keys.size()) {
+              answer = Fail(Code::kUnavailable, "a read had a malformed answer");
+            }
+            if (answer || answer.error().code != Code::kInvalid) return Share(batch, std::move(answer));
+            if (self) return (*self)->ReadApart(batch);
+            Share(batch, Fail(Code::kUnavailable, "the slot is changing hands"));
+          });
+}
+
+void ReadBatcher::OnAnswered(size_t keys) {
+  keys_in_flight_ -= keys;
+  if (timer_set_ && keys_in_flight_ < kBusyKeys) flush_.Request();
 }
 
 void ReadBatcher::Share(Batch& batch, Result<Answer> answer) {
@@ -72,14 +80,22 @@ void ReadBatcher::Share(Batch& batch, Result<Answer> answer) {
     for (Member& member : batch.members) member.done(Fail(answer.error()));
     return;
   }
-  auto next = answer->rows.begin();
-  for (Member& member : batch.members) member.done(Answer{Take(next, member.keys), answer->position});
+  PrefetchBytes(batch.members.data(), batch.members.size() * sizeof(Member));
+  auto next = std::make_move_iterator(answer->rows.begin());
+  for (Member& member : batch.members) {
+    const auto first = std::exchange(next, next + member.keys);
+    member.done(Answer{std::vector(first, next), answer->position});
+  }
 }
 
-void ReadBatcher::ReadApart(Batch& batch, Reader& reader) {
-  auto next = batch.keys.begin();
+// Together their values are too large for one answer.
+void ReadBatcher::ReadApart(Batch& batch) {
+  runtime_.Count("read.batch_split");
+  size_t next = 0;
   for (Member& member : batch.members) {
-    reader({.keys = Take(next, member.keys), .keys_only = batch.keys_only}, batch.deadline, std::move(member.done));
+    Query query{.keys_only = batch.keys_only};
+    while (query.keys.size() < member.keys) query.keys.Add(batch.keys[next++]);
+    reader_(std::move(query), batch.deadline, std::move(member.done));
   }
 }
 

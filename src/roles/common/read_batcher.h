@@ -11,6 +11,9 @@ namespace tercet {
 
 // Joins one shard's reads of keys that arrive in one turn of the loop into queries of a few dozen keys. Each of those
 // is confirmed, pinned and sent to the deep levels once. Reads in one query share its position, and its failure.
+//
+// While an earlier query of several reads is in flight, new reads would only queue behind it. So they wait here,
+// where they can be joined, for its answer or a few milliseconds.
 class ReadBatcher {
  public:
   using Reader = Function<void(Query, Instant deadline, AnswerCallback)>;
@@ -19,7 +22,7 @@ class ReadBatcher {
 
   // Ranges and long lists of keys are passed on at once.
   void Read(Query query, Instant deadline, AnswerCallback done);
-  // Passes on the reads that wait for the end of the turn. Call it before destroying this, unless the node is ending.
+  // Passes on the reads that wait. Call it before destroying this, unless the node is ending.
   void Flush();
 
  private:
@@ -28,20 +31,26 @@ class ReadBatcher {
     uint32_t keys = 0;
   };
   struct Batch {
-    std::vector<std::string> keys;
+    Strings keys;
     std::vector<Member> members;
     Instant deadline = Instant::max();
     bool keys_only = false;
   };
 
+  void FlushUnlessBusy();
   void Send(Batch batch);
+  void OnAnswered(size_t keys);
   static void Share(Batch& batch, Result<Answer> answer);
-  static void ReadApart(Batch& batch, Reader& reader);
+  void ReadApart(Batch& batch);
 
   Runtime& runtime_;
-  std::shared_ptr<Reader> reader_;  // Shared only so that a late answer can tell whether this is gone.
-  std::array<Batch, 2> open_;       // By `keys_only`.
+  Reader reader_;
+  std::array<Batch, 2> open_;  // By `keys_only`.
+  size_t keys_in_flight_ = 0;  // In queries of several reads.
+  bool timer_set_ = false;
   Deferred flush_;
+  std::shared_ptr<ReadBatcher*> self_ = std::make_shared<ReadBatcher*>(this);
+  Lifetime life_;
 };
 
 }  // namespace tercet

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "roles/common/messages.h"
+#include "store/paging.h"
 
 namespace tercet {
 namespace {
@@ -11,6 +12,11 @@ constexpr Duration kBackupTimeout = 100ms;
 constexpr Duration kReplayWait = 10ms;
 // A log that holds no writes is trimmed when it is this long.
 constexpr uint64_t kIdleLogBytes = 128 * kKiB;
+// Past this, a node's reads wait for their confirmation first.
+constexpr uint64_t kMostUnconfirmedAnswerBytes = 8 * kMiB;
+// The faster of two members confirms sooner, but a node that is crowded with reads gains more by waking only one.
+constexpr uint64_t kCrowdOfKeys = 32;
+constexpr Duration kAskAllEvery = 4ms;
 
 Manifest ManifestOf(const Checkpoint& checkpoint) {
   Manifest manifest = checkpoint.manifest.empty() ? Manifest{} : Decode<Manifest>(checkpoint.manifest).value();
@@ -19,6 +25,16 @@ Manifest ManifestOf(const Checkpoint& checkpoint) {
 }
 
 }  // namespace
+
+struct OwnedShard::EarlyRead {
+  Query query;
+  Instant deadline;
+  AnswerCallback done;
+  std::optional<Epoch> epoch;  // In which the top was asked. None if it was not, or its answer is not to be used.
+  std::optional<Result<Answer>> answer;
+  uint64_t bytes = 0;
+  bool confirmed = false;
+};
 
 OwnedShard::OwnedShard(WriteContext& context, ShardId shard)
     : context_(context),
@@ -107,8 +123,19 @@ void OwnedShard::WhenConfirmed(Instant deadline, Callback<Result<>> done) {
 }
 
 void OwnedShard::AskForConfirmation() {
+  Runtime& runtime = context_.node.runtime;
+  if (context_.unconfirmed_keys < kCrowdOfKeys && !runtime.Chaos("write.ask_one_member")) return Ask(Leader::Ask::kAll);
+  Ask(Leader::Ask::kOne);
+  if (std::exchange(will_ask_all_, true)) return;
+  AtNextBeat(runtime, kAskAllEvery, life_.Bind([this] {
+    will_ask_all_ = false;
+    if (!confirming_.empty()) Ask(Leader::Ask::kAll);
+  }));
+}
+
+void OwnedShard::Ask(Leader::Ask whom) {
   if (Leader* leader = log_.serving())
-    leader->Confirm([this, asked = confirmations_asked_] { confirming_.Release(asked); });
+    leader->Confirm([this, asked = confirmations_asked_] { confirming_.Release(asked); }, whom);
 }
 
 void OwnedShard::Read(Query query, AnswerCallback done) {
@@ -117,12 +144,45 @@ void OwnedShard::Read(Query query, AnswerCallback done) {
   readers_.Read(std::move(query), context_.Deadline(), std::move(done));
 }
 
+// The read and its confirmation go side by side. A confirmation shows that no later epoch had begun when the read
+// arrived, so whatever this epoch has committed since then is new enough. It shows nothing of an earlier epoch.
 void OwnedShard::ReadConfirmed(Query query, Instant deadline, AnswerCallback done) {
-  WhenConfirmed(deadline,
-                [this, query = std::move(query), deadline, done = std::move(done)](const Result<>& confirmed) mutable {
-                  if (!confirmed) return done(Fail(confirmed.error()));
-                  ReadCommitted(std::move(query), deadline, std::move(done));
-                });
+  const auto read = std::make_shared<EarlyRead>(EarlyRead{std::move(query), deadline, std::move(done)});
+  context_.unconfirmed_keys += read->query.keys.size();
+  WhenConfirmed(deadline, [this, read](const Result<>& confirmed) { OnConfirmed(*read, confirmed); });
+  const Leader* leader = log_.serving();
+  if (leader == nullptr || !steward_ || !top_ || top_->applied() < leader->commit()) return;
+  if (context_.unconfirmed_answer_bytes >= kMostUnconfirmedAnswerBytes) return;
+  read->epoch = leader->epoch();
+  top_->Read(leader->commit(), read->query, deadline,
+             life_.Bind([this, read](Result<Answer> answer) { OnEarlyAnswer(*read, std::move(answer)); }));
+}
+
+void OwnedShard::OnEarlyAnswer(EarlyRead& read, Result<Answer> answer) {
+  if (!read.epoch) return;
+  if (read.confirmed) return read.done(std::move(answer));
+  if (context_.unconfirmed_answer_bytes >= kMostUnconfirmedAnswerBytes ||
+      context_.node.runtime.Chaos("write.drop_early_answer")) {
+    return read.epoch.reset();
+  }
+  if (answer) read.bytes = ReplyBytes(*answer);
+  context_.unconfirmed_answer_bytes += read.bytes;
+  read.answer = std::move(answer);
+}
+
+void OwnedShard::OnConfirmed(EarlyRead& read, const Result<>& confirmed) {
+  context_.unconfirmed_keys -= read.query.keys.size();
+  context_.unconfirmed_answer_bytes -= read.bytes;
+  const Leader* leader = log_.serving();
+  read.confirmed = confirmed && leader != nullptr && leader->epoch() == read.epoch;
+  if (read.confirmed) {
+    if (read.answer) read.done(std::move(*read.answer));
+    return;
+  }
+  read.epoch.reset();
+  if (!confirmed) return read.done(Fail(confirmed.error()));
+  context_.node.runtime.Count("write.read_after_confirmation");
+  ReadCommitted(std::move(read.query), read.deadline, std::move(read.done));
 }
 
 void OwnedShard::ReadCommitted(Query query, Instant deadline, AnswerCallback done) {

@@ -39,10 +39,15 @@ class OwnedShard {
   void Describe(ShardReport& report);
 
  private:
+  struct EarlyRead;
+
   void BeginServing(const Leader& leader);
   void WhenConfirmed(Instant deadline, Callback<Result<>> done);
   void AskForConfirmation();
+  void Ask(Leader::Ask whom);
   void ReadConfirmed(Query query, Instant deadline, AnswerCallback done);
+  void OnEarlyAnswer(EarlyRead& read, Result<Answer> answer);
+  void OnConfirmed(EarlyRead& read, const Result<>& confirmed);
   void ReadCommitted(Query query, Instant deadline, AnswerCallback done);
   void ReadFromBackup(NodeId backup, Query query, Instant deadline, AnswerCallback done);
   void ReadAgainSoon(Query query, Instant deadline, AnswerCallback done);
@@ -60,6 +65,7 @@ class OwnedShard {
 
   LogIndex commit_ = 0;
   bool replaying_ = false;
+  bool will_ask_all_ = false;
   uint64_t reads_ = 0;
   uint64_t confirmations_asked_ = 0;
   WaitList confirming_;

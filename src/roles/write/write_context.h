@@ -29,6 +29,9 @@ struct WriteContext {
 
   uint64_t queued_bytes = 0;
   uint64_t uncommitted_bytes = 0;
+  // Of reads that wait for a confirmation: their keys, and the answers that they already have.
+  uint64_t unconfirmed_keys = 0;
+  uint64_t unconfirmed_answer_bytes = 0;
   bool saturated = false;  // Its memtables or its own log's disk are behind.
   // Between these, writes are being refused for debt.
   Instant shedding_since;

@@ -83,7 +83,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
 
   void Update(Slot slot, Query reads, Decide decide, Ticket ticket) override {
     if (WriteQueue* queue = QueueFor(slot, ticket)) {
-      if (!reads.keys.empty()) traffic_.OnWrite(reads.keys.front());
+      if (!reads.keys.empty()) traffic_.OnWrite(reads.keys[0]);
       queue->Update(slot, std::move(reads), std::move(decide), ticket);
     }
   }

@@ -58,7 +58,7 @@ bool WriteQueue::Held(const Pending& pending) const {
   while (const auto entry = TakeEntry(rest)) {
     if (context_.scans.Holds(entry->key)) return true;
   }
-  return std::ranges::any_of(pending.reads.keys, [this](const std::string& key) { return context_.scans.Holds(key); });
+  return std::ranges::any_of(pending.reads.keys, [this](std::string_view key) { return context_.scans.Holds(key); });
 }
 
 void WriteQueue::Append(const Pending& pending) {
@@ -153,21 +153,23 @@ void WriteQueue::LookUp(Slot slot, size_t most_writes) {
   const Queue& queue = QueueOf(slot);
   const size_t count = std::min(queue.size(), most_writes);
   Query query{.keys_only = true};
+  std::vector<std::string_view> keys;
   for (const Pending& pending : std::views::take(queue, static_cast<ptrdiff_t>(count))) {
     if (!pending.decide) continue;
-    query.keys.insert(query.keys.end(), pending.reads.keys.begin(), pending.reads.keys.end());
+    std::ranges::copy(pending.reads.keys, std::back_inserter(keys));
     query.keys_only &= pending.reads.keys_only;
   }
-  std::ranges::sort(query.keys);
-  query.keys.erase(std::unique(query.keys.begin(), query.keys.end()), query.keys.end());
-  auto done = lookups_.Bind([this, slot, count, keys = query.keys](Result<Answer> answer) mutable {
-    OnLookedUp(slot, count, std::move(keys), std::move(answer));
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  query.keys.Append(keys);
+  auto done = lookups_.Bind([this, slot, count, keys = query.keys](Result<Answer> answer) {
+    OnLookedUp(slot, count, keys, std::move(answer));
   });
   // With only what the wait for the debt has left of a write's time, any hitch would look like an outage.
   lookup_(std::move(query), context_.Deadline(), std::move(done));
 }
 
-void WriteQueue::OnLookedUp(Slot slot, size_t count, std::vector<std::string> keys, Result<Answer> answer) {
+void WriteQueue::OnLookedUp(Slot slot, size_t count, const Strings& keys, Result<Answer> answer) {
   Queue& queue = QueueOf(slot);
   if (answer && answer->rows.size() != keys.size())
     answer = Fail(Code::kUnavailable, "a lookup had a malformed answer");
@@ -195,18 +197,18 @@ void WriteQueue::OnLookedUp(Slot slot, size_t count, std::vector<std::string> ke
 }
 
 // A decision holds only in this epoch and can't be made twice, so it enters the log at once.
-void WriteQueue::DecideAndAppend(Queue& queue, size_t count, const std::vector<std::string>& keys,
-                                 std::vector<Row>& rows) {
+void WriteQueue::DecideAndAppend(Queue& queue, size_t count, const Strings& keys, std::vector<Row>& rows) {
   const auto row_of = [&](std::string_view key) -> Row* {
-    const auto found = std::ranges::lower_bound(keys, key);
-    return found != keys.end() && *found == key ? &rows[static_cast<size_t>(found - keys.begin())] : nullptr;
+    const auto key_of = [&](const Row& row) { return keys[static_cast<size_t>(&row - rows.data())]; };
+    const auto found = std::ranges::lower_bound(rows, key, {}, key_of);
+    return found != rows.end() && key_of(*found) == key ? &*found : nullptr;
   };
   std::vector<Row> seen;
   for (; count > 0 && !Held(queue.front()); --count, queue.pop_front()) {
     Pending& pending = queue.front();
     if (pending.decide) {
       seen.clear();
-      for (const std::string& key : pending.reads.keys) seen.push_back(*row_of(key));
+      for (const std::string_view key : pending.reads.keys) seen.push_back(*row_of(key));
       for (const Mutation& mutation : pending.decide(seen)) {
         AppendMutation(pending.batch, mutation, context_.node.settings.large_value_bytes);
       }

@@ -54,8 +54,8 @@ class WriteQueue {
   void RefuseLate();
   void AdvanceSlot(Slot slot);
   void LookUp(Slot slot, size_t most_writes);
-  void OnLookedUp(Slot slot, size_t count, std::vector<std::string> keys, Result<Answer> answer);
-  void DecideAndAppend(Queue& queue, size_t count, const std::vector<std::string>& keys, std::vector<Row>& rows);
+  void OnLookedUp(Slot slot, size_t count, const Strings& keys, Result<Answer> answer);
+  void DecideAndAppend(Queue& queue, size_t count, const Strings& keys, std::vector<Row>& rows);
 
   WriteContext& context_;
   ShardLog& log_;
