@@ -89,10 +89,10 @@ void WriteQueue::Advance() {
     unready_since_.reset();
   }
   if (idle() || std::exchange(advancing_, true)) return;
-  while (!gate_.empty() && ready() && context_.admitting() && !Held(gate_.front())) {
+  while (!gate_.empty() && ready() && context_.admitting()) {
     Pending& next = gate_.front();
     if (!Locked(next.slot)) {
-      if (!next.decide) {
+      if (!next.decide && !Held(next)) {
         Append(next);
         gate_.pop_front();
         continue;

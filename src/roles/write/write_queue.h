@@ -11,8 +11,8 @@ namespace tercet {
 
 // One shard's writes before they enter its log. Writes wait here, never in the log, and keep their order in each slot.
 //
-// They pass two stages. The first holds all of them while the shard does not serve, the node is in debt, or a scan
-// holds a range. The second locks a slot from an update's lookup to its append, and holds only that slot's writes.
+// They pass two stages. The first holds all of them while the shard does not serve or the node is in debt. The second
+// holds only one slot's writes: from an update's lookup to its append, or while a scan holds the first of them.
 class WriteQueue {
  public:
   // Reads what has committed, with no confirmation: an update is confirmed by its own commit.
