@@ -171,6 +171,27 @@ TEST_F(Owner, ANewOneReadsNothingOlderThanItsLogWhileItReplays) {
   EXPECT_GT(world.counter("write.read_from_backup"), 0);
 }
 
+TEST_F(Owner, AWriteThatAScanHoldsStopsNoOtherSlot) {
+  world.SlowLink(cluster.host(owner), cluster.host("backup-1"), {8ms});
+  Client reader(cluster, check::Source::kBackup);
+  Client other(cluster, check::Source::kOwner);
+  ASSERT_EQ(other.Insist(Set("other", "old")).error, "");
+  const auto scan = Begin(reader, Prefix("k"), "backup-1");
+  for (int i = 0; i < 1000 && world.counter("scan.held") == 0; ++i, world.RunFor(200us))
+    client.Submit(Set("k", std::to_string(i)), [](const check::Operation&) {});
+  world.RunFor(10ms);
+  const auto held = Begin(client, Set("k", "held"), owner);
+  world.RunFor(1ms);
+  const auto passing = Begin(other, Set("other", "new"), owner);
+  ASSERT_TRUE(world.RunUntil([&] { return passing->has_value(); }, 1s));
+  world.RunFor(2ms);
+  EXPECT_FALSE(held->has_value());
+  world.RunFor(1s);
+  EXPECT_EQ(held->value().error, "");
+  EXPECT_EQ(scan->value().error, "");
+  EXPECT_TRUE(EveryAnswerRight(cluster));
+}
+
 TEST_F(Owner, AScanHoldsNoWritesWhileANewOneReplays) {
   world.SlowLink(cluster.host(owner), cluster.host("backup-1"), {3ms});
   Client reader(cluster, check::Source::kBackup);
