@@ -20,6 +20,24 @@ space, and bought neither. Filters already spare a point read the extra runs. Th
 just replaced, which are kept for 2 s, and with shards this small that punishes the side that rewrites more. Scans, where
 fewer runs should help most, were not compared.
 
+## Ten times the data, and the width of a tier
+
+Writes per core at ten times the data were first measured at 71%, and again at 68%, against a goal of 80%. We took that for the cost of tiers.
+But the small set was 1.1 GiB under tops of 512 MiB, so half of it never reached a merge; the goal is for data of five times the budgets.
+A disk too small for 45 GiB can hold an exact model of it: a quarter of the shards, budgets and data. Closed loop, one run each, at bc06179:
+
+| Tier width | Data | Writes per core-second | Merge nodes' µs for each write | Absent keys per core-second | Meter scans |
+|---|---|---|---|---|---|
+| 6 | 1.1 GiB | 183,000 | 1.48 | 203,000 | 7,200 |
+| 6 | 11 GiB | 175,000 | 1.97 | 57,000 | 7,000 |
+| 12 | 1.1 GiB | 201,000 | 1.42 | 255,000 | 10,800 |
+| 12 | 11 GiB | 168,000 | 2.11 | 43,000 | 6,100 |
+
+The small set never has a tier, so its two rows show the noise. Ten times the data thus does 87 to 95%. We expected a width of 12 (one constant,
+`kTierWidth`) to save half a rewrite. It saved nothing that a run of one merge cycle shows, and reads have more runs to try, so 6 stays.
+
+Reads fall so far at 11 GiB because the model's 16 MiB caches no longer hold the filters, and each run tried costs a read of 5 KiB.
+
 ## The size at which a value moves to a value file
 
 | `large_value_bytes` | *state*: writes per core-second; disk | *history* | *large* |

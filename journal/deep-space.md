@@ -28,6 +28,22 @@ and its reclaimed copies as well.
 The last pair leaves too little room for a slow disk, so the policy takes the middle: from 30% down to 20%. A plain 200 ms
 for every tree was turned down, as a long scan would then fail whenever a hand-off passed it.
 
+## One bound for a node
+
+Merging each shard when its own garbage reached a half made [waves](disk-and-network.md#what-reached-2-million), and the node's size swung
+with them. Now a shard at a half only becomes a candidate. The one with most garbage is merged whenever the node's sum passes a bound, so
+shards are merged in turn, each at about twice the bound.
+
+Closed loop on 4.5 GiB. The first row is the median of three on another guest; the others are single runs.
+
+| Policy | Deep, mean and peak: *state*; *history*; *large* | Disk bytes for each user byte, both copies: *state*; *history* |
+|---|---|---|
+| Each shard at a half | 1.25; 1.27 and 1.31; 1.30 | 4.42; 3.70 |
+| The node at 33%, spares up to a tenth | 1.41 and 1.56; 1.42 and 1.47; 1.43 and 1.52 | 4.13; 3.60 |
+
+The peaks passed 1.5, so the bound became 30% and the spares a sixteenth. With large values the rise is mostly spares: dead values alone keep such
+a node over its bound, so it merges as it did before.
+
 ## Telling growth from garbage
 
 | Option | Why not, or why |

@@ -55,13 +55,40 @@ Open-loop `SET`s of *state* on 20 to 40 million keys, one backup copy, 256 MiB t
 Six runs at 2 million on an idle guest (1.3 to 2.0 GB/s by `dd`) gave no figures: our summary script failed on a second without a p99,
 which each run had.
 
-A write costs the device about 750 bytes: 390 in three logs, and the rest in two copies of the deep levels. So 2 million needs all that
-this disk has, and we guessed wrongly that ordering the I/O would be enough. Two things showed that are ours to mend, and neither was built:
+A write costs the device about 780 bytes: 370 in three logs, and the rest in two copies of the deep levels. We concluded that 2 million
+needs all that such a disk has. That was wrong: the mean fitted, and the trouble was in when the bytes came and in what else the disk did.
 
-- **Merges come in waves.** Under even load all shards reach the garbage limit together, and at 600,000 writes/s the device swings between
-  330 and 1,050 MB/s each minute. A different phase for each shard's first full merge should level that.
-- **Deleted files are discarded,** and the stalls fall in those seconds. The log reuses its files; deep files could too. We did not try a
-  mount without `discard`.
+### What reached 2 million
+
+Another guest of the same kind, whose disk wrote 1.8 to 2.2 GB/s by `fio` and serves one request at a time: 14,000 synced writes of 64 KiB
+a second leave it only 0.9 GB/s. We sampled `/sys/block/*/stat` each second beside the generator's timeline. Four write nodes, two merge
+nodes and two backups ran on 10 to 12 cores. One run each, of 40 to 60 s, with the other 16 cores busy.
+
+| Step | Rate | Device, MB/s | Discarded, MB/s | p99 |
+|---|---|---|---|---|
+| Before (744ca77) | 1.2 million | 610 between waves, 2,000 in them | 0, and 2,100 in a wave | 56 ms |
+| Before, with 6 write nodes and 3 backups | 1.5 million | 750 to 2,080 | Up to 1,900 | 672 ms |
+| One bound on a merge node's garbage (0753bca) | 1.4 million | 1,000 to 1,270 | 600 | Unknown: the generator fell behind |
+| And one piece of write-back at a time (cd8dae6) | 1.4 million | 1,000 to 1,180 | 600 | 20 ms |
+| And spare files (1fc3a73) | 1.4 million | 1,000 to 1,280 | 5 to 120 | 11 ms |
+| The same, for ten minutes | 2 million | 1,570 to 1,585 | 8 | 17.7 ms |
+
+- **Waves.** Under even load every shard reached half garbage at once, and all were merged in 5 s out of each 17. Our plan was a random phase for
+  each shard's first merge. A bound on the node's sum is simpler and better: it makes its own phases, keeps them after any disturbance, and
+  [merges less](deep-space.md#one-bound-for-a-node). One wave remains, after a bulk load.
+- **The queue.** Writers started write-back each MiB but never waited for it, so a merge could queue bytes as fast as it made them. Now each waits for
+  its last piece. The generator's fault hides how much this step gave alone. I/O priorities were not tried: they act only on requests that wait in the
+  kernel, and this device takes 256 at once.
+- **Discards** were outstanding for 0.15 to 0.2 s of each second, and for over 1 s in a wave. A mount without `discard` would avoid them, but
+  that is not ours to choose, and the blocks would still be freed and allocated. Writing over deleted files also reuses their cached pages: the
+  merge nodes' CPU fell from 1.33 to 1.09 cores, in runs whose other roles differed by 9 to 17%.
+- **A trap in the spares.** If the rename away from the old name is not synced first, a power cut can bring that name back over another table's
+  bytes. The folder is synced before a spare is offered, and `Spares.APowerCutNever…` holds that.
+- **The generator** was the next limit, and looked like the servers' fault: one of its four threads fell a second behind. Two fifths of its time went on
+  cache misses in its table of keys, which now lies in huge pages.
+
+Not built: leaving the third copy of the log unwritten while the other two are well. It would save a sixth of the bytes, but a standby's death
+could then not be ridden out without a pause.
 
 Not adopted: writing the top's files back early ([pauses](pauses.md#what-is-left)); AVX2 checksums, which are 1.7 to 2.8 times as fast
 on bytes in cache but need a dispatcher that Debian's static xxHash lacks, for at most 4% of the CPU of *large*.

@@ -85,7 +85,6 @@ and 749,000 against 810,000 and 626,000.
   Nine tenths of those bytes otherwise die unwritten, so it was not adopted. That machine had room for 10 GB of dirty pages and kept
   them for ten minutes. With less room than the tops need, the patch may well win.
 - Two survivors at 70% of three nodes' peak have little to spare, and after a freeze clients send them a second's backlog at once.
-- A held write keeps the later writes of its whole shard waiting, for up to 80 ms if a scan's coordinator is slow.
 - Not built: letting writes follow the active record at once, and sending the open record with the seals when the owner stays. Each
   saves one sync of five, about 3 ms, and the second changes the proved protocol.
 
