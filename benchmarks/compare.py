@@ -21,6 +21,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import json
+import os
 import shlex
 import shutil
 import statistics
@@ -43,12 +44,12 @@ ONE_BACKUP = "--set backup_copies=1"
 # A model of the same cluster at a quarter of the size, so that ten times its data fits on a small disk.
 QUARTER = f"{ONE_BACKUP} --shards 16 --set memtable_bytes=32MiB --set cache_bytes=16MiB --set top_bytes=64MiB"
 TERCET_STORES = {"tercet": ONE_BACKUP, "tercet-default": "", "tercet-tls": f"{ONE_BACKUP} --tls",
-                 "tercet-small": QUARTER, "tercet-tenfold": QUARTER}
+                 "tercet-small": QUARTER, "tercet-tenfold": QUARTER, "tercet-wide": f"{ONE_BACKUP} --write 4"}
 # These have this much of the data, and run for this share of the time.
 RESIZED = {"tercet-small": (0.25, 0.7), "tercet-tenfold": (2.5, 3)}
 # What the variants run, unless --cases says.
 MAIN_CASES = {"tercet-default": ("state", "history", "large"), "tercet-tls": ("state",),
-              **dict.fromkeys(RESIZED, ("state",))}
+              "tercet-wide": ("unpipelined", "surge"), **dict.fromkeys(RESIZED, ("state",))}
 PEER_PAIRS = 6
 # Each data set is about 4.5 GiB of keys and values.
 METERS = {"state": 500_000, "history": 6_500, "large": 6_000}
@@ -67,12 +68,13 @@ class Case:
     measures: str = "write"
     tercet_only: bool = False
     long: bool = False
+    stretch: int = 1  # Of a case that is not long.
     in_surge: bool = False  # Another generator writes meanwhile, so that no read waits in a connection behind a write.
 
 
 CASES = {
     "state": Case("state", "--ops set {pipes}", long=True),
-    "unpipelined": Case("state", "--ops set --connections 4000 --depth 1"),
+    "unpipelined": Case("state", "--ops set --connections 4000 --depth 1", stretch=3),
     "get-hot": Case("state", f"--ops get-hot --backup-share 0 {READ_PIPES}", "read"),
     "get-deep": Case("state", f"--ops get --backup-share 0 {READ_PIPES}", "read"),
     "get-absent": Case("state", f"--ops get-absent --backup-share 0 {READ_PIPES}", "read"),
@@ -81,8 +83,8 @@ CASES = {
     "backup-deep": Case("state", f"--ops get --backup-share 1 {READ_PIPES}", "backup_read"),
     "backup-absent": Case("state", f"--ops get-absent --backup-share 1 {READ_PIPES}", "backup_read"),
     "backup-scan": Case("state", "--ops scan --backup-share 1 --connections 48 --depth 10", "backup_scan"),
-    "surge": Case("state", "--ops get=6,get-hot=2,get-absent=1,scan=1 --rate 10k", "read",
-                  tercet_only=True, in_surge=True),
+    "surge": Case("state", "--ops get=6,get-hot=2,get-absent=1,scan=1 --rate 10k --tick 100us", "read",
+                  tercet_only=True, stretch=3, in_surge=True),
     "mset": Case("state", "--ops mset --connections 32 --depth 100", tercet_only=True),
     "multi": Case("state", "--ops multi --connections 32 --depth 100", tercet_only=True),
     "ifnewer": Case("state", "--ops ifnewer {pipes}", tercet_only=True),
@@ -135,6 +137,22 @@ def deep_bytes(target: str, options: argparse.Namespace) -> int:
     return int(json.loads(status)["deep_bytes"])
 
 
+def busy_seconds(cores: str) -> float:
+    ranges = [[int(end) for end in part.split("-")] for part in cores.split(",")]
+    names = {f"cpu{core}" for ends in ranges for core in range(ends[0], ends[-1] + 1)}
+    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    return sum(int(ticks) for row in rows if row[0] in names for ticks in row[1:4]) / os.sysconf("SC_CLK_TCK")
+
+
+def await_calm(cores: str) -> None:
+    """Lets the merges of one case end, for up to 10 s, so that their CPU is not charged to the short case after it."""
+    for _ in range(20):
+        before = busy_seconds(cores)
+        time.sleep(0.5)
+        if busy_seconds(cores) - before < 0.15:
+            return
+
+
 def figures_of(result: dict[str, Any], case: Case) -> Figures:
     total = result["total"]
     writes = case.measures == "write"
@@ -168,8 +186,9 @@ def measure(store: str, mix: str, names: list[str], options: argparse.Namespace)
     with running(store, mix, options, options.up) as target, concurrent.futures.ThreadPoolExecutor() as pool:
         for name in names:
             case = CASES[name]
-            seconds = round(options.seconds * time_share) if case.long else options.short_seconds
-            seconds *= 3 if case.in_surge else 1
+            seconds = round(options.seconds * time_share) if case.long else options.short_seconds * case.stretch
+            if not case.long:
+                await_calm(options.server_cores)
             warmup = max(seconds // 6, 3 if case.measures in READ_KINDS else 1)  # Reads wait for caches to fill.
             read_back = name == names[-1] and not options.no_read_back
             command = (f"taskset -c {options.load_cores} {options.bench} bench {target} --json --mix {mix} "
@@ -240,7 +259,7 @@ def main() -> None:
     parser.add_argument("--load-cores", default="16-31")
     parser.add_argument("--port", type=int, default=7400)
     parser.add_argument("--seconds", type=int, default=30, help="of each mix's main case")
-    parser.add_argument("--short-seconds", type=int, default=4, help="of the other cases; thrice as long for the surge")
+    parser.add_argument("--short-seconds", type=int, default=4, help="of the other cases; some take thrice as long")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the data")
     parser.add_argument("--up", default="", help="more flags for `tercet local up`")
     parser.add_argument("--rate", help="writes a second, in place of the closed loop of the pipelined write cases")
