@@ -66,7 +66,10 @@ class Drive::Handle final : public File {
     return {};
   }
 
-  Result<> WriteBack(uint64_t /*end*/) override { return ReachDevice(); }
+  Result<> WriteBack(uint64_t end) override {
+    inode_->written_back = std::min(end, size());
+    return ReachDevice();
+  }
 
   Result<> Truncate(uint64_t bytes) override {
     if (drive_.Strikes(drive_.faults_.write_fails_one_in)) return Fail(Code::kIo, "simulated write error");

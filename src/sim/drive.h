@@ -44,6 +44,8 @@ class Drive final : public Disk {
 
   DiskFaults& faults() { return faults_; }
   uint64_t used_bytes() const { return used_bytes_; }
+  // How much of the file WriteBack has been asked for.
+  uint64_t WrittenBack(const std::string& path) const { return names_.at(path)->written_back; }
   // The paths of all files, sorted.
   std::vector<std::string> Files() const;
   // Flips one bit of the byte at `offset`, or of a random byte. Returns whether there was such a byte.
@@ -61,6 +63,7 @@ class Drive final : public Disk {
   struct Inode {
     Content content;
     bool linked = true;
+    uint64_t written_back = 0;
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
   // A creation has no `from`, and a removal no `to`.

@@ -1,12 +1,6 @@
 #include "store/file_writer.h"
 
 namespace tercet {
-namespace {
-
-// Dirty pages that pile up until the final sync would stall the log's syncs, on the same disk, for hundreds of ms.
-constexpr uint64_t kWritebackBytes = 1 * kMiB;
-
-}  // namespace
 
 Result<> FileWriter::Open() {
   if (descriptor_) return {};
@@ -45,6 +39,7 @@ Result<> FileWriter::Seal() {
   if (sealed && file_->folder().durable()) {
     sealed = descriptor_->Sync().and_then([&] { return file_->RenameFinished(); });
   }
+  if (sealed && !file_->folder().durable()) file_->folder().write_behind().Add(file_->path(), hash_.bytes());
   // Left open, so that the event loop can read the new file.
   if (sealed) file_->folder().descriptors().Insert(file_->cache_id(), std::move(descriptor_));
   return sealed;

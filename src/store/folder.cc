@@ -6,6 +6,7 @@ namespace {
 // A last handle may go on a worker, which has no way to wake the loop, so the loop looks.
 constexpr Duration kSweepEvery = 100ms;
 constexpr Duration kSpareLife = 5s;
+constexpr Duration kWriteBehindAfter = 8s;
 
 }  // namespace
 
@@ -15,7 +16,8 @@ Folder::Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<Block
       durable_(durable),
       cache_(std::move(cache)),
       least_spare_bytes_(limits.least_spare_bytes),
-      descriptors_(limits.descriptors) {}
+      descriptors_(limits.descriptors),
+      write_behind_(kWriteBehindAfter / kSweepEvery) {}
 
 void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
   runtime.After(kSweepEvery, [&runtime, folder = std::move(folder)] {
@@ -29,7 +31,7 @@ void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
     }
     for (const FileName& name : folder->spares_.Expire(kSpareLife / kSweepEvery))
       doomed.push_back(folder->PathOf(name));
-    if (doomed.empty() && retired.empty()) {
+    if (!folder->write_behind_.Tick() && doomed.empty() && retired.empty()) {
       if (in_use) Sweep(runtime, folder);
       return;
     }
@@ -38,6 +40,7 @@ void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
         [folder, doomed = std::move(doomed), retired = std::move(retired)]() mutable {
           folder->MakeSpares(retired);
           for (std::string& path : doomed) folder->RemoveNow(std::move(path));
+          folder->write_behind_.Work(folder->disk_);
         },
         [&runtime, folder] { Sweep(runtime, folder); });
   });
@@ -49,7 +52,7 @@ void Folder::RemoveLater(std::string path) {
 }
 
 void Folder::Retire(const FileName& name, uint64_t bytes) {
-  // A scratch file usually goes before the kernel has written it, and so never has blocks.
+  // A scratch file often goes before it is written back, and then has no blocks.
   if (!durable_ || bytes < least_spare_bytes_ || bytes > most_spare_bytes()) return RemoveLater(PathOf(name));
   const std::lock_guard lock(mutex_);
   retired_.push_back({name, bytes});

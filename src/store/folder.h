@@ -11,6 +11,7 @@
 #include "store/descriptors.h"
 #include "store/file_name.h"
 #include "store/spares.h"
+#include "store/write_behind.h"
 
 namespace tercet {
 
@@ -24,7 +25,8 @@ class Folder {
 
   Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<BlockCache> cache, const Limits& limits);
 
-  // Carries out RemoveLater and Retire on a worker, for as long as anyone else holds `folder`. Call it on the loop.
+  // Carries out RemoveLater, Retire and the write-behind on a worker, for as long as anyone else holds `folder`. Call
+  // it on the loop.
   static void Sweep(Runtime& runtime, std::shared_ptr<Folder> folder);
 
   Disk& disk() const { return disk_; }
@@ -33,6 +35,7 @@ class Folder {
   BlockCache& cache() const { return *cache_; }
   Descriptors& descriptors() { return descriptors_; }
   Spares& spares() { return spares_; }
+  WriteBehind& write_behind() { return write_behind_; }
   std::atomic<uint64_t>& total_bytes() { return total_bytes_; }
 
   std::string PathOf(const FileName& name) const { return path_ + "/" + name.ToString(); }
@@ -55,6 +58,7 @@ class Folder {
   const uint64_t least_spare_bytes_;
   Descriptors descriptors_;
   Spares spares_;
+  WriteBehind write_behind_;
   std::atomic<uint64_t> total_bytes_ = 0;
 
   std::mutex mutex_;

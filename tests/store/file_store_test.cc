@@ -62,6 +62,17 @@ TEST(FileStore, AScratchFileGoesWithItsLastHandleOrAtRestart) {
   EXPECT_THAT(machine.drive().Files(), IsEmpty());
 }
 
+TEST(FileStore, AScratchFileIsWrittenBackOnlyIfItLasts) {
+  Machine machine(1, FileStore::Kind::kScratch);
+  Must(TryWrite(*machine.store, Meters(0, 10)));
+  const RunPtr kept = Must(TryWrite(*machine.store, Meters(0, 10)));
+  const FileInfo table = kept->info().table;
+  machine.world.RunFor(7s);
+  EXPECT_EQ(machine.drive().WrittenBack(machine.PathOf(table.id)), 0U);
+  machine.Settle();
+  EXPECT_EQ(machine.drive().WrittenBack(machine.PathOf(table.id)), table.bytes);
+}
+
 TEST(FileStore, LeavesOtherFilesAlone) {
   Machine machine;
   Must(machine.drive().Open("files/0003-manifest", OpenMode::kWrite));
