@@ -125,7 +125,8 @@ Seed 3003451 at dedf91c was the same, but the damage showed only after the seal,
 |---|---|
 | A member with damage beyond its commit position neither vouches nor counts as fresh | Safe, but one read error that passes would then stop a shard whose third member is dead, even if the second has the record. |
 | The member cuts its end at the damage | Loses a write that it and a silent member had synced, if it had not yet heard of the commit. `LostTail.ADamagedRecordThatASilentMemberMayHaveIsWaitedFor` shows it. |
-| The member reports the damage, and the new owner leaves the tail out only if every other member vouches that it never had it | Chosen. Every other case is decided as before. `models/epoch.pml` finds the loss without the condition. |
+| The member reports the damage, and the new owner leaves the tail out only if every other member vouches that it never had it | Built first. A review found that a member on an old image vouches too, so two lost disks would drop an acknowledged write where the shard used to refuse. |
+| The same, but a restarted member counts only after a `tercet salvage` that says what it risks | Chosen. The seed's own case needs that command, as one member had restarted. `models/epoch.pml` finds the loss without the others' word. |
 
 The first seal can't know of damage that nobody has read yet. A new proposal every few seconds would find it, but every party remembers
 every proposal, so a long wait would grow without bound. The owner instead repeats the seals of its own proposal, and gives up only if the

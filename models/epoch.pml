@@ -171,7 +171,7 @@ inline decide(e) {
     HEARD(e, PARENT(e)).furthest > 0 ->
     if
     :: epoch[e].last = HEARD(e, PARENT(e)).furthest
-    :: !diskLost && NEVER_COMMITTED(e) && HEARD(e, PARENT(e)).second > 0 ->  /* a broken tail is left out */
+    :: !diskLost && NEVER_COMMITTED(e) && HEARD(e, PARENT(e)).second > 0 ->  /* a broken tail is left out; after a restart, on an operator's word */
        faulted = true;
        epoch[e].last = HEARD(e, PARENT(e)).second
     fi;

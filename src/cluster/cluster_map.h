@@ -26,7 +26,7 @@ struct NodeInfo {
 // What an operator gives up through `tercet salvage`, so that a stuck shard can go on.
 enum class Waiver : uint8_t {
   kNone,
-  kSilence,  // The answers of nodes that are down. The others have everything, if their disks are true.
+  kSilence,  // The answers of nodes that are down, or a broken tail. The rest is everything, if the disks are true.
   kLoss,     // Whatever the nodes that are up can't give.
 };
 

@@ -104,7 +104,7 @@ void Candidate::Decide() {
   } else if (salvages()) {
     opening = DecideSalvage(from->second);
   } else if (Fenced() && !AwaitsUsefulAnswer(from->second)) {
-    opening = Continue(from->second, proposal_.next);
+    opening = Continue(from->second, proposal_.next, proposal_.waiver == Waiver::kSilence);
   }
   if (!opening) return;
   decided_ = true;
@@ -142,6 +142,10 @@ std::optional<Opening> Candidate::DecideSalvage(const SealedEpoch& parent) {
   if (!recalled_) return std::nullopt;
   context_.runtime.Count("log.salvaged");
   return Salvage(parent, *recalled_, proposal_.next);
+}
+
+std::optional<Opening> Candidate::OpeningIfDisksAreTrue() const {
+  return parent() != epochs_.end() ? Continue(parent()->second, proposal_.next, true) : std::nullopt;
 }
 
 void Candidate::Describe(ShardReport& report) const {

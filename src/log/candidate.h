@@ -28,6 +28,8 @@ class Candidate {
   uint64_t outbid_by() const { return outbid_by_; }
   // Says what it waits for, once it has been stuck for a while.
   void Describe(ShardReport& report) const;
+  // What the replies so far would give with an operator's word.
+  std::optional<Opening> OpeningIfDisksAreTrue() const;
 
   void Tick();
 

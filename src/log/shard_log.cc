@@ -91,6 +91,7 @@ void ShardLog::Lead(Opening opening) {
   Promise(epoch);
   ended_.reset();
   sealed_at_ = context_.runtime.Now();
+  waiver_would_open_ = false;
   context_.runtime.Count("log.epoch_opened");
   const Process self = context_.peers.self();
   follower_ = std::make_unique<Follower>(context_, shard_, opening, [this, self](const Ack& ack) { OnAck(self, ack); });
@@ -125,8 +126,9 @@ void ShardLog::Reconsider() {
 }
 
 void ShardLog::OnSecondLook(const Opening& opening) {
-  if (!leader_ || leader_->epoch() != opening.placement.epoch || leader_->opened()) return;
-  second_look_.reset();
+  if (!leader_ || leader_->epoch() != opening.placement.epoch || leader_->opened() || !second_look_) return;
+  const auto waived = std::exchange(second_look_, nullptr)->OpeningIfDisksAreTrue();
+  waiver_would_open_ = waived && waived->index() < leader_->opening().index();
   sealed_at_ = context_.runtime.Now();
   if (opening.index() >= leader_->opening().index()) return;
   context_.runtime.Count("log.opening_given_up");
@@ -265,6 +267,12 @@ std::optional<ShardReport> ShardLog::Report() const {
   if (leader_->opened()) report.phase = leader_->serving() ? ShardPhase::kServing : ShardPhase::kOpened;
   if (context_.runtime.Now() - fed_ > kStarvedAfter)
     report.waiting_for = "a node that holds part of its log to come back";
+  if (waiver_would_open_ && !leader_->opened()) {
+    report.needs = Waiver::kSilence;
+    report.waiting_for =
+        "a damaged record at the end of its log, which no other member has. If it stays unreadable, a salvage loses "
+        "nothing unless another node runs on an old image of its disk";
+  }
   leader_->Describe(report);
   return report;
 }

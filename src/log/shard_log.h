@@ -85,6 +85,7 @@ class ShardLog {
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Candidate> second_look_;  // Repeats the seals of the leader's epoch, while that can't open.
   Instant sealed_at_;                       // When they were last answered.
+  bool waiver_would_open_ = false;          // By those answers, only an operator's word is lacking.
   std::unique_ptr<Follower> follower_;
   std::unique_ptr<Feed> feed_;
   std::optional<ShardReport> ended_;  // Why it no longer leads or stands, until the map moves on.

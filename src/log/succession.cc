@@ -57,10 +57,10 @@ size_t CountOf(const SealedEpoch& sealed, bool SealReply::*claim) {
   }));
 }
 
-bool OtherMembersVouch(const SealedEpoch& sealed, NodeId but) {
+bool OtherMembersSay(const SealedEpoch& sealed, NodeId but, bool SealReply::*claim) {
   return std::ranges::all_of(sealed.placement.members, [&](const Process& member) {
     const auto reply = sealed.replies.find(member.node);
-    return member.node == but || (reply != sealed.replies.end() && reply->second.vouches);
+    return member.node == but || (reply != sealed.replies.end() && reply->second.*claim);
   });
 }
 
@@ -123,9 +123,10 @@ std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed) {
   return std::nullopt;
 }
 
-std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next) {
-  if (const auto holder = HolderOfBrokenTail(parent); holder && OtherMembersVouch(parent, *holder)) {
-    // What it knows to be committed or trimmed still stands, and stops this if another disk is an old image.
+std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next, bool disks_are_true) {
+  const auto claim = disks_are_true ? &SealReply::vouches : &SealReply::fresh;
+  if (const auto holder = HolderOfBrokenTail(parent); holder && OtherMembersSay(parent, *holder, claim)) {
+    // What it knows to be committed or trimmed still stands.
     SealedEpoch rest = parent;
     rest.replies.at(*holder).holding = {};
     if (auto opening = ContinueFromFurthest(rest, next)) return opening;

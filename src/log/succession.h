@@ -34,9 +34,11 @@ bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed);
 // The party, if any, whose log can't be read to its end, and has its damage beyond the end of every other reply.
 std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed);
 
-// The opening of `next` after `parent`, which is fenced; nothing if the replies lack its log's start. A broken tail is
-// left out only if every other member vouches that it never had it, since then it can't have committed.
-std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next);
+// The opening of `next` after `parent`, which is fenced; nothing if the replies lack its log's start.
+//
+// A broken tail is left out only if every other member says that it never had it, since then it can't have committed.
+// One that has restarted is believed only with an operator's word that it runs on no old image: `disks_are_true`.
+std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next, bool disks_are_true = false);
 
 // The opening of a new shard.
 Opening Begin(const Placement& next);

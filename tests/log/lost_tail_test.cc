@@ -38,6 +38,26 @@ TEST_F(LostTail, ADamagedRecordThatNoOtherMemberHadIsLeftOut) {
   for (const char name : {'a', 'b', 'c'}) EXPECT_EQ(node(name).shown, (Texts{"before", "after"}));
 }
 
+// b could as well be on an image from before it acknowledged the record.
+TEST_F(LostTail, ARestartedMemberIsBelievedOnlyOnAnOperatorsWord) {
+  const Placement first = Change("abc", {});
+  const uint64_t offset = EndOfFile('a');
+  WriteOnTheOwnerAlone();
+  DamageRecordAt('a', offset);
+  Boot('b');
+  Propose("abc", first);
+  world.HealAll();
+  world.RunFor(10s);
+  Propose("abc", first);
+  world.RunFor(10s);
+  ASSERT_EQ(PhaseAt('a'), ShardPhase::kSealing);
+  ASSERT_EQ(node('a').log().Report()->needs, Waiver::kSilence);
+
+  Activate(Propose("abc", first, Waiver::kSilence));
+  EXPECT_TRUE(Write('a', "after"));
+  EXPECT_EQ(node('b').shown, Texts{"after"});
+}
+
 // b does not know that the record committed, so to b and c it looks just as above.
 TEST_F(LostTail, ADamagedRecordThatASilentMemberMayHaveIsWaitedFor) {
   const Placement first = Change("abc", {});

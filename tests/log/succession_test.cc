@@ -66,14 +66,20 @@ TEST_F(Succession, WhenOnlyOneVouchesAllOfItsLogIsCopied) {
   EXPECT_EQ(Continue(sealed, next).value().copy_after, 1U);
 }
 
-TEST_F(Succession, ABrokenTailIsLeftOutOnlyIfEveryOtherMemberVouchesThatItNeverHadIt) {
-  const auto end = [this] { return Continue(sealed, next).value().index() - 1; };
+TEST_F(Succession, ABrokenTailIsLeftOutOnlyIfEveryOtherMemberKnowsThatItNeverHadIt) {
+  const auto end = [this](bool disks_are_true = false) {
+    return Continue(sealed, next, disks_are_true).value().index() - 1;
+  };
   SealReply& damaged = Answer("a", 9);
   damaged.holding.damaged = 7;
   Answer("b", 6);
+  EXPECT_EQ(end(true), 9U);
+  SealReply& restarted = Answer("c", 4);
+  restarted.fresh = false;
   EXPECT_EQ(end(), 9U);
-  Answer("c", 4).vouches = false;
-  EXPECT_EQ(end(), 9U);
+  EXPECT_EQ(end(true), 6U);
+  restarted.vouches = false;
+  EXPECT_EQ(end(true), 9U);
   Answer("c", 7);
   EXPECT_EQ(end(), 9U);
   Answer("c", 4);

@@ -38,6 +38,30 @@ TEST_F(Salvage, ChangesNothingInAHealthyCluster) {
   EXPECT_EQ(cluster.PlacementOf(tag), before);
 }
 
+TEST_F(Salvage, GivesUpOnlyADamagedWriteThatWasNeverAcknowledged) {
+  Put(tag, "v");
+  const std::vector<std::string> members = Names(cluster.PlacementOf(tag).members);
+  sim::Host& owner = cluster.host(members[0]);
+  const std::string noise = Noise(40);
+  for (const size_t i : {1, 2}) Cut(members[0], members[i]);
+  Begin(client, Set(tag, noise), members[0]);
+  world.RunFor(20ms);
+  for (const size_t i : {1, 2}) world.ResetConnections(owner, cluster.host(members[i]));
+  for (const auto& [path, content] : owner.drive().Save().files) {
+    if (const size_t at = content.find(noise); at != std::string::npos) owner.drive().Damage(path, at);
+  }
+  Start(members[2]);
+  world.RunFor(50ms);
+  world.HealAll();
+  world.RunFor(20s);
+  ASSERT_THAT(Stuck(), AllOf(HasSubstr("a damaged record"), HasSubstr("a salvage loses nothing")));
+
+  EXPECT_THAT(cluster.Salvage().value(), HasSubstr("Nothing is given up"));
+  EXPECT_EQ(Read(tag), Values{"v"});
+  EXPECT_EQ(world.counter("log.salvaged"), 0);
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
 TEST_F(Salvage, ALostLogRefusesAndThenGoesOnFromTheDeepFiles) {
   const std::vector<Process> members = cluster.PlacementOf(tag).members;
   const std::string spared = TagSparedBy(members);

@@ -66,8 +66,9 @@ void Nemesis::Heal() {
   world_.After(kGoneForGoodAfter, life_.Bind([this] { SalvageWithoutLoss(); }));
 }
 
-// A shard that has lost a machine for good while another of its nodes restarted needs an operator's word that the
-// restart was on the true disk. It was, as only one disk is lost at a time, so the checker still allows no loss.
+// A shard that has lost a machine for good, or its log's last record, while another of its nodes restarted needs an
+// operator's word that the restart was on the true disk. It was, as only one disk is lost at a time, so the checker
+// still allows no loss.
 void Nemesis::SalvageWithoutLoss() {
   cluster_.admin().Status(life_.Bind([this](const Result<std::string>& text) {
     world_.After(kStatusLag, life_.Bind([this] { SalvageWithoutLoss(); }));
@@ -77,8 +78,9 @@ void Nemesis::SalvageWithoutLoss() {
     const bool only_the_gone_are_down = OnlyTheGoneAreDown(status.at("nodes"), removed_);
     const auto needs_only_the_word = [&](const nlohmann::json& shard) {
       const auto cause = shard.at("waiting_for").get<std::string>();
+      const auto says = [&cause](const std::string& words) { return cause.find(words) != std::string::npos; };
+      if (loss_is_final_ && says("a damaged record") && says("a salvage loses nothing")) return true;
       return std::ranges::any_of(removed_, [&](const std::string& gone) {
-        const auto says = [&cause](const std::string& words) { return cause.find(words) != std::string::npos; };
         const bool awaited = says(gone + " to come back") || says("unknown-") || says("no longer listed");
         // A shard that was never created looks the same as one that only a lost machine knew.
         const bool never_created = only_the_gone_are_down && says("know nothing of it");
