@@ -34,5 +34,28 @@ TEST_F(UnheardRefusal, NoWriteIsAcceptedBehindItInTheSameTurn) {
   EXPECT_EQ(client.Run(Set("{t}other", "v"), owner).error, "");
 }
 
+class UncertainWrite : public Script, public testing::WithParamInterface<bool> {
+ protected:
+  UncertainWrite() : Script({.shards = 1, .writes = 1, .merges = 1, .backups = 1}) {}
+};
+
+// The other member confirms reads all along, as that needs no sync.
+TEST_P(UncertainWrite, AReadBehindItDoesNotPassIt) {
+  Put("k", "old");
+  const std::string owner = cluster.OwnerOf("k");
+  cluster.host("control-1").Kill();
+  cluster.host("backup-1").StallPool(Pool::kLog, true);
+  const auto write = Begin(client, Set("k", "new"), owner);
+  const auto read = Begin(client, GetParam() ? Prefix("k") : Get("k"), owner);
+  ASSERT_TRUE(world.RunUntil([&] { return write->has_value(); }, 5s));
+  ASSERT_EQ((*write)->error, "UNCERTAIN");
+  world.RunFor(200ms);
+  cluster.host("backup-1").StallPool(Pool::kLog, false);
+  ASSERT_TRUE(world.RunUntil([&] { return read->has_value(); }, 5s));
+  EXPECT_EQ((*read)->found, Values{"new"});
+}
+
+INSTANTIATE_TEST_SUITE_P(GetAndScan, UncertainWrite, testing::Bool());
+
 }  // namespace
 }  // namespace tercet::whole

@@ -112,14 +112,24 @@ void Batches::AskSuccessor() {
 void Batches::Tick() {
   const Instant now = context_.node.runtime.Now();
   const Duration timeout = context_.node.settings.request_timeout;
+  uint64_t number = settled_;
   for (Batch& batch : in_log_) {
     if (now - batch.opened < timeout) break;
     stalled_ = true;
-    if (now - batch.opened > 2 * timeout) GiveUp(batch);
+    if (now - batch.opened <= 2 * timeout) break;
+    given_up_ = ++number;
+    GiveUp(batch);
   }
   for (; !orphans_.empty() && now - orphans_.front().opened > 2 * timeout; orphans_.pop_front())
     GiveUp(orphans_.front());
   if (!waiting_.empty()) waiting_.Expire(now, {Code::kUnavailable, "the slot's log is not committing"});
+}
+
+void Batches::AfterDoubt(Instant deadline, Callback<Result<>> done) {
+  context_.node.runtime.Count("write.read_behind_uncertain");
+  waiting_.Add(given_up_, deadline, [this, done = std::move(done)](const Result<>& settled) mutable {
+    done(in_doubt() ? settled : Result<>());
+  });
 }
 
 void Batches::WhenCommitted(std::optional<Slot> slot, Instant deadline, Callback<Result<>> done) {

@@ -38,6 +38,11 @@ class Batches {
 
   // `done` runs once every write accepted so far has committed: to `slot`, or to any slot.
   void WhenCommitted(std::optional<Slot> slot, Instant deadline, Callback<Result<>> done);
+  // Whether a write that was answered as uncertain may still commit in this epoch. A read must wait for that: it may
+  // follow the write on a connection.
+  bool in_doubt() const { return given_up_ > settled_; }
+  // `done` runs when those writes have committed or the epoch has ended, or with an error at the deadline.
+  void AfterDoubt(Instant deadline, Callback<Result<>> done);
   // Whether the log has stopped committing, so that further writes would only become uncertain too.
   bool stalled() const { return stalled_; }
 
@@ -71,6 +76,7 @@ class Batches {
   // Batches are numbered from 1. The open one is `flushed_` + 1.
   uint64_t flushed_ = 0;
   uint64_t settled_ = 0;
+  uint64_t given_up_ = 0;
   std::vector<uint64_t> last_batch_of_slot_;
   std::deque<Batch> in_log_;
   std::deque<Batch> orphans_;  // Of epochs that have ended.

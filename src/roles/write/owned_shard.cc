@@ -147,6 +147,13 @@ void OwnedShard::Read(Query query, AnswerCallback done) {
 // The read and its confirmation go side by side. A confirmation shows that no later epoch had begun when the read
 // arrived, so whatever this epoch has committed since then is new enough. It shows nothing of an earlier epoch.
 void OwnedShard::ReadConfirmed(Query query, Instant deadline, AnswerCallback done) {
+  if (batches_.in_doubt()) {
+    return batches_.AfterDoubt(
+        deadline, [this, query = std::move(query), deadline, done = std::move(done)](const Result<>& settled) mutable {
+          if (!settled) return done(Fail(Down()));
+          ReadConfirmed(std::move(query), deadline, std::move(done));
+        });
+  }
   const auto read = std::make_shared<EarlyRead>(EarlyRead{std::move(query), deadline, std::move(done)});
   context_.unconfirmed_keys += read->query.keys.size();
   WhenConfirmed(deadline, [this, read](const Result<>& confirmed) { OnConfirmed(*read, confirmed); });
@@ -223,7 +230,7 @@ void OwnedShard::ReadAgainSoon(Query query, Instant deadline, AnswerCallback don
 
 void OwnedShard::Pin(Query query, Callback<Result<ScanHost::Pinned>> done) {
   const Leader* leader = log_.serving();
-  if (leader == nullptr || !top_) return done(Fail(Down()));
+  if (leader == nullptr || !top_ || batches_.in_doubt()) return done(Fail(Down()));
   if (top_->applied() >= commit_) return done(ScanHost::Pinned{leader->epoch(), top_->Pin(std::move(query))});
   top_->WhenApplied(commit_, context_.Deadline(),
                     [this, query = std::move(query), done = std::move(done)](const Result<>& applied) mutable {
