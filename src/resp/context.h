@@ -11,6 +11,7 @@
 #include "resp/reply.h"
 #include "resp/server.h"
 #include "resp/topology.h"
+#include "resp/turnstile.h"
 
 namespace tercet::resp {
 
@@ -28,6 +29,7 @@ struct Context {
   // Has the session's Step called later in this turn of the loop.
   Callback<SessionId> wake;
 
+  Turnstile maps{runtime};
   size_t connections = 0;
   uint64_t connections_received = 0;
   uint64_t commands_received = 0;

@@ -11,6 +11,10 @@ namespace {
 // More would make the turns of a busy loop long, and each write waits for several.
 constexpr size_t kBytesPerTurn = 32 * kKiB;
 
+constexpr size_t kLargeMapBytes = 16 * kKiB;
+// A client that is far away, or does not read, holds up the others' maps no longer than this.
+constexpr Duration kLongestMapTurn = 100ms;
+
 // Three signs that everything sent before a refusal has been read. A read this short has emptied the socket.
 constexpr size_t kShortReadBytes = 2 * kKiB;
 // Silence, for longer than a round trip.
@@ -66,8 +70,8 @@ size_t Session::Consume(std::string_view input) {
     }
     const Parsed parsed = parser_.Next(input.substr(consumed), client_.access != Access::kNone, context_.words);
     if (parsed.kind == Parsed::Kind::kCommand) {
-      write_waiting_ = !dispatcher_.Dispatch(context_.words.args);
-      if (write_waiting_) {
+      write_waiting_ = !WaitsForMap(context_.words.args) && !dispatcher_.Dispatch(context_.words.args);
+      if (write_waiting_ || yielded_) {
         Pause(true);
         break;
       }
@@ -94,6 +98,37 @@ void Session::YieldTurn() {
   context_.runtime.After({}, life_.Bind([this] {
     yielded_ = false;
     context_.wake(id_);
+  }));
+}
+
+bool Session::WaitsForMap(Args args) {
+  const size_t bytes = context_.topology.LastSize(args);
+  if (bytes < kLargeMapBytes || map_bytes_ > 0 || client_.access == Access::kNone) return false;
+  if (context_.maps.open()) {
+    EnterWithMap(bytes);
+    return false;
+  }
+  context_.runtime.Count("resp.map_put_off");
+  yielded_ = true;
+  context_.maps.Wait(life_.Bind([this, bytes] {
+    if (!stream_) return;
+    EnterWithMap(bytes);
+    yielded_ = false;
+    context_.wake(id_);
+  }));
+  return true;
+}
+
+void Session::EnterWithMap(size_t bytes) {
+  map_bytes_ = bytes;
+  context_.maps.Enter(bytes);
+  WatchMap(context_.runtime.Now() + kLongestMapTurn);
+}
+
+void Session::WatchMap(Instant until) {
+  context_.runtime.After(1ms, life_.Bind([this, until] {
+    if (stream_ && (paused_ || !stream_->delivered()) && context_.runtime.Now() < until) return WatchMap(until);
+    context_.maps.Leave(std::exchange(map_bytes_, 0));
   }));
 }
 
@@ -139,6 +174,7 @@ void Session::Close() {
   write_waiting_ = false;
   input_.Clear();
   output_.Clear();
+  context_.maps.Leave(std::exchange(map_bytes_, 0));
   context_.wake(id_);
 }
 

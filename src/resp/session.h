@@ -35,6 +35,11 @@ class Session final : public StreamHandler {
   // Makes room for a command that is `size` bytes or more. Returns the bytes to consume if it is refused instead.
   size_t AwaitRest(size_t size);
   void YieldTurn();
+  // Yields, if the command asks for the map and must wait for its turn.
+  bool WaitsForMap(Args args);
+  void EnterWithMap(size_t bytes);
+  // Leaves the turnstile once the client has the map.
+  void WatchMap(Instant until);
   bool HasRoom() const;
   void Pause(bool paused);
   void Close();
@@ -56,6 +61,7 @@ class Session final : public StreamHandler {
   bool backlog_ = false;        // Input has been paused since the last OnInput began.
   bool write_waiting_ = false;  // The next command is a write that the backend would not accept.
   bool closing_ = false;        // No more commands will be taken.
+  size_t map_bytes_ = 0;        // What it has taken through the turnstile.
   Charge input_;
   Charge output_;
 

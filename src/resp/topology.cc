@@ -228,11 +228,20 @@ struct View {
   void (*render)(const ClusterMap&, Self, Reply&);
 };
 
+constexpr std::array<View, 4> kAll = {{{"slots", Slots}, {"nodes", Nodes}, {"shards", Shards}, {"info", Info}}};
+
 }  // namespace
 
+size_t Topology::LastSize(Args args) const {
+  if (args.size() != 2 || !Is(args[0], "cluster")) return 0;
+  for (size_t i = 0; i < kViews; ++i) {
+    if (Is(args[1], kAll[i].name)) return std::max(resp2_[i].reply.size(), resp3_[i].reply.size());
+  }
+  return 0;
+}
+
 void Topology::Describe(Args args, Reply& reply) {
-  static constexpr std::array<View, kViews> kAll = {
-      {{"slots", Slots}, {"nodes", Nodes}, {"shards", Shards}, {"info", Info}}};
+  static_assert(kAll.size() == kViews);
   if (args.size() == 3 && Is(args[1], "keyslot")) return reply.Integer(SlotOf(args[2]));
   if (args.size() == 2 && Is(args[1], "myid")) return reply.Bulk(ClientId(self_));
   for (size_t i = 0; i < kViews && args.size() == 2; ++i) {

@@ -18,6 +18,8 @@ class Topology {
 
   // CLUSTER and its subcommands. Each description of the map is rendered once for a version, and then shared.
   void Describe(Args args, Reply& reply);
+  // How large the last reply to this command was, if it is a description of the map. Otherwise zero.
+  size_t LastSize(Args args) const;
 
   // The error reply for a request to `slot` that failed.
   std::string Refusal(const Error& error, Slot slot) const;

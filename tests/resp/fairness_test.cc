@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "resp/harness.h"
 
 namespace tercet::resp {
@@ -14,6 +16,44 @@ TEST(Fairness, ALongPipelineIsTakenOverSeveralTurns) {
   client.SendRaw(commands);
   EXPECT_EQ(client.Next(60), Strings(60, "+OK"));
   EXPECT_TRUE(harness.runtime.counters().contains("resp.input_paused"));
+}
+
+// A map of some 200 kB, on a link of 50 MB/s.
+class MapStorm : public testing::Test {
+ protected:
+  MapStorm() {
+    harness.map.shards.resize(2048);
+    for (ShardId shard = 0; shard < 2048; ++shard) harness.SetOwner(shard, shard % 2 == 0 ? "write-1" : "write-2");
+    map = bystander.Ask("CLUSTER SLOTS").raw;
+    harness.world.LimitUplink(harness.server_host, 50'000'000);
+    for (int i = 0; i < 100; ++i) askers.push_back(&harness.Connect());
+  }
+
+  Harness harness;
+  TestClient& bystander = harness.Connect();
+  std::string map;
+  std::vector<TestClient*> askers;
+};
+
+TEST_F(MapStorm, HoldsUpNoOtherClientAndEveryAskerGetsItsRepliesInOrder) {
+  for (TestClient* asker : askers) asker->SendRaw(EncodeCommand({"CLUSTER", "SLOTS"}) + EncodeCommand({"PING"}));
+  harness.world.RunFor(10ms);
+  ASSERT_EQ(bystander.Call("PING"), "+PONG");
+  EXPECT_LT(std::ranges::count_if(askers, [](auto* asker) { return asker->replies_waiting() > 0; }), 30);
+  for (TestClient* asker : askers) {
+    ASSERT_EQ(asker->Next().raw, map);
+    ASSERT_EQ(asker->Next().text, "+PONG");
+  }
+}
+
+TEST_F(MapStorm, IsNotStoppedByClientsThatLeaveOrDoNotRead) {
+  for (TestClient* asker : askers) {
+    asker->StopReading(true);
+    asker->Send("CLUSTER SLOTS");
+  }
+  harness.world.RunFor(10ms);
+  for (size_t i = 0; i < askers.size(); i += 2) askers[i]->Close();
+  EXPECT_EQ(bystander.Ask("CLUSTER SLOTS").raw, map);
 }
 
 }  // namespace

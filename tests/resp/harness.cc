@@ -96,7 +96,7 @@ size_t TestClient::OnInput(const Bytes& input) {
 }
 
 Harness::Harness(RespServer::Options options, uint64_t seed)
-    : world(seed), runtime(world.AddHost("server").Boot()), client_runtime(world.AddHost("client").Boot()) {
+    : world(seed), runtime(server_host.Boot()), client_runtime(world.AddHost("client").Boot()) {
   for (const std::string name : {"write-1", "write-2", "backup-1", "backup-2", "merge-1"}) {
     const Role role = name[0] == 'w' ? Role::kWrite : name[0] == 'b' ? Role::kBackup : Role::kMerge;
     map.nodes[NodeIdOf(name)] = {{NodeIdOf(name)}, name, name, role, {name, 6380}, true};

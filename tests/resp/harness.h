@@ -62,6 +62,7 @@ struct Harness {
   void SetReaders(ShardId shard, const Strings& names);
 
   sim::World world;
+  sim::Host& server_host = world.AddHost("server");
   Runtime& runtime;
   Runtime& client_runtime;
   ClusterMap map;
