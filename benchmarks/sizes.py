@@ -105,10 +105,10 @@ def takeover_seconds(cluster: Any) -> float:
     return round(time.monotonic() - began, 1)
 
 
-def slot_maps(cluster: Any) -> Any:
+def stalls(cluster: Any, work: str) -> Any:
     node = cluster.node("write-1")
-    storm = [sys.executable, Path(__file__).with_name("slot_map_storm.py"), node["host"], str(node["port"])]
-    return json.loads(subprocess.check_output(storm))
+    command = [sys.executable, Path(__file__).with_name("stalls.py"), work, node["host"], str(node["port"])]
+    return json.loads(subprocess.check_output(command))
 
 
 def shape_of(nodes: int) -> dict[str, int]:
@@ -169,7 +169,7 @@ def measure(folder: Path, nodes: int, trials: int) -> Json:
         figures["scans"] = scans(cluster)
         for fault in "kill", "pause":
             figures[f"failover_ms_{fault}"] = [failover_ms(cluster, fault) for _ in range(trials)]
-        return figures | {"slot_maps": slot_maps(cluster), "takeover_seconds": takeover_seconds(cluster)}
+        return figures | {"slot_maps": stalls(cluster, "slot-maps"), "takeover_seconds": takeover_seconds(cluster)}
 
 
 def main() -> None:

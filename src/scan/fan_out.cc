@@ -6,11 +6,9 @@
 namespace tercet::scan {
 namespace {
 
-// Enough for every owner of the largest cluster at once, which keeps holds short.
-constexpr size_t kMostRunning = 1024;
-
 struct Jobs {
   size_t count = 0;
+  size_t width = 0;
   Callback<size_t, Done> start;
   Done done;
   size_t started = 0;
@@ -20,7 +18,7 @@ struct Jobs {
 
 void StartMore(const std::shared_ptr<Jobs>& jobs) {
   if (std::exchange(jobs->starting, true)) return;
-  while (jobs->done && jobs->started < jobs->count && jobs->started - jobs->finished < kMostRunning) {
+  while (jobs->done && jobs->started < jobs->count && jobs->started - jobs->finished < jobs->width) {
     jobs->start(jobs->started++, [jobs](Result<> result) {
       ++jobs->finished;
       if (result) return StartMore(jobs);
@@ -33,8 +31,8 @@ void StartMore(const std::shared_ptr<Jobs>& jobs) {
 
 }  // namespace
 
-void FanOut(size_t count, Callback<size_t, Done> start, Done done) {
-  StartMore(std::make_shared<Jobs>(Jobs{count, std::move(start), std::move(done)}));
+void FanOut(size_t count, Callback<size_t, Done> start, Done done, size_t width) {
+  StartMore(std::make_shared<Jobs>(Jobs{count, width, std::move(start), std::move(done)}));
 }
 
 }  // namespace tercet::scan

@@ -24,6 +24,8 @@ constexpr Duration kRepeatLiveAfter = 10ms;
 constexpr Duration kRepeatBulkAfter = 100ms;
 // One loop asks all the owners and takes their answers, so a round takes longer the more there are.
 constexpr Duration kRoundPerOwner = 250us;
+// Asking hundreds of owners at once, and above all opening links to them, would keep this node's heartbeats waiting.
+constexpr size_t kMostAsked = 64;
 constexpr Duration kFirstBackOff = 4ms;
 constexpr uint32_t kMostDoublings = 6;
 constexpr uint64_t kFirstSpareRows = 8;
@@ -88,7 +90,7 @@ void Gathering::Ask(NodeId node, M request, Lane lane, Duration patience, std::s
 
 template <class Make, class Take>
 void Gathering::AskOwners(Lane lane, Make make, Take take, void (Gathering::*next)()) {
-  using M = std::invoke_result_t<Make, const Owner&>;
+  using M = std::invoke_result_t<Make, Owner&>;
   auto ask = [this, lane, make, take](size_t i, Done done) {
     auto on_reply = [this, i, take, done = std::move(done)](Result<typename M::Reply> reply) mutable {
       done(reply ? take(owners_[i], std::move(*reply)) : Fail(reply.error()));
@@ -97,7 +99,11 @@ void Gathering::AskOwners(Lane lane, Make make, Take take, void (Gathering::*nex
            (lane == Lane::kLive ? kRepeatLiveAfter : kRepeatBulkAfter) + RoundOf(owners_.size()),
            std::make_shared<Responder<M>>(std::move(on_reply)));
   };
-  FanOut(owners_.size(), ask, [this, next](Result<> result) { result ? (this->*next)() : Retry(result.error()); });
+  // Writes wait for a held pin and its check. Those are small, and use the links that the attempt before has opened.
+  const bool held = lane == Lane::kLive && conflicts_ > 0;
+  FanOut(
+      owners_.size(), ask, [this, next](Result<> result) { result ? (this->*next)() : Retry(result.error()); },
+      held ? kWidestFanOut : kMostAsked);
 }
 
 void Gathering::Begin() {
@@ -146,7 +152,8 @@ void Gathering::AskPin() {
   }
   AskOwners(
       Lane::kLive,
-      [pin](const Owner& owner) {
+      [pin](Owner& owner) {
+        owner.asked_to_pin = true;
         Pin own = pin;
         own.shards = owner.shards;
         return own;
@@ -204,7 +211,9 @@ void Gathering::EndAttempt() {
   page_.reset();
   PaceHolds();
   if (!attempt_) return;
-  for (const Owner& owner : owners_) shared_.peers.Send(owner.node, Release{*attempt_});
+  for (const Owner& owner : owners_) {
+    if (owner.asked_to_pin) shared_.peers.Send(owner.node, Release{*attempt_});
+  }
   attempt_.reset();
 }
 

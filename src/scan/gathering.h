@@ -42,6 +42,7 @@ class Gathering {
   struct Owner {
     NodeId node{};
     std::vector<ShardId> shards;
+    bool asked_to_pin = false;
     uint64_t ticket = 0;
   };
 

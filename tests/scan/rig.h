@@ -108,12 +108,13 @@ class FakeOwner : public ScanHost {
   std::vector<Task> held_;
 };
 
-// Three owners, and the map that they share.
+// Owners, and the map that they share.
 class Cluster {
  public:
-  Cluster(uint64_t seed, size_t shard_count) : world(seed) {
+  Cluster(uint64_t seed, size_t shard_count, size_t owner_count = 3) : world(seed) {
     map.shards.resize(shard_count);
-    for (const std::string name : {"a", "b", "c"}) {
+    for (size_t i = 0; i < owner_count; ++i) {
+      const std::string name = std::string(1 + i / 26, static_cast<char>('a' + i % 26));
       const Process self = owners.emplace_back(world, name, map, Settings{}).peers.self();
       map.nodes[self.node] = {.process = self, .address = {name, 1}};
     }

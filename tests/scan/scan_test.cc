@@ -176,6 +176,46 @@ TEST(Scan, HoldsAndPinsOutliveNoCoordinator) {
   EXPECT_EQ(code, Code::kStale);
 }
 
+class ScanOfManyOwners : public testing::Test {
+ protected:
+  static constexpr size_t kOwners = 600;
+
+  Cluster cluster{1, 1024, kOwners};
+  FakeOwner& coordinator = cluster.owners[0];
+};
+
+// The slow link stands for a slow core too, as the simulator charges nothing for CPU.
+TEST_F(ScanOfManyOwners, LetsTheCoordinatorsHeartbeatsThrough) {
+  const Model model = Load(cluster, 100, 1);
+  cluster.owners[1].peers.Watch({coordinator.peers.self().node});
+  cluster.world.RunFor(1s);
+  cluster.world.LimitUplink(coordinator.host, 100'000);
+  const Result<Answer> answer = cluster.Scan(kEverything);
+  EXPECT_EQ(cluster.world.counter("peer.suspected"), 0U);
+  EXPECT_EQ(Describe(answer.value()), Describe(Ask(model, kEverything)));
+}
+
+TEST_F(ScanOfManyOwners, OpensNoLinkToReleaseAnOwnerThatWasNotAsked) {
+  FakeOwner& first = *std::ranges::min_element(cluster.owners, {}, [](auto& owner) { return owner.peers.self().node; });
+  uint64_t dials_before = 0;
+  first.before_pin = [&] {
+    first.shards.clear();
+    dials_before = cluster.world.counter("peer.dial");
+  };
+  coordinator.coordinator.Gather(kEverything, [](const Result<Answer>&) {});
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return cluster.world.counter("scan.retried") > 0; }, 1s));
+  cluster.world.RunFor(100us);
+  EXPECT_LT(cluster.world.counter("peer.dial") - dials_before, kOwners / 4);
+}
+
+TEST_F(ScanOfManyOwners, EndsWithinOneHoldOnALongRoundTrip) {
+  cluster.world.SlowHost(coordinator.host, {.delay = 8ms});
+  const Wave wave(cluster);
+  EXPECT_TRUE(Wave::MomentOf(cluster.Scan(kEverything).value()));
+  EXPECT_EQ(cluster.world.counter("scan.held"), 1U);
+  EXPECT_EQ(cluster.world.counter("scan.hold_expired"), 0U);
+}
+
 struct Tally {
   int answered = 0;
   int failed = 0;
