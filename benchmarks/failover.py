@@ -32,6 +32,8 @@ from support.isolated import IsolatedCluster  # noqa: E402
 
 READ_ALLOWANCE_MS = 100
 BYSTANDER_GOAL_MS = 50
+# With the bench's default depth, latency would bound a closed loop at a third of the servers' peak.
+DEEP_PIPELINES = ("--connections=48", "--depth=600")
 TITLES = {"write": "Write node", "merge": "Merge node", "backup": "Backup", "control": "Controller"}
 DONE = {"kill": "killed", "pause": "frozen", "cut": "cut off"}
 
@@ -238,7 +240,7 @@ def main() -> None:
         print_table(measure(options))
         return
     with new_stand(options) as stand:
-        load = start_load(stand)
+        load = start_load(stand, *DEEP_PIPELINES)
         time.sleep(60)
         print(finish_load(load))
 
