@@ -40,10 +40,15 @@ sending; nothing in the protocol tells that from a retry.
 
 **After an uncertain write.** The lane lets a read go once the write before it has an answer, and `-UNCERTAIN` is one. But that write
 is still in the owner's log, and a confirmation needs no sync, so the read could miss a write that then committed. A client that asked
-whether its write had landed was told no. The history checker allows that, since an uncertain write may take effect at any later time;
+whether its write had landed was told no. The history checker allowed that, since an uncertain write may take effect at any later time;
 the independent check caught it, once reads ran beside their confirmation and lost the race every time. A shard's reads and scans now
 wait until such writes have committed or their epoch has ended. Holding only that connection's reads would need the lane to outlive its
 reply, and a shard whose log has stood still for 3 s loses little by it.
+
+That left the promise marked as checked while the checker still excused the case, and one of its tests demanded the excuse. The
+checker now keeps an uncertain write that was seen in its place on its connection, before later reads and scans. With the wait
+taken out, 73 of the seeds 7100001-7102000 then fail; with it, none. So the simulator had been running into the bug all along. The
+first try also raised two false alarms: a scan of an empty range is answered without a read, so it says nothing of the write before it.
 
 **Large replies.** A read's size is unknown until it is answered. Reserving 16 MiB for each would allow almost none in
 flight. Instead an answer that is ahead of its turn and over the budget is dropped, and read again later. That is safe

@@ -44,7 +44,7 @@ class Precedence {
     }
     LinkLanes();
     for (const auto& [earlier, later] : timeline_.barrier_orders) {
-      if (timeline_.steps[later].happened) graph_.Link(earlier, later);
+      if (timeline_.steps[earlier].happened && timeline_.steps[later].happened) graph_.Link(earlier, later);
     }
     for (StepId step = 1; step < timeline_.steps.size(); ++step) LinkWritesSeenTogether(step);
     for (const auto& path : graph_.Solve(findings.room())) Report(path, findings);
@@ -133,30 +133,18 @@ class Precedence {
       if (previous != kNone && timeline_.StepOf(previous).lane == step.lane) {
         Supersede(version_of(previous), version_of(id), At(previous).step, At(id).step);
       }
-      if (step.latest != kNever) previous = id;
+      previous = id;
     }
   }
 
-  // An uncertain write may still be under way when a later read is answered, but never behind a later write.
+  // An uncertain write that happened at all keeps its place, like any other step.
   void LinkLanes() {
-    struct Lane {
-      StepId last_certain = kNone;
-      std::vector<StepId> uncertain;
-    };
-    std::unordered_map<uint32_t, Lane> lanes;
+    std::unordered_map<uint32_t, StepId> last_in_lane;
     for (StepId id = 0; id < timeline_.steps.size(); ++id) {
       const Step& step = timeline_.steps[id];
       if (step.lane == kNone || !step.happened) continue;
-      Lane& lane = lanes[step.lane];
-      if (lane.last_certain != kNone) graph_.Link(lane.last_certain, id);
-      if (step.first_access != step.end_access && At(step.first_access).writes()) {
-        for (const StepId write : std::exchange(lane.uncertain, {})) graph_.Link(write, id);
-      }
-      if (step.latest == kNever) {
-        lane.uncertain.push_back(id);
-      } else {
-        lane.last_certain = id;
-      }
+      const auto [last, first] = last_in_lane.try_emplace(step.lane, id);
+      if (!first) graph_.Link(std::exchange(last->second, id), id);
     }
   }
 

@@ -176,18 +176,19 @@ class Builder {
       ListNamed(operation);
     }
     // A scan of an empty range is answered at once, so it orders nothing.
-    if (operation.connection != 0 && !touched_.empty()) OrderAgainstBarriers(step, !slot);
+    if (touched_.empty()) step.lane = kNone;
+    if (operation.connection != 0 && !touched_.empty()) OrderAgainstBarriers(!slot);
     AddStep(step, touched_);
   }
 
   // A scan across slots is a barrier: it follows all that its connection sent earlier, and precedes all the rest.
-  void OrderAgainstBarriers(const Step& step, bool is_barrier) {
+  void OrderAgainstBarriers(bool is_barrier) {
     const StepId id = timeline_.steps.size();
     if (barrier_ != kNone) timeline_.barrier_orders.emplace_back(barrier_, id);
     if (is_barrier) {
       for (const StepId earlier : std::exchange(since_barrier_, {})) timeline_.barrier_orders.emplace_back(earlier, id);
       barrier_ = id;
-    } else if (step.happened) {
+    } else {
       since_barrier_.push_back(id);
     }
   }

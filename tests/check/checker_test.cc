@@ -154,7 +154,6 @@ TEST(Checker, ScanOfAnyNodeIsOneSnapshotAcrossShards) {
 TEST(Checker, ScanAcrossShardsIsOrderedAgainstItsWholeConnection) {
   ExpectBreach(Breach::kConnectionOrder, {Set(0, 5, "1").Sent(1), Scan(0, 5, {}).Sent(2)});
   ExpectBreach(Breach::kConnectionOrder, {Scan(0, 5, {"k"}).Sent(1), Set(0, 5, "1").Sent(2)});
-  ExpectRight({Set(0, 5, "1").Sent(1).Uncertain(), Scan(0, 5, {}).Sent(2), Get(6, 7, "1")});
   ExpectBreach(Breach::kStaleLocalRead, {Set(0, 1, "1"), Scan(2, 3, {"k"}).From(Source::kLocal).Sent(1),
                                          Get(4, 5, kAbsent).From(Source::kLocal).Sent(2)});
 }
@@ -198,6 +197,19 @@ TEST(Checker, PipelinedRequestsOfASlotKeepTheirOrder) {
   ExpectBreach(Breach::kConnectionOrder, {MSet(0, 5, {"{t}x"}, "1").Sent(1), MSet(0, 5, {"{t}y"}, "1").Sent(2),
                                           MGet(1, 4, {"{t}x", "{t}y"}, {kAbsent, "1"})});
   ExpectRight({MSet(0, 5, {"x"}, "1").Sent(1), MSet(0, 5, {"y"}, "1").Sent(2), Scan(1, 4, {"y"})});
+}
+
+TEST(Checker, AReadThatMissesAnUncertainWriteBeforeItOnItsConnectionIsFinal) {
+  const Op write = Set(0, 5, "1").Sent(1).Uncertain();
+  for (Op read : {Get(0, 5, kAbsent), Scan(0, 5, {})}) {
+    ExpectRight({write, read, Get(6, 7, "1")});
+    ExpectRight({write, read.Sent(2), Get(6, 7, kAbsent)});
+    ExpectBreach(Breach::kConnectionOrder, {write, read.Sent(2), Get(6, 7, "1")});
+  }
+  ExpectRight({write, Get(0, 5, "1").Sent(2), Get(6, 7, "1")});
+  ExpectRight({write, MGet(0, 5, {"other"}, {kAbsent}).Sent(2), Get(6, 7, kAbsent), Get(8, 9, "1")});
+  ExpectRight({MSet(0, 5, {"{t}x"}, "1").Sent(1).Uncertain(), Scan(0, 5, {}, {"{t}x", "{t}x"}).Sent(2),
+               MGet(6, 7, {"{t}x"}, {kAbsent}), MGet(8, 9, {"{t}x"}, {"1"})});
 }
 
 TEST(Checker, NoWriteIsAcceptedBehindOneThatWillBeSentAgain) {

@@ -1,3 +1,4 @@
+#include "base/slot.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -34,28 +35,70 @@ TEST_F(UnheardRefusal, NoWriteIsAcceptedBehindItInTheSameTurn) {
   EXPECT_EQ(client.Run(Set("{t}other", "v"), owner).error, "");
 }
 
-class UncertainWrite : public Script, public testing::WithParamInterface<bool> {
+// The other member can't sync. It confirms reads all along, as that needs no sync.
+class InDoubt : public Script {
  protected:
-  UncertainWrite() : Script({.shards = 1, .writes = 1, .merges = 1, .backups = 1}) {}
+  InDoubt() : Script({.shards = 2, .writes = 1, .merges = 1, .backups = 1}) {}
+
+  void SetUp() override {
+    Script::SetUp();
+    Put(key, "1");
+    cluster.host("control-1").Kill();
+    StallLog(true);
+    write = Begin(client, Set(key, "2"), owner);
+  }
+  void StallLog(bool stalled) { cluster.host("backup-1").StallPool(Pool::kLog, stalled); }
+  void AwaitUncertainty() {
+    ASSERT_TRUE(world.RunUntil([&] { return write->has_value(); }, 5s));
+    ASSERT_EQ((*write)->error, "UNCERTAIN");
+  }
+
+  const std::string key = "{t}k";
+  const std::string owner = "write-1";
+  std::shared_ptr<std::optional<check::Operation>> write;
 };
 
-// The other member confirms reads all along, as that needs no sync.
+class UncertainWrite : public InDoubt, public testing::WithParamInterface<int> {};
+
 TEST_P(UncertainWrite, AReadBehindItDoesNotPassIt) {
-  Put("k", "old");
-  const std::string owner = cluster.OwnerOf("k");
-  cluster.host("control-1").Kill();
-  cluster.host("backup-1").StallPool(Pool::kLog, true);
-  const auto write = Begin(client, Set("k", "new"), owner);
-  const auto read = Begin(client, GetParam() ? Prefix("k") : Get("k"), owner);
-  ASSERT_TRUE(world.RunUntil([&] { return write->has_value(); }, 5s));
-  ASSERT_EQ((*write)->error, "UNCERTAIN");
+  const auto read = Begin(client, std::vector{Get(key), Prefix("{t}"), Prefix("{")}.at(GetParam()), owner);
+  AwaitUncertainty();
   world.RunFor(200ms);
-  cluster.host("backup-1").StallPool(Pool::kLog, false);
+  StallLog(false);
   ASSERT_TRUE(world.RunUntil([&] { return read->has_value(); }, 5s));
-  EXPECT_EQ((*read)->found, Values{"new"});
+  EXPECT_EQ((*read)->found, Values{"2"});
 }
 
-INSTANTIATE_TEST_SUITE_P(GetAndScan, UncertainWrite, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(GetAndScans, UncertainWrite, testing::Range(0, 3));
+
+TEST_F(InDoubt, EveryKindOfReadIsRefusedIfTheWriteNeverSettles) {
+  AwaitUncertainty();
+  for (const Command& read :
+       {Command{"GET", key}, {"EXISTS", key}, {"PREFIX", "{t}"}, {"SCAN", "0"}, {"DBSIZE"}, {"INCR", key}}) {
+    EXPECT_EQ(client.Call(owner, read).error_code(), "CLUSTERDOWN") << read.front();
+  }
+}
+
+TEST_F(InDoubt, AnotherShardIsStillRead) {
+  AwaitUncertainty();
+  const ShardId other = 1 - ShardOf(SlotOf(key), 2);
+  EXPECT_EQ(client.Run(Get(cluster.TagIn(other)), owner).error, "");
+}
+
+TEST_F(InDoubt, AReadThatWaitsIntoTheNextEpochSeesWhatThatKept) {
+  const Epoch epoch = cluster.PlacementOf(key).epoch;
+  AwaitUncertainty();
+  Start("control-1");
+  world.RunFor(5s);
+  const auto read = Begin(client, Get(key), owner);
+  world.RunFor(10ms);
+  ASSERT_EQ(world.counter("write.read_behind_uncertain"), 1);
+  Start("backup-1");
+  StallLog(false);
+  ASSERT_TRUE(world.RunUntil([&] { return read->has_value(); }, 5s));
+  EXPECT_EQ((*read)->found, Values{"2"});
+  EXPECT_NE(cluster.PlacementOf(key).epoch, epoch);
+}
 
 }  // namespace
 }  // namespace tercet::whole
