@@ -111,6 +111,8 @@ that node refused to start, and a wait for every node to be up ran out. It ran o
 ## Findings
 
 - SIGTERM took 5.03 to 5.09 s while a client kept asking, against the 5 s of the manual. Fixed: 4.81 to 4.87 s.
+  A busy machine later took 5.005 s, as 200 ms were too few to end the process. The hand-over now stops at 4 s, and a timer of the
+  kernel ends the process at 4.5 s, which also covers a signal that comes while the log is being recovered.
 - The runbook said that a restart copies no deep data, but a backup fetches the files made while it was away. The runbook was corrected.
 - etcd exits when its disk is full, so on the runbook's three machines a node that fills a shared disk takes a member with it. Nothing was
   lost, and it came back when it was started again.

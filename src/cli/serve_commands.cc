@@ -14,6 +14,7 @@
 #include "control/controller.h"
 #include "control/etcd/etcd.h"
 #include "posix/posix_runtime.h"
+#include "posix/terminate_signal.h"
 #include "roles/node.h"
 
 namespace tercet::cli {
@@ -80,6 +81,8 @@ Result<> RunNode(NodeFlags flags) {
   PosixRuntime& runtime = **created;
   std::unique_ptr<Node> node;
   bool leaving = false;
+  // A long recovery or a slow worker must not hold the exit past the promised 5 s. A node may end at any moment.
+  posix::LimitLifeAfterSignal(Node::kLongestLeave + 500ms);
   runtime.OnTerminate([&] {
     if (std::exchange(leaving, true)) return runtime.Stop();  // Asked twice: don't wait for the hand-over.
     node->Leave([&runtime] { runtime.Stop(); });

@@ -22,4 +22,8 @@ class TerminateSignal final : public EventLoop::Watcher {
   std::deque<Task> tasks_;
 };
 
+// Ends the process with status 0 this long after the first signal that a TerminateSignal gets, whatever its threads are
+// doing then. It takes SIGALRM.
+void LimitLifeAfterSignal(Duration limit);
+
 }  // namespace tercet::posix

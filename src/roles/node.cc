@@ -20,7 +20,6 @@ constexpr Duration kSpaceTick = 500ms;
 constexpr Duration kLeaveTick = 20ms;
 // A node that has no shard left stays until clients have sent it nothing for this long.
 constexpr Duration kLeaveLinger = 500ms;
-constexpr Duration kLongestLeave = 4800ms;  // So that the process is gone within 5 s.
 
 // Writes stop while this much is still free, so that hand-offs and merges can go on and make room.
 uint64_t ReservedBytes(const DiskSpace& space) { return std::min(space.total_bytes / 16, 2 * kGiB); }

@@ -28,11 +28,13 @@ struct NodeOptions {
 // A running write node, merge node or backup.
 class Node {
  public:
+  static constexpr Duration kLongestLeave = 4s;
+
   // Opens the runtime's data folder, listens, and starts reporting to the controllers.
   static Result<std::unique_ptr<Node>> Start(Runtime& runtime, NodeOptions options);
   virtual ~Node() = default;
 
-  // Hands over what it owns, for a planned restart. `done` runs when the process can exit, within seconds at most.
+  // Hands over what it owns, for a planned restart. `done` runs when the process can exit, or at kLongestLeave.
   virtual void Leave(Task done) = 0;
 
   virtual const ClusterMap& map() const = 0;

@@ -6,9 +6,11 @@
 #include <future>
 #include <numeric>
 #include <set>
+#include <thread>
 
 #include "posix/fixture.h"
 #include "posix/log_line.h"
+#include "posix/terminate_signal.h"
 
 namespace tercet::posix {
 namespace {
@@ -153,6 +155,18 @@ TEST_F(Loop, SignalsBecomeTasks) {
     ASSERT_EQ(std::raise(number), 0);
     EXPECT_TRUE(Until([&] { return heard == before + 1; }));
   }
+}
+
+TEST(Terminate, AProcessEndsThoughItsLoopNeverHearsTheSignal) {
+  const auto stuck = [] {
+    const auto runtime = MakeRuntime();
+    runtime->OnTerminate([] {});
+    LimitLifeAfterSignal(10ms);
+    std::ignore = std::raise(SIGTERM);
+    std::this_thread::sleep_for(20s);
+    _exit(1);
+  };
+  EXPECT_EXIT(stuck(), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(Loop, RandomNumbersDoNotRepeat) {

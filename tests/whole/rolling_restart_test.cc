@@ -17,6 +17,17 @@ TEST_F(Leaving, ANodeRedirectsForAsLongAsAClientKeepsAsking) {
   EXPECT_TRUE(world.RunUntil([&] { return !cluster.host(owner).running(); }, 1s));
 }
 
+// Of the manual's 5 s, a busy machine needs some to end the process.
+TEST_F(Leaving, ANodeThatCannotHandOverGivesUpWithTimeToSpare) {
+  const std::string owner = cluster.OwnerOf("k");
+  cluster.host("control-1").Kill();
+  cluster.Stop(owner);
+  world.RunFor(3900ms);
+  EXPECT_TRUE(cluster.host(owner).running());
+  world.RunFor(200ms);
+  EXPECT_FALSE(cluster.host(owner).running());
+}
+
 // Stalls one process or disk after another, each for less than it takes to be suspected.
 class BusyMachine {
  public:
