@@ -2,6 +2,7 @@
 """Draws docs/images/scaling.png from the saved results in benchmarks/results."""
 
 import json
+import statistics
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -35,13 +36,14 @@ def over_time(axes: Any, title: str, name: str) -> None:
 def main() -> None:
     simulated, local = results("scaling-simulated.jsonl"), results("scaling-one-machine.jsonl")
     figure = Figure(figsize=(12, 14), layout="constrained")
-    (surge, faults), (larger, largest), (per_core, controller), (frames, failover) = figure.subplots(4, 2)
-    for machines in "12", "155":
-        window = results(f"scaling-{machines}-machines.json")[0]["windows"]["all"]
-        per_core.bar(f"{machines} real machines", window["writes_per_core_second"] / 1e3, color="tab:blue")
-    per_core.set(title="Thousand writes/s for each core that servers used")
+    (per_core, steady), (surge, larger), (largest, controller), (frames, failover) = figure.subplots(4, 2)
+    for label, name in ("12 (16 clusters)", "16-clusters-of-12.jsonl"), ("200", "200-machines.json"):
+        rates = [run["windows"]["steady"]["writes_per_core_second"] / 1e3 for run in results(f"scaling-{name}")]
+        per_core.bar(label, statistics.mean(rates), color="tab:blue")
+        per_core.plot([label] * len(rates), rates, "k_")
+    per_core.set(title="Thousand writes for each core-second of the servers", xlabel="real machines")
+    over_time(steady, "200 real machines: owners killed and frozen", "scaling-200-machines.json")
     over_time(surge, "42 real machines: the surge", "scaling-42-machines-surge.json")
-    over_time(faults, "42 real machines: faults at peak", "scaling-42-machines-faults.json")
     over_time(larger, "168 real machines: the surge, with faults", "scaling-168-machines-faults.json")
     over_time(largest, "786 real machines: the surge, with leaders falling", "scaling-786-machines.json")
     against_nodes(frames, "Messages that an idle node sends a second", {
@@ -53,7 +55,7 @@ def main() -> None:
         "killed, one machine": (local, lambda row: max(row["failover_ms_kill"]))})
     against_nodes(controller, "The leading controller, % of a core", {
         "stand-in nodes": (results("scaling-controller.jsonl"), lambda row: row["cpu_percent"]),
-        "real nodes": (local, lambda row: row["idle"]["controller_cpu_percent"])})
+        "real nodes, one machine": (local, lambda row: row["idle"]["controller_cpu_percent"])})
     figure.savefig(ROOT / "docs/images/scaling.png", dpi=80)
 
 

@@ -2,7 +2,8 @@
 
 The plan was the simulator at 1,000 machines, then 300 processes, then 12, 50, 200 and 1,000 real machines. Four requests
 for about 12 machines were refused over 50 minutes, so most of the work was done on one busy machine. Then 12 could be
-had, and 155 of the 200 asked for, with time for one run of each kind and none to tune. A second round had 12, 42, 168 and 786.
+had, and 155 of the 200 asked for, with time for one run of each kind and none to tune. A second round had 12, 42, 168 and 786,
+a third 535, whose records were lost, and the last 200.
 
 ## Found
 
@@ -153,11 +154,64 @@ suspect each other; the two were not separated. No test in the repository tells 
 - That late nodes caused the moves. The log shows that all 2,250 had joined before the cluster was created.
 - That silence alone moves shards. Cutting 40% of a settled cluster off from the leader moved 35. It matters once the layout is disturbed.
 
-### Still open
+### Afterwards
 
-- None of this has run on 786 machines, or under load. There, etcd shared the controllers' machines and links, and the leader used 0.5 to 0.85 of a core.
+- The first layout held the leader's loop for 0.5 to 0.9 s at this size, against a lease of 2 s. It now takes a turn for each
+  round of levelling (9079feb).
+- While the map kept changing, rounds to all nodes followed each other at 20,000 nodes a second, and each look for moves took
+  20 ms of every 100. Both now slow down in a large cluster (3b4cadf).
+- Simulated with a leader's link of 12.5 MB/s, every shard served after 52 s and no lease was lost. At 50 MB/s, growing from 600
+  machines to 750 took 80 s.
+- None of this has run on 786 machines. There, etcd shared the controllers' machines and links, and the leader used 0.5 to 0.85 of a core.
 - A wide, distant link is underused: 1 MiB a round trip is 50 MB/s at 20 ms.
-- The first layout holds the leader's loop for 0.5 to 0.9 s at this size, against a lease of 2 s.
+
+## 535 machines, and what is left of them
+
+That run had both changes. All its records were on one machine, and were lost when it restarted before they were committed. No
+figure of it is quoted, and it counts toward no goal. Two findings survive.
+
+**Slot maps.** About two thousand clients that fetched a map of 160 kB at once stalled a node for 1.7 s, and it was found down. The
+maps now pass a turnstile of 1 MiB (0b117c2). A later review found no fault in it. Its price is that clients that are distant, or do
+not read, each hold a place for up to 100 ms, so the others may get only 10 MiB/s.
+
+**Scans.** A scan across 627 owners got its coordinator found down. The first fix was lost too, and was made again (39ba0dc).
+With 200 owners on loopback, a coordinator's first scan cost it 39 to 44 ms of CPU and later ones mostly 14 to 20, so opening the two links
+to an owner costs more than all four questions. The simulator shows the failure with 600 owners and a link of 100 kB/s.
+
+| Option | Outcome |
+|---|---|
+| 64 owners at a time, in every step | Tried in a test. With 600 owners and a round trip of 16 ms, holds ended before their checks, and a scan under writes never finished. |
+| The same, but a held pin and its check stay 1,024 wide | Chosen. They follow an attempt that opened every link, and are small. |
+| One bound for all of a node's scans | Not built. They ask the same owners in the same order, so they share the links that open. |
+| Both lanes on one link | Not built. It would halve the links, but a large fetch would then delay heartbeats. |
+
+The bound alone had a hole: an attempt that failed early sent `Release` to every owner, which opened 523 links at once. Safety does not
+depend on the width, as the checks still start only after the last pin. An unheld attempt is open to conflicts for longer, and a pin must
+outlast two steps; at 1,600 owners that is 50 round trips within 3 s, which has not been tried on real machines.
+
+## 200 machines
+
+One run of 6.6 minutes, of which 2.5 went to starting the machines. Every machine followed one timetable, rehearsed on loopback, in three
+parts: 16 clusters of 12, one cluster of 200, and the same crowded with 1,080 idle nodes. Running 16 small clusters at once puts nearly
+the same machines on both sides of the comparison; an earlier one, of 12 against 155, had 45,200 and 43,900 writes for each core-second (97%).
+
+- The large cluster's 106% is no gain from size. Its nodes alone had 105%, and whole machines, tunnels included, 102%. It ran second, with
+  14 shards for each owner against 16, and at a sixth of a core for each write node: this compares costs, not peaks.
+- One machine of the crowded cluster ran the program without the scan's bound. Its slowest `PING` during scans of 576 owners was 200 ms,
+  against 78 with the bound, and it repeated 1,133 questions, against none. The scans took as long: 1,175 and 487 ms, against 1,164 and 516.
+  It was not found down, so **the failure of the 535 machines was not reproduced** on real ones; its nodes were idle. On both machines
+  the coordinator used under 0.1 of a core, and the rest of the machine, mostly the tunnel, about 0.4 more than before.
+- Four seconds after the last of four owner faults, there had been 152 moves for balance. A backup's links then went silent for a second or
+  two, unplanned, and 239 more followed. The cluster was not seen healthy again in the 13 s that were left, though no slot paused for over
+  160 ms. Whether that settles as fast as it should is open.
+- p99 alternated from second to second between about 21 and 28 ms. That was not traced.
+- A frozen owner paused its slots for 0.9 s on 12 machines. The generator waits 250 ms for a `PING` before it abandons a node, which is probably part of that.
+
+## Earlier figures with no result file
+
+They were noted from runs whose output was not kept. `tercet check` passed 22,431, 24,351, 14,334 and 18,004 operations on 12, 42, 168 and 786
+machines. Two of four backups, with 12 GB each, were wiped at once, and every shard had all its copies again after 155 s; the kept result of that
+run shows a p99 of 15 ms meanwhile against 19 before, under 6,000 writes/s of the `state` mix, which the docs had called writes of 16 KiB.
 
 ## Mistakes in running it
 
