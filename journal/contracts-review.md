@@ -125,3 +125,16 @@ Two caveats in the manual stood in for fixes.
 
 A search for repeated lines gave 69 pairs, 67 of them alike only in shape: lists of constants and of fields. The other two
 are the overrides of one interface, and a test's `using` lines. A search for names that are never read found none.
+
+## A fourth round, for the changes after 744ca77
+
+Nothing was found that loses data or gives a wrong answer. Two statements of the manual were not held: the checker excused a
+[read that passes an uncertain write](pipeline-order.md), and an [exit could take over 5 s](final-check.md#findings).
+
+| Read and left | Finding |
+|---|---|
+| Write-back of the top's files | It uses a descriptor of its own, opened for reading, which `sync_file_range` allows. It swallows errors, but nothing syncs those files, and a lost block fails its checksum |
+| A merge after a failed write-back | Every error ends the merge and removes its outputs, so no sync follows one |
+| Reads beside their confirmation | An answer is used only if the epoch that gave it is the one confirmed. A serving owner has committed its active record, so its top holds all earlier epochs |
+| Other ways past an uncertain write | A conditional write waits for its slot's last batch. `SCAN`, `DBSIZE` and a scan's survey are reads of a shard. After a seal nothing is read until a successor serves, which settles the write. A backup takes no write, so its reads are on another connection, and may miss one |
+| A broken tail | It is left out only when the other members would fence the epoch by themselves. `epoch.pml` allows no further fault after that step, so later ones are tried only by the simulator |
