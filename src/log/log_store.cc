@@ -21,6 +21,7 @@ LogStore::LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId,
       on_change_(std::move(on_change)),
       debt_limit_bytes_(settings.debt_limit_bytes),
       wal_(runtime, settings.log_segment_bytes),
+      scrubber_(runtime, wal_, settings.scrub_every),
       ticker_(runtime, 1s, [this] { EmptySparseSegments(); }) {}
 
 Result<bool> LogStore::Recover() {
@@ -144,6 +145,7 @@ void LogStore::ReadPlaces(std::vector<Place> places, Callback<std::vector<Record
                 runtime_.Count("log.damaged_record");
                 runtime_.Log(Severity::kWarning,
                              "a record in " + SegmentPath(bad.location.segment) + " is damaged; fetching another copy");
+                wal_.Condemn(bad.location.segment);
                 on_change_(bad.shard, true);
               }
               done(std::move(records));

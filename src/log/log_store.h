@@ -7,6 +7,7 @@
 
 #include "base/settings.h"
 #include "log/lineage.h"
+#include "log/log_scrubber.h"
 #include "log/series.h"
 #include "log/wal.h"
 
@@ -110,6 +111,7 @@ class LogStore {
   Callback<ShardId, bool> on_change_;
   const uint64_t debt_limit_bytes_;
   Wal wal_;
+  LogScrubber scrubber_;
   std::map<ShardId, Shard> shards_;
   // Records whose read has failed. They are fetched again, but kept meanwhile: the failure may pass.
   std::set<Location> unreadable_;

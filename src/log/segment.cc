@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -29,11 +30,12 @@ constexpr size_t Padded(size_t bytes) { return (bytes + kDiskBlockBytes - 1) / k
 
 uint32_t ChecksumOf(std::string_view chunk) { return Checksum(chunk.substr(offsetof(ChunkHeader, version))); }
 
-std::optional<ChunkHeader> GoodChunkAt(SegmentId segment, std::string_view content, size_t offset) {
-  const auto header = LoadRaw<ChunkHeader>(content.data() + offset);
+// `rest` is the segment from `offset` on.
+std::optional<ChunkHeader> GoodChunkAt(SegmentId segment, size_t offset, std::string_view rest) {
+  const auto header = LoadRaw<ChunkHeader>(rest.data());
   const bool good = header.magic == kMagic && header.segment == segment && header.offset == offset &&
-                    header.bytes >= sizeof(header) && header.bytes <= content.size() - offset &&
-                    header.checksum == ChecksumOf(content.substr(offset, header.bytes));
+                    header.bytes >= sizeof(header) && header.bytes <= rest.size() &&
+                    header.checksum == ChecksumOf(rest.substr(0, header.bytes));
   return good ? std::optional(header) : std::nullopt;
 }
 
@@ -84,7 +86,7 @@ Result<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, Callbac
   SegmentScan scan;
   size_t offset = 0;
   while (offset + sizeof(ChunkHeader) <= content.size()) {
-    const auto header = GoodChunkAt(segment, content.view(), offset);
+    const auto header = GoodChunkAt(segment, offset, content.view().substr(offset));
     if (!header) {
       offset += kDiskBlockBytes;
       continue;
@@ -109,6 +111,14 @@ Result<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, Callbac
     scan.previous_end = header->previous_end;
   }
   return scan;
+}
+
+std::optional<uint32_t> VerifyChunk(File& file, SegmentId segment, uint32_t offset, uint32_t end) {
+  std::string chunk(sizeof(ChunkHeader), '\0');
+  if (!file.Read(offset, chunk)) return std::nullopt;
+  chunk.resize(std::clamp<size_t>(LoadRaw<ChunkHeader>(chunk.data()).bytes, chunk.size(), end - offset));
+  if (!file.Read(offset, chunk) || !GoodChunkAt(segment, offset, chunk)) return std::nullopt;
+  return static_cast<uint32_t>(offset + Padded(chunk.size()));
 }
 
 }  // namespace tercet

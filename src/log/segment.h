@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdlib>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/callback.h"
@@ -63,5 +64,8 @@ struct SegmentScan {
 
 // Passes on the records of every good chunk in `content`. Fails if the segment has another format version.
 Result<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, Callback<Location, const Record&>& on_record);
+
+// Reads the chunk at `offset` of a segment that was synced up to `end`. Returns where the next starts, if it is good.
+std::optional<uint32_t> VerifyChunk(File& file, SegmentId segment, uint32_t offset, uint32_t end);
 
 }  // namespace tercet

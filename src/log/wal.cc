@@ -122,7 +122,7 @@ Result<SegmentScan> Wal::RecoverSegment(SegmentId id, Callback<Location, const R
 }
 
 void Wal::StartChunk(SegmentId segment, uint32_t offset) {
-  if (offset >= segment_bytes_) {
+  if (offset >= segment_bytes_ || (offset > 0 && segments_.at(segment).damaged)) {
     previous_end_ = offset;
     ++segment;
     offset = 0;
@@ -273,6 +273,22 @@ void Wal::Read(std::vector<Location> locations, Callback<std::vector<Record>> do
   runtime_.Compute(Pool::kRead, std::move(read), life_.Bind(std::move(done)));
 }
 
+bool Wal::Condemn(SegmentId id) {
+  const auto found = segments_.find(id);
+  if (found == segments_.end() || std::exchange(found->second.damaged, true)) return false;
+  if (open_->empty()) StartChunk(open_->segment(), open_->offset());
+  retire_.Request();
+  return true;
+}
+
+std::map<SegmentId, uint32_t> Wal::SyncedEnds() const {
+  std::map<SegmentId, uint32_t> ends;
+  for (const auto& [id, segment] : segments_) {
+    if (id <= synced_.segment) ends[id] = id == synced_.segment ? synced_.offset : segment.end;
+  }
+  return ends;
+}
+
 std::set<SegmentId> Wal::SparseSegments(uint64_t ample_bytes) const {
   constexpr uint64_t kMostMovedBytes = 16 * kMiB;
   uint64_t live_bytes = 0;
@@ -283,7 +299,7 @@ std::set<SegmentId> Wal::SparseSegments(uint64_t ample_bytes) const {
   std::set<SegmentId> sparse;
   uint64_t moved_bytes = 0;
   for (const auto& [id, segment] : segments_) {
-    if (id >= synced_.segment || moved_bytes >= kMostMovedBytes) break;
+    if (id >= (writing_ ? spare_ : open_)->segment() || moved_bytes >= kMostMovedBytes) break;
     if (segment.damaged || (wasteful && segment.live_bytes < sparse_bytes)) {
       sparse.insert(id);
       moved_bytes += segment.live_bytes;

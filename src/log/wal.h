@@ -34,6 +34,11 @@ class Wal {
   // Gives the records at `locations`, up to the first that can't be read.
   void Read(std::vector<Location> locations, Callback<std::vector<Record>> done);
 
+  // The segment is damaged: nothing more goes into it, and it is worth emptying. Left on the disk, it would stop the
+  // node from vouching at its next start. Returns whether that is news.
+  bool Condemn(SegmentId id);
+  // The segments in use, each with the end of its synced part.
+  std::map<SegmentId, uint32_t> SyncedEnds() const;
   // Segments that are worth emptying: a few live records keep each of them on disk, or it is damaged. In a log of over
   // `ample_bytes` there is always one, unless a third of the log is live.
   std::set<SegmentId> SparseSegments(uint64_t ample_bytes) const;

@@ -71,6 +71,52 @@ TEST_F(LogDisk, DamageBeforeTheEndStopsANodeVouching) {
   EXPECT_EQ(node('b').identity.incarnations.size(), 2U);
 }
 
+TEST_F(LogDisk, DamageThatAReadFindsIsGoneByTheNextStart) {
+  const Placement first = Change("abc", {});
+  const uint64_t offset = BytesOnDisk(node('b'));
+  for (const char letter : {'x', 'y'}) ASSERT_TRUE(Write('a', std::string(1000, letter)));
+  ASSERT_TRUE(host('b').drive().Damage(SegmentPath(1), offset + 500));
+  node('b').logs.store().Read(0, {first.epoch, 1, 4}, [](const std::vector<Record>&) {});
+  world.RunFor(3s);
+  ASSERT_EQ(world.counter("log.damaged_record"), 1U);
+  host('b').CutPower();
+  Boot('b');
+  EXPECT_EQ(node('b').identity.incarnations.size(), 2U);
+  EXPECT_EQ(node('b').logs.store().Holding(0, first.epoch).end, 4U);
+}
+
+// Offsets in a chunk: of its version, its length, and a record.
+class LogScrub : public LogTest, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(At, LogScrub, testing::Values(9, 20, 500));
+
+TEST_P(LogScrub, RepairsDamageThatNobodyReads) {
+  const Placement first = Change("abc", {});
+  const uint64_t offset = BytesOnDisk(node('b'));
+  for (const char letter : {'x', 'y'}) ASSERT_TRUE(Write('a', std::string(1000, letter)));
+  ASSERT_TRUE(host('b').drive().Damage(SegmentPath(1), offset + GetParam()));
+  world.RunFor(kScrubEvery + 5s);
+  EXPECT_EQ(world.counter("log.scrub_found_damage"), 1U);
+  host('b').CutPower();
+  Boot('b');
+  EXPECT_EQ(node('b').identity.incarnations.size(), 2U);
+  EXPECT_EQ(node('b').logs.store().Holding(0, first.epoch).end, 4U);
+}
+
+TEST_F(LogDisk, AScrubDoesNotTakeAReusedSegmentForADamagedOne) {
+  Change("abc", {});
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(Write('a', std::string(64 * kKiB, 'x')));
+  const size_t segments = 3 * node('b').logs.store().wal().SyncedEnds().size();
+  while (world.counter("log.segments_scrubbed") == 0) world.RunFor(100ms);
+  for (int i = 0; i < 40; ++i) {
+    ASSERT_TRUE(Write('a', std::string(64 * kKiB, 'x')));
+    Leader* leader = node('a').log().serving();
+    leader->AppendInstall({leader->commit(), {}});
+  }
+  world.RunFor(30s);
+  EXPECT_LT(world.counter("log.segments_scrubbed"), segments * 3 / 4) << "no segment was freed under the scrub";
+  EXPECT_EQ(world.counter("log.scrub_found_damage"), 0U);
+}
+
 TEST_F(LogDisk, AnOwnerRestoresFromMemoryARecordThatOnlyItHad) {
   Change("ab", {});
   const uint64_t offset = node('a').logs.store().wal().disk_bytes();

@@ -17,8 +17,8 @@ LogNode::LogNode(Runtime& runtime, const std::string& name, const ClusterMap& ma
       map(map),
       identity(LoadIdentity(runtime.disk()).value()),
       peers(runtime, {Process{NodeIdOf(name), Incarnation{runtime.Random()}, MachineIdOf(name)}, "secret"}),
-      logs(runtime, Settings{.debt_limit_bytes = 4 * kMiB, .log_segment_bytes = 256 * kKiB}, peers, this->map, identity,
-           *this) {
+      logs(runtime, Settings{.debt_limit_bytes = 4 * kMiB, .log_segment_bytes = 256 * kKiB, .scrub_every = kScrubEvery},
+           peers, this->map, identity, *this) {
   peers.SetDirectory([directory = std::move(directory)](NodeId node) { return std::optional(directory.at(node)); });
   listener = runtime.network()
                  .Listen({name, kPort}, [this](std::unique_ptr<Stream> stream) { peers.Accept(std::move(stream)); })

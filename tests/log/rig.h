@@ -12,6 +12,8 @@
 
 namespace tercet {
 
+inline constexpr Duration kScrubEvery = 20min;
+
 // A process with logs and nothing else. Its consumer keeps the text of each write to shard 0.
 class LogNode : public LogListener, public Consumer {
  public:

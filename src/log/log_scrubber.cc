@@ -1,0 +1,56 @@
+#include "log/log_scrubber.h"
+
+#include <algorithm>
+
+namespace tercet {
+namespace {
+
+constexpr uint32_t kStepBytes = 1 * kMiB;
+constexpr Duration kRest = 250ms;
+
+std::optional<uint32_t> VerifySome(Disk& disk, SegmentId segment, uint32_t offset, uint32_t end) {
+  const auto file = disk.Open(SegmentPath(segment), OpenMode::kRead);
+  if (!file) return std::nullopt;
+  std::optional<uint32_t> next = offset;
+  while (next && *next < std::min(end, offset + kStepBytes)) next = VerifyChunk(**file, segment, *next, end);
+  return next;
+}
+
+}  // namespace
+
+LogScrubber::LogScrubber(Runtime& runtime, Wal& wal, Duration every) : runtime_(runtime), wal_(wal), every_(every) {
+  // A start reads the whole log, so the first scrub is due only a period later.
+  runtime_.After(every_, life_.Bind([this] { Start(); }));
+}
+
+void LogScrubber::Start() {
+  runtime_.After(every_, life_.Bind([this] { Start(); }));
+  if (!left_.empty()) return;
+  left_ = wal_.SyncedEnds();
+  std::erase_if(left_, [](const auto& segment) { return segment.second == 0; });
+  Step(0);
+}
+
+void LogScrubber::Step(uint32_t offset) {
+  if (left_.empty()) return;
+  const SegmentId segment = left_.begin()->first;
+  const uint32_t end = left_.begin()->second;
+  auto done = [this, segment, end](std::optional<uint32_t> next) {
+    // A segment that was freed meanwhile can't be read either, but is no longer there to be condemned.
+    if (!next && wal_.Condemn(segment)) {
+      runtime_.Count("log.scrub_found_damage");
+      runtime_.Log(Severity::kWarning, SegmentPath(segment) + " is damaged; moving its records to a new file");
+    }
+    if (next == end) runtime_.Count("log.segments_scrubbed");
+    runtime_.After(kRest, life_.Bind([this, rest = next.value_or(end), end] {
+      if (rest < end) return Step(rest);
+      left_.erase(left_.begin());
+      Step(0);
+    }));
+  };
+  runtime_.Compute(
+      Pool::kCopy, [&disk = runtime_.disk(), segment, offset, end] { return VerifySome(disk, segment, offset, end); },
+      life_.Bind(done));
+}
+
+}  // namespace tercet

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+
+#include "log/wal.h"
+
+namespace tercet {
+
+// Reads the whole log now and then, and condemns the segments that are damaged. Nothing else reads a quiet node's log
+// before its next start, when the damage would cost it its word on every shard.
+class LogScrubber {
+ public:
+  LogScrubber(Runtime& runtime, Wal& wal, Duration every);
+
+ private:
+  void Start();
+  void Step(uint32_t offset);
+
+  Runtime& runtime_;
+  Wal& wal_;
+  const Duration every_;
+  std::map<SegmentId, uint32_t> left_;  // With their ends.
+  Lifetime life_;
+};
+
+}  // namespace tercet
