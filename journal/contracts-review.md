@@ -138,3 +138,8 @@ Nothing was found that loses data or gives a wrong answer. Two statements of the
 | Reads beside their confirmation | An answer is used only if the epoch that gave it is the one confirmed. A serving owner has committed its active record, so its top holds all earlier epochs |
 | Other ways past an uncertain write | A conditional write waits for its slot's last batch. `SCAN`, `DBSIZE` and a scan's survey are reads of a shard. After a seal nothing is read until a successor serves, which settles the write. A backup takes no write, so its reads are on another connection, and may miss one |
 | A broken tail | It is left out only when the other members would fence the epoch by themselves. `epoch.pml` allows no further fault after that step, so later ones are tried only by the simulator |
+
+The log's new scrub read through the page cache, where a quiet node's log stays from its start on. It would have missed damage on
+the disk until the power cut that it is meant to prepare for. It now drops each segment's cached pages first
+(`LogDisk.AScrubReadsTheDiskAndNotTheKernelsCache`, against a simulated cache). The scrub of deep files still reads through the
+cache: dropping a large file would slow its readers, and damage that shows later costs one copy of one file.

@@ -11,6 +11,8 @@ constexpr Duration kRest = 250ms;
 std::optional<uint32_t> VerifySome(Disk& disk, SegmentId segment, uint32_t offset, uint32_t end) {
   const auto file = disk.Open(SegmentPath(segment), OpenMode::kRead);
   if (!file) return std::nullopt;
+  // The start, or the last scrub, has left it cached. After a power cut it will be read from the disk.
+  if (offset == 0) (*file)->DropCache();
   std::optional<uint32_t> next = offset;
   while (next && *next < std::min(end, offset + kStepBytes)) next = VerifyChunk(**file, segment, *next, end);
   return next;

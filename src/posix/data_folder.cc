@@ -43,6 +43,8 @@ class PosixFile final : public File {
     posix_fadvise(fd_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
   }
 
+  void DropCache() override { posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
   Result<> Write(uint64_t offset, std::string_view bytes) override {
     while (!bytes.empty()) {
       const ssize_t put = TEMP_FAILURE_RETRY(pwrite(fd_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));

@@ -24,6 +24,8 @@ class File {
   virtual Result<> ReadCached(uint64_t offset, std::span<char> into) = 0;
   // Starts reading exactly this range, so that a Read of it soon sets off no read-ahead. Promises nothing.
   virtual void Prefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
+  // Asks the kernel to forget the clean pages that it has cached, so that the next Read is of the disk.
+  virtual void DropCache() {}
   virtual Result<> Write(uint64_t offset, std::string_view bytes) = 0;
   // Waits for the last write-back and starts one of all before `end`, so that a writer has little in the disk's queue
   // and its Sync is short. It makes nothing durable, but a failure counts as that of a Sync.

@@ -50,6 +50,8 @@ class Drive::Handle final : public File {
     return Read(offset, into);
   }
 
+  void DropCache() override { inode_->ShowDamage(); }
+
   Result<> Write(uint64_t offset, std::string_view bytes) override {
     if (mode_ == OpenMode::kRead) return Fail(Code::kIo, "the file is open for reading only");
     if (Misaligned(offset, bytes)) return Fail(Code::kIo, "misaligned direct write");
@@ -205,6 +207,11 @@ bool Drive::Damage(const std::string& path) {
   return Damage(path, random_.Below(found->second->content.bytes().size()));
 }
 
+void Drive::Inode::ShowDamage() {
+  if (const auto offset = std::exchange(hidden_damage, std::nullopt); offset && *offset < content.bytes().size())
+    content.FlipBit(*offset, 0);
+}
+
 void Drive::LosePower() {
   const bool in_order = random_.OneIn(2);
   const size_t kept = random_.Below(unsynced_names_.size() + 1);
@@ -212,6 +219,7 @@ void Drive::LosePower() {
     if (in_order ? i < kept : random_.OneIn(2)) MakeDurable(unsynced_names_[i]);
   }
   for (auto& [name, inode] : durable_names_) {
+    inode->ShowDamage();
     inode->content.LosePower(random_);
     // One file can come back under two names; from here on they are two files.
     if (inode.use_count() > 1) inode = std::make_shared<Inode>(*inode);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -51,6 +52,8 @@ class Drive final : public Disk {
   // Flips one bit of the byte at `offset`, or of a random byte. Returns whether there was such a byte.
   bool Damage(const std::string& path, uint64_t offset);
   bool Damage(const std::string& path);
+  // Damage that reads meet only after DropCache or a loss of power.
+  void DamageBehindCache(const std::string& path, uint64_t offset) { names_.at(path)->hidden_damage = offset; }
 
   // Use these only while no process runs. Host::CutPower calls LosePower.
   void LosePower();
@@ -64,6 +67,9 @@ class Drive final : public Disk {
     Content content;
     bool linked = true;
     uint64_t written_back = 0;
+    std::optional<uint64_t> hidden_damage;
+
+    void ShowDamage();
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
   // A creation has no `from`, and a removal no `to`.

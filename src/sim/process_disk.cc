@@ -23,6 +23,7 @@ class ProcessDisk::Handle final : public File {
   Result<> ReadCached(uint64_t offset, std::span<char> into) override {
     return disk_.Guard(Access::kRead, [&] { return file_->ReadCached(offset, into); });
   }
+  void DropCache() override { file_->DropCache(); }
   Result<> Write(uint64_t offset, std::string_view bytes) override {
     return disk_.Guard(Access::kChange, [&] { return file_->Write(offset, bytes); });
   }

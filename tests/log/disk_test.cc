@@ -102,6 +102,18 @@ TEST_P(LogScrub, RepairsDamageThatNobodyReads) {
   EXPECT_EQ(node('b').logs.store().Holding(0, first.epoch).end, 4U);
 }
 
+TEST_F(LogDisk, AScrubReadsTheDiskAndNotTheKernelsCache) {
+  Change("abc", {});
+  const uint64_t offset = BytesOnDisk(node('b'));
+  for (const char letter : {'x', 'y'}) ASSERT_TRUE(Write('a', std::string(1000, letter)));
+  host('b').drive().DamageBehindCache(SegmentPath(1), offset + 500);
+  world.RunFor(kScrubEvery + 5s);
+  EXPECT_EQ(world.counter("log.scrub_found_damage"), 1U);
+  host('b').CutPower();
+  Boot('b');
+  EXPECT_EQ(node('b').identity.incarnations.size(), 2U);
+}
+
 TEST_F(LogDisk, AScrubDoesNotTakeAReusedSegmentForADamagedOne) {
   Change("abc", {});
   for (int i = 0; i < 100; ++i) ASSERT_TRUE(Write('a', std::string(64 * kKiB, 'x')));
