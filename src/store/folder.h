@@ -47,7 +47,7 @@ class Folder {
   void RemoveNow(std::string path);
 
  private:
-  uint64_t most_spare_bytes() const { return total_bytes_ / 16; }
+  uint64_t most_spare_bytes() const { return total_bytes_ / 10; }
   // Blocks.
   void MakeSpares(const std::vector<Spares::Spare>& retired);
 
