@@ -205,7 +205,17 @@ the same machines on both sides of the comparison; an earlier one, of 12 against
   two, unplanned, and 239 more followed. The cluster was not seen healthy again in the 13 s that were left, though no slot paused for over
   160 ms. Whether that settles as fast as it should is open.
 - p99 alternated from second to second between about 21 and 28 ms. That was not traced.
-- A frozen owner paused its slots for 0.9 s on 12 machines. The generator waits 250 ms for a `PING` before it abandons a node, which is probably part of that.
+- A frozen owner paused its slots for 0.9 s on 12 machines. The generator waits 250 ms for a `PING` before it abandons a node (e9b2d55); on the 200
+  the controller had found it down after 0.6 s.
+
+## The last runs on one machine
+
+- 300 processes had four cores, where they had had eight, and scans took 582 ms against 180. The program from before the scan's bound took 426 ms
+  on the same cores, with 160 ms of CPU against 224, and its slowest failovers were alike. That is one run each on saturated cores, so the bound may
+  cost something there; on real machines it cost nothing. `sizes.py --faults-at 6k` on 200 nodes, which found no wrong answer, was not repeated.
+- 4,000 stand-ins served after 11 to 14 s, against 4 to 5 s before. They had 4 cores against 12, and the map now has a window; the two were not separated.
+- The simulated 1,000 machines were healthy 15 s after the 50 returned, where an earlier version took one. The pace of moves and the rarer looks
+  for them are the likely causes; that was not traced.
 
 ## Earlier figures with no result file
 
