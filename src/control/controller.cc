@@ -95,7 +95,7 @@ class Service : public Controller {
     }
     ledger_ = std::make_unique<Ledger>(runtime_, *registry_, election_key, items,
                                        [this] { election_.StepDown("etcd no longer has its election key"); });
-    leader_ = std::make_unique<Leader>(runtime_, peers_, options_, memory_, *ledger_, *records);
+    leader_ = std::make_unique<Leader>(runtime_, peers_, options_, memory_, *ledger_, *records, election_.succeeds());
   }
 
   // Deletes some of the items, and starts over. The cluster's key goes last, as it alone says whose the others are.

@@ -26,11 +26,12 @@ constexpr Duration kBalanceGapPerNode = 200us;
 }  // namespace
 
 Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory, Ledger& ledger,
-               const Records& records)
+               const Records& records, bool succeeds)
     : runtime_(runtime),
       options_(options),
       memory_(memory),
       ledger_(ledger),
+      succeeds_(succeeds),
       term_(runtime.Random() | 1),
       arrival_at_(runtime.Now()),
       fleet_(options.settings.backup_copies),
@@ -70,7 +71,7 @@ void Leader::Advance() {
 
 void Leader::Found() {
   const Founding founding = DecideFounding(memory_.cluster(), members_.roster(), fleet_, options_.expected_nodes,
-                                           runtime_.Now() - arrival_at_);
+                                           succeeds_, runtime_.Now() - arrival_at_);
   founding_waits_for_ = founding.why;
   if (founding.step == Founding::Step::kWait) return;
   created_ = founding.step == Founding::Step::kCreate;

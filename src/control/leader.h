@@ -16,7 +16,7 @@ namespace tercet::control {
 class Leader {
  public:
   Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory, Ledger& ledger,
-         const Records& records);
+         const Records& records, bool succeeds);
 
   CheckInReply OnCheckIn(const CheckIn& check_in);
   void OnLinkBroken(NodeId node) { members_.OnLinkBroken(node); }
@@ -50,6 +50,7 @@ class Leader {
   const ControllerOptions& options_;
   ClusterMemory& memory_;
   Ledger& ledger_;
+  const bool succeeds_;  // An earlier leader may have given nodes a cluster id that etcd has lost.
   uint64_t term_;
   Stage stage_ = Stage::kFounding;
   Instant stage_since_;

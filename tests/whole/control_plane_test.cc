@@ -57,6 +57,28 @@ TEST(LateCreation, NewNodesDoNotCreateASecondClusterBeforeListedOnesReport) {
   EXPECT_EQ(cluster.world().counter("control.created"), 1);
 }
 
+TEST(LateCreation, ASuccessorDoesNotHurryPastTheOnlyNodeThatHasTheId) {
+  Cluster cluster(1, {.controllers = 2});
+  sim::World& world = cluster.world();
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("control.created") > 0; }, 10s));
+  const std::vector<std::string> founders = cluster.Nodes();
+  for (const std::string& name : founders) cluster.host(name).CutPower();
+  const std::string latecomer = cluster.Add(Role::kWrite);
+  world.RunFor(5s);
+  cluster.host(latecomer).Pause(true);
+  for (const std::string& name : cluster.controllers()) {
+    if (cluster.host(name).drive().Save().files.contains("controller/cluster")) cluster.host(name).CutPower();
+  }
+  cluster.etcd().Wipe();
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("control.elected") > 1; }, 10s));
+
+  for (const std::string& name : founders) ASSERT_TRUE(Succeeded(cluster.Start(name)));
+  world.RunFor(1500ms);
+  cluster.host(latecomer).Pause(false);
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_EQ(world.counter("control.created"), 1);
+}
+
 TEST(LateCreation, AnEtcdFromAFalseStartIsRebuiltLikeAnEmptyOne) {
   Cluster cluster(1, {.shards = 4});
   ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.world().counter("control.created") > 0; }, 10s));

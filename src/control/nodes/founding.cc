@@ -20,7 +20,7 @@ constexpr Duration kExpectedGivenUp = 15s;
 }  // namespace
 
 Founding DecideFounding(const std::optional<ClusterRecord>& remembered, const Roster& roster, const Fleet& fleet,
-                        uint32_t expected_nodes, Duration quiet) {
+                        uint32_t expected_nodes, bool succeeds, Duration quiet) {
   std::map<std::pair<uint64_t, uint32_t>, size_t> votes;
   size_t arrived = 0;
   for (const auto& [id, node] : roster.nodes()) {
@@ -36,7 +36,7 @@ Founding DecideFounding(const std::optional<ClusterRecord>& remembered, const Ro
     return {.step = Founding::Step::kRebuild, .cluster_id = cluster_id, .shard_count = shard_count};
   }
   if (std::string why = WhyUnplaceable(fleet); !why.empty()) return {.why = std::move(why)};
-  if (expected_nodes == 0 && quiet < kArrivalsPaused) return {.why = "nodes are still arriving"};
+  if ((expected_nodes == 0 || succeeds) && quiet < kArrivalsPaused) return {.why = "nodes are still arriving"};
   if (arrived < expected_nodes && quiet < kExpectedGivenUp) {
     return {.why = fmt::format("{} of the {} expected nodes have arrived", arrived, expected_nodes)};
   }

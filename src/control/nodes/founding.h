@@ -20,8 +20,8 @@ struct Founding {
 };
 
 // Never creates a cluster while the controller remembers one, or a node carries the id of one. `quiet` is the time
-// since a node last arrived.
+// since a node last arrived. A leader that `succeeds` another does not stop waiting when the expected nodes are in.
 Founding DecideFounding(const std::optional<ClusterRecord>& remembered, const Roster& roster, const Fleet& fleet,
-                        uint32_t expected_nodes, Duration quiet);
+                        uint32_t expected_nodes, bool succeeds, Duration quiet);
 
 }  // namespace tercet::control

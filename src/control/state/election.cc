@@ -54,6 +54,7 @@ void Election::EndTerm(std::string why, Instant stand_at, Task revoked) {
   runtime_.Log(Severity::kWarning, fmt::format("no longer leading: {}", why));
   registry_.RevokeLease(*lease_, [revoked = std::move(revoked)](const Result<>&) mutable { revoked(); });
   lease_.reset();
+  succeeds_ = true;
   round_.Reset();
   redirect_ = {.why = std::move(why)};
   stand_at_ = stand_at;
@@ -97,6 +98,7 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
   const bool inherited = std::exchange(first_look_, false) && claim.address == self_ && !IsWildcard(self_);
   following_ = holder != nullptr && claim.controller != id_ && !inherited;
   if (following_) {
+    succeeds_ = true;
     redirect_ = {.why = fmt::format("the controller at {} leads", ToString(claim.address))};
     if (claim.address.port != 0 && !IsWildcard(claim.address)) redirect_.leader = claim.address;
     if (challenge == nullptr && hooks_.audience() > 0) Stake(ChallengeKey(), 0, [](int64_t, int64_t, Instant) {});
@@ -127,7 +129,8 @@ void Election::Stake(const std::string& key, int64_t revision, Callback<int64_t,
     }
     auto done = [this, asked, lease = *lease, staked = std::move(staked)](const Result<int64_t>& result) mutable {
       staking_ = false;
-      if (result) staked(lease, *result, asked);
+      if (result) return staked(lease, *result, asked);
+      succeeds_ = true;  // Another may have won.
     };
     const Claim claim{id_, self_, hooks_.audience()};
     registry_.Commit({{key, revision}}, {{key, EncodeRecord(claim), *lease}}, round_.Bind(std::move(done)));

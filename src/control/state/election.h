@@ -29,6 +29,8 @@ class Election {
   void Resign(Task done);
   // Whether etcd answers, and names another controller.
   bool following() const { return following_; }
+  // Whether it knows of a term before this one, its own or another's.
+  bool succeeds() const { return succeeds_; }
   // What to tell whoever takes this controller for the leader.
   const Redirect& redirect() const { return redirect_; }
 
@@ -56,6 +58,7 @@ class Election {
   uint64_t id_;
   Redirect redirect_{.why = "the controller has just started"};
   bool following_ = false;
+  bool succeeds_ = false;
   bool first_look_ = true;
   bool staking_ = false;
   Instant stand_at_;
