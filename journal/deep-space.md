@@ -44,6 +44,9 @@ Closed loop on 4.5 GiB. The first row is the median of three on another guest; t
 The peaks passed 1.5, so the bound became 30% and the spares a sixteenth. With large values the rise is mostly spares: dead values alone keep such
 a node over its bound, so it merges as it did before.
 
+The sixteenth [doubled p99](disk-and-network.md#what-reached-2-million) at 2 million writes/s, so the spares are a tenth again. The mean stays under 1.5,
+and peaks reach 1.58. We take the goal to be about the disk that a holder needs in steady state, and chose the latency.
+
 ## Telling growth from garbage
 
 | Option | Why not, or why |

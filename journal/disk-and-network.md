@@ -87,8 +87,19 @@ nodes and two backups ran on 10 to 12 cores. One run each, of 40 to 60 s, with t
 - **The generator** was the next limit, and looked like the servers' fault: one of its four threads fell a second behind. Two fifths of its time went on
   cache misses in its table of keys, which now lies in huge pages.
 
+**We then lost it again, and nearly did not notice.** To keep the deep files' peak under 1.5, the spares were cut from a tenth to a sixteenth, with no new run at this
+rate. Ten minutes at 0b117c2 had a p99 of 33.8 ms and a p99.9 of 60. We blamed the new write-back of the top's files. One run each, of 50 s, on one guest:
+
+| Build | Discarded, MB/s | p99 | p99.9 |
+|---|---|---|---|
+| 1fc3a73, with spares up to a tenth | 21 | 18.2 ms | 27 ms |
+| A sixteenth (two runs) | 58 | 23.6, 26.6 ms | 52 ms |
+| A sixteenth, and no write-back of the top | 80 | 42 ms | 77 ms |
+| A tenth (kept) | 34 | 17.4 ms | 26 ms |
+| A seventh | 40 | 19.7 ms | 31 ms |
+
 Not built: leaving the third copy of the log unwritten while the other two are well. It would save a sixth of the bytes, but a standby's death
 could then not be ridden out without a pause.
 
-Not adopted: writing the top's files back early ([pauses](pauses.md#what-is-left)); AVX2 checksums, which are 1.7 to 2.8 times as fast
+Not adopted: writing all of the top's files back at once ([pauses](pauses.md#what-is-left)); AVX2 checksums, which are 1.7 to 2.8 times as fast
 on bytes in cache but need a dispatcher that Debian's static xxHash lacks, for at most 4% of the CPU of *large*.

@@ -60,6 +60,40 @@ and 749,000 against 810,000 and 626,000.
 - **Runs in memory mislead.** There, far more reads went to workers, and the cores were fuller than on the disk.
 - **Another program's writes** spoiled one run: each of its files of 294 MB held every sync for 110 ms.
 
+## Writing the top back after all
+
+The trade-off under "What is left" had a middle. Files that die young cost nothing if they are left alone, and only those that last add up to
+a burst. So a top's file is now written back once it is 8 s old (9846baa). At 410,000 writes/s the kernel's burst came at about 1.4 GB dirty, and
+paused slots for 171 to 196 ms with no fault; with the change it did not come. At 2 million writes/s few files live that long: 4.28 bytes on the disk for each
+user byte, with the change and without.
+
+A scan's hold also stopped every write queued behind a held one in its shard. Now it stops only that slot (ba381b4).
+
+## The peak was not the peak
+
+All figures above are at 70% of what `failover.py --peak` found, and that ran the generator at its default depth, where latency bounds a closed loop. On
+16 cores it gave 535,000 writes/s, and deep pipelines gave 1,740,000. So those runs were far below 70%. The published table is now at 1,220,000:
+
+| Median and worst of ten, in ms | 410,000/s, on 11 cores of a slower guest (ba381b4) | 1,220,000/s (0b117c2) |
+|---|---|---|
+| Standby killed | 55, 81 | 94, 190 |
+| Standby frozen | 57, 92 | 162, 341 |
+
+We guessed that the survivors' queues had filled. The trace showed no write held for admission. It showed the two backups in turns of 30 to 60 ms, all
+CPU, applying records as they read them, while each commit and each step of an epoch change needed their vote.
+
+| Option, with the trace compiled in | Standby killed | Standby cut off |
+|---|---|---|
+| Two backups | 108, 205 | 191, 193 |
+| The same, and a backup [applies a slice in each turn](patches/backup-votes-first.patch) | 96, 99, 119 | 75, 90, 258 |
+| Five backups | 72, 105 | 82, 83 |
+| The same, with the slices | 98, 106 | 85, 92 |
+
+The slices were not kept. Two backups are at their limit at this rate, so what they put off soon reached its bound, and turns then grew to 200 ms. With
+five there was nothing to gain. What remains then is the epoch change itself: five steps of 10 to 25 ms each, between loops that are nearly full. Only a
+change with fewer steps, or a log with a thread of its own, would reach 50 ms at this load. That two backups fall behind also means that the closed loop's peak
+is the write nodes', and more than this layout can sustain.
+
 ## What is left
 
 - Nine processes share seven cores and one disk. Of 38 turns over 15 ms in one run, 31 did not sleep, and most of those waited for a core.
@@ -82,7 +116,7 @@ and 749,000 against 810,000 and 626,000.
   | Left to the kernel | 3.7 | 16 ms | 24 ms |
   | Written back | 5.8 | 31 ms | 81 ms |
 
-  Nine tenths of those bytes otherwise die unwritten, so it was not adopted. That machine had room for 10 GB of dirty pages and kept
+  Nine tenths of those bytes otherwise die unwritten, so it was not adopted in that form. That machine had room for 10 GB of dirty pages and kept
   them for ten minutes. With less room than the tops need, the patch may well win.
 - Two survivors at 70% of three nodes' peak have little to spare, and after a freeze clients send them a second's backlog at once.
 - Not built: letting writes follow the active record at once, and sending the open record with the seals when the owner stays. Each

@@ -123,6 +123,30 @@ refuses a huge reply before 64 shards build theirs. [Large values](memory.md#lar
 Three suspects were innocent. A `SCAN` of 1,000 keys takes the server 0.7 ms, and the rest was redis-py. RESP parsing is 1.4% of
 the CPU under small writes. No function of a merge has over 1.1%, but for LZ4 (4%) and the hashes.
 
+## Third round: reads in a surge
+
+Owners' deep keys were at 1.82 times Kvrocks, and reads in a surge had a p99 of 8.2 ms from owners and 6.1 from backups. Five changes went in together
+(537c126, 2987ee8). The notes on each one's share were lost, so only their sum is known.
+
+- A read is made beside its confirmation, not after it, and a node crowded with reads asks one member.
+- A holder took the cache's lock between prefetches, so they waited for each other.
+- A shard's memtable is indexed by its reads, not all in the turn of a commit.
+- A woken loop waited up to a tick behind whatever ran on its core. It now asks for a slice of 300 µs.
+- With thousands of connections each one's state is cold, so the next is prefetched.
+
+| Medians of three, on two guests where Kvrocks and Valkey ran within 12% | 296f54e | 7cb288d |
+|---|---|---|
+| Owners' deep keys, thousands per core-second | 84.8 | 116 |
+| Owners' hot keys | 134 | 120 |
+| Backups' deep keys | 111 | 106 |
+| p99 of `GET` in the surge: owners; backups | 8.2; 6.1 ms | 5.6; 4.0 ms |
+| No pipelining, thousand writes per core-second | 44 | 44.2 |
+| `RANGE` across shards, per core-second | 300 | 190 |
+
+The later series also lets the store settle before each short case, which may be part of the gain on deep keys. The prefetch of connections shows no gain.
+Hot keys and scans across shards got worse, and we did not find out why. Reading beside the confirmation also turned a rare race into a sure one: see
+[pipeline-order.md](pipeline-order.md).
+
 ## What is left
 
 - A deep `GET`'s holder spends about 40% in `pread` and 13% in LZ4 and the checksum. Mapping the files would save much of the
