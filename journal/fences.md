@@ -103,7 +103,7 @@ fork needs three proposals and a cut within one round trip; only its script and 
 | When only one member vouches, all of its log that is not known to be committed is copied before the epoch opens | `Succession.WhenOnlyOneVouchesAllOfItsLogIsCopied`, `EpochChange.ATailOnOneMachineIsCopiedBeforeItIsShown` |
 | An owner serves only once it has committed an active record | `Fence.AnOwnerTellsNobodyItsLineageUntilItsActiveRecordCommits` |
 | A write in the old log is answered only from the active successor's end, and is otherwise uncertain | `Owner.AWriteIsNotAcknowledgedFromAnEpochThatIsNotActive`, `Owner.AWriteThatItsSuccessorLacksIsNotAcknowledged` |
-| A restarted member's account counts only once every member has answered or been removed | `EpochChange.ARestartedMemberDoesNotCountWhileAnotherIsSilent`, `Removal.AnEpochChangeStillWaitsForAMemberThatIsBrieflyDown` |
+| A restarted member's account counts only once every party has answered | `EpochChange.ARestartedMemberDoesNotCountWhileAnotherIsSilent`, `Removal.AnEpochChangeStillWaitsForADeadMember` |
 | A seal remembers its proposals, and a later one continues from any that has an active record | `EpochChange.WhenEtcdForgetsAnEpochItsSuccessorFindsIt`, `Fence.AnActiveRecordAloneProvesThatAForgottenEpochMayHaveServed` |
 | An install needs each new file synced by two holder processes of the current epoch, on two machines | `InstallCheck.NeedsTwoHoldersOfThisEpochOnTwoMachines`, `Race.ACopyMadeInAnEarlierEpochDoesNotCount` |
 | A staged file goes only once a committed manifest rules it out | `HolderFence.AnUnstagedFileWaitsForTheManifestThatMayListIt`, `Race.ARefusalDoesNotUnstageAnInstallThatMayStillCommit` |
