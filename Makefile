@@ -3,7 +3,7 @@
 # make test     runs every test
 # make lint     checks format and lints
 # make fuzz     fuzzes the parsers
-# make models   checks the Spin models, in about six minutes
+# make models   checks the Spin models, in about seven minutes
 # make package  builds a Debian package in build/release
 
 JOBS ?= $(shell scripts/jobs.sh)
