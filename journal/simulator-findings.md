@@ -148,3 +148,18 @@ None gave a wrong answer.
 - **Seed 4032769 had no leader.** A creation was cut short before any node had its id, etcd forgot it, and the cluster was created again.
   Then etcd was restored to the first attempt, which the controller refused as another cluster's. An etcd with no active shard now counts
   as empty (`LateCreation.AnEtcdFromAFalseStartIsRebuiltLikeAnEmptyOne`).
+
+## One in 100,000 at 01a5d6f
+
+Seeds 8,000,001 to 8,100,000 had no loss and no wrong answer. In seed 8008435 etcd was emptied 60 ms after the cluster was created, and only a node that joined
+just then was given the cluster's id. The other controller took over, had its `--expected-nodes` 56 ms before that node found it, and created a second cluster.
+The node, which held no data, stopped and said why.
+
+| Option | Why, or why not |
+|---|---|
+| The leader remembers the cluster before it sends any map | The other controller would still not know. |
+| A node with no data may change clusters | It would cure every case, but gives up the guard against a wrong `--control`. |
+| A leader that knows of an earlier term waits the full 2 s before it creates | Chosen (`LateCreation.ASuccessorDoesNotHurryPastTheOnlyNodeThatHasTheId`). A node that is cut off for longer still stops, and its folder must be emptied. |
+
+The first version passed its script and not the seed: that controller had only lost the race for the election key, and never seen the leader.
+With the fix, at efb2651, seeds 8,100,001 to 8,150,000 had no failure.
