@@ -1,8 +1,8 @@
 # The last check of the promises
 
-A model that had no hand in the code made this check, with a recording client and a checker of its own. **No run on 01a5d6f showed a
-loss or a wrong answer**, on one machine or on 13. Earlier commits had [one wrong answer and one needless outage](#findings), both fixed.
-One flaw in status is open. The tools share no code with the project, and are kept as a [patch](#repeating-it).
+A model that had no hand in the code made this check, with a recording client and a checker of its own. **No run on efb2651, or on 01a5d6f
+before it, showed a loss or a wrong answer**, on one machine or on 13. Earlier commits had [one wrong answer and one needless outage](#findings), both fixed.
+One flaw in status is open, and [two runs failed](#two-runs-failed-on-starved-cores) on progress while their cores were starved. The tools share no code with the project, and are kept as a [patch](#repeating-it).
 
 ## The list
 
@@ -70,7 +70,7 @@ Spares have no counter. In a further run of `one-backup` under power cuts, 15 de
 
 **On 13 machines,** which were virtual: three for etcd and controllers, three write nodes, two merge nodes, three backups, a spare, and one
 for the clients. There were 64 shards. A scripted run takes nine minutes: the first half has small budgets, and the second the defaults. On 01a5d6f a second
-run, of four minutes, had the defaults throughout. Their power cuts keep direct writes. So they test the syncs of other files and of etcd,
+run, of four minutes, had the defaults throughout; on efb2651 the second had only resizing and restarts of the nodes. Their power cuts keep direct writes. So they test the syncs of other files and of etcd,
 and only the runs on one machine and the simulator test the log's.
 
 ### Does the check have teeth?
@@ -93,38 +93,51 @@ writes outlive a cut that drops only the page cache, hence the write cache.
 
 ## Counts
 
-| | One machine | 13 machines |
-|---|---|---|
-| Commit | 01a5d6f | 01a5d6f |
-| Runs | 12 | 2 |
-| Power cuts of some machines | over 74 | 11 |
-| Power cuts of all, with etcd | over 104 | 9 |
-| Partitions; those that were one-way | over 136; 33 | 14; 3 |
-| Pauses; lossy links | over 25; 12 | 4; 1 |
-| Stalled or slow disks | 94 | 2 |
-| Disks wiped; put back to an old image | 87; 13 | 5; 1 |
-| Files damaged; tails of logs damaged | 13; 47 | |
-| Disks lost after a log's repair | 42 | |
-| Disks filled; drives that failed | 9; 12 | |
-| etcd emptied or put back; false starts in it | 25; 13 | 1; 0 |
-| Salvages said to lose nothing | 22 | 1 |
-| More lost than the copies cover | 2 | |
-| Nodes added and removed | 20 | 2 |
-| Wall clocks moved by a day, and back | | 6 |
-| Writes acknowledged | 3,793,516 | 1,394,770 |
-| Reads answered | 5,192,699 | 1,835,119 |
-| Scans across shards among them | 301,956 | 99,595 |
-| Reads behind an uncertain write, counted for each slot | 30,357 | 2,053 |
-| Writes refused; of unknown outcome | 141,654; 101,348 | 19,271; 11,757 |
-| Oldest `READONLY LOCAL` answer | 1,753 ms | 1,784 ms |
-| Slowest reply | 41 s | 20 s |
-| Slowest exit after SIGTERM | 4.11 s | |
-| **Violations** | **0** | **0** |
-| Operations that `tercet check` passed | 825,109 | 303,277 |
-| Keys that the bench read back from every copy | 124,848 | 200,000 |
+| | One machine | 13 machines | One machine | 13 machines |
+|---|---|---|---|---|
+| Commit | 01a5d6f | 01a5d6f | efb2651 | efb2651 |
+| Runs | 12 | 2 | 6 | 2 |
+| Power cuts of some machines | over 74 | 11 | over 27 | 8 |
+| Power cuts of all, with etcd | over 104 | 9 | over 50 | 4 |
+| Partitions; those that were one-way | over 136; 33 | 14; 3 | over 63; 15 | 9; 2 |
+| Pauses; lossy links | over 25; 12 | 4; 1 | over 12; 5 | 3; 1 |
+| Stalled or slow disks | 94 | 2 | 38 | 1 |
+| Disks wiped; put back to an old image | 87; 13 | 5; 1 | 38; 5 | 4; 1 |
+| Files damaged; tails of logs damaged | 13; 47 | | 5; 19 | |
+| Disks lost after a log's repair | 42 | | 19 | |
+| Disks filled; drives that failed | 9; 12 | | 5; 5 | |
+| etcd emptied or put back; false starts in it | 25; 13 | 1; 0 | 11; 5 | 1; 0 |
+| Salvages said to lose nothing | 22 | 1 | 11 | 1 |
+| More lost than the copies cover | 2 | | 1 | |
+| Nodes added and removed | 20 | 2 | 9 | 5 |
+| Wall clocks moved by a day, and back | | 6 | | 6 |
+| Writes acknowledged | 3,793,516 | 1,394,770 | 1,282,013 | 970,241 |
+| Reads answered | 5,192,699 | 1,835,119 | 1,914,488 | 1,276,853 |
+| Scans across shards among them | 301,956 | 99,595 | 112,841 | 67,856 |
+| Reads behind an uncertain write, counted for each slot | 30,357 | 2,053 | 8,642 | 1,594 |
+| Writes refused; of unknown outcome | 141,654; 101,348 | 19,271; 11,757 | 70,955; 45,051 | 13,860; 6,086 |
+| Oldest `READONLY LOCAL` answer | 1,753 ms | 1,784 ms | 1,703 ms | 1,745 ms |
+| Slowest reply | 41 s | 20 s | 50 s | 20 s |
+| Slowest exit after SIGTERM | 4.11 s | | 4.53 s | |
+| **Losses and wrong answers** | **0** | **0** | **0** | **0** |
+| Runs that failed otherwise | 0 | [1](#findings), the ghost | [2](#two-runs-failed-on-starved-cores) | 0 |
+| Operations that `tercet check` passed | 825,109 | 303,277 | 322,499 | 207,361 |
+| Keys that the bench read back from every copy | 124,848 | 200,000 | 47,124 | 200,000 |
 
 "Over" leaves out what was part of another fault. The first round on 01a5d6f lacked the fault that leaves a backup alone. The scripted run also passed on
 5781591, with 815,933 writes. The direct questions were all answered as documented in every round.
+
+### Two runs failed on starved cores
+
+For the first five minutes of the round on efb2651, a lint with 14 jobs shared half of its cores. The load average was 93, the median write in `calm` mostly took 0.2 to 3 s, and
+controllers found running write nodes down. Neither failure was a wrong answer, and neither run was repeated on that machine.
+
+| Run | Failure | The same on cores of its own |
+|---|---|---|
+| `calm` | 46 `-UNCERTAIN`, 31 `-CLUSTERDOWN` and 3 `-OVERLOADED`, where only `-MOVED` is allowed | Passed on the 13 machines, with no restart of controllers |
+| `trio` | Not healthy within 120 s after a wiped backup returned. All 64 shards served and 62 were fully copied; write nodes were found down ten times meanwhile. The run ended there, without its read-back | Under way |
+
+Starvation is the likely cause of both. For `trio` there is only the last status, which can't tell constant change from two shards that would never have caught up.
 
 ## Findings
 
@@ -135,15 +148,15 @@ writes outlive a cut that drops only the page cache, hence the write cache.
   Then every process was killed, and one other node came back empty. The first node found the same damage at its start and stopped vouching, so 22 of 64
   shards waited for the kind of salvage that may lose writes. No answer was wrong. Nothing scrubbed the log, either. Fixed in 1fe5ebe and 5781591: a damaged segment is
   emptied and removed, and the log is scrubbed. The check now loses another disk as soon as the segment is gone.
-  In 5 of 47 cases it was not gone after 15 s, and the node was restarted instead. That fits the scrub's pace of at most 4 MiB/s, but was not traced.
+  In 5 of 66 cases it was not gone after 15 s, and the node was restarted instead. That fits the scrub's pace of at most 4 MiB/s, but was not traced.
   Until a scrub or a read finds it, damage still counts as a lost disk, and by default that can be a day.
 - **Open: a removed node can come back as a ghost in status.** On 13 machines a write node was removed and stopped, and 13 s later etcd and the controllers lost power, and
   etcd its data. The rebuilt list had a write node `unknown-ID`, down and with no shard, until `tercet remove` forgot it eight minutes later. Service and `healthy` were not affected, but
   `TercetNodeDown` would fire. By the code, `Leader::Adopt` lists the nodes of every placement that it adopts, also of an old one that the next report replaces.
-  It showed in one of two scripted runs. There the script, which wipes a disk only while every node is up, skipped two wipes; the second run on that commit made them.
+  It showed in one of three scripted runs, that on 01a5d6f. There the script, which wipes a disk only while every node is up, skipped two wipes; the second run on that commit made them.
 - SIGTERM took 5.03 to 5.09 s while a client kept asking, against the 5 s of the manual. After a first fix it still once took 5.005 s. 3f6bf32 fixed it again.
-- On starved cores, an earlier check saw all 64 shards stay on one write node for 120 s after a one-way partition. That did not recur: after 10 such
-  partitions and at the end of each run, every write node had shards within 14 s. Starved cores were not tried again.
+- On starved cores, an earlier check saw all 64 shards stay on one write node for 120 s after a one-way partition. That did not recur: after 14 such
+  partitions and at the end of each run, every write node had shards within 14 s.
 - While shards are stuck, the scans across shards in one pipeline each wait their own 6 s, in turn. In the outage above, a command behind them was answered after 79 s.
 - The runbook said that a restart copies no deep data, but a backup fetches the files made while it was away. The runbook was corrected.
 - etcd exits when its disk is full, so on the runbook's three machines a node that fills a shared disk takes a member with it. Nothing was
