@@ -135,7 +135,7 @@ controllers found running write nodes down. Neither failure was a wrong answer, 
 | Run | Failure | The same on cores of its own |
 |---|---|---|
 | `calm` | 46 `-UNCERTAIN`, 31 `-CLUSTERDOWN` and 3 `-OVERLOADED`, where only `-MOVED` is allowed | Passed on the 13 machines, with no restart of controllers |
-| `trio` | Not healthy within 120 s after a wiped backup returned. All 64 shards served and 62 were fully copied; write nodes were found down ten times meanwhile. The run ended there, without its read-back | Under way |
+| `trio` | Not healthy within 120 s after a wiped backup returned. All 64 shards served and 62 were fully copied; write nodes were found down ten times meanwhile. The run ended there, without its read-back | The same seed passed on a machine with four free cores, for 200 s and 177,401 writes. That step took 5 s |
 
 Starvation is the likely cause of both. For `trio` there is only the last status, which can't tell constant change from two shards that would never have caught up.
 
@@ -156,7 +156,7 @@ Starvation is the likely cause of both. For `trio` there is only the last status
   It showed in one of three scripted runs, that on 01a5d6f. There the script, which wipes a disk only while every node is up, skipped two wipes; the second run on that commit made them.
 - SIGTERM took 5.03 to 5.09 s while a client kept asking, against the 5 s of the manual. After a first fix it still once took 5.005 s. 3f6bf32 fixed it again.
 - On starved cores, an earlier check saw all 64 shards stay on one write node for 120 s after a one-way partition. That did not recur: after 14 such
-  partitions and at the end of each run, every write node had shards within 14 s.
+  partitions and at the end of each finished run, every write node had shards within 14 s.
 - While shards are stuck, the scans across shards in one pipeline each wait their own 6 s, in turn. In the outage above, a command behind them was answered after 79 s.
 - The runbook said that a restart copies no deep data, but a backup fetches the files made while it was away. The runbook was corrected.
 - etcd exits when its disk is full, so on the runbook's three machines a node that fills a shared disk takes a member with it. Nothing was
