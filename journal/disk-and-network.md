@@ -98,6 +98,10 @@ rate. Ten minutes at 0b117c2 had a p99 of 33.8 ms and a p99.9 of 60. We blamed t
 | A tenth (kept) | 34 | 17.4 ms | 26 ms |
 | A seventh | 40 | 19.7 ms | 31 ms |
 
+Ten minutes with the tenth, at efb2651 on the same guest, were then far worse: a p99 of 754 ms. The run began just after a large build tree was deleted, and the generator
+was up to 1.5 s behind for 45 s. A minute at 18 ms followed, and then five in which a typical second's p99 was 27 to 96 ms. It was neither traced nor repeated. The guest had written
+several terabytes by then, and its other benchmarks were a fifth to a third slower than two hours before, so we suspect its host. That is a guess.
+
 Not built: leaving the third copy of the log unwritten while the other two are well. It would save a sixth of the bytes, but a standby's death
 could then not be ridden out without a pause.
 
