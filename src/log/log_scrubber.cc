@@ -20,13 +20,11 @@ std::optional<uint32_t> VerifySome(Disk& disk, SegmentId segment, uint32_t offse
 
 }  // namespace
 
-LogScrubber::LogScrubber(Runtime& runtime, Wal& wal, Duration every) : runtime_(runtime), wal_(wal), every_(every) {
-  // A start reads the whole log, so the first scrub is due only a period later.
-  runtime_.After(every_, life_.Bind([this] { Start(); }));
-}
+// A start reads the whole log, so the first scrub is due only a period later.
+LogScrubber::LogScrubber(Runtime& runtime, Wal& wal, Duration every)
+    : runtime_(runtime), wal_(wal), ticker_(runtime, every, [this] { Start(); }) {}
 
 void LogScrubber::Start() {
-  runtime_.After(every_, life_.Bind([this] { Start(); }));
   if (!left_.empty()) return;
   left_ = wal_.SyncedEnds();
   std::erase_if(left_, [](const auto& segment) { return segment.second == 0; });

@@ -18,8 +18,8 @@ class LogScrubber {
 
   Runtime& runtime_;
   Wal& wal_;
-  const Duration every_;
   std::map<SegmentId, uint32_t> left_;  // With their ends.
+  Ticker ticker_;
   Lifetime life_;
 };
 
