@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "base/hash.h"
 #include "whole/harness/script.h"
 
@@ -83,6 +85,71 @@ TEST_F(Debt, AWriteAdmittedAtTheEndOfItsWaitIsNotTakenForAnOutage) {
     for (const char* member : {"write-1", "write-2", "backup-1"}) cluster.host(member).drive().faults().delay = 0ms;
     RunUpDebt();
   }
+}
+
+// A burst of 32 times the limit meets slow disks and a merge node that takes nothing.
+class Burst : public Script {
+ protected:
+  static constexpr uint64_t kLimit = 1 * kMiB;
+  static constexpr size_t kValueBytes = 100 * kKiB;
+
+  explicit Burst(uint32_t shards = 1) : Script(ShapeOf(shards)) {}
+  static Shape ShapeOf(uint32_t shards) {
+    Shape shape{.shards = shards, .writes = 2, .merges = 1, .backups = 1};
+    shape.settings.debt_limit_bytes = kLimit;
+    return shape;
+  }
+
+  void ExpectTheLimitToHold(const std::function<Request(std::string key, std::string value)>& make) {
+    const std::string owner = cluster.OwnerOf("k");
+    std::vector<std::string> tags;
+    for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+      if (cluster.OwnerOf(cluster.TagIn(shard)) == owner) tags.push_back(cluster.TagIn(shard));
+    }
+    std::deque<Client> clients;
+    for (int i = 0; i < 8; ++i) clients.emplace_back(cluster).Run(Get("k"), owner);
+    cluster.host("merge-1").StallPool(Pool::kCopy, true);
+    for (const char* member : {"write-1", "write-2", "backup-1"}) cluster.host(member).drive().faults().delay = 40ms;
+
+    std::vector<std::shared_ptr<std::optional<check::Operation>>> outcomes;
+    for (size_t i = 0; i < 32 * kLimit / kValueBytes; ++i) {
+      Request request = make(tags[i % tags.size()] + std::to_string(i), Noise(kValueBytes));
+      outcomes.push_back(Begin(clients[i % clients.size()], std::move(request), owner));
+    }
+    world.RunFor(10s);
+    uint64_t accepted_bytes = 0;
+    for (const auto& outcome : outcomes) {
+      ASSERT_THAT(outcome->value().error, testing::AnyOf("", "OVERLOADED"));
+      if (outcome->value().error.empty()) accepted_bytes += kValueBytes;
+    }
+    EXPECT_GT(accepted_bytes, 0U);
+    EXPECT_LE(accepted_bytes, kLimit + 2 * kValueBytes);
+  }
+};
+
+TEST_F(Burst, OfPlainWritesStopsAtTheDebtLimit) {
+  ExpectTheLimitToHold([](const std::string& key, const std::string& value) { return Set(key, value); });
+}
+
+TEST_F(Burst, OfConditionalWritesStopsAtTheDebtLimit) {
+  ExpectTheLimitToHold([](const std::string& key, const std::string& value) { return SetIfNewer(key, value, 1); });
+}
+
+TEST_F(Burst, OfPlainWritesBehindAConditionalOneStopsAtTheDebtLimit) {
+  int count = 0;
+  ExpectTheLimitToHold([&](const std::string& key, const std::string& value) {
+    return count++ % 64 == 0 ? SetIfNewer(key, value, 1) : Set(key, value);
+  });
+}
+
+class BurstOverShards : public Burst {
+ protected:
+  BurstOverShards() : Burst(64) {}
+};
+
+// No shard's open batch fills, so none reaches the log until the turn of the loop ends.
+TEST_F(BurstOverShards, StopsAtTheDebtLimit) {
+  ExpectTheLimitToHold([](const std::string& key, const std::string& value) { return SetIfNewer(key, value, 1); });
 }
 
 using SlowHolders = Script;

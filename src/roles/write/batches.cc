@@ -30,6 +30,7 @@ void Batches::Account(Slot slot, Ticket ticket, size_t bytes) {
   last_batch_of_slot_[slot & (last_batch_of_slot_.size() - 1)] = flushed_ + 1;
   context_.admission.Take(bytes);
   context_.uncommitted_bytes += bytes;
+  uncommitted_bytes_ += bytes;
   if (draft_.size() >= kBatchBytes) Flush();
 }
 
@@ -55,6 +56,7 @@ void Batches::OnCommitted(const Record& record) {
   in_log_.pop_front();
   stalled_ = false;
   context_.uncommitted_bytes -= batch.bytes;
+  uncommitted_bytes_ -= batch.bytes;
   context_.pacer.OnSettled();
   context_.outcomes.Succeed(batch.tickets);
   context_.traffic.OnCommitted(batch.tickets.size(), context_.node.runtime.Now() - batch.opened);
@@ -72,6 +74,7 @@ void Batches::OnSealed() {
     context_.pacer.OnSettled();
     orphans_.push_back(std::move(batch));
   }
+  uncommitted_bytes_ = 0;
   settled_ = flushed_;
   stalled_ = false;
   waiting_.FailAll({Code::kUnavailable, "the slot is changing hands"});

@@ -46,6 +46,7 @@ class Batches {
   // Whether the log has stopped committing, so that further writes would only become uncertain too.
   bool stalled() const { return stalled_; }
 
+  uint64_t uncommitted_bytes() const { return uncommitted_bytes_; }
   uint64_t writes() const { return writes_; }
   uint64_t write_bytes() const { return write_bytes_; }
 
@@ -84,6 +85,7 @@ class Batches {
   bool stalled_ = false;
   bool asking_ = false;
 
+  uint64_t uncommitted_bytes_ = 0;
   uint64_t writes_ = 0;
   uint64_t write_bytes_ = 0;
   Lifetime life_;

@@ -32,7 +32,10 @@ class OwnedShard {
   bool elsewhere() {
     return log_.serving() == nullptr && OwnedElsewhere(context_.node.map(), shard_, context_.node.peers.self().node);
   }
-  uint64_t debt_bytes() const { return top_ ? std::max(top_->top().bytes(), log_bytes()) : 0; }
+  // Writes count from their admission on. Else the same room would be given out again until they reach the log.
+  uint64_t debt_bytes() const {
+    return top_ ? std::max(top_->top().bytes() + batches_.uncommitted_bytes(), log_bytes()) : 0;
+  }
   uint64_t log_bytes() const { return top_ ? context_.logs.store().bytes(shard_) : 0; }
   // Hands the top over early if the log is much the larger of the two.
   void TrimLogSoon();

@@ -136,6 +136,11 @@ void WriteQueue::AdvanceSlot(Slot slot) {
   if (queue.empty()) return;
   for (; !queue.empty(); queue.pop_front()) {
     if (!ready() || Held(queue.front())) return due_.push_back(slot);
+    if (!context_.admitting()) {
+      // Back at the gate they wait for the debt, and are refused for it, as all others are.
+      gate_.splice(gate_.begin(), queue);
+      break;
+    }
     if (queue.front().decide) break;
     Append(queue.front());
   }
@@ -204,7 +209,7 @@ void WriteQueue::DecideAndAppend(Queue& queue, size_t count, const Strings& keys
     return found != rows.end() && key_of(*found) == key ? &*found : nullptr;
   };
   std::vector<Row> seen;
-  for (; count > 0 && !Held(queue.front()); --count, queue.pop_front()) {
+  for (; count > 0 && context_.admitting() && !Held(queue.front()); --count, queue.pop_front()) {
     Pending& pending = queue.front();
     if (pending.decide) {
       seen.clear();
