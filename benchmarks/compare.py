@@ -2,7 +2,7 @@
 """Runs the same workloads against Tercet and its peers, on the same cores and disk.
 
     benchmarks/compare.py --dir /srv/scratch                      the comparisons in docs/benchmarks.md
-    benchmarks/compare.py --dir /srv/scratch --stores valkey tercet --cases state --runs 1
+    benchmarks/compare.py --dir /srv/scratch --stores valkey tercet --cases rollout --runs 1
 
 It prints a line for each run of each case, and then the median and range of each figure:
 
@@ -37,19 +37,20 @@ from typing import Any
 HERE = Path(__file__).resolve().parent
 Figures = dict[str, float]
 
+# Default settings, on as many nodes as suit 16 cores.
+FULL = "--write 4 --merge 2 --backup 4"
 # With these budgets the four nodes that take writes and the two merge nodes may use 896 MiB together. The tops are
 # small beside the data, so that a short run spans several deep merges.
-TERCET_SETTINGS = "--set memtable_bytes=128MiB --set cache_bytes=64MiB --set top_bytes=256MiB"
-ONE_BACKUP = "--set backup_copies=1"
-# A model of the same cluster at a quarter of the size, so that ten times its data fits on a small disk.
-QUARTER = f"{ONE_BACKUP} --shards 16 --set memtable_bytes=32MiB --set cache_bytes=16MiB --set top_bytes=64MiB"
-TERCET_STORES = {"tercet": ONE_BACKUP, "tercet-default": "", "tercet-tls": f"{ONE_BACKUP} --tls",
-                 "tercet-small": QUARTER, "tercet-tenfold": QUARTER, "tercet-wide": f"{ONE_BACKUP} --write 4"}
+LEAN = "--set backup_copies=1 --set memtable_bytes=128MiB --set cache_bytes=64MiB --set top_bytes=256MiB"
+# A model of that cluster at a quarter of the size, so that ten times its data fits on a small disk.
+QUARTER = "--set backup_copies=1 --shards 16 --set memtable_bytes=32MiB --set cache_bytes=16MiB --set top_bytes=64MiB"
+TERCET_STORES = {"tercet": FULL, "tercet-tls": f"{FULL} --tls", "tercet-lean": LEAN, "tercet-small": QUARTER,
+                 "tercet-tenfold": QUARTER}
 # These have this much of the data, and run for this share of the time.
 RESIZED = {"tercet-small": (0.25, 0.7), "tercet-tenfold": (2.5, 3)}
 # What the variants run, unless --cases says.
-MAIN_CASES = {"tercet-default": ("state", "history", "large"), "tercet-tls": ("state",),
-              "tercet-wide": ("unpipelined", "surge"), **dict.fromkeys(RESIZED, ("state",))}
+MAIN_CASES = {"tercet-lean": ("state", "history", "large"), "tercet-tls": ("rollout",),
+              **dict.fromkeys(RESIZED, ("state",))}
 PEER_PAIRS = 6
 # Each data set is about 4.5 GiB of keys and values.
 METERS = {"state": 500_000, "history": 6_500, "large": 6_000}
@@ -57,8 +58,9 @@ METERS = {"state": 500_000, "history": 6_500, "large": 6_000}
 SMALL_PIPES = {"tercet": "32 600", "valkey": "384 100", "kvrocks": "1024 8"}
 LARGE_PIPES = {"tercet": "32 16", "valkey": "96 8", "kvrocks": "192 4"}
 READ_PIPES = "--connections 48 --depth 100"
-SURGE = "--ops set --surge scattered --surge-start 0s --surge-length 24h"
-READ_KINDS = ("read", "scan", "backup_read", "backup_scan")
+SURGING = "--surge scattered --surge-start 0s --surge-length 24h"
+SURGE = f"--ops set {SURGING}"
+READ_KINDS = ("read", "scan", "range", "backup_read", "backup_scan")
 
 
 @dataclass(frozen=True)
@@ -68,11 +70,15 @@ class Case:
     measures: str = "write"
     tercet_only: bool = False
     long: bool = False
+    clients: int = 8
     stretch: int = 1  # Of a case that is not long.
     in_surge: bool = False  # Another generator writes meanwhile, so that no read waits in a connection behind a write.
 
 
 CASES = {
+    "rollout": Case("state", f"{SURGING} {{pipes}}", long=True, clients=24),
+    "rollout-600k": Case("state", "--rate 600k", tercet_only=True, long=True, clients=24),
+    "rollout-2m": Case("state", f"{SURGING} --rate 606.1k", tercet_only=True, long=True, clients=24),
     "state": Case("state", "--ops set {pipes}", long=True),
     "unpipelined": Case("state", "--ops set --connections 4000 --depth 1", stretch=3),
     "get-hot": Case("state", f"--ops get-hot --backup-share 0 {READ_PIPES}", "read"),
@@ -85,8 +91,8 @@ CASES = {
     "backup-scan": Case("state", "--ops scan --backup-share 1 --connections 48 --depth 10", "backup_scan"),
     "surge": Case("state", "--ops get=6,get-hot=2,get-absent=1,scan=1 --rate 10k --tick 100us", "read",
                   tercet_only=True, stretch=3, in_surge=True),
-    "mset": Case("state", "--ops mset --connections 32 --depth 100", tercet_only=True),
-    "multi": Case("state", "--ops multi --connections 32 --depth 100", tercet_only=True),
+    "mset": Case("state", "--ops mset --batch 4 --connections 32 --depth 100", tercet_only=True),
+    "multi": Case("state", "--ops multi --batch 4 --connections 32 --depth 100", tercet_only=True),
     "ifnewer": Case("state", "--ops ifnewer {pipes}", tercet_only=True),
     "incr": Case("state", "--ops incr --connections 32 --depth 100", tercet_only=True),
     "range": Case("state", "--ops range --backup-share 0 --connections 8 --depth 1", "range", tercet_only=True),
@@ -101,15 +107,23 @@ def run(command: str) -> str:
     return subprocess.run(shlex.split(command), check=True, capture_output=True, text=True).stdout
 
 
+def flags_for_another_build(folder: Path) -> str:
+    """A bench can't ask the controllers of another build, so it is told the nodes."""
+    nodes = json.loads((folder / "nodes.json").read_text())
+    owners = ",".join(f"{node['host']}:{node['port']}" for node in nodes if node["role"] == "write")
+    return f"--connect {owners} --pids " + ",".join(f"{node['role']}={node['pid']}" for node in nodes)
+
+
 @contextlib.contextmanager
 def running(store: str, mix: str, options: argparse.Namespace, more: str) -> Iterator[str]:
     """Starts a fresh store, and gives the flags with which the bench finds it."""
     folder = options.dir / store
     pinned = f"taskset -c {options.server_cores}"
     if store in TERCET_STORES:
-        start = f"{options.tercet} local up --dir {folder} --port {options.port} {TERCET_SETTINGS}"
-        run(f"{pinned} {start} {TERCET_STORES[store]} {more}")
-        flags, stop = f"--dir {folder}", f"{options.tercet} local down --dir {folder}"
+        start = f"{options.tercet} local up --dir {folder} --port {options.port} {TERCET_STORES[store]}"
+        run(f"{pinned} {start} {more}")
+        flags = f"--dir {folder}" if options.bench == options.tercet else flags_for_another_build(folder)
+        stop = f"{options.tercet} local down --dir {folder}"
     else:
         tuning = {"kvrocks": "rocksdb.enable_blob_files yes", "valkey": "auto-aof-rewrite-percentage 100"}
         config = shlex.quote(f"PEER_CONFIG={'' if mix == 'state' else tuning[store]}")
@@ -124,16 +138,16 @@ def running(store: str, mix: str, options: argparse.Namespace, more: str) -> Ite
 
 def compressed_share(mix: str, options: argparse.Namespace) -> float:
     """What the mix's keys and values take in the deep levels when none was overwritten, for each of their bytes."""
-    with running("tercet", mix, options, "--shards 16 --set hand_off_after=2s") as target:
+    with running("tercet-lean", mix, options, "--shards 16 --set hand_off_after=2s") as target:
         loaded = json.loads(run(f"{options.bench} bench {target} --json --mix {mix} --meters {METERS[mix] // 100} "
                                 "--ops get --duration 1s --no-read-back"))
         time.sleep(3.5)  # Each shard hands over once, so that its one run is compressed.
-        return float(deep_bytes(target, options) / loaded["preload"]["written_bytes"])
+        return float(deep_bytes(options) / loaded["preload"]["written_bytes"])
 
 
-def deep_bytes(target: str, options: argparse.Namespace) -> int:
+def deep_bytes(options: argparse.Namespace) -> int:
     """All that the merge nodes have on their disks, merges under way included."""
-    status = run(f"taskset -c {options.load_cores} {options.tercet} status --json {target}")
+    status = run(f"taskset -c {options.load_cores} {options.tercet} status --json --dir {options.dir}/tercet-lean")
     return int(json.loads(status)["deep_bytes"])
 
 
@@ -181,7 +195,7 @@ def measure(store: str, mix: str, names: list[str], options: argparse.Namespace)
     state = options.dir / "keys.state"
     state.unlink(missing_ok=True)
     live_bytes = 0
-    weighs = store == "tercet" and any(CASES[name].long for name in names)
+    weighs = store == "tercet-lean" and any(CASES[name].long for name in names)
     share = compressed_share(mix, options) if weighs else 0
     with running(store, mix, options, options.up) as target, concurrent.futures.ThreadPoolExecutor() as pool:
         for name in names:
@@ -189,11 +203,12 @@ def measure(store: str, mix: str, names: list[str], options: argparse.Namespace)
             seconds = round(options.seconds * time_share) if case.long else options.short_seconds * case.stretch
             if not case.long:
                 await_calm(options.server_cores)
-            warmup = max(seconds // 6, 3 if case.measures in READ_KINDS else 1)  # Reads wait for caches to fill.
+            # Reads wait for caches to fill, and a long case for the first hand-offs.
+            warmup = seconds // 2 if case.long else 3 if case.measures in READ_KINDS else 1
             read_back = name == names[-1] and not options.no_read_back
             command = (f"taskset -c {options.load_cores} {options.bench} bench {target} --json --mix {mix} "
-                       f"--meters {round(METERS[mix] * options.scale * data_share)} --threads 8 "
-                       f"--warmup {warmup}s --duration {seconds}s --timeout 30s")
+                       f"--meters {round(METERS[mix] * options.scale * data_share)} --threads {case.clients} "
+                       f"--warmup {warmup}s --duration {seconds}s --timeout 30s {options.bench_flags}")
             checked = f"{command} --state {state} {'' if read_back else '--no-read-back'}"
             if case.in_surge:
                 if not state.exists():
@@ -206,7 +221,7 @@ def measure(store: str, mix: str, names: list[str], options: argparse.Namespace)
             load = pool.submit(bench, f"{command} --state {state} --no-read-back {case.flags.format(pipes=pipes)}")
             sizes = []
             while weighs and case.long and not concurrent.futures.wait([load], timeout=1).done:
-                sizes.append(deep_bytes(target, options))
+                sizes.append(deep_bytes(options))
             result = load.result()
             live_bytes = live_bytes or result["preload"]["written_bytes"]
             figures = figures_of(result, case)
@@ -258,10 +273,11 @@ def main() -> None:
     parser.add_argument("--server-cores", default="0-15")
     parser.add_argument("--load-cores", default="16-31")
     parser.add_argument("--port", type=int, default=7400)
-    parser.add_argument("--seconds", type=int, default=30, help="of each mix's main case")
+    parser.add_argument("--seconds", type=int, default=60, help="of each long case, after half as long to warm up")
     parser.add_argument("--short-seconds", type=int, default=4, help="of the other cases; some take thrice as long")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the data")
     parser.add_argument("--up", default="", help="more flags for `tercet local up`")
+    parser.add_argument("--bench-flags", default="", help="more flags for `tercet bench`, such as --peer=tercet-0.1")
     parser.add_argument("--rate", help="writes a second, in place of the closed loop of the pipelined write cases")
     parser.add_argument("--surge-rate", default="200k", help="writes a second, which the surge multiplies by 3.3")
     parser.add_argument("--no-read-back", action="store_true", help="don't check every key on every copy at the end")

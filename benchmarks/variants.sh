@@ -28,7 +28,7 @@ build() {
 
 # measure LABEL BUILD FLAGS [MORE CASES...]
 measure() {
-  benchmarks/compare.py --dir "$dir" --stores tercet --label "$1" --tercet "build/variants/$2" --up "$3" \
+  benchmarks/compare.py --dir "$dir" --stores tercet-lean --label "$1" --tercet "build/variants/$2" --up "$3" \
     --bench build/variants/main --cases "$mix" "${@:4}" --rate "${rates[$mix]}" --scale 0.04 --seconds 8 \
     --short-seconds 2 --runs 1 --no-read-back || echo "$1 failed"
 }

@@ -30,6 +30,7 @@ std::string DescribeWorkload(const Options& options) {
                            : fmt::format("closed loop, {} x {}", options.connections, options.depth);
   if (data.parts_by_slot) text += "; parts by slot";
   if (options.sets_apart) text += "; sets apart";
+  if (options.reads_among_writes) text += "; reads among writes";
   if (options.surge == Surge::kNone) return text;
   return text + fmt::format("; {}x {} surge from {} for {}", options.surge_factor,
                             options.surge == Surge::kScattered ? "scattered" : "contiguous",
@@ -43,6 +44,7 @@ Result<std::unique_ptr<Ledger>> OpenLedger(Options& options) {
     if (saved) options.preload = false;
     if (saved || saved.error().code != Code::kNotFound || !options.load) return saved;
   }
+  options.data.clock_origin_ms = UnixTime() / 1ms;
   return std::make_unique<Ledger>(options.data);
 }
 
@@ -186,6 +188,7 @@ class Session {
       board.Post(second - 1, used);
       main_->After(kGrace, printing.Bind(print_next));
     });
+    ledger_.AdvanceClock(1s * board.seconds());
     while (printed < ended) print_next();
     fmt::print(progress_, "\n");
 
@@ -225,10 +228,10 @@ Result<Report> Run(Options options, const Probes& probes, std::FILE* progress) {
   const auto ledger = OpenLedger(options);
   if (!ledger) return Fail(ledger.error());
   const uint32_t groups = (*ledger)->dataset().groups();
-  if (options.load && options.data.parts_by_slot && options.shares[static_cast<size_t>(Op::kRange)] > 0) {
+  if (options.load && options.data.parts_by_slot && options.share(Op::kRange) > 0) {
     return Fail(Code::kInvalid, "range reads neighbouring meters, and --parts-by-slot gives them to different parts");
   }
-  if (groups == 0) return Fail(Code::kInvalid, fmt::format("each part needs at least {} meters", kGroupMeters));
+  if (groups == 0) return Fail(Code::kInvalid, fmt::format("each part needs a group of {} meters", kGroupMeters));
   options.threads = std::min({options.threads, options.connections, groups});
   Session session(options, **ledger, probes, progress);
   return session.Open().map([&] { return session.Run(); });

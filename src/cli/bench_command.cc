@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +7,7 @@
 #include <random>
 
 #include "bench/bench.h"
+#include "bench/load/dataset.h"
 #include "cli/cluster_flags.h"
 #include "cli/commands.h"
 #include "cli/flags/values.h"
@@ -21,11 +21,12 @@ namespace {
 using bench::Mix;
 using bench::Surge;
 
-enum class Peer : uint8_t { kNone, kValkey, kKvrocks, kAsync };
+enum class Peer : uint8_t { kNone, kValkey, kKvrocks, kAsync, kFirstRelease };
 
 // About 200 MB of state, and 400 MB of the other mixes.
 constexpr uint32_t kStateMeters = 20'000;
 constexpr uint32_t kBulkyMeters = 500;
+constexpr uint32_t kClients = 24;
 constexpr uint32_t kOpenLoopDepth = 10'000;
 constexpr Duration kLocalStaleness = 2s;
 constexpr Duration kUnset = -1s;
@@ -45,12 +46,6 @@ struct BenchFlags {
   bool verify_only = false;
   bool json = false;
 };
-
-uint32_t DefaultThreads() {
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  return std::clamp(CPU_COUNT(&allowed) / 4, 1, 8);
-}
 
 Value SharesValue(bench::Shares& into) {
   const auto take = [&into](std::string_view text) -> Result<> {
@@ -88,6 +83,26 @@ Value PartValue(bench::DataShape& into) {
   return {"I/N", take, "1/1"};
 }
 
+Value BatchValue(bench::BatchSize& into) {
+  const auto take = [&into](std::string_view text) -> Result<> {
+    const size_t dash = text.find('-');
+    const uint64_t least = ParseCount(text.substr(0, dash)).value_or(0);
+    const uint64_t most = ParseCount(text.substr(dash + 1)).value_or(0);
+    if (least < 1 || least > most || most > bench::kMaxKeysPerMeter) {
+      return Fail(Code::kInvalid, fmt::format("'{}' is not a number from 1 to {}, or a range such as 4-8", text,
+                                              bench::kMaxKeysPerMeter));
+    }
+    into = {static_cast<uint32_t>(least), static_cast<uint32_t>(most)};
+    return {};
+  };
+  return {"N[-N]", take, fmt::format("{}-{}", into.least, into.most)};
+}
+
+// Gives the share of an operation that can't be sent to another, `times` over.
+void Substitute(bench::Shares& shares, bench::Op from, bench::Op to, double times) {
+  shares[static_cast<size_t>(to)] += times * std::exchange(shares[static_cast<size_t>(from)], 0);
+}
+
 // The time of a flag whose default depends on others.
 Value DerivedTime(Duration& into) {
   Value value = Time(into, 0s, 24h);
@@ -116,7 +131,13 @@ Result<> CompleteOptions(BenchFlags& flags) {
   if (options.surge_start == kUnset) options.surge_start = 1s * (options.warmup_seconds + options.seconds / 4);
   if (options.surge_length == kUnset) options.surge_length = 1s * ((options.seconds + 1) / 2);
 
-  options.scan_with_mget = options.scan_with_mget || flags.peer != Peer::kNone;
+  const bool other_store = flags.peer != Peer::kNone && flags.peer != Peer::kFirstRelease;
+  if (other_store) Substitute(options.shares, bench::Op::kIfNewer, bench::Op::kSet, 1);
+  if (other_store || (options.data.parts_by_slot && options.shares == bench::kRolloutShares)) {
+    Substitute(options.shares, bench::Op::kRange, bench::Op::kScan, bench::kGroupMeters);
+  }
+  options.scan_with_mget = options.scan_with_mget || other_store;
+  options.del_keeps_version = false;
   if (flags.peer == Peer::kValkey) options.barrier = bench::Barrier::kWaitAof;
   if (flags.peer == Peer::kKvrocks) options.barrier = bench::Barrier::kWait;
   if (options.backup_staleness == kUnset) {
@@ -203,7 +224,7 @@ Result<> RunBench(const BenchFlags& flags) {
 Command BenchCommand() {
   const auto flags = std::make_shared<BenchFlags>();
   bench::Options& options = flags->options;
-  options.threads = DefaultThreads();
+  options.threads = kClients;
   return {
       .name = "bench",
       .summary = "Drive meter traffic through a cluster, check every answer, and report rates and latencies.",
@@ -211,8 +232,12 @@ Command BenchCommand() {
           {"--connect", EndpointList(options.seeds), "Nodes of the cluster. Not needed with --dir."},
           {"--password-file", SecretFile(options.password), "The clients' password."},
           {"--peer",
-           Choice(flags->peer, {{"valkey", Peer::kValkey}, {"kvrocks", Peer::kKvrocks}, {"async", Peer::kAsync}}),
-           "Drive another store: with WAITAOF, WAIT or no barrier after each pipeline, and MGET for scans."},
+           Choice(flags->peer, {{"valkey", Peer::kValkey},
+                                {"kvrocks", Peer::kKvrocks},
+                                {"async", Peer::kAsync},
+                                {"tercet-0.1", Peer::kFirstRelease}}),
+           "Drive another store: with WAITAOF, WAIT or no barrier after each pipeline, SET for IFNEWER and MGET for "
+           "scans. Or release 0.1, whose DEL forgets a version."},
           {"--pids", TextList(flags->pids, "[ROLE=]PID"), "Server processes to measure. Not needed with --dir."},
 
           {"--mix",
@@ -233,7 +258,13 @@ Command BenchCommand() {
           {"--verify-only", Switch(flags->verify_only), "Only read back what --state says."},
 
           {"--ops", SharesValue(options.shares), fmt::format("Shares of {}.", fmt::join(bench::kOpNames, ", "))},
-          {"--batch", Count(options.batch, 1, bench::kMaxKeysPerMeter), "Keys in each mset or multi."},
+          {"--batch", BatchValue(options.batch), "Keys in each mset, multi or mget."},
+          {"--late-share", Number(options.late_share, 0, 1), "Share of ifnewer messages that are up to a minute late."},
+          {"--repeat-share", Number(options.repeat_share, 0, 1),
+           "Share of ifnewer messages that repeat an earlier one."},
+          {"--clock-skew", Time(options.data.clock_skew, 0s, 24h),
+           "The most by which an ordinary meter's clock is off."},
+          {"--ahead-share", Number(options.data.ahead_share, 0, 1), "Share of meters whose clocks are years ahead."},
           {"--large-share", Number(options.large_share, 0, 1), "Share of the history mix's writes that are blocks."},
           {"--backup-share", Number(options.backup_share, 0, 1), "Share of reads that go to backups."},
           {"--local-reads", Switch(options.local_reads), "Read backups after READONLY LOCAL."},
@@ -248,8 +279,9 @@ Command BenchCommand() {
           {"--depth", OptionalCount(flags->depth, 1, 1'000'000, options.depth),
            "Requests in flight on each connection; 10000 in an open loop."},
           {"--sets-apart", Switch(options.sets_apart),
-           "Give SET and MSET connections of their own, so that no read holds up their replies."},
-          {"--threads", Count(options.threads, 1, 1024), "Threads of the generator."},
+           "Give SET and MSET connections of their own, so that no other write holds up their replies."},
+          {"--reads-among-writes", Switch(options.reads_among_writes), "Send reads on the connections of writes."},
+          {"--threads", Count(options.threads, 1, 1024), "Clients, each a thread that talks to every node."},
           {"--tick", Time(options.tick, 10us, 50ms), "How often an open loop sends what has come due."},
           {"--timeout", Time(options.timeout, 100ms, 1h), "When to give up on a request."},
           {"--duration", Time(flags->duration, 0s, 24h), "Length of the measured load, in whole seconds."},
@@ -258,8 +290,8 @@ Command BenchCommand() {
           {"--surge",
            Choice(options.surge,
                   {{"none", Surge::kNone}, {"scattered", Surge::kScattered}, {"contiguous", Surge::kContiguous}}),
-           "Add a surge of small writes, on hot meters that lie so."},
-          {"--surge-factor", Number(options.surge_factor, 1, 1000), "Writes in the surge, against those outside it."},
+           "Add a surge with small values, on hot meters that lie so."},
+          {"--surge-factor", Number(options.surge_factor, 1, 1000), "Requests in the surge, against those outside it."},
           {"--surge-start", DerivedTime(options.surge_start), "From the start of the load. Default: after a quarter."},
           {"--surge-length", DerivedTime(options.surge_length), "Default: half of --duration."},
           {"--surge-move", Time(options.surge_move, 1ms, 24h), "How often other meters become the hot ones."},

@@ -43,6 +43,22 @@ TEST(Dataset, MixesHaveTheirSizes) {
   EXPECT_EQ(mean(Mix::kLarge), 16 * kKiB);
 }
 
+TEST(Dataset, AFewClocksAreYearsAheadAndTheRestALittleOff) {
+  constexpr uint64_t kOrigin = 1'800'000'000'000;
+  const Dataset dataset({.seed = 1, .meters = 100'000, .clock_origin_ms = kOrigin});
+  int ahead = 0;
+  for (Meter meter = 0; meter < dataset.meters(); ++meter) {
+    const uint64_t clock = dataset.ClockOf(meter, 5);
+    ASSERT_EQ(dataset.ClockOf(meter, 6), clock + 1);
+    if (clock > kOrigin + 364 * 24h / 1ms) {
+      ++ahead;
+    } else {
+      ASSERT_NEAR(clock, kOrigin + 5, 1000);
+    }
+  }
+  EXPECT_NEAR(ahead, 100, 35);
+}
+
 TEST(Dataset, KnowsOnlyItsOwnValues) {
   const Dataset dataset({.seed = 1, .meters = 8});
   std::string value;

@@ -9,7 +9,7 @@ import pytest
 from bench.toy_store import OK, ToyStore, encode
 from support.cluster import reserve_ports, tercet
 
-OPS = "--ops=set=6,del=2,incr,get=6,get-absent,scan"
+OPS = "--ops=set=6,del=2,ifnewer=4,incr,get=6,get-absent,mget,scan"
 
 
 @pytest.fixture
@@ -31,7 +31,14 @@ def applied_then(reply, command="SET"):
     return lambda store, words: store.obey(command, words) and reply
 
 
+def forgetting(command):
+    return lambda store, words: [store.versions.pop(words[0], None)] and store.obey(command, words)
+
+
 LIES = {
+    "applies an old message": {"SET": forgetting("SET")},
+    "ignores a new message": {"SET": lambda store, words: encode(None) if words[2:] else store.obey("SET", words)},
+    "reorders an MGET": {"MGET": lambda store, words: store.obey("MGET", words[::-1])},
     "drops a write": {"SET": lambda store, words: OK},
     "applies a refused write": {"SET": applied_then(b"-OVERLOADED\r\n")},
     "damages a value": {"SET": lambda store, words: store.obey("SET", [words[0], words[1][:-1] + b"!"])},
@@ -57,7 +64,7 @@ FAIR_FAULTS = {
 @pytest.mark.parametrize("lie", LIES)
 def test_a_lie_is_caught(port, lie):
     with ToyStore(port, LIES[lie], every=5):
-        result = bench(port, OPS)
+        result = bench(port, OPS, "--late-share=0.5")
     assert result["wrong"] > 0 and result["wrong_examples"] and not result["ok"]
 
 
@@ -69,6 +76,12 @@ def test_a_fair_fault_is_counted_and_not_blamed(port, code):
     assert result["read_back"]["scan"]["keys"] == 80
     refused = code in ("OVERLOADED", "CLUSTERDOWN")
     assert (result["total"]["write"]["p99_ms"] is None) == refused
+
+
+def test_late_and_repeated_messages_are_ignored_and_counted(port):
+    with ToyStore(port):
+        result = bench(port, "--ops=ifnewer=10,del,get", "--late-share=0.2", "--repeat-share=0.2")
+    assert result["ok"] and 0 < result["total"]["outdated"] < result["total"]["write"]["done"]
 
 
 def test_a_stall_delays_every_request_that_was_due_in_it(port):
@@ -93,16 +106,18 @@ def test_a_large_slot_map_is_asked_for_sparingly_in_trouble(port):
         assert store.calls["CLUSTER"] <= 2 + 5 * (time.monotonic() - began)
 
 
-@pytest.mark.parametrize("flags, shared", [((), True), (("--sets-apart",), False)])
-def test_sets_can_have_connections_of_their_own(port, flags, shared):
-    sessions = {"SET": set(), "GET": set()}
+@pytest.mark.parametrize("flags, shared", [
+    ((), {"DEL"}), (("--sets-apart",), set()), (("--reads-among-writes",), {"DEL", "GET"})])
+def test_which_commands_share_the_connections_of_sets(port, flags, shared):
+    sessions = {"SET": set(), "DEL": set(), "GET": set()}
 
     def noting(command):
         return lambda store, words: sessions[command].add(threading.current_thread()) or store.obey(command, words)
 
     with ToyStore(port, {command: noting(command) for command in sessions}, every=1):
-        assert bench(port, "--ops=set,get", *flags)["ok"]
-    assert all(sessions.values()) and bool(sessions["SET"] & sessions["GET"]) == shared
+        assert bench(port, "--ops=set,del,get", *flags)["ok"]
+    assert all(sessions.values())
+    assert {command for command in ("DEL", "GET") if sessions["SET"] & sessions[command]} == shared
 
 
 def test_a_write_counts_only_once_its_barrier_passes(port):
@@ -137,7 +152,7 @@ def test_real_data_is_left_alone(port, flags):
 def test_the_data_of_any_other_run_is_overwritten(port):
     with ToyStore(port):
         for seed, mix in enumerate(["state", "history", "large", "state"]):
-            assert bench(port, f"--seed={seed}", f"--mix={mix}")["ok"]
+            assert bench(port, OPS, f"--seed={seed}", f"--mix={mix}")["ok"]
 
 
 def test_a_missing_command_ends_the_run_with_its_cause(port):

@@ -8,7 +8,7 @@ import pytest
 
 from support.cluster import Cluster, tercet
 
-EVERY_OP = "--ops=set=40,del=4,ifnewer=4,incr=4,mset,multi,get=8,get-hot,get-absent,scan,range=0.2"
+EVERY_OP = "--ops=set=40,del=4,ifnewer=4,incr=4,mset,multi,get=8,get-hot,get-absent,mget,scan,range=0.2"
 
 
 @pytest.fixture

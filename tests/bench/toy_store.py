@@ -44,7 +44,7 @@ class ToyStore(socketserver.ThreadingTCPServer):
         super().__init__(("127.0.0.1", port), Session)
         self.port, self.faults, self.every = port, faults or {}, every
         self.lock = threading.Lock()
-        self.data, self.calls = {}, {}
+        self.data, self.versions, self.calls = {}, {}, {}
         threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
 
     def __exit__(self, *_):
@@ -64,10 +64,18 @@ class ToyStore(socketserver.ThreadingTCPServer):
                 return OK
             case "CLUSTER":
                 return encode([[0, 16383, [b"127.0.0.1", self.port]]])
+            case "SET" if len(words) == 4:
+                if int(words[3]) <= self.versions.get(words[0], -1):
+                    return encode(None)
+                data[words[0]], self.versions[words[0]] = words[1], int(words[3])
+                return OK
             case "SET" | "MSET":
+                for key in words[::2]:
+                    self.versions.pop(key, None)
                 data.update(zip(words[::2], words[1::2]))
                 return OK
             case "DEL":
+                self.versions.pop(words[0], None)
                 return encode(int(data.pop(words[0], None) is not None))
             case "INCR":
                 data[words[0]] = b"%d" % (int(data.get(words[0], 0)) + 1)

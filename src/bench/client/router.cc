@@ -38,25 +38,30 @@ Router::Router(Runtime& runtime, const Options& options, Speaker& speaker, Owner
         for (Server* server : sendable_) server->Flush(scratch_);
         sendable_.clear();
       }) {
+  for (size_t op = 0; op < kOpNames.size(); ++op) {
+    if (options.shares[op] == 0) continue;
+    used_[UseOf(static_cast<Op>(op))] = true;
+    if (!IsWrite(static_cast<Op>(op)) && options.backup_share > 0) used_[kBackup] = true;
+  }
   if (nudges) nudging_.emplace(runtime, kNudgeEvery, [this] { NudgeOwners(); });
 }
 
-bool Router::Wanted(const Server& server) const {
-  return owners_.contains(&server) || (options_.backup_share > 0 && backups_.contains(&server));
+Router::Use Router::UseOf(Op op) const {
+  if (!IsWrite(op) && !options_.reads_among_writes) return kReads;
+  return options_.sets_apart && (op == Op::kSet || op == Op::kMset) ? kSets : kWrites;
 }
 
 bool Router::Connected() const {
   return has_map() && std::ranges::all_of(servers_, [&](const auto& entry) {
-           return !Wanted(*entry.second) || entry.second->AllReady();
+           return !Wanted(entry.first.second, *entry.second) || entry.second->AllReady();
          });
 }
 
 bool Router::Submit(Request& request) {
-  const auto& [owner, sets, backups] = routes_[request.slot];
+  const auto& [owner, backups] = routes_[request.slot];
   if (request.needs_backup && backups->size() < std::max<size_t>(1, options_.expected_backups)) return false;
   const bool to_backup = request.wants_backup && !backups->empty();
-  const bool is_set = request.op == Op::kSet || request.op == Op::kMset;
-  (to_backup ? (*backups)[request.backup_choice % backups->size()] : is_set ? sets : owner)->Enqueue(request);
+  (to_backup ? (*backups)[request.backup_choice % backups->size()] : owner[UseOf(request.op)])->Enqueue(request);
   return true;
 }
 
@@ -86,28 +91,28 @@ void Router::Note(const Address& address, const Error& why) {
 Server& Router::ServerAt(const Address& address, Use use) {
   auto& server = servers_[{address, use}];
   Server::Owner& self = *this;
-  if (!server) server = std::make_unique<Server>(runtime_, options_, speaker_, self, address, use == Use::kBackup);
+  if (!server) server = std::make_unique<Server>(runtime_, options_, speaker_, self, address, use == kBackup);
   return *server;
 }
 
 Router::Route Router::RouteTo(const Address& owner, const std::vector<Server*>* backups) {
-  const Route route{&ServerAt(owner, Use::kOwner), &ServerAt(owner, options_.sets_apart ? Use::kSets : Use::kOwner),
-                    backups};
-  owners_.insert({route.owner, route.sets});
+  Route route{.backups = backups};
+  for (const Use use : {kWrites, kSets, kReads}) listed_[use].insert(route.owner[use] = &ServerAt(owner, use));
   return route;
 }
 
 void Router::Maintain(Instant now, Instant expiry, std::vector<Request*>& expired) {
-  for (const auto& [_, server] : servers_) {
-    const bool listed = owners_.contains(server.get()) || backups_.contains(server.get());
+  for (const auto& [place, server] : servers_) {
+    const Use use = place.second;
+    const bool listed = listed_[use].contains(server.get());
     if (server->BreakSilent(now, options_.timeout) > kTroubleSilence) {
       Doubt();
       if (!listed && server->Ping(now) > kPingPatience) server->BreakSilent(now, kTroubleSilence);
     }
     auto& queue = server->queue();
     for (; !queue.empty() && queue.front()->due < expiry; queue.pop_front()) expired.push_back(queue.front());
-    if (!Wanted(*server) && queue.empty()) continue;
-    const size_t among = std::max<size_t>(1, (server->is_backup() ? backups_ : owners_).size());
+    if (!Wanted(use, *server) && queue.empty()) continue;
+    const size_t among = std::max<size_t>(1, listed_[use].size());
     server->Connect((connections_ + among - 1) / among, now);
   }
   std::erase_if(scouts_, [&](const auto& entry) { return now - entry.second.since > kScoutPatience; });
@@ -138,8 +143,7 @@ void Router::Adopt(SlotMap map) {
   if (map == map_ && !map_patched_) return;
   map_ = std::move(map);
   map_patched_ = false;
-  owners_.clear();
-  backups_.clear();
+  listed_ = {};
   nudge_keys_.clear();
   backup_lists_.assign(map_.size(), {});
   const DataShape& data = options_.data;
@@ -153,7 +157,7 @@ void Router::Adopt(SlotMap map) {
     const Route route = RouteTo(range.owner, &backup_lists_[i]);
     informants.insert(range.owner);
     for (const Address& backup : range.backups) {
-      backups_.insert(backup_lists_[i].emplace_back(&ServerAt(backup, Use::kBackup)));
+      listed_[kBackup].insert(backup_lists_[i].emplace_back(&ServerAt(backup, kBackup)));
       informants.insert(backup);
     }
     for (size_t slot = range.first; slot <= range.last; ++slot) routes_[slot] = route;
@@ -170,11 +174,12 @@ void Router::Adopt(SlotMap map) {
 
 void Router::NudgeOwners() {
   for (const SlotRange& range : map_) {
-    if (routes_[range.first].owner == nullptr) continue;
-    std::string& key = nudge_keys_[routes_[range.first].owner];
+    Server* owner = routes_[range.first].owner[kWrites];
+    if (owner == nullptr) continue;
+    std::string& key = nudge_keys_[owner];
     for (uint64_t i = 0; key.empty(); ++i) {
       std::string candidate = fmt::format("nudge:{}", i);
-      if (routes_[SlotOf(candidate)].owner == routes_[range.first].owner) key = std::move(candidate);
+      if (routes_[SlotOf(candidate)].owner[kWrites] == owner) key = std::move(candidate);
     }
   }
   for (const auto& [server, key] : nudge_keys_) server->Nudge(key);

@@ -20,7 +20,8 @@ class Router final : Server::Owner {
     virtual void OnFatal(Error error) = 0;
   };
 
-  // `connections` are shared among the owners, each of which gets at least one, and as many among the backups.
+  // `connections` are shared among the owners, each of which gets at least one. Reads have as many again, and so have
+  // the backups.
   Router(Runtime& runtime, const Options& options, Speaker& speaker, Owner& owner, size_t connections, bool nudges);
 
   // Whether it has a map, and all its connections are open and idle.
@@ -40,10 +41,9 @@ class Router final : Server::Owner {
   void Maintain(Instant now, Instant expiry, std::vector<Request*>& expired);
 
  private:
-  enum class Use { kOwner, kSets, kBackup };
+  enum Use : uint8_t { kWrites, kSets, kReads, kBackup };
   struct Route {
-    Server* owner = nullptr;
-    Server* sets = nullptr;  // The same as `owner`, unless they go apart.
+    std::array<Server*, kBackup> owner{};  // By use.
     const std::vector<Server*>* backups = nullptr;
   };
   struct Scout {
@@ -59,7 +59,8 @@ class Router final : Server::Owner {
   Server& ServerAt(const Address& address, Use use);
   // A route through `owner`, which is wanted from now on.
   Route RouteTo(const Address& owner, const std::vector<Server*>* backups);
-  bool Wanted(const Server& server) const;
+  Use UseOf(Op op) const;
+  bool Wanted(Use use, const Server& server) const { return used_[use] && listed_[use].contains(&server); }
   void AskForMap(Instant now);
   void Adopt(SlotMap map);
   void NudgeOwners();
@@ -76,8 +77,8 @@ class Router final : Server::Owner {
   bool map_patched_ = false;
   std::vector<std::vector<Server*>> backup_lists_;
   std::vector<Route> routes_;
-  std::set<const Server*> owners_;
-  std::set<const Server*> backups_;
+  std::array<bool, kBackup + 1> used_{};  // By the load.
+  std::array<std::set<const Server*>, kBackup + 1> listed_;
 
   std::vector<Address> informants_;
   size_t next_informant_ = 0;

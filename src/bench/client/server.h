@@ -24,7 +24,6 @@ class Server final : Connection::Owner {
   Server(Runtime& runtime, const Options& options, Speaker& speaker, Owner& owner, Address address, bool is_backup);
 
   const Address& address() const { return address_; }
-  bool is_backup() const { return is_backup_; }
 
   void Enqueue(Request& request);
   void Flush(std::string& scratch);

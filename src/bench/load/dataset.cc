@@ -21,6 +21,9 @@ constexpr size_t kMostBlockBytes = 64 * kKiB;
 constexpr double kHistoryKeyShare = 0.46;
 constexpr size_t kLargeBytes = 16 * kKiB;
 
+constexpr uint64_t kYearMs = 365 * 24h / 1ms;
+constexpr uint32_t kMostYearsAhead = 20;
+
 constexpr size_t kPieceBytes = 128;
 constexpr size_t kVersionChars = 6;
 constexpr unsigned kBitsPerChar = 6;
@@ -32,6 +35,12 @@ uint64_t Printable(uint64_t word) { return (word & 0x3f3f3f3f3f3f3f3f) + 0x30303
 Name TagOf(uint32_t number) { return Name().Add("{m").AddDigits(number, 8).Add("}"); }
 
 }  // namespace
+
+uint32_t ShareOfGroups(uint32_t meters, uint32_t which, uint32_t takers) {
+  const uint64_t round = uint64_t{takers} * kGroupMeters;
+  const uint64_t before = uint64_t{which} * kGroupMeters;
+  return meters / round * kGroupMeters + std::clamp(meters % round, before, before + kGroupMeters) - before;
+}
 
 Name& Name::Add(std::string_view text) {
   std::memcpy(&bytes_[size_], text.data(), text.size());
@@ -45,14 +54,13 @@ Name& Name::AddDigits(uint32_t number, size_t digits) {
   return *this;
 }
 
-Dataset::Dataset(const DataShape& shape) : shape_(shape), small_keys_(shape.keys_per_meter) {
-  const uint32_t all_groups = (shape.meters + kGroupMeters - 1) / kGroupMeters;
-  groups_ = (all_groups + shape.parts - 1 - shape.part) / shape.parts;
+Dataset::Dataset(const DataShape& shape)
+    : shape_(shape), meters_(ShareOfGroups(shape.meters, shape.part, shape.parts)), small_keys_(shape.keys_per_meter) {
   if (shape.parts_by_slot) {
     for (uint32_t number = 0; number < shape.meters; ++number) {
       if (PartOfSlot(SlotOf(TagOf(number).view()), shape.parts) == shape.part) numbers_.push_back(number);
     }
-    groups_ = numbers_.size() / kGroupMeters;
+    meters_ = numbers_.size();
   }
   if (shape.mix == Mix::kHistory) small_keys_ -= std::lround(kHistoryKeyShare * shape.keys_per_meter);
   const size_t last = small_sizes_.size() - 1;
@@ -69,7 +77,7 @@ size_t Dataset::MeanMeterBytes() const {
 
 uint32_t Dataset::Number(Meter meter) const {
   if (shape_.parts_by_slot) return numbers_[meter];
-  return (meter / kGroupMeters * shape_.parts + shape_.part) * kGroupMeters + meter % kGroupMeters;
+  return PlaceInGroups(meter, shape_.part, shape_.parts);
 }
 
 Slot Dataset::SlotOfMeter(Meter meter) const { return SlotOf(Tag(meter).view()); }
@@ -82,6 +90,13 @@ Name Dataset::CounterName(Meter meter) const { return Name().Add("count:").Add(T
 uint64_t Dataset::Draw(Key key, Version version) const {
   const std::array<uint32_t, 3> words = {Number(key.meter), key.index, version};
   return Hash({reinterpret_cast<const char*>(words.data()), sizeof words}, shape_.seed);
+}
+
+uint64_t Dataset::ClockOf(Meter meter, Stamp stamp) const {
+  Random random(shape_.seed << 32 | Number(meter));
+  const uint64_t years = random.Chance(shape_.ahead_share) ? 1 + random.Below(kMostYearsAhead) : 0;
+  const auto skew = static_cast<uint32_t>(shape_.clock_skew / 1ms);
+  return shape_.clock_origin_ms + stamp + years * kYearMs + random.Below(2 * skew + 1) - skew;
 }
 
 size_t Dataset::ValueSize(Key key, Version version) const {

@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "bench/load/meter_clock.h"
 #include "posix/whole_file.h"
 
 namespace tercet::bench {
@@ -15,7 +16,7 @@ namespace {
 
 constexpr size_t kMaxDoubtsPerKey = 8;
 constexpr Duration kTick = 64ms;
-constexpr std::string_view kMagic = "tercet bench state 2\n";
+constexpr std::string_view kMagic = "tercet bench state 3\n";
 constexpr size_t kMaxStateBytes = 64 * kGiB;
 
 uint16_t TickOf(Instant time) { return static_cast<uint16_t>(time.time_since_epoch() / kTick); }
@@ -45,9 +46,11 @@ struct Ledger::Stored {
   std::vector<KeyDoubts> doubts;
   Bytes counters;
   Bytes states;
+  Stamp clock = 0;
 };
 
-Ledger::Ledger(const DataShape& shape) : dataset_(shape), counters_(dataset_.meters()) {
+Ledger::Ledger(const DataShape& shape)
+    : dataset_(shape), clock_(MeterClock::kLatest / 1ms), counters_(dataset_.meters()) {
   const size_t keys = size_t{dataset_.meters()} * shape.keys_per_meter;
   states_.reserve(keys);
   // Keys are drawn at random, so with small pages each would cost a walk of the page tables too.
@@ -58,7 +61,7 @@ Ledger::Ledger(const DataShape& shape) : dataset_(shape), counters_(dataset_.met
 }
 
 Result<> Ledger::Save(const std::string& path) const {
-  Stored stored{dataset_.shape(), preloaded_, {}, ViewOf(counters_), ViewOf(states_)};
+  Stored stored{dataset_.shape(), preloaded_, {}, ViewOf(counters_), ViewOf(states_), clock_};
   for (const auto& [place, doubts] : doubts_) stored.doubts.push_back({place, doubts});
   std::string content = Encode(stored);
   content.insert(0, fmt::format("{}{:016x}", kMagic, Hash(content)));
@@ -77,6 +80,7 @@ Result<std::unique_ptr<Ledger>> Ledger::Load(const std::string& path) {
   auto ledger = std::make_unique<Ledger>(stored->shape);
   if (!Fill(ledger->counters_, stored->counters) || !Fill(ledger->states_, stored->states)) return damaged;
   ledger->preloaded_ = stored->preloaded;
+  ledger->clock_ = stored->clock;
   for (auto& [place, doubts] : stored->doubts) ledger->doubts_[place] = std::move(doubts);
   return ledger;
 }
@@ -143,6 +147,11 @@ bool Ledger::AllowsDeleted(Key key, bool existed) const {
   const State& state = At(key);
   return state.settled == kUnknown || existed == (state.since_delete != 0) ||
          AnyDoubt(key, [&](const Doubt& doubt) { return existed ? doubt.sets : doubt.deletes; });
+}
+
+bool Ledger::AllowsNewer(Key key, Stamp stamp, bool applied) const {
+  const State& state = At(key);
+  return applied == (stamp > state.stamp) || state.doubtful != 0;
 }
 
 void Ledger::Observe(Key key, Version version, Instant now) {

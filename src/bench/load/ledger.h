@@ -12,7 +12,7 @@ namespace tercet::bench {
 
 enum class Outcome : uint8_t { kAcknowledged, kRefused, kUncertain };
 
-// What each key may hold, in 12 bytes a key. A meter belongs to one thread, and a key has one write in flight at most.
+// What each key may hold, in 16 bytes a key. A meter belongs to one thread, and a key has one write in flight at most.
 //
 // A key is *settled* at the newest version known to be applied. A read must show a version that was settled at some
 // time between its sending and its reply, or the write in flight, or a *doubt*: a write whose outcome was never
@@ -21,6 +21,10 @@ class Ledger {
  public:
   // The floor of a key that this ledger has not written yet, and which may hold anything.
   static constexpr Version kUnknown = 0;
+
+  // In place of the stamp that the store keeps with a key.
+  static constexpr Stamp kNoStamp = 0;
+  static constexpr Stamp kUnknownStamp = UINT32_MAX;
 
   // An INCR counter. Its value is `value` plus at most `doubts`.
   struct Counter {
@@ -40,6 +44,10 @@ class Ledger {
   bool preloaded() const { return preloaded_; }
   void SetPreloaded() { preloaded_ = true; }
 
+  // The stamp at which the next load starts. Meters' time passes only during a load.
+  Stamp clock() const { return clock_; }
+  void AdvanceClock(Duration load) { clock_ += load / 1ms; }
+
   bool Busy(Key key) const { return At(key).busy != 0; }
   // Requires: the key is not busy.
   void BeginWrite(Key key, bool deletes);
@@ -54,6 +62,11 @@ class Ledger {
   bool AllowsAbsent(Key key, Version floor) const;
   // Whether the DEL in flight may have found the key so.
   bool AllowsDeleted(Key key, bool existed) const;
+  // The stamp of the key's version, by the writes that were acknowledged.
+  Stamp StampOf(Key key) const { return At(key).stamp; }
+  void SetStamp(Key key, Stamp stamp) { At(key).stamp = stamp; }
+  // Whether the IFNEWER in flight may have ended so.
+  bool AllowsNewer(Key key, Stamp stamp, bool applied) const;
   // A read showed this version, so no later read may show an older one.
   void Observe(Key key, Version version, Instant now);
   std::string Describe(Key key, Version floor) const;
@@ -69,6 +82,7 @@ class Ledger {
     Version settled;
     uint16_t since_delete;  // `settled` less the last settled delete. It saturates, which only allows more.
     uint16_t settled_tick;  // It wraps, which only allows more.
+    Stamp stamp = kUnknownStamp;
   };
   // One uncertain write, or several once a key has too many to list.
   struct Doubt {
@@ -89,6 +103,7 @@ class Ledger {
 
   Dataset dataset_;
   bool preloaded_ = false;
+  Stamp clock_;
   std::vector<State> states_;
   std::vector<Counter> counters_;
   mutable std::mutex doubts_mutex_;

@@ -30,18 +30,28 @@ enum class Op : uint8_t {
   kGet,
   kGetHot,
   kGetAbsent,
+  kMget,
   kScan,
   kRange,
   kGetCounter,
   kSurvey
 };
 // The operations that a workload may name.
-inline constexpr std::array<std::string_view, 11> kOpNames = {"set", "del",     "ifnewer",    "incr", "mset", "multi",
-                                                              "get", "get-hot", "get-absent", "scan", "range"};
+inline constexpr std::array<std::string_view, 12> kOpNames = {"set", "del",     "ifnewer",    "incr", "mset", "multi",
+                                                              "get", "get-hot", "get-absent", "mget", "scan", "range"};
 inline bool IsWrite(Op op) { return op < Op::kGet; }
 
 // Weights, by Op.
 using Shares = std::array<double, kOpNames.size()>;
+
+// The rollout mix, for each 100 keys written. An MSET writes six on average.
+inline constexpr Shares kRolloutShares = {28, 2, 60, 0, 1.667, 0, 2, 1.4, 0.2, 0.4, 0.2, 0.0025};
+
+// Keys in one MSET, MULTI or MGET.
+struct BatchSize {
+  uint32_t least = 4;
+  uint32_t most = 8;
+};
 
 inline constexpr uint32_t kMaxKeysPerMeter = 64;
 inline constexpr uint64_t kMaxMeters = 100'000'000;
@@ -54,7 +64,10 @@ struct DataShape {
   uint32_t keys_per_meter = 50;
   uint32_t part = 0;  // From 0.
   uint32_t parts = 1;
-  bool parts_by_slot = false;  // A part has the meters of one range of slots, and not every Nth group.
+  bool parts_by_slot = false;    // A part has the meters of one range of slots, and not every Nth group.
+  uint64_t clock_origin_ms = 0;  // What a true clock reads at stamp 0.
+  Duration clock_skew = 1s;      // Each meter's clock is off by up to this much.
+  double ahead_share = 0.001;    // Of meters, whose clocks are years ahead.
 };
 
 inline uint32_t PartOfSlot(Slot slot, uint32_t parts) { return uint64_t{slot} * parts / kSlotCount; }
@@ -65,6 +78,7 @@ struct Options {
   std::optional<TlsOptions> tls;
   Barrier barrier = Barrier::kNone;
   bool scan_with_mget = false;
+  bool del_keeps_version = true;
 
   DataShape data;
   bool preload = true;
@@ -74,19 +88,22 @@ struct Options {
   std::string state_path;
 
   uint64_t traffic_seed = 0;
-  Shares shares = {88, 2, 0, 0, 0, 0, 6, 2, 1, 1, 0};
-  uint32_t batch = 4;         // Keys in one MSET or MULTI.
-  double large_share = 0.1;   // Of writes in the history mix.
-  double backup_share = 0.3;  // Of reads.
-  bool local_reads = false;   // Backups are read after READONLY LOCAL.
+  Shares shares = kRolloutShares;
+  BatchSize batch;
+  double late_share = 0.05;    // Of IFNEWER messages.
+  double repeat_share = 0.01;  // Likewise.
+  double large_share = 0.1;    // Of writes in the history mix.
+  double backup_share = 0.3;   // Of reads.
+  bool local_reads = false;    // Backups are read after READONLY LOCAL.
   Duration backup_staleness{};
-  bool sets_apart = false;  // SET and MSET have connections of their own.
+  bool sets_apart = false;          // SET and MSET have connections of their own.
+  bool reads_among_writes = false;  // Reads share the connections of writes.
 
-  double rate = 0;  // Writes a second, of all parts; reads if there are no writes. Zero: a closed loop.
-  uint32_t threads = 1;
+  double rate = 0;       // Writes a second, of all parts; reads if there are no writes. Zero: a closed loop.
+  uint32_t threads = 1;  // Each is a client that talks to every node.
   uint32_t connections = 32;
   uint32_t depth = 100;
-  Duration tick = 1ms;  // How often an open loop sends what has come due.
+  Duration tick = 500us;  // How often an open loop sends what has come due.
   Duration timeout = 10s;
 
   uint32_t warmup_seconds = 0;
@@ -99,6 +116,8 @@ struct Options {
   Duration surge_start{};   // From the start of the warm-up.
   Duration surge_length{};
   Duration surge_move = 5s;
+
+  double share(Op op) const { return shares[static_cast<size_t>(op)]; }
 };
 
 }  // namespace tercet::bench

@@ -11,8 +11,6 @@ namespace {
 
 using enum wire::Token::Type;
 
-Key FirstKey(const Request& request) { return {request.meter, static_cast<uint32_t>(std::countr_zero(request.keys))}; }
-
 template <class Visit>
 void ForEachKey(const Request& request, Visit visit) {
   for (uint64_t rest = request.keys; rest != 0; rest &= rest - 1) {
@@ -20,12 +18,20 @@ void ForEachKey(const Request& request, Visit visit) {
   }
 }
 
-// The keys that a scan covers, in order.
-Key ScannedKey(const Request& request, size_t place, uint32_t keys_per_meter) {
-  return {static_cast<Meter>(request.meter + place / keys_per_meter), static_cast<uint32_t>(place % keys_per_meter)};
+bool AsksMget(const Request& request, const Options& options) {
+  return request.op == Op::kMget || (request.op == Op::kScan && options.scan_with_mget);
 }
 
 }  // namespace
+
+template <class Visit>
+void Referee::ForEachRead(const Request& request, Visit visit) const {
+  if (request.keys != 0) return ForEachKey(request, visit);
+  const Meter end = std::min(request.meter + (request.op == Op::kRange ? kGroupMeters : 1), dataset_.meters());
+  for (Meter meter = request.meter; meter < end; ++meter) {
+    for (uint32_t index = 0; index < dataset_.keys_per_meter(); ++index) visit(Key{meter, index});
+  }
+}
 
 Referee::Referee(const Options& options, Ledger& ledger, Findings findings)
     : options_(options), ledger_(ledger), dataset_(ledger.dataset()), findings_(std::move(findings)) {}
@@ -41,7 +47,10 @@ void Referee::EndWrite(const Request& request, Outcome outcome, Instant now) {
     counter.busy = 0;
     if (outcome == Outcome::kUncertain) ++counter.doubts;
   }
+  if (request.outdated && outcome == Outcome::kAcknowledged) outcome = Outcome::kRefused;
+  const bool stamps = outcome == Outcome::kAcknowledged && (request.op != Op::kDel || !options_.del_keeps_version);
   ForEachKey(request, [&](Key key) {
+    if (stamps) ledger_.SetStamp(key, request.op == Op::kIfNewer ? request.stamp : Ledger::kNoStamp);
     if (!ledger_.EndWrite(key, outcome, now))
       Wrong(request, dataset_.NameOf(key), "refused a write that a read showed");
   });
@@ -50,6 +59,7 @@ void Referee::EndWrite(const Request& request, Outcome outcome, Instant now) {
 void Referee::Encode(Request& request, Instant now, std::string& out) {
   request.replies_due = 1;
   request.written_bytes = 0;
+  request.outdated = false;
   if (IsWrite(request.op)) return EncodeWrite(request, out);
   EncodeRead(request, now, out);
 }
@@ -83,7 +93,7 @@ void Referee::EncodeWrite(Request& request, std::string& out) {
       out += "*5\r\n$3\r\nSET\r\n";
       EncodePair(request, FirstKey(request), out);
       wire::AppendBulk(out, "IFNEWER");
-      return wire::AppendBulk(out, fmt::format_int(ledger_.InFlight(FirstKey(request))).c_str());
+      return wire::AppendBulk(out, fmt::format_int(dataset_.ClockOf(request.meter, request.stamp)).c_str());
     case Op::kMset:
       wire::AppendHeader(out, '*', 1 + 2 * std::popcount(request.keys));
       wire::AppendBulk(out, "MSET");
@@ -109,27 +119,22 @@ void Referee::EncodeRead(Request& request, Instant now, std::string& out) {
     return wire::AppendCommand(out, {"GET", dataset_.AbsentName(FirstKey(request)).view()});
   if (request.op == Op::kGetCounter)
     return wire::AppendCommand(out, {"GET", dataset_.CounterName(request.meter).view()});
-  if (request.op == Op::kSurvey) return EncodeMget(request.meter, out);
-  if (request.op != Op::kScan && request.op != Op::kRange) {
-    note_floor(FirstKey(request));
-    return wire::AppendCommand(out, {"GET", dataset_.NameOf(FirstKey(request)).view()});
-  }
-
-  const uint32_t per_meter = dataset_.keys_per_meter();
-  const uint32_t meters = request.op == Op::kRange ? kGroupMeters : 1;
-  for (size_t i = 0; i < meters * per_meter; ++i) note_floor(ScannedKey(request, i, per_meter));
+  if (request.op == Op::kSurvey) return EncodeMget(request, out);
+  Key last;
+  ForEachRead(request, [&](Key key) { note_floor(last = key); });
   if (request.op == Op::kRange) {
-    const Name end = dataset_.Prefix(request.meter + meters - 1).Add("~");
+    const Name end = dataset_.Prefix(last.meter).Add("~");
     return wire::AppendCommand(out, {"RANGE", dataset_.Prefix(request.meter).view(), end.view()});
   }
-  if (!options_.scan_with_mget) return wire::AppendCommand(out, {"PREFIX", dataset_.Prefix(request.meter).view()});
-  EncodeMget(request.meter, out);
+  if (AsksMget(request, options_)) return EncodeMget(request, out);
+  if (request.op == Op::kScan) return wire::AppendCommand(out, {"PREFIX", dataset_.Prefix(request.meter).view()});
+  wire::AppendCommand(out, {"GET", dataset_.NameOf(last).view()});
 }
 
-void Referee::EncodeMget(Meter meter, std::string& out) {
-  wire::AppendHeader(out, '*', 1 + dataset_.keys_per_meter());
+void Referee::EncodeMget(const Request& request, std::string& out) {
+  wire::AppendHeader(out, '*', 1 + (request.keys != 0 ? std::popcount(request.keys) : dataset_.keys_per_meter()));
   wire::AppendBulk(out, "MGET");
-  for (uint32_t i = 0; i < dataset_.keys_per_meter(); ++i) wire::AppendBulk(out, dataset_.NameOf({meter, i}).view());
+  ForEachRead(request, [&](Key key) { wire::AppendBulk(out, dataset_.NameOf(key).view()); });
 }
 
 void Referee::Judge(Request& request, wire::Reply reply, Instant now) {
@@ -141,7 +146,7 @@ void Referee::Judge(Request& request, wire::Reply reply, Instant now) {
     well_formed = JudgeWrite(request, reply);
   } else if (request.op == Op::kGetAbsent) {
     well_formed = reply[0].type == kNil;
-  } else if (request.op == Op::kScan && options_.scan_with_mget) {
+  } else if (AsksMget(request, options_)) {
     well_formed = JudgeValues(request, reply, now);
   } else if (request.op == Op::kScan || request.op == Op::kRange) {
     well_formed = JudgePairs(request, reply, now);
@@ -162,18 +167,31 @@ void Referee::Survey(Meter meter, wire::Reply reply) {
   }
 }
 
-bool Referee::JudgeWrite(const Request& request, wire::Reply reply) {
+bool Referee::JudgeWrite(Request& request, wire::Reply reply) {
   const auto is_ok = [](const wire::Token& token) { return token.IsStatus("OK"); };
   if (request.op == Op::kMulti) {
     return reply[0].type == kArray && reply[0].number == std::popcount(request.keys) &&
            std::ranges::all_of(reply.subspan(1), is_ok);
   }
+  if (request.op == Op::kIfNewer) return JudgeMessage(request, reply[0]);
   if (request.op != Op::kDel) return is_ok(reply[0]);
   if (!reply[0].IsInteger(0) && !reply[0].IsInteger(1)) return false;
   const Key key = FirstKey(request);
   if (!ledger_.AllowsDeleted(key, reply[0].number == 1)) {
     Wrong(request, dataset_.NameOf(key),
           fmt::format("answered DEL with {}; {}", reply[0].number, ledger_.Describe(key, ledger_.Floor(key))));
+  }
+  return true;
+}
+
+bool Referee::JudgeMessage(Request& request, const wire::Token& token) {
+  request.outdated = token.type == kNil;
+  if (!request.outdated && !token.IsStatus("OK")) return false;
+  const Key key = FirstKey(request);
+  if (!ledger_.AllowsNewer(key, request.stamp, !request.outdated)) {
+    Wrong(request, dataset_.NameOf(key),
+          fmt::format("{} a message stamped {} ms, and the key's stamp is {}", request.outdated ? "ignored" : "applied",
+                      request.stamp, ledger_.StampOf(key)));
   }
   return true;
 }
@@ -201,23 +219,26 @@ bool Referee::JudgeCounter(const Request& request, const wire::Token& token) {
 
 bool Referee::JudgeValues(const Request& request, wire::Reply reply, Instant now) {
   if (reply[0].type != kArray || reply.size() != 1 + request.floors.size()) return false;
-  for (uint32_t i = 0; i < request.floors.size(); ++i) {
-    if (!JudgeValue(request, {request.meter, i}, request.floors[i], reply[1 + i], now)) return false;
-  }
-  return true;
+  bool well_formed = true;
+  size_t place = 0;
+  ForEachRead(request, [&](Key key) {
+    well_formed = well_formed && JudgeValue(request, key, request.floors[place], reply[1 + place], now);
+    ++place;
+  });
+  return well_formed;
 }
 
 // A key that is foreign, repeated or out of order is left over at the end.
 bool Referee::JudgePairs(const Request& request, wire::Reply reply, Instant now) {
   if (reply[0].type != kArray) return false;
   wire::Reply rest = reply.subspan(1);
-  for (size_t i = 0; i < request.floors.size(); ++i) {
-    const Key key = ScannedKey(request, i, dataset_.keys_per_meter());
+  size_t place = 0;
+  ForEachRead(request, [&](Key key) {
     const bool present = rest.size() >= 2 && rest[0].type == kBulk && rest[1].type == kBulk &&
                          rest[0].text == dataset_.NameOf(key).view();
-    JudgeValue(request, key, request.floors[i], present ? rest[1] : wire::Token(), now);
+    JudgeValue(request, key, request.floors[place++], present ? rest[1] : wire::Token(), now);
     if (present) rest = rest.subspan(2);
-  }
+  });
   return rest.empty();
 }
 

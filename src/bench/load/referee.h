@@ -28,11 +28,15 @@ class Referee final : public Speaker {
   void EncodeWrite(Request& request, std::string& out);
   void EncodePair(Request& request, Key key, std::string& out);
   void EncodeRead(Request& request, Instant now, std::string& out);
-  void EncodeMget(Meter meter, std::string& out);
+  void EncodeMget(const Request& request, std::string& out);
+  // Of the keys that a request names, or else covers, in order.
+  template <class Visit>
+  void ForEachRead(const Request& request, Visit visit) const;
 
   void Survey(Meter meter, wire::Reply reply);
   // Each returns false if the reply does not even have the right form.
-  bool JudgeWrite(const Request& request, wire::Reply reply);
+  bool JudgeWrite(Request& request, wire::Reply reply);
+  bool JudgeMessage(Request& request, const wire::Token& token);
   bool JudgeCounter(const Request& request, const wire::Token& token);
   bool JudgeValues(const Request& request, wire::Reply reply, Instant now);
   bool JudgePairs(const Request& request, wire::Reply reply, Instant now);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,7 @@ struct Request {
   Op op = Op::kSet;
   Meter meter = 0;
   uint64_t keys = 0;  // A bit for each of the meter's keys that it names. Scans name none, and cover all.
+  Stamp stamp = 0;    // Of an IFNEWER.
   Slot slot = 0;
   Instant due;  // When it should have been sent. Latency counts from here.
 
@@ -29,11 +31,16 @@ struct Request {
 
   // Of the latest attempt.
   bool at_backup = false;
+  bool outdated = false;  // An IFNEWER was answered with nil.
   uint32_t replies_due = 0;
   uint32_t written_bytes = 0;
   std::vector<Version> floors;  // Of each key that it reads.
   std::string error;            // The first error reply.
 };
+
+inline Key FirstKey(const Request& request) {
+  return {request.meter, static_cast<uint32_t>(std::countr_zero(request.keys))};
+}
 
 // Speaks for requests: puts them into words, and takes their replies.
 class Speaker {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bench/load/ledger.h"
+#include "bench/load/meter_clock.h"
 #include "bench/load/random.h"
 #include "bench/load/request.h"
 
@@ -8,8 +9,8 @@ namespace tercet::bench {
 
 // Decides what one thread asks for, and when. Times count from the start of the load.
 //
-// Ordinary traffic falls evenly on the thread's meters. A surge adds small writes, all on the hot meters, until there
-// are `surge_factor` times as many writes. The hot meters change at every `surge_move`.
+// Ordinary traffic falls evenly on the thread's meters. A surge adds the same operations with small values, all on the
+// hot meters, until there are `surge_factor` times as many. The hot meters change at every `surge_move`.
 class Traffic {
  public:
   Traffic(const Options& options, Ledger& ledger, uint32_t thread);
@@ -25,9 +26,12 @@ class Traffic {
 
  private:
   bool InSurge(Duration time) const;
-  Op DrawOp(bool only_writes);
+  Op DrawOp();
+  uint32_t DrawKeyCount(Op op);
   Meter DrawHotMeter(Duration time);
   bool DrawWrittenKeys(Request& request, bool only_small);
+  bool DrawMessage(Duration time, Request& request, bool only_small);
+  void DrawRead(Request& request);
 
   const Options& options_;
   Ledger& ledger_;
@@ -36,8 +40,8 @@ class Traffic {
   const uint32_t meters_;
   const uint32_t hot_meters_;
   Random random_;
+  MeterClock clock_;
   Shares cumulative_{};
-  double surge_ratio_ = 0;  // Requests that a surge adds for each ordinary one.
   double mean_gap_ns_ = 0;
 };
 

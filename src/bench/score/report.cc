@@ -15,7 +15,7 @@ size_t Report::measured_seconds() const { return timeline.size() - std::min<size
 
 Tally Report::Total() const {
   Tally total = tail;
-  total.written_bytes = 0;
+  total.written_bytes = total.outdated = 0;
   for (KindTally& kind : total.kinds) kind.done = kind.keys = 0;
   for (size_t second = warmup_seconds; second < timeline.size(); ++second) total.Extend(timeline[second]);
   return total;

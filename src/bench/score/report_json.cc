@@ -12,7 +12,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 
 Json Millis(std::optional<Duration> latency) { return latency ? Json(Seconds(*latency) * 1e3) : Json(); }
 
@@ -33,6 +33,7 @@ Json KindToJson(const KindTally& kind, double seconds) {
 Json TallyToJson(const Tally& tally, double seconds = 1) {
   Json json = {{"writes_per_second", static_cast<double>(tally.of(Kind::kWrite).keys) / seconds},
                {"written_bytes", tally.written_bytes},
+               {"outdated", tally.outdated},
                {"errors", tally.errors},
                {"wrong", tally.wrong},
                {"unchecked", tally.unchecked},
@@ -64,6 +65,7 @@ Tally TallyFromJson(const Json& json) {
                       {kind.at("buckets").get<std::vector<uint64_t>>(), kind.at("late"), MicrosAt(kind, "max_ms")}};
   }
   json.at("written_bytes").get_to(tally.written_bytes);
+  json.at("outdated").get_to(tally.outdated);
   json.at("errors").get_to(tally.errors);
   json.at("wrong").get_to(tally.wrong);
   json.at("unchecked").get_to(tally.unchecked);

@@ -76,6 +76,8 @@ std::string Load(const Report& report) {
   if (const KindTally& writes = total.of(Kind::kWrite); writes.latency.count() > 0) {
     text += Line("Writes", fmt::format("{}/s, {}/s of keys and values", FormatCount(writes.keys / seconds),
                                        FormatSize(total.written_bytes / seconds)));
+    if (total.outdated > 0)
+      text += Line("", fmt::format("{} were late or repeated, and rightly ignored", FormatCount(total.outdated)));
     text += Line("Worst pause", fmt::format("{}, in slot {}", Micros(total.longest_pause_us), total.paused_slot));
   }
   text += Line("Errors", total.errors.empty() ? "none" : Errors(total));

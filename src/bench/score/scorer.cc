@@ -35,7 +35,11 @@ void Scorer::Succeeded(const Request& request, Instant now) {
     kind.latency.Record(now - request.due);
   }
   if (!IsWrite(request.op)) return;
-  tally_.written_bytes += request.written_bytes;
+  if (request.outdated) {
+    ++tally_.outdated;
+  } else {
+    tally_.written_bytes += request.written_bytes;
+  }
   SlotClock& slot = slots_[request.slot];
   Paused(request.slot, now - std::max(slot.acknowledged, request.due));
   slot = {now};

@@ -25,6 +25,7 @@ void Tally::Extend(const Tally& later) {
     kinds[i].latency.Add(later.kinds[i].latency);
   }
   written_bytes += later.written_bytes;
+  outdated += later.outdated;
   for (const auto& [code, count] : later.errors) errors[code] += count;
   wrong += later.wrong;
   unchecked += later.unchecked;

@@ -35,6 +35,7 @@ struct Usage {
 struct Tally {
   std::array<KindTally, kKindNames.size()> kinds;
   uint64_t written_bytes = 0;  // Keys and values of acknowledged writes.
+  uint64_t outdated = 0;       // Writes with IFNEWER that were rightly not applied.
   std::map<std::string, uint64_t> errors;
   uint64_t wrong = 0;
   uint64_t unchecked = 0;  // Keys read before this run or its state file knew what they hold.
