@@ -28,7 +28,8 @@ Verdict Check(const History& history, const Options& options) {
   if (verdict.ok()) CheckPrecedence(timeline, findings);
   if (!verdict.ok()) return verdict;
   for (KeyId key = 0; key < timeline.keys.size() && findings.room() != 0; ++key) {
-    if (!SearchOrder(timeline, key, findings)) ++verdict.undecided_keys;
+    if (!SearchOrder(timeline, key, options.search_moves, findings))
+      verdict.undecided_keys.emplace_back(timeline.keys[key]);
   }
   // Last, so that they hide nothing worse.
   for (const auto& [refused, accepted] : timeline.overtakings) {
@@ -38,6 +39,13 @@ Verdict Check(const History& history, const Options& options) {
   return verdict;
 }
 
+std::string Summarize(const Verdict& verdict) {
+  if (!verdict.violations.empty()) return "the history breaks a promise";
+  if (verdict.ok()) return "no violation found";
+  return fmt::format("no verdict, as {} keys had too many overlapping writes to search all their orders, such as {:?}",
+                     verdict.undecided_keys.size(), verdict.undecided_keys.front());
+}
+
 std::string Describe(const Verdict& verdict) {
   std::string text;
   for (const Violation& violation : verdict.violations) {
@@ -45,10 +53,7 @@ std::string Describe(const Verdict& verdict) {
     for (const Operation& operation : violation.operations) text += fmt::format("  {}\n", FormatOperation(operation));
   }
   text += fmt::format("{} operations on {} keys, {} of them uncertain writes: {}\n", verdict.operations, verdict.keys,
-                      verdict.uncertain_writes, verdict.ok() ? "no violation found" : "the history breaks a promise");
-  if (verdict.undecided_keys != 0) {
-    text += fmt::format("{} keys had too many overlapping writes to search all their orders\n", verdict.undecided_keys);
-  }
+                      verdict.uncertain_writes, Summarize(verdict));
   return text;
 }
 

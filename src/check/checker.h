@@ -30,6 +30,8 @@ struct Options {
   Duration clock_uncertainty{};
   Duration local_staleness = 2s;
   size_t max_violations = 10;
+  // How many moves the search for an order may try on one key, besides a few for each operation.
+  uint64_t search_moves = 1'000'000;
 };
 
 struct Verdict {
@@ -37,16 +39,19 @@ struct Verdict {
   size_t uncertain_writes = 0;
   size_t keys = 0;
   // Keys with so many overlapping conditional or uncertain writes that the search for an order gave up. All the other
-  // checks were made on them.
-  size_t undecided_keys = 0;
+  // checks were made on them, but they may be wrong.
+  std::vector<std::string> undecided_keys;
   std::vector<Violation> violations;
 
-  bool ok() const { return violations.empty(); }
+  // Whether the whole history is shown to be right.
+  bool ok() const { return violations.empty() && undecided_keys.empty(); }
 };
 
 // Checks a history against Tercet's promises. It never reports a violation in a right history.
 Verdict Check(const History& history, const Options& options = {});
 
+// The outcome, in a few words.
+std::string Summarize(const Verdict& verdict);
 // For a person: the totals, and each violation with its operations.
 std::string Describe(const Verdict& verdict);
 

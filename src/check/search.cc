@@ -16,8 +16,6 @@
 namespace tercet::check {
 namespace {
 
-// How many moves the search may try for one key: this many, and a few more for each access.
-constexpr uint64_t kSpareMoves = 1'000'000;
 constexpr uint64_t kMovesPerAccess = 20;
 constexpr size_t kShownBefore = 4;
 constexpr size_t kShownAfter = 6;
@@ -84,8 +82,8 @@ class Search {
 
   enum class End : uint8_t { kFound, kImpossible, kGaveUp };
 
-  End Run() {
-    uint64_t budget = kSpareMoves + kMovesPerAccess * items_.size();
+  End Run(uint64_t spare_moves) {
+    uint64_t budget = spare_moves + kMovesPerAccess * items_.size();
     Open(kNone, State());
     while (items_[0].next != 0) {
       if (frames_.back().first_move == moves_.size()) {
@@ -273,9 +271,9 @@ class Search {
 
 }  // namespace
 
-bool SearchOrder(const Timeline& timeline, KeyId key, Findings& findings) {
+bool SearchOrder(const Timeline& timeline, KeyId key, uint64_t spare_moves, Findings& findings) {
   Search search(timeline, key);
-  const Search::End end = search.Run();
+  const Search::End end = search.Run(spare_moves);
   if (end == Search::End::kImpossible) {
     findings.Add(Breach::kNotLinearizable, "no order of one key's operations fits their replies, at these",
                  search.impasse());

@@ -101,6 +101,6 @@ void TraceSources(const History& history, Timeline& timeline, Findings& findings
 // Derives which steps must precede which, across keys, and narrows the steps' times to fit.
 void CheckPrecedence(Timeline& timeline, Findings& findings);
 // Searches for an order of one key's accesses. Returns false if it gave up.
-bool SearchOrder(const Timeline& timeline, KeyId key, Findings& findings);
+bool SearchOrder(const Timeline& timeline, KeyId key, uint64_t spare_moves, Findings& findings);
 
 }  // namespace tercet::check

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <memory>
 
 #include "check/checker.h"
@@ -15,11 +16,15 @@ struct CheckFlags {
 Result<> RunCheck(const CheckFlags& flags) {
   const auto history = check::ReadHistory(flags.files);
   if (!history) return Fail(history.error());
-  if (history->empty()) return Fail(Code::kInvalid, "the history holds no operation, so it proves nothing");
+  if (std::ranges::count(*history, check::Outcome::kOk, &check::Operation::outcome) == 0) {
+    return Fail(Code::kInvalid, "the history holds no operation that succeeded, so it proves nothing");
+  }
   const check::Verdict verdict = check::Check(*history, flags.options);
   const std::string text = check::Describe(verdict);
   fmt::print("{}{}", text, text.ends_with('\n') ? "" : "\n");
-  if (!verdict.ok()) return Fail(Code::kCorrupt, "the history breaks a promise");
+  if (!verdict.violations.empty()) return Fail(Code::kCorrupt, check::Summarize(verdict));
+  if (!verdict.ok())
+    return Fail(Code::kTimeout, "the history may be wrong: raise --search-moves, or record with more keys");
   return {};
 }
 
@@ -30,7 +35,7 @@ Command CheckCommand() {
   check::Options& options = flags->options;
   return {
       .name = "check",
-      .summary = "Check recorded client histories against the promises. Exits with 1 if one is broken.",
+      .summary = "Check recorded client histories against the promises. Exits with 1 unless all are shown to hold.",
       .flags =
           {
               {"FILE", TextList(flags->files, "PATH"), "The history: one file from each recorder.", kRequired},
@@ -38,6 +43,8 @@ Command CheckCommand() {
                "The most by which any recorder's clock may be off."},
               {"--local-staleness", Time(options.local_staleness, 0s, 1h), "How old a READONLY LOCAL read may be."},
               {"--max-violations", Count(options.max_violations, 1, 1'000'000), "Stop after this many."},
+              {"--search-moves", Count(options.search_moves, 0, 1'000'000'000),
+               "How many steps to try in search of an order for one key. Each may take 50 bytes."},
           },
       .run = [flags] { return RunCheck(*flags); },
   };

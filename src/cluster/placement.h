@@ -27,6 +27,13 @@ inline bool Names(const std::vector<Process>& processes, NodeId node) {
   return std::ranges::find(processes, node, &Process::node) != processes.end();
 }
 
+inline bool OnDistinctMachines(const std::vector<Process>& processes) {
+  return std::ranges::all_of(processes, [&](const Process& process) {
+    return std::ranges::count(processes, process.machine, &Process::machine) == 1 &&
+           std::ranges::count(processes, process.node, &Process::node) == 1;
+  });
+}
+
 // Who does what for one shard in one epoch. It names processes, so a node that restarts is in no earlier placement.
 struct Placement {
   Epoch epoch;
@@ -53,6 +60,12 @@ struct Placement {
     std::vector<Process> holders = mergers;
     holders.insert(holders.end(), backups.begin(), backups.end());
     return holders;
+  }
+
+  // Whether it keeps the rules above. One from a peer or from etcd may not.
+  bool WellFormed() const {
+    return (members.size() == 2 || members.size() == 3) && mergers.size() <= 2 && OnDistinctMachines(members) &&
+           OnDistinctMachines(backups) && OnDistinctMachines(mergers);
   }
 
   friend bool operator==(const Placement&, const Placement&) = default;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/check.h"
+
 namespace tercet::deep {
 namespace {
 
@@ -49,6 +51,13 @@ bool IncludesOldest(const Manifest& manifest, const Edit& edit) {
   return !edit.IsHandOff() && edit.inputs.back() == manifest.runs.back().table.id;
 }
 
+bool OutputFits(const Manifest& manifest, const Edit& edit) {
+  if (!edit.output) return true;
+  if (!edit.output->WellFormed()) return false;
+  return edit.IsHandOff() || (edit.output->upto == manifest.runs[IndexOf(manifest, edit.inputs.front())].upto &&
+                              edit.output->after == manifest.runs[IndexOf(manifest, edit.inputs.back())].after);
+}
+
 }  // namespace
 
 Verdict CheckInstall(const Placement& placement, const Manifest& latest, const Process& sender,
@@ -63,12 +72,15 @@ Verdict CheckInstall(const Placement& placement, const Manifest& latest, const P
   if (!edit.new_files.empty() && !OnTwoMachines(placement, install.synced_by)) return Verdict::kTooFewCopies;
   if (!OldFilesListed(latest, edit)) return Verdict::kFileUnlisted;
   if (edit.drops_tombstones && !IncludesOldest(latest, edit)) return Verdict::kTombstonesNeeded;
+  if (!OutputFits(latest, edit)) return Verdict::kMalformed;
   return Verdict::kAccepted;
 }
 
 Manifest ApplyEdit(Manifest manifest, const Edit& edit) {
   const size_t place = edit.IsHandOff() ? 0 : IndexOf(manifest, edit.inputs.front());
-  std::erase_if(manifest.runs, [&](const RunInfo& run) { return Contains(edit.inputs, run.table.id); });
+  const size_t replaced =
+      std::erase_if(manifest.runs, [&](const RunInfo& run) { return Contains(edit.inputs, run.table.id); });
+  TERCET_CHECK(replaced == edit.inputs.size());
   if (edit.output) {
     manifest.runs.insert(manifest.runs.begin() + static_cast<ptrdiff_t>(place), *edit.output);
     if (edit.IsHandOff()) manifest.covered = edit.output->upto;
@@ -105,6 +117,8 @@ std::string_view NameOf(Verdict verdict) {
       return "file_unlisted";
     case Verdict::kTombstonesNeeded:
       return "tombstones_needed";
+    case Verdict::kMalformed:
+      return "malformed";
   }
   return "unknown";
 }

@@ -18,6 +18,9 @@ struct Manifest {
   // Nodes that may have the files: present holders, and former ones until the present ones are whole.
   std::vector<NodeId> sources;
 
+  // Whether the runs are distinct, in order and within `covered`. One from a peer or a disk may not be.
+  bool WellFormed() const;
+
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };
 

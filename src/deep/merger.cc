@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "deep/files.h"
 #include "deep/install_check.h"
 
@@ -166,9 +167,12 @@ bool Merger::InUse(FileId table) const {
 }
 
 void Merger::Start(MergePlan plan) {
+  TERCET_CHECK(plan.count > 0 && plan.first + plan.count <= committed_.runs.size());
+  TERCET_CHECK(!plan.includes_oldest || plan.first + plan.count == committed_.runs.size());
   Running running{.edit = {.drops_tombstones = plan.includes_oldest}};
   Runs inputs;
   for (const RunInfo& info : std::span(committed_.runs).subspan(plan.first, plan.count)) {
+    TERCET_CHECK(!InUse(info.table.id));
     auto run = Run::Open(*parts_.store, shard_, info);
     if (!run) {
       plans_.clear();
@@ -196,6 +200,7 @@ void Merger::OnMerged(std::list<Running>::iterator running, const Result<std::sh
   if (output) {
     Edit edit = std::move(running->edit);
     if (const RunInfo& info = (*output)->info(); info.entries > 0) {
+      TERCET_CHECK(info.WellFormed());
       edit.output = info;
       edit.new_files = NewFiles(info, running->inputs);
     }

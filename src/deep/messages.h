@@ -91,6 +91,7 @@ enum class Verdict : uint8_t {
   kTooFewCopies,
   kFileUnlisted,
   kTombstonesNeeded,
+  kMalformed,  // The output makes no sense, or is not of the inputs' stretch of the log.
 };
 
 // First merger to steward.

@@ -48,6 +48,7 @@ std::optional<LogIndex> Mirror::covered() const {
 
 void Mirror::OnPublish(Publish publish) {
   const Epoch epoch = publish.placement.epoch;
+  if (!publish.manifest.WellFormed()) return parts_.runtime.Count("deep.malformed_publishes");
   if (epoch < highest_epoch_ || publish.placement.members.empty()) {
     parts_.runtime.Count("deep.stale_publishes");
     return;

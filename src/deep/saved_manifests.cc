@@ -28,6 +28,7 @@ std::map<ShardId, SavedManifest> SavedManifests::Load() {
     std::from_chars(name.data(), name.data() + name.size(), shard);
     if (name != std::to_string(shard) || shard >= kSlotCount) continue;
     auto saved = ReadSmallFile(runtime_.disk(), kFolder, name, kFormatVersion).and_then(Decode<SavedManifest>);
+    if (saved && !saved->manifest.WellFormed()) saved = Fail(Code::kCorrupt, "its runs make no sense");
     if (saved) {
       loaded.emplace(shard, std::move(*saved));
     } else if (saved.error().code == Code::kInvalid) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "deep/files.h"
 #include "deep/install_check.h"
 
@@ -30,6 +31,9 @@ ShardSteward::~ShardSteward() {
 }
 
 void ShardSteward::OnCommitted(const Manifest& manifest) {
+  const Manifest& before = publisher_.committed();
+  TERCET_CHECK(before.version <= manifest.version && manifest.version <= latest_.version);
+  TERCET_CHECK(before.covered <= manifest.covered);
   publisher_.SetCommitted(manifest);
   deep_bytes_ = BytesOf(manifest);
   if (offer_ && offer_->info().upto <= manifest.covered) offer_ = nullptr;
@@ -38,6 +42,7 @@ void ShardSteward::OnCommitted(const Manifest& manifest) {
 
 void ShardSteward::Offer(std::shared_ptr<const Run> run) {
   if (!run || run == offer_ || run->info().upto <= publisher_.committed().covered) return;
+  TERCET_CHECK(run->info().WellFormed());
   offer_ = std::move(run);
   offer_resend_.Reset();
   advance_.Request();
@@ -162,6 +167,7 @@ void ShardSteward::OnKnowledgeChanged() {
 }
 
 void ShardSteward::Append(Manifest manifest) {
+  TERCET_CHECK(manifest.WellFormed() && manifest.covered >= latest_.covered);
   manifest.version = latest_.version + 1;
   manifest.sources = WithHolders(std::move(manifest.sources));
   latest_ = manifest;

@@ -26,6 +26,7 @@ HttpResponse NodeMetrics(const Runtime& runtime, const NodeReport& report, size_
         static_cast<double>(load.commit_p99_us) / 1e6);
   gauge("tercet_node_connections", "Open client connections.", connections);
   gauge("tercet_node_owned_shards", "Shards owned, or being taken over.", report.shards.size());
+  gauge("tercet_node_kept_shards", "Shards of which it keeps log or files.", report.shards_kept);
   gauge("tercet_node_debt_bytes", "Bytes not yet handed over.", load.debt_bytes);
   gauge("tercet_node_debt_limit_bytes", "Debt at which writes are refused.", load.debt_limit_bytes);
   gauge("tercet_node_merge_debt_bytes", "Bytes that wait for a heavy merge.", deep.merge_debt_bytes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <vector>
@@ -52,6 +53,12 @@ struct RunInfo {
     uint64_t bytes = table.bytes;
     for (const ValueFileUse& use : values) bytes += use.live_bytes;
     return bytes;
+  }
+
+  // Whether its figures agree with each other.
+  bool WellFormed() const {
+    const auto fits = [](const ValueFileUse& use) { return use.live_bytes <= use.file.bytes; };
+    return after < upto && tombstones <= entries && std::ranges::all_of(values, fits);
   }
 
   friend bool operator==(const RunInfo&, const RunInfo&) = default;

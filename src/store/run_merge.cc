@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "base/check.h"
 #include "store/merged_cursor.h"
 #include "store/run_writer.h"
 #include "store/table_stream.h"
@@ -105,7 +106,20 @@ class MergeWork {
 
   Result<std::shared_ptr<const Run>> Finish() {
     if (inputs_.empty()) return writer_.Finish(0, 0);
-    return writer_.Finish(inputs_.back()->info().after, inputs_.front()->info().upto);
+    auto output = writer_.Finish(inputs_.back()->info().after, inputs_.front()->info().upto);
+    if (output) CheckCounts((*output)->info());
+    return output;
+  }
+
+  // Each input was read to its end and had as many entries as it should, all distinct.
+  void CheckCounts(const RunInfo& output) const {
+    uint64_t all = 0;
+    uint64_t most = 0;
+    for (const auto& run : inputs_) {
+      all += run->info().entries;
+      most = std::max(most, run->info().entries);
+    }
+    TERCET_CHECK(output.entries <= all && (options_.drop_tombstones || output.entries >= most));
   }
 
   RunWriter writer_;

@@ -172,7 +172,12 @@ void ShardTop::CountMemory() {
 
 void ShardTop::SetRuns(Runs runs) {
   uint64_t bytes = 0;
-  for (const auto& run : runs) bytes += DiskBytes(run->info());
+  LogIndex newer_begins = applied_;
+  for (const auto& run : runs) {
+    const RunInfo& info = run->info();
+    TERCET_CHECK(info.WellFormed() && info.upto <= std::exchange(newer_begins, info.after));
+    bytes += DiskBytes(info);
+  }
   context_.budget.ChangeDisk(std::exchange(disk_bytes_, bytes), bytes);
   runs_ = std::make_shared<const Runs>(std::move(runs));
 }

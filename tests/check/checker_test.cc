@@ -231,5 +231,19 @@ TEST(Checker, NonsenseIsReportedAndNotTrusted) {
   ExpectBreach(Breach::kMalformed, {Get(2, 1, kAbsent)});
 }
 
+TEST(Checker, AKeyOnWhichTheSearchGivesUpDoesNotPass) {
+  // No sum of even amounts is odd, but only trying them all shows that.
+  History history;
+  for (int64_t i = 1; i <= 24; ++i) {
+    history.push_back(Incr(0, 1, 0).Uncertain());
+    history.back().amount = 2 * i;
+  }
+  history.push_back(Get(2, 3, "301"));
+  const Verdict verdict = Check(history, {.search_moves = 10'000});
+  ASSERT_TRUE(verdict.violations.empty()) << Describe(verdict);
+  EXPECT_FALSE(verdict.ok());
+  EXPECT_EQ(verdict.undecided_keys, Keys{"k"});
+}
+
 }  // namespace
 }  // namespace tercet::check

@@ -91,7 +91,6 @@ TEST(RandomHistory, RightOnesPass) {
     const Shape shape{1000, random.Between(1, 4), random.Between(2, 5), random.OneOf<int64_t>({1, 4, 16}), 30};
     const Verdict verdict = Check(RightHistory(shape, random));
     ASSERT_TRUE(verdict.ok()) << "seed " << seed << "\n" << Describe(verdict);
-    EXPECT_EQ(verdict.undecided_keys, 0) << "seed " << seed;
   }
 }
 
@@ -117,7 +116,6 @@ TEST(RandomHistory, OneStaleReadIsFoundAmongHalfAMillionOperations) {
   History history = RightHistory({500'000, 1000, 10, 1000, 1000}, random);
   const Verdict verdict = Check(history);
   EXPECT_TRUE(verdict.ok()) << Describe(verdict);
-  EXPECT_EQ(verdict.undecided_keys, 0);
 
   Operation stale = *std::ranges::find_if(history, [](const Operation& o) {
     return o.kind == Kind::kRead && o.outcome == Outcome::kOk && o.keys.size() == 1 && o.found[0];

@@ -72,6 +72,17 @@ TEST_F(Planning, OneGiantShardEndsUpAlone) {
   EXPECT_EQ(Settle(weights), 0);
 }
 
+TEST_F(Planning, APlacementThatBreaksARuleAborts) {
+  Build(3, all_roles, 8);
+  Placement crowded = *fleet->placement(0);
+  EXPECT_TRUE(fleet->MayPropose(crowded));
+  crowded.members[1].machine = crowded.owner().machine;
+  EXPECT_DEATH(fleet->Assign(0, crowded), "broken invariant");
+  Placement miscast = *fleet->placement(0);
+  std::swap(miscast.mergers, miscast.backups);
+  EXPECT_FALSE(fleet->MayPropose(miscast));
+}
+
 class AnyConditions : public Planning {
  protected:
   // `scale` multiplies the shards, and the most nodes and machines.

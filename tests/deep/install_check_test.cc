@@ -113,10 +113,35 @@ TEST_F(InstallCheck, RefusesAnOutputThatPointsIntoAReclaimedValueFile) {
 
 TEST_F(InstallCheck, TombstonesGoOnlyWithTheOldestRun) {
   merge_.edit.inputs = {FileNumbered(3).id, FileNumbered(2).id};
-  merge_.edit.output->values.clear();
+  merge_.edit.output = RunInfo{10, 30, FileNumbered(4)};
   EXPECT_EQ(Check(merge_), Verdict::kTombstonesNeeded);
   merge_.edit.drops_tombstones = false;
   EXPECT_EQ(Check(merge_), Verdict::kAccepted);
+}
+
+TEST_F(InstallCheck, RefusesAnOutputThatMakesNoSense) {
+  merge_.edit.output->upto = 35;
+  EXPECT_EQ(Check(merge_), Verdict::kMalformed) << "it would pass for newer than the run above it";
+  hand_off_.edit.output->tombstones = 1;
+  EXPECT_EQ(Check(hand_off_), Verdict::kMalformed);
+}
+
+TEST_F(InstallCheck, AManifestIsWellFormedOnlyWithDistinctRunsInOrder) {
+  EXPECT_TRUE(manifest_.WellFormed());
+  const auto spoiled = [this](auto spoil) {
+    Manifest manifest = manifest_;
+    spoil(manifest);
+    return !manifest.WellFormed();
+  };
+  EXPECT_TRUE(spoiled([](Manifest& m) { std::swap(m.runs[0], m.runs[1]); }));
+  EXPECT_TRUE(spoiled([](Manifest& m) { m.covered = 29; }));
+  EXPECT_TRUE(spoiled([](Manifest& m) { m.runs[1].table = m.runs[2].table; }));
+  EXPECT_TRUE(spoiled([](Manifest& m) { m.runs[2].values[0].live_bytes = 1001; }));
+}
+
+TEST_F(InstallCheck, ApplyingAnEditThatWasNotAcceptedAborts) {
+  const Manifest merged = ApplyEdit(manifest_, merge_.edit);
+  EXPECT_DEATH(ApplyEdit(merged, merge_.edit), "broken invariant");
 }
 
 }  // namespace

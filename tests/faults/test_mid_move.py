@@ -35,9 +35,17 @@ class Move:
             self._cluster.wait_status(
                 lambda status: status["shards"]["fully_copied"] < status["shards"]["total"], what="a copy to begin")
 
-    def crash(self, victim):
-        assert not self._cluster.status()["healthy"]
-        self._cluster.kill(victim)
+    def crash(self, victim, leaver=None):
+        cluster = self._cluster
+        assert not cluster.status()["healthy"]
+        # Only an owner lets a leaver drop a shard. With them frozen, what it says now still holds at the crash.
+        frozen = [node["name"] for node in cluster.nodes("write") if leaver and node["name"] != leaver]
+        for name in frozen:
+            cluster.pause(name)
+        assert not leaver or cluster.metric(leaver, "tercet_node_kept_shards") > 0, "the drain has ended already"
+        cluster.kill(victim)
+        for name in set(frozen) - {victim}:
+            cluster.resume(name)
         self._syncs.hold_only([])
 
 
@@ -75,7 +83,7 @@ def test_crash_while_a_node_drains(tmp_path, monkeypatch, role, crashing, phase)
         leaving = entry(cluster.status(), leaver)
         assert leaving["state"] == "draining" and leaving["shards_kept"] > 0 and not removal.done()
         victim = {"leaver": leaver, "heir": heirs[0], "controller": "control-1"}[crashing]
-        move.crash(victim)
+        move.crash(victim, leaver)
         if victim != leaver:
             cluster.start(victim)
         removal.result()

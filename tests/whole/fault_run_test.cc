@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "whole/harness/expect.h"
+
 namespace tercet::whole {
 namespace {
 
@@ -13,6 +15,20 @@ TEST_P(FaultRun, KeepsEveryPromiseAndRecovers) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, FaultRun, testing::Range<uint64_t>(1, 41), testing::PrintToStringParamName());
+
+TEST(Harness, ALoadWithNoAcknowledgedWriteProvesNothing) {
+  Cluster cluster(1);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) cluster.host(name).Kill();
+  Workload workload(cluster);
+  EXPECT_FALSE(workload.AwaitWrites());
+  workload.Drain();
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) ASSERT_TRUE(Succeeded(cluster.Start(name)));
+  EXPECT_FALSE(RecoversWithEveryAnswerRight(cluster, workload));
+  workload.Resume();
+  EXPECT_TRUE(Succeeded(workload.AwaitWrites()));
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
 
 TEST(Replay, SeedGivesTheSameRunEveryTime) {
   uint64_t previous_hash = 0;

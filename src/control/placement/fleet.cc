@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "base/check.h"
+
 namespace tercet::control {
 namespace {
 
@@ -37,6 +39,7 @@ void Fleet::Forget(NodeId node) {
 }
 
 void Fleet::Assign(ShardId shard, const Placement& placement) {
+  TERCET_CHECK(placement.WellFormed());
   Shard& state = shards_[shard];
   if (state.placement) {
     Count(shard, *state.placement, false);
@@ -54,6 +57,7 @@ void Fleet::Assign(ShardId shard, const Placement& placement) {
 
 void Fleet::Count(ShardId shard, const Placement& placement, bool add) {
   const auto tally = [add](Worker::Tally& counts, NodeId node) {
+    TERCET_CHECK(add || counts.contains(node));
     if ((add ? ++counts[node] : --counts[node]) == 0) counts.erase(node);
   };
   const auto tie = [&](const Process& one, const Process& other, Worker::Tally Worker::*ties = &Worker::file_ties) {
@@ -62,11 +66,8 @@ void Fleet::Count(ShardId shard, const Placement& placement, bool add) {
   };
   const auto list = [&](const Process& process, Duty duty) {
     std::set<ShardId>& shards = workers_[process.node].duties[static_cast<size_t>(duty)];
-    if (add) {
-      shards.insert(shard);
-    } else {
-      shards.erase(shard);
-    }
+    const bool changed = add ? shards.insert(shard).second : shards.erase(shard) == 1;
+    TERCET_CHECK(changed);
   };
   const Process& owner = placement.owner();
   list(owner, Duty::kOwner);
@@ -96,6 +97,17 @@ const Worker& Fleet::Of(NodeId node) const {
 bool Fleet::Runs(const Process& process) const {
   const Worker& worker = Of(process.node);
   return worker.alive() && worker.process == process;
+}
+
+bool Fleet::MayPropose(const Placement& placement) const {
+  const auto is = [this](Role role) {
+    return [this, role](const Process& process) { return Of(process.node).role == role; };
+  };
+  return placement.WellFormed() && is(Role::kWrite)(placement.owner()) &&
+         std::ranges::all_of(placement.members, [this](const Process& member) { return Runs(member); }) &&
+         std::ranges::none_of(placement.members, is(Role::kMerge)) &&
+         std::ranges::all_of(placement.mergers, is(Role::kMerge)) &&
+         std::ranges::all_of(placement.backups, is(Role::kBackup));
 }
 
 size_t Fleet::Quota(Role role, Duty duty) const {

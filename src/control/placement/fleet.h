@@ -91,6 +91,8 @@ class Fleet {
   const Worker& Of(NodeId node) const;
   // Whether this very process is alive.
   bool Runs(const Process& process) const;
+  // Whether the placement is well formed, its members are alive, and each node has the duties of its role.
+  bool MayPropose(const Placement& placement) const;
   // The nodes of a role that are alive, by id.
   const std::vector<const Worker*>& Alive(Role role) const { return alive_[static_cast<size_t>(role)]; }
   // How many shards each node has for a duty when they are spread evenly, rounded up.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "control/placement/layout.h"
 #include "control/placement/repair.h"
 
@@ -99,7 +100,7 @@ bool Shards::OnReport(const Process& from, const ShardReport& report) {
 }
 
 bool Shards::Adopt(const KnownEpoch& known) {
-  if (known.shard >= shards_.size() || known.placement.members.empty()) return false;
+  if (known.shard >= shards_.size() || !known.placement.WellFormed()) return false;
   Shard& shard = shards_[known.shard];
   ShardRecord& record = shard.record;
   const Epoch epoch = known.placement.epoch;
@@ -272,6 +273,8 @@ void Shards::Propose(ShardId id, Placement next) {
   shard.needs_epoch = false;
   shard.of_proposal.reset();
   next.epoch = {++shard.highest_epoch, runtime_.Random()};
+  TERCET_CHECK(!shard.storing && fleet_.MayPropose(next));
+  TERCET_CHECK(!record.active || record.active->epoch < next.epoch);
   fleet_.Assign(id, next);
   const bool await_owner = record.active && fleet_.Runs(record.active->owner());
   record.proposal = Proposal{std::move(next), await_owner, shard.waiver};
@@ -282,6 +285,7 @@ void Shards::Activate(ShardId id) {
   Shard& shard = shards_[id];
   ShardRecord& record = shard.record;
   runtime_.Count("control.activated");
+  TERCET_CHECK(fleet_.placement(id) == record.proposal->next);
   if (!record.active || record.active->owner() != record.proposal->next.owner()) {
     shard.writes.Restart();
     shard.reads.Restart();

@@ -10,8 +10,8 @@ namespace {
 bool IsSound(const ClusterRecord& record) { return record.cluster_id != 0 && IsShardCount(record.shard_count); }
 bool IsSound(const NodeRecord& record) { return record.info.role <= Role::kBackup; }
 bool IsSound(const ShardRecord& record) {
-  return (!record.active || !record.active->members.empty()) &&
-         (!record.proposal || !record.proposal->next.members.empty());
+  return (!record.active || record.active->WellFormed()) && (!record.proposal || record.proposal->next.WellFormed()) &&
+         (!record.active || !record.proposal || record.active->epoch < record.proposal->next.epoch);
 }
 
 template <class T>

@@ -21,6 +21,7 @@ inline testing::AssertionResult EveryAnswerRight(const Cluster& cluster) {
 // How most scripts end: the load stops, the cluster becomes healthy, everything is read back, and the history holds.
 inline testing::AssertionResult RecoversWithEveryAnswerRight(Cluster& cluster, Workload& workload) {
   workload.Drain();
+  if (workload.acknowledged_writes() == 0) return testing::AssertionFailure() << "no write was acknowledged";
   const Result<> recovered =
       cluster.AwaitHealthy().and_then([&] { return ReadBack(cluster, workload.requests().tags()); });
   const testing::AssertionResult right = EveryAnswerRight(cluster);

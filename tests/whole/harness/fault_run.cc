@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <array>
+
 #include "whole/harness/nemesis.h"
 #include "whole/harness/workload.h"
 
@@ -9,6 +11,12 @@ namespace tercet::whole {
 namespace {
 
 constexpr Duration kRecoveryLimit = 90s;
+// A node refuses these and carries on, so no client sees them. The network alters no byte, so their sender is at fault.
+constexpr std::array kSignsOfABug = {
+    "deep.install_not_merger",    "deep.install_inputs_apart",      "deep.install_too_few_copies",
+    "deep.install_file_unlisted", "deep.install_tombstones_needed", "deep.install_malformed",
+    "deep.malformed_publishes",   "log.bad_record_received",        "peer.malformed_frame",
+    "peer.malformed_message",     "peer.unknown_message",           "resp.protocol_error"};
 
 // Runs with few kinds of fault dig deep into each, and runs with many find how they combine.
 std::vector<std::string> DrawFaults(sim::Random& random) {
@@ -41,6 +49,10 @@ std::optional<Trouble> DemandRecovery(Cluster& cluster, Nemesis& nemesis, Worklo
   if (const Result<> healthy = cluster.AwaitHealthy(kRecoveryLimit); !healthy) {
     return Trouble{"not healthy after the faults ended", healthy.error().message};
   }
+  workload.Resume();
+  const Result<> written = workload.AwaitWrites();
+  workload.Drain();
+  if (!written) return Trouble{"healthy, but " + written.error().message};
   if (const Result<> read = ReadBack(cluster, workload.requests().tags()); !read) {
     return Trouble{"healthy, but " + read.error().message};
   }
@@ -67,13 +79,17 @@ RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
   if (const Result<> created = strike_at_creation ? Result<>() : AwaitCreation(cluster); !created) {
     trouble = {"not healthy after creation", created.error().message};
   } else {
-    cluster.world().SetChaos(chaos);
     Workload workload(cluster);
+    // So that the faults have something to lose.
+    cluster.world().SetChaos(chaos && strike_at_creation);
+    const Result<> written = strike_at_creation ? Result<>() : workload.AwaitWrites();
+    cluster.world().SetChaos(chaos);
     Nemesis nemesis(cluster, faults, pace, workload.hosts());
     cluster.world().RunFor(stretch * options.length);
     cluster.world().SetChaos(false);
     nemesis.Heal();
     trouble = DemandRecovery(cluster, nemesis, workload);
+    if (!written) trouble = {"before any fault, " + written.error().message};
     if (!nemesis.unprovoked_halt().empty()) trouble = {nemesis.unprovoked_halt()};
     result.counters = nemesis.struck();
     result.counters["client.acknowledged_writes"] = workload.acknowledged_writes();
@@ -81,10 +97,13 @@ RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
 
   const check::Verdict verdict = cluster.Check();
   if (trouble) result.failure = trouble->failure;
-  if (!verdict.ok()) result.failure = "wrong answer: " + verdict.violations.front().summary;
+  for (const char* counter : kSignsOfABug) {
+    if (cluster.world().counter(counter) != 0) result.failure = fmt::format("only a bug counts {}", counter);
+  }
+  if (!verdict.ok()) result.failure = Summarize(verdict);
+  if (!verdict.violations.empty()) result.failure = "wrong answer: " + verdict.violations.front().summary;
   result.details += (trouble ? trouble->details + "\n" : "") + Describe(verdict);
   result.counters.merge(cluster.world().counters());
-  if (verdict.undecided_keys != 0) result.counters["check.undecided_keys"] = verdict.undecided_keys;
   result.trace_hash = cluster.world().trace_hash();
   return result;
 }

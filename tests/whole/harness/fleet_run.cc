@@ -45,6 +45,7 @@ class FleetRun {
     auto result = FailOneByOne().and_then([this] { return LoseMany(); }).and_then([this] { return ReplaceNodes(); });
     workload.Drain();
     figures_.acknowledged_writes = workload.acknowledged_writes();
+    if (result && figures_.acknowledged_writes == 0) return Fail(Code::kUnavailable, "no write was acknowledged");
     if (result) result = ReadBack(cluster_, TagsToReadBack(workload));
     if (const check::Verdict verdict = cluster_.Check(); !verdict.ok()) return Fail(Code::kCorrupt, Describe(verdict));
     Say(fmt::format("{} operations checked", cluster_.history().size()));

@@ -9,6 +9,7 @@ namespace tercet::whole {
 namespace {
 
 constexpr size_t kMaxUnderWay = 24;
+constexpr uint64_t kTellingWrites = 10;
 
 }  // namespace
 
@@ -40,10 +41,20 @@ std::vector<sim::Host*> Workload::hosts() const {
   return hosts;
 }
 
+Result<> Workload::AwaitWrites() {
+  const uint64_t wanted = acknowledged_writes_ + kTellingWrites;
+  if (cluster_.world().RunUntil([&] { return acknowledged_writes_ >= wanted; }, 1min)) return {};
+  return Fail(Code::kTimeout, "the clients' writes are not acknowledged");
+}
+
 void Workload::Drain() {
   life_.Reset();
   cluster_.world().RunUntil(
       [this] { return std::ranges::all_of(users_, [](const User& user) { return user.under_way == 0; }); }, 1min);
+}
+
+void Workload::Resume() {
+  for (User& user : users_) Burst(user);
 }
 
 void Workload::Burst(User& user) {

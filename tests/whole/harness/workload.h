@@ -21,8 +21,12 @@ class Workload {
   RequestSource& requests() { return requests_; }
   std::vector<sim::Host*> hosts() const;
   uint64_t acknowledged_writes() const { return acknowledged_writes_; }
+  // Runs the world until these clients have had some more writes acknowledged. Without any, a run proves nothing.
+  Result<> AwaitWrites();
   // Sends no more, and waits for the replies.
   void Drain();
+  // Sends again, after Drain.
+  void Resume();
 
  private:
   struct User {
