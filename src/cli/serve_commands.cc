@@ -1,9 +1,7 @@
 // The commands that run a server process: `node` and `control`.
 
-#include <unistd.h>
+#include <fmt/core.h>
 
-#include <array>
-#include <climits>
 #include <memory>
 
 #include "cli/commands.h"
@@ -13,6 +11,7 @@
 #include "cli/flags/values.h"
 #include "control/controller.h"
 #include "control/etcd/etcd.h"
+#include "posix/host.h"
 #include "posix/posix_runtime.h"
 #include "posix/terminate_signal.h"
 #include "roles/node.h"
@@ -26,6 +25,7 @@ struct NodeFlags {
   NodeOptions node;
   PosixRuntime::Options runtime;
   std::string advertise;
+  bool allow_volatile_data = false;
 };
 
 struct ControlFlags {
@@ -46,12 +46,6 @@ std::vector<Flag> WithServerFlags(std::vector<Flag> flags, PosixRuntime::Options
   return flags;
 }
 
-std::string HostName() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), HOST_NAME_MAX);
-  return name.data();
-}
-
 Result<std::unique_ptr<PosixRuntime>> RuntimeAt(const Address& listen, PosixRuntime::Options options) {
   if (!IsWildcard(listen.host)) options.source_host = listen.host;
   return PosixRuntime::Create(std::move(options));
@@ -67,12 +61,32 @@ Result<> CheckCredentials(const NodeOptions& node) {
   });
 }
 
+Result<> CheckStorage(const NodeFlags& flags) {
+  const auto storage = posix::VolatileStorageOf(flags.runtime.data_folder);
+  if (!storage || flags.allow_volatile_data) return {};
+  return Fail(Code::kInvalid, fmt::format("the data folder {} is on {}, so a power cut would lose acknowledged writes; "
+                                          "put it on a disk, or give --allow-volatile-data for a trial",
+                                          flags.runtime.data_folder, *storage));
+}
+
+Result<> FindMachine(NodeOptions& node) {
+  if (!node.machine.empty()) return {};
+  const auto kernel = posix::KernelId();
+  if (!kernel) {
+    return Fail(Code::kInvalid, kernel.error().message + "; give --machine NAME, the same for all nodes of one host");
+  }
+  node.machine = posix::HostName();
+  node.kernel = *kernel;
+  return {};
+}
+
 Result<> RunNode(NodeFlags flags) {
   if (auto safe = CheckCredentials(flags.node); !safe) return safe;
+  if (auto durable = CheckStorage(flags); !durable) return durable;
+  if (auto found = FindMachine(flags.node); !found) return found;
   const auto advertise = AdvertisedAddress(flags.node.listen, flags.advertise, flags.node.controllers);
   if (!advertise) return Fail(advertise.error());
   flags.node.advertise = *advertise;
-  if (flags.node.machine.empty()) flags.node.machine = HostName();
   flags.node.tls = flags.runtime.tls.has_value();
   flags.runtime.merge_threads = flags.node.settings.merge_threads;
 
@@ -131,8 +145,11 @@ Command NodeCommand() {
               {"--listen", Endpoint(node.listen), "Its one port, for clients, peers and HTTP.", kRequired},
               {"--control", EndpointList(node.controllers), "The controllers.", kRequired},
               {"--name", Text(node.name, "NAME"),
-               "Unique in the cluster. Default: the name in the data folder, or else the role and the address."},
-              {"--machine", Text(node.machine, "NAME"), "Copies go on distinct machines. Default: the host name."},
+               "Names an empty data folder, which then keeps that name. Default: the role and the address."},
+              {"--machine", Text(node.machine, "NAME"),
+               "Copies go on distinct machines. Default: nodes that share a kernel or a host name are on one."},
+              {"--allow-volatile-data", Switch(flags->allow_volatile_data),
+               "Accept a data folder that a power cut would empty, such as one on tmpfs. For trials."},
               {"--advertise", Text(flags->advertise, "HOST[:PORT]"), "Where others reach it, if not at --listen."},
               {"--secret-file", SecretFile(node.secret), std::string(kSecretHelp)},
               {"--password-file", SecretFile(node.password),

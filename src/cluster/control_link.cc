@@ -1,5 +1,7 @@
 #include "cluster/control_link.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -53,12 +55,14 @@ class ControlLink::Impl {
 
  private:
   CheckIn Compose(const CheckInReply& last) {
+    if (!last.machine.empty() && last.machine != options_.self.machine && map_.shards.empty()) MoveTo(last.machine);
     CheckIn check_in{.node = options_.self,
                      .cluster_id = options_.cluster_id,
                      .shard_count = options_.shard_count,
                      .map_version = version_,
                      .missed_update = std::exchange(missed_update_, false),
-                     .report = host_.Report()};
+                     .report = host_.Report(),
+                     .kernel = options_.kernel};
     check_in.report.suspects.clear();
     for (const NodeId node : watched_) {
       (peers_.Suspected(node) ? check_in.report.suspects : check_in.hears).push_back(node);
@@ -67,6 +71,14 @@ class ControlLink::Impl {
     if (last.wants_epochs && last.rebuilding) check_in.founders = options_.founders;
     if (last.wants_map && !map_.shards.empty()) check_in.map = Bytes(Encode(MakeWholeStep(map_, version_)));
     return check_in;
+  }
+
+  void MoveTo(const std::string& machine) {
+    runtime_.Count("link.machine_corrected");
+    runtime_.Log(Severity::kInfo, fmt::format("this host counts as the machine {}, like its other nodes", machine));
+    peers_.SetMachine(MachineIdOf(machine));
+    options_.self.process = peers_.self();
+    options_.self.machine = machine;
   }
 
   void OnDismissed(const CheckInReply& reply) {

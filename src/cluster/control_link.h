@@ -39,6 +39,7 @@ class ControlLink {
     // The nodes that were creating the cluster when this one joined, until that is well over. If etcd is lost
     // meanwhile, they are whom to ask before a shard that nobody remembers may be created.
     std::vector<NodeInfo> founders;
+    uint64_t kernel = 0;  // If set, the leader may correct the machine of `self`, and so of the peers.
   };
 
   ControlLink(Runtime& runtime, Peers& peers, Options options, Host& host);

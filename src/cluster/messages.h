@@ -54,6 +54,7 @@ struct CheckInReply {
   bool wants_epochs = false;
   bool wants_map = false;
   bool rebuilding = true;  // The leader may not know every node, so its map is no list of founders.
+  std::string machine;     // If set, the node is on this machine, and not on the one that it gave.
 };
 
 // A node's regular report.
@@ -73,6 +74,7 @@ struct CheckIn {
   std::optional<std::vector<KnownEpoch>> epochs;  // If the leader wants them.
   std::optional<Bytes> map;                       // Likewise: a whole map as a MapStep, for a new leader to go on from.
   std::vector<NodeInfo> founders;  // With the epochs, for a leader that is rebuilding. See ControlLink::Options.
+  uint64_t kernel = 0;             // Names one boot of one host. Zero if the operator has named the node's machine.
 };
 
 // Tells a process that it must stop, where it can't be told in a reply: of two with one name, only one keeps a link.

@@ -23,7 +23,7 @@ Reporter::Reporter(Runtime& runtime, Peers& peers, std::vector<Address> controll
       search_(runtime, std::move(controllers)),
       answered_at_(runtime.Now()),
       soon_(runtime, [this] { Send(); }) {
-  peers_.Serve<Probe>([self = peers.self()](const Process&, Probe, Responder<Probe> respond) { respond(self); });
+  peers_.Serve<Probe>([&peers](const Process&, Probe, Responder<Probe> respond) { respond(peers.self()); });
   peers_.On<Refusal>(life_.Bind([this](const Process&, const Refusal& refusal) {
     if (refusal.process != peers_.self() || std::exchange(dismissed_, true)) return;
     hooks_.dismissed({.verdict = CheckInReply::Verdict::kRefused, .why = refusal.why});

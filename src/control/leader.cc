@@ -166,7 +166,7 @@ std::optional<CheckInReply> Leader::Admit(const CheckIn& check_in) {
             "keep this folder, and see \"Replace an etcd member\" in the runbook",
             check_in.cluster_id, cluster_.cluster_id)};
   }
-  return members_.Admit(check_in.node);
+  return members_.Admit(check_in);
 }
 
 void Leader::TakeMemories(Node& node, const CheckIn& check_in) {

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "control/nodes/machines.h"
+
 namespace tercet::control {
 
 Membership::Membership(Runtime& runtime, Peers& peers, Duration suspect_after, const Parts& parts,
@@ -19,10 +21,13 @@ Membership::Membership(Runtime& runtime, Peers& peers, Duration suspect_after, c
   for (const auto& [id, node] : roster_.nodes()) OnListed(id);
 }
 
-std::optional<CheckInReply> Membership::Admit(const NodeInfo& info) {
+std::optional<CheckInReply> Membership::Admit(const CheckIn& check_in) {
+  if (auto reply = CorrectMachine(roster_, detector_, check_in)) return reply;
+  const NodeInfo& info = check_in.node;
   const NodeId id = info.process.node;
   const bool newcomer = roster_.Find(id) == nullptr;
   if (auto reply = roster_.Admit(info)) return reply;
+  roster_.SetKernel(id, check_in.kernel);
   if (newcomer) assessor_.NoteNewcomer(info.role);
   if (!Of(id).reported()) OnListed(id);
   return std::nullopt;

@@ -30,8 +30,8 @@ class Membership {
   // Its entry in the map.
   NodeInfo InfoOf(const Node& node) const;
 
-  // As Roster::Admit.
-  std::optional<CheckInReply> Admit(const NodeInfo& info);
+  // As Roster::Admit, once the node gives the right machine.
+  std::optional<CheckInReply> Admit(const CheckIn& check_in);
   void OnReport(Node& node, const CheckIn& check_in);
   void OnLinkBroken(NodeId node) { detector_.OnLinkBroken(node); }
   // These list nodes that only others have spoken of.

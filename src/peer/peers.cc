@@ -92,6 +92,13 @@ Peers::~Peers() = default;
 
 const Process& Peers::self() const { return impl_->board_.local.self; }
 
+void Peers::SetMachine(MachineId machine) {
+  impl_->board_.local.self.machine = machine;
+  for (auto& [node, contact] : impl_->contacts_) {
+    for (const Lane lane : {Lane::kLive, Lane::kBulk}) contact.route(lane).CloseLinksToOtherThan({});
+  }
+}
+
 bool Peers::IsPeerGreeting(char first_byte) { return first_byte == peer::kMagic.front(); }
 
 void Peers::Accept(std::unique_ptr<Stream> stream) { impl_->lobby_.Enter(std::move(stream)); }

@@ -46,6 +46,8 @@ class Peers {
   ~Peers();
 
   const Process& self() const;
+  // Makes this another process, as far as others can tell, so it drops every link.
+  void SetMachine(MachineId machine);
 
   // Whether a connection that starts with this byte is a peer's.
   static bool IsPeerGreeting(char first_byte);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "cluster/role_name.h"
 #include "resp/server.h"
 #include "roles/backup/backup_node.h"
@@ -34,12 +36,17 @@ Result<Identity> IdentityFor(Runtime& runtime, const NodeOptions& options) {
                     RoleName(identity->role), identity->name));
   }
   identity->role = options.role;
-  if (!options.name.empty() && options.name != identity->name) {
-    identity->name = options.name;
-    identity->incarnations.clear();
-  }
+  // Logs and placements know the folder by its name, so it keeps that once it may be in any.
+  const bool used =
+      identity->cluster_id != 0 || !runtime.disk().List(kLogFolder).value_or(std::vector<std::string>()).empty();
+  if (!options.name.empty() && (!used || identity->name.empty())) identity->name = options.name;
   if (identity->name.empty())
     identity->name = fmt::format("{}-{}", RoleName(options.role), ToString(options.advertise));
+  if (!options.name.empty() && options.name != identity->name) {
+    runtime.Log(Severity::kInfo, fmt::format("this node is {}, as its data folder says; --name {} would name only an "
+                                             "empty folder",
+                                             identity->name, options.name));
+  }
   return identity;
 }
 
@@ -64,10 +71,11 @@ class RunningNode final : public Node, ControlLink::Host {
         peers_(runtime,
                {Process{NodeIdOf(identity_.name), Incarnation{runtime.Random()}, MachineIdOf(options_.machine)},
                 options_.secret, options_.settings.suspect_after}),
-        control_(runtime, peers_,
-                 {NodeInfo{peers_.self(), identity_.name, options_.machine, options_.role, options_.advertise, true},
-                  options_.controllers, identity_.cluster_id, identity_.shard_count, identity_.founders},
-                 *this),
+        control_(
+            runtime, peers_,
+            {NodeInfo{peers_.self(), identity_.name, options_.machine, options_.role, options_.advertise, true},
+             options_.controllers, identity_.cluster_id, identity_.shard_count, identity_.founders, options_.kernel},
+            *this),
         neighbourhood_(control_.map(), peers_.self().node),
         context_{runtime,
                  options_.settings,
@@ -156,7 +164,16 @@ class RunningNode final : public Node, ControlLink::Host {
 
   Result<> RecordIncarnation() {
     std::vector<Incarnation>& incarnations = identity_.incarnations;
-    if (incarnations.size() >= kRememberedIncarnations) incarnations.erase(incarnations.begin());
+    if (incarnations.size() >= kRememberedIncarnations) {
+      // A supervisor may start a node with a wrong flag for hours. That must not push out the process that has data.
+      std::set<Incarnation> placed;
+      for (const KnownEpoch& known : KnownEpochs()) {
+        for (const Process& member : known.placement.members) placed.insert(member.incarnation);
+        if (const Process* witness = known.placement.witness()) placed.insert(witness->incarnation);
+      }
+      const auto idle = std::ranges::find_if(incarnations, [&](Incarnation each) { return !placed.contains(each); });
+      if (idle != incarnations.end()) incarnations.erase(idle);
+    }
     incarnations.push_back(peers_.self().incarnation);
     return SaveIdentity(runtime_.disk(), identity_);
   }

@@ -13,8 +13,9 @@ namespace tercet {
 
 struct NodeOptions {
   Role role = Role::kWrite;
-  std::string name;  // Empty: the name in the data folder, or else one made of the role and the advertised address.
+  std::string name;  // For a folder that has yet to join a cluster. Empty: the role and the advertised address.
   std::string machine;
+  uint64_t kernel = 0;  // If set, `machine` is only the host's name. See control/nodes/machines.h.
   Address listen;
   Address advertise;
   std::vector<Address> controllers;

@@ -14,14 +14,9 @@ def cluster(tmp_path_factory):
         yield started
 
 
-def reach(cluster, secret=None):
-    control = cluster.node("control-1")
-    return ["--control", f"{control['host']}:{control['port']}", "--secret-file", secret or cluster.dir / "secret"]
-
-
 def node(cluster, data, port=None):
     listen = f"{cluster.host}:{port or cluster.port + 90}"
-    done = tercet("node", "--role=write", "--data", data, "--listen", listen, *reach(cluster), check=False, timeout=60)
+    done = tercet("node", "--role=write", "--data", data, "--listen", listen, *cluster.reach(), check=False, timeout=60)
     assert done.returncode == 1
     return done.stderr
 
@@ -29,13 +24,13 @@ def node(cluster, data, port=None):
 @pytest.mark.parametrize("form", ["{}", "{}\r\n", "\ufeff{}\r\n", " {} \n  \n\n"])
 def test_a_secret_is_the_same_however_it_was_saved(cluster, tmp_path, form):
     (tmp_path / "secret").write_bytes(form.format((cluster.dir / "secret").read_text().strip()).encode())
-    assert "4 of 4 shards serve" in tercet("status", *reach(cluster, tmp_path / "secret")).stdout
+    assert "4 of 4 shards serve" in tercet("status", *cluster.reach(tmp_path / "secret")).stdout
 
 
 @pytest.mark.parametrize("content, words", [("secret".encode("utf-16"), "save it as UTF-8"), (b" \r\n", "is empty")])
 def test_an_unusable_secret_is_refused(cluster, tmp_path, content, words):
     (tmp_path / "secret").write_bytes(content)
-    assert words in tercet("status", *reach(cluster, tmp_path / "secret"), check=False).stderr
+    assert words in tercet("status", *cluster.reach(tmp_path / "secret"), check=False).stderr
 
 
 def test_a_port_in_use(cluster, tmp_path):
@@ -65,7 +60,7 @@ def first_line_with(words, *arguments):
 def test_a_name_in_use(cluster, tmp_path):
     assert "give this one another name" in first_line_with(
         "already running", "node", "--role=merge", "--name=merge-1", "--data", tmp_path, "--listen",
-        f"{cluster.host}:{cluster.port + 93}", *reach(cluster))
+        f"{cluster.host}:{cluster.port + 93}", *cluster.reach())
 
 
 def test_a_controller_with_nowhere_to_remember_its_cluster(cluster):

@@ -98,6 +98,11 @@ class Cluster:
         """Runs a command that takes --dir, such as ("remove", "merge-1") or ("bench", "--duration=5s")."""
         return tercet(*arguments, "--dir", self.dir, **options)
 
+    def reach(self, secret=None):
+        """The flags by which a process that is started by hand finds the cluster."""
+        control = self.node("control-1")
+        return ["--control", f"{control['host']}:{control['port']}", "--secret-file", secret or self.dir / "secret"]
+
     def up(self):
         """Starts whatever is not running, and returns once every shard serves."""
         self.run("local", "up", "--port", self.port, *self._flags)

@@ -14,6 +14,7 @@
 #include "cli/local/readiness.h"
 #include "control/controller.h"
 #include "posix/fd.h"
+#include "posix/host.h"
 #include "posix/whole_file.h"
 
 namespace tercet::cli {
@@ -171,6 +172,10 @@ Result<> LocalUp(const std::string& dir, const LocalShape& shape, const std::vec
     const auto writers = layout->WithRole("write");
     fmt::print("The cluster serves, with {} write, {} merge and {} backup nodes.\n", writers.size(),
                layout->WithRole("merge").size(), layout->WithRole("backup").size());
+    if (const auto storage = posix::VolatileStorageOf(dir)) {
+      fmt::print("Its folder is on {}, so a power cut would lose all data. Its nodes run with --allow-volatile-data.\n",
+                 *storage);
+    }
     const std::string tls = layout->tls ? " --tls --cacert " + layout->CertPath(kAuthority) : "";
     if (!writers.empty())
       fmt::print("  Connect: redis-cli -c -h {} -p {}{}\n", writers[0]->host, writers[0]->port, tls);

@@ -148,6 +148,11 @@ bool Roster::AddPlaceholder(const Process& process, Role role) {
          AddAbsent({.process = process, .name = MadeUpName(process.node), .role = role});
 }
 
+void Roster::SetKernel(NodeId id, uint64_t kernel) {
+  NodeRecord& record = nodes_.at(id).record;
+  if (std::exchange(record.kernel, kernel) != kernel) Store(record);
+}
+
 void Roster::Drain(NodeId id) {
   NodeRecord& record = nodes_.at(id).record;
   if (!std::exchange(record.draining, true)) Store(record);

@@ -55,6 +55,7 @@ class Roster {
   bool AddAbsent(const NodeInfo& info);
   bool AddPlaceholder(const Process& process, Role role);
 
+  void SetKernel(NodeId id, uint64_t kernel);
   void Drain(NodeId id);
   // Its running process, if any, can't come back. A fresh start under its name can.
   void Remove(NodeId id);

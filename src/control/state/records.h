@@ -29,6 +29,7 @@ struct NodeRecord {
   bool placeholder = false;  // A placement names it, and nothing else is known of it.
   bool draining = false;
   bool removed = false;  // Keeps `info.process` out, if that still runs.
+  uint64_t kernel = 0;   // As in CheckIn.
 };
 
 struct ShardRecord {

@@ -218,14 +218,16 @@ std::string Cluster::Enroll(std::optional<Role> role) {
 }
 
 NodeOptions Cluster::OptionsOf(const std::string& name, const Address& address) const {
-  return {.role = members_.at(name).role.value(),
-          .name = name,
-          .machine = MachineOf(name),
-          .listen = address,
-          .advertise = address,
-          .controllers = ControllerAddresses(),
-          .secret = kSecret,
-          .settings = shape_.settings};
+  NodeOptions options{.role = members_.at(name).role.value(),
+                      .name = name,
+                      .machine = MachineOf(name),
+                      .listen = address,
+                      .advertise = address,
+                      .controllers = ControllerAddresses(),
+                      .secret = kSecret,
+                      .settings = shape_.settings};
+  edit_flags(options);
+  return options;
 }
 
 std::vector<Address> Cluster::ControllerAddresses() const {

@@ -97,6 +97,8 @@ class Cluster {
 
   // A process that starts later takes its settings from here.
   Shape& shape() { return shape_; }
+  // Changes the flags of a node that starts later.
+  std::function<void(NodeOptions&)> edit_flags = [](NodeOptions&) {};
 
  private:
   struct Member {

@@ -1,0 +1,95 @@
+#include "posix/host.h"
+
+#include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "base/hash.h"
+#include "posix/whole_file.h"
+
+namespace tercet::posix {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
+
+int64_t FileSystemType(const fs::path& path) {
+  struct statfs status {};
+  return statfs(path.c_str(), &status) == 0 ? status.f_type : 0;
+}
+
+// The folder itself, or else the one that it would be made in.
+fs::path NearestExisting(const std::string& folder) {
+  std::error_code error;
+  fs::path path = fs::weakly_canonical(fs::absolute(folder, error), error);
+  while (path.has_relative_path() && !fs::exists(path, error)) path = path.parent_path();
+  return path;
+}
+
+// The file system's own options, each between commas.
+std::string MountOptions(const std::string& device) {
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::string word;
+    std::istringstream(line) >> word >> word >> word;
+    if (word == device) return fmt::format(",{},", line.substr(line.rfind(' ') + 1));
+  }
+  return "";
+}
+
+std::optional<std::string> InMemory(const fs::path& path, const std::string& device) {
+  const int64_t type = FileSystemType(path);
+  if (type == TMPFS_MAGIC) return "tmpfs";
+  if (type == RAMFS_MAGIC) return "ramfs";
+  std::error_code none;
+  const std::string disk = fs::read_symlink("/sys/dev/block/" + device, none).filename();
+  if (disk.starts_with("ram") || disk.starts_with("zram")) return "the RAM disk " + disk;
+  return std::nullopt;
+}
+
+std::string DeviceOf(const fs::path& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? fmt::format("{}:{}", major(status.st_dev), minor(status.st_dev)) : "";
+}
+
+}  // namespace
+
+std::string HostName() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+Result<uint64_t> KernelId() {
+  // LXC and systemd-nspawn mount an id of the container's own over the kernel's.
+  if (FileSystemType(kBootId) != PROC_SUPER_MAGIC && access("/run/systemd/container", F_OK) == 0) {
+    return Fail(Code::kInvalid, "this container hides which host it runs on");
+  }
+  return ReadWholeFile(kBootId).map([](const std::string& id) { return Hash(id) | 1; });
+}
+
+std::optional<std::string> VolatileStorageOf(const std::string& folder) {
+  const fs::path path = NearestExisting(folder);
+  if (FileSystemType(path) != OVERLAYFS_SUPER_MAGIC) return InMemory(path, DeviceOf(path));
+  const std::string options = MountOptions(DeviceOf(path));
+  if (options.find("volatile,") != std::string::npos) return "an overlay that never syncs";
+  constexpr std::string_view kUpper = ",upperdir=";
+  const size_t at = options.find(kUpper);
+  if (at == std::string::npos) return std::nullopt;
+  const size_t start = at + kUpper.size();
+  const fs::path upper = options.substr(start, options.find(',', start) - start);
+  const auto beneath = InMemory(upper, DeviceOf(upper));
+  return beneath ? std::optional("an overlay on " + *beneath) : std::nullopt;
+}
+
+}  // namespace tercet::posix

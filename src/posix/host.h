@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+// What the kernel says of the host and its storage.
+namespace tercet::posix {
+
+std::string HostName();
+
+// The same for all processes and containers on one kernel until it reboots, and never zero.
+Result<uint64_t> KernelId();
+
+// What the folder is on, such as "tmpfs", if a power cut is sure to empty it. The folder need not exist yet.
+std::optional<std::string> VolatileStorageOf(const std::string& folder);
+
+}  // namespace tercet::posix
