@@ -138,6 +138,7 @@ TEST_F(Leadership, RebuildAfterEveryProcessRestartedListsPlaceholders) {
   }
   rig.world.RunFor(1s);
   ASSERT_TRUE(rig.AwaitHealthy(15s));
+  rig.world.RunFor(10ms);  // Status may tell of a step that is still on its way to the nodes.
   const NodeInfo* absent = rig["write-2"].linked->link().map().Find(NodeIdOf("write-1"));
   ASSERT_NE(absent, nullptr);
   EXPECT_FALSE(absent->up);
