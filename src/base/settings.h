@@ -23,6 +23,7 @@ struct Settings {
   Duration suspect_after = 400ms;     // Silence after which a peer is reported.
   Duration request_timeout = 1500ms;  // How long a request may wait before it is refused.
   Duration scrub_every = 24h;
+  Duration longest_walk = 24h;  // For how long a node's SCAN lists a shard that has left it. Read by controllers.
 };
 
 }  // namespace tercet

@@ -25,6 +25,7 @@ struct MapStep {
     bool await_owner = false;
     Waiver waiver = Waiver::kNone;
     std::vector<uint32_t> readers;  // Indexes into the active placement's backups.
+    std::vector<NodeId> former_nodes;
   };
 
   std::optional<MapVersion> base;  // Empty: the step is a whole map.

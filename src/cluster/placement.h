@@ -56,6 +56,9 @@ struct Placement {
   bool HasFollower(const Process& process) const { return HasMember(process) || HasBackup(process); }
   bool HasHolder(const Process& process) const { return Contains(mergers, process) || HasBackup(process); }
 
+  // Whether clients may be sent to some run of `node` for the shard.
+  bool Serves(NodeId node) const { return owner().node == node || Names(backups, node); }
+
   std::vector<Process> Holders() const {
     std::vector<Process> holders = mergers;
     holders.insert(holders.end(), backups.begin(), backups.end());

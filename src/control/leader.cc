@@ -36,7 +36,7 @@ Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options,
       arrival_at_(runtime.Now()),
       fleet_(options.settings.backup_copies),
       publisher_(runtime, peers, term_),
-      shards_(runtime, ledger, fleet_, publisher_),
+      shards_(runtime, ledger, fleet_, publisher_, options.settings.longest_walk),
       members_(runtime, peers, options.settings.suspect_after, {ledger, fleet_, publisher_, shards_}, records.nodes),
       balancer_(runtime, fleet_, shards_, members_.assessor()),
       desk_(runtime, ledger, members_, shards_, [this] { return Look(); }),
@@ -187,6 +187,7 @@ void Leader::TakeMemories(Node& node, const CheckIn& check_in) {
   ApplyStep(*whole, map, listed);
   for (const ShardId id : listed) {
     if (map.shards[id].active && !shards_.all()[id].record.active) Adopt({id, *map.shards[id].active});
+    shards_.AdoptFormerNodes(id, map.shards[id].former_nodes);
   }
   // A map with gaps may itself come from a rebuild that was cut short.
   ListNodes(whole->nodes,

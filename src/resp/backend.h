@@ -31,6 +31,7 @@ struct ReadMode {
   bool from_backup = false;  // After READONLY.
   // After READONLY LOCAL: when that command arrived. The backup's copy must be confirmed later than this.
   std::optional<Instant> local_since;
+  bool through_owner = false;  // Asks whichever node owns the shard, and so never fails with kMoved.
 };
 
 // What the client protocol needs from a write node or a backup.

@@ -113,7 +113,7 @@ std::shared_ptr<Job> MakeRange(Verb verb, Args args, const Client& client, const
   return job;
 }
 
-// Goes through the keys of this node's shards, a page of one shard at a time.
+// Goes through the keys of some shards, a page of one at a time. What this node can't read, it asks of the owner.
 class Walk : public Job {
  public:
   Walk(const Client& client, Context& context, KeyRange bounds)
@@ -147,12 +147,13 @@ class Walk : public Job {
 
   // Never MOVED: a client would take its cursor to the other node, and miss the rest of this one.
   Outcome Recover(const Error& error, const Topology& topology) override {
-    if (error.code != Code::kMoved) return Job::Recover(error, topology);
-    if (topology.NextOwnShard(place_.shard) != place_.shard) return Continue();
-    return Job::Recover({Code::kUnavailable, "this node can't list one of its shards just now"}, topology);
+    if (error.code != Code::kMoved && error.code != Code::kUnavailable) return Job::Recover(error, topology);
+    if (!std::exchange(read_mode.through_owner, true)) return Outcome::kReadAgain;
+    return Job::Recover({Code::kUnavailable, error.message}, topology);
   }
 
  protected:
+  virtual bool Covers(ShardId shard, const Topology& topology) const = 0;
   // Returns whether to go on.
   virtual bool Visit(const std::string& key) = 0;
   // Fills in the reply. `rest` is where the walk stopped, unless it reached the end.
@@ -163,10 +164,12 @@ class Walk : public Job {
 
   Outcome Continue() {
     if (!bounds_.end.empty() && place_.from >= bounds_.end) place_ = {place_.shard + 1};
-    const std::optional<ShardId> next = context_.topology.NextOwnShard(place_.shard);
-    if (next && *next != place_.shard) place_ = {*next};
-    if (next && wanted_ > 0) return Outcome::kReadAgain;
-    Finish(next ? std::optional(place_) : std::nullopt, context_);
+    const Topology& topology = context_.topology;
+    while (place_.shard < topology.shard_count() && !Covers(place_.shard, topology)) place_ = {place_.shard + 1};
+    const bool more = place_.shard < topology.shard_count();
+    if (more) read_mode.through_owner = !topology.Holds(place_.shard);
+    if (more && wanted_ > 0) return Outcome::kReadAgain;
+    Finish(more ? std::optional(place_) : std::nullopt, context_);
     return Outcome::kDone;
   }
 
@@ -184,6 +187,8 @@ class ScanJob final : public Walk {
   size_t request_bytes() const override { return sizeof(ScanJob) + 3 * pattern_.size(); }
 
  private:
+  bool Covers(ShardId shard, const Topology& topology) const override { return topology.Lists(shard); }
+
   bool Visit(const std::string& key) override {
     if (GlobMatches(pattern_, key)) keys_.push_back(key);
     steps_ += key.size() * pattern_.size();
@@ -208,6 +213,7 @@ class CountJob final : public Walk {
   CountJob(const Client& client, Context& context) : Walk(client, context, {}) {}
 
  private:
+  bool Covers(ShardId shard, const Topology& topology) const override { return topology.Holds(shard); }
   bool Visit(const std::string& /*key*/) override { return ++count_ <= kMaxCountedKeys; }
 
   void Finish(std::optional<CursorTable::Place> /*rest*/, Context& /*context*/) override {

@@ -276,12 +276,22 @@ std::string Topology::Refusal(const Error& error, Slot slot) const {
   }
 }
 
-std::optional<ShardId> Topology::NextOwnShard(ShardId from) const {
-  for (ShardId shard = from; shard < shard_count(); ++shard) {
-    const ShardEntry& entry = map_.shards[shard];
-    if ((entry.active && entry.active->owner().node == self_) || Contains(entry.readers, self_)) return shard;
-  }
-  return std::nullopt;
+bool Topology::Holds(ShardId shard) const {
+  const ShardEntry& entry = map_.shards[shard];
+  return (entry.active && entry.active->owner().node == self_) || Contains(entry.readers, self_);
+}
+
+bool Topology::Lists(ShardId shard) const {
+  const ShardEntry& entry = map_.shards[shard];
+  // Another node's map may already show the proposal as active.
+  if (entry.proposal && entry.proposal->next.Serves(self_)) return true;
+  if (!entry.active) return false;
+  if (entry.active->Serves(self_) || Contains(entry.former_nodes, self_)) return true;
+  // A client may pass over a node that is down, so a shard that has no other is listed by all.
+  const NodeInfo* owner = OwnerOf(map_, shard);
+  const NodeInfo* self = map_.Find(self_);
+  if (self != nullptr && self->role == Role::kBackup) return entry.readers.empty();
+  return owner == nullptr || !owner->up;
 }
 
 }  // namespace tercet::resp

@@ -24,8 +24,11 @@ class Topology {
   // The error reply for a request to `slot` that failed.
   std::string Refusal(const Error& error, Slot slot) const;
 
-  // The first shard from `from` on that this node owns, or is listed for as a backup.
-  std::optional<ShardId> NextOwnShard(ShardId from) const;
+  // Whether this node is the shard's owner, or is listed for it as a backup.
+  bool Holds(ShardId shard) const;
+  // Whether this node's SCAN lists the shard. A client walks the nodes of a map that it fetched some time ago, each at
+  // a time of its own, so that is every shard that such a map may have given to this node.
+  bool Lists(ShardId shard) const;
   size_t shard_count() const { return map_.shards.size(); }
 
  private:

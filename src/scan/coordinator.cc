@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include <list>
 
 #include "scan/gathering.h"
@@ -9,6 +11,7 @@ namespace {
 // A running scan may hold two replies' worth of rows. Others wait their turn, and past the second limit are refused.
 constexpr size_t kMostRunning = 16;
 constexpr size_t kMostScans = 1024;
+constexpr Duration kAskAgainAfter = 50ms;
 
 }  // namespace
 
@@ -33,7 +36,30 @@ class ScanCoordinator::Impl {
     StartMore();
   }
 
+  void ReadThroughOwner(scan::ReadShard read, AnswerCallback done) {
+    AskOwner(std::move(read), shared_.runtime.Now() + scan::kTimeoutsPerScan * shared_.settings.request_timeout,
+             std::move(done));
+  }
+
  private:
+  void AskOwner(scan::ReadShard read, Instant deadline, AnswerCallback done) {
+    const std::optional<Placement>& active = shared_.map.shards.at(read.shard).active;
+    auto on_reply = [this, read, deadline, done = std::move(done)](Result<Answer> answer) mutable {
+      if (answer || answer.error().code == Code::kInvalid) return done(std::move(answer));
+      if (shared_.runtime.Now() >= deadline) {
+        return done(Fail(answer.error().code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
+                         fmt::format("the owner of shard {} did not answer: {}", read.shard, answer.error().message)));
+      }
+      shared_.runtime.After(kAskAgainAfter, life_.Bind([this, read, deadline, done = std::move(done)]() mutable {
+        AskOwner(std::move(read), deadline, std::move(done));
+      }));
+    };
+    if (!active) return on_reply(Fail(Code::kUnavailable, "it has none"));
+    shared_.runtime.Count("scan.read_through_owner");
+    shared_.peers.Call(active->owner().node, read, shared_.settings.request_timeout, life_.Bind(std::move(on_reply)),
+                       Lane::kBulk);
+  }
+
   void StartMore() {
     auto scan = scans_.begin();
     for (size_t i = 0; i < kMostRunning && scan != scans_.end(); ++i, ++scan) {
@@ -43,6 +69,7 @@ class ScanCoordinator::Impl {
 
   scan::Coordination shared_;
   std::list<std::optional<scan::Gathering>> scans_;  // In order of arrival.
+  Lifetime life_;
 };
 
 ScanCoordinator::ScanCoordinator(Runtime& runtime, const Settings& settings, Peers& peers, const ClusterMap& map)
@@ -51,5 +78,9 @@ ScanCoordinator::ScanCoordinator(Runtime& runtime, const Settings& settings, Pee
 ScanCoordinator::~ScanCoordinator() = default;
 
 void ScanCoordinator::Gather(Query query, AnswerCallback done) { impl_->Gather(std::move(query), std::move(done)); }
+
+void ScanCoordinator::ReadThroughOwner(ShardId shard, Query query, AnswerCallback done) {
+  impl_->ReadThroughOwner({shard, std::move(query)}, std::move(done));
+}
 
 }  // namespace tercet

@@ -12,7 +12,6 @@
 namespace tercet::scan {
 namespace {
 
-constexpr int kTimeoutsPerScan = 4;
 // A hold normally ends at the check. This limit matters when the coordinator is slow or gone, and doubles with each
 // conflict in case round trips are long.
 constexpr Duration kFirstHold = 20ms;

@@ -13,6 +13,8 @@
 
 namespace tercet::scan {
 
+inline constexpr int kTimeoutsPerScan = 4;
+
 // What one node's scans share.
 struct Coordination {
   Runtime& runtime;

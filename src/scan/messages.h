@@ -7,6 +7,15 @@
 
 namespace tercet::scan {
 
+// A linearizable read of one shard, for a node that does not own it.
+struct ReadShard {
+  static constexpr std::string_view kName = "scan.ReadShard";
+  using Reply = Answer;
+
+  ShardId shard = 0;
+  Query query;
+};
+
 // Which keys lie at the start of a range. The answer only sizes the range that is pinned: no safety rests on it.
 struct Survey {
   static constexpr std::string_view kName = "scan.Survey";

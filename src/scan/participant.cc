@@ -47,6 +47,7 @@ class ScanParticipant::Impl {
  public:
   Impl(Runtime& runtime, Peers& peers, ScanHost& host)
       : runtime_(runtime), host_(host), holds_(runtime, [&host] { host.OnHoldEnded(); }) {
+    Serve<scan::ReadShard>(peers);
     Serve<scan::Survey>(peers);
     Serve<scan::Pin>(peers);
     Serve<scan::Check>(peers);
@@ -68,6 +69,10 @@ class ScanParticipant::Impl {
   void Serve(Peers& peers) {
     peers.Serve<M>(life_.Bind(
         [this](const Process&, M request, Responder<M> respond) { On(std::move(request), std::move(respond)); }));
+  }
+
+  void On(scan::ReadShard read, Responder<scan::ReadShard> respond) {
+    host_.Read(read.shard, std::move(read.query), std::move(respond));
   }
 
   void On(scan::Survey survey, Responder<scan::Survey> respond) {

@@ -60,6 +60,8 @@ class ScanCoordinator {
   // `query` has a range. The answer has no position. Fails with kInvalid if it would be too large, and with kOverloaded
   // or kUnavailable after a few request timeouts. `done` may run before this returns.
   void Gather(Query query, AnswerCallback done);
+  // Reads one shard at its owner, whichever node that is or becomes. Fails as Gather does.
+  void ReadThroughOwner(ShardId shard, Query query, AnswerCallback done);
 
  private:
   class Impl;

@@ -6,6 +6,12 @@ const readline = require('node:readline');
 
 const READS = new Set(['GET', 'MGET', 'EXISTS', 'STRLEN', 'TYPE', 'PREFIX', 'RANGE']);
 
+async function rest(pages) {
+  const keys = [];
+  for await (const page of pages) keys.push(...page);
+  return keys;
+}
+
 async function ioredis({ host, port, password, backups, ca }) {
   const { Cluster } = require('ioredis');
   const client = new Cluster([{ host, port }], {
@@ -20,6 +26,13 @@ async function ioredis({ host, port, password, backups, ca }) {
     multi: async (commands) => {
       const results = await client.multi(commands.map(([name, ...args]) => [name.toLowerCase(), ...args])).exec();
       return results.map(([error, reply]) => error?.message ?? reply);
+    },
+    pages: async function* (match, count) {
+      for (const node of client.nodes('master')) {
+        for (let cursor, page; cursor !== '0'; yield page) {
+          [cursor, page] = await node.scan(cursor ?? '0', 'MATCH', match, 'COUNT', count);
+        }
+      }
     },
     scan: async (match) => {
       const pages = await Promise.all(client.nodes('master').map((node) => node.scanStream({ match }).toArray()));
@@ -36,17 +49,25 @@ async function nodeRedis({ host, port, password, backups, ca }) {
   });
   client.on('error', (error) => console.error(error.message));
   await client.connect();
+  async function* pages(MATCH, COUNT) {
+    for (const master of [...client.masters]) yield* (await client.nodeClient(master)).scanIterator({ MATCH, COUNT });
+  }
   return {
     call: (words) => client.sendCommand(words[1], READS.has(words[0]), words),
     multi: (commands) =>
       commands.reduce((multi, words) => multi.addCommand(words[1], false, words), client.multi()).exec(),
-    scan: async (MATCH) => {
-      const keys = [];
-      for (const master of client.masters) {
-        for await (const page of (await client.nodeClient(master)).scanIterator({ MATCH })) keys.push(...page);
-      }
-      return keys;
-    },
+    pages,
+    scan: (match) => rest(pages(match, 10)),
+  };
+}
+
+// The first page of a walk over the nodes, and later all the others.
+function walker(client) {
+  let walk;
+  return {
+    begin_walk: async (count) => (await (walk = client.pages('*', count)).next()).value,
+    end_walk: () => rest(walk),
+    ...client,
   };
 }
 
@@ -56,7 +77,7 @@ async function main() {
   for await (const line of readline.createInterface({ input: process.stdin })) {
     const [operation, argument] = JSON.parse(line);
     try {
-      client ??= await connect(JSON.parse(process.argv[3]));
+      client ??= walker(await connect(JSON.parse(process.argv[3])));
       console.log(JSON.stringify({ reply: await client[operation](argument) }));
     } catch (error) {
       console.log(JSON.stringify({ error: error.message }));

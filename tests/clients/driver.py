@@ -48,10 +48,24 @@ def scan(pattern):
     return list(client().scan_iter(match=pattern))
 
 
+WALK = []
+
+
+def begin_walk(count):
+    WALK[:] = [client().scan_iter(count=count)]
+    return [next(WALK[0])]
+
+
+def end_walk(_):
+    return list(WALK[0])
+
+
+OPERATIONS = {"call": call, "multi": multi, "scan": scan, "begin_walk": begin_walk, "end_walk": end_walk}
+
 for line in sys.stdin:
     operation, argument = json.loads(line)
     try:
-        answer = {"reply": plain({"call": call, "multi": multi, "scan": scan}[operation](argument))}
+        answer = {"reply": plain(OPERATIONS[operation](argument))}
     except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
         answer = {"error": f"{type(error).__name__}: {error}"}
     print(json.dumps(answer), flush=True)

@@ -1,4 +1,4 @@
-"""One face for all the stock clients: call(words...), multi(commands) and scan(pattern)."""
+"""One face for all the stock clients: call(words...), multi(commands), scan(pattern), and a walk in two parts."""
 
 import json
 import subprocess
@@ -45,6 +45,13 @@ class Library:
     def scan(self, pattern):
         return self._ask("scan", pattern)
 
+    def begin_walk(self):
+        """Returns the first keys of a walk over the write nodes that the client knows now."""
+        return self._ask("begin_walk", 5)
+
+    def end_walk(self):
+        return self._ask("end_walk", None)
+
 
 class RedisCli:
     def __init__(self, cluster, password=None, backups=False):
@@ -80,6 +87,13 @@ class RedisCli:
 
     def scan(self, pattern):
         return [key for node in self._cluster.nodes("write") for key in self._run(node, "--scan", "--pattern", pattern)]
+
+    def begin_walk(self):
+        first, *self._unwalked = self._cluster.nodes("write")
+        return self._run(first, "--scan")
+
+    def end_walk(self):
+        return [key for node in self._unwalked for key in self._run(node, "--scan")]
 
 
 def commands_processed(node):

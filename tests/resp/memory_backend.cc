@@ -29,7 +29,7 @@ void MemoryBackend::Update(Slot slot, Query reads, Decide decide, Ticket ticket)
 
 void MemoryBackend::Read(ShardId shard, Query query, const ReadMode& mode, AnswerCallback done) {
   calls.push_back(std::string("read") + (query.keys_only ? " keys_only" : "") + (mode.from_backup ? " backup" : "") +
-                  (mode.local_since ? " local" : ""));
+                  (mode.local_since ? " local" : "") + (mode.through_owner ? " through_owner" : ""));
   last_mode = mode;
   AnswerLater(shard, std::move(query), std::move(done));
 }

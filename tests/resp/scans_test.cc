@@ -104,19 +104,35 @@ TEST_F(Scans, AForgottenCursorRepeatsKeysAndSkipsNone) {
   EXPECT_EQ(ScanAll("", cursor), keys);
 }
 
-TEST_F(Scans, ScanStepsOverAShardThatLeavesAndNeverRedirects) {
+TEST_F(Scans, ScanFollowsAShardThatLeavesAndNeverRedirects) {
+  backend.Put("b", "in the first shard");
   backend.Put("a", "in the last shard");
   backend.hold_reads = true;
   client.Send("SCAN 0");
   world.RunFor(10ms);
   SetOwner(0, "write-2");
+  map.shards[0].former_nodes = {NodeIdOf("write-1")};
   backend.read_error = Error{Code::kMoved};
   backend.AnswerHeldRead(0);
   backend.read_error.reset();
   backend.hold_reads = false;
-  EXPECT_EQ(client.Next().text, "[0 [a]]");
+  EXPECT_EQ(client.Next().text, "[0 [b a]]");
+  EXPECT_THAT(backend.calls.at(1), HasSubstr("through_owner"));
+  EXPECT_EQ(Call("DBSIZE"), ":1");
   backend.read_error = Error{Code::kMoved};
   EXPECT_THAT(Call("SCAN 0"), StartsWith("-CLUSTERDOWN"));
+}
+
+TEST_F(Scans, ScanListsShardsThatAreOnTheirWayHereOrWhoseOwnerIsDown) {
+  backend.Put("b", "in the first shard");
+  const Placement here = map.shards[0].active.value();
+  SetOwner(0, "write-2");
+  EXPECT_EQ(Call("SCAN 0"), "[0 []]");
+  map.shards[0].proposal = Proposal{here};
+  EXPECT_EQ(Call("SCAN 0"), "[0 [b]]");
+  map.shards[0].proposal.reset();
+  map.nodes.at(NodeIdOf("write-2")).up = false;
+  EXPECT_EQ(Call("SCAN 0"), "[0 [b]]");
 }
 
 TEST(Glob, MatchesAsRedisDoes) {

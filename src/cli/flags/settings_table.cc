@@ -41,6 +41,8 @@ std::vector<Flag> SettingsTable(Settings& s) {
       {"suspect_after", Time(s.suspect_after, 50ms, 10min), "Silence after which a peer is reported."},
       {"request_timeout", Time(s.request_timeout, 50ms, 10min), "How long a request may wait before it is refused."},
       {"scrub_every", Time(s.scrub_every, 1s, 365 * 24h), "Time in which every file is read and checked once."},
+      {"longest_walk", Time(s.longest_walk, 1s, 365 * 24h),
+       "Time for which a node's SCAN still lists a shard that has left it. Read by controllers."},
   };
 }
 

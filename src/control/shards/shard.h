@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,6 +28,8 @@ struct Shard {
   std::vector<Process> readers;
   std::vector<Process> whole;  // The holders that have the files, as far as is known. For status alone.
   Meter writes, reads;
+  // When each of the record's former nodes left. For one that left under another leader, when this one learned of it.
+  std::map<NodeId, Instant> left_at;
 
   bool needs_epoch = false;
   Waiver waiver = Waiver::kNone;
@@ -46,6 +49,12 @@ struct Shard {
   bool Stalled(Instant now) const;
   // Its proposals have come in such close succession that the next must wait.
   bool BackingOff(Instant now) const;
+
+  // Makes `next` the active placement, and remembers the nodes that no longer serve it.
+  void Succeed(Placement next, Instant now);
+  // These return whether the record has changed.
+  bool RememberFormer(const std::vector<NodeId>& nodes, Instant now);
+  bool ForgetFormer(Instant left_before);
 
   struct Heard {
     bool known = true;  // False if the node knows of an epoch that this leader does not.

@@ -24,10 +24,13 @@ bool Unplaced(const Shard& shard) { return !shard.record.active && !shard.record
 
 }  // namespace
 
-Shards::Shards(Runtime& runtime, Ledger& ledger, Fleet& fleet, Publisher& publisher)
-    : runtime_(runtime), ledger_(ledger), fleet_(fleet), publisher_(publisher), review_(runtime, [this] {
-        ReviewRequested();
-      }) {}
+Shards::Shards(Runtime& runtime, Ledger& ledger, Fleet& fleet, Publisher& publisher, Duration longest_walk)
+    : runtime_(runtime),
+      ledger_(ledger),
+      fleet_(fleet),
+      publisher_(publisher),
+      longest_walk_(longest_walk),
+      review_(runtime, [this] { ReviewRequested(); }) {}
 
 void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
   shards_.resize(count);
@@ -36,6 +39,7 @@ void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
   for (const ShardRecord& record : records) {
     Shard& shard = shards_[record.shard];
     shard.record = record;
+    for (const NodeId node : record.former_nodes) shard.left_at[node] = runtime_.Now();
     if (!record.active && !record.proposal) continue;
     const Placement& latest = record.proposal ? record.proposal->next : *record.active;
     shard.highest_epoch = latest.epoch.number;
@@ -67,7 +71,8 @@ void Shards::Refine() {
 
 ShardEntry Shards::EntryOf(ShardId id) const {
   const Shard& shard = shards_[id];
-  ShardEntry entry{shard.record.active, shard.record.proposal};
+  ShardEntry entry{
+      .active = shard.record.active, .proposal = shard.record.proposal, .former_nodes = shard.record.former_nodes};
   if (!entry.active) return entry;
   for (const Process& backup : entry.active->backups) {
     if (Contains(shard.readers, backup) && fleet_.Runs(backup)) entry.readers.push_back(backup.node);
@@ -108,8 +113,7 @@ bool Shards::Adopt(const KnownEpoch& known) {
   runtime_.Count("control.epoch_adopted");
   // A proposal that started from an older epoch can't stand, but it may have sealed members, so another must follow.
   if (record.proposal && record.proposal->next.epoch > epoch) shard.needs_epoch = true;
-  record.active = known.placement;
-  record.proposal.reset();
+  shard.Succeed(known.placement, runtime_.Now());
   shard.highest_epoch = std::max(shard.highest_epoch, epoch.number);
   shard.of_active.reset();
   shard.of_proposal.reset();
@@ -121,6 +125,10 @@ bool Shards::Adopt(const KnownEpoch& known) {
   return true;
 }
 
+void Shards::AdoptFormerNodes(ShardId id, const std::vector<NodeId>& nodes) {
+  if (shards_[id].RememberFormer(nodes, runtime_.Now())) Store(id);
+}
+
 void Shards::OnNodeChanged(NodeId node) {
   for (const std::set<ShardId>& duty : fleet_.Of(node).duties) {
     for (const ShardId id : duty) Request(id);
@@ -130,10 +138,11 @@ void Shards::OnNodeChanged(NodeId node) {
 void Shards::Tick() {
   if (!started_) return;
   for (ShardId id = 0; id < shards_.size(); ++id) {
-    const Shard& shard = shards_[id];
+    Shard& shard = shards_[id];
     const bool quiet = !shard.record.proposal && shard.serving() != nullptr && !shard.needs_epoch &&
                        shard.repaired_for == fleet_.version() && !shard.Stalled(runtime_.Now());
     if (!quiet) routine_.insert(routine_.end(), id);
+    if (quiet && !shard.storing && shard.ForgetFormer(runtime_.Now() - longest_walk_)) Store(id);
   }
   review_.Request();
 }
@@ -292,8 +301,7 @@ void Shards::Activate(ShardId id) {
   }
   // A salvage that came too late for this proposal is no longer needed, unless the operator asks again.
   if (std::exchange(shard.waiver, Waiver::kNone) != Waiver::kNone) shard.needs_epoch = false;
-  record.active = std::move(record.proposal->next);
-  record.proposal.reset();
+  shard.Succeed(std::move(record.proposal->next), runtime_.Now());
   shard.of_active = std::exchange(shard.of_proposal, std::nullopt);
   Store(id);
 }

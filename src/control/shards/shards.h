@@ -17,7 +17,7 @@ namespace tercet::control {
 // A recorded proposal is never just withdrawn, since members may have been sealed for it.
 class Shards {
  public:
-  Shards(Runtime& runtime, Ledger& ledger, Fleet& fleet, Publisher& publisher);
+  Shards(Runtime& runtime, Ledger& ledger, Fleet& fleet, Publisher& publisher, Duration longest_walk);
 
   // Once, when the cluster's shard count is known.
   void Open(uint32_t count, const std::vector<ShardRecord>& records);
@@ -37,6 +37,8 @@ class Shards {
   bool OnReport(const Process& from, const ShardReport& report);
   // Takes a node's word for an active epoch, if that is later than etcd's. Returns whether it did.
   bool Adopt(const KnownEpoch& known);
+  // Takes a map's word for the shard's former nodes, which etcd may have lost.
+  void AdoptFormerNodes(ShardId id, const std::vector<NodeId>& nodes);
   void OnNodeChanged(NodeId node);
   // To be called about ten times a second.
   void Tick();
@@ -66,6 +68,7 @@ class Shards {
   Ledger& ledger_;
   Fleet& fleet_;
   Publisher& publisher_;
+  const Duration longest_walk_;
   Pace pace_{fleet_};
   std::vector<Shard> shards_;
   bool started_ = false;

@@ -36,6 +36,7 @@ struct ShardRecord {
   ShardId shard = 0;
   std::optional<Placement> active;
   std::optional<Proposal> proposal;
+  std::vector<NodeId> former_nodes;  // As in ShardEntry.
 };
 
 struct Records {

@@ -60,6 +60,7 @@ class BackupNode final : public RoleService, public Backend, LogListener {
   }
 
   void Read(ShardId shard, Query query, const ReadMode& mode, AnswerCallback done) override {
+    if (mode.through_owner) return coordinator_.ReadThroughOwner(shard, std::move(query), std::move(done));
     BackupShard* backup = mode.from_backup ? Find(shard) : nullptr;
     if (backup == nullptr) return done(Fail(NotHere()));
     ++reads_;

@@ -88,7 +88,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     }
   }
 
-  void Read(ShardId shard, Query query, const ReadMode& /*mode*/, AnswerCallback done) override {
+  void Read(ShardId shard, Query query, const ReadMode& mode, AnswerCallback done) override {
+    if (mode.through_owner) return coordinator_.ReadThroughOwner(shard, std::move(query), std::move(done));
     Read(shard, std::move(query), std::move(done));
   }
   void Gather(Query query, AnswerCallback done) override { coordinator_.Gather(std::move(query), std::move(done)); }

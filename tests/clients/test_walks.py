@@ -1,0 +1,58 @@
+"""Stock clients that walk the write nodes with SCAN while shards move."""
+
+import shutil
+from contextlib import ExitStack
+
+import pytest
+
+from clients.conftest import DRIVERS
+from clients.stock import Library, RedisCli, Refused
+from support.cluster import Cluster
+
+KEYS = {f"{{m{meter:08}}}:reading" for meter in range(400)}
+
+
+def await_shards(cluster, name):
+    def has_share(status):
+        return status["healthy"] and any(node["name"] == name and node["shards"] >= 3 for node in status["nodes"])
+
+    cluster.wait_status(has_share, what=f"{name} to own its share")
+
+
+def a_node_joins(cluster):
+    await_shards(cluster, cluster.add("write"))
+
+
+def a_node_fails_over_and_returns_empty(cluster):
+    cluster.kill("write-3")
+    cluster.wait_status(lambda status: any(n["name"] == "write-3" and not n["shards"] for n in status["nodes"]))
+    shutil.rmtree(cluster.node("write-3")["data_dir"])
+    cluster.start("write-3")
+    await_shards(cluster, "write-3")
+
+
+def a_node_joins_and_all_restart(cluster):
+    a_node_joins(cluster)
+    cluster.stop()
+    cluster.up().wait_healthy()
+
+
+@pytest.mark.parametrize("change", [a_node_joins, a_node_fails_over_and_returns_empty, a_node_joins_and_all_restart])
+def test_a_walk_misses_no_key(tmp_path, change):
+    """All the clients walk one cluster. One that has lost a connection may fail, but may not end as if it were done."""
+    with Cluster(tmp_path / "cluster", write=3, shards=16) as cluster, ExitStack() as opened:
+        cluster.wait_healthy()
+        clients = {name: opened.enter_context(Library(driver(), cluster)) for name, driver in DRIVERS.items()}
+        for key in KEYS:
+            clients["redis-py-debian"].call("SET", key, 1)
+        clients["redis-cli"] = RedisCli(cluster)
+        seen = {name: set(client.begin_walk()) for name, client in clients.items()}
+        assert all(len(keys) < len(KEYS) for keys in seen.values())
+        change(cluster)
+        for name, client in clients.items():
+            try:
+                seen[name].update(client.end_walk())
+            except Refused:
+                assert change is not a_node_joins and name != "redis-cli", name
+                del seen[name]
+        assert {name: len(KEYS - keys) for name, keys in seen.items()} == dict.fromkeys(seen, 0)

@@ -1,0 +1,146 @@
+// A client's walk over the nodes with SCAN, while shards move.
+
+#include <set>
+
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+using Keys = std::multiset<std::string>;
+
+class Walks : public Script {
+ protected:
+  static constexpr Duration kLongestWalk = 2min;
+
+  Walks() : Script(ShapeOfCluster()) {}
+
+  static Shape ShapeOfCluster() {
+    Shape shape{.shards = 16, .writes = 3, .merges = 1, .backups = 2};
+    shape.settings.longest_walk = kLongestWalk;
+    return shape;
+  }
+
+  void SetUp() override {
+    Script::SetUp();
+    for (int i = 0; i < 200; ++i) Put(*stored.insert("key" + std::to_string(i)), "v");
+  }
+
+  // Returns the next cursor.
+  std::string Step(const std::string& node, const std::string& cursor) {
+    const Reply page = client.Call(node, {"SCAN", cursor, "COUNT", "5"});
+    if (page.items.size() != 2) {
+      ADD_FAILURE() << node << " said " << page.ToString();
+      return "0";
+    }
+    for (const Reply& key : page.items[1].items) seen.insert(key.text);
+    return page.items[0].text;
+  }
+
+  void Walk(const std::vector<std::string>& nodes, const std::string& from = "0") {
+    for (const std::string& node : nodes) {
+      for (std::string cursor = Step(node, from); cursor != "0";) cursor = Step(node, cursor);
+    }
+  }
+
+  size_t Missed() const {
+    return std::ranges::count_if(stored, [this](const std::string& key) { return !seen.contains(key); });
+  }
+
+  void AwaitHealthy() { ASSERT_TRUE(Succeeded(cluster.AwaitHealthy())); }
+
+  // Its shards go to the others, and it then gets an equal share, which need not be the same.
+  void FailOverAndBack(const std::string& node, bool wipe) {
+    wipe ? Wipe(node) : cluster.host(node).Kill();
+    world.RunFor(5s);
+    Start(node);
+    world.RunFor(20s);
+    AwaitHealthy();
+    client.Call(node, {"PING"});  // Finds that the old connection is dead.
+  }
+
+  void Join(Role role) {
+    cluster.Add(role);
+    world.RunFor(20s);
+    AwaitHealthy();
+  }
+
+  Keys stored;
+  Keys seen;
+};
+
+TEST_F(Walks, WithNoMovesEachKeyComesFromOneNode) {
+  Walk(cluster.Nodes(Role::kWrite));
+  EXPECT_EQ(seen, stored);
+}
+
+TEST_F(Walks, ANodeThatTheClientDoesNotKnowTakesShardsInMidWalk) {
+  const std::string cursor = Step("write-1", "0");
+  Join(Role::kWrite);
+  Walk({"write-1"}, cursor);
+  Walk({"write-2", "write-3"});
+  EXPECT_EQ(Missed(), 0);
+}
+
+TEST_F(Walks, ShardsMoveToANodeThatHasBeenWalked) {
+  Walk({"write-1", "write-2"});
+  FailOverAndBack("write-3", false);
+  Walk({"write-3"});
+  EXPECT_EQ(Missed(), 0);
+}
+
+TEST_F(Walks, ANodeLosesItsDiskInMidWalk) {
+  Walk({"write-1", "write-2"});
+  const std::string cursor = Step("write-3", "0");
+  FailOverAndBack("write-3", true);
+  Walk({"write-3"}, cursor);
+  EXPECT_EQ(Missed(), 0);
+}
+
+TEST_F(Walks, EveryProcessRestartsBetweenTwoNodes) {
+  Walk({"write-1"});
+  Join(Role::kWrite);
+  for (const std::string& name : cluster.Nodes()) Start(name);
+  Start("control-1");
+  world.RunFor(10s);
+  AwaitHealthy();
+  Walk({"write-2", "write-3"});
+  EXPECT_EQ(Missed(), 0);
+}
+
+TEST_F(Walks, EtcdIsLostBetweenTwoNodes) {
+  Walk({"write-1"});
+  Join(Role::kWrite);
+  cluster.etcd().Wipe();
+  world.RunFor(20s);
+  AwaitHealthy();
+  Walk({"write-2", "write-3"});
+  EXPECT_EQ(Missed(), 0);
+}
+
+TEST_F(Walks, AWalkWaitsOutTheFailoverOfAShardThatHasLeft) {
+  Join(Role::kWrite);
+  cluster.host("write-4").Kill();
+  Walk({"write-1", "write-2", "write-3"});
+  EXPECT_EQ(Missed(), 0);
+}
+
+TEST_F(Walks, BackupsListTheShardsThatTheyGaveUp) {
+  Join(Role::kBackup);
+  Join(Role::kBackup);
+  Walk({"backup-1"});
+  EXPECT_EQ(seen, stored);
+}
+
+TEST_F(Walks, KeysStopRepeatingOnceNoWalkCanNeedIt) {
+  Join(Role::kWrite);
+  Walk(cluster.Nodes(Role::kWrite));
+  EXPECT_GT(seen.size(), stored.size());
+  seen.clear();
+  world.RunFor(kLongestWalk);
+  Walk(cluster.Nodes(Role::kWrite));
+  EXPECT_EQ(seen, stored);
+}
+
+}  // namespace
+}  // namespace tercet::whole
