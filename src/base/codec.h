@@ -1,164 +1,66 @@
 #pragma once
 
-// The encoding of messages and small stored records. A struct is its fields in order, so changing a struct that is
-// encoded changes a format: raise that format's version.
+// The encoding of messages and small stored records: protobuf's wire format, with a plain struct as the schema.
 //
-// Integers, enums and bools are varints; a double is 8 bytes; strings and vectors are a count and then the items; an
-// optional is a flag and then the value.
+// A field's number is its position, from 1. A reader skips the fields that it does not know, and takes those that are
+// missing as zero or empty. So a struct may gain a field at its end, and no field may be removed, moved or given
+// another type. docs/formats.md has the rules.
 
-#include <algorithm>
-#include <boost/pfr/core.hpp>
-#include <cstring>
-#include <optional>
-#include <string>
-#include <string_view>
-#include <type_traits>
-#include <vector>
-
-#include "base/bytes.h"
+#include "base/protobuf_reader.h"
+#include "base/protobuf_writer.h"
+#include "base/raw.h"
 #include "base/result.h"
-#include "base/strings.h"
-#include "base/units.h"
+#include "base/v1/reader.h"
 
 namespace tercet {
-
-inline void PutVarint(std::string& out, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) out.push_back(static_cast<char>(value | 0x80));
-  out.push_back(static_cast<char>(value));
-}
-
-// Consumes a varint from the front of `in`.
-[[nodiscard]] inline bool GetVarint(std::string_view& in, uint64_t& value) {
-  value = 0;
-  for (unsigned shift = 0; shift < 64 && !in.empty(); shift += 7) {
-    const auto byte = static_cast<uint8_t>(in.front());
-    in.remove_prefix(1);
-    value |= uint64_t{byte & 0x7fU} << shift;
-    if (byte < 0x80) return true;
-  }
-  return false;
-}
-
-// The bytes of a fixed-layout value, little-endian as on every supported machine.
-template <class T>
-std::string_view RawBytes(const T& value) {
-  static_assert(std::is_trivially_copyable_v<T>);
-  return {reinterpret_cast<const char*>(&value), sizeof(T)};
-}
-
-template <class T>
-T LoadRaw(const char* from) {
-  T value;
-  std::memcpy(&value, from, sizeof(T));
-  return value;
-}
-
 namespace codec {
 
-template <class T, template <class...> class Template>
-inline constexpr bool kIs = false;
-template <template <class...> class Template, class... Args>
-inline constexpr bool kIs<Template<Args...>, Template> = true;
-
-// Large `Bytes` that are left out of an encoding, each with the offset at which it belongs.
-using Gaps = std::vector<std::pair<size_t, Bytes>>;
-inline constexpr size_t kLeastSharedBytes = 1024;
+// A struct that release 0.1.0 stored. Its bytes last, and travel between nodes and inside other records, so they say
+// themselves which encoding they have: today's begins with a padded zero, which that release's never does.
+template <class T>
+concept HasAncestor = requires { typename T::V1; };
+inline constexpr std::string_view kMark{"\x80\x00", 2};
 
 template <class T>
-void Write(std::string& out, const T& value, Gaps* gaps = nullptr) {
-  if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
-    PutVarint(out, static_cast<uint64_t>(value));
-  } else if constexpr (std::is_same_v<T, double> || std::is_same_v<T, Duration>) {
-    out.append(RawBytes(value));
-  } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view> ||
-                       std::is_same_v<T, Bytes>) {
-    PutVarint(out, value.size());
-    if constexpr (std::is_same_v<T, Bytes>) {
-      if (gaps != nullptr && value.size() >= kLeastSharedBytes) return void(gaps->emplace_back(out.size(), value));
-    }
-    out.append(std::string_view(value.data(), value.size()));
-  } else if constexpr (kIs<T, std::vector> || std::is_same_v<T, Strings>) {
-    PutVarint(out, value.size());
-    for (const auto& item : value) Write(out, item, gaps);
-  } else if constexpr (kIs<T, std::optional>) {
-    Write(out, value.has_value());
-    if (value) Write(out, *value, gaps);
-  } else {
-    boost::pfr::for_each_field(value, [&](const auto& field) { Write(out, field, gaps); });
-  }
+std::string Write(const T& value, Gaps* gaps) {
+  const auto write = [&](auto& sink) {
+    if constexpr (HasAncestor<T>) sink.Put(kMark.data(), kMark.size());
+    WriteMessage(sink, value);
+  };
+  Measure measure;
+  write(measure);
+  std::string out(measure.size - (gaps == nullptr ? 0 : measure.shared), '\0');
+  Fill fill{out.data(), gaps};
+  write(fill);
+  return out;
 }
 
-// Decoded `Bytes` fields share the source's buffer.
-class Reader {
- public:
-  explicit Reader(const Bytes& source) : source_(source), rest_(source.view()) {}
+inline auto Malformed() { return Fail(Code::kCorrupt, "malformed message or record"); }
 
-  bool finished() const { return ok_ && rest_.empty(); }
-
-  template <class T>
-  void Read(T& value) {
-    if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
-      value = static_cast<T>(Varint());
-    } else if constexpr (std::is_same_v<T, double> || std::is_same_v<T, Duration>) {
-      const std::string_view raw = Take(sizeof(T));
-      if (ok_) value = LoadRaw<T>(raw.data());
-    } else if constexpr (std::is_same_v<T, std::string>) {
-      value = Take(Varint());
-    } else if constexpr (std::is_same_v<T, Bytes>) {
-      value = source_.Share(Take(Varint()));
-    } else if constexpr (kIs<T, std::vector>) {
-      const uint64_t count = Varint();
-      ok_ = ok_ && count <= rest_.size();
-      value.reserve(std::min(count, kMostReserved));
-      for (uint64_t i = 0; ok_ && i < count; ++i) Read(value.emplace_back());
-    } else if constexpr (std::is_same_v<T, Strings>) {
-      const uint64_t count = Varint();
-      value.Reserve(std::min(count, kMostReserved), 0);
-      for (uint64_t i = 0; ok_ && i < count; ++i) value.Add(Take(Varint()));
-    } else if constexpr (kIs<T, std::optional>) {
-      if (Varint() != 0) Read(value.emplace());
-    } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { Read(field); });
-    }
+template <class T>
+Result<T> Read(const Bytes& bytes, size_t offset) {
+  T value{};
+  Clear(value);
+  try {
+    Reader(bytes).ReadMessage(bytes.view().substr(offset), value);
+  } catch (const protozero::exception&) {
+    return Malformed();
   }
-
- private:
-  static constexpr uint64_t kMostReserved = 64;  // A count proves nothing until its items have been read.
-
-  uint64_t Varint() {
-    uint64_t value = 0;
-    ok_ = ok_ && GetVarint(rest_, value);
-    return ok_ ? value : 0;
-  }
-
-  std::string_view Take(uint64_t size) {
-    ok_ = ok_ && size <= rest_.size();
-    const std::string_view taken = rest_.substr(0, ok_ ? size : 0);
-    rest_.remove_prefix(taken.size());
-    return taken;
-  }
-
-  const Bytes& source_;
-  std::string_view rest_;
-  bool ok_ = true;
-};
+  return value;
+}
 
 }  // namespace codec
 
 template <class T>
 std::string Encode(const T& value) {
-  std::string out;
-  codec::Write(out, value);
-  return out;
+  return codec::Write(value, nullptr);
 }
 
 // The same encoding in pieces, which share the value's large `Bytes` rather than copy them.
 template <class T>
 std::vector<Bytes> EncodeSharing(const T& value) {
-  std::string out;
   codec::Gaps gaps;
-  codec::Write(out, value, &gaps);
-  const Bytes rest(std::move(out));
+  const Bytes rest(codec::Write(value, &gaps));
   std::vector<Bytes> pieces;
   pieces.reserve(2 * gaps.size() + 1);
   size_t taken = 0;
@@ -171,14 +73,18 @@ std::vector<Bytes> EncodeSharing(const T& value) {
   return pieces;
 }
 
-// Safe on any input. An enum may come out with a value that has no name.
+// Safe on any input. An enum may come out with a value that has no name. Bytes that were cut between two fields decode,
+// so whatever carries them must have a length or a checksum.
 template <class T>
 Result<T> Decode(const Bytes& bytes) {
-  T value{};
-  codec::Reader reader(bytes);
-  reader.Read(value);
-  if (!reader.finished()) return Fail(Code::kCorrupt, "malformed message or record");
-  return value;
+  if constexpr (codec::HasAncestor<T>) {
+    if (bytes.view().starts_with(codec::kMark)) return codec::Read<T>(bytes, codec::kMark.size());
+    const auto ancestor = v1::Reader::Decode<typename T::V1>(bytes.view());
+    if (!ancestor) return codec::Malformed();
+    return codec::Read<T>(Bytes(Encode(*ancestor)), 0);
+  } else {
+    return codec::Read<T>(bytes, 0);
+  }
 }
 
 }  // namespace tercet

@@ -11,6 +11,14 @@
 namespace tercet {
 namespace {
 
+// A node's ids are as a rule the hashes of its names. They travel as their difference from those, which takes no bytes.
+// Doing this twice undoes it.
+void FlipIds(NodeInfo& node) {
+  node.process.node = NodeId{static_cast<uint64_t>(node.process.node) ^ static_cast<uint64_t>(NodeIdOf(node.name))};
+  node.process.machine =
+      MachineId{static_cast<uint64_t>(node.process.machine) ^ static_cast<uint64_t>(MachineIdOf(node.machine))};
+}
+
 class StepWriter {
  public:
   StepWriter(const ClusterMap& map, MapVersion version)
@@ -29,7 +37,7 @@ class StepWriter {
   void AddNode(NodeId id) {
     if (const NodeInfo* node = map_.Find(id)) {
       indexes_.emplace(node->process, step_.nodes.size());
-      step_.nodes.push_back(*node);
+      FlipIds(step_.nodes.emplace_back(*node));
     } else {
       step_.removed.push_back(id);
     }
@@ -136,6 +144,7 @@ Result<MapStep> DecodeStep(const Bytes& bytes) {
                      std::ranges::all_of(step->nodes, [](const auto& node) { return node.role <= Role::kBackup; }) &&
                      std::ranges::all_of(step->shards, [&](const auto& shard) { return IsSound(*step, shard); });
   if (!sound) return Fail(Code::kCorrupt, "malformed cluster map");
+  std::ranges::for_each(step->nodes, FlipIds);
   return step;
 }
 

@@ -40,7 +40,8 @@ struct MapStep {
 
 bool IsShardCount(uint32_t count);
 
-// The step that gives these nodes and shards the values that they have in `map`.
+// The step that gives these nodes and shards the values that they have in `map`. It is for Encode: only what
+// DecodeStep gives back can be applied.
 MapStep MakeStep(const ClusterMap& map, MapVersion base, MapVersion version, const std::vector<NodeId>& nodes,
                  const std::vector<ShardId>& shards);
 MapStep MakeWholeStep(const ClusterMap& map, MapVersion version);

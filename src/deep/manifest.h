@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/v1/records.h"
 #include "peer/process.h"
 #include "store/run_info.h"
 
@@ -12,6 +13,7 @@ namespace tercet {
 // Invariant: `runs` are newest first, and each key's state after the record `covered` is the one in the first run that
 // has the key. Neighbours may overlap in the log, and an interval with no writes may have no run.
 struct Manifest {
+  using V1 = v1::Manifest;
   uint64_t version = 0;  // Rises by one with each install.
   LogIndex covered = 0;
   std::vector<RunInfo> runs;

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "base/v1/records.h"
 #include "cluster/placement.h"
 #include "deep/manifest.h"
 #include "runtime/runtime.h"
@@ -10,6 +11,7 @@
 namespace tercet::deep {
 
 struct SavedManifest {
+  using V1 = v1::SavedManifest;
   Epoch epoch;  // That published it.
   Manifest manifest;
 };

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/v1/records.h"
 #include "cluster/cluster_map.h"
 #include "runtime/disk.h"
 
@@ -10,6 +11,7 @@ namespace tercet {
 
 // Whose data folder this is.
 struct Identity {
+  using V1 = v1::Identity;
   std::string name;
   Role role = Role::kWrite;
   uint64_t cluster_id = 0;

@@ -3,6 +3,7 @@
 #include <limits>
 #include <vector>
 
+#include "base/v1/records.h"
 #include "log/record.h"
 
 namespace tercet {
@@ -49,6 +50,7 @@ struct Lineage {
 
 // The body of an epoch's open record.
 struct Opening {
+  using V1 = v1::Opening;
   Placement placement;
   Lineage lineage;
   // Records up to here were already on two machines. A member must hold the later ones to acknowledge the opening.

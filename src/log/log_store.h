@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/settings.h"
+#include "base/v1/records.h"
 #include "log/lineage.h"
 #include "log/log_scrubber.h"
 #include "log/series.h"
@@ -15,6 +16,7 @@ namespace tercet {
 
 // What a node must not forget about a shard, besides its records.
 struct ShardMemory {
+  using V1 = v1::ShardMemory;
   std::optional<Placement> active;   // The latest epoch known to have committed its active record.
   LogIndex trimmed = 0;              // A committed checkpoint covers this much.
   std::vector<Placement> proposals;  // All that have sealed this node and are later than `active`.

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/v1/records.h"
 #include "cluster/placement.h"
 
 namespace tercet {
@@ -63,6 +64,7 @@ class Record {
 
 // The state of the deep levels, which the log carries without looking inside.
 struct Checkpoint {
+  using V1 = v1::Checkpoint;
   LogIndex covered = 0;  // Records up to here are no longer needed, once this has committed.
   Bytes manifest;        // Empty for a new shard.
 };

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "base/codec.h"
+#include "base/v1/records.h"
 #include "runtime/small_file.h"
 
 namespace tercet {
@@ -22,6 +23,11 @@ constexpr ptrdiff_t kReadsInFlight = 4;
 constexpr const char* kListFolder = "node";
 constexpr const char* kListFile = "segments";
 
+struct SegmentList {
+  using V1 = v1::SegmentList;
+  std::vector<SegmentId> ids;
+};
+
 // One bad sector, or an error that passes, must not cost a whole segment. Returns whether every block was read.
 bool ReadBlockByBlock(File& file, std::span<char> content) {
   constexpr int kTries = 3;
@@ -37,7 +43,7 @@ bool ReadBlockByBlock(File& file, std::span<char> content) {
 
 // Returns whether the old list is gone for good. With no room for a new one, having none is the next best.
 bool SaveList(Disk& disk, const std::vector<SegmentId>& segments) {
-  if (WriteSmallFile(disk, kListFolder, kListFile, kLogFormatVersion, Encode(segments))) return true;
+  if (WriteSmallFile(disk, kListFolder, kListFile, kLogFormatVersion, Encode(SegmentList{segments}))) return true;
   const auto removed = disk.Remove(fmt::format("{}/{}", kListFolder, kListFile));
   return (removed || removed.error().code == Code::kNotFound) && disk.SyncFolder(kListFolder);
 }
@@ -97,9 +103,9 @@ Result<bool> Wal::Recover(Callback<Location, const Record&> on_record) {
     if (last != 0 && last == id - 1 && segments_[last].end < scan->previous_end) segments_[last].damaged = true;
     last = id;
   }
-  const auto listed =
-      ReadSmallFile(disk, kListFolder, kListFile, kLogFormatVersion).and_then(Decode<std::vector<SegmentId>>);
-  const bool missing = listed && !std::ranges::all_of(*listed, [this](SegmentId id) { return segments_.contains(id); });
+  const auto listed = ReadSmallFile(disk, kListFolder, kListFile, kLogFormatVersion).and_then(Decode<SegmentList>);
+  const bool missing =
+      listed && !std::ranges::all_of(listed->ids, [this](SegmentId id) { return segments_.contains(id); });
   // Nothing is appended to an old segment, so a torn chunk is always the last in its file.
   previous_end_ = last == 0 ? 0 : segments_[last].end;
   StartChunk(last + 1, 0);

@@ -42,7 +42,7 @@ Result<Bytes> ReadSmallFile(Disk& disk, const std::string& folder, const std::st
   const auto header = LoadRaw<Header>(bytes.data());
   Bytes content = Bytes(std::move(bytes)).Slice(sizeof(Header));
   if (header.checksum != Checksum(content.view(), header.version)) return Fail(Code::kCorrupt, path + " is damaged");
-  if (header.version != version) {
+  if (header.version > version) {
     return UnknownFormat(path, header.version, version);
   }
   return content;

@@ -12,7 +12,7 @@ namespace tercet {
 Result<> WriteSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version,
                         std::string_view content);
 
-// Fails with kNotFound, with kCorrupt, or with kInvalid if the file has another version.
+// Fails with kNotFound, with kCorrupt, or with kInvalid if the file has a later version.
 Result<Bytes> ReadSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version);
 
 }  // namespace tercet

@@ -16,7 +16,10 @@ TableWriter::TableWriter(FileWriter& out, const WriteOptions& options) : out_(ou
 
 void TableWriter::Guide::Add(std::string_view key, std::initializer_list<FramePlace> extents) {
   std::string value;
-  for (const FramePlace& extent : extents) codec::Write(value, extent);
+  for (const FramePlace& extent : extents) {
+    PutVarint(value, extent.offset);
+    PutVarint(value, extent.bytes);
+  }
   block.Add(key, CommonPrefix(key, last_key.view()), value);
   last_key.Assign(0, key);
   ++children;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/slot.h"
+#include "base/v1/records.h"
 
 namespace tercet {
 namespace {
@@ -27,10 +28,68 @@ TEST(Codec, RoundTrips) {
   EXPECT_EQ(decoded->delay, 3ms);
 }
 
-TEST(Codec, RefusesShortAndLongInput) {
-  const std::string encoded = Encode(Filled());
-  for (size_t size = 0; size < encoded.size(); ++size) EXPECT_FALSE(Decode<Sample>(Bytes(encoded.substr(0, size))));
+TEST(Codec, IsProtobufsWireFormat) {
+  struct Inner {
+    uint32_t a = 0;
+  };
+  struct Outer {
+    uint32_t zero = 0;
+    std::string text;
+    Inner inner;
+    std::vector<uint32_t> packed;
+  };
+  EXPECT_EQ(Encode(Outer{0, "hi", {150}, {3, 270}}), "\x12\x02hi\x1a\x03\x08\x96\x01\x22\x03\x03\x8e\x02");
+}
+
+TEST(Codec, RefusesACutInsideAFieldAndAFieldOfAnotherType) {
+  const std::string encoded = Encode(Sample{.error = Error{Code::kStale, "late"}});
+  for (size_t size = 1; size < encoded.size(); ++size) EXPECT_FALSE(Decode<Sample>(Bytes(encoded.substr(0, size))));
   EXPECT_FALSE(Decode<Sample>(Bytes(encoded + "x")));
+  EXPECT_FALSE(Decode<Sample>(Bytes(Encode(std::string("no number")))));
+}
+
+TEST(Codec, AStructCanGainFields) {
+  struct Old {
+    uint32_t a = 0;
+  };
+  struct New {
+    uint32_t a = 0;
+    bool flag = true;
+    double share = 0;
+    std::vector<std::string> names;
+  };
+  const auto older = Decode<std::vector<Old>>(Bytes(Encode(std::vector<New>{{1, true, 0.5, {"x"}}, {2}})));
+  ASSERT_EQ(older.value().size(), 2U);
+  EXPECT_EQ(older->back().a, 2U);
+  const New newer = Decode<std::vector<New>>(Bytes(Encode(*older))).value().at(0);
+  EXPECT_EQ(newer.a, 1U);
+  EXPECT_FALSE(newer.flag);
+  EXPECT_TRUE(newer.names.empty());
+}
+
+TEST(Codec, EmptyItemsAndZeroesThatArePresentStay) {
+  using Nested = std::vector<std::optional<std::vector<std::optional<uint32_t>>>>;
+  using Inner = std::vector<std::optional<uint32_t>>;
+  const Nested nested{std::nullopt, Inner{}, Inner{0, std::nullopt, 5}};
+  EXPECT_EQ(Decode<Nested>(Bytes(Encode(nested))).value(), nested);
+}
+
+struct Grown {
+  using V1 = v1::Checkpoint;
+  uint64_t covered = 0;
+  Bytes manifest;
+  uint32_t added = 9;
+};
+
+TEST(Codec, ReadsWhatTheFirstReleaseStored) {
+  const std::string stored = "\x80\x01\x03xyz";
+  const Grown grown = Decode<Grown>(Bytes(stored)).value();
+  EXPECT_EQ(grown.covered, 128U);
+  EXPECT_EQ(grown.manifest.view(), "xyz");
+  EXPECT_EQ(grown.added, 0U);
+  for (size_t size = 0; size < stored.size(); ++size) EXPECT_FALSE(Decode<Grown>(Bytes(stored.substr(0, size))));
+  EXPECT_FALSE(Decode<Grown>(Bytes(stored + "x")));
+  EXPECT_EQ(Decode<Grown>(Bytes(Encode(Grown{.added = 4}))).value().added, 4U);
 }
 
 TEST(Codec, SharedPiecesMakeTheSameEncoding) {
@@ -49,7 +108,7 @@ TEST(Codec, PackedStringsAreEncodedLikeAVectorOfThem) {
   ASSERT_TRUE(packed);
   EXPECT_TRUE(std::ranges::equal(*packed, items));
   EXPECT_EQ(Encode(*packed), encoded);
-  for (size_t size = 0; size < encoded.size(); ++size) EXPECT_FALSE(Decode<Strings>(Bytes(encoded.substr(0, size))));
+  EXPECT_FALSE(Decode<Strings>(Bytes(encoded.substr(0, encoded.size() - 1))));
   EXPECT_FALSE(Decode<Strings>(Bytes(Encode(UINT64_MAX))));
 }
 

@@ -39,7 +39,8 @@ constexpr size_t kMaxBacklog = 1 * kMiB;
 constexpr Duration kStepInTransit = 250ms;
 constexpr Duration kWholeInTransit = 1s;
 
-Bytes AsElement(const MapStep& step) { return Bytes(Encode(Encode(step))); }
+// Encodings that are joined make one message, so a step is encoded once for all the updates that carry it.
+Bytes AsElement(const MapStep& step) { return Bytes(Encode(MapUpdate{.steps = {Bytes(Encode(step))}})); }
 
 std::vector<const Placement*> PlacementsOf(const ShardEntry& entry) {
   std::vector<const Placement*> placements;
@@ -210,7 +211,7 @@ size_t Publisher::Serve(Rank rank, size_t most_nodes) {
 
 void Publisher::Push(NodeId node, Subscriber& subscriber) {
   if (subscriber.has == number_ || peers_.Backlog(node) > kMaxBacklog) return;
-  std::vector<Bytes> parts(1);
+  std::vector<Bytes> parts{Bytes(Encode(MapUpdate{.term = term_}))};
   const bool whole = ChooseWhole(subscriber);
   if (whole) {
     runtime_.Count("control.whole_map_sent");
@@ -218,10 +219,6 @@ void Publisher::Push(NodeId node, Subscriber& subscriber) {
   }
   const uint64_t from = whole ? whole_number_ : *subscriber.has;
   for (const Step& step : steps_ | std::views::drop(from - oldest_base())) parts.push_back(step.element);
-  std::string head;
-  PutVarint(head, term_);
-  PutVarint(head, parts.size() - 1);
-  parts.front() = Bytes(std::move(head));
 
   const size_t bytes = (whole ? whole_.size() : 0) + BytesSince(from);
   runtime_.Count("control.map_update_sent");

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/v1/records.h"
 #include "cluster/messages.h"
 #include "control/etcd/registry.h"
 #include "runtime/schedule.h"
@@ -36,6 +37,7 @@ class Election {
 
  private:
   struct Claim {
+    using V1 = v1::Claim;
     uint64_t controller = 0;
     Address address;
     uint64_t audience = 0;

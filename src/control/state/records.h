@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/v1/records.h"
 #include "cluster/cluster_map.h"
 #include "control/etcd/registry.h"
 
@@ -18,6 +19,7 @@ inline constexpr std::string_view kElectionPrefix = "/tercet/election/";
 inline constexpr std::string_view kStatePrefix = "/tercet/state/";
 
 struct ClusterRecord {
+  using V1 = v1::ClusterRecord;
   uint64_t cluster_id = 0;
   uint32_t shard_count = 0;
   // False after a rebuild in which no node could say which other nodes there are.
@@ -25,6 +27,7 @@ struct ClusterRecord {
 };
 
 struct NodeRecord {
+  using V1 = v1::NodeRecord;
   NodeInfo info;             // `up` is not kept.
   bool placeholder = false;  // A placement names it, and nothing else is known of it.
   bool draining = false;
@@ -33,6 +36,7 @@ struct NodeRecord {
 };
 
 struct ShardRecord {
+  using V1 = v1::ShardRecord;
   ShardId shard = 0;
   std::optional<Placement> active;
   std::optional<Proposal> proposal;
@@ -49,7 +53,7 @@ std::string ClusterKey();
 std::string NodeKey(NodeId node);
 std::string ShardKey(ShardId shard);
 
-inline constexpr char kRecordVersion = 1;
+inline constexpr char kRecordVersion = 2;
 
 template <class T>
 std::string EncodeRecord(const T& record) {
@@ -58,7 +62,7 @@ std::string EncodeRecord(const T& record) {
 
 template <class T>
 Result<T> DecodeRecord(const Registry::Item& item) {
-  if (!item.value.starts_with(kRecordVersion)) {
+  if (item.value.empty() || item.value.front() < 1 || item.value.front() > kRecordVersion) {
     return Fail(Code::kCorrupt, "etcd's key " + item.key +
                                     " has a format that this version of Tercet does not know: run a newer controller");
   }
