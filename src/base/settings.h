@@ -24,6 +24,7 @@ struct Settings {
   Duration request_timeout = 1500ms;  // How long a request may wait before it is refused.
   Duration scrub_every = 24h;
   Duration longest_walk = 24h;  // For how long a node's SCAN lists a shard that has left it. Read by controllers.
+  Duration keep_versions_for = 7 * 24h;  // How long a deleted key remembers its version. Read by write nodes.
 };
 
 }  // namespace tercet

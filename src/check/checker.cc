@@ -28,8 +28,7 @@ Verdict Check(const History& history, const Options& options) {
   if (verdict.ok()) CheckPrecedence(timeline, findings);
   if (!verdict.ok()) return verdict;
   for (KeyId key = 0; key < timeline.keys.size() && findings.room() != 0; ++key) {
-    if (!SearchOrder(timeline, key, options.search_moves, findings))
-      verdict.undecided_keys.emplace_back(timeline.keys[key]);
+    if (!SearchOrder(timeline, key, options, findings)) verdict.undecided_keys.emplace_back(timeline.keys[key]);
   }
   // Last, so that they hide nothing worse.
   for (const auto& [refused, accepted] : timeline.overtakings) {

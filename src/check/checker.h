@@ -29,6 +29,8 @@ struct Options {
   // The most by which any recorder's clock may be off from the true time.
   Duration clock_uncertainty{};
   Duration local_staleness = 2s;
+  // A deleted key must remember its version for this long. After that it may forget it, but only for good.
+  Duration versions_kept = 24h;
   size_t max_violations = 10;
   // How many moves the search for an order may try on one key, besides a few for each operation.
   uint64_t search_moves = 1'000'000;

@@ -22,7 +22,8 @@ constexpr std::string_view kFirstLine = R"({"tercet_history":1})";
 constexpr size_t kLongestWholeValue = 48;
 constexpr size_t kAbbreviatedStart = 24;
 
-constexpr std::array<std::string_view, 8> kKinds = {"read", "scan", "write", "nx", "xx", "ifeq", "ifnewer", "incr"};
+constexpr std::array<std::string_view, 9> kKinds = {"read", "scan",    "write", "nx",     "xx",
+                                                    "ifeq", "ifnewer", "incr",  "version"};
 constexpr std::array<std::string_view, 3> kOutcomes = {"ok", "refused", "uncertain"};
 constexpr std::array<std::string_view, 3> kSources = {"owner", "backup", "local"};
 

@@ -22,8 +22,9 @@ enum class Kind : uint8_t {
   kSetIfAbsent,   // SET NX. Each conditional write has one key and one value, and `applied`.
   kSetIfPresent,  // SET XX.
   kSetIfEqual,    // SET IFEQ `expected`.
-  kSetIfNewer,    // SET IFNEWER `version`.
+  kSetIfNewer,    // SET IFNEWER `version`, or DELIFNEWER if the value is empty.
   kIncrement,     // INCR and its relatives: one key, `amount`, and the reply in `number`.
+  kReadVersion,   // GETVERSION: one key, and the reply in `found`.
 };
 
 enum class Outcome : uint8_t {
@@ -78,6 +79,8 @@ struct Operation {
   bool applied = false;
   std::optional<int64_t> number;
   std::string error;  // The error's first word, such as MOVED.
+
+  bool is_read() const { return kind == Kind::kRead || kind == Kind::kScan || kind == Kind::kReadVersion; }
 
   friend bool operator==(const Operation&, const Operation&) = default;
 };

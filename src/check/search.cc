@@ -23,13 +23,20 @@ constexpr size_t kShownAfter = 6;
 struct State {
   Token value;
   std::optional<uint64_t> version;
+  // From then on the version may turn out to be forgotten. For a key that is present this is kNever, or else kDawn: it
+  // was set while it might have forgotten, and nobody has looked since.
+  int64_t doubtful_from = kNever;
 
   friend bool operator==(const State&, const State&) = default;
 };
 
-bool Allows(const State& state, const Access& access) {
-  const bool newer = !state.version || access.version > *state.version;
-  if (access.age != Access::Age::kAny && newer != (access.age == Access::Age::kNewer)) return false;
+// An access, with the times that matter to versions.
+struct Attempt : Access {
+  int64_t latest = kNever;
+  int64_t remembers_until = kNever;  // If it deletes the key.
+};
+
+bool ValueFits(const State& state, const Access& access) {
   switch (access.test) {
     case Access::Test::kEquals:
       return state.value == access.tested;
@@ -42,27 +49,60 @@ bool Allows(const State& state, const Access& access) {
   }
 }
 
-// Empty if the access can't happen in this state.
-std::optional<State> Apply(const State& state, const Access& access) {
-  if (!Allows(state, access)) return std::nullopt;
-  if (access.effect == Access::Effect::kKeep) return state;
-  if (access.effect == Access::Effect::kPut) {
-    return State{access.operand, access.age == Access::Age::kNewer ? std::optional(access.version) : std::nullopt};
+// Settles what the access shows of a doubtful version. Returns false if the version can't fit.
+bool LearnVersion(State& state, const Attempt& access) {
+  using Age = Access::Age;
+  if (access.age == Age::kAny) return true;
+  const bool above = !state.version || access.version > *state.version;
+  if (access.age == Age::kNotNewer || access.age == Age::kSame) {
+    if (state.value != Token()) state.doubtful_from = kNever;
+    return access.age == Age::kSame ? state.version == access.version : !above;
   }
-  int64_t sum = 0;
-  if (state.value.type == Token::Type::kText ||
-      __builtin_add_overflow(state.value.number, access.operand.number, &sum)) {
+  if (state.doubtful_from <= access.latest) {
+    state = {state.value};
+    return true;
+  }
+  return access.age == Age::kNewer ? above : !state.version;
+}
+
+// Empty if the access can't happen in this state.
+std::optional<State> Apply(State state, const Attempt& access) {
+  if (!ValueFits(state, access) || !LearnVersion(state, access)) return std::nullopt;
+  if (access.effect == Access::Effect::kKeep) return state;
+  Token value = access.operand;
+  if (access.effect == Access::Effect::kAdd &&
+      (state.value.type == Token::Type::kText ||
+       __builtin_add_overflow(state.value.number, access.operand.number, &value.number))) {
     return std::nullopt;
   }
-  return State{Token::Integer(sum)};
+  const int64_t gone_until = value == Token() ? access.remembers_until : kNever;
+  if (access.age == Access::Age::kNewer) return State{value, access.version, gone_until};
+  if (access.clears_version || !state.version) return State{value};
+  if (value == Token())
+    return State{value, state.version, std::min(state.doubtful_from, state.value == Token() ? kNever : gone_until)};
+  return State{value, state.version, state.doubtful_from <= access.latest ? kDawn : kNever};
+}
+
+bool Allows(const State& state, const Attempt& access) { return Apply(state, access).has_value(); }
+
+bool KeepsVersion(const Access& access) {
+  return access.writes() && !access.clears_version && access.age != Access::Age::kNewer;
 }
 
 class Search {
  public:
-  Search(const Timeline& timeline, KeyId key) {
+  Search(const Timeline& timeline, KeyId key, Duration versions_kept) {
     const std::vector<AccessId>& ids = timeline.by_key[key];
     items_.reserve(ids.size());
-    for (const AccessId id : ids) items_.push_back({timeline.accesses[id], &timeline.StepOf(id)});
+    int64_t end = kDawn;
+    for (const AccessId id : ids) {
+      if (const int64_t latest = timeline.StepOf(id).latest; latest != kNever) end = std::max(end, latest);
+    }
+    for (const AccessId id : ids) {
+      const Step& step = timeline.StepOf(id);
+      const int64_t until = step.earliest + versions_kept.count();
+      items_.push_back({{timeline.accesses[id], std::min(step.latest, end), until <= end ? until : kNever}, &step});
+    }
     uint32_t last_certain = 0;
     for (uint32_t i = 1; i < items_.size(); ++i) {
       Item& item = items_[i];
@@ -105,7 +145,7 @@ class Search {
 
  private:
   struct Item {
-    Access access;
+    Attempt access;
     const Step* step;
     uint32_t source = kNone;
     uint32_t predecessor = 0;  // On its connection.
@@ -176,9 +216,9 @@ class Search {
   // A hash of all that decides which moves are left.
   uint64_t Position() const {
     const auto mix = [](const State& state, uint64_t seed) {
-      const std::array<uint64_t, 4> words = {static_cast<uint64_t>(state.value.type),
+      const std::array<uint64_t, 5> words = {static_cast<uint64_t>(state.value.type),
                                              static_cast<uint64_t>(state.value.number), state.version ? 1U : 0U,
-                                             state.version.value_or(0)};
+                                             state.version.value_or(0), static_cast<uint64_t>(state.doubtful_from)};
       return Hash(RawBytes(words), seed);
     };
     const Frame& frame = frames_.back();
@@ -211,12 +251,15 @@ class Search {
     const int64_t deadline = ListReady();
     const State& state = frames_.back().state;
     bool blocked = false;
+    bool carries_version = false;
     for (const uint32_t i : ready_) {
-      const bool allowed = Allows(state, items_[i].access);
-      if (allowed && !items_[i].access.writes()) return moves_.push_back(i);
-      blocked = blocked || !allowed;
+      const std::optional<State> next = Apply(state, items_[i].access);
+      if (next == state && !items_[i].access.writes()) return moves_.push_back(i);
+      blocked = blocked || !next;
+      carries_version = carries_version || KeepsVersion(items_[i].access);
     }
-    if (blocked) ListSpareMoves(deadline);
+    // A write that keeps the version may carry that of an uncertain one, which will show only later.
+    if (blocked || carries_version) ListSpareMoves(deadline);
     std::ranges::sort(ready_, std::greater(), [this](uint32_t i) { return std::pair(items_[i].step->latest, i); });
     for (const uint32_t i : ready_) {
       if (IsWorthTrying(items_[i])) moves_.push_back(i);
@@ -224,14 +267,17 @@ class Search {
   }
 
   void ListSpareMoves(int64_t deadline) {
-    std::set<std::tuple<Access::Test, Token, Access::Effect, Token, Access::Age, uint64_t>> kinds;
+    std::set<std::tuple<Access::Test, Token, Access::Effect, Token, Access::Age, uint64_t, bool>> kinds;
     const size_t first = moves_.size();
     for (const uint32_t i : spare_) {
       const Item& item = items_[i];
       if (item.step->earliest > deadline) break;
       const Access& access = item.access;
       if (!item.taken && IsWorthTrying(item) &&
-          kinds.emplace(access.test, access.tested, access.effect, access.operand, access.age, access.version).second) {
+          kinds
+              .emplace(access.test, access.tested, access.effect, access.operand, access.age, access.version,
+                       access.clears_version)
+              .second) {
         moves_.push_back(i);
       }
     }
@@ -271,9 +317,9 @@ class Search {
 
 }  // namespace
 
-bool SearchOrder(const Timeline& timeline, KeyId key, uint64_t spare_moves, Findings& findings) {
-  Search search(timeline, key);
-  const Search::End end = search.Run(spare_moves);
+bool SearchOrder(const Timeline& timeline, KeyId key, const Options& options, Findings& findings) {
+  Search search(timeline, key, options.versions_kept);
+  const Search::End end = search.Run(options.search_moves);
   if (end == Search::End::kImpossible) {
     findings.Add(Breach::kNotLinearizable, "no order of one key's operations fits their replies, at these",
                  search.impasse());

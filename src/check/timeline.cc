@@ -16,10 +16,8 @@ using Test = Access::Test;
 using Age = Access::Age;
 using Effect = Access::Effect;
 
-bool IsRead(const Operation& operation) { return operation.kind == Kind::kRead || operation.kind == Kind::kScan; }
-
 bool Matters(const Operation& operation) {
-  return operation.outcome == Outcome::kOk || (operation.outcome == Outcome::kUncertain && !IsRead(operation));
+  return operation.outcome == Outcome::kOk || (operation.outcome == Outcome::kUncertain && !operation.is_read());
 }
 
 // Empty for a scan across slots.
@@ -58,13 +56,17 @@ const char* FaultOf(const Operation& operation) {
   const size_t keys = operation.keys.size();
   const bool ok = operation.outcome == Outcome::kOk;
   if (ok && operation.end_ns < operation.start_ns) return "an operation ends before it starts";
-  if (operation.found.size() != keys && (IsRead(operation) || !operation.found.empty())) {
+  if (operation.found.size() != keys && (operation.is_read() || !operation.found.empty())) {
     return "a reply has not one value for each key";
   }
   if (operation.kind == Kind::kScan) return ScanFault(operation);
   if (keys == 0) return "an operation has no key";
   if (operation.kind == Kind::kRead) return nullptr;
-  if (operation.kind != Kind::kWrite && keys != 1) return "a conditional write or an increment has several keys";
+  if (operation.kind != Kind::kWrite && keys != 1) return "an operation on one key has several";
+  if (operation.kind == Kind::kReadVersion) {
+    const Value& found = operation.found.front();
+    return found && !ParseDecimal<uint64_t>(*found) ? "a version is not a number" : nullptr;
+  }
   if (operation.kind == Kind::kIncrement) return ok && !operation.number ? "an increment has no result" : nullptr;
   if (operation.values.size() != keys) return "a write has not one value for each key";
   if (operation.kind == Kind::kWrite) {
@@ -110,6 +112,9 @@ Access AccessOfWrite(const Operation& write, size_t index) {
       }
       break;
     default:
+      for (size_t i = 0; i < write.keys.size(); ++i) {
+        access.clears_version |= write.values[i] && write.keys[i] == write.keys[index];
+      }
       if (ok && write.number == 0) access = {.test = Test::kEquals};
       if (ok && write.number == write.keys.size()) access.test = Test::kDiffers;
   }
@@ -118,6 +123,13 @@ Access AccessOfWrite(const Operation& write, size_t index) {
     access.tested = Token::Of(write.found[index]);
   }
   return access;
+}
+
+Access AccessOfRead(const Operation& read, size_t index) {
+  const Value& found = read.found[index];
+  if (read.kind == Kind::kRead) return {.test = Test::kEquals, .tested = Token::Of(found)};
+  if (!found) return {.age = Age::kNoneStored};
+  return {.age = Age::kSame, .version = ParseDecimal<uint64_t>(*found).value_or(0)};
 }
 
 class Builder {
@@ -197,7 +209,7 @@ class Builder {
     const int64_t slack = options_.clock_uncertainty.count();
     const bool ok = operation.outcome == Outcome::kOk;
     int64_t earliest = operation.start_ns;
-    if (operation.source == Source::kLocal && IsRead(operation)) {
+    if (operation.source == Source::kLocal && operation.is_read()) {
       earliest = std::clamp(operation.local_since_ns, earliest - options_.local_staleness.count(), earliest);
     }
     return {&operation, earliest - slack, ok ? operation.end_ns + slack : kNever, ok};
@@ -206,7 +218,7 @@ class Builder {
   uint32_t EnterLane(const Operation& operation, Slot slot) {
     Lane& lane = lanes_[slot];
     if (lane.number == kNone) lane.number = lane_count_++;
-    if (IsRead(operation)) return lane.number;
+    if (operation.is_read()) return lane.number;
     if (operation.error == "MOVED" || operation.error == "CLUSTERDOWN" || operation.error == "TRYAGAIN") {
       lane.retried_write = &operation;
     } else if (operation.outcome == Outcome::kOk && lane.retried_write != nullptr &&
@@ -218,9 +230,7 @@ class Builder {
 
   void ListNamed(const Operation& operation) {
     for (size_t i = operation.keys.size(); i-- > 0;) {
-      touched_.push_back(operation.kind == Kind::kRead
-                             ? Access{.test = Test::kEquals, .tested = Token::Of(operation.found[i])}
-                             : AccessOfWrite(operation, i));
+      touched_.push_back(operation.is_read() ? AccessOfRead(operation, i) : AccessOfWrite(operation, i));
       touched_.back().key = key_ids_.at(operation.keys[i]);
     }
     if (touched_.size() == 1) return;

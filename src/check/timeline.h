@@ -47,7 +47,7 @@ struct Step {
 // What one step requires of one key, and does to it.
 struct Access {
   enum class Test : uint8_t { kAny, kEquals, kDiffers, kZeroOrAbsent };
-  enum class Age : uint8_t { kAny, kNewer, kNotNewer };  // `version`, against the stored one.
+  enum class Age : uint8_t { kAny, kNewer, kNotNewer, kSame, kNoneStored };  // `version`, against the stored one.
   enum class Effect : uint8_t { kKeep, kPut, kAdd };
 
   StepId step = 0;
@@ -55,6 +55,7 @@ struct Access {
   Test test = Test::kAny;
   Age age = Age::kAny;
   Effect effect = Effect::kKeep;
+  bool clears_version = false;
   AccessId source = kNone;  // The one write that it can have read, if that is known.
   Token tested;
   Token operand;
@@ -101,6 +102,6 @@ void TraceSources(const History& history, Timeline& timeline, Findings& findings
 // Derives which steps must precede which, across keys, and narrows the steps' times to fit.
 void CheckPrecedence(Timeline& timeline, Findings& findings);
 // Searches for an order of one key's accesses. Returns false if it gave up.
-bool SearchOrder(const Timeline& timeline, KeyId key, uint64_t spare_moves, Findings& findings);
+bool SearchOrder(const Timeline& timeline, KeyId key, const Options& options, Findings& findings);
 
 }  // namespace tercet::check

@@ -137,7 +137,7 @@ Result<> CompleteOptions(BenchFlags& flags) {
     Substitute(options.shares, bench::Op::kRange, bench::Op::kScan, bench::kGroupMeters);
   }
   options.scan_with_mget = options.scan_with_mget || other_store;
-  options.del_keeps_version = false;
+  options.del_keeps_version = flags.peer != Peer::kFirstRelease;
   if (flags.peer == Peer::kValkey) options.barrier = bench::Barrier::kWaitAof;
   if (flags.peer == Peer::kKvrocks) options.barrier = bench::Barrier::kWait;
   if (options.backup_staleness == kUnset) {

@@ -42,6 +42,8 @@ Command CheckCommand() {
               {"--clock-uncertainty", Time(options.clock_uncertainty, 0s, 1h),
                "The most by which any recorder's clock may be off."},
               {"--local-staleness", Time(options.local_staleness, 0s, 1h), "How old a READONLY LOCAL read may be."},
+              {"--versions-kept", Time(options.versions_kept, 0s, 3650 * 24h),
+               "For how long a deleted key must remember its version."},
               {"--max-violations", Count(options.max_violations, 1, 1'000'000), "Stop after this many."},
               {"--search-moves", Count(options.search_moves, 0, 1'000'000'000),
                "How many steps to try in search of an order for one key. Each may take 50 bytes."},

@@ -152,6 +152,10 @@ std::optional<LogIndex> Holder::Covered(ShardId shard) const {
   return mirror != nullptr ? mirror->covered() : std::nullopt;
 }
 
+UnixMs Holder::TimeCovered(ShardId shard) const {
+  return Covered(shard) ? impl_->Find(shard)->trees().newest()->time : 0;
+}
+
 std::optional<Manifest> Holder::LastManifest(ShardId shard) const {
   const deep::Mirror* mirror = impl_->Find(shard);
   if (mirror == nullptr || mirror->manifest() == nullptr) return std::nullopt;

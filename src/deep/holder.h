@@ -24,6 +24,7 @@ class Holder {
 
   // The `covered` of the newest committed manifest whose files are all here, if there is one.
   std::optional<LogIndex> Covered(ShardId shard) const;
+  UnixMs TimeCovered(ShardId shard) const;  // That manifest's time.
   // The newest committed manifest seen here, whole or not, for a salvage that finds no log.
   std::optional<Manifest> LastManifest(ShardId shard) const;
   // Reads whole trees here, and asks another holder when a file turns out to be damaged. May answer before it returns.

@@ -83,7 +83,10 @@ Manifest ApplyEdit(Manifest manifest, const Edit& edit) {
   TERCET_CHECK(replaced == edit.inputs.size());
   if (edit.output) {
     manifest.runs.insert(manifest.runs.begin() + static_cast<ptrdiff_t>(place), *edit.output);
-    if (edit.IsHandOff()) manifest.covered = edit.output->upto;
+    if (edit.IsHandOff()) {
+      manifest.covered = edit.output->upto;
+      manifest.time = std::max(manifest.time, edit.output->time);
+    }
   }
   return manifest;
 }

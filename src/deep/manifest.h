@@ -19,6 +19,7 @@ struct Manifest {
   std::vector<RunInfo> runs;
   // Nodes that may have the files: present holders, and former ones until the present ones are whole.
   std::vector<NodeId> sources;
+  UnixMs time = 0;  // The shard's logged time after the record `covered`.
 
   // Whether the runs are distinct, in order and within `covered`. One from a peer or a disk may not be.
   bool WellFormed() const;

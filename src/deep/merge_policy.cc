@@ -76,14 +76,20 @@ bool AllFree(const ShardShape& shape, size_t first, size_t count) {
   return true;
 }
 
+// A full merge keeps the tombstones that still remember a version, so one more would gain nothing by them.
+uint64_t NeedlessTombstones(const ShardShape& shape) {
+  const RunInfo& oldest = shape.runs.back();
+  return oldest.tombstones - (oldest.forget_by > shape.time ? oldest.remembered : 0);
+}
+
 bool WorthSettling(const ShardShape& shape, double garbage) {
   if (shape.idle < shape.settle_after) return false;
   if (shape.runs.size() > 1 && garbage >= kMaxIdleGarbage) return true;
   uint64_t table_bytes = 0;
-  uint64_t tombstones = 0;
+  uint64_t tombstones = NeedlessTombstones(shape);
   for (const RunInfo& run : shape.runs) {
     table_bytes += run.table.bytes;
-    tombstones += run.tombstones;
+    if (&run != &shape.runs.back()) tombstones += run.tombstones;
   }
   return tombstones > 0 && Seconds(shape.idle) * kSettleBytesPerSecond >= static_cast<double>(table_bytes);
 }

@@ -22,6 +22,7 @@ struct ShardShape {
   std::vector<double> overwriting;  // For each: its OverwritingShare, or 1 if that is not known.
   Duration idle{0};                 // Since the last hand-off.
   Duration settle_after{0};         // The idle time after which less garbage is worth a merge.
+  UnixMs time = 0;                  // The manifest's.
 };
 
 struct MergePlan {

@@ -136,7 +136,8 @@ uint64_t Merger::debt_bytes() const {
 
 void Merger::Replan() {
   planned_at_ = parts_.runtime.Now();
-  ShardShape shape{committed_.runs, {}, {}, planned_at_ - admitted_at_, 2 * parts_.settings.hand_off_after};
+  ShardShape shape{committed_.runs, {}, {}, planned_at_ - admitted_at_, 2 * parts_.settings.hand_off_after,
+                   committed_.time};
   runs_here_ = 0;
   overwrites_.ForgetAllBut(shape.runs);
   for (const RunInfo& run : shape.runs) {
@@ -183,7 +184,10 @@ void Merger::Start(MergePlan plan) {
     running.inputs.push_back(info);
     running.edit.inputs.push_back(info.table.id);
   }
-  RunMerge::Options options{{shard_, parts_.settings.large_value_bytes}, plan.includes_oldest, std::move(plan.reclaim)};
+  RunMerge::Options options{
+      {.shard = shard_, .large_value_bytes = parts_.settings.large_value_bytes, .time = committed_.time},
+      plan.includes_oldest,
+      std::move(plan.reclaim)};
   const auto job = std::make_shared<MergePool::Job>();
   job->shard = shard_;
   job->includes_oldest = plan.includes_oldest;

@@ -48,10 +48,11 @@ void ShardSteward::Offer(std::shared_ptr<const Run> run) {
   advance_.Request();
 }
 
-void ShardSteward::SkipTo(LogIndex upto) {
+void ShardSteward::SkipTo(LogIndex upto, UnixMs time) {
   if (upto <= latest_.covered) return;
   Manifest next = latest_;
   next.covered = upto;
+  next.time = std::max(next.time, time);
   Append(std::move(next));
 }
 
@@ -107,7 +108,7 @@ void ShardSteward::Advance() {
   SendOffer();
   if (census_ && DropLostRuns()) return;
   if (offer_ && offer_->info().entries == 0 && offer_->info().upto > latest_.covered) {
-    SkipTo(offer_->info().upto);
+    SkipTo(offer_->info().upto, offer_->info().time);
     return;
   }
   const std::vector<Process> holders = placement_.Holders();

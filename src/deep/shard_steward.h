@@ -29,7 +29,7 @@ class ShardSteward final : public Steward {
 
   void OnCommitted(const Manifest& manifest) override;
   void Offer(std::shared_ptr<const Run> run) override;
-  void SkipTo(LogIndex upto) override;
+  void SkipTo(LogIndex upto, UnixMs time) override;
   void Salvage() override;
   LogIndex readable() const override;
   void Describe(ShardReport& report) const override;

@@ -22,8 +22,8 @@ class Steward {
   virtual void OnCommitted(const Manifest& manifest) = 0;
   // Keeps offering `run` until a committed manifest covers it. Repeating the call is harmless.
   virtual void Offer(std::shared_ptr<const Run> run) = 0;
-  // No write lies in (covered, upto], so `covered` can advance with no run.
-  virtual void SkipTo(LogIndex upto) = 0;
+  // No write lies in (covered, upto], so `covered` can advance with no run. `time` is the shard's at `upto`.
+  virtual void SkipTo(LogIndex upto, UnixMs time) = 0;
   // The operator accepts a loss: installs a manifest without the runs whose files no source that is up can give.
   virtual void Salvage() = 0;
 

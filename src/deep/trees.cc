@@ -26,6 +26,7 @@ void Trees::Adopt(const Manifest& manifest, Instant now) {
   if (newest_ && newest_->mark.version == manifest.version && sound_) return;
   auto tree = std::make_shared<Tree>();
   tree->mark = {manifest.version, manifest.covered};
+  tree->time = manifest.time;
   for (const RunInfo& info : manifest.runs) {
     auto run = OpenRun(info);
     if (!run) return;

@@ -13,6 +13,7 @@ namespace tercet::deep {
 struct Tree {
   TreeMark mark;
   Runs runs;
+  UnixMs time = 0;
 
   bool damaged() const;
   Result<Answer> Read(const Query& query, Io io) const;

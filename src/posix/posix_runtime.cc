@@ -57,6 +57,7 @@ class Impl final : public PosixRuntime {
   Result<> UseTls(const Options& options) { return network_.UseTls(options.tls, options.etcd_tls); }
 
   Instant Now() override { return BootClock(); }
+  Duration WallClock() override { return std::chrono::system_clock::now().time_since_epoch(); }
 
   // From the kernel's generator, as handshakes take their nonces from here.
   uint64_t Random() override {

@@ -56,6 +56,10 @@ Request Get(const std::string& key) { return {{{"GET", key}}, {.keys = {key}}}; 
 
 Request MGet(const std::vector<std::string>& keys) { return {{Join({"MGET"}, keys)}, {.keys = keys}}; }
 
+Request GetVersion(const std::string& key) {
+  return {{{"GETVERSION", key}}, {.kind = Kind::kReadVersion, .keys = {key}}};
+}
+
 Request Prefix(const std::string& prefix, const Page& page) {
   return Scan({"PREFIX", prefix}, check::Range::Prefix(prefix), page);
 }
@@ -104,6 +108,11 @@ Request Del(const std::vector<std::string>& keys, const std::string& verb) {
           {.kind = Kind::kWrite, .keys = keys, .values = std::vector<check::Value>(keys.size()), .number = 0}};
 }
 
+Request DelIfNewer(const std::string& key, uint64_t version) {
+  return {{{"DELIFNEWER", key, std::to_string(version)}},
+          {.kind = Kind::kSetIfNewer, .keys = {key}, .values = {std::nullopt}, .version = version}};
+}
+
 Request Add(const std::string& key, int64_t amount) {
   Command command = {amount < 0 ? "DECR" : "INCR", key};
   if (std::abs(amount) != 1) command = {command.front() + "BY", key, std::to_string(std::abs(amount))};
@@ -131,8 +140,10 @@ bool Interpret(const Reply& reply, Request& request) {
   }
   if (operation.number) return (operation.number = reply.integer()).has_value();
   if (request.commands.size() > 1) return reply.items.size() == operation.keys.size();
+  const std::string& verb = request.commands.front().front();
+  if (verb == "DELIFNEWER") return (operation.applied = reply.integer() == 1) || reply.integer() == 0;
   if (!request.is_read()) return InterpretSet(reply, operation);
-  if (request.commands.front().front() == "GET") return TakeValue(reply, operation);
+  if (verb == "GET" || verb == "GETVERSION") return TakeValue(reply, operation);
   for (size_t i = 0; i < reply.items.size(); ++i) {
     if (operation.kind == Kind::kScan) operation.keys.push_back(reply.items[i++].text);
     if (i == reply.items.size() || !TakeValue(reply.items[i], operation)) return false;

@@ -14,7 +14,7 @@ struct Request {
   std::vector<Command> commands;  // Several only for MULTI.
   check::Operation operation;
 
-  bool is_read() const { return operation.kind == check::Kind::kRead || operation.kind == check::Kind::kScan; }
+  bool is_read() const { return operation.is_read(); }
   const std::string& routing_key() const { return commands.at(commands.size() == 1 ? 0 : 1).at(1); }
 };
 
@@ -26,6 +26,7 @@ struct Page {
 
 Request Get(const std::string& key);
 Request MGet(const std::vector<std::string>& keys);
+Request GetVersion(const std::string& key);
 Request Prefix(const std::string& prefix, const Page& page = {});
 Request Range(const std::string& start, const std::string& end, const Page& page = {});
 
@@ -38,6 +39,7 @@ Request SetIfNewer(const std::string& key, const std::string& value, uint64_t ve
 Request ReturningOld(Request set);
 Request MSet(const std::vector<std::string>& keys, const std::vector<std::string>& values);
 Request Del(const std::vector<std::string>& keys, const std::string& verb = "DEL");
+Request DelIfNewer(const std::string& key, uint64_t version);
 // Uses whichever of INCR, DECR, INCRBY and DECRBY fits.
 Request Add(const std::string& key, int64_t amount);
 // MULTI, a SET or DEL for each key, and EXEC.

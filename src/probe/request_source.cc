@@ -46,7 +46,8 @@ std::string RequestSource::NewValue() {
 Request RequestSource::NextRead() {
   const std::string& tag = random_.Pick(tags_);
   const uint64_t choice = random_.Below(16);
-  if (choice < 8) return Get(Key(tag));
+  if (choice < 7) return Get(Key(tag));
+  if (choice == 7) return GetVersion(Key(tag));
   if (choice < 11) return MGet(DistinctKeys(tag));
   const bool wide = choice == 15 && (space_.wide_scan_thinning == 1 || random_.OneIn(space_.wide_scan_thinning));
   Page page{.limit = !wide && random_.OneIn(2) ? 0 : random_.Between(1, 12), .reverse = random_.OneIn(3)};
@@ -64,6 +65,7 @@ Request RequestSource::NextWrite() {
   if (choice < 9) return NextSet(Key(tag));
   if (choice < 11) return Add(fmt::format("{}:n{}", tag, choice % 2), random_.OneOf<int64_t>({1, 1, 1, -1, 50, -20}));
   if (choice < 13) {
+    if (random_.OneIn(4)) return DelIfNewer(Key(tag), NextVersion());
     return Del(random_.OneIn(3) ? DistinctKeys(tag) : std::vector{Key(tag)}, choice == 11 ? "UNLINK" : "DEL");
   }
   const std::vector<std::string> keys = DistinctKeys(tag);
@@ -75,11 +77,19 @@ Request RequestSource::NextWrite() {
   return Multi(keys, changes);
 }
 
+// Like meters' clocks: most rise, some are late, and a few are far ahead.
+uint64_t RequestSource::NextVersion() {
+  constexpr uint64_t kMostLateness = 2000;
+  const uint64_t now = values_ + kMostLateness;
+  if (random_.OneIn(50)) return random_.OneOf<uint64_t>({0, now << 20, UINT64_MAX});
+  return now - (random_.OneIn(2) ? 0 : random_.Below(random_.OneOf<uint64_t>({kMostLateness / 10, kMostLateness})));
+}
+
 Request RequestSource::NextSet(const std::string& key) {
   const std::string value = NewValue();
   const std::string last = std::exchange(last_values_[key], value);
-  const uint64_t choice = random_.Below(12);
-  if (choice < 2) return SetIfNewer(key, value, values_ + random_.Below(200));
+  const uint64_t choice = random_.Below(16);
+  if (choice < 2 || choice >= 12) return SetIfNewer(key, value, NextVersion());
   const Request set = choice == 2   ? SetIfAbsent(key, value)
                       : choice == 3 ? SetIfPresent(key, value)
                       : choice == 4 ? SetIfEqual(key, value, last)

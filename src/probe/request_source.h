@@ -32,6 +32,7 @@ class RequestSource {
  private:
   std::string Key(const std::string& tag);
   std::vector<std::string> DistinctKeys(const std::string& tag);
+  uint64_t NextVersion();
   Request NextSet(const std::string& key);
 
   SeededRandom random_;

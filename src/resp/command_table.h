@@ -11,8 +11,8 @@ namespace tercet::resp {
 
 // clang-format off
 enum class Verb : uint8_t {
-  kSet, kMset, kDel, kIncr, kIncrBy, kDecr, kDecrBy,
-  kGet, kMget, kExists, kStrlen, kType,
+  kSet, kMset, kDel, kDelIfNewer, kIncr, kIncrBy, kDecr, kDecrBy,
+  kGet, kMget, kExists, kStrlen, kType, kGetVersion,
   kPrefix, kRange, kScan, kDbsize,
   kMulti, kExec, kDiscard,
   kAuth, kHello, kQuit, kReset,

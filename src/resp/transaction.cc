@@ -26,6 +26,9 @@ std::optional<std::string> Transaction::Add(const Command& command, Args args) {
   switch (command.verb) {
     case Verb::kSet:
       return AddSet(args);
+    case Verb::kDelIfNewer:
+      AddDelIfNewer(args);
+      break;
     case Verb::kIncr:
     case Verb::kIncrBy:
     case Verb::kDecr:
@@ -36,6 +39,7 @@ std::optional<std::string> Transaction::Add(const Command& command, Args args) {
       writes_ |= command.group == Group::kWrite;
       reads_ |= command.verb != Verb::kMset;
       needs_values_ |= command.verb == Verb::kGet || command.verb == Verb::kMget;
+      shows_versions_ |= command.verb == Verb::kGetVersion;
       Push({.verb = command.verb, .key_step = static_cast<uint32_t>(command.key_step)}, args.subspan(1));
   }
   return std::nullopt;
@@ -76,6 +80,13 @@ std::optional<std::string> Transaction::AddSet(Args args) {
     Push(step, std::array{args[1], args[2], operand});
   }
   return std::nullopt;
+}
+
+void Transaction::AddDelIfNewer(Args args) {
+  const std::optional<uint64_t> version = ParseUnsigned(args[2]);
+  if (!version) return AddError("ERR the version of DELIFNEWER is not an unsigned 64-bit integer");
+  writes_ = reads_ = true;
+  Push({.verb = Verb::kDelIfNewer, .key_step = 1, .version = *version}, args.subspan(1, 1));
 }
 
 void Transaction::AddCounter(Verb verb, Args args) {
@@ -123,7 +134,7 @@ size_t Transaction::bytes() const {
 }
 
 Query Transaction::MakeQuery() const {
-  Query query{.keys_only = !needs_values_};
+  Query query{.keys_only = !needs_values_, .shows_versions = shows_versions_};
   for (const Cell& cell : cells_) query.keys.Add(cell.key);
   return query;
 }
@@ -132,7 +143,7 @@ std::optional<std::vector<Mutation>> Transaction::Run(std::span<const Row> rows,
   TERCET_CHECK(!reads_ || rows.size() == cells_.size());
   for (size_t i = 0; i < rows.size(); ++i) {
     const Row& row = rows[i];
-    cells_[i] = {cells_[i].key, row.live, false, row.size, row.live ? row.version : std::nullopt, row.value};
+    cells_[i] = {cells_[i].key, row.live, false, row.size, row.version, row.value};
   }
   for (const Step& step : steps_) {
     if (reply.size() <= kMaxRequestBytes) RunStep(step, reply);
@@ -144,7 +155,7 @@ std::optional<std::vector<Mutation>> Transaction::Run(std::span<const Row> rows,
     } else if (cell.live) {
       changes.push_back({cell.key, cell.value.view(), cell.version});
     } else {
-      changes.push_back({cell.key});
+      changes.push_back({cell.key, std::nullopt, cell.version});
     }
   }
   if (reply.size() > kMaxRequestBytes) return std::nullopt;
@@ -158,8 +169,18 @@ void Transaction::RunStep(const Step& step, Reply& reply) {
       return RunSet(step, reply);
     case Verb::kIncrBy:
       return RunCounter(step, reply);
+    case Verb::kDelIfNewer: {
+      Cell& cell = CellOf(step, 0);
+      const bool applies = cell.OlderThan(step.version);
+      if (applies) cell.Delete(step.version);
+      return reply.Integer(applies ? 1 : 0);
+    }
+    case Verb::kGetVersion: {
+      const std::optional<uint64_t> version = CellOf(step, 0).version;
+      return version ? reply.Bulk(std::string_view(std::to_string(*version))) : reply.Null();
+    }
     case Verb::kMset:
-      for (size_t i = 0; i < step.words; i += 2) CellOf(step, i).Assign(Unowned(Word(step, i + 1)));
+      for (size_t i = 0; i < step.words; i += 2) CellOf(step, i).Assign(Unowned(Word(step, i + 1)), std::nullopt);
       return reply.Ok();
     case Verb::kMget:
       reply.Array(step.words);
@@ -179,7 +200,7 @@ void Transaction::RunStep(const Step& step, Reply& reply) {
     Cell& cell = CellOf(step, i);
     if (!cell.live) continue;
     ++found;
-    if (step.verb == Verb::kDel) cell = {.key = cell.key, .changed = true};
+    if (step.verb == Verb::kDel) cell.Delete(cell.version);
   }
   reply.Integer(found);
 }
@@ -190,7 +211,7 @@ void Transaction::RunSet(const Step& step, Reply& reply) {
                        (step.condition == Condition::kAbsent && !cell.live) ||  //
                        (step.condition == Condition::kPresent && cell.live) ||
                        (step.condition == Condition::kEqual && cell.live && cell.value.view() == Word(step, 2)) ||
-                       (step.condition == Condition::kNewer && (!cell.version || step.version > *cell.version));
+                       (step.condition == Condition::kNewer && cell.OlderThan(step.version));
   if (step.returns_old) {
     cell.Get(reply);
   } else if (applies) {
@@ -199,7 +220,10 @@ void Transaction::RunSet(const Step& step, Reply& reply) {
     reply.Null();
   }
   if (!applies) return;
-  cell.Assign(Unowned(Word(step, 1)), step.condition == Condition::kNewer ? std::optional(step.version) : std::nullopt);
+  // A version is a high-water mark, which only a write with no condition clears.
+  if (step.condition == Condition::kAlways) cell.version.reset();
+  if (step.condition == Condition::kNewer) cell.version = step.version;
+  cell.Assign(Unowned(Word(step, 1)), cell.version);
 }
 
 void Transaction::RunCounter(const Step& step, Reply& reply) {
@@ -208,7 +232,7 @@ void Transaction::RunCounter(const Step& step, Reply& reply) {
   if (!old) return reply.Error(kNotAnInteger);
   int64_t sum = 0;
   if (__builtin_add_overflow(*old, step.delta, &sum)) return reply.Error("ERR increment or decrement would overflow");
-  cell.Assign(Bytes(std::to_string(sum)));
+  cell.Assign(Bytes(std::to_string(sum)), cell.version);
   reply.Integer(sum);
 }
 
@@ -228,6 +252,10 @@ void Transaction::Cell::Assign(Bytes new_value, std::optional<uint64_t> new_vers
   size = new_value.size();
   value = std::move(new_value);
   version = new_version;
+}
+
+void Transaction::Cell::Delete(std::optional<uint64_t> kept_version) {
+  *this = {.key = key, .changed = true, .version = kept_version};
 }
 
 void Transaction::Cell::Get(Reply& reply) const {

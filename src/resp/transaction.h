@@ -63,11 +63,14 @@ class Transaction {
     std::optional<uint64_t> version;
     Bytes value;
 
-    void Assign(Bytes new_value, std::optional<uint64_t> new_version = std::nullopt);
+    bool OlderThan(uint64_t other) const { return !version || *version < other; }
+    void Assign(Bytes new_value, std::optional<uint64_t> new_version);
+    void Delete(std::optional<uint64_t> kept_version);
     void Get(Reply& reply) const;
   };
 
   std::optional<std::string> AddSet(Args args);
+  void AddDelIfNewer(Args args);
   void AddCounter(Verb verb, Args args);
   void AddError(std::string_view error);
   void Push(Step step, Args words);
@@ -84,6 +87,7 @@ class Transaction {
   bool writes_ = false;
   bool reads_ = false;
   bool needs_values_ = false;
+  bool shows_versions_ = false;
 };
 
 }  // namespace tercet::resp

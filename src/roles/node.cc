@@ -77,10 +77,12 @@ class RunningNode final : public Node, ControlLink::Host {
              options_.controllers, identity_.cluster_id, identity_.shard_count, identity_.founders, options_.kernel},
             *this),
         neighbourhood_(control_.map(), peers_.self().node),
+        clock_(runtime, peers_, control_.map(), [this] { return neighbourhood_.Nodes(); }),
         context_{runtime,
                  options_.settings,
                  peers_,
                  control_,
+                 clock_,
                  identity_,
                  MakeBlockCache(options_.settings.cache_bytes - RowCacheBytes(options_)),
                  RowCacheBytes(options_)},
@@ -196,6 +198,7 @@ class RunningNode final : public Node, ControlLink::Host {
 
   void OnMapChanged(const std::vector<ShardId>& changed) override {
     neighbourhood_.OnMapChanged(changed);
+    clock_.OnMapChanged();
     role_->logs().OnMapChanged(changed);
     role_->OnMapChanged(changed);
     AdmitEarlyClients();
@@ -227,6 +230,7 @@ class RunningNode final : public Node, ControlLink::Host {
   Peers peers_;
   ControlLink control_;
   Neighbourhood neighbourhood_;
+  ClusterClock clock_;
   NodeContext context_;
   std::unique_ptr<RoleService> role_;
   std::unique_ptr<RespServer> clients_;

@@ -38,6 +38,8 @@ class Runtime {
 
   // The boot clock, which runs on through a pause or a suspend and never jumps.
   virtual Instant Now() = 0;
+  // The time since 1970 by this machine's wall clock, which may be wrong and may jump. Only ClusterClock judges it.
+  virtual Duration WallClock() = 0;
   virtual uint64_t Random() = 0;
 
   // Runs `task` in this turn of the loop, after the ready input is handled and before output leaves.

@@ -42,10 +42,12 @@ bool Surroundings::Chaos(std::string_view site) {
   return traits.OneIn(2) && scheduler.random().OneIn(traits.OneOf<uint64_t>({4, 16, 64}));
 }
 
-Process::Process(Surroundings& surroundings, std::string host_name, Drive& drive, Duration clock_offset)
+Process::Process(Surroundings& surroundings, std::string host_name, Drive& drive, Duration clock_offset,
+                 const Duration& wall_clock_error)
     : surroundings_(surroundings),
       host_name_(std::move(host_name)),
       clock_offset_(clock_offset),
+      wall_clock_error_(wall_clock_error),
       loop_(surroundings.scheduler),
       disk_(drive, surroundings.scheduler.random()),
       network_(surroundings.scheduler, surroundings.fabric, loop_, host_name_),

@@ -20,6 +20,8 @@ struct Surroundings {
 
   void Log(std::string_view source, Severity severity, std::string_view text) const;
   bool Chaos(std::string_view site);
+  // Every world begins in 2027.
+  Duration TrueTime() const { return 1'800'000'000s + scheduler.now().time_since_epoch(); }
 
   const uint64_t seed;
   Scheduler scheduler;
@@ -32,9 +34,11 @@ struct Surroundings {
 // One simulated process. It is kept, inert, until its world ends, so that nothing that refers to it dangles.
 class Process final : public Runtime {
  public:
-  Process(Surroundings& surroundings, std::string host_name, Drive& drive, Duration clock_offset);
+  Process(Surroundings& surroundings, std::string host_name, Drive& drive, Duration clock_offset,
+          const Duration& wall_clock_error);
 
   Instant Now() override { return surroundings_.scheduler.now() + clock_offset_; }
+  Duration WallClock() override { return surroundings_.TrueTime() + wall_clock_error_; }
   uint64_t Random() override { return surroundings_.scheduler.random().Next(); }
   void Post(Task task) override;
   void After(Duration delay, Task task) override;
@@ -58,6 +62,7 @@ class Process final : public Runtime {
   Surroundings& surroundings_;
   const std::string host_name_;
   const Duration clock_offset_;
+  const Duration& wall_clock_error_;
   Loop loop_;
   ProcessDisk disk_;
   ProcessNetwork network_;

@@ -29,7 +29,8 @@ class Machine final : public Host {
   Runtime& Boot() override {
     Kill();
     surroundings_.fabric.links.SetPowered(id_, true);
-    return *processes_.emplace_back(std::make_unique<Process>(surroundings_, name_, drive_, clock_offset_));
+    return *processes_.emplace_back(
+        std::make_unique<Process>(surroundings_, name_, drive_, clock_offset_, wall_clock_error_));
   }
 
   void Own(std::shared_ptr<void> object) override { latest().Own(std::move(object)); }
@@ -51,6 +52,8 @@ class Machine final : public Host {
   void StallPool(Pool pool, bool stalled) override {
     if (running()) latest().workers().Stall(pool, stalled);
   }
+
+  void SetWallClockError(Duration error) override { wall_clock_error_ = error; }
 
  private:
   Process& latest() const {
@@ -82,6 +85,7 @@ class Machine final : public Host {
   const HostId id_;
   Drive drive_;
   Duration clock_offset_{};
+  Duration wall_clock_error_{};
   std::vector<std::unique_ptr<Process>> processes_;
 };
 
@@ -108,6 +112,8 @@ Host& World::AddHost(const std::string& name) {
 }
 
 Instant World::Now() const { return impl_->scheduler.now(); }
+
+Duration World::TrueTime() const { return impl_->TrueTime(); }
 
 void World::RunFor(Duration duration) {
   RunUntil([] { return false; }, duration);

@@ -39,6 +39,8 @@ class Host {
   virtual void Pause(bool paused) = 0;
   // Holds back the offloaded work of one pool that has not yet begun, so that a script can stop a process mid-job.
   virtual void StallPool(Pool pool, bool stalled) = 0;
+  // Makes its wall clock jump to this far ahead of the true time. The error lasts through restarts and power cuts.
+  virtual void SetWallClockError(Duration error) = 0;
 
   // The disk, with its faults. Tests may use it whether or not a process runs.
   virtual Drive& drive() = 0;
@@ -62,6 +64,7 @@ class World {
   Host& AddHost(const std::string& name);
 
   Instant Now() const;
+  Duration TrueTime() const;  // What a right wall clock shows.
   void RunFor(Duration duration);
   // Returns whether `done` became true within `limit`. It is asked after every event.
   bool RunUntil(const std::function<bool()>& done, Duration limit);

@@ -13,6 +13,7 @@ size_t VarintBytes(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7;
 void AppendEntry(std::string& batch, std::string_view key, const State& state) {
   PutVarint(batch, key.size());
   PutVarint(batch, 1 + (state.version ? VarintBytes(*state.version) : 0) +
+                       (state.remembers() ? VarintBytes(state.forget_at) : 0) +
                        (state.form == Form::kCompressed ? VarintBytes(state.size) : 0) + state.stored.size());
   batch.append(key);
   AppendState(batch, state);
@@ -20,8 +21,14 @@ void AppendEntry(std::string& batch, std::string_view key, const State& state) {
 
 }  // namespace
 
+std::string EncodeStamp(UnixMs time) {
+  std::string stamp(2, '\0');
+  PutVarint(stamp, time);
+  return stamp;
+}
+
 void AppendMutation(std::string& batch, const Mutation& mutation, size_t large_value_bytes) {
-  State state{.version = mutation.version};
+  State state{.version = mutation.version, .forget_at = mutation.forget_at};
   Buffer compressed;
   if (mutation.value) {
     state.form = Form::kPlain;

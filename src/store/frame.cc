@@ -68,7 +68,7 @@ Result<> ExpandFrame(const LocalFile& file, std::string_view frame, std::span<ch
 Result<uint64_t> RootOffsetIn(const LocalFile& file, const Footer& footer) {
   const uint64_t offset = file.bytes() - sizeof(Footer);
   if (!IsStamped(file.id(), offset, RawBytes(footer))) return file.Damage("its footer fails its checksum");
-  if (footer.version != kTableVersion) {
+  if (footer.version == 0 || footer.version > kTableVersion) {
     return UnknownFormat(file.path(), footer.version, kTableVersion);
   }
   if (footer.root_offset > offset) return file.Damage("its footer is malformed");

@@ -10,7 +10,7 @@
 namespace tercet {
 
 // Also covers the states in a table and the value files that they point into.
-inline constexpr uint32_t kTableVersion = 1;
+inline constexpr uint32_t kTableVersion = 2;
 
 enum class BlockKind : uint32_t { kRoot, kIndex, kData, kFilter };
 

@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/strings.h"
+#include "base/units.h"
 
 namespace tercet {
 
@@ -28,7 +29,8 @@ struct Query {
   std::optional<KeyRange> range;
   uint32_t limit = UINT32_MAX;  // On a range's live rows.
   bool reverse = false;
-  bool keys_only = false;  // Rows get all but `value`.
+  bool keys_only = false;       // Rows get all but `value`.
+  bool shows_versions = false;  // A client will see them, so the shard's time must be up to date.
 };
 
 struct Row {
@@ -37,6 +39,16 @@ struct Row {
   Bytes value;        // As the client wrote it.
   uint64_t size = 0;  // Of the value.
   std::optional<uint64_t> version;
+  UnixMs forget_at = 0;  // If the key is gone and remembers its version.
+
+  bool DueAt(UnixMs time) const { return !live && version && forget_at <= time; }
+  // Makes it the row as of `time`. Returns whether that changed it.
+  bool AgeTo(UnixMs time) {
+    if (!DueAt(time)) return false;
+    version.reset();
+    forget_at = 0;
+    return true;
+  }
 };
 
 // For keys: one row each, in their order. For a range: `limit` live rows or all there are, in the query's direction.
@@ -44,6 +56,7 @@ struct Row {
 struct Answer {
   std::vector<Row> rows;
   LogIndex position = 0;  // The rows are the shard's state after exactly this record.
+  UnixMs time = 0;        // The shard's logged time there, if a top answered a query of keys.
 };
 
 using AnswerCallback = Callback<Result<Answer>>;

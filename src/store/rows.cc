@@ -48,6 +48,7 @@ Result<> FillRow(Row& row, std::string_view state, const LocalRun* run, bool key
   row.live = parsed->form != Form::kTombstone;
   row.size = parsed->size;
   row.version = parsed->version;
+  row.forget_at = parsed->forget_at;
   if (keys_only || !row.live) return {};
   auto value = ValueOf(*parsed, run, allowance, slab);
   if (!value) return Fail(value.error());

@@ -35,6 +35,8 @@ struct WriteOptions {
   // has the measurements.
   uint32_t block_bytes = 4096;
   uint32_t partition_keys = 4096;
+  // A logged time that the shard has reached for all who will read the run. See RunInfo::time.
+  UnixMs time = 0;
 };
 
 // Blocks. `entries` are sorted by key and distinct, and may be none. A failure leaves no file behind.
@@ -47,8 +49,9 @@ class RunMerge {
  public:
   struct Options {
     WriteOptions write;
-    bool drop_tombstones = false;  // Right only if nothing is older than the inputs.
-    std::set<FileId> reclaim;      // Value files whose live values move to a new one. Other values are not touched.
+    // Right only if nothing is older than the inputs. Those that still remember a version at `write.time` stay.
+    bool drop_tombstones = false;
+    std::set<FileId> reclaim;  // Value files whose live values move to a new one. Other values are not touched.
   };
 
   // Does no I/O.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/units.h"
 
 namespace tercet {
 
@@ -41,6 +42,9 @@ struct RunInfo {
   std::vector<ValueFileUse> values;
   uint64_t entries = 0;
   uint64_t tombstones = 0;
+  uint64_t remembered = 0;  // Those of the tombstones that have a version.
+  UnixMs forget_by = 0;     // The last of their deadlines.
+  UnixMs time = 0;          // At least every stamp in the interval.
 
   std::vector<FileInfo> Files() const {
     std::vector<FileInfo> files{table};

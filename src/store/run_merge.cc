@@ -81,13 +81,14 @@ class MergeWork {
 
   Result<> Keep(const Input& input) {
     const std::string_view state = input.state();
-    if (options_.drop_tombstones && IsTombstone(state)) return {};
-    return writer_.Passes(state) ? writer_.AddPassing(input.key(), state) : KeepLarge(input);
+    if (options_.drop_tombstones && IsBareTombstone(state)) return {};
+    return writer_.Passes(state) ? writer_.AddPassing(input.key(), state) : KeepParsed(input);
   }
 
-  Result<> KeepLarge(const Input& input) {
+  Result<> KeepParsed(const Input& input) {
     const auto state = input.run.Parse(input.state());
     if (!state) return Fail(state.error());
+    if (options_.drop_tombstones && state->remembers() && state->forget_at <= options_.write.time) return {};
     if (state->form != Form::kPointer) return writer_.AddValue(input.key(), *state);
     const ValuePointer& pointer = state->pointer;
     const auto found = input.run.Resolve(pointer);
@@ -135,7 +136,9 @@ class MergeWork {
 class Merge final : public RunMerge {
  public:
   Merge(std::shared_ptr<FileStore> store, Runs inputs, Options options)
-      : store_(std::move(store)), inputs_(std::move(inputs)), options_(std::move(options)) {}
+      : store_(std::move(store)), inputs_(std::move(inputs)), options_(std::move(options)) {
+    for (const auto& run : inputs_) options_.write.time = std::max(options_.write.time, run->info().time);
+  }
 
   Result<std::shared_ptr<const Run>> Step(uint64_t input_bytes) override {
     if (Ended()) return outcome_;
@@ -150,7 +153,7 @@ class Merge final : public RunMerge {
 
   const std::shared_ptr<FileStore> store_;
   const Runs inputs_;
-  const Options options_;
+  Options options_;
   std::unique_ptr<MergeWork> work_;
   Result<std::shared_ptr<const Run>> outcome_;
 };

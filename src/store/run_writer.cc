@@ -39,10 +39,16 @@ RunWriter::RunWriter(LocalStore& store, const WriteOptions& options, const Forec
       store_(store),
       large_value_bytes_(std::max<uint64_t>(options.large_value_bytes, 1)),
       expected_value_bytes_(forecast.value_bytes),
+      info_{.time = options.time},
       table_(table_file_, ShapedFor(store, options)) {}
 
 Result<> RunWriter::AddValue(std::string_view key, const State& state) {
   if (state.form == Form::kPointer) return Fail(Code::kCorrupt, "a batch points into a value file");
+  if (state.remembers()) {
+    ++info_.tombstones;
+    ++info_.remembered;
+    info_.forget_by = std::max(info_.forget_by, state.forget_at);
+  }
   return state.size < large_value_bytes_ ? AddEncoded(key, state) : AddMoved(key, state, state.stored);
 }
 
@@ -91,7 +97,11 @@ Result<std::shared_ptr<const Run>> RunWriter::Finish(LogIndex after, LogIndex up
     const FileInfo info = value_file_->info();
     uses_[info.id] = {{info, value_file_->file()}, info.bytes};
   }
-  RunInfo info{after, upto, table_file_.info(), {}, table_.entries(), tombstones_};
+  RunInfo info = std::move(info_);
+  info.after = after;
+  info.upto = upto;
+  info.table = table_file_.info();
+  info.entries = table_.entries();
   std::vector<ValueFile> values;
   for (auto& [id, use] : uses_) {
     // An input's value file may have been repaired since the input was opened.

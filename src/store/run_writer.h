@@ -24,13 +24,13 @@ class RunWriter {
 
   // Whether `state` surely goes in the table as it is, as nearly all do. The others must be parsed.
   bool Passes(std::string_view state) const {
-    return FormOf(state) == Form::kPlain ? state.size() <= large_value_bytes_ : IsTombstone(state);
+    return FormOf(state) == Form::kPlain ? state.size() <= large_value_bytes_ : IsBareTombstone(state);
   }
   Result<> AddPassing(std::string_view key, std::string_view state) {
-    tombstones_ += IsTombstone(state) ? 1 : 0;
+    info_.tombstones += IsTombstone(state) ? 1 : 0;
     return table_.Add(key, state);
   }
-  // For a state that holds its value, which goes to the new value file if it is large.
+  // For a state that points nowhere. Its value goes to the new value file if it is large.
   Result<> AddValue(std::string_view key, const State& state);
   // Moves `stored` to the new value file, and points at it there.
   Result<> AddMoved(std::string_view key, State state, std::string_view stored);
@@ -55,7 +55,7 @@ class RunWriter {
   LocalStore& store_;
   const uint64_t large_value_bytes_;
   const uint64_t expected_value_bytes_;
-  uint64_t tombstones_ = 0;
+  RunInfo info_;  // Its time and its counts of tombstones, so far.
   std::map<FileId, Use> uses_;
   std::string encoded_;
   TableWriter table_;

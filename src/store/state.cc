@@ -17,10 +17,12 @@ bool TakePointer(std::string_view& in, ValuePointer& pointer) {
 bool Parse(std::string_view in, State& state) {
   if (in.empty()) return false;
   const auto flags = static_cast<uint8_t>(in.front());
-  if ((flags & ~(kFormMask | kHasVersion)) != 0) return false;
+  if ((flags & ~(kFormMask | kHasVersion | kHasDeadline)) != 0) return false;
   state.form = FormOf(in);
   in.remove_prefix(1);
   if ((flags & kHasVersion) != 0 && !GetVarint(in, state.version.emplace())) return false;
+  if (state.remembers() != ((flags & kHasDeadline) != 0)) return false;
+  if (state.remembers() && !GetVarint(in, state.forget_at)) return false;
   if (state.form == Form::kTombstone) return in.empty();
   if (state.form == Form::kPlain) {
     state.size = in.size();
@@ -43,8 +45,10 @@ Result<State> ParseState(std::string_view encoded) {
 }
 
 void AppendState(std::string& out, const State& state) {
-  out.push_back(static_cast<char>(static_cast<uint8_t>(state.form) | (state.version ? kHasVersion : 0)));
+  out.push_back(static_cast<char>(static_cast<uint8_t>(state.form) | (state.version ? kHasVersion : 0) |
+                                  (state.remembers() ? kHasDeadline : 0)));
   if (state.version) PutVarint(out, *state.version);
+  if (state.remembers()) PutVarint(out, state.forget_at);
   if (state.form == Form::kCompressed || state.form == Form::kPointer) PutVarint(out, state.size);
   if (state.form != Form::kPointer) {
     out.append(state.stored);

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "store/run_info.h"
 
 namespace tercet {
@@ -15,8 +16,9 @@ namespace tercet {
 enum class Form : uint8_t { kTombstone, kPlain, kCompressed, kPointer };
 
 inline constexpr uint8_t kFormMask = 0x03;
-// The next bit up is kept for an expiry time, which will follow the version.
 inline constexpr uint8_t kHasVersion = 0x04;
+// A time follows the version. So far only a tombstone with a version has one; on a value it is kept for expiry.
+inline constexpr uint8_t kHasDeadline = 0x08;
 
 // Requires: `state` is not empty.
 inline Form FormOf(std::string_view state) { return static_cast<Form>(state.front() & kFormMask); }
@@ -32,9 +34,12 @@ struct ValuePointer {
 struct State {
   Form form = Form::kTombstone;
   std::optional<uint64_t> version;
+  UnixMs forget_at = 0;     // For a tombstone with a version: it remembers that while the shard's time is below this.
   uint64_t size = 0;        // Of the value as the client wrote it.
   std::string_view stored;  // For kPlain and kCompressed.
   ValuePointer pointer;     // For kPointer.
+
+  bool remembers() const { return form == Form::kTombstone && version; }
 };
 
 // Safe on any input.

@@ -12,11 +12,13 @@ constexpr size_t kMostEagerStateBytes = 4 * kKiB;
 // A key that a memtable decided.
 class RowSnapshot final : public Snapshot {
  public:
-  RowSnapshot(Result<Row> row, LogIndex position) : row_(std::move(row)), position_(position) {}
+  RowSnapshot(Result<Row> row, const LowerLevels& lower)
+      : row_(std::move(row)), position_(lower.position), time_(lower.time) {}
 
   void Read(AnswerCallback done) override {
     if (!row_) return done(Fail(row_.error()));
-    Answer answer{.position = position_};
+    row_->AgeTo(time_);
+    Answer answer{.position = position_, .time = time_};
     answer.rows.push_back(std::move(*row_));
     done(std::move(answer));
   }
@@ -24,6 +26,7 @@ class RowSnapshot final : public Snapshot {
  private:
   Result<Row> row_;
   LogIndex position_;
+  UnixMs time_;
 };
 
 struct KeyRead {
@@ -36,9 +39,12 @@ struct KeyRead {
 
 Result<Answer> Finish(const KeyRead& read, Found found) {
   uint64_t bytes = 0;
-  for (const Row& row : found.rows) bytes += row.value.size();
+  for (Row& row : found.rows) {
+    bytes += row.value.size();
+    row.AgeTo(read.lower.time);
+  }
   if (bytes > kMaxRequestBytes) return Fail(ReplyTooLarge());
-  return Answer{std::move(found.rows), read.lower.position};
+  return Answer{std::move(found.rows), read.lower.position, read.lower.time};
 }
 
 void AskDeep(const std::shared_ptr<KeyRead>& read, const DeepReader& deep_reader, Found found, AnswerCallback done) {
@@ -105,7 +111,7 @@ std::unique_ptr<Snapshot> PinKeys(Runtime& runtime, std::span<Memtable* const> m
     const auto entry = FindNewest(memtables, key);
     if (!entry) continue;
     if (read.query.keys.size() == 1 && entry->state.size() <= kMostEagerStateBytes) {
-      return std::make_unique<RowSnapshot>(RowOf(entry->state, read.query.keys_only), read.lower.position);
+      return std::make_unique<RowSnapshot>(RowOf(entry->state, read.query.keys_only), read.lower);
     }
     read.hits.push_back(*entry);
   }

@@ -26,6 +26,7 @@ uint8_t MarkOf(uint64_t hash_or_cell) { return static_cast<uint8_t>(hash_or_cell
 struct RowCache::Header {
   Era era = 0;
   uint64_t version = 0;
+  UnixMs forget_at = 0;
   uint16_t key_bytes = 0;
   uint16_t value_bytes = 0;
   bool live = false;
@@ -75,6 +76,7 @@ void RowCache::Find(Era era, const Query& query, Found& found) {
     row.live = header.live;
     row.size = header.value_bytes;
     if (header.has_version) row.version = header.version;
+    row.forget_at = header.forget_at;
     found.decided[probe.key] = true;
     if (query.keys_only) continue;
     if (row.live) row.value = values.Copy({key.data() + key.size(), header.value_bytes});
@@ -99,9 +101,13 @@ void RowCache::Write(Era era, uint64_t hash, std::string_view key, const Row& ro
   const size_t bytes = sizeof(Header) + key.size() + row.value.size();
   if (const uint64_t room = ring_bytes_ - head_ % ring_bytes_; room < bytes) head_ += room;
   char* const at = ring_.get() + head_ % ring_bytes_;
-  const Header header{
-      era,      row.version.value_or(0), static_cast<uint16_t>(key.size()), static_cast<uint16_t>(row.value.size()),
-      row.live, row.version.has_value()};
+  const Header header{era,
+                      row.version.value_or(0),
+                      row.forget_at,
+                      static_cast<uint16_t>(key.size()),
+                      static_cast<uint16_t>(row.value.size()),
+                      row.live,
+                      row.version.has_value()};
   std::memcpy(at, &header, sizeof(header));
   key.copy(at + sizeof(header), key.size());
   row.value.view().copy(at + sizeof(header) + key.size(), row.value.size());

@@ -37,6 +37,7 @@ void ShardTop::Apply(LogIndex index, std::string_view batch) {
   applied_ = index;
   if (batch.empty()) return;
   last_write_ = index;
+  time_ = std::max(time_, TakeStamp(batch));
   if (!active_writes_) active_writes_ = context_.runtime.Now();
   if (on_offer_ && !unoffered_since_) {
     unoffered_since_ = context_.runtime.Now();
@@ -79,15 +80,21 @@ void ShardTop::Forget(LogIndex covered) {
   Advance();
 }
 
+void ShardTop::SetBeneath(const Beneath& beneath) {
+  time_ = time();
+  beneath_ = beneath;
+}
+
 std::unique_ptr<Snapshot> ShardTop::Pin(Query query, DeepReader deep) {
   boost::container::small_vector<Memtable*, 4> memtables{active_.get()};
   for (const Frozen& frozen : frozen_) memtables.push_back(frozen.memtable.get());
   const auto pin = query.range ? PinRange : PinKeys;
   const bool across_tags = query.range && !EntryIndex::GroupOf(*query.range);
   if (across_tags && !gaps_) gaps_ = std::make_shared<DeepGaps>();
-  auto snapshot = pin(context_.runtime, {memtables.data(), memtables.size()},
-                      {runs_, std::move(deep), floor_, applied_, context_.rows, era_, across_tags ? gaps_ : nullptr},
-                      std::move(query));
+  auto snapshot =
+      pin(context_.runtime, {memtables.data(), memtables.size()},
+          {runs_, std::move(deep), floor_, applied_, time(), context_.rows, era_, across_tags ? gaps_ : nullptr},
+          std::move(query));
   CountMemory();  // Reads build indexes.
   return snapshot;
 }
@@ -137,17 +144,20 @@ std::unique_ptr<Memtable> ShardTop::ReplaceActive() {
 
 void ShardTop::Freeze() {
   const LogIndex after = active_after_;
-  frozen_.push_front({ReplaceActive(), after, applied_});
+  frozen_.push_front({ReplaceActive(), after, applied_, time()});
 }
 
 void ShardTop::StartFlush() {
   const Frozen& oldest = frozen_.back();
   const bool for_offer = offer_wanted() && runs_->empty() && oldest.upto >= next_offer_upto_;
+  WriteOptions options = Options(for_offer);
+  options.time = oldest.time;
   flushing_ = true;
   context_.runtime.Compute(
       Pool::kFlush,
-      [store = context_.store, options = Options(for_offer), entries = oldest.memtable->Sorted(), after = oldest.after,
-       upto = oldest.upto] { return WriteRun(*store, options, entries->Get(), after, upto); },
+      [store = context_.store, options, entries = oldest.memtable->Sorted(), after = oldest.after, upto = oldest.upto] {
+        return WriteRun(*store, options, entries->Get(), after, upto);
+      },
       flush_life_.Bind([this](Result<std::shared_ptr<const Run>> run) { OnFlushed(std::move(run)); }));
 }
 

@@ -32,6 +32,8 @@ class ShardTop final : public Top, private TopBudget::Member {
   LogIndex applied() const override { return applied_; }
   void Apply(LogIndex index, std::string_view batch) override;
   void Forget(LogIndex covered) override;
+  void SetBeneath(const Beneath& beneath) override;
+  UnixMs time() const override { return std::max(time_, beneath_.covered <= applied_ ? beneath_.time : 0); }
   std::unique_ptr<Snapshot> Pin(Query query, DeepReader deep) override;
   std::shared_ptr<const Run> offer() const override { return offer_; }
   void ExpectReads() override { active_->PrepareToRead(); }
@@ -45,6 +47,7 @@ class ShardTop final : public Top, private TopBudget::Member {
     std::unique_ptr<Memtable> memtable;
     LogIndex after = 0;
     LogIndex upto = 0;
+    UnixMs time = 0;
   };
 
   uint64_t flushable_bytes() const override { return active_writes_ ? active_->bytes() : 0; }
@@ -84,6 +87,8 @@ class ShardTop final : public Top, private TopBudget::Member {
   LogIndex floor_;
   LogIndex applied_;
   LogIndex last_write_ = 0;
+  UnixMs time_ = 0;
+  Beneath beneath_;
   RowCache::Era era_ = context_.rows->NewEra();
   std::shared_ptr<DeepGaps> gaps_;  // Made by the first scan of an era.
 

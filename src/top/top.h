@@ -9,6 +9,12 @@
 
 namespace tercet {
 
+// What a committed manifest says of the deep levels.
+struct Beneath {
+  LogIndex covered = 0;
+  UnixMs time = 0;  // The shard's logged time after that record.
+};
+
 // The memtable, L0 and L1 of one shard: the net effect of the committed records (floor, applied]. It is only a cache of
 // the log, so nothing in it is synced. Its small merges keep every tombstone.
 class Top {
@@ -22,6 +28,10 @@ class Top {
   virtual void Apply(LogIndex index, std::string_view batch) = 0;
   // The deep levels now cover `covered`. Raises floor(), and applied() too if it is behind, and drops what is covered.
   virtual void Forget(LogIndex covered) = 0;
+  // Tells of the deep levels. Reads require that `covered` is between floor() and applied().
+  virtual void SetBeneath(const Beneath& beneath) = 0;
+  // The shard's logged time at applied(): the highest stamp in its log so far.
+  virtual UnixMs time() const = 0;
 
   // Fixes the answer to `query` at applied(). `deep` is asked only for what the top does not decide.
   virtual std::unique_ptr<Snapshot> Pin(Query query, DeepReader deep) = 0;
@@ -35,7 +45,7 @@ class Top {
   // If the records above the floor hold no writes, the run is empty.
   virtual void HandOverSoon() = 0;
 
-  virtual bool empty() const = 0;      // No write lies in (floor, applied].
+  virtual bool empty() const = 0;      // No write or stamp lies in (floor, applied].
   virtual uint64_t bytes() const = 0;  // In memory and on disk.
   // One of its files is damaged. Reads that touch it fail; the caller replaces the top and replays the log.
   virtual bool damaged() const = 0;

@@ -37,6 +37,7 @@ def forgetting(command):
 
 LIES = {
     "applies an old message": {"SET": forgetting("SET")},
+    "forgets a deleted key's version": {"DEL": forgetting("DEL")},
     "ignores a new message": {"SET": lambda store, words: encode(None) if words[2:] else store.obey("SET", words)},
     "reorders an MGET": {"MGET": lambda store, words: store.obey("MGET", words[::-1])},
     "drops a write": {"SET": lambda store, words: OK},

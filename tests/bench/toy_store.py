@@ -75,7 +75,6 @@ class ToyStore(socketserver.ThreadingTCPServer):
                 data.update(zip(words[::2], words[1::2]))
                 return OK
             case "DEL":
-                self.versions.pop(words[0], None)
                 return encode(int(data.pop(words[0], None) is not None))
             case "INCR":
                 data[words[0]] = b"%d" % (int(data.get(words[0], 0)) + 1)

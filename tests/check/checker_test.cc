@@ -133,6 +133,38 @@ TEST(Checker, VersionsOnlyRiseUntilAPlainWriteClearsThem) {
   ExpectBreach(Breach::kNotLinearizable, {first, SetIf(2, 3, Kind::kSetIfNewer, "b", false, 6)});
 }
 
+Op Newer(int64_t start, const Value& value, uint64_t version, bool applied) {
+  return SetIf(start, start + 1, Kind::kSetIfNewer, value, applied, version);
+}
+Op GetVersion(int64_t start, const Value& found) {
+  return {start, start + 1, {.kind = Kind::kReadVersion, .keys = {"k"}, .found = {found}}};
+}
+
+TEST(Checker, AVersionOutlivesADeletionAndACorrection) {
+  const Op first = Newer(0, "a", 5, true);
+  for (const Op& change : {Del(2, 3, 1), SetIf(2, 3, Kind::kSetIfEqual, "b", true), Newer(2, kAbsent, 6, true)}) {
+    ExpectRight({first, change, Newer(4, "late", 5, false)});
+    ExpectBreach(Breach::kNotLinearizable, {first, change, Newer(4, "late", 5, true)});
+    ExpectBreach(Breach::kNotLinearizable, {first, change, GetVersion(4, kAbsent)});
+  }
+  ExpectBreach(Breach::kNotLinearizable, {first, Set(2, 3, "b"), GetVersion(4, "5")});
+  // The uncertain write shows only through the version that the correction did not find.
+  ExpectRight({first, Set(2, 3, "b").Uncertain(), SetIf(4, 5, Kind::kSetIfPresent, "c", true), GetVersion(6, kAbsent),
+               Get(8, 9, "c")});
+}
+
+TEST(Checker, OnlyADeletedKeyForgetsItsVersionLateAndForGood) {
+  const int64_t day = Options().versions_kept / 1ms;
+  const Op first = Newer(0, "a", 5, true);
+  const Op del = Del(2, 3, 1);
+  ExpectRight({first, del, GetVersion(day + 2, "5"), GetVersion(day + 4, kAbsent), Newer(day + 6, "b", 1, true)});
+  ExpectBreach(Breach::kNotLinearizable, {first, del, GetVersion(day, kAbsent)});
+  ExpectBreach(Breach::kNotLinearizable, {first, del, GetVersion(day + 2, kAbsent), GetVersion(day + 4, "5")});
+  ExpectBreach(Breach::kNotLinearizable, {first, GetVersion(day + 2, kAbsent)});
+  ExpectBreach(Breach::kNotLinearizable,
+               {first, del, SetIf(4, 5, Kind::kSetIfAbsent, "b", true), GetVersion(day + 2, kAbsent)});
+}
+
 TEST(Checker, CatchesHalfOfAWrite) {
   const Keys keys = {"{t}x", "{t}y"};
   ExpectBreach(Breach::kNotAtomic, {MSet(0, 9, keys, "a"), MGet(1, 8, keys, {"a", kAbsent})});

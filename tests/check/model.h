@@ -15,6 +15,11 @@ class Model {
   // Carries out the operation, and fills in its reply. A write gets `found` and `number` only if it has them.
   void Apply(Operation& operation) {
     if (operation.kind == Kind::kScan) return Scan(operation);
+    if (operation.kind == Kind::kReadVersion) {
+      const auto version = versions_.find(operation.keys[0]);
+      operation.found = {version == versions_.end() ? Value() : std::to_string(version->second)};
+      return;
+    }
     if (operation.kind == Kind::kRead || !operation.found.empty()) {
       operation.found.clear();
       for (const std::string& key : operation.keys) operation.found.push_back(Get(key));
@@ -25,6 +30,7 @@ class Model {
       for (size_t i = 0; i < operation.keys.size(); ++i) {
         present += Get(operation.keys[i]) ? 1 : 0;
         Put(operation.keys[i], operation.values[i]);
+        if (operation.values[i]) versions_.erase(operation.keys[i]);
       }
       if (operation.number) operation.number = present;
     } else if (operation.kind == Kind::kIncrement) {
@@ -37,18 +43,18 @@ class Model {
 
   Value Get(const std::string& key) const {
     const auto found = rows_.find(key);
-    return found == rows_.end() ? Value() : found->second.value;
+    return found == rows_.end() ? Value() : found->second;
+  }
+
+  // Time passes, and the keys that are gone forget their versions. Returns whether any did.
+  bool Forget() {
+    return std::erase_if(versions_, [this](const auto& version) { return !rows_.contains(version.first); }) > 0;
   }
 
  private:
-  struct Row {
-    std::string value;
-    std::optional<uint64_t> version;
-  };
-
   void Put(const std::string& key, const Value& value) {
     if (value) {
-      rows_[key] = {*value};
+      rows_[key] = *value;
     } else {
       rows_.erase(key);
     }
@@ -58,12 +64,12 @@ class Model {
     const std::string& key = write.keys[0];
     const Value old = Get(key);
     if (write.kind == Kind::kSetIfNewer) {
-      write.applied = !old || rows_[key].version < write.version;
-      if (write.applied) rows_[key] = {*write.values[0], write.version};
-      return;
+      write.applied = !versions_.contains(key) || versions_[key] < write.version;
+      if (write.applied) versions_[key] = write.version;
+    } else {
+      write.applied = write.kind == Kind::kSetIfEqual ? old == write.expected
+                                                      : old.has_value() == (write.kind == Kind::kSetIfPresent);
     }
-    write.applied = write.kind == Kind::kSetIfEqual ? old == write.expected
-                                                    : old.has_value() == (write.kind == Kind::kSetIfPresent);
     if (write.applied) Put(key, write.values[0]);
   }
 
@@ -80,7 +86,8 @@ class Model {
     for (const std::string& key : scan.keys) scan.found.push_back(Get(key));
   }
 
-  std::map<std::string, Row> rows_;
+  std::map<std::string, std::string> rows_;
+  std::map<std::string, uint64_t> versions_;
 };
 
 }  // namespace tercet::check

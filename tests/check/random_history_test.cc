@@ -16,7 +16,10 @@ struct Shape {
   int64_t overlap;  // About how many operations are under way at once.
   uint64_t uncertain_one_in;
   bool single_keys = false;
+  bool forgets = false;  // Deleted keys forget their versions at any time.
 };
+
+Options OptionsFor(const Shape& shape) { return {.versions_kept = shape.forgets ? 0h : 24h}; }
 
 Operation RandomRequest(const Shape& shape, const Model& model, uint64_t number, sim::Random& random) {
   const std::string tag = "{" + std::to_string(random.Below(shape.tags)) + "}";
@@ -26,6 +29,7 @@ Operation RandomRequest(const Shape& shape, const Model& model, uint64_t number,
   const bool several = !shape.single_keys && random.OneIn(2);
   if (several) operation.keys.push_back(tag + std::to_string(first + 1));
   const uint64_t choice = random.Below(shape.single_keys ? 10 : 13);
+  if (choice == 0 && !several) operation.kind = Kind::kReadVersion;
   if (choice < 3) return operation;
   if (choice < 6) {
     operation.kind = Kind::kWrite;
@@ -34,9 +38,10 @@ Operation RandomRequest(const Shape& shape, const Model& model, uint64_t number,
     return operation;
   }
   if (choice < 10) {
-    operation.kind = random.OneOf({Kind::kSetIfAbsent, Kind::kSetIfPresent, Kind::kSetIfEqual, Kind::kSetIfNewer});
+    operation.kind = random.OneOf({Kind::kSetIfAbsent, Kind::kSetIfPresent, Kind::kSetIfEqual, Kind::kSetIfNewer,
+                                   Kind::kSetIfNewer, Kind::kSetIfNewer});
     operation.keys.resize(1);
-    operation.values = {value};
+    operation.values = {operation.kind == Kind::kSetIfNewer && random.OneIn(3) ? Value() : value};
     operation.expected = random.OneIn(3) ? "v1" : model.Get(operation.keys[0]).value_or("");
     operation.version = number + random.Below(20);
     return operation;
@@ -54,6 +59,7 @@ History RightHistory(const Shape& shape, sim::Random& random) {
   History history;
   for (size_t i = 0; i < shape.operations; ++i) {
     Operation operation = RandomRequest(shape, model, i, random);
+    if (shape.forgets && random.OneIn(4)) model.Forget();
     const auto instant = static_cast<int64_t>(10 * i);
     operation.start_ns = instant - static_cast<int64_t>(random.Below(10 * shape.overlap));
     operation.end_ns = instant + static_cast<int64_t>(random.Below(10 * shape.overlap));
@@ -67,7 +73,7 @@ History RightHistory(const Shape& shape, sim::Random& random) {
 }
 
 // Tries every order of every subset that has all the certain operations.
-bool SomeOrderFits(const History& history, const Model& model, uint32_t taken) {
+bool SomeOrderFits(const History& history, const Model& model, uint32_t taken, bool forgets) {
   const auto waits = [&](size_t i) { return (taken >> i & 1) == 0 && history[i].outcome == Outcome::kOk; };
   bool finished = true;
   int64_t deadline = INT64_MAX;
@@ -77,10 +83,13 @@ bool SomeOrderFits(const History& history, const Model& model, uint32_t taken) {
   }
   for (size_t i = 0; i < history.size() && !finished; ++i) {
     if ((taken >> i & 1) != 0 || history[i].start_ns > deadline) continue;
-    Model next = model;
-    Operation replayed = history[i];
-    next.Apply(replayed);
-    finished = (!waits(i) || replayed == history[i]) && SomeOrderFits(history, next, taken | 1U << i);
+    for (int forget = 0; forget <= (forgets ? 1 : 0) && !finished; ++forget) {
+      Model next = model;
+      if (forget == 1 && !next.Forget()) continue;
+      Operation replayed = history[i];
+      next.Apply(replayed);
+      finished = (!waits(i) || replayed == history[i]) && SomeOrderFits(history, next, taken | 1U << i, forgets);
+    }
   }
   return finished;
 }
@@ -88,25 +97,27 @@ bool SomeOrderFits(const History& history, const Model& model, uint32_t taken) {
 TEST(RandomHistory, RightOnesPass) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     sim::Random random(seed);
-    const Shape shape{1000, random.Between(1, 4), random.Between(2, 5), random.OneOf<int64_t>({1, 4, 16}), 30};
-    const Verdict verdict = Check(RightHistory(shape, random));
+    const Shape shape{1000,  random.Between(1, 4), random.Between(2, 5), random.OneOf<int64_t>({1, 4, 16}), 30,
+                      false, seed % 2 == 1};
+    const Verdict verdict = Check(RightHistory(shape, random), OptionsFor(shape));
     ASSERT_TRUE(verdict.ok()) << "seed " << seed << "\n" << Describe(verdict);
   }
 }
 
 TEST(RandomHistory, OnOneKeyTheVerdictIsThatOfTryingEveryOrder) {
   size_t wrong = 0;
-  for (uint64_t seed = 0; seed < 20000; ++seed) {
+  for (uint64_t seed = 0; seed < 40000; ++seed) {
     sim::Random random(seed);
-    History history = RightHistory({8, 1, 1, 2, 4, true}, random);
+    const Shape shape{8, 1, 1, 2, 4, true, seed % 2 == 1};
+    History history = RightHistory(shape, random);
     for (Operation& operation : history) operation.connection = 0;
     Operation& a = random.Pick(history);
     Operation& b = random.Pick(history);
     std::swap(a.start_ns, b.start_ns);
     std::swap(a.end_ns, b.end_ns);
-    const bool fits = SomeOrderFits(history, Model(), 0);
+    const bool fits = SomeOrderFits(history, Model(), 0, shape.forgets);
     wrong += fits ? 0 : 1;
-    ASSERT_EQ(Check(history).ok(), fits) << "seed " << seed;
+    ASSERT_EQ(Check(history, OptionsFor(shape)).ok(), fits) << "seed " << seed;
   }
   EXPECT_GT(wrong, 2000);
 }

@@ -84,7 +84,7 @@ TEST(Flow, AnIdleShardGivesBackTheSpaceOfDeletedKeys) {
 TEST(Flow, AnIntervalWithNoWritesNeedsNoHolder) {
   Rig rig;
   rig.Place({}, {});
-  rig.steward().SkipTo(7);
+  rig.steward().SkipTo(7, 0);
   rig.world.RunFor(10ms);
   EXPECT_EQ(rig.steward().readable(), 7U);
   ASSERT_TRUE(rig.HandOff({}));

@@ -17,7 +17,7 @@ bool Run(std::string_view input) {
     TERCET_CHECK(row->value.size() == row->size && row->live != IsTombstone(entry->state));
     states[entry->key] = entry->state;
     model[std::string(entry->key)] = {row->live ? std::optional<std::string>(row->value.view()) : std::nullopt,
-                                      row->version};
+                                      row->version, row->forget_at};
   }
 
   // Whatever reads well from a batch reads the same from a table.
@@ -38,7 +38,8 @@ bool Run(std::string_view input) {
 Seeds MakeSeeds() {
   std::string batch;
   for (const auto& [key, cell] : Meters(0, 2)) AppendMutation(batch, {key, cell.value, cell.version}, kLarge);
-  return {batch};
+  AppendMutation(batch, {"gone", std::nullopt, 7, 1000}, kLarge);
+  return {batch, EncodeStamp(900) + batch};
 }
 
 }  // namespace

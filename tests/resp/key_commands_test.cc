@@ -53,13 +53,32 @@ TEST_F(KeyCommands, IfNewerNeedsAHigherVersion) {
   EXPECT_THAT(Call("SET k v IFNEWER -1"), HasSubstr("unsigned 64-bit"));
 }
 
-TEST_F(KeyCommands, EveryOtherChangeClearsTheVersion) {
-  for (const char* change : {"SET k 1", "MSET k 1", "DEL k", "INCR k", "SET k 1 XX", "SET k 1 IFEQ 5"}) {
-    ASSERT_EQ(Call("SET k 5 IFNEWER 9"), "+OK");
-    Call(change);
-    EXPECT_EQ(Call("SET k 5 IFNEWER 1"), "+OK") << change;
+TEST_F(KeyCommands, OnlyAWriteWithNoConditionClearsTheVersion) {
+  for (const char* change : {"SET k 1", "SET k 1 GET", "MSET k 1"}) {
+    EXPECT_THAT(client.Pipeline({"SET k 5 IFNEWER 9", change, "GETVERSION k", "SET k 5 IFNEWER 1"}),
+                ElementsAre("+OK", testing::_, "nil", "+OK"));
   }
-  EXPECT_THAT(client.Pipeline({"SET k 6 NX", "SET k 7 IFNEWER 1"}), ElementsAre("nil", "nil"));
+  for (const char* change :
+       {"DEL k", "UNLINK k", "INCR k", "DECRBY k 2", "SET k 1 XX", "SET k 1 IFEQ 5", "SET k 1 NX"}) {
+    EXPECT_THAT(client.Pipeline({"SET k 0", "SET k 5 IFNEWER 9", change, "GETVERSION k", "SET k 5 IFNEWER 9"}),
+                ElementsAre("+OK", "+OK", testing::_, "9", "nil"))
+        << change;
+  }
+}
+
+TEST_F(KeyCommands, AKeyThatComesBackHasTheVersionThatItRemembered) {
+  EXPECT_THAT(client.Pipeline({"SET k a IFNEWER 9", "DEL k", "DEL k", "EXISTS k", "SET k 1 NX", "GETVERSION k", "DEL k",
+                               "INCR k", "GETVERSION k"}),
+              ElementsAre("+OK", ":1", ":0", ":0", "+OK", "9", ":1", ":1", "9"));
+}
+
+TEST_F(KeyCommands, DelIfNewerStoresItsVersionEvenForAnAbsentKey) {
+  EXPECT_THAT(client.Pipeline({"GETVERSION k", "DELIFNEWER k 0", "GETVERSION k", "DELIFNEWER k 0", "SET k a IFNEWER 0",
+                               "SET k b IFNEWER 5", "DELIFNEWER k 5", "GET k", "DELIFNEWER k 18446744073709551615",
+                               "GET k", "GETVERSION k"}),
+              ElementsAre("nil", ":1", "0", ":0", "nil", "+OK", ":0", "b", ":1", "nil", "18446744073709551615"));
+  EXPECT_THAT(Call("DELIFNEWER k -1"), HasSubstr("unsigned 64-bit"));
+  EXPECT_THAT(Call("DELIFNEWER k"), HasSubstr("wrong number of arguments"));
 }
 
 TEST_F(KeyCommands, Counters) {

@@ -66,7 +66,7 @@ void MemoryBackend::Put(const std::string& key, const std::string& value) { Appl
 
 std::optional<std::string> MemoryBackend::Get(const std::string& key) const {
   const auto found = rows_.find(key);
-  if (found == rows_.end()) return std::nullopt;
+  if (found == rows_.end() || !found->second.live) return std::nullopt;
   return std::string(found->second.value.view());
 }
 
@@ -89,6 +89,8 @@ void MemoryBackend::Apply(const Mutation& mutation) {
   const std::string key(mutation.key);
   if (mutation.value) {
     rows_[key] = {"", true, Bytes::Copy(*mutation.value), mutation.value->size(), mutation.version};
+  } else if (mutation.version) {
+    rows_[key] = {.version = mutation.version};
   } else {
     rows_.erase(key);
   }
@@ -121,7 +123,7 @@ Answer MemoryBackend::Evaluate(std::optional<ShardId> shard, const Query& query)
   }
   if (query.range) {
     for (const auto& [key, row] : rows_) {
-      if (query.range->Contains(key) && in_shard(key)) answer.rows.emplace_back(row).key = key;
+      if (row.live && query.range->Contains(key) && in_shard(key)) answer.rows.emplace_back(row).key = key;
     }
     if (query.reverse) std::ranges::reverse(answer.rows);
     answer.rows.resize(std::min<size_t>(answer.rows.size(), query.limit));

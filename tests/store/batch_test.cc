@@ -28,6 +28,24 @@ TEST(Batch, RoundTripsEveryKindOfMutation) {
   }
 }
 
+TEST(Batch, HasTheBytesThatTheManualGives) {
+  using namespace std::string_literals;
+  // The first two entries are as release 0.1.0 wrote them.
+  const std::string entries = "\1\3a\5\7v"s + "\0\1\0"s + "\1\4b\x0c\7\xac\2"s;
+  std::string batch = EncodeStamp(129);
+  AppendMutation(batch, {"a", "v", 7}, kLarge);
+  AppendMutation(batch, {""}, kLarge);
+  AppendMutation(batch, {"b", std::nullopt, 7, 300}, kLarge);
+  EXPECT_EQ(batch, "\0\0\x81\1"s + entries);
+
+  std::string_view rest = batch;
+  EXPECT_EQ(TakeStamp(rest), 129);
+  EXPECT_EQ(TakeStamp(rest), 0);
+  EXPECT_EQ(rest, entries);
+  rest = batch;
+  for (const char* key : {"a", "", "b"}) EXPECT_EQ(TakeEntry(rest).value().key, key);
+}
+
 TEST(Batch, LeavesACutEntryInPlace) {
   std::string batch;
   AppendMutation(batch, {"key", std::string(150, 'v'), 7}, kLarge);

@@ -138,8 +138,15 @@ TEST_F(Damage, ALaterVersionIsNamedAndNotTakenForDamage) {
   ++table[table.size() - sizeof(Footer) + offsetof(Footer, version)];
   Restamp(table, {table.size() - sizeof(Footer), sizeof(Footer)});
   const RunPtr run = With(info_.table.id, table);
-  EXPECT_NE(ReadAll({run}).error().message.find("format version 2"), std::string::npos);
+  EXPECT_NE(ReadAll({run}).error().message.find("format version 3"), std::string::npos);
   EXPECT_FALSE(run->damaged());
+}
+
+TEST_F(Damage, ATableOfTheFirstVersionIsRead) {
+  std::string table = table_;
+  table[table.size() - sizeof(Footer) + offsetof(Footer, version)] = 1;
+  Restamp(table, {table.size() - sizeof(Footer), sizeof(Footer)});
+  EXPECT_EQ(CountFailures(With(info_.table.id, table), true), 0);
 }
 
 TEST_F(Damage, AScrubFindsItAndANewCopyRepairsIt) {

@@ -6,7 +6,7 @@
 namespace tercet::store_test {
 
 Encoded::Encoded(const Model& model) {
-  for (const auto& [key, cell] : model) AppendMutation(batch_, {key, cell.value, cell.version}, kLarge);
+  for (const auto& [key, cell] : model) AppendMutation(batch_, {key, cell.value, cell.version, cell.forget_at}, kLarge);
   std::string_view rest = batch_;
   while (const auto entry = TakeEntry(rest)) entries_.push_back(*entry);
   TERCET_CHECK(rest.empty());
@@ -55,7 +55,8 @@ Result<Model> ReadAll(const Runs& runs, bool reverse) {
   return Search({}, runs, {.range = KeyRange(), .reverse = reverse}, true, Io::kBlocking).map([](const Found& found) {
     Model model;
     for (const Row& row : found.rows) {
-      model[row.key] = {row.live ? std::optional<std::string>(row.value.view()) : std::nullopt, row.version};
+      model[row.key] = {row.live ? std::optional<std::string>(row.value.view()) : std::nullopt, row.version,
+                        row.forget_at};
     }
     return model;
   });

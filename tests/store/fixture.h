@@ -32,6 +32,7 @@ std::optional<Code> CodeOf(const Result<T>& result) {
 struct Cell {
   std::optional<std::string> value;
   std::optional<uint64_t> version;
+  UnixMs forget_at = 0;
 
   friend bool operator==(const Cell&, const Cell&) = default;
 };

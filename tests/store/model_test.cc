@@ -41,16 +41,23 @@ class ModelRun {
     Model model;
     for (uint64_t n = random_.Below(most); n > 0; --n) {
       Cell& cell = model[RandomKey()] = {};
-      if (random_.OneIn(4)) continue;
-      cell.value = RandomText(random_, random_.Below(random_.OneOf({3, 150, 400, 3000})), random_.OneIn(2));
       if (random_.OneIn(3)) cell.version = random_.Next() >> random_.Below(64);
+      if (!random_.OneIn(4)) {
+        cell.value = RandomText(random_, random_.Below(random_.OneOf({3, 150, 400, 3000})), random_.OneIn(2));
+      } else if (cell.version) {
+        cell.forget_at = upto_ + random_.Below(8);
+      }
     }
     return model;
   }
 
   WriteOptions RandomOptions() {
-    return {kShard, random_.OneOf<uint64_t>({0, kLarge, kLarge, kLarge, UINT64_MAX}), random_.OneIn(2),
-            random_.OneOf({1U, 200U, 4096U}), random_.OneOf({1U, 20U, 4096U})};
+    return {kShard,
+            random_.OneOf<uint64_t>({0, kLarge, kLarge, kLarge, UINT64_MAX}),
+            random_.OneIn(2),
+            random_.OneOf({1U, 200U, 4096U}),
+            random_.OneOf({1U, 20U, 4096U}),
+            upto_};
   }
 
   void Flush() {
@@ -69,7 +76,9 @@ class ModelRun {
     std::erase_if(options.reclaim, [&](FileId) { return random_.OneIn(2); });
 
     for (int i = first + 1; i < end; ++i) models_[first].merge(models_[i]);
-    if (options.drop_tombstones) std::erase_if(models_[first], [](const auto& item) { return !item.second.value; });
+    if (options.drop_tombstones)
+      std::erase_if(models_[first],
+                    [this](const auto& item) { return !item.second.value && item.second.forget_at <= upto_; });
     runs_[first] = Must(Merge(machine_.store, inputs, options));
     runs_.erase(runs_.begin() + first + 1, runs_.begin() + end);
     models_.erase(models_.begin() + first + 1, models_.begin() + end);
@@ -85,6 +94,9 @@ class ModelRun {
     const Model& model = models_[index];
     EXPECT_EQ(info.entries, model.size());
     EXPECT_EQ(info.tombstones, std::ranges::count_if(model, [](const auto& item) { return !item.second.value; }));
+    EXPECT_EQ(info.remembered,
+              std::ranges::count_if(model, [](const auto& item) { return !item.second.value && item.second.version; }));
+    for (const auto& [key, cell] : model) EXPECT_LE(cell.forget_at, info.forget_by);
     for (const FileInfo& file : info.Files()) EXPECT_EQ(InfoFor(file.id, ContentOf(*machine_.store, file.id)), file);
     EXPECT_TRUE(Must(ReadAll({Must(Run::Open(*machine_.store, kShard, info))})) == model);
   }
@@ -137,6 +149,7 @@ class ModelRun {
       ASSERT_EQ(row.key, key);
       ASSERT_EQ(row.live, cell.value.has_value());
       ASSERT_EQ(row.version, cell.version);
+      ASSERT_EQ(row.forget_at, cell.forget_at);
       ASSERT_EQ(row.size, cell.value.value_or("").size());
       ASSERT_EQ(row.value.view(), query.keys_only ? "" : cell.value.value_or(""));
       ASSERT_TRUE(query.range || found->decided[i] == whole.contains(std::string(query.keys[i])));

@@ -16,7 +16,9 @@ constexpr int kRounds = 2500;
 
 Shape ShapeOf(uint64_t seed) {
   sim::Random random(seed);
-  return Shape::Random(random);
+  Shape shape = Shape::Random(random);
+  shape.settings.keep_versions_for = Settings().keep_versions_for;  // The map has no clock.
+  return shape;
 }
 
 class AgainstAMap : public testing::TestWithParam<uint64_t> {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "roles/common/timely_read.h"
+
 namespace tercet {
 namespace {
 
@@ -29,7 +31,9 @@ BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& 
   if (skipped_) top_->top().Forget(log.follower()->opening().index());
 }
 
-void BackupShard::StartTop() { top_.emplace(node_.runtime, tops_, shard_, log_, holder_.Reader(shard_), nullptr); }
+void BackupShard::StartTop() {
+  top_.emplace(node_.runtime, tops_, shard_, log_, clock_, holder_.Reader(shard_), nullptr);
+}
 
 void BackupShard::ReplayIfStillSkipped() {
   const std::optional<LogIndex> covered = holder_.Covered(shard_);
@@ -55,6 +59,17 @@ void BackupShard::Ask() {
 }
 
 void BackupShard::Read(Query query, const ReadMode& mode, AnswerCallback done) {
+  if (query.shows_versions) {
+    auto again = [self = std::weak_ptr(self_), query](AnswerCallback then) {
+      const auto alive = self.lock();
+      alive ? (*alive)->ReadAsLogged(query, {}, std::move(then)) : then(Fail(Moved()));
+    };
+    done = KeepingTime(node_, shard_, clock_.Now(), std::move(again), std::move(done));
+  }
+  ReadAsLogged(std::move(query), mode, std::move(done));
+}
+
+void BackupShard::ReadAsLogged(Query query, const ReadMode& mode, AnswerCallback done) {
   if (!readable_ || !whole()) return done(Fail(Moved()));
   const Instant now = node_.runtime.Now();
   const Instant deadline = now + kPatience;
@@ -93,7 +108,10 @@ void BackupShard::OnNewEpoch() {
 }
 
 void BackupShard::OnTreeChanged() {
-  if (const auto covered = holder_.Covered(shard_)) top_->top().Forget(*covered);
+  const std::optional<LogIndex> covered = holder_.Covered(shard_);
+  if (!covered) return;
+  top_->top().Forget(*covered);
+  top_->SetBeneath({*covered, holder_.TimeCovered(shard_)});
 }
 
 void BackupShard::Tick() {

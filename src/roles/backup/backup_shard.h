@@ -40,6 +40,7 @@ class BackupShard {
     LogIndex position = 0;  // Covers all that was acknowledged or read before `asked`.
   };
 
+  void ReadAsLogged(Query query, const ReadMode& mode, AnswerCallback done);
   void StartTop();
   void ReplayIfStillSkipped();
   bool whole();
@@ -53,6 +54,7 @@ class BackupShard {
   ShardLog& log_;
   Tops& tops_;
   Holder& holder_;
+  ShardClock clock_{node_.runtime, node_.clock};
   std::optional<FedTop> top_;  // Never empty.
   ReadBatcher asking_readers_;
   ReadBatcher proved_readers_;
@@ -65,6 +67,7 @@ class BackupShard {
   uint64_t questions_ = 0;
   WaitList asking_;
   Deferred ask_{node_.runtime, [this] { Ask(); }};
+  std::shared_ptr<BackupShard*> self_ = std::make_shared<BackupShard*>(this);
   Lifetime life_;
 };
 

@@ -15,9 +15,15 @@ LogIndex LastLoss(const Lineage& lineage) {
 
 }  // namespace
 
-FedTop::FedTop(Runtime& runtime, Tops& tops, ShardId shard, ShardLog& log, DeepReader deep,
+FedTop::FedTop(Runtime& runtime, Tops& tops, ShardId shard, ShardLog& log, ShardClock& clock, DeepReader deep,
                std::function<void()> on_offer)
-    : runtime_(runtime), tops_(tops), shard_(shard), log_(log), deep_(std::move(deep)), on_offer_(std::move(on_offer)) {
+    : runtime_(runtime),
+      tops_(tops),
+      shard_(shard),
+      log_(log),
+      clock_(clock),
+      deep_(std::move(deep)),
+      on_offer_(std::move(on_offer)) {
   Rebuild();
 }
 
@@ -27,8 +33,20 @@ void FedTop::Rebuild() {
   // Until the epoch commits, `covered` is zero; the feed then skips to it.
   const Follower& follower = *log_.follower();
   top_ = tops_.Create(shard_, follower.covered(), on_offer_ ? Task(on_offer_) : Task());
+  top_->SetBeneath(beneath_);
   last_loss_ = LastLoss(follower.opening().lineage);
   log_.SetConsumer(this);
+}
+
+void FedTop::SetBeneath(const Beneath& beneath) {
+  beneath_ = beneath;
+  top_->SetBeneath(beneath);
+  clock_.Observe(beneath.time);
+}
+
+void FedTop::OnProgress() {
+  clock_.Observe(top_->time());
+  waiting_.Release(top_->applied());
 }
 
 void FedTop::Repair() {
@@ -44,7 +62,7 @@ void FedTop::WhenApplied(LogIndex position, Instant deadline, Callback<Result<>>
 }
 
 void FedTop::Read(LogIndex position, Query query, Instant deadline, AnswerCallback done) {
-  position = std::max(position, shown_);
+  position = std::max({position, shown_, beneath_.covered});
   if (top_->applied() < position) {
     waiting_.Add(
         position, deadline,

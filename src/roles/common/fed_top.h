@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "log/shard_log.h"
+#include "roles/common/shard_clock.h"
 #include "roles/common/wait_list.h"
 #include "top/top.h"
 
@@ -14,10 +15,13 @@ inline Error StillReplaying() { return {Code::kUnavailable, "this node is still 
 class FedTop : public Consumer {
  public:
   // `on_offer` is null for a backup. Requires: the log has a follower.
-  FedTop(Runtime& runtime, Tops& tops, ShardId shard, ShardLog& log, DeepReader deep, std::function<void()> on_offer);
+  FedTop(Runtime& runtime, Tops& tops, ShardId shard, ShardLog& log, ShardClock& clock, DeepReader deep,
+         std::function<void()> on_offer);
   ~FedTop() override;
 
   Top& top() { return *top_; }
+  // Call it before the first read, and whenever the deep levels cover more.
+  void SetBeneath(const Beneath& beneath);
   // Starts again from the deep levels if a file of the top is damaged, or it holds records that a salvage gave up.
   void Repair();
 
@@ -35,7 +39,7 @@ class FedTop : public Consumer {
   bool has_room_to_replay() const override { return tops_.has_spare_room(); }
   void Apply(LogIndex index, std::string_view batch) override { top_->Apply(index, batch); }
   void SkipTo(LogIndex covered) override { top_->Forget(covered); }
-  void OnProgress() override { waiting_.Release(top_->applied()); }
+  void OnProgress() override;
 
  private:
   void Rebuild();
@@ -44,7 +48,9 @@ class FedTop : public Consumer {
   Tops& tops_;
   const ShardId shard_;
   ShardLog& log_;
+  ShardClock& clock_;
   DeepReader deep_;
+  Beneath beneath_;
   std::function<void()> on_offer_;
   std::unique_ptr<Top> top_;
   LogIndex last_loss_ = 0;  // The end of the latest salvage that the top was built after.

@@ -84,7 +84,7 @@ void ReadBatcher::Share(Batch& batch, Result<Answer> answer) {
   auto next = std::make_move_iterator(answer->rows.begin());
   for (Member& member : batch.members) {
     const auto first = std::exchange(next, next + member.keys);
-    member.done(Answer{std::vector(first, next), answer->position});
+    member.done(Answer{std::vector(first, next), answer->position, answer->time});
   }
 }
 

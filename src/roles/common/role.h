@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/settings.h"
+#include "cluster/cluster_clock.h"
 #include "cluster/control_link.h"
 #include "log/identity.h"
 #include "log/logs.h"
@@ -18,6 +19,7 @@ struct NodeContext {
   const Settings& settings;
   Peers& peers;
   ControlLink& control;
+  const ClusterClock& clock;
   const Identity& identity;
   std::shared_ptr<BlockCache> cache;
   uint64_t row_cache_bytes = 0;  // What `cache` leaves of the setting.

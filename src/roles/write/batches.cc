@@ -34,8 +34,15 @@ void Batches::Account(Slot slot, Ticket ticket, size_t bytes) {
   if (draft_.size() >= kBatchBytes) Flush();
 }
 
+void Batches::Stamp(UnixMs time) {
+  if (time <= stamped_) return;
+  if (draft_.empty()) Open();
+  stamp_ = stamped_ = time;
+  context_.pacer.OnWrite();
+}
+
 void Batches::Flush() {
-  if (tickets_.empty()) return;
+  if (draft_.empty()) return;
   Leader* leader = log_.serving();
   TERCET_CHECK(leader != nullptr);
   usual_bytes_ = draft_.size();
@@ -43,6 +50,10 @@ void Batches::Flush() {
   ++flushed_;
   in_log_.push_back({leader->epoch(), leader->last() + 1, draft_.size() - sizeof(RecordHeader), opened_,
                      std::exchange(tickets_, {})});
+  if (stamp_ != 0) {
+    draft_.insert(sizeof(RecordHeader), EncodeStamp(std::exchange(stamp_, 0)));
+    context_.node.runtime.Count("time.stamps");
+  }
   // Large values are compressed already, so a batch that is mostly theirs is left alone.
   const bool pack =
       usual_bytes_ >= kLeastPackedBytes && usual_bytes_ < usual_writes_ * context_.node.settings.large_value_bytes / 2;
@@ -76,6 +87,7 @@ void Batches::OnSealed() {
   }
   uncommitted_bytes_ = 0;
   settled_ = flushed_;
+  stamped_ = 0;
   stalled_ = false;
   waiting_.FailAll({Code::kUnavailable, "the slot is changing hands"});
   AskSuccessor();
@@ -137,7 +149,7 @@ void Batches::AfterDoubt(Instant deadline, Callback<Result<>> done) {
 
 void Batches::WhenCommitted(std::optional<Slot> slot, Instant deadline, Callback<Result<>> done) {
   const uint64_t batch =
-      slot ? last_batch_of_slot_[*slot & (last_batch_of_slot_.size() - 1)] : flushed_ + (tickets_.empty() ? 0 : 1);
+      slot ? last_batch_of_slot_[*slot & (last_batch_of_slot_.size() - 1)] : flushed_ + (draft_.empty() ? 0 : 1);
   if (batch <= settled_) return done({});
   waiting_.Add(batch, deadline, std::move(done));
 }

@@ -20,11 +20,14 @@ class Batches {
   // The caller appends one write's mutations, which may be none, through `encode`. Requires: the log is serving.
   template <class Encode>
   void Add(Slot slot, Ticket ticket, const Encode& encode) {
-    if (tickets_.empty()) Open();
+    if (draft_.empty()) Open();
     const size_t before = draft_.size();
     encode(draft_);
     Account(slot, ticket, draft_.size() - before);
   }
+  // Has the open batch, or one of its own, raise the shard's logged time. Requires: the log is serving.
+  void Stamp(UnixMs time);
+  UnixMs stamped() const { return stamped_; }  // The highest so far in this epoch.
   // Appends the open batch to the log.
   void Flush();
 
@@ -70,6 +73,8 @@ class Batches {
 
   std::string draft_;
   std::vector<Ticket> tickets_;
+  UnixMs stamp_ = 0;
+  UnixMs stamped_ = 0;
   Instant opened_;
   size_t usual_bytes_ = 0;
   size_t usual_writes_ = 0;

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "roles/common/messages.h"
+#include "roles/common/timely_read.h"
 #include "store/paging.h"
 
 namespace tercet {
@@ -43,7 +44,7 @@ OwnedShard::OwnedShard(WriteContext& context, ShardId shard)
       batches_(context, shard),
       readers_(context.node.runtime, std::bind_front(&OwnedShard::ReadConfirmed, this)),
       lookups_(context.node.runtime, std::bind_front(&OwnedShard::ReadCommitted, this)),
-      queue_(context, shard, batches_, std::bind_front(&ReadBatcher::Read, &lookups_)) {}
+      queue_(context, shard, batches_, clock_, std::bind_front(&ReadBatcher::Read, &lookups_)) {}
 
 void OwnedShard::OnCommitted(const Record& record) {
   commit_ = record.index();
@@ -51,8 +52,11 @@ void OwnedShard::OnCommitted(const Record& record) {
     case RecordKind::kWrites:
       context_.scans.OnCommitted(shard_, record.batch());
       return batches_.OnCommitted(record);
-    case RecordKind::kInstall:
-      return steward_->OnCommitted(ManifestOf(Decode<Checkpoint>(record.body()).value()));
+    case RecordKind::kInstall: {
+      const Manifest manifest = ManifestOf(Decode<Checkpoint>(record.body()).value());
+      OnManifest(manifest);
+      return steward_->OnCommitted(manifest);
+    }
     default:
       return BeginServing(*log_.serving());
   }
@@ -60,9 +64,11 @@ void OwnedShard::OnCommitted(const Record& record) {
 
 void OwnedShard::BeginServing(const Leader& leader) {
   if (!top_) {
-    top_ = std::make_unique<FedTop>(context_.node.runtime, context_.tops, shard_, log_,
+    top_ = std::make_unique<FedTop>(context_.node.runtime, context_.tops, shard_, log_, clock_,
                                     context_.stewards.Reader(shard_), [this] { OfferTop(); });
   }
+  Manifest opening = ManifestOf(leader.opening().checkpoint);
+  OnManifest(opening);
   top_->Repair();
   log_.Pump();
   replaying_ = top_->applied() < commit_;
@@ -73,14 +79,37 @@ void OwnedShard::BeginServing(const Leader& leader) {
                         [this] {
                           if (steward_) top_->top().Forget(steward_->readable());
                         }};
-  steward_ =
-      context_.stewards.Create(shard_, leader.placement(), ManifestOf(leader.opening().checkpoint), std::move(hooks));
+  steward_ = context_.stewards.Create(shard_, leader.placement(), std::move(opening), std::move(hooks));
   if (leader.opening().salvaged) steward_->Salvage();
   OfferTop();
 
   batches_.Resolve(leader.epoch(), leader.opening().lineage);
   if (!confirming_.empty()) AskForConfirmation();
   if (!queue_.idle()) context_.on_queued();
+}
+
+void OwnedShard::OnManifest(const Manifest& manifest) {
+  top_->SetBeneath({manifest.covered, manifest.time});
+  next_forgetting_ = kNever;
+  for (const RunInfo& run : manifest.runs) {
+    if (run.forget_by > manifest.time) next_forgetting_ = std::min(next_forgetting_, run.forget_by);
+  }
+}
+
+bool OwnedShard::StampIfPast(UnixMs due) {
+  const UnixMs now = clock_.Now();
+  if (now < due || !queue_.ready()) return false;
+  if (batches_.stamped() >= due) return true;
+  clock_.Observe(now);
+  batches_.Stamp(now);
+  return true;
+}
+
+void OwnedShard::LogTimeIfPast(UnixMs due, Callback<Result<bool>> done) {
+  if (!StampIfPast(due)) return done(Fail(Code::kUnavailable, "the time has not come, or can't be logged"));
+  batches_.WhenCommitted(
+      std::nullopt, context_.Deadline(),
+      [done = std::move(done)](const Result<>& committed) mutable { done(committed.map([] { return true; })); });
 }
 
 void OwnedShard::OfferTop() {
@@ -111,9 +140,11 @@ void OwnedShard::Tick() {
   top_->Tick();
   replaying_ = top_->applied() < commit_ && (replaying_ || context_.tops.has_room());
   const Leader* leader = log_.serving();
-  if (leader == nullptr || replaying_ || !top_->top().empty()) return;
+  if (leader == nullptr || replaying_) return;
+  if (next_forgetting_ != kNever && top_->top().time() < next_forgetting_) StampIfPast(next_forgetting_);
+  if (!top_->top().empty()) return;
   if (leader->covered() < leader->opening().index() || context_.logs.store().bytes(shard_) > kIdleLogBytes) {
-    steward_->SkipTo(top_->applied());
+    steward_->SkipTo(top_->applied(), top_->top().time());
   }
 }
 
@@ -141,6 +172,10 @@ void OwnedShard::Ask(Leader::Ask whom) {
 void OwnedShard::Read(Query query, AnswerCallback done) {
   ++reads_;
   ++context_.totals.reads;
+  if (query.shows_versions) {
+    auto again = [this, query](AnswerCallback then) { readers_.Read(query, context_.Deadline(), std::move(then)); };
+    done = KeepingTime(context_.node, shard_, clock_.Now(), life_.Bind(std::move(again)), std::move(done));
+  }
   readers_.Read(std::move(query), context_.Deadline(), std::move(done));
 }
 

@@ -22,6 +22,8 @@ class OwnedShard {
   void Pin(Query query, Callback<Result<ScanHost::Pinned>> done);
   void Confirm(Epoch epoch, Callback<Result<>> done);
   void Drain(Callback<Result<>> done);
+  // Answers LogTime.
+  void LogTimeIfPast(UnixMs due, Callback<Result<bool>> done);
 
   void OnCommitted(const Record& record);
   void OnSealing();
@@ -43,8 +45,11 @@ class OwnedShard {
 
  private:
   struct EarlyRead;
+  static constexpr UnixMs kNever = UINT64_MAX;
 
   void BeginServing(const Leader& leader);
+  void OnManifest(const Manifest& manifest);
+  bool StampIfPast(UnixMs due);
   void WhenConfirmed(Instant deadline, Callback<Result<>> done);
   void AskForConfirmation();
   void Ask(Leader::Ask whom);
@@ -59,6 +64,7 @@ class OwnedShard {
   WriteContext& context_;
   const ShardId shard_;
   ShardLog& log_;
+  ShardClock clock_{context_.node.runtime, context_.node.clock};
   Batches batches_;
   ReadBatcher readers_;
   ReadBatcher lookups_;
@@ -67,6 +73,7 @@ class OwnedShard {
   std::unique_ptr<Steward> steward_;  // While it serves.
 
   LogIndex commit_ = 0;
+  UnixMs next_forgetting_ = kNever;  // The time after which merges can drop the versions that some deep run remembers.
   bool replaying_ = false;
   bool will_ask_all_ = false;
   uint64_t reads_ = 0;

@@ -2,6 +2,7 @@
 
 #include "base/slot.h"
 #include "roles/common/recall.h"
+#include "roles/common/timely_read.h"
 #include "roles/write/owned_shard.h"
 
 namespace tercet {
@@ -40,7 +41,12 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
                  outcomes_, admission_, pacer_, traffic_,  [this] { advance_.Request(); }},
         advance_(node.runtime, [this] { AdvanceQueues(); }),
         ticker_(node.runtime, kTick, [this] { Tick(); }),
-        period_(node.runtime, kPeriod, [this] { traffic_.EndPeriod(kPeriod); }) {}
+        period_(node.runtime, kPeriod, [this] { traffic_.EndPeriod(kPeriod); }) {
+    node.peers.Serve<LogTime>(life_.Bind([this](const Process&, const LogTime& ask, Responder<LogTime> respond) {
+      if (OwnedShard* owned = Route(ask.shard)) return owned->LogTimeIfPast(ask.due, std::move(respond));
+      respond(Fail(NotHere()));
+    }));
+  }
 
   Logs& logs() override { return logs_; }
   Backend* backend() override { return this; }

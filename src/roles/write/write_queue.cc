@@ -19,10 +19,11 @@ constexpr Duration kSheddingLasts = 500ms;
 
 }  // namespace
 
-WriteQueue::WriteQueue(WriteContext& context, ShardId shard, Batches& batches, Lookup lookup)
+WriteQueue::WriteQueue(WriteContext& context, ShardId shard, Batches& batches, ShardClock& clock, Lookup lookup)
     : context_(context),
       log_(context.logs.Of(shard)),
       batches_(batches),
+      clock_(clock),
       lookup_(std::move(lookup)),
       by_slot_(kSlotCount / context.node.map().shards.size()) {}
 
@@ -191,6 +192,7 @@ void WriteQueue::OnLookedUp(Slot slot, size_t count, const Strings& keys, Result
     std::erase_if(gate_,
                   [&](const Pending& pending) { return pending.slot == slot && (Refuse(pending, error), true); });
   } else {
+    clock_.Observe(answer->time);
     DecideAndAppend(queue, count, keys, answer->rows);
   }
   if (queue.empty()) {
@@ -208,14 +210,25 @@ void WriteQueue::DecideAndAppend(Queue& queue, size_t count, const Strings& keys
     const auto found = std::ranges::lower_bound(rows, key, {}, key_of);
     return found != rows.end() && key_of(*found) == key ? &*found : nullptr;
   };
+  const UnixMs now = clock_.Now();
   std::vector<Row> seen;
   for (; count > 0 && context_.admitting() && !Held(queue.front()); --count, queue.pop_front()) {
     Pending& pending = queue.front();
     if (pending.decide) {
       seen.clear();
       for (const std::string_view key : pending.reads.keys) seen.push_back(*row_of(key));
-      for (const Mutation& mutation : pending.decide(seen)) {
+      bool depends_on_time = false;
+      for (Row& row : seen) depends_on_time |= row.AgeTo(now);
+      for (Mutation& mutation : pending.decide(seen)) {
+        if (!mutation.value && mutation.version) {
+          mutation.forget_at = clock_.After(context_.node.settings.keep_versions_for);
+          depends_on_time = true;
+        }
         AppendMutation(pending.batch, mutation, context_.node.settings.large_value_bytes);
+      }
+      if (depends_on_time) {
+        clock_.Observe(now);
+        batches_.Stamp(now);
       }
     }
     std::string_view rest = count > 1 ? std::string_view(pending.batch) : std::string_view();

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "roles/common/shard_clock.h"
 #include "roles/write/batches.h"
 
 namespace tercet {
@@ -18,7 +19,7 @@ class WriteQueue {
   // Reads what has committed, with no confirmation: an update is confirmed by its own commit.
   using Lookup = Function<void(Query, Instant deadline, AnswerCallback)>;
 
-  WriteQueue(WriteContext& context, ShardId shard, Batches& batches, Lookup lookup);
+  WriteQueue(WriteContext& context, ShardId shard, Batches& batches, ShardClock& clock, Lookup lookup);
 
   void Write(Slot slot, std::span<const Mutation> mutations, Ticket ticket);
   void Update(Slot slot, Query reads, Decide decide, Ticket ticket);
@@ -29,7 +30,7 @@ class WriteQueue {
   // one serves again.
   void Unlock();
   void RefuseAll(const Error& error);
-  bool ready() const { return log_.serving() != nullptr && !batches_.stalled(); }
+  bool ready() const { return log_.serving() != nullptr && !batches_.stalled() && context_.node.clock.known(); }
   bool idle() const { return gate_.empty() && locked_slots_ == 0; }
 
  private:
@@ -60,6 +61,7 @@ class WriteQueue {
   WriteContext& context_;
   ShardLog& log_;
   Batches& batches_;
+  ShardClock& clock_;
   Lookup lookup_;
   Queue gate_;
   std::vector<Queue> by_slot_;

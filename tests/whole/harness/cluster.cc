@@ -54,6 +54,7 @@ Shape Shape::Random(sim::Random& random) {
   settings.copy_bytes_per_second = random.OneOf<uint64_t>({64 * kKiB, kGiB, kGiB, kGiB});
   settings.merge_bytes_per_second = random.OneOf<uint64_t>({64 * kKiB, 0, 0, 0});
   settings.scrub_every = random.OneOf<Duration>({5s, 24h});
+  settings.keep_versions_for = random.OneOf<Duration>({0s, 300ms, 3s, 3s, 7 * 24h});
   return shape;
 }
 
@@ -197,6 +198,13 @@ std::string Cluster::NameOf(const Process& process) const {
   const auto found = std::ranges::find(members_, process.node, [](const auto& named) { return NodeIdOf(named.first); });
   TERCET_CHECK(found != members_.end());
   return found->first;
+}
+
+check::Verdict Cluster::Check() const {
+  // Two nodes' readings of the cluster's clock may differ by this much on a slow network.
+  constexpr Duration kClockSlack = 1200ms;
+  return check::Check(history_,
+                      {.versions_kept = std::max<Duration>(shape_.settings.keep_versions_for - kClockSlack, 0s)});
 }
 
 std::string Cluster::TagIn(ShardId shard) const {

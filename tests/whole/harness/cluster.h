@@ -83,7 +83,7 @@ class Cluster {
 
   // Clients record here.
   check::History& history() { return history_; }
-  check::Verdict Check() const { return check::Check(history_); }
+  check::Verdict Check() const;
   uint64_t NextNumber() { return ++last_number_; }
 
   // Runs the world until `start` has called back. Fails with kTimeout after `limit`.

@@ -40,6 +40,7 @@ std::span<const Nemesis::Fault> Nemesis::Faults() {
       {"old-disk", &Nemesis::RollBackDisk},
       {"damage", &Nemesis::DamageFile},
       {"replace", &Nemesis::ReplaceMachine},
+      {"clock", &Nemesis::SetClock},
       {"etcd-down", &Nemesis::StopEtcd},
       {"etcd-lossy", &Nemesis::LoseEtcdReplies},
       {"etcd-old", &Nemesis::RollBackEtcd},
@@ -272,6 +273,16 @@ std::string Nemesis::ReplaceMachine() {
   removed_.insert(node);
   Later([this, node] { leaving_.insert(node); });
   return node + " by " + successor;
+}
+
+// Every clock is a little off, and one machine's jumps by up to years. None is put right by the end of the faults.
+std::string Nemesis::SetClock() {
+  if (wrong_clock_.empty()) wrong_clock_ = cluster_.MachineOf(AnyNode());
+  const Duration jump = random_.OneOf<Duration>({0s, 3s, 8 * 24h, 57 * 365 * 24h}) * random_.OneOf({-1, 1});
+  for (const std::string& node : cluster_.Nodes()) {
+    cluster_.host(node).SetWallClockError(cluster_.MachineOf(node) == wrong_clock_ ? jump : random_.Between(0ms, 80ms));
+  }
+  return wrong_clock_ + " by " + std::to_string(jump / 1s) + " s";
 }
 
 std::string Nemesis::StopEtcd() {

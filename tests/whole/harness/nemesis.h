@@ -68,6 +68,7 @@ class Nemesis {
   std::string RollBackDisk();
   std::string DamageFile();
   std::string ReplaceMachine();
+  std::string SetClock();
   std::string StopEtcd();
   std::string LoseEtcdReplies();
   std::string RollBackEtcd();
@@ -119,6 +120,7 @@ class Nemesis {
   std::set<std::string> unsound_disks_;
   std::string unprovoked_halt_;
 
+  std::string wrong_clock_;  // The one machine whose clock may be far off.
   sim::Host* twin_ = nullptr;
   std::set<std::string> twinned_;
   std::string lost_disk_;  // Whose loss the cluster has yet to make good.

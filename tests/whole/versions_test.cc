@@ -1,0 +1,187 @@
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+constexpr Duration kKeep = 60s;
+constexpr Duration kYear = 365 * 24h;
+constexpr Duration kUntilClocksAreRead = 4s;
+
+Shape KeepingForAMinute() {
+  Shape shape{.shards = 1};
+  shape.settings.keep_versions_for = kKeep;
+  return shape;
+}
+
+class Versions : public Script {
+ protected:
+  Versions() : Script(KeepingForAMinute()) {}
+
+  bool Applies(Request write) { return client.Insist(std::move(write)).applied; }
+  void SetAndDelete(const std::string& key, uint64_t version) {
+    ASSERT_TRUE(Applies(SetIfNewer(key, "v", version)));
+    ASSERT_EQ(client.Insist(Del({key})).number, 1);
+  }
+  // From each backup in both ways, and only then from the owner, so that no backup gains by the owner's read.
+  void ExpectVersion(const std::string& key, const check::Value& version) {
+    for (const std::string& backup : Names(cluster.PlacementOf(key).backups)) {
+      for (const check::Source source : {check::Source::kLocal, check::Source::kBackup}) {
+        EXPECT_EQ(Client(cluster, source).Run(GetVersion(key), backup).found, Values{version}) << backup;
+      }
+    }
+    EXPECT_EQ(client.Insist(GetVersion(key)).found, Values{version});
+  }
+  void SetClocks(const std::vector<std::string>& nodes, Duration error) {
+    for (const std::string& node : nodes) cluster.host(node).SetWallClockError(error);
+    world.RunFor(kUntilClocksAreRead);
+  }
+  void StopAllFor(Duration length) {
+    for (const std::string& node : cluster.Nodes()) cluster.host(node).CutPower();
+    world.RunFor(length);
+    for (const std::string& node : cluster.Nodes()) Start(node);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
+  uint64_t DeepFiles() {
+    uint64_t files = 0;
+    for (const std::string& path : cluster.host(cluster.MergerOf("k")).drive().Files()) {
+      files += path.starts_with("deep/") && path.ends_with(".data") ? 1 : 0;
+    }
+    return files;
+  }
+};
+
+TEST_F(Versions, ALateMessageDoesNotBringADeletedKeyBack) {
+  SetAndDelete("k", 10);
+  for (int round = 0; round < 3; ++round, HandOver()) {
+    EXPECT_FALSE(Applies(SetIfNewer("k", "late", 9)));
+    EXPECT_FALSE(Applies(SetIfNewer("k", "repeat", 10)));
+    EXPECT_EQ(client.Insist(Prefix("")).keys, std::vector<std::string>{});
+    ExpectVersion("k", "10");
+  }
+  EXPECT_TRUE(Applies(SetIfNewer("k", "new", 11)));
+  EXPECT_TRUE(EveryAnswerRight(cluster));
+}
+
+TEST_F(Versions, ALateMessageDoesNotOverwriteACorrection) {
+  ASSERT_TRUE(Applies(SetIfNewer("k", "wrong", 10)));
+  HandOver();
+  ASSERT_TRUE(Applies(SetIfEqual("k", "right", "wrong")));
+  EXPECT_FALSE(Applies(SetIfNewer("k", "wrong", 10)));
+  EXPECT_EQ(Read("k"), Values{"right"});
+}
+
+TEST_F(Versions, EveryCopyForgetsAtTheDeadlineAndNotBefore) {
+  SetAndDelete("k", 10);
+  const Instant deleted = world.Now();
+  ASSERT_TRUE(Applies(SetIfNewer("kept", "v", 7)));
+  world.RunFor(kKeep / 2);
+  ASSERT_EQ(client.Insist(Del({"k"})).number, 0);  // This does not start the wait again.
+  world.RunFor(deleted + kKeep - 300ms - world.Now());
+  ExpectVersion("k", "10");
+  world.RunFor(deleted + kKeep + 10ms - world.Now());
+  ExpectVersion("k", std::nullopt);
+  ExpectVersion("kept", "7");
+  EXPECT_TRUE(Applies(SetIfNewer("k", "again", 1)));
+  EXPECT_TRUE(EveryAnswerRight(cluster));
+}
+
+TEST_F(Versions, AReadOrAWriteLogsTheTimeOnWhichItDepends) {
+  SetAndDelete("read", 10);
+  world.RunFor(5s);
+  SetAndDelete("written", 10);
+  world.RunFor(5s);
+  SetAndDelete("last", 10);
+  world.RunFor(kKeep - 9s);
+  ExpectVersion("read", std::nullopt);
+  EXPECT_EQ(world.counter("time.asked_by_read"), 1);
+  world.RunFor(5s);
+  EXPECT_TRUE(Applies(SetIfAbsent("written", "v")));
+  ExpectVersion("written", std::nullopt);
+}
+
+TEST_F(Versions, MergesDropThemInTheEndThoughNobodyAsks) {
+  SetAndDelete("k", 10);
+  world.RunFor(kKeep / 2);
+  const uint64_t merges = world.counter("deep.merges_started");
+  world.RunFor(kKeep / 2 - 1s);
+  EXPECT_EQ(world.counter("deep.merges_started"), merges) << "it merges again and again, and gains nothing";
+  EXPECT_EQ(DeepFiles(), 1);
+  world.RunFor(20s);
+  EXPECT_EQ(DeepFiles(), 0);
+  ExpectVersion("k", std::nullopt);
+}
+
+TEST_F(Versions, AKeyThatNeverHadOneLeavesNothingBehind) {
+  Put("k", "v");
+  ASSERT_EQ(client.Insist(Del({"k"})).number, 1);
+  world.RunFor(20s);
+  EXPECT_EQ(DeepFiles(), 0);
+}
+
+TEST_F(Versions, HalfOfTheClocksCanNeitherHastenNorDelayIt) {
+  const std::string owner = cluster.OwnerOf("k");
+  const std::vector<std::string> wrong = {owner, "backup-1", "backup-2"};
+  for (const Duration error : {kYear, -kYear}) {
+    SetAndDelete("k", 10);
+    SetClocks(wrong, error);
+    SetAndDelete("other", 10);
+    ExpectVersion("k", "10");
+    world.RunFor(kKeep);
+    ExpectVersion("k", std::nullopt);
+    ExpectVersion("other", std::nullopt);
+  }
+  EXPECT_TRUE(EveryAnswerRight(cluster));
+}
+
+TEST_F(Versions, TimeFollowsMostClocksForwardAndNeverFalls) {
+  SetAndDelete("k", 10);
+  std::vector<std::string> others = cluster.Nodes();
+  std::erase(others, cluster.OwnerOf("k"));
+  SetClocks(others, kYear);
+  ExpectVersion("k", std::nullopt);
+  SetClocks(others, 0s);
+  ExpectVersion("k", std::nullopt);
+  StopAllFor(1s);
+  ExpectVersion("k", std::nullopt);
+
+  // It does not stand still for the year, either.
+  SetAndDelete("k", 5);
+  world.RunFor(kKeep - 1s);
+  ExpectVersion("k", "5");
+  world.RunFor(kKeep / 10);
+  ExpectVersion("k", std::nullopt);
+}
+
+TEST_F(Versions, TimeCatchesUpAfterALongStop) {
+  SetAndDelete("old", 10);
+  world.RunFor(kKeep / 2);
+  SetAndDelete("k", 10);
+  StopAllFor(kKeep / 2);
+  ExpectVersion("old", std::nullopt);
+  ExpectVersion("k", "10");
+  EXPECT_TRUE(EveryAnswerRight(cluster));
+}
+
+TEST_F(Versions, AnEvenSplitAtTheStartForgetsNothingEarly) {
+  const std::vector<std::string> wrong = {"write-1", "write-2", "merge-1"};
+  SetClocks(wrong, -kYear);
+  StopAllFor(1s);
+  SetAndDelete("k", 10);
+  SetClocks(wrong, 0s);
+  ExpectVersion("k", "10");
+  world.RunFor(kKeep);
+  ExpectVersion("k", std::nullopt);
+}
+
+TEST_F(Versions, AnIdleShardLogsNothing) {
+  SetAndDelete("k", 10);
+  world.RunFor(20s);
+  const uint64_t stamps = world.counter("time.stamps");
+  ASSERT_GT(stamps, 0);
+  world.RunFor(30s);
+  ExpectVersion("k", "10");
+  EXPECT_EQ(world.counter("time.stamps"), stamps);
+}
+
+}  // namespace
+}  // namespace tercet::whole
