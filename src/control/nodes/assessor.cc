@@ -68,7 +68,7 @@ Condition Assessor::Assess(const Node& node) {
           .shaky = now < finding.shaky_until || now < history.lagged_until,
           .refusing_hand_offs = history.refusing_since && now - *history.refusing_since > kRefusingAfter,
           .throttling = node.report.load.throttling,
-          .merge_share = history.merge_share,
+          .file_capacity = history.merge_share,
           .unreachable = finding.unreachable};
 }
 

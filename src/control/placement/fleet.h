@@ -32,7 +32,15 @@ struct Condition {
   bool shaky = false;               // It has come and gone, or lagged, of late.
   bool refusing_hand_offs = false;  // For seconds on end.
   bool throttling = false;          // Debt slows its writers, so it serves less than is asked of it.
-  double merge_share = 1;           // How many shards it should merge, relative to other merge nodes.
+  // Alive, but unable to do any duty: its disk takes no writes, or clients can't reach it. Its votes and copies can't
+  // be counted on, so it loses every duty that another node can take.
+  bool stalled = false;
+  // How much it should do, from 0 to 1, where a sound node of its role does 1. Both change in steps, and seldom.
+  double capacity = 1;       // Of what clients wait for: owning, voting, and answering a backup's reads.
+  double file_capacity = 1;  // Of merging and holding files, which are dear to move.
+  // What its disk has room for in all, counting what the node keeps there now. Zero if that is not known. It changes
+  // only by a tenth or more.
+  uint64_t room_bytes = 0;
   std::vector<NodeId> unreachable;  // Nodes that are up, to which its link is broken.
 
   friend bool operator==(const Condition&, const Condition&) = default;

@@ -32,7 +32,7 @@ Leveller::Leveller(Round& round, Role role, Duty duty, const std::vector<double>
     Node& node = nodes_[worker->id()];
     node.worker = worker;
     for (const ShardId shard : worker->shards(duty)) node.load += Weight(shard);
-    node.share = duty == Duty::kMerger ? worker->merge_share : 1;
+    node.share = duty == Duty::kMerger ? worker->file_capacity : 1;
     node.takes = worker->sound() && round.HasIntake(*worker, duty);
     loads += node.load;
     if (worker->sound() || node.load > 0) shares += node.share;
