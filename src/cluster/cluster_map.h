@@ -19,6 +19,7 @@ struct NodeInfo {
   Role role = Role::kWrite;
   Address address;  // Clients, peers and HTTP share this one port.
   bool up = false;
+  std::string zone;  // Empty: its machine is a zone by itself.
 
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };

@@ -37,12 +37,13 @@ inline bool OnDistinctMachines(const std::vector<Process>& processes) {
 // Who does what for one shard in one epoch. It names processes, so a node that restarts is in no earlier placement.
 struct Placement {
   Epoch epoch;
-  // The log's voters: two or three write or backup nodes on distinct machines. The first is the owner.
+  // The log's voters: two or three write or backup nodes on distinct machines, and in as many zones as can be. The
+  // first is the owner.
   std::vector<Process> members;
   // Backups on distinct machines. Each follows the log, whether or not it is a member, and mirrors the deep files.
   std::vector<Process> backups;
-  // Merge nodes, all of which hold the deep files. The first merges. Another stands in when no backup is on a second
-  // machine. Empty while no merge node is up.
+  // Merge nodes, all of which hold the deep files. The first merges. Another stands in when no backup is in a second
+  // zone. Empty while no merge node is up.
   std::vector<Process> mergers;
 
   const Process& owner() const { return members.front(); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/copies.h"
 #include "deep/install_check.h"
 
 namespace tercet::deep {
@@ -75,7 +76,7 @@ void Proposer::OnStaged(const Process& from, const Staged& staged) {
         staged.sequence >= job.staged_from &&
         std::ranges::all_of(job.edit.new_files, [&](const auto& f) { return synced.contains(f.id); });
     has_all = has_all && has_files;
-    if (has_files && !job.copy && from.machine != parts_.peers.self().machine) job.copy = from;
+    if (has_files && !job.copy && AreTwoCopies(parts_.peers.self(), from, placement_.Holders())) job.copy = from;
   }
   if (staged.sequence == sequence_) {
     target->heard_sequence = sequence_;

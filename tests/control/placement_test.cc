@@ -86,13 +86,16 @@ TEST_F(Planning, APlacementThatBreaksARuleAborts) {
 class AnyConditions : public Planning {
  protected:
   // `scale` multiplies the shards, and the most nodes and machines.
-  void Try(unsigned seed, size_t scale) {
+  void Try(unsigned seed, size_t scale, unsigned zones) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     Reset(8 * scale, random() % 4);
     const unsigned machines = 2 + random() % (7 * scale);
-    for (unsigned count = 3 + random() % (9 * scale); count > 0; --count)
-      Add(all_roles[random() % 3], random() % machines);
+    for (unsigned count = 3 + random() % (9 * scale); count > 0; --count) {
+      const unsigned machine = random() % machines;
+      Add(all_roles[random() % 3], machine, zones == 0 || random() % 8 == 0 ? 0 : 1 + machine % zones);
+    }
+    fleet->NoteShardBytes(100);
     LayOutAndRefine();
     for (int step = 0; step < 12; ++step) {
       const NodeId node = nodes[random() % nodes.size()];
@@ -107,6 +110,11 @@ class AnyConditions : public Planning {
           for (bool* flag : {&condition.draining, &condition.leaving, &condition.disk_full, &condition.shaky}) {
             *flag = random() % 8 == 0;
           }
+          condition.stalled = random() % 8 == 0;
+          for (double* capacity : {&condition.capacity, &condition.file_capacity}) {
+            *capacity = random() % 2 == 0 ? 1 : static_cast<double>(random() % 3) / 4;
+          }
+          condition.room_bytes = random() % 2 == 0 ? 0 : random() % (1000 * scale);
         });
       }
       std::vector<double> weights(step % 4 == 3 ? fleet->shard_count() : 0);
@@ -125,11 +133,11 @@ class AnyConditions : public Planning {
 };
 
 TEST_F(AnyConditions, GiveLawfulPlacementsThatComeToRest) {
-  for (unsigned seed = 0; seed < 1500 && !HasFailure(); ++seed) Try(seed, 1);
+  for (unsigned seed = 0; seed < 3000 && !HasFailure(); ++seed) Try(seed, 1, seed % 2 * (seed % 5));
 }
 
 TEST_F(AnyConditions, ComeToRestAlsoWhereShardsAreGathered) {
-  for (unsigned seed = 1200; seed < 1300 && !HasFailure(); ++seed) Try(seed, 8);
+  for (unsigned seed = 1200; seed < 1300 && !HasFailure(); ++seed) Try(seed, 8, seed % 2 * (seed % 5));
 }
 
 }  // namespace

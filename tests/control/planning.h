@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -16,9 +17,10 @@ namespace tercet::control {
 // Placement alone: every change takes effect at once.
 class Planning : public testing::Test {
  protected:
-  NodeId Add(Role role, unsigned machine) {
+  NodeId Add(Role role, unsigned machine, unsigned zone = 0) {
     const NodeId id{Hash("node", nodes.size())};
-    fleet->SetCondition({.process = {id, Incarnation{1}, MachineId{machine}}, .role = role, .presence = Presence::kUp});
+    fleet->SetCondition(
+        {.process = {id, Incarnation{1}, MachineId{machine}, ZoneId{zone}}, .role = role, .presence = Presence::kUp});
     return nodes.emplace_back(id);
   }
 
@@ -65,7 +67,9 @@ class Planning : public testing::Test {
   // Returns how many moves it took.
   size_t Settle(const std::vector<double>& weights = {}) {
     size_t moves = 0;
-    for (int round = 0; round < 1000; ++round) {
+    constexpr int kMostRounds = 1000;
+    std::string last;
+    for (int round = 0; round < kMostRounds; ++round) {
       size_t made = RepairAll();
       std::vector<Readiness> readiness;
       for (ShardId shard = 0; made == 0 && shard < fleet->shard_count(); ++shard) {
@@ -74,9 +78,30 @@ class Planning : public testing::Test {
       if (made == 0) made = Balance(*fleet, readiness, weights, Brake()).size();
       if (made == 0) return moves;
       moves += made;
+      if (round >= kMostRounds - 4) last += Describe();
     }
-    ADD_FAILURE() << "the moves never end";
+    ADD_FAILURE() << "the moves never end:" << last;
     return moves;
+  }
+
+  // Each node is its role, its number, its machine and its zone.
+  std::string Describe() const {
+    std::string text = "\n";
+    for (ShardId shard = 0; shard < fleet->shard_count(); ++shard) {
+      const Placement placement = fleet->placement(shard).value_or(Placement{});
+      for (const auto& processes : {placement.members, placement.mergers, placement.backups}) {
+        for (const Process& process : processes) {
+          const Worker& node = fleet->Of(process.node);
+          text += fmt::format("{}{}@{}/{}{} ", "wmb"[static_cast<int>(node.role)],
+                              std::ranges::find(nodes, process.node) - nodes.begin(),
+                              static_cast<uint64_t>(process.machine), static_cast<uint64_t>(process.zone),
+                              node.sound() ? "" : "!");
+        }
+        text += "| ";
+      }
+      text += "\n";
+    }
+    return text;
   }
 
   size_t Spread(Role role, Duty duty) const {

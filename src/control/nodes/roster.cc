@@ -87,9 +87,9 @@ std::optional<CheckInReply> Roster::Admit(const NodeInfo& info) {
                         .why = "this node has been removed from the cluster, and can be switched off"};
   }
   if (info.role > Role::kBackup ||
-      std::max({info.name.size(), info.machine.size(), info.address.host.size()}) > kMaxNameBytes) {
-    return Refuse(
-        fmt::format("a node needs a known role, and a name, machine and host of at most {} bytes each", kMaxNameBytes));
+      std::max({info.name.size(), info.machine.size(), info.zone.size(), info.address.host.size()}) > kMaxNameBytes) {
+    return Refuse(fmt::format("a node needs a known role, and a name, machine, zone and host of at most {} bytes each",
+                              kMaxNameBytes));
   }
   if (known == nullptr && nodes_.size() >= kMaxNodes) {
     return Refuse(

@@ -5,32 +5,43 @@
 
 #include "control/placement/leveller.h"
 #include "control/placement/pick.h"
+#include "control/placement/staffing.h"
 
 namespace tercet::control {
 namespace {
 
-// Gives the duty of `from` to the node that suits it best, if that need not wait.
-template <class Test>
-void PassOn(Round& round, ShardId shard, Duty duty, const Worker& from, Test test) {
+// Gives the duty of `from` to the node that suits it best, if that need not wait. Returns whether it did.
+template <class Judge>
+bool PassOn(Round& round, ShardId shard, Duty duty, const Worker& from, Judge judge) {
   const Vacancy vacancy{shard, from.role, duty, round.OwnerOf(shard).id()};
   const Worker* to = Pick(round.fleet(), vacancy, [&](const Worker& node) {
-    return Allow(test(node) && round.Allows({shard, duty, &from, &node}));
+    return round.Allows({shard, duty, &from, &node}) ? judge(node) : Penalty();
   });
   const Move move{shard, duty, &from, to};
-  if (to != nullptr && round.HasIntake(*to, duty) && !round.Holds(move)) round.Make(move);
+  return to != nullptr && round.HasIntake(*to, duty) && !round.Holds(move) && round.Make(move);
 }
 
-// Moves backups off their merger's machine, where another machine is free.
+// Whether the holders are on distinct machines, and in as many zones as there are.
+bool FarApart(const Fleet& fleet, const Placement& placement) {
+  std::vector<Process> holders = placement.backups;
+  if (!placement.mergers.empty()) holders.push_back(placement.mergers.front());
+  return OnDistinctMachines(holders) && CountZones(holders) >= std::min(holders.size(), fleet.zone_count());
+}
+
+// Moves backups out of the zones and off the machines of the other holders, where there is a better place.
 void Separate(Round& round) {
-  for (ShardId shard = 0; shard < round.fleet().shard_count() && !round.full(); ++shard) {
-    if (!round.Ready(shard, Duty::kBackup)) continue;
-    const Placement& placement = round.PlacementOf(shard);
-    if (placement.mergers.empty()) continue;
-    const MachineId machine = placement.mergers.front().machine;
-    const auto crowded = std::ranges::find(placement.backups, machine, &Process::machine);
-    if (crowded == placement.backups.end()) continue;
-    PassOn(round, shard, Duty::kBackup, round.fleet().Of(crowded->node),
-           [machine](const Worker& node) { return node.process.machine != machine; });
+  const Fleet& fleet = round.fleet();
+  for (ShardId shard = 0; shard < fleet.shard_count() && !round.full(); ++shard) {
+    if (!round.Ready(shard, Duty::kBackup) || FarApart(fleet, round.PlacementOf(shard))) continue;
+    const Placement placement = round.PlacementOf(shard);
+    for (const Process& backup : placement.backups) {
+      const int before = Crowding(placement, backup, backup);
+      const auto judge = [&](const Worker& node) {
+        const int after = Crowding(placement, backup, node.process);
+        return Allow(after < before, after);
+      };
+      if (before > 0 && PassOn(round, shard, Duty::kBackup, fleet.Of(backup.node), judge)) break;
+    }
   }
 }
 
@@ -42,7 +53,7 @@ void SplitStandbys(Round& round) {
     const Worker& owner = round.OwnerOf(shard);
     const Worker& standby = fleet.Of(round.PlacementOf(shard).members[1].node);
     if (standby.role == Role::kWrite && owner.BackedBy(standby.id()) > owner.standby_limit()) {
-      PassOn(round, shard, Duty::kMember, standby, [](const Worker&) { return true; });
+      PassOn(round, shard, Duty::kMember, standby, [](const Worker&) { return Penalty(0); });
     }
   }
 }

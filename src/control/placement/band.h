@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 
 #include "control/placement/fleet.h"
@@ -16,6 +17,12 @@ struct Band {
   double low = 0;
   double high = 0;
 };
+
+// How hard a load weighs on a node with this share. Of nodes with none, the one with the most load is pressed hardest.
+inline double Pressure(double load, double share) {
+  constexpr double kSliver = 1e-4;
+  return load / std::max(share, kSliver);
+}
 
 // For a duty that `nodes` share, counted in shards.
 inline Band BandAround(double share, Role role, Duty duty, size_t nodes) {

@@ -9,6 +9,17 @@ namespace tercet::control {
 namespace {
 
 constexpr size_t kFormerHoldersKept = 4;
+// Times an even share of the files. Merging and serving cost the same on any disk, so while there is this much room,
+// shares stay even.
+constexpr double kAmple = 8;
+// Of a node's room. The rest is for merges, and for shards that are larger than the mean.
+constexpr double kMostFill = 0.8;
+
+uint64_t ZoneKey(const Process& process) {
+  return process.zone != ZoneId{} ? static_cast<uint64_t>(process.zone) : ~static_cast<uint64_t>(process.machine);
+}
+
+Duty FileDutyOf(Role role) { return role == Role::kMerge ? Duty::kMerger : Duty::kBackup; }
 
 uint32_t CountOf(const Worker::Tally& counts, NodeId node) {
   const auto found = counts.find(node);
@@ -23,14 +34,36 @@ uint32_t Worker::BackedBy(NodeId standby) const { return CountOf(standbys, stand
 bool Fleet::SetCondition(const Condition& condition) {
   Worker& worker = workers_[condition.process.node];
   if (static_cast<const Condition&>(worker) == condition) return false;
-  if (worker.alive()) std::erase(alive_[static_cast<size_t>(worker.role)], &worker);
+  if (worker.alive()) Leave(worker);
   static_cast<Condition&>(worker) = condition;
-  if (worker.alive()) {
-    auto& alive = alive_[static_cast<size_t>(worker.role)];
-    alive.insert(std::ranges::lower_bound(alive, worker.id(), {}, &Worker::id), &worker);
-  }
+  if (worker.alive()) Enter(worker);
   ++version_;
   return true;
+}
+
+void Fleet::Enter(const Worker& worker) {
+  auto& alive = alive_[static_cast<size_t>(worker.role)];
+  alive.insert(std::ranges::lower_bound(alive, worker.id(), {}, &Worker::id), &worker);
+  ++zones_[ZoneKey(worker.process)];
+}
+
+void Fleet::Leave(const Worker& worker) {
+  std::erase(alive_[static_cast<size_t>(worker.role)], &worker);
+  if (--zones_.at(ZoneKey(worker.process)) == 0) zones_.erase(ZoneKey(worker.process));
+}
+
+void Fleet::NoteShardBytes(uint64_t bytes) {
+  if (bytes <= shard_bytes_ + shard_bytes_ / 10 && bytes >= shard_bytes_ * 2 / 3) return;
+  const auto cramped = [this] {
+    return std::ranges::any_of(std::array{Role::kMerge, Role::kBackup}, [this](Role role) {
+      return std::ranges::any_of(Alive(role), [ample = AmpleRoom(role)](const Worker* node) {
+        return node->room_bytes != 0 && static_cast<double>(node->room_bytes) < ample;
+      });
+    });
+  };
+  const bool mattered = cramped();
+  shard_bytes_ = bytes;
+  if (mattered || cramped()) ++version_;
 }
 
 void Fleet::Forget(NodeId node) {
@@ -114,6 +147,43 @@ size_t Fleet::Quota(Role role, Duty duty) const {
   const size_t nodes = std::max<size_t>(Alive(role).size(), 1);
   const size_t places = shards_.size() * (duty == Duty::kBackup ? backup_copies_ : 1);
   return (places + nodes - 1) / nodes;
+}
+
+double Fleet::AmpleRoom(Role role) const {
+  return kAmple * static_cast<double>(Quota(role, FileDutyOf(role)) * shard_bytes_);
+}
+
+double Fleet::Capacity(const Worker& node, Duty duty) const {
+  if (!node.syncs()) return 0;
+  if (!HoldsFiles(duty)) return node.capacity;
+  const auto room = static_cast<double>(node.room_bytes);
+  const double ample = AmpleRoom(node.role);
+  return node.file_capacity * (node.room_bytes != 0 && room < ample ? room / ample : 1);
+}
+
+bool Fleet::HasSpace(const Worker& node) const {
+  const uint64_t bytes = (node.shards(FileDutyOf(node.role)).size() + 1) * shard_bytes_;
+  return node.room_bytes == 0 || static_cast<double>(bytes) <= kMostFill * static_cast<double>(node.room_bytes);
+}
+
+bool InZoneOf(const std::vector<Process>& processes, const Process& process) {
+  return std::ranges::any_of(processes, [&process](const Process& other) { return SameZone(other, process); });
+}
+
+size_t CountZones(const std::vector<Process>& processes) {
+  size_t zones = 0;
+  for (auto it = processes.begin(); it != processes.end(); ++it) {
+    zones += std::none_of(processes.begin(), it, [&it](const Process& other) { return SameZone(other, *it); }) ? 1 : 0;
+  }
+  return zones;
+}
+
+bool AtMercyOfOneZone(const Placement& placement, const std::vector<Process>& holders) {
+  std::vector<Process> parties = placement.members;
+  if (const Process* witness = placement.witness()) parties.push_back(*witness);
+  const bool named =
+      std::ranges::any_of(Everyone(placement), [](const Process& process) { return process.zone != ZoneId{}; });
+  return named && (CountZones(parties) < size_t{kFullLog} || CountZones(holders) < 2);
 }
 
 bool OnMachine(const std::vector<Process>& processes, MachineId machine) {

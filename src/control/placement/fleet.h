@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include <array>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -38,7 +39,7 @@ struct Condition {
   // How much it should do, from 0 to 1, where a sound node of its role does 1. Both change in steps, and seldom.
   double capacity = 1;       // Of what clients wait for: owning, voting, and answering a backup's reads.
   double file_capacity = 1;  // Of merging and holding files, which are dear to move.
-  // What its disk has room for in all, counting what the node keeps there now. Zero if that is not known. It changes
+  // What its disk has room for in deep files, counting those that it has now. Zero if that is not known. It changes
   // only by a tenth or more.
   uint64_t room_bytes = 0;
   std::vector<NodeId> unreachable;  // Nodes that are up, to which its link is broken.
@@ -65,8 +66,12 @@ struct Worker : Condition {
   NodeId id() const { return process.node; }
   const std::set<ShardId>& shards(Duty duty) const { return duties[static_cast<size_t>(duty)]; }
   bool alive() const { return presence <= Presence::kSilent; }
-  bool staying() const { return alive() && !draining && !leaving && !disk_full; }
+  // Its disk takes what it is sent, as far as is known.
+  bool syncs() const { return !disk_full && !stalled; }
+  bool staying() const { return alive() && !draining && !leaving && syncs(); }
   bool available() const { return staying() && presence == Presence::kUp; }
+  // Fit to have clients wait for it.
+  bool quick() const { return capacity > 0; }
   // Fit to be given shards that could stay where they are.
   bool sound() const { return available() && !shaky && !refusing_hand_offs && unreachable.empty(); }
   bool Reaches(NodeId other) const { return !Contains(unreachable, other); }
@@ -90,10 +95,12 @@ class Fleet {
   bool SetCondition(const Condition& condition);
   void Forget(NodeId node);
   void Assign(ShardId shard, const Placement& placement);
+  // Takes the mean size of a shard's deep files. Merges make that swing, so only its peaks are followed closely.
+  void NoteShardBytes(uint64_t bytes);
 
   size_t backup_copies() const { return backup_copies_; }
   size_t shard_count() const { return shards_.size(); }
-  // Rises with each change of a condition.
+  // Rises with each change of a condition, and with the size of the shards once that matters.
   uint64_t version() const { return version_; }
   // An unknown node is kGone.
   const Worker& Of(NodeId node) const;
@@ -105,6 +112,12 @@ class Fleet {
   const std::vector<const Worker*>& Alive(Role role) const { return alive_[static_cast<size_t>(role)]; }
   // How many shards each node has for a duty when they are spread evenly, rounded up.
   size_t Quota(Role role, Duty duty) const;
+  // How much of a duty the node should have, from 0 to 1, against the others of its role. Every share follows this.
+  double Capacity(const Worker& node, Duty duty) const;
+  // Whether its disk has room for one more shard's files.
+  bool HasSpace(const Worker& node) const;
+  // How many zones have a node that is alive.
+  size_t zone_count() const { return zones_.size(); }
 
   const std::optional<Placement>& placement(ShardId shard) const { return shards_[shard].placement; }
   // Whether the node was lately dropped as a holder of the shard, and so may still have its files.
@@ -118,14 +131,25 @@ class Fleet {
 
   void Count(ShardId shard, const Placement& placement, bool add);
 
+  void Enter(const Worker& worker);
+  void Leave(const Worker& worker);
+  // A disk with this much room is no reason for a smaller share.
+  double AmpleRoom(Role role) const;
+
   size_t backup_copies_;
   uint64_t version_ = 1;
+  uint64_t shard_bytes_ = 0;
+  std::map<uint64_t, size_t> zones_;  // The nodes that are alive in each.
   NodeTable<Worker> workers_;
   std::array<std::vector<const Worker*>, 3> alive_;
   std::vector<Shard> shards_;
 };
 
 bool OnMachine(const std::vector<Process>& processes, MachineId machine);
+bool InZoneOf(const std::vector<Process>& processes, const Process& process);
+size_t CountZones(const std::vector<Process>& processes);
+// Whether the loss of one named zone could stop the shard or take its files, of which `holders` have all.
+bool AtMercyOfOneZone(const Placement& placement, const std::vector<Process>& holders);
 // Members, backups and mergers. A backup that is a member comes twice.
 std::vector<Process> Everyone(const Placement& placement);
 

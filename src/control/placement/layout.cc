@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <tuple>
 #include <utility>
 
 #include "control/placement/balance.h"
@@ -10,13 +11,15 @@
 namespace tercet::control {
 namespace {
 
-// The nodes of a role in the order of their machines, with the shards spread over them in equal ranges. The same turn
-// of two rings tends to name the same machine, and different turns different machines.
+// The nodes of a role in the order of their zones and machines, with the shards spread over them in equal ranges. The
+// same turn of two rings tends to name the same machine, and different turns different zones.
 class Ring {
  public:
   Ring(const Fleet& fleet, Role role) : shard_count_(fleet.shard_count()) {
     std::ranges::copy_if(fleet.Alive(role), std::back_inserter(nodes_), &Worker::available);
-    std::ranges::sort(nodes_, {}, [](const Worker* node) { return std::pair(node->process.machine, node->id()); });
+    std::ranges::sort(nodes_, {}, [](const Worker* node) {
+      return std::tuple(node->process.zone, node->process.machine, node->id());
+    });
   }
 
   // Adds the shard's node when the ring is turned by `turn` of `turns` parts.
@@ -62,7 +65,7 @@ void LayOut(Fleet& fleet) {
     } else {
       writers.Seat(draft.members, shard, 1, turns);
     }
-    // Staff mends what the rings got wrong where machines differ.
+    // Staff mends what the rings got wrong where zones and machines differ.
     if (const auto placement = Staff(fleet, shard, draft, fleet.Of(draft.owner().node))) {
       fleet.Assign(shard, *placement);
     }

@@ -28,12 +28,14 @@ Leveller::Leveller(Round& round, Role role, Duty duty, const std::vector<double>
   double loads = 0;
   double shares = 0;
   for (const Worker* worker : round.fleet().Alive(role)) {
-    if (!worker->available()) continue;
+    // Repair takes every other duty from a node that can't sync. Files go from here, a few at a time.
+    const bool stays = worker->presence == Presence::kUp && !worker->draining && !worker->leaving;
+    if (HoldsFiles(duty) ? !stays : !worker->available()) continue;
     Node& node = nodes_[worker->id()];
     node.worker = worker;
     for (const ShardId shard : worker->shards(duty)) node.load += Weight(shard);
-    node.share = duty == Duty::kMerger ? worker->file_capacity : 1;
-    node.takes = worker->sound() && round.HasIntake(*worker, duty);
+    node.share = round.fleet().Capacity(*worker, duty);
+    node.takes = Takes(*worker);
     loads += node.load;
     if (worker->sound() || node.load > 0) shares += node.share;
   }
@@ -42,6 +44,10 @@ Leveller::Leveller(Round& round, Role role, Duty duty, const std::vector<double>
     node.band = weights.empty() ? BandAround(node.share, role, duty, nodes_.size())
                                 : Band{node.share * (1 - kWeightedUnder), node.share * (1 + kWeightedOver)};
   }
+}
+
+bool Leveller::Takes(const Worker& worker) const {
+  return worker.sound() && round_.fleet().Capacity(worker, duty_) > 0 && round_.HasIntake(worker, duty_);
 }
 
 bool Leveller::Level() {
@@ -60,7 +66,7 @@ bool Leveller::Level() {
 bool Leveller::Helps(double weight, const Node& from, const Node& to) const {
   const double noise =
       weights_.empty() ? kRoundingError : (from.load > from.band.high ? kWeightedOver : kWeightedUnder);
-  return (to.load + weight) / to.share + noise < from.load / from.share;
+  return to.pressure(weight) + noise < from.pressure();
 }
 
 bool Leveller::Unready(const Node& node) const {
@@ -73,8 +79,9 @@ bool Leveller::Feed(Node& to) {
     return false;
   }
   // What a node gave from its own share it would later have to get back.
-  const bool surplus_later = std::ranges::any_of(
-      nodes_ | std::views::values, [this](const Node& node) { return node.load > node.band.high && Unready(node); });
+  const bool surplus_later = std::ranges::any_of(nodes_ | std::views::values, [this](const Node& node) {
+    return node.share > 0 && node.load > node.band.high && Unready(node);
+  });
   std::vector<Option> options;
   for (auto& [id, from] : nodes_) {
     if (!Helps(0, from, to) || (surplus_later && from.load <= from.share)) continue;
@@ -88,7 +95,7 @@ bool Leveller::Relieve(Node& from) {
   for (auto& [id, node] : nodes_) {
     if (node.takes && Helps(0, from, node)) emptiest.push_back(&node);
   }
-  std::ranges::stable_sort(emptiest, {}, [](const Node* node) { return node->load / node->share; });
+  std::ranges::stable_sort(emptiest, {}, [](const Node* node) { return node->pressure(); });
   emptiest.resize(std::min(emptiest.size(), kFewNodes));
   std::vector<Option> options;
   for (const ShardId shard : from.worker->shards(duty_)) {
@@ -127,15 +134,15 @@ double Leveller::Cost(const Option& option) const {
   const auto& [shard, from, to] = option;
   const Placement& placement = round_.PlacementOf(shard);
   const Process& taker = to->worker->process;
-  const double gap = from->load / from->share - to->load / to->share;
+  const double gap = from->pressure() - to->pressure();
   double cost =
       TieChange(PartnersOf(placement, duty_), *from->worker, *to->worker) - gap * (few() ? kGapAmongFew : kGap);
   const auto& taken = to->worker->shards(duty_);
   if (taken.contains(shard - 1) || taken.contains(shard + 1)) cost -= kAdjacent;
   if (duty_ == Duty::kOwner && placement.HasMember(taker)) cost -= kHasTheLog;
-  if (duty_ == Duty::kMerger && OnMachine(placement.backups, taker.machine)) cost += kAnotherMove;
+  if (duty_ == Duty::kMerger && InZoneOf(placement.backups, taker)) cost += kAnotherMove;
   if (!weights_.empty()) {
-    const double gain = Weight(shard) * (from->load - to->load - Weight(shard));
+    const double gain = Weight(shard) * to->share * (from->pressure() - to->pressure(Weight(shard)));
     cost -= kAnotherMove * std::floor(std::log2(gain));
   }
   return cost;
@@ -172,7 +179,7 @@ bool Leveller::Make(const Option& option) {
   if (!round_.Make(MoveOf(option))) return false;
   option.from->load -= Weight(option.shard);
   option.to->load += Weight(option.shard);
-  option.to->takes = round_.HasIntake(*option.to->worker, duty_);
+  option.to->takes = Takes(*option.to->worker);
   return true;
 }
 
@@ -180,7 +187,7 @@ bool Leveller::MayGather(const Option& option) const {
   const auto& [shard, from, to] = option;
   const Harm harm = HarmOf(option);
   if (HoldsFiles(duty_)) return harm == Harm::kBringsBackFiles && Helps(1, *from, *to);
-  return harm != Harm::kLeavesBand && (duty_ == Duty::kMember || to->load + Weight(shard) <= from->load);
+  return harm != Harm::kLeavesBand && (duty_ == Duty::kMember || to->pressure(Weight(shard)) <= from->pressure());
 }
 
 // The shard that the taker could give in return, so that both nodes together have looser ties.

@@ -10,7 +10,8 @@
 
 namespace tercet::control {
 
-// Brings the nodes of a role into their band for one duty, by the moves that leave them the fewest peers.
+// Brings the nodes of a role into their band for one duty, which follows their capacity, by the moves that leave them
+// the fewest peers.
 //
 // The moves end: each either brings nodes nearer to their bands, or leaves them as near and loosens their ties.
 class Leveller {
@@ -30,6 +31,8 @@ class Leveller {
     double share = 0;
     Band band;
     bool takes = false;
+
+    double pressure(double more = 0) const { return Pressure(load + more, share); }
   };
   struct Option {
     ShardId shard = 0;
@@ -43,6 +46,7 @@ class Leveller {
   double Weight(ShardId shard) const { return weights_.empty() ? 1 : weights_[shard]; }
   Move MoveOf(const Option& option) const { return {option.shard, duty_, option.from->worker, option.to->worker}; }
   bool Helps(double weight, const Node& from, const Node& to) const;
+  bool Takes(const Worker& worker) const;
   bool Feed(Node& to);
   bool Relieve(Node& from);
   std::vector<Node*> Near(ShardId shard);

@@ -20,13 +20,15 @@ struct Vacancy {
 };
 
 // The best node that is up for a vacancy, or null. After the least penalty, it prefers a node in good order, one that
-// may still have the files, one that has room and the fewest new peers to gain, and then the least loaded.
+// may still have the files, one that is below its share and has the fewest new peers to gain, and then the least loaded
+// for its capacity.
 template <class Judge>
 const Worker* Pick(const Fleet& fleet, const Vacancy& vacancy, Judge judge) {
   const std::vector<const Worker*>& nodes = fleet.Alive(vacancy.role);
   const Worker& owner = fleet.Of(vacancy.owner);
-  const auto quota = static_cast<double>(fleet.Quota(vacancy.role, vacancy.duty));
-  const double room = BandAround(quota, vacancy.role, vacancy.duty, nodes.size()).high;
+  double capacities = 0;
+  for (const Worker* node : nodes) capacities += fleet.Capacity(*node, vacancy.duty);
+  const auto places = static_cast<double>(fleet.Quota(vacancy.role, vacancy.duty) * nodes.size());
   const auto& placement = fleet.placement(vacancy.shard);
   Partners partners = placement ? PartnersOf(*placement, vacancy.duty) : Partners();
   if (vacancy.duty != Duty::kOwner && placement) partners.front() = vacancy.owner;
@@ -35,18 +37,22 @@ const Worker* Pick(const Fleet& fleet, const Vacancy& vacancy, Judge judge) {
   const size_t start = std::ranges::upper_bound(nodes, vacancy.owner, {}, &Worker::id) - nodes.begin();
 
   const Worker* best = nullptr;
-  std::tuple<int, size_t, bool, bool, bool, double, size_t> best_rank;
+  std::tuple<int, size_t, bool, bool, bool, double, double> best_rank;
   for (size_t i = start; i < start + nodes.size(); ++i) {
     const Worker& node = *nodes[i < nodes.size() ? i : i - nodes.size()];
     const Penalty penalty = node.presence == Presence::kUp ? Penalty(judge(node)) : std::nullopt;
     if (!penalty) continue;
-    const size_t load = node.shards(vacancy.duty).size();
-    const size_t trouble = node.unreachable.size() + (node.shaky ? 1 : 0) + (node.refusing_hand_offs ? 1 : 0);
+    const auto load = static_cast<double>(node.shards(vacancy.duty).size());
+    const double capacity = fleet.Capacity(node, vacancy.duty);
+    const bool unfit = capacity == 0 || (HoldsFiles(vacancy.duty) && !fleet.HasSpace(node));
+    const size_t trouble =
+        node.unreachable.size() + (node.shaky ? 1 : 0) + (node.refusing_hand_offs ? 1 : 0) + (unfit ? 2 : 0);
     const bool has_files = HoldsFiles(vacancy.duty) && fleet.OnceHeld(vacancy.shard, node.id());
     const bool overused = standby && owner.BackedBy(node.id()) >= owner.standby_limit();
-    const bool full = static_cast<double>(load) >= room;
+    const bool full =
+        unfit || load >= BandAround(places * capacity / capacities, vacancy.role, vacancy.duty, nodes.size()).high;
     const std::tuple rank(*penalty, trouble, !has_files, overused, full,
-                          full ? 0 : TieCost(node, vacancy.duty, partners), load);
+                          full ? 0 : TieCost(node, vacancy.duty, partners), Pressure(load + 1, capacity));
     if (best == nullptr || rank < best_rank) {
       best = &node;
       best_rank = rank;

@@ -1,6 +1,7 @@
 #include "control/placement/repair.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 #include <utility>
 
@@ -24,13 +25,16 @@ class Repairer {
       : fleet_(fleet), shard_(shard), needs_(needs), old_(fleet.placement(shard).value_or(Placement{})) {}
 
   std::optional<Placement> Run() {
+    const auto fit = [](const Worker& node) { return node.available() && node.quick(); };
     if (!old_.members.empty()) {
       const Worker& owner = fleet_.Of(old_.owner().node);
-      if (owner.role == Role::kWrite && owner.staying()) Consider(&owner);
+      if (owner.role == Role::kWrite && owner.staying() && owner.quick()) Consider(&owner);
       if (best_ && owner.unreachable.empty()) return std::move(best_);
-      Consider(Standby());
-      if (!best_ || std::get<0>(best_cost_) > 0) Consider(FindOwner(&Worker::available));
-      // An owner that is leaving or full still answers reads, if nobody can take over.
+      Consider(Standby(fit));
+      if (!best_ || std::get<0>(best_cost_) > 0) Consider(FindOwner(fit));
+      // A slow owner is better than none, and one that is leaving or full still answers reads.
+      if (!best_ && owner.role == Role::kWrite && owner.staying()) Consider(&owner);
+      if (!best_) Consider(FindOwner(&Worker::available));
       if (!best_ && owner.role == Role::kWrite && owner.alive()) Consider(&owner);
     }
     if (!best_) Consider(FindOwner(&Worker::available));
@@ -42,18 +46,20 @@ class Repairer {
   // In order: broken links, missing members, new holders, a new owner, new members.
   using Cost = std::tuple<int, int, int, bool, int>;
 
-  const Worker* Standby() const {
+  template <class Test>
+  const Worker* Standby(Test test) const {
     for (const Process& member : old_.members) {
       const Worker& node = fleet_.Of(member.node);
-      if (member != old_.owner() && node.role == Role::kWrite && node.available()) return &node;
+      if (member != old_.owner() && node.role == Role::kWrite && test(node)) return &node;
     }
     return nullptr;
   }
 
-  const Worker* FindOwner(bool (Worker::*test)() const) const {
+  template <class Test>
+  const Worker* FindOwner(Test test) const {
     const std::vector<Process> holders = old_.Holders();
     return Pick(fleet_, {shard_, Role::kWrite, Duty::kOwner}, [&](const Worker& node) {
-      return Allow((node.*test)(), BrokenLinks(node, holders) + BrokenLinks(node, needs_.to_seal));
+      return Allow(std::invoke(test, node), BrokenLinks(node, holders) + BrokenLinks(node, needs_.to_seal));
     });
   }
 
@@ -110,7 +116,8 @@ std::optional<Placement> ReplaceLagging(const Fleet& fleet, ShardId shard, NodeI
   });
   if (other == nullptr) return std::nullopt;
   next.members.push_back(other->process);
-  return Staff(fleet, shard, next, owner);
+  std::optional<Placement> staffed = Staff(fleet, shard, next, owner);
+  return staffed && !Names(staffed->members, member) ? staffed : std::nullopt;
 }
 
 std::optional<Placement> WithHeardParties(const Fleet& fleet, ShardId shard, Placement wanted) {

@@ -33,27 +33,36 @@ bool Round::Ready(ShardId shard, Duty duty) const {
 bool Round::Allows(const Move& move) const {
   // A holder that returns need not wait until its substitute has copied everything.
   const bool returns = readiness_[move.shard] == Readiness::kCopyingFiles && fleet_.OnceHeld(move.shard, move.to->id());
-  if (!(Ready(move.shard, move.duty) || returns) || !move.to->sound() || move.to == move.from) return false;
+  // A shard would wait for ever for a node that can't catch up.
+  const bool rescue = Rescues(move) && readiness_[move.shard] != Readiness::kChanging;
+  if (!(Ready(move.shard, move.duty) || returns || rescue) || !move.to->sound() || move.to == move.from ||
+      fleet_.Capacity(*move.to, move.duty) == 0) {
+    return false;
+  }
   const Placement& placement = PlacementOf(move.shard);
-  const MachineId machine = move.to->process.machine;
+  const Process& to = move.to->process;
+  const MachineId machine = to.machine;
   switch (move.duty) {
     case Duty::kOwner:
       return true;
     case Duty::kMember: {
       const Worker& owner = OwnerOf(move.shard);
       const auto in_the_way = [&](const Process& member) {
-        return member != move.from->process && member.machine == machine &&
-               (!placement.HasBackup(member) || DisplacesVoter(placement, move.to->process));
+        // Where zones are too few, members share one already.
+        const bool clashes = member.machine == machine || (SameZone(member, to) && !SameZone(to, move.from->process));
+        return member != move.from->process && clashes &&
+               (!placement.HasBackup(member) || DisplacesVoter(placement, to));
       };
       return owner.BackedBy(move.to->id()) < owner.standby_limit() &&
              std::ranges::none_of(placement.members, in_the_way);
     }
     case Duty::kMerger:
-      // Where every machine has a backup, a merger can only move to one's side, which then moves in its turn.
+      // Where every zone has a backup, a merger can only move to one's side, which then moves in its turn.
       return !Contains(placement.mergers, move.to->process);
     case Duty::kBackup:
-      return machine == move.from->process.machine ||
-             (!OnMachine(placement.backups, machine) && !OnMachine(placement.mergers, machine));
+      if (machine != move.from->process.machine && OnMachine(placement.backups, machine)) return false;
+      return Rescues(move) ||
+             Crowding(placement, move.from->process, to) <= Crowding(placement, move.from->process, move.from->process);
   }
   return false;
 }
@@ -61,28 +70,41 @@ bool Round::Allows(const Move& move) const {
 bool Round::Holds(const Move& move) const { return Holds(OwnerOf(move.shard)) || Holds(*move.to); }
 
 bool Round::HasIntake(const Worker& node, Duty duty) const {
+  if (HoldsFiles(duty) && !fleet_.HasSpace(node)) return false;
   const Readiness done = HoldsFiles(duty) ? Readiness::kSettled : Readiness::kCopyingLog;
   const auto arriving = std::ranges::count_if(node.shards(duty), [&](ShardId id) { return readiness_[id] < done; });
   return arriving < (duty == Duty::kBackup ? kBackupIntake : kOtherIntake);
 }
 
-std::optional<Placement> Round::Plan(const Move& move) const {
-  const Process& to = move.to->process;
+Placement Round::Wanted(const Move& move) const {
   Placement wanted = PlacementOf(move.shard);
   if (move.duty == Duty::kOwner) {
     // The old owner has the whole log, and so becomes the standby.
-    wanted.members.insert(wanted.members.begin(), to);
-  } else {
-    std::ranges::replace(Places(wanted, move.duty), move.from->process, to);
+    wanted.members.insert(wanted.members.begin(), move.to->process);
+    return wanted;
   }
+  std::ranges::replace(Places(wanted, move.duty), move.from->process, move.to->process);
+  // A holder keeps its files until all that follow it are whole, so one full disk would keep another from being freed.
+  if (HoldsFiles(move.duty) && move.from->disk_full) {
+    Placement rest = wanted;
+    std::erase_if(rest.backups, [this](const Process& backup) { return fleet_.Of(backup.node).disk_full; });
+    if (CountZones(rest.Holders()) > 1) return rest;
+  }
+  return wanted;
+}
+
+std::optional<Placement> Round::Plan(const Move& move) const {
+  const Placement wanted = Wanted(move);
   const Worker& owner = fleet_.Of(wanted.owner().node);
   std::optional<Placement> next = Staff(fleet_, move.shard, wanted, owner);
-  if (!next || owner.presence != Presence::kUp || !Contains(Places(*next, move.duty), to)) return std::nullopt;
-  if (next->members.size() < PlacementOf(move.shard).members.size() || next->Holders() != wanted.Holders())
+  if (!next || owner.presence != Presence::kUp || !Contains(Places(*next, move.duty), move.to->process))
     return std::nullopt;
+  if (next->members.size() < PlacementOf(move.shard).members.size()) return std::nullopt;
+  const auto foreseen = [&](const Process& holder) { return wanted.HasHolder(holder); };
+  if (!Rescues(move) && !std::ranges::all_of(next->Holders(), foreseen)) return std::nullopt;
   const auto stray = [&](const Process& member) { return !wanted.HasFollower(member); };
   if (move.duty == Duty::kMember && std::ranges::any_of(next->members, stray)) return std::nullopt;
-  return next;
+  return Staff(fleet_, move.shard, *next, owner) == next ? next : std::nullopt;
 }
 
 bool Round::Make(const Move& move) {

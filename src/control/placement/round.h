@@ -47,12 +47,12 @@ class Round {
 
   // Whether the shard has caught up enough for this duty to move.
   bool Ready(ShardId shard, Duty duty) const;
-  // Whether the shard is ready and the rules about machines and standbys let it go there.
+  // Whether the shard is ready and the rules about zones and standbys let it go there.
   bool Allows(const Move& move) const;
   // Whether the brake puts the move off.
   bool Holds(const Move& move) const;
   bool Holds(const Worker& node) const { return brake_.holds(node.id()); }
-  // Whether the node has room for one more shard that must catch up.
+  // Whether the node has room, in its work and on its disk, for one more shard that must catch up.
   bool HasIntake(const Worker& node, Duty duty) const;
   // The shard's placement after the move. Empty if Repair would undo it, or it would drag another node along.
   std::optional<Placement> Plan(const Move& move) const;
@@ -60,6 +60,10 @@ class Round {
   bool Make(const Move& move);
 
  private:
+  // The node that gives the duty should have none of it.
+  bool Rescues(const Move& move) const { return fleet_.Capacity(*move.from, move.duty) == 0; }
+  Placement Wanted(const Move& move) const;
+
   Fleet& fleet_;
   std::vector<Readiness> readiness_;
   const Brake& brake_;

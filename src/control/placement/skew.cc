@@ -5,6 +5,8 @@
 #include <numeric>
 #include <utility>
 
+#include "control/placement/band.h"
+
 namespace tercet::control {
 namespace {
 
@@ -43,17 +45,18 @@ double LoadOf(const Worker& owner, const std::vector<double>& rates) {
   return load;
 }
 
-// The owners with `skew` times the mean load or more.
+// The owners with `skew` times their share of the load or more.
 std::vector<NodeId> Overloaded(const Fleet& fleet, const std::vector<double>& rates, double skew) {
   const auto& owners = fleet.Alive(Role::kWrite);
-  const auto available = std::max<ptrdiff_t>(std::ranges::count_if(owners, &Worker::available), 1);
-  const double mean = std::reduce(rates.begin(), rates.end()) / static_cast<double>(available);
+  double capacities = 0;
+  for (const Worker* owner : owners) capacities += owner->available() ? owner->capacity : 0;
+  const double full_share = Pressure(std::reduce(rates.begin(), rates.end()), capacities);
   std::vector<NodeId> overloaded;
   double busiest = 0;
   double least_throttled = std::numeric_limits<double>::infinity();
   for (const Worker* owner : owners) {
     const double load = LoadOf(*owner, rates);
-    if (load >= std::max(skew * mean, kNoticeableRate)) overloaded.push_back(owner->id());
+    if (load >= std::max(skew * full_share * owner->capacity, kNoticeableRate)) overloaded.push_back(owner->id());
     busiest = std::max(busiest, load);
     if (owner->throttling) least_throttled = std::min(least_throttled, load);
   }

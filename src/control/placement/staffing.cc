@@ -8,6 +8,20 @@
 namespace tercet::control {
 namespace {
 
+// What Crowding counts for two holders on one machine, against 1 for two in one zone.
+constexpr int kOneMachine = 4;
+
+int Closeness(const Process& a, const Process& b) {
+  return a.machine == b.machine ? kOneMachine : SameZone(a, b) ? 1 : 0;
+}
+
+// How far apart two copies must lie.
+enum class Apart : uint8_t { kZones, kMachines };
+
+bool Clashes(const std::vector<Process>& processes, const Process& process, Apart apart) {
+  return apart == Apart::kZones ? InZoneOf(processes, process) : OnMachine(processes, process.machine);
+}
+
 class Staffing {
  public:
   Staffing(const Fleet& fleet, ShardId shard, const Placement& old, const Worker& owner)
@@ -18,7 +32,7 @@ class Staffing {
     ChooseMerger();
     ReplaceBackups();
     AddBackups();
-    AddStandIn();
+    SecureSecondCopy();
     ChooseMembers();
     if (next_.members.size() < 2) return std::nullopt;
     return std::move(next_);
@@ -39,6 +53,10 @@ class Staffing {
     return node.role == role && node.presence <= worst && !node.draining;
   }
 
+  bool Takes(const Worker& node, Duty duty) const {
+    return node.available() && fleet_.Capacity(node, duty) > 0 && fleet_.HasSpace(node);
+  }
+
   void KeepBackups() {
     for (const Process& process : old_.backups) {
       const Worker& node = Of(process);
@@ -54,85 +72,99 @@ class Staffing {
            std::ranges::any_of(next_.backups, [&](const Process& backup) { return merger.Reaches(backup.node); });
   }
 
+  // What is wrong with a merger, the worst weighing most.
+  int Defects(const Worker& merger) const {
+    return (merger.stalled ? 4 : 0) + (owner_.Reaches(merger.id()) ? 0 : 2) + (ReachesABackup(merger) ? 0 : 1);
+  }
+
   void ChooseMerger() {
-    const Worker* cut_off = nullptr;
+    const Worker* kept = nullptr;
     for (const Process& process : old_.mergers) {
       const Worker& node = Of(process);
       if (!KeepsFiles(node, Role::kMerge, Presence::kAway)) continue;
-      if (owner_.Reaches(node.id()) && ReachesABackup(node)) {
-        next_.mergers = {node.process};
-        return;
-      }
-      if (cut_off == nullptr) cut_off = &node;
+      if (kept == nullptr || Defects(node) < Defects(*kept)) kept = &node;
     }
-    const Worker* merger = Find(Role::kMerge, Duty::kMerger, [&](const Worker& node) {
-      const int broken = (owner_.Reaches(node.id()) ? 0 : 4) + (ReachesABackup(node) ? 0 : 2);
-      const bool better = cut_off == nullptr || broken == 0 || (broken < 4 && !owner_.Reaches(cut_off->id()));
-      return Allow(node.available() && better, broken + (OnMachine(next_.backups, node.process.machine) ? 1 : 0));
-    });
-    if (merger == nullptr) merger = cut_off;
-    if (merger != nullptr) next_.mergers = {merger->process};
+    if (kept == nullptr || Defects(*kept) > 0) {
+      const Worker* other = Find(Role::kMerge, Duty::kMerger, [&](const Worker& node) {
+        const int crowding = std::min(Crowding(next_, {}, node.process), kOneMachine);
+        return Allow(node.available() && (kept == nullptr || Defects(node) < Defects(*kept)),
+                     (2 * Defects(node) + (Takes(node, Duty::kMerger) ? 0 : 1)) * (kOneMachine + 1) + crowding);
+      });
+      if (other != nullptr) kept = other;
+    }
+    if (kept != nullptr) next_.mergers = {kept->process};
   }
 
   bool Connected(const Worker& backup) const {
     return owner_.Reaches(backup.id()) && (next_.mergers.empty() || backup.Reaches(next_.mergers.front().node));
   }
 
-  // Whether the node can sync the merger's new files on another machine, now or after a short absence.
-  bool Seconds(const Worker& node) const {
-    return node.presence <= Presence::kAway && !node.disk_full && Connected(node) &&
-           !OnMachine(next_.mergers, node.process.machine);
+  // Whether the node can sync the merger's new files far enough from it, now or after a short absence.
+  bool Seconds(const Worker& node, Apart apart) const {
+    return node.presence <= Presence::kAway && node.syncs() && Connected(node) &&
+           !Clashes(next_.mergers, node.process, apart);
   }
 
-  bool HasSecondCopy() const {
-    return std::ranges::any_of(next_.backups, [this](const Process& backup) { return Seconds(Of(backup)); });
+  bool HasSecondCopy(Apart apart = Apart::kZones) const {
+    return std::ranges::any_of(next_.backups, [&](const Process& backup) { return Seconds(Of(backup), apart); });
   }
 
-  // `replaced` may be null.
-  const Worker* FindBackup(const Process* replaced) const {
+  // `replaced` may be blank.
+  const Worker* FindBackup(const Process& replaced) const {
+    const bool needed = !HasSecondCopy(Apart::kMachines);
     return Find(Role::kBackup, Duty::kBackup, [&](const Worker& node) {
-      const MachineId machine = node.process.machine;
-      const bool free = !OnMachine(next_.backups, machine) || (replaced != nullptr && replaced->machine == machine);
-      // A shard's only backup is also its log's third member, which the owner's machine can't supply.
-      const bool beside_owner = fleet_.backup_copies() == 1 && machine == owner_.process.machine;
-      return Allow(free && node.available() && Connected(node),
-                   (OnMachine(next_.mergers, machine) ? 2 : 0) + (beside_owner ? 1 : 0));
+      const Process& process = node.process;
+      const bool free =
+          !OnMachine(next_.backups, process.machine) || (replaced != Process{} && replaced.machine == process.machine);
+      if (!free || !(needed ? node.available() : Takes(node, Duty::kBackup)) || !Connected(node)) return Penalty();
+      // A shard's only backup is also its log's third member, which the owner's zone can't supply.
+      const int beside_owner = fleet_.backup_copies() == 1 ? Closeness(process, owner_.process) : 0;
+      return Penalty((kOneMachine + 1) * Crowding(next_, replaced, process) + beside_owner);
     });
   }
 
   void ReplaceBackups() {
     for (Process& backup : next_.backups) {
       const Worker& node = Of(backup);
-      if (Connected(node) && (node.presence < Presence::kDown || HasSecondCopy())) continue;
-      if (const Worker* other = FindBackup(&backup)) backup = other->process;
+      if (Connected(node) && ((node.presence < Presence::kDown && !node.stalled) || HasSecondCopy())) continue;
+      if (const Worker* other = FindBackup(backup)) backup = other->process;
     }
   }
 
   void AddBackups() {
     while (next_.backups.size() < fleet_.backup_copies()) {
-      const Worker* backup = FindBackup(nullptr);
+      const Worker* backup = FindBackup({});
       if (backup == nullptr) return;
       next_.backups.push_back(backup->process);
     }
   }
 
-  void AddStandIn() {
-    if (next_.mergers.empty() || HasSecondCopy()) return;
-    const auto kept = std::ranges::find_if(old_.mergers, [this](const Process& process) {
-      return KeepsFiles(Of(process), Role::kMerge, Presence::kAway) && Seconds(Of(process));
+  // Returns whether a backup, or a merge node that it adds, takes the second copy of new files.
+  bool FindSecondCopy(Apart apart) {
+    if (HasSecondCopy(apart)) return true;
+    const auto kept = std::ranges::find_if(old_.mergers, [&](const Process& process) {
+      return KeepsFiles(Of(process), Role::kMerge, Presence::kAway) && Seconds(Of(process), apart);
     });
     const Worker* stand_in =
-        kept != old_.mergers.end()
-            ? &Of(*kept)
-            : Find(Role::kMerge, Duty::kMerger, [&](auto& node) { return Allow(node.available() && Seconds(node)); });
+        kept != old_.mergers.end() ? &Of(*kept) : Find(Role::kMerge, Duty::kMerger, [&](auto& node) {
+          return Allow(node.available() && Seconds(node, apart));
+        });
     if (stand_in != nullptr) next_.mergers.push_back(stand_in->process);
+    return stand_in != nullptr;
+  }
+
+  void SecureSecondCopy() {
+    if (next_.mergers.empty() || HasSecondCopy() || (fleet_.zone_count() > 1 && FindSecondCopy(Apart::kZones))) return;
+    if (!FindSecondCopy(Apart::kMachines)) return;
+    // No holder in another zone can sync, and while one is listed every install waits for it.
+    std::erase_if(next_.backups, [this](const Process& backup) { return !SameZone(backup, next_.mergers.front()); });
   }
 
   // Members
 
   bool HasRoomFor(const Worker& node) const {
     return std::ssize(next_.members) < kFullLog && node.role != Role::kMerge &&
-           !OnMachine(next_.members, node.process.machine);
+           !Clashes(next_.members, node.process, apart_);
   }
 
   bool Enlist(const Worker* node) {
@@ -151,27 +183,46 @@ class Staffing {
   template <class Test>
   bool AddMember(Role role, Test test) {
     if (std::ssize(next_.members) == kFullLog) return false;
+    if (apart_ == Apart::kZones && next_.members.size() >= fleet_.zone_count()) return false;
     return Enlist(Find(role, Duty::kMember, [&](const Worker& node) {
-      // A listed backup follows the log anyway, and another node should leave its machine free for it.
+      if (!HasRoomFor(node) || !test(node)) return Penalty();
+      // A listed backup follows the log anyway, and another node should leave its zone free for it.
       const bool displaces = !next_.HasBackup(node.process) && DisplacesVoter(next_, node.process);
       const bool stranger = role == Role::kBackup && !next_.HasBackup(node.process);
-      return Allow(HasRoomFor(node) && test(node), (stranger ? 2 : 0) + (displaces ? 1 : 0));
+      return Penalty((stranger ? 2 : 0) + (displaces ? 1 : 0));
     }));
   }
 
-  void ChooseMembers() {
-    const auto sound = [this](const Worker& node) { return node.staying() && owner_.Reaches(node.id()); };
-    const auto fits = [this](const Worker& node) { return Fits(node); };
+  bool Enlisted(Role role) const {
+    return std::any_of(next_.members.begin() + 1, next_.members.end(),
+                       [&](const Process& member) { return Of(member).role == role; });
+  }
+
+  // Fills the places that it can with nodes that pass `test`: a standby, a listed backup, and then whoever is left.
+  template <class Test>
+  void FillMembers(Test test) {
+    const auto sound = [&](const Worker& node) { return node.staying() && owner_.Reaches(node.id()) && test(node); };
+    const auto fits = [&](const Worker& node) { return Fits(node) && test(node); };
     const auto listed = [this](const Worker& node) { return next_.HasBackup(node.process); };
 
-    if (!KeepMember([&](const Worker& node) { return node.role == Role::kWrite && sound(node); })) {
-      AddMember(Role::kWrite, [&](const Worker& node) { return Fits(node) && !node.shaky; });
+    if (!Enlisted(Role::kWrite) &&
+        !KeepMember([&](const Worker& node) { return node.role == Role::kWrite && sound(node); })) {
+      AddMember(Role::kWrite, [&](const Worker& node) { return fits(node) && !node.shaky; });
     }
-    if (!KeepMember([&](const Worker& node) { return listed(node) && sound(node); })) {
-      AddMember(Role::kBackup, [&](const Worker& node) { return listed(node) && Fits(node) && !node.shaky; });
+    if (!Enlisted(Role::kBackup) && !KeepMember([&](const Worker& node) { return listed(node) && sound(node); })) {
+      AddMember(Role::kBackup, [&](const Worker& node) { return listed(node) && fits(node) && !node.shaky; });
     }
-    while (KeepMember(sound) || AddMember(Role::kBackup, [&](auto& node) { return listed(node) && Fits(node); }) ||
+    while (KeepMember(sound) || AddMember(Role::kBackup, [&](auto& node) { return listed(node) && fits(node); }) ||
            AddMember(Role::kWrite, fits) || AddMember(Role::kBackup, fits)) {
+    }
+  }
+
+  // A further zone counts for more than speed, since a commit waits only for the faster of two members.
+  void ChooseMembers() {
+    for (const Apart apart : {Apart::kZones, Apart::kMachines}) {
+      apart_ = apart;
+      FillMembers([](const Worker& node) { return node.quick(); });
+      FillMembers([](const Worker&) { return true; });
     }
     if (next_.members.size() == 1) AddAnyMember();
     // One order for one set, so that it never looks like a change.
@@ -192,6 +243,7 @@ class Staffing {
   const Placement& old_;
   const Worker& owner_;
   Placement next_;
+  Apart apart_ = Apart::kZones;  // For the members that are being chosen.
 };
 
 }  // namespace
@@ -201,11 +253,16 @@ std::optional<Placement> Staff(const Fleet& fleet, ShardId shard, const Placemen
 }
 
 bool DisplacesVoter(const Placement& placement, const Process& member) {
-  const auto can_vote = [&](const Process& backup) { return backup.machine != placement.owner().machine; };
+  const auto can_vote = [&](const Process& backup) { return !SameZone(backup, placement.owner()); };
   return std::ranges::any_of(placement.backups, can_vote) &&
-         std::ranges::none_of(placement.backups, [&](const Process& backup) {
-           return can_vote(backup) && backup.machine != member.machine;
-         });
+         std::ranges::none_of(placement.backups,
+                              [&](const Process& backup) { return can_vote(backup) && !SameZone(backup, member); });
+}
+
+int Crowding(const Placement& placement, const Process& replaced, const Process& holder) {
+  int crowding = placement.mergers.empty() ? 0 : Closeness(placement.mergers.front(), holder);
+  for (const Process& backup : placement.backups) crowding += backup == replaced ? 0 : Closeness(backup, holder);
+  return crowding;
 }
 
 }  // namespace tercet::control

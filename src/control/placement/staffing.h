@@ -10,7 +10,11 @@ namespace tercet::control {
 // the epoch of `old`, which may be blank. Empty if the log can't have a second machine.
 std::optional<Placement> Staff(const Fleet& fleet, ShardId shard, const Placement& old, const Worker& owner);
 
-// Whether `member` is on the machine of the only backup that could vote.
+// Whether `member` is in the zone of the only backup that could vote.
 bool DisplacesVoter(const Placement& placement, const Process& member);
+
+// How much `holder` would have in common with the merger and the backups, in place of `replaced`. It is 0 in a zone of
+// its own, and the most on the machine of another.
+int Crowding(const Placement& placement, const Process& replaced, const Process& holder);
 
 }  // namespace tercet::control

@@ -41,9 +41,31 @@ void Balancer::Run() {
   if (now >= weigh_at_) {
     weigh_at_ = now + kWeighInterval;
     reweighed = WeighShards();
+    MeasureShards();
     if (now >= relieve_at_) RelieveLaggard();
   }
   Spread(reweighed);
+}
+
+bool Balancer::Behind() const {
+  return !ManyAreSilent(fleet_) && (fleet_version_ != fleet_.version() || readiness_ != Readinesses());
+}
+
+std::vector<Readiness> Balancer::Readinesses() const {
+  std::vector<Readiness> readiness;
+  for (ShardId id = 0; id < shards_.all().size(); ++id) readiness.push_back(shards_.ReadinessOf(id));
+  return readiness;
+}
+
+void Balancer::MeasureShards() {
+  uint64_t bytes = 0;
+  uint64_t count = 0;
+  for (const Shard& shard : shards_.all()) {
+    if (shard.serving() == nullptr) continue;
+    bytes += shard.serving()->deep_bytes;
+    ++count;
+  }
+  if (count > 0) fleet_.NoteShardBytes(bytes / count);
 }
 
 bool Balancer::WeighShards() {
@@ -74,8 +96,7 @@ void Balancer::RelieveLaggard() {
 }
 
 void Balancer::Spread(bool reweighed) {
-  std::vector<Readiness> readiness;
-  for (ShardId id = 0; id < shards_.all().size(); ++id) readiness.push_back(shards_.ReadinessOf(id));
+  std::vector<Readiness> readiness = Readinesses();
   if (!reweighed && readiness == readiness_ && fleet_version_ == fleet_.version()) return;
   readiness_ = readiness;
   fleet_version_ = fleet_.version();

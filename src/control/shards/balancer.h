@@ -16,10 +16,14 @@ class Balancer {
 
   // Starts every move that is due. Cheap when nothing has changed.
   void Run();
+  // Whether it has yet to look at something that may call for a move, or has one that must wait.
+  bool Behind() const;
 
  private:
   bool WeighShards();
   void RelieveLaggard();
+  void MeasureShards();
+  std::vector<Readiness> Readinesses() const;
   void Spread(bool reweighed);
   // The write nodes of the shards that have yet to replay or copy their log after a fault.
   std::set<NodeId> Recovering(const std::vector<Readiness>& readiness) const;

@@ -15,6 +15,7 @@ constexpr Duration kReportLife = 2 * kReportInterval + 200ms;
 constexpr Duration kRecoveredAfter = 5s;
 // Keeps a turn of the loop to some milliseconds.
 constexpr size_t kReviewsPerTurn = 256;
+constexpr double kLeastToRead = 0.5;  // Of a backup's capacity.
 
 bool CallsForNewEpoch(const std::optional<Shard::Word>& word) {
   return Says(word, ShardPhase::kOutbid) || Says(word, ShardPhase::kSealed);
@@ -77,6 +78,9 @@ ShardEntry Shards::EntryOf(ShardId id) const {
   for (const Process& backup : entry.active->backups) {
     if (Contains(shard.readers, backup) && fleet_.Runs(backup)) entry.readers.push_back(backup.node);
   }
+  // Clients spread their reads evenly, so a slow backup is listed only where there is no other.
+  const auto slow = [this](NodeId node) { return fleet_.Capacity(fleet_.Of(node), Duty::kMember) < kLeastToRead; };
+  if (!std::ranges::all_of(entry.readers, slow)) std::erase_if(entry.readers, slow);
   return entry;
 }
 
@@ -284,6 +288,7 @@ void Shards::Propose(ShardId id, Placement next) {
   next.epoch = {++shard.highest_epoch, runtime_.Random()};
   TERCET_CHECK(!shard.storing && fleet_.MayPropose(next));
   TERCET_CHECK(!record.active || record.active->epoch < next.epoch);
+  if (AtMercyOfOneZone(next, next.Holders())) runtime_.Count("control.placed_at_mercy_of_one_zone");
   fleet_.Assign(id, next);
   const bool await_owner = record.active && fleet_.Runs(record.active->owner());
   record.proposal = Proposal{std::move(next), await_owner, shard.waiver};

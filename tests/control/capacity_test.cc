@@ -1,0 +1,148 @@
+#include "base/units.h"
+#include "control/planning.h"
+
+namespace tercet::control {
+namespace {
+
+constexpr size_t kShards = 240;
+
+// Each node is on a machine of its own.
+class Capacity : public Planning {
+ protected:
+  void BuildApart(unsigned each) {
+    Reset(kShards);
+    for (const Role role : all_roles) {
+      for (unsigned i = 0; i < each; ++i) Join(role);
+    }
+    LayOutAndRefine();
+  }
+
+  NodeId Join(Role role) { return Add(role, static_cast<unsigned>(nodes.size())); }
+  NodeId Nth(Role role, size_t n) const { return fleet->Alive(role).at(n)->id(); }
+  double Has(NodeId node, Duty duty) const { return static_cast<double>(fleet->Of(node).shards(duty).size()); }
+
+  template <class T>
+  void Set(NodeId node, T Condition::*field, std::type_identity_t<T> value) {
+    Change(node, [&](Condition& condition) { condition.*field = value; });
+  }
+
+  // One round, among shards that can't catch up.
+  size_t BalanceUnsettled() {
+    return Balance(*fleet, std::vector(kShards, Readiness::kCopyingLog), {}, Brake()).size();
+  }
+};
+
+TEST_F(Capacity, EveryDutyFollowsItAndComesBack) {
+  for (const auto& [role, duty] : {std::pair(Role::kWrite, Duty::kOwner),
+                                   {Role::kWrite, Duty::kMember},
+                                   {Role::kMerge, Duty::kMerger},
+                                   {Role::kBackup, Duty::kBackup}}) {
+    for (const unsigned each : {5, 12}) {
+      BuildApart(each);
+      const NodeId slow = Nth(role, 0);
+      const double even = Has(slow, duty);
+      for (const double capacity : {0.5, 0.25, 0.0, 0.125, 1.0}) {
+        SCOPED_TRACE(testing::Message() << static_cast<int>(duty) << " of " << each << " at " << capacity);
+        Set(slow, HoldsFiles(duty) ? &Condition::file_capacity : &Condition::capacity, capacity);
+        Settle();
+        const double share = even * each * capacity / (each - 1 + capacity);
+        EXPECT_NEAR(Has(slow, duty), share, capacity == 0 ? 0 : 1 + share * (duty == Duty::kMember ? 0.25 : 0.1));
+        EXPECT_EQ(Settle(), 0);
+      }
+    }
+  }
+}
+
+TEST_F(Capacity, ASlowNodeLosesWhatClientsWaitForAtOnceAndKeepsItsFiles) {
+  BuildApart(3);
+  const NodeId writer = Nth(Role::kWrite, 0);
+  const NodeId backup = Nth(Role::kBackup, 0);
+  const double held = Has(backup, Duty::kBackup);
+  for (const NodeId node : {writer, backup}) Set(node, &Condition::capacity, 0);
+  RepairAll();
+  EXPECT_EQ(Has(writer, Duty::kOwner) + Has(writer, Duty::kMember) + Has(backup, Duty::kMember), 0);
+  Settle();
+  EXPECT_EQ(Has(backup, Duty::kBackup), held);
+}
+
+TEST_F(Capacity, AStalledNodeLosesEveryDutyThoughNoShardSettles) {
+  BuildApart(3);
+  for (const Role role : all_roles) Set(Nth(role, 0), &Condition::stalled, true);
+  RepairAll();
+  for (const Role role : all_roles) {
+    for (const Duty duty : {Duty::kOwner, Duty::kMember, Duty::kMerger}) EXPECT_EQ(Has(Nth(role, 0), duty), 0);
+  }
+  Settle();
+  EXPECT_EQ(Has(Nth(Role::kBackup, 0), Duty::kBackup), 0);
+}
+
+TEST_F(Capacity, TheOnlyNodeOfARoleKeepsItsDutiesHoweverSick) {
+  BuildApart(1);
+  Join(Role::kBackup);
+  Settle();
+  for (const Role role : {Role::kWrite, Role::kMerge}) {
+    Set(Nth(role, 0), &Condition::capacity, 0);
+    Set(Nth(role, 0), &Condition::stalled, true);
+  }
+  Settle();
+  EXPECT_EQ(Has(Nth(Role::kWrite, 0), Duty::kOwner), kShards);
+  EXPECT_EQ(Has(Nth(Role::kMerge, 0), Duty::kMerger), kShards);
+}
+
+TEST_F(Capacity, ANewMergeNodeRelievesTheFullOneFirstThoughNoShardSettles) {
+  BuildApart(2);
+  const NodeId full = Nth(Role::kMerge, 0);
+  const NodeId other = Nth(Role::kMerge, 1);
+  fleet->NoteShardBytes(kGiB);
+  for (const NodeId node : {full, other}) Set(node, &Condition::room_bytes, 130 * kGiB);
+  Set(full, &Condition::disk_full, true);
+  EXPECT_EQ(BalanceUnsettled(), 0) << "the other has no room to spare";
+
+  const NodeId added = Join(Role::kMerge);
+  Set(added, &Condition::room_bytes, 100 * kGiB);
+  EXPECT_EQ(BalanceUnsettled(), 80);
+  EXPECT_EQ(Has(other, Duty::kMerger), 120);
+  EXPECT_EQ(Has(full, Duty::kMerger), 40);
+}
+
+TEST_F(Capacity, ANewBackupFreesBothOfTwoFullOnes) {
+  BuildApart(2);
+  const std::vector full = {Nth(Role::kBackup, 0), Nth(Role::kBackup, 1)};
+  fleet->NoteShardBytes(kGiB);
+  for (const NodeId node : full) Set(node, &Condition::disk_full, true);
+  Settle();
+  for (const NodeId node : full) EXPECT_EQ(Has(node, Duty::kBackup), kShards) << "a stale copy is better than none";
+
+  const NodeId added = Join(Role::kBackup);
+  Set(added, &Condition::room_bytes, 100 * kGiB);
+  Settle();
+  EXPECT_EQ(Has(added, Duty::kBackup), 80);
+  for (const NodeId node : full) EXPECT_EQ(Has(node, Duty::kBackup), kShards - 80);
+}
+
+TEST_F(Capacity, SharesAreEvenWhileDisksAreEmptyAndFollowTheirRoomAsTheyFill) {
+  BuildApart(2);
+  const NodeId small = Nth(Role::kMerge, 0);
+  Set(small, &Condition::room_bytes, 100 * kGiB);
+  Set(Nth(Role::kMerge, 1), &Condition::room_bytes, 300 * kGiB);
+  fleet->NoteShardBytes(10 * kMiB);
+  EXPECT_EQ(Settle(), 0);
+  fleet->NoteShardBytes(kGiB);
+  Settle();
+  EXPECT_EQ(Has(small, Duty::kMerger), kShards / 4);
+}
+
+TEST_F(Capacity, TheSwingOfGarbageMovesNothing) {
+  BuildApart(2);
+  Set(Nth(Role::kMerge, 0), &Condition::room_bytes, 400 * kGiB);
+  Set(Nth(Role::kMerge, 1), &Condition::room_bytes, 4000 * kGiB);
+  fleet->NoteShardBytes(1400 * kMiB);
+  EXPECT_GT(Settle(), 0);
+  for (const uint64_t mib : {1000, 1500, 1100, 1400}) {
+    fleet->NoteShardBytes(mib * kMiB);
+    EXPECT_EQ(Settle(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace tercet::control
