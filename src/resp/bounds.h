@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string_view>
 
 #include "base/units.h"
 
@@ -12,12 +13,19 @@ inline constexpr size_t kMaxConnections = 32768;
 // A request or a reply of this size is never refused for want of memory.
 inline constexpr size_t kSmallBytes = 16 * kKiB;
 
+// The most that one command or transaction may name. It is atomic, so each step of it takes one turn of the loop: about
+// a microsecond a key, and the node's heartbeats wait meanwhile.
+inline constexpr size_t kMaxKeys = 65536;
+inline constexpr std::string_view kTooManyKeys = "ERR a command or transaction may name at most 65536 keys";
+
 // At any of these, a connection is not read until it has room again.
 inline constexpr size_t kMaxCommandsInFlight = 8192;
 inline constexpr size_t kMaxJobsInFlight = 1024;  // Commands other than plain writes.
 inline constexpr size_t kMaxHeldRequestBytes = 8 * kMiB;
-// Generous, as redis-py sends a whole pipeline before it reads, and would then wait for us while we wait for it.
 inline constexpr size_t kMaxQueuedOutputBytes = 32 * kMiB;
+// redis-py sends a whole pipeline before it reads. So while a client leaves its replies unread, this much of its input
+// is still taken in, to be run later.
+inline constexpr size_t kMaxReadAheadBytes = 128 * kMiB;
 
 // Past this many bytes of one connection's replies, an answer that is ahead of its turn is dropped and read again.
 inline constexpr size_t kMaxHeldReplyBytes = 32 * kMiB;
@@ -26,7 +34,8 @@ inline constexpr size_t kMaxHeldReplyBytes = 32 * kMiB;
 inline constexpr size_t kNodeRequestBytes = 512 * kMiB;
 inline constexpr size_t kNodeReplyBytes = 512 * kMiB;
 
-// A connection is closed if it holds memory that others lack, or is closing, and makes no progress for this long.
+// A connection is ended if it makes no progress for this long, and holds memory that others lack, is closing, or
+// has filled the room for both its replies and its input.
 inline constexpr Duration kStuckTimeout = 10s;
 // Long enough to type AUTH by hand.
 inline constexpr Duration kAuthTimeout = 60s;

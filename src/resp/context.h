@@ -30,6 +30,7 @@ struct Context {
   Callback<SessionId> wake;
 
   Turnstile maps{runtime};
+  Instant next_heavy{};  // When the next command of very many keys may start.
   size_t connections = 0;
   uint64_t connections_received = 0;
   uint64_t commands_received = 0;

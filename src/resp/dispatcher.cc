@@ -59,9 +59,18 @@ void Dispatcher::Refuse(std::string_view error) {
   SendError(error);
 }
 
+size_t Dispatcher::Weight(Args args) const { return multi_ && Is(args[0], "exec") ? multi_->keys : args.size(); }
+
+bool Dispatcher::CountKeys(size_t keys) {
+  if (multi_) keys = multi_->keys += keys;
+  if (keys > kMaxKeys) Refuse(kTooManyKeys);
+  return keys <= kMaxKeys;
+}
+
 std::optional<Slot> Dispatcher::CheckKeys(const Command& command, Args args) {
   std::optional<Slot> slot;
   const size_t end = command.KeysEnd(args.size());
+  if (!CountKeys((end - 1) / static_cast<size_t>(command.key_step))) return std::nullopt;
   for (size_t i = 1; i < end; i += static_cast<size_t>(command.key_step)) {
     if (args[i].size() > kMaxKeyBytes) {
       Refuse("ERR a key may be at most 4 KiB");
@@ -121,6 +130,8 @@ void Dispatcher::Queue(const Command& command, Args args) {
     if (!slot) return;
     multi_->crosses_slots |= multi_->slot && multi_->slot != slot;
     multi_->slot = slot;
+  } else if (!CountKeys(1)) {
+    return;
   }
   if (multi_->job) {
     Transaction& transaction = multi_->job->transaction();

@@ -22,6 +22,8 @@ class Dispatcher {
   // Answers a command with an error. An open MULTI can then only be discarded.
   void Refuse(std::string_view error);
 
+  // About how many keys the command would work on.
+  size_t Weight(Args args) const;
   size_t queued_bytes() const { return multi_ ? multi_->charge.bytes() : 0; }
 
  private:
@@ -29,10 +31,12 @@ class Dispatcher {
     std::shared_ptr<KeyJob> job;  // Null once a command has been refused.
     std::optional<Slot> slot;
     bool crosses_slots = false;
+    size_t keys = 0;  // A command with none counts as one.
     Charge charge;
   };
 
-  // Refuses the command if it returns nothing.
+  // These refuse the command if they return false, or nothing.
+  bool CountKeys(size_t keys);
   std::optional<Slot> CheckKeys(const Command& command, Args args);
   bool HasMap();
   bool TryPlainWrite(const Command& command, Args args, Slot slot);

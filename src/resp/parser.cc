@@ -6,13 +6,14 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "resp/bounds.h"
 
 namespace tercet::resp {
 namespace {
 
 using Kind = Parsed::Kind;
 
-constexpr size_t kMaxArgs = size_t{1} << 20;
+constexpr size_t kMaxArgs = 1 + 2 * kMaxKeys;
 constexpr size_t kMaxInlineBytes = 64 * kKiB;
 constexpr size_t kMaxUntrustedBytes = 16 * kKiB;
 constexpr size_t kMaxLengthDigits = 10;
@@ -106,7 +107,7 @@ Parsed Parser::NextArray(std::string_view input, bool trusted, Words& words) {
     if (header == Header::kBad) return kBadCount;
     if (header == Header::kIncomplete) return {Kind::kIncomplete, input.size() + 1};
     if (left == 0) return {Kind::kNothing, position};
-    if (left > kMaxArgs) return refuse(position, "ERR the command has more than 1048576 arguments");
+    if (left > kMaxArgs) return refuse(position, kTooManyKeys);
   }
   const size_t max_bytes = trusted ? kMaxRequestBytes : kMaxUntrustedBytes;
   for (; left > 0; --left) {

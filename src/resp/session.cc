@@ -11,6 +11,13 @@ namespace {
 // More would make the turns of a busy loop long, and each write waits for several.
 constexpr size_t kBytesPerTurn = 32 * kKiB;
 
+// Commands of this many keys start one after another, spaced so that they take about half of the loop's time.
+constexpr size_t kHeavyKeys = 4096;
+constexpr Duration kTimePerHeavyKey = 2us;
+
+constexpr std::string_view kNotReading =
+    "ERR this connection sent too many commands without reading their replies, so none from this one on was run";
+
 constexpr size_t kLargeMapBytes = 16 * kKiB;
 // A client that is far away, or does not read, holds up the others' maps no longer than this.
 constexpr Duration kLongestMapTurn = 100ms;
@@ -63,14 +70,15 @@ size_t Session::Consume(std::string_view input) {
   input_.Clear();
   size_t consumed = 0;
   while (consumed < input.size() && !closing_) {
-    if (consumed >= kBytesPerTurn) YieldTurn();
+    if (consumed >= kBytesPerTurn) Yield({});
     if (!HasRoom()) {
       Pause(true);
       break;
     }
     const Parsed parsed = parser_.Next(input.substr(consumed), client_.access != Access::kNone, context_.words);
     if (parsed.kind == Parsed::Kind::kCommand) {
-      write_waiting_ = !WaitsForMap(context_.words.args) && !dispatcher_.Dispatch(context_.words.args);
+      const Args args = context_.words.args;
+      write_waiting_ = !WaitsForMap(args) && !WaitsForHeavy(args) && !dispatcher_.Dispatch(args);
       if (write_waiting_ || yielded_) {
         Pause(true);
         break;
@@ -78,7 +86,8 @@ size_t Session::Consume(std::string_view input) {
       closing_ = client_.quit;
     } else if (parsed.kind == Parsed::Kind::kIncomplete) {
       const size_t abandoned = AwaitRest(parsed.size);
-      if (abandoned == 0) return consumed;
+      if (abandoned == 0 && !input_ended_) return consumed;
+      if (abandoned == 0) break;
       consumed += abandoned;
       continue;
     } else if (parsed.kind != Parsed::Kind::kNothing) {
@@ -88,17 +97,32 @@ size_t Session::Consume(std::string_view input) {
     }
     consumed += parsed.size;
   }
+  if (input_ended_ && !paused_) OnInputEnd();
   if (closing_) return input.size();
   input_.Set(context_.request_bytes, input.size() - consumed);
+  if (paused_) stream_->PauseInput(!ReadsAhead());
   return consumed;
 }
 
-void Session::YieldTurn() {
+void Session::Yield(Duration delay) {
   yielded_ = true;
-  context_.runtime.After({}, life_.Bind([this] {
+  context_.runtime.After(delay, life_.Bind([this] {
     yielded_ = false;
     context_.wake(id_);
   }));
+}
+
+bool Session::WaitsForHeavy(Args args) {
+  const size_t keys = dispatcher_.Weight(args);
+  if (keys < kHeavyKeys || std::exchange(heavy_turn_, false)) return false;
+  const Instant now = context_.runtime.Now();
+  const Instant start = std::max(now, context_.next_heavy);
+  context_.next_heavy = start + kTimePerHeavyKey * static_cast<int64_t>(keys);
+  if (start == now) return false;
+  context_.runtime.Count("resp.heavy_command_put_off");
+  heavy_turn_ = true;
+  Yield(start - now);
+  return true;
 }
 
 bool Session::WaitsForMap(Args args) {
@@ -144,16 +168,26 @@ size_t Session::AwaitRest(size_t size) {
   return 0;
 }
 
-bool Session::HasRoom() const {
+bool Session::OutputFull() const {
   const bool may_queue = context_.reply_bytes < kNodeReplyBytes && client_.access != Access::kNone;
-  return !yielded_ && output_.bytes() < (may_queue ? kMaxQueuedOutputBytes : kSmallBytes) && pipeline_.has_room();
+  return output_.bytes() >= (may_queue ? kMaxQueuedOutputBytes : kSmallBytes);
 }
 
+bool Session::HasRoom() const { return !yielded_ && !OutputFull() && pipeline_.has_room(); }
+
 void Session::Pause(bool paused) {
+  if (paused && !paused_) context_.runtime.Count("resp.input_paused");
   paused_ = paused;
   backlog_ = true;
-  stream_->PauseInput(paused);
-  if (paused) context_.runtime.Count("resp.input_paused");
+  if (paused) return;
+  // What was read ahead is offered again only at the end of a pause.
+  stream_->PauseInput(true);
+  stream_->PauseInput(false);
+}
+
+bool Session::ReadsAhead() const {
+  return OutputFull() && client_.access != Access::kNone && input_.bytes() < kMaxReadAheadBytes &&
+         context_.request_bytes < kNodeRequestBytes / 2;
 }
 
 void Session::OnDrained() {
@@ -161,7 +195,8 @@ void Session::OnDrained() {
 }
 
 bool Session::OnInputEnd() {
-  closing_ = true;
+  input_ended_ = true;
+  closing_ |= !paused_;
   context_.wake(id_);
   return true;
 }
@@ -186,6 +221,7 @@ void Session::Step() {
   WatchOutput(pipeline_.replies_given() != given);
   if (write_waiting_ && context_.backend.accepting()) write_waiting_ = false;
   if (paused_ && !write_waiting_ && HasRoom()) Pause(false);
+  if (paused_) stream_->PauseInput(!ReadsAhead());
   WatchFence();
 }
 
@@ -243,9 +279,17 @@ void Session::Tick() {
   const bool hoards =
       context_.short_of_memory() && input_.bytes() + output_.bytes() + dispatcher_.queued_bytes() > kSmallBytes;
   const bool lingers = closing_ && stream_->queued_bytes() > 0;
-  if (now - trusted_at_ >= kAuthTimeout || ((hoards || lingers) && now - progress_at_ >= kStuckTimeout)) {
+  const bool stuck = now - progress_at_ >= kStuckTimeout;
+  if (now - trusted_at_ >= kAuthTimeout || ((hoards || lingers) && stuck)) {
     context_.runtime.Count("resp.connection_evicted");
     Close();
+  } else if (stuck && paused_ && OutputFull() && !ReadsAhead()) {
+    // The client waits to send. Dropping the rest of its input lets it get to its replies, and then to the error.
+    context_.runtime.Count("resp.pipeline_cut_off");
+    dispatcher_.Refuse(kNotReading);
+    closing_ = true;
+    progress_at_ = now;
+    Pause(false);
   }
 }
 

@@ -34,14 +34,20 @@ class Session final : public StreamHandler {
   size_t Consume(std::string_view input);
   // Makes room for a command that is `size` bytes or more. Returns the bytes to consume if it is refused instead.
   size_t AwaitRest(size_t size);
-  void YieldTurn();
+  void Yield(Duration delay);
+  // Yields, if the command has very many keys and must wait for others like it.
+  bool WaitsForHeavy(Args args);
   // Yields, if the command asks for the map and must wait for its turn.
   bool WaitsForMap(Args args);
   void EnterWithMap(size_t bytes);
   // Leaves the turnstile once the client has the map.
   void WatchMap(Instant until);
+  bool OutputFull() const;
   bool HasRoom() const;
+  // Stops or resumes the taking of commands.
   void Pause(bool paused);
+  // Whether input is still taken in while commands are not.
+  bool ReadsAhead() const;
   void Close();
   void WatchOutput(bool wrote);
   void WatchFence();
@@ -61,6 +67,8 @@ class Session final : public StreamHandler {
   bool backlog_ = false;        // Input has been paused since the last OnInput began.
   bool write_waiting_ = false;  // The next command is a write that the backend would not accept.
   bool closing_ = false;        // No more commands will be taken.
+  bool input_ended_ = false;    // Commands that were read ahead may be left.
+  bool heavy_turn_ = false;     // The next command has had its wait.
   size_t map_bytes_ = 0;        // What it has taken through the turnstile.
   Charge input_;
   Charge output_;

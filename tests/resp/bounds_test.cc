@@ -90,6 +90,65 @@ TEST_F(Bounds, AClientThatDoesNotReadHoldsBoundedMemoryAndLosesNothing) {
   EXPECT_GT(world.counter("resp.read_parked"), 0);
 }
 
+TEST_F(Bounds, APipelineIsServedThoughItIsAllSentBeforeAnyReplyIsRead) {
+  const std::string key(1000, 'k');
+  const std::string value(4 * kKiB, 'v');
+  constexpr size_t kCount = 20'000;
+  backend.Put(key, value);
+  client.StopReading(true);
+  for (size_t i = 0; i < kCount; ++i) client.SendRaw(EncodeCommand({"GET", key}));
+  ASSERT_TRUE(world.RunUntil([this] { return client.sent_all(); }, 5s));
+  world.RunFor(2 * kStuckTimeout);
+  client.StopReading(false);
+  for (size_t i = 0; i < kCount; ++i) ASSERT_TRUE(client.Next().text == value) << i;
+  EXPECT_EQ(client.Call("PING"), "+PONG");
+  EXPECT_EQ(Held("request_bytes"), 0);
+}
+
+TEST_F(Bounds, APipelineThatIsTooLongForThatEndsWithAnError) {
+  const std::string value(kMiB, 'v');
+  client.StopReading(true);
+  for (size_t i = 0; i < (kMaxReadAheadBytes + 3 * kMaxQueuedOutputBytes) / kMiB; ++i) {
+    client.SendRaw(EncodeCommand({"ECHO", value}));
+  }
+  client.Send("SET k v");
+  ASSERT_TRUE(world.RunUntil([this] { return client.sent_all(); }, 2 * kStuckTimeout));
+  client.StopReading(false);
+  std::string reply = value;
+  while (reply == value) reply = client.Next().text;
+  EXPECT_THAT(reply, HasSubstr("without reading their replies"));
+  EXPECT_EQ(client.Next().text, "closed");
+  EXPECT_EQ(observer.Call("GET k"), "nil");
+}
+
+Strings ManyKeys(const std::string& verb, size_t words) {
+  Strings command{verb};
+  while (command.size() <= words) command.push_back(fmt::format("{{m}}{}", command.size()));
+  return command;
+}
+
+TEST_F(Bounds, KeysOfOneCommandOrTransaction) {
+  const std::string refusal = fmt::format("-{}", kTooManyKeys);
+  EXPECT_EQ(client.CallWords(ManyKeys("MSET", 2 * kMaxKeys)), "+OK");
+  EXPECT_EQ(client.CallWords(ManyKeys("MSET", 2 * kMaxKeys + 2)), refusal);
+  EXPECT_EQ(client.CallWords(ManyKeys("DEL", kMaxKeys + 1)), refusal);
+  client.Call("MULTI");
+  EXPECT_EQ(client.CallWords(ManyKeys("DEL", kMaxKeys)), "+QUEUED");
+  EXPECT_THAT(client.Pipeline({"GET {m}", "EXEC"}), ElementsAre(refusal, StartsWith("-EXECABORT")));
+  EXPECT_EQ(client.CallWords(ManyKeys("EXISTS", kMaxKeys)), fmt::format(":{}", kMaxKeys / 2));
+}
+
+TEST_F(Bounds, CommandsOfVeryManyKeysStartOneAfterAnother) {
+  const std::string command = EncodeCommand(ManyKeys("EXISTS", kMaxKeys));
+  for (int i = 0; i < 4; ++i) Connect().SendRaw(command);
+  for (size_t started = 1; started <= 4; ++started) {
+    ASSERT_TRUE(world.RunUntil([&] { return backend.calls.size() >= started; }, 1s));
+    world.RunFor(100ms);
+    EXPECT_EQ(backend.calls.size(), started);
+  }
+  EXPECT_EQ(clients.back().Next().text, ":0");
+}
+
 TEST_F(Bounds, HalfSentValuesFillTheNodeOnlyForAWhile) {
   for (size_t i = 0; i < kNodeRequestBytes / kMaxValueBytes; ++i) {
     Connect().SendRaw(fmt::format("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${}\r\n", kMaxValueBytes - kKiB));

@@ -41,6 +41,7 @@ class TestClient final : public StreamHandler {
 
   void StopReading(bool stopped) { stream_->PauseInput(stopped); }
   void Close() { stream_.reset(); }
+  bool sent_all() const { return stream_->queued_bytes() == 0; }
   size_t replies_waiting() const { return replies_.size(); }
 
  private:
