@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "cli/commands.h"
@@ -110,6 +111,10 @@ Result<> RunNode(NodeFlags flags) {
 Result<> RunController(ControlFlags flags) {
   const Address listen = flags.controller.listen;
   if (auto safe = RequireBeyondLoopback(listen, flags.controller.secret, "--secret-file"); !safe) return safe;
+  const auto secure = [](const std::string& url) { return url.starts_with("https://"); };
+  if (flags.runtime.etcd_tls && !std::ranges::all_of(flags.etcd, secure)) {
+    return Fail(Code::kInvalid, "the --etcd-*-file flags would go unused: start every URL of --etcd with https://");
+  }
   if (!flags.advertise.empty()) {
     const auto advertise = AdvertisedAddress(listen, flags.advertise, {});
     if (!advertise) return Fail(advertise.error());

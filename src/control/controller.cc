@@ -31,7 +31,7 @@ class Service : public Controller {
       : runtime_(runtime),
         registry_(std::move(registry)),
         options_(std::move(options)),
-        memory_(runtime, *registry_),
+        memory_(runtime, *registry_, options_.secret, [this] { election_.Observe(); }),
         peers_(runtime, {.self = {NodeId{runtime.Random()}, Incarnation{runtime.Random()}},
                          .secret = options_.secret,
                          .suspect_after = options_.settings.suspect_after}),
@@ -39,7 +39,8 @@ class Service : public Controller {
         election_(runtime, *registry_, options_.advertise.value_or(options_.listen),
                   {.elected = [this](const Registry::Expect& key) { Load(key); },
                    .deposed = [this] { Retire(); },
-                   .audience = [this] { return Audience(); }}) {
+                   .audience = [this] { return Audience(); },
+                   .eligible = [this] { return memory_.verdict(); }}) {
     // The cluster id is left unset, so that a node of another cluster gets far enough to be told so.
     peers_.SetDirectory([this](NodeId node) { return leader_ ? leader_->AddressOf(node) : std::nullopt; });
     peers_.OnSuspicion([this](NodeId node, bool suspected) {

@@ -41,7 +41,10 @@ Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options,
       balancer_(runtime, fleet_, shards_, members_.assessor()),
       desk_(runtime, ledger, members_, shards_, [this] { return Look(); }),
       ticker_(runtime, kTick, [this] { Tick(); }) {
-  if (records.cluster) Listen(*records.cluster, records.shards);
+  if (!records.cluster) return;
+  const ClusterRecord cluster = memory.Signed(*records.cluster);
+  if (cluster.secret_check != records.cluster->secret_check) ledger.Put(ClusterKey(), EncodeRecord(cluster));
+  Listen(cluster, records.shards);
 }
 
 // Stages
@@ -75,8 +78,9 @@ void Leader::Found() {
   founding_waits_for_ = founding.why;
   if (founding.step == Founding::Step::kWait) return;
   created_ = founding.step == Founding::Step::kCreate;
-  const ClusterRecord cluster = created_ ? ClusterRecord{runtime_.Random() | 1, options_.shards, true}
-                                         : ClusterRecord{founding.cluster_id, founding.shard_count, false};
+  const ClusterRecord cluster =
+      memory_.Signed(created_ ? ClusterRecord{runtime_.Random() | 1, options_.shards, true}
+                              : ClusterRecord{founding.cluster_id, founding.shard_count, false});
   runtime_.Count(created_ ? "control.created" : "control.rebuilt");
   runtime_.Log(created_ ? Severity::kInfo : Severity::kWarning,
                fmt::format("{} cluster {:016x}, of {} shards", created_ ? "creating" : "etcd is empty: rebuilding",

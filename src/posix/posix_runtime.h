@@ -21,7 +21,7 @@ class PosixRuntime : public Runtime {
     Duration turn_gap{};
     Severity log_from = Severity::kInfo;
     std::optional<TlsOptions> tls;       // If set, every stream of Listen and Connect uses TLS.
-    std::optional<TlsOptions> etcd_tls;  // For etcd's https URLs. If unset: `tls`, or else the system's authorities.
+    std::optional<TlsOptions> etcd_tls;  // For etcd's https URLs. Whatever it leaves out comes from `tls`.
   };
 
   static Result<std::unique_ptr<PosixRuntime>> Create(Options options);

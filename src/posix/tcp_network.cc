@@ -10,7 +10,13 @@
 namespace tercet::posix {
 
 Result<> TcpNetwork::UseTls(const std::optional<TlsOptions>& cluster, const std::optional<TlsOptions>& etcd) {
-  return Load(cluster, tls_).and_then([&] { return Load(etcd, etcd_tls_); });
+  std::optional<TlsOptions> completed = etcd;
+  if (etcd && cluster && etcd->ca_file.empty()) completed->ca_file = cluster->ca_file;
+  if (etcd && cluster && etcd->cert_file.empty() && etcd->key_file.empty()) {
+    completed->cert_file = cluster->cert_file;
+    completed->key_file = cluster->key_file;
+  }
+  return Load(cluster, tls_).and_then([&] { return Load(completed, etcd_tls_); });
 }
 
 Result<> TcpNetwork::Load(const std::optional<TlsOptions>& options, std::unique_ptr<TlsContext>& context) {

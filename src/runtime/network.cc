@@ -12,6 +12,10 @@ std::string ToString(const Address& address) {
 }
 
 Result<Address> ParseAddress(std::string_view text) {
+  // The text is not quoted, and goes no further, as it may hold a password.
+  if (text.find('@') != std::string_view::npos) {
+    return Fail(Code::kInvalid, "an address is HOST:PORT, such as 127.0.0.1:6380, with no user name or password");
+  }
   const size_t colon = text.rfind(':');
   if (colon == std::string_view::npos || colon == 0 || text.find('/') != std::string_view::npos) {
     return Fail(Code::kInvalid, fmt::format("'{}' is not HOST:PORT, such as 127.0.0.1:6380", text));

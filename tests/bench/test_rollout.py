@@ -30,7 +30,7 @@ def test_what_was_acknowledged_outlives_every_process(cluster, tmp_path, mix, me
     assert set(total["cpu_seconds"]) == {"write", "merge", "backup", "control", "etcd"}
 
     cluster.stop()
-    cluster.up()
+    cluster.up().wait_settled()
     read_back = bench(cluster, state, "--verify-only", "--expect-backups=2")["read_back"]
     assert read_back["scan"]["keys"] == meters * 50
     assert read_back["backup_scan"]["keys"] == 2 * meters * 50

@@ -24,7 +24,8 @@ def planned(tmp_path):
 
 @pytest.fixture
 def cluster(planned):
-    return planned.up()
+    planned.up().wait_settled()
+    return planned
 
 
 def pids(cluster):
@@ -44,7 +45,6 @@ def test_each_process_is_a_machine_of_its_own(cluster):
     assert (nodes[0]["host"], nodes[0]["port"]) == ("127.0.0.1", cluster.port)
     assert len({node["host"] for node in nodes}) == len({os.getsid(node["pid"]) for node in nodes}) == len(nodes)
     assert (cluster.dir / "secret").stat().st_mode & 0o077 == 0
-    cluster.wait_healthy()
     text = cluster.run("status").stdout
     assert text.startswith("Healthy: 8 of 8 shards serve") and "backup-2" in text
 
@@ -99,7 +99,7 @@ def test_add_and_remove(cluster):
 def test_sigterm_ends_a_node_by_itself(cluster):
     cluster.kill("write-2", signal.SIGTERM)
     cluster.start("write-2")
-    assert cluster.wait_healthy()["shards"]["serving"] == 8
+    assert cluster.wait_settled()["shards"]["serving"] == 8
 
 
 def damage(folder):
@@ -114,7 +114,7 @@ def test_a_lone_etcd_that_lost_its_data_starts_afresh(cluster, harm):
     harm(cluster.dir / "etcd-1")
     cluster.start("etcd-1")
     cluster.kill("write-1")
-    cluster.up()
+    cluster.up().wait_settled()
     assert RedisCluster(cluster.host, cluster.port).get("kept") == b"1"
 
 

@@ -67,5 +67,4 @@ def connect(kind):
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("clients") / "cluster", shards=16) as started:
-        started.wait_healthy()
         yield started

@@ -64,7 +64,6 @@ class Meters:
 @pytest.fixture
 def fresh(tmp_path):
     with Cluster(tmp_path / "cluster", shards=16) as cluster:
-        cluster.wait_healthy()
         yield cluster
 
 

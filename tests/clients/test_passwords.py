@@ -37,7 +37,7 @@ def guarded(cluster):
             process = processes.enter_context(subprocess.Popen(command + flags, stdout=log, stderr=log))
             processes.callback(process.kill)
         wait_until(lambda: serves(cluster), what="every shard to serve")
-        cluster.wait_healthy()
+        cluster.wait_settled()
         yield cluster
 
 

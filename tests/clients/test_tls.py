@@ -8,7 +8,6 @@ from support.cluster import Cluster
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("tls") / "cluster", shards=16, tls=True) as started:
-        started.wait_healthy()
         yield started
 
 

@@ -122,10 +122,7 @@ class Rig(IsolatedCluster):
         for name in filter(self.running, self.others()):
             self.resume(name)
         self.up()
-        names = [node["name"] for node in self.nodes() if node["role"] in NODE_ROLES]
-        return self.wait_status(
-            lambda status: status["healthy"] and all(entry(status, name).get("state") == "up" for name in names),
-            DEADLINE, "a healthy cluster with every node up")
+        return self.wait_settled(DEADLINE)
 
     def await_service(self):
         """Returns once every shard has taken a write and a read that were sent after this call."""
@@ -159,13 +156,6 @@ class Rig(IsolatedCluster):
     def metric(self, name, pattern):
         """The sum of one process's metrics whose name and labels hold `pattern`."""
         return sum(value for series, value in self.metrics(name).items() if re.search(pattern, series))
-
-    def leader(self):
-        def leading():
-            names = [node["name"] for node in self.nodes("control") if self.running(node["name"])]
-            return next((name for name in names if self.metric(name, "tercet_controller_leading")), None)
-
-        return wait_until(leading, DEADLINE, "a leading controller")
 
     def ask(self, name, *command, check=True):
         """Sends one command with redis-cli, which follows redirects, and returns the reply as text."""

@@ -48,7 +48,7 @@ def servers(cluster):
 
 
 def expect_every_key(cluster):
-    status = cluster.wait_healthy()
+    status = cluster.wait_settled()
     client = RedisCluster(cluster.host, cluster.port)
     assert [int(client.get(key)) for key in range(400)] == list(range(400))
     return status

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from ops.watch import ROOT
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
 
 RULES = ROOT / "packaging/alerts.yml"
 CASES = Path(__file__).with_name("alert_cases.yml")
@@ -24,6 +24,7 @@ def pages(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("metrics") / "cluster", shards=4, control=3) as cluster:
         cluster.run("bench", "--meters=100", "--rate=1k", "--duration=1s")
         names = [node["name"] for node in cluster.nodes() if node["role"] != "etcd"]
+        wait_until(lambda: all(map(cluster.is_well, names)), what="every controller to lead or follow")
         return {name: {path: cluster.page(name, path) for path in ("metrics", "health")} for name in names}
 
 

@@ -11,7 +11,7 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
-from ops.watch import ROOT, SMALL, load, metric
+from ops.watch import ROOT, SMALL, load
 from support.cluster import Cluster, wait_until
 
 SCREENSHOTS = ROOT / "build/screenshots"
@@ -61,14 +61,8 @@ def cluster(tmp_path_factory):
         yield started
 
 
-def controllers(cluster):
-    """The leader comes first."""
-    names = [node["name"] for node in cluster.nodes("control")]
-    return sorted(names, key=lambda name: -metric(cluster, name, "tercet_controller_leading"))
-
-
 def test_it_shows_load_a_copy_and_a_failure_as_they_happen(cluster, browser):
-    address = cluster.url(controllers(cluster)[0])
+    address = cluster.url(cluster.leader())
     browser.open(address)
     browser.wait_for("Healthy", "#health")
     assert "16 of 16 shards serve" in browser.text() and browser.text(".figure") == "0"
@@ -89,7 +83,9 @@ def test_it_shows_load_a_copy_and_a_failure_as_they_happen(cluster, browser):
 
 
 def test_a_follower_leads_to_the_leader_and_a_dead_leader_is_not_shown_as_live(cluster, browser):
-    leader, follower, _ = controllers(cluster)
+    leader = cluster.leader()
+    follower = next(node["name"] for node in cluster.nodes("control") if node["name"] != leader)
+    wait_until(lambda: cluster.is_well(follower), what="it to follow")
     browser.open(cluster.url(follower))
     browser.wait_for("shards serve")
     assert browser.driver.current_url == cluster.url(leader)
@@ -123,10 +119,7 @@ def enlarged(status):
 @pytest.fixture
 def huge(cluster):
     """The address of a stand-in for the controller of a huge cluster."""
-    cluster.wait_status(lambda status: status["shards"]["serving"] == 16)
-    leader = controllers(cluster)[0]
-    status = enlarged(json.loads(cluster.page(leader, "status.json")))
-    pages = {"/": cluster.page(leader, ""), "/status.json": json.dumps(status)}
+    pages = {"/": cluster.page("control-1", ""), "/status.json": json.dumps(enlarged(cluster.wait_settled()))}
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):

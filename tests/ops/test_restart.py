@@ -21,8 +21,8 @@ def deep_files(cluster, name):
     return {path.name.split(".")[0]: path.name for path in Path(cluster.node(name)["data_dir"]).glob("deep/*.data")}
 
 
-def holdings(cluster):
-    return {node["name"]: node["shards"] for node in cluster.status()["nodes"] if node["role"] != "write"}
+def holdings(status):
+    return {node["name"]: node["shards"] for node in status["nodes"] if node["role"] != "write"}
 
 
 @pytest.mark.parametrize("shape", [{}, {"write": 3, "merge": 3, "backup": 4, "control": 3}], ids=["small", "spares"])
@@ -30,20 +30,20 @@ def test_restarting_every_process_in_turn_gives_only_redirects_and_copies_nothin
     with Cluster(tmp_path / "cluster", SMALL, shards=16, **shape) as cluster:
         holders = [node["name"] for node in cluster.nodes("merge") + cluster.nodes("backup")]
         with load(cluster) as report:
-            cluster.wait_status(lambda status: status["healthy"] and status["deep_bytes"] > 8e6, what="deep files")
-            held, copied = holdings(cluster), dict.fromkeys(holders, 0)
+            cluster.wait_status(lambda status: status["deep_bytes"] > 8e6, what="deep files")
+            held, copied = holdings(cluster.wait_settled()), dict.fromkeys(holders, 0)
             for name in [node["name"] for node in cluster.nodes() if node["role"] != "etcd"]:
                 cluster.kill(name, signal.SIGTERM)
                 before = deep_files(cluster, name)
                 cluster.start(name)
-                cluster.wait_healthy()
+                status = cluster.wait_settled()
                 if cluster.node(name)["role"] == "backup":
                     # It fetches the files that were made while it was away, and none that it had.
                     copied[name] = metric(cluster, name, COPIED)
                     after = deep_files(cluster, name)
                     assert {before[each] == after[each] for each in before.keys() & after.keys()} == {True}
                 assert {each: metric(cluster, each, COPIED) for each in holders} == copied, name
-                assert holdings(cluster) == held, name
+                assert holdings(status) == held, name
         assert report["ok"], report["wrong_examples"] or report["failure"]
         errors = [second["errors"] for second in (*report["timeline"], report["tail"])]
         assert set().union(*errors) == {"MOVED"}, f"each second from {report['start_unix_ms']}: {errors}"
@@ -89,7 +89,7 @@ def future_log_segment(old):
 
 @pytest.mark.parametrize("pattern, rewrite", [("node/identity", future_small_file), ("*/*.log", future_log_segment)])
 def test_a_node_refuses_a_newer_format_and_leaves_it_alone(cluster, pattern, rewrite):
-    cluster.wait_healthy()
+    cluster.wait_settled()
     cluster.kill("write-2")
     path = min(Path(cluster.node("write-2")["data_dir"]).glob(pattern))
     old = path.read_bytes()

@@ -68,7 +68,7 @@ def test_an_etcd_member_is_replaced_over_tls(cluster):
 def test_certificates_change_under_load_and_a_bad_one_changes_nothing(cluster):
     tls = cluster.dir / "tls"
     processes = [node for node in cluster.nodes() if node["role"] != "etcd"]
-    cluster.wait_healthy()
+    cluster.wait_settled()
     with load(cluster) as report:
         for node in processes:
             cert, key = tls / f"{node['name']}.pem", tls / f"{node['name']}.key"

@@ -3,7 +3,7 @@
     with Cluster(tmp_path / "cluster", write=3, settings={"memtable_bytes": "1MiB"}) as cluster:
         cluster.kill("write-2")
         cluster.start("write-2")
-        cluster.wait_healthy()
+        cluster.wait_settled()
 
 The program is $TERCET, or else the release build. $TERCET_TEST_PORTS, such as 24000-24999, limits the ports used.
 """
@@ -83,7 +83,8 @@ class Cluster:
 
     def __enter__(self):
         try:
-            return self.up()
+            self.up().wait_settled()
+            return self
         except BaseException:
             self.print_logs()
             self.down()
@@ -181,6 +182,34 @@ class Cluster:
 
     def wait_healthy(self, timeout=60):
         return self.wait_status(lambda status: status["healthy"], timeout, "a healthy cluster")
+
+    def wait_settled(self, timeout=90):
+        """Also waits for every node. A cluster is healthy without one that is down, or whose new process is unheard."""
+        names = [node["name"] for node in self.nodes() if node["role"] not in ("control", "etcd")]
+        for name in names:
+            wait_until(lambda: self.is_well(name), timeout, f"{name} to hear from a controller")
+
+        def settled(status):
+            return status["healthy"] and {node["name"] for node in status["nodes"] if node["state"] == "up"} >= {*names}
+
+        return self.wait_status(settled, timeout, "a healthy cluster with every node up")
+
+    def _page_if_any(self, name, path):
+        try:
+            return self.page(name, path)
+        except (OSError, AssertionError):  # The latter from a cluster in a namespace.
+            return ""
+
+    def is_well(self, name):
+        return self._page_if_any(name, "health").startswith("ok")
+
+    def leader(self):
+        """The name of the controller that leads, once one does."""
+        def leads(name):
+            return "\ntercet_controller_leading 1\n" in self._page_if_any(name, "metrics")
+
+        names = [node["name"] for node in self.nodes("control")]
+        return wait_until(lambda: next(filter(leads, names), None), 90, "a leading controller")
 
     def print_logs(self, lines=30):
         for log in sorted(self.dir.glob("logs/*.log")):

@@ -100,7 +100,12 @@ Result<> FillFlags(Parsed& parsed, const std::list<Parsed>& all) {
 }
 
 int Usage(const Parsed& parsed, std::string_view problem) {
-  fmt::print(stderr, "tercet: {}\nSee '{} --help'.\n", problem, parsed.path);
+  // A mistake quotes its word, which may be a URL that was meant for another flag.
+  std::string text(problem);
+  const size_t scheme = text.find("://");
+  if (const size_t at = text.rfind('@'); at != std::string::npos && scheme < at)
+    text.replace(scheme, at - scheme, "://...");
+  fmt::print(stderr, "tercet: {}\nSee '{} --help'.\n", text, parsed.path);
   return kExitUsage;
 }
 

@@ -43,7 +43,7 @@ Value List(std::string kind, std::function<Result<>(std::string_view)> take_one)
       const size_t end = std::min(text.find(',', start), text.size());
       std::string_view item = text.substr(start, end - start);
       while (item.starts_with(' ')) item.remove_prefix(1);
-      if (item.empty()) return Fail(Code::kInvalid, fmt::format("'{}' has an empty item", text));
+      if (item.empty()) return Fail(Code::kInvalid, "the list has an empty item");
       if (auto taken = take_one(item); !taken) return taken;
       start = end + 1;
     }

@@ -181,6 +181,12 @@ Result<HttpClient::Server> ParseUrl(const std::string& url) {
 }  // namespace
 
 Result<std::unique_ptr<Registry>> ConnectEtcd(Runtime& runtime, const std::vector<std::string>& urls) {
+  // Before any message quotes a URL: a comma may have split a password over two of them.
+  if (std::ranges::any_of(urls, [](const std::string& url) { return url.find_first_of("@?#") != std::string::npos; })) {
+    return Fail(Code::kInvalid,
+                "an etcd URL may have no user name, password or query; turn etcd's users and roles off, and let it ask "
+                "for a certificate (--etcd-cert-file)");
+  }
   std::vector<HttpClient::Server> servers;
   for (const std::string& url : urls) {
     auto server = ParseUrl(url);

@@ -1,9 +1,13 @@
 #include "control/state/cluster_memory.h"
 
 #include <fmt/core.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
 
 #include <algorithm>
+#include <array>
 
+#include "base/check.h"
 #include "runtime/small_file.h"
 
 namespace tercet::control {
@@ -13,6 +17,7 @@ constexpr const char* kFolder = "controller";
 constexpr const char* kFile = "cluster";
 constexpr uint32_t kVersion = 1;
 constexpr Duration kAskEvery = 1s;
+constexpr Duration kRetryDelay = 100ms;
 
 bool HoldsActiveCluster(const Records& records) {
   const auto active = [](const ShardRecord& shard) { return shard.active.has_value(); };
@@ -32,27 +37,63 @@ Result<> ClusterMemory::Open() {
     return Fail(stored.error().code,
                 "the data folder can't be read; mend it, or empty it while etcd is whole: " + stored.error().message);
   }
-  if (!cluster_) AskEtcd();
+  AskEtcd(!cluster_);
   return {};
 }
 
-void ClusterMemory::AskEtcd() {
-  registry_.List(std::string(kStatePrefix), life_.Bind([this](const Result<std::vector<Registry::Item>>& items) {
-    const auto records = items.and_then(ParseRecords);
-    if (records && HoldsActiveCluster(*records)) return Remember(*records->cluster);
-    runtime_.After(kAskEvery, life_.Bind([this] { AskEtcd(); }));
-  }));
+void ClusterMemory::AskEtcd(bool everything) {
+  const auto done = [this, everything](const Result<std::vector<Registry::Item>>& items) {
+    if (items) {
+      // Records that can't be read are for the elected controller to complain of.
+      const Records records = ParseRecords(*items).value_or(Records{});
+      if (!everything && !Check(records)) return AskEtcd(true);
+      Judge(records);
+    }
+    runtime_.After(items ? kAskEvery : kRetryDelay, life_.Bind([this] { AskEtcd(!cluster_); }));
+  };
+  registry_.List(everything ? std::string(kStatePrefix) : ClusterKey(), life_.Bind(done));
+}
+
+void ClusterMemory::Judge(const Records& records) {
+  Result<> verdict = FindsFalseStart(records) ? Result<>() : Check(records);
+  if (verdict && HoldsActiveCluster(records)) Remember(*records.cluster);
+  if (!verdict && (verdict_ || verdict_.error().message != verdict.error().message)) {
+    runtime_.Count("control.foreign_etcd");
+    runtime_.Log(Severity::kError, verdict.error().message);
+  }
+  verdict_ = std::move(verdict);
+  if (judged_) std::exchange(judged_, nullptr)();
 }
 
 bool ClusterMemory::FindsFalseStart(const Records& records) const {
-  return !Check(records) && !HoldsActiveCluster(records);
+  return cluster_ && !Check(records) && !HoldsActiveCluster(records);
 }
 
 Result<> ClusterMemory::Check(const Records& records) const {
-  if (!cluster_ || !records.cluster || records.cluster->cluster_id == cluster_->cluster_id) return {};
+  if (!records.cluster) return {};
+  const ClusterRecord& found = *records.cluster;
+  if (!cluster_) {
+    if (found.secret_check == 0 || found.secret_check == Signed(found).secret_check) return {};
+    return Fail(
+        Code::kInvalid,
+        fmt::format("etcd holds cluster {:016x}, which has another secret: give each cluster an etcd of its own, "
+                    "or check --secret-file. After a change of secret, start a controller that has its data "
+                    "folder, or else empty etcd",
+                    found.cluster_id));
+  }
+  if (found.cluster_id == cluster_->cluster_id) return {};
   return Fail(Code::kInvalid, fmt::format("etcd holds cluster {:016x}, and this controller has served {:016x}: check "
                                           "--etcd, or start the controller on an empty data folder",
-                                          records.cluster->cluster_id, cluster_->cluster_id));
+                                          found.cluster_id, cluster_->cluster_id));
+}
+
+ClusterRecord ClusterMemory::Signed(ClusterRecord cluster) const {
+  const std::string text = fmt::format("tercet cluster {:016x}", cluster.cluster_id);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> mac{};
+  TERCET_CHECK(HMAC(EVP_sha256(), secret_.data(), static_cast<int>(secret_.size()),
+                    reinterpret_cast<const unsigned char*>(text.data()), text.size(), mac.data(), nullptr));
+  cluster.secret_check = LoadRaw<uint32_t>(reinterpret_cast<const char*>(mac.data())) | 1;
+  return cluster;
 }
 
 void ClusterMemory::Remember(const ClusterRecord& cluster) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "control/state/records.h"
 #include "runtime/runtime.h"
@@ -9,27 +10,39 @@ namespace tercet::control {
 
 // Which cluster this controller serves, kept on its disk, so that an emptied etcd and blank nodes can't pass for a new
 // cluster. A cluster is remembered only once some node carries its id: before that it can't have taken a write.
+// A controller that remembers none takes the cluster in etcd for its own only if that has its secret.
 class ClusterMemory {
  public:
-  ClusterMemory(Runtime& runtime, Registry& registry) : runtime_(runtime), registry_(registry) {}
+  // `judged` runs when `verdict` first says something of etcd.
+  ClusterMemory(Runtime& runtime, Registry& registry, std::string secret, Task judged)
+      : runtime_(runtime), registry_(registry), secret_(std::move(secret)), judged_(std::move(judged)) {}
 
-  // Blocks. Then it learns the cluster from etcd, also while another controller leads.
+  // Blocks. From then on it watches which cluster etcd holds, also while another controller leads.
   Result<> Open();
 
   const std::optional<ClusterRecord>& cluster() const { return cluster_; }
+  // Whether this controller may take part in etcd's election, as of about a second ago.
+  const Result<>& verdict() const { return verdict_; }
   // Whether etcd holds another cluster that has no active shard. That says no more than an empty etcd does.
   bool FindsFalseStart(const Records& records) const;
   // Fails if etcd holds another cluster.
   Result<> Check(const Records& records) const;
+  // The record with a short hash of its id and this controller's secret.
+  ClusterRecord Signed(ClusterRecord cluster) const;
   // Blocks the first time. It never changes its mind.
   void Remember(const ClusterRecord& cluster);
 
  private:
-  void AskEtcd();
+  // The cluster's key alone is enough while it names the remembered cluster.
+  void AskEtcd(bool everything);
+  void Judge(const Records& records);
 
   Runtime& runtime_;
   Registry& registry_;
+  const std::string secret_;
+  Task judged_;
   std::optional<ClusterRecord> cluster_;
+  Result<> verdict_ = Fail(Code::kUnavailable, "the controller has yet to read etcd");
   Lifetime life_;
 };
 

@@ -35,9 +35,7 @@ Election::Election(Runtime& runtime, Registry& registry, Address self, Hooks hoo
       self_(std::move(self)),
       hooks_(std::move(hooks)),
       id_(runtime.Random()),
-      ticker_(runtime, kTick, [this] { Tick(); }) {
-  Observe();
-}
+      ticker_(runtime, kTick, [this] { Tick(); }) {}
 
 void Election::StepDown(std::string why, Duration pause) {
   if (lease_) EndTerm(std::move(why), runtime_.Now() + pause, [] {});
@@ -93,6 +91,11 @@ void Election::OnObserved(const std::vector<Registry::Item>& items) {
 }
 
 void Election::Follow(const Registry::Item* holder, const Registry::Item* challenge) {
+  if (const Result<> eligible = hooks_.eligible(); !eligible) {
+    following_ = false;
+    redirect_ = {.why = eligible.error().message};
+    return;
+  }
   const Claim claim = holder != nullptr ? DecodeRecord<Claim>(*holder).value_or(Claim{}) : Claim{};
   // Only one process can listen at an address, so a claim to this one's is its dead predecessor's.
   const bool inherited = std::exchange(first_look_, false) && claim.address == self_ && !IsWildcard(self_);

@@ -20,10 +20,14 @@ class Election {
     Task deposed;
     // How many nodes report to this controller while it leads, or else have come to it for lack of a leader.
     Function<size_t()> audience;
+    // Fails while this controller must neither stand nor follow, as the election may be another cluster's.
+    Function<Result<>()> eligible;
   };
 
   Election(Runtime& runtime, Registry& registry, Address self, Hooks hooks);
 
+  // Looks at etcd now, rather than at the next tick.
+  void Observe();
   // Stops leading, for a cause that this class can't see, and stands again after `pause`.
   void StepDown(std::string why, Duration pause = {});
   // Stops leading for good. `done` runs once etcd has dropped the election key, or has failed to.
@@ -45,7 +49,6 @@ class Election {
 
   void EndTerm(std::string why, Instant stand_at, Task revoked);
   void Tick();
-  void Observe();
   void OnObserved(const std::vector<Registry::Item>& items);
   void Follow(const Registry::Item* holder, const Registry::Item* challenge);
   // Puts this controller's claim at `key`, under a new lease.

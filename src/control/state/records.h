@@ -24,6 +24,7 @@ struct ClusterRecord {
   uint32_t shard_count = 0;
   // False after a rebuild in which no node could say which other nodes there are.
   bool knows_all_nodes = true;
+  uint64_t secret_check = 0;  // See ClusterMemory::Signed. Zero: unknown.
 };
 
 struct NodeRecord {
