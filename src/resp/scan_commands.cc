@@ -147,7 +147,7 @@ class Walk : public Job {
 
   // Never MOVED: a client would take its cursor to the other node, and miss the rest of this one.
   Outcome Recover(const Error& error, const Topology& topology) override {
-    if (error.code != Code::kMoved && error.code != Code::kUnavailable) return Job::Recover(error, topology);
+    if (error.code != Code::kMoved) return Job::Recover(error, topology);
     if (!std::exchange(read_mode.through_owner, true)) return Outcome::kReadAgain;
     return Job::Recover({Code::kUnavailable, error.message}, topology);
   }
