@@ -62,7 +62,7 @@ struct RunInfo {
   // Whether its figures agree with each other.
   bool WellFormed() const {
     const auto fits = [](const ValueFileUse& use) { return use.live_bytes <= use.file.bytes; };
-    return after < upto && tombstones <= entries && std::ranges::all_of(values, fits);
+    return after < upto && remembered <= tombstones && tombstones <= entries && std::ranges::all_of(values, fits);
   }
 
   friend bool operator==(const RunInfo&, const RunInfo&) = default;

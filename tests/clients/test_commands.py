@@ -31,6 +31,9 @@ SCRIPT = [
     ("RANGE @a @c REV", ["@b", "15", "@a", "five"]),
     ("DEL @a @none", 1),
     ("UNLINK @b @c @v", 3),
+    ("SET @v late IFNEWER 20", None),
+    ("DELIFNEWER @v 21", 1),
+    ("GETVERSION @v", "21"),
     ("PREFIX @", []),
 ]
 

@@ -17,7 +17,7 @@ class Versions : public Script {
  protected:
   Versions() : Script(KeepingForAMinute()) {}
 
-  bool Applies(Request write) { return client.Insist(std::move(write)).applied; }
+  bool Applies(const Request& write) { return client.Insist(write).applied; }
   void SetAndDelete(const std::string& key, uint64_t version) {
     ASSERT_TRUE(Applies(SetIfNewer(key, "v", version)));
     ASSERT_EQ(client.Insist(Del({key})).number, 1);
