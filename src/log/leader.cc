@@ -127,7 +127,7 @@ void Leader::AdvanceCommit() {
     opened_ = true;
     hooks_.on_opened();
   }
-  while (!uncommitted_.empty() && uncommitted_.front().index() <= on_two) {
+  while (!uncommitted_.empty() && uncommitted_.front().index() <= on_two && hooks_.may_commit(uncommitted_.front())) {
     const Record record = std::move(uncommitted_.front());
     uncommitted_.pop_front();
     commit_ = record.index();

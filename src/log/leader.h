@@ -17,6 +17,7 @@ class Leader {
     Callback<const Append&, const Record*> deliver;  // To this node's own follower.
     Task on_opened;                                  // Two members have synced the open record.
     Callback<const Record&> on_committed;            // In order, from the active record on.
+    Function<bool(const Record&)> may_commit;        // Asked for each record that two members have synced.
   };
 
   Leader(LogContext& context, ShardId shard, Opening opening, Hooks hooks);
@@ -29,6 +30,8 @@ class Leader {
   bool opened() const { return opened_; }
   bool serving() const { return commit_ != 0; }
   LogIndex last() const { return last_; }
+  // Requires: it has not committed.
+  const Record& newest() const { return uncommitted_.back(); }
   LogIndex commit() const { return commit_; }
   LogIndex covered() const { return covered_; }
 
@@ -46,6 +49,8 @@ class Leader {
   void Announce();
 
   void OnAck(const Process& from, const Ack& ack);
+  // Commits what it can. Call it when may_commit would no longer say no.
+  void AdvanceCommit();
   // After damage to the disk: no other node may have these records.
   void RestoreUncommitted();
   void Tick();
@@ -70,7 +75,6 @@ class Leader {
   void Send(const Peer& peer, const Record* record, bool wants_ack);
   void BeginRound();
   void Answer(Peer& peer, uint64_t question);
-  void AdvanceCommit();
   bool is_self(const Peer& peer) const { return &peer == &peers_.front(); }
 
   LogContext& context_;

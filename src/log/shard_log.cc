@@ -103,7 +103,8 @@ void ShardLog::Lead(Opening opening) {
                       [this](const Record& record) {
                         listener_.OnCommitted(shard_, record);
                         if (record.kind() == RecordKind::kActive) listener_.OnNews();
-                      }};
+                      },
+                      [this](const Record& record) { return listener_.MayCommit(shard_, record); }};
   leader_ = std::make_unique<Leader>(context_, shard_, std::move(opening), std::move(hooks));
   listener_.OnFollowing(shard_);
   leader_->Start();

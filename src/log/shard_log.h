@@ -18,8 +18,10 @@ class LogListener {
 
   // The node has joined an epoch as a follower or member, or has left the shard.
   virtual void OnFollowing(ShardId /*shard*/) {}
-  // The following three are for owners. The first record of each epoch is its active record.
+  // The following four are for owners. The first record of each epoch is its active record.
   virtual void OnCommitted(ShardId /*shard*/, const Record& /*record*/) {}
+  // False puts off the commit of this record and of later ones, and so every reply that depends on them.
+  virtual bool MayCommit(ShardId /*shard*/, const Record& /*record*/) { return true; }
   // The epoch is about to be sealed here. This is the last chance to append.
   virtual void OnSealing(ShardId /*shard*/) {}
   virtual void RecallCheckpoint(ShardId /*shard*/, const Checkpoint& /*logged*/, Callback<Checkpoint> /*done*/) {}

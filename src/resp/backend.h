@@ -10,8 +10,10 @@
 
 namespace tercet {
 
-// Names a write to whoever submitted it.
+// Names a write to whoever submitted it. The upper half names its connection.
 using Ticket = uint64_t;
+
+inline uint32_t ConnectionOf(Ticket ticket) { return static_cast<uint32_t>(ticket >> 32); }
 
 class WriteListener {
  public:
@@ -19,13 +21,22 @@ class WriteListener {
 
   // The outcome of these writes: null if they are durable. Never runs inside a call on the backend.
   virtual void OnWritten(std::span<const Ticket> tickets, const Error* error) = 0;
+  // A WriteIfNewer will change nothing, if it succeeds. Its outcome follows.
+  virtual void OnTooOld(Ticket ticket) = 0;
   // Backend::accepting() has turned true.
   virtual void OnAccepting() = 0;
 };
 
 // Gets the current rows of an update's keys, and returns the changes to make, which may be none. What they point at
-// must live as long as this function object. It runs at most once.
+// must live as long as this function object. It runs at most once, perhaps inside any call on the backend.
 using Decide = Function<std::vector<Mutation>(std::span<const Row> rows)>;
+
+// Reads `reads.keys` and changes keys of their slot, as one atomic step. `keys_only` spares reading the values.
+struct Change {
+  Query reads;
+  Decide decide;
+  bool only_deletes = false;  // So it is taken even when there is no room for other writes.
+};
 
 struct ReadMode {
   bool from_backup = false;  // After READONLY.
@@ -37,8 +48,8 @@ struct ReadMode {
 // What the client protocol needs from a write node or a backup.
 //
 // A request for a shard that is changing hands waits. It fails with kMoved only once the cluster map names another
-// node as the owner, and with kUnavailable if that takes too long. Writes and updates for one slot enter the log in the
-// order of the calls; if one of them fails with kMoved or kUnavailable, so do all that are waiting behind it.
+// node as the owner, and with kUnavailable if that takes too long. One connection's writes and updates for a slot enter
+// the log in the order of the calls; if one fails with kMoved or kUnavailable, so do all that are waiting behind it.
 class Backend {
  public:
   virtual ~Backend() = default;
@@ -51,8 +62,9 @@ class Backend {
 
   // Changes keys of one slot, atomically and without looking at them. The mutations are copied.
   virtual void Write(Slot slot, std::span<const Mutation> mutations, Ticket ticket) = 0;
-  // Reads `reads.keys` and changes keys of their slot, as one atomic step. `keys_only` spares reading the values.
-  virtual void Update(Slot slot, Query reads, Decide decide, Ticket ticket) = 0;
+  // The same for one key, if the mutation's version is above the key's or the key has none.
+  virtual void WriteIfNewer(Slot slot, const Mutation& mutation, Ticket ticket) = 0;
+  virtual void Update(Slot slot, Change change, Ticket ticket) = 0;
 
   // Sees every write that was acknowledged before the call, and may or may not see ones in flight. Two reads in flight
   // together may be answered at positions in either order. `done` may run before this returns.

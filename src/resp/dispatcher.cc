@@ -98,6 +98,10 @@ bool Dispatcher::TryPlainWrite(const Command& command, Args args, Slot slot) {
     const Mutation mutation{args[1], args[2]};
     return pipeline_.TryWrite(slot, {&mutation, 1});
   }
+  if (command.verb == Verb::kSet && args.size() == 5 && Is(args[3], "ifnewer")) {
+    const Mutation mutation{args[1], args[2], ParseUnsigned(args[4])};
+    return mutation.version && pipeline_.TryWriteIfNewer(slot, mutation, client_.protocol);
+  }
   if (command.verb != Verb::kMset || args.size() % 2 == 0) return false;
   context_.mutations.clear();
   for (size_t i = 1; i < args.size(); i += 2) context_.mutations.push_back({args[i], args[i + 1]});

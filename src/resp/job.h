@@ -49,6 +49,7 @@ class Job {
   }
 
   Kind kind = Kind::kReply;
+  bool only_deletes = false;
   Slot slot = 0;
   ReadMode read_mode;
   Reply reply;

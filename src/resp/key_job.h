@@ -26,6 +26,7 @@ class KeyJob final : public Job {
       kind = Kind::kRead;
     } else {
       kind = transaction_.reads() ? Kind::kUpdate : Kind::kBlindWrite;
+      only_deletes = transaction_.only_deletes();
     }
   }
 

@@ -32,23 +32,33 @@ Pipeline::~Pipeline() {
   for (; !empty(); ++head_) Release(At(head_));
 }
 
-bool Pipeline::TryWrite(Slot slot, std::span<const Mutation> mutations) {
-  if (!fence_.empty() && fence_.Find(slot) != nullptr) return false;
-  const bool in_lane = jobs_ > 0;
-  if (in_lane) {
-    Lane& lane = lanes_[slot];
-    if (lane.first != nullptr) return false;
-    ++lane.writes;
+Pipeline::Entry* Pipeline::PushPlainWrite(Slot slot) {
+  if (!fence_.empty() && fence_.Find(slot) != nullptr) return nullptr;
+  if (jobs_in_lanes_ > 0) {
+    const auto lane = lanes_.find(slot);
+    if (lane != lanes_.end() && lane->second.first != nullptr) return nullptr;
   }
-  const Ticket ticket = TicketOf(static_cast<uint32_t>(tail_));
-  Push(slot).in_lane = in_lane;
-  context_.backend.Write(slot, mutations, ticket);
+  Entry& entry = Push(slot);
+  entry.needs_lane = true;
+  return &entry;
+}
+
+bool Pipeline::TryWrite(Slot slot, std::span<const Mutation> mutations) {
+  if (PushPlainWrite(slot) == nullptr) return false;
+  context_.backend.Write(slot, mutations, TicketOf(static_cast<uint32_t>(tail_ - 1)));
+  return true;
+}
+
+bool Pipeline::TryWriteIfNewer(Slot slot, const Mutation& mutation, Protocol protocol) {
+  Entry* entry = PushPlainWrite(slot);
+  if (entry == nullptr) return false;
+  entry->protocol = protocol;
+  context_.backend.WriteIfNewer(slot, mutation, TicketOf(static_cast<uint32_t>(tail_ - 1)));
   return true;
 }
 
 void Pipeline::Add(std::shared_ptr<Job> job) {
   Job& added = *job;
-  PutWritesInLanes();
   const auto sequence = static_cast<uint32_t>(tail_);
   Entry& entry = Push(added.slot);
   Attach(entry, sequence, std::move(job));
@@ -57,6 +67,12 @@ void Pipeline::Add(std::shared_ptr<Job> job) {
     barrier_ = !entry.done;
     return context_.wake(session_);
   }
+  if (added.kind != Job::Kind::kRead && jobs_in_lanes_ == 0) {
+    entry.needs_lane = StartWrite(added);
+    return;
+  }
+  PutWritesInLanes();
+  ++jobs_in_lanes_;
   Lane& lane = lanes_[added.slot];
   (lane.first == nullptr ? lane.first : lane.last->next_in_lane_) = &added;
   lane.last = &added;
@@ -64,11 +80,10 @@ void Pipeline::Add(std::shared_ptr<Job> job) {
   AdvanceLane(added.slot);
 }
 
-// A pipeline of nothing but plain writes needs no lanes, so they enter theirs only when another command follows.
 void Pipeline::PutWritesInLanes() {
   for (uint64_t i = std::max(head_, std::exchange(laned_, tail_)); i < tail_; ++i) {
     Entry& entry = At(i);
-    if (!entry.done && !std::exchange(entry.in_lane, true)) ++lanes_[entry.slot].writes;
+    if (!entry.done && std::exchange(entry.needs_lane, false)) ++lanes_[entry.slot].writes;
   }
 }
 
@@ -80,7 +95,8 @@ void Pipeline::AddReply(Reply reply) {
 
 void Pipeline::AddQueued() {
   Entry& entry = Push(0);
-  entry.done = entry.queued = true;
+  entry.done = true;
+  entry.reply = PlainReply::kQueued;
   context_.wake(session_);
 }
 
@@ -97,7 +113,7 @@ void Pipeline::OnWritten(Ticket ticket, const Error* error) {
       fence_.Raise(entry.slot, std::move(refusal), NumberOf(sequence));
     }
   }
-  if (!entry.in_lane) return;
+  if (entry.needs_lane) return;
   const auto lane = lanes_.find(entry.slot);
   if (--lane->second.writes > 0) return;
   if (lane->second.first == nullptr) {
@@ -134,8 +150,8 @@ Pipeline::Entry& Pipeline::Push(Slot slot) {
   }
   Entry& entry = At(tail_++);
   entry.slot = slot;
-  entry.done = entry.queued = false;
-  entry.in_lane = true;
+  entry.done = entry.needs_lane = false;
+  entry.reply = PlainReply::kOk;
   return entry;
 }
 
@@ -180,7 +196,8 @@ void Pipeline::AdvanceLane(Slot slot) {
       StartRead(*job, job == lane.first);
     } else {
       lane.first = job->next_in_lane_;
-      StartWrite(*job, lane);
+      --jobs_in_lanes_;
+      if (StartWrite(*job)) ++lane.writes;
     }
   }
   if (lane.first == nullptr && lane.writes == 0) lanes_.erase(found);
@@ -200,6 +217,7 @@ void Pipeline::SettleReads(Lane& lane) {
     }
     lane.position = std::max(lane.position, job.position_.value_or(0));
     lane.first = job.next_in_lane_;
+    --jobs_in_lanes_;
     At(job.sequence_).done = true;
   }
 }
@@ -221,7 +239,7 @@ void Pipeline::StartRead(Job& job, bool leads) {
   }
 }
 
-void Pipeline::StartWrite(Job& job, Lane& lane) {
+bool Pipeline::StartWrite(Job& job) {
   job.state_ = Job::State::kRunning;
   Entry& entry = At(job.sequence_);
   if (const std::string* refusal = fence_.Find(job.slot)) {
@@ -230,18 +248,18 @@ void Pipeline::StartWrite(Job& job, Lane& lane) {
     fence_.Raise(job.slot, *refusal, NumberOf(job.sequence_));
     ChargeReply(job);
     entry.done = true;
-    return context_.wake(session_);
+    context_.wake(session_);
+    return false;
   }
-  ++lane.writes;
   if (job.kind == Job::Kind::kBlindWrite) {
-    return context_.backend.Write(job.slot, Decide(job, {}), TicketOf(job.sequence_));
+    context_.backend.Write(job.slot, Decide(job, {}), TicketOf(job.sequence_));
+    return true;
   }
-  context_.backend.Update(
-      job.slot, job.MakeQuery(),
-      [held = entry.job](std::span<const Row> rows) {
-        return held->pipeline_ != nullptr ? held->pipeline_->Decide(*held, rows) : std::vector<Mutation>();
-      },
-      TicketOf(job.sequence_));
+  auto decide = [held = entry.job](std::span<const Row> rows) {
+    return held->pipeline_ != nullptr ? held->pipeline_->Decide(*held, rows) : std::vector<Mutation>();
+  };
+  context_.backend.Update(job.slot, {job.MakeQuery(), std::move(decide), job.only_deletes}, TicketOf(job.sequence_));
+  return true;
 }
 
 std::vector<Mutation> Pipeline::Decide(Job& job, std::span<const Row> rows) {
@@ -294,7 +312,7 @@ void Pipeline::WriteReplies(Stream* output) {
   size_t oks = 0;
   for (; !empty() && At(head_).done; ++head_) {
     Entry& entry = At(head_);
-    if (!entry.job && !entry.queued) {
+    if (!entry.job && entry.reply == PlainReply::kOk) {
       ++oks;
       continue;
     }
@@ -302,7 +320,11 @@ void Pipeline::WriteReplies(Stream* output) {
     if (output != nullptr) {
       // Left in the ring, replies stay under its bound.
       if (output->queued_bytes() >= kMaxQueuedOutputBytes) return;
-      entry.job ? std::move(entry.job->reply).WriteTo(*output) : output->Write("+QUEUED\r\n");
+      if (entry.job) {
+        std::move(entry.job->reply).WriteTo(*output);
+      } else {
+        output->Write(entry.reply == PlainReply::kQueued ? "+QUEUED\r\n" : NullIn(entry.protocol));
+      }
     }
     Release(entry);
   }

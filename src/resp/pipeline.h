@@ -25,8 +25,6 @@ class Pipeline {
   Pipeline& operator=(const Pipeline&) = delete;
   ~Pipeline();
 
-  static SessionId SessionOf(Ticket ticket) { return static_cast<SessionId>(ticket >> 32); }
-
   bool empty() const { return head_ == tail_; }
   // Whether another command may be added.
   bool has_room() const {
@@ -39,12 +37,15 @@ class Pipeline {
 
   // Submits a write whose reply is OK, with no job and no copy. Returns false if it has to wait, and so needs a job.
   [[nodiscard]] bool TryWrite(Slot slot, std::span<const Mutation> mutations);
+  // The same for one whose reply is OK or nil.
+  [[nodiscard]] bool TryWriteIfNewer(Slot slot, const Mutation& mutation, Protocol protocol);
   void Add(std::shared_ptr<Job> job);
   void AddReply(Reply reply);
   // The reply to a command inside MULTI, with no job.
   void AddQueued();
 
   void OnWritten(Ticket ticket, const Error* error);
+  void OnTooOld(Ticket ticket) { At(static_cast<uint32_t>(ticket)).reply = PlainReply::kNull; }
 
   // Starts what can start, and writes the replies that are due to `output`, which is null once the client is gone.
   void Advance(Stream* output);
@@ -57,16 +58,19 @@ class Pipeline {
  private:
   uint64_t NumberOf(uint32_t sequence) const { return head_ + (sequence - static_cast<uint32_t>(head_)); }
 
+  enum class PlainReply : uint8_t { kOk, kNull, kQueued };
+
   struct Entry {
     std::shared_ptr<Job> job;  // Null for a plain write that has not failed.
     Slot slot = 0;
     bool done = false;
-    bool queued = false;  // With no job, its reply is QUEUED and not OK.
-    bool in_lane = true;
+    bool needs_lane = false;             // It is a write in the backend that no lane counts yet.
+    PlainReply reply = PlainReply::kOk;  // If it has no job.
+    Protocol protocol = Protocol::kResp2;
   };
 
   // The unfinished commands of one slot: writes in the backend, and a list of reads that have started followed by
-  // jobs that have not.
+  // jobs that have not. Writes alone need no lanes, so they are counted only once a read follows.
   struct Lane {
     Job* first = nullptr;
     Job* first_waiting = nullptr;
@@ -78,6 +82,8 @@ class Pipeline {
   Entry& At(uint64_t sequence) { return ring_[sequence & (ring_.size() - 1)]; }
   Ticket TicketOf(uint32_t sequence) const { return Ticket{session_} << 32 | sequence; }
   Entry& Push(Slot slot);
+  // Null if the write has to wait.
+  Entry* PushPlainWrite(Slot slot);
   void Attach(Entry& entry, uint32_t sequence, std::shared_ptr<Job> job);
   void Release(Entry& entry);
   void ChargeReply(Job& job);
@@ -86,7 +92,8 @@ class Pipeline {
   void AdvanceLane(Slot slot);
   void SettleReads(Lane& lane);
   void StartRead(Job& job, bool leads);
-  void StartWrite(Job& job, Lane& lane);
+  // Returns whether it has gone to the backend.
+  bool StartWrite(Job& job);
   std::vector<Mutation> Decide(Job& job, std::span<const Row> rows);
   void OnAnswer(Job& job, const Result<Answer>& answer);
   void WriteReplies(Stream* output);
@@ -101,6 +108,7 @@ class Pipeline {
   uint64_t laned_ = 0;  // Every unfinished write before this one is in its lane.
 
   boost::unordered_flat_map<Slot, Lane> lanes_;
+  size_t jobs_in_lanes_ = 0;
   std::vector<Slot> stirred_;  // Lanes in which something has ended.
   bool barrier_ = false;       // The last command is one.
   Fence fence_;

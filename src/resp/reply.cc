@@ -31,7 +31,7 @@ void Reply::Error(std::string_view text) {
 
 void Reply::Integer(int64_t value) { Header(':', value); }
 
-void Reply::Null() { text_.append(protocol_ == Protocol::kResp3 ? "_\r\n" : "$-1\r\n"); }
+void Reply::Null() { text_.append(NullIn(protocol_)); }
 
 void Reply::Bulk(std::string_view value) {
   if (const size_t needed = text_.size() + value.size() + kFraming; needed > text_.capacity()) text_.reserve(needed);

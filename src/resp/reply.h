@@ -15,6 +15,8 @@ namespace tercet::resp {
 
 enum class Protocol : uint8_t { kResp2 = 2, kResp3 = 3 };
 
+inline std::string_view NullIn(Protocol protocol) { return protocol == Protocol::kResp3 ? "_\r\n" : "$-1\r\n"; }
+
 // One reply, encoded as it is built. Large values are shared with their buffers, not copied.
 class Reply {
  public:

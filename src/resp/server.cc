@@ -10,7 +10,6 @@
 
 namespace tercet {
 
-using resp::Pipeline;
 using resp::Session;
 using resp::SessionId;
 
@@ -58,11 +57,13 @@ class RespServer::Impl final : public WriteListener {
 
   void OnWritten(std::span<const Ticket> tickets, const Error* error) override {
     for (const Ticket ticket : tickets) {
-      const SessionId id = Pipeline::SessionOf(ticket);
+      const SessionId id = ConnectionOf(ticket);
       seats_[id].session->pipeline().OnWritten(ticket, error);
       Wake(id);
     }
   }
+
+  void OnTooOld(Ticket ticket) override { seats_[ConnectionOf(ticket)].session->pipeline().OnTooOld(ticket); }
 
   void OnAccepting() override {
     // The first to resume may use up the room, so who is first varies.

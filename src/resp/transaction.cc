@@ -133,6 +133,11 @@ size_t Transaction::bytes() const {
          cells_.capacity() * sizeof(Cell);
 }
 
+bool Transaction::only_deletes() const {
+  return std::ranges::all_of(
+      steps_, [](const Step& step) { return step.verb == Verb::kDel || step.verb == Verb::kDelIfNewer; });
+}
+
 Query Transaction::MakeQuery() const {
   Query query{.keys_only = !needs_values_, .shows_versions = shows_versions_};
   for (const Cell& cell : cells_) query.keys.Add(cell.key);

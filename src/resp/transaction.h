@@ -31,6 +31,7 @@ class Transaction {
   size_t bytes() const;
   bool has_keys() const { return !cells_.empty(); }
   bool writes() const { return writes_; }
+  bool only_deletes() const;
   // Whether the outcome depends on what is stored.
   bool reads() const { return reads_; }
 

@@ -23,7 +23,7 @@ class ScanHost {
 
   // A linearizable read.
   virtual void Read(ShardId shard, Query query, AnswerCallback done) = 0;
-  // Waits until every write that has entered the shard's log so far is committed.
+  // Fails unless the shard can be pinned soon.
   virtual void Drain(ShardId shard, Callback<Result<>> done) = 0;
   // A snapshot at the commit position of the moment at which `done` runs.
   virtual void Pin(ShardId shard, Query query, Callback<Result<Pinned>> done) = 0;
@@ -40,7 +40,7 @@ class ScanParticipant {
   ScanParticipant(Runtime& runtime, Peers& peers, ScanHost& host);
   ~ScanParticipant();
 
-  // Whether any range is held, and whether a write to `key` must wait outside the log.
+  // Whether any range is held, and whether a write to `key` must wait to commit.
   bool holding() const;
   bool Holds(std::string_view key) const;
   // Every batch, as it commits and before anyone can see it.

@@ -99,6 +99,13 @@ std::unique_ptr<Snapshot> ShardTop::Pin(Query query, DeepReader deep) {
   return snapshot;
 }
 
+std::optional<Row> ShardTop::Peek(std::string_view key, const Need& need) {
+  std::optional<Entry> entry = active_->Find(key);
+  for (size_t i = 0; !entry && i < frozen_.size(); ++i) entry = frozen_[i].memtable->Find(key);
+  if (!entry) return std::nullopt;
+  return RowOf(entry->state, !need.value).value();
+}
+
 bool ShardTop::damaged() const {
   return std::ranges::any_of(*runs_, [](const auto& run) { return run->damaged(); });
 }

@@ -35,6 +35,8 @@ class ShardTop final : public Top, private TopBudget::Member {
   void SetBeneath(const Beneath& beneath) override;
   UnixMs time() const override { return std::max(time_, beneath_.covered <= applied_ ? beneath_.time : 0); }
   std::unique_ptr<Snapshot> Pin(Query query, DeepReader deep) override;
+  std::optional<Row> Peek(std::string_view key, const Need& need) override;
+  void Prefetch(std::string_view key) override { active_->Prefetch({key}); }
   std::shared_ptr<const Run> offer() const override { return offer_; }
   void ExpectReads() override { active_->PrepareToRead(); }
   void HandOverSoon() override { WantOffer(applied_); }

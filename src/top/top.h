@@ -15,6 +15,13 @@ struct Beneath {
   UnixMs time = 0;  // The shard's logged time after that record.
 };
 
+// What a conditional write needs of a key's row.
+struct Need {
+  bool value = false;
+  // It asks only whether this is above the key's version. If so, an empty row will do.
+  std::optional<uint64_t> newer;
+};
+
 // The memtable, L0 and L1 of one shard: the net effect of the committed records (floor, applied]. It is only a cache of
 // the log, so nothing in it is synced. Its small merges keep every tombstone.
 class Top {
@@ -35,6 +42,10 @@ class Top {
 
   // Fixes the answer to `query` at applied(). `deep` is asked only for what the top does not decide.
   virtual std::unique_ptr<Snapshot> Pin(Query query, DeepReader deep) = 0;
+  // The key's row at applied(), if memory decides it cheaply.
+  virtual std::optional<Row> Peek(std::string_view key, const Need& need) = 0;
+  // Starts the waits for memory of a Peek that will soon follow.
+  virtual void Prefetch(std::string_view key) = 0;
   // Reads are coming. A top that nobody reads puts off indexing, and catching up on many at once stalls the loop.
   virtual void ExpectReads() = 0;
 

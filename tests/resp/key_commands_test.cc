@@ -96,7 +96,7 @@ TEST_F(KeyCommands, Counters) {
 TEST_F(KeyCommands, EachAsksTheLeastOfTheBackend) {
   for (const char* line : {"SET k v", "DEL k", "SET k v IFNEWER 1", "SET k v GET", "GET k", "STRLEN k"}) Call(line);
   client.Pipeline({"MULTI", "SET {k}1 v", "MSET {k}2 v", "EXEC", "MULTI", "GET {k}1", "TYPE {k}2", "EXEC"});
-  EXPECT_THAT(backend.calls, ElementsAre("write", "update keys_only", "update keys_only", "update", "read",
+  EXPECT_THAT(backend.calls, ElementsAre("write", "update keys_only", "write if newer", "update", "read",
                                          "read keys_only", "write", "read"));
 }
 

@@ -21,9 +21,21 @@ void MemoryBackend::Write(Slot slot, std::span<const Mutation> mutations, Ticket
   ApplyLater(slot);
 }
 
-void MemoryBackend::Update(Slot slot, Query reads, Decide decide, Ticket ticket) {
-  calls.emplace_back(reads.keys_only ? "update keys_only" : "update");
-  waiting_[slot].push_back({ticket, std::move(reads), std::move(decide)});
+void MemoryBackend::WriteIfNewer(Slot slot, const Mutation& mutation, Ticket ticket) {
+  calls.emplace_back("write if newer");
+  auto decide = [this, ticket, key = std::string(mutation.key), value = std::string(*mutation.value),
+                 version = mutation.version](std::span<const Row> rows) -> std::vector<Mutation> {
+    if (rows.front().version < version) return {{key, value, version}};
+    listener_->OnTooOld(ticket);
+    return {};
+  };
+  waiting_[slot].push_back({ticket, {.keys = {mutation.key}}, std::move(decide)});
+  ApplyLater(slot);
+}
+
+void MemoryBackend::Update(Slot slot, Change change, Ticket ticket) {
+  calls.emplace_back(change.reads.keys_only ? "update keys_only" : "update");
+  waiting_[slot].push_back({ticket, std::move(change.reads), std::move(change.decide)});
   ApplyLater(slot);
 }
 

@@ -23,7 +23,8 @@ class MemoryBackend final : public Backend {
   bool accepting() const override { return accepting_; }
   bool Serves(Slot slot) override { return !held_.contains(slot); }
   void Write(Slot slot, std::span<const Mutation> mutations, Ticket ticket) override;
-  void Update(Slot slot, Query reads, Decide decide, Ticket ticket) override;
+  void WriteIfNewer(Slot slot, const Mutation& mutation, Ticket ticket) override;
+  void Update(Slot slot, Change change, Ticket ticket) override;
   void Read(ShardId shard, Query query, const ReadMode& mode, AnswerCallback done) override;
   void Gather(Query query, AnswerCallback done) override;
 

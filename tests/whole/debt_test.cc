@@ -43,6 +43,15 @@ TEST_F(Debt, AfterOneVainWaitWritesAreRefusedSoonerUntilTheDebtDrains) {
   EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
+TEST_F(Debt, DeletesGoOnALittlePastTheLimit) {
+  cluster.host("merge-1").StallPool(Pool::kCopy, false);
+  HandOver();
+  cluster.host("merge-1").StallPool(Pool::kCopy, true);
+  for (int i = 0; client.Run(Set("k" + std::to_string(i), Noise(kKiB))).error.empty(); ++i) ASSERT_LT(i, 1000);
+  EXPECT_EQ(client.Run(Del({"k0"})).number, 1);
+  EXPECT_EQ(client.Run(Set("k0", "v")).error, "OVERLOADED");
+}
+
 TEST_F(Debt, AChangeOfEpochDoesNotMakeWaitingWritesLookLikeAnOutage) {
   const std::string owner = cluster.OwnerOf("k");
   const Epoch epoch = cluster.PlacementOf("k").epoch;

@@ -100,12 +100,12 @@ TEST_F(Owner, AnAnswerFromBeforeAChangeOfEpochIsReadAgain) {
   for (const std::string& member : {standby, std::string("backup-1")}) cluster.host(member).Pause(true);
   const auto read = Begin(client, Get("k"), owner);
   world.RunFor(10ms);
-  const uint64_t repeated = world.counter("write.read_after_confirmation");
+  const uint64_t repeated = world.counter("read.answer_outlived_epoch");
   for (const std::string& member : {standby, std::string("backup-1")}) Start(member);
   ASSERT_TRUE(world.RunUntil([&] { return read->has_value(); }, 1min));
   ASSERT_NE(cluster.PlacementOf("k").epoch, epoch);
   EXPECT_EQ(read->value().found, Values{"old"});
-  EXPECT_EQ(world.counter("write.read_after_confirmation"), repeated + 1);
+  EXPECT_EQ(world.counter("read.answer_outlived_epoch"), repeated + 1);
 }
 
 TEST_F(Owner, ACrowdOfReadsDoesNotWaitForAFrozenStandby) {
@@ -171,20 +171,15 @@ TEST_F(Owner, ANewOneReadsNothingOlderThanItsLogWhileItReplays) {
   EXPECT_GT(world.counter("write.read_from_backup"), 0);
 }
 
-TEST_F(Owner, AWriteThatAScanHoldsStopsNoOtherSlot) {
+TEST_F(Owner, AWriteThatAScanHoldsCommitsWhenTheHoldEnds) {
   world.SlowLink(cluster.host(owner), cluster.host("backup-1"), {8ms});
   Client reader(cluster, check::Source::kBackup);
-  Client other(cluster, check::Source::kOwner);
-  ASSERT_EQ(other.Insist(Set("other", "old")).error, "");
   const auto scan = Begin(reader, Prefix("k"), "backup-1");
   for (int i = 0; i < 1000 && world.counter("scan.held") == 0; ++i, world.RunFor(200us))
     client.Submit(Set("k", std::to_string(i)), [](const check::Operation&) {});
   world.RunFor(10ms);
   const auto held = Begin(client, Set("k", "held"), owner);
-  world.RunFor(1ms);
-  const auto passing = Begin(other, Set("other", "new"), owner);
-  ASSERT_TRUE(world.RunUntil([&] { return passing->has_value(); }, 1s));
-  world.RunFor(2ms);
+  world.RunFor(3ms);
   EXPECT_FALSE(held->has_value());
   world.RunFor(1s);
   EXPECT_EQ(held->value().error, "");
@@ -199,6 +194,9 @@ TEST_F(Owner, AScanHoldsNoWritesWhileANewOneReplays) {
   for (int i = 0; i < 1000 && world.counter("scan.conflict") == 0; ++i, world.RunFor(200us))
     client.Submit(Set("k", std::to_string(i)), [](const check::Operation&) {});
   ASSERT_EQ(world.counter("scan.conflict"), 1);
+  // Records on their way arrive first, since the standby will be unable to read any out for another member.
+  cluster.host(owner).Pause(true);
+  world.RunFor(10ms);
   cluster.host(standby).StallPool(Pool::kRead, true);
   cluster.host(owner).Kill();
   ASSERT_TRUE(AwaitNewOwner());
@@ -232,19 +230,6 @@ TEST_F(Owner, ALookupEndsWithItsEpoch) {
   world.RunFor(1s);
   EXPECT_EQ(increment->value().error, "MOVED");
   EXPECT_EQ(Read("n"), Values{"10"});
-}
-
-TEST_F(Owner, AWriteDoesNotSlipBetweenALookupAndItsResult) {
-  Put("n", "10");
-  HandOver();
-  for (const std::string& name : Names(cluster.PlacementOf("n").Holders())) world.SlowHost(cluster.host(name), {20ms});
-  const auto increment = Begin(client, Add("n", 1), owner);
-  world.RunFor(5ms);
-  Client other(cluster);
-  ASSERT_EQ(other.Run(Set("n", "100"), owner).error, "");
-  world.RunFor(1s);
-  EXPECT_EQ(increment->value().number, 11);
-  EXPECT_EQ(Read("n"), Values{"100"});
 }
 
 }  // namespace

@@ -55,9 +55,8 @@ class BackupNode final : public RoleService, public Backend, LogListener {
   void Write(Slot slot, std::span<const Mutation> /*mutations*/, Ticket ticket) override {
     outcomes_.Refuse(slot, ticket, NotHere());
   }
-  void Update(Slot slot, Query /*reads*/, Decide /*decide*/, Ticket ticket) override {
-    outcomes_.Refuse(slot, ticket, NotHere());
-  }
+  void WriteIfNewer(Slot slot, const Mutation& /*mutation*/, Ticket ticket) override { Write(slot, {}, ticket); }
+  void Update(Slot slot, Change /*change*/, Ticket ticket) override { Write(slot, {}, ticket); }
 
   void Read(ShardId shard, Query query, const ReadMode& mode, AnswerCallback done) override {
     if (mode.through_owner) return coordinator_.ReadThroughOwner(shard, std::move(query), std::move(done));
@@ -77,7 +76,7 @@ class BackupNode final : public RoleService, public Backend, LogListener {
     } else if (BackupShard* backup = Find(shard)) {
       backup->OnNewEpoch();
     } else {
-      shards_[shard] = std::make_unique<BackupShard>(node_, shard, log, tops_, holder_);
+      shards_[shard] = std::make_unique<BackupShard>(node_, shard, log, tops_, holder_, unconfirmed_);
     }
   }
   void OnNews() override {}
@@ -100,6 +99,7 @@ class BackupNode final : public RoleService, public Backend, LogListener {
   Holder holder_;
   ScanCoordinator coordinator_;
   Outcomes outcomes_;
+  ReadQueue::Unconfirmed unconfirmed_;
   std::map<ShardId, std::unique_ptr<BackupShard>> shards_;
   uint64_t reads_ = 0;
   Ticker ticker_;

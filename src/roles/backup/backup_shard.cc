@@ -1,7 +1,6 @@
 #include "roles/backup/backup_shard.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "roles/common/timely_read.h"
 
@@ -17,14 +16,22 @@ constexpr Duration kMostLag = 1s;
 
 }  // namespace
 
-BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder)
+BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder,
+                         ReadQueue::Unconfirmed& unconfirmed)
     : node_(node),
       shard_(shard),
       log_(log),
       tops_(tops),
       holder_(holder),
-      asking_readers_(node.runtime, std::bind_front(&BackupShard::AskAndRead, this)),
-      proved_readers_(node.runtime, std::bind_front(&BackupShard::ReadOrRedirect, this)),
+      reads_(node.runtime, *this, unconfirmed),
+      asking_readers_(node.runtime,
+                      [this](Query query, Instant deadline, AnswerCallback done) {
+                        reads_.Add({std::move(query), deadline}, std::move(done));
+                      }),
+      proved_readers_(node.runtime,
+                      [this](Query query, Instant deadline, AnswerCallback done) {
+                        reads_.Add({std::move(query), deadline, proof_->position}, std::move(done));
+                      }),
       caught_up_(node.runtime.Now()),
       skipped_(!holder.Covered(shard)) {
   StartTop();
@@ -50,11 +57,11 @@ bool BackupShard::whole() {
   return covered && *covered >= top_->top().floor();
 }
 
-void BackupShard::Ask() {
+void BackupShard::AskForConfirmation() {
   last_asked_ = node_.runtime.Now();
-  log_.follower()->Freshen(life_.Bind([this, question = questions_, asked = last_asked_] {
+  log_.follower()->Freshen(life_.Bind([this, newest = reads_.newest(), asked = last_asked_] {
     proof_ = Proof{asked, log_.follower()->commit()};
-    asking_.Release(question);
+    reads_.OnConfirmed(newest, proof_->position);
   }));
 }
 
@@ -74,37 +81,27 @@ void BackupShard::ReadAsLogged(Query query, const ReadMode& mode, AnswerCallback
   const Instant now = node_.runtime.Now();
   const Instant deadline = now + kPatience;
   if (mode.local_since && proof_ && proof_->asked > *mode.local_since && now - proof_->asked < kProofLife) {
-    if (now - last_asked_ > kProofRenewal) ask_.Request();
+    if (now - last_asked_ > kProofRenewal) AskForConfirmation();
     return proved_readers_.Read(std::move(query), deadline, std::move(done));
   }
   asking_readers_.Read(std::move(query), deadline, std::move(done));
 }
 
-void BackupShard::AskAndRead(Query query, Instant deadline, AnswerCallback done) {
-  asking_.Add(++questions_, deadline,
-              [this, query = std::move(query), deadline, done = std::move(done)](const Result<>& answered) mutable {
-                if (!answered || !proof_) return done(Fail(Moved()));
-                ReadOrRedirect(std::move(query), deadline, std::move(done));
-              });
-  ask_.Request();
-}
-
 void BackupShard::ReadAt(LogIndex position, Query query, AnswerCallback done) {
   if (!readable_ || !whole()) return done(Fail(Moved()));
-  top_->Read(position, std::move(query), node_.runtime.Now() + kPatience, std::move(done));
+  reads_.Add({std::move(query), node_.runtime.Now() + kPatience, position}, std::move(done));
 }
 
-void BackupShard::ReadOrRedirect(Query query, Instant deadline, AnswerCallback done) {
-  top_->Read(proof_->position, std::move(query), deadline, [done = std::move(done)](Result<Answer> answer) mutable {
-    if (!answer && answer.error().code != Code::kInvalid) answer = Fail(Moved());
-    done(std::move(answer));
-  });
+bool BackupShard::Fetch(const ReadQueue::Read& read, AnswerCallback done) {
+  if (!read.position) return false;
+  top_->Read(*read.position, read.query, read.deadline, std::move(done));
+  return true;
 }
 
 void BackupShard::OnNewEpoch() {
   top_->Repair();
   log_.follower()->SetReadable(readable_);
-  if (!asking_.empty()) Ask();
+  if (reads_.awaits_confirmation()) AskForConfirmation();
 }
 
 void BackupShard::OnTreeChanged() {
@@ -123,7 +120,7 @@ void BackupShard::Tick() {
   if (!whole() || tops_.bytes() > node_.settings.debt_limit_bytes * 2) top_->top().Forget(follower.covered());
   top_->Tick();
   log_.Pump();
-  if (!asking_.empty()) asking_.Expire(now, Moved());
+  reads_.Advance();
 
   const bool caught_up = follower.commit() != 0 && top_->applied() >= follower.commit();
   if (caught_up || follower.commit() == 0) caught_up_ = now;
@@ -135,7 +132,7 @@ void BackupShard::Redirect() {
   readable_ = false;
   asking_readers_.Flush();
   proved_readers_.Flush();
-  asking_.FailAll(Moved());
+  reads_.FailAll(Moved());
   top_->FailWaiting(Moved());
 }
 

@@ -6,6 +6,7 @@
 #include "deep/holder.h"
 #include "roles/common/fed_top.h"
 #include "roles/common/read_batcher.h"
+#include "roles/common/read_queue.h"
 #include "roles/common/role.h"
 
 namespace tercet {
@@ -15,10 +16,11 @@ namespace tercet {
 //
 // One that joins with no files skips the older log, since hand-offs will most likely have covered it by the time that
 // the files are here. Replaying it for all shards at once would keep each of them behind for the whole copy.
-class BackupShard {
+class BackupShard final : ReadQueue::Host {
  public:
   // Requires: the log has a follower.
-  BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder);
+  BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder,
+              ReadQueue::Unconfirmed& unconfirmed);
 
   void Read(Query query, const ReadMode& mode, AnswerCallback done);
   // For an owner, which has confirmed `position` itself.
@@ -44,10 +46,9 @@ class BackupShard {
   void StartTop();
   void ReplayIfStillSkipped();
   bool whole();
-  void Ask();
-  void AskAndRead(Query query, Instant deadline, AnswerCallback done);
-  // Requires: there is a proof.
-  void ReadOrRedirect(Query query, Instant deadline, AnswerCallback done);
+  void AskForConfirmation() override;
+  bool Fetch(const ReadQueue::Read& read, AnswerCallback done) override;
+  Error Excuse(std::optional<Error> /*last*/) override { return Moved(); }
 
   NodeContext& node_;
   const ShardId shard_;
@@ -56,6 +57,7 @@ class BackupShard {
   Holder& holder_;
   ShardClock clock_{node_.runtime, node_.clock};
   std::optional<FedTop> top_;  // Never empty.
+  ReadQueue reads_;
   ReadBatcher asking_readers_;
   ReadBatcher proved_readers_;
 
@@ -64,9 +66,6 @@ class BackupShard {
   bool skipped_;  // Its top lacks the log from before it joined, and it has answered nothing.
   std::optional<Proof> proof_;
   Instant last_asked_;
-  uint64_t questions_ = 0;
-  WaitList asking_;
-  Deferred ask_{node_.runtime, [this] { Ask(); }};
   std::shared_ptr<BackupShard*> self_ = std::make_shared<BackupShard*>(this);
   Lifetime life_;
 };

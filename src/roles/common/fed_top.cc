@@ -3,8 +3,6 @@
 namespace tercet {
 namespace {
 
-constexpr Duration kRetry = 5ms;
-
 LogIndex LastLoss(const Lineage& lineage) {
   LogIndex last = 0;
   for (size_t i = 0; i + 1 < lineage.spans.size(); ++i) {
@@ -73,20 +71,10 @@ void FedTop::Read(LogIndex position, Query query, Instant deadline, AnswerCallba
     return;
   }
   shown_ = top_->applied();
-  const std::unique_ptr<Snapshot> snapshot = Pin(query);
-  snapshot->Read([&runtime = runtime_, self = std::weak_ptr(self_), query = std::move(query), deadline,
-                  done = std::move(done)](Result<Answer> answer) mutable {
+  Pin(std::move(query))->Read([done = std::move(done)](Result<Answer> answer) mutable {
     if (answer || answer.error().code == Code::kInvalid) return done(std::move(answer));
-    Error error{answer.error().code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
-                "the slot's data can't be read now: " + answer.error().message};
-    if (runtime.Now() >= deadline) return done(Fail(std::move(error)));
-    runtime.Count("top.read_repeated");
-    runtime.After(
-        kRetry, [self, query = std::move(query), deadline, done = std::move(done), error = std::move(error)]() mutable {
-          const auto alive = self.lock();
-          if (!alive) return done(Fail(std::move(error)));
-          (*alive)->Read(0, std::move(query), deadline, std::move(done));
-        });
+    done(Fail(answer.error().code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
+              "the slot's data can't be read now: " + answer.error().message));
   });
 }
 

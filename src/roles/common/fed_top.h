@@ -27,8 +27,10 @@ class FedTop : public Consumer {
 
   // `done` runs once the top has applied `position`, or fails with kUnavailable at `deadline`.
   void WhenApplied(LogIndex position, Instant deadline, Callback<Result<>> done);
-  // Reads at `position` or later, and again if the deep levels move on meanwhile.
+  // One attempt to read at `position` or later. It fails if the deep levels move on meanwhile.
   void Read(LogIndex position, Query query, Instant deadline, AnswerCallback done);
+  std::optional<Row> Peek(std::string_view key, const Need& need) { return top_->Peek(key, need); }
+  void Prefetch(std::string_view key) { top_->Prefetch(key); }
   std::unique_ptr<Snapshot> Pin(Query query) { return top_->Pin(std::move(query), deep_); }
   void Tick();
   // Call it before destroying this object, unless the node is ending.
@@ -56,7 +58,6 @@ class FedTop : public Consumer {
   LogIndex last_loss_ = 0;  // The end of the latest salvage that the top was built after.
   LogIndex shown_ = 0;      // Reads never go back before this, even when the top is rebuilt.
   WaitList waiting_;
-  std::shared_ptr<FedTop*> self_ = std::make_shared<FedTop*>(this);
 };
 
 }  // namespace tercet

@@ -26,6 +26,7 @@ void Admission::Update(Instant now, uint64_t debt_bytes, uint64_t log_bytes) {
   const Duration elapsed = now - std::exchange(updated_, now);
   const double taken = std::exchange(taken_, 0);
   const double level = static_cast<double>(debt_bytes) / limit_;
+  level_ = level;
   drain_.Note(elapsed, taken, log_bytes);
   if (level < kMeasureFrom) drain_.Forget();
   braking_ = level >= (braking_ ? kReleaseAt : kBrakeAt);
@@ -35,6 +36,8 @@ void Admission::Update(Instant now, uint64_t debt_bytes, uint64_t log_bytes) {
   const double room = limit_ * (1 - level);
   tokens_ = braking_ ? std::min({tokens_ + rate_ * seconds, rate_ * kBurstSeconds, room}) : room;
 }
+
+bool Admission::measuring() const { return level_ + taken_ / limit_ >= kMeasureFrom; }
 
 double Admission::BrakedRate(double level) const {
   if (level >= 1) return 0;

@@ -19,6 +19,8 @@ class Admission {
   void Update(Instant now, uint64_t debt_bytes, uint64_t log_bytes);
 
   bool open() const { return tokens_ > 0; }
+  // Whether the debt may be high enough for its drain to be measured, which needs an update after every flush.
+  bool measuring() const;
   // One write may take more than is left, and later ones wait until that is paid off.
   void Take(uint64_t bytes) {
     tokens_ -= static_cast<double>(bytes);
@@ -31,6 +33,7 @@ class Admission {
 
   double limit_;
   DrainMeter drain_;
+  double level_ = 0;
   bool braking_ = false;
   double rate_ = 0;  // What is allowed while braking, and otherwise what was taken lately.
   double tokens_ = 1;

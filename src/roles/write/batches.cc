@@ -1,5 +1,7 @@
 #include "roles/write/batches.h"
 
+#include <ranges>
+
 #include "base/check.h"
 
 namespace tercet {
@@ -12,24 +14,20 @@ constexpr Duration kAskAgain = 5ms;
 }  // namespace
 
 Batches::Batches(WriteContext& context, ShardId shard)
-    : context_(context),
-      shard_(shard),
-      log_(context.logs.Of(shard)),
-      last_batch_of_slot_(kSlotCount / context.node.map().shards.size()) {}
+    : context_(context), shard_(shard), log_(context.logs.Of(shard)) {}
 
 void Batches::Open() {
   draft_.reserve(std::min(kBatchBytes + kBatchBytes / 4, usual_bytes_ + usual_bytes_ / 2));
   draft_.append(Record::Draft());
   tickets_.reserve(usual_writes_ * 2);
   opened_ = context_.node.runtime.Now();
+  context_.on_opened(shard_);
 }
 
-void Batches::Account(Slot slot, Ticket ticket, size_t bytes) {
+void Batches::Account(Ticket ticket, size_t bytes) {
   tickets_.push_back(ticket);
   context_.pacer.OnWrite();
-  last_batch_of_slot_[slot & (last_batch_of_slot_.size() - 1)] = flushed_ + 1;
-  context_.admission.Take(bytes);
-  context_.uncommitted_bytes += bytes;
+  context_.budget.Take(bytes);
   uncommitted_bytes_ += bytes;
   if (draft_.size() >= kBatchBytes) Flush();
 }
@@ -48,8 +46,7 @@ void Batches::Flush() {
   usual_bytes_ = draft_.size();
   usual_writes_ = tickets_.size();
   ++flushed_;
-  in_log_.push_back({leader->epoch(), leader->last() + 1, draft_.size() - sizeof(RecordHeader), opened_,
-                     std::exchange(tickets_, {})});
+  const size_t bytes = draft_.size() - sizeof(RecordHeader);
   if (stamp_ != 0) {
     draft_.insert(sizeof(RecordHeader), EncodeStamp(std::exchange(stamp_, 0)));
     context_.node.runtime.Count("time.stamps");
@@ -58,17 +55,32 @@ void Batches::Flush() {
   const bool pack =
       usual_bytes_ >= kLeastPackedBytes && usual_bytes_ < usual_writes_ * context_.node.settings.large_value_bytes / 2;
   leader->AppendWrites(std::exchange(draft_, {}), pack);
+  in_log_.push_back({leader->newest(), bytes, opened_, std::exchange(tickets_, {}), std::exchange(index_, {})});
   context_.pacer.OnAppended();
 }
 
+std::optional<std::string_view> Batches::FindUncommitted(std::string_view key) {
+  if (!draft_.empty()) {
+    if (const auto state = index_.Find(std::string_view(draft_).substr(sizeof(RecordHeader)), key)) return state;
+  }
+  for (Batch& batch : std::views::reverse(in_log_)) {
+    if (const auto state = batch.Find(key)) return state;
+  }
+  return std::nullopt;
+}
+
+void Batches::Settle(const Batch& batch) {
+  uncommitted_bytes_ -= batch.bytes;
+  context_.budget.Settle(batch.bytes);
+  context_.pacer.OnSettled();
+}
+
 void Batches::OnCommitted(const Record& record) {
-  TERCET_CHECK(!in_log_.empty() && in_log_.front().index == record.index());
+  TERCET_CHECK(!in_log_.empty() && in_log_.front().record.index() == record.index());
   const Batch batch = std::move(in_log_.front());
   in_log_.pop_front();
   stalled_ = false;
-  context_.uncommitted_bytes -= batch.bytes;
-  uncommitted_bytes_ -= batch.bytes;
-  context_.pacer.OnSettled();
+  Settle(batch);
   context_.outcomes.Succeed(batch.tickets);
   context_.traffic.OnCommitted(batch.tickets.size(), context_.node.runtime.Now() - batch.opened);
   writes_ += batch.tickets.size();
@@ -81,11 +93,9 @@ void Batches::OnCommitted(const Record& record) {
 void Batches::OnSealed() {
   Flush();
   for (Batch& batch : std::exchange(in_log_, {})) {
-    context_.uncommitted_bytes -= batch.bytes;
-    context_.pacer.OnSettled();
+    Settle(batch);
     orphans_.push_back(std::move(batch));
   }
-  uncommitted_bytes_ = 0;
   settled_ = flushed_;
   stamped_ = 0;
   stalled_ = false;
@@ -94,9 +104,9 @@ void Batches::OnSealed() {
 }
 
 void Batches::Resolve(Epoch successor, const Lineage& lineage) {
-  for (; !orphans_.empty() && orphans_.front().epoch < successor; orphans_.pop_front()) {
+  for (; !orphans_.empty() && orphans_.front().record.epoch() < successor; orphans_.pop_front()) {
     Batch& batch = orphans_.front();
-    if (!lineage.Includes(batch.epoch, batch.index)) {
+    if (!lineage.Includes(batch.record.epoch(), batch.record.index())) {
       GiveUp(batch);
       continue;
     }
@@ -140,16 +150,8 @@ void Batches::Tick() {
   if (!waiting_.empty()) waiting_.Expire(now, {Code::kUnavailable, "the slot's log is not committing"});
 }
 
-void Batches::AfterDoubt(Instant deadline, Callback<Result<>> done) {
-  context_.node.runtime.Count("write.read_behind_uncertain");
-  waiting_.Add(given_up_, deadline, [this, done = std::move(done)](const Result<>& settled) mutable {
-    done(in_doubt() ? settled : Result<>());
-  });
-}
-
-void Batches::WhenCommitted(std::optional<Slot> slot, Instant deadline, Callback<Result<>> done) {
-  const uint64_t batch =
-      slot ? last_batch_of_slot_[*slot & (last_batch_of_slot_.size() - 1)] : flushed_ + (draft_.empty() ? 0 : 1);
+void Batches::WhenCommitted(Instant deadline, Callback<Result<>> done) {
+  const uint64_t batch = flushed_ + (draft_.empty() ? 0 : 1);
   if (batch <= settled_) return done({});
   waiting_.Add(batch, deadline, std::move(done));
 }

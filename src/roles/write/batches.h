@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "roles/common/wait_list.h"
+#include "roles/write/batch_index.h"
 #include "roles/write/write_context.h"
 
 namespace tercet {
@@ -19,17 +20,21 @@ class Batches {
 
   // The caller appends one write's mutations, which may be none, through `encode`. Requires: the log is serving.
   template <class Encode>
-  void Add(Slot slot, Ticket ticket, const Encode& encode) {
+  void Add(Ticket ticket, const Encode& encode) {
     if (draft_.empty()) Open();
     const size_t before = draft_.size();
     encode(draft_);
-    Account(slot, ticket, draft_.size() - before);
+    Account(ticket, draft_.size() - before);
   }
   // Has the open batch, or one of its own, raise the shard's logged time. Requires: the log is serving.
   void Stamp(UnixMs time);
   UnixMs stamped() const { return stamped_; }  // The highest so far in this epoch.
   // Appends the open batch to the log.
   void Flush();
+
+  // The key's last state in the writes that have not committed, or only in their oldest batch.
+  std::optional<std::string_view> FindUncommitted(std::string_view key);
+  std::optional<std::string_view> FindInOldest(std::string_view key) { return in_log_.front().Find(key); }
 
   void OnCommitted(const Record& record);
   // The epoch has ended here. Those who wait for a commit get kUnavailable.
@@ -39,13 +44,11 @@ class Batches {
   // Gives up on writes that have waited too long, and asks the new owner about those of an ended epoch.
   void Tick();
 
-  // `done` runs once every write accepted so far has committed: to `slot`, or to any slot.
-  void WhenCommitted(std::optional<Slot> slot, Instant deadline, Callback<Result<>> done);
+  // `done` runs once every write accepted so far has committed.
+  void WhenCommitted(Instant deadline, Callback<Result<>> done);
   // Whether a write that was answered as uncertain may still commit in this epoch. A read must wait for that: it may
   // follow the write on a connection.
   bool in_doubt() const { return given_up_ > settled_; }
-  // `done` runs when those writes have committed or the epoch has ended, or with an error at the deadline.
-  void AfterDoubt(Instant deadline, Callback<Result<>> done);
   // Whether the log has stopped committing, so that further writes would only become uncertain too.
   bool stalled() const { return stalled_; }
 
@@ -55,15 +58,21 @@ class Batches {
 
  private:
   struct Batch {
-    Epoch epoch;
-    LogIndex index = 0;
-    uint64_t bytes = 0;
+    Record record;
+    uint64_t bytes = 0;  // Of its writes, which end the record.
     Instant opened;
     std::vector<Ticket> tickets;
+    BatchIndex index;
+
+    std::optional<std::string_view> Find(std::string_view key) {
+      const std::string_view all = record.batch();
+      return index.Find(all.substr(all.size() - bytes), key);
+    }
   };
 
   void Open();
-  void Account(Slot slot, Ticket ticket, size_t bytes);
+  void Account(Ticket ticket, size_t bytes);
+  void Settle(const Batch& batch);
   void GiveUp(Batch& batch);
   void AskSuccessor();
 
@@ -73,6 +82,7 @@ class Batches {
 
   std::string draft_;
   std::vector<Ticket> tickets_;
+  BatchIndex index_;
   UnixMs stamp_ = 0;
   UnixMs stamped_ = 0;
   Instant opened_;
@@ -83,7 +93,6 @@ class Batches {
   uint64_t flushed_ = 0;
   uint64_t settled_ = 0;
   uint64_t given_up_ = 0;
-  std::vector<uint64_t> last_batch_of_slot_;
   std::deque<Batch> in_log_;
   std::deque<Batch> orphans_;  // Of epochs that have ended.
   WaitList waiting_;

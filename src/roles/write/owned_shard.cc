@@ -1,20 +1,14 @@
 #include "roles/write/owned_shard.h"
 
-#include <functional>
-
 #include "roles/common/messages.h"
 #include "roles/common/timely_read.h"
-#include "store/paging.h"
 
 namespace tercet {
 namespace {
 
 constexpr Duration kBackupTimeout = 100ms;
-constexpr Duration kReplayWait = 10ms;
 // A log that holds no writes is trimmed when it is this long.
 constexpr uint64_t kIdleLogBytes = 128 * kKiB;
-// Past this, a node's reads wait for their confirmation first.
-constexpr uint64_t kMostUnconfirmedAnswerBytes = 8 * kMiB;
 // The faster of two members confirms sooner, but a node that is crowded with reads gains more by waking only one.
 constexpr uint64_t kCrowdOfKeys = 32;
 constexpr Duration kAskAllEvery = 4ms;
@@ -27,30 +21,28 @@ Manifest ManifestOf(const Checkpoint& checkpoint) {
 
 }  // namespace
 
-struct OwnedShard::EarlyRead {
-  Query query;
-  Instant deadline;
-  AnswerCallback done;
-  std::optional<Epoch> epoch;  // In which the top was asked. None if it was not, or its answer is not to be used.
-  std::optional<Result<Answer>> answer;
-  uint64_t bytes = 0;
-  bool confirmed = false;
-};
-
 OwnedShard::OwnedShard(WriteContext& context, ShardId shard)
     : context_(context),
       shard_(shard),
       log_(context.logs.Of(shard)),
       batches_(context, shard),
-      readers_(context.node.runtime, std::bind_front(&OwnedShard::ReadConfirmed, this)),
-      lookups_(context.node.runtime, std::bind_front(&OwnedShard::ReadCommitted, this)),
-      queue_(context, shard, batches_, clock_, std::bind_front(&ReadBatcher::Read, &lookups_)) {}
+      read_queue_(context.node.runtime, *this, context.unconfirmed),
+      readers_(context.node.runtime,
+               [this](Query query, Instant deadline, AnswerCallback done) {
+                 read_queue_.Add({std::move(query), deadline}, std::move(done));
+               }),
+      lookups_(context.node.runtime,
+               [this](Query query, Instant deadline, AnswerCallback done) {
+                 read_queue_.Add({std::move(query), deadline, commit_}, std::move(done));
+               }),
+      queue_(context, shard, batches_, clock_, *this) {}
 
 void OwnedShard::OnCommitted(const Record& record) {
   commit_ = record.index();
   switch (record.kind()) {
     case RecordKind::kWrites:
       context_.scans.OnCommitted(shard_, record.batch());
+      queue_.OnCommitting();
       return batches_.OnCommitted(record);
     case RecordKind::kInstall: {
       const Manifest manifest = ManifestOf(Decode<Checkpoint>(record.body()).value());
@@ -84,8 +76,9 @@ void OwnedShard::BeginServing(const Leader& leader) {
   OfferTop();
 
   batches_.Resolve(leader.epoch(), leader.opening().lineage);
-  if (!confirming_.empty()) AskForConfirmation();
-  if (!queue_.idle()) context_.on_queued();
+  if (read_queue_.awaits_confirmation()) AskForConfirmation();
+  read_queue_.Advance();
+  context_.on_progress(shard_);
 }
 
 void OwnedShard::OnManifest(const Manifest& manifest) {
@@ -107,9 +100,9 @@ bool OwnedShard::StampIfPast(UnixMs due) {
 
 void OwnedShard::LogTimeIfPast(UnixMs due, Callback<Result<bool>> done) {
   if (!StampIfPast(due)) return done(Fail(Code::kUnavailable, "the time has not come, or can't be logged"));
-  batches_.WhenCommitted(
-      std::nullopt, context_.Deadline(),
-      [done = std::move(done)](const Result<>& committed) mutable { done(committed.map([] { return true; })); });
+  batches_.WhenCommitted(context_.Deadline(), [done = std::move(done)](const Result<>& committed) mutable {
+    done(committed.map([] { return true; }));
+  });
 }
 
 void OwnedShard::OfferTop() {
@@ -119,7 +112,8 @@ void OwnedShard::OfferTop() {
 
 void OwnedShard::OnSealing() {
   steward_.reset();
-  queue_.Unlock();
+  queue_.CancelLookups();
+  read_queue_.Restart();
   batches_.OnSealed();
 }
 
@@ -127,15 +121,16 @@ void OwnedShard::OnMapChanged() {
   if (!elsewhere()) return;
   queue_.RefuseAll(Moved());
   readers_.Flush();
-  confirming_.FailAll(Moved());
+  lookups_.Flush();
+  read_queue_.FailAll(Moved());
   if (const std::unique_ptr<FedTop> top = std::move(top_)) top->FailWaiting(Moved());
 }
 
 void OwnedShard::Tick() {
   OnMapChanged();
   batches_.Tick();
-  queue_.Advance();
-  if (!confirming_.empty()) confirming_.Expire(context_.node.runtime.Now(), Down());
+  if (batches_.stalled()) queue_.CancelLookups();
+  read_queue_.Advance();
   if (!top_) return;
   top_->Tick();
   replaying_ = top_->applied() < commit_ && (replaying_ || context_.tops.has_room());
@@ -148,30 +143,32 @@ void OwnedShard::Tick() {
   }
 }
 
-void OwnedShard::WhenConfirmed(Instant deadline, Callback<Result<>> done) {
-  confirming_.Add(++confirmations_asked_, deadline, std::move(done));
-  ask_.Request();
+FedTop* OwnedShard::CurrentTop() { return steward_ && top_->applied() >= commit_ ? top_.get() : nullptr; }
+
+void OwnedShard::LookUp(Query query, AnswerCallback done) {
+  lookups_.Read(std::move(query), context_.Deadline(), std::move(done));
 }
 
 void OwnedShard::AskForConfirmation() {
   Runtime& runtime = context_.node.runtime;
-  if (context_.unconfirmed_keys < kCrowdOfKeys && !runtime.Chaos("write.ask_one_member")) return Ask(Leader::Ask::kAll);
+  if (context_.unconfirmed.keys < kCrowdOfKeys && !runtime.Chaos("write.ask_one_member")) return Ask(Leader::Ask::kAll);
   Ask(Leader::Ask::kOne);
   if (std::exchange(will_ask_all_, true)) return;
   AtNextBeat(runtime, kAskAllEvery, life_.Bind([this] {
     will_ask_all_ = false;
-    if (!confirming_.empty()) Ask(Leader::Ask::kAll);
+    if (read_queue_.awaits_confirmation()) Ask(Leader::Ask::kAll);
   }));
 }
 
 void OwnedShard::Ask(Leader::Ask whom) {
   if (Leader* leader = log_.serving())
-    leader->Confirm([this, asked = confirmations_asked_] { confirming_.Release(asked); }, whom);
+    leader->Confirm([this, newest = read_queue_.newest()] { read_queue_.OnConfirmed(newest, commit_); }, whom);
 }
 
 void OwnedShard::Read(Query query, AnswerCallback done) {
   ++reads_;
   ++context_.totals.reads;
+  if (batches_.in_doubt()) context_.node.runtime.Count("write.read_behind_uncertain");
   if (query.shows_versions) {
     auto again = [this, query](AnswerCallback then) { readers_.Read(query, context_.Deadline(), std::move(then)); };
     done = KeepingTime(context_.node, shard_, clock_.Now(), life_.Bind(std::move(again)), std::move(done));
@@ -179,88 +176,39 @@ void OwnedShard::Read(Query query, AnswerCallback done) {
   readers_.Read(std::move(query), context_.Deadline(), std::move(done));
 }
 
-// The read and its confirmation go side by side. A confirmation shows that no later epoch had begun when the read
-// arrived, so whatever this epoch has committed since then is new enough. It shows nothing of an earlier epoch.
-void OwnedShard::ReadConfirmed(Query query, Instant deadline, AnswerCallback done) {
-  if (batches_.in_doubt()) {
-    return batches_.AfterDoubt(
-        deadline, [this, query = std::move(query), deadline, done = std::move(done)](const Result<>& settled) mutable {
-          if (!settled) return done(Fail(Down()));
-          ReadConfirmed(std::move(query), deadline, std::move(done));
-        });
-  }
-  const auto read = std::make_shared<EarlyRead>(EarlyRead{std::move(query), deadline, std::move(done)});
-  context_.unconfirmed_keys += read->query.keys.size();
-  WhenConfirmed(deadline, [this, read](const Result<>& confirmed) { OnConfirmed(*read, confirmed); });
-  const Leader* leader = log_.serving();
-  if (leader == nullptr || !steward_ || !top_ || top_->applied() < leader->commit()) return;
-  if (context_.unconfirmed_answer_bytes >= kMostUnconfirmedAnswerBytes) return;
-  read->epoch = leader->epoch();
-  top_->Read(leader->commit(), read->query, deadline,
-             life_.Bind([this, read](Result<Answer> answer) { OnEarlyAnswer(*read, std::move(answer)); }));
-}
-
-void OwnedShard::OnEarlyAnswer(EarlyRead& read, Result<Answer> answer) {
-  if (!read.epoch) return;
-  if (read.confirmed) return read.done(std::move(answer));
-  if (context_.unconfirmed_answer_bytes >= kMostUnconfirmedAnswerBytes ||
-      context_.node.runtime.Chaos("write.drop_early_answer")) {
-    return read.epoch.reset();
-  }
-  if (answer) read.bytes = ReplyBytes(*answer);
-  context_.unconfirmed_answer_bytes += read.bytes;
-  read.answer = std::move(answer);
-}
-
-void OwnedShard::OnConfirmed(EarlyRead& read, const Result<>& confirmed) {
-  context_.unconfirmed_keys -= read.query.keys.size();
-  context_.unconfirmed_answer_bytes -= read.bytes;
-  const Leader* leader = log_.serving();
-  read.confirmed = confirmed && leader != nullptr && leader->epoch() == read.epoch;
-  if (read.confirmed) {
-    if (read.answer) read.done(std::move(*read.answer));
-    return;
-  }
-  read.epoch.reset();
-  if (!confirmed) return read.done(Fail(confirmed.error()));
-  context_.node.runtime.Count("write.read_after_confirmation");
-  ReadCommitted(std::move(read.query), read.deadline, std::move(read.done));
-}
-
-void OwnedShard::ReadCommitted(Query query, Instant deadline, AnswerCallback done) {
-  if (!top_) return done(Fail(elsewhere() ? Moved() : Down()));
+// A confirmation shows that no later epoch had begun when the read arrived, so whatever this epoch has committed since
+// then is new enough, even before the confirmation.
+bool OwnedShard::Fetch(const ReadQueue::Read& read, AnswerCallback done) {
   Leader* leader = log_.serving();
-  if (replaying_ && leader != nullptr && top_->applied() < commit_) {
-    top_->top().ExpectReads();
-    for (const NodeId backup : leader->Readers()) {
-      if (context_.node.peers.Suspected(backup)) continue;
-      leader->Announce();
-      return ReadFromBackup(backup, std::move(query), deadline, std::move(done));
-    }
-    // A backup may become able to answer before the replay ends.
-    if (context_.node.runtime.Now() < deadline) return ReadAgainSoon(std::move(query), deadline, std::move(done));
+  if (leader == nullptr || !steward_ || batches_.in_doubt()) return false;
+  if (top_->applied() < commit_) {
+    if (!read.position) return false;
+    if (replaying_) return FetchFromBackup(*leader, read, std::move(done));
   }
-  top_->Read(commit_, std::move(query), deadline, std::move(done));
+  top_->Read(commit_, read.query, read.deadline, std::move(done));
+  return true;
 }
 
-void OwnedShard::ReadFromBackup(NodeId backup, Query query, Instant deadline, AnswerCallback done) {
+bool OwnedShard::FetchFromBackup(Leader& leader, const ReadQueue::Read& read, AnswerCallback done) {
+  top_->top().ExpectReads();
+  Peers& peers = context_.node.peers;
+  const std::vector<NodeId> backups = leader.Readers();
+  const auto backup = std::ranges::find_if(backups, [&peers](NodeId id) { return !peers.Suspected(id); });
+  if (backup == backups.end()) return false;
   context_.node.runtime.Count("write.read_from_backup");
-  const ReadForOwner request{shard_, query, commit_};
-  auto on_reply = [this, query = std::move(query), deadline, done = std::move(done)](Result<Answer> answer) mutable {
-    if (answer || answer.error().code == Code::kInvalid) return done(std::move(answer));
-    if (context_.node.runtime.Now() >= deadline) return done(Fail(StillReplaying()));
-    ReadAgainSoon(std::move(query), deadline, std::move(done));
-  };
+  leader.Announce();
   // A large read may need longer than a frozen backup is worth, so each try gets as long as all before it took.
-  const Duration timeout = kBackupTimeout + (context_.Deadline() - deadline);
-  context_.node.peers.Call(backup, request, timeout, life_.Bind(std::move(on_reply)));
+  const Duration timeout = kBackupTimeout + (context_.Deadline() - read.deadline);
+  peers.Call(*backup, ReadForOwner{shard_, read.query, commit_}, timeout,
+             [done = std::move(done)](Result<Answer> answer) mutable {
+               done(answer || answer.error().code == Code::kInvalid ? std::move(answer) : Fail(StillReplaying()));
+             });
+  return true;
 }
 
-void OwnedShard::ReadAgainSoon(Query query, Instant deadline, AnswerCallback done) {
-  context_.node.runtime.After(kReplayWait,
-                              life_.Bind([this, query = std::move(query), deadline, done = std::move(done)]() mutable {
-                                ReadCommitted(std::move(query), deadline, std::move(done));
-                              }));
+Error OwnedShard::Excuse(std::optional<Error> last) {
+  if (last) return std::move(*last);
+  return replaying_ && queue_.ready() ? StillReplaying() : Down();
 }
 
 void OwnedShard::Pin(Query query, Callback<Result<ScanHost::Pinned>> done) {
@@ -275,19 +223,20 @@ void OwnedShard::Pin(Query query, Callback<Result<ScanHost::Pinned>> done) {
 }
 
 void OwnedShard::Confirm(Epoch epoch, Callback<Result<>> done) {
-  WhenConfirmed(context_.Deadline(), [this, epoch, done = std::move(done)](const Result<>& confirmed) mutable {
-    const Leader* leader = log_.serving();
-    if (confirmed && (leader == nullptr || leader->epoch() != epoch))
-      return done(Fail(Code::kUnavailable, "the slot changed hands"));
-    done(confirmed);
-  });
+  read_queue_.Add({{}, context_.Deadline()},
+                  [this, epoch, done = std::move(done)](const Result<Answer>& confirmed) mutable {
+                    const Leader* leader = log_.serving();
+                    if (confirmed && (leader == nullptr || leader->epoch() != epoch))
+                      return done(Fail(Code::kUnavailable, "the slot changed hands"));
+                    done(confirmed.map([](const Answer&) {}));
+                  });
 }
 
 void OwnedShard::Drain(Callback<Result<>> done) {
   if (log_.serving() == nullptr) return done(Fail(Down()));
   // The scan holds writes on every owner until it has pinned, which would take the rest of the replay.
   if (replaying_ && top_->applied() < commit_) return done(Fail(StillReplaying()));
-  batches_.WhenCommitted(std::nullopt, context_.Deadline(), std::move(done));
+  done({});
 }
 
 void OwnedShard::TrimLogSoon() {

@@ -10,7 +10,7 @@ namespace tercet {
 
 // A shard on the write node that owns it, or soon may: its writes, its reads, its top and its side of the deep levels.
 // The top outlives an epoch, so an owner that stays replays nothing.
-class OwnedShard {
+class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
  public:
   OwnedShard(WriteContext& context, ShardId shard);
 
@@ -44,28 +44,27 @@ class OwnedShard {
   void Describe(ShardReport& report);
 
  private:
-  struct EarlyRead;
   static constexpr UnixMs kNever = UINT64_MAX;
 
   void BeginServing(const Leader& leader);
   void OnManifest(const Manifest& manifest);
   bool StampIfPast(UnixMs due);
-  void WhenConfirmed(Instant deadline, Callback<Result<>> done);
-  void AskForConfirmation();
-  void Ask(Leader::Ask whom);
-  void ReadConfirmed(Query query, Instant deadline, AnswerCallback done);
-  void OnEarlyAnswer(EarlyRead& read, Result<Answer> answer);
-  void OnConfirmed(EarlyRead& read, const Result<>& confirmed);
-  void ReadCommitted(Query query, Instant deadline, AnswerCallback done);
-  void ReadFromBackup(NodeId backup, Query query, Instant deadline, AnswerCallback done);
-  void ReadAgainSoon(Query query, Instant deadline, AnswerCallback done);
   void OfferTop();
+
+  FedTop* CurrentTop() override;
+  void LookUp(Query query, AnswerCallback done) override;
+  void AskForConfirmation() override;
+  void Ask(Leader::Ask whom);
+  bool Fetch(const ReadQueue::Read& read, AnswerCallback done) override;
+  bool FetchFromBackup(Leader& leader, const ReadQueue::Read& read, AnswerCallback done);
+  Error Excuse(std::optional<Error> last) override;
 
   WriteContext& context_;
   const ShardId shard_;
   ShardLog& log_;
   ShardClock clock_{context_.node.runtime, context_.node.clock};
   Batches batches_;
+  ReadQueue read_queue_;
   ReadBatcher readers_;
   ReadBatcher lookups_;
   WriteQueue queue_;
@@ -77,9 +76,6 @@ class OwnedShard {
   bool replaying_ = false;
   bool will_ask_all_ = false;
   uint64_t reads_ = 0;
-  uint64_t confirmations_asked_ = 0;
-  WaitList confirming_;
-  Deferred ask_{context_.node.runtime, [this] { AskForConfirmation(); }};
   Lifetime life_;
 };
 

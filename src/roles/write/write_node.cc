@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kTick = 50ms;
 constexpr Duration kQueueTick = 2ms;
 constexpr Duration kPeriod = 1s;
-constexpr uint64_t kMostQueuedBytes = 64 * kMiB;
+// Writes are decided in groups that are large enough to overlap their waits for memory, and still in the CPU's cache.
+constexpr uint32_t kArrivalsPerAdvance = 64;
 constexpr uint64_t kMostLogBacklogBytes = 32 * kMiB;
 
 // Hand-offs must begin well before writers are slowed.
@@ -19,6 +20,30 @@ Settings TopSettings(Settings settings) {
   settings.top_bytes = std::min(settings.top_bytes, settings.debt_limit_bytes / 4);
   return settings;
 }
+
+// Some of a node's shards, each once, in the order of their adding.
+class ShardList {
+ public:
+  void Add(ShardId shard) {
+    listed_.resize(std::max<size_t>(listed_.size(), shard + 1));
+    if (!std::exchange(listed_[shard], 1)) shards_.push_back(shard);
+  }
+  bool empty() const { return shards_.empty(); }
+
+  // Empties the list, and visits what it held, from the `first` on and round. Visits may add to it.
+  template <class Visit>
+  void Drain(size_t first, const Visit& visit) {
+    draining_.swap(shards_);
+    for (const ShardId shard : draining_) listed_[shard] = 0;
+    for (size_t i = 0; i < draining_.size(); ++i) visit(draining_[(first + i) % draining_.size()]);
+    draining_.clear();
+  }
+
+ private:
+  std::vector<ShardId> shards_;
+  std::vector<ShardId> draining_;
+  std::vector<uint8_t> listed_;
+};
 
 class WriteNode final : public RoleService, public Backend, LogListener, ScanHost {
  public:
@@ -35,10 +60,20 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
         participant_(node.runtime, node.peers, *this),
         coordinator_(node.runtime, node.settings, node.peers, node.map()),
         outcomes_(node.runtime),
-        admission_(node.settings.debt_limit_bytes),
+        budget_(node),
         pacer_(node.runtime, [this] { Flush(); }),
-        context_{node,      logs_,      tops_,  stewards_, participant_,
-                 outcomes_, admission_, pacer_, traffic_,  [this] { advance_.Request(); }},
+        context_{node,
+                 logs_,
+                 tops_,
+                 stewards_,
+                 participant_,
+                 outcomes_,
+                 budget_,
+                 pacer_,
+                 traffic_,
+                 [this](ShardId shard) { open_.Add(shard); },
+                 [this](ShardId shard) { OnArrival(shard); },
+                 [this](ShardId shard) { OnProgress(shard); }},
         advance_(node.runtime, [this] { AdvanceQueues(); }),
         ticker_(node.runtime, kTick, [this] { Tick(); }),
         period_(node.runtime, kPeriod, [this] { traffic_.EndPeriod(kPeriod); }) {
@@ -62,8 +97,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     for (ShardReport& shard : report.shards) Of(shard.shard).Describe(shard);
     traffic_.Describe(report.load);
     report.load.refused_writes = outcomes_.refused();
-    report.load.throttling = node_.runtime.Now() < throttled_until_;
-    report.load.debt_bytes = debt_bytes_;
+    report.load.throttling = budget_.throttling();
+    report.load.debt_bytes = budget_.debt_bytes();
     report.load.debt_limit_bytes = node_.settings.debt_limit_bytes;
     report.load.top_bytes = tops_.bytes();
     report.shards_kept = static_cast<uint32_t>(logs_.ShardsKept().size());
@@ -71,7 +106,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
 
   void SetListener(WriteListener* listener) override { outcomes_.SetListener(listener); }
   bool accepting() const override {
-    const bool room = context_.queued_bytes < kMostQueuedBytes;
+    const bool room = budget_.accepting();
     was_full_ |= !room;
     return room;
   }
@@ -87,10 +122,17 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     }
   }
 
-  void Update(Slot slot, Query reads, Decide decide, Ticket ticket) override {
+  void WriteIfNewer(Slot slot, const Mutation& mutation, Ticket ticket) override {
     if (WriteQueue* queue = QueueFor(slot, ticket)) {
-      if (!reads.keys.empty()) traffic_.OnWrite(reads.keys[0]);
-      queue->Update(slot, std::move(reads), std::move(decide), ticket);
+      traffic_.OnWrite(mutation.key);
+      queue->WriteIfNewer(slot, mutation, ticket);
+    }
+  }
+
+  void Update(Slot slot, Change change, Ticket ticket) override {
+    if (WriteQueue* queue = QueueFor(slot, ticket)) {
+      if (!change.reads.keys.empty()) traffic_.OnWrite(change.reads.keys[0]);
+      queue->Update(slot, std::move(change), ticket);
     }
   }
 
@@ -117,11 +159,25 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     if (OwnedShard* owned = Route(shard)) return owned->Confirm(epoch, std::move(done));
     done(Fail(NotHere()));
   }
-  void OnHoldEnded() override { advance_.Request(); }
+  void OnHoldEnded() override { resume_commits_.Request(); }
 
+  bool MayCommit(ShardId shard, const Record& record) override {
+    std::string_view batch = participant_.holding() ? record.batch() : std::string_view();
+    while (const auto entry = TakeEntry(batch)) {
+      if (!participant_.Holds(entry->key)) continue;
+      held_.Add(shard);
+      return false;
+    }
+    return true;
+  }
+  void ResumeCommits() {
+    held_.Drain(0, [this](ShardId shard) {
+      if (Leader* leader = logs_.Of(shard).serving()) leader->AdvanceCommit();
+    });
+  }
   void OnCommitted(ShardId shard, const Record& record) override {
     Of(shard).OnCommitted(record);
-    if (context_.queued_bytes > 0) advance_.Request();
+    if (!waiting_.empty()) advance_.Request();
   }
   void OnSealing(ShardId shard) override { Of(shard).OnSealing(); }
   void RecallCheckpoint(ShardId shard, const Checkpoint& logged, Callback<Checkpoint> done) override {
@@ -154,9 +210,6 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
       outcomes_.Refuse(slot, ticket, *earlier);
     } else if (owned == nullptr) {
       outcomes_.Refuse(slot, ticket, NotHere());
-    } else if (node_.disk_full) {
-      outcomes_.Refuse(slot, ticket,
-                       {Code::kNoSpace, "this write node's disk is full; free some space or add write nodes"});
     } else {
       return &owned->queue();
     }
@@ -164,32 +217,51 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
   void Flush() {
-    for (OwnedShard* shard : shards_) shard->batches().Flush();
-    MeasureDebt();
+    open_.Drain(0, [this](ShardId shard) { by_id_[shard]->batches().Flush(); });
+    budget_.pressed() ? MeasureDebt() : MeasureBacklog();
   }
 
   void MeasureDebt() {
-    debt_bytes_ = 0;
+    uint64_t debt_bytes = 0;
     uint64_t log_bytes = 0;
     for (const OwnedShard* shard : shards_) {
-      debt_bytes_ += shard->debt_bytes();
+      debt_bytes += shard->debt_bytes();
       log_bytes += shard->log_bytes();
     }
-    admission_.Update(node_.runtime.Now(), debt_bytes_, log_bytes);
-    context_.saturated = !tops_.has_room() || logs_.store().wal().backlog_bytes() > kMostLogBacklogBytes;
+    budget_.SetDebt(debt_bytes, log_bytes);
+    MeasureBacklog();
+  }
+
+  void MeasureBacklog() {
+    budget_.SetSaturated(!tops_.has_room() || logs_.store().wal().backlog_bytes() > kMostLogBacklogBytes);
+  }
+
+  void OnArrival(ShardId shard) {
+    OnProgress(shard);
+    if (++arrivals_ >= kArrivalsPerAdvance && budget_.Admits()) AdvanceWaiting();
+  }
+
+  void OnProgress(ShardId shard) {
+    waiting_.Add(shard);
+    advance_.Request();
+  }
+
+  void AdvanceWaiting() {
+    arrivals_ = 0;
+    // Starting at another shard each time shares out a scarce allowance.
+    waiting_.Drain(turn_, [this](ShardId shard) {
+      if (by_id_[shard]->queue().Advance()) waiting_.Add(shard);
+    });
   }
 
   void AdvanceQueues() {
-    if (!context_.admitting()) MeasureDebt();
-    // Starting at another shard each time shares out a scarce allowance.
-    const size_t count = shards_.size();
-    for (size_t i = 0; i < count; ++i) shards_[(turn_ + i) % count]->queue().Advance();
-    if (context_.queued_bytes > 0 && !admission_.open()) throttled_until_ = node_.runtime.Now() + kPeriod;
+    if (!budget_.Admits()) MeasureDebt();
+    AdvanceWaiting();
     if (accepting() && std::exchange(was_full_, false)) outcomes_.listener().OnAccepting();
-    if ((context_.queued_bytes == 0 && !was_full_) || std::exchange(queue_timer_set_, true)) return;
+    if ((waiting_.empty() && !was_full_) || std::exchange(queue_timer_set_, true)) return;
     node_.runtime.After(kQueueTick, life_.Bind([this] {
       queue_timer_set_ = false;
-      ++turn_;
+      turn_ = node_.runtime.Random() >> 1;
       AdvanceQueues();
     }));
   }
@@ -199,8 +271,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     for (size_t i = 0; i < shards_.size(); ++i) shards_[i]->Tick();  // NOLINT(modernize-loop-convert)
     MeasureDebt();
     // Overwrites keep a top small while its log grows, and only a hand-off trims the log.
-    if (debt_bytes_ > top_settings_.top_bytes + top_settings_.top_bytes / 2) {
-      const uint64_t mean = debt_bytes_ / shards_.size();
+    if (budget_.debt_bytes() > top_settings_.top_bytes + top_settings_.top_bytes / 2) {
+      const uint64_t mean = budget_.debt_bytes() / shards_.size();
       for (OwnedShard* shard : shards_) {
         if (shard->debt_bytes() >= mean) shard->TrimLogSoon();
       }
@@ -215,19 +287,22 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   ScanParticipant participant_;
   ScanCoordinator coordinator_;
   Outcomes outcomes_;
-  Admission admission_;
+  Budget budget_;
   Pacer pacer_;
   Traffic traffic_;
   WriteContext context_;
   Deferred advance_;
+  Deferred resume_commits_{node_.runtime, [this] { ResumeCommits(); }};
 
   std::vector<std::unique_ptr<OwnedShard>> by_id_;
   std::vector<OwnedShard*> shards_;
-  uint64_t debt_bytes_ = 0;
+  ShardList open_;     // Those with an open batch.
+  ShardList waiting_;  // Those whose queues may move.
+  ShardList held_;     // Those whose commits a scan has put off.
+  uint32_t arrivals_ = 0;
   size_t turn_ = 0;
   mutable bool was_full_ = false;  // Someone has been told so, and waits for OnAccepting.
   bool queue_timer_set_ = false;
-  Instant throttled_until_;
 
   Ticker ticker_;
   Ticker period_;

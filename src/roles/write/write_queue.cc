@@ -9,234 +9,281 @@ namespace tercet {
 namespace {
 
 constexpr uint64_t kPendingOverhead = 256;
-// Updates that wait for one slot share one lookup, so that a pipeline of them does not pay a round trip each.
-constexpr size_t kWritesPerLookup = 256;
-// Once debt has made one write wait in vain, others are refused this many times sooner. If all waited in full, the
-// queues would fill, and the rest of the overload would pile up in sockets, with no answer. The wait shrinks
-// gradually, since refusing most of the queue in one turn would hold up reads.
-constexpr int kSheddingHaste = 5;
-constexpr Duration kSheddingLasts = 500ms;
+// The memory of this many small writes is kept for the next ones.
+constexpr size_t kMostSpareWrites = 1024;
+constexpr size_t kMostSpareBatchBytes = 4 * kKiB;
 
 }  // namespace
 
-WriteQueue::WriteQueue(WriteContext& context, ShardId shard, Batches& batches, ShardClock& clock, Lookup lookup)
+WriteQueue::WriteQueue(WriteContext& context, ShardId shard, Batches& batches, ShardClock& clock, Source& source)
     : context_(context),
+      shard_(shard),
       log_(context.logs.Of(shard)),
       batches_(batches),
       clock_(clock),
-      lookup_(std::move(lookup)),
-      by_slot_(kSlotCount / context.node.map().shards.size()) {}
+      source_(source) {}
 
 void WriteQueue::Write(Slot slot, std::span<const Mutation> mutations, Ticket ticket) {
   const auto encode = [&](std::string& batch) {
-    for (const Mutation& mutation : mutations)
-      AppendMutation(batch, mutation, context_.node.settings.large_value_bytes);
+    for (const Mutation& mutation : mutations) Encode(batch, mutation);
   };
-  if (gate_.empty() && ready() && context_.admitting() && !context_.scans.holding() && !Locked(slot)) {
-    return batches_.Add(slot, ticket, encode);
+  if (arrivals_.empty() && ready() && context_.budget.Admits() && !lanes_.contains(LaneOf(slot, ticket))) {
+    return batches_.Add(ticket, encode);
   }
-  Pending pending{.slot = slot, .ticket = ticket};
-  encode(pending.batch);
-  Enqueue(std::move(pending));
+  PendingWrite& write = Arrive(slot, ticket);
+  encode(write.batch);
+  Arrived(write);
 }
 
-void WriteQueue::Update(Slot slot, Query reads, Decide decide, Ticket ticket) {
-  Enqueue({.slot = slot, .ticket = ticket, .reads = std::move(reads), .decide = std::move(decide)});
+// It is decided a few dozen writes later, so that their waits for memory overlap.
+void WriteQueue::WriteIfNewer(Slot slot, const Mutation& mutation, Ticket ticket) {
+  if (FedTop* top = source_.CurrentTop()) top->Prefetch(mutation.key);
+  PendingWrite& write = Arrive(slot, ticket);
+  write.if_newer = mutation.version;
+  Encode(write.batch, mutation);
+  Arrived(write);
 }
 
-void WriteQueue::Enqueue(Pending pending) {
-  pending.deadline = context_.Deadline();
-  pending.bytes = kPendingOverhead + pending.batch.size();
-  context_.queued_bytes += pending.bytes;
-  gate_.push_back(std::move(pending));
-  if (down_ && !ready()) return RefuseAll(Down());
-  context_.on_queued();
+void WriteQueue::Update(Slot slot, Change change, Ticket ticket) {
+  PendingWrite& write = Arrive(slot, ticket);
+  write.change = std::make_unique<Change>(std::move(change));
+  Arrived(write);
 }
 
-bool WriteQueue::Held(const Pending& pending) const {
-  if (!context_.scans.holding()) return false;
-  std::string_view rest = pending.batch;
-  while (const auto entry = TakeEntry(rest)) {
-    if (context_.scans.Holds(entry->key)) return true;
-  }
-  return std::ranges::any_of(pending.reads.keys, [this](std::string_view key) { return context_.scans.Holds(key); });
+PendingWrite& WriteQueue::Arrive(Slot slot, Ticket ticket) {
+  PendingWrites& spare = context_.spare_writes;
+  if (spare.empty()) spare.emplace_back();
+  arrivals_.splice(arrivals_.end(), spare, spare.begin());
+  PendingWrite& write = arrivals_.back();
+  write.slot = slot;
+  write.ticket = ticket;
+  return write;
 }
 
-void WriteQueue::Append(const Pending& pending) {
-  context_.queued_bytes -= pending.bytes;
-  batches_.Add(pending.slot, pending.ticket, [&](std::string& batch) { batch += pending.batch; });
+void WriteQueue::Arrived(PendingWrite& write) {
+  write.waiting_bytes = kPendingOverhead + write.batch.size();
+  context_.budget.BeginWait(write.waiting_bytes);
+  context_.on_arrival(shard_);
 }
 
-void WriteQueue::Refuse(const Pending& pending, const Error& error) {
-  context_.queued_bytes -= pending.bytes;
-  context_.outcomes.Refuse(pending.slot, pending.ticket, error);
-}
-
-void WriteQueue::RefuseAll(const Error& error) {
-  Unlock();
-  for (const Pending& pending : std::exchange(gate_, {})) Refuse(pending, error);
-}
-
-void WriteQueue::Unlock() {
-  lookups_.Reset();
-  due_.clear();
-  if (std::exchange(locked_slots_, 0) == 0) return;
-  for (Queue& queue : by_slot_) gate_.splice(gate_.begin(), queue);
-}
-
-void WriteQueue::Advance() {
+bool WriteQueue::Advance() {
   if (ready()) {
     down_ = false;
     unready_since_.reset();
+    for (const LaneId& id : std::exchange(due_, {})) AdvanceLane(id);
+    AdvanceArrivals();
+  } else {
+    CancelLookups();
   }
-  if (idle() || std::exchange(advancing_, true)) return;
-  while (!gate_.empty() && ready() && context_.admitting()) {
-    Pending& next = gate_.front();
-    if (!Locked(next.slot)) {
-      if (!next.decide && !Held(next)) {
-        Append(next);
-        gate_.pop_front();
-        continue;
-      }
-      ++locked_slots_;
-      due_.push_back(next.slot);
-    }
-    Queue& queue = QueueOf(next.slot);
-    queue.splice(queue.end(), gate_, gate_.begin());
+  // Most writes are gone by now, and need no deadline.
+  for (PendingWrite& write : std::views::reverse(arrivals_)) {
+    if (write.deadline) break;
+    write.deadline = context_.Deadline();
   }
-  for (const Slot slot : std::exchange(due_, {})) AdvanceSlot(slot);
-  RefuseLate();
-  advancing_ = false;
+  if (!ready()) AwaitService();
+  return !arrivals_.empty() || !due_.empty();
 }
 
-void WriteQueue::RefuseLate() {
+void WriteQueue::AwaitService() {
+  if (arrivals_.empty()) return;
   const Instant now = context_.node.runtime.Now();
-  const Duration timeout = context_.node.settings.request_timeout;
-  if (!ready()) {
-    Unlock();
-    // Time spent waiting for the debt says nothing of whether the shard is down.
-    if (!unready_since_) unready_since_ = now;
-    if (gate_.empty() || std::max(gate_.front().deadline, *unready_since_ + timeout) >= now) return;
-    down_ = true;
-    return RefuseAll(Down());
+  // Time spent waiting for the debt says nothing of whether the shard is down.
+  if (!unready_since_) unready_since_ = now;
+  down_ |= std::max(*arrivals_.front().deadline, *unready_since_ + context_.node.settings.request_timeout) < now;
+  if (down_) RefuseAll(Down());
+}
+
+void WriteQueue::AdvanceLane(LaneId id) {
+  const auto lane = lanes_.find(id);
+  if (lane == lanes_.end()) return;
+  while (!lane->second.empty()) {
+    const Step step = TryFirst(lane->second);
+    if (step == Step::kWaitsForBudget) due_.insert(id);
+    if (step != Step::kGone) return;
   }
-  const bool in_debt = !context_.admission.open();
-  if (now >= context_.shedding_until) context_.shedding_since = now;
-  const Duration cut =
-      in_debt ? std::min((now - context_.shedding_since) * kSheddingHaste, timeout - timeout / kSheddingHaste) : 0s;
-  for (; !gate_.empty() && gate_.front().deadline - cut < now; gate_.pop_front()) {
-    if (in_debt) context_.shedding_until = now + kSheddingLasts;
-    Refuse(gate_.front(),
-           {Code::kOverloaded, in_debt ? "this write node is at its debt limit; see `tercet status` for the bottleneck"
-                                       : "this write node can't keep up; add write nodes"});
+  lanes_.erase(lane);
+}
+
+void WriteQueue::AdvanceArrivals() {
+  while (!arrivals_.empty()) {
+    PendingWrite& write = arrivals_.front();
+    const LaneId id = LaneOf(write);
+    if (!lanes_.contains(id)) {
+      const Step step = TryFirst(arrivals_);
+      if (step == Step::kWaitsForBudget) return;
+      if (step == Step::kGone) continue;
+    } else if (!FindRows(write)) {
+      LookUp(write);  // Now, so that a pipeline of them does not pay a round trip each.
+    }
+    if (!write.deadline) write.deadline = context_.Deadline();
+    PendingWrites& lane = lanes_[id];
+    lane.splice(lane.end(), arrivals_, arrivals_.begin());
   }
 }
 
-void WriteQueue::AdvanceSlot(Slot slot) {
-  Queue& queue = QueueOf(slot);
-  if (queue.empty()) return;
-  for (; !queue.empty(); queue.pop_front()) {
-    if (!ready() || Held(queue.front())) return due_.push_back(slot);
-    if (!context_.admitting()) {
-      // Back at the gate they wait for the debt, and are refused for it, as all others are.
-      gate_.splice(gate_.begin(), queue);
-      break;
-    }
-    if (queue.front().decide) break;
-    Append(queue.front());
+WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
+  PendingWrite& write = writes.front();
+  if (write.lookup && !write.lookup->answer) return Step::kWaitsForRows;
+  if (write.lookup && !*write.lookup->answer) {
+    const Error error = write.lookup->answer->error();
+    error.code == Code::kUnavailable ? RefuseLane(writes, error) : RefuseFirst(writes, error);
+    return Step::kGone;
   }
-  if (queue.empty()) {
-    --locked_slots_;
+  if (!context_.budget.Admits(write.only_deletes())) {
+    const auto refusal = context_.budget.Refusal(write.deadline, write.only_deletes());
+    if (!refusal) return Step::kWaitsForBudget;
+    RefuseFirst(writes, *refusal);
+    return Step::kGone;
+  }
+  if (!FindRows(write)) {
+    LookUp(write);
+    return Step::kWaitsForRows;
+  }
+  DecideAndAppend(write);
+  DropFirst(writes);
+  return Step::kGone;
+}
+
+bool WriteQueue::FindRows(const PendingWrite& write) {
+  rows_.clear();
+  for (size_t i = 0; i < write.key_count(); ++i) {
+    const std::string_view key = write.key(i);
+    const Need need = write.need();
+    if (const auto state = batches_.FindUncommitted(key)) {
+      rows_.push_back(RowOf(*state, !need.value).value());
+    } else if (write.lookup) {
+      rows_.push_back(*write.lookup->rows[i]);
+    } else {
+      FedTop* top = context_.node.runtime.Chaos("write.look_up_needlessly") ? nullptr : source_.CurrentTop();
+      std::optional<Row> row = top != nullptr ? top->Peek(key, need) : std::nullopt;
+      if (!row) return false;
+      rows_.push_back(std::move(*row));
+    }
+  }
+  return true;
+}
+
+// A decision holds only at this place in the log, so it enters the log at once. One that changes nothing still joins
+// the batch, whose commit confirms what it read.
+void WriteQueue::DecideAndAppend(PendingWrite& write) {
+  for (Row& row : rows_) {
+    if (!row.live && row.version && row.AgeTo(clock_.Now())) Stamp();
+  }
+  if (write.change) {
+    for (Mutation& mutation : write.change->decide(rows_)) {
+      if (!mutation.value && mutation.version) {
+        mutation.forget_at = clock_.After(context_.node.settings.keep_versions_for);
+        Stamp();
+      }
+      Encode(write.batch, mutation);
+    }
+  } else if (write.if_newer && rows_.front().version >= write.if_newer) {
+    write.batch.clear();
+    context_.outcomes.listener().OnTooOld(write.ticket);
+  }
+  rows_.clear();
+  batches_.Add(write.ticket, [&write](std::string& batch) { batch += write.batch; });
+}
+
+void WriteQueue::Encode(std::string& batch, const Mutation& mutation) const {
+  AppendMutation(batch, mutation, context_.node.settings.large_value_bytes);
+}
+
+void WriteQueue::Stamp() {
+  const UnixMs now = clock_.Now();
+  clock_.Observe(now);
+  batches_.Stamp(now);
+}
+
+void WriteQueue::LookUp(PendingWrite& write) {
+  context_.node.runtime.Count("write.lookups");
+  write.lookup = std::make_shared<Lookup>();
+  write.lookup->rows.resize(write.key_count());
+  source_.LookUp(write.MakeQuery(), [this, &write, lookup = std::weak_ptr(write.lookup)](Result<Answer> answer) {
+    if (!lookup.expired()) OnLookedUp(write, std::move(answer));
+  });
+}
+
+void WriteQueue::OnLookedUp(PendingWrite& write, Result<Answer> answer) {
+  due_.insert(LaneOf(write));
+  context_.on_progress(shard_);
+  if (answer && answer->rows.size() != write.key_count())
+    answer = Fail(Code::kUnavailable, "a lookup had a malformed answer");
+  if (!answer) {
+    const Code code = answer.error().code;
+    const bool only_this_write = code == Code::kInvalid || code == Code::kOverloaded;
+    write.lookup->answer = Fail(only_this_write ? code : Code::kUnavailable, answer.error().message);
     return;
   }
-  batches_.WhenCommitted(slot, context_.Deadline(), lookups_.Bind([this, slot](const Result<>& committed) {
-    if (!committed) return OnLookedUp(slot, 1, {}, Fail(committed.error()));
-    LookUp(slot, kWritesPerLookup);
-  }));
-}
-
-void WriteQueue::LookUp(Slot slot, size_t most_writes) {
-  const Queue& queue = QueueOf(slot);
-  const size_t count = std::min(queue.size(), most_writes);
-  Query query{.keys_only = true};
-  std::vector<std::string_view> keys;
-  for (const Pending& pending : std::views::take(queue, static_cast<ptrdiff_t>(count))) {
-    if (!pending.decide) continue;
-    std::ranges::copy(pending.reads.keys, std::back_inserter(keys));
-    query.keys_only &= pending.reads.keys_only;
-  }
-  std::ranges::sort(keys);
-  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
-  query.keys.Append(keys);
-  auto done = lookups_.Bind([this, slot, count, keys = query.keys](Result<Answer> answer) {
-    OnLookedUp(slot, count, keys, std::move(answer));
-  });
-  // With only what the wait for the debt has left of a write's time, any hitch would look like an outage.
-  lookup_(std::move(query), context_.Deadline(), std::move(done));
-}
-
-void WriteQueue::OnLookedUp(Slot slot, size_t count, const Strings& keys, Result<Answer> answer) {
-  Queue& queue = QueueOf(slot);
-  if (answer && answer->rows.size() != keys.size())
-    answer = Fail(Code::kUnavailable, "a lookup had a malformed answer");
-  if (!answer && answer.error().code == Code::kInvalid) {
-    // Together their values are too large for one answer.
-    if (count > 1) return LookUp(slot, 1);
-    Refuse(queue.front(), answer.error());
-    queue.pop_front();
-  } else if (!answer && answer.error().code == Code::kOverloaded) {
-    for (const Pending& pending : std::exchange(queue, {})) Refuse(pending, answer.error());
-  } else if (!answer) {
-    const Error error{Code::kUnavailable, answer.error().message};
-    for (const Pending& pending : std::exchange(queue, {})) Refuse(pending, error);
-    std::erase_if(gate_,
-                  [&](const Pending& pending) { return pending.slot == slot && (Refuse(pending, error), true); });
-  } else {
-    clock_.Observe(answer->time);
-    DecideAndAppend(queue, count, keys, answer->rows);
-  }
-  if (queue.empty()) {
-    --locked_slots_;
-  } else {
-    due_.push_back(slot);
-    context_.on_queued();
+  clock_.Observe(answer->time);
+  write.lookup->answer = Result<>();
+  for (size_t i = 0; write.lookup && i < answer->rows.size(); ++i) {
+    if (!write.lookup->rows[i]) Keep(write, i, std::move(answer->rows[i]));
   }
 }
 
-// A decision holds only in this epoch and can't be made twice, so it enters the log at once.
-void WriteQueue::DecideAndAppend(Queue& queue, size_t count, const Strings& keys, std::vector<Row>& rows) {
-  const auto row_of = [&](std::string_view key) -> Row* {
-    const auto key_of = [&](const Row& row) { return keys[static_cast<size_t>(&row - rows.data())]; };
-    const auto found = std::ranges::lower_bound(rows, key, {}, key_of);
-    return found != rows.end() && key_of(*found) == key ? &*found : nullptr;
-  };
-  const UnixMs now = clock_.Now();
-  std::vector<Row> seen;
-  for (; count > 0 && context_.admitting() && !Held(queue.front()); --count, queue.pop_front()) {
-    Pending& pending = queue.front();
-    if (pending.decide) {
-      seen.clear();
-      for (const std::string_view key : pending.reads.keys) seen.push_back(*row_of(key));
-      bool depends_on_time = false;
-      for (Row& row : seen) depends_on_time |= row.AgeTo(now);
-      for (Mutation& mutation : pending.decide(seen)) {
-        if (!mutation.value && mutation.version) {
-          mutation.forget_at = clock_.After(context_.node.settings.keep_versions_for);
-          depends_on_time = true;
-        }
-        AppendMutation(pending.batch, mutation, context_.node.settings.large_value_bytes);
-      }
-      if (depends_on_time) {
-        clock_.Observe(now);
-        batches_.Stamp(now);
+void WriteQueue::OnCommitting() {
+  for (auto& [id, lane] : lanes_) {
+    for (PendingWrite& write : lane) {
+      for (size_t i = 0; write.lookup && i < write.key_count(); ++i) {
+        const auto state = batches_.FindInOldest(write.key(i));
+        if (!state) continue;
+        context_.node.runtime.Count("write.lookup_overtaken");
+        Keep(write, i, RowOf(*state, !write.need().value).value());
       }
     }
-    std::string_view rest = count > 1 ? std::string_view(pending.batch) : std::string_view();
-    while (const auto entry = TakeEntry(rest)) {
-      if (Row* row = row_of(entry->key)) *row = RowOf(entry->state, false).value();
-    }
-    Append(pending);
   }
+}
+
+// Values count as waiting. With no room for them, a write that is not first in its lane asks again when it is.
+void WriteQueue::Keep(PendingWrite& write, size_t key, Row row) {
+  const auto lane = lanes_.find(LaneOf(write));
+  const bool follows = lane != lanes_.end() && &lane->second.front() != &write;
+  if (follows && !row.value.empty() &&
+      (!context_.budget.accepting() || context_.node.runtime.Chaos("write.drop_early_rows"))) {
+    return write.lookup.reset();
+  }
+  write.waiting_bytes += row.value.size();
+  context_.budget.BeginWait(row.value.size());
+  write.lookup->rows[key] = std::move(row);
+}
+
+void WriteQueue::CancelLookups() {
+  if (lanes_.empty()) return;
+  due_.clear();
+  for (auto& [id, lane] : std::exchange(lanes_, {})) {
+    for (PendingWrite& write : lane) write.lookup.reset();
+    arrivals_.splice(arrivals_.begin(), lane);
+  }
+  context_.on_progress(shard_);
+}
+
+void WriteQueue::RefuseAll(const Error& error) {
+  CancelLookups();
+  while (!arrivals_.empty()) RefuseFirst(arrivals_, error);
+}
+
+// Clients send such writes again, so none that follows them may be accepted.
+void WriteQueue::RefuseLane(PendingWrites& lane, const Error& error) {
+  const LaneId id = LaneOf(lane.front());
+  for (auto next = arrivals_.begin(); next != arrivals_.end();) {
+    if (const auto write = next++; LaneOf(*write) == id) lane.splice(lane.end(), arrivals_, write);
+  }
+  while (!lane.empty()) RefuseFirst(lane, error);
+}
+
+void WriteQueue::RefuseFirst(PendingWrites& writes, const Error& error) {
+  context_.outcomes.Refuse(writes.front().slot, writes.front().ticket, error);
+  DropFirst(writes);
+}
+
+void WriteQueue::DropFirst(PendingWrites& writes) {
+  PendingWrite& write = writes.front();
+  context_.budget.EndWait(write.waiting_bytes);
+  PendingWrites& spare = context_.spare_writes;
+  if (spare.size() >= kMostSpareWrites || write.batch.capacity() > kMostSpareBatchBytes) return writes.pop_front();
+  write.Clear();
+  spare.splice(spare.begin(), writes, writes.begin());
 }
 
 }  // namespace tercet

@@ -1,76 +1,89 @@
 #pragma once
 
-#include <list>
+#include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
-#include "roles/common/shard_clock.h"
+#include "roles/common/fed_top.h"
 #include "roles/write/batches.h"
 
 namespace tercet {
 
-// One shard's writes before they enter its log. Writes wait here, never in the log, and keep their order in each slot.
+// One shard's writes before they enter its log. This is the only place where a write waits, and is decided, charged
+// or refused.
 //
-// They pass two stages. The first holds all of them while the shard does not serve or the node is in debt. The second
-// holds only one slot's writes: from an update's lookup to its append, or while a scan holds the first of them.
+// Writes enter the open batch in the order of their arrival. One with a condition is decided at that moment, against
+// the end of the log: the uncommitted batches, and under them the committed rows. If memory does not have those, the
+// write steps aside into a lane while they are looked up. Only what follows it on its connection and slot joins it.
 class WriteQueue {
  public:
-  // Reads what has committed, with no confirmation: an update is confirmed by its own commit.
-  using Lookup = Function<void(Query, Instant deadline, AnswerCallback)>;
+  // The shard's committed rows. They need no confirmation, since a write is confirmed by its own commit.
+  class Source {
+   public:
+    virtual ~Source() = default;
+    // Null unless it has applied all that has committed.
+    virtual FedTop* CurrentTop() = 0;
+    // Reads at the commit position or later, or fails by a deadline.
+    virtual void LookUp(Query query, AnswerCallback done) = 0;
+  };
 
-  WriteQueue(WriteContext& context, ShardId shard, Batches& batches, ShardClock& clock, Lookup lookup);
+  WriteQueue(WriteContext& context, ShardId shard, Batches& batches, ShardClock& clock, Source& source);
 
   void Write(Slot slot, std::span<const Mutation> mutations, Ticket ticket);
-  void Update(Slot slot, Query reads, Decide decide, Ticket ticket);
+  void WriteIfNewer(Slot slot, const Mutation& mutation, Ticket ticket);
+  void Update(Slot slot, Change change, Ticket ticket);
 
-  // Moves on what can move, and refuses what has waited too long.
-  void Advance();
-  // Sends locked writes back to the first stage. Lookups under way are void, since another owner may write before this
-  // one serves again.
-  void Unlock();
+  // Moves on what can move, and refuses what has waited too long. Returns whether to call it again in a while.
+  bool Advance();
+  // Call it just before the oldest uncommitted batch is taken as committed.
+  void OnCommitting();
+  // Forgets what was looked up, since another owner may write before this one serves again.
+  void CancelLookups();
   void RefuseAll(const Error& error);
   bool ready() const { return log_.serving() != nullptr && !batches_.stalled() && context_.node.clock.known(); }
-  bool idle() const { return gate_.empty() && locked_slots_ == 0; }
 
  private:
-  struct Pending {
-    Slot slot = 0;
-    Ticket ticket = 0;
-    Instant deadline;
-    uint64_t bytes = 0;  // What it is counted as while it waits.
-    std::string batch;   // Empty for an update.
-    Query reads;
-    Decide decide;  // Null for a write.
-  };
-  using Queue = std::list<Pending>;  // So that a write changes queues without being moved.
+  using LaneId = std::pair<uint32_t, Slot>;
+  enum class Step : uint8_t { kGone, kWaitsForBudget, kWaitsForRows };
 
-  // A slot is locked while this is not empty. It is then either in `due_`, or has a lookup under way.
-  Queue& QueueOf(Slot slot) { return by_slot_[slot & (by_slot_.size() - 1)]; }
-  bool Locked(Slot slot) { return locked_slots_ > 0 && !QueueOf(slot).empty(); }
-  bool Held(const Pending& pending) const;
-  void Enqueue(Pending pending);
-  void Append(const Pending& pending);
-  void Refuse(const Pending& pending, const Error& error);
-  void RefuseLate();
-  void AdvanceSlot(Slot slot);
-  void LookUp(Slot slot, size_t most_writes);
-  void OnLookedUp(Slot slot, size_t count, const Strings& keys, Result<Answer> answer);
-  void DecideAndAppend(Queue& queue, size_t count, const Strings& keys, std::vector<Row>& rows);
+  static LaneId LaneOf(Slot slot, Ticket ticket) { return {ConnectionOf(ticket), slot}; }
+  static LaneId LaneOf(const PendingWrite& write) { return LaneOf(write.slot, write.ticket); }
+
+  PendingWrite& Arrive(Slot slot, Ticket ticket);
+  void Arrived(PendingWrite& write);
+  void AwaitService();
+  void AdvanceLane(LaneId id);
+  void AdvanceArrivals();
+
+  Step TryFirst(PendingWrites& writes);
+  bool FindRows(const PendingWrite& write);
+  void DecideAndAppend(PendingWrite& write);
+  void Encode(std::string& batch, const Mutation& mutation) const;
+  void Stamp();
+
+  void LookUp(PendingWrite& write);
+  void OnLookedUp(PendingWrite& write, Result<Answer> answer);
+  void Keep(PendingWrite& write, size_t key, Row row);
+
+  void RefuseFirst(PendingWrites& writes, const Error& error);
+  void RefuseLane(PendingWrites& lane, const Error& error);
+  void DropFirst(PendingWrites& writes);
 
   WriteContext& context_;
+  const ShardId shard_;
   ShardLog& log_;
   Batches& batches_;
   ShardClock& clock_;
-  Lookup lookup_;
-  Queue gate_;
-  std::vector<Queue> by_slot_;
-  size_t locked_slots_ = 0;
-  std::vector<Slot> due_;
-  bool down_ = false;  // A write has waited in vain for the shard to serve, so later ones need not.
+  Source& source_;
+
+  PendingWrites arrivals_;
+  std::map<LaneId, PendingWrites> lanes_;  // Each is older than the arrivals, and either due or waiting for a lookup.
+  std::set<LaneId> due_;
+  std::vector<Row> rows_;  // What FindRows found.
+  bool down_ = false;      // A write has waited in vain for the shard to serve, so later ones need not.
   std::optional<Instant> unready_since_;
-  bool advancing_ = false;
-  Lifetime lookups_;
 };
 
 }  // namespace tercet

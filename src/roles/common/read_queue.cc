@@ -1,0 +1,128 @@
+#include "roles/common/read_queue.h"
+
+#include "store/paging.h"
+
+namespace tercet {
+namespace {
+
+constexpr Duration kRetry = 5ms;
+// Past this, a node's reads wait for their confirmation first.
+constexpr uint64_t kMostEarlyBytes = 8 * kMiB;
+
+}  // namespace
+
+ReadQueue::ReadQueue(Runtime& runtime, Host& host, Unconfirmed& unconfirmed)
+    : runtime_(runtime), host_(host), unconfirmed_(unconfirmed), ask_(runtime, [this] {
+        if (awaits_confirmation()) host_.AskForConfirmation();
+      }) {}
+
+void ReadQueue::Add(Read read, AnswerCallback done) {
+  const bool needs_confirmation = !read.position;
+  const auto added =
+      reads_.emplace_hint(reads_.end(), ++newest_, Entry{std::move(read), std::move(done), needs_confirmation});
+  if (needs_confirmation) AwaitConfirmation(added->first, added->second);
+  Step(added);
+}
+
+void ReadQueue::AwaitConfirmation(uint64_t number, Entry& entry) {
+  entry.position.reset();
+  unconfirmed_.keys += entry.query.keys.size();
+  newest_unconfirmed_ = number;
+  ask_.Request();
+}
+
+void ReadQueue::Uncharge(Entry& entry) {
+  if (!entry.position) unconfirmed_.keys -= entry.query.keys.size();
+  unconfirmed_.answer_bytes -= std::exchange(entry.early_bytes, 0);
+}
+
+void ReadQueue::OnConfirmed(uint64_t newest, LogIndex position) {
+  // A step may add or remove any read.
+  while (confirmed_ < newest) {
+    const auto read = reads_.upper_bound(confirmed_);
+    if (read == reads_.end() || read->first > newest) break;
+    confirmed_ = read->first;
+    if (read->second.position) continue;
+    Uncharge(read->second);
+    read->second.position = position;
+    Step(read);
+  }
+  confirmed_ = std::max(confirmed_, newest);
+}
+
+void ReadQueue::Advance() {
+  for (auto read = reads_.begin(); read != reads_.end();) {
+    const uint64_t number = read->first;
+    Step(read);
+    read = reads_.upper_bound(number);
+  }
+}
+
+void ReadQueue::Step(Entries::iterator read) {
+  Entry& entry = read->second;
+  const bool confirmed = entry.position.has_value();
+  if (confirmed && entry.early) return Finish(read, std::move(*entry.early));
+  if (confirmed && entry.fetching) return;
+  if (runtime_.Now() > entry.deadline) return Finish(read, Fail(host_.Excuse(std::move(entry.error))));
+  if (entry.fetching || entry.early) return;
+  if (!confirmed && (!entry.may_be_early || unconfirmed_.answer_bytes >= kMostEarlyBytes)) return;
+  entry.fetching = true;
+  auto done =
+      epoch_.Bind([this, number = read->first](Result<Answer> answer) { OnFetched(number, std::move(answer)); });
+  if (host_.Fetch(entry, std::move(done))) return;
+  entry.fetching = false;
+  if (confirmed) AdvanceSoon();
+}
+
+void ReadQueue::OnFetched(uint64_t number, Result<Answer> answer) {
+  const auto read = reads_.find(number);
+  if (read == reads_.end()) return;
+  Entry& entry = read->second;
+  entry.fetching = false;
+  if (!answer && answer.error().code != Code::kInvalid) {
+    runtime_.Count("read.repeated");
+    entry.error = std::move(answer.error());
+    return AdvanceSoon();
+  }
+  if (entry.position) return Finish(read, std::move(answer));
+  entry.may_be_early =
+      answer && unconfirmed_.answer_bytes < kMostEarlyBytes && !runtime_.Chaos("read.drop_early_answer");
+  if (!entry.may_be_early) return;
+  entry.early_bytes = ReplyBytes(*answer);
+  unconfirmed_.answer_bytes += entry.early_bytes;
+  entry.early = std::move(*answer);
+}
+
+void ReadQueue::AdvanceSoon() {
+  if (std::exchange(timer_set_, true)) return;
+  runtime_.After(kRetry, life_.Bind([this] {
+    timer_set_ = false;
+    Advance();
+  }));
+}
+
+void ReadQueue::Restart() {
+  epoch_.Reset();
+  confirmed_ = newest_unconfirmed_ = 0;
+  for (auto& [number, entry] : reads_) {
+    if (entry.early) runtime_.Count("read.answer_outlived_epoch");
+    Uncharge(entry);
+    entry.early.reset();
+    entry.fetching = false;
+    if (entry.needs_confirmation) AwaitConfirmation(number, entry);
+  }
+  if (!reads_.empty()) AdvanceSoon();
+}
+
+void ReadQueue::FailAll(const Error& error) {
+  while (!reads_.empty()) Finish(reads_.begin(), Fail(error));
+}
+
+void ReadQueue::Finish(Entries::iterator read, Result<Answer> answer) {
+  Uncharge(read->second);
+  AnswerCallback done = std::move(read->second.done);
+  reads_.erase(read);
+  done(std::move(answer));
+}
+
+}  // namespace tercet

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "runtime/schedule.h"
+#include "store/query.h"
+
+namespace tercet {
+
+// One shard's reads, on its owner or a backup. This is the only place where a read waits, is tried again, is charged
+// or is cancelled.
+//
+// A read needs a confirmation, which shows after its arrival that the node is not out of date, and an answer. Where the
+// host allows it the two go side by side. Both hold for one epoch only.
+class ReadQueue {
+ public:
+  struct Read {
+    Query query;
+    Instant deadline;
+    // Once it is confirmed: the least position that its answer may have. Set it for a read that needs no confirmation.
+    std::optional<LogIndex> position;
+  };
+
+  class Host {
+   public:
+    virtual ~Host() = default;
+    // Leads to OnConfirmed with the present value of newest(), unless the epoch ends first.
+    virtual void AskForConfirmation() = 0;
+    // Makes one attempt, which ends by itself. Returns false, and drops `done`, if none can be made now.
+    // `done` may run at once, and `read` is gone then.
+    virtual bool Fetch(const Read& read, AnswerCallback done) = 0;
+    // The error for a read whose time is up. `last` is that of its last attempt, if one has failed.
+    virtual Error Excuse(std::optional<Error> last) = 0;
+  };
+
+  // Of all of a node's reads that wait for a confirmation.
+  struct Unconfirmed {
+    uint64_t keys = 0;
+    uint64_t answer_bytes = 0;
+  };
+
+  ReadQueue(Runtime& runtime, Host& host, Unconfirmed& unconfirmed);
+
+  void Add(Read read, AnswerCallback done);
+
+  // Reads are numbered as they arrive.
+  uint64_t newest() const { return newest_; }
+  bool awaits_confirmation() const { return confirmed_ < newest_unconfirmed_; }
+  void OnConfirmed(uint64_t newest, LogIndex position);
+
+  // Moves on what can move, and fails what has waited too long.
+  void Advance();
+  // The epoch has ended, so every read starts again.
+  void Restart();
+  // Call it before destroying this object, unless the node is ending.
+  void FailAll(const Error& error);
+
+ private:
+  struct Entry : Read {
+    AnswerCallback done;
+    bool needs_confirmation = false;
+    bool fetching = false;
+    bool may_be_early = true;
+    std::optional<Answer> early;  // It came before the confirmation.
+    uint64_t early_bytes = 0;
+    std::optional<Error> error;
+  };
+  using Entries = std::map<uint64_t, Entry>;
+
+  void AwaitConfirmation(uint64_t number, Entry& entry);
+  void Uncharge(Entry& entry);
+  void Step(Entries::iterator read);
+  void OnFetched(uint64_t number, Result<Answer> answer);
+  void AdvanceSoon();
+  void Finish(Entries::iterator read, Result<Answer> answer);
+
+  Runtime& runtime_;
+  Host& host_;
+  Unconfirmed& unconfirmed_;
+  Entries reads_;
+  uint64_t newest_ = 0;
+  uint64_t newest_unconfirmed_ = 0;
+  uint64_t confirmed_ = 0;
+  bool timer_set_ = false;
+  Deferred ask_;
+  Lifetime epoch_;
+  Lifetime life_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,44 @@
+#include "roles/write/budget.h"
+
+#include <algorithm>
+
+namespace tercet {
+namespace {
+
+// Deletes may pass the debt limit by one part in this many.
+constexpr uint64_t kDeletesShare = 16;
+// Once debt has made one write wait in vain, others are refused this many times sooner. If all waited in full, the
+// queues would fill, and the rest of the overload would pile up in sockets, with no answer. The wait shrinks
+// gradually, since refusing most of the queue in one turn would hold up reads.
+constexpr int kSheddingHaste = 5;
+constexpr Duration kSheddingLasts = 500ms;
+constexpr Duration kThrottlingLasts = 1s;
+
+}  // namespace
+
+std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_deletes) {
+  if (node_.disk_full && !only_deletes)
+    return Error{Code::kNoSpace, "this write node's disk is full; delete keys, free some space or add write nodes"};
+  if (!deadline) return std::nullopt;
+  const Instant now = node_.runtime.Now();
+  if (admission_.open()) {
+    if (*deadline >= now) return std::nullopt;
+    return Error{Code::kOverloaded, "this write node can't keep up; add write nodes"};
+  }
+  throttled_until_ = now + kThrottlingLasts;
+  if (now >= shedding_until_) shedding_since_ = now;
+  const Duration timeout = node_.settings.request_timeout;
+  const Duration cut = std::min((now - shedding_since_) * kSheddingHaste, timeout - timeout / kSheddingHaste);
+  if (*deadline - cut >= now) return std::nullopt;
+  shedding_until_ = now + kSheddingLasts;
+  return Error{Code::kOverloaded, "this write node is at its debt limit; see `tercet status` for the bottleneck"};
+}
+
+void Budget::SetDebt(uint64_t debt_bytes, uint64_t log_bytes) {
+  debt_bytes_ = debt_bytes;
+  admission_.Update(node_.runtime.Now(), debt_bytes, log_bytes);
+  const uint64_t limit = node_.settings.debt_limit_bytes;
+  deletes_room_ = static_cast<int64_t>(limit + limit / kDeletesShare) - static_cast<int64_t>(debt_bytes);
+}
+
+}  // namespace tercet
