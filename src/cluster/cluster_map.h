@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/ailment.h"
 #include "cluster/placement.h"
 #include "runtime/network.h"
 
@@ -20,6 +21,7 @@ struct NodeInfo {
   Address address;  // Clients, peers and HTTP share this one port.
   bool up = false;
   std::string zone;  // Empty: its machine is a zone by itself.
+  Ailment ailment = Ailment::kNone;
 
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };

@@ -13,6 +13,8 @@ namespace {
 
 // After etcd has made every shard active, their members have yet to remember that.
 constexpr Duration kFoundersKeptFor = 1min;
+// One that is dropped is sent again, like one that is lost.
+constexpr size_t kMostHeldUpdates = 64;
 
 template <class T>
 void SortUnique(std::vector<T>& items) {
@@ -93,21 +95,45 @@ class ControlLink::Impl {
   }
 
   void OnUpdate(const MapUpdate& update) {
+    if (options_.cluster_id == 0 && update.term == reporter_.term() && !update.steps.empty()) {
+      if (held_updates_.size() < kMostHeldUpdates) held_updates_.push_back(update);
+      if (held_updates_.size() == 1) Join(update.steps.front());
+      return;
+    }
     const uint64_t before = map_.version;
     std::vector<ShardId> changed;
     // A deposed leader's updates can still arrive, and a new leader's can overtake its answer.
     const bool followed = update.term == reporter_.term() &&
                           std::ranges::all_of(update.steps, [&](const Bytes& step) { return Take(step, changed); });
-    if (!followed) {
-      runtime_.Count("link.update_missed");
-      missed_update_ = true;
-      ReportSoon();
-    }
+    if (!followed) NoteMiss();
     if (map_.version == before) return;
     ForgetFoundersInTime();
     SortUnique(changed);
     host_.OnMapChanged(changed);
     WatchNeighbours();
+  }
+
+  void Join(const Bytes& first_step) {
+    const auto step = DecodeStep(first_step);
+    if (!step || step->base) {
+      held_updates_.clear();
+      return NoteMiss();
+    }
+    const auto active = [](const MapStep::Shard& shard) { return shard.active.has_value(); };
+    if (!reporter_.rebuilding() && !std::ranges::all_of(step->shards, active)) SetFounders(step->nodes);
+    host_.OnJoined(step->cluster_id, step->shard_count,
+                   life_.Bind([this, id = step->cluster_id, count = step->shard_count] {
+                     options_.cluster_id = id;
+                     options_.shard_count = count;
+                     peers_.SetCluster(id);
+                     for (const MapUpdate& update : std::exchange(held_updates_, {})) OnUpdate(update);
+                   }));
+  }
+
+  void NoteMiss() {
+    runtime_.Count("link.update_missed");
+    missed_update_ = true;
+    ReportSoon();
   }
 
   // Returns false if the step does not follow from this map.
@@ -116,14 +142,6 @@ class ControlLink::Impl {
     if (!step) return false;
     if (step->version.term == version_.term && step->version.number <= version_.number) return true;
     if (step->base && *step->base != version_) return false;
-    if (options_.cluster_id == 0) {
-      options_.cluster_id = step->cluster_id;
-      options_.shard_count = step->shard_count;
-      const auto active = [](const MapStep::Shard& shard) { return shard.active.has_value(); };
-      if (!reporter_.rebuilding() && !std::ranges::all_of(step->shards, active)) SetFounders(step->nodes);
-      host_.OnJoined(step->cluster_id, step->shard_count);
-      peers_.SetCluster(step->cluster_id);
-    }
     if (step->cluster_id != options_.cluster_id || step->shard_count != options_.shard_count) return false;
     ApplyStep(*step, map_, changed);
     version_ = step->version;
@@ -162,6 +180,7 @@ class ControlLink::Impl {
   Host& host_;
   ClusterMap map_;
   MapVersion version_;
+  std::vector<MapUpdate> held_updates_;  // While the host stores its first contact.
   bool missed_update_ = false;
   bool forgetting_founders_ = false;
   std::vector<NodeId> watched_;  // Sorted.

@@ -21,8 +21,8 @@ class ControlLink {
     virtual NodeReport Report() = 0;
     // The latest active placement that the node's disk remembers of each shard, for rebuilding etcd.
     virtual std::vector<KnownEpoch> KnownEpochs() = 0;
-    // The first contact of an empty data folder. The node stores both durably before it returns.
-    virtual void OnJoined(uint64_t cluster_id, uint32_t shard_count) = 0;
+    // The first contact of an empty data folder. The map waits until the node has stored both durably, and says so.
+    virtual void OnJoined(uint64_t cluster_id, uint32_t shard_count, Task stored) = 0;
     // Options::founders has changed, and is to be stored.
     virtual void OnFounders(const std::vector<NodeInfo>& /*founders*/) {}
     // `changed` lists the shards whose entries changed. It may be empty when only nodes did.

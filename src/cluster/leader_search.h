@@ -19,6 +19,7 @@ class LeaderSearch {
   }
 
   const Address& target() const { return hint_ ? *hint_ : controllers_[turn_]; }
+  const std::vector<Address>& controllers() const { return controllers_; }
   void Found() { pause_ = kShortestPause; }
 
   // The target does not lead, and may have said who does. Returns how long to wait before trying the next.

@@ -16,6 +16,7 @@ namespace tercet {
 
 // Two reports fit in the second that status may be old.
 inline constexpr Duration kReportInterval = 500ms;
+inline constexpr int kControllersListedEvery = 20;  // Reports.
 
 // Names one state of the map. A term is drawn at random by each controller that starts to lead; zero means no map.
 struct MapVersion {
@@ -73,8 +74,9 @@ struct CheckIn {
   NodeReport report;
   std::optional<std::vector<KnownEpoch>> epochs;  // If the leader wants them.
   std::optional<Bytes> map;                       // Likewise: a whole map as a MapStep, for a new leader to go on from.
-  std::vector<NodeInfo> founders;  // With the epochs, for a leader that is rebuilding. See ControlLink::Options.
-  uint64_t kernel = 0;             // Names one boot of one host. Zero if the operator has named the node's machine.
+  std::vector<NodeInfo> founders;    // With the epochs, for a leader that is rebuilding. See ControlLink::Options.
+  uint64_t kernel = 0;               // Names one boot of one host. Zero if the operator has named the node's machine.
+  std::vector<Address> controllers;  // Its --control, from time to time.
 };
 
 // Tells a process that it must stop, where it can't be told in a reply: of two with one name, only one keeps a link.

@@ -42,6 +42,21 @@ struct HotTag {
   uint64_t writes_per_second = 0;
 };
 
+// What probes of a fixed size meet. Each delay has lasted for about 2 s.
+struct Vitals {
+  uint64_t loop_delay_us = 0;  // How late a timer runs, on average.
+  uint64_t link_delay_us = 0;  // A round trip to the median peer.
+  uint64_t disk_delay_us = 0;  // A small write and its sync.
+  uint64_t disk_wait_us = 0;   // The age of the one that is under way.
+  std::string disk_error;      // Why the last few have all failed.
+};
+
+inline Ailment DiskAilment(const Vitals& vitals) {
+  constexpr uint64_t kHungAfterUs = 2'000'000;
+  if (vitals.disk_wait_us > kHungAfterUs) return Ailment::kHungDisk;
+  return vitals.disk_error.empty() ? Ailment::kNone : Ailment::kFailingDisk;
+}
+
 // Totals are since the process started.
 struct NodeLoad {
   uint64_t writes = 0;
@@ -56,14 +71,16 @@ struct NodeLoad {
   uint64_t top_bytes = 0;
   uint64_t disk_total_bytes = 0;
   uint64_t disk_free_bytes = 0;
-  bool disk_full = false;  // Takes no new log or files.
+  bool disk_full = false;  // Only its reserve is left, which is for draining and deleting.
   uint64_t backup_lag_ms = 0;
   std::vector<HotTag> hot_tags;
+  Vitals vitals;
 };
 
 // Merge and backup nodes.
 struct DeepLoad {
   uint64_t deep_bytes = 0;
+  uint64_t room_bytes = 0;     // The most deep files that its disk should hold. Zero if that is not known.
   uint64_t missing_bytes = 0;  // In manifests, and not yet here.
   uint64_t copied_bytes = 0;   // Total of old files pulled.
   uint64_t merge_debt_bytes = 0;

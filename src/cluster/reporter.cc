@@ -41,6 +41,7 @@ void Reporter::Send() {
   CheckIn check_in = hooks_.compose(last_reply_);
   last_reply_.wants_epochs = last_reply_.wants_map = false;
   check_in.sequence = ++sequence_;
+  if (check_in.epochs || sequence_ % kControllersListedEvery == 0) check_in.controllers = search_.controllers();
   check_in.leaderless = Leaderless();
   peers_.Call(peers_.Alias(search_.target()), check_in, kAnswerTimeout,
               life_.Bind([this, sequence = sequence_](auto reply) { OnAnswer(sequence, std::move(reply)); }));

@@ -10,6 +10,7 @@
 #include "control/leader.h"
 #include "control/state/election.h"
 #include "control/view/page.h"
+#include "control/view/troubles.h"
 #include "web/front_door.h"
 #include "web/metrics.h"
 
@@ -35,6 +36,7 @@ class Service : public Controller {
         peers_(runtime, {.self = {NodeId{runtime.Random()}, Incarnation{runtime.Random()}},
                          .secret = options_.secret,
                          .suspect_after = options_.settings.suspect_after}),
+        watch_(runtime, peers_, *registry_),
         http_(runtime, [this](std::string_view path) { return Get(path); }),
         election_(runtime, *registry_, options_.advertise.value_or(options_.listen),
                   {.elected = [this](const Registry::Expect& key) { Load(key); },
@@ -47,6 +49,7 @@ class Service : public Controller {
       if (leader_ && suspected) leader_->OnLinkBroken(node);
     });
     peers_.Serve<CheckIn>([this](const Process&, const CheckIn& check_in, Responder<CheckIn> respond) {
+      watch_.NoteControllers(check_in.controllers);
       if (!leader_ && check_in.leaderless && knocks_.size() < kMaxKnocks) {
         knocks_[check_in.node.process.node] = runtime_.Now();
       }
@@ -96,7 +99,8 @@ class Service : public Controller {
     }
     ledger_ = std::make_unique<Ledger>(runtime_, *registry_, election_key, items,
                                        [this] { election_.StepDown("etcd no longer has its election key"); });
-    leader_ = std::make_unique<Leader>(runtime_, peers_, options_, memory_, *ledger_, *records, election_.succeeds());
+    leader_ =
+        std::make_unique<Leader>(runtime_, peers_, options_, memory_, watch_, *ledger_, *records, election_.succeeds());
   }
 
   // Deletes some of the items, and starts over. The cluster's key goes last, as it alone says whose the others are.
@@ -140,13 +144,17 @@ class Service : public Controller {
       if (leader_) response.body += leader_->Status(Format::kMetrics);
       return response;
     }
-    if (path == "/health") {
-      if (leader_) return {.body = "ok: leading\n"};
-      const bool ok = election_.following();
-      return {.status = ok ? 200U : 503U, .body = fmt::format("{}{}\n", ok ? "ok: " : "", Elsewhere().why)};
-    }
+    if (path == "/health") return Health();
     if (path == "/status.json") return StatusJson();
     return {.status = 404, .body = "not found; try /, /status.json, /metrics or /health\n"};
+  }
+
+  HttpResponse Health() {
+    const std::string problems = leader_ ? leader_->Status(Format::kHealth) : RenderHealth(ListTroubles(watch_));
+    if (!problems.empty()) return {.status = 503, .body = problems};
+    if (leader_) return {.body = "ok: leading\n"};
+    const bool ok = election_.following();
+    return {.status = ok ? 200U : 503U, .body = fmt::format("{}{}\n", ok ? "ok: " : "", Elsewhere().why)};
   }
 
   HttpResponse StatusJson() {
@@ -162,6 +170,7 @@ class Service : public Controller {
   ControllerOptions options_;
   ClusterMemory memory_;
   Peers peers_;
+  ControlWatch watch_;
   HttpServer http_;
   std::unique_ptr<FrontDoor> door_;
   bool elected_ = false;

@@ -32,7 +32,7 @@ class Desk {
   Membership& members_;
   Shards& shards_;
   Function<Outlook()> look_;
-  std::array<Rendered, 3> rendered_;
+  std::array<Rendered, 4> rendered_;
 };
 
 }  // namespace tercet::control

@@ -25,11 +25,12 @@ constexpr Duration kBalanceGapPerNode = 200us;
 
 }  // namespace
 
-Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory, Ledger& ledger,
-               const Records& records, bool succeeds)
+Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory,
+               const ControlWatch& watch, Ledger& ledger, const Records& records, bool succeeds)
     : runtime_(runtime),
       options_(options),
       memory_(memory),
+      watch_(watch),
       ledger_(ledger),
       succeeds_(succeeds),
       term_(runtime.Random() | 1),
@@ -38,7 +39,7 @@ Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options,
       publisher_(runtime, peers, term_),
       shards_(runtime, ledger, fleet_, publisher_, options.settings.longest_walk),
       members_(runtime, peers, options.settings.suspect_after, {ledger, fleet_, publisher_, shards_}, records.nodes),
-      balancer_(runtime, fleet_, shards_, members_.assessor()),
+      balancer_(runtime, fleet_, shards_),
       desk_(runtime, ledger, members_, shards_, [this] { return Look(); }),
       ticker_(runtime, kTick, [this] { Tick(); }) {
   if (!records.cluster) return;
@@ -228,6 +229,8 @@ Outlook Leader::Look() {
   if (MayBalance()) balancer_.Run();
   return {.roster = members_.roster(),
           .detector = members_.detector(),
+          .examiner = members_.examiner(),
+          .watch = watch_,
           .fleet = fleet_,
           .shards = shards_,
           .now = runtime_.Now(),

@@ -15,8 +15,8 @@ namespace tercet::control {
 // have reported, and from then on keeps every shard placed.
 class Leader {
  public:
-  Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory, Ledger& ledger,
-         const Records& records, bool succeeds);
+  Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory,
+         const ControlWatch& watch, Ledger& ledger, const Records& records, bool succeeds);
 
   CheckInReply OnCheckIn(const CheckIn& check_in);
   void OnLinkBroken(NodeId node) { members_.OnLinkBroken(node); }
@@ -49,6 +49,7 @@ class Leader {
   Runtime& runtime_;
   const ControllerOptions& options_;
   ClusterMemory& memory_;
+  const ControlWatch& watch_;
   Ledger& ledger_;
   const bool succeeds_;  // An earlier leader may have given nodes a cluster id that etcd has lost.
   uint64_t term_;

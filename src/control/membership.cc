@@ -37,6 +37,7 @@ void Membership::OnReport(Node& node, const CheckIn& check_in) {
   const bool leaves = check_in.report.leaving && !node.report.leaving;
   node.Take(check_in, runtime_.Now());
   detector_.OnReport(node.id(), check_in.hears, check_in.report.suspects);
+  assessor_.OnReport(node.id(), check_in.report);
   if (leaves) Refresh(node);
 }
 
@@ -109,7 +110,8 @@ void Membership::RefreshChanged() {
 void Membership::Refresh(const Node& node) {
   const Condition condition = assessor_.Assess(node);
   const bool was_alive = fleet_.Of(node.id()).alive();
-  if (!fleet_.SetCondition(condition)) return;
+  const bool changed = fleet_.SetCondition(condition);
+  if (!changed && !assessor_.examiner().Of(node.id()).news) return;
   if (publisher_.started() && was_alive != fleet_.Of(node.id()).alive()) {
     runtime_.Log(was_alive ? Severity::kWarning : Severity::kInfo,
                  fmt::format("{} is {}", node.info().name, was_alive ? "down" : "up"));
@@ -121,6 +123,7 @@ void Membership::Refresh(const Node& node) {
 NodeInfo Membership::InfoOf(const Node& node) const {
   NodeInfo info = node.info();
   info.up = detector_.Of(node.id()).health != Detector::Health::kDown && !node.record.placeholder;
+  info.ailment = assessor_.examiner().Of(node.id()).ailment;
   return info;
 }
 

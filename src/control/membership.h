@@ -24,7 +24,7 @@ class Membership {
 
   const Roster& roster() const { return roster_; }
   const Detector& detector() const { return detector_; }
-  Assessor& assessor() { return assessor_; }
+  const Examiner& examiner() const { return assessor_.examiner(); }
   // Requires: the node is listed.
   Node& Of(NodeId id) { return *roster_.Find(id); }
   // Its entry in the map.

@@ -97,8 +97,9 @@ Error RemoteReader::WhyUnanswered(const Pending& read) const {
 
 std::optional<NodeId> RemoteReader::Choose(const Pending& read, const ReadRoute& route, Instant now) const {
   constexpr int kSlow = 1;
-  constexpr int kNotKnownWhole = 2;
-  constexpr int kSuspected = 4;
+  constexpr int kAiling = 2;
+  constexpr int kNotKnownWhole = 4;
+  constexpr int kSuspected = 8;
   std::optional<NodeId> best;
   int best_penalty = 0;
   // When all holders are busy, a place in a second one's queue only makes every queue longer.
@@ -111,6 +112,7 @@ std::optional<NodeId> RemoteReader::Choose(const Pending& read, const ReadRoute&
       if (queued) return;
       penalty += kSlow;
     }
+    if (const NodeInfo* info = map_.Find(node); info != nullptr && DelaysReads(info->ailment)) penalty += kAiling;
     if (peers_.Suspected(node)) penalty += kSuspected;
     if (best && best_penalty <= penalty) return;
     best = node;

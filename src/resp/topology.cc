@@ -199,6 +199,20 @@ void Nodes(const ClusterMap& map, Self self, Reply& reply) {
   reply.Verbatim(text);
 }
 
+// Those whose owner is up, but it or their merger can't work. They refuse writes, or soon will.
+int64_t DoubtfulSlots(const ClusterMap& map) {
+  const auto disabled = [&map](const Process& process) {
+    const NodeInfo* node = map.Find(process.node);
+    return node != nullptr && Disables(node->ailment);
+  };
+  const auto shards = std::ranges::count_if(map.shards, [&](const ShardEntry& entry) {
+    const NodeInfo* owner = entry.active ? map.Find(entry.active->owner().node) : nullptr;
+    if (owner == nullptr || !owner->up) return false;
+    return disabled(owner->process) || (!entry.active->mergers.empty() && disabled(entry.active->mergers.front()));
+  });
+  return shards == 0 ? 0 : shards * (kSlotCount / std::ssize(map.shards));
+}
+
 void Info(const ClusterMap& map, Self self, Reply& reply) {
   int64_t assigned = 0;
   int64_t served = 0;
@@ -216,11 +230,15 @@ void Info(const ClusterMap& map, Self self, Reply& reply) {
       if (map.nodes.at(id).up) served += range.size();
     }
   }
+  const int64_t doubtful = DoubtfulSlots(map);
+  const auto ailing = std::ranges::count_if(
+      map.nodes, [](const auto& entry) { return entry.second.up && entry.second.ailment != Ailment::kNone; });
   reply.Verbatim(
-      fmt::format("cluster_state:{}\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\ncluster_slots_pfail:0\r\n"
+      fmt::format("cluster_state:{}\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\ncluster_slots_pfail:{}\r\n"
                   "cluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\ncluster_current_epoch:{}\r\n"
-                  "cluster_my_epoch:{}\r\n",
-                  served > 0 ? "ok" : "fail", assigned, served, assigned - served, known, owners, epoch, my_epoch));
+                  "cluster_my_epoch:{}\r\ncluster_ailing_nodes:{}\r\n",
+                  served > 0 ? "ok" : "fail", assigned, served - doubtful, doubtful, assigned - served, known, owners,
+                  epoch, my_epoch, ailing));
 }
 
 struct View {

@@ -7,9 +7,11 @@
 #include "cluster/role_name.h"
 #include "resp/server.h"
 #include "roles/backup/backup_node.h"
+#include "roles/checkup.h"
 #include "roles/merge/merge_node.h"
 #include "roles/neighbours.h"
 #include "roles/node_metrics.h"
+#include "roles/room.h"
 #include "roles/write/write_node.h"
 #include "web/front_door.h"
 
@@ -22,9 +24,6 @@ constexpr Duration kSpaceTick = 500ms;
 constexpr Duration kLeaveTick = 20ms;
 // A node that has no shard left stays until clients have sent it nothing for this long.
 constexpr Duration kLeaveLinger = 500ms;
-
-// Writes stop while this much is still free, so that hand-offs and merges can go on and make room.
-uint64_t ReservedBytes(const DiskSpace& space) { return std::min(space.total_bytes / 16, 2 * kGiB); }
 
 Result<Identity> IdentityFor(Runtime& runtime, const NodeOptions& options) {
   auto identity = LoadIdentity(runtime.disk());
@@ -77,7 +76,13 @@ class RunningNode final : public Node, ControlLink::Host {
              options_.controllers, identity_.cluster_id, identity_.shard_count, identity_.founders, options_.kernel},
             *this),
         neighbourhood_(control_.map(), peers_.self().node),
-        clock_(runtime, peers_, control_.map(), [this] { return neighbourhood_.Nodes(); }),
+        clock_(runtime, peers_, control_.map(),
+               [this] {
+                 std::vector<NodeId> nodes = neighbourhood_.Nodes();
+                 checkup_.SetNeighbours(nodes);
+                 return nodes;
+               }),
+        checkup_(runtime, peers_, control_.map()),
         context_{runtime,
                  options_.settings,
                  peers_,
@@ -138,6 +143,11 @@ class RunningNode final : public Node, ControlLink::Host {
     report.load.disk_total_bytes = space_.total_bytes;
     report.load.disk_free_bytes = space_.free_bytes;
     report.load.disk_full = context_.disk_full;
+    report.load.vitals = checkup_.vitals();
+    holdings_ = {report.deep.deep_bytes, report.shards_kept};
+    if (options_.role != Role::kWrite && space_.total_bytes > 0) {
+      report.deep.room_bytes = std::max<uint64_t>(RoomForFiles(space_, options_.settings, holdings_), 1);
+    }
     return report;
   }
 
@@ -182,23 +192,31 @@ class RunningNode final : public Node, ControlLink::Host {
 
   std::vector<KnownEpoch> KnownEpochs() override { return role_->logs().KnownEpochs(); }
 
-  void OnJoined(uint64_t cluster_id, uint32_t shard_count) override {
+  // On the log's thread, which keeps the saves in order.
+  void StoreIdentity(Callback<Result<>> done) {
+    runtime_.Compute(
+        Pool::kLog, [&disk = runtime_.disk(), identity = identity_] { return SaveIdentity(disk, identity); },
+        life_.Bind(std::move(done)));
+  }
+
+  void OnJoined(uint64_t cluster_id, uint32_t shard_count, Task stored) override {
     identity_.cluster_id = cluster_id;
     identity_.shard_count = shard_count;
-    if (const auto saved = SaveIdentity(runtime_.disk(), identity_); !saved) {
-      runtime_.Halt("the data folder can't be written: " + saved.error().message);
-    }
+    StoreIdentity([this, stored = std::move(stored)](const Result<>& saved) mutable {
+      saved ? stored() : runtime_.Halt("the data folder can't be written: " + saved.error().message);
+    });
   }
 
   // OnJoined follows a list that is not empty. One that outlives the creation does no harm.
   void OnFounders(const std::vector<NodeInfo>& founders) override {
     identity_.founders = founders;
-    if (founders.empty()) std::ignore = SaveIdentity(runtime_.disk(), identity_);
+    if (founders.empty()) StoreIdentity([](const Result<>&) {});
   }
 
   void OnMapChanged(const std::vector<ShardId>& changed) override {
     neighbourhood_.OnMapChanged(changed);
     clock_.OnMapChanged();
+    context_.no_room_for_files = NoRoomForFiles(map());
     role_->logs().OnMapChanged(changed);
     role_->OnMapChanged(changed);
     AdmitEarlyClients();
@@ -212,7 +230,8 @@ class RunningNode final : public Node, ControlLink::Host {
         life_.Bind([this](const Result<DiskSpace>& space) {
           if (!space) return;
           space_ = *space;
-          context_.disk_full = space_.free_bytes < ReservedBytes(space_) || role_->logs().store().wal().full();
+          context_.disk_full =
+              IsFull(space_, options_.role, options_.settings, holdings_) || role_->logs().store().wal().full();
         }));
   }
 
@@ -220,8 +239,17 @@ class RunningNode final : public Node, ControlLink::Host {
     if (path == "/metrics") return NodeMetrics(runtime_, Report(), clients_ ? clients_->connections() : 0);
     if (path != "/health") return {.status = 404, .body = "a node serves /metrics and /health\n"};
     if (map().shards.empty()) return {.status = 503, .body = "no controller has answered yet\n"};
-    if (context_.disk_full) return {.status = 503, .body = "the disk is full\n"};
-    return {.body = "ok\n"};
+    const NodeInfo* self = map().Find(peers_.self().node);
+    const Ailment judged = self != nullptr ? self->ailment : Ailment::kNone;
+    const Ailment own = context_.disk_full ? Ailment::kFullDisk : DiskAilment(checkup_.vitals());
+    if (const Ailment worst = std::max(own, judged); Disables(worst)) {
+      return {.status = 503, .body = fmt::format("{}\n", TextOf(worst).cause)};
+    }
+    if (options_.role == Role::kWrite && context_.no_room_for_files) {
+      return {.status = 503, .body = NoRoom().message + "\n"};
+    }
+    return {.body =
+                judged == Ailment::kNone ? "ok\n" : fmt::format("ok, with fewer duties: {}\n", TextOf(judged).cause)};
   }
 
   Runtime& runtime_;
@@ -231,6 +259,7 @@ class RunningNode final : public Node, ControlLink::Host {
   ControlLink control_;
   Neighbourhood neighbourhood_;
   ClusterClock clock_;
+  Checkup checkup_;
   NodeContext context_;
   std::unique_ptr<RoleService> role_;
   std::unique_ptr<RespServer> clients_;
@@ -239,6 +268,7 @@ class RunningNode final : public Node, ControlLink::Host {
   HttpServer http_;
   std::unique_ptr<FrontDoor> door_;
   DiskSpace space_;
+  Holdings holdings_;
   Ticker space_ticker_;
   std::unique_ptr<Ticker> leave_ticker_;
   Lifetime life_;

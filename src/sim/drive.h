@@ -23,7 +23,9 @@ struct DiskImage {
 // Each `_one_in` is the odds of a failure for one call: 0 is never, and 1 is always.
 struct DiskFaults {
   uint64_t capacity_bytes = 1024 * kGiB;
-  Duration delay{};  // Added to the time that offloaded work takes, for each sync and once if it reads or writes.
+  Duration delay{};        // Added to the time that offloaded work takes, for each sync and once if it reads or writes.
+  bool hung = false;       // Offloaded work that syncs does not end.
+  bool read_only = false;  // Every change and sync fails.
   uint64_t sync_fails_one_in = 0;
   uint64_t write_fails_one_in = 0;  // A failed write may have written a part.
   uint64_t read_fails_one_in = 0;
@@ -44,6 +46,8 @@ class Drive final : public Disk {
   Result<DiskSpace> Space() override;
 
   DiskFaults& faults() { return faults_; }
+  // Those that processes have made on their event loops. ProcessDisk counts them.
+  uint64_t& loop_syncs() { return loop_syncs_; }
   uint64_t used_bytes() const { return used_bytes_; }
   // How much of the file WriteBack has been asked for.
   uint64_t WrittenBack(const std::string& path) const { return names_.at(path)->written_back; }
@@ -93,6 +97,7 @@ class Drive final : public Disk {
   Names durable_names_;
   std::vector<NameChange> unsynced_names_;
   uint64_t used_bytes_ = 0;
+  uint64_t loop_syncs_ = 0;
 };
 
 }  // namespace tercet::sim

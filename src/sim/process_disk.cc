@@ -9,7 +9,8 @@ auto ProcessDisk::Guard(Access access, Call call) -> decltype(call()) {
   if (attached_ && access != Access::kRead && fuse_ != 0 && --fuse_ == 0) crash_();
   if (!attached_) return Fail(Code::kIo, "the process has ended");
   touched_ = true;
-  if (access == Access::kSync) ++syncs_;
+  if (access == Access::kSync) ++(offloaded_ ? syncs_ : drive_.loop_syncs());
+  if (access != Access::kRead && drive_.faults().read_only) return Fail(Code::kIo, "read-only file system");
   return call();
 }
 
@@ -83,7 +84,9 @@ void ProcessDisk::SetFuse(uint64_t calls, Task crash) {
 Duration ProcessDisk::Measure(Task& work) {
   touched_ = false;
   syncs_ = 0;
+  offloaded_ = true;
   work();
+  offloaded_ = false;
   const Duration delay = drive_.faults().delay;
   Duration taken = touched_ ? random_.Between(10us, 100us) + delay : 0us;
   for (uint64_t i = 0; i < syncs_; ++i) taken += random_.Between(100us, random_.OneIn(32) ? 5ms : 1ms) + delay;

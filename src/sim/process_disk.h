@@ -29,6 +29,9 @@ class ProcessDisk final : public Disk {
   void SetFuse(uint64_t calls, Task crash);
   // Runs `work`, and returns the time that its calls would have taken.
   Duration Measure(Task& work);
+  // Whether the work that was last measured made a sync.
+  bool synced() const { return syncs_ > 0; }
+  bool hung() const { return drive_.faults().hung; }
 
  private:
   class Handle;
@@ -42,6 +45,7 @@ class ProcessDisk final : public Disk {
   bool attached_ = true;
   uint64_t fuse_ = 0;
   Task crash_;
+  bool offloaded_ = false;
   bool touched_ = false;
   uint64_t syncs_ = 0;
 };

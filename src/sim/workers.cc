@@ -33,7 +33,12 @@ void Workers::StartJobs(Pool pool) {
 
 void Workers::Run(Pool pool, Job job) {
   const Duration disk_time = disk_.Measure(job.work);
-  loop_.After(disk_time + ComputeTime(pool), [this, pool, done = std::move(job.done)]() mutable {
+  FinishAfter(disk_time + ComputeTime(pool), pool, disk_.synced(), std::move(job.done));
+}
+
+void Workers::FinishAfter(Duration delay, Pool pool, bool synced, Task done) {
+  loop_.After(delay, [this, pool, synced, done = std::move(done)]() mutable {
+    if (synced && disk_.hung()) return FinishAfter(20ms, pool, synced, std::move(done));
     --queue(pool).running;
     StartJobs(pool);
     if (done) done();

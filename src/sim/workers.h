@@ -34,6 +34,7 @@ class Workers {
   Queue& queue(Pool pool) { return queues_.at(static_cast<size_t>(pool)); }
   void StartJobs(Pool pool);
   void Run(Pool pool, Job job);
+  void FinishAfter(Duration delay, Pool pool, bool synced, Task done);
   Duration ComputeTime(Pool pool);
 
   Loop& loop_;

@@ -13,7 +13,8 @@ using testing::HasSubstr;
 
 Json StatusOf(int node_count) {
   Json status = Json::parse(R"({
-    "healthy": false, "waiting_for": "", "bottleneck": "None", "stuck_shards": [], "hottest_shards": [],
+    "healthy": false, "degraded": false, "troubles": [],
+    "waiting_for": "", "bottleneck": "None", "stuck_shards": [], "hottest_shards": [],
     "shards": {"total": 4096, "serving": 4090, "fully_copied": 4000, "single_copy": 0, "moving": 0, "stuck": 6},
     "copies": [{"node": "backup-2", "shards_left": 9, "missing_bytes": 1024, "progress": 0.25, "bytes_per_second": 8,
                 "seconds_left": 120}],
@@ -33,6 +34,7 @@ Json StatusOf(int node_count) {
                {"missing_bytes", 0},
                {"disk_free_bytes", 0},
                {"disk_full", false},
+               {"ailment", ""},
                {"throttling", false},
                {"refusing_hand_offs", false}});
   for (int i = 0; i < node_count; ++i) {

@@ -132,9 +132,10 @@ LinkedNode::LinkedNode(Runtime& runtime, FakeNode& node, FakeDisk& disk, const N
                     .value()),
       link_(runtime, peers_, {self, std::move(controllers), disk.cluster_id, disk.shard_count}, *this) {}
 
-void LinkedNode::OnJoined(uint64_t cluster_id, uint32_t shard_count) {
+void LinkedNode::OnJoined(uint64_t cluster_id, uint32_t shard_count, Task stored) {
   disk_.cluster_id = cluster_id;
   disk_.shard_count = shard_count;
+  stored();
 }
 
 void LinkedNode::OnMapChanged(const std::vector<ShardId>& changed) {

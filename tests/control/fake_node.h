@@ -76,7 +76,7 @@ class LinkedNode : public ControlLink::Host {
   NodeReport Report() override { return node_.Report(); }
   std::vector<KnownEpoch> KnownEpochs() override { return node_.KnownEpochs(); }
   std::vector<NodeId> Neighbours() override { return node_.Neighbours(); }
-  void OnJoined(uint64_t cluster_id, uint32_t shard_count) override;
+  void OnJoined(uint64_t cluster_id, uint32_t shard_count, Task stored) override;
   void OnMapChanged(const std::vector<ShardId>& changed) override;
 
   ControlLink& link() { return link_; }

@@ -46,6 +46,10 @@ class FakeEtcd {
   void SetDown(bool down) {
     if (std::exchange(down_, down) && !down) RestartLeases();
   }
+  // While full, it takes no new value and grants no lease.
+  void SetFull(bool full) { full_ = full; }
+  // One of its three members, such as etcd-2:2379, whose loss stops no call. Empty for none.
+  void SetDeadMember(std::string address) { dead_member_ = std::move(address); }
   void Isolate(const std::string& name, bool isolated) {
     if (isolated) {
       isolated_.insert(name);
@@ -73,6 +77,8 @@ class FakeEtcd {
   static constexpr Duration kCallTimeout = 1s;
   static constexpr size_t kMaxOperations = 128;
 
+  static Error Full() { return {Code::kNoSpace, "etcd is full"}; }
+
   class Client : public Registry {
    public:
     Client(FakeEtcd& etcd, Runtime& runtime, std::string name)
@@ -94,6 +100,13 @@ class FakeEtcd {
     }
     void RevokeLease(int64_t lease, Callback<Result<>> done) override {
       Call([this, lease] { return etcd_.Revoke(lease); }, std::move(done));
+    }
+    void Survey(const MemberState& each) override {
+      for (const std::string member : {"etcd-1:2379", "etcd-2:2379", "etcd-3:2379"}) {
+        Result<> state = etcd_.full_ ? Fail(Full()) : Result<>();
+        if (etcd_.down_ || member == etcd_.dead_member_) state = Fail(Code::kTimeout, "it does not answer");
+        runtime_.Post([each, member, state] { each(member, state); });
+      }
     }
 
    private:
@@ -143,6 +156,7 @@ class FakeEtcd {
     std::set<std::string> changed;
     for (const auto& change : changes) {
       TERCET_CHECK(changed.insert(change.key).second);
+      if (full_ && change.value) return Fail(Full());
       if (change.lease != 0 && !image_.leases.contains(change.lease)) return Fail(Code::kStale, "no such lease");
     }
     for (const auto& expect : expects) {
@@ -165,6 +179,7 @@ class FakeEtcd {
   }
 
   Result<int64_t> Grant(Duration ttl) {
+    if (full_) return Fail(Full());
     image_.leases[++last_lease_] = {ttl, world_.Now() + ttl};
     return last_lease_;
   }
@@ -200,6 +215,8 @@ class FakeEtcd {
   int64_t last_lease_ = 0;
   Duration latency_ = 2ms;
   bool down_ = false;
+  bool full_ = false;
+  std::string dead_member_;
   std::map<std::string, const Host*> uplinks_;
   unsigned lost_percent_ = 0;
   std::set<std::string> isolated_;

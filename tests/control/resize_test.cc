@@ -219,7 +219,6 @@ TEST_F(Resize, HotTagsAreOnlyForThoseWithTheSecret) {
   auto status = rig.Status();
   EXPECT_THAT(status["hottest_tags"][0]["tag"].get<std::string>(), HasSubstr("m042"));
   EXPECT_EQ(status["debt_bytes"], 600);
-  EXPECT_EQ(status["add_role"], "write");
   EXPECT_THAT(rig.Get(0, "/status.json"), AllOf(HasSubstr("\"healthy\":true"), Not(HasSubstr("m042"))));
   EXPECT_THAT(rig.Get(0, "/metrics"), AllOf(HasSubstr("tercet_cluster_debt_ratio 0.6"), Not(HasSubstr("m042"))));
   EXPECT_THAT(rig.Get(0, "/health"), HasSubstr("200"));

@@ -1,5 +1,6 @@
-"""Stalls the disks of chosen processes, whose event loops run on."""
+"""Spoils the disks of chosen processes, whose event loops run on."""
 
+import contextlib
 import subprocess
 from pathlib import Path
 
@@ -22,3 +23,13 @@ class HeldSyncs:
             hold.touch()
         for hold in set(self._holds.iterdir()) - holds:
             hold.unlink()
+
+    @contextlib.contextmanager
+    def spoiled(self, node, how):
+        """`how` is "hung", "slow" or "read-only"."""
+        mark = self._holds / (str(node["pid"]) if how == "hung" else f"{node['pid']}.{how}")
+        mark.touch()
+        try:
+            yield
+        finally:
+            mark.unlink()

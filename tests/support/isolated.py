@@ -83,6 +83,11 @@ class IsolatedCluster(Cluster):
         assert not check or done.returncode == 0, f"{command} exited with {done.returncode}:\n{done.stderr}"
         return done.stdout
 
+    def begin(self, *command):
+        """Starts any program in the namespaces, with pipes for its input and output."""
+        return subprocess.Popen([*self._enter, *map(str, command)], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                text=True)
+
     def page(self, name, path):
         return self.inside(sys.executable, "-I", "-c", _FETCH, self.url(name, path))
 

@@ -66,7 +66,12 @@ const std::vector<RoleView>& RoleViews() {
 
 std::string Troubles(const Json& node) {
   std::vector<std::string> notes;
-  if (node.at("disk_full") == true) notes.emplace_back("disk full");
+  if (node.at("disk_full") == true) {
+    notes.emplace_back("disk full");
+  } else if (std::string ailment = Word(node.at("ailment")); !ailment.empty()) {
+    std::ranges::replace(ailment, '-', ' ');
+    notes.push_back(std::move(ailment));
+  }
   if (node.at("refused_writes_per_second") > 0) notes.emplace_back("refusing writes");
   if (node.at("throttling") == true) notes.emplace_back("slowing writers");
   if (node.at("refusing_hand_offs") == true) notes.emplace_back("holding hand-offs back");
@@ -79,9 +84,10 @@ std::string Troubles(const Json& node) {
 
 std::string Headline(const Json& status) {
   const Json& shards = status.at("shards");
-  std::string text = fmt::format("{}: {} of {} shards serve, {} fully copied",
-                                 status.at("healthy") == true ? "Healthy" : "NOT HEALTHY", Word(shards.at("serving")),
-                                 Word(shards.at("total")), Word(shards.at("fully_copied")));
+  const char* serving = status.at("degraded") == true ? "DEGRADED" : "Healthy";
+  std::string text =
+      fmt::format("{}: {} of {} shards serve, {} fully copied", status.at("healthy") == true ? serving : "NOT HEALTHY",
+                  Word(shards.at("serving")), Word(shards.at("total")), Word(shards.at("fully_copied")));
   for (const auto& [field, words] :
        {std::pair("single_copy", "down to one copy"), {"moving", "moving"}, {"stuck", "stuck"}}) {
     if (shards.at(field) > 0) text += fmt::format(", {} {}", Word(shards.at(field)), words);
@@ -112,6 +118,7 @@ std::string Hottest(const Json& items, Describe describe) {
 
 std::string Overview(const Json& status, size_t most) {
   std::string text = Line("Waiting for", Word(status.at("waiting_for")));
+  text += Lines("Trouble", status.at("troubles"), most, [](const Json& trouble) { return Word(trouble.at("text")); });
   text += Lines("Stuck", status.at("stuck_shards"), most, [](const Json& shard) {
     return fmt::format("shard {} (slots {}): {}", Word(shard.at("shard")), Word(shard.at("slots")),
                        Word(shard.at("waiting_for")));

@@ -47,23 +47,27 @@ std::string FromBase64(std::string_view text) {
 
 int64_t NumberAt(const Json& object, const char* name) { return std::stoll(object.value(name, "0")); }
 
+Error Full() {
+  return {Code::kNoSpace,
+          "etcd is full: run `etcdctl compact`, `defrag` and `alarm disarm`, and start it with "
+          "--auto-compaction-mode=revision --auto-compaction-retention=10000"};
+}
+
 Error Refusal(const Json& reply) {
   // A streaming call wraps its error in an object. Other calls have a text there before etcd 3.6, and nothing since.
   const Json error = reply.value("error", Json()).is_object() ? reply.at("error") : reply;
   const int code = error.value("code", error.value("grpc_code", 0));
   const std::string message = error.at("message");
   if (code == kNotFound) return {Code::kStale, message};
-  if (code == kResourceExhausted && message.find("space") != std::string::npos) {
-    return {Code::kNoSpace,
-            "etcd is full: run `etcdctl compact`, `defrag` and `alarm disarm`, and start it with "
-            "--auto-compaction-mode=revision --auto-compaction-retention=10000"};
-  }
+  if (code == kResourceExhausted && message.find("space") != std::string::npos) return Full();
   return {Code::kTimeout, fmt::format("etcd refuses: {}", message)};
 }
 
 class Etcd : public Registry {
  public:
-  Etcd(Runtime& runtime, std::vector<HttpClient::Server> servers) : client_(runtime, std::move(servers)) {}
+  Etcd(Runtime& runtime, const std::vector<HttpClient::Server>& servers) : client_(runtime, servers) {
+    for (const auto& server : servers) members_.try_emplace(ToString(server.address), runtime, std::vector{server});
+  }
 
   void List(std::string prefix, Callback<Result<std::vector<Item>>> done) override {
     std::string end = prefix;
@@ -112,6 +116,18 @@ class Etcd : public Registry {
     Call("lease/revoke", {{"ID", std::to_string(lease)}}, std::move(done), [](const Json&) { return Result<>(); });
   }
 
+  void Survey(const MemberState& each) override {
+    const auto read = [](const Json& reply) -> Result<> {
+      const std::string errors = reply.value("errors", Json::array()).dump();
+      if (errors.find("NOSPACE") != std::string::npos) return Fail(Full());
+      if (reply.contains("errors")) return Fail(Code::kUnavailable, "it reports " + errors);
+      return {};
+    };
+    for (auto& [address, client] : members_) {
+      Call(client, "maintenance/status", Json::object(), Callback<Result<>>(std::bind_front(each, address)), read);
+    }
+  }
+
  private:
   struct Page {
     std::vector<Item> items;
@@ -143,6 +159,11 @@ class Etcd : public Registry {
   // `read` may throw at a reply of the wrong shape.
   template <class T, class Read>
   void Call(std::string_view method, const Json& request, Callback<Result<T>> done, Read read) {
+    Call(client_, method, request, std::move(done), read);
+  }
+
+  template <class T, class Read>
+  void Call(HttpClient& client, std::string_view method, const Json& request, Callback<Result<T>> done, Read read) {
     auto interpret = [read](const HttpClient::Reply& reply) -> Result<T> {
       try {
         const Json body = Json::parse(reply.body);
@@ -156,15 +177,16 @@ class Etcd : public Registry {
                         Json(reply.body.substr(0, kQuotedBytes)).dump(-1, ' ', true, Json::error_handler_t::replace)));
       }
     };
-    client_.Post(fmt::format("/v3/{}", method), request.dump(), kTimeout,
-                 [interpret, done = std::move(done)](const Result<HttpClient::Reply>& reply) mutable {
-                   if (reply) return done(interpret(*reply));
-                   done(Fail(Code::kTimeout, fmt::format("can't reach etcd at {}; start etcd, or correct --etcd",
-                                                         reply.error().message)));
-                 });
+    client.Post(fmt::format("/v3/{}", method), request.dump(), kTimeout,
+                [interpret, done = std::move(done)](const Result<HttpClient::Reply>& reply) mutable {
+                  if (reply) return done(interpret(*reply));
+                  done(Fail(Code::kTimeout, fmt::format("can't reach etcd at {}; start etcd, or correct --etcd",
+                                                        reply.error().message)));
+                });
   }
 
   HttpClient client_;
+  std::map<std::string, HttpClient> members_;  // Each reaches only the member at its address.
 };
 
 Result<HttpClient::Server> ParseUrl(const std::string& url) {
@@ -194,7 +216,7 @@ Result<std::unique_ptr<Registry>> ConnectEtcd(Runtime& runtime, const std::vecto
     servers.push_back(std::move(*server));
   }
   if (servers.empty()) return Fail(Code::kInvalid, "a controller needs the URL of at least one etcd member");
-  return std::make_unique<Etcd>(runtime, std::move(servers));
+  return std::make_unique<Etcd>(runtime, servers);
 }
 
 }  // namespace tercet

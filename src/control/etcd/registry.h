@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -39,6 +40,10 @@ class Registry {
   // Fails with kStale if the lease has expired.
   virtual void RenewLease(int64_t lease, Callback<Result<>> done) = 0;
   virtual void RevokeLease(int64_t lease, Callback<Result<>> done) = 0;
+
+  // Asks each member how it is, and calls back once for each, with its address. kNoSpace means that etcd is full.
+  using MemberState = std::function<void(const std::string&, const Result<>&)>;
+  virtual void Survey(const MemberState& each) = 0;
 };
 
 }  // namespace tercet

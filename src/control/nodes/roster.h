@@ -26,6 +26,7 @@ struct Node {
   std::optional<uint64_t> drained_at;  // The `sequence` at which it first seemed drained.
   uint64_t cluster_id = 0;
   uint32_t shard_count = 0;
+  std::string fault;  // Why it can't be reached at its address, if it can't.
   NodeReport report;  // The last, without its shards.
   Meter writes, write_bytes, reads, refused_writes, copied_bytes, hand_off_bytes, merged_bytes;
   CopyPace copy_pace;

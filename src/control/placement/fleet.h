@@ -30,9 +30,8 @@ struct Condition {
   bool draining = false;
   bool leaving = false;
   bool disk_full = false;
-  bool shaky = false;               // It has come and gone, or lagged, of late.
-  bool refusing_hand_offs = false;  // For seconds on end.
-  bool throttling = false;          // Debt slows its writers, so it serves less than is asked of it.
+  bool shaky = false;       // It has come and gone of late.
+  bool throttling = false;  // Debt slows its writers, so it serves less than is asked of it.
   // Alive, but unable to do any duty: its disk takes no writes, or clients can't reach it. Its votes and copies can't
   // be counted on, so it loses every duty that another node can take.
   bool stalled = false;
@@ -73,7 +72,7 @@ struct Worker : Condition {
   // Fit to have clients wait for it.
   bool quick() const { return capacity > 0; }
   // Fit to be given shards that could stay where they are.
-  bool sound() const { return available() && !shaky && !refusing_hand_offs && unreachable.empty(); }
+  bool sound() const { return available() && !shaky && unreachable.empty(); }
   bool Reaches(NodeId other) const { return !Contains(unreachable, other); }
   // The ties that go with a duty. An owner's standbys are left out, since they are chosen to suit it.
   const Tally& ties(Duty duty) const { return duty == Duty::kMember ? log_ties : file_ties; }

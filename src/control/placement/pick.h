@@ -45,8 +45,7 @@ const Worker* Pick(const Fleet& fleet, const Vacancy& vacancy, Judge judge) {
     const auto load = static_cast<double>(node.shards(vacancy.duty).size());
     const double capacity = fleet.Capacity(node, vacancy.duty);
     const bool unfit = capacity == 0 || (HoldsFiles(vacancy.duty) && !fleet.HasSpace(node));
-    const size_t trouble =
-        node.unreachable.size() + (node.shaky ? 1 : 0) + (node.refusing_hand_offs ? 1 : 0) + (unfit ? 2 : 0);
+    const size_t trouble = node.unreachable.size() + (node.shaky ? 1 : 0) + (unfit ? 2 : 0);
     const bool has_files = HoldsFiles(vacancy.duty) && fleet.OnceHeld(vacancy.shard, node.id());
     const bool overused = standby && owner.BackedBy(node.id()) >= owner.standby_limit();
     const bool full =

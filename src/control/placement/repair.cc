@@ -99,27 +99,6 @@ std::optional<Placement> Repair(const Fleet& fleet, ShardId shard, const RepairN
   return Repairer(fleet, shard, needs).Run();
 }
 
-std::optional<Placement> ReplaceLagging(const Fleet& fleet, ShardId shard, NodeId member) {
-  Placement next = fleet.placement(shard).value_or(Placement{});
-  if (!Names(next.members, member) || next.owner().node == member) return std::nullopt;
-  std::erase_if(next.members, [member](const Process& process) { return process.node == member; });
-  const auto logs = [](const Worker& node) {
-    return node.shards(Duty::kOwner).size() + node.shards(Duty::kMember).size();
-  };
-  const Worker& slow = fleet.Of(member);
-  const Worker& owner = fleet.Of(next.owner().node);
-  const Worker* other = Pick(fleet, {shard, slow.role, Duty::kMember, owner.id()}, [&](const Worker& node) {
-    // A listed backup gets the log in any case, so a vote adds nothing to its load.
-    const bool has_room = slow.role == Role::kBackup ? next.HasBackup(node.process) : logs(node) <= logs(slow);
-    return Allow(&node != &slow && has_room && node.available() && !node.shaky && owner.Reaches(node.id()) &&
-                 !OnMachine(next.members, node.process.machine));
-  });
-  if (other == nullptr) return std::nullopt;
-  next.members.push_back(other->process);
-  std::optional<Placement> staffed = Staff(fleet, shard, next, owner);
-  return staffed && !Names(staffed->members, member) ? staffed : std::nullopt;
-}
-
 std::optional<Placement> WithHeardParties(const Fleet& fleet, ShardId shard, Placement wanted) {
   const auto unheard = [&](const Process& process) { return fleet.Of(process.node).unheard; };
   const Worker& owner = fleet.Of(wanted.owner().node);

@@ -18,9 +18,6 @@ struct RepairNeeds {
 // needs none. Empty if no placement is possible.
 std::optional<Placement> Repair(const Fleet& fleet, ShardId shard, const RepairNeeds& needs = {});
 
-// The placement with a less loaded node of the same role as a member in place of `member`, if there is one.
-std::optional<Placement> ReplaceLagging(const Fleet& fleet, ShardId shard, NodeId member);
-
 // `wanted`, changed so that every party to it is a process that the leader has heard. Empty if no such log is possible.
 //
 // An etcd that has gone backward lists processes that are long dead, and whose disks may have been replaced since. Such

@@ -5,14 +5,11 @@
 #include <utility>
 
 #include "control/placement/band.h"
-#include "control/placement/repair.h"
 
 namespace tercet::control {
 namespace {
 
 constexpr Duration kWeighInterval = 1s;
-// In a surge every node lags a little, and moving their votes about would only add to it.
-constexpr Duration kLaggardInterval = 10s;
 // A node that took over more than it can carry never ends its replay, and must be relieved all the same.
 constexpr Duration kLongestRecovery = 5s;
 
@@ -31,8 +28,8 @@ bool ManyAreSilent(const Fleet& fleet) {
 
 }  // namespace
 
-Balancer::Balancer(Runtime& runtime, Fleet& fleet, Shards& shards, Assessor& assessor)
-    : runtime_(runtime), fleet_(fleet), shards_(shards), assessor_(assessor) {}
+Balancer::Balancer(Runtime& runtime, Fleet& fleet, Shards& shards)
+    : runtime_(runtime), fleet_(fleet), shards_(shards) {}
 
 void Balancer::Run() {
   if (ManyAreSilent(fleet_)) return;
@@ -42,7 +39,6 @@ void Balancer::Run() {
     weigh_at_ = now + kWeighInterval;
     reweighed = WeighShards();
     MeasureShards();
-    if (now >= relieve_at_) RelieveLaggard();
   }
   Spread(reweighed);
 }
@@ -76,25 +72,6 @@ bool Balancer::WeighShards() {
   return changed;
 }
 
-void Balancer::RelieveLaggard() {
-  std::optional<NodeId> laggard;
-  for (ShardId id = 0; id < shards_.all().size(); ++id) {
-    if (shards_.ReadinessOf(id) == Readiness::kChanging) continue;
-    for (const NodeId member : shards_.all()[id].serving()->lagging) {
-      const auto next = laggard.value_or(member) == member ? ReplaceLagging(fleet_, id, member) : std::nullopt;
-      if (!next) continue;
-      laggard = member;
-      fleet_.Assign(id, *next);
-      shards_.ProposeAssigned(id);
-      break;
-    }
-  }
-  if (!laggard) return;
-  runtime_.Count("control.laggard_replaced");
-  assessor_.NoteLagging(*laggard);
-  relieve_at_ = runtime_.Now() + kLaggardInterval;
-}
-
 void Balancer::Spread(bool reweighed) {
   std::vector<Readiness> readiness = Readinesses();
   if (!reweighed && readiness == readiness_ && fleet_version_ == fleet_.version()) return;
@@ -107,7 +84,6 @@ void Balancer::Spread(bool reweighed) {
   };
   const auto on_move = [this](ShardId id) {
     runtime_.Count("control.moved_for_balance");
-    if (fleet_.placement(id)->mergers != shards_.all()[id].record.active->mergers) assessor_.NoteMergersMoved();
     shards_.ProposeAssigned(id);
     fleet_version_ = 0;
   };

@@ -3,16 +3,15 @@
 #include <set>
 #include <vector>
 
-#include "control/nodes/assessor.h"
 #include "control/placement/skew.h"
 #include "control/shards/shards.h"
 
 namespace tercet::control {
 
-// Makes the moves that no fault forces: for an even spread, for measured load, and away from lagging members.
+// Makes the moves that no fault forces: for shares that follow capacity, and for measured load.
 class Balancer {
  public:
-  Balancer(Runtime& runtime, Fleet& fleet, Shards& shards, Assessor& assessor);
+  Balancer(Runtime& runtime, Fleet& fleet, Shards& shards);
 
   // Starts every move that is due. Cheap when nothing has changed.
   void Run();
@@ -21,7 +20,6 @@ class Balancer {
 
  private:
   bool WeighShards();
-  void RelieveLaggard();
   void MeasureShards();
   std::vector<Readiness> Readinesses() const;
   void Spread(bool reweighed);
@@ -31,10 +29,8 @@ class Balancer {
   Runtime& runtime_;
   Fleet& fleet_;
   Shards& shards_;
-  Assessor& assessor_;
   SkewWatch skew_;
   Instant weigh_at_;
-  Instant relieve_at_;
   // What Balance was last given.
   std::vector<Readiness> readiness_;
   uint64_t fleet_version_ = 0;  // Zero if it has more to do in any case.

@@ -2,72 +2,164 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <vector>
+
+#include "control/view/troubles.h"
 
 namespace tercet::control {
 namespace {
 
-constexpr double kMergersSaturated = 0.85;
-// The staleness that backups promise.
-constexpr uint64_t kBackupLagMs = 2000;
-// The latency that writes aim for.
-constexpr uint64_t kSlowCommitUs = 25'000;
+std::string Plural(Role role) { return role == Role::kBackup ? "backups" : fmt::format("{} nodes", RoleName(role)); }
 
-class Census {
+// Some nodes of one role.
+struct Group {
+  Role role;
+  std::vector<const Node*> nodes;
+  size_t of = 0;  // The nodes of the role that can work.
+
+  explicit operator bool() const { return !nodes.empty(); }
+  bool most() const { return 2 * nodes.size() > of; }
+
+  // Of many, the list and the count would change all the time.
+  std::string Who() const {
+    if (nodes.size() == 1) return nodes.front()->info().name;
+    if (most()) return fmt::format("{} {}", of == 2 ? "both" : "most", Plural(role));
+    return fmt::format(
+        "{} and others",
+        std::ranges::min(nodes, {}, [](auto* node) { return std::string_view(node->info().name); })->info().name);
+  }
+};
+
+class Finder {
  public:
-  explicit Census(const Outlook& outlook) : outlook_(outlook) {}
+  explicit Finder(const Outlook& outlook) : outlook_(outlook) {}
 
-  // The first node of the role that passes the test, and how many more do. Empty if none does.
-  template <class Test>
-  std::string Who(Role role, Test test) const {
-    std::vector<const Node*> found;
-    for (const Worker* worker : outlook_.fleet.Alive(role)) {
-      const Node* node = outlook_.roster.Find(worker->id());
-      if (node != nullptr && test(node->report)) found.push_back(node);
+  Bottleneck Run() const {
+    for (const Role role : {Role::kWrite, Role::kMerge}) {
+      if (outlook_.fleet.Alive(role).empty())
+        return {role, fmt::format("No {0} node is up. Add a {0} node.", RoleName(role))};
     }
-    if (found.size() < 2) return found.empty() ? "" : found.front()->info().name;
-    return fmt::format("{} and {} more", found.front()->info().name, found.size() - 1);
+    for (const Role role : {Role::kMerge, Role::kWrite}) {
+      if (const Group blocking = Select(role, [&](const Node& node) { return Blocks(outlook_, node); })) {
+        return OfDisabled(blocking);
+      }
+    }
+    const Group in_debt = With(Role::kWrite, Symptom::kInDebt);
+    if (const Group refusing = With(Role::kMerge, Symptom::kHoldingHandOffs)) {
+      return Overloaded(refusing, "hand-offs wait for merges");
+    }
+    if (in_debt) return OfDebt(in_debt);
+    if (const Group stale = With(Role::kBackup, Symptom::kStaleBackup)) {
+      return Overloaded(stale, "the log is applied over 2 s late");
+    }
+    if (const Group slow = With(Role::kWrite, Symptom::kSlowCommits)) return OfSlowCommits(slow);
+    return {.words = "None: every role keeps up."};
   }
 
  private:
+  const Diagnosis& Of(const Node& node) const { return outlook_.examiner.Of(node.id()); }
+
+  template <class Test>
+  Group Select(Role role, Test test) const {
+    Group group{role};
+    for (const Worker* worker : outlook_.fleet.Alive(role)) {
+      const Node* node = outlook_.roster.Find(worker->id());
+      if (node == nullptr || std::ranges::all_of(worker->duties, &std::set<ShardId>::empty)) continue;
+      if (!worker->draining && !Disables(Of(*node).ailment)) ++group.of;
+      if (test(*node)) group.nodes.push_back(node);
+    }
+    return group;
+  }
+
+  Group With(Role role, Symptom symptom) const {
+    return Select(role, [&](const Node& node) { return !node.record.draining && Of(node).symptoms.Has(symptom); });
+  }
+
+  Bottleneck OfDisabled(const Group& group) const {
+    const Node& first = *group.nodes.front();
+    const AilmentText text = TextOf(Of(first).ailment);
+    std::string words =
+        fmt::format("{}{}: {}. ", first.info().name, group.nodes.size() > 1 ? " and others" : "", text.cause);
+    if (std::ranges::any_of(outlook_.fleet.Alive(group.role), [&](const Worker* other) {
+          return other->available() && !Disables(outlook_.examiner.Of(other->id()).ailment);
+        })) {
+      return {.words = words + fmt::format("Shards are moving to the other {}.", Plural(group.role))};
+    }
+    if (Of(first).ailment == Ailment::kFullDisk) {
+      return {group.role, words + fmt::format("No other has room. Add {}, or delete keys.", Plural(group.role))};
+    }
+    return {group.role, words + fmt::format("{} Or add a {} node to take over.", text.cure, RoleName(group.role))};
+  }
+
+  Bottleneck OfDebt(const Group& in_debt) const {
+    if (const Group busy = With(Role::kMerge, Symptom::kMergesBusy)) {
+      return Overloaded(busy, "debt builds up, and merging is at its limit");
+    }
+    const auto disabled = [&](const Node& node) { return Disables(Of(node).ailment); };
+    if (const Group backups = Select(Role::kBackup, disabled); backups && backups.of == 0) {
+      return {Role::kBackup,
+              fmt::format("Debt builds up, as no backup takes new files. {}: {}. Add backups.",
+                          backups.nodes.front()->info().name, TextOf(Of(*backups.nodes.front()).ailment).cause)};
+    }
+    if (const Group busy = With(Role::kWrite, Symptom::kBusyLoop)) {
+      return Overloaded(busy, "debt builds up, and the CPU is at its limit");
+    }
+    return Waiting(fmt::format("Debt builds up on {}, though the merge nodes have room", in_debt.Who()),
+                   {Role::kMerge, Role::kBackup}, " A shard makes one hand-off at a time; raise debt_limit_bytes.");
+  }
+
+  Bottleneck OfSlowCommits(const Group& slow) const {
+    for (const Role role : {Role::kWrite, Role::kBackup}) {
+      const Group busy = With(role, Symptom::kBusyLoop);
+      if (role == Role::kWrite ? !busy.nodes.empty() : busy.most()) {
+        return Overloaded(busy, "the slowest 1% of commits take over 25 ms, and the CPU is at its limit");
+      }
+    }
+    return Waiting(fmt::format("The slowest 1% of commits take over 25 ms on {}", slow.Who()),
+                   {Role::kWrite, Role::kBackup}, " No CPU, disk or link stays slow, so they meet short stalls.");
+  }
+
+  // For work that waits while no CPU is at its limit. More nodes would wait as long.
+  Bottleneck Waiting(const std::string& effect, std::initializer_list<Role> roles, std::string_view otherwise) const {
+    for (const Role role : roles) {
+      if (const Group disks = With(role, Symptom::kSlowSyncs)) {
+        return {.words = fmt::format("{}: syncs are slow on {}. Use faster disks, or ones that nothing else writes to.",
+                                     effect, disks.Who())};
+      }
+      if (const Group links = With(role, Symptom::kSlowRoundTrips)) {
+        return {.words = fmt::format("{}: round trips are slow from {}. Check the network.", effect, links.Who())};
+      }
+    }
+    return {.words = fmt::format("{}.{}", effect, otherwise)};
+  }
+
+  // For nodes that have more work than they can do. Another helps only if it would get some of theirs.
+  Bottleneck Overloaded(const Group& group, std::string_view symptom) const {
+    const Role role = group.role;
+    const std::string words = fmt::format("The {} are the bottleneck: {} on {}. ", Plural(role), symptom, group.Who());
+    const Duty duty = role == Role::kWrite ? Duty::kOwner : role == Role::kMerge ? Duty::kMerger : Duty::kBackup;
+    if (std::ranges::all_of(group.nodes,
+                            [&](auto* node) { return outlook_.fleet.Of(node->id()).shards(duty).size() < 2; })) {
+      return {.words = words +
+                       "One shard is too much for a node, so more nodes would not help. Use faster machines, or "
+                       "a cluster of more shards."};
+    }
+    if (role == Role::kBackup && group.of < outlook_.fleet.backup_copies()) {
+      return {.words = words + "Another backup would be one more copy. Use a faster machine, or lower backup_copies."};
+    }
+    const auto ailing = [&](const Node* node) { return Of(*node).ailment != Ailment::kNone; };
+    if (std::ranges::all_of(group.nodes, ailing) && !group.most()) {
+      return {.words = words + fmt::format("Its peers are taking over. {}", TextOf(Of(*group.nodes[0]).ailment).cure)};
+    }
+    return {role, words + fmt::format("Add {}.", Plural(role))};
+  }
+
   const Outlook& outlook_;
 };
 
-Bottleneck Blame(Role role, std::string_view symptom, std::string_view who) {
-  const std::string kind = role == Role::kBackup ? "backups" : fmt::format("{} nodes", RoleName(role));
-  return {role, fmt::format("The {0} are the bottleneck: {1} on {2}. Add {0}.", kind, symptom, who)};
-}
-
-bool InDebt(const NodeReport& report) {
-  return report.load.throttling ||
-         (report.load.debt_limit_bytes > 0 && 2 * report.load.debt_bytes > report.load.debt_limit_bytes);
-}
-
 }  // namespace
 
-Bottleneck FindBottleneck(const Outlook& outlook) {
-  const Census census(outlook);
-  for (const Role role : {Role::kWrite, Role::kMerge}) {
-    if (!outlook.fleet.Alive(role).empty()) continue;
-    return {role, fmt::format("No {0} node is up. Add a {0} node.", RoleName(role))};
-  }
-  for (const Role role : {Role::kMerge, Role::kBackup, Role::kWrite}) {
-    const std::string full = census.Who(role, [](const NodeReport& report) { return report.load.disk_full; });
-    if (!full.empty()) return Blame(role, "the disk is full", full);
-  }
-
-  const std::string in_debt = census.Who(Role::kWrite, InDebt);
-  const std::string refusing = census.Who(Role::kMerge, [](auto& report) { return report.deep.refusing_hand_offs; });
-  const std::string busy = census.Who(Role::kMerge, [](auto& r) { return r.deep.merge_busy > kMergersSaturated; });
-  const std::string behind = census.Who(Role::kBackup, [](auto& r) { return r.load.backup_lag_ms > kBackupLagMs; });
-  const std::string slow = census.Who(Role::kWrite, [](auto& r) { return r.load.commit_p99_us > kSlowCommitUs; });
-  if (!refusing.empty()) return Blame(Role::kMerge, "hand-offs wait for merges", refusing);
-  if (!in_debt.empty() && !busy.empty())
-    return Blame(Role::kMerge, "debt builds up, and merging is at its limit", busy);
-  if (!behind.empty()) return Blame(Role::kBackup, "the log is applied over 2 s late", behind);
-  if (!in_debt.empty()) return Blame(Role::kWrite, "debt builds up though the merge nodes have room", in_debt);
-  if (!slow.empty()) return Blame(Role::kWrite, "the slowest 1% of commits take over 25 ms", slow);
-  return {.words = "None: every role keeps up."};
-}
+Bottleneck FindBottleneck(const Outlook& outlook) { return Finder(outlook).Run(); }
 
 }  // namespace tercet::control

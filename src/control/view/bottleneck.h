@@ -8,10 +8,11 @@
 namespace tercet::control {
 
 struct Bottleneck {
-  std::optional<Role> add;  // Empty if every role keeps up.
+  std::optional<Role> add;  // Set only if another node of this role would help.
   std::string words;
 };
 
+// Goes by symptoms that have lasted, and quotes no figure, so that it reads the same under a steady load.
 Bottleneck FindBottleneck(const Outlook& outlook);
 
 }  // namespace tercet::control

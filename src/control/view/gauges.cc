@@ -65,6 +65,14 @@ std::string RenderGauges(const Json& status, const std::vector<NodeRow>& rows) {
   Metrics metrics;
   metrics.Gauge("tercet_cluster_healthy", "1 if every shard serves, is fully copied and is not being moved.",
                 status["healthy"].get<bool>() ? 1 : 0);
+  for (const std::string kind : {"node", "controller", "etcd"}) {
+    const Json& troubles = status["troubles"];
+    const auto count = std::count_if(troubles.begin(), troubles.end(), [&kind](const Json& trouble) {
+      return trouble["kind"] == kind && trouble["gravity"] != "past";
+    });
+    metrics.Gauge("tercet_cluster_troubles", "Nodes, controllers and etcd members that status names as in trouble.",
+                  static_cast<double>(count), {{"kind", kind}});
+  }
   for (const Figure& figure : kTotals) {
     metrics.Gauge(figure.name, figure.help, status[figure.field].get<double>() * figure.scale);
   }

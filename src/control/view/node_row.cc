@@ -58,6 +58,13 @@ void AppendRow(const Outlook& outlook, const NodeRow& row, std::string& out) {
   object.Add("address", node.record.placeholder ? "" : ToString(info.address));
   object.Add("reporting", worker.presence == Presence::kUp);
   object.Add("unreachable", unreachable);
+  const Ailment ailment = row.down() ? Ailment::kNone : outlook.examiner.Of(node.id()).ailment;
+  object.Add("ailment", TextOf(ailment).name);
+  object.Add("capacity", worker.stalled ? 0.0 : worker.capacity);
+  object.Add("file_capacity", worker.stalled ? 0.0 : worker.file_capacity);
+  object.Add("loop_delay_us", load.vitals.loop_delay_us);
+  object.Add("link_delay_us", load.vitals.link_delay_us);
+  object.Add("disk_delay_us", std::max(load.vitals.disk_delay_us, load.vitals.disk_wait_us));
   object.Add("shards", worker.shards(info.role == Role::kWrite ? Duty::kOwner : holding).size());
   object.Add("log_shards", worker.shards(Duty::kMember).size());
   object.Add("shards_kept", live.report.shards_kept);

@@ -2,7 +2,9 @@
 
 #include <string>
 
+#include "control/nodes/control_watch.h"
 #include "control/nodes/detector.h"
+#include "control/nodes/examiner.h"
 #include "control/nodes/roster.h"
 #include "control/shards/shards.h"
 
@@ -12,6 +14,8 @@ namespace tercet::control {
 struct Outlook {
   const Roster& roster;
   const Detector& detector;
+  const Examiner& examiner;
+  const ControlWatch& watch;
   const Fleet& fleet;
   const Shards& shards;
   Instant now;

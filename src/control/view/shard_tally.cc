@@ -11,7 +11,7 @@ class Tallier {
   explicit Tallier(const Outlook& outlook) : outlook_(outlook), fleet_(outlook.fleet) {
     std::set<MachineId> machines;
     for (const Worker* backup : fleet_.Alive(Role::kBackup)) {
-      if (!backup->draining) machines.insert(backup->process.machine);
+      if (!backup->draining && !backup->stalled) machines.insert(backup->process.machine);
     }
     backups_possible_ = std::min(machines.size(), fleet_.backup_copies());
   }
@@ -29,7 +29,10 @@ class Tallier {
   void CountServing(const Shard& shard) {
     const Placement& placement = *shard.record.active;
     const ShardReport& report = *shard.serving();
-    const auto runs = [this](const Process& process) { return fleet_.Runs(process); };
+    const auto runs = [this](const Process& process) {
+      return fleet_.Runs(process) && !fleet_.Of(process.node).stalled;
+    };
+    if (const Worker& owner = fleet_.Of(placement.owner().node); owner.stalled || owner.disk_full) return;
     if (!std::ranges::any_of(placement.members.begin() + 1, placement.members.end(), runs)) return;
     ++tally_.serving;
     if (report.replaying) ++tally_.catching_up[placement.owner().node];
@@ -63,7 +66,7 @@ class Tallier {
 
   bool SecondMachineExists(const std::set<MachineId>& used) const {
     return std::ranges::any_of(fleet_.Alive(Role::kMerge), [&](const Worker* node) {
-      return !node->draining && !used.contains(node->process.machine);
+      return !node->draining && !node->stalled && !used.contains(node->process.machine);
     });
   }
 

@@ -14,6 +14,7 @@
 #include "control/view/node_row.h"
 #include "control/view/rulings.h"
 #include "control/view/shard_tally.h"
+#include "control/view/troubles.h"
 
 namespace tercet::control {
 namespace {
@@ -24,6 +25,19 @@ constexpr size_t kHottestListed = 10;
 
 uint64_t Whole(double rate) { return static_cast<uint64_t>(std::llround(rate)); }
 
+Json ToJson(const std::vector<Trouble>& troubles) {
+  constexpr std::array kGravities = {"past", "covered", "blocking"};
+  Json list = Json::array();
+  for (const Trouble& trouble : troubles) {
+    list.push_back({{"kind", trouble.kind},
+                    {"subject", trouble.subject},
+                    {"cause", trouble.cause},
+                    {"gravity", kGravities.at(static_cast<size_t>(trouble.gravity))},
+                    {"text", trouble.words}});
+  }
+  return list;
+}
+
 // All of the status but its list of nodes.
 class Summary {
  public:
@@ -33,7 +47,9 @@ class Summary {
   Json Build(bool with_tags) const {
     Json stuck = Stuck();
     const Bottleneck bottleneck = FindBottleneck(outlook_);
+    const std::vector<Trouble> troubles = ListTroubles(outlook_);
     Json status = {{"healthy", Healthy()},
+                   {"degraded", !troubles.empty() && troubles.front().gravity != Trouble::Gravity::kPast},
                    {"cluster_id", fmt::format("{:016x}", outlook_.cluster_id)},
                    {"waiting_for", outlook_.waiting_for},
                    {"shards",
@@ -46,6 +62,7 @@ class Summary {
     AddTotals(status);
     status["bottleneck"] = bottleneck.words;
     status["add_role"] = bottleneck.add ? Json(RoleName(*bottleneck.add)) : Json();
+    status["troubles"] = ToJson(troubles);
     status["stuck_shards"] = std::move(stuck);
     status["copies"] = Copies();
     status["hottest_shards"] = HottestShards();
@@ -62,7 +79,7 @@ class Summary {
              // A node on probation is about to get its share back.
              const bool owed = !row.down() && outlook_.now < outlook_.detector.Of(node.id()).shaky_until;
              const bool handing_over = node.record.draining && !row.down() && node.report.shards_kept > 0;
-             return owed || handing_over || outlook_.detector.InDoubt(node.id());
+             return owed || handing_over || Blocks(outlook_, node) || outlook_.detector.InDoubt(node.id());
            });
   }
 
@@ -173,6 +190,11 @@ class Summary {
 
 std::string RenderStatus(const Outlook& outlook, Format format) {
   const ShardTally tally = TallyShards(outlook);
+  if (format == Format::kHealth) {
+    const size_t idle = outlook.acting ? outlook.shard_count - tally.serving : 0;
+    return (idle > 0 ? fmt::format("{} of {} shards do not serve.\n", idle, outlook.shard_count) : "") +
+           RenderHealth(ListTroubles(outlook));
+  }
   const std::vector<NodeRow> rows = ListNodes(outlook, tally);
   const Json summary = Summary(outlook, tally, rows).Build(format == Format::kOperatorJson);
   if (format == Format::kMetrics) return RenderGauges(summary, rows);

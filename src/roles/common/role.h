@@ -22,8 +22,9 @@ struct NodeContext {
   const ClusterClock& clock;
   const Identity& identity;
   std::shared_ptr<BlockCache> cache;
-  uint64_t row_cache_bytes = 0;  // What `cache` leaves of the setting.
-  bool disk_full = false;        // Only the space that is reserved for draining is left.
+  uint64_t row_cache_bytes = 0;    // What `cache` leaves of the setting.
+  bool disk_full = false;          // Only the space that is reserved for draining is left.
+  bool no_room_for_files = false;  // The same goes for the nodes that would hold what is written.
   bool leaving = false;
 
   const ClusterMap& map() const { return control.map(); }
@@ -47,6 +48,10 @@ inline constexpr const char* kDeepFolder = "deep";
 
 inline Error Moved() { return {Code::kMoved, "another node owns this slot"}; }
 inline Error NoMap() { return {Code::kUnavailable, "this node has not heard from a controller yet"}; }
+inline Error NoRoom() {
+  return {Code::kNoSpace,
+          "the disks for the deep files are full; delete keys, or add the nodes that `tercet status` names"};
+}
 inline Error Down() {
   return {Code::kUnavailable, "the slot has no owner that can reach a second machine; see `tercet status`"};
 }

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace tercet {
+
+// Why a node that is up has less than its share of duties. In order of worsening news.
+enum class Ailment : uint8_t {
+  kNone,
+  // It works, more slowly than its peers.
+  kSlowMerges,
+  kTrailingLog,
+  kSlowDisk,
+  kSlowLink,
+  kSlowCpu,
+  // It can't work.
+  kFullDisk,
+  kHungDisk,
+  kFailingDisk,
+  kWrongAddress,
+};
+
+inline bool Disables(Ailment ailment) { return ailment >= Ailment::kFullDisk; }
+inline bool DelaysReads(Ailment ailment) { return ailment >= Ailment::kSlowDisk && ailment != Ailment::kFullDisk; }
+
+struct AilmentText {
+  std::string_view name;  // For programs.
+  std::string_view cause;
+  std::string_view cure;
+};
+
+inline AilmentText TextOf(Ailment ailment) {
+  switch (ailment) {
+    case Ailment::kSlowMerges:
+      return {"slow-merges", "its merges fall behind its peers'", "Check its CPU and its disk."};
+    case Ailment::kTrailingLog:
+      return {"trailing-log", "its copy of the log trails by seconds", "Check its disk and its network link."};
+    case Ailment::kSlowDisk:
+      return {"slow-disk", "its disk is slow", "Look for other users of the disk, or replace it."};
+    case Ailment::kSlowLink:
+      return {"slow-link", "its network link is slow", "Check the link's speed, and what else uses it."};
+    case Ailment::kSlowCpu:
+      return {"slow-cpu", "it is short of CPU", "Look for stolen time, a CPU limit, or other programs on its cores."};
+    case Ailment::kFullDisk:
+      return {"full-disk", "its disk is full", "Free some space, or give it a larger disk."};
+    case Ailment::kHungDisk:
+      return {"hung-disk", "its disk hangs", "Check the disk, or replace the node."};
+    case Ailment::kFailingDisk:
+      return {"failing-disk", "its disk takes no writes", "Repair the file system, or replace the node."};
+    case Ailment::kWrongAddress:
+      return {"wrong-address", "it can't be reached at the address that it advertises", "Correct its --advertise."};
+    case Ailment::kNone:
+      break;
+  }
+  return {};
+}
+
+}  // namespace tercet

@@ -1,0 +1,54 @@
+#include "control/nodes/control_watch.h"
+
+#include "cluster/messages.h"
+
+namespace tercet::control {
+namespace {
+
+constexpr Duration kRound = 1s;
+// More than an election in etcd causes.
+constexpr unsigned kFailuresToTell = 3;
+constexpr size_t kMostControllers = 64;
+
+}  // namespace
+
+void ControlWatch::Subject::Note(const Result<>& result) {
+  failures = result ? 0 : failures + 1;
+  if (!result) error = result.error();
+}
+
+ControlWatch::ControlWatch(Runtime& runtime, Peers& peers, Registry& registry)
+    : runtime_(runtime), peers_(peers), registry_(registry), ticker_(runtime, kRound, [this] { Round(); }) {
+  peers.Serve<Probe>([&peers](const Process&, Probe, Responder<Probe> respond) { respond(peers.self()); });
+}
+
+void ControlWatch::NoteControllers(const std::vector<Address>& addresses) {
+  for (const Address& address : addresses) {
+    const std::string name = ToString(address);
+    if (mentions_.size() < kMostControllers || mentions_.contains(name)) mentions_[name] = {address, runtime_.Now()};
+  }
+}
+
+void ControlWatch::Round() {
+  const Instant forgotten = runtime_.Now() - 3 * kControllersListedEvery * kReportInterval;
+  std::erase_if(mentions_, [forgotten](const auto& entry) { return entry.second.at < forgotten; });
+  std::erase_if(controllers_, [this](const auto& entry) { return !mentions_.contains(entry.first); });
+  for (const auto& [name, mention] : mentions_) {
+    peers_.Call(peers_.Alias(mention.address), Probe{}, kRound,
+                life_.Bind([this, key = name](const Result<Process>& answer) {
+                  controllers_[key].Note(answer.map([](const Process&) {}));
+                }));
+  }
+  registry_.Survey(
+      life_.Bind([this](const std::string& member, const Result<>& state) { members_[member].Note(state); }));
+}
+
+std::vector<ControlWatch::Finding> ControlWatch::Failing(const Subjects& subjects) {
+  std::vector<Finding> findings;
+  for (const auto& [address, subject] : subjects) {
+    if (subject.failures >= kFailuresToTell) findings.push_back({address, subject.error});
+  }
+  return findings;
+}
+
+}  // namespace tercet::control

@@ -1,0 +1,52 @@
+#include "control/nodes/symptoms.h"
+
+#include <algorithm>
+
+namespace tercet::control {
+namespace {
+
+constexpr Duration kEvidenceNeeded = 3s;
+// So a symptom that shows a third of the time or more stays, and one that has ended goes within 6 s.
+constexpr int kFadesSlowerBy = 2;
+
+constexpr double kMergersSaturated = 0.85;
+// The staleness that backups promise.
+constexpr uint64_t kBackupLagMs = 2000;
+// The latency that writes aim for. A commit waits for several turns of a loop, and for a round trip and a sync or two.
+constexpr uint64_t kSlowCommitUs = 25'000;
+
+bool Shows(const NodeReport& report, Symptom symptom) {
+  const NodeLoad& load = report.load;
+  switch (symptom) {
+    case Symptom::kInDebt:
+      return load.throttling || (load.debt_limit_bytes > 0 && 2 * load.debt_bytes > load.debt_limit_bytes);
+    case Symptom::kSlowCommits:
+      return load.commit_p99_us > kSlowCommitUs;
+    case Symptom::kHoldingHandOffs:
+      return report.deep.refusing_hand_offs;
+    case Symptom::kMergesBusy:
+      return report.deep.merge_busy > kMergersSaturated;
+    case Symptom::kStaleBackup:
+      return load.backup_lag_ms > kBackupLagMs;
+    case Symptom::kBusyLoop:
+      return load.vitals.loop_delay_us > kSlowCommitUs / 16;
+    case Symptom::kSlowSyncs:
+      return load.vitals.disk_delay_us > kSlowCommitUs / 4;
+    case Symptom::kSlowRoundTrips:
+      return load.vitals.link_delay_us > kSlowCommitUs / 4;
+  }
+  return false;
+}
+
+}  // namespace
+
+void Symptoms::Note(const NodeReport& report, Duration elapsed) {
+  for (size_t i = 0; i < latches_.size(); ++i) {
+    Latch& latch = latches_[i];
+    latch.evidence += Shows(report, static_cast<Symptom>(i)) ? elapsed : -elapsed / kFadesSlowerBy;
+    latch.evidence = std::clamp(latch.evidence, Duration::zero(), kEvidenceNeeded);
+    latch.on = latch.evidence == kEvidenceNeeded || (latch.on && latch.evidence > Duration::zero());
+  }
+}
+
+}  // namespace tercet::control

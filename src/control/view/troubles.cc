@@ -1,0 +1,91 @@
+#include "control/view/troubles.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "base/text.h"
+
+namespace tercet::control {
+namespace {
+
+using Gravity = Trouble::Gravity;
+
+std::string ShareWords(const Node& node, const Diagnosis& diagnosis) {
+  const auto part = [](double share) { return share == 0 ? "no" : fmt::format("1/{:.0f} of its", 1 / share); };
+  if (diagnosis.file_capacity < 1) return fmt::format("It gets {} files. ", part(diagnosis.file_capacity));
+  if (diagnosis.capacity == 1) return "";
+  if (node.info().role == Role::kWrite) return fmt::format("It gets {} shards. ", part(diagnosis.capacity));
+  return "Requests go around it. ";
+}
+
+Trouble TroubleOf(const Outlook& outlook, const Node& node, const Diagnosis& diagnosis) {
+  const NodeInfo& info = node.info();
+  const AilmentText text = TextOf(diagnosis.ailment);
+  const std::string who = info.machine == info.name ? info.name : fmt::format("{} on {}", info.name, info.machine);
+  Trouble trouble{"node", info.name, text.name};
+  if (diagnosis.recovering && !diagnosis.stalled) {
+    trouble.gravity = Gravity::kPast;
+    trouble.words =
+        fmt::format("{} is getting its share back by steps. The last finding: {}.", who, Describe(diagnosis));
+  } else if (Blocks(outlook, node)) {
+    trouble.gravity = Gravity::kBlocking;
+    trouble.words = fmt::format("{}: {}, and it still has shards. {}", who, Describe(diagnosis), text.cure);
+  } else {
+    const std::string share = Disables(diagnosis.ailment) ? "" : ShareWords(node, diagnosis);
+    trouble.words = fmt::format("{}: {}. {}{}", who, Describe(diagnosis), share, text.cure);
+  }
+  return trouble;
+}
+
+}  // namespace
+
+bool Blocks(const Outlook& outlook, const Node& node) {
+  const Diagnosis& diagnosis = outlook.examiner.Of(node.id());
+  const Worker& worker = outlook.fleet.Of(node.id());
+  return (diagnosis.stalled || diagnosis.disk_full) && worker.alive() &&
+         (!worker.shards(Duty::kOwner).empty() || !worker.shards(Duty::kMerger).empty());
+}
+
+std::vector<Trouble> ListTroubles(const ControlWatch& watch) {
+  std::vector<Trouble> troubles;
+  for (const auto& [address, error] : watch.FailingEtcdMembers()) {
+    if (error.code != Code::kNoSpace) {
+      troubles.push_back({"etcd", address, "unavailable", Gravity::kCovered,
+                          fmt::format("The etcd member at {} does not work: {}.", address, error.message)});
+    } else if (std::ranges::count(troubles, "full", &Trouble::cause) == 0) {
+      troubles.push_back({"etcd", address, "full", Gravity::kBlocking,
+                          fmt::format("Nothing can fail over or move, as {}.", error.message)});
+    }
+  }
+  for (const auto& [address, error] : watch.FailingControllers()) {
+    troubles.push_back({"controller", address, "unavailable", Gravity::kCovered,
+                        fmt::format("The controller at {} does not answer. Start it, or take it out of the nodes' "
+                                    "--control.",
+                                    address)});
+  }
+  return troubles;
+}
+
+std::vector<Trouble> ListTroubles(const Outlook& outlook) {
+  std::vector<Trouble> troubles = ListTroubles(outlook.watch);
+  for (const auto& [id, node] : outlook.roster.nodes()) {
+    const Diagnosis& diagnosis = outlook.examiner.Of(id);
+    if (diagnosis.ailment != Ailment::kNone && !outlook.detector.SeemsDown(id)) {
+      troubles.push_back(TroubleOf(outlook, node, diagnosis));
+    }
+  }
+  std::ranges::stable_sort(troubles, std::greater<>(), &Trouble::gravity);
+  return troubles;
+}
+
+std::string RenderHealth(const std::vector<Trouble>& troubles) {
+  std::string text;
+  for (const Trouble& trouble : troubles) {
+    if (trouble.gravity != Gravity::kPast) text += Printable(trouble.words) + "\n";
+  }
+  return text;
+}
+
+}  // namespace tercet::control

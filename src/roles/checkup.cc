@@ -1,0 +1,110 @@
+#include "roles/checkup.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/messages.h"
+
+namespace tercet {
+namespace {
+
+constexpr Duration kBeat = kReportInterval;
+constexpr Duration kMeanLoopSampleGap = 50ms;
+// The median of five is this node's own delay even when two of the others are slow.
+constexpr size_t kPeersPinged = 5;
+constexpr unsigned kFailuresToReport = 3;
+constexpr const char* kProbeFile = "node/probe";
+
+uint64_t Microseconds(Duration duration) { return static_cast<uint64_t>(duration / 1us); }
+
+Result<> WriteAndSync(Disk& disk) {
+  return disk.Open(kProbeFile, OpenMode::kWrite).and_then([](const std::unique_ptr<File>& file) {
+    return file->Write(0, "This file is rewritten to see that the disk works.\n").and_then([&] {
+      return file->Sync();
+    });
+  });
+}
+
+}  // namespace
+
+uint64_t Checkup::Readings::lasting_us() const {
+  auto sorted = delays_;
+  std::ranges::sort(sorted);
+  return Microseconds(sorted[1]);
+}
+
+Checkup::Checkup(Runtime& runtime, Peers& peers, const ClusterMap& map)
+    : runtime_(runtime), peers_(peers), map_(map), beat_(runtime, kBeat, [this] { Beat(); }) {
+  SampleLoop();
+}
+
+Vitals Checkup::vitals() const {
+  return {.loop_delay_us = loop_.lasting_us(),
+          .link_delay_us = link_.lasting_us(),
+          .disk_delay_us = disk_.lasting_us(),
+          .disk_wait_us = disk_probed_at_ ? Microseconds(runtime_.Now() - *disk_probed_at_) : 0,
+          .disk_error = disk_failures_ >= kFailuresToReport ? disk_error_ : ""};
+}
+
+// At random times, as requests come, so that it can't fall in step with a stutter.
+void Checkup::SampleLoop() {
+  const Duration gap(runtime_.Random() % static_cast<uint64_t>(2 * kMeanLoopSampleGap.count()));
+  runtime_.After(gap, life_.Bind([this, due = runtime_.Now() + gap] {
+    lateness_ += runtime_.Now() - due;
+    ++loop_samples_;
+    SampleLoop();
+  }));
+}
+
+void Checkup::Beat() {
+  if (loop_samples_ > 0) loop_.Add(std::exchange(lateness_, {}) / std::exchange(loop_samples_, 0));
+  PingPeers();
+  if (!disk_probed_at_) ProbeDisk();
+}
+
+// On the log's thread, whose hanging matters most, and where no crowd of reads or merges can be ahead of it.
+void Checkup::ProbeDisk() {
+  disk_probed_at_ = runtime_.Now();
+  runtime_.Compute(
+      Pool::kLog, [&disk = runtime_.disk()] { return WriteAndSync(disk); }, life_.Bind([this](const Result<>& written) {
+        disk_.Add(runtime_.Now() - *std::exchange(disk_probed_at_, std::nullopt));
+        const bool failed = !written && written.error().code != Code::kNoSpace;
+        disk_failures_ = failed ? disk_failures_ + 1 : 0;
+        if (failed) disk_error_ = written.error().message;
+      }));
+}
+
+// The pings share the live lane with the log, and so wait in the same queues.
+void Checkup::PingPeers() {
+  std::ranges::sort(round_trips_);
+  link_.Add(round_trips_.empty() ? Duration() : round_trips_[(round_trips_.size() - 1) / 2]);
+  pings_.Reset();
+  const std::vector<NodeId> chosen = ChoosePeers();
+  round_trips_.assign(chosen.size(), kBeat);
+  for (size_t i = 0; i < chosen.size(); ++i) {
+    peers_.Call(chosen[i], Probe{}, 2 * kBeat, pings_.Bind([this, i, sent = runtime_.Now()](const Result<Process>&) {
+      round_trips_[i] = runtime_.Now() - sent;
+    }));
+  }
+}
+
+std::vector<NodeId> Checkup::ChoosePeers() {
+  std::vector<NodeId> chosen;
+  const Process& self = peers_.self();
+  const auto consider = [&](const NodeInfo* node) {
+    if (node == nullptr || !node->up || node->ailment != Ailment::kNone) return;
+    const NodeId id = node->process.node;
+    if (node->process.machine != self.machine && !peers_.Suspected(id) && !Contains(chosen, id)) chosen.push_back(id);
+  };
+  for (size_t i = 0; i < neighbours_.size() && chosen.size() < kPeersPinged; ++i) {
+    consider(map_.Find(neighbours_[next_neighbour_++ % neighbours_.size()]));
+  }
+  auto next = map_.nodes.upper_bound(self.node);
+  for (size_t i = 0; i < map_.nodes.size() && chosen.size() < kPeersPinged; ++i, ++next) {
+    if (next == map_.nodes.end()) next = map_.nodes.begin();
+    consider(&next->second);
+  }
+  return chosen;
+}
+
+}  // namespace tercet

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/report.h"
+#include "peer/peers.h"
+#include "runtime/schedule.h"
+
+namespace tercet {
+
+// Measures a node's vitals with probes of a fixed size, so that a node with no duties can be compared with a busy one.
+// The controllers do the comparing.
+class Checkup {
+ public:
+  Checkup(Runtime& runtime, Peers& peers, const ClusterMap& map);
+
+  // It pings these, and other nodes only if these are too few.
+  void SetNeighbours(std::vector<NodeId> neighbours) { neighbours_ = std::move(neighbours); }
+  Vitals vitals() const;
+
+ private:
+  // The last few readings of one delay.
+  class Readings {
+   public:
+    void Add(Duration delay) { delays_[count_++ % delays_.size()] = delay; }
+    // What all but one of them reach, so that neither a spike nor one lucky reading counts.
+    uint64_t lasting_us() const;
+
+   private:
+    std::array<Duration, 5> delays_{};
+    size_t count_ = 0;
+  };
+
+  void SampleLoop();
+  void Beat();
+  void ProbeDisk();
+  void PingPeers();
+  std::vector<NodeId> ChoosePeers();
+
+  Runtime& runtime_;
+  Peers& peers_;
+  const ClusterMap& map_;
+  std::vector<NodeId> neighbours_;
+  size_t next_neighbour_ = 0;
+
+  Readings loop_, link_, disk_;
+  // Since the last beat.
+  Duration lateness_{};
+  int64_t loop_samples_ = 0;
+  std::vector<Duration> round_trips_;
+
+  std::optional<Instant> disk_probed_at_;  // While a probe is under way.
+  unsigned disk_failures_ = 0;             // In a row.
+  std::string disk_error_;
+
+  Ticker beat_;
+  Lifetime pings_;
+  Lifetime life_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,203 @@
+// What the controller makes of the nodes' vitals.
+
+#include <gmock/gmock.h>
+
+#include "base/hash.h"
+#include "control/rig.h"
+
+namespace tercet::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Examination : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(rig.AwaitHealthy());
+    for (const auto& [name, seat] : rig.seats()) VitalsOf(name) = kCalm;
+    rig.world.RunFor(1s);
+    settled = rig.proposals();
+  }
+
+  Vitals& VitalsOf(const std::string& name) { return rig[name].node->base.load.vitals; }
+
+  const Vitals kCalm{.loop_delay_us = 300, .link_delay_us = 600, .disk_delay_us = 2000};
+  Rig rig{{.write = 4, .merge = 2, .backup = 3}};
+  uint64_t settled = 0;
+};
+
+TEST_F(Examination, TwoSlowWriteNodesAreNamedAndRelievedAndGetTheirShardsBackBySteps) {
+  VitalsOf("write-1").link_delay_us = 80'000;
+  VitalsOf("write-3") = {.loop_delay_us = 200'000, .link_delay_us = 150'000, .disk_delay_us = 150'000};
+  rig.world.RunFor(4s);
+  EXPECT_EQ(rig.Naming("write-1") + rig.Naming("write-3"), 0);
+  EXPECT_EQ(rig.StatusOf("write-1")["ailment"], "slow-link");
+  EXPECT_EQ(rig.StatusOf("write-3")["ailment"], "slow-cpu");
+  EXPECT_EQ(rig.Status()["degraded"], true);
+  EXPECT_EQ(rig.Status()["troubles"].size(), 2);
+
+  const uint64_t proposals = rig.proposals();
+  rig.world.RunFor(1min);
+  EXPECT_EQ(rig.proposals(), proposals);
+
+  VitalsOf("write-1") = VitalsOf("write-3") = kCalm;
+  rig.world.RunFor(8s);
+  EXPECT_THAT(rig.Owned("write-1"), testing::AllOf(testing::Gt(0), testing::Lt(8)));
+  rig.world.RunFor(25s);
+  EXPECT_EQ(rig.Owned("write-1"), 16);
+  EXPECT_THAT(rig.Status()["troubles"], IsEmpty());
+}
+
+TEST_F(Examination, ANodeThatIsSlowOnlyUnderItsFullShareSettlesAtHalf) {
+  int slow_seconds = 0;
+  for (int second = 0; second < 900; ++second) {
+    const bool overloaded = rig.Owned("write-2") > 11;
+    VitalsOf("write-2").loop_delay_us = overloaded ? 15'000 : 800;
+    slow_seconds += overloaded ? 1 : 0;
+    rig.world.RunFor(1s);
+    ASSERT_GE(rig.Owned("write-2"), 8) << second;
+  }
+  EXPECT_EQ(rig.StatusOf("write-2")["capacity"], 0.5);
+  EXPECT_LE(rig.world.counter("control.share_cut"), 5);
+  EXPECT_LE(slow_seconds, 15);
+}
+
+TEST_F(Examination, ASurgeThatSlowsEveryoneMovesNothing) {
+  for (uint64_t second = 0; second < 120; ++second) {
+    const uint64_t strain = second % 40 < 25 ? 50 : 1;
+    for (const auto& [name, seat] : rig.seats()) {
+      const uint64_t delay_us = strain * (500 + Hash(name, second) % 1000);
+      VitalsOf(name) = {.loop_delay_us = delay_us, .link_delay_us = 2 * delay_us, .disk_delay_us = 4 * delay_us};
+    }
+    rig.world.RunFor(1s);
+  }
+  EXPECT_EQ(rig.proposals(), settled);
+}
+
+TEST_F(Examination, ADiskThatAllShareMayHang) {
+  for (uint64_t wait_us = 0; wait_us < 10'000'000; wait_us += 100'000) {
+    for (const auto& [name, seat] : rig.seats()) VitalsOf(name).disk_wait_us = wait_us + Hash(name) % 500'000;
+    rig.world.RunFor(100ms);
+  }
+  for (const auto& [name, seat] : rig.seats()) {
+    VitalsOf(name) = kCalm;
+    rig.world.RunFor(100ms);
+  }
+  rig.world.RunFor(5s);
+  EXPECT_EQ(rig.proposals(), settled);
+}
+
+TEST_F(Examination, ANodeThatIsLateBecauseItHasAHotShardIsNotBlamed) {
+  for (int tenth = 0; tenth < 200; ++tenth) {
+    for (const char* name : {"write-1", "write-2", "write-3", "write-4"}) rig[name].node->base.load.writes += 5000;
+    rig["write-1"].node->base.load.writes += 5000;
+    if (tenth == 20) VitalsOf("write-1").loop_delay_us = 30'000;
+    rig.world.RunFor(100ms);
+  }
+  EXPECT_EQ(rig.world.counter("control.share_cut"), 0);
+}
+
+TEST_F(Examination, ASlowBackupLosesItsVotesAtOnceAndItsFilesOnlyIfItIsWeak) {
+  const auto files = rig.StatusOf("backup-1")["shards"];
+  VitalsOf("backup-1").link_delay_us = 80'000;
+  rig.world.RunFor(4s);
+  EXPECT_EQ(rig.StatusOf("backup-1")["log_shards"], 0);
+  rig.world.RunFor(1min);
+  EXPECT_EQ(rig.StatusOf("backup-1")["shards"], files);
+  VitalsOf("backup-1").loop_delay_us = 200'000;
+  rig.world.RunFor(1min);
+  EXPECT_EQ(rig.StatusOf("backup-1")["shards"], 0);
+}
+
+TEST_F(Examination, TheBottleneckIsSteadyWhileASymptomComesAndGoes) {
+  for (const char* name : {"write-1", "write-2", "write-3", "write-4"}) VitalsOf(name).loop_delay_us = 4000;
+  std::set<std::string> lines;
+  for (uint64_t second = 0; second < 60; ++second) {
+    uint64_t phase = second;
+    for (const char* name : {"write-1", "write-2", "write-3", "write-4"}) {
+      rig[name].node->base.load.commit_p99_us = second < 5 || ++phase % 2 == 0 ? 40'000 : 20'000;
+    }
+    rig.world.RunFor(1s);
+    if (second >= 5) lines.insert(rig.Status()["bottleneck"].get<std::string>());
+  }
+  EXPECT_THAT(lines, testing::ElementsAre(HasSubstr("on most write nodes. Add write nodes.")));
+}
+
+TEST_F(Examination, SlowSyncsAreNoReasonToAddNodes) {
+  for (const auto& [name, seat] : rig.seats()) {
+    VitalsOf(name).disk_delay_us = 30'000;
+    rig[name].node->base.load.commit_p99_us = 70'000;
+  }
+  rig.world.RunFor(5s);
+  EXPECT_EQ(rig.Status()["add_role"], nullptr);
+  EXPECT_THAT(rig.Status()["bottleneck"].get<std::string>(), HasSubstr("syncs are slow on most write nodes"));
+}
+
+TEST(Bottleneck, MoreNodesThanShardsAreNotAdvised) {
+  Rig rig({.shards = 2});
+  ASSERT_TRUE(rig.AwaitHealthy());
+  rig["write-1"].node->base.load = {.commit_p99_us = 70'000, .vitals = {.loop_delay_us = 4000}};
+  rig.world.RunFor(5s);
+  EXPECT_EQ(rig.Status()["add_role"], nullptr);
+  EXPECT_THAT(rig.Status()["bottleneck"].get<std::string>(), HasSubstr("on write-1. One shard is too much"));
+
+  rig.Kill("write-1");
+  rig.world.RunFor(2s);
+  EXPECT_EQ(rig.Status()["bottleneck"], "None: every role keeps up.");
+}
+
+class ControlPlane : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(rig.AwaitHealthy());
+    leader = rig.Leader().value();
+    rig.world.RunFor(5s);
+    ASSERT_EQ(rig.Status()["degraded"], false);
+    ASSERT_THAT(rig.Get(leader, "/health"), HasSubstr("200"));
+  }
+
+  void ExpectTrouble(const std::string& kind, const std::string& words) {
+    rig.world.RunFor(8s);
+    leader = rig.Leader().value();
+    const nlohmann::json status = rig.Status();
+    EXPECT_EQ(status["degraded"], true);
+    ASSERT_EQ(status["troubles"].size(), 1);
+    EXPECT_THAT(status["troubles"][0]["text"].get<std::string>(), HasSubstr(words));
+    EXPECT_THAT(rig.Get(leader, "/health"), testing::AllOf(HasSubstr("503"), HasSubstr(words)));
+    EXPECT_THAT(rig.Get(leader, "/metrics"), HasSubstr("tercet_cluster_troubles{kind=\"" + kind + "\"} 1"));
+  }
+
+  void ExpectMended() {
+    rig.world.RunFor(3s);
+    EXPECT_THAT(rig.Status()["troubles"], IsEmpty());
+  }
+
+  Rig rig{{.controllers = 3}};
+  unsigned leader = 0;
+};
+
+TEST_F(ControlPlane, AFullEtcdIsTold) {
+  rig.etcd.SetFull(true);
+  ExpectTrouble("etcd", "etcd is full");
+  rig.etcd.SetFull(false);
+  ExpectMended();
+}
+
+TEST_F(ControlPlane, ADeadEtcdMemberIsNamed) {
+  rig.etcd.SetDeadMember("etcd-2:2379");
+  ExpectTrouble("etcd", "etcd-2:2379");
+  rig.etcd.SetDeadMember("");
+  ExpectMended();
+}
+
+TEST_F(ControlPlane, ADeadLeaderIsNamedByItsSuccessor) {
+  const unsigned dead = leader;
+  rig.controller(dead).Kill();
+  ExpectTrouble("controller", ToString(rig.addresses()[dead]));
+  rig.StartController(dead);
+  ExpectMended();
+}
+
+}  // namespace
+}  // namespace tercet::test

@@ -1,0 +1,195 @@
+// Nodes that are alive, and slow or unable to work.
+
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+using testing::HasSubstr;
+
+class Ward : public Script {
+ protected:
+  explicit Ward(const Shape& shape = {.shards = 8, .writes = 4, .merges = 2, .backups = 3}) : Script(shape) {}
+
+  nlohmann::json StatusOf(const std::string& name) {
+    const nlohmann::json status = cluster.Status().value();
+    for (const auto& node : status.at("nodes")) {
+      if (node.at("name") == name) return node;
+    }
+    return {};
+  }
+
+  // Shards in which clients wait for the node: it owns, votes or, if `merging` counts, merges.
+  size_t Duties(const std::string& name, bool merging = true) {
+    size_t duties = 0;
+    for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+      const std::string tag = cluster.TagIn(shard);
+      duties += Contains(Names(cluster.PlacementOf(tag).members), name) || (merging && cluster.MergerOf(tag) == name);
+    }
+    return duties;
+  }
+
+  // The longest that a write and a read of an old key take, in any shard.
+  Duration SlowestRequest() {
+    Duration slowest{};
+    for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+      const std::string tag = cluster.TagIn(shard);
+      const Instant began = world.Now();
+      EXPECT_EQ(client.Run(Set(tag + "timed", Noise(16)), cluster.OwnerOf(tag)).error, "");
+      EXPECT_EQ(client.Run(Get(tag + "old"), cluster.OwnerOf(tag)).error, "");
+      slowest = std::max(slowest, world.Now() - began);
+    }
+    return slowest;
+  }
+
+  void Stutter(sim::Host& host, Duration run, Duration stop) {
+    host.Pause(true);
+    world.After(stop, [&host] { host.Pause(false); });
+    world.After(stop + run, stutters.Bind([this, &host, run, stop] { Stutter(host, run, stop); }));
+  }
+
+  Lifetime stutters;
+};
+
+using Case = std::tuple<std::string, std::string>;
+
+std::string NameOfCase(const testing::TestParamInfo<Case>& info) {
+  std::string name = std::get<0>(info.param) + "_" + std::get<1>(info.param);
+  std::ranges::replace(name, '-', '_');
+  return name;
+}
+
+class DeadDisk : public Ward, public testing::WithParamInterface<Case> {};
+
+TEST_P(DeadDisk, CostsTheNodeItsDutiesWithinFiveSeconds) {
+  const auto& [name, ailment] = GetParam();
+  Workload workload(cluster);
+  world.RunFor(2s);
+  ASSERT_GT(Duties(name), 0);
+  sim::DiskFaults& faults = cluster.host(name).drive().faults();
+  (ailment == "hung-disk" ? faults.hung : faults.read_only) = true;
+  world.RunFor(5s);
+  EXPECT_EQ(Duties(name), 0);
+
+  // A node whose log can't be written stops.
+  if (cluster.host(name).running()) {
+    EXPECT_EQ(StatusOf(name).at("ailment"), ailment);
+    EXPECT_EQ(cluster.Status().value().at("degraded"), true);
+    EXPECT_THAT(client.Call("write-2", {"CLUSTER", "INFO"}).text, HasSubstr("cluster_ailing_nodes:1"));
+  }
+  for (ShardId i = 0; i < 1200; ++i) Put(cluster.TagIn(i % 8) + "bulk", Noise(2 * kKiB));
+  HandOver();
+  EXPECT_LT(cluster.Status().value().at("debt_bytes"), kMiB);
+
+  faults = {};
+  if (!cluster.host(name).running()) Start(name);
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+  world.RunFor(40s);
+  EXPECT_EQ(StatusOf(name).at("ailment"), "");
+  EXPECT_GT(StatusOf(name).at("shards"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, DeadDisk,
+                         testing::Combine(testing::Values("write-1", "merge-1", "backup-1"),
+                                          testing::Values("hung-disk", "failing-disk")),
+                         NameOfCase);
+
+class SlowNode : public Ward, public testing::WithParamInterface<Case> {};
+
+TEST_P(SlowNode, IsNamedAndDelaysNoClientAfterTenSeconds) {
+  const auto& [name, ailment] = GetParam();
+  for (ShardId shard = 0; shard < 8; ++shard) Put(cluster.TagIn(shard) + "old", Noise(kKiB));
+  Workload workload(cluster);
+  HandOver();
+  sim::Host& host = cluster.host(name);
+  if (ailment == "slow-cpu") Stutter(host, 20ms, 250ms);
+  if (ailment == "slow-link") world.SlowHost(host, {40ms});
+  if (ailment == "slow-disk") host.drive().faults().delay = 150ms;
+  world.RunFor(10s);
+
+  EXPECT_EQ(Duties(name, false), 0);
+  const nlohmann::json troubles = cluster.Status().value().at("troubles");
+  ASSERT_EQ(troubles.size(), 1) << troubles;
+  EXPECT_EQ(troubles[0].at("subject"), name);
+  EXPECT_EQ(troubles[0].at("cause"), ailment);
+  workload.Drain();
+  EXPECT_LT(SlowestRequest(), 20ms);
+
+  stutters.Reset();
+  world.HealAll();
+  host.drive().faults() = {};
+  world.RunFor(30s);
+  EXPECT_EQ(StatusOf(name).at("capacity"), 1);
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowNode,
+                         testing::Combine(testing::Values("write-1", "merge-1", "backup-1"),
+                                          testing::Values("slow-cpu", "slow-link", "slow-disk")),
+                         NameOfCase);
+
+TEST_F(Ward, ThreeNodesThatAreSlowAtOnceAreEachBlamedForTheirOwnFault) {
+  Workload workload(cluster);
+  Stutter(cluster.host("write-1"), 30ms, 60ms);
+  world.SlowHost(cluster.host("write-2"), {40ms});
+  world.SlowHost(cluster.host("backup-3"), {40ms});
+  world.RunFor(12s);
+  std::map<std::string, std::string> causes;
+  const nlohmann::json status = cluster.Status().value();
+  for (const auto& trouble : status.at("troubles")) causes[trouble.at("subject")] = trouble.at("cause");
+  EXPECT_EQ(causes, (decltype(causes){{"write-1", "slow-cpu"}, {"write-2", "slow-link"}, {"backup-3", "slow-link"}}));
+  for (const auto& [name, cause] : causes) EXPECT_EQ(Duties(name), 0) << name;
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
+TEST_F(Ward, WhenAllAreSlowOrOneFreezesOnceNobodyLosesAShare) {
+  Workload workload(cluster);
+  for (const std::string& name : cluster.Nodes()) {
+    world.SlowHost(cluster.host(name), {10ms});
+    cluster.host(name).drive().faults().delay = 40ms;
+  }
+  world.RunFor(10s);
+  world.HealAll();
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults() = {};
+  world.RunFor(5s);
+  cluster.host("write-1").Pause(true);
+  world.RunFor(3s);
+  cluster.host("write-1").Pause(false);
+  world.RunFor(5s);
+  EXPECT_EQ(world.counter("control.share_cut"), 0);
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
+TEST_F(Ward, NoEventLoopSyncsOnceItsNodeHasStarted) {
+  std::vector<std::string> names = cluster.Nodes();
+  for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) names.push_back(cluster.Add(role));
+  for (const std::string& name : names) cluster.host(name).drive().loop_syncs() = 0;
+  Workload workload(cluster);
+  world.RunFor(5s);
+  workload.Drain();
+  world.RunFor(65s);
+  for (const std::string& name : names) EXPECT_EQ(cluster.host(name).drive().loop_syncs(), 0) << name;
+}
+
+class LoneMerger : public Ward {
+ protected:
+  LoneMerger() : Ward({.shards = 4, .writes = 2, .merges = 1, .backups = 2}) {}
+};
+
+TEST_F(LoneMerger, WithAReadOnlyDiskIsTheBottleneckUntilAnotherIsAdded) {
+  Workload workload(cluster);
+  cluster.host("merge-1").drive().faults().read_only = true;
+  world.RunFor(5s);
+  const nlohmann::json status = cluster.Status().value();
+  EXPECT_EQ(status.at("healthy"), false);
+  EXPECT_EQ(status.at("add_role"), "merge");
+  EXPECT_THAT(status.at("bottleneck").get<std::string>(), HasSubstr("merge-1: its disk takes no writes"));
+  EXPECT_THAT(client.Call("write-1", {"CLUSTER", "INFO"}).text, HasSubstr("cluster_slots_pfail:16384"));
+
+  cluster.Add(Role::kMerge);
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+  EXPECT_EQ(Duties("merge-1"), 0);
+}
+
+}  // namespace
+}  // namespace tercet::whole
