@@ -63,3 +63,11 @@ only if the next operation is blocked without it. An uncertain `SET` may clear a
 that shows only at the next `IFNEWER`. The search now also tries uncertain writes before any write that keeps the version.
 Forgetting is not a move of its own. A state is marked as doubtful, and the first operation that shows the version settles it.
 `RandomHistory.OnOneKeyTheVerdictIsThatOfTryingEveryOrder` compares this with trying every order and every moment of forgetting.
+
+## Do the tests have teeth?
+
+| Fault put in | Caught by |
+|---|---|
+| A merge drops every remembered version | 19 of 120 seeds, and one scripted test |
+| A node uses its own wall clock | Two scripted tests, and none of 120 seeds: the wrong clock must be an owner's, and ahead |
+| A hand-off does not pass its time to the manifest | Nothing at first. `Versions.ANewOwnerLearnsTheTimeFromTheManifest` was added |

@@ -152,6 +152,19 @@ TEST_F(Versions, TimeFollowsMostClocksForwardAndNeverFalls) {
   ExpectVersion("k", std::nullopt);
 }
 
+TEST_F(Versions, ANewOwnerLearnsTheTimeFromTheManifest) {
+  cluster.host(cluster.MergerOf("k")).StallPool(Pool::kMerge, true);
+  SetAndDelete("k", 10);
+  HandOver();
+  // The writes put the stamp in a run with entries.
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(kYear);
+  for (const Instant end = world.Now() + kUntilClocksAreRead; world.Now() < end; world.RunFor(20ms)) Put("other", "v");
+  SetClocks(cluster.Nodes(), 0s);
+  HandOver();
+  cluster.host(cluster.OwnerOf("k")).Kill();
+  EXPECT_TRUE(Applies(SetIfNewer("k", "again", 1)));
+}
+
 TEST_F(Versions, TimeCatchesUpAfterALongStop) {
   SetAndDelete("old", 10);
   world.RunFor(kKeep / 2);
