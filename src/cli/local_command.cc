@@ -43,6 +43,9 @@ Command LocalCommand() {
               {"--backup", nodes(shape.backup, 0), "Backups."},
               {"--control", OptionalCount(shape.control, 1, 7, 1), "Controllers. 3 or more also get 3 etcd members."},
               {"--shards", ShardCount([&shape](uint32_t count) { shape.shards = count; }), "A power of two."},
+              {"--zones", OptionalCount(shape.zones, 0, kMostNodes, 0),
+               "Deal each role's processes over this many zones. With 0 each is its own. Running nodes restart into "
+               "theirs."},
               {"--tls", Switch(shape.tls), "Use TLS on every connection, with certificates made in DIR/tls."},
               {"--timeout", Time(flags->patience, 1s, 24h), "How long to wait for the shards."},
               set,

@@ -153,6 +153,9 @@ Command NodeCommand() {
                "Names an empty data folder, which then keeps that name. Default: the role and the address."},
               {"--machine", Text(node.machine, "NAME"),
                "Copies go on distinct machines. Default: nodes that share a kernel or a host name are on one."},
+              {"--zone", Text(node.zone, "NAME"),
+               "Its rack or hall, whose machines may fail together. Copies go in distinct zones. Default: its machine "
+               "alone."},
               {"--allow-volatile-data", Switch(flags->allow_volatile_data),
                "Accept a data folder that a power cut would empty, such as one on tmpfs. For trials."},
               {"--advertise", Text(flags->advertise, "HOST[:PORT]"), "Where others reach it, if not at --listen."},

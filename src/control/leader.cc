@@ -225,8 +225,6 @@ size_t Leader::audience() const {
 Outlook Leader::Look() {
   members_.RefreshChanged();
   const bool acting = stage_ == Stage::kActing;
-  // Whatever move is due must show as under way.
-  if (MayBalance()) balancer_.Run();
   return {.roster = members_.roster(),
           .detector = members_.detector(),
           .examiner = members_.examiner(),
@@ -238,6 +236,7 @@ Outlook Leader::Look() {
           .shard_count = cluster_.cluster_id != 0 ? cluster_.shard_count : options_.shards,
           .acting = acting,
           .map_congested = publisher_.congested(),
+          .balance_due = MayBalance() && balancer_.Behind(),
           .waiting_for = acting ? WhyUnplaceable(fleet_) : founding_waits_for_};
 }
 

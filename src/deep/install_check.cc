@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "cluster/copies.h"
 
 namespace tercet::deep {
 namespace {
@@ -29,12 +30,10 @@ bool ContinuesLog(const Manifest& manifest, const Edit& edit) {
   return edit.output && edit.output->after <= manifest.covered && manifest.covered < edit.output->upto;
 }
 
-bool OnTwoMachines(const Placement& placement, const std::vector<Process>& synced_by) {
-  std::set<MachineId> machines;
-  for (const Process& process : synced_by) {
-    if (placement.HasHolder(process)) machines.insert(process.machine);
-  }
-  return machines.size() >= 2;
+bool SyncedTwice(const Placement& placement, const Process& merger, const std::vector<Process>& synced_by) {
+  return Contains(synced_by, merger) && std::ranges::any_of(synced_by, [&](const Process& other) {
+           return placement.HasHolder(other) && AreTwoCopies(merger, other, placement.Holders());
+         });
 }
 
 // Holders keep only listed and staged files, so the output may name no other.
@@ -69,7 +68,7 @@ Verdict CheckInstall(const Placement& placement, const Manifest& latest, const P
   if (!InputsPresent(latest, edit)) return Verdict::kInputsGone;
   if (!InputsAdjacent(latest, edit)) return Verdict::kInputsApart;
   if (edit.IsHandOff() && !ContinuesLog(latest, edit)) return Verdict::kNotAtCovered;
-  if (!edit.new_files.empty() && !OnTwoMachines(placement, install.synced_by)) return Verdict::kTooFewCopies;
+  if (!edit.new_files.empty() && !SyncedTwice(placement, sender, install.synced_by)) return Verdict::kTooFewCopies;
   if (!OldFilesListed(latest, edit)) return Verdict::kFileUnlisted;
   if (edit.drops_tombstones && !IncludesOldest(latest, edit)) return Verdict::kTombstonesNeeded;
   if (!OutputFits(latest, edit)) return Verdict::kMalformed;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "cluster/copies.h"
 
 namespace tercet {
 namespace {
@@ -116,13 +117,7 @@ void Leader::Answer(Peer& peer, uint64_t question) {
 }
 
 void Leader::AdvanceCommit() {
-  LogIndex furthest = 0;
-  LogIndex on_two = 0;
-  for (const Peer& peer : peers_) {
-    if (!peer.votes) break;
-    on_two = std::max(on_two, std::min(furthest, peer.ack.held));
-    furthest = std::max(furthest, peer.ack.held);
-  }
+  const LogIndex on_two = HeldTwice(placement().members, [this](size_t i) { return peers_[i].ack.held; });
   if (!opened_ && on_two >= opening_.index()) {
     opened_ = true;
     hooks_.on_opened();

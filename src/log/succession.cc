@@ -1,7 +1,8 @@
 #include "log/succession.h"
 
 #include <algorithm>
-#include <functional>
+
+#include "cluster/copies.h"
 
 namespace tercet {
 namespace {
@@ -70,12 +71,10 @@ std::optional<Opening> ContinueFromFurthest(const SealedEpoch& parent, const Pla
   const Checkpoint& checkpoint = account.latest_checkpoint->checkpoint;
   if (checkpoint.covered < account.trimmed) return std::nullopt;
 
-  std::vector<LogIndex> ends;
-  for (const auto& [node, reply] : parent.replies) {
-    if (reply.vouches) ends.push_back(reply.holding.end);
-  }
-  std::ranges::sort(ends, std::greater());
-  const LogIndex on_two = ends.size() >= 2 ? ends[1] : 0;
+  const LogIndex on_two = HeldTwice(parent.placement.members, [&parent](size_t i) {
+    const auto reply = parent.replies.find(parent.placement.members[i].node);
+    return reply != parent.replies.end() && reply->second.vouches ? reply->second.holding.end : 0;
+  });
   // Two members synced the parent's opening, and all before it, or the parent would not have become active.
   const LogIndex opened = account.opening != nullptr ? account.opening->index() : 0;
 

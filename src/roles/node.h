@@ -16,6 +16,7 @@ struct NodeOptions {
   std::string name;  // For a folder that has yet to join a cluster. Empty: the role and the advertised address.
   std::string machine;
   uint64_t kernel = 0;  // If set, `machine` is only the host's name. See control/nodes/machines.h.
+  std::string zone;     // Empty: its machine is a zone by itself.
   Address listen;
   Address advertise;
   std::vector<Address> controllers;

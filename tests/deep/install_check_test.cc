@@ -106,6 +106,16 @@ TEST_F(InstallCheck, NeedsTwoHoldersOfThisEpochOnTwoMachines) {
   EXPECT_EQ(Check(hand_off_), Verdict::kAccepted);
 }
 
+TEST_F(InstallCheck, NeedsTwoZonesIfTheHoldersSpanTwo) {
+  Placement placement = placement_;
+  placement.backups = {backup_};
+  for (Process* holder : {&merger_, &placement.mergers.front(), &placement.backups.front()}) holder->zone = ZoneId{1};
+  hand_off_.synced_by = {merger_, placement.backups.front()};
+  EXPECT_EQ(CheckInstall(placement, manifest_, merger_, hand_off_), Verdict::kTooFewCopies);
+  placement.mergers.pop_back();
+  EXPECT_EQ(CheckInstall(placement, manifest_, merger_, hand_off_), Verdict::kAccepted);
+}
+
 TEST_F(InstallCheck, RefusesAnOutputThatPointsIntoAReclaimedValueFile) {
   manifest_.runs[2].values.clear();
   EXPECT_EQ(Check(merge_), Verdict::kFileUnlisted);

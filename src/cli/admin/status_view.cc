@@ -88,9 +88,11 @@ std::string Headline(const Json& status) {
   std::string text =
       fmt::format("{}: {} of {} shards serve, {} fully copied", status.at("healthy") == true ? serving : "NOT HEALTHY",
                   Word(shards.at("serving")), Word(shards.at("total")), Word(shards.at("fully_copied")));
-  for (const auto& [field, words] :
-       {std::pair("single_copy", "down to one copy"), {"moving", "moving"}, {"stuck", "stuck"}}) {
-    if (shards.at(field) > 0) text += fmt::format(", {} {}", Word(shards.at(field)), words);
+  for (const auto& [field, words] : {std::pair("single_copy", "down to one copy"),
+                                     {"zone_exposed", "at the mercy of one zone"},
+                                     {"moving", "moving"},
+                                     {"stuck", "stuck"}}) {
+    if (shards.value(field, 0) > 0) text += fmt::format(", {} {}", Word(shards.at(field)), words);
   }
   return text + "\n";
 }

@@ -97,6 +97,16 @@ void Child::Kill() const {
   if (const posix::Fd handle = Open(*this)) syscall(SYS_pidfd_send_signal, handle.get(), SIGKILL, nullptr, 0);
 }
 
+void Child::Terminate() const {
+  constexpr int kLeaveWaitMillis = 6000;
+  if (const posix::Fd handle = Open(*this)) {
+    syscall(SYS_pidfd_send_signal, handle.get(), SIGTERM, nullptr, 0);
+    pollfd exited{.fd = handle.get(), .events = POLLIN};
+    poll(&exited, 1, kLeaveWaitMillis);
+  }
+  Kill();
+}
+
 Result<std::string> RunAndCapture(const std::vector<std::string>& command) {
   const posix::Fd output(memfd_create("output", MFD_CLOEXEC));
   const auto pid = Start(command, output.get(), 0);

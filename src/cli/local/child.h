@@ -21,6 +21,8 @@ struct Child {
   bool Running() const;
   // Sends SIGKILL, unless the pid is no longer this process's.
   void Kill() const;
+  // Sends SIGTERM, and gives it a few seconds to hand over its work before Kill.
+  void Terminate() const;
 };
 
 // Runs `command` to its end, and returns what it printed. If it fails, that is the error's text.

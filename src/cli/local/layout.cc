@@ -13,13 +13,25 @@
 namespace tercet::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Child, pid, birth)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, host, port, peer_port, settings, child)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, role, host, port, peer_port, settings, child, zone)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Layout, port, shards, first_nodes, tls, settings, members, retired, etcd_token)
 
 namespace {
 
 constexpr int kFormatVersion = 1;
 constexpr size_t kHostsPerSubnet = 250;
+
+// The zone with the fewest members of the role, and then with the fewest of all.
+std::string NextZone(const Layout& layout, std::string_view role) {
+  std::vector<std::string> names;
+  for (uint32_t number = 1; number <= layout.zones; ++number) names.push_back(fmt::format("zone-{}", number));
+  if (names.empty()) return "";
+  return std::ranges::min(names, {}, [&](const std::string& zone) {
+    const auto peer = [&](const Member& member) { return member.zone == zone && member.role == role; };
+    return std::pair(std::ranges::count_if(layout.members, peer),
+                     std::ranges::count(layout.members, zone, &Member::zone));
+  });
+}
 
 }  // namespace
 
@@ -37,6 +49,7 @@ Result<Layout> Layout::Load(const std::string& dir) {
       return Fail(Code::kInvalid, fmt::format("{} was made by another version of tercet", path));
     }
     auto layout = json.get<Layout>();
+    layout.zones = json.value("zones", 0U);
     layout.dir = std::filesystem::canonical(dir);
     return layout;
   } catch (const std::exception& error) {
@@ -47,6 +60,7 @@ Result<Layout> Layout::Load(const std::string& dir) {
 Result<> Layout::Save() const {
   nlohmann::json stored = *this;
   stored["version"] = kFormatVersion;
+  stored["zones"] = zones;
   auto listed = nlohmann::ordered_json::array();
   for (const Member& member : members) {
     if (member.child.pid == 0) continue;  // Never started. A script that signalled pid 0 would hit itself.
@@ -55,6 +69,7 @@ Result<> Layout::Save() const {
                       {"pid", member.child.pid},
                       {"host", member.host},
                       {"port", member.port},
+                      {"zone", member.zone.empty() ? member.name : member.zone},
                       {"data_dir", DataPath(member)},
                       {"log", LogPath(member)}});
   }
@@ -82,11 +97,18 @@ Result<> Layout::Add(std::string_view role) {
   Member member{.name = prefix + std::to_string(number),
                 .role = std::string(role),
                 .host = fmt::format("127.0.{}.{}", index / kHostsPerSubnet, index % kHostsPerSubnet + 1),
-                .port = take_port()};
+                .port = take_port(),
+                .zone = NextZone(*this, role)};
   if (role == kEtcd) member.peer_port = take_port();
   if (next > UINT16_MAX) return Fail(Code::kInvalid, "the cluster's ports would pass 65535; give a lower --port");
   members.push_back(std::move(member));
   return {};
+}
+
+void Layout::Deal(uint32_t count) {
+  zones = count;
+  for (Member& member : members) member.zone.clear();
+  for (Member& member : members) member.zone = NextZone(*this, member.role);
 }
 
 Member* Layout::Find(std::string_view name) {

@@ -27,6 +27,7 @@ struct Member {
   uint16_t peer_port = 0;             // etcd only.
   std::vector<std::string> settings;  // Applied after the cluster's.
   Child child;                        // Its latest run.
+  std::string zone;                   // Empty: it is a zone by itself.
 
   Address address() const { return {host, port}; }
   bool is_node() const { return role != kEtcd && role != kControl; }
@@ -43,6 +44,7 @@ struct Layout {
   std::vector<Member> members;
   std::vector<std::string> retired;  // Names of removed members. Neither a name nor an address is used twice.
   std::string etcd_token;            // Drawn anew whenever etcd starts from nothing.
+  uint32_t zones = 0;                // How many the members are dealt over, if any.
 
   // Fails with kNotFound if `dir` holds no cluster.
   static Result<Layout> Load(const std::string& dir);
@@ -50,6 +52,8 @@ struct Layout {
 
   // Appends a member with the next name and address, and the lowest free ports.
   Result<> Add(std::string_view role);
+  // Deals all members over `count` zones anew.
+  void Deal(uint32_t count);
   Member* Find(std::string_view name);
   std::vector<Member*> WithRole(std::string_view role);
   std::vector<Address> Controllers() const;

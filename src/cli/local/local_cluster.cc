@@ -139,7 +139,23 @@ Result<> AwaitStarted(const Layout& layout, const Member& member) {
   });
 }
 
-Result<Layout> StartMissing(const std::string& dir, const LocalShape& shape, const std::vector<std::string>& settings) {
+// Restarts each running node that has another zone in `dealt`. A zone is recorded only with the start that takes it up.
+Result<> MoveIntoZones(Layout& layout, const Layout& dealt, Duration patience) {
+  for (size_t i = 0; i < layout.members.size(); ++i) {
+    Member& member = layout.members[i];
+    if (member.zone == dealt.members[i].zone) continue;
+    if (auto serving = AwaitServing(layout, patience); !serving) return serving;
+    member.zone = dealt.members[i].zone;
+    fmt::print("Restarting {} in {}.\n", member.name, member.zone.empty() ? "a zone of its own" : member.zone);
+    member.child.Terminate();
+    if (auto started = Stop({&member}).and_then([&] { return Start(layout, {&member}); }); !started) return started;
+  }
+  layout.zones = dealt.zones;
+  return layout.Save();
+}
+
+Result<Layout> StartMissing(const std::string& dir, const LocalShape& shape, const std::vector<std::string>& settings,
+                            Duration patience) {
   std::error_code error;
   fs::create_directories(dir, error);
   if (error) return Fail(Code::kIo, fmt::format("can't make the folder {}: {}", dir, error.message()));
@@ -150,23 +166,29 @@ Result<Layout> StartMissing(const std::string& dir, const LocalShape& shape, con
   if (!layout) return layout;
   if (auto same = CheckShape(*layout, shape); !same) return Fail(same.error());
 
+  Layout dealt = *layout;
+  if (shape.zones.value_or(layout->zones) != layout->zones) dealt.Deal(*shape.zones);
   std::vector<Member*> stopped;
   for (Member& member : layout->members) {
-    if (!member.child.Running()) stopped.push_back(&member);
+    const bool running = member.child.Running();
+    if (!running) stopped.push_back(&member);
+    if (!running || !member.is_node()) member.zone = dealt.Find(member.name)->zone;
   }
   const auto old_settings = layout->settings;
   Remember(layout->settings, settings);
   if (stopped.size() < layout->members.size() && !std::ranges::is_permutation(old_settings, layout->settings)) {
     fmt::print(stderr, "Processes that are running keep their settings until they restart.\n");
   }
-  return Start(*layout, stopped).map([&] { return std::move(*layout); });
+  return Start(*layout, stopped).and_then([&] { return MoveIntoZones(*layout, dealt, patience); }).map([&] {
+    return std::move(*layout);
+  });
 }
 
 }  // namespace
 
 Result<> LocalUp(const std::string& dir, const LocalShape& shape, const std::vector<std::string>& settings,
                  Duration patience) {
-  auto layout = StartMissing(dir, shape, settings);
+  auto layout = StartMissing(dir, shape, settings, patience);
   if (!layout) return Fail(layout.error());
   return AwaitServing(*layout, patience).map([&] {
     const auto writers = layout->WithRole("write");

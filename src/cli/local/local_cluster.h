@@ -22,6 +22,7 @@ struct LocalShape {
   std::optional<uint32_t> backup;
   std::optional<uint32_t> control;
   bool tls = false;
+  std::optional<uint32_t> zones;  // An existing cluster takes these too: its nodes restart into them, one by one.
 };
 
 // Starts whatever is not running, and returns once every shard serves.

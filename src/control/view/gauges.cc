@@ -34,6 +34,7 @@ constexpr Figure kShards[] = {
     {"serving", "tercet_cluster_shards_serving", "Shards that take reads and writes."},
     {"fully_copied", "tercet_cluster_shards_fully_copied", "Shards with all the copies that the live machines allow."},
     {"single_copy", "tercet_cluster_shards_single_copy", "Serving shards whose files are whole on under two machines."},
+    {"zone_exposed", "tercet_cluster_shards_zone_exposed", "Serving shards that the loss of one zone could stop."},
     {"moving", "tercet_cluster_shards_moving", "Shards between epochs, or replaying."},
     {"stuck", "tercet_cluster_shards_stuck", "Shards that wait for a node or for the operator."},
 };

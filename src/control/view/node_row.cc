@@ -55,6 +55,7 @@ void AppendRow(const Outlook& outlook, const NodeRow& row, std::string& out) {
   object.Add("role", RoleName(info.role));
   object.Add("state", row.state);
   object.Add("machine", info.machine);
+  object.Add("zone", info.zone.empty() ? info.machine : info.zone);
   object.Add("address", node.record.placeholder ? "" : ToString(info.address));
   object.Add("reporting", worker.presence == Presence::kUp);
   object.Add("unreachable", unreachable);

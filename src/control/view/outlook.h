@@ -23,6 +23,7 @@ struct Outlook {
   uint32_t shard_count = 0;
   bool acting = false;         // The leader has heard enough to decide.
   bool map_congested = false;  // Nodes wait for the map, and moves for balance wait for them.
+  bool balance_due = false;    // The balancer has yet to look at a change, or a move waits for its turn.
   std::string waiting_for;     // What keeps shards from being placed, in plain words, if anything does.
 };
 

@@ -51,6 +51,7 @@ class Tallier {
       }
     }
     if (whole_machines.size() < 2) ++tally_.single_copy;
+    if (ZoneExposed(shard)) ++tally_.zone_exposed;
 
     // A dead holder that is kept listed counts against the shard only if a live node could take its place.
     const bool files = std::ranges::all_of(holders, runs) ? report.files_copied : live_holders_whole;
@@ -62,6 +63,17 @@ class Tallier {
         std::ranges::all_of(placement.members, runs)) {
       ++tally_.fully_copied;
     }
+  }
+
+  bool ZoneExposed(const Shard& shard) const {
+    Placement live = *shard.record.active;
+    std::vector<Process> whole = shard.whole;
+    for (std::vector<Process>* processes : {&live.members, &live.mergers, &whole}) {
+      std::erase_if(*processes, [this](const Process& process) { return !fleet_.Runs(process); });
+    }
+    // A placement that has lost a member has no witness either.
+    if (live.members.size() < shard.record.active->members.size()) live.mergers.clear();
+    return AtMercyOfOneZone(live, whole);
   }
 
   bool SecondMachineExists(const std::set<MachineId>& used) const {

@@ -57,6 +57,7 @@ class Summary {
                      {"serving", tally_.serving},
                      {"fully_copied", tally_.fully_copied},
                      {"single_copy", tally_.single_copy},
+                     {"zone_exposed", tally_.zone_exposed},
                      {"moving", tally_.moving},
                      {"stuck", stuck.size()}}}};
     AddTotals(status);
@@ -73,8 +74,9 @@ class Summary {
  private:
   bool Healthy() const {
     const size_t total = outlook_.shard_count;
-    return outlook_.acting && !outlook_.map_congested && tally_.serving == total && tally_.fully_copied == total &&
-           tally_.moving == 0 && std::ranges::none_of(rows_, [this](const NodeRow& row) {
+    return outlook_.acting && !outlook_.map_congested && !outlook_.balance_due && tally_.serving == total &&
+           tally_.fully_copied == total && tally_.moving == 0 &&
+           std::ranges::none_of(rows_, [this](const NodeRow& row) {
              const Node& node = *row.node;
              // A node on probation is about to get its share back.
              const bool owed = !row.down() && outlook_.now < outlook_.detector.Of(node.id()).shaky_until;

@@ -42,6 +42,8 @@ Shape Shape::Random(sim::Random& random) {
   } else if (random.OneIn(4)) {
     shape.nodes_per_machine = 2;
   }
+  shape.zones = random.OneOf<uint32_t>({0, 0, 0, 2, 3, 3});
+  if (shape.zones == 3 && shape.nodes_per_machine == 1 && random.OneIn(2)) shape.writes = shape.backups = 3;
   Settings& settings = shape.settings;
   settings.memtable_bytes = random.OneOf<uint64_t>({32, 64, 256}) * kKiB;
   settings.cache_bytes = random.OneOf<uint64_t>({32, 256, 4096}) * kKiB;
@@ -60,10 +62,11 @@ Shape Shape::Random(sim::Random& random) {
 
 std::string Shape::ToString() const {
   return fmt::format(
-      "{} shards, {} write, {} merge, {} backup ({} copies), {} control, {} on a machine; KiB: memtable {}, cache {}, "
+      "{} shards, {} write, {} merge, {} backup ({} copies), {} control, {} on a machine, {} zones; KiB: memtable {}, "
+      "cache {}, "
       "top {}, debt {}, "
       "segment {}, copies {}/s, merges {}/s; large values from {}, hand-off after {} s",
-      shards, writes, merges, backups, settings.backup_copies, controllers, nodes_per_machine,
+      shards, writes, merges, backups, settings.backup_copies, controllers, nodes_per_machine, zones,
       settings.memtable_bytes / kKiB, settings.cache_bytes / kKiB, settings.top_bytes / kKiB,
       settings.debt_limit_bytes / kKiB, settings.log_segment_bytes / kKiB, settings.copy_bytes_per_second / kKiB,
       settings.merge_bytes_per_second / kKiB, settings.large_value_bytes, Seconds(settings.hand_off_after));
@@ -80,6 +83,21 @@ Cluster::Cluster(uint64_t seed, const Shape& shape) : shape_(shape), world_(seed
 
 Node* Cluster::node(const std::string& name) {
   return host(name).running() ? members_.at(name).node.lock().get() : nullptr;
+}
+
+// Backups begin two zones on, so that a small cluster has a member of the log in each of three.
+std::string Cluster::ZoneOf(const std::string& name) const {
+  if (shape_.zones == 0) return "";
+  const std::string& machine = MachineOf(name);
+  const uint64_t turn = (std::stoul(machine.substr(machine.find('-') + 1)) - 1) / shape_.nodes_per_machine;
+  return fmt::format("zone-{}", 1 + (turn + (members_.at(name).role == Role::kBackup ? 2 : 0)) % shape_.zones);
+}
+
+std::vector<std::string> Cluster::InZone(const std::string& zone) const {
+  std::vector<std::string> names = Nodes();
+  names.insert(names.end(), controllers_.begin(), controllers_.end());
+  std::erase_if(names, [&](const std::string& name) { return ZoneOf(name) != zone; });
+  return names;
 }
 
 // A slot map can name no host at all, for a node that only a placement remembers.
@@ -229,6 +247,7 @@ NodeOptions Cluster::OptionsOf(const std::string& name, const Address& address) 
   NodeOptions options{.role = members_.at(name).role.value(),
                       .name = name,
                       .machine = MachineOf(name),
+                      .zone = ZoneOf(name),
                       .listen = address,
                       .advertise = address,
                       .controllers = ControllerAddresses(),

@@ -25,6 +25,7 @@ struct Shape {
   uint32_t backups = 2;
   uint32_t controllers = 1;
   uint32_t nodes_per_machine = 1;  // Successive nodes of a role take the first one's name as their machine.
+  uint32_t zones = 0;  // Each role's machines take turns in this many, from their next start on. With 0 none is named.
   Settings settings = TinySettings();
 
   static Shape Random(sim::Random& random);
@@ -45,6 +46,10 @@ class Cluster {
   // Null while it does not run.
   Node* node(const std::string& name);
   const std::string& MachineOf(const std::string& name) const { return members_.at(name).machine; }
+  // As zone-1, zone-2 and so on.
+  std::string ZoneOf(const std::string& name) const;
+  // Its nodes, and then its controllers.
+  std::vector<std::string> InZone(const std::string& zone) const;
   Address AddressOf(const std::string& name) const;
 
   // Leave out the nodes that have been retired.

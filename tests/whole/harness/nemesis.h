@@ -75,6 +75,11 @@ class Nemesis {
   std::string AddNode();
   std::string RemoveNode();
 
+  // In zone_faults.cc.
+  std::string StopZone();
+  std::string DestroyZone();
+  std::string Rezone();
+
   // In plots.cc: faults of several steps, which chance would seldom put together.
   std::string SplitAndForget();
   void SplitAgain(int rounds_left, std::vector<sim::FakeEtcd::Image> images);
@@ -115,6 +120,7 @@ class Nemesis {
   Counters struck_;
   bool healed_ = false;
   bool splitting_ = false;
+  bool rezoned_ = false;
 
   std::map<std::string, Instant> restart_at_;
   std::set<std::string> unsound_disks_;

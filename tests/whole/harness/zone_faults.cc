@@ -1,0 +1,55 @@
+// The faults of a Nemesis that strike a whole zone.
+
+#include "whole/harness/nemesis.h"
+
+namespace tercet::whole {
+
+// It loses its power, or its link to the others.
+std::string Nemesis::StopZone() {
+  const std::string zone = cluster_.ZoneOf(AnyNode());
+  if (zone.empty()) return "";
+  const std::vector<std::string> inside = cluster_.InZone(zone);
+  if (random_.OneIn(2)) {
+    const Duration length = AnyLength();
+    for (const std::string& name : inside) KeepDown(name, length);
+    return zone + " has no power";
+  }
+  std::vector<std::pair<const sim::Host*, const sim::Host*>> links;
+  for (const std::string& outside : Processes()) {
+    if (Contains(inside, outside)) continue;
+    for (const std::string& name : inside) links.emplace_back(&cluster_.host(name), &cluster_.host(outside));
+  }
+  for (const auto& [a, b] : links) world_.Partition(*a, *b);
+  Later([this, links] {
+    for (const auto& [a, b] : links) world_.Heal(*a, *b);
+  });
+  return zone + " is cut off";
+}
+
+// Its nodes return on empty disks. The copies cover that only if no shard has had to do with fewer zones.
+std::string Nemesis::DestroyZone() {
+  if (cluster_.shape().zones < 3 || rezoned_ || world_.counter("control.placed_at_mercy_of_one_zone") != 0) return "";
+  const std::string node = TakeLoss(true);
+  if (node.empty()) return "";
+  std::string zone = cluster_.ZoneOf(node);
+  for (const std::string& name : cluster_.InZone(zone)) {
+    cluster_.host(name).CutPower();
+    if (!Contains(cluster_.controllers(), name)) cluster_.host(name).drive().Wipe();
+  }
+  return zone;
+}
+
+// The operator changes the zones, and restarts some of the nodes. The others take theirs whenever they next start.
+std::string Nemesis::Rezone() {
+  rezoned_ = true;
+  const uint32_t zones = cluster_.shape().zones = random_.OneOf<uint32_t>({0, 1, 2, 3, 3});
+  for (const std::string& name : cluster_.Nodes()) {
+    if (!random_.OneIn(2)) continue;
+    Later([this, name] {
+      if (!cluster_.host(name).paused()) cluster_.Stop(name);
+    });
+  }
+  return "into " + std::to_string(zones);
+}
+
+}  // namespace tercet::whole

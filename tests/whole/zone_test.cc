@@ -1,0 +1,157 @@
+#include <fmt/format.h>
+
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+class Zoned : public Script {
+ protected:
+  explicit Zoned(const Shape& shape) : Script(shape) {}
+
+  // The nodes' disks go too.
+  void Destroy(const std::string& zone) {
+    for (const std::string& name : cluster.InZone(zone)) Wipe(name);
+  }
+
+  void Rebuild() {
+    for (const auto& names : {cluster.Nodes(), cluster.controllers()}) {
+      for (const std::string& name : names) {
+        if (!cluster.host(name).running()) Start(name);
+      }
+    }
+  }
+
+  uint64_t Exposed() { return cluster.Status().value().at("shards").at("zone_exposed"); }
+
+  // It asks the owners, since a client can take long to find one among so many silent machines.
+  void ExpectEveryShardToServe() {
+    world.RunFor(8s);
+    for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+      const std::string key = cluster.TagIn(shard) + "alive";
+      const std::string value = fmt::format("v{}", cluster.NextNumber());
+      ASSERT_EQ(client.Insist(Set(key, value), 1s, cluster.OwnerOf(key)).error, "")
+          << "shard " << shard << ": " << Stuck();
+      ASSERT_EQ(client.Insist(Get(key), 1s, cluster.OwnerOf(key)).found, Values{value});
+    }
+  }
+
+  void ExpectToOutlast(const std::string& zone, Workload& workload) {
+    Destroy(zone);
+    ExpectEveryShardToServe();
+    EXPECT_TRUE(Succeeded(workload.AwaitWrites()));
+    Rebuild();
+    EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+    EXPECT_EQ(Exposed(), 0);
+  }
+};
+
+Shape Racks(uint32_t zones) {
+  return {.shards = 16, .writes = 6, .merges = 3, .backups = 6, .controllers = 3, .zones = zones};
+}
+
+class ThreeZones : public Zoned, public testing::WithParamInterface<const char*> {
+ protected:
+  ThreeZones() : Zoned(Racks(3)) {}
+};
+
+TEST_P(ThreeZones, LosingOneStopsNoShardAndLosesNothing) {
+  Workload workload(cluster);
+  world.RunFor(3s);
+  ASSERT_EQ(Exposed(), 0);
+  ExpectToOutlast(GetParam(), workload);
+}
+
+TEST_P(ThreeZones, OneCanBeLostAfterEveryWriteNodeOfAnotherAndOneOfItsOwn) {
+  Workload workload(cluster);
+  const std::string other = GetParam() == std::string("zone-1") ? "zone-2" : "zone-1";
+  std::vector<std::string> down = cluster.InZone(other);
+  std::erase_if(down, [](const std::string& name) { return !name.starts_with("write"); });
+  down.push_back(cluster.InZone(GetParam()).front());
+  for (const std::string& name : down) {
+    cluster.host(name).CutPower();
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
+  ASSERT_EQ(Exposed(), 0);
+  ExpectToOutlast(GetParam(), workload);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, ThreeZones, testing::Values("zone-1", "zone-2", "zone-3"));
+
+class GivenZones : public Zoned {
+ protected:
+  GivenZones() : Zoned(Racks(0)) {}
+};
+
+TEST_F(GivenZones, ARunningClusterMovesIntoThem) {
+  Workload workload(cluster);
+  world.RunFor(3s);
+  cluster.shape().zones = 3;
+  for (const std::string& name : cluster.Nodes()) {
+    cluster.Stop(name);
+    ASSERT_TRUE(world.RunUntil([&] { return !cluster.host(name).running(); }, 10s));
+    Start(name);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
+  ASSERT_EQ(Exposed(), 0);
+  ExpectToOutlast("zone-2", workload);
+}
+
+// Two of each shard's three members share a zone, and so do two of its three holders.
+class TwoZones : public Zoned {
+ protected:
+  TwoZones() : Zoned({.writes = 2, .merges = 2, .backups = 2, .zones = 2}) {}
+
+  // With no controller, nobody replaces it.
+  sim::Host& StallTheOneApart(const std::vector<Process>& processes, Pool pool) {
+    cluster.host("control-1").Pause(true);
+    const auto apart = std::ranges::find_if(processes, [&](const Process& process) {
+      return std::ranges::count(processes, process.zone, &Process::zone) == 1;
+    });
+    sim::Host& host = cluster.host(cluster.NameOf(*apart));
+    host.StallPool(pool, true);
+    return host;
+  }
+};
+
+TEST_F(TwoZones, AWriteIsNotAcknowledgedByTwoMembersOfOneZone) {
+  EXPECT_EQ(Exposed(), cluster.shape().shards);
+  const Placement placement = cluster.PlacementOf("k");
+  ASSERT_EQ(placement.members.size(), 3);
+  sim::Host& apart = StallTheOneApart(placement.members, Pool::kLog);
+  const auto write = Begin(client, Set("k", "v"), cluster.OwnerOf("k"));
+  world.RunFor(300ms);
+  EXPECT_FALSE(write->has_value());
+  apart.StallPool(Pool::kLog, false);
+  ASSERT_TRUE(world.RunUntil([&] { return write->has_value(); }, 1s));
+  EXPECT_EQ((*write)->error, "");
+}
+
+TEST_F(TwoZones, AFileIsNotInstalledFromTwoHoldersOfOneZone) {
+  const Placement placement = cluster.PlacementOf("k");
+  const auto installed = [&] { return cluster.node(cluster.MergerOf("k"))->Report().deep.hand_offs_installed; };
+  sim::Host& apart = StallTheOneApart(placement.Holders(), Pool::kCopy);
+  Put("k", "v");
+  HandOver();
+  EXPECT_EQ(installed(), 0);
+  apart.StallPool(Pool::kCopy, false);
+  HandOver();
+  EXPECT_EQ(installed(), 1);
+}
+
+TEST_F(TwoZones, TheOneThatIsLeftGoesOnAloneIfItsNodesGoOneByOne) {
+  Workload workload(cluster);
+  for (const std::string& name : cluster.InZone("zone-2")) {
+    cluster.host(name).CutPower();
+    world.RunFor(5s);
+  }
+  ExpectEveryShardToServe();
+  const uint64_t before = cluster.Status().value().at("nodes").at(2).at("hand_offs_installed");
+  HandOver();
+  EXPECT_GT(cluster.Status().value().at("nodes").at(2).at("hand_offs_installed"), before);
+  Rebuild();
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
+}  // namespace
+}  // namespace tercet::whole
