@@ -6,6 +6,9 @@
  * that can happen at any later time or never, so delay, loss and reordering need no channels. The furthest end that a
  * seal finds may also be unreadable. That may follow a fault that lost no disk, and is the last.
  *
+ * Two faults may also strike together, which is more than the copies cover: one disk is emptied, and another loses its
+ * last record. Then the shard may stop for good, but must not go on without that record.
+ *
  * The witness of an epoch of two members is left to rollback.pml. Without it this model allows more, so here etcd forgets
  * only the successor of an epoch of three.
  *
@@ -248,15 +251,15 @@ inline reboot(n) {
 
 inline restart(n) { atomic { !faulted -> reboot(n) } }
 
+inline stopVouching(n) { for (i : 1 .. 3) { epoch[i].vouchers = epoch[i].vouchers & ~BIT(n) & 15 } }
+
 inline wipe(n) {
   atomic {
     !faulted -> reboot(n);
     diskLost = true;
     node[n].sealedBy = 0;
-    for (i : 1 .. 3) {
-      node[n].synced[i] = 0;
-      epoch[i].vouchers = epoch[i].vouchers & ~BIT(n) & 15
-    }
+    for (i : 1 .. 3) { node[n].synced[i] = 0 }
+    stopVouching(n)
   }
 }
 
@@ -266,6 +269,18 @@ inline rollBack(n) {
     !faulted && epoch[etcdActive].acked[n] > epoch[etcdActive].open -> reboot(n);
     diskLost = true;
     node[n].synced[etcdActive] = node[n].synced[etcdActive] & ~BIT(epoch[etcdActive].acked[n])
+  }
+}
+
+/* The start of `n` finds its last chunk damaged, and does not take that for a torn write. */
+inline damageTail(n, wiped) {
+  atomic {
+    !faulted && epoch[etcdActive].acked[n] > epoch[etcdActive].open -> wipe(wiped);
+    reboot(n);
+    node[n].synced[etcdActive] = node[n].synced[etcdActive] & ~BIT(epoch[etcdActive].acked[n]);
+#ifndef NO_NOTICE_OF_DAMAGE
+    stopVouching(n)
+#endif
   }
 }
 
@@ -313,6 +328,7 @@ end_:
   :: advance(1) :: advance(2) :: advance(3)
   FOR_MEMBERS(read, 1) FOR_MEMBERS(read, 2)
   FOR_NODES(restart) FOR_NODES(wipe) FOR_NODES(rollBack)
+  :: damageTail(0, 1) :: damageTail(2, 3)
   :: forget()
   od
 }

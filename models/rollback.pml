@@ -2,7 +2,8 @@
  * How a new owner finds the epochs that etcd has forgotten, as src/log/candidate.cc builds it. Safety only.
  *
  * It leaves out the records, which epoch.pml covers, and so has room for three proposals after the first epoch. At any
- * time etcd may go back to the first. A step that never happens stands for a partition.
+ * time etcd may go back to the first. A step that never happens stands for a partition. One node may restart and find
+ * that its memory of who sealed it makes no sense.
  *
  * Each -DNO_... flag takes one rule out, and must produce a counterexample.
  */
@@ -29,6 +30,7 @@ byte known, activated, neverOpened;  /* sets of epochs, as the latest proposal's
 byte answered[EPOCHS];
 byte sealedBy[NODES];                /* on each disk: a set of proposals */
 byte promised[NODES];
+byte forgetful;                      /* a set of nodes, which no longer vouch */
 byte served = BIT(1);
 
 hidden byte i;
@@ -38,8 +40,13 @@ hidden byte i;
 #else
 #define PARTIES(e) (COUNT(epoch[e].members) == 2 -> epoch[e].members | BIT(WITNESS) : epoch[e].members)
 #endif
+#ifdef NO_NOTICE_OF_DAMAGE
+#define VOUCHING(e) answered[e]
+#else
+#define VOUCHING(e) (answered[e] & ~forgetful)
+#endif
 #define PARENT (IN(activated, 3) -> 3 : (IN(activated, 2) -> 2 : 1))
-#define FENCED(e) (e < PARENT || !IN(known, e) || IN(neverOpened, e) || COUNT(answered[e]) >= COUNT(PARTIES(e)) - 1)
+#define FENCED(e) (e < PARENT || !IN(known, e) || IN(neverOpened, e) || COUNT(VOUCHING(e)) >= COUNT(PARTIES(e)) - 1)
 #define TAKES_PART(n, e) (IN(epoch[e].members, n) && promised[n] <= e)
 
 inline forgetReplies() {
@@ -103,6 +110,10 @@ inline activate(e, n) {
   }
 }
 
+inline loseMemory(n) {
+  atomic { forgetful == 0 && sealedBy[n] != 0 -> forgetful = BIT(n); sealedBy[n] = 0 }
+}
+
 #define FOR_NODES(step, e) :: step(e, 0) :: step(e, 1) :: step(e, 2) :: step(e, 3) :: step(e, 4) :: step(e, 5)
 
 init {
@@ -125,5 +136,6 @@ end_:
   FOR_NODES(seal, 1) FOR_NODES(seal, 2) FOR_NODES(seal, 3)
   FOR_NODES(activate, 2) FOR_NODES(activate, 3) FOR_NODES(activate, 4)
   :: etcdActive = 1
+  :: loseMemory(2)
   od
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "log/wal.h"
 
 namespace tercet {
@@ -18,7 +16,7 @@ class LogScrubber {
 
   Runtime& runtime_;
   Wal& wal_;
-  std::map<SegmentId, uint32_t> left_;  // With their ends.
+  SegmentEnds left_;
   Ticker ticker_;
   Lifetime life_;
 };

@@ -14,6 +14,13 @@ constexpr uint64_t kReadBytes = 1 * kMiB;
 constexpr size_t kReadRecords = 1024;
 constexpr uint64_t kMoveBytes = 256 * kKiB;
 
+// A node that skipped such a record would claim never to have had it.
+bool Decodes(const Record& record) {
+  if (record.kind() == RecordKind::kMemory) return Decode<ShardMemory>(record.body()).has_value();
+  if (record.kind() == RecordKind::kInstall) return Decode<Checkpoint>(record.body()).has_value();
+  return record.kind() != RecordKind::kOpen || Decode<Opening>(record.body()).value_or(Opening{}).well_formed();
+}
+
 }  // namespace
 
 LogStore::LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId, bool> on_change)
@@ -26,18 +33,24 @@ LogStore::LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId,
 
 Result<bool> LogStore::Recover() {
   auto damaged = wal_.Recover([this](Location location, const Record& record) {
+    if (!Decodes(record)) {
+      runtime_.Count("log.undecodable_record");
+      runtime_.Log(Severity::kWarning,
+                   "a record in " + SegmentPath(location.segment) + " has a right checksum and makes no sense");
+      wal_.Release(location);
+      return false;
+    }
     Shard& shard = shards_[record.shard()];
     if (record.kind() != RecordKind::kMemory) {
       Index(shard, record, location);
-      return;
+      return true;
     }
-    if (auto memory = Decode<ShardMemory>(record.body())) {
-      shard.memory = std::move(*memory);
-      shard.synced_trim = shard.memory.trimmed;
-      std::swap(shard.memory_location, location);
-      Trim(shard);
-    }
-    if (location.segment != 0) wal_.Release(location);
+    shard.memory = Decode<ShardMemory>(record.body()).value();
+    shard.synced_trim = shard.memory.trimmed;
+    const Location replaced = std::exchange(shard.memory_location, location);
+    if (replaced.segment != 0) wal_.Release(replaced);
+    Trim(shard);
+    return true;
   });
   for (auto& [id, shard] : shards_) Trim(shard);
   return damaged;

@@ -4,39 +4,52 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "base/format_version.h"
-#include "base/hash.h"
+#include "log/segment_v1.h"
 
 namespace tercet {
 namespace {
 
-constexpr uint32_t kMagic = 0x4c574354;  // "TCWL"
-
 struct ChunkHeader {
   uint32_t magic;
-  uint32_t checksum;  // Of the rest of the header, and the records.
   uint32_t version;
-  SegmentId segment;  // Files are reused, so a chunk from a file's earlier life must not pass for a new one.
-  uint32_t offset;
-  uint32_t bytes;  // With the header, without the padding.
+  uint32_t bytes;  // Of payload, this header included.
   uint32_t previous_end;
 };
 
-constexpr size_t Padded(size_t bytes) { return (bytes + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes; }
+// The header in `sector`, if that is sound and starts a chunk of this segment.
+std::optional<ChunkHeader> HeaderAt(SegmentId segment, size_t offset, const char* sector) {
+  const auto stamp = StampOf(sector, offset);
+  if (!stamp || stamp->segment != segment || stamp->starts_chunk == 0) return std::nullopt;
+  const auto header = LoadRaw<ChunkHeader>(sector);
+  return header.magic == kChunkMagic && header.bytes >= sizeof(header) ? std::optional(header) : std::nullopt;
+}
 
-uint32_t ChecksumOf(std::string_view chunk) { return Checksum(chunk.substr(offsetof(ChunkHeader, version))); }
+// Of the sectors that hold its payload.
+size_t SizeOf(const ChunkHeader& header) {
+  return (header.bytes + kSectorPayload - 1) / kSectorPayload * kDiskSectorBytes;
+}
 
-// `rest` is the segment from `offset` on.
-std::optional<ChunkHeader> GoodChunkAt(SegmentId segment, size_t offset, std::string_view rest) {
-  const auto header = LoadRaw<ChunkHeader>(rest.data());
-  const bool good = header.magic == kMagic && header.segment == segment && header.offset == offset &&
-                    header.bytes >= sizeof(header) && header.bytes <= rest.size() &&
-                    header.checksum == ChecksumOf(rest.substr(0, header.bytes));
-  return good ? std::optional(header) : std::nullopt;
+// Whether `test` holds for the stamp of each whole sector in `raw`, which was read from `offset`.
+template <class Test>
+bool EachSector(std::string_view raw, size_t offset, const Test& test) {
+  for (size_t at = 0; at + kDiskSectorBytes <= raw.size(); at += kDiskSectorBytes) {
+    if (!test(StampOf(raw.data() + at, offset + at))) return false;
+  }
+  return true;
+}
+
+bool NoneDamaged(std::string_view raw, size_t offset) {
+  return EachSector(raw, offset, [](const std::optional<Stamp>& stamp) { return stamp.has_value(); });
+}
+
+// `rest` is the segment from the chunk's `offset` on.
+bool IsWhole(SegmentId segment, size_t offset, const ChunkHeader& header, std::string_view rest) {
+  return SizeOf(header) <= rest.size() &&
+         EachSector(rest.substr(0, SizeOf(header)), offset,
+                    [segment](const std::optional<Stamp>& stamp) { return stamp && stamp->segment == segment; });
 }
 
 }  // namespace
@@ -54,11 +67,11 @@ void Chunk::Start(SegmentId segment, uint32_t offset, uint32_t previous_end) {
 
 bool Chunk::empty() const { return size_ == sizeof(ChunkHeader); }
 
-uint32_t Chunk::end_offset() const { return static_cast<uint32_t>(offset_ + Padded(size_)); }
+uint32_t Chunk::end_offset() const { return static_cast<uint32_t>(offset_ + PaddedToBlock(size_)); }
 
 void Chunk::Reserve(size_t bytes) {
   if (bytes <= capacity_) return;
-  capacity_ = std::bit_ceil(Padded(bytes));
+  capacity_ = std::bit_ceil(PaddedToBlock(bytes));
   decltype(buffer_) larger(static_cast<char*>(std::aligned_alloc(kDiskBlockBytes, capacity_)), &std::free);
   TERCET_CHECK(larger != nullptr);
   if (buffer_) std::memcpy(larger.get(), buffer_.get(), size_);
@@ -66,59 +79,73 @@ void Chunk::Reserve(size_t bytes) {
 }
 
 Location Chunk::Add(std::string_view record) {
-  Reserve(size_ + record.size());
-  std::memcpy(buffer_.get() + size_, record.data(), record.size());
   const Location location{segment_, static_cast<uint32_t>(offset_ + size_), static_cast<uint32_t>(record.size())};
-  size_ += record.size();
+  const size_t end = OffsetAfter(size_, record.size());
+  Reserve(end);
+  ForEachStretch(std::exchange(size_, end), record.size(), [&](size_t at, size_t bytes) {
+    std::memcpy(buffer_.get() + at, record.data(), bytes);
+    record.remove_prefix(bytes);
+  });
   return location;
 }
 
 std::string_view Chunk::Finish() {
-  ChunkHeader header{kMagic, 0, kLogFormatVersion, segment_, offset_, static_cast<uint32_t>(size_), previous_end_};
+  const size_t payload = size_ - size_ / kDiskSectorBytes * sizeof(Stamp);
+  const ChunkHeader header{kChunkMagic, kLogFormatVersion, static_cast<uint32_t>(payload), previous_end_};
   std::memcpy(buffer_.get(), &header, sizeof(header));
-  header.checksum = ChecksumOf({buffer_.get(), size_});
-  std::memcpy(buffer_.get(), &header, sizeof(header));
-  std::memset(buffer_.get() + size_, 0, Padded(size_) - size_);
-  return {buffer_.get(), Padded(size_)};
+  std::memset(buffer_.get() + size_, 0, PaddedToBlock(size_) - size_);
+  for (size_t at = 0; at < size_; at += kDiskSectorBytes)
+    StampSector(buffer_.get() + at, offset_ + at, segment_, at == 0);
+  return {buffer_.get(), PaddedToBlock(size_)};
 }
 
-Result<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, Callback<Location, const Record&>& on_record) {
+Result<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, RecordSink& on_record) {
+  const auto unstamped = [](const std::optional<Stamp>& stamp) { return !stamp || stamp->segment == 0; };
+  if (EachSector(content.view(), 0, unstamped)) {
+    if (auto old = v1::ScanSegment(segment, content, on_record)) return *old;
+  }
   SegmentScan scan;
-  size_t offset = 0;
-  while (offset + sizeof(ChunkHeader) <= content.size()) {
-    const auto header = GoodChunkAt(segment, offset, content.view().substr(offset));
-    if (!header) {
+  for (size_t offset = 0; offset + kDiskSectorBytes <= content.size();) {
+    const std::string_view rest = content.view().substr(offset);
+    const auto header = HeaderAt(segment, offset, rest.data());
+    if (header && header->version != kLogFormatVersion)
+      return UnknownFormat(SegmentPath(segment), header->version, kLogFormatVersion);
+    if (!header || !IsWhole(segment, offset, *header, rest)) {
+      // This is where the next write went. If it was only torn, each sector is old or new, and sound either way.
+      if (offset == scan.end)
+        scan.damaged |= !NoneDamaged(rest.substr(0, header ? SizeOf(*header) : kDiskBlockBytes), offset);
       offset += kDiskBlockBytes;
       continue;
     }
-    if (header->version != kLogFormatVersion) {
-      return UnknownFormat(SegmentPath(segment), header->version, kLogFormatVersion);
-    }
     scan.damaged |= offset != scan.end;
-    const size_t end = offset + header->bytes;
-    for (size_t at = offset + sizeof(ChunkHeader); at < end;) {
-      const auto record = Record::Parse(content.Slice(at, end - at));
-      if (!record) {
-        scan.damaged = true;
-        break;
-      }
-      const size_t bytes = record->bytes().size();
-      on_record(Location{segment, static_cast<uint32_t>(at), static_cast<uint32_t>(bytes)}, *record);
-      at += bytes;
-    }
-    offset = Padded(end);
+    const auto locate = [&](size_t at) { return OffsetAfter(offset, at); };
+    scan.damaged |=
+        !PassRecords(segment, Bytes(PayloadOf(rest, offset, header->bytes)), sizeof(ChunkHeader), locate, on_record);
+    offset += PaddedToBlock(SizeOf(*header));
     scan.end = static_cast<uint32_t>(offset);
     scan.previous_end = header->previous_end;
   }
+  scan.reusable = NoneDamaged(content.view().substr(std::min<size_t>(scan.end, content.size())), scan.end);
   return scan;
 }
 
+Result<Record> ReadRecord(File& file, Location location, uint32_t version) {
+  const bool stamped = version != v1::kVersion;
+  const size_t end = stamped ? OffsetAfter(location.offset, location.bytes) : location.offset + location.bytes;
+  std::string raw(end - location.offset, '\0');
+  return file.Read(location.offset, raw).and_then([&] {
+    return Record::Parse(Bytes(stamped ? PayloadOf(raw, location.offset, location.bytes) : std::move(raw)));
+  });
+}
+
 std::optional<uint32_t> VerifyChunk(File& file, SegmentId segment, uint32_t offset, uint32_t end) {
-  std::string chunk(sizeof(ChunkHeader), '\0');
+  std::string chunk(kDiskSectorBytes, '\0');
   if (!file.Read(offset, chunk)) return std::nullopt;
-  chunk.resize(std::clamp<size_t>(LoadRaw<ChunkHeader>(chunk.data()).bytes, chunk.size(), end - offset));
-  if (!file.Read(offset, chunk) || !GoodChunkAt(segment, offset, chunk)) return std::nullopt;
-  return static_cast<uint32_t>(offset + Padded(chunk.size()));
+  const auto header = HeaderAt(segment, offset, chunk.data());
+  if (!header) return v1::VerifyChunk(file, segment, offset, end);
+  chunk.resize(std::min<size_t>(SizeOf(*header), end - offset));
+  if (!file.Read(offset, chunk) || !IsWhole(segment, offset, *header, chunk)) return std::nullopt;
+  return static_cast<uint32_t>(offset + PaddedToBlock(chunk.size()));
 }
 
 }  // namespace tercet

@@ -5,9 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "base/codec.h"
-#include "base/v1/records.h"
-#include "runtime/small_file.h"
+#include "log/segment_v1.h"
 
 namespace tercet {
 namespace {
@@ -18,15 +16,6 @@ constexpr size_t kLeastFreeSegments = 4;
 constexpr uint64_t kRemovedBytesPerSecond = 64 * kMiB;
 // One shard's records are a small part of a segment, and the kernel's read-ahead would put all the rest before syncs.
 constexpr ptrdiff_t kReadsInFlight = 4;
-
-// The segments that must exist, kept outside their folder so that recovery notices when some have gone.
-constexpr const char* kListFolder = "node";
-constexpr const char* kListFile = "segments";
-
-struct SegmentList {
-  using V1 = v1::SegmentList;
-  std::vector<SegmentId> ids;
-};
 
 // One bad sector, or an error that passes, must not cost a whole segment. Returns whether every block was read.
 bool ReadBlockByBlock(File& file, std::span<char> content) {
@@ -39,13 +28,6 @@ bool ReadBlockByBlock(File& file, std::span<char> content) {
     whole &= read;
   }
   return whole;
-}
-
-// Returns whether the old list is gone for good. With no room for a new one, having none is the next best.
-bool SaveList(Disk& disk, const std::vector<SegmentId>& segments) {
-  if (WriteSmallFile(disk, kListFolder, kListFile, kLogFormatVersion, Encode(SegmentList{segments}))) return true;
-  const auto removed = disk.Remove(fmt::format("{}/{}", kListFolder, kListFile));
-  return (removed || removed.error().code == Code::kNotFound) && disk.SyncFolder(kListFolder);
 }
 
 }  // namespace
@@ -79,17 +61,20 @@ Wal::Wal(Runtime& runtime, uint64_t segment_bytes)
       writer_(std::make_shared<Writer>()),
       flush_(runtime, [this] { Flush(); }),
       retire_(runtime, [this] { RetireEmptySegments(); }),
-      shrink_(runtime, 1s, [this] { RemoveSurplus(); }) {}
+      ticker_(runtime, 1s, [this] {
+        if (listed_ != synced_) retire_.Request();
+        RemoveSurplus();
+      }) {}
 
-Result<bool> Wal::Recover(Callback<Location, const Record&> on_record) {
+Result<bool> Wal::Recover(RecordSink on_record) {
   Disk& disk = runtime_.disk();
-  const auto names = disk.MakeFolder(kLogFolder).and_then([&] { return disk.MakeFolder(kListFolder); }).and_then([&] {
-    return disk.List(kLogFolder);
-  });
+  const auto names = disk.MakeFolder(kLogFolder).and_then([&] { return disk.List(kLogFolder); });
   if (!names) return Fail(names.error());
-  Callback<Location, const Record&> count = [&](Location location, const Record& record) {
+  const auto listed = LoadSegmentList(disk);
+  if (!listed) return Fail(listed.error());
+  RecordSink count = [&](Location location, const Record& record) {
     segments_[location.segment].live_bytes += location.bytes;
-    on_record(location, record);
+    return on_record(location, record);
   };
   SegmentId last = 0;
   for (const std::string& name : *names) {
@@ -99,13 +84,14 @@ Result<bool> Wal::Recover(Callback<Location, const Record&> on_record) {
     const auto scan = RecoverSegment(id, count);
     if (!scan) return Fail(scan.error());
     segments_[id].end = scan->end;
-    segments_[id].damaged = scan->damaged;
+    segments_[id].damaged = scan->damaged || (listed->contains(id) && scan->end < listed->at(id));
+    segments_[id].reusable = scan->reusable;
+    if (scan->version == v1::kVersion) last_of_version_1_ = id;
     if (last != 0 && last == id - 1 && segments_[last].end < scan->previous_end) segments_[last].damaged = true;
     last = id;
   }
-  const auto listed = ReadSmallFile(disk, kListFolder, kListFile, kLogFormatVersion).and_then(Decode<SegmentList>);
   const bool missing =
-      listed && !std::ranges::all_of(listed->ids, [this](SegmentId id) { return segments_.contains(id); });
+      !std::ranges::all_of(*listed, [this](const auto& entry) { return segments_.contains(entry.first); });
   // Nothing is appended to an old segment, so a torn chunk is always the last in its file.
   previous_end_ = last == 0 ? 0 : segments_[last].end;
   StartChunk(last + 1, 0);
@@ -114,7 +100,7 @@ Result<bool> Wal::Recover(Callback<Location, const Record&> on_record) {
   return missing || std::ranges::any_of(segments_, [](const auto& segment) { return segment.second.damaged; });
 }
 
-Result<SegmentScan> Wal::RecoverSegment(SegmentId id, Callback<Location, const Record&>& on_record) {
+Result<SegmentScan> Wal::RecoverSegment(SegmentId id, RecordSink& on_record) {
   const auto file = runtime_.disk().Open(SegmentPath(id), OpenMode::kWrite);
   if (!file) return Fail(file.error());
   // The last process may have died between a write and its sync, and all that is found here will count as synced.
@@ -207,18 +193,18 @@ void Wal::Release(Location location) {
 void Wal::RetireEmptySegments() {
   retire_again_ = retiring_;
   if (std::exchange(retiring_, true)) return;
-  std::vector<SegmentId> kept;
+  SegmentEnds kept = SyncedEnds();
+  std::erase_if(kept, [](const auto& entry) { return entry.second == 0; });
+  listed_ = synced_;
   std::vector<SegmentId> empty;
   for (const auto& [id, segment] : segments_) {
-    if (segment.live_bytes == 0 && id != open_->segment()) {
-      empty.push_back(id);
-    } else if (Synced({id, 0, 0})) {
-      kept.push_back(id);
-    }
+    if (segment.live_bytes != 0 || id == open_->segment()) continue;
+    empty.push_back(id);
+    kept.erase(id);
   }
   AfterSync([this, kept = std::move(kept), empty = std::move(empty)] {
     runtime_.Compute(
-        Pool::kCopy, [&disk = runtime_.disk(), kept] { return SaveList(disk, kept); },
+        Pool::kCopy, [&disk = runtime_.disk(), kept] { return SaveSegmentList(disk, kept); },
         life_.Bind([this, empty](bool saved) {
           if (saved) Free(empty);
           retiring_ = false;
@@ -229,7 +215,7 @@ void Wal::RetireEmptySegments() {
 
 void Wal::Free(const std::vector<SegmentId>& segments) {
   for (const SegmentId id : segments) {
-    if (segments_.extract(id).mapped().damaged) {
+    if (const Segment segment = segments_.extract(id).mapped(); segment.damaged || !segment.reusable) {
       Remove(id);
     } else {
       free_.push_back(id);
@@ -257,7 +243,7 @@ void Wal::Remove(SegmentId id) {
 }
 
 void Wal::Read(std::vector<Location> locations, Callback<std::vector<Record>> done) {
-  auto read = [&disk = runtime_.disk(), locations = std::move(locations)] {
+  auto read = [&disk = runtime_.disk(), locations = std::move(locations), last_old = last_of_version_1_] {
     std::vector<Record> records;
     Result<std::unique_ptr<File>> file;
     SegmentId open = 0;
@@ -268,9 +254,8 @@ void Wal::Read(std::vector<Location> locations, Callback<std::vector<Record>> do
         file = disk.Open(SegmentPath(open), OpenMode::kRead);
       for (; file && ahead != locations.end() && ahead->segment == open && ahead - at < kReadsInFlight; ++ahead)
         (*file)->Prefetch(ahead->offset, ahead->bytes);
-      std::string bytes(location.bytes, '\0');
-      if (!file || !(*file)->Read(location.offset, bytes)) break;
-      auto record = Record::Parse(Bytes(std::move(bytes)));
+      if (!file) break;
+      auto record = ReadRecord(**file, location, open <= last_old ? v1::kVersion : kLogFormatVersion);
       if (!record) break;
       records.push_back(std::move(*record));
     }
@@ -287,8 +272,8 @@ bool Wal::Condemn(SegmentId id) {
   return true;
 }
 
-std::map<SegmentId, uint32_t> Wal::SyncedEnds() const {
-  std::map<SegmentId, uint32_t> ends;
+SegmentEnds Wal::SyncedEnds() const {
+  SegmentEnds ends;
   for (const auto& [id, segment] : segments_) {
     if (id <= synced_.segment) ends[id] = id == synced_.segment ? synced_.offset : segment.end;
   }

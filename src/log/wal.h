@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "log/segment.h"
+#include "log/segment_list.h"
 #include "runtime/schedule.h"
 
 namespace tercet {
@@ -22,7 +23,7 @@ class Wal {
 
   // Blocks. Passes on every record on disk, oldest first; each counts as live until it is released.
   // Returns whether records that had been synced may be missing.
-  Result<bool> Recover(Callback<Location, const Record&> on_record);
+  Result<bool> Recover(RecordSink on_record);
 
   Location Append(std::string_view record);
   bool Synced(Location location) const { return location < synced_; }
@@ -38,7 +39,7 @@ class Wal {
   // node from vouching at its next start. Returns whether that is news.
   bool Condemn(SegmentId id);
   // The segments in use, each with the end of its synced part.
-  std::map<SegmentId, uint32_t> SyncedEnds() const;
+  SegmentEnds SyncedEnds() const;
   // Segments that are worth emptying: a few live records keep each of them on disk, or it is damaged. In a log of over
   // `ample_bytes` there is always one, unless a third of the log is live.
   std::set<SegmentId> SparseSegments(uint64_t ample_bytes) const;
@@ -53,10 +54,11 @@ class Wal {
     uint64_t live_bytes = 0;
     uint32_t end = 0;
     bool damaged = false;
+    bool reusable = true;
   };
   struct Writer;
 
-  Result<SegmentScan> RecoverSegment(SegmentId id, Callback<Location, const Record&>& on_record);
+  Result<SegmentScan> RecoverSegment(SegmentId id, RecordSink& on_record);
   void StartChunk(SegmentId segment, uint32_t offset);
   void Flush();
   void Write(SegmentId reused);
@@ -82,11 +84,13 @@ class Wal {
   bool retiring_ = false;
   bool retire_again_ = false;
   Location synced_;
+  Location listed_;  // `synced_`, when the list of segments was last drawn up.
+  SegmentId last_of_version_1_ = 0;
   Duration sync_latency_{};
 
   Deferred flush_;
   Deferred retire_;
-  Ticker shrink_;
+  Ticker ticker_;
   Lifetime life_;
 };
 

@@ -12,6 +12,8 @@
 namespace tercet {
 
 inline constexpr size_t kDiskBlockBytes = 4096;
+// A power cut leaves each sector either as it was or as it was to be.
+inline constexpr size_t kDiskSectorBytes = 512;
 
 // An open file. Calls block and are thread-safe.
 class File {

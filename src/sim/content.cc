@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "runtime/disk.h"
+
 namespace tercet::sim {
 namespace {
-
-constexpr uint64_t kSectorBytes = 512;
 
 enum class Fate : uint8_t { kKept, kLost, kTorn };
 
@@ -79,7 +79,7 @@ void Content::PutSomeSectors(uint64_t offset, std::string_view bytes, Random& ra
   const bool scattered = random.OneIn(2);
   const uint64_t cut = offset + random.Below(bytes.size());
   while (!bytes.empty()) {
-    const std::string_view sector = bytes.substr(0, kSectorBytes - offset % kSectorBytes);
+    const std::string_view sector = bytes.substr(0, kDiskSectorBytes - offset % kDiskSectorBytes);
     if (scattered ? random.OneIn(2) : offset + sector.size() <= cut) Put(offset, sector);
     offset += sector.size();
     bytes.remove_prefix(sector.size());

@@ -57,11 +57,11 @@ class Drive::Handle final : public File {
     if (Misaligned(offset, bytes)) return Fail(Code::kIo, "misaligned direct write");
     const uint64_t limit = size() + drive_.FreeBytes();
     if (offset + bytes.size() > limit) {
-      if (offset < limit) Put(offset, bytes.substr(0, limit - offset));
+      if (offset < limit) PutPart(offset, bytes.substr(0, limit - offset));
       return Full();
     }
     if (drive_.Strikes(drive_.faults_.write_fails_one_in)) {
-      Put(offset, bytes.substr(0, drive_.random_.Below(bytes.size() + 1)));
+      PutPart(offset, bytes.substr(0, drive_.random_.Below(bytes.size() + 1)));
       return Fail(Code::kIo, "simulated write error");
     }
     Put(offset, bytes);
@@ -98,6 +98,12 @@ class Drive::Handle final : public File {
   bool Misaligned(uint64_t offset, std::string_view buffer) const {
     return mode_ == OpenMode::kDirect &&
            (offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % kDiskBlockBytes != 0;
+  }
+
+  // A direct write can't stop within a sector.
+  void PutPart(uint64_t offset, std::string_view bytes) {
+    if (mode_ == OpenMode::kDirect) bytes.remove_suffix(bytes.size() % kDiskSectorBytes);
+    Put(offset, bytes);
   }
 
   void Put(uint64_t offset, std::string_view bytes) {

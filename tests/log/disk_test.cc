@@ -85,9 +85,9 @@ TEST_F(LogDisk, DamageThatAReadFindsIsGoneByTheNextStart) {
   EXPECT_EQ(node('b').logs.store().Holding(0, first.epoch).end, 4U);
 }
 
-// Offsets in a chunk: of its version, its length, and a record.
+// Offsets in a chunk: of its version, its length, a record, and both halves of a stamp.
 class LogScrub : public LogTest, public testing::WithParamInterface<uint64_t> {};
-INSTANTIATE_TEST_SUITE_P(At, LogScrub, testing::Values(9, 20, 500));
+INSTANTIATE_TEST_SUITE_P(At, LogScrub, testing::Values(5, 9, 500, 505, 510));
 
 TEST_P(LogScrub, RepairsDamageThatNobodyReads) {
   const Placement first = Change("abc", {});

@@ -39,6 +39,7 @@ std::span<const Nemesis::Fault> Nemesis::Faults() {
       {"wipe", &Nemesis::WipeDisk},
       {"old-disk", &Nemesis::RollBackDisk},
       {"damage", &Nemesis::DamageFile},
+      {"damage-tail", &Nemesis::DamageEndOfLog},
       {"replace", &Nemesis::ReplaceMachine},
       {"clock", &Nemesis::SetClock},
       {"zone-down", &Nemesis::StopZone},

@@ -137,6 +137,7 @@ void Nemesis::KeepDown(const std::string& name, Duration length) {
 
 std::string Nemesis::TakeLoss(bool noticeable) {
   if (!lost_disk_.empty()) return "";
+  any_loss_ = true;
   lost_disk_ = AnyNode();
   lost_disk_back_at_ = world_.Now();
   loss_is_final_ = !noticeable;
@@ -183,6 +184,8 @@ void Nemesis::Revive(const std::string& name) {
   restart_at_.erase(name);
   world_.Log(name + " starts");
   if (!cluster_.Start(name)) ++struck_["fault.start_failed"];
+  if (!any_loss_ && world_.counter("log.damaged_at_start") != 0 && unprovoked_halt_.empty())
+    unprovoked_halt_ = name + " took a sound log for a damaged one";
 }
 
 void Nemesis::WatchHealth() {

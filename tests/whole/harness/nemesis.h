@@ -32,7 +32,7 @@ class Nemesis {
   void Heal();
   bool removing() const { return !leaving_.empty(); }
   const std::string& removal_progress() const { return removal_progress_; }
-  // Why a process halted though its disk was sound, if one did.
+  // Set if a process halted or found damage though its disk was sound, or started and overlooked damage.
   const std::string& unprovoked_halt() const { return unprovoked_halt_; }
   const Counters& struck() const { return struck_; }
 
@@ -85,6 +85,7 @@ class Nemesis {
   void SplitAgain(int rounds_left, std::vector<sim::FakeEtcd::Image> images);
   std::string StartBlankNodesOnEmptyEtcd();
   std::string RemoveDeadNode();
+  std::string DamageEndOfLog();
   std::string Ambush();
   // Runs `task` just after the counter rises, or else at the deadline.
   void WhenCounted(std::string_view counter, Instant deadline, Task task);
@@ -130,6 +131,7 @@ class Nemesis {
   sim::Host* twin_ = nullptr;
   std::set<std::string> twinned_;
   std::string lost_disk_;  // Whose loss the cluster has yet to make good.
+  bool any_loss_ = false;
   bool loss_is_final_ = false;
   Instant lost_disk_back_at_;
   bool asking_status_ = false;

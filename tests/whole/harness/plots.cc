@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "log/segment.h"
 #include "whole/harness/nemesis.h"
 
 namespace tercet::whole {
@@ -20,6 +21,31 @@ std::set<std::string> AnyGroup(Cluster& cluster) {
   while (group.size() < wanted) group.insert(random.Pick(keepers));
   group.insert(random.Pick(merges));
   return group;
+}
+
+// Flips a bit in the last record, or adds a memory that makes no sense. Returns what it did, if anything.
+std::string SpoilEndOfLog(sim::Drive& drive, sim::Random& random) {
+  const std::vector<std::string> names = drive.List(kLogFolder).value_or(std::vector<std::string>());
+  if (names.empty()) return "";
+  const auto segment = static_cast<SegmentId>(std::stoul(names.back()));
+  const std::string path = SegmentPath(segment);
+  sim::DiskImage image = drive.Save();
+  std::string& content = image.files.at(path);
+  Location last;
+  RecordSink note = [&last](Location location, const Record&) {
+    last = location;
+    return true;
+  };
+  const SegmentScan scan = ScanSegment(segment, Bytes::Copy(content), note).value();
+  if (last.segment == 0) return "";
+  if (random.OneIn(2)) return drive.Damage(path, last.offset + random.Below(last.bytes)) ? "a flipped bit" : "";
+  Chunk chunk;
+  chunk.Start(segment, scan.end, scan.previous_end);
+  chunk.Add(Record::Finish(Record::Draft("\xff"), 0, RecordKind::kMemory, {}, 0).bytes().view());
+  content.resize(std::max<size_t>(content.size(), scan.end));
+  content.replace(scan.end, kDiskBlockBytes, chunk.Finish());
+  drive.Restore(image);
+  return "a senseless memory";
 }
 
 }  // namespace
@@ -85,6 +111,20 @@ std::string Nemesis::RemoveDeadNode() {
   std::string node = RemoveNode();
   if (!node.empty()) KeepDown(node, pace_.longest);
   return node;
+}
+
+// With no second loss this shows in no answer, so the node's start is checked instead.
+std::string Nemesis::DamageEndOfLog() {
+  const std::string node = TakeLoss(false);
+  if (node.empty()) return "";
+  unsound_disks_.insert(node);
+  cluster_.host(node).CutPower();
+  const std::string harm = SpoilEndOfLog(cluster_.host(node).drive(), random_);
+  if (harm.empty()) return "";
+  const uint64_t noticed = world_.counter("log.damaged_at_start");
+  if (cluster_.Start(node) && world_.counter("log.damaged_at_start") == noticed && unprovoked_halt_.empty())
+    unprovoked_halt_ = node + " overlooked " + harm + " at the end of its log";
+  return node + ": " + harm;
 }
 
 // Lies in wait for a step of a move or a recovery, and strikes within a round trip of it.

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "log/segment.h"
+
+// Reads the segments of release 0.1.0. Their chunks have one checksum and no stamps, so a bad last chunk counts as
+// torn.
+
+namespace tercet::v1 {
+
+inline constexpr uint32_t kVersion = 1;
+
+// Nothing if `content` has no chunk of this version, from any life of the file.
+std::optional<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, RecordSink& on_record);
+std::optional<uint32_t> VerifyChunk(File& file, SegmentId segment, uint32_t offset, uint32_t end);
+
+}  // namespace tercet::v1

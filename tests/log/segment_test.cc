@@ -1,0 +1,145 @@
+// What a start makes of a log whose end is torn, damaged or in the format of release 0.1.0.
+
+#include <gtest/gtest.h>
+
+#include "log/log_store.h"
+#include "sim/world.h"
+
+namespace tercet {
+namespace {
+
+constexpr Epoch kEpoch{1, 1};
+constexpr uint64_t kSegmentBytes = 256 * kKiB;
+
+Record WriteAt(LogIndex index, size_t bytes) {
+  std::string body(bytes, '\0');
+  for (size_t i = 0; i < bytes; ++i) body[i] = static_cast<char>(index + i);
+  return Record::Finish(Record::Draft(body), 0, RecordKind::kWrites, kEpoch, index);
+}
+
+class LogEnd : public testing::Test {
+ protected:
+  LogEnd() { Start(); }
+
+  // Returns whether it found damage.
+  bool Start() {
+    const auto made =
+        std::make_shared<LogStore>(host.Boot(), Settings{.log_segment_bytes = kSegmentBytes}, [](ShardId, bool) {});
+    store = made.get();
+    host.Own(made);
+    return store->Recover().value();
+  }
+  void Sync(const Record& record) {
+    bool synced = false;
+    store->Add(record);
+    store->wal().AfterSync([&synced] { synced = true; });
+    world.RunUntil([&] { return synced || !host.running(); }, 1s);
+  }
+  std::vector<Record> Read(LogIndex first, LogIndex last) {
+    std::vector<Record> read;
+    store->Read(0, {kEpoch, first, last}, [&read](std::vector<Record> records) { read = std::move(records); });
+    world.RunFor(100ms);
+    return read;
+  }
+  template <class Change>
+  bool FindsDamageAfter(sim::DiskImage image, const Change& change) {
+    host.CutPower();
+    change(image.files.at(SegmentPath(1)));
+    host.drive().Restore(image);
+    return Start();
+  }
+
+  sim::World world{1};
+  sim::Host& host = world.AddHost("node");
+  LogStore* store = nullptr;
+};
+
+TEST_F(LogEnd, RecordsOfEverySizeComeBackWhole) {
+  constexpr LogIndex kRecords = 1020;
+  for (LogIndex index = 1; index <= kRecords; ++index) {
+    index % 3 == 0 ? Sync(WriteAt(index, index)) : store->Add(WriteAt(index, index));
+  }
+  ASSERT_FALSE(Start());
+  const std::vector<Record> records = Read(1, kRecords);
+  ASSERT_EQ(records.size(), kRecords);
+  for (const Record& record : records) EXPECT_EQ(record.bytes(), WriteAt(record.index(), record.index()).bytes());
+}
+
+TEST_F(LogEnd, AFlippedBitAnywhereInTheLastChunkIsDamage) {
+  Sync(WriteAt(1, 100));
+  Sync(WriteAt(2, 1200));
+  const sim::DiskImage image = host.drive().Save();
+  for (size_t at = 0; at < 3 * kDiskSectorBytes; ++at) {
+    const auto flip = [at](std::string& file) { file.at(kDiskBlockBytes + at) ^= static_cast<char>(1 << at % 8); };
+    ASSERT_TRUE(FindsDamageAfter(image, flip)) << at;
+  }
+}
+
+TEST_F(LogEnd, AnEndThatIsZeroedOrCutOffIsDamageOnceItIsASecondOld) {
+  Sync(WriteAt(1, 100));
+  Sync(WriteAt(2, 100));
+  world.RunFor(1100ms);
+  const sim::DiskImage image = host.drive().Save();
+  EXPECT_FALSE(FindsDamageAfter(image, [](std::string&) {}));
+  EXPECT_TRUE(FindsDamageAfter(image, [](std::string& file) { file.resize(kDiskBlockBytes); }));
+  EXPECT_TRUE(
+      FindsDamageAfter(image, [](std::string& file) { std::fill(file.begin() + kDiskBlockBytes, file.end(), '\0'); }));
+}
+
+TEST_F(LogEnd, NoPowerCutLooksLikeDamageInNewFilesOrReusedOnes) {
+  LogIndex index = 0;
+  for (int cut = 0; cut < 300; ++cut) {
+    host.CrashAtDiskCall(sim::Crash::kCutPower, world.random().Between(1, 80));
+    LogIndex synced = 0;
+    while (host.running()) {
+      if (index > 8) store->RememberCommitted(0, {kEpoch}, {{{kEpoch, 1}}}, index - 8);
+      Sync(WriteAt(++index, world.random().Below(60 * kKiB)));
+      if (host.running()) synced = index;
+    }
+    ASSERT_FALSE(Start()) << cut;
+    ASSERT_TRUE(synced == 0 || Read(synced, synced).size() == 1) << cut;
+  }
+}
+
+TEST_F(LogEnd, ARecordThatMakesNoSenseUnderARightChecksumIsDamage) {
+  for (const RecordKind kind : {RecordKind::kMemory, RecordKind::kOpen, RecordKind::kInstall}) {
+    store->wal().Append(Record::Finish(Record::Draft("\xff\xff"), 0, kind, kEpoch, 1).bytes().view());
+    world.RunFor(100ms);
+    EXPECT_TRUE(Start());
+    world.RunFor(3s);
+    EXPECT_FALSE(Start()) << "the segment was not replaced";
+  }
+}
+
+// As release 0.1.0 wrote it.
+std::string OldChunk(SegmentId segment, uint32_t offset, const Record& record) {
+  const auto bytes = static_cast<uint32_t>(28 + record.bytes().size());
+  const std::string rest =
+      std::string(RawBytes(std::array<uint32_t, 5>{1, segment, offset, bytes, 0})).append(record.bytes().view());
+  std::string chunk = "TCWL" + std::string(RawBytes(Checksum(rest))) + rest;
+  chunk.resize(PaddedToBlock(chunk.size()));
+  return chunk;
+}
+
+TEST_F(LogEnd, SegmentsOfVersionOneAreReadAndScrubbedButNeverReused) {
+  host.CutPower();
+  sim::DiskImage image = host.drive().Save();
+  image.files[SegmentPath(7)] =
+      OldChunk(7, 0, WriteAt(1, 5000)) + OldChunk(7, 8192, WriteAt(2, 900)) + OldChunk(3, 12288, WriteAt(9, 900));
+  host.drive().Restore(image);
+  ASSERT_FALSE(Start());
+  Sync(WriteAt(3, 900));
+  ASSERT_FALSE(Start());
+  world.RunFor(Settings().scrub_every + 5s);
+  EXPECT_EQ(world.counter("log.segments_scrubbed"), 2U);
+  const std::vector<Record> records = Read(1, 9);
+  ASSERT_EQ(records.size(), 3U);
+  EXPECT_EQ(records[0].bytes(), WriteAt(1, 5000).bytes());
+
+  store->RememberCommitted(0, {kEpoch}, {{{kEpoch, 1}}}, 2);
+  world.RunFor(1s);
+  EXPECT_FALSE(host.drive().Save().files.contains(SegmentPath(7)));
+}
+
+}  // namespace
+}  // namespace tercet
