@@ -111,7 +111,7 @@ inline activate(e, n) {
 }
 
 inline loseMemory(n) {
-  atomic { forgetful == 0 && sealedBy[n] != 0 -> forgetful = BIT(n); sealedBy[n] = 0 }
+  atomic { forgetful == 0 && latest == 2 && IN(served, 2) -> forgetful = BIT(n); sealedBy[n] = 0 }
 }
 
 #define FOR_NODES(step, e) :: step(e, 0) :: step(e, 1) :: step(e, 2) :: step(e, 3) :: step(e, 4) :: step(e, 5)

@@ -27,6 +27,7 @@ struct AdminFlags {
   bool watch = false;
   bool all = false;
   std::string name;
+  control::SalvageOptions salvage;
 };
 
 Result<> ShowStatus(AdminSession& session, const AdminFlags& flags) {
@@ -77,8 +78,12 @@ Result<> Remove(AdminSession& session, const AdminFlags& flags) {
   return {};
 }
 
-Result<> Salvage(AdminSession& session, const AdminFlags&) {
-  return session.Salvage().map([](const std::string& report) { fmt::print("{}\n", report); });
+Result<> Salvage(AdminSession& session, const AdminFlags& flags) {
+  return session.Salvage(flags.salvage).and_then([&](const AdminClient::Salvaged& salvaged) -> Result<> {
+    fmt::print("{}\n", salvaged.report);
+    if (salvaged.all_freed || flags.salvage.dry_run) return {};
+    return Fail(Code::kUnavailable, "some shards are still stuck");
+  });
 }
 
 auto InSession(std::shared_ptr<AdminFlags> flags, Result<> (*run)(AdminSession&, const AdminFlags&)) {
@@ -122,11 +127,16 @@ Command SalvageCommand() {
   const auto flags = std::make_shared<AdminFlags>();
   return {
       .name = "salvage",
-      .summary = "Let stuck shards go on without the nodes that are gone. Status says whether that can lose writes.",
-      .flags = flags->cluster.With({}),
+      .summary = "Let stuck shards go on without the nodes that are gone, if they lose nothing by it.",
+      .flags = flags->cluster.With({
+          {"--dry-run", Switch(flags->salvage.dry_run), "Say what each shard would lose, and change nothing."},
+          {"--accept-loss", Switch(flags->salvage.accept_loss),
+           "Also free the shards that may lose acknowledged writes."},
+      }),
       .run = InSession(flags, Salvage),
       .takes_config = true,
-      .footer = "Acknowledged writes may be lost for good. First start every node that can still be started.",
+      .footer =
+          "First start every node that can still be started. It exits with 1 if shards stay stuck, and lists them.",
   };
 }
 

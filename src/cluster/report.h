@@ -75,6 +75,7 @@ struct NodeLoad {
   uint64_t backup_lag_ms = 0;
   std::vector<HotTag> hot_tags;
   Vitals vitals;
+  uint64_t set_aside_files = 0;  // They may be the only copy of what a salvage gave up.
 };
 
 // Merge and backup nodes.

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "cluster/leader_search.h"
-#include "control/admin_messages.h"
 #include "peer/peers.h"
 
 namespace tercet {
@@ -30,12 +29,6 @@ class AdminClient::Impl {
 
   void Ask(AdminRequest request, Callback<Result<AdminReply>> done) {
     Try({std::move(request), std::move(done), runtime_.Now() + kSearchFor});
-  }
-
-  void AskForText(AdminRequest::Verb verb, Callback<Result<std::string>> done) {
-    Ask({.verb = verb}, [done = std::move(done)](Result<AdminReply> reply) mutable {
-      done(std::move(reply).map([](AdminReply&& answer) { return std::move(answer.text); }));
-    });
   }
 
  private:
@@ -86,7 +79,9 @@ AdminClient::AdminClient(Runtime& runtime, std::vector<Address> controllers, std
 AdminClient::~AdminClient() = default;
 
 void AdminClient::Status(Callback<Result<std::string>> done) {
-  impl_->AskForText(AdminRequest::Verb::kStatus, std::move(done));
+  impl_->Ask({AdminRequest::Verb::kStatus}, [done = std::move(done)](Result<AdminReply> reply) mutable {
+    done(std::move(reply).map([](AdminReply&& answer) { return std::move(answer.text); }));
+  });
 }
 
 void AdminClient::Remove(std::string name, Callback<Result<Removal>> done) {
@@ -96,8 +91,11 @@ void AdminClient::Remove(std::string name, Callback<Result<Removal>> done) {
              });
 }
 
-void AdminClient::Salvage(Callback<Result<std::string>> done) {
-  impl_->AskForText(AdminRequest::Verb::kSalvage, std::move(done));
+void AdminClient::Salvage(control::SalvageOptions options, Callback<Result<Salvaged>> done) {
+  impl_->Ask({.verb = AdminRequest::Verb::kSalvage, .salvage = options},
+             [done = std::move(done)](Result<AdminReply> reply) mutable {
+               done(reply.map([](const AdminReply& answer) { return Salvaged{answer.finished, answer.text}; }));
+             });
 }
 
 }  // namespace tercet

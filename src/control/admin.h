@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "control/admin_messages.h"
 #include "runtime/runtime.h"
 
 namespace tercet {
@@ -25,8 +26,12 @@ class AdminClient {
   // there is no such node, or if removing it would break a promise.
   void Remove(std::string name, Callback<Result<Removal>> done);
 
-  // Lets every stuck shard go on with what is left. The text says what may be missing.
-  void Salvage(Callback<Result<std::string>> done);
+  struct Salvaged {
+    bool all_freed = false;
+    std::string report;  // What each stuck shard may lose, and whether it goes on.
+  };
+  // Lets the stuck shards go on that lose nothing by it.
+  void Salvage(control::SalvageOptions options, Callback<Result<Salvaged>> done);
 
  private:
   class Impl;

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "cluster/messages.h"
+#include "control/view/salvage_options.h"
 
 namespace tercet::control {
 
@@ -22,6 +23,7 @@ struct AdminRequest {
 
   Verb verb = Verb::kStatus;
   std::string name;
+  SalvageOptions salvage;
 };
 
 }  // namespace tercet::control

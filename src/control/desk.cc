@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "control/view/rulings.h"
+#include "control/view/salvage.h"
 
 namespace tercet::control {
 namespace {
@@ -36,7 +37,7 @@ Result<AdminReply> Desk::OnAdmin(const AdminRequest& request) {
     case AdminRequest::Verb::kRemove:
       return Remove(request.name);
     case AdminRequest::Verb::kSalvage:
-      return Salvage();
+      return Salvage(request.salvage);
   }
   return Fail(Code::kInvalid, "the controller does not know this request: upgrade it");
 }
@@ -86,14 +87,18 @@ Result<AdminReply> Desk::Remove(const std::string& name) {
   return Remove(name);
 }
 
-Result<AdminReply> Desk::Salvage() {
+Result<AdminReply> Desk::Salvage(const SalvageOptions& options) {
   const Outlook outlook = look_();
   if (!outlook.waiting_for.empty())
     return Fail(Code::kInvalid, fmt::format("can't salvage yet: {}", outlook.waiting_for));
-  const std::vector<ShardId> stuck = Salvageable(outlook);
-  AdminReply reply{.finished = true, .text = DescribeLoss(outlook, stuck)};
-  if (!stuck.empty()) runtime_.Log(Severity::kWarning, reply.text);
-  for (const ShardId id : stuck) shards_.Salvage(id);
+  const std::vector<StuckShard> stuck = StuckShards(outlook);
+  const auto freed = [&options](const StuckShard& shard) { return shard.FreedBy(options); };
+  AdminReply reply{.finished = std::ranges::all_of(stuck, freed), .text = DescribeSalvage(outlook, stuck, options)};
+  if (options.dry_run) return reply;
+  if (std::ranges::any_of(stuck, freed)) runtime_.Log(Severity::kWarning, reply.text);
+  for (const StuckShard& shard : stuck) {
+    if (freed(shard)) shards_.Salvage(shard.id);
+  }
   return reply;
 }
 

@@ -25,7 +25,7 @@ class Desk {
   };
 
   Result<AdminReply> Remove(const std::string& name);
-  Result<AdminReply> Salvage();
+  Result<AdminReply> Salvage(const SalvageOptions& options);
 
   Runtime& runtime_;
   const Ledger& ledger_;

@@ -19,7 +19,8 @@ struct Manifest {
   std::vector<RunInfo> runs;
   // Nodes that may have the files: present holders, and former ones until the present ones are whole.
   std::vector<NodeId> sources;
-  UnixMs time = 0;  // The shard's logged time after the record `covered`.
+  UnixMs time = 0;        // The shard's logged time after the record `covered`.
+  uint64_t salvaged = 0;  // The version at which a salvage last accepted a loss, if one has.
 
   // Whether the runs are distinct, in order and within `covered`. One from a peer or a disk may not be.
   bool WellFormed() const;

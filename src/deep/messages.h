@@ -104,10 +104,15 @@ struct Install {
   std::vector<Process> synced_by;  // Each has synced all the new files.
 };
 
-// Former holder to steward. The reply is the steward's epoch; an error means that the files are still needed.
+struct Release {
+  Epoch epoch;            // The steward's.
+  uint64_t salvaged = 0;  // As in its manifest.
+};
+
+// Former holder to steward. An error means that the files are still needed.
 struct AskRelease {
   static constexpr std::string_view kName = "deep.ask_release";
-  using Reply = Epoch;
+  using Reply = Release;
   ShardId shard = 0;
   bool restarted = false;  // The files are an earlier process's, which may have seen epochs that this one has not.
 };

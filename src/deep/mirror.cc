@@ -27,6 +27,7 @@ Mirror::Mirror(HolderParts& parts, ShardId shard)
     : parts_(parts),
       shard_(shard),
       trees_(*parts.store, shard),
+      remnants_(parts, shard, [this] { Save(); }),
       reporter_(parts.runtime, parts.peers),
       reconcile_(parts.runtime, [this] { Reconcile(); }) {}
 
@@ -76,6 +77,7 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
                                                        manifest_.version, manifest.version));
     trees_.Clear();
     merger_.reset();
+    remnants_.Note(manifest_);
   }
   if (manifest.version > manifest_.version + 1) caught_up_ = false;
   lingering_.clear();
@@ -97,10 +99,17 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
 }
 
 void Mirror::SetManifest(Manifest manifest) {
+  if (manifest.salvaged != manifest_.salvaged) remnants_.Note(manifest_);
   manifest_ = std::move(manifest);
+  remnants_.Forget(manifest_);
   has_manifest_ = true;
-  parts_.saved.Set(shard_, SavedManifest{manifest_epoch_, manifest_});
+  Save();
   parts_.remote.SetRoute(shard_, {.others = manifest_.sources});
+}
+
+void Mirror::Save() {
+  if (remnants_.pending()) return;
+  parts_.saved.Set(shard_, has_manifest_ ? std::optional(SavedManifest{manifest_epoch_, manifest_}) : std::nullopt);
 }
 
 void Mirror::OnStage(const Process& from, const Stage& stage) {
@@ -126,6 +135,7 @@ void Mirror::Tick() {
     Refresh();
   }
   if (merger_) merger_->Tick();
+  remnants_.Advance();
   reporter_.Tick();
   AskForRelease();
 }
@@ -138,18 +148,19 @@ void Mirror::AskForRelease() {
   if (entry.proposal && HasHolderNode(entry.proposal->next, self)) return;
   if (!release_resend_.Due(parts_.runtime.Now(), true)) return;
   parts_.peers.Call(entry.active->owner().node, AskRelease{shard_, !may_delete_}, kReleaseTimeout,
-                    life_.Bind([this](const Result<Epoch>& epoch) {
-                      if (epoch) OnReleased(*epoch);
+                    life_.Bind([this](const Result<Release>& release) {
+                      if (release) OnReleased(*release);
                     }));
 }
 
-void Mirror::OnReleased(const Epoch& epoch) {
-  if (epoch < highest_epoch_) {
+void Mirror::OnReleased(const Release& release) {
+  if (release.epoch < highest_epoch_) {
     parts_.runtime.Count("deep.stale_releases");
     return;
   }
   parts_.runtime.Count("deep.shards_released");
-  highest_epoch_ = epoch;
+  highest_epoch_ = release.epoch;
+  if (release.salvaged != manifest_.salvaged) remnants_.Note(manifest_);
   if (merger_) merger_->Resign();
   merger_.reset();
   duties_.reset();
@@ -161,7 +172,7 @@ void Mirror::OnReleased(const Epoch& epoch) {
   caught_up_ = false;
   may_delete_ = true;
   reporter_.Stop();
-  parts_.saved.Set(shard_, std::nullopt);
+  Save();
   Reconcile();
 }
 
@@ -255,7 +266,7 @@ void Mirror::DeleteUnneeded() {
     // A merge names its output only when it ends, so until then any unknown file made here may be part of it.
     if (needed.contains(id) || (merging && id.maker == parts_.store->maker() && !last_needed_.contains(id))) {
       has_files_ = true;
-    } else {
+    } else if (!remnants_.Take(id)) {
       parts_.store->Discard(shard_, id);
     }
   }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "deep/merger.h"
+#include "deep/remnants.h"
 #include "deep/staging.h"
 #include "deep/state_reporter.h"
 #include "deep/trees.h"
@@ -30,13 +31,14 @@ class Mirror {
   const Manifest* manifest() const { return has_manifest_ ? &manifest_ : nullptr; }
   std::optional<LogIndex> covered() const;
   uint64_t missing_bytes() const { return missing_bytes_; }
-  bool kept() const { return has_manifest_ || has_files_; }
+  bool kept() const { return has_manifest_ || has_files_ || remnants_.pending(); }
 
  private:
   void BeginEpoch(const Placement& placement, const Manifest& manifest);
   void SetManifest(Manifest manifest);
   void AskForRelease();
-  void OnReleased(const Epoch& epoch);
+  void OnReleased(const Release& release);
+  void Save();
 
   void Reconcile();
   std::vector<FileInfo> MissingFiles() const;
@@ -59,6 +61,7 @@ class Mirror {
 
   Trees trees_;
   Staging staging_;
+  Remnants remnants_;
   std::optional<Merger> merger_;
   // Staged in the last epoch and likely to be staged again. Keeping them a moment only saves a copy.
   std::set<FileId> lingering_;

@@ -11,7 +11,6 @@ namespace tercet::deep {
 namespace {
 
 constexpr const char* kFolder = "manifests";
-constexpr uint32_t kFormatVersion = 1;
 constexpr Duration kWriteDelay = 1s;
 
 Result<> Remove(Disk& disk, const std::string& name) {

@@ -20,6 +20,8 @@ struct SavedManifest {
 // once. It is written late and may be old or absent, so nothing is ever deleted on its word.
 class SavedManifests {
  public:
+  static constexpr uint32_t kFormatVersion = 1;
+
   explicit SavedManifests(Runtime& runtime) : runtime_(runtime) {}
 
   // Blocks. Skips damaged files, and halts the process at a format that it does not know.

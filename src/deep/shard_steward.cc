@@ -142,7 +142,7 @@ bool ShardSteward::DropLostRuns() {
                        fmt::format("shard {}: salvage gives up {} keys, written by log records {} to {}", shard_,
                                    run.entries, run.after + 1, run.upto));
   }
-  if (next.runs.size() == latest_.runs.size()) return false;
+  next.salvaged = latest_.version + 1;
   Append(std::move(next));
   return true;
 }

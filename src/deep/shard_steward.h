@@ -35,6 +35,7 @@ class ShardSteward final : public Steward {
   void Describe(ShardReport& report) const override;
 
   const Epoch& epoch() const { return placement_.epoch; }
+  const Manifest& committed() const { return publisher_.committed(); }
   void Tick() { advance_.Request(); }
   void OnHolderState(const Process& from, const HolderState& state);
   Verdict OnInstall(const Process& from, const Install& install);

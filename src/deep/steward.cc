@@ -54,11 +54,11 @@ class Stewards::Impl {
     return verdict;
   }
 
-  Result<Epoch> Release(const Process& from, const deep::AskRelease& ask) {
+  Result<deep::Release> Release(const Process& from, const deep::AskRelease& ask) {
     deep::ShardSteward* steward = Find(ask.shard);
     if (steward == nullptr) return Fail(Code::kMoved, "this node does not own the shard");
     if (!steward->OnAskRelease(from, ask)) return Fail(Code::kUnavailable, "the shard's files are still needed");
-    return steward->epoch();
+    return deep::Release{steward->epoch(), steward->committed().salvaged};
   }
 
   deep::RemoteReader reader_;

@@ -107,6 +107,8 @@ void Candidate::Decide() {
     opening = Continue(from->second, proposal_.next, proposal_.waiver == Waiver::kSilence);
   }
   if (!opening) return;
+  opening->salvaged = salvages();
+  if (salvages()) opening->checkpoint.salvaged = proposal_.next.epoch;
   decided_ = true;
   hooks_.on_decided(std::move(*opening));
 }

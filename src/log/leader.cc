@@ -64,8 +64,9 @@ LogIndex Leader::AppendWrites(std::string draft, bool pack) {
   return AppendRecord(pack ? RecordKind::kPacked : RecordKind::kWrites, std::move(draft));
 }
 
-void Leader::AppendInstall(const Checkpoint& checkpoint) {
+void Leader::AppendInstall(Checkpoint checkpoint) {
   TERCET_CHECK(serving());
+  checkpoint.salvaged = opening_.checkpoint.salvaged;
   AppendRecord(RecordKind::kInstall, Record::Draft(Encode(checkpoint)));
 }
 

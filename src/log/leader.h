@@ -39,7 +39,7 @@ class Leader {
   void Activate();
   // Both require serving(). `draft` comes from Record::Draft, and is compressed if `pack` is set.
   LogIndex AppendWrites(std::string draft, bool pack = false);
-  void AppendInstall(const Checkpoint& checkpoint);
+  void AppendInstall(Checkpoint checkpoint);
 
   // Runs `task` once another member has said, after this call, that the epoch stands. It never runs if the epoch ends.
   // kOne saves messages, but the caller must ask again if that member is slow.

@@ -1,8 +1,11 @@
 #include "log/log_store.h"
 
+#include <fmt/core.h>
+
 #include <limits>
 
 #include "base/codec.h"
+#include "runtime/set_aside.h"
 
 namespace tercet {
 namespace {
@@ -52,7 +55,10 @@ Result<bool> LogStore::Recover() {
     Trim(shard);
     return true;
   });
-  for (auto& [id, shard] : shards_) Trim(shard);
+  for (auto& [id, shard] : shards_) {
+    std::erase_if(shard.memory.set_aside, [this](SegmentId segment) { return !wal_.SetAside(segment); });
+    Trim(shard);
+  }
   return damaged;
 }
 
@@ -216,6 +222,30 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
   shard.memory.trimmed = std::max(shard.memory.trimmed, covered);
   SaveMemory(id);
   Trim(shard);
+}
+
+void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineage) {
+  if (memory(id).salvaged == salvaged) return;
+  Shard& shard = shards_[id];
+  shard.memory.salvaged = salvaged;
+  size_t count = 0;
+  for (const auto& [epoch, series] : shard.series) {
+    for (LogIndex index = series.first(); index <= series.last(); ++index) {
+      const Location* location = series.Find(index);
+      const bool writes =
+          location != nullptr && location->bytes > sizeof(RecordHeader) && !series.landmarks.contains(index);
+      if (!writes || lineage.Includes(epoch, index)) continue;
+      ++count;
+      if (!Contains(shard.memory.set_aside, location->segment)) shard.memory.set_aside.push_back(location->segment);
+    }
+  }
+  for (const SegmentId segment : shard.memory.set_aside) wal_.SetAside(segment);
+  SaveMemory(id);
+  if (count == 0) return;
+  runtime_.Count("log.records_set_aside", count);
+  runtime_.Log(Severity::kWarning, fmt::format("shard {}: a salvage went on without {} log records that this node has. "
+                                               "They may be the only copy, and are set aside in its folder {}/",
+                                               id, count, kSetAsideFolder));
 }
 
 void LogStore::Trim(Shard& shard) {

@@ -20,6 +20,8 @@ struct ShardMemory {
   std::optional<Placement> active;   // The latest epoch known to have committed its active record.
   LogIndex trimmed = 0;              // A committed checkpoint covers this much.
   std::vector<Placement> proposals;  // All that have sealed this node and are later than `active`.
+  Epoch salvaged;                    // As in the last committed checkpoint that it saw.
+  std::vector<SegmentId> set_aside;  // They hold records that the shard went on without.
 };
 
 // Consecutive records of one epoch.
@@ -66,6 +68,9 @@ class LogStore {
   void RememberProposal(ShardId shard, const Placement& proposal);
   // `placement` has committed its active record, and a checkpoint that covers `covered`.
   void RememberCommitted(ShardId shard, const Placement& placement, const Lineage& lineage, LogIndex covered);
+  // To be called before the two around it. If `salvaged` is news, the records that `lineage` lacks may be the only copy
+  // of what was lost, and their segments are set aside once they are dropped.
+  void RememberSalvage(ShardId shard, Epoch salvaged, const Lineage& lineage);
   // Drops every record: the members of `active` hold all that is needed.
   void Release(ShardId shard, const Placement& active);
 

@@ -74,6 +74,7 @@ struct Standing {
   Placement placement;
   Lineage lineage;
   bool copied = false;  // Its members hold all the log that is needed, so other nodes may drop theirs.
+  Epoch salvaged;       // See Checkpoint.
 };
 
 struct AskStanding {

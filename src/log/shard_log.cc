@@ -230,7 +230,8 @@ void ShardLog::Tick() {
 Result<Standing> ShardLog::standing() {
   const Leader* leader = serving();
   if (leader == nullptr) return Fail(Code::kUnavailable, "this node does not serve the shard");
-  return Standing{leader->placement(), leader->opening().lineage, leader->copied()};
+  return Standing{leader->placement(), leader->opening().lineage, leader->copied(),
+                  leader->opening().checkpoint.salvaged};
 }
 
 void ShardLog::OnKeeperPromised(NodeId keeper, Epoch epoch) {
@@ -251,6 +252,7 @@ void ShardLog::OnStanding(const Standing& standing) {
   if (!standing.copied || !leftover()) return;
   context_.runtime.Count("log.released");
   Promise(placement.epoch);
+  context_.store.RememberSalvage(shard_, standing.salvaged, standing.lineage);
   context_.store.Release(shard_, placement);
 }
 

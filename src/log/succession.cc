@@ -171,7 +171,6 @@ Opening Salvage(const SealedEpoch& parent, const Checkpoint& checkpoint, const P
   spans.push_back({Epoch{}, reached + 1, {}});
   spans.push_back(SpanOf(next, reached + kSalvageLeap));
   opening.copy_after = covered;
-  opening.salvaged = true;
   return opening;
 }
 

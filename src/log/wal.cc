@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "log/segment_v1.h"
+#include "runtime/set_aside.h"
 
 namespace tercet {
 namespace {
@@ -114,7 +115,7 @@ Result<SegmentScan> Wal::RecoverSegment(SegmentId id, RecordSink& on_record) {
 }
 
 void Wal::StartChunk(SegmentId segment, uint32_t offset) {
-  if (offset >= segment_bytes_ || (offset > 0 && segments_.at(segment).damaged)) {
+  if (offset >= segment_bytes_ || (offset > 0 && segments_.at(segment).unwanted())) {
     previous_end_ = offset;
     ++segment;
     offset = 0;
@@ -215,8 +216,8 @@ void Wal::RetireEmptySegments() {
 
 void Wal::Free(const std::vector<SegmentId>& segments) {
   for (const SegmentId id : segments) {
-    if (const Segment segment = segments_.extract(id).mapped(); segment.damaged || !segment.reusable) {
-      Remove(id);
+    if (const Segment segment = segments_.extract(id).mapped(); segment.unwanted() || !segment.reusable) {
+      Remove(id, segment.set_aside);
     } else {
       free_.push_back(id);
     }
@@ -233,11 +234,12 @@ void Wal::RemoveSurplus() {
 }
 
 // A file that stays is found again at the next start, and holds nothing that misleads.
-void Wal::Remove(SegmentId id) {
+void Wal::Remove(SegmentId id, bool set_aside) {
   runtime_.Offload(
       Pool::kCopy,
-      [&disk = runtime_.disk(), id] {
-        std::ignore = disk.Remove(SegmentPath(id)).and_then([&] { return disk.SyncFolder(kLogFolder); });
+      [&disk = runtime_.disk(), id, set_aside] {
+        std::ignore = set_aside ? MoveAside(disk, SegmentPath(id))
+                                : disk.Remove(SegmentPath(id)).and_then([&] { return disk.SyncFolder(kLogFolder); });
       },
       [] {});
 }
@@ -267,9 +269,21 @@ void Wal::Read(std::vector<Location> locations, Callback<std::vector<Record>> do
 bool Wal::Condemn(SegmentId id) {
   const auto found = segments_.find(id);
   if (found == segments_.end() || std::exchange(found->second.damaged, true)) return false;
+  StopUsingUnwanted();
+  return true;
+}
+
+bool Wal::SetAside(SegmentId id) {
+  const auto found = segments_.find(id);
+  if (found == segments_.end()) return false;
+  found->second.set_aside = true;
+  StopUsingUnwanted();
+  return true;
+}
+
+void Wal::StopUsingUnwanted() {
   if (open_->empty()) StartChunk(open_->segment(), open_->offset());
   retire_.Request();
-  return true;
 }
 
 SegmentEnds Wal::SyncedEnds() const {
@@ -291,7 +305,7 @@ std::set<SegmentId> Wal::SparseSegments(uint64_t ample_bytes) const {
   uint64_t moved_bytes = 0;
   for (const auto& [id, segment] : segments_) {
     if (id >= (writing_ ? spare_ : open_)->segment() || moved_bytes >= kMostMovedBytes) break;
-    if (segment.damaged || (wasteful && segment.live_bytes < sparse_bytes)) {
+    if (segment.unwanted() || (wasteful && segment.live_bytes < sparse_bytes)) {
       sparse.insert(id);
       moved_bytes += segment.live_bytes;
     }

@@ -38,6 +38,8 @@ class Wal {
   // The segment is damaged: nothing more goes into it, and it is worth emptying. Left on the disk, it would stop the
   // node from vouching at its next start. Returns whether that is news.
   bool Condemn(SegmentId id);
+  // As Condemn, but once empty the segment is moved out of the log whole. Returns whether there is such a segment.
+  bool SetAside(SegmentId id);
   // The segments in use, each with the end of its synced part.
   SegmentEnds SyncedEnds() const;
   // Segments that are worth emptying: a few live records keep each of them on disk, or it is damaged. In a log of over
@@ -55,6 +57,9 @@ class Wal {
     uint32_t end = 0;
     bool damaged = false;
     bool reusable = true;
+    bool set_aside = false;
+
+    bool unwanted() const { return damaged || set_aside; }
   };
   struct Writer;
 
@@ -66,7 +71,8 @@ class Wal {
   void RetireEmptySegments();
   void Free(const std::vector<SegmentId>& segments);
   void RemoveSurplus();
-  void Remove(SegmentId id);
+  void Remove(SegmentId id, bool set_aside = false);
+  void StopUsingUnwanted();
 
   Runtime& runtime_;
   const uint64_t segment_bytes_;

@@ -13,6 +13,7 @@
 #include "roles/node_metrics.h"
 #include "roles/room.h"
 #include "roles/write/write_node.h"
+#include "runtime/set_aside.h"
 #include "web/front_door.h"
 
 namespace tercet {
@@ -141,6 +142,7 @@ class RunningNode final : public Node, ControlLink::Host {
     role_->Describe(report);
     report.leaving = context_.leaving;
     report.load.log_bytes = role_->logs().store().wal().disk_bytes();
+    report.load.set_aside_files = set_aside_files_;
     report.load.disk_total_bytes = space_.total_bytes;
     report.load.disk_free_bytes = space_.free_bytes;
     report.load.disk_full = context_.disk_full;
@@ -236,6 +238,13 @@ class RunningNode final : public Node, ControlLink::Host {
         }));
   }
 
+  void CountSetAside() {
+    runtime_.Compute(
+        Pool::kCopy,
+        [&disk = runtime_.disk()] { return disk.List(kSetAsideFolder).value_or(std::vector<std::string>()).size(); },
+        life_.Bind([this](size_t files) { set_aside_files_ = files; }));
+  }
+
   HttpResponse Page(std::string_view path) {
     if (path == "/metrics") return NodeMetrics(runtime_, Report(), clients_ ? clients_->connections() : 0);
     if (path != "/health") return {.status = 404, .body = "a node serves /metrics and /health\n"};
@@ -271,6 +280,8 @@ class RunningNode final : public Node, ControlLink::Host {
   DiskSpace space_;
   Holdings holdings_;
   Ticker space_ticker_;
+  size_t set_aside_files_ = 0;
+  Ticker set_aside_ticker_{runtime_, 2s, [this] { CountSetAside(); }};
   std::unique_ptr<Ticker> leave_ticker_;
   Lifetime life_;
 };

@@ -63,6 +63,8 @@ class FileStore {
   // Unlists a finished or partial file at once. It is removed from the disk, off the loop, when its last handle goes.
   // The same id may be received again at any time.
   virtual void Discard(ShardId shard, FileId id) = 0;
+  // As Discard, but a finished file stays on the disk, for the caller to move. Gives its path.
+  virtual std::optional<std::string> Withdraw(ShardId shard, FileId id) = 0;
   // Blocks, and reads what has arrived so far. It takes over from an earlier IncomingFile for the same file, whose
   // calls then fail with kStale, as they do after Discard.
   virtual Result<std::unique_ptr<IncomingFile>> Receive(ShardId shard, const FileInfo& info) = 0;

@@ -115,6 +115,14 @@ void LocalStore::Discard(ShardId shard, FileId id) {
   listings_.erase(found);
 }
 
+std::optional<std::string> LocalStore::Withdraw(ShardId shard, FileId id) {
+  const std::shared_ptr<LocalFile> file = FindLocal(shard, id);
+  Discard(shard, id);
+  if (!file) return std::nullopt;
+  file->Keep(true);
+  return file->path();
+}
+
 std::shared_ptr<LocalFile> LocalStore::NewDraft(ShardId shard, uint64_t expected_bytes) {
   const uint64_t number = next_copy_++;
   return std::make_shared<LocalFile>(folder_, FileName{shard, {maker_, number}, number, Stage::kDraft}, expected_bytes);

@@ -227,7 +227,7 @@ TEST_F(Failover, StuckShardKeepsOneProposalUntilItIsSalvaged) {
   auto status = rig->Status();
   EXPECT_EQ(status["stuck_shards"][0]["waiting_for"], "seals from dead members");
   EXPECT_EQ(status["stuck_shards"][0]["slots"], "0-4095");
-  EXPECT_THAT(rig->Salvage().value(), HasSubstr("shard 0 (slots 0-4095)"));
+  EXPECT_THAT(rig->Salvage({.accept_loss = true}).value(), HasSubstr("shard 0 (slots 0-4095)"));
   EXPECT_TRUE(rig->AwaitHealthy());
   EXPECT_THAT(rig->Salvage().value(), HasSubstr("No shard is stuck"));
 }

@@ -163,7 +163,7 @@ class Forgotten : public Leadership {
     EXPECT_EQ(rig.Owned("write-8"), 0);
     EXPECT_TRUE(rig.stage.fresh_starts.empty());
     EXPECT_THAT(rig.Status()["stuck_shards"][0]["waiting_for"].get<std::string>(), HasSubstr(cause));
-    EXPECT_TRUE(rig.Salvage());
+    EXPECT_TRUE(rig.Salvage({.accept_loss = true}));
     EXPECT_TRUE(rig.AwaitHealthy());
   }
 };

@@ -121,8 +121,9 @@ Result<AdminClient::Removal> Rig::Remove(const std::string& name) {
   return Wait<Result<AdminClient::Removal>>([&](auto done) { admin_->Remove(name, done); });
 }
 
-Result<std::string> Rig::Salvage() {
-  return Wait<Result<std::string>>([this](auto done) { admin_->Salvage(done); });
+Result<std::string> Rig::Salvage(control::SalvageOptions options) {
+  return Wait<Result<AdminClient::Salvaged>>([&](auto done) { admin_->Salvage(options, done); })
+      .map([](const auto& salvaged) { return salvaged.report; });
 }
 
 std::string Rig::Get(unsigned controller, const std::string& path) {

@@ -56,7 +56,7 @@ class Rig {
   nlohmann::json Status();
   nlohmann::json StatusOf(const std::string& name);
   Result<AdminClient::Removal> Remove(const std::string& name);
-  Result<std::string> Salvage();
+  Result<std::string> Salvage(control::SalvageOptions options = {});
   std::string Get(unsigned controller, const std::string& path);
   bool AwaitHealthy(Duration limit = 10s);
   // Looks every millisecond.

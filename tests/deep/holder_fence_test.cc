@@ -9,7 +9,9 @@ class HolderFence : public testing::Test {
  protected:
   void SetUp() override {
     puppet_.peers->Serve<HolderState>([](const Process&, const HolderState&, auto reply) { reply(true); });
-    puppet_.peers->Serve<AskRelease>([this](const Process&, const AskRelease&, auto reply) { reply(release_); });
+    puppet_.peers->Serve<AskRelease>([this](const Process&, const AskRelease&, auto reply) {
+      reply(release_.map([](Epoch epoch) { return deep::Release{epoch}; }));
+    });
     puppet_.peers->On<Staged>([this](const Process&, Staged staged) { staged_ = std::move(staged); });
     Send(Publish{kShard, first_, {.version = 1}});
     Send(Stage{kShard, first_.epoch, 1, 1, {file_}});

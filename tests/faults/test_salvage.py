@@ -44,7 +44,14 @@ def test_stuck_shards_wait_for_salvage_while_the_others_serve(tmp_path, disks):
         for key in slots.keys() - stuck:
             assert cluster.ask("write-2", "SET", key, "during", "GET") == "before"
 
-        report = cluster.run("salvage").stdout
+        assert "It may lose" in cluster.run("salvage", "--dry-run", "--accept-loss").stdout
+        refusal = cluster.run("salvage", check=False)
+        assert refusal.returncode == 1 and "--accept-loss" in refusal.stdout
+        assert all(shard["slots"] in refusal.stdout for shard in status["stuck_shards"])
+        time.sleep(4)  # Longer than a salvage takes.
+        assert cluster.ask("write-2", "GET", stuck[0]).startswith("CLUSTERDOWN")
+
+        report = cluster.run("salvage", "--accept-loss").stdout
         assert "may be missing" in report
         assert all(shard["slots"] in report for shard in status["stuck_shards"])
         for name in LOST if disks == "gone" else []:
@@ -53,6 +60,32 @@ def test_stuck_shards_wait_for_salvage_while_the_others_serve(tmp_path, disks):
         # These were old enough to be on the nodes that are left.
         for key in slots:
             assert cluster.ask("write-2", "GET", key) == ("before" if key in stuck else "during")
+        cluster.start_load()
+
+
+def test_nodes_that_return_after_an_accepted_loss_set_their_copies_aside(tmp_path):
+    with Rig(tmp_path, {"hand_off_after": "1h"}) as cluster:
+        cluster.finish_load()
+        assert cluster.ask("write-1", "SET", "mark", "only copy") == "OK"
+        away = ["write-1", "write-2", "backup-1", "backup-2"]
+        cluster.kill_together(away)
+        successors = [cluster.add("write") for _ in range(2)]
+        cluster.wait_status(lambda status: sum(shard["may_lose_writes"] for shard in status["stuck_shards"]) == 8,
+                            DEADLINE, "every shard to be stuck")
+        cluster.run("salvage", "--accept-loss")
+        cluster.wait_status(lambda status: status["shards"]["serving"] == 8, DEADLINE, "the shards to go on")
+        assert cluster.ask(successors[0], "GET", "mark") == ""
+
+        for name in away:
+            cluster.start(name)
+        cluster.heal()
+
+        def said(status):
+            return any(node["set_aside_files"] for node in status["nodes"] if node["name"] == "write-1")
+
+        cluster.wait_status(said, DEADLINE, "write-1 to set its log aside")
+        assert "files set aside" in cluster.run("status").stdout
+        assert any(b"only copy" in path.read_bytes() for path in (cluster.data("write-1") / "set-aside").iterdir())
         cluster.start_load()
 
 

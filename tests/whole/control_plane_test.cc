@@ -186,7 +186,7 @@ TEST_F(OneBackup, AnEmptyEtcdDoesNotCreateAShardAgainWhoseLogIsLostToo) {
   Start("control-1");
   world.RunFor(1min);
   EXPECT_EQ(client.Insist(Get("k"), 2s).error, "CLUSTERDOWN");
-  ASSERT_TRUE(Succeeded(cluster.Salvage()));
+  ASSERT_TRUE(Succeeded(cluster.Salvage({.accept_loss = true})));
   EXPECT_EQ(Read("k"), Values{"v"});
 }
 

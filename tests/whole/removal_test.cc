@@ -36,7 +36,7 @@ TEST_F(Removal, ADownNodeWithTheOnlyFilesIsNotForgottenAndDrainsWhenItReturns) {
 TEST_F(Removal, ItIsForgottenOnceASalvageHasAcceptedTheLoss) {
   LeaveTheOnlyFilesOnADownBackup();
   EXPECT_THAT(Refusal("backup-1", 30s), HasSubstr("tercet salvage"));
-  ASSERT_TRUE(Succeeded(cluster.Salvage()));
+  ASSERT_TRUE(Succeeded(cluster.Salvage({.accept_loss = true})));
   EXPECT_TRUE(Succeeded(cluster.Remove("backup-1")));
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
 }

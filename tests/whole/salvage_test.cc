@@ -28,6 +28,22 @@ class Salvage : public Script {
     }
   }
 
+  void CutPowerOf(const std::vector<std::string>& names) {
+    for (const std::string& name : names) cluster.host(name).CutPower();
+  }
+  bool HasSetAside(const std::string& name, const std::string& text) {
+    return std::ranges::any_of(cluster.host(name).drive().Save().files, [&](const auto& file) {
+      return file.first.starts_with("set-aside/") && file.second.find(text) != std::string::npos;
+    });
+  }
+  uint64_t FilesSetAsideBy(const std::string& name) {
+    const nlohmann::json status = cluster.Status().value();
+    for (const auto& node : status.at("nodes")) {
+      if (node.at("name") == name) return node.at("set_aside_files");
+    }
+    return 0;
+  }
+
   const std::string tag = cluster.TagIn(0);
 };
 
@@ -36,6 +52,90 @@ TEST_F(Salvage, ChangesNothingInAHealthyCluster) {
   EXPECT_THAT(cluster.Salvage().value(), HasSubstr("nothing was changed"));
   world.RunFor(3s);
   EXPECT_EQ(cluster.PlacementOf(tag), before);
+}
+
+TEST_F(Salvage, UnaskedItFreesOnlyTheShardsThatLoseNothingAndListsTheOthersFirst) {
+  for (ShardId shard = 0; shard < 8; ++shard) Put(cluster.TagIn(shard), "v");
+  const std::vector<Process> members = cluster.PlacementOf(cluster.TagIn(7)).members;
+  const std::vector<std::string> late = Names({members[0], members[1]});
+  CutPowerOf(cluster.Nodes());
+  for (const std::string& name : cluster.Nodes()) {
+    if (!Contains(late, name)) Start(name);
+  }
+  world.RunFor(15s);
+  const auto risks = [this] {
+    std::vector<bool> risky;
+    const nlohmann::json status = cluster.Status().value();
+    for (const auto& shard : status.at("stuck_shards")) risky.push_back(shard.at("may_lose_writes"));
+    return risky;
+  };
+  const std::vector<bool> before = risks();
+  ASSERT_THAT(before, testing::IsSupersetOf({true, false}));
+  EXPECT_TRUE(std::ranges::is_sorted(before, std::greater()));
+
+  EXPECT_THAT(cluster.Salvage({.accept_loss = true, .dry_run = true}).value(),
+              AllOf(HasSubstr("shard 7 (slots 14336-16383)"), HasSubstr("It may lose recent writes")));
+  world.RunFor(10s);
+  EXPECT_EQ(risks(), before);
+
+  EXPECT_THAT(cluster.Salvage().value(), AllOf(HasSubstr("stay stuck"), HasSubstr("--accept-loss")));
+  world.RunFor(10s);
+  EXPECT_EQ(risks(), std::vector<bool>(static_cast<size_t>(std::ranges::count(before, true)), true));
+  for (const std::string& name : late) Start(name);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  for (ShardId shard = 0; shard < 8; ++shard) EXPECT_EQ(Read(cluster.TagIn(shard)), Values{"v"});
+  EXPECT_EQ(world.counter("log.salvaged"), 0);
+}
+
+// The parameter says when: at once, or after the shard has changed epoch again and trimmed its log past the loss.
+class Returning : public Salvage, public testing::WithParamInterface<bool> {
+ protected:
+  void LoseAndBringBack(const std::vector<std::string>& names) {
+    CutPowerOf(names);
+    world.RunFor(45s);
+    ASSERT_THAT(cluster.Salvage({.accept_loss = true}).value(), HasSubstr("shard 0 "));
+    world.RunFor(5s);
+    ASSERT_EQ(Read(tag), Values{std::nullopt});
+    if (GetParam()) {
+      Put(tag + "since", "v");
+      HandOver();
+      Start(cluster.OwnerOf(tag));
+      world.RunFor(45s);
+    }
+    // A power cut in the middle must not make them forget.
+    for (const std::string& name : names) {
+      Start(name);
+      cluster.host(name).CrashAtDiskCall(sim::Crash::kCutPower, world.random().Between(10, 60));
+    }
+    world.RunFor(10s);
+    for (const std::string& name : names) {
+      cluster.host(name).CrashAtDiskCall(sim::Crash::kCutPower, 0);
+      Start(name);
+    }
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy(2min)));
+    world.RunFor(20s);
+    for (const std::string& name : names) {
+      EXPECT_TRUE(HasSetAside(name, value)) << name;
+      EXPECT_GT(FilesSetAsideBy(name), 0U) << name;
+    }
+    EXPECT_EQ(Read(tag), Values{std::nullopt});
+  }
+
+  const std::string value = Noise(16);
+};
+INSTANTIATE_TEST_SUITE_P(Late, Returning, testing::Bool());
+
+TEST_P(Returning, MembersSetAsideTheLogThatWasGivenUp) {
+  const std::vector<std::string> members = Names(cluster.PlacementOf(tag).members);
+  Put(tag, value);
+  world.RunFor(20ms);
+  LoseAndBringBack(members);
+}
+
+TEST_P(Returning, HoldersSetAsideTheDeepFilesThatWereGivenUp) {
+  Put(tag, value);
+  HandOver();
+  LoseAndBringBack(Names(cluster.PlacementOf(tag).Holders()));
 }
 
 TEST_F(Salvage, GivesUpOnlyADamagedWriteThatWasNeverAcknowledged) {
@@ -78,7 +178,8 @@ TEST_F(Salvage, ALostLogRefusesAndThenGoesOnFromTheDeepFiles) {
   EXPECT_EQ(Read(spared), Values{"spared"});
   Put(spared, "still serving");
 
-  EXPECT_THAT(cluster.Salvage().value(), AllOf(HasSubstr("may be missing"), HasSubstr("shard 0 (slots 0-2047)")));
+  EXPECT_THAT(cluster.Salvage({.accept_loss = true}).value(),
+              AllOf(HasSubstr("may be missing"), HasSubstr("shard 0 (slots 0-2047)")));
   // A write at once keeps the new owner from skipping its empty top, which would also clear the backups' tops.
   ASSERT_TRUE(world.RunUntil([&] { return cluster.PlacementOf(tag).members != members; }, 10s));
   world.RunFor(3ms);
@@ -115,7 +216,7 @@ TEST_F(Salvage, StartsFromTheLogsManifestIfTheHoldersRememberAnOlderOne) {
   for (const std::string& name : Names({placement.members[0], placement.members[1]})) Wipe(name);
   for (const std::string& name : cluster.Nodes()) Start(name);
   world.RunFor(10s);
-  ASSERT_THAT(cluster.Salvage().value(), HasSubstr("shard 0 "));
+  ASSERT_THAT(cluster.Salvage({.accept_loss = true}).value(), HasSubstr("shard 0 "));
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   EXPECT_EQ(world.counter("deep.runs_lost"), 0);
   EXPECT_EQ(Read(tag), Values{value});
@@ -128,7 +229,7 @@ TEST_F(Salvage, TheOneMemberThatIsLeftGivesAllItHas) {
   members.pop_back();
   Lose(members);
   ASSERT_NE(Stuck(), "");
-  ASSERT_TRUE(Succeeded(cluster.Salvage()));
+  ASSERT_TRUE(Succeeded(cluster.Salvage({.accept_loss = true})));
   EXPECT_EQ(Read(tag), Values{"only in the log"});
 }
 
@@ -145,7 +246,7 @@ TEST_F(Salvage, LostDeepFilesRefuseAndThenTheRestGoesOn) {
   EXPECT_THAT(Stuck(), HasSubstr("deep files"));
   EXPECT_EQ(Read(spared), Values{"spared"});
 
-  EXPECT_THAT(cluster.Salvage().value(),
+  EXPECT_THAT(cluster.Salvage({.accept_loss = true}).value(),
               AllOf(HasSubstr("may be missing"), HasSubstr("shard 0 (slots 0-2047)"), HasSubstr("deep files")));
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   EXPECT_EQ(Read(tag + "old"), Values{std::nullopt});

@@ -42,8 +42,8 @@ Result<AdminClient::Removal> AdminSession::Remove(const std::string& name) {
   return Await<AdminClient::Removal>([&](auto done) { client_->Remove(name, done); });
 }
 
-Result<std::string> AdminSession::Salvage() {
-  return Await<std::string>([&](auto done) { client_->Salvage(done); });
+Result<AdminClient::Salvaged> AdminSession::Salvage(control::SalvageOptions options) {
+  return Await<AdminClient::Salvaged>([&](auto done) { client_->Salvage(options, done); });
 }
 
 }  // namespace tercet::cli

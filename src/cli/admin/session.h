@@ -22,7 +22,7 @@ class AdminSession {
 
   Result<nlohmann::ordered_json> Status();
   Result<AdminClient::Removal> Remove(const std::string& name);
-  Result<std::string> Salvage();
+  Result<AdminClient::Salvaged> Salvage(control::SalvageOptions options);
 
  private:
   AdminSession() = default;

@@ -73,6 +73,8 @@ std::string Troubles(const Json& node) {
     notes.push_back(std::move(ailment));
   }
   if (node.at("refused_writes_per_second") > 0) notes.emplace_back("refusing writes");
+  if (const auto files = node.value("set_aside_files", uint64_t{0}); files > 0)
+    notes.push_back(fmt::format("{} files set aside after a salvage", files));
   if (node.at("throttling") == true) notes.emplace_back("slowing writers");
   if (node.at("refusing_hand_offs") == true) notes.emplace_back("holding hand-offs back");
   if (const Json& lost = node.at("unreachable"); !lost.empty() && node.at("state") != "down") {
@@ -94,6 +96,9 @@ std::string Headline(const Json& status) {
                                      {"stuck", "stuck"}}) {
     if (shards.value(field, 0) > 0) text += fmt::format(", {} {}", Word(shards.at(field)), words);
   }
+  const auto risky = std::ranges::count_if(status.at("stuck_shards"),
+                                           [](const Json& shard) { return shard.value("may_lose_writes", false); });
+  if (risky > 0) text += fmt::format(" ({} at risk of loss)", risky);
   return text + "\n";
 }
 
@@ -122,7 +127,8 @@ std::string Overview(const Json& status, size_t most) {
   std::string text = Line("Waiting for", Word(status.at("waiting_for")));
   text += Lines("Trouble", status.at("troubles"), most, [](const Json& trouble) { return Word(trouble.at("text")); });
   text += Lines("Stuck", status.at("stuck_shards"), most, [](const Json& shard) {
-    return fmt::format("shard {} (slots {}): {}", Word(shard.at("shard")), Word(shard.at("slots")),
+    return fmt::format("shard {} (slots {}){}: {}", Word(shard.at("shard")), Word(shard.at("slots")),
+                       shard.value("may_lose_writes", false) ? ", where a salvage may lose writes" : "",
                        Word(shard.at("waiting_for")));
   });
   text += Line(

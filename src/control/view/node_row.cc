@@ -97,6 +97,7 @@ void AppendRow(const Outlook& outlook, const NodeRow& row, std::string& out) {
   object.Add("disk_total_bytes", load.disk_total_bytes);
   object.Add("disk_free_bytes", load.disk_free_bytes);
   object.Add("disk_full", load.disk_full);
+  object.Add("set_aside_files", load.set_aside_files);
   object.Close();
 }
 

@@ -14,7 +14,6 @@ namespace {
 
 // A proposal that says nothing for this long is worth an operator's notice.
 constexpr Duration kSlowChange = 5s;
-constexpr size_t kLossesListed = 64;
 
 bool Names(const ShardRecord& record, NodeId node) {
   return (record.active && tercet::Names(Everyone(*record.active), node)) ||
@@ -84,11 +83,11 @@ std::string StillNeeded(const Outlook& outlook, const Node& node) {
     stuck = stuck || !StuckOn(outlook, id).empty();
   }
   if (exposed == 0) return "";
-  return fmt::format("{} is down, and {} shards are not yet on two other machines: keep its disk{}", node.info().name,
-                     exposed,
-                     stuck ? ". If `tercet status` goes on listing stuck shards, start it again, or accept a loss with "
-                             "`tercet salvage`"
-                           : "");
+  return fmt::format(
+      "{} is down, and {} shards are not yet on two other machines: keep its disk{}", node.info().name, exposed,
+      stuck ? ". If `tercet status` goes on listing stuck shards, start it again, or see what is lost by "
+              "`tercet salvage --dry-run`"
+            : "");
 }
 
 std::string StuckOn(const Outlook& outlook, ShardId id) {
@@ -106,33 +105,6 @@ std::string StuckOn(const Outlook& outlook, ShardId id) {
                        record.proposal->next.epoch.number);
   }
   return "";
-}
-
-std::vector<ShardId> Salvageable(const Outlook& outlook) {
-  std::vector<ShardId> stuck;
-  for (ShardId id = 0; id < outlook.shards.all().size(); ++id) {
-    const Shard& shard = outlook.shards.all()[id];
-    const bool unknown = !shard.record.active && !outlook.shards.blank_allowed();
-    if (unknown || !shard.waiting_for().empty()) stuck.push_back(id);
-  }
-  return stuck;
-}
-
-std::string DescribeLoss(const Outlook& outlook, const std::vector<ShardId>& shards) {
-  if (shards.empty()) return "No shard is stuck, so nothing was changed.";
-  const bool lossless =
-      std::ranges::all_of(shards, [&](ShardId id) { return outlook.shards.all()[id].needs() == Waiver::kSilence; });
-  std::string text = fmt::format(
-      "{} shards go on with what the nodes that are up can give. {}", shards.size(),
-      lossless ? "Nothing is given up: a shard that also lacks files or log will show as stuck again."
-               : "Acknowledged writes to their slots may be missing, and older values or deleted keys may show again.");
-  for (size_t i = 0; i < std::min(shards.size(), kLossesListed); ++i) {
-    text += fmt::format("\nshard {} (slots {}) was stuck on: {}", shards[i], SlotsOf(outlook, shards[i]),
-                        StuckOn(outlook, shards[i]));
-  }
-  if (shards.size() > kLossesListed) text += "\nand slots";
-  for (size_t i = kLossesListed; i < shards.size(); ++i) text += " " + SlotsOf(outlook, shards[i]);
-  return text;
 }
 
 std::string SlotsOf(const Outlook& outlook, ShardId id) {

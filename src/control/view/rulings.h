@@ -18,9 +18,6 @@ std::string StillNeeded(const Outlook& outlook, const Node& node);
 
 // What a shard that can't go on is waiting for, in plain words. Empty if it is not stuck.
 std::string StuckOn(const Outlook& outlook, ShardId id);
-// The stuck shards that accepting a loss would help.
-std::vector<ShardId> Salvageable(const Outlook& outlook);
-std::string DescribeLoss(const Outlook& outlook, const std::vector<ShardId>& shards);
 
 // Such as "0-255".
 std::string SlotsOf(const Outlook& outlook, ShardId id);

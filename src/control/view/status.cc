@@ -13,6 +13,7 @@
 #include "control/view/gauges.h"
 #include "control/view/node_row.h"
 #include "control/view/rulings.h"
+#include "control/view/salvage.h"
 #include "control/view/shard_tally.h"
 #include "control/view/troubles.h"
 
@@ -122,10 +123,11 @@ class Summary {
 
   Json Stuck() const {
     Json list = Json::array();
-    for (ShardId id = 0; id < outlook_.shards.all().size(); ++id) {
-      std::string cause = StuckOn(outlook_, id);
-      if (cause.empty()) continue;
-      list.push_back({{"shard", id}, {"slots", SlotsOf(outlook_, id)}, {"waiting_for", std::move(cause)}});
+    for (const StuckShard& shard : StuckShards(outlook_)) {
+      list.push_back({{"shard", shard.id},
+                      {"slots", SlotsOf(outlook_, shard.id)},
+                      {"waiting_for", shard.cause},
+                      {"may_lose_writes", shard.cost == SalvageCost::kMayLoseWrites}});
     }
     return list;
   }

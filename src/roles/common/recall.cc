@@ -24,8 +24,12 @@ struct Recall {
     if (--unanswered > 0) return;
     // Not by what they cover: a merge changes the files and covers no more.
     const auto from_log = Decode<Manifest>(logged.manifest);
-    if (from_log && from_log->version >= newest.version) return done(std::move(logged));
+    if (from_log && from_log->version >= newest.version) {
+      newest = *from_log;
+      newest.covered = logged.covered;
+    }
     newest.version += kVersionLeap;
+    newest.salvaged = newest.version;
     done(Checkpoint{newest.covered, Bytes(Encode(newest))});
   }
 };

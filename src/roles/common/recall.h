@@ -10,7 +10,8 @@ namespace tercet {
 
 void ServeRecalls(Peers& peers, const Holder& holder);
 
-// Asks every merge node and backup that is up. Gives `logged` unless one remembers a later manifest.
+// Asks every merge node and backup that is up. Gives `logged`, or a later manifest if one remembers it, marked as
+// salvaged.
 void RecallCheckpoint(Peers& peers, const ClusterMap& map, ShardId shard, const Checkpoint& logged,
                       Callback<Checkpoint> done);
 

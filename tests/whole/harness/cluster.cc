@@ -182,8 +182,10 @@ Result<> Cluster::Remove(const std::string& name, Duration limit) {
   return {};
 }
 
-Result<std::string> Cluster::Salvage() {
-  return Await<std::string>([this](auto done) { admin_->Salvage(done); });
+Result<std::string> Cluster::Salvage(control::SalvageOptions options) {
+  return Await<AdminClient::Salvaged>([&](auto done) { admin_->Salvage(options, done); }).map([](const auto& salvaged) {
+    return salvaged.report;
+  });
 }
 
 Result<nlohmann::json> Cluster::Status() {

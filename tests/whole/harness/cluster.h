@@ -70,7 +70,7 @@ class Cluster {
   void Retire(const std::string& name);
   // Drains and retires a node, as `tercet remove` does.
   Result<> Remove(const std::string& name, Duration limit = 60s);
-  Result<std::string> Salvage();
+  Result<std::string> Salvage(control::SalvageOptions options = {});
 
   // The document of `tercet status --json`.
   Result<nlohmann::json> Status();

@@ -90,7 +90,9 @@ void Nemesis::SalvageWithoutLoss() {
     if (stuck.empty() || !std::all_of(stuck.begin(), stuck.end(), needs_only_the_word)) return;
     world_.Log("the operator salvages");
     ++struck_["fault.salvaged_without_loss"];
-    cluster_.admin().Salvage([](const auto& /*report*/) {});
+    const bool never_created =
+        std::any_of(stuck.begin(), stuck.end(), [](const auto& shard) { return shard.at("may_lose_writes") == true; });
+    cluster_.admin().Salvage({.accept_loss = never_created}, [](const auto& /*report*/) {});
   }));
 }
 

@@ -1,0 +1,77 @@
+#include "control/view/salvage.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/quantity.h"
+#include "control/view/rulings.h"
+
+namespace tercet::control {
+namespace {
+
+SalvageCost CostOf(const Outlook& outlook, const Shard& shard) {
+  if (!shard.record.active && !outlook.shards.blank_allowed()) return SalvageCost::kMayLoseWrites;
+  if (shard.waiting_for().empty()) return SalvageCost::kWouldNotHelp;
+  return shard.needs() == Waiver::kSilence ? SalvageCost::kLosesNothing : SalvageCost::kMayLoseWrites;
+}
+
+std::string AtStake(const Shard& shard) {
+  if (!shard.record.active) return "every key that it had";
+  if (!shard.record.proposal) return "the writes in what it waits for";
+  const std::string last_known = shard.of_active
+                                     ? fmt::format(" (at most {}, by its owner's last report)",
+                                                   FormatSize(static_cast<double>(shard.of_active->report.debt_bytes)))
+                                     : "";
+  return fmt::format("recent writes that only its log had{}, and any deep files that no node that is up has",
+                     last_known);
+}
+
+std::string Heading(SalvageCost cost, size_t count, const SalvageOptions& options) {
+  if (cost == SalvageCost::kWouldNotHelp)
+    return fmt::format("{} shards wait for something that a salvage can't give.", count);
+  const char* go_on = options.dry_run ? "would go on" : "go on";
+  if (cost == SalvageCost::kLosesNothing) {
+    return fmt::format(
+        "{} shards {}. Nothing is given up: a shard that also lacks files or log will show as stuck again.", count,
+        go_on);
+  }
+  constexpr const char* kRisk = "writes to their slots may be missing, and older values or deleted keys may show again";
+  if (options.accept_loss)
+    return fmt::format("{} shards {} with what the nodes that are up can give. Acknowledged {}.", count, go_on, kRisk);
+  return fmt::format(
+      "{} shards {} stuck. Start the nodes that they wait for. If those are gone for good, `tercet salvage "
+      "--accept-loss` frees them, but acknowledged {}.",
+      count, options.dry_run ? "would stay" : "stay", kRisk);
+}
+
+}  // namespace
+
+std::vector<StuckShard> StuckShards(const Outlook& outlook) {
+  std::vector<StuckShard> stuck;
+  for (ShardId id = 0; id < outlook.shards.all().size(); ++id) {
+    std::string cause = StuckOn(outlook, id);
+    if (!cause.empty()) stuck.push_back({id, std::move(cause), CostOf(outlook, outlook.shards.all()[id])});
+  }
+  std::ranges::stable_sort(stuck, {}, &StuckShard::cost);
+  return stuck;
+}
+
+std::string DescribeSalvage(const Outlook& outlook, const std::vector<StuckShard>& stuck,
+                            const SalvageOptions& options) {
+  if (stuck.empty()) return "No shard is stuck, so nothing was changed.";
+  std::string text = options.dry_run ? "This is a dry run, so nothing was changed." : "";
+  std::optional<SalvageCost> section;
+  for (const StuckShard& shard : stuck) {
+    if (std::exchange(section, shard.cost) != shard.cost) {
+      const auto count = static_cast<size_t>(std::ranges::count(stuck, shard.cost, &StuckShard::cost));
+      text += (text.empty() ? "" : "\n\n") + Heading(shard.cost, count, options);
+    }
+    text += fmt::format("\nshard {} (slots {}) is stuck on: {}.", shard.id, SlotsOf(outlook, shard.id), shard.cause);
+    if (shard.cost == SalvageCost::kMayLoseWrites)
+      text += fmt::format(" It may lose {}.", AtStake(outlook.shards.all()[shard.id]));
+  }
+  return text;
+}
+
+}  // namespace tercet::control
