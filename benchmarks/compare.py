@@ -55,7 +55,7 @@ PEER_PAIRS = 6
 # Each data set is about 4.5 GiB of keys and values.
 METERS = {"state": 500_000, "history": 6_500, "large": 6_000}
 # Connections and depth, as each store likes them best. A durable Kvrocks write holds a thread through its sync.
-SMALL_PIPES = {"tercet": "32 600", "valkey": "384 100", "kvrocks": "1024 8"}
+SMALL_PIPES = {"tercet": "32 600", "valkey": "384 300", "kvrocks": "1024 8"}
 LARGE_PIPES = {"tercet": "32 16", "valkey": "96 8", "kvrocks": "192 4"}
 READ_PIPES = "--connections 48 --depth 100"
 SURGING = "--surge scattered --surge-start 0s --surge-length 24h"
