@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <span>
 
 #include "base/codec.h"
 #include "base/hash.h"
@@ -21,16 +22,24 @@ constexpr size_t kMaxStateBytes = 64 * kGiB;
 
 uint16_t TickOf(Instant time) { return static_cast<uint16_t>(time.time_since_epoch() / kTick); }
 
+// In pieces, as one field can't hold 4 GiB.
 template <class T>
-Bytes ViewOf(const std::vector<T>& table) {
-  return {nullptr, {reinterpret_cast<const char*>(table.data()), table.size() * sizeof(T)}};
+std::vector<Bytes> ViewOf(const std::vector<T>& table) {
+  const std::string_view whole(reinterpret_cast<const char*>(table.data()), table.size() * sizeof(T));
+  std::vector<Bytes> pieces;
+  for (size_t at = 0; at < whole.size(); at += kGiB) pieces.emplace_back(nullptr, whole.substr(at, kGiB));
+  return pieces;
 }
 
 template <class T>
-bool Fill(std::vector<T>& table, const Bytes& bytes) {
-  if (bytes.size() != table.size() * sizeof(T)) return false;
-  std::copy_n(bytes.data(), bytes.size(), reinterpret_cast<char*>(table.data()));
-  return true;
+bool Fill(std::vector<T>& table, const std::vector<Bytes>& pieces) {
+  std::span rest(reinterpret_cast<char*>(table.data()), table.size() * sizeof(T));
+  for (const Bytes& piece : pieces) {
+    if (piece.size() > rest.size()) return false;
+    std::ranges::copy(piece.view(), rest.begin());
+    rest = rest.subspan(piece.size());
+  }
+  return rest.empty();
 }
 
 }  // namespace
@@ -44,8 +53,8 @@ struct Ledger::Stored {
   DataShape shape;
   bool preloaded = false;
   std::vector<KeyDoubts> doubts;
-  Bytes counters;
-  Bytes states;
+  std::vector<Bytes> counters;
+  std::vector<Bytes> states;
   Stamp clock = 0;
 };
 

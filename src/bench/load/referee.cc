@@ -48,11 +48,13 @@ void Referee::EndWrite(const Request& request, Outcome outcome, Instant now) {
     if (outcome == Outcome::kUncertain) ++counter.doubts;
   }
   if (request.outdated && outcome == Outcome::kAcknowledged) outcome = Outcome::kRefused;
-  const bool stamps = outcome == Outcome::kAcknowledged && (request.op != Op::kDel || !options_.del_keeps_version);
+  const bool stamps = request.op != Op::kDel || !options_.del_keeps_version;
   ForEachKey(request, [&](Key key) {
-    if (stamps) ledger_.SetStamp(key, request.op == Op::kIfNewer ? request.stamp : Ledger::kNoStamp);
     if (!ledger_.EndWrite(key, outcome, now))
       Wrong(request, dataset_.NameOf(key), "refused a write that a read showed");
+    // A read may have settled a write whose reply was lost.
+    if (stamps && ledger_.Floor(key) == ledger_.InFlight(key))
+      ledger_.SetStamp(key, request.op == Op::kIfNewer ? request.stamp : Ledger::kNoStamp);
   });
 }
 
