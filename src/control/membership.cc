@@ -123,7 +123,7 @@ void Membership::Refresh(const Node& node) {
 NodeInfo Membership::InfoOf(const Node& node) const {
   NodeInfo info = node.info();
   info.up = detector_.Of(node.id()).health != Detector::Health::kDown && !node.record.placeholder;
-  info.ailment = assessor_.examiner().Of(node.id()).ailment;
+  info.ailment = assessor_.examiner().Of(node.id()).current();
   return info;
 }
 

@@ -1,5 +1,6 @@
 // Nodes that are alive, and slow or unable to work.
 
+#include "cluster/role_name.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -84,7 +85,9 @@ TEST_P(DeadDisk, CostsTheNodeItsDutiesWithinFiveSeconds) {
   faults = {};
   if (!cluster.host(name).running()) Start(name);
   EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
-  world.RunFor(40s);
+  world.RunFor(4s);
+  EXPECT_THAT(client.Call("write-2", {"CLUSTER", "INFO"}).text, HasSubstr("cluster_ailing_nodes:0"));
+  world.RunFor(36s);
   EXPECT_EQ(StatusOf(name).at("ailment"), "");
   EXPECT_GT(StatusOf(name).at("shards"), 0);
 }
@@ -190,6 +193,36 @@ TEST_F(LoneMerger, WithAReadOnlyDiskIsTheBottleneckUntilAnotherIsAdded) {
   EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
   EXPECT_EQ(Duties("merge-1"), 0);
 }
+
+class FullCluster : public Ward, public testing::WithParamInterface<Role> {
+ protected:
+  FullCluster() : Ward({.shards = 4, .writes = 2, .merges = GetParam() == Role::kMerge ? 2U : 1U, .backups = 2}) {}
+};
+
+TEST_P(FullCluster, RefusesGrowthAndDeletesItsWayOut) {
+  for (const std::string& name : cluster.Nodes(GetParam()))
+    cluster.host(name).drive().faults().capacity_bytes = 24 * kMiB;
+  const auto key = [&](ShardId i) { return cluster.TagIn(i % 4) + std::to_string(i); };
+  ShardId written = 0;
+  probe::Reply reply;
+  for (; written < 20'000; ++written, world.RunFor(10ms)) {
+    reply = client.Call(cluster.OwnerOf(key(written)), {"SET", key(written), Noise(8 * kKiB)});
+    if (reply.text.starts_with("OVERLOADED")) break;
+  }
+  EXPECT_THAT(reply.text, HasSubstr("full; delete keys"));
+  world.RunFor(5s);
+  EXPECT_EQ(cluster.Status().value().at("add_role"), RoleName(GetParam()));
+
+  for (ShardId i = 0; i < written / 2; ++i) ASSERT_EQ(client.Insist(Del({key(i)})).error, "");
+  world.RunFor(15s);
+  for (ShardId i = 0; i < written / 4; ++i, world.RunFor(10ms)) Put(key(i), Noise(8 * kKiB));
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_EQ(Read(key(written / 2 - 1)), Values{std::nullopt});
+  EXPECT_TRUE(Read(key(written - 1)).at(0).has_value());
+}
+
+INSTANTIATE_TEST_SUITE_P(, FullCluster, testing::Values(Role::kMerge, Role::kBackup),
+                         [](const auto& each) { return std::string(RoleName(each.param)); });
 
 }  // namespace
 }  // namespace tercet::whole

@@ -77,7 +77,7 @@ bool Behind(const Symptoms& symptoms) {
 }
 
 bool HasRoomForFiles(const Node& node, const Diagnosis& diagnosis) {
-  return !node.record.draining && !Disables(diagnosis.ailment) && !Behind(diagnosis.symptoms) &&
+  return !node.record.draining && !diagnosis.disabled() && !Behind(diagnosis.symptoms) &&
          !node.report.deep.refusing_hand_offs && node.report.deep.merge_busy < kBusyWithRoom;
 }
 
@@ -149,11 +149,11 @@ void Examiner::Tick() {
     Survey(by_role[role], elapsed, norms_[role]);
     for (const Patient& patient : by_role[role]) {
       Diagnosis& diagnosis = patient.chart->diagnosis;
-      const Ailment before = diagnosis.ailment;
+      const Ailment before = diagnosis.current();
       diagnosis.symptoms.Note(patient.node->report, elapsed);
       diagnosis.recovering = true;
       CheckAbility(patient);
-      if (!diagnosis.stalled && !diagnosis.disk_full) RationDuties(patient, norms_[role]);
+      if (!diagnosis.disabled()) RationDuties(patient, norms_[role]);
       if (patient.node->info().role != Role::kWrite) RationFiles(patient, norms_[role]);
       Conclude(patient, before);
     }
@@ -169,7 +169,7 @@ void Examiner::Survey(const std::vector<Patient>& patients, Duration elapsed, No
   for (const auto& [node, chart] : patients) {
     room = room || (!chart->slow_since && HasRoomForFiles(*node, chart->diagnosis));
     copying = copying || node->copied_bytes.rate() > 0;
-    if (chart->diagnosis.stalled || chart->diagnosis.disk_full || node->record.draining) continue;
+    if (chart->diagnosis.disabled() || node->record.draining) continue;
     ++norm.nodes;
     if (chart->duties.share() < 0.5) continue;
     working.push_back(node);
@@ -295,10 +295,10 @@ void Examiner::Conclude(const Patient& patient, Ailment before) {
   if (diagnosis.recovering && !diagnosis.stalled && chart.duties.full() && chart.files.full()) {
     Blame(diagnosis, Ailment::kNone);
   }
-  diagnosis.news = diagnosis.ailment != before;
+  diagnosis.news = diagnosis.current() != before;
   if (!diagnosis.news) return;
   const std::string& name = patient.node->info().name;
-  if (diagnosis.ailment == Ailment::kNone) return runtime_.Log(Severity::kInfo, name + " has its full share again");
+  if (diagnosis.current() == Ailment::kNone) return runtime_.Log(Severity::kInfo, name + " is well again");
   runtime_.Count(fmt::format("control.ailment.{}", TextOf(diagnosis.ailment).name));
   runtime_.Log(Severity::kWarning, fmt::format("{} loses duties: {}", name, Describe(diagnosis)));
 }

@@ -16,7 +16,7 @@ struct Diagnosis {
   Ailment ailment = Ailment::kNone;
   std::string evidence;     // In plain words. May be empty.
   bool recovering = false;  // The ailment no longer shows, and the node is getting its share back.
-  bool news = false;        // The last tick changed the ailment.
+  bool news = false;        // The last tick changed current().
   // As in Condition.
   bool disk_full = false;
   bool stalled = false;
@@ -24,6 +24,10 @@ struct Diagnosis {
   double file_capacity = 1;
   uint64_t room_bytes = 0;
   Symptoms symptoms;
+
+  bool disabled() const { return stalled || disk_full; }
+  // What other nodes should go by. A slow node counts as slow until it has carried a full share again.
+  Ailment current() const { return Disables(ailment) && !disabled() ? Ailment::kNone : ailment; }
 };
 
 // The cause and its evidence.

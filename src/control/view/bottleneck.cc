@@ -40,7 +40,7 @@ class Finder {
       if (outlook_.fleet.Alive(role).empty())
         return {role, fmt::format("No {0} node is up. Add a {0} node.", RoleName(role))};
     }
-    for (const Role role : {Role::kMerge, Role::kWrite}) {
+    for (const Role role : {Role::kMerge, Role::kWrite, Role::kBackup}) {
       if (const Group blocking = Select(role, [&](const Node& node) { return Blocks(outlook_, node); })) {
         return OfDisabled(blocking);
       }
@@ -65,15 +65,18 @@ class Finder {
     Group group{role};
     for (const Worker* worker : outlook_.fleet.Alive(role)) {
       const Node* node = outlook_.roster.Find(worker->id());
-      if (node == nullptr || std::ranges::all_of(worker->duties, &std::set<ShardId>::empty)) continue;
-      if (!worker->draining && !Disables(Of(*node).ailment)) ++group.of;
+      if (node == nullptr) continue;
+      if (!worker->draining && !Of(*node).disabled()) ++group.of;
       if (test(*node)) group.nodes.push_back(node);
     }
     return group;
   }
 
   Group With(Role role, Symptom symptom) const {
-    return Select(role, [&](const Node& node) { return !node.record.draining && Of(node).symptoms.Has(symptom); });
+    return Select(role, [&](const Node& node) {
+      const bool idle = std::ranges::all_of(outlook_.fleet.Of(node.id()).duties, &std::set<ShardId>::empty);
+      return !idle && !node.record.draining && Of(node).symptoms.Has(symptom);
+    });
   }
 
   Bottleneck OfDisabled(const Group& group) const {
@@ -82,7 +85,7 @@ class Finder {
     std::string words =
         fmt::format("{}{}: {}. ", first.info().name, group.nodes.size() > 1 ? " and others" : "", text.cause);
     if (std::ranges::any_of(outlook_.fleet.Alive(group.role), [&](const Worker* other) {
-          return other->available() && !Disables(outlook_.examiner.Of(other->id()).ailment);
+          return other->available() && !outlook_.examiner.Of(other->id()).disabled();
         })) {
       return {.words = words + fmt::format("Shards are moving to the other {}.", Plural(group.role))};
     }
@@ -95,12 +98,6 @@ class Finder {
   Bottleneck OfDebt(const Group& in_debt) const {
     if (const Group busy = With(Role::kMerge, Symptom::kMergesBusy)) {
       return Overloaded(busy, "debt builds up, and merging is at its limit");
-    }
-    const auto disabled = [&](const Node& node) { return Disables(Of(node).ailment); };
-    if (const Group backups = Select(Role::kBackup, disabled); backups && backups.of == 0) {
-      return {Role::kBackup,
-              fmt::format("Debt builds up, as no backup takes new files. {}: {}. Add backups.",
-                          backups.nodes.front()->info().name, TextOf(Of(*backups.nodes.front()).ailment).cause)};
     }
     if (const Group busy = With(Role::kWrite, Symptom::kBusyLoop)) {
       return Overloaded(busy, "debt builds up, and the CPU is at its limit");

@@ -20,6 +20,18 @@ std::string ShareWords(const Node& node, const Diagnosis& diagnosis) {
   return "Requests go around it. ";
 }
 
+bool TwoMachinesTakeFiles(const Fleet& fleet) {
+  std::optional<MachineId> first;
+  for (const Role role : {Role::kMerge, Role::kBackup}) {
+    for (const Worker* holder : fleet.Alive(role)) {
+      if (!holder->syncs()) continue;
+      first = first.value_or(holder->process.machine);
+      if (first != holder->process.machine) return true;
+    }
+  }
+  return false;
+}
+
 Trouble TroubleOf(const Outlook& outlook, const Node& node, const Diagnosis& diagnosis) {
   const NodeInfo& info = node.info();
   const AilmentText text = TextOf(diagnosis.ailment);
@@ -31,9 +43,9 @@ Trouble TroubleOf(const Outlook& outlook, const Node& node, const Diagnosis& dia
         fmt::format("{} is getting its share back by steps. The last finding: {}.", who, Describe(diagnosis));
   } else if (Blocks(outlook, node)) {
     trouble.gravity = Gravity::kBlocking;
-    trouble.words = fmt::format("{}: {}, and it still has shards. {}", who, Describe(diagnosis), text.cure);
+    trouble.words = fmt::format("{}: {}, and writes depend on it. {}", who, Describe(diagnosis), text.cure);
   } else {
-    const std::string share = Disables(diagnosis.ailment) ? "" : ShareWords(node, diagnosis);
+    const std::string share = diagnosis.disabled() ? "" : ShareWords(node, diagnosis);
     trouble.words = fmt::format("{}: {}. {}{}", who, Describe(diagnosis), share, text.cure);
   }
   return trouble;
@@ -42,10 +54,10 @@ Trouble TroubleOf(const Outlook& outlook, const Node& node, const Diagnosis& dia
 }  // namespace
 
 bool Blocks(const Outlook& outlook, const Node& node) {
-  const Diagnosis& diagnosis = outlook.examiner.Of(node.id());
   const Worker& worker = outlook.fleet.Of(node.id());
-  return (diagnosis.stalled || diagnosis.disk_full) && worker.alive() &&
-         (!worker.shards(Duty::kOwner).empty() || !worker.shards(Duty::kMerger).empty());
+  if (!outlook.examiner.Of(node.id()).disabled() || !worker.alive()) return false;
+  if (!worker.shards(Duty::kOwner).empty() || !worker.shards(Duty::kMerger).empty()) return true;
+  return worker.role != Role::kWrite && !TwoMachinesTakeFiles(outlook.fleet);
 }
 
 std::vector<Trouble> ListTroubles(const ControlWatch& watch) {

@@ -32,7 +32,7 @@ std::vector<Trouble> ListTroubles(const ControlWatch& watch);
 // One line for each that is not past.
 std::string RenderHealth(const std::vector<Trouble>& troubles);
 
-// Whether a node that can't work still has a duty that writes depend on.
+// Whether the node can't work, and writes depend on it: it still owns or merges, or files have no second machine.
 bool Blocks(const Outlook& outlook, const Node& node);
 
 }  // namespace tercet::control

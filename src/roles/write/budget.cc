@@ -19,6 +19,7 @@ constexpr Duration kThrottlingLasts = 1s;
 std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_deletes) {
   if (node_.disk_full && !only_deletes)
     return Error{Code::kNoSpace, "this write node's disk is full; delete keys, free some space or add write nodes"};
+  if (node_.no_room_for_files && !only_deletes) return NoRoom();
   if (!deadline) return std::nullopt;
   const Instant now = node_.runtime.Now();
   if (admission_.open()) {
