@@ -18,6 +18,7 @@ struct LogContext {
   Fetcher& fetcher;
   uint64_t unapplied_bytes = 0;  // Records that feeds keep in memory.
   Slicer slicer{runtime};
+  uint64_t epochs_stamp = runtime.Random() | 1;  // Changes whenever the node may have joined or left an epoch.
 };
 
 }  // namespace tercet

@@ -16,6 +16,7 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
       outbox_(runtime, peers),
       fetcher_(peers, store_),
       context_{runtime, peers, map, store_, outbox_, fetcher_},
+      roll_call_(peers, map, context_.epochs_stamp, [this](const Process& owner) { return RollOf(owner); }),
       ticker_(runtime, kTick,
               [this] {
                 for (const auto& [shard, log] : shards_) log->Tick();
@@ -86,6 +87,17 @@ void Logs::OfferLeftovers() {
       if (standing) log.OnStanding(*standing);
     }));
   }
+}
+
+RollCall::Roll Logs::RollOf(const Process& owner) const {
+  RollCall::Roll roll;
+  for (const auto& [shard, log] : shards_) {
+    const Follower* follower = log->follower();
+    if (follower != nullptr && follower->votes() && !follower->sealed() && follower->placement().owner() == owner) {
+      roll.push_back({shard, follower->epoch()});
+    }
+  }
+  return roll;
 }
 
 std::vector<ShardReport> Logs::Reports() const {

@@ -5,6 +5,7 @@
 
 #include "base/settings.h"
 #include "log/identity.h"
+#include "log/roll_call.h"
 #include "log/shard_log.h"
 
 namespace tercet {
@@ -28,10 +29,12 @@ class Logs {
   std::vector<KnownEpoch> KnownEpochs() const;
   std::vector<ShardId> ShardsKept() const;
   LogStore& store() { return store_; }
+  RollCall& roll_call() { return roll_call_; }
 
  private:
   void OnFrame(const Process& from, const LogFrame& frame);
   void OfferLeftovers();
+  RollCall::Roll RollOf(const Process& owner) const;
 
   const Identity& identity_;
   LogListener& listener_;
@@ -39,6 +42,7 @@ class Logs {
   Outbox outbox_;
   Fetcher fetcher_;
   LogContext context_;
+  RollCall roll_call_;
   std::map<ShardId, std::unique_ptr<ShardLog>> shards_;
   Ticker ticker_;
   Ticker leftover_ticker_;

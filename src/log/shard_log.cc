@@ -26,6 +26,7 @@ void ShardLog::Pump() {
 Epoch ShardLog::promised() const { return std::max(promised_, context_.store.LatestEpoch(shard_)); }
 
 void ShardLog::Promise(Epoch epoch) {
+  ++context_.epochs_stamp;
   promised_ = std::max(promised_, epoch);
   if (leader_ && leader_->epoch() < epoch) StopLeading(epoch.number);
   if (follower_ && follower_->epoch() < epoch) follower_->Seal(epoch);

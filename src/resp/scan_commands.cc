@@ -8,6 +8,7 @@
 #include "base/slot.h"
 #include "resp/glob.h"
 #include "store/key.h"
+#include "store/paging.h"
 
 namespace tercet::resp {
 namespace {
@@ -26,12 +27,6 @@ std::shared_ptr<Job> Refused(const Client& client, std::string_view error) {
 
 std::string BadOption(std::string_view command, std::string_view option) {
   return fmt::format("{}: {} has no option '{}', or its value is missing", kSyntaxError, command, Excerpt(option));
-}
-
-KeyRange RangeOfPrefix(std::string_view prefix) {
-  std::string end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
-  if (!end.empty()) end.back() = static_cast<char>(static_cast<uint8_t>(end.back()) + 1);
-  return {std::string(prefix), std::move(end)};
 }
 
 std::string Successor(std::string_view key) { return std::string(key) + '\0'; }

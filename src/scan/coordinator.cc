@@ -17,7 +17,7 @@ constexpr Duration kAskAgainAfter = 50ms;
 
 class ScanCoordinator::Impl {
  public:
-  explicit Impl(scan::Coordination shared) : shared_(shared) {}
+  explicit Impl(scan::Coordination shared) : shared_(std::move(shared)) {}
 
   void Gather(Query query, AnswerCallback done) {
     if (!query.range) return done(Fail(Code::kInvalid, "a scan needs a range"));
@@ -72,8 +72,9 @@ class ScanCoordinator::Impl {
   Lifetime life_;
 };
 
-ScanCoordinator::ScanCoordinator(Runtime& runtime, const Settings& settings, Peers& peers, const ClusterMap& map)
-    : impl_(std::make_unique<Impl>(scan::Coordination{runtime, settings, peers, map})) {}
+ScanCoordinator::ScanCoordinator(Runtime& runtime, const Settings& settings, Peers& peers, const ClusterMap& map,
+                                 Role role)
+    : impl_(std::make_unique<Impl>(scan::Coordination{runtime, settings, peers, map, role == Role::kBackup})) {}
 
 ScanCoordinator::~ScanCoordinator() = default;
 

@@ -3,10 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
-#include <numeric>
 
-#include "scan/holds.h"
 #include "store/paging.h"
 
 namespace tercet::scan {
@@ -15,8 +12,6 @@ namespace {
 // A hold normally ends at the check. This limit matters when the coordinator is slow or gone, and doubles with each
 // conflict in case round trips are long.
 constexpr Duration kFirstHold = 20ms;
-// After holding for some time, a node's scans rest this many times as long.
-constexpr int kRestPerHold = 3;
 // An attempt needs an answer from every owner, so one lost message is repeated rather than waited out. Repeats of the
 // bulk steps may cost an owner disk reads.
 constexpr Duration kRepeatLiveAfter = 10ms;
@@ -28,15 +23,27 @@ constexpr size_t kMostAsked = 64;
 constexpr Duration kFirstBackOff = 4ms;
 constexpr uint32_t kMostDoublings = 6;
 constexpr uint64_t kFirstSpareRows = 8;
+// After this many failed attempts a scan reads on the owners, in case a backup is the cause.
+constexpr uint32_t kMostTriesOnBackups = 2;
 
 Duration Doubled(Duration duration, uint32_t times) { return duration * (1 << std::min(times, kMostDoublings)); }
 
 Duration RoundOf(size_t owners) { return kRoundPerOwner * static_cast<int64_t>(owners); }
 
+Party& PartyOf(std::vector<Party>& parties, NodeId node) {
+  const auto at = std::ranges::lower_bound(parties, node, {}, &Party::node);
+  return at != parties.end() && at->node == node ? *at : *parties.insert(at, {node});
+}
+
+Result<NodeId> OwnerOf(const ClusterMap& map, ShardId shard) {
+  if (shard < map.shards.size() && map.shards[shard].active) return map.shards[shard].active->owner().node;
+  return Fail(Code::kUnavailable, fmt::format("shard {} has no owner", shard));
+}
+
 }  // namespace
 
 Gathering::Gathering(Coordination& shared, Query query, AnswerCallback done)
-    : shared_(shared), query_(std::move(query)), done_(std::move(done)) {
+    : shared_(shared), query_(std::move(query)), done_(std::move(done)), on_backups_(shared.reads_on_backups) {
   const Duration deadline = kTimeoutsPerScan * shared_.settings.request_timeout;
   shared_.runtime.After(deadline, life_.Bind([this, deadline] {
     shared_.runtime.Count("scan.gave_up");
@@ -52,25 +59,41 @@ void Gathering::Start() {
   shared_.runtime.Post(life_.Bind([this] { Begin(); }));
 }
 
-Result<> Gathering::FindOwners(const std::vector<ShardId>& shards) {
-  std::map<NodeId, std::vector<ShardId>> by_owner;
-  for (const ShardId shard : shards) {
-    if (shard >= shared_.map.shards.size() || !shared_.map.shards[shard].active) {
-      return Fail(Code::kUnavailable, fmt::format("shard {} has no owner", shard));
+Result<> Gathering::FindOwners() {
+  const ClusterMap& map = shared_.map;
+  if (map.shards.empty()) return Fail(Code::kUnavailable, "this node has not heard from a controller yet");
+  if (shared_.owners_version != map.version) {
+    shared_.owners.clear();
+    shared_.owners_version.reset();
+    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+      const Result<NodeId> owner = OwnerOf(map, shard);
+      if (!owner) return Fail(owner.error());
+      PartyOf(shared_.owners, *owner).shards.push_back(shard);
     }
-    by_owner[shared_.map.shards[shard].active->owner().node].push_back(shard);
+    shared_.owners_version = map.version;
   }
-  // An attempt that can't succeed would cost every other owner a survey or a snapshot.
-  for (const auto& [node, owned] : by_owner) {
-    const NodeInfo* info = shared_.map.Find(node);
-    if (info != nullptr && !info->up && shared_.peers.Suspected(node)) {
+  // An attempt that can't succeed would cost every other owner a survey or a cut.
+  for (const Party& owner : shared_.owners) {
+    const NodeInfo* info = map.Find(owner.node);
+    if (info != nullptr && !info->up && shared_.peers.Suspected(owner.node)) {
       shared_.runtime.Count("scan.owner_down");
-      return Fail(Code::kUnavailable, fmt::format("{}, the owner of shard {}, is down", info->name, owned.front()));
+      return Fail(Code::kUnavailable, fmt::format("{}, the owner of shard {}, is down", info->name, owner.shards[0]));
     }
   }
-  owners_.clear();
-  for (auto& [node, owned] : by_owner) owners_.push_back({node, std::move(owned)});
+  owners_ = shared_.owners;
   return {};
+}
+
+Result<NodeId> Gathering::SourceOf(ShardId shard) {
+  const Result<NodeId> owner = OwnerOf(shared_.map, shard);
+  if (!owner || !on_backups_) return owner;
+  const std::vector<NodeId>& readers = shared_.map.shards[shard].readers;
+  if (Contains(readers, shared_.peers.self().node)) return shared_.peers.self().node;
+  for (size_t i = 0; i < readers.size(); ++i) {
+    const NodeId reader = readers[(shard + i) % readers.size()];
+    if (!shared_.peers.Suspected(reader)) return reader;
+  }
+  return owner;
 }
 
 template <class M>
@@ -88,39 +111,59 @@ void Gathering::Ask(NodeId node, M request, Lane lane, Duration patience, std::s
 }
 
 template <class Make, class Take>
-void Gathering::AskOwners(Lane lane, Make make, Take take, void (Gathering::*next)()) {
-  using M = std::invoke_result_t<Make, Owner&>;
-  auto ask = [this, lane, make, take](size_t i, Done done) {
-    auto on_reply = [this, i, take, done = std::move(done)](Result<typename M::Reply> reply) mutable {
-      done(reply ? take(owners_[i], std::move(*reply)) : Fail(reply.error()));
+void Gathering::AskAll(std::vector<Party>& parties, Lane lane, Make make, Take take, Step next) {
+  using M = std::invoke_result_t<Make, Party&>;
+  auto ask = [this, &parties, lane, make, take](size_t i, Done done) {
+    auto on_reply = [&party = parties[i], take, done = std::move(done)](Result<typename M::Reply> reply) mutable {
+      done(reply ? take(party, std::move(*reply)) : Fail(reply.error()));
     };
-    Ask<M>(owners_[i].node, make(owners_[i]), lane,
-           (lane == Lane::kLive ? kRepeatLiveAfter : kRepeatBulkAfter) + RoundOf(owners_.size()),
+    Ask<M>(parties[i].node, make(parties[i]), lane,
+           (lane == Lane::kLive ? kRepeatLiveAfter : kRepeatBulkAfter) + RoundOf(parties.size()),
            std::make_shared<Responder<M>>(std::move(on_reply)));
   };
-  // Writes wait for a held pin and its check. Those are small, and use the links that the attempt before has opened.
-  const bool held = lane == Lane::kLive && conflicts_ > 0;
+  // Writes wait for a cut and its check. Those are small, and use the links that locating has opened.
+  const bool held = lane == Lane::kLive && attempt_;
   FanOut(
-      owners_.size(), ask, [this, next](Result<> result) { result ? (this->*next)() : Retry(result.error()); },
+      parties.size(), ask, [this, next](Result<> result) { result ? (this->*next)() : Retry(result.error()); },
       held ? kWidestFanOut : kMostAsked);
 }
 
 void Gathering::Begin() {
-  if (shared_.map.shards.empty()) return Retry({Code::kUnavailable, "this node has not heard from a controller yet"});
-  if (!surveyed_) {
-    reach_.emplace(query_, spare_rows_, shared_.map.shards.size());
-    return AskSurvey();
-  }
-  const Duration wait = shared_.next_hold - shared_.runtime.Now();
-  if (conflicts_ == 0 || wait <= Duration::zero()) return AskPin();
-  shared_.runtime.After(wait, attempt_life_.Bind([this] { AskPin(); }));
+  if (const Result<> found = FindOwners(); !found) return Retry(found.error());
+  located_.clear();
+  AskAll(
+      owners_, Lane::kLive,
+      [this](const Party& owner) {
+        return Locate{*NarrowedQuery().range, owner.shards};
+      },
+      [this](const Party& owner, const Locate::Reply& reply) -> Result<> {
+        if (!std::ranges::includes(owner.shards, reply.shards))
+          return Fail(Code::kCorrupt, "an owner named other shards");
+        located_.insert(located_.end(), reply.shards.begin(), reply.shards.end());
+        needs_survey_ |= !reply.few_tags;
+        cut_after_ = std::max(cut_after_, shared_.runtime.Now() + reply.rest);
+        return {};
+      },
+      &Gathering::OnLocated);
+}
+
+void Gathering::OnLocated() {
+  if (!needs_survey_ || surveyed_ || located_.empty()) return CutInTurn();
+  shared_.runtime.Count("scan.surveyed");
+  reach_.emplace(query_, spare_rows_, located_);
+  AskSurvey();
 }
 
 void Gathering::AskSurvey() {
-  if (const Result<> found = FindOwners(reach_->open_shards()); !found) return Retry(found.error());
-  AskOwners(
-      Lane::kBulk, [this](const Owner& owner) { return reach_->Request(owner.shards); },
-      [this](const Owner& owner, Survey::Reply reply) { return reach_->Add(owner.shards, std::move(reply)); },
+  sources_.clear();
+  for (const ShardId shard : reach_->open_shards()) {
+    const Result<NodeId> source = SourceOf(shard);
+    if (!source) return Retry(source.error());
+    PartyOf(sources_, *source).shards.push_back(shard);
+  }
+  AskAll(
+      sources_, Lane::kBulk, [this](const Party& source) { return reach_->Request(source.shards); },
+      [this](const Party& source, Survey::Reply reply) { return reach_->Add(source.shards, std::move(reply)); },
       &Gathering::OnSurveyed);
 }
 
@@ -131,68 +174,92 @@ void Gathering::OnSurveyed() {
   narrowed_ = reach_->narrowed();
   reach_.reset();
   surveyed_ = true;
-  Begin();
+  CutInTurn();
 }
 
-void Gathering::AskPin() {
-  std::vector<ShardId> shards(shared_.map.shards.size());
-  if (shards.empty()) return Begin();
-  std::iota(shards.begin(), shards.end(), ShardId{0});
-  if (const Result<> found = FindOwners(shards); !found) return Retry(found.error());
+void Gathering::CutInTurn() {
+  const Duration wait = cut_after_ - shared_.runtime.Now();
+  if (wait <= Duration::zero()) return AskCut();
+  shared_.runtime.After(wait, attempt_life_.Bind([this] { AskCut(); }));
+}
 
+Query Gathering::NarrowedQuery() const {
+  Query query = query_;
+  if (narrowed_) query.range = narrowed_;
+  return query;
+}
+
+void Gathering::AskCut() {
   attempt_ = shared_.runtime.Random();
-  Pin pin{.attempt = *attempt_, .query = query_, .keep_for = 2 * shared_.settings.request_timeout};
-  if (narrowed_) pin.query.range = narrowed_;
-  if (conflicts_ > 0) {
-    shared_.runtime.Count("scan.held");
-    holding_since_ = shared_.runtime.Now();
-    pin.hold_for = Doubled(kFirstHold + RoundOf(owners_.size()), conflicts_ - 1);
-    pin.refusals = refusals_;
-  }
-  AskOwners(
-      Lane::kLive,
-      [pin](Owner& owner) {
-        owner.asked_to_pin = true;
-        Pin own = pin;
+  sources_.clear();
+  const Cut cut{.attempt = *attempt_,
+                .query = NarrowedQuery(),
+                .for_backups = on_backups_,
+                .keep_for = 2 * shared_.settings.request_timeout,
+                .hold_for = Doubled(kFirstHold + RoundOf(owners_.size()), conflicts_),
+                .refusals = conflicts_};
+  AskAll(
+      owners_, Lane::kLive,
+      [cut](const Party& owner) {
+        Cut own = cut;
         own.shards = owner.shards;
         return own;
       },
-      [](Owner& owner, Pin::Reply reply) {
-        owner.ticket = reply.ticket;
-        return Result<>();
-      },
-      &Gathering::AskCheck);
+      [this](Party& owner, Cut::Reply reply) { return OnCut(owner, std::move(reply)); },
+      on_backups_ ? &Gathering::AskPin : &Gathering::AskCheckAndFetch);
 }
 
-void Gathering::AskCheck() {
-  PaceHolds();
-  AskOwners(
-      Lane::kLive,
-      [this](const Owner& owner) {
+Result<> Gathering::OnCut(Party& owner, Cut::Reply reply) {
+  owner.ticket = reply.ticket;
+  if (reply.pinned) PartyOf(sources_, owner.node).ticket = reply.ticket;
+  for (Piece& piece : reply.pieces) {
+    const Result<NodeId> source = SourceOf(piece.shard);
+    if (!source) return Fail(source.error());
+    PartyOf(sources_, *source).pieces.push_back(std::move(piece));
+  }
+  return {};
+}
+
+void Gathering::AskPin() {
+  AskAll(
+      sources_, Lane::kLive,
+      [this](Party& source) {
+        return Pin{*attempt_, std::move(source.pieces), query_, 2 * shared_.settings.request_timeout};
+      },
+      [](Party& source, Pin::Reply reply) {
+        source.ticket = reply.ticket;
+        return Result<>();
+      },
+      &Gathering::AskCheckAndFetch);
+}
+
+void Gathering::AskCheckAndFetch() {
+  steps_left_ = 2;
+  page_.emplace(query_);
+  AskAll(
+      owners_, Lane::kLive,
+      [this](const Party& owner) {
         return Check{*attempt_, owner.ticket};
       },
-      [this](const Owner&, Check::Reply reply) {
+      [this](const Party&, Check::Reply reply) {
         written_ = reply.written;
         return written_ ? Fail(Code::kOverloaded, "writes kept landing in the range") : Result<>();
       },
-      &Gathering::AskFetch);
-}
-
-void Gathering::AskFetch() {
-  page_.emplace(query_);
-  AskOwners(
-      Lane::kBulk,
-      [this](const Owner& owner) {
-        return Fetch{*attempt_, owner.ticket};
+      &Gathering::OnCheckedOrFetched);
+  AskAll(
+      sources_, Lane::kBulk,
+      [this](const Party& source) {
+        return Fetch{*attempt_, source.ticket};
       },
-      [this](const Owner&, Fetch::Reply reply) {
+      [this](const Party&, Fetch::Reply reply) {
         page_->Add(std::move(reply.rows));
         return Result<>();
       },
-      &Gathering::OnFetched);
+      &Gathering::OnCheckedOrFetched);
 }
 
-void Gathering::OnFetched() {
+void Gathering::OnCheckedOrFetched() {
+  if (--steps_left_ > 0) return;
   attempt_.reset();
   Result<std::vector<Row>> rows = page_->Take();
   if (!rows) return Finish(Fail(rows.error()));
@@ -200,6 +267,7 @@ void Gathering::OnFetched() {
   shared_.runtime.Count("scan.widened");
   spare_rows_ = std::min<uint64_t>(4 * (spare_rows_ + query_.limit - rows->size()) + kFirstSpareRows, UINT32_MAX);
   surveyed_ = false;
+  narrowed_.reset();
   last_error_ = {Code::kOverloaded, "keys kept being deleted from the range"};
   EndAttempt();
   Begin();
@@ -208,34 +276,29 @@ void Gathering::OnFetched() {
 void Gathering::EndAttempt() {
   attempt_life_.Reset();
   page_.reset();
-  PaceHolds();
   if (!attempt_) return;
-  for (const Owner& owner : owners_) {
-    if (owner.asked_to_pin) shared_.peers.Send(owner.node, Release{*attempt_});
+  for (const Party& owner : owners_) shared_.peers.Send(owner.node, Release{*attempt_});
+  if (on_backups_) {
+    for (const Party& source : sources_) shared_.peers.Send(source.node, Release{*attempt_});
   }
   attempt_.reset();
 }
 
-void Gathering::PaceHolds() {
-  if (!holding_since_) return;
-  const Instant now = shared_.runtime.Now();
-  const Duration held = std::min(now - *std::exchange(holding_since_, std::nullopt), Holds::kLongest);
-  shared_.next_hold = std::max(shared_.next_hold, now + kRestPerHold * held);
-}
-
 void Gathering::Retry(Error why) {
-  if (why.code == Code::kInvalid) return Finish(Fail(std::move(why)));
-  if (holding_since_ && why.code == Code::kOverloaded) ++refusals_;
+  // A piece can be too large when the page is not, unless a survey has narrowed the range.
+  if (why.code == Code::kInvalid && std::exchange(needs_survey_, true)) return Finish(Fail(std::move(why)));
   EndAttempt();
   if (why.code == Code::kUnavailable || why.code == Code::kTimeout) shared_.obstacle = why.message;
   last_error_ = std::move(why);
   if (std::exchange(written_, false)) {
     shared_.runtime.Count("scan.conflict");
     ++conflicts_;
+    on_backups_ &= conflicts_ + failures_ < kMostTriesOnBackups;
     return Begin();
   }
   shared_.runtime.Count("scan.retried");
   const Duration longest = Doubled(kFirstBackOff, failures_++);
+  on_backups_ &= conflicts_ + failures_ < kMostTriesOnBackups;
   shared_.runtime.After(longest / 2 + Duration(shared_.runtime.Random() % (longest.count() / 2)),
                         attempt_life_.Bind([this] { Begin(); }));
 }

@@ -15,22 +15,33 @@ namespace tercet::scan {
 
 inline constexpr int kTimeoutsPerScan = 4;
 
+// A node that a scan asks, and what about.
+struct Party {
+  NodeId node{};
+  std::vector<ShardId> shards;
+  std::vector<Piece> pieces;
+  uint64_t ticket = 0;
+};
+
 // What one node's scans share.
 struct Coordination {
   Runtime& runtime;
   const Settings settings;
   Peers& peers;
   const ClusterMap& map;
-  // Scans that need a hold wait for this and then start together, so that their holds overlap rather than add up.
-  Instant next_hold{};
+  const bool reads_on_backups;
   // What a scan last found out of reach, unless one has succeeded since.
   std::optional<std::string> obstacle{};
+  // The owners of all shards, as of one version of the map.
+  std::vector<Party> owners{};
+  std::optional<uint64_t> owners_version{};
 };
 
-// One scan across shards: survey, pin, check and fetch, again and again until it succeeds or its deadline passes.
+// One scan across shards: locate, survey if the range is wide, cut, check and fetch, again and again until it succeeds
+// or its deadline passes. models/cut.pml is its model.
 //
-// Every pin comes before the moment at which the checks are sent, and every check after it. So if no owner saw a write
-// to the range in between, and none was replaced, the snapshots are all the state at that moment.
+// Every cut and pin comes before the moment at which the checks are sent, and every check after it. So if no owner
+// committed a write to the range in between, and none was replaced, the snapshots are all the state at that moment.
 class Gathering {
  public:
   // `done` may destroy this.
@@ -41,31 +52,31 @@ class Gathering {
   bool started() const { return started_; }
 
  private:
-  struct Owner {
-    NodeId node{};
-    std::vector<ShardId> shards;
-    bool asked_to_pin = false;
-    uint64_t ticket = 0;
-  };
+  using Step = void (Gathering::*)();
 
-  Result<> FindOwners(const std::vector<ShardId>& shards);
+  Result<> FindOwners();
+  // Where to read the shard: on a backup if the scan reads there, and else on its owner.
+  Result<NodeId> SourceOf(ShardId shard);
   // Repeats the request, at intervals that double from `patience`, until any copy is answered or fails.
   template <class M>
   void Ask(NodeId node, M request, Lane lane, Duration patience, std::shared_ptr<Responder<M>> done);
-  // Sends `make(owner)` to every owner and gives each reply to `take`. Then runs `next`, or retries on any error.
+  // Sends `make(party)` to each party and gives each reply to `take`. Then runs `next`, or retries on any error.
   template <class Make, class Take>
-  void AskOwners(Lane lane, Make make, Take take, void (Gathering::*next)());
+  void AskAll(std::vector<Party>& parties, Lane lane, Make make, Take take, Step next);
 
   void Begin();
+  void OnLocated();
   void AskSurvey();
   void OnSurveyed();
+  void CutInTurn();
+  void AskCut();
+  Result<> OnCut(Party& owner, Cut::Reply reply);
   void AskPin();
-  void AskCheck();
-  void AskFetch();
-  void OnFetched();
+  void AskCheckAndFetch();
+  void OnCheckedOrFetched();
 
+  Query NarrowedQuery() const;
   void EndAttempt();
-  void PaceHolds();
   void Retry(Error why);
   void Finish(Result<Answer> answer);
 
@@ -73,20 +84,24 @@ class Gathering {
   const Query query_;
   AnswerCallback done_;
   bool started_ = false;
+  bool on_backups_;
   Error last_error_{Code::kOverloaded, "it waited behind other scans"};
   uint32_t failures_ = 0;
   uint32_t conflicts_ = 0;
-  uint32_t refusals_ = 0;
 
+  std::vector<ShardId> located_;
+  bool needs_survey_ = false;
   uint64_t spare_rows_ = 0;
   std::optional<Reach> reach_;
   bool surveyed_ = false;
   std::optional<KeyRange> narrowed_;
 
-  std::vector<Owner> owners_;
-  std::optional<uint64_t> attempt_;  // While owners may have pins.
-  std::optional<Instant> holding_since_;
+  std::vector<Party> owners_;
+  std::vector<Party> sources_;
+  std::optional<uint64_t> attempt_;  // While nodes may have cuts or pins.
+  Instant cut_after_;
   bool written_ = false;
+  int steps_left_ = 0;
   std::optional<Page> page_;
   Lifetime attempt_life_;
   Lifetime life_;

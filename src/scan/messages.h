@@ -1,6 +1,6 @@
 #pragma once
 
-// What a scan's coordinator asks of the owners, in this order. Each owner gets one message for all its shards.
+// What a scan's coordinator asks of owners and backups, in this order. Each gets one message for all its shards.
 
 #include "base/units.h"
 #include "store/query.h"
@@ -16,7 +16,21 @@ struct ReadShard {
   Query query;
 };
 
-// Which keys lie at the start of a range. The answer only sizes the range that is pinned: no safety rests on it.
+// Which of an owner's shards may have keys in a range. It fails if the owner could not be cut now. No safety rests on
+// it.
+struct Locate {
+  static constexpr std::string_view kName = "scan.Locate";
+  struct Reply {
+    std::vector<ShardId> shards;
+    bool few_tags = false;  // So few that the range needs no survey.
+    Duration rest{};        // For how long its writes should be left alone, after earlier cuts.
+  };
+
+  KeyRange range;
+  std::vector<ShardId> shards;
+};
+
+// Which keys lie at the start of a range. The answer only sizes the range that is cut: no safety rests on it.
 struct Survey {
   static constexpr std::string_view kName = "scan.Survey";
   struct Part {
@@ -37,27 +51,50 @@ struct Survey {
   std::vector<Part> parts;
 };
 
-// Take snapshots, and watch for writes that land in their range.
-struct Pin {
-  static constexpr std::string_view kName = "scan.Pin";
+// One read of a scan: a tag's share of the range, or all of the range in one shard.
+struct Piece {
+  ShardId shard = 0;
+  KeyRange range;
+  LogIndex position = 0;  // The least at which it may be read.
+};
+
+// Put off commits in the query's range for a while, and after that watch for them.
+struct Cut {
+  static constexpr std::string_view kName = "scan.Cut";
   struct Reply {
-    // Names these very snapshots. A late copy of the request may pin others, which must not pass for them.
+    // Names this very cut. A late copy of the request may make another, which must not pass for it.
     uint64_t ticket = 0;
+    bool pinned = false;        // The owner has snapshots to fetch, under the same ticket.
+    std::vector<Piece> pieces;  // For backups to pin.
   };
 
   uint64_t attempt = 0;  // Random.
   std::vector<ShardId> shards;
   Query query;
+  bool for_backups = false;
   Duration keep_for{};
-  Duration hold_for{};    // Zero for no hold.
+  Duration hold_for{};
   uint32_t refusals = 0;  // Of this scan's earlier holds. They give it priority.
 };
 
-// Sent once every owner has pinned. Ends the hold, and succeeds only if every epoch still stands.
+// Take snapshots. Sent to backups, while the cuts stand.
+struct Pin {
+  static constexpr std::string_view kName = "scan.Pin";
+  struct Reply {
+    uint64_t ticket = 0;  // As for a cut.
+  };
+
+  uint64_t attempt = 0;
+  std::vector<Piece> pieces;
+  Query query;
+  Duration keep_for{};
+};
+
+// Sent once every owner has cut and every piece is pinned. Ends the cut, and succeeds only if every epoch still stands.
 struct Check {
   static constexpr std::string_view kName = "scan.Check";
   struct Reply {
-    bool written = false;  // A write landed in the range after its shard was pinned.
+    bool written = false;  // A write in the range committed during the cut.
   };
 
   uint64_t attempt = 0;
@@ -75,7 +112,7 @@ struct Fetch {
   uint64_t ticket = 0;
 };
 
-// The attempt has failed. Only saves the wait for its hold and snapshots to expire.
+// The attempt has failed. Only saves the wait for its cut and snapshots to expire.
 struct Release {
   static constexpr std::string_view kName = "scan.Release";
 

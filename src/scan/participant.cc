@@ -1,66 +1,58 @@
 #include <algorithm>
 #include <map>
 
+#include "scan/directory.h"
 #include "scan/fan_out.h"
 #include "scan/holds.h"
-#include "scan/messages.h"
-#include "scan/page.h"
+#include "scan/limits.h"
 #include "scan/scans.h"
-#include "store/batch.h"
-#include "store/paging.h"
 
 namespace tercet {
 namespace {
 
-// Past these, requests are refused with kOverloaded.
-constexpr size_t kMostPins = 256;
-constexpr size_t kMostSurveys = 256;
-constexpr Duration kLongestPin = 30s;
-
-// One attempt's snapshots on this node.
-struct PinSet {
+// One attempt's cut on this node.
+struct OpenCut {
   uint64_t ticket = 0;
-  Query query;
-  std::vector<ShardId> shards;
-  std::map<ShardId, ScanHost::Pinned> pinned;
+  KeyRange range;
+  std::vector<ShardEpoch> epochs;
+  std::optional<scan::Cut::Reply> reply;
   bool watching = true;
   bool written = false;
-  bool fetching = false;
   Lifetime life;
-
-  bool complete() const { return pinned.size() == shards.size(); }
 };
 
-bool Touches(std::string_view batch, const KeyRange& range) {
-  while (const auto entry = TakeEntry(batch)) {
-    if (range.Contains(entry->key)) return true;
-  }
-  return false;
+tl::unexpected<Error> ChangingHands(ShardId shard) {
+  return Fail(Code::kUnavailable, "shard " + std::to_string(shard) + " is changing hands");
 }
-
-tl::unexpected<Error> TooManyScans() { return Fail(Code::kOverloaded, "an owner has too many scans under way"); }
-tl::unexpected<Error> PinLost() { return Fail(Code::kStale, "an owner no longer has the scan's snapshot"); }
 
 }  // namespace
 
 class ScanParticipant::Impl {
  public:
-  Impl(Runtime& runtime, Peers& peers, ScanHost& host)
-      : runtime_(runtime), host_(host), holds_(runtime, [&host] { host.OnHoldEnded(); }) {
+  Impl(Runtime& runtime, const Settings& settings, Peers& peers, ScanHost& host)
+      : runtime_(runtime),
+        host_(host),
+        reader_(runtime, peers, host, [this](uint64_t attempt) { Drop(attempt); }),
+        directory_(runtime, host, settings.cache_bytes / 2),
+        holds_(runtime, [&host](ShardId shard) { host.ResumeCommits(shard); }) {
     Serve<scan::ReadShard>(peers);
-    Serve<scan::Survey>(peers);
-    Serve<scan::Pin>(peers);
+    Serve<scan::Locate>(peers);
+    Serve<scan::Cut>(peers);
     Serve<scan::Check>(peers);
-    Serve<scan::Fetch>(peers);
-    peers.On<scan::Release>(life_.Bind([this](const Process&, scan::Release release) { Drop(release.attempt); }));
   }
 
   scan::Holds& holds() { return holds_; }
 
+  void SetEpoch(ShardId shard, Epoch epoch) {
+    if (serving_.size() <= shard) serving_.resize(shard + 1);
+    serving_[shard] = epoch;
+    directory_.Unlist(shard);
+  }
+
   void OnCommitted(ShardId shard, std::string_view batch) {
-    for (auto& [attempt, pins] : pins_) {
-      if (pins.watching && !pins.written && pins.pinned.contains(shard))
-        pins.written = Touches(batch, *pins.query.range);
+    directory_.OnCommitted(shard, batch);
+    for (auto& [attempt, cut] : cuts_) {
+      if (cut.watching && !cut.written) cut.written = scan::Touches(batch, cut.range);
     }
   }
 
@@ -71,145 +63,130 @@ class ScanParticipant::Impl {
         [this](const Process&, M request, Responder<M> respond) { On(std::move(request), std::move(respond)); }));
   }
 
+  Result<> CheckServing(const std::vector<ShardId>& shards) const {
+    if (!std::ranges::is_sorted(shards)) return Fail(Code::kInvalid, "a scan's shards are out of order");
+    for (const ShardId shard : shards) {
+      if (shard >= serving_.size() || serving_[shard] == Epoch{}) return ChangingHands(shard);
+    }
+    return {};
+  }
+
   void On(scan::ReadShard read, Responder<scan::ReadShard> respond) {
     host_.Read(read.shard, std::move(read.query), std::move(respond));
   }
 
-  void On(scan::Survey survey, Responder<scan::Survey> respond) {
-    // Each survey holds a copy of the token, so one that its host drops is counted out too.
-    if (static_cast<size_t>(survey_token_.use_count()) > kMostSurveys) return respond(TooManyScans());
-    const size_t count = survey.parts.size();
-    auto reply = std::make_shared<scan::Survey::Reply>();
-    reply->parts.resize(count);
-    auto read = [this, survey = std::move(survey), reply](size_t i, scan::Done done) {
-      const auto& [shard, after] = survey.parts[i];
-      auto range = after ? RangePast(survey.range, *after, survey.reverse) : survey.range;
-      if (!range) return done({});
-      host_.Read(shard,
-                 {.range = std::move(range), .limit = survey.limit, .reverse = survey.reverse, .keys_only = true},
-                 [reply, i, done = std::move(done)](Result<Answer> answer) mutable {
-                   if (!answer) return done(Fail(answer.error()));
-                   for (Row& row : answer->rows) reply->parts[i].push_back({std::move(row.key), row.size});
-                   done({});
-                 });
-    };
-    scan::FanOut(count, life_.Bind(std::move(read)),
-                 [reply, token = survey_token_, respond = std::move(respond)](Result<> result) mutable {
-                   respond(result.map([&reply] { return std::move(*reply); }));
+  void On(const scan::Locate& locate, Responder<scan::Locate> respond) {
+    if (const Result<> serving = CheckServing(locate.shards); !serving) return respond(Fail(serving.error()));
+    if (host_.InDoubt()) return respond(Fail(Code::kUnavailable, "a write's outcome is not yet known"));
+    const scan::Directory::Found found = directory_.Find(locate.range, locate.shards);
+    scan::Locate::Reply reply{.few_tags = found.by_tag && found.pieces.size() <= scan::kFewTags, .rest = holds_.rest()};
+    for (const scan::Piece& piece : found.pieces) reply.shards.push_back(piece.shard);
+    std::ranges::sort(reply.shards);
+    reply.shards.erase(std::unique(reply.shards.begin(), reply.shards.end()), reply.shards.end());
+    // A shard that is replaying its log is waited for here, where that holds up no write.
+    scan::FanOut(reply.shards.size(), life_.Bind([this, shards = reply.shards](size_t i, scan::Done done) {
+      host_.Pin(shards[i], 0, {}, [done = std::move(done)](Result<std::unique_ptr<Snapshot>> pinned) mutable {
+        done(pinned ? Result<>() : Fail(pinned.error()));
+      });
+    }),
+                 [reply, respond = std::move(respond)](const Result<>& ready) mutable {
+                   respond(ready.map([&reply] { return std::move(reply); }));
                  });
   }
 
-  void On(scan::Pin request, Responder<scan::Pin> respond) {
-    if (const auto known = pins_.find(request.attempt); known != pins_.end()) {
+  void On(scan::Cut request, Responder<scan::Cut> respond) {
+    const uint64_t attempt = request.attempt;
+    if (const auto known = cuts_.find(attempt); known != cuts_.end()) {
       // A repeat. While the first copy is still at work, it will answer.
-      if (known->second.complete()) respond(scan::Pin::Reply{known->second.ticket});
+      if (known->second.reply) respond(*known->second.reply);
       return;
     }
     if (!request.query.range) return respond(Fail(Code::kInvalid, "a scan needs a range"));
-    if (pins_.size() >= kMostPins) return respond(TooManyScans());
-    const uint64_t attempt = request.attempt;
-    const uint64_t ticket = runtime_.Random();
-    const bool hold = request.hold_for > Duration::zero();
-    if (hold && !holds_.Begin(ticket, *request.query.range, request.hold_for, request.refusals)) {
-      runtime_.Count("scan.hold_refused");
-      return respond(Fail(Code::kOverloaded, "scans have held writes back for their full share of time"));
-    }
+    if (cuts_.size() >= scan::kMostUnderWay) return respond(scan::TooManyScans());
+    if (const Result<> serving = CheckServing(request.shards); !serving) return respond(Fail(serving.error()));
 
-    PinSet& pins = pins_[attempt];
-    pins.ticket = ticket;
-    pins.query = std::move(request.query);
-    pins.shards = std::move(request.shards);
-    runtime_.After(std::clamp(request.keep_for, Duration::zero(), kLongestPin), pins.life.Bind([this, attempt] {
-      runtime_.Count("scan.pin_expired");
-      Drop(attempt);
-    }));
-    auto pin_one = [this, &pins, hold](size_t i, scan::Done done) {
-      if (!hold) return PinShard(pins, pins.shards[i], std::move(done));
-      host_.Drain(pins.shards[i], pins.life.Bind([this, &pins, i, done = std::move(done)](Result<> drained) mutable {
-        if (!drained) return done(std::move(drained));
-        PinShard(pins, pins.shards[i], std::move(done));
-      }));
-    };
-    scan::FanOut(pins.shards.size(), pins.life.Bind(pin_one),
-                 [this, attempt, ticket, respond = std::move(respond)](Result<> result) mutable {
-                   if (!result) Drop(attempt);
-                   respond(result.map([ticket] { return scan::Pin::Reply{ticket}; }));
-                 });
+    OpenCut& cut = Open(request);
+    auto finish =
+        cut.life.Bind([this, &cut, attempt, respond = std::move(respond)](Result<scan::Cut::Reply> reply) mutable {
+          reply ? void(cut.reply = *reply) : Drop(attempt);
+          respond(std::move(reply));
+        });
+    std::vector<scan::Piece> pieces = directory_.Find(cut.range, request.shards).pieces;
+    if (request.for_backups || pieces.empty()) {
+      return finish(Announce(pieces).map([&] { return scan::Cut::Reply{cut.ticket, false, std::move(pieces)}; }));
+    }
+    reader_.Pin({attempt, std::move(pieces), std::move(request.query), request.keep_for}, cut.ticket,
+                [ticket = cut.ticket, finish = std::move(finish)](const Result<scan::Pin::Reply>& pinned) mutable {
+                  // Snapshots from an earlier copy of the request belong to another cut.
+                  if (pinned && pinned->ticket != ticket) return finish(scan::Forgotten());
+                  finish(pinned.map([](scan::Pin::Reply pins) { return scan::Cut::Reply{pins.ticket, true}; }));
+                });
   }
 
-  void PinShard(PinSet& pins, ShardId shard, scan::Done done) {
-    host_.Pin(shard, pins.query,
-              pins.life.Bind([&pins, shard, done = std::move(done)](Result<ScanHost::Pinned> pinned) mutable {
-                if (!pinned) return done(Fail(pinned.error()));
-                pins.pinned.emplace(shard, std::move(*pinned));
-                done({});
-              }));
+  OpenCut& Open(const scan::Cut& request) {
+    OpenCut& cut = cuts_[request.attempt];
+    cut.ticket = runtime_.Random();
+    cut.range = *request.query.range;
+    cut.epochs.reserve(request.shards.size());
+    for (const ShardId shard : request.shards) cut.epochs.push_back({shard, serving_[shard]});
+    holds_.Begin(cut.ticket, cut.range, request.hold_for, request.refusals);
+    runtime_.After(scan::KeptFor(request.keep_for),
+                   cut.life.Bind([this, attempt = request.attempt] { Drop(attempt); }));
+    return cut;
+  }
+
+  Result<> Announce(std::vector<scan::Piece>& pieces) {
+    for (scan::Piece& piece : pieces) {
+      const Result<LogIndex> position = host_.Announce(piece.shard);
+      if (!position) return Fail(position.error());
+      piece.position = *position;
+    }
+    return {};
   }
 
   void On(scan::Check check, Responder<scan::Check> respond) {
-    PinSet* const pins = Find(check.attempt, check.ticket);
-    if (pins == nullptr) return respond(PinLost());
-    pins->watching = false;
-    holds_.End(check.ticket);
-    if (pins->written) return respond(scan::Check::Reply{true});
-    // Were another epoch active, its owner could have committed writes that this node has not seen.
-    auto confirm = [this, pins](size_t i, scan::Done done) {
-      host_.Confirm(pins->shards[i], pins->pinned.at(pins->shards[i]).epoch, std::move(done));
-    };
-    scan::FanOut(pins->shards.size(), pins->life.Bind(confirm),
-                 [respond = std::move(respond)](Result<> result) mutable {
-                   respond(result.map([] { return scan::Check::Reply{false}; }));
-                 });
-  }
-
-  void On(scan::Fetch fetch, Responder<scan::Fetch> respond) {
-    PinSet* const pins = Find(fetch.attempt, fetch.ticket);
-    if (pins == nullptr) return respond(PinLost());
-    if (std::exchange(pins->fetching, true)) return;  // A repeat.
-    auto page = std::make_shared<scan::Page>(pins->query);
-    auto read = [pins, page](size_t i, scan::Done done) {
-      const auto snapshot = std::move(pins->pinned.at(pins->shards[i]).snapshot);
-      snapshot->Read([page, done = std::move(done)](Result<Answer> answer) mutable {
-        if (!answer) return done(Fail(answer.error()));
-        page->Add(std::move(answer->rows));
-        done({});
-      });
-    };
-    auto finish = [this, attempt = fetch.attempt, page, respond = std::move(respond)](Result<> result) mutable {
-      respond(result.and_then([&page] { return page->Take(); }).map([](std::vector<Row> rows) {
-        return scan::Fetch::Reply{std::move(rows)};
-      }));
-      Drop(attempt);
-    };
-    scan::FanOut(pins->shards.size(), pins->life.Bind(read), pins->life.Bind(std::move(finish)));
-  }
-
-  PinSet* Find(uint64_t attempt, uint64_t ticket) {
-    const auto found = pins_.find(attempt);
-    return found != pins_.end() && found->second.ticket == ticket && found->second.complete() ? &found->second
-                                                                                              : nullptr;
+    const auto found = cuts_.find(check.attempt);
+    if (found == cuts_.end() || found->second.ticket != check.ticket) return respond(scan::Forgotten());
+    OpenCut& cut = found->second;
+    cut.watching = false;
+    holds_.End(cut.ticket);
+    auto finish = cut.life.Bind([this, check, reply = scan::Check::Reply{cut.written},
+                                 respond = std::move(respond)](const Result<>& stands) mutable {
+      Drop(check.attempt);
+      respond(stands.map([reply] { return reply; }));
+    });
+    if (cut.written) return finish(Result<>());
+    // A later epoch, here or elsewhere, may have committed writes that the cut has not seen.
+    for (const auto& [shard, epoch] : cut.epochs) {
+      if (serving_[shard] != epoch) return finish(ChangingHands(shard));
+    }
+    host_.Confirm(cut.epochs, std::move(finish));
   }
 
   void Drop(uint64_t attempt) {
-    if (const auto dropped = pins_.extract(attempt)) holds_.End(dropped.mapped().ticket);
+    if (const auto dropped = cuts_.extract(attempt)) holds_.End(dropped.mapped().ticket);
   }
 
   Runtime& runtime_;
   ScanHost& host_;
+  ScanReader reader_;
+  scan::Directory directory_;
   scan::Holds holds_;
-  std::map<uint64_t, PinSet> pins_;  // By attempt.
-  std::shared_ptr<char> survey_token_ = std::make_shared<char>();
+  std::vector<Epoch> serving_;        // By shard. Zero for one that this node does not serve.
+  std::map<uint64_t, OpenCut> cuts_;  // By attempt.
   Lifetime life_;
 };
 
-ScanParticipant::ScanParticipant(Runtime& runtime, Peers& peers, ScanHost& host)
-    : impl_(std::make_unique<Impl>(runtime, peers, host)) {}
+ScanParticipant::ScanParticipant(Runtime& runtime, const Settings& settings, Peers& peers, ScanHost& host)
+    : impl_(std::make_unique<Impl>(runtime, settings, peers, host)) {}
 
 ScanParticipant::~ScanParticipant() = default;
 
-bool ScanParticipant::holding() const { return impl_->holds().any(); }
+void ScanParticipant::OnServing(ShardId shard, Epoch epoch) { impl_->SetEpoch(shard, epoch); }
 
-bool ScanParticipant::Holds(std::string_view key) const { return impl_->holds().Blocks(key); }
+void ScanParticipant::OnSealed(ShardId shard) { impl_->SetEpoch(shard, {}); }
+
+bool ScanParticipant::MayCommit(ShardId shard, std::string_view batch) { return !impl_->holds().Blocks(shard, batch); }
 
 void ScanParticipant::OnCommitted(ShardId shard, std::string_view batch) { impl_->OnCommitted(shard, batch); }
 

@@ -1,7 +1,6 @@
 #include "scan/reach.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "store/paging.h"
 
@@ -15,10 +14,9 @@ constexpr uint64_t kMostKeysPerRound = 8192;
 
 }  // namespace
 
-Reach::Reach(const Query& query, uint64_t spare_rows, size_t shard_count)
-    : query_(query), wanted_(query.limit + spare_rows), open_(shard_count), after_(shard_count) {
-  std::iota(open_.begin(), open_.end(), ShardId{0});
-  SetPerShard(2 * wanted_ / shard_count + kLeastKeysPerShard);
+Reach::Reach(const Query& query, uint64_t spare_rows, std::vector<ShardId> shards)
+    : query_(query), wanted_(query.limit + spare_rows), open_(std::move(shards)), after_(std::ranges::max(open_) + 1) {
+  SetPerShard(2 * wanted_ / open_.size() + kLeastKeysPerShard);
 }
 
 void Reach::SetPerShard(uint64_t wish) {

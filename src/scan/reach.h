@@ -11,8 +11,9 @@ namespace tercet::scan {
 // of shards that may have more before the page's end as it is known so far.
 class Reach {
  public:
-  // Looks for `spare_rows` beyond the query's limit, in case some are deleted before the range is pinned.
-  Reach(const Query& query, uint64_t spare_rows, size_t shard_count);
+  // Looks in `shards`, which are not none, for `spare_rows` beyond the query's limit, in case some are deleted before
+  // the range is cut.
+  Reach(const Query& query, uint64_t spare_rows, std::vector<ShardId> shards);
 
   // The shards to ask in this round. None once the reach is known.
   const std::vector<ShardId>& open_shards() const { return open_; }

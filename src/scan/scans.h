@@ -5,45 +5,37 @@
 
 #include "base/settings.h"
 #include "cluster/cluster_map.h"
+#include "cluster/shard_epoch.h"
 #include "peer/peers.h"
-#include "store/snapshot.h"
+#include "scan/reader.h"
 
 namespace tercet {
 
-// What a scan across shards needs from a write node. Each call fails with kMoved or kUnavailable if the node does not
-// serve the shard. Callbacks may run before the call returns.
-class ScanHost {
+// What a scan across shards needs from a write node. Its Pin is at the commit position or later.
+class ScanHost : public ScanSource {
  public:
-  virtual ~ScanHost() = default;
-
-  struct Pinned {
-    Epoch epoch;
-    std::unique_ptr<Snapshot> snapshot;
-  };
-
-  // A linearizable read.
-  virtual void Read(ShardId shard, Query query, AnswerCallback done) = 0;
-  // Fails unless the shard can be pinned soon.
-  virtual void Drain(ShardId shard, Callback<Result<>> done) = 0;
-  // A snapshot at the commit position of the moment at which `done` runs.
-  virtual void Pin(ShardId shard, Query query, Callback<Result<Pinned>> done) = 0;
-  // Succeeds if `epoch` still stood at some moment after this call.
-  virtual void Confirm(ShardId shard, Epoch epoch, Callback<Result<>> done) = 0;
-  // A hold has ended, so held writes may go on.
-  virtual void OnHoldEnded() = 0;
+  // Tells the shard's backups the commit position, and returns it.
+  virtual Result<LogIndex> Announce(ShardId shard) = 0;
+  // Whether a write that was answered with kUncertain may still commit.
+  virtual bool InDoubt() = 0;
+  // Succeeds if, for each epoch, another member says after this call that it stands.
+  virtual void Confirm(std::vector<ShardEpoch> epochs, Callback<Result<>> done) = 0;
+  // Tries again to commit what MayCommit put off.
+  virtual void ResumeCommits(ShardId shard) = 0;
 };
 
-// An owner's part in scans across shards: it pins snapshots, notices writes that land in their ranges, and holds
-// writes back when a scan asks for that.
+// An owner's part in scans across shards. It knows which of its shards have keys in a range, cuts them, and reads them.
 class ScanParticipant {
  public:
-  ScanParticipant(Runtime& runtime, Peers& peers, ScanHost& host);
+  ScanParticipant(Runtime& runtime, const Settings& settings, Peers& peers, ScanHost& host);
   ~ScanParticipant();
 
-  // Whether any range is held, and whether a write to `key` must wait to commit.
-  bool holding() const;
-  bool Holds(std::string_view key) const;
-  // Every batch, as it commits and before anyone can see it.
+  // The node has begun to serve an epoch of the shard, or has ceased to.
+  void OnServing(ShardId shard, Epoch epoch);
+  void OnSealed(ShardId shard);
+  // Whether a batch that two members have synced may count as committed. If not, nobody may learn of it yet.
+  bool MayCommit(ShardId shard, std::string_view batch);
+  // Every batch, as it commits.
   void OnCommitted(ShardId shard, std::string_view batch);
 
  private:
@@ -51,10 +43,11 @@ class ScanParticipant {
   std::unique_ptr<Impl> impl_;
 };
 
-// Gathers a range from the owners of all shards as one atomic snapshot. Write nodes and backups both have one.
+// Gathers a range from all shards as one atomic snapshot. Write nodes and backups both have one.
 class ScanCoordinator {
  public:
-  ScanCoordinator(Runtime& runtime, const Settings& settings, Peers& peers, const ClusterMap& map);
+  // A backup's scans read on backups while they can.
+  ScanCoordinator(Runtime& runtime, const Settings& settings, Peers& peers, const ClusterMap& map, Role role);
   ~ScanCoordinator();
 
   // `query` has a range. The answer has no position. Fails with kInvalid if it would be too large, and with kOverloaded

@@ -9,6 +9,12 @@ namespace tercet {
 
 inline bool Precedes(std::string_view a, std::string_view b, bool reverse) { return reverse ? b < a : a < b; }
 
+inline KeyRange RangeOfPrefix(std::string_view prefix) {
+  std::string end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
+  if (!end.empty()) end.back() = static_cast<char>(static_cast<uint8_t>(end.back()) + 1);
+  return {std::string(prefix), std::move(end)};
+}
+
 // What a scan has left of `range` after `key`, which lies in it. Nothing if no key can follow.
 inline std::optional<KeyRange> RangePast(const KeyRange& range, const std::string& key, bool reverse) {
   if (!reverse) return KeyRange{key + '\0', range.end};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "store/query.h"
 
 namespace tercet {
@@ -13,5 +15,7 @@ class Snapshot {
   // levels have moved past the snapshot.
   virtual void Read(AnswerCallback done) = 0;
 };
+
+using SnapshotCallback = Callback<Result<std::unique_ptr<Snapshot>>>;
 
 }  // namespace tercet

@@ -9,6 +9,7 @@
 #include "fuzz/targets.h"
 #include "log/identity.h"
 #include "log/messages.h"
+#include "log/roll_call.h"
 #include "roles/common/messages.h"
 #include "scan/messages.h"
 
@@ -83,11 +84,12 @@ bool AppliesAsStep(const Bytes& bytes) {
 
 const std::vector<Type>& Types() {
   static const std::vector<Type> kTypes = [] {
-    auto types = TypesOf<Error, LogFrame, Seal, FetchRecords, AskStanding, Opening, Checkpoint, ShardMemory, Identity,
-                         Manifest, deep::SavedManifest, deep::Publish, deep::HolderState, deep::Offer, deep::Stage,
-                         deep::Staged, deep::Install, deep::AskRelease, deep::ListFiles, deep::FetchChunk,
-                         deep::DoubtFile, deep::DeepQueries, scan::Survey, scan::Pin, scan::Check, scan::Fetch,
-                         scan::Release, ReadForOwner, MapUpdate, CheckIn, Probe, control::AdminRequest>();
+    auto types =
+        TypesOf<Error, LogFrame, Seal, FetchRecords, AskStanding, Opening, Checkpoint, ShardMemory, Identity, Manifest,
+                deep::SavedManifest, deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged,
+                deep::Install, deep::AskRelease, deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries,
+                CallRoll, scan::ReadShard, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Fetch,
+                scan::Release, ReadForOwner, MapUpdate, CheckIn, Probe, control::AdminRequest>();
     types.push_back({AppliesAsStep, Encode(MakeWholeStep(SmallMap(), {1, 1}))});
     return types;
   }();

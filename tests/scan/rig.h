@@ -12,8 +12,8 @@
 
 namespace tercet::test {
 
-// A write node in miniature. Writes wait outside its log while held, and take a moment to commit. It does not learn
-// that it has lost a shard until it tries to confirm.
+// A write node in miniature. Writes take a moment to sync, and then commit unless a scan puts that off. It does not
+// learn that it has lost a shard until it tries to confirm.
 class FakeOwner : public ScanHost {
  public:
   struct Shard {
@@ -26,30 +26,21 @@ class FakeOwner : public ScanHost {
       : host(world.AddHost(name)),
         runtime(host.Boot()),
         peers(runtime, {{NodeIdOf(name), Incarnation{1}, MachineIdOf(name)}, "secret"}),
-        coordinator(runtime, settings, peers, map),
+        participant(runtime, settings, peers, *this),
+        coordinator(runtime, settings, peers, map, Role::kWrite),
         map_(map),
         listener_(*runtime.network().Listen({name, 1}, [this](auto stream) { peers.Accept(std::move(stream)); })) {
     peers.SetDirectory([&map](NodeId node) { return map.nodes.at(node).address; });
   }
 
+  void Serve(ShardId id, Shard shard) {
+    participant.OnServing(id, shard.epoch);
+    shards[id] = std::move(shard);
+  }
+
   // `done` says whether it was committed.
   void Write(std::string key, std::optional<std::string> value, Callback<bool> done) {
-    if (participant.Holds(key)) {
-      held_.emplace_back([=, this, since = runtime.Now(), done = std::move(done)]() mutable {
-        held_for += runtime.Now() - since;
-        Write(key, value, std::move(done));
-      });
-      return;
-    }
-    runtime.After(kCommitTime, [=, this, done = std::move(done)]() mutable {
-      const ShardId id = ShardOf(SlotOf(key), map_.shards.size());
-      if (!shards.contains(id) || shards[id].deposed) return done(false);
-      std::string batch;
-      AppendMutation(batch, {key, value}, kKiB);
-      participant.OnCommitted(id, batch);
-      value ? void(shards[id].data[key] = *value) : void(shards[id].data.erase(key));
-      done(true);
-    });
+    runtime.After(kCommitTime, [=, this, done = std::move(done)]() mutable { Commit(key, value, std::move(done)); });
   }
 
   void Read(ShardId shard, Query query, AnswerCallback done) override {
@@ -59,31 +50,35 @@ class FakeOwner : public ScanHost {
     done(std::move(answer));
   }
 
-  void Drain(ShardId, Callback<Result<>> done) override {
-    runtime.After(kCommitTime + 1us, [done = std::move(done)]() mutable { done({}); });
-  }
-
-  void Pin(ShardId shard, Query query, Callback<Result<Pinned>> done) override {
+  void Pin(ShardId shard, LogIndex, Query query, SnapshotCallback done) override {
+    if (!query.range) return done(nullptr);
     if (auto hook = std::exchange(before_pin, nullptr)) hook();
     if (!shards.contains(shard)) return done(Fail(Code::kMoved, "not here"));
-    done(Pinned{shards[shard].epoch, std::make_unique<Copy>(Ask(shards[shard].data, query), snapshots)});
+    done(std::make_unique<Copy>(Ask(shards[shard].data, query), snapshots));
   }
 
-  void Confirm(ShardId shard, Epoch epoch, Callback<Result<>> done) override {
-    if (shards.contains(shard) && shards[shard].deposed) shards.erase(shard);
-    if (!shards.contains(shard) || shards[shard].epoch != epoch) return done(Fail(Code::kMoved, "the epoch has ended"));
+  Result<LogIndex> Announce(ShardId) override { return 0; }
+  bool InDoubt() override { return false; }
+
+  void Confirm(std::vector<ShardEpoch> epochs, Callback<Result<>> done) override {
+    for (const auto& [shard, epoch] : epochs) {
+      if (!shards.at(shard).deposed) continue;
+      shards.erase(shard);
+      participant.OnSealed(shard);
+      return done(Fail(Code::kMoved, "the epoch has ended"));
+    }
     done({});
   }
 
-  void OnHoldEnded() override {
-    for (Task& write : std::exchange(held_, {})) write();
+  void ResumeCommits(ShardId shard) override {
+    for (Task& write : std::exchange(held_[shard], {})) write();
   }
 
   std::shared_ptr<char> snapshots = std::make_shared<char>();  // Each has a copy.
   sim::Host& host;
   Runtime& runtime;
   Peers peers;
-  ScanParticipant participant{runtime, peers, *this};
+  ScanParticipant participant;
   ScanCoordinator coordinator;
   std::map<ShardId, Shard> shards;
   Task before_pin;
@@ -92,6 +87,23 @@ class FakeOwner : public ScanHost {
 
  private:
   static constexpr Duration kCommitTime = 300us;
+
+  void Commit(const std::string& key, const std::optional<std::string>& value, Callback<bool> done) {
+    const ShardId id = ShardOf(SlotOf(key), map_.shards.size());
+    if (!shards.contains(id) || shards[id].deposed) return done(false);
+    std::string batch;
+    AppendMutation(batch, {key, value}, kKiB);
+    if (!participant.MayCommit(id, batch)) {
+      held_[id].emplace_back([=, this, since = runtime.Now(), done = std::move(done)]() mutable {
+        held_for += runtime.Now() - since;
+        Commit(key, value, std::move(done));
+      });
+      return;
+    }
+    participant.OnCommitted(id, batch);
+    value ? void(shards[id].data[key] = *value) : void(shards[id].data.erase(key));
+    done(true);
+  }
 
   class Copy : public Snapshot {
    public:
@@ -105,22 +117,22 @@ class FakeOwner : public ScanHost {
 
   const ClusterMap& map_;
   std::unique_ptr<Listener> listener_;
-  std::vector<Task> held_;
+  std::map<ShardId, std::vector<Task>> held_;
 };
 
 // Owners, and the map that they share.
 class Cluster {
  public:
-  Cluster(uint64_t seed, size_t shard_count, size_t owner_count = 3) : world(seed) {
+  Cluster(uint64_t seed, size_t shard_count, size_t owner_count = 3, const Settings& settings = {}) : world(seed) {
     map.shards.resize(shard_count);
     for (size_t i = 0; i < owner_count; ++i) {
       const std::string name = std::string(1 + i / 26, static_cast<char>('a' + i % 26));
-      const Process self = owners.emplace_back(world, name, map, Settings{}).peers.self();
+      const Process self = owners.emplace_back(world, name, map, settings).peers.self();
       map.nodes[self.node] = {.process = self, .address = {name, 1}};
     }
     for (ShardId shard = 0; shard < shard_count; ++shard) {
       owner_of_.push_back(&owners[shard % owners.size()]);
-      owner_of_[shard]->shards[shard] = {};
+      owner_of_[shard]->Serve(shard, {.epoch = {1}});
       Publish(shard);
     }
   }
@@ -134,17 +146,26 @@ class Cluster {
     FakeOwner::Shard moved = owner_of_[shard]->shards.at(shard);
     owner_of_[shard]->shards.at(shard).deposed = true;
     ++moved.epoch.number;
-    to.shards[shard] = std::move(moved);
+    to.Serve(shard, std::move(moved));
     owner_of_[shard] = &to;
   }
 
-  void Publish(ShardId shard) { map.shards[shard].active = Placement{.members = {owner_of_[shard]->peers.self()}}; }
+  void Publish(ShardId shard) {
+    map.shards[shard].active = Placement{.members = {owner_of_[shard]->peers.self()}};
+    ++map.version;
+  }
 
   Result<Answer> Scan(const Query& query) {
     std::optional<Result<Answer>> answer;
     owners[0].coordinator.Gather(query, [&answer](Result<Answer> result) { answer = std::move(result); });
     EXPECT_TRUE(world.RunUntil([&answer] { return answer.has_value(); }, 10s));
     return answer.value();
+  }
+
+  // Has every owner fill its directory.
+  void List() {
+    EXPECT_TRUE(Scan({.range = KeyRange{}, .limit = 1}));
+    world.RunFor(1s);
   }
 
   bool AnyPins() const {

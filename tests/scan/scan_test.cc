@@ -76,25 +76,78 @@ TEST(Scan, AgreesWithAMap) {
       ASSERT_TRUE(Describe(cluster.Scan(query).value()) == Describe(Ask(model, query))) << shard_count << " " << i;
     }
     EXPECT_FALSE(cluster.AnyPins());
-    EXPECT_EQ(cluster.world.counter("scan.held"), 0U);
+    EXPECT_EQ(cluster.world.counter("scan.conflict"), 0U);
   }
+}
+
+TEST(Scan, ReadsOnlyTheTagsInItsRange) {
+  Cluster cluster(1, 1024);
+  Load(cluster, 4000, 5);
+  cluster.List();
+  cluster.OwnerOf("{m00105x}").Write("{m00105x}", "a new meter", [](bool) {});
+  cluster.world.RunFor(1ms);
+  const uint64_t pinned = cluster.world.counter("scan.pieces_pinned");
+  const uint64_t surveyed = cluster.world.counter("scan.surveyed");
+  EXPECT_EQ(cluster.Scan({.range = KeyRange{KeyOf(100, 3), KeyOf(109, 1)}}).value().rows.size(), 2 + 8 * 5 + 1 + 1U);
+  EXPECT_EQ(cluster.world.counter("scan.pieces_pinned") - pinned, 11U);
+  EXPECT_EQ(cluster.world.counter("scan.surveyed"), surveyed);
+}
+
+// Short keys from few letters meet every edge: no tag, an empty one, one after other bytes, and bounds inside a tag.
+TEST(Scan, AgreesWithAMapOnOddKeysThatComeAndGo) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    Cluster cluster(seed, 16, 3, {.cache_bytes = seed % 3 == 0 ? 8 * kKiB : kMiB});
+    sim::Random& random = cluster.world.random();
+    const auto any_key = [&] {
+      std::string key = seed % 2 == 0 ? "{" + std::string(1, random.OneOf({'a', 'b', '\xff'})) + "}" : "";
+      for (uint64_t size = random.Below(7); size > 0; --size) key += random.OneOf({'a', '{', '}', '\0', '\xff'});
+      return key;
+    };
+    Model model;
+    for (int i = 0; i < 300; ++i) {
+      const std::string key = any_key();
+      const auto value = random.OneIn(4) ? std::nullopt : std::optional(std::to_string(i));
+      value ? void(model[key] = *value) : void(model.erase(key));
+      cluster.OwnerOf(key).Write(key, value, [](bool) {});
+      cluster.world.RunFor(1ms);
+      if (i < 100) continue;
+      const std::string start = any_key();
+      const Query query{.range = KeyRange{start, random.OneIn(2) ? any_key() : start + any_key()},
+                        .limit = random.OneOf({1U, 5U, UINT32_MAX}),
+                        .reverse = random.OneIn(2)};
+      ASSERT_EQ(Describe(cluster.Scan(query).value()), Describe(Ask(model, query))) << seed << " " << i;
+    }
+  }
+}
+
+TEST(Scan, ListsAShardOfManyPages) {
+  Cluster cluster(1, 1);
+  const Model model = Load(cluster, 1500, 7);
+  cluster.List();
+  for (uint64_t meter = 0; meter < 1500; meter += 30) {
+    const Query query{.range = KeyRange{KeyOf(meter, 0), KeyOf(meter + 30, 0)}};
+    ASSERT_EQ(Describe(cluster.Scan(query).value()), Describe(Ask(model, query)));
+  }
+  EXPECT_EQ(cluster.world.counter("scan.surveyed"), 1U);
 }
 
 TEST(Scan, SurveysFewKeysOfEachShard) {
   Cluster cluster(1, 1024);
   Load(cluster, 4000, 50);
+  cluster.List();
+  for (FakeOwner& owner : cluster.owners) owner.surveyed_keys = 0;
   EXPECT_EQ(cluster.Scan({.range = KeyRange{}, .limit = 100}).value().rows.size(), 100U);
   size_t keys = 0;
   for (const FakeOwner& owner : cluster.owners) keys += owner.surveyed_keys;
   EXPECT_LT(keys, 5 * 1024U);
 }
 
-TEST(Scan, WritesBeyondThePageDoNotConflict) {
+TEST(Scan, WritesBeyondThePageDoNotWait) {
   Cluster cluster(1, 8);
   const Wave wave(cluster);
   cluster.DataOf("a")["a"] = "1";
   EXPECT_EQ(cluster.Scan({.range = KeyRange{}, .limit = 1}).value().rows.size(), 1U);
-  EXPECT_EQ(cluster.world.counter("scan.conflict"), 0U);
+  EXPECT_EQ(cluster.world.counter("scan.commit_put_off"), 0U);
 }
 
 TEST(Scan, WidensWhenSurveyedKeysAreDeleted) {
@@ -158,13 +211,18 @@ TEST(Scan, HoldsAndPinsOutliveNoCoordinator) {
   FakeOwner& owner = cluster.owners[1];
   Peers& peers = cluster.owners[0].peers;
   uint64_t ticket = 0;
-  peers.Call(owner.peers.self().node, scan::Pin{7, {1}, {.range = KeyRange{"a", "b"}}, 1s, 1h}, 1s,
-             [&ticket](Result<scan::Pin::Reply> reply) { ticket = reply.value().ticket; });
+  const auto may_commit = [&owner](std::string_view key, ShardId shard) {
+    std::string batch;
+    AppendMutation(batch, {key, "v"}, kKiB);
+    return owner.participant.MayCommit(shard, batch);
+  };
+  peers.Call(owner.peers.self().node, scan::Cut{7, {1}, {.range = KeyRange{"a", "b"}}, false, 1s, 1h}, 1s,
+             [&ticket](Result<scan::Cut::Reply> reply) { ticket = reply.value().ticket; });
   cluster.world.RunFor(20ms);
-  EXPECT_TRUE(owner.participant.Holds("a"));
-  EXPECT_FALSE(owner.participant.Holds("b"));
+  EXPECT_TRUE(may_commit("b", 1));
+  EXPECT_FALSE(may_commit("a", 1));
   cluster.world.RunFor(80ms);
-  EXPECT_FALSE(owner.participant.holding());
+  EXPECT_TRUE(may_commit("a", 1));
   EXPECT_TRUE(cluster.AnyPins());
   cluster.world.RunFor(1s);
   EXPECT_FALSE(cluster.AnyPins());
@@ -195,24 +253,22 @@ TEST_F(ScanOfManyOwners, LetsTheCoordinatorsHeartbeatsThrough) {
   EXPECT_EQ(Describe(answer.value()), Describe(Ask(model, kEverything)));
 }
 
-TEST_F(ScanOfManyOwners, OpensNoLinkToReleaseAnOwnerThatWasNotAsked) {
+TEST_F(ScanOfManyOwners, CutsNoOwnerWhileOneIsNotReady) {
   FakeOwner& first = *std::ranges::min_element(cluster.owners, {}, [](auto& owner) { return owner.peers.self().node; });
-  uint64_t dials_before = 0;
-  first.before_pin = [&] {
-    first.shards.clear();
-    dials_before = cluster.world.counter("peer.dial");
-  };
+  first.participant.OnSealed(first.shards.begin()->first);
   coordinator.coordinator.Gather(kEverything, [](const Result<Answer>&) {});
   ASSERT_TRUE(cluster.world.RunUntil([&] { return cluster.world.counter("scan.retried") > 0; }, 1s));
   cluster.world.RunFor(100us);
-  EXPECT_LT(cluster.world.counter("peer.dial") - dials_before, kOwners / 4);
+  EXPECT_LT(cluster.world.counter("peer.dial"), kOwners / 4);
+  EXPECT_FALSE(cluster.AnyPins());
 }
 
 TEST_F(ScanOfManyOwners, EndsWithinOneHoldOnALongRoundTrip) {
   cluster.world.SlowHost(coordinator.host, {.delay = 8ms});
   const Wave wave(cluster);
   EXPECT_TRUE(Wave::MomentOf(cluster.Scan(kEverything).value()));
-  EXPECT_EQ(cluster.world.counter("scan.held"), 1U);
+  EXPECT_GT(cluster.world.counter("scan.commit_put_off"), 0U);
+  EXPECT_EQ(cluster.world.counter("scan.conflict"), 0U);
   EXPECT_EQ(cluster.world.counter("scan.hold_expired"), 0U);
 }
 

@@ -171,41 +171,56 @@ TEST_F(Owner, ANewOneReadsNothingOlderThanItsLogWhileItReplays) {
   EXPECT_GT(world.counter("write.read_from_backup"), 0);
 }
 
-TEST_F(Owner, AWriteThatAScanHoldsCommitsWhenTheHoldEnds) {
-  world.SlowLink(cluster.host(owner), cluster.host("backup-1"), {8ms});
-  Client reader(cluster, check::Source::kBackup);
-  const auto scan = Begin(reader, Prefix("k"), "backup-1");
-  for (int i = 0; i < 1000 && world.counter("scan.held") == 0; ++i, world.RunFor(200us))
-    client.Submit(Set("k", std::to_string(i)), [](const check::Operation&) {});
-  world.RunFor(10ms);
-  const auto held = Begin(client, Set("k", "held"), owner);
-  world.RunFor(3ms);
+TEST_F(Owner, AWriteInACutIsShownToNobodyUntilTheCutEnds) {
+  Client scanner(cluster);
+  Client other(cluster);
+  Client on_backup(cluster, check::Source::kBackup);
+  ASSERT_EQ(other.Insist(Get("k")).found, Values{"old"});
+  ASSERT_EQ(on_backup.Insist(Get("k")).found, Values{"old"});
+  world.SlowLink(cluster.host(owner), cluster.host(standby), {8ms});
+  const auto scan = Begin(scanner, Prefix("k"), standby);
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("scan.pieces_pinned") > 0; }, 1s));
+  const auto held = Begin(client, Set("k", "new"), owner);
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("scan.commit_put_off") > 0; }, 1s));
+  EXPECT_EQ(other.Run(Get("k")).found, Values{"old"});
+  EXPECT_EQ(on_backup.Run(Get("k"), "backup-1").found, Values{"old"});
   EXPECT_FALSE(held->has_value());
   world.RunFor(1s);
   EXPECT_EQ(held->value().error, "");
-  EXPECT_EQ(scan->value().error, "");
+  EXPECT_EQ(scan->value().found, Values{"old"});
+  EXPECT_EQ(world.counter("scan.conflict"), 0);
   EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
 TEST_F(Owner, AScanHoldsNoWritesWhileANewOneReplays) {
-  world.SlowLink(cluster.host(owner), cluster.host("backup-1"), {3ms});
-  Client reader(cluster, check::Source::kBackup);
-  const auto scan = Begin(reader, Prefix("k"), "backup-1");
-  for (int i = 0; i < 1000 && world.counter("scan.conflict") == 0; ++i, world.RunFor(200us))
-    client.Submit(Set("k", std::to_string(i)), [](const check::Operation&) {});
-  ASSERT_EQ(world.counter("scan.conflict"), 1);
-  // Records on their way arrive first, since the standby will be unable to read any out for another member.
-  cluster.host(owner).Pause(true);
   world.RunFor(10ms);
   cluster.host(standby).StallPool(Pool::kRead, true);
   cluster.host(owner).Kill();
   ASSERT_TRUE(AwaitNewOwner());
-  world.RunFor(1s);
-  EXPECT_GT(world.counter("scan.held"), 1);
-  EXPECT_EQ(world.counter("scan.hold_expired"), 0);
+  Client reader(cluster, check::Source::kBackup);
+  const auto scan = Begin(reader, Prefix("k"), "backup-1");
+  for (int i = 0; i < 1000; ++i, world.RunFor(1ms))
+    client.Submit(
+        Set("k", std::to_string(i)), [](const check::Operation&) {}, standby);
+  EXPECT_FALSE(scan->has_value());
+  EXPECT_EQ(world.counter("scan.commit_put_off"), 0);
   cluster.host(standby).StallPool(Pool::kRead, false);
   world.RunFor(2s);
   EXPECT_EQ(scan->value().error, "");
+}
+
+// Its only sign is that the other members no longer answer for its epoch.
+TEST_F(Owner, ADeposedOneCannotServeAScan) {
+  ASSERT_EQ(client.Run(Prefix("k"), owner).found, Values{"old"});
+  CutFromCluster(owner);
+  ASSERT_TRUE(AwaitNewOwner());
+  ASSERT_EQ(client.Insist(Set("k", "new"), 30s, standby).error, "");
+  const auto scan = Begin(client, Prefix("k"), owner);
+  world.RunFor(1s);
+  EXPECT_FALSE(scan->has_value());
+  world.HealAll();
+  world.RunFor(4s);
+  EXPECT_EQ(scan->value().found, Values{"new"});
 }
 
 TEST_F(Owner, AConditionalWriteSeesTheUncommittedWriteBeforeIt) {

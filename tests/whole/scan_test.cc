@@ -25,7 +25,7 @@ TEST_F(Scans, OneEndsThoughWritesIntoItsRangeNeverPause) {
   }
   ASSERT_TRUE(scan->has_value());
   EXPECT_EQ(scan->value().error, "");
-  EXPECT_GT(world.counter("scan.held"), 0);
+  EXPECT_GT(world.counter("scan.commit_put_off"), 0);
 }
 
 TEST_F(Scans, AFullQueueIsCalledAnOverloadOnlyWhileScansGetThrough) {
@@ -53,6 +53,20 @@ TEST_F(Scans, AFullQueueIsCalledAnOverloadOnlyWhileScansGetThrough) {
   EXPECT_EQ(flood(), std::set<std::string>{"OVERLOADED"});
 }
 
+TEST_F(Scans, OneSentToABackupReadsOnBackupsWhileTheyCan) {
+  for (const char* key : {"{a}1", "{b}1", "{c}1"}) Put(key, "v");
+  EXPECT_EQ(reader.Run(Prefix("{"), "backup-1").found, Values(3, "v"));
+  world.RunFor(100ms);
+  Put("{b}2", "v");
+  Put("{d}1", "v");
+  EXPECT_EQ(reader.Run(Prefix("{"), "backup-1").found, Values(5, "v"));
+  EXPECT_EQ(world.counter("backup.pinned_for_scan"), world.counter("scan.pieces_pinned"));
+
+  cluster.Stop("backup-1");
+  world.RunFor(100ms);
+  EXPECT_EQ(reader.Run(Prefix("{"), "backup-1").found, Values(5, "v"));
+}
+
 // An owner that stays does not see the writes that the epoch change commits for it.
 TEST_F(Scans, ASnapshotDoesNotOutliveItsEpoch) {
   Put("k", "v");
@@ -60,9 +74,9 @@ TEST_F(Scans, ASnapshotDoesNotOutliveItsEpoch) {
   ASSERT_EQ(reader.Run(Prefix("k"), "backup-1").found, Values{"v"});
   ASSERT_EQ(world.counter("scan.retried"), 0);
 
-  // The owner takes its snapshot after 60 ms, and is asked to check it after 100 ms.
+  const uint64_t pinned = world.counter("scan.pieces_pinned");
   const auto scan = Begin(reader, Prefix("k"), "backup-1");
-  world.RunFor(65ms);
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("scan.pieces_pinned") > pinned; }, 1s));
   Start("backup-2");
   world.RunFor(5s);
   EXPECT_EQ(scan->value().found, Values{"v"});

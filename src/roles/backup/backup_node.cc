@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kTick = 50ms;
 
-class BackupNode final : public RoleService, public Backend, LogListener {
+class BackupNode final : public RoleService, public Backend, LogListener, ScanSource {
  public:
   BackupNode(NodeContext& node, std::shared_ptr<FileStore> scratch, std::shared_ptr<FileStore> durable)
       : node_(node),
@@ -23,7 +23,8 @@ class BackupNode final : public RoleService, public Backend, LogListener {
                 [this](ShardId shard) {
                   if (BackupShard* backup = Find(shard)) backup->OnTreeChanged();
                 }),
-        coordinator_(node.runtime, node.settings, node.peers, node.map()),
+        coordinator_(node.runtime, node.settings, node.peers, node.map(), Role::kBackup),
+        scan_reader_(node.runtime, node.peers, *this),
         outcomes_(node.runtime),
         ticker_(node.runtime, kTick, [this] { Tick(); }) {
     ServeRecalls(node.peers, holder_);
@@ -68,6 +69,15 @@ class BackupNode final : public RoleService, public Backend, LogListener {
   void Gather(Query query, AnswerCallback done) override { coordinator_.Gather(std::move(query), std::move(done)); }
 
  private:
+  void Read(ShardId shard, Query query, AnswerCallback done) override {
+    if (BackupShard* backup = Find(shard)) return backup->ReadAt(0, std::move(query), std::move(done));
+    done(Fail(NotHere()));
+  }
+  void Pin(ShardId shard, LogIndex position, Query query, SnapshotCallback done) override {
+    if (BackupShard* backup = Find(shard)) return backup->Pin(position, std::move(query), std::move(done));
+    done(Fail(NotHere()));
+  }
+
   void OnFollowing(ShardId shard) override {
     ShardLog& log = logs_.Of(shard);
     const bool backs_up = log.follower() != nullptr && log.follower()->placement().HasBackup(node_.peers.self());
@@ -98,6 +108,7 @@ class BackupNode final : public RoleService, public Backend, LogListener {
   Tops tops_;
   Holder holder_;
   ScanCoordinator coordinator_;
+  ScanReader scan_reader_;
   Outcomes outcomes_;
   ReadQueue::Unconfirmed unconfirmed_;
   std::map<ShardId, std::unique_ptr<BackupShard>> shards_;

@@ -92,6 +92,12 @@ void BackupShard::ReadAt(LogIndex position, Query query, AnswerCallback done) {
   reads_.Add({std::move(query), node_.runtime.Now() + kPatience, position}, std::move(done));
 }
 
+void BackupShard::Pin(LogIndex position, Query query, SnapshotCallback done) {
+  if (!readable_ || !whole()) return done(Fail(Moved()));
+  node_.runtime.Count("backup.pinned_for_scan");
+  top_->Pin(position, std::move(query), node_.runtime.Now() + kPatience, std::move(done));
+}
+
 bool BackupShard::Fetch(const ReadQueue::Read& read, AnswerCallback done) {
   if (!read.position) return false;
   top_->Read(*read.position, read.query, read.deadline, std::move(done));

@@ -25,6 +25,7 @@ class BackupShard final : ReadQueue::Host {
   void Read(Query query, const ReadMode& mode, AnswerCallback done);
   // For an owner, which has confirmed `position` itself.
   void ReadAt(LogIndex position, Query query, AnswerCallback done);
+  void Pin(LogIndex position, Query query, SnapshotCallback done);
 
   void OnNewEpoch();
   // Drops from the top what the deep files now cover.

@@ -59,22 +59,29 @@ void FedTop::WhenApplied(LogIndex position, Instant deadline, Callback<Result<>>
   waiting_.Add(position, deadline, std::move(done));
 }
 
-void FedTop::Read(LogIndex position, Query query, Instant deadline, AnswerCallback done) {
+void FedTop::Pin(LogIndex position, Query query, Instant deadline, SnapshotCallback done) {
   position = std::max({position, shown_, beneath_.covered});
   if (top_->applied() < position) {
     waiting_.Add(
         position, deadline,
         [this, position, query = std::move(query), deadline, done = std::move(done)](Result<> reached) mutable {
           if (!reached) return done(Fail(reached.error()));
-          Read(position, std::move(query), deadline, std::move(done));
+          Pin(position, std::move(query), deadline, std::move(done));
         });
     return;
   }
   shown_ = top_->applied();
-  Pin(std::move(query))->Read([done = std::move(done)](Result<Answer> answer) mutable {
-    if (answer || answer.error().code == Code::kInvalid) return done(std::move(answer));
-    done(Fail(answer.error().code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
-              "the slot's data can't be read now: " + answer.error().message));
+  done(top_->Pin(std::move(query), deep_));
+}
+
+void FedTop::Read(LogIndex position, Query query, Instant deadline, AnswerCallback done) {
+  Pin(position, std::move(query), deadline, [done = std::move(done)](Result<std::unique_ptr<Snapshot>> pinned) mutable {
+    if (!pinned) return done(Fail(pinned.error()));
+    (*pinned)->Read([done = std::move(done)](Result<Answer> answer) mutable {
+      if (answer || answer.error().code == Code::kInvalid) return done(std::move(answer));
+      done(Fail(answer.error().code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
+                "the slot's data can't be read now: " + answer.error().message));
+    });
   });
 }
 

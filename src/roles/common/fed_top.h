@@ -31,7 +31,8 @@ class FedTop : public Consumer {
   void Read(LogIndex position, Query query, Instant deadline, AnswerCallback done);
   std::optional<Row> Peek(std::string_view key, const Need& need) { return top_->Peek(key, need); }
   void Prefetch(std::string_view key) { top_->Prefetch(key); }
-  std::unique_ptr<Snapshot> Pin(Query query) { return top_->Pin(std::move(query), deep_); }
+  // A snapshot at `position` or later, as soon as that is applied.
+  void Pin(LogIndex position, Query query, Instant deadline, SnapshotCallback done);
   void Tick();
   // Call it before destroying this object, unless the node is ending.
   void FailWaiting(const Error& error);

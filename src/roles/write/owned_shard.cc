@@ -55,6 +55,7 @@ void OwnedShard::OnCommitted(const Record& record) {
 }
 
 void OwnedShard::BeginServing(const Leader& leader) {
+  context_.scans.OnServing(shard_, leader.epoch());
   if (!top_) {
     top_ = std::make_unique<FedTop>(context_.node.runtime, context_.tops, shard_, log_, clock_,
                                     context_.stewards.Reader(shard_), [this] { OfferTop(); });
@@ -111,6 +112,7 @@ void OwnedShard::OfferTop() {
 }
 
 void OwnedShard::OnSealing() {
+  context_.scans.OnSealed(shard_);
   steward_.reset();
   queue_.CancelLookups();
   read_queue_.Restart();
@@ -211,32 +213,9 @@ Error OwnedShard::Excuse(std::optional<Error> last) {
   return replaying_ && queue_.ready() ? StillReplaying() : Down();
 }
 
-void OwnedShard::Pin(Query query, Callback<Result<ScanHost::Pinned>> done) {
-  const Leader* leader = log_.serving();
-  if (leader == nullptr || !top_ || batches_.in_doubt()) return done(Fail(Down()));
-  if (top_->applied() >= commit_) return done(ScanHost::Pinned{leader->epoch(), top_->Pin(std::move(query))});
-  top_->WhenApplied(commit_, context_.Deadline(),
-                    [this, query = std::move(query), done = std::move(done)](const Result<>& applied) mutable {
-                      if (!applied) return done(Fail(applied.error()));
-                      Pin(std::move(query), std::move(done));
-                    });
-}
-
-void OwnedShard::Confirm(Epoch epoch, Callback<Result<>> done) {
-  read_queue_.Add({{}, context_.Deadline()},
-                  [this, epoch, done = std::move(done)](const Result<Answer>& confirmed) mutable {
-                    const Leader* leader = log_.serving();
-                    if (confirmed && (leader == nullptr || leader->epoch() != epoch))
-                      return done(Fail(Code::kUnavailable, "the slot changed hands"));
-                    done(confirmed.map([](const Answer&) {}));
-                  });
-}
-
-void OwnedShard::Drain(Callback<Result<>> done) {
-  if (log_.serving() == nullptr) return done(Fail(Down()));
-  // The scan holds writes on every owner until it has pinned, which would take the rest of the replay.
-  if (replaying_ && top_->applied() < commit_) return done(Fail(StillReplaying()));
-  done({});
+void OwnedShard::Pin(Query query, SnapshotCallback done) {
+  if (log_.serving() == nullptr || !top_) return done(Fail(Down()));
+  top_->Pin(commit_, std::move(query), context_.Deadline(), std::move(done));
 }
 
 void OwnedShard::TrimLogSoon() {

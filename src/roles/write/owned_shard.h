@@ -19,9 +19,7 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
 
   // These have the meanings that ScanHost gives them.
   void Read(Query query, AnswerCallback done);
-  void Pin(Query query, Callback<Result<ScanHost::Pinned>> done);
-  void Confirm(Epoch epoch, Callback<Result<>> done);
-  void Drain(Callback<Result<>> done);
+  void Pin(Query query, SnapshotCallback done);
   // Answers LogTime.
   void LogTimeIfPast(UnixMs due, Callback<Result<bool>> done);
 

@@ -57,8 +57,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
                 advance_.Request();
               }),
         stewards_(node.runtime, node.settings, node.peers, node.map(), scratch),
-        participant_(node.runtime, node.peers, *this),
-        coordinator_(node.runtime, node.settings, node.peers, node.map()),
+        participant_(node.runtime, node.settings, node.peers, *this),
+        coordinator_(node.runtime, node.settings, node.peers, node.map(), Role::kWrite),
         outcomes_(node.runtime),
         budget_(node),
         pacer_(node.runtime, [this] { Flush(); }),
@@ -147,34 +147,28 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     if (OwnedShard* owned = Route(shard)) return owned->Read(std::move(query), std::move(done));
     done(Fail(NotHere()));
   }
-  void Drain(ShardId shard, Callback<Result<>> done) override {
-    if (OwnedShard* owned = Route(shard)) return owned->Drain(std::move(done));
-    done(Fail(NotHere()));
-  }
-  void Pin(ShardId shard, Query query, Callback<Result<Pinned>> done) override {
+  void Pin(ShardId shard, LogIndex /*position*/, Query query, SnapshotCallback done) override {
     if (OwnedShard* owned = Route(shard)) return owned->Pin(std::move(query), std::move(done));
     done(Fail(NotHere()));
   }
-  void Confirm(ShardId shard, Epoch epoch, Callback<Result<>> done) override {
-    if (OwnedShard* owned = Route(shard)) return owned->Confirm(epoch, std::move(done));
-    done(Fail(NotHere()));
+  Result<LogIndex> Announce(ShardId shard) override {
+    Leader* leader = logs_.Of(shard).serving();
+    if (leader == nullptr) return Fail(Down());
+    leader->Announce();
+    return leader->commit();
   }
-  void OnHoldEnded() override { resume_commits_.Request(); }
+  bool InDoubt() override {
+    std::erase_if(in_doubt_, [](OwnedShard* shard) { return !shard->batches().in_doubt(); });
+    return !in_doubt_.empty();
+  }
+  void Confirm(std::vector<ShardEpoch> epochs, Callback<Result<>> done) override {
+    logs_.roll_call().Confirm(epochs, node_.settings.request_timeout, std::move(done));
+  }
+  void ResumeCommits(ShardId shard) override {
+    if (Leader* leader = logs_.Of(shard).serving()) leader->AdvanceCommit();
+  }
 
-  bool MayCommit(ShardId shard, const Record& record) override {
-    std::string_view batch = participant_.holding() ? record.batch() : std::string_view();
-    while (const auto entry = TakeEntry(batch)) {
-      if (!participant_.Holds(entry->key)) continue;
-      held_.Add(shard);
-      return false;
-    }
-    return true;
-  }
-  void ResumeCommits() {
-    held_.Drain(0, [this](ShardId shard) {
-      if (Leader* leader = logs_.Of(shard).serving()) leader->AdvanceCommit();
-    });
-  }
+  bool MayCommit(ShardId shard, const Record& record) override { return participant_.MayCommit(shard, record.batch()); }
   void OnCommitted(ShardId shard, const Record& record) override {
     Of(shard).OnCommitted(record);
     if (!waiting_.empty()) advance_.Request();
@@ -267,8 +261,12 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
   void Tick() {
+    in_doubt_.clear();
     // A request may add a shard while this runs.
-    for (size_t i = 0; i < shards_.size(); ++i) shards_[i]->Tick();  // NOLINT(modernize-loop-convert)
+    for (size_t i = 0; i < shards_.size(); ++i) {  // NOLINT(modernize-loop-convert)
+      shards_[i]->Tick();
+      if (shards_[i]->batches().in_doubt() && !shards_[i]->elsewhere()) in_doubt_.push_back(shards_[i]);
+    }
     MeasureDebt();
     // Overwrites keep a top small while its log grows, and only a hand-off trims the log.
     if (budget_.debt_bytes() > top_settings_.top_bytes + top_settings_.top_bytes / 2) {
@@ -292,13 +290,12 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   Traffic traffic_;
   WriteContext context_;
   Deferred advance_;
-  Deferred resume_commits_{node_.runtime, [this] { ResumeCommits(); }};
 
   std::vector<std::unique_ptr<OwnedShard>> by_id_;
   std::vector<OwnedShard*> shards_;
-  ShardList open_;     // Those with an open batch.
-  ShardList waiting_;  // Those whose queues may move.
-  ShardList held_;     // Those whose commits a scan has put off.
+  ShardList open_;                     // Those with an open batch.
+  ShardList waiting_;                  // Those whose queues may move.
+  std::vector<OwnedShard*> in_doubt_;  // Doubt begins only at a tick.
   uint32_t arrivals_ = 0;
   size_t turn_ = 0;
   mutable bool was_full_ = false;  // Someone has been told so, and waits for OnAccepting.

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "cluster/shard_epoch.h"
+#include "peer/peers.h"
+
+namespace tercet {
+
+// Which of the asker's epochs the receiver is an unsealed member of.
+struct CallRoll {
+  static constexpr std::string_view kName = "log.roll";
+  struct Reply {
+    uint64_t stamp = 0;  // Differs after any change of the receiver's epochs, and from process to process.
+    std::optional<std::vector<ShardEpoch>> epochs;  // Left out if the stamp is the asker's.
+  };
+
+  uint64_t stamp = 0;  // Of the reply that the asker remembers.
+};
+
+// Confirms many epochs at once, as Leader::Confirm does one. It takes one small message to each other member node,
+// however many shards the two share.
+class RollCall {
+ public:
+  using Roll = std::vector<ShardEpoch>;
+
+  // `stamp` is as in the reply, and `roll_of` lists the epochs of an owner.
+  RollCall(Peers& peers, const ClusterMap& map, const uint64_t& stamp, Function<Roll(const Process&)> roll_of);
+
+  // Succeeds once, for each of `epochs`, another member has said after this call that it stands. They are of distinct
+  // shards, and this node leads them. Fails with kUnavailable if the members that answer in time leave one out.
+  void Confirm(const std::vector<ShardEpoch>& epochs, Duration timeout, Callback<Result<>> done);
+
+ private:
+  struct Heard {
+    uint64_t stamp = 0;
+    std::shared_ptr<const Roll> roll = std::make_shared<Roll>();
+  };
+  struct Call;
+
+  void FindMembers();
+
+  Peers& peers_;
+  const ClusterMap& map_;
+  std::map<NodeId, Heard> members_;  // Of the logs that the map gives to this node.
+  std::optional<uint64_t> map_version_;
+  Lifetime life_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,172 @@
+#include "scan/directory.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/hash.h"
+#include "store/batch.h"
+#include "store/key.h"
+#include "store/paging.h"
+
+namespace tercet::scan {
+namespace {
+
+constexpr size_t kUntaggedStemBytes = 4;
+// Past this, one search of each shard costs less than one of each tag.
+constexpr size_t kMostStems = 256;
+constexpr uint64_t kBytesPerStem = 80;
+constexpr uint32_t kKeysPerPage = 4096;
+// It is dropped when no scan has asked for this long, and begun again this often if it is full.
+constexpr Duration kKeptFor = 1h;
+
+std::string_view StemOf(std::string_view key) {
+  const std::string_view tagged = TagPrefix(key);
+  return tagged.empty() ? key.substr(0, kUntaggedStemBytes) : tagged;
+}
+
+bool IsTagged(std::string_view stem) { return !TagPrefix(stem).empty(); }
+
+// The keys that a stem stands for. A short one with no tag is a whole key.
+KeyRange RangeOf(std::string_view stem) {
+  if (IsTagged(stem) || stem.size() == kUntaggedStemBytes) return RangeOfPrefix(stem);
+  return {std::string(stem), std::string(stem) + '\0'};
+}
+
+// Requires: `tag` has an end.
+KeyRange Overlap(const KeyRange& tag, const KeyRange& range) {
+  return {std::max(tag.start, range.start), range.end.empty() ? tag.end : std::min(tag.end, range.end)};
+}
+
+}  // namespace
+
+Directory::Directory(Runtime& runtime, ScanSource& source, uint64_t most_bytes)
+    : runtime_(runtime), source_(source), most_bytes_(most_bytes), seed_(runtime.Random()) {}
+
+void Directory::Open() {
+  content_ = std::make_unique<Content>();
+  content_->states.resize(kSlotCount);
+  runtime_.After(kKeptFor, life_.Bind([this] { CloseIfStale(); }));
+}
+
+void Directory::CloseIfStale() {
+  if (content_->bytes < most_bytes_ && runtime_.Now() - asked_at_ < kKeptFor) {
+    return runtime_.After(kKeptFor, life_.Bind([this] { CloseIfStale(); }));
+  }
+  content_->listing.Reset();
+  runtime_.Offload(
+      Pool::kCopy, [content = std::move(content_)]() mutable { content.reset(); }, [] {});
+}
+
+Directory::Found Directory::Find(const KeyRange& range, std::span<const ShardId> shards) {
+  if (!content_) Open();
+  asked_at_ = runtime_.Now();
+  const bool was_listing = !content_->queue.empty();
+  const std::optional<std::vector<Stem>> stems = StemsIn(range);
+  std::vector<ShardId> whole;
+  for (const ShardId shard : shards) {
+    State& state = content_->states[shard];
+    if (state != State::kListed || !stems) whole.push_back(shard);
+    if (state != State::kUnlisted) continue;
+    state = State::kQueued;
+    content_->queue.insert(content_->queue.begin(), shard);
+  }
+  if (!was_listing && !content_->queue.empty()) ListFrom({});
+
+  Found found;
+  if (stems) {
+    for (const auto& [stem, shard] : *stems) {
+      if (!IsTagged(stem) && std::ranges::binary_search(shards, shard)) whole.push_back(shard);
+    }
+    std::ranges::sort(whole);
+    whole.erase(std::unique(whole.begin(), whole.end()), whole.end());
+    for (const auto& [stem, shard] : *stems) {
+      if (std::ranges::binary_search(shards, shard) && !std::ranges::binary_search(whole, shard)) {
+        found.pieces.push_back({shard, Overlap(RangeOf(stem), range)});
+      }
+    }
+  }
+  for (const ShardId shard : whole) found.pieces.push_back({shard, range});
+  found.by_tag = whole.empty();
+  return found;
+}
+
+std::optional<std::vector<Directory::Stem>> Directory::StemsIn(const KeyRange& range) const {
+  const absl::btree_set<Stem>& stems = content_->stems;
+  std::vector<Stem> found;
+  // The range may begin among the keys of a stem that lies before it.
+  const std::string_view start = range.start;
+  for (const std::string_view stem : std::set{StemOf(start), start.substr(0, kUntaggedStemBytes)}) {
+    if (stem == start) continue;
+    for (auto at = stems.lower_bound({std::string(stem), 0}); at != stems.end() && at->first == stem; ++at) {
+      found.push_back(*at);
+    }
+  }
+  for (auto at = stems.lower_bound({range.start, 0}); at != stems.end() && range.Contains(at->first); ++at) {
+    if (found.size() >= kMostStems) return std::nullopt;
+    found.push_back(*at);
+  }
+  return found;
+}
+
+void Directory::OnCommitted(ShardId shard, std::string_view batch) {
+  if (!content_ || content_->states[shard] == State::kUnlisted) return;
+  std::optional<std::string_view> last;
+  while (const auto entry = TakeEntry(batch)) {
+    const std::string_view stem = StemOf(entry->key);
+    if (std::exchange(last, stem) != stem) Note(shard, stem);
+  }
+}
+
+void Directory::Note(ShardId shard, std::string_view stem) {
+  Content& content = *content_;
+  if (content.known.size() <= shard) content.known.resize(shard + 1);
+  const XXH128_hash_t hash = XXH3_128bits_withSeed(stem.data(), stem.size(), seed_);
+  const Fingerprint print{hash.low64, hash.high64};
+  if (content.known[shard].contains(print)) return;
+  if (content.bytes >= most_bytes_) {
+    if (std::exchange(content.states[shard], State::kTooLarge) != State::kTooLarge) {
+      runtime_.Count("scan.directory_full");
+    }
+    return;
+  }
+  content.known[shard].insert(print);
+  content.stems.emplace(stem, shard);
+  content.bytes += kBytesPerStem + stem.size();
+}
+
+void Directory::Unlist(ShardId shard) {
+  if (!content_) return;
+  content_->states[shard] = State::kUnlisted;
+  std::vector<ShardId>& queue = content_->queue;
+  if (!queue.empty() && queue.back() == shard) return ListNext(State::kUnlisted);
+  std::erase(queue, shard);
+}
+
+// Each page begins in a turn of its own, so a directory never changes inside a call on it.
+void Directory::ListFrom(std::string start) {
+  runtime_.After({}, content_->listing.Bind([this, start = std::move(start)] {
+    source_.Read(content_->queue.back(), {.range = KeyRange{start}, .limit = kKeysPerPage, .keys_only = true},
+                 content_->listing.Bind([this](const Result<Answer>& page) { OnListed(page); }));
+  }));
+}
+
+void Directory::OnListed(const Result<Answer>& page) {
+  if (!page) return ListNext(State::kUnlisted);
+  const ShardId shard = content_->queue.back();
+  for (const Row& row : page->rows) Note(shard, StemOf(row.key));
+  if (content_->states[shard] == State::kTooLarge) return ListNext(State::kTooLarge);
+  // The stem of a key with no tag has its shard searched whole, so it stands for tagged keys under it too.
+  std::string next = page->rows.size() < kKeysPerPage ? "" : RangeOf(StemOf(page->rows.back().key)).end;
+  if (!next.empty()) return ListFrom(std::move(next));
+  runtime_.Count("scan.shard_listed");
+  ListNext(State::kListed);
+}
+
+void Directory::ListNext(State outcome) {
+  content_->listing.Reset();
+  content_->states[content_->queue.back()] = outcome;
+  content_->queue.pop_back();
+  if (!content_->queue.empty()) ListFrom({});
+}
+
+}  // namespace tercet::scan

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "runtime/runtime.h"
+#include "scan/reader.h"
+
+namespace tercet::scan {
+
+// Which of an owner's shards have keys where, so that a scan reads only those, and only by tag.
+//
+// It holds stems. A key's stem is its start through the end of its {tag}, or its first few bytes if it has none.
+// Invariant: every committed, live key of a listed shard has its stem here. Stems of keys that have gone may stay.
+//
+// It costs nothing until a scan asks. It then notes the stem of every write, and lists each shard by reading through
+// it once. A shard that is not listed, or whose stems do not fit in memory, is searched by every scan.
+class Directory {
+ public:
+  Directory(Runtime& runtime, ScanSource& source, uint64_t most_bytes);
+
+  struct Found {
+    std::vector<Piece> pieces;  // Disjoint. They hold all that the shards have in the range.
+    bool by_tag = true;         // Each is within one tag.
+  };
+  // Requires: the node serves these shards, which are sorted.
+  Found Find(const KeyRange& range, std::span<const ShardId> shards);
+
+  void OnCommitted(ShardId shard, std::string_view batch);
+  // Records may commit that OnCommitted is not told of.
+  void Unlist(ShardId shard);
+
+ private:
+  using Stem = std::pair<std::string, ShardId>;
+  using Fingerprint = std::pair<uint64_t, uint64_t>;
+  struct FirstHalf {
+    size_t operator()(const Fingerprint& print) const { return print.first; }
+  };
+  enum class State : uint8_t { kUnlisted, kQueued, kListed, kTooLarge };
+
+  struct Content {
+    absl::btree_set<Stem> stems;
+    // The same by shard, for the one look-up that each write needs.
+    std::vector<boost::unordered_flat_set<Fingerprint, FirstHalf>> known;
+    std::vector<State> states;
+    std::vector<ShardId> queue;  // The last is being listed.
+    uint64_t bytes = 0;
+    Lifetime listing;
+  };
+
+  void Open();
+  void CloseIfStale();
+  // The stems under which `range` may have keys. Nothing if they are very many.
+  std::optional<std::vector<Stem>> StemsIn(const KeyRange& range) const;
+  void Note(ShardId shard, std::string_view stem);
+  void ListFrom(std::string start);
+  void OnListed(const Result<Answer>& page);
+  void ListNext(State outcome);
+
+  Runtime& runtime_;
+  ScanSource& source_;
+  const uint64_t most_bytes_;
+  const uint64_t seed_;
+  std::unique_ptr<Content> content_;  // Null while no scan needs it.
+  Instant asked_at_;
+  Lifetime life_;
+};
+
+}  // namespace tercet::scan

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace tercet::scan {
+
+// Of cuts, of pins and of surveys on one node. Past it, requests are refused with kOverloaded.
+inline constexpr size_t kMostUnderWay = 256;
+// A range in which no owner has more tags than this is read without a survey.
+inline constexpr size_t kFewTags = 32;
+
+inline Duration KeptFor(Duration wish) { return std::clamp<Duration>(wish, 0s, 30s); }
+
+inline tl::unexpected<Error> TooManyScans() { return Fail(Code::kOverloaded, "a node has too many scans under way"); }
+inline tl::unexpected<Error> Forgotten() { return Fail(Code::kStale, "a node no longer has the scan's snapshot"); }
+
+}  // namespace tercet::scan

@@ -1,0 +1,117 @@
+#include "scan/reader.h"
+
+#include "scan/fan_out.h"
+#include "scan/limits.h"
+#include "scan/page.h"
+#include "store/paging.h"
+
+namespace tercet {
+namespace {
+
+// Pieces that no survey has sized may each be as large as a reply.
+constexpr size_t kMostUnsizedReads = 8;
+
+}  // namespace
+
+ScanReader::ScanReader(Runtime& runtime, Peers& peers, ScanSource& source, Callback<uint64_t> on_release)
+    : runtime_(runtime), source_(source) {
+  peers.Serve<scan::Survey>(life_.Bind([this](const Process&, scan::Survey survey, Responder<scan::Survey> respond) {
+    Survey(std::move(survey), std::move(respond));
+  }));
+  peers.Serve<scan::Pin>(life_.Bind([this](const Process&, scan::Pin pin, Responder<scan::Pin> respond) {
+    Pin(std::move(pin), runtime_.Random(), std::move(respond));
+  }));
+  peers.Serve<scan::Fetch>(life_.Bind(
+      [this](const Process&, scan::Fetch fetch, Responder<scan::Fetch> respond) { Fetch(fetch, std::move(respond)); }));
+  peers.On<scan::Release>(
+      life_.Bind([this, on_release = std::move(on_release)](const Process&, scan::Release release) mutable {
+        pins_.erase(release.attempt);
+        if (on_release) on_release(release.attempt);
+      }));
+}
+
+void ScanReader::Survey(scan::Survey survey, Responder<scan::Survey> respond) {
+  // Each survey holds a copy of the token, so one that its host drops is counted out too.
+  if (static_cast<size_t>(survey_token_.use_count()) > scan::kMostUnderWay) return respond(scan::TooManyScans());
+  const size_t count = survey.parts.size();
+  auto reply = std::make_shared<scan::Survey::Reply>();
+  reply->parts.resize(count);
+  auto read = [this, survey = std::move(survey), reply](size_t i, scan::Done done) {
+    const auto& [shard, after] = survey.parts[i];
+    auto range = after ? RangePast(survey.range, *after, survey.reverse) : survey.range;
+    if (!range) return done({});
+    source_.Read(shard,
+                 {.range = std::move(range), .limit = survey.limit, .reverse = survey.reverse, .keys_only = true},
+                 [reply, i, done = std::move(done)](Result<Answer> answer) mutable {
+                   if (!answer) return done(Fail(answer.error()));
+                   for (Row& row : answer->rows) reply->parts[i].push_back({std::move(row.key), row.size});
+                   done({});
+                 });
+  };
+  scan::FanOut(count, life_.Bind(std::move(read)),
+               [reply, token = survey_token_, respond = std::move(respond)](Result<> result) mutable {
+                 respond(result.map([&reply] { return std::move(*reply); }));
+               });
+}
+
+void ScanReader::Pin(scan::Pin request, uint64_t ticket, Responder<scan::Pin> respond) {
+  const uint64_t attempt = request.attempt;
+  if (const auto known = pins_.find(attempt); known != pins_.end()) {
+    // A repeat. While the first copy is still at work, it will answer.
+    if (known->second.complete) respond(scan::Pin::Reply{known->second.ticket});
+    return;
+  }
+  if (pins_.size() >= scan::kMostUnderWay) return respond(scan::TooManyScans());
+  Pins& pins = pins_[attempt];
+  pins.ticket = ticket;
+  pins.request = std::move(request);
+  pins.snapshots.resize(pins.request.pieces.size());
+  runtime_.After(scan::KeptFor(pins.request.keep_for), pins.life.Bind([this, attempt] {
+    runtime_.Count("scan.pin_expired");
+    pins_.erase(attempt);
+  }));
+  runtime_.Count("scan.pieces_pinned", pins.snapshots.size());
+  auto pin_one = [this, &pins](size_t i, scan::Done done) {
+    const scan::Piece& piece = pins.request.pieces[i];
+    Query query = pins.request.query;
+    query.range = piece.range;
+    source_.Pin(piece.shard, piece.position, std::move(query),
+                pins.life.Bind([&pins, i, done = std::move(done)](Result<std::unique_ptr<Snapshot>> pinned) mutable {
+                  done(std::move(pinned).map([&](auto snapshot) { pins.snapshots[i] = std::move(snapshot); }));
+                }));
+  };
+  auto finish = [this, &pins, attempt, ticket, respond = std::move(respond)](const Result<>& result) mutable {
+    pins.complete = true;
+    if (!result) pins_.erase(attempt);
+    respond(result.map([ticket] { return scan::Pin::Reply{ticket}; }));
+  };
+  scan::FanOut(pins.snapshots.size(), pins.life.Bind(pin_one), pins.life.Bind(std::move(finish)));
+}
+
+void ScanReader::Fetch(scan::Fetch fetch, Responder<scan::Fetch> respond) {
+  const auto found = pins_.find(fetch.attempt);
+  if (found == pins_.end() || found->second.ticket != fetch.ticket || !found->second.complete) {
+    return respond(scan::Forgotten());
+  }
+  Pins& pins = found->second;
+  if (std::exchange(pins.fetching, true)) return;  // A repeat.
+  auto page = std::make_shared<scan::Page>(pins.request.query);
+  auto read = [&pins, page](size_t i, scan::Done done) {
+    std::exchange(pins.snapshots[i], nullptr)->Read([page, done = std::move(done)](Result<Answer> answer) mutable {
+      if (!answer) return done(Fail(answer.error()));
+      page->Add(std::move(answer->rows));
+      done({});
+    });
+  };
+  auto finish = [this, attempt = fetch.attempt, page, respond = std::move(respond)](Result<> result) mutable {
+    respond(result.and_then([&page] { return page->Take(); }).map([](std::vector<Row> rows) {
+      return scan::Fetch::Reply{std::move(rows)};
+    }));
+    pins_.erase(attempt);
+  };
+  const size_t count = pins.snapshots.size();
+  scan::FanOut(count, pins.life.Bind(read), pins.life.Bind(std::move(finish)),
+               count <= scan::kFewTags ? kMostUnsizedReads : scan::kWidestFanOut);
+}
+
+}  // namespace tercet

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "peer/peers.h"
+#include "scan/messages.h"
+#include "store/snapshot.h"
+
+namespace tercet {
+
+// Where a scan across shards gets its rows: an owner or a backup. Each call fails with kMoved or kUnavailable if the
+// node does not serve the shard. Callbacks may run before the call returns.
+class ScanSource {
+ public:
+  virtual ~ScanSource() = default;
+
+  // Linearizable on an owner. A backup answers from whatever it has.
+  virtual void Read(ShardId shard, Query query, AnswerCallback done) = 0;
+  // A snapshot of committed records, at `position` or later.
+  virtual void Pin(ShardId shard, LogIndex position, Query query, SnapshotCallback done) = 0;
+};
+
+// Answers the requests of scans that read: Survey, Pin and Fetch.
+class ScanReader {
+ public:
+  // `on_release` hears of each attempt that its coordinator gives up.
+  ScanReader(Runtime& runtime, Peers& peers, ScanSource& source, Callback<uint64_t> on_release = nullptr);
+
+  void Pin(scan::Pin request, uint64_t ticket, Responder<scan::Pin> respond);
+
+ private:
+  // One attempt's snapshots on this node.
+  struct Pins {
+    uint64_t ticket = 0;
+    scan::Pin request;
+    std::vector<std::unique_ptr<Snapshot>> snapshots;  // By piece.
+    bool complete = false;
+    bool fetching = false;
+    Lifetime life;
+  };
+
+  void Survey(scan::Survey survey, Responder<scan::Survey> respond);
+  void Fetch(scan::Fetch fetch, Responder<scan::Fetch> respond);
+
+  Runtime& runtime_;
+  ScanSource& source_;
+  std::map<uint64_t, Pins> pins_;  // By attempt.
+  std::shared_ptr<char> survey_token_ = std::make_shared<char>();
+  Lifetime life_;
+};
+
+}  // namespace tercet
