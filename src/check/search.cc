@@ -91,7 +91,7 @@ bool KeepsVersion(const Access& access) {
 
 class Search {
  public:
-  Search(const Timeline& timeline, KeyId key, Duration versions_kept) {
+  Search(const Timeline& timeline, KeyId key, const Options& options) {
     const std::vector<AccessId>& ids = timeline.by_key[key];
     items_.reserve(ids.size());
     int64_t end = kDawn;
@@ -100,7 +100,9 @@ class Search {
     }
     for (const AccessId id : ids) {
       const Step& step = timeline.StepOf(id);
-      const int64_t until = step.earliest + versions_kept.count();
+      // A deadline is set as the write enters the log, which may be long before any read can see it.
+      const int64_t sent = step.operation != nullptr ? step.operation->start_ns : 0;
+      const int64_t until = sent + (options.versions_kept - options.clock_uncertainty).count();
       items_.push_back({{timeline.accesses[id], std::min(step.latest, end), until <= end ? until : kNever}, &step});
     }
     uint32_t last_certain = 0;
@@ -318,7 +320,7 @@ class Search {
 }  // namespace
 
 bool SearchOrder(const Timeline& timeline, KeyId key, const Options& options, Findings& findings) {
-  Search search(timeline, key, options.versions_kept);
+  Search search(timeline, key, options);
   const Search::End end = search.Run(options.search_moves);
   if (end == Search::End::kImpossible) {
     findings.Add(Breach::kNotLinearizable, "no order of one key's operations fits their replies, at these",

@@ -158,6 +158,7 @@ TEST(Checker, OnlyADeletedKeyForgetsItsVersionLateAndForGood) {
   const Op first = Newer(0, "a", 5, true);
   const Op del = Del(2, 3, 1);
   ExpectRight({first, del, GetVersion(day + 2, "5"), GetVersion(day + 4, kAbsent), Newer(day + 6, "b", 1, true)});
+  ExpectRight({first, Del(2, day + 3, 1), Get(day, day + 1, "a"), GetVersion(day + 4, kAbsent)});
   ExpectBreach(Breach::kNotLinearizable, {first, del, GetVersion(day, kAbsent)});
   ExpectBreach(Breach::kNotLinearizable, {first, del, GetVersion(day + 2, kAbsent), GetVersion(day + 4, "5")});
   ExpectBreach(Breach::kNotLinearizable, {first, GetVersion(day + 2, kAbsent)});
