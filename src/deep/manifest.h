@@ -24,6 +24,11 @@ struct Manifest {
 
   // Whether the runs are distinct, in order and within `covered`. One from a peer or a disk may not be.
   bool WellFormed() const;
+  Ceiling CeilingOfAll() const {
+    Ceiling all{.known = true};
+    for (const RunInfo& run : runs) all.Include(run.ceiling);
+    return all;
+  }
 
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };

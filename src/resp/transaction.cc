@@ -86,7 +86,8 @@ void Transaction::AddDelIfNewer(Args args) {
   const std::optional<uint64_t> version = ParseUnsigned(args[2]);
   if (!version) return AddError("ERR the version of DELIFNEWER is not an unsigned 64-bit integer");
   writes_ = reads_ = true;
-  Push({.verb = Verb::kDelIfNewer, .key_step = 1, .version = *version}, args.subspan(1, 1));
+  Push({.verb = Verb::kDelIfNewer, .condition = Condition::kNewer, .key_step = 1, .version = *version},
+       args.subspan(1, 1));
 }
 
 void Transaction::AddCounter(Verb verb, Args args) {
@@ -141,6 +142,10 @@ bool Transaction::only_deletes() const {
 Query Transaction::MakeQuery() const {
   Query query{.keys_only = !needs_values_, .shows_versions = shows_versions_};
   for (const Cell& cell : cells_) query.keys.Add(cell.key);
+  if (const Step& only = steps_.front();
+      steps_.size() == 1 && only.condition == Condition::kNewer && !only.returns_old) {
+    query.newer = {only.version};
+  }
   return query;
 }
 

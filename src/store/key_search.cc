@@ -109,20 +109,23 @@ Result<> KeySearch::Descend(const Table& table, BlockKind kind, OnEnded on_ended
 }
 
 Result<> KeySearch::SearchIn(const Table& table, OnFound on_found) {
-  if (auto filtered = FindPartitions(table).and_then([&] { return Filter(table); }); !filtered) return filtered;
-  if (probes_.empty()) return {};
+  for (Wanted& wanted : wanted_) --wanted.tables_left;
   const auto follow = [&](Probe& probe) -> Result<> {
     std::string_view value = probe.search.entry().value;
     if (!TakeExtent(value, probe.place)) return table.Malformed();
     return {};
   };
   const auto report = [&](Probe& probe) {
-    probe.wanted->found = probe.search.exact();
-    return probe.wanted->found ? on_found(probe.wanted->id, probe.search.entry().value) : Result<>();
+    if (!probe.search.exact()) return Result<>();
+    probe.wanted->tables_left = 0;
+    return on_found(probe.wanted->id, probe.search.entry().value);
   };
-  auto searched =
-      Descend(table, BlockKind::kIndex, follow).and_then([&] { return Descend(table, BlockKind::kData, report); });
-  wanted_.erase(std::ranges::remove_if(wanted_, &Wanted::found).begin(), wanted_.end());
+  auto searched = FindPartitions(table).and_then([&] { return Filter(table); });
+  if (searched && !probes_.empty()) {
+    searched =
+        Descend(table, BlockKind::kIndex, follow).and_then([&] { return Descend(table, BlockKind::kData, report); });
+  }
+  wanted_.erase(std::ranges::remove(wanted_, size_t{0}, &Wanted::tables_left).begin(), wanted_.end());
   return searched;
 }
 

@@ -17,7 +17,8 @@ class KeySearch {
   explicit KeySearch(Allowance& allowance) : allowance_(allowance) {}
 
   bool empty() const { return wanted_.empty(); }
-  void Add(std::string_view key, size_t id) { wanted_.push_back({key, Hash(key), id}); }
+  // It is sought in the first `tables` tables.
+  void Add(std::string_view key, size_t id, size_t tables) { wanted_.push_back({key, Hash(key), id, tables}); }
   // Passes on the state of each key that the table has, and drops that key.
   Result<> SearchIn(const Table& table, OnFound on_found);
 
@@ -26,7 +27,7 @@ class KeySearch {
     std::string_view key;
     uint64_t hash = 0;
     size_t id = 0;
-    bool found = false;
+    size_t tables_left = 0;
   };
   // A key on its way down one table.
   struct Probe {

@@ -31,6 +31,9 @@ struct Query {
   bool reverse = false;
   bool keys_only = false;       // Rows get all but `value`.
   bool shows_versions = false;  // A client will see them, so the shard's time must be up to date.
+  // Empty, or one for each key. If the key has no version as high as this, an empty row will do, and so a run whose
+  // ceiling is below it need not be read. Zero asks for the row in any case. Only with `keys_only`.
+  std::vector<uint64_t> newer;
 };
 
 struct Row {

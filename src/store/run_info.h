@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "store/ceiling.h"
 
 namespace tercet {
 
@@ -45,6 +46,7 @@ struct RunInfo {
   uint64_t remembered = 0;  // Those of the tombstones that have a version.
   UnixMs forget_by = 0;     // The last of their deadlines.
   UnixMs time = 0;          // At least every stamp in the interval.
+  Ceiling ceiling;
 
   std::vector<FileInfo> Files() const {
     std::vector<FileInfo> files{table};
@@ -62,7 +64,8 @@ struct RunInfo {
   // Whether its figures agree with each other.
   bool WellFormed() const {
     const auto fits = [](const ValueFileUse& use) { return use.live_bytes <= use.file.bytes; };
-    return after < upto && remembered <= tombstones && tombstones <= entries && std::ranges::all_of(values, fits);
+    return after < upto && remembered <= tombstones && tombstones <= entries && std::ranges::all_of(values, fits) &&
+           ceiling.WellFormed();
   }
 
   friend bool operator==(const RunInfo&, const RunInfo&) = default;

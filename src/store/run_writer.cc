@@ -71,13 +71,13 @@ Result<> RunWriter::AddPointer(std::string_view key, std::string_view state, con
   Use& use = uses_[values.info.id];
   if (!use.values.file) use.values = values;
   use.live_bytes += stored_bytes;
-  return table_.Add(key, state);
+  return Add(key, state);
 }
 
 Result<> RunWriter::AddEncoded(std::string_view key, const State& state) {
   encoded_.clear();
   AppendState(encoded_, state);
-  return table_.Add(key, encoded_);
+  return Add(key, encoded_);
 }
 
 std::vector<FileWriter*> RunWriter::Outputs() {
@@ -101,6 +101,7 @@ Result<std::shared_ptr<const Run>> RunWriter::Finish(LogIndex after, LogIndex up
   info.after = after;
   info.upto = upto;
   info.table = table_file_.info();
+  info.ceiling = std::move(ceiling_).Finish();
   info.entries = table_.entries();
   std::vector<ValueFile> values;
   for (auto& [id, use] : uses_) {

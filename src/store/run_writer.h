@@ -28,7 +28,7 @@ class RunWriter {
   }
   Result<> AddPassing(std::string_view key, std::string_view state) {
     info_.tombstones += IsTombstone(state) ? 1 : 0;
-    return table_.Add(key, state);
+    return Add(key, state);
   }
   // For a state that points nowhere. Its value goes to the new value file if it is large.
   Result<> AddValue(std::string_view key, const State& state);
@@ -47,6 +47,10 @@ class RunWriter {
     uint64_t live_bytes = 0;
   };
 
+  Result<> Add(std::string_view key, std::string_view state) {
+    if (const auto version = VersionOf(state)) ceiling_.Add(key, *version);
+    return table_.Add(key, state);
+  }
   Result<> AddEncoded(std::string_view key, const State& state);
   std::vector<FileWriter*> Outputs();
 
@@ -56,6 +60,7 @@ class RunWriter {
   const uint64_t large_value_bytes_;
   const uint64_t expected_value_bytes_;
   RunInfo info_;  // Its time and its counts of tombstones, so far.
+  CeilingBuilder ceiling_;
   std::map<FileId, Use> uses_;
   std::string encoded_;
   TableWriter table_;

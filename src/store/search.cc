@@ -14,7 +14,8 @@ class Searcher {
   Searcher(std::span<const Entry> newest, const Runs& runs, const Query& query, Io io)
       : newest_(newest), runs_(runs), query_(query), allowance_(io, query.keys.size()) {}
 
-  Result<Found> Keys() {
+  Result<Found> Keys(bool has_older_data) {
+    trusts_ceilings_ = !has_older_data && query_.newer.size() == query_.keys.size();
     const size_t count = query_.keys.size();
     found_.rows.resize(count);
     found_.decided.resize(count);
@@ -51,6 +52,14 @@ class Searcher {
  private:
   Result<> Step() { return allowance_.Spend(Allowance::kStepWork); }
 
+  // Only the oldest runs can be left out: one whose ceiling is low may hide a higher version in an older one.
+  size_t RunsThatMatter(size_t key) const {
+    size_t runs = runs_.size();
+    while (trusts_ceilings_ && runs > 0 && runs_[runs - 1]->info().ceiling.IsBelow(query_.newer[key], query_.keys[key]))
+      --runs;
+    return runs;
+  }
+
   // Decides what it can of the query's keys [first, end).
   Result<> LookUp(size_t first, size_t end) {
     if (auto spent = allowance_.Spend((end - first) * Allowance::kStepWork); !spent) return spent;
@@ -60,8 +69,8 @@ class Searcher {
       const auto entry = std::ranges::lower_bound(newest_, key, {}, &Entry::key);
       if (entry != newest_.end() && entry->key == key) {
         if (auto decided = Decide(i, entry->state, nullptr); !decided) return decided;
-      } else if (!runs_.empty()) {
-        search.Add(key, i);
+      } else if (const size_t runs = RunsThatMatter(i); runs > 0) {
+        search.Add(key, i, runs);
       }
     }
     for (auto next = runs_.begin(); next != runs_.end() && !search.empty(); ++next) {
@@ -100,6 +109,7 @@ class Searcher {
   const std::span<const Entry> newest_;
   const Runs& runs_;
   const Query& query_;
+  bool trusts_ceilings_ = false;
   Allowance allowance_;
   Slab values_;
   Found found_;
@@ -110,7 +120,7 @@ class Searcher {
 
 Result<Found> Search(std::span<const Entry> newest, const Runs& runs, const Query& query, bool keep_tombstones, Io io) {
   Searcher searcher(newest, runs, query, io);
-  return query.range ? searcher.Range(keep_tombstones) : searcher.Keys();
+  return query.range ? searcher.Range(keep_tombstones) : searcher.Keys(keep_tombstones);
 }
 
 }  // namespace tercet

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/raw.h"
 #include "base/result.h"
 #include "base/units.h"
 #include "store/run_info.h"
@@ -22,6 +23,14 @@ inline constexpr uint8_t kHasDeadline = 0x08;
 
 // Requires: `state` is not empty.
 inline Form FormOf(std::string_view state) { return static_cast<Form>(state.front() & kFormMask); }
+
+// Requires: `state` is not empty. Safe on any bytes.
+inline std::optional<uint64_t> VersionOf(std::string_view state) {
+  if ((state.front() & kHasVersion) == 0) return std::nullopt;
+  state.remove_prefix(1);
+  uint64_t version = 0;
+  return GetVarint(state, version) ? version : UINT64_MAX;
+}
 
 // Where a value lies in a value file. It is compressed if it takes fewer bytes than its size.
 struct ValuePointer {

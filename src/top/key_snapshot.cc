@@ -6,9 +6,6 @@
 namespace tercet {
 namespace {
 
-// A state up to this size is decoded as it is pinned. A larger one is left to Search, which may want a worker.
-constexpr size_t kMostEagerStateBytes = 4 * kKiB;
-
 // A key that a memtable decided.
 class RowSnapshot final : public Snapshot {
  public:
@@ -56,7 +53,9 @@ void AskDeep(const std::shared_ptr<KeyRead>& read, const DeepReader& deep_reader
   Query rest{.keys_only = read->query.keys_only};
   rest.keys.Reserve(asked, read->query.keys.bytes());
   for (size_t i = 0; i < found.rows.size(); ++i) {
-    if (!found.decided[i]) rest.keys.Add(read->query.keys[i]);
+    if (found.decided[i]) continue;
+    rest.keys.Add(read->query.keys[i]);
+    if (i < read->query.newer.size()) rest.newer.push_back(read->query.newer[i]);
   }
   auto fill_in = [read, found = std::move(found), asked, done = std::move(done)](Result<Answer> deep) mutable {
     if (!deep) return done(std::move(deep));
@@ -105,7 +104,9 @@ std::unique_ptr<Snapshot> PinKeys(Runtime& runtime, std::span<Memtable* const> m
                                   Query query) {
   KeyRead read{runtime, std::move(lower), std::move(query)};
   if (read.query.keys.size() > 1) {
-    for (Memtable* memtable : memtables) memtable->Prefetch(read.query.keys);
+    for (Memtable* memtable : memtables) {
+      for (const std::string_view key : read.query.keys) memtable->Prefetch(key);
+    }
   }
   for (const std::string_view key : read.query.keys) {
     const auto entry = FindNewest(memtables, key);

@@ -82,9 +82,9 @@ std::optional<Entry> Memtable::Find(std::string_view key) {
   return index_.Find(key);
 }
 
-void Memtable::Prefetch(const Strings& keys) {
+void Memtable::Prefetch(std::string_view key) {
   PrepareToRead();
-  for (const std::string_view key : keys) index_.Prefetch(key);
+  index_.Prefetch(key);
 }
 
 MemtableSlice Memtable::Slice(const KeyRange& range) {

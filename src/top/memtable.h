@@ -27,8 +27,8 @@ class Memtable {
   void Append(std::string_view batch);
   // The entry stays valid for as long as memory() is held.
   std::optional<Entry> Find(std::string_view key);
-  // Lets the waits for memory of these keys' Finds overlap.
-  void Prefetch(const Strings& keys);
+  // Lets the waits for memory of several keys' Finds overlap.
+  void Prefetch(std::string_view key);
   MemtableSlice Slice(const KeyRange& range);
   // All that was appended so far.
   std::shared_ptr<SortedEntries> Sorted();

@@ -34,6 +34,7 @@ ShardTop::~ShardTop() {
 
 void ShardTop::Apply(LogIndex index, std::string_view batch) {
   TERCET_CHECK(index > applied_);
+  if (applied_ < beneath_.covered) ceiling_.reset();
   applied_ = index;
   if (batch.empty()) return;
   last_write_ = index;
@@ -83,6 +84,7 @@ void ShardTop::Forget(LogIndex covered) {
 void ShardTop::SetBeneath(const Beneath& beneath) {
   time_ = time();
   beneath_ = beneath;
+  ceiling_.reset();
 }
 
 std::unique_ptr<Snapshot> ShardTop::Pin(Query query, DeepReader deep) {
@@ -102,8 +104,36 @@ std::unique_ptr<Snapshot> ShardTop::Pin(Query query, DeepReader deep) {
 std::optional<Row> ShardTop::Peek(std::string_view key, const Need& need) {
   std::optional<Entry> entry = active_->Find(key);
   for (size_t i = 0; !entry && i < frozen_.size(); ++i) entry = frozen_[i].memtable->Find(key);
-  if (!entry) return std::nullopt;
-  return RowOf(entry->state, !need.value).value();
+  if (entry && need.value && entry->state.size() > kMostEagerStateBytes) return std::nullopt;
+  std::optional<Row> row = entry ? RowOf(entry->state, !need.value).value() : PeekBeneathMemtables(key, need);
+  if (row) row->AgeTo(time());
+  return row;
+}
+
+std::optional<Row> ShardTop::PeekBeneathMemtables(std::string_view key, const Need& need) {
+  const uint64_t newer = need.newer.value_or(0);
+  if (!ceiling_) {
+    ceiling_ = DeepCeiling();
+    for (const auto& run : *runs_) ceiling_->Include(run->info().ceiling);
+  }
+  if (ceiling_->IsBelow(newer, key)) return Row();
+
+  context_.runtime.Count("top.peeked_in_runs");
+  const bool deep_matters = floor_ > 0 && !DeepCeiling().IsBelow(newer, key);
+  const Query query{.keys = {key}, .keys_only = !need.value, .newer = {newer}};
+  Result<Found> found = Search({}, *runs_, query, deep_matters, Io::kMemoryOnly);
+  if (!found) return std::nullopt;
+  if (deep_matters) context_.rows->Find(era_, query, *found);
+  if (deep_matters && !found->decided.front()) return std::nullopt;
+  return std::move(found->rows.front());
+}
+
+// A key with no write in the top is the same at every position from the floor to applied().
+const Ceiling& ShardTop::DeepCeiling() const {
+  static const Ceiling kEmpty{.known = true};
+  static const Ceiling kUnknown;
+  if (floor_ == 0) return kEmpty;
+  return floor_ <= beneath_.covered && beneath_.covered <= applied_ ? beneath_.ceiling : kUnknown;
 }
 
 bool ShardTop::damaged() const {
@@ -197,6 +227,7 @@ void ShardTop::SetRuns(Runs runs) {
   }
   context_.budget.ChangeDisk(std::exchange(disk_bytes_, bytes), bytes);
   runs_ = std::make_shared<const Runs>(std::move(runs));
+  ceiling_.reset();
 }
 
 Runs ShardTop::TierToMerge() const {

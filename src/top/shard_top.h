@@ -36,7 +36,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   UnixMs time() const override { return std::max(time_, beneath_.covered <= applied_ ? beneath_.time : 0); }
   std::unique_ptr<Snapshot> Pin(Query query, DeepReader deep) override;
   std::optional<Row> Peek(std::string_view key, const Need& need) override;
-  void Prefetch(std::string_view key) override { active_->Prefetch({key}); }
+  void Prefetch(std::string_view key) override { active_->Prefetch(key); }
   std::shared_ptr<const Run> offer() const override { return offer_; }
   void ExpectReads() override { active_->PrepareToRead(); }
   void HandOverSoon() override { WantOffer(applied_); }
@@ -57,6 +57,9 @@ class ShardTop final : public Top, private TopBudget::Member {
   uint64_t offerable_bytes() const override;
   void HandOver() override;
   bool StartMerge() override;
+
+  std::optional<Row> PeekBeneathMemtables(std::string_view key, const Need& need);
+  const Ceiling& DeepCeiling() const;
 
   // Starts whatever work is due. Safe to call at any time.
   void Advance();
@@ -103,6 +106,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   Lifetime flush_life_;
 
   std::shared_ptr<const Runs> runs_ = std::make_shared<Runs>();
+  std::optional<Ceiling> ceiling_;  // Of the runs and the deep levels. Made when it is needed.
   uint64_t disk_bytes_ = 0;
   std::unique_ptr<SmallMerge> merge_;
   bool backing_off_ = false;

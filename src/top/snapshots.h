@@ -12,6 +12,9 @@
 
 namespace tercet {
 
+// A memtable's state up to this size is decoded at once. A larger one is left to Search, which may want a worker.
+inline constexpr size_t kMostEagerStateBytes = 4 * kKiB;
+
 // What lies under a top's memtables at the moment of a pin.
 struct LowerLevels {
   std::shared_ptr<const Runs> runs;

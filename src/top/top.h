@@ -13,6 +13,7 @@ namespace tercet {
 struct Beneath {
   LogIndex covered = 0;
   UnixMs time = 0;  // The shard's logged time after that record.
+  Ceiling ceiling;  // Of all its runs. Only an owner needs it.
 };
 
 // What a conditional write needs of a key's row.

@@ -96,7 +96,10 @@ class ModelRun {
     EXPECT_EQ(info.tombstones, std::ranges::count_if(model, [](const auto& item) { return !item.second.value; }));
     EXPECT_EQ(info.remembered,
               std::ranges::count_if(model, [](const auto& item) { return !item.second.value && item.second.version; }));
-    for (const auto& [key, cell] : model) EXPECT_LE(cell.forget_at, info.forget_by);
+    for (const auto& [key, cell] : model) {
+      EXPECT_LE(cell.forget_at, info.forget_by);
+      EXPECT_FALSE(cell.version && info.ceiling.IsBelow(*cell.version, key));
+    }
     for (const FileInfo& file : info.Files()) EXPECT_EQ(InfoFor(file.id, ContentOf(*machine_.store, file.id)), file);
     EXPECT_TRUE(Must(ReadAll({Must(Run::Open(*machine_.store, kShard, info))})) == model);
   }

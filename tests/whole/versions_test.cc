@@ -186,6 +186,23 @@ TEST_F(Versions, AnEvenSplitAtTheStartForgetsNothingEarly) {
   ExpectVersion("k", std::nullopt);
 }
 
+TEST_F(Versions, ANewerMessageNeedsNoLookupThoughOneClockIsYearsAhead) {
+  const auto key = [](int meter) { return "{m" + std::to_string(meter) + "}:kwh"; };
+  for (int meter = 0; meter < 100; ++meter)
+    ASSERT_TRUE(Applies(SetIfNewer(key(meter), "v", meter == 0 ? 1U << 30 : 100)));
+  ASSERT_TRUE(Applies(DelIfNewer(key(1), 150)));
+  HandOver();
+  const uint64_t lookups = world.counter("write.lookups");
+  for (int meter = 2; meter < 50; ++meter) ASSERT_TRUE(Applies(SetIfNewer(key(meter), "v", 200)));
+  EXPECT_TRUE(Applies(DelIfNewer(key(50), 200)));
+  EXPECT_TRUE(Applies(SetIfNewer(key(1000), "v", 200)));
+  EXPECT_EQ(world.counter("write.lookups"), lookups);
+  EXPECT_FALSE(Applies(SetIfNewer(key(0), "v", 200)));
+  EXPECT_FALSE(Applies(SetIfNewer(key(1), "v", 150)));
+  EXPECT_FALSE(Applies(SetIfNewer(key(99), "v", 100)));
+  EXPECT_TRUE(Applies(SetIfNewer(key(98), "v", 101)));
+}
+
 TEST_F(Versions, AnIdleShardLogsNothing) {
   SetAndDelete("k", 10);
   world.RunFor(20s);

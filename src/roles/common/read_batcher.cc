@@ -23,14 +23,18 @@ void ReadBatcher::Read(Query query, Instant deadline, AnswerCallback done) {
   if (query.range || query.keys.size() > kBatchKeys / 2) return reader_(std::move(query), deadline, std::move(done));
   Batch& batch = open_[query.keys_only ? 1 : 0];
   if (batch.members.size() == 1) {
-    batch.keys.Reserve(kBatchKeys, kBatchKeys * kUsualKeyBytes);
+    batch.query.keys.Reserve(kBatchKeys, kBatchKeys * kUsualKeyBytes);
     batch.members.reserve(kBatchKeys);
   }
   batch.members.push_back({std::move(done), static_cast<uint32_t>(query.keys.size())});
-  batch.keys.Append(query.keys);
+  if (!query.newer.empty()) {
+    batch.query.newer.resize(batch.query.keys.size());
+    batch.query.newer.insert(batch.query.newer.end(), query.newer.begin(), query.newer.end());
+  }
+  batch.query.keys.Append(query.keys);
   batch.deadline = std::min(batch.deadline, deadline);
-  batch.keys_only = query.keys_only;
-  if (batch.keys.size() >= kBatchKeys) return Send(std::exchange(batch, {}));
+  batch.query.keys_only = query.keys_only;
+  if (batch.query.keys.size() >= kBatchKeys) return Send(std::exchange(batch, {}));
   if (batch.members.size() == 1) flush_.Request();
 }
 
@@ -50,18 +54,18 @@ void ReadBatcher::Flush() {
 }
 
 void ReadBatcher::Send(Batch batch) {
+  if (!batch.query.newer.empty()) batch.query.newer.resize(batch.query.keys.size());
   if (batch.members.size() == 1) {
-    return reader_({.keys = std::move(batch.keys), .keys_only = batch.keys_only}, batch.deadline,
-                   std::move(batch.members.front().done));
+    return reader_(std::move(batch.query), batch.deadline, std::move(batch.members.front().done));
   }
-  keys_in_flight_ += batch.keys.size();
-  Query query{.keys = batch.keys, .keys_only = batch.keys_only};
+  keys_in_flight_ += batch.query.keys.size();
+  Query query = batch.query;
   const Instant deadline = batch.deadline;
   reader_(std::move(query), deadline,
           [weak = std::weak_ptr(self_), batch = std::move(batch)](Result<Answer> answer) mutable {
             const auto self = weak.lock();
-            if (self) (*self)->OnAnswered(batch.keys.size());
-            if (answer && answer->rows.size() != batch.keys.size()) {
+            if (self) (*self)->OnAnswered(batch.query.keys.size());
+            if (answer && answer->rows.size() != batch.query.keys.size()) {
               answer = Fail(Code::kUnavailable, "a read had a malformed answer");
             }
             if (answer || answer.error().code != Code::kInvalid) return Share(batch, std::move(answer));
@@ -93,8 +97,8 @@ void ReadBatcher::ReadApart(Batch& batch) {
   runtime_.Count("read.batch_split");
   size_t next = 0;
   for (Member& member : batch.members) {
-    Query query{.keys_only = batch.keys_only};
-    while (query.keys.size() < member.keys) query.keys.Add(batch.keys[next++]);
+    Query query{.keys_only = batch.query.keys_only};
+    while (query.keys.size() < member.keys) query.keys.Add(batch.query.keys[next++]);
     reader_(std::move(query), batch.deadline, std::move(member.done));
   }
 }

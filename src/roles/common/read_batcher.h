@@ -31,10 +31,9 @@ class ReadBatcher {
     uint32_t keys = 0;
   };
   struct Batch {
-    Strings keys;
+    Query query;
     std::vector<Member> members;
     Instant deadline = Instant::max();
-    bool keys_only = false;
   };
 
   void FlushUnlessBusy();

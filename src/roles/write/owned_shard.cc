@@ -83,7 +83,7 @@ void OwnedShard::BeginServing(const Leader& leader) {
 }
 
 void OwnedShard::OnManifest(const Manifest& manifest) {
-  top_->SetBeneath({manifest.covered, manifest.time});
+  top_->SetBeneath({manifest.covered, manifest.time, manifest.CeilingOfAll()});
   next_forgetting_ = kNever;
   for (const RunInfo& run : manifest.runs) {
     if (run.forget_by > manifest.time) next_forgetting_ = std::min(next_forgetting_, run.forget_by);

@@ -37,8 +37,15 @@ struct PendingWrite {
     std::string_view entries = batch;
     return change ? change->reads.keys[index] : TakeEntry(entries)->key;
   }
-  Need need() const { return {.value = change && !change->reads.keys_only, .newer = if_newer}; }
-  Query MakeQuery() const { return change ? change->reads : Query{.keys = {key(0)}, .keys_only = true}; }
+  Need need() const {
+    if (!change) return {.newer = if_newer};
+    const Query& reads = change->reads;
+    return {.value = !reads.keys_only,
+            .newer = reads.newer.size() == 1 ? std::optional(reads.newer.front()) : std::nullopt};
+  }
+  Query MakeQuery() const {
+    return change ? change->reads : Query{.keys = {key(0)}, .keys_only = true, .newer = {if_newer.value_or(0)}};
+  }
 
   // Keeps the batch's memory.
   void Clear() {
