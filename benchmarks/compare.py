@@ -9,6 +9,7 @@ It prints a line for each run of each case, and then the median and range of eac
   rate, core   writes or requests a second, and for each core-second of all servers
   p99          in ms; and then that of any other kind of read
   rss          MiB of the largest process
+  write_us     CPU for each write on the write nodes; likewise merge_us and backup_us
   disk         bytes written for each user byte, all copies together
   debt         MiB, at the end less at the start
   deep, peak   the mean and the peak of one copy's deep files, against the live data as compressed
@@ -178,6 +179,8 @@ def figures_of(result: dict[str, Any], case: Case) -> Figures:
             figures["p99" if kind == case.measures else kind] = float("inf") if p99 is None else p99
     figures["rss"] = total["largest_resident_bytes"] >> 20
     if case.long:
+        roles = {role: cpu for role, cpu in total["cpu_seconds"].items() if role in ("write", "merge", "backup")}
+        figures |= {f"{role}_us": 1e6 * cpu / done for role, cpu in roles.items()}
         figures["disk"] = total["disk_bytes_per_user_byte"]
         if debts := [second["debts"] for second in result["timeline"][result["warmup_seconds"]:] if second["debts"]]:
             figures["debt"] = (debts[-1]["debt_bytes"] - debts[0]["debt_bytes"]) >> 20
