@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tercet VERSION 0.1.0 LANGUAGES CXX)
+project(tercet VERSION 0.2.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -14,6 +14,7 @@ include(cmake/parts.cmake)
 
 # Each folder of src/ is one part. A part may use only the parts named after it, and theirs.
 tercet_part(base)
+set_source_files_properties(src/base/version.cc PROPERTIES COMPILE_DEFINITIONS TERCET_VERSION="${PROJECT_VERSION}")
 tercet_part(runtime base)
 tercet_part(posix runtime)
 tercet_part(sim runtime)
@@ -46,3 +47,5 @@ endif()
 
 add_executable(memtable_bench EXCLUDE_FROM_ALL benchmarks/memtable.cc)
 target_link_libraries(memtable_bench PRIVATE tercet_top tercet_allocator)
+add_executable(codec_bench EXCLUDE_FROM_ALL benchmarks/codec.cc)
+target_link_libraries(codec_bench PRIVATE tercet_deep tercet_log tercet_allocator)

@@ -38,6 +38,7 @@ run: all
 
 test: configure
 	@$(INSTALL) run test package
+	cmake -B $(BUILD) -DTERCET_NEXT_RELEASE=ON
 	cmake --build $(BUILD) --parallel $(JOBS)
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress
 	TERCET=$(TERCET) pytest tests --ignore tests/faults --numprocesses $$(( ($(JOBS) + 7) / 8 )) --dist loadfile

@@ -1,6 +1,6 @@
 # Compiler flags and third-party libraries. Everything but glibc is linked statically.
 add_compile_options(-march=x86-64-v2 -Wall -Wextra -Werror -Wno-missing-field-initializers)
-add_compile_definitions(FMT_HEADER_ONLY TOML_HEADER_ONLY=1 TERCET_VERSION="${PROJECT_VERSION}")
+add_compile_definitions(FMT_HEADER_ONLY TOML_HEADER_ONLY=1)
 
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED)

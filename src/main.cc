@@ -5,6 +5,6 @@ int main(int argc, char** argv) {
   using namespace tercet::cli;
   PrepareProcess();
   return RunCommandLine({NodeCommand(), ControlCommand(), LocalCommand(), StatusCommand(), RemoveCommand(),
-                         SalvageCommand(), BenchCommand(), ProbeCommand(), CheckCommand()},
+                         SalvageCommand(), UpgradeCommand(), BenchCommand(), ProbeCommand(), CheckCommand()},
                         {argv + 1, argv + argc});
 }

@@ -23,15 +23,12 @@ inline constexpr std::string_view kMark{"\x80\x00", 2};
 
 template <class T>
 std::string Write(const T& value, Gaps* gaps) {
-  const auto write = [&](auto& sink) {
-    if constexpr (HasAncestor<T>) sink.Put(kMark.data(), kMark.size());
-    WriteMessage(sink, value);
-  };
+  const std::string_view mark = HasAncestor<T> ? kMark : std::string_view();
   Measure measure;
-  write(measure);
-  std::string out(measure.size - (gaps == nullptr ? 0 : measure.shared), '\0');
-  Fill fill{out.data(), gaps};
-  write(fill);
+  const size_t size = Writer(measure).Message(mark.size(), value);
+  std::string out(size - (gaps == nullptr ? 0 : measure.shared), '\0');
+  Fill fill{out.data(), measure.lengths.data(), gaps};
+  Writer(fill).Message(Fill::Put(out.data(), mark), value);
   return out;
 }
 
@@ -42,7 +39,7 @@ Result<T> Read(const Bytes& bytes, size_t offset) {
   T value{};
   Clear(value);
   try {
-    Reader(bytes).ReadMessage(bytes.view().substr(offset), value);
+    Reader(bytes).Message(bytes.view().substr(offset), value);
   } catch (const protozero::exception&) {
     return Malformed();
   }

@@ -1,13 +1,16 @@
 #pragma once
 
+#include <bit>
+#include <boost/container/small_vector.hpp>
 #include <boost/pfr/core.hpp>
 #include <cstring>
 #include <limits>
-#include <protozero/basic_pbf_writer.hpp>
+#include <protozero/varint.hpp>
 #include <utility>
 
 #include "base/check.h"
 #include "base/protobuf_kinds.h"
+#include "base/raw.h"
 
 namespace tercet::codec {
 
@@ -15,54 +18,55 @@ namespace tercet::codec {
 using Gaps = std::vector<std::pair<size_t, Bytes>>;
 inline constexpr size_t kLeastSharedBytes = 1024;
 
-// A value is written twice: to a Measure, and then to a Fill with exactly that much room.
+// A value is written twice: to a Measure, and then to a Fill with exactly that much room. Each call takes the place to
+// write at and gives the next, which keeps that in a register.
 struct Measure {
-  size_t size = 0;
-  size_t shared = 0;  // The part of `size` that Share was given.
+  using Place = size_t;
 
-  void Put(const char*, size_t count) { size += count; }
-  void Share(const Bytes& bytes) {
-    size += bytes.size();
+  boost::container::small_vector<uint32_t, 64> lengths;  // Of the nested fields, in the order of their starts.
+  size_t shared = 0;                                     // What Share was given.
+
+  static Place Number(Place at, uint64_t number) { return at + (std::bit_width(number | 1) * 9 + 64) / 64; }
+  static Place Put(Place at, std::string_view bytes) { return at + bytes.size(); }
+  Place Share(Place at, const Bytes& bytes) {
     shared += bytes.size();
+    return at + bytes.size();
+  }
+
+  template <class Write>
+  Place Nest(Place at, uint32_t key, bool even_if_empty, const Write& write) {
+    const size_t index = lengths.size();
+    lengths.push_back(0);
+    const size_t length = write(0);
+    TERCET_CHECK(length <= std::numeric_limits<protozero::pbf_length_type>::max());
+    lengths[index] = static_cast<uint32_t>(length);
+    if (length == 0) lengths.resize(index + 1);
+    return length == 0 && !even_if_empty ? at : Number(Number(at, key), length) + length;
   }
 };
 
 struct Fill {
-  char* start;
-  Gaps* gaps = nullptr;
-  size_t size = 0;
+  using Place = char*;
 
-  void Put(const char* from, size_t count) {
-    if (count > 0) std::memcpy(start + size, from, count);
-    size += count;
+  const char* start;
+  const uint32_t* next_length;
+  Gaps* gaps;
+
+  static Place Number(Place at, uint64_t number) { return at + protozero::add_varint_to_buffer(at, number); }
+  static Place Put(Place at, std::string_view bytes) { return at + bytes.copy(at, bytes.size()); }
+  Place Share(Place at, const Bytes& bytes) const {
+    if (gaps == nullptr) return Put(at, bytes.view());
+    gaps->emplace_back(at - start, bytes);
+    return at;
   }
-  void Share(const Bytes& bytes) {
-    if (gaps == nullptr) return Put(bytes.data(), bytes.size());
-    gaps->emplace_back(size, bytes);
+
+  template <class Write>
+  Place Nest(Place at, uint32_t key, bool even_if_empty, const Write& write) {
+    const uint32_t length = *next_length++;
+    if (length > 0 || even_if_empty) at = Number(Number(at, key), length);
+    return length > 0 ? write(at) : at;
   }
 };
-
-// Every length is known before its content is written, so protozero never has to go back.
-template <class Sink>
-struct ForwardOnly {
-  static size_t size(const Sink* sink) { return sink->size; }
-  static void append(Sink* sink, const char* from, size_t count) { sink->Put(from, count); }
-  static void push_back(Sink* sink, char byte) { sink->Put(&byte, 1); }
-  static void reserve_additional(Sink*, size_t) {}
-  static void append_zeros(Sink*, size_t) { __builtin_unreachable(); }
-  static void resize(Sink*, size_t) { __builtin_unreachable(); }
-  static void erase_range(Sink*, size_t, size_t) { __builtin_unreachable(); }
-  static char* at_pos(Sink*, size_t) { __builtin_unreachable(); }
-};
-
-}  // namespace tercet::codec
-
-template <>
-struct protozero::buffer_customization<tercet::codec::Measure> : tercet::codec::ForwardOnly<tercet::codec::Measure> {};
-template <>
-struct protozero::buffer_customization<tercet::codec::Fill> : tercet::codec::ForwardOnly<tercet::codec::Fill> {};
-
-namespace tercet::codec {
 
 template <Varint T>
 uint64_t AsNumber(T value) {
@@ -74,73 +78,69 @@ uint64_t AsNumber(T value) {
 }
 
 template <class Sink>
-void WriteLength(Sink& sink, uint32_t number, size_t size) {
-  TERCET_CHECK(size <= std::numeric_limits<protozero::pbf_length_type>::max());
-  protozero::basic_pbf_writer<Sink> writer(sink);
-  if (size == 0) return writer.add_bytes(number, "", 0);
-  const protozero::basic_pbf_writer<Sink> opens_the_field(writer, number, size);
-}
+class Writer {
+ public:
+  using Place = typename Sink::Place;
 
-// A field with a length, whose content `write` gives to a sink.
-template <class Sink, class Write>
-void WriteNested(Sink& sink, uint32_t number, bool even_if_empty, const Write& write) {
-  Measure content;
-  write(content);
-  if (content.size == 0 && !even_if_empty) return;
-  WriteLength(sink, number, content.size);
-  if constexpr (std::is_same_v<Sink, Measure>) {
-    sink.size += content.size;
-    sink.shared += content.shared;
-  } else {
-    write(sink);
-  }
-}
+  explicit Writer(Sink& sink) : sink_(sink) {}
 
-template <class Sink, class T>
-void WriteMessage(Sink& sink, const T& value);
-
-template <class Sink, class T>
-void WriteOne(Sink& sink, uint32_t number, const T& value, bool even_if_empty) {
-  if constexpr (Varint<T>) {
-    if (even_if_empty || value != T{}) protozero::basic_pbf_writer<Sink>(sink).add_uint64(number, AsNumber(value));
-  } else if constexpr (std::is_floating_point_v<T>) {
-    if (even_if_empty || value != 0) protozero::basic_pbf_writer<Sink>(sink).add_double(number, value);
-  } else if constexpr (Text<T>) {
-    if (value.empty() && !even_if_empty) return;
-    WriteLength(sink, number, value.size());
-    if constexpr (std::is_same_v<T, Bytes>) {
-      if (value.size() >= kLeastSharedBytes) return sink.Share(value);
+  template <class T>
+  Place Message(Place at, const T& value) {
+    if constexpr (Struct<T>) {
+      return Fields(at, boost::pfr::structure_tie(value), std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
+    } else {
+      static_assert(Varint<T> || std::is_floating_point_v<T> || Text<T> || Repeated<T> || Optional<T>);
+      return Field<1>(at, value);
     }
-    sink.Put(value.data(), value.size());
-  } else {
-    WriteNested(sink, number, even_if_empty, [&](auto& inner) { WriteMessage(inner, value); });
   }
-}
 
-template <class Sink, class T>
-void WriteField(Sink& sink, uint32_t number, const T& value) {
-  if constexpr (Packed<T>) {
-    WriteNested(sink, number, false, [&](auto& inner) {
-      for (const auto item : value) protozero::add_varint_to_buffer(&inner, AsNumber(item));
-    });
-  } else if constexpr (Repeated<T>) {
-    for (const auto& item : value) WriteOne(sink, number, item, true);
-  } else if constexpr (Optional<T>) {
-    if (value) WriteOne(sink, number, *value, true);
-  } else {
-    WriteOne(sink, number, value, false);
+ private:
+  template <class Tuple, size_t... kIndex>
+  Place Fields(Place at, [[maybe_unused]] const Tuple& fields, std::index_sequence<kIndex...>) {
+    ((at = Field<kIndex + 1>(at, std::get<kIndex>(fields))), ...);
+    return at;
   }
-}
 
-template <class Sink, class T>
-void WriteMessage(Sink& sink, const T& value) {
-  if constexpr (Struct<T>) {
-    uint32_t number = 0;
-    boost::pfr::for_each_field(value, [&](const auto& field) { WriteField(sink, ++number, field); });
-  } else {
-    static_assert(Varint<T> || std::is_floating_point_v<T> || Text<T> || Repeated<T> || Optional<T>);
-    WriteField(sink, 1, value);
+  template <uint32_t kNumber, class T>
+  [[gnu::always_inline]] Place Field(Place at, const T& value) {
+    if constexpr (Packed<T>) {
+      return sink_.Nest(at, KeyOf<T>(kNumber), false, [&](Place inner) {
+        for (const auto item : value) inner = Sink::Number(inner, AsNumber(item));
+        return inner;
+      });
+    } else if constexpr (Repeated<T>) {
+      for (const auto& item : value) at = One<kNumber>(at, item, true);
+      return at;
+    } else if constexpr (Optional<T>) {
+      return value ? One<kNumber>(at, *value, true) : at;
+    } else {
+      return One<kNumber>(at, value, false);
+    }
   }
-}
+
+  template <uint32_t kNumber, class T>
+  [[gnu::always_inline]] Place One(Place at, const T& value, bool even_if_empty) {
+    constexpr uint32_t kKey = protozero::tag_and_type(kNumber, WireOf<T>());
+    if constexpr (Varint<T>) {
+      if (value == T{} && !even_if_empty) return at;
+      return Sink::Number(Sink::Number(at, kKey), AsNumber(value));
+    } else if constexpr (std::is_floating_point_v<T>) {
+      if (value == 0 && !even_if_empty) return at;
+      return Sink::Put(Sink::Number(at, kKey), RawBytes<double>(value));
+    } else if constexpr (Text<T>) {
+      if (value.empty() && !even_if_empty) return at;
+      TERCET_CHECK(value.size() <= std::numeric_limits<protozero::pbf_length_type>::max());
+      at = Sink::Number(Sink::Number(at, kKey), value.size());
+      if constexpr (std::is_same_v<T, Bytes>) {
+        if (value.size() >= kLeastSharedBytes) return sink_.Share(at, value);
+      }
+      return Sink::Put(at, {value.data(), value.size()});
+    } else {
+      return sink_.Nest(at, kKey, even_if_empty, [&](Place inner) { return Message(inner, value); });
+    }
+  }
+
+  Sink& sink_;
+};
 
 }  // namespace tercet::codec

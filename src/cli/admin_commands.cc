@@ -1,4 +1,4 @@
-// The commands that ask the leading controller: `status`, `remove` and `salvage`.
+// The commands that ask the leading controller: `status`, `remove`, `salvage` and `upgrade`.
 
 #include <unistd.h>
 
@@ -86,6 +86,10 @@ Result<> Salvage(AdminSession& session, const AdminFlags& flags) {
   });
 }
 
+Result<> Upgrade(AdminSession& session, const AdminFlags&) {
+  return session.Upgrade().map([](const std::string& outcome) { fmt::print("{}\n", outcome); });
+}
+
 auto InSession(std::shared_ptr<AdminFlags> flags, Result<> (*run)(AdminSession&, const AdminFlags&)) {
   return [flags = std::move(flags), run] {
     return flags->cluster.Resolved().and_then(AdminSession::Open).and_then([&](AdminSession session) {
@@ -137,6 +141,18 @@ Command SalvageCommand() {
       .takes_config = true,
       .footer =
           "First start every node that can still be started. It exits with 1 if shards stay stuck, and lists them.",
+  };
+}
+
+Command UpgradeCommand() {
+  const auto flags = std::make_shared<AdminFlags>();
+  return {
+      .name = "upgrade",
+      .summary = "Raise the cluster's version to the newest that every node and controller speaks.",
+      .flags = flags->cluster.With({}),
+      .run = InSession(flags, Upgrade),
+      .takes_config = true,
+      .footer = "Run it once every process runs the new program. There is no way back to the old one after it.",
   };
 }
 

@@ -10,6 +10,7 @@ Command LocalCommand();
 Command StatusCommand();
 Command RemoveCommand();
 Command SalvageCommand();
+Command UpgradeCommand();
 Command BenchCommand();
 Command ProbeCommand();
 Command CheckCommand();

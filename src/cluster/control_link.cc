@@ -53,18 +53,22 @@ class ControlLink::Impl {
   }
 
   const ClusterMap& map() const { return map_; }
+  Version version() const { return options_.version; }
   void ReportSoon() { reporter_.ReportSoon(); }
 
  private:
   CheckIn Compose(const CheckInReply& last) {
     if (!last.machine.empty() && last.machine != options_.self.machine && map_.shards.empty()) MoveTo(last.machine);
+    if (last.version > options_.version) host_.OnVersion(options_.version = last.version);
     CheckIn check_in{.node = options_.self,
                      .cluster_id = options_.cluster_id,
                      .shard_count = options_.shard_count,
                      .map_version = version_,
                      .missed_update = std::exchange(missed_update_, false),
                      .report = host_.Report(),
-                     .kernel = options_.kernel};
+                     .kernel = options_.kernel,
+                     .build = options_.build,
+                     .version = options_.version};
     check_in.report.suspects.clear();
     for (const NodeId node : watched_) {
       (peers_.Suspected(node) ? check_in.report.suspects : check_in.hears).push_back(node);
@@ -194,6 +198,8 @@ ControlLink::ControlLink(Runtime& runtime, Peers& peers, Options options, Host& 
 ControlLink::~ControlLink() = default;
 
 const ClusterMap& ControlLink::map() const { return impl_->map(); }
+
+Version ControlLink::version() const { return impl_->version(); }
 
 void ControlLink::ReportSoon() { impl_->ReportSoon(); }
 

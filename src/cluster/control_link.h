@@ -25,6 +25,8 @@ class ControlLink {
     virtual void OnJoined(uint64_t cluster_id, uint32_t shard_count, Task stored) = 0;
     // Options::founders has changed, and is to be stored.
     virtual void OnFounders(const std::vector<NodeInfo>& /*founders*/) {}
+    // The cluster's version has risen, and is to be stored.
+    virtual void OnVersion(Version /*version*/) {}
     // `changed` lists the shards whose entries changed. It may be empty when only nodes did.
     virtual void OnMapChanged(const std::vector<ShardId>& changed) = 0;
     // The nodes that share a log or files with this one, and so are watched. Asked after each change of the map.
@@ -40,6 +42,8 @@ class ControlLink {
     // meanwhile, they are whom to ask before a shard that nobody remembers may be created.
     std::vector<NodeInfo> founders;
     uint64_t kernel = 0;  // If set, the leader may correct the machine of `self`, and so of the peers.
+    Build build = ThisBuild();
+    Version version = 0;  // The cluster's, from the data folder.
   };
 
   ControlLink(Runtime& runtime, Peers& peers, Options options, Host& host);
@@ -47,6 +51,8 @@ class ControlLink {
 
   // The reference stays valid, and its content changes only just before OnMapChanged.
   const ClusterMap& map() const;
+  // The cluster's version. A node may write what a version adds only once this has reached it.
+  Version version() const;
   // Reports in this turn of the loop, without waiting for the next regular report.
   void ReportSoon();
 

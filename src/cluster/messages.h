@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/units.h"
+#include "base/version.h"
 #include "cluster/cluster_map.h"
 #include "cluster/report.h"
 
@@ -56,6 +57,7 @@ struct CheckInReply {
   bool wants_map = false;
   bool rebuilding = true;  // The leader may not know every node, so its map is no list of founders.
   std::string machine;     // If set, the node is on this machine, and not on the one that it gave.
+  Version version = 0;     // The cluster's, if that is settled.
 };
 
 // A node's regular report.
@@ -77,6 +79,22 @@ struct CheckIn {
   std::vector<NodeInfo> founders;    // With the epochs, for a leader that is rebuilding. See ControlLink::Options.
   uint64_t kernel = 0;               // Names one boot of one host. Zero if the operator has named the node's machine.
   std::vector<Address> controllers;  // Its --control, from time to time.
+  Build build = ThisBuild();
+  Version version = 0;  // The cluster's, as far as the node knows.
+};
+
+struct Admittance {
+  std::optional<Redirect> redirect;
+  Version version = 0;  // The cluster's.
+};
+
+// From a node on a folder of release 0.1.0, before it touches that. An error of kInvalid turns it back.
+struct AskEntry {
+  static constexpr std::string_view kName = "control.ask_entry";
+  using Reply = Admittance;
+
+  uint64_t cluster_id = 0;
+  Build build;
 };
 
 // Tells a process that it must stop, where it can't be told in a reply: of two with one name, only one keeps a link.

@@ -16,6 +16,8 @@ using control::AdminRequest;
 constexpr Duration kAnswerTimeout = 1500ms;
 // Outlasts a change of leader.
 constexpr Duration kSearchFor = 7s;
+constexpr Duration kUpgradePatience = 30s;
+constexpr Duration kAskUpgradeEvery = 100ms;
 
 }  // namespace
 
@@ -29,6 +31,16 @@ class AdminClient::Impl {
 
   void Ask(AdminRequest request, Callback<Result<AdminReply>> done) {
     Try({std::move(request), std::move(done), runtime_.Now() + kSearchFor});
+  }
+
+  void Upgrade(Duration patience, Callback<Result<std::string>> done) {
+    Ask({AdminRequest::Verb::kUpgrade}, [this, patience, done = std::move(done)](Result<AdminReply> reply) mutable {
+      if (!reply || reply->finished) return done(reply.map([](const AdminReply& answer) { return answer.text; }));
+      if (patience <= 0s) return done(Fail(Code::kTimeout, fmt::format("still {}; run it again", reply->text)));
+      runtime_.After(kAskUpgradeEvery, life_.Bind([this, patience, done = std::move(done)]() mutable {
+        Upgrade(patience - kAskUpgradeEvery, std::move(done));
+      }));
+    });
   }
 
  private:
@@ -97,5 +109,7 @@ void AdminClient::Salvage(control::SalvageOptions options, Callback<Result<Salva
                done(reply.map([](const AdminReply& answer) { return Salvaged{answer.finished, answer.text}; }));
              });
 }
+
+void AdminClient::Upgrade(Callback<Result<std::string>> done) { impl_->Upgrade(kUpgradePatience, std::move(done)); }
 
 }  // namespace tercet

@@ -33,6 +33,10 @@ class AdminClient {
   // Lets the stuck shards go on that lose nothing by it.
   void Salvage(control::SalvageOptions options, Callback<Result<Salvaged>> done);
 
+  // Raises the cluster's version to the newest that every process speaks. The text says what the version then is.
+  // Fails with kInvalid if some processes are ready for a later one and others are not.
+  void Upgrade(Callback<Result<std::string>> done);
+
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;

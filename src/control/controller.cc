@@ -9,6 +9,7 @@
 #include "cluster/map_step.h"
 #include "control/leader.h"
 #include "control/state/election.h"
+#include "control/state/first_release_guard.h"
 #include "control/view/page.h"
 #include "control/view/troubles.h"
 #include "web/front_door.h"
@@ -35,8 +36,10 @@ class Service : public Controller {
         memory_(runtime, *registry_, options_.secret, [this] { election_.Observe(); }),
         peers_(runtime, {.self = {NodeId{runtime.Random()}, Incarnation{runtime.Random()}},
                          .secret = options_.secret,
-                         .suspect_after = options_.settings.suspect_after}),
-        watch_(runtime, peers_, *registry_),
+                         .suspect_after = options_.settings.suspect_after,
+                         .versions = options_.build.versions}),
+        watch_(runtime, peers_, *registry_, options_.build),
+        guard_(runtime, peers_),
         http_(runtime, [this](std::string_view path) { return Get(path); }),
         election_(runtime, *registry_, options_.advertise.value_or(options_.listen),
                   {.elected = [this](const Registry::Expect& key) { Load(key); },
@@ -54,6 +57,9 @@ class Service : public Controller {
         knocks_[check_in.node.process.node] = runtime_.Now();
       }
       respond(leader_ ? leader_->OnCheckIn(check_in) : CheckInReply{.redirect = Elsewhere()});
+    });
+    peers_.Serve<AskEntry>([this](const Process&, const AskEntry& ask, Responder<AskEntry> respond) {
+      respond(leader_ ? leader_->OnAskEntry(ask) : guard_.Objection().map([this] { return Admittance{Elsewhere()}; }));
     });
     peers_.Serve<AdminRequest>([this](const Process&, const AdminRequest& request, Responder<AdminRequest> respond) {
       respond(leader_ ? leader_->OnAdmin(request) : AdminReply{.redirect = Elsewhere()});
@@ -97,10 +103,29 @@ class Service : public Controller {
       election_.StepDown(same.error().message, kAbstainFor);
       return;
     }
+    if (const Result<> spoken = CheckVersion(*records); !spoken) {
+      election_.StepDown(spoken.error().message, kAbstainFor);
+      return;
+    }
+    if (guard_.MustListen(*records)) {
+      runtime_.After(FirstReleaseGuard::kListenFor, term_.Bind([this, election_key] { Load(election_key); }));
+      return;
+    }
+    if (const Result<> free = guard_.Objection(); !free) {
+      election_.StepDown(free.error().message, FirstReleaseGuard::kListenFor);
+      return;
+    }
+    guard_.Pass();
     ledger_ = std::make_unique<Ledger>(runtime_, *registry_, election_key, items,
                                        [this] { election_.StepDown("etcd no longer has its election key"); });
     leader_ =
         std::make_unique<Leader>(runtime_, peers_, options_, memory_, watch_, *ledger_, *records, election_.succeeds());
+  }
+
+  Result<> CheckVersion(const Records& records) const {
+    const Version version = records.cluster ? records.cluster->version : Version{0};
+    if (version == 0 || options_.build.versions.Has(version)) return {};
+    return Fail(Code::kInvalid, Unspoken("the cluster", version, options_.build));
   }
 
   // Deletes some of the items, and starts over. The cluster's key goes last, as it alone says whose the others are.
@@ -122,6 +147,7 @@ class Service : public Controller {
   void Retire() {
     elected_ = false;
     term_.Reset();
+    guard_.EndTerm();
     leader_.reset();
     ledger_.reset();
   }
@@ -139,6 +165,7 @@ class Service : public Controller {
     if (path == "/metrics") {
       Metrics metrics;
       metrics.Gauge("tercet_controller_leading", "1 if this controller leads.", leading() ? 1 : 0);
+      metrics.Versions(options_.build, leader_ ? leader_->version() : 0);
       metrics.Events(runtime_);
       HttpResponse response = metrics.Response();
       if (leader_) response.body += leader_->Status(Format::kMetrics);
@@ -171,6 +198,7 @@ class Service : public Controller {
   ClusterMemory memory_;
   Peers peers_;
   ControlWatch watch_;
+  FirstReleaseGuard guard_;
   HttpServer http_;
   std::unique_ptr<FrontDoor> door_;
   bool elected_ = false;

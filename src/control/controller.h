@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/settings.h"
+#include "base/version.h"
 #include "control/etcd/registry.h"
 #include "runtime/runtime.h"
 
@@ -18,6 +19,7 @@ struct ControllerOptions {
   // A new cluster is created once this many nodes have reported, or else once arrivals have paused.
   uint32_t expected_nodes = 0;
   Settings settings;
+  Build build = ThisBuild();
 };
 
 // A running controller. It keeps nothing but the id of its cluster, and acts only while etcd has it elected.

@@ -17,8 +17,14 @@ constexpr Duration kLongestStatusLife = 400ms;
 
 }  // namespace
 
-Desk::Desk(Runtime& runtime, const Ledger& ledger, Membership& members, Shards& shards, Function<Outlook()> look)
-    : runtime_(runtime), ledger_(ledger), members_(members), shards_(shards), look_(std::move(look)) {}
+Desk::Desk(Runtime& runtime, const Ledger& ledger, Membership& members, Shards& shards, Upgrader& upgrader,
+           Function<Outlook()> look)
+    : runtime_(runtime),
+      ledger_(ledger),
+      members_(members),
+      shards_(shards),
+      upgrader_(upgrader),
+      look_(std::move(look)) {}
 
 const std::string& Desk::Status(Format format) {
   Rendered& rendered = rendered_[static_cast<size_t>(format)];
@@ -38,6 +44,8 @@ Result<AdminReply> Desk::OnAdmin(const AdminRequest& request) {
       return Remove(request.name);
     case AdminRequest::Verb::kSalvage:
       return Salvage(request.salvage);
+    case AdminRequest::Verb::kUpgrade:
+      return upgrader_.Upgrade();
   }
   return Fail(Code::kInvalid, "the controller does not know this request: upgrade it");
 }

@@ -5,14 +5,16 @@
 
 #include "control/admin_messages.h"
 #include "control/membership.h"
+#include "control/upgrader.h"
 #include "control/view/status.h"
 
 namespace tercet::control {
 
-// Answers operators: status, the removal of a node, and salvage.
+// Answers operators: status, the removal of a node, salvage and upgrade.
 class Desk {
  public:
-  Desk(Runtime& runtime, const Ledger& ledger, Membership& members, Shards& shards, Function<Outlook()> look);
+  Desk(Runtime& runtime, const Ledger& ledger, Membership& members, Shards& shards, Upgrader& upgrader,
+       Function<Outlook()> look);
 
   Result<AdminReply> OnAdmin(const AdminRequest& request);
   // Large clusters get a recent document again, so that watchers can't keep the leader busy.
@@ -31,6 +33,7 @@ class Desk {
   const Ledger& ledger_;
   Membership& members_;
   Shards& shards_;
+  Upgrader& upgrader_;
   Function<Outlook()> look_;
   std::array<Rendered, 4> rendered_;
 };

@@ -40,7 +40,8 @@ Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options,
       shards_(runtime, ledger, fleet_, publisher_, options.settings.longest_walk),
       members_(runtime, peers, options.settings.suspect_after, {ledger, fleet_, publisher_, shards_}, records.nodes),
       balancer_(runtime, fleet_, shards_),
-      desk_(runtime, ledger, members_, shards_, [this] { return Look(); }),
+      upgrader_(runtime, ledger, members_.roster(), watch, options.build, cluster_),
+      desk_(runtime, ledger, members_, shards_, upgrader_, [this] { return Look(); }),
       ticker_(runtime, kTick, [this] { Tick(); }) {
   if (!records.cluster) return;
   const ClusterRecord cluster = memory.Signed(*records.cluster);
@@ -79,9 +80,10 @@ void Leader::Found() {
   founding_waits_for_ = founding.why;
   if (founding.step == Founding::Step::kWait) return;
   created_ = founding.step == Founding::Step::kCreate;
-  const ClusterRecord cluster =
-      memory_.Signed(created_ ? ClusterRecord{runtime_.Random() | 1, options_.shards, true}
-                              : ClusterRecord{founding.cluster_id, founding.shard_count, false});
+  ClusterRecord cluster = memory_.Signed(created_ ? ClusterRecord{runtime_.Random() | 1, options_.shards, true}
+                                                  : ClusterRecord{founding.cluster_id, founding.shard_count, false});
+  // The nodes of a cluster that is rebuilt tell of its version as they report.
+  cluster.version = created_ ? upgrader_.Attainable() : options_.build.versions.oldest;
   runtime_.Count(created_ ? "control.created" : "control.rebuilt");
   runtime_.Log(created_ ? Severity::kInfo : Severity::kWarning,
                fmt::format("{} cluster {:016x}, of {} shards", created_ ? "creating" : "etcd is empty: rebuilding",
@@ -92,6 +94,7 @@ void Leader::Found() {
 
 void Leader::Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards) {
   cluster_ = cluster;
+  upgrader_.Open();
   stage_ = Stage::kListening;
   stage_since_ = runtime_.Now();
   members_.ExpelStrays(cluster.cluster_id);
@@ -126,6 +129,7 @@ CheckInReply Leader::OnCheckIn(const CheckIn& check_in) {
   CheckInReply reply = Hear(members_.Of(check_in.node.process.node), check_in);
   // This very report may have completed the list of nodes.
   reply.rebuilding = stage_ < Stage::kListening || !cluster_.knows_all_nodes;
+  reply.version = upgrader_.Settled();
   return reply;
 }
 
@@ -171,6 +175,7 @@ std::optional<CheckInReply> Leader::Admit(const CheckIn& check_in) {
             "keep this folder, and see \"Replace an etcd member\" in the runbook",
             check_in.cluster_id, cluster_.cluster_id)};
   }
+  if (auto reply = upgrader_.Admit(check_in)) return reply;
   return members_.Admit(check_in);
 }
 
@@ -237,7 +242,9 @@ Outlook Leader::Look() {
           .acting = acting,
           .map_congested = publisher_.congested(),
           .balance_due = MayBalance() && balancer_.Behind(),
-          .waiting_for = acting ? WhyUnplaceable(fleet_) : founding_waits_for_};
+          .waiting_for = acting ? WhyUnplaceable(fleet_) : founding_waits_for_,
+          .version = cluster_.version,
+          .attainable_version = upgrader_.Attainable()};
 }
 
 Result<AdminReply> Leader::OnAdmin(const AdminRequest& request) {

@@ -8,6 +8,7 @@
 #include "control/membership.h"
 #include "control/shards/balancer.h"
 #include "control/state/cluster_memory.h"
+#include "control/upgrader.h"
 
 namespace tercet::control {
 
@@ -21,11 +22,13 @@ class Leader {
   CheckInReply OnCheckIn(const CheckIn& check_in);
   void OnLinkBroken(NodeId node) { members_.OnLinkBroken(node); }
   Result<AdminReply> OnAdmin(const AdminRequest& request);
+  Result<Admittance> OnAskEntry(const AskEntry& ask) { return upgrader_.OnAskEntry(ask); }
 
   const std::string& Status(Format format) { return desk_.Status(format); }
   std::optional<Address> AddressOf(NodeId node) const;
   // How many nodes are in touch. All, while they are still arriving.
   size_t audience() const;
+  Version version() { return upgrader_.Settled(); }
 
  private:
   enum class Stage : uint8_t { kFounding, kRecording, kListening, kActing };
@@ -67,6 +70,7 @@ class Leader {
   Shards shards_;
   Membership members_;
   Balancer balancer_;
+  Upgrader upgrader_;
   Desk desk_;
   Ticker ticker_;
   Lifetime life_;

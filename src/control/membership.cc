@@ -27,7 +27,7 @@ std::optional<CheckInReply> Membership::Admit(const CheckIn& check_in) {
   const NodeId id = info.process.node;
   const bool newcomer = roster_.Find(id) == nullptr;
   if (auto reply = roster_.Admit(info)) return reply;
-  roster_.SetKernel(id, check_in.kernel);
+  roster_.Describe(id, check_in);
   if (newcomer) assessor_.NoteNewcomer(info.role);
   if (!Of(id).reported()) OnListed(id);
   return std::nullopt;

@@ -8,7 +8,7 @@ namespace {
 
 constexpr const char* kFolder = "node";
 constexpr const char* kFile = "identity";
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
 
 }  // namespace
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/v1/records.h"
+#include "base/version.h"
 #include "cluster/cluster_map.h"
 #include "runtime/disk.h"
 
@@ -21,6 +22,7 @@ struct Identity {
   // here".
   std::vector<Incarnation> incarnations;
   std::vector<NodeInfo> founders;  // See ControlLink::Options.
+  Version version = 0;  // The cluster's, as far as this node knows. Zero in a folder as release 0.1.0 left it.
 };
 
 // A missing or damaged file gives an empty identity.

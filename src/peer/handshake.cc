@@ -9,15 +9,6 @@
 #include "base/codec.h"
 
 namespace tercet::peer {
-namespace {
-
-// Every version starts with these bytes.
-struct Preamble {
-  std::array<char, kMagic.size()> magic = kMagic;
-  uint32_t version = kProtocolVersion;
-};
-
-}  // namespace
 
 enum class Handshake::Verdict : uint64_t { kWelcome, kWrongSecret, kWrongCluster, kWrongNode, kMalformed };
 
@@ -49,12 +40,19 @@ Result<> Handshake::TakeGreeting(std::string_view& input) {
                 "ends or at neither");
   }
   if (input.size() < sizeof(Preamble)) return {};
-  if (const uint32_t version = LoadRaw<Preamble>(input.data()).version; version != kProtocolVersion) {
+  their_preamble_ = LoadRaw<Preamble>(input.data());
+  const VersionRange theirs = their_preamble_.versions();
+  const std::optional<Version> shared = local_.versions.NewestSharedWith(theirs);
+  if (!shared) {
     if (!dialler_) Greet();
-    return Fail(Code::kInvalid, fmt::format("it speaks version {} of the peer protocol, and this program knows only "
-                                            "version {}; run the same release on both",
-                                            version, kProtocolVersion));
+    const bool first = theirs.newest == kFirstVersion;
+    if (first) local_.on_first_release();
+    return Fail(Code::kInvalid,
+                fmt::format("it speaks {} of the peer protocol, and this program {}; {}", ToString(theirs),
+                            ToString(local_.versions),
+                            first ? kLeavingTheFirstRelease : "upgrade the older one, a release at a time"));
   }
+  version_ = *shared;
   if (input.size() < sizeof(Preamble) + sizeof(Nonce)) return {};
   their_nonce_ = LoadRaw<Nonce>(input.data() + sizeof(Preamble));
   input.remove_prefix(sizeof(Preamble) + sizeof(Nonce));
@@ -96,7 +94,7 @@ Result<> Handshake::TakeProof(std::string_view& input) {
 }
 
 void Handshake::Greet() {
-  output_ += RawBytes(Preamble{});
+  output_ += RawBytes(Preamble::Of(local_.versions));
   output_ += RawBytes(our_nonce_);
 }
 
@@ -118,7 +116,9 @@ Handshake::Verdict Handshake::Judge(const Proof& proof) const {
 }
 
 Handshake::Mac Handshake::Sign(bool by_dialler, const Identity& identity) const {
-  std::string text(RawBytes(Preamble{}));
+  const Preamble our_preamble = Preamble::Of(local_.versions);
+  std::string text(RawBytes(dialler_ ? our_preamble : their_preamble_));
+  text += RawBytes(dialler_ ? their_preamble_ : our_preamble);
   text += by_dialler ? 'D' : 'A';
   text += RawBytes(dialler_ ? our_nonce_ : their_nonce_);
   text += RawBytes(dialler_ ? their_nonce_ : our_nonce_);

@@ -13,7 +13,18 @@ namespace tercet::peer {
 
 // The first byte starts no Redis command, HTTP request or TLS record.
 inline constexpr std::array<char, 8> kMagic = {'\xf7', 'T', 'E', 'R', 'C', 'E', 'T', '\n'};
-inline constexpr uint32_t kProtocolVersion = 1;
+
+// Every release starts a link with these bytes.
+struct Preamble {
+  std::array<char, kMagic.size()> magic = kMagic;
+  Version newest = 0;
+  Version older = 0;  // How many of the versions before that it speaks too.
+
+  static Preamble Of(const VersionRange& range) {
+    return {.newest = range.newest, .older = static_cast<Version>(range.newest - range.oldest)};
+  }
+  VersionRange versions() const { return {static_cast<Version>(newest - older), newest}; }
+};
 
 // Who one end of a link is, and what the link is for.
 struct Identity {
@@ -28,7 +39,7 @@ struct Identity {
 //   dialler:  greeting           proof
 //   acceptor:          greeting        proof or refusal
 //
-// A proof is an HMAC of both nonces, the sender's side and its identity, so it can't be replayed or reflected. The
+// A proof is an HMAC of both greetings, the sender's side and its identity, so it can't be replayed or reflected. The
 // acceptor proves last, so that a stranger who dials gets nothing to guess the secret from.
 class Handshake {
  public:
@@ -45,7 +56,8 @@ class Handshake {
   std::string TakeOutput() { return std::exchange(output_, {}); }
 
   bool finished() const { return step_ == Step::kFinished; }
-  // Both require finished().
+  // These require finished().
+  Version version() const { return version_; }  // The newest that both ends speak.
   const Identity& ours() const { return ours_; }
   const Identity& theirs() const { return theirs_; }
 
@@ -66,6 +78,8 @@ class Handshake {
   const Local& local_;
   bool dialler_;
   Step step_ = Step::kGreeting;
+  Version version_ = 0;
+  Preamble their_preamble_;
   Nonce our_nonce_{};
   Nonce their_nonce_{};
   Identity ours_;

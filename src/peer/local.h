@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <string>
 
+#include "base/version.h"
 #include "peer/process.h"
 #include "runtime/runtime.h"
 
@@ -19,6 +21,8 @@ struct Local {
   std::string secret;
   Duration tick;
   uint64_t cluster = 0;
+  VersionRange versions = ThisBuild().versions;
+  std::function<void()> on_first_release = [] {};
 
   int64_t Ticks(Duration duration) const { return std::max<int64_t>(duration / tick, 1); }
   bool SameCluster(uint64_t other) const { return cluster == 0 || other == 0 || cluster == other; }

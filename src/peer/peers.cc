@@ -21,7 +21,7 @@ class Peers::Impl {
   Impl(Runtime& runtime, Options options)
       : runtime_(runtime),
         board_{.local = {runtime, options.self, std::move(options.secret),
-                         std::max<Duration>(options.suspect_after / peer::kTicksToSuspect, 1ms)},
+                         std::max<Duration>(options.suspect_after / peer::kTicksToSuspect, 1ms), 0, options.versions},
                .locate = [this](NodeId node) { return Locate(node); }},
         lobby_(board_.local, [this](const auto& link) { ContactOf(link->remote().node).Admit(link); }),
         ticked_at_(runtime.Now()),
@@ -152,5 +152,11 @@ bool Peers::Suspected(NodeId node) const {
 }
 
 void Peers::OnSuspicion(Callback<NodeId, bool> listener) { impl_->listeners_.push_back(std::move(listener)); }
+
+void Peers::OnFirstRelease(Task listener) {
+  impl_->board_.local.on_first_release = [impl = impl_.get(), listener = std::make_shared<Task>(std::move(listener))] {
+    impl->runtime_.Post(impl->life_.Bind([listener] { (*listener)(); }));
+  };
+}
 
 }  // namespace tercet

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/version.h"
 #include "peer/process.h"
 #include "runtime/runtime.h"
 
@@ -40,6 +41,7 @@ class Peers {
     Process self;  // No two running processes may share a node id, so an admin command draws its own at random.
     std::string secret;
     Duration suspect_after = 400ms;
+    VersionRange versions = ThisBuild().versions;
   };
 
   Peers(Runtime& runtime, Options options);
@@ -111,6 +113,8 @@ class Peers {
   bool Suspected(NodeId node) const;
   // Adds a listener for changes of Suspected.
   void OnSuspicion(Callback<NodeId, bool> listener);
+  // `listener` runs whenever a link is refused because its other end runs release 0.1.0, which proves no secret.
+  void OnFirstRelease(Task listener);
 
  private:
   using RawReply = Callback<const Result<Bytes>&>;

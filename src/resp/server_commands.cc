@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/version.h"
 #include "resp/glob.h"
 
 namespace tercet::resp {
@@ -25,7 +26,7 @@ void Info(Args wanted, const Context& context, Reply& reply) {
   const Named sections = {
       {"Server", fmt::format("redis_version:{}\r\nserver_name:tercet\r\ntercet_version:{}\r\nredis_mode:cluster\r\n"
                              "uptime_in_seconds:{}\r\n",
-                             kRedisVersion, TERCET_VERSION, (context.runtime.Now() - context.started) / 1s)},
+                             kRedisVersion, ThisBuild().release, (context.runtime.Now() - context.started) / 1s)},
       {"Clients", fmt::format("connected_clients:{}\r\nmaxclients:{}\r\nrequest_bytes:{}\r\nreply_bytes:{}\r\n",
                               context.connections, kMaxConnections, context.request_bytes, context.reply_bytes)},
       {"Persistence", "loading:0\r\n"},

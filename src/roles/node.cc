@@ -8,6 +8,7 @@
 #include "resp/server.h"
 #include "roles/backup/backup_node.h"
 #include "roles/checkup.h"
+#include "roles/doorstep.h"
 #include "roles/merge/merge_node.h"
 #include "roles/neighbours.h"
 #include "roles/node_metrics.h"
@@ -70,13 +71,13 @@ class RunningNode final : public Node, ControlLink::Host {
         identity_(std::move(identity)),
         peers_(runtime, {Process{NodeIdOf(identity_.name), Incarnation{runtime.Random()}, MachineIdOf(options_.machine),
                                  ZoneIdOf(options_.zone)},
-                         options_.secret, options_.settings.suspect_after}),
-        control_(
-            runtime, peers_,
-            {NodeInfo{peers_.self(), identity_.name, options_.machine, options_.role, options_.advertise, true,
-                      options_.zone},
-             options_.controllers, identity_.cluster_id, identity_.shard_count, identity_.founders, options_.kernel},
-            *this),
+                         options_.secret, options_.settings.suspect_after, options_.build.versions}),
+        control_(runtime, peers_,
+                 {NodeInfo{peers_.self(), identity_.name, options_.machine, options_.role, options_.advertise, true,
+                           options_.zone},
+                  options_.controllers, identity_.cluster_id, identity_.shard_count, identity_.founders,
+                  options_.kernel, options_.build, identity_.version},
+                 *this),
         neighbourhood_(control_.map(), peers_.self().node),
         clock_(runtime, peers_, control_.map(),
                [this] {
@@ -216,6 +217,12 @@ class RunningNode final : public Node, ControlLink::Host {
     if (founders.empty()) StoreIdentity([](const Result<>&) {});
   }
 
+  // A folder that misses this still shuts an older program out, only later: its controllers do.
+  void OnVersion(Version version) override {
+    identity_.version = version;
+    StoreIdentity([](const Result<>&) {});
+  }
+
   void OnMapChanged(const std::vector<ShardId>& changed) override {
     neighbourhood_.OnMapChanged(changed);
     clock_.OnMapChanged();
@@ -246,7 +253,9 @@ class RunningNode final : public Node, ControlLink::Host {
   }
 
   HttpResponse Page(std::string_view path) {
-    if (path == "/metrics") return NodeMetrics(runtime_, Report(), clients_ ? clients_->connections() : 0);
+    if (path == "/metrics")
+      return NodeMetrics(runtime_, Report(), clients_ ? clients_->connections() : 0, options_.build,
+                         control_.version());
     if (path != "/health") return {.status = 404, .body = "a node serves /metrics and /health\n"};
     if (map().shards.empty()) return {.status = 503, .body = "no controller has answered yet\n"};
     const NodeInfo* self = map().Find(peers_.self().node);
@@ -291,6 +300,11 @@ class RunningNode final : public Node, ControlLink::Host {
 Result<std::unique_ptr<Node>> Node::Start(Runtime& runtime, NodeOptions options) {
   auto identity = IdentityFor(runtime, options);
   if (!identity) return Fail(identity.error());
+  if (identity->cluster_id == 0) identity->version = options.build.versions.oldest;
+  if (identity->version == 0) return WaitOnDoorstep(runtime, std::move(options), std::move(*identity));
+  if (!options.build.versions.Has(identity->version)) {
+    return Fail(Code::kInvalid, Unspoken("the data folder", identity->version, options.build));
+  }
   auto node = std::make_unique<RunningNode>(runtime, std::move(options), std::move(*identity));
   if (auto opened = node->Open(); !opened) return Fail(opened.error());
   return node;

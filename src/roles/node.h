@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/settings.h"
+#include "base/version.h"
 #include "cluster/cluster_map.h"
 #include "cluster/report.h"
 #include "runtime/runtime.h"
@@ -25,6 +26,7 @@ struct NodeOptions {
   std::string read_only_password;
   bool tls = false;  // Whether the runtime's network uses it.
   Settings settings;
+  Build build = ThisBuild();
 };
 
 // A running write node, merge node or backup.

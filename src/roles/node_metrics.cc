@@ -4,7 +4,8 @@
 
 namespace tercet {
 
-HttpResponse NodeMetrics(const Runtime& runtime, const NodeReport& report, size_t connections) {
+HttpResponse NodeMetrics(const Runtime& runtime, const NodeReport& report, size_t connections, const Build& build,
+                         Version version) {
   Metrics metrics;
   const auto gauge = [&](std::string_view name, std::string_view help, auto value) {
     metrics.Gauge(name, help, static_cast<double>(value));
@@ -38,6 +39,7 @@ HttpResponse NodeMetrics(const Runtime& runtime, const NodeReport& report, size_
   gauge("tercet_node_deep_bytes", "Size of the deep files.", deep.deep_bytes);
   gauge("tercet_node_disk_free_bytes", "Free space on its disk.", load.disk_free_bytes);
   gauge("tercet_node_disk_total_bytes", "Size of its disk.", load.disk_total_bytes);
+  metrics.Versions(build, version);
   metrics.Events(runtime);
   return metrics.Response();
 }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include "base/version.h"
 #include "cluster/report.h"
 #include "web/http.h"
 
 namespace tercet {
 
 // A node's page for Prometheus. It holds no keys.
-HttpResponse NodeMetrics(const Runtime& runtime, const NodeReport& report, size_t connections);
+HttpResponse NodeMetrics(const Runtime& runtime, const NodeReport& report, size_t connections, const Build& build,
+                         Version version);
 
 }  // namespace tercet

@@ -44,6 +44,12 @@ void Metrics::Counter(std::string_view name, std::string_view help, double value
   Add("counter", name, help, value, labels);
 }
 
+void Metrics::Versions(const Build& build, Version in_use) {
+  Gauge("tercet_build_info", "Always 1. The label is the program's release.", 1, {{"release", build.release}});
+  Gauge("tercet_version_newest", "The newest version that this program speaks.", build.versions.newest);
+  if (in_use != 0) Gauge("tercet_version_in_use", "The cluster's version, as this process knows it.", in_use);
+}
+
 void Metrics::Events(const Runtime& runtime) {
   for (const auto& [event, count] : runtime.counters()) {
     Counter("tercet_events_total", "How often each notable event has happened in this process.",

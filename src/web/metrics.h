@@ -7,6 +7,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/version.h"
 #include "runtime/runtime.h"
 #include "web/http.h"
 
@@ -22,6 +23,8 @@ class Metrics {
   void Gauge(std::string_view name, std::string_view help, double value, Labels labels = {});
   // By convention `name` ends in _total.
   void Counter(std::string_view name, std::string_view help, double value, Labels labels = {});
+  // Adds the program's release and versions, and the cluster's version if this process knows it.
+  void Versions(const Build& build, Version in_use);
   // Adds each of runtime.counters() as tercet_events_total{event="NAME"}.
   void Events(const Runtime& runtime);
 

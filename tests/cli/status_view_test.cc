@@ -13,7 +13,7 @@ using testing::HasSubstr;
 
 Json StatusOf(int node_count) {
   Json status = Json::parse(R"({
-    "healthy": false, "degraded": false, "troubles": [],
+    "healthy": false, "degraded": false, "troubles": [], "version": 2, "attainable_version": 2, "controllers": [],
     "waiting_for": "", "bottleneck": "None", "stuck_shards": [], "hottest_shards": [],
     "shards": {"total": 4096, "serving": 4090, "fully_copied": 4000, "single_copy": 0, "moving": 0, "stuck": 6},
     "copies": [{"node": "backup-2", "shards_left": 9, "missing_bytes": 1024, "progress": 0.25, "bytes_per_second": 8,
@@ -27,6 +27,7 @@ Json StatusOf(int node_count) {
   Json node = status;
   node.update({{"state", "up"},
                {"shards", 3},
+               {"release", "0.2.0"},
                {"unreachable", Json::array()},
                {"merges_installed", 0},
                {"merge_busy", 0.5},

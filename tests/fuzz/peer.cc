@@ -103,7 +103,7 @@ Seeds MakeSeeds() {
   using enum peer::Kind;
   const std::string start{kKnowsSecret | kCalledBack, 2};
   return {
-      std::string(2, '\0').append(RawBytes(peer::kMagic)).append(RawBytes(peer::kProtocolVersion)).append(100, '\0'),
+      std::string(2, '\0').append(RawBytes(peer::Preamble::Of(ThisBuild().versions))).append(100, '\0'),
       start + Frame(kRequest, Encode(Echo{"text"})) + Frame(kReply, Encode(std::string("text"))),
       start + Frame(kFailure, Encode(Error{Code::kStale, "why"})) + Frame(kCluster, Encode(1)),
       start + Frame(kPing) + Frame(kPong) + Frame(kDeaf) + Frame(kHearing) + Frame(kRetire),

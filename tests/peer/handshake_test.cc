@@ -72,17 +72,37 @@ TEST_P(Admission, RefusesAnotherNodeAtTheAddress) {
 }
 
 TEST_P(Admission, RefusesAnotherVersionAndSaysItsOwn) {
-  const std::string magic(RawBytes(kMagic));
-  const std::string greeting = magic + std::string(RawBytes(kProtocolVersion + 1));
+  const std::string greeting(RawBytes(Preamble::Of({90, 99})));
   Probe probe = Dial();
   probe.stream->Write(greeting);
   world_.RunFor(10ms);
   EXPECT_TRUE(probe.closed);
-  EXPECT_THAT(probe.input, testing::StartsWith(magic + std::string(RawBytes(kProtocolVersion))));
+  EXPECT_THAT(probe.input, testing::StartsWith(std::string(RawBytes(Preamble::Of(ThisBuild().versions)))));
 
   const Local local{*a_.runtime, a_.peers->self(), "secret", 50ms};
   std::string_view input = greeting;
-  EXPECT_THAT(Handshake(local, Handshake::Dial{}).Advance(input), FailsWith(Code::kInvalid, "version 2"));
+  EXPECT_THAT(Handshake(local, Handshake::Dial{}).Advance(input), FailsWith(Code::kInvalid, "versions 90 to 99"));
+}
+
+TEST_P(Admission, AgreesOnTheNewestVersionThatBothSpeak) {
+  const auto shake = [this](VersionRange dialler_speaks, VersionRange acceptor_speaks, bool tamper) -> Result<Version> {
+    const Local ours{*a_.runtime, a_.peers->self(), "secret", 50ms, 0, dialler_speaks};
+    const Local theirs{*b_.runtime, b_.peers->self(), "secret", 50ms, 0, acceptor_speaks};
+    std::array ends{Handshake(ours, Handshake::Dial{}), Handshake(theirs, std::nullopt)};
+    for (size_t turn = 0; turn < 4; ++turn) {
+      std::string sent = ends[turn % 2].TakeOutput();
+      if (tamper && turn == 0) --sent[offsetof(Preamble, newest)];
+      std::string_view input = sent;
+      if (auto advanced = ends[1 - turn % 2].Advance(input); !advanced) return Fail(advanced.error());
+    }
+    EXPECT_EQ(ends[0].version(), ends[1].version());
+    return ends[0].version();
+  };
+  EXPECT_EQ(shake({2, 4}, {3, 6}, false), 4);
+  EXPECT_EQ(shake({3, 6}, {2, 3}, false), 3);
+  EXPECT_THAT(shake({2, 3}, {4, 5}, false), FailsWith(Code::kInvalid, "upgrade the older one"));
+  EXPECT_THAT(shake({1, 1}, {2, 2}, false), FailsWith(Code::kInvalid, "stop every node and controller"));
+  EXPECT_FALSE(shake({2, 4}, {2, 4}, true));
 }
 
 TEST_P(Admission, ARecordedHandshakeHasNoSecretAndCannotBeReplayed) {

@@ -24,9 +24,9 @@ TERCET = os.path.abspath(os.environ.get("TERCET", Path(__file__).parents[2] / "b
 PORTS_PER_CLUSTER = 100
 
 
-def tercet(*arguments, check=True, timeout=180, launcher=(), **options):
+def tercet(*arguments, check=True, timeout=180, launcher=(), program=TERCET, **options):
     """Runs the program to its end. Unless `check` is false, a failure fails the test and shows the output."""
-    command = [*launcher, TERCET, *map(str, arguments)]
+    command = [*launcher, program, *map(str, arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
     assert not check or done.returncode == 0, f"{command} exited with {done.returncode}:\n{done.stdout}{done.stderr}"
     return done

@@ -46,4 +46,8 @@ Result<AdminClient::Salvaged> AdminSession::Salvage(control::SalvageOptions opti
   return Await<AdminClient::Salvaged>([&](auto done) { client_->Salvage(options, done); });
 }
 
+Result<std::string> AdminSession::Upgrade() {
+  return Await<std::string>([&](auto done) { client_->Upgrade(done); });
+}
+
 }  // namespace tercet::cli

@@ -23,6 +23,7 @@ class AdminSession {
   Result<nlohmann::ordered_json> Status();
   Result<AdminClient::Removal> Remove(const std::string& name);
   Result<AdminClient::Salvaged> Salvage(control::SalvageOptions options);
+  Result<std::string> Upgrade();
 
  private:
   AdminSession() = default;

@@ -123,6 +123,24 @@ std::string Hottest(const Json& items, Describe describe) {
   return fmt::to_string(fmt::join(hot, ", "));
 }
 
+// As in "2; processes: 5 on 0.2.0, 2 on 0.3.0".
+std::string Versions(const Json& status) {
+  std::map<std::string, size_t> releases;
+  for (const char* kind : {"controllers", "nodes"}) {
+    for (const Json& process : status.at(kind)) ++releases[Word(process.at("release"))];
+  }
+  std::vector<std::string> counts;
+  counts.reserve(releases.size());
+  for (const auto& [release, count] : releases)
+    counts.push_back(fmt::format("{} on {}", count, release.empty() ? "an unknown release" : release));
+  const Json& attainable = status.at("attainable_version");
+  return fmt::format("{}{}; processes: {}", Word(status.at("version")),
+                     attainable > status.at("version") && status.at("version") != 0
+                         ? fmt::format(", and `tercet upgrade` can raise it to {}", Word(attainable))
+                         : "",
+                     counts.empty() ? "none" : fmt::to_string(fmt::join(counts, ", ")));
+}
+
 std::string Overview(const Json& status, size_t most) {
   std::string text = Line("Waiting for", Word(status.at("waiting_for")));
   text += Lines("Trouble", status.at("troubles"), most, [](const Json& trouble) { return Word(trouble.at("text")); });
@@ -140,6 +158,7 @@ std::string Overview(const Json& status, size_t most) {
   text += Line("Deep levels",
                fmt::format("{}; {}/s handed over, {}/s merged", Size(status.at("deep_bytes")),
                            Size(status.at("hand_off_bytes_per_second")), Size(status.at("merged_bytes_per_second"))));
+  text += Line("Version", Versions(status));
   text += Line("Bottleneck", Word(status.at("bottleneck")));
   text += Lines("Copying", status.at("copies"), most, [](const Json& copy) {
     const Json& left = copy.at("seconds_left");

@@ -9,6 +9,7 @@
 #include <list>
 #include <system_error>
 
+#include "base/version.h"
 #include "cli/flags/config_file.h"
 #include "cli/flags/suggest.h"
 
@@ -135,7 +136,7 @@ void PrepareProcess() {
 int RunCommandLine(const std::vector<Command>& commands, std::vector<std::string> arguments) {
   const Command root{.footer = "Each command has --help. To try it: tercet local up --dir demo", .children = commands};
   CLI::App app("Tercet: a key-value store whose write nodes, merge nodes and backups each scale alone.", "tercet");
-  app.set_version_flag("--version", "tercet " TERCET_VERSION);
+  app.set_version_flag("--version", "tercet " + ThisBuild().release);
   std::list<Parsed> all;
   Declare(root, app, "tercet", all);
   const auto chosen = [&all]() -> Parsed& {

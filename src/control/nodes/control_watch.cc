@@ -17,9 +17,10 @@ void ControlWatch::Subject::Note(const Result<>& result) {
   if (!result) error = result.error();
 }
 
-ControlWatch::ControlWatch(Runtime& runtime, Peers& peers, Registry& registry)
+ControlWatch::ControlWatch(Runtime& runtime, Peers& peers, Registry& registry, const Build& build)
     : runtime_(runtime), peers_(peers), registry_(registry), ticker_(runtime, kRound, [this] { Round(); }) {
   peers.Serve<Probe>([&peers](const Process&, Probe, Responder<Probe> respond) { respond(peers.self()); });
+  peers.Serve<AskBuild>([build](const Process&, AskBuild, Responder<AskBuild> respond) { respond(build); });
 }
 
 void ControlWatch::NoteControllers(const std::vector<Address>& addresses) {
@@ -33,10 +34,13 @@ void ControlWatch::Round() {
   const Instant forgotten = runtime_.Now() - 3 * kControllersListedEvery * kReportInterval;
   std::erase_if(mentions_, [forgotten](const auto& entry) { return entry.second.at < forgotten; });
   std::erase_if(controllers_, [this](const auto& entry) { return !mentions_.contains(entry.first); });
+  std::erase_if(builds_, [this](const auto& entry) { return !mentions_.contains(entry.first); });
   for (const auto& [name, mention] : mentions_) {
-    peers_.Call(peers_.Alias(mention.address), Probe{}, kRound,
-                life_.Bind([this, key = name](const Result<Process>& answer) {
-                  controllers_[key].Note(answer.map([](const Process&) {}));
+    peers_.Call(peers_.Alias(mention.address), AskBuild{}, kRound,
+                life_.Bind([this, key = name](const Result<Build>& build) {
+                  controllers_[key].Note(build.map([](const Build&) {}));
+                  builds_.erase(key);
+                  if (build) builds_[key] = *build;
                 }));
   }
   registry_.Survey(

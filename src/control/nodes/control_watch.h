@@ -4,14 +4,21 @@
 #include <string>
 #include <vector>
 
+#include "base/version.h"
 #include "control/etcd/registry.h"
 #include "peer/peers.h"
 #include "runtime/schedule.h"
 
 namespace tercet::control {
 
+// From one controller to another.
+struct AskBuild {
+  static constexpr std::string_view kName = "control.ask_build";
+  using Reply = Build;
+};
+
 // Watches the control plane itself: each member of etcd, and each controller that nodes have in their --control.
-// Nothing is decided from it. It lets status say that the next failure could not be repaired, before it comes.
+// It lets status say that the next failure could not be repaired, before it comes.
 class ControlWatch {
  public:
   struct Finding {
@@ -19,9 +26,14 @@ class ControlWatch {
     Error error;  // kNoSpace if etcd is full.
   };
 
-  ControlWatch(Runtime& runtime, Peers& peers, Registry& registry);
+  ControlWatch(Runtime& runtime, Peers& peers, Registry& registry, const Build& build);
 
   void NoteControllers(const std::vector<Address>& addresses);
+
+  // The program of each controller that answers, by its address.
+  const std::map<std::string, Build>& builds() const { return builds_; }
+  // Whether nodes have named the controllers, and each of those has been asked.
+  bool surveyed() const { return !mentions_.empty() && controllers_.size() >= mentions_.size(); }
 
   // Those that have failed several times in a row.
   std::vector<Finding> FailingControllers() const { return Failing(controllers_); }
@@ -48,6 +60,7 @@ class ControlWatch {
   Registry& registry_;
   std::map<std::string, Mention> mentions_;
   Subjects controllers_;
+  std::map<std::string, Build> builds_;
   Subjects members_;
   Ticker ticker_;
   Lifetime life_;

@@ -148,9 +148,12 @@ bool Roster::AddPlaceholder(const Process& process, Role role) {
          AddAbsent({.process = process, .name = MadeUpName(process.node), .role = role});
 }
 
-void Roster::SetKernel(NodeId id, uint64_t kernel) {
+void Roster::Describe(NodeId id, const CheckIn& check_in) {
   NodeRecord& record = nodes_.at(id).record;
-  if (std::exchange(record.kernel, kernel) != kernel) Store(record);
+  if (record.kernel == check_in.kernel && record.build == check_in.build) return;
+  record.kernel = check_in.kernel;
+  record.build = check_in.build;
+  Store(record);
 }
 
 void Roster::Drain(NodeId id) {

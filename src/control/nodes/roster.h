@@ -56,7 +56,8 @@ class Roster {
   bool AddAbsent(const NodeInfo& info);
   bool AddPlaceholder(const Process& process, Role role);
 
-  void SetKernel(NodeId id, uint64_t kernel);
+  // Keeps what the check-in says of its process.
+  void Describe(NodeId id, const CheckIn& check_in);
   void Drain(NodeId id);
   // Its running process, if any, can't come back. A fresh start under its name can.
   void Remove(NodeId id);

@@ -15,7 +15,7 @@ namespace {
 
 constexpr const char* kFolder = "controller";
 constexpr const char* kFile = "cluster";
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
 constexpr Duration kAskEvery = 1s;
 constexpr Duration kRetryDelay = 100ms;
 
@@ -56,7 +56,8 @@ void ClusterMemory::AskEtcd(bool everything) {
 
 void ClusterMemory::Judge(const Records& records) {
   Result<> verdict = FindsFalseStart(records) ? Result<>() : Check(records);
-  if (verdict && HoldsActiveCluster(records)) Remember(*records.cluster);
+  // Until it has left release 0.1.0, that program must still be able to read this folder.
+  if (verdict && HoldsActiveCluster(records) && records.cluster->version != 0) Remember(*records.cluster);
   if (!verdict && (verdict_ || verdict_.error().message != verdict.error().message)) {
     runtime_.Count("control.foreign_etcd");
     runtime_.Log(Severity::kError, verdict.error().message);

@@ -10,6 +10,7 @@
 
 #include "base/codec.h"
 #include "base/v1/records.h"
+#include "base/version.h"
 #include "cluster/cluster_map.h"
 #include "control/etcd/registry.h"
 
@@ -25,6 +26,7 @@ struct ClusterRecord {
   // False after a rebuild in which no node could say which other nodes there are.
   bool knows_all_nodes = true;
   uint64_t secret_check = 0;  // See ClusterMemory::Signed. Zero: unknown.
+  Version version = 0;        // Zero in the record as release 0.1.0 left it.
 };
 
 struct NodeRecord {
@@ -34,6 +36,7 @@ struct NodeRecord {
   bool draining = false;
   bool removed = false;  // Keeps `info.process` out, if that still runs.
   uint64_t kernel = 0;   // As in CheckIn.
+  Build build;           // Of the latest process, if that has reported.
 };
 
 struct ShardRecord {

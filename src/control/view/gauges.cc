@@ -18,6 +18,8 @@ struct Figure {
 };
 
 constexpr Figure kTotals[] = {
+    {"version", "tercet_cluster_version", "The version of the formats that the cluster writes."},
+    {"attainable_version", "tercet_cluster_attainable_version", "The newest version that all its processes speak."},
     {"debt_bytes", "tercet_cluster_debt_bytes", "What write nodes have not handed over."},
     {"merge_debt_bytes", "tercet_cluster_merge_debt_bytes", "What merge nodes have not merged."},
     {"backup_debt_bytes", "tercet_cluster_backup_debt_bytes", "The files that backups still lack."},

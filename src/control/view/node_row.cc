@@ -57,6 +57,8 @@ void AppendRow(const Outlook& outlook, const NodeRow& row, std::string& out) {
   object.Add("machine", info.machine);
   object.Add("zone", info.zone.empty() ? info.machine : info.zone);
   object.Add("address", node.record.placeholder ? "" : ToString(info.address));
+  object.Add("release", node.record.build.release);
+  object.Add("newest_version", node.record.build.versions.newest);
   object.Add("reporting", worker.presence == Presence::kUp);
   object.Add("unreachable", unreachable);
   const Ailment ailment = row.down() ? Ailment::kNone : outlook.examiner.Of(node.id()).ailment;

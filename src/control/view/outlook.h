@@ -25,6 +25,8 @@ struct Outlook {
   bool map_congested = false;  // Nodes wait for the map, and moves for balance wait for them.
   bool balance_due = false;    // The balancer has yet to look at a change, or a move waits for its turn.
   std::string waiting_for;     // What keeps shards from being placed, in plain words, if anything does.
+  Version version = 0;
+  Version attainable_version = 0;  // By `tercet upgrade`.
 };
 
 }  // namespace tercet::control

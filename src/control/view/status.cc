@@ -52,6 +52,8 @@ class Summary {
     Json status = {{"healthy", Healthy()},
                    {"degraded", !troubles.empty() && troubles.front().gravity != Trouble::Gravity::kPast},
                    {"cluster_id", fmt::format("{:016x}", outlook_.cluster_id)},
+                   {"version", outlook_.version},
+                   {"attainable_version", outlook_.attainable_version},
                    {"waiting_for", outlook_.waiting_for},
                    {"shards",
                     {{"total", outlook_.shard_count},
@@ -65,6 +67,7 @@ class Summary {
     status["bottleneck"] = bottleneck.words;
     status["add_role"] = bottleneck.add ? Json(RoleName(*bottleneck.add)) : Json();
     status["troubles"] = ToJson(troubles);
+    status["controllers"] = Controllers();
     status["stuck_shards"] = std::move(stuck);
     status["copies"] = Copies();
     status["hottest_shards"] = HottestShards();
@@ -119,6 +122,14 @@ class Summary {
     status["commit_p99_us"] = Most(Role::kWrite, &NodeLoad::commit_p99_us);
     status["backup_debt_bytes"] = Sum(Role::kBackup, deep(&DeepLoad::missing_bytes));
     status["backup_lag_ms"] = Most(Role::kBackup, &NodeLoad::backup_lag_ms);
+  }
+
+  Json Controllers() const {
+    Json list = Json::array();
+    for (const auto& [address, build] : outlook_.watch.builds()) {
+      list.push_back({{"address", address}, {"release", build.release}, {"newest_version", build.versions.newest}});
+    }
+    return list;
   }
 
   Json Stuck() const {

@@ -126,17 +126,18 @@ Result<> Cluster::Start(const std::string& name) {
   const auto own = [&member](auto process) { member.host->Own(std::move(process)); };
   Result<> started;
   if (member.role) {
-    started = Node::Start(runtime, OptionsOf(name, AddressOf(name))).map([&](std::shared_ptr<Node> node) {
+    started = programs[name].start_node(runtime, OptionsOf(name, AddressOf(name))).map([&](std::shared_ptr<Node> node) {
       member.node = node;
       own(std::move(node));
     });
   } else {
-    started = Controller::Start(runtime, etcd_.Connect(runtime, name),
-                                {.listen = AddressOf(name),
-                                 .secret = kSecret,
-                                 .shards = shape_.shards,
-                                 .expected_nodes = shape_.writes + shape_.merges + shape_.backups,
-                                 .settings = shape_.settings})
+    started = programs[name]
+                  .start_controller(runtime, etcd_.Connect(runtime, name),
+                                    {.listen = AddressOf(name),
+                                     .secret = kSecret,
+                                     .shards = shape_.shards,
+                                     .expected_nodes = shape_.writes + shape_.merges + shape_.backups,
+                                     .settings = shape_.settings})
                   .map(own);
   }
   if (!started) runtime.Halt("can't start: " + started.error().message);

@@ -9,6 +9,7 @@
 
 #include "check/checker.h"
 #include "control/admin.h"
+#include "control/controller.h"
 #include "control/fake_registry.h"
 #include "roles/node.h"
 #include "sim/world.h"
@@ -30,6 +31,12 @@ struct Shape {
 
   static Shape Random(sim::Random& random);
   std::string ToString() const;
+};
+
+// What a host runs.
+struct Program {
+  std::function<decltype(Node::Start)> start_node = Node::Start;
+  std::function<decltype(Controller::Start)> start_controller = Controller::Start;
 };
 
 // A whole cluster of the production code in a simulated world. Each process has a host, and so a machine, of its own
@@ -71,6 +78,9 @@ class Cluster {
   // Drains and retires a node, as `tercet remove` does.
   Result<> Remove(const std::string& name, Duration limit = 60s);
   Result<std::string> Salvage(control::SalvageOptions options = {});
+  Result<std::string> Upgrade() {
+    return Await<std::string>([this](auto done) { admin_->Upgrade(done); });
+  }
 
   // The document of `tercet status --json`.
   Result<nlohmann::json> Status();
@@ -104,6 +114,8 @@ class Cluster {
   Shape& shape() { return shape_; }
   // Changes the flags of a node that starts later.
   std::function<void(NodeOptions&)> edit_flags = [](NodeOptions&) {};
+  // What a process that starts later runs, by its name, if not today's code.
+  std::map<std::string, Program> programs;
 
  private:
   struct Member {

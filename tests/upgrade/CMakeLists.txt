@@ -1,0 +1,17 @@
+foreach(name stopped killed)
+  file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/0.1.0/${name}.tar.xz DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/0.1.0
+       PATTERNS "${name}/write-*" "${name}/merge-*" "${name}/backup-*" "${name}/control-*" "${name}/*.json")
+endforeach()
+
+add_executable(upgrade_test first_release_test.cc version_test.cc)
+target_compile_definitions(upgrade_test PRIVATE STORED_CLUSTERS="${CMAKE_CURRENT_BINARY_DIR}/0.1.0")
+target_link_libraries(upgrade_test PRIVATE whole_harness GTest::gmock_main)
+gtest_discover_tests(upgrade_test TEST_PREFIX upgrade. DISCOVERY_MODE PRE_TEST)
+
+option(TERCET_NEXT_RELEASE "Build the program a second time, with added fields, for the tests of rolling upgrades" OFF)
+if(TERCET_NEXT_RELEASE)
+  include(next_release.cmake)
+  add_executable(rolling_test rolling_test.cc)
+  target_link_libraries(rolling_test PRIVATE whole_harness next_release GTest::gmock_main)
+  gtest_discover_tests(rolling_test TEST_PREFIX upgrade. DISCOVERY_MODE PRE_TEST)
+endif()

@@ -1,0 +1,187 @@
+// The clusters that release 0.1.0 left behind, in 0.1.0/, opened by today's code.
+
+#include <boost/algorithm/hex.hpp>
+#include <filesystem>
+#include <fstream>
+
+#include "peer/handshake.h"
+#include "whole/harness/nemesis.h"
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+sim::DiskImage LoadFolder(const fs::path& root) {
+  sim::DiskImage image;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(root)) {
+    const std::string path = entry.path().lexically_relative(root);
+    if (entry.is_directory()) {
+      image.folders.insert(path);
+    } else {
+      std::string& content = image.files[path] = std::string(entry.file_size(), '\0');
+      std::ifstream(entry.path()).read(content.data(), std::ssize(content));
+    }
+  }
+  return image;
+}
+
+// All that a process of that release says before it hangs up.
+std::string FirstReleasesGreeting() {
+  return std::string(RawBytes(peer::kMagic)).append("\x01\0\0\0", 4).append(32, 'n');
+}
+
+// Nothing runs at first.
+class FirstRelease : public testing::TestWithParam<uint64_t> {
+ protected:
+  FirstRelease() {
+    cluster_.Add(Role::kBackup);
+    for (const std::string& name : Everyone()) {
+      cluster_.host(name).Kill();
+      cluster_.host(name).drive().Restore(disks_[name] = LoadFolder(folder_ / name));
+    }
+    sim::FakeEtcd::Image etcd;
+    for (const auto& [key, hex] : Json("etcd.json").get<std::map<std::string, std::string>>()) {
+      etcd.keys[key] = {etcd_[key] = boost::algorithm::unhex(hex), 1};
+    }
+    cluster_.etcd().RollBack(etcd);
+  }
+
+  nlohmann::json Json(const std::string& name) const { return nlohmann::json::parse(std::ifstream(folder_ / name)); }
+
+  std::vector<std::string> Everyone() const {
+    std::vector<std::string> names = cluster_.Nodes();
+    names.emplace_back("control-1");
+    return names;
+  }
+  void StartAll() {
+    for (const std::string& name : Everyone()) ASSERT_TRUE(Succeeded(cluster_.Start(name)));
+  }
+
+  bool Untouched(const std::string& name) { return cluster_.host(name).drive().Save().files == disks_.at(name).files; }
+  bool EtcdUntouched() {
+    std::map<std::string, std::string> state;
+    for (const auto& [key, value] : cluster_.etcd().Snapshot().keys) {
+      if (value.lease == 0) state[key] = value.bytes;
+    }
+    return state == etcd_;
+  }
+
+  void ExpectEveryValueRight() {
+    ASSERT_TRUE(Succeeded(cluster_.AwaitHealthy()));
+    for (const check::Source source : {check::Source::kOwner, check::Source::kBackup}) {
+      Client client(cluster_, source);
+      for (const auto& [key, stored] : expected_.items()) {
+        const check::Value value =
+            stored.contains("value") ? check::Value(stored["value"].get<std::string>()) : check::Value();
+        ASSERT_TRUE(client.Insist(Get(key)).found == Values{value}) << key;
+      }
+    }
+  }
+
+  // Changes the keys.
+  void ExpectEveryVersionRight() {
+    Client client(cluster_);
+    for (const auto& [key, stored] : expected_.items()) {
+      const auto takes = [&, &key = key](uint64_t version) {
+        return client.Call(cluster_.OwnerOf(key), {"SET", key, "x", "IFNEWER", std::to_string(version)}).ToString();
+      };
+      const uint64_t version = stored.value("version", 0U);
+      if (version != 0) {
+        ASSERT_EQ(takes(version), "(nil)") << key;
+      }
+      ASSERT_EQ(takes(version + 1), "OK") << key;
+    }
+  }
+
+  const fs::path folder_ = fs::path(STORED_CLUSTERS) / (GetParam() % 2 == 0 ? "stopped" : "killed");
+  const nlohmann::json expected_ = Json("expected.json");
+  Cluster cluster_{GetParam()};
+  sim::World& world_ = cluster_.world();
+  std::map<std::string, sim::DiskImage> disks_;
+  std::map<std::string, std::string> etcd_;
+};
+
+TEST_P(FirstRelease, OpensWithEveryKeyRightAndKeepsItsDeepFiles) {
+  cluster_.shape().settings = {.hand_off_after = 1h};
+  StartAll();
+  ExpectEveryValueRight();
+  EXPECT_EQ(cluster_.Status().value().at("version"), ThisBuild().versions.oldest);
+  const auto now = cluster_.host("backup-1").drive().Save().files;
+  const auto kept = [&](const auto& file) { return file.first.starts_with("deep/") && now.contains(file.first); };
+  EXPECT_GE(std::ranges::count_if(disks_.at("backup-1").files, kept), 4);
+
+  // Old and new formats now lie side by side, and then merges turn the one into the other.
+  cluster_.shape().settings = TinySettings();
+  StartAll();
+  ExpectEveryValueRight();
+  world_.RunFor(30s);
+  ExpectEveryValueRight();
+  ExpectEveryVersionRight();
+}
+
+TEST_P(FirstRelease, OpensAfterEtcdIsLost) {
+  cluster_.etcd().Wipe();
+  StartAll();
+  ExpectEveryValueRight();
+}
+
+TEST_P(FirstRelease, ANodeChangesNothingUntilANewControllerLetsItIn) {
+  ASSERT_TRUE(Succeeded(cluster_.Start("write-1")));
+  world_.RunFor(10s);
+  EXPECT_TRUE(cluster_.host("write-1").running());
+
+  std::vector<std::unique_ptr<Stream>> callers;
+  const auto old_controller = cluster_.host("control-1")
+                                  .Boot()
+                                  .network()
+                                  .Listen(cluster_.AddressOf("control-1"), [&](std::unique_ptr<Stream> stream) {
+                                    callers.emplace_back(std::move(stream))->Write(FirstReleasesGreeting());
+                                  });
+  world_.RunFor(3s);
+  EXPECT_THAT(cluster_.host("write-1").halt_reason(), HasSubstr("stop every node and controller"));
+  EXPECT_TRUE(Untouched("write-1"));
+}
+
+TEST_P(FirstRelease, AControllerChangesNothingWhileOldNodesRun) {
+  Runtime& old_node = cluster_.host("write-2").Boot();
+  ASSERT_TRUE(Succeeded(cluster_.Start("control-1")));
+  ASSERT_TRUE(Succeeded(cluster_.Start("write-1")));
+  for (int call = 0; call < 50; ++call) {
+    const auto caller = old_node.network().Connect(cluster_.AddressOf("control-1"));
+    caller->Write(FirstReleasesGreeting());
+    world_.RunFor(300ms);
+  }
+  EXPECT_THAT(cluster_.host("write-1").halt_reason(), HasSubstr("stop every node and controller"));
+  EXPECT_TRUE(Untouched("write-1") && Untouched("control-1") && EtcdUntouched());
+
+  StartAll();
+  ExpectEveryValueRight();
+}
+
+INSTANTIATE_TEST_SUITE_P(Stored, FirstRelease, testing::Values(0, 1),
+                         [](const auto& info) { return info.param == 0 ? "Stopped" : "Killed"; });
+
+using InterruptedMigration = FirstRelease;
+
+TEST_P(InterruptedMigration, LosesNothing) {
+  StartAll();
+  for (const std::string& name : Everyone()) {
+    cluster_.host(name).CrashAtDiskCall(sim::Crash::kCutPower, 1 + world_.random().Next() % (1 + GetParam() * 2));
+  }
+  Nemesis nemesis(cluster_, {"kill", "power", "mid-io", "blackout", "etcd-lossy"}, {700ms, 1s}, {});
+  world_.RunFor(15s);
+  nemesis.Heal();
+  for (const std::string& name : Everyone()) cluster_.host(name).CrashAtDiskCall(sim::Crash::kCutPower, 0);
+  EXPECT_EQ(nemesis.unprovoked_halt(), "");
+  ExpectEveryValueRight();
+  ExpectEveryVersionRight();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, InterruptedMigration, testing::Range<uint64_t>(0, 12),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace tercet::whole

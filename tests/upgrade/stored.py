@@ -1,0 +1,30 @@
+"""The clusters that release 0.1.0 left behind."""
+
+import os
+import tarfile
+from pathlib import Path
+from unittest import mock
+
+from support.cluster import Cluster, wait_until
+
+FOLDER = Path(__file__).parent / "0.1.0"
+# Their etcd lists the nodes' addresses, so they run where they were made, one at a time.
+PORTS = "15900-15999"
+
+
+def cluster_at_stored_port(folder, settings=None, **shape):
+    def claim():
+        try:
+            return Cluster(folder, settings, **shape)
+        except RuntimeError:
+            return None
+
+    with mock.patch.dict(os.environ, TERCET_TEST_PORTS=PORTS):
+        return wait_until(claim, 600, f"the ports {PORTS}")
+
+
+def unpack(name, into):
+    """Returns the stored cluster, not yet started."""
+    with tarfile.open(FOLDER / f"{name}.tar.xz") as archive:
+        archive.extractall(into)
+    return cluster_at_stored_port(into / name)

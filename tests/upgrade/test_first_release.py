@@ -1,0 +1,56 @@
+"""The clusters that release 0.1.0 left behind, with their etcd, on real processes."""
+
+import json
+import socket
+import struct
+import subprocess
+
+import pytest
+import redis
+from redis.cluster import RedisCluster
+
+from support.cluster import TERCET
+from upgrade.stored import unpack
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("name", ["stopped", "killed"])
+def test_opens_with_every_key_right(tmp_path, name):
+    with unpack(name, tmp_path) as cluster:
+        expected = json.loads((cluster.dir / "expected.json").read_text())
+        live = {key: stored["value"] for key, stored in expected.items() if stored}
+        assert cluster.wait_healthy()["version"] >= 2
+        for node in cluster.nodes("write") + cluster.nodes("backup"):
+            with redis.Redis(node["host"], node["port"], decode_responses=True, single_connection_client=True) as one:
+                one.execute_command("READONLY")
+                pairs = one.execute_command("RANGE", "", "")
+                assert dict(zip(pairs[::2], pairs[1::2])) == live, node["name"]
+
+        client = RedisCluster(host=cluster.host, port=cluster.port)
+        for key, stored in expected.items():
+            version = stored.get("version", 0)
+            assert not version or not client.execute_command("SET", key, "x", "IFNEWER", version), key
+            assert client.execute_command("SET", key, "x", "IFNEWER", version + 1), key
+
+
+def test_a_node_among_old_ones_says_what_to_do_and_changes_nothing(tmp_path):
+    cluster = unpack("killed", tmp_path)
+    folder = cluster.dir / "backup-1"
+    before = contents(folder)
+    with socket.create_server((cluster.host, cluster.port + 1)) as old_controller:
+        old_controller.settimeout(30)
+        command = [TERCET, "node", "--role=backup", "--data", folder, f"--listen={cluster.host}:{cluster.port}",
+                   f"--control={cluster.host}:{cluster.port + 1}"]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
+            try:
+                with old_controller.accept()[0] as link:
+                    link.sendall(b"\xf7TERCET\n" + struct.pack("<I", 1) + bytes(32))
+                    said = node.communicate(timeout=30)[1]
+            finally:
+                node.kill()
+    assert node.returncode == 1 and "stop every node and controller" in said
+    assert contents(folder) == before
+    cluster.down()

@@ -1,0 +1,60 @@
+"""A rolling upgrade to a build with added fields, and back, on real processes. next_release.cmake makes that build."""
+
+import signal
+from pathlib import Path
+
+import pytest
+
+from ops.watch import SMALL, load
+from support.cluster import TERCET, Cluster, wait_until
+
+NEXT = Path(TERCET).parent / "tests/upgrade/tercet_next"
+
+
+def restart(cluster, name, program):
+    cluster.kill(name, signal.SIGTERM)
+    cluster.run("local", "start", name, program=program)
+    cluster.wait_healthy()
+
+
+def stored(cluster, pattern, text):
+    for path in cluster.dir.glob(pattern):
+        try:
+            if text in path.read_bytes():
+                return True
+        except FileNotFoundError:
+            pass
+    return False
+
+
+@pytest.mark.skipif(not NEXT.exists(), reason="`make test` builds the second program")
+def test_forth_and_back_and_forth_gives_only_redirects(tmp_path):
+    with Cluster(tmp_path / "cluster", SMALL, shards=16) as cluster:
+        names = [node["name"] for node in cluster.nodes() if node["role"] != "etcd"]
+        with load(cluster) as report:
+            first = cluster.wait_status(lambda status: status["healthy"] and status["deep_bytes"] > 4e6)
+            for name in names:
+                restart(cluster, name, NEXT)
+            assert stored(cluster, "write-*/log/*", b"added to Opening")
+            assert stored(cluster, "etcd-1/member/wal/*.wal", b"added to NodeRecord")
+            wait_until(lambda: stored(cluster, "merge-*/manifests/*", b"added to SavedManifest"))
+
+            for name in names:
+                restart(cluster, name, TERCET)
+            assert {node["release"] for node in cluster.status()["nodes"]} == {first["nodes"][0]["release"]}
+
+            for name in reversed(names[1:]):
+                restart(cluster, name, NEXT)
+            refused = cluster.run("upgrade", check=False)
+            assert refused.returncode == 1 and names[0] in refused.stderr
+            restart(cluster, names[0], NEXT)
+            assert "tercet upgrade" in cluster.run("status").stdout
+            assert f"version {first['version'] + 1}" in cluster.run("upgrade").stdout
+            for name in names:
+                wait_until(lambda: cluster.metrics(name).get("tercet_version_in_use") == first["version"] + 1)
+        assert report["ok"], report["wrong_examples"] or report["failure"]
+        errors = [second["errors"] for second in (*report["timeline"], report["tail"])]
+        assert set().union(*errors) == {"MOVED"}, f"each second from {report['start_unix_ms']}: {errors}"
+
+        cluster.kill("merge-1")
+        assert "no way back" in cluster.run("local", "start", "merge-1", check=False).stderr
