@@ -4,17 +4,17 @@
 
 namespace tercet::deep {
 
-std::map<FileId, FileInfo> FilesOf(const Manifest& manifest) {
-  std::map<FileId, FileInfo> files;
-  for (const RunInfo& run : manifest.runs) {
-    for (const FileInfo& file : run.Files()) files.emplace(file.id, file);
-  }
+std::vector<FileInfo> FilesOf(const Manifest& manifest) {
+  std::vector<FileInfo> files;
+  for (const RunInfo& run : manifest.runs) std::ranges::copy(run.Files(), std::back_inserter(files));
+  std::ranges::sort(files);
+  files.erase(std::ranges::unique(files, {}, &FileInfo::id).begin(), files.end());
   return files;
 }
 
 uint64_t BytesOf(const Manifest& manifest) {
   uint64_t bytes = 0;
-  for (const auto& [id, file] : FilesOf(manifest)) bytes += file.bytes;
+  for (const FileInfo& file : FilesOf(manifest)) bytes += file.bytes;
   return bytes;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <memory>
+#include <vector>
 
 #include "base/settings.h"
 #include "deep/manifest.h"
@@ -10,7 +10,7 @@
 namespace tercet::deep {
 
 // Each file of the manifest, once.
-std::map<FileId, FileInfo> FilesOf(const Manifest& manifest);
+std::vector<FileInfo> FilesOf(const Manifest& manifest);
 uint64_t BytesOf(const Manifest& manifest);
 
 // Null if the file is absent, damaged or of the wrong size.

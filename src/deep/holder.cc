@@ -16,7 +16,7 @@ class Holder::Impl {
         scrubber_(runtime, store, Refresher()),
         file_server_(runtime, peers, store, copy_rate_, scrubber_),
         puller_(runtime, settings_, peers, store, copy_rate_, Refresher()),
-        merges_(runtime, settings_, Refresher()),
+        merges_(runtime, settings_, [this](ShardId shard) { MirrorOf(shard).OnMergeEnded(); }),
         intake_(Refresher()),
         remote_(runtime, peers, map, settings.request_timeout),
         reads_(runtime, peers, remote_,
@@ -111,18 +111,25 @@ class Holder::Impl {
     for (const auto& [shard, mirror] : mirrors_) mirror->Tick();
     // With no merge to wait for, holding hand-offs back would gain nothing.
     intake_.Tick(merges_.idle() ? 0 : deep::Strain(merges_.bulk(), settings_.top_bytes), merges_.TakeProgress());
-    if (parts_.runtime.Now() >= next_scrub_ && !scrubber_.sweeping()) StartScrub();
+    if (!scrubber_.sweeping()) ContinueScrub();
   }
 
-  void StartScrub() {
-    next_scrub_ = parts_.runtime.Now() + settings_.scrub_every;
-    std::deque<deep::Scrubber::Item> items;
-    for (const auto& [shard, mirror] : mirrors_) {
-      if (mirror->manifest() == nullptr) continue;
-      for (const auto& [id, file] : deep::FilesOf(*mirror->manifest())) items.push_back({shard, file});
+  // A shard at a time, since to list all the files would hold up the loop.
+  void ContinueScrub() {
+    if (unscrubbed_.empty() && parts_.runtime.Now() >= next_scrub_) {
+      next_scrub_ = parts_.runtime.Now() + settings_.scrub_every;
+      unscrubbed_ = ShardsKept();
     }
-    scrubber_.Sweep(std::move(items), settings_.scrub_every / 2);
+    std::deque<deep::Scrubber::Item> items;
+    for (; !unscrubbed_.empty() && items.size() < kScrubbedAtOnce; unscrubbed_.pop_back()) {
+      const Manifest* manifest = MirrorOf(unscrubbed_.back()).manifest();
+      if (manifest == nullptr) continue;
+      for (const FileInfo& file : deep::FilesOf(*manifest)) items.push_back({unscrubbed_.back(), file});
+    }
+    if (!items.empty()) scrubber_.Sweep(std::move(items), settings_.scrub_every / 2);
   }
+
+  static constexpr size_t kScrubbedAtOnce = 1000;
 
   Settings settings_;
   deep::CopyRate copy_rate_;
@@ -137,6 +144,7 @@ class Holder::Impl {
   deep::HolderParts parts_;
   std::map<ShardId, std::unique_ptr<deep::Mirror>> mirrors_;
   Instant next_scrub_;
+  std::vector<ShardId> unscrubbed_;
   Ticker ticker_;
   Lifetime life_;
 };

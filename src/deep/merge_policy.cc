@@ -11,13 +11,23 @@ constexpr uint64_t kTinyTableBytes = 64 * kKiB;  // All smaller tables are one t
 constexpr size_t kCrowdedRuns = 18;              // From here runs are merged even if their sizes differ.
 constexpr size_t kCrowdedWidth = 4;
 
-// Shares of the live bytes.
-constexpr double kMergeAtGarbage = 0.5;
-constexpr double kMaxGarbage = 1.5;     // Of one shard, and of a whole node.
-constexpr double kSteadyGarbage = 0.3;  // Of a whole node.
+// Shares of the live bytes. journal/deep-space.md has what other figures cost.
+constexpr double kSteadyGarbage = 0.25;  // Of a whole node.
+constexpr double kStrainFromGarbage = 0.5;
+constexpr double kMaxGarbage = 1.5;  // Of one shard, and of a whole node.
 constexpr double kMaxIdleGarbage = 0.1;
-constexpr double kMaxDeadValues = 0.3;
-constexpr double kDeadValuesAfterReclaim = 0.2;
+constexpr double kMaxDeadValues = 0.25;
+constexpr double kDeadValuesAfterReclaim = 0.18;
+// A merge of all runs is worth it once they hide this much of the live data, and this much for each byte of the tables
+// that it would write.
+constexpr double kLeastHidden = 0.05;
+constexpr double kHiddenPerTableByte = 0.35;
+
+// One merge moves this much of the values, or more beside large tables, which each such slice writes again.
+constexpr uint64_t kSliceBytes = 256 * kMiB;
+constexpr uint64_t kLargestSliceBytes = 512 * kMiB;
+// With more value files a shard's smallest are joined. That writes them again, so it waits as long as it can.
+constexpr size_t kMaxValueFiles = 1024;
 
 constexpr uint64_t kLeastGarbageBytes = 256 * kKiB;     // Less is not worth the syncs while writes go on.
 constexpr double kSettleBytesPerSecond = 256.0 * kKiB;  // Bounds what a trickle of deletions can cause.
@@ -36,8 +46,16 @@ uint64_t DeadBytes(const RunInfo& run) {
   return bytes;
 }
 
-// Takes the deadest files first, since they free the most for each byte moved.
-void ChooseReclaim(std::span<const RunInfo> inputs, MergePlan& plan) {
+bool Joinable(const ValueFileUse& use) { return use.file.bytes < kSliceBytes / 4; }
+
+size_t JoinableFiles(std::span<const RunInfo> runs) {
+  size_t count = 0;
+  for (const RunInfo& run : runs) count += static_cast<size_t>(std::ranges::count_if(run.values, Joinable));
+  return count;
+}
+
+// Chooses at most a slice of the value files to move. Requires: the plan's work is its tables.
+void ChooseReclaim(std::span<const RunInfo> inputs, bool too_many_files, MergePlan& plan) {
   std::vector<ValueFileUse> uses;
   uint64_t live = 0;
   uint64_t dead = 0;
@@ -46,26 +64,37 @@ void ChooseReclaim(std::span<const RunInfo> inputs, MergePlan& plan) {
     live += run.LiveBytes();
     dead += DeadBytes(run);
   }
-  const auto dead_share = [](const ValueFileUse& use) { return Ratio(DeadBytes(use), use.file.bytes); };
-  const auto is_small = [](const ValueFileUse& use) { return use.file.bytes < kSmallValueFileBytes; };
-  std::ranges::stable_sort(uses, std::greater{}, dead_share);
-  const bool join_small = static_cast<size_t>(std::ranges::count_if(uses, is_small)) >= kSmallValueFilesToJoin;
-  for (const ValueFileUse& use : uses) {
-    if (dead_share(use) < 0.5 && Ratio(dead, live) <= kDeadValuesAfterReclaim && !(join_small && is_small(use))) {
-      continue;
-    }
-    plan.reclaim.insert(use.file.id);
+  const uint64_t most_work = plan.work_bytes + std::clamp(4 * plan.work_bytes, kSliceBytes, kLargestSliceBytes);
+  const auto take = [&](const ValueFileUse& use) {
+    if (!plan.reclaim.empty() && plan.work_bytes + use.live_bytes > most_work) return;
+    if (!plan.reclaim.insert(use.file.id).second) return;
     plan.work_bytes += use.live_bytes;
     dead -= DeadBytes(use);
+  };
+
+  // The deadest first, since they free the most for each byte moved.
+  const auto dead_share = [](const ValueFileUse& use) { return Ratio(DeadBytes(use), use.file.bytes); };
+  std::ranges::stable_sort(uses, std::greater{}, dead_share);
+  for (const ValueFileUse& use : uses) {
+    if (dead_share(use) >= 0.5 ||
+        (dead_share(use) > kDeadValuesAfterReclaim / 2 && Ratio(dead, live) > kDeadValuesAfterReclaim))
+      take(use);
+  }
+
+  const auto is_small = [](const ValueFileUse& use) { return use.file.bytes < kSmallValueFileBytes; };
+  if (!too_many_files && static_cast<size_t>(std::ranges::count_if(uses, is_small)) < kSmallValueFilesToJoin) return;
+  std::ranges::stable_sort(uses, {}, &ValueFileUse::live_bytes);
+  for (const ValueFileUse& use : uses) {
+    if (too_many_files ? Joinable(use) : is_small(use)) take(use);
   }
 }
 
-MergePlan Plan(const ShardShape& shape, size_t first, size_t count, double urgency) {
+MergePlan Plan(const ShardShape& shape, size_t first, size_t count, double urgency, bool join = false) {
   MergePlan plan{.first = first, .count = count, .includes_oldest = first + count == shape.runs.size()};
   plan.urgency = std::max(urgency, Ratio(shape.runs.size(), kSlowAtRuns));
   const auto inputs = shape.runs.subspan(first, count);
   for (const RunInfo& run : inputs) plan.work_bytes += run.table.bytes;
-  ChooseReclaim(inputs, plan);
+  ChooseReclaim(inputs, join, plan);
   return plan;
 }
 
@@ -76,30 +105,55 @@ bool AllFree(const ShardShape& shape, size_t first, size_t count) {
   return true;
 }
 
-// A full merge keeps the tombstones that still remember a version, so one more would gain nothing by them.
-uint64_t NeedlessTombstones(const ShardShape& shape) {
-  const RunInfo& oldest = shape.runs.back();
-  return oldest.tombstones - (oldest.forget_by > shape.time ? oldest.remembered : 0);
+// A merge of all runs keeps only the tombstones that still remember a version.
+uint64_t NeedlessTombstones(const RunInfo& run, UnixMs time) {
+  return run.tombstones - (run.forget_by > time ? std::min(run.remembered, run.tombstones) : 0);
+}
+
+// What a merge of all runs would do.
+struct Outcome {
+  uint64_t table_bytes = 0;  // Kept.
+  uint64_t kept_bytes = 0;
+  uint64_t hidden_bytes = 0;  // Dropped from the tables, or shown to be dead in the value files.
+  uint64_t dead_bytes = 0;    // Known to be dead already.
+};
+
+Outcome OutcomeOf(const ShardShape& shape) {
+  Outcome outcome;
+  for (size_t i = 0; i < shape.runs.size(); ++i) {
+    const RunInfo& run = shape.runs[i];
+    const auto visible = [&](uint64_t bytes) { return static_cast<double>(bytes) * (1 - shape.shadowed[i]); };
+    const uint64_t live = run.LiveBytes();
+    const double tombstones = Ratio(NeedlessTombstones(run, shape.time), run.entries);
+    const auto table = static_cast<uint64_t>(visible(run.table.bytes) * (1 - tombstones));
+    const uint64_t kept = std::min(live, table + static_cast<uint64_t>(visible(live - run.table.bytes)));
+    outcome.table_bytes += table;
+    outcome.kept_bytes += kept;
+    outcome.hidden_bytes += live - kept;
+    outcome.dead_bytes += DeadBytes(run);
+  }
+  return outcome;
 }
 
 bool WorthSettling(const ShardShape& shape, double garbage) {
   if (shape.idle < shape.settle_after) return false;
   if (shape.runs.size() > 1 && garbage >= kMaxIdleGarbage) return true;
   uint64_t table_bytes = 0;
-  uint64_t tombstones = NeedlessTombstones(shape);
+  uint64_t tombstones = 0;
   for (const RunInfo& run : shape.runs) {
     table_bytes += run.table.bytes;
-    if (&run != &shape.runs.back()) tombstones += run.tombstones;
+    tombstones += &run == &shape.runs.back() ? NeedlessTombstones(run, shape.time) : run.tombstones;
   }
   return tombstones > 0 && Seconds(shape.idle) * kSettleBytesPerSecond >= static_cast<double>(table_bytes);
 }
 
 std::optional<MergePlan> PlanFullMerge(const ShardShape& shape) {
   if (!AllFree(shape, 0, shape.runs.size())) return std::nullopt;
-  const Bulk bulk = BulkOf(shape);
-  const double garbage = Ratio(bulk.garbage_bytes, bulk.settled_bytes);
+  const Outcome outcome = OutcomeOf(shape);
+  const double garbage = Ratio(outcome.hidden_bytes + outcome.dead_bytes, outcome.kept_bytes);
   const bool settle = WorthSettling(shape, garbage);
-  if (shape.runs.size() > 1 && garbage >= kMergeAtGarbage && bulk.garbage_bytes >= kLeastGarbageBytes) {
+  if (outcome.hidden_bytes >= kLeastGarbageBytes && Ratio(outcome.hidden_bytes, outcome.kept_bytes) >= kLeastHidden &&
+      Ratio(outcome.hidden_bytes, outcome.table_bytes) >= kHiddenPerTableByte) {
     // Bounded, because a young shard has a huge ratio and little to lose. A plain cap would make ties, and starve some.
     MergePlan plan = Plan(shape, 0, shape.runs.size(), 2 * garbage / (1 + garbage));
     plan.can_wait = !settle && garbage < kMaxGarbage;
@@ -149,6 +203,15 @@ std::optional<MergePlan> PlanReclaim(const ShardShape& shape) {
   return std::nullopt;
 }
 
+std::optional<MergePlan> PlanJoin(const ShardShape& shape) {
+  if (JoinableFiles(shape.runs) <= kMaxValueFiles) return std::nullopt;
+  const auto fullest = std::ranges::max_element(shape.runs, {}, [](const RunInfo& run) {
+    return JoinableFiles({&run, 1});
+  });
+  const auto index = static_cast<size_t>(fullest - shape.runs.begin());
+  return shape.free[index] ? std::optional(Plan(shape, index, 1, 0, true)) : std::nullopt;
+}
+
 }  // namespace
 
 Bulk& Bulk::operator+=(const Bulk& other) {
@@ -160,18 +223,9 @@ Bulk& Bulk::operator+=(const Bulk& other) {
   return *this;
 }
 
-// An overwrite is taken to free its own size, and a tombstone an average entry of the oldest run. The sample of keys
-// says little of the few that have large values, so all of those count as overwrites: their merge costs only a pointer.
 Bulk BulkOf(const ShardShape& shape) {
-  const RunInfo& oldest = shape.runs.back();
-  const uint64_t entry_bytes = oldest.LiveBytes() / std::max<uint64_t>(oldest.entries, 1);
-  Bulk bulk{1, shape.runs.size(), oldest.LiveBytes(), DeadBytes(oldest)};
-  for (size_t i = 0; i + 1 < shape.runs.size(); ++i) {
-    const RunInfo& run = shape.runs[i];
-    const auto growth = static_cast<uint64_t>(static_cast<double>(run.table.bytes) * (1 - shape.overwriting[i]));
-    bulk.settled_bytes += growth;
-    bulk.garbage_bytes += run.LiveBytes() - growth + DeadBytes(run) + run.tombstones * entry_bytes;
-  }
+  const Outcome outcome = OutcomeOf(shape);
+  Bulk bulk{1, shape.runs.size(), outcome.kept_bytes, outcome.hidden_bytes + outcome.dead_bytes};
   if (!shape.free.back()) bulk.claimed_bytes = bulk.garbage_bytes;
   return bulk;
 }
@@ -182,7 +236,7 @@ bool HasRoom(const Bulk& bulk) {
 
 double Strain(const Bulk& bulk, uint64_t least_bytes) {
   const double garbage = Ratio(bulk.garbage_bytes, std::max(bulk.settled_bytes, least_bytes));
-  return std::max((garbage - kMergeAtGarbage) / (kMaxGarbage - kMergeAtGarbage),
+  return std::max((garbage - kStrainFromGarbage) / (kMaxGarbage - kStrainFromGarbage),
                   (Ratio(bulk.runs, bulk.shards) - kCrowdedRuns) / (kStopAtRuns - kCrowdedRuns));
 }
 
@@ -194,10 +248,11 @@ std::vector<MergePlan> PlanMerges(const ShardShape& shape) {
     return plan.has_value();
   };
   const bool crowded = shape.runs.size() >= kCrowdedRuns;
-  // A smaller merge would be wasted just before a full one, unless the shard can't wait for its turn.
-  if (add(PlanFullMerge(shape)) && !crowded) return plans;
-  if (!add(PlanTierMerge(shape)) && crowded) add(PlanCrowdedMerge(shape));
-  add(PlanReclaim(shape));
+  // A merge of some runs would be wasted just before one of all, unless the shard can't wait for its turn.
+  if (!add(PlanFullMerge(shape)) || crowded) {
+    if (!add(PlanTierMerge(shape)) && crowded) add(PlanCrowdedMerge(shape));
+  }
+  if (!add(PlanReclaim(shape))) add(PlanJoin(shape));
   return plans;
 }
 

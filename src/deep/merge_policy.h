@@ -17,12 +17,12 @@ inline constexpr size_t kSlowAtRuns = 24;
 inline constexpr size_t kStopAtRuns = 40;
 
 struct ShardShape {
-  std::span<const RunInfo> runs;    // All of the manifest's, newest first.
-  std::vector<bool> free;           // For each: its files are here, and no other merge has it.
-  std::vector<double> overwriting;  // For each: its OverwritingShare, or 1 if that is not known.
-  Duration idle{0};                 // Since the last hand-off.
-  Duration settle_after{0};         // The idle time after which less garbage is worth a merge.
-  UnixMs time = 0;                  // The manifest's.
+  std::span<const RunInfo> runs;  // All of the manifest's, newest first.
+  std::vector<bool> free;         // For each: its files are here, and no other merge has it.
+  std::vector<double> shadowed;   // For each: the share of its LiveBytes whose keys are in newer runs too.
+  Duration idle{0};               // Since the last hand-off.
+  Duration settle_after{0};       // The idle time after which less garbage is worth a merge.
+  UnixMs time = 0;                // The manifest's.
 };
 
 struct MergePlan {
@@ -39,8 +39,8 @@ struct MergePlan {
 struct Bulk {
   size_t shards = 0;
   size_t runs = 0;
-  uint64_t settled_bytes = 0;  // What full merges would surely keep.
-  uint64_t garbage_bytes = 0;  // What full merges might free.
+  uint64_t settled_bytes = 0;  // What merges would keep.
+  uint64_t garbage_bytes = 0;  // What they would free.
   uint64_t claimed_bytes = 0;  // The part of that whose merges have begun.
 
   Bulk& operator+=(const Bulk& other);

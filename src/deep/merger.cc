@@ -27,13 +27,14 @@ std::vector<FileInfo> NewFiles(const RunInfo& output, const std::vector<RunInfo>
 
 }  // namespace
 
-Merger::Merger(HolderParts& parts, ShardId shard, const Manifest& committed, Task on_change)
+Merger::Merger(HolderParts& parts, ShardId shard, const Manifest& committed, const Trees& trees, Task on_change)
     : parts_(parts),
       shard_(shard),
       committed_(committed),
+      trees_(trees),
       on_change_(std::move(on_change)),
       proposer_(parts, shard, committed),
-      overwrites_(parts.runtime, parts.store, shard, [this] { on_change_(); }),
+      shadows_(parts.runtime, [this] { on_change_(); }),
       admitted_at_(parts.runtime.Now()) {
   parts_.merges.Join(shard_, *this);
 }
@@ -85,7 +86,7 @@ void Merger::Reconcile() {
 void Merger::Tick() {
   proposer_.Advance();
   if (offer_ && !admitted_ && runs_here_ > kSlowAtRuns && Spaced()) on_change_();
-  if (parts_.runtime.Now() - planned_at_ >= kReplanEvery) Replan();
+  if (parts_.runtime.Now() >= replan_at_) Replan();
 }
 
 void Merger::AdvanceHandOff() {
@@ -135,21 +136,22 @@ uint64_t Merger::debt_bytes() const {
 }
 
 void Merger::Replan() {
-  planned_at_ = parts_.runtime.Now();
-  ShardShape shape{committed_.runs, {}, {}, planned_at_ - admitted_at_, 2 * parts_.settings.hand_off_after,
-                   committed_.time};
+  const Instant now = parts_.runtime.Now();
+  // At random times, or else the shards that were published together would all be planned in one turn of the loop.
+  replan_at_ = now + kReplanEvery / 2 + Duration(parts_.runtime.Random() % (kReplanEvery / 2).count());
+  ShardShape shape{committed_.runs, {}, {}, now - admitted_at_, 2 * parts_.settings.hand_off_after, committed_.time};
   runs_here_ = 0;
-  overwrites_.ForgetAllBut(shape.runs);
+  const bool whole = trees_.sound() && trees_.newest()->mark.version == committed_.version;
+  if (whole) shadows_.Follow(trees_.newest()->runs);
   for (const RunInfo& run : shape.runs) {
-    const bool here = AllSound(*parts_.store, shard_, run.Files());
+    const bool here = trees_.Held(run) || AllSound(*parts_.store, shard_, run.Files());
     runs_here_ += here ? 1 : 0;
-    const std::optional<double> share = overwrites_.ShareOf(shape.runs.subspan(shape.free.size()));
-    shape.overwriting.push_back(share.value_or(1));
-    shape.free.push_back(here && share && !InUse(run.table.id));
+    shape.shadowed.push_back(shadows_.ShareOf(run));
+    shape.free.push_back(here && !InUse(run.table.id));
   }
   bulk_ = runs_here_ > 0 && runs_here_ == committed_.runs.size() ? BulkOf(shape) : Bulk();
   plans_.clear();
-  if (planned_at_ >= no_merge_before_ && !Replaced()) plans_ = PlanMerges(shape);
+  if (now >= no_merge_before_ && !Replaced()) plans_ = PlanMerges(shape);
   parts_.merges.OnPlansChanged();  // Even with no plan here, the bulk may end another shard's wait.
 }
 
@@ -174,7 +176,8 @@ void Merger::Start(MergePlan plan) {
   Runs inputs;
   for (const RunInfo& info : std::span(committed_.runs).subspan(plan.first, plan.count)) {
     TERCET_CHECK(!InUse(info.table.id));
-    auto run = Run::Open(*parts_.store, shard_, info);
+    const auto held = trees_.Held(info);
+    auto run = held ? held : Run::Open(*parts_.store, shard_, info);
     if (!run) {
       plans_.clear();
       on_change_();

@@ -5,8 +5,9 @@
 #include <optional>
 #include <set>
 
-#include "deep/overwrites.h"
 #include "deep/proposer.h"
+#include "deep/shadows.h"
+#include "deep/trees.h"
 
 namespace tercet::deep {
 
@@ -16,7 +17,7 @@ class Merger final : private MergePool::Client {
  public:
   // `committed` is the holder's newest manifest: call Reconcile at once when it changes. `on_change` asks for a
   // Reconcile soon, because the files that this wants or keeps may have changed.
-  Merger(HolderParts& parts, ShardId shard, const Manifest& committed, Task on_change);
+  Merger(HolderParts& parts, ShardId shard, const Manifest& committed, const Trees& trees, Task on_change);
   ~Merger() override;
 
   void BeginEpoch(Placement placement);
@@ -54,9 +55,10 @@ class Merger final : private MergePool::Client {
   HolderParts& parts_;
   ShardId shard_;
   const Manifest& committed_;
+  const Trees& trees_;
   Task on_change_;
   Proposer proposer_;
-  Overwrites overwrites_;
+  Shadows shadows_;
   std::optional<RunInfo> offer_;
   bool admitted_ = false;  // The offer's files are being pulled, or are here.
   Instant offered_at_;
@@ -65,7 +67,7 @@ class Merger final : private MergePool::Client {
   size_t runs_here_ = 0;
   std::list<Running> running_;
   std::vector<MergePlan> plans_;
-  Instant planned_at_;
+  Instant replan_at_;
   Instant no_merge_before_;
 };
 

@@ -28,11 +28,15 @@ Mirror::Mirror(HolderParts& parts, ShardId shard)
       shard_(shard),
       trees_(*parts.store, shard),
       remnants_(parts, shard, [this] { Save(); }),
+      sweeper_(*parts.store, shard,
+               [this](FileId id) {
+                 if (!remnants_.Take(id)) parts_.store->Discard(shard_, id);
+               }),
       reporter_(parts.runtime, parts.peers),
       reconcile_(parts.runtime, [this] { Reconcile(); }) {}
 
 void Mirror::Restore(std::optional<SavedManifest> saved) {
-  has_files_ = true;
+  restored_ = true;
   if (!saved) return;
   highest_epoch_ = manifest_epoch_ = saved->epoch;
   manifest_ = std::move(saved->manifest);
@@ -90,7 +94,7 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
   may_delete_ = true;
   SetManifest(manifest);
   if (IsFirstMerger(placement, parts_.peers.self())) {
-    if (!merger_) merger_.emplace(parts_, shard_, manifest_, [this] { Refresh(); });
+    if (!merger_) merger_.emplace(parts_, shard_, manifest_, trees_, [this] { Refresh(); });
     merger_->BeginEpoch(placement);
   } else if (merger_) {
     merger_->Resign();
@@ -123,6 +127,11 @@ void Mirror::OnStage(const Process& from, const Stage& stage) {
   if (!duties_ || duties_->epoch != stage.epoch || !IsFirstMerger(*duties_, from)) return;
   staging_.Apply(stage);
   staged_asked_ = true;
+  Refresh();
+}
+
+void Mirror::OnMergeEnded() {
+  sweeper_.Doubt();
   Refresh();
 }
 
@@ -177,9 +186,9 @@ void Mirror::OnReleased(const Release& release) {
 }
 
 void Mirror::Reconcile() {
+  trees_.DropDamaged();
   const std::vector<FileInfo> missing = MissingFiles();
   missing_bytes_ = 0;
-  trees_.DropDamaged();
   if (has_manifest_ && missing.empty()) {
     trees_.Adopt(manifest_, parts_.runtime.Now());
     caught_up_ = duties_.has_value();
@@ -198,8 +207,11 @@ void Mirror::Reconcile() {
 
 std::vector<FileInfo> Mirror::MissingFiles() const {
   std::vector<FileInfo> missing;
-  for (const auto& [id, file] : FilesOf(manifest_)) {
-    if (!FindSound(*parts_.store, shard_, file)) missing.push_back(file);
+  for (const RunInfo& run : manifest_.runs) {
+    if (trees_.Held(run)) continue;
+    for (const FileInfo& file : run.Files()) {
+      if (!FindSound(*parts_.store, shard_, file)) missing.push_back(file);
+    }
   }
   return missing;
 }
@@ -255,22 +267,13 @@ void Mirror::ReportState(const std::vector<FileInfo>& missing) {
 }
 
 void Mirror::DeleteUnneeded() {
-  std::set<FileId> needed = lingering_;
-  for (const auto& [id, file] : FilesOf(manifest_)) needed.insert(id);
-  trees_.AddFilesTo(needed);
-  AddUncommittedFilesTo(needed);
-  parts_.puller.AddFilesTo(shard_, needed);
-  const bool merging = parts_.merges.Writing(shard_);
-  has_files_ = false;
-  for (const FileId id : parts_.store->List(shard_)) {
-    // A merge names its output only when it ends, so until then any unknown file made here may be part of it.
-    if (needed.contains(id) || (merging && id.maker == parts_.store->maker() && !last_needed_.contains(id))) {
-      has_files_ = true;
-    } else if (!remnants_.Take(id)) {
-      parts_.store->Discard(shard_, id);
-    }
-  }
-  last_needed_ = std::move(needed);
+  Sweeper::Needs needs{.files = lingering_, .merging = parts_.merges.Writing(shard_)};
+  for (const RunInfo& run : manifest_.runs) needs.runs.push_back(&run);
+  trees_.AddRunsTo(needs.runs);
+  AddUncommittedFilesTo(needs.files);
+  parts_.puller.AddFilesTo(shard_, needs.files);
+  sweeper_.Sweep(std::move(needs));
+  restored_ = false;
 }
 
 void Mirror::AddUncommittedFilesTo(std::set<FileId>& files) const {

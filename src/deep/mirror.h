@@ -8,6 +8,7 @@
 #include "deep/remnants.h"
 #include "deep/staging.h"
 #include "deep/state_reporter.h"
+#include "deep/sweeper.h"
 #include "deep/trees.h"
 
 namespace tercet::deep {
@@ -24,6 +25,8 @@ class Mirror {
   void OnStage(const Process& from, const Stage& stage);
   // The files may have changed.
   void Refresh() { reconcile_.Request(); }
+  // A merge may have left files that nothing names.
+  void OnMergeEnded();
   void Tick();
 
   Merger* merger() { return merger_ ? &*merger_ : nullptr; }
@@ -31,7 +34,7 @@ class Mirror {
   const Manifest* manifest() const { return has_manifest_ ? &manifest_ : nullptr; }
   std::optional<LogIndex> covered() const;
   uint64_t missing_bytes() const { return missing_bytes_; }
-  bool kept() const { return has_manifest_ || has_files_ || remnants_.pending(); }
+  bool kept() const { return has_manifest_ || restored_ || sweeper_.has_files() || remnants_.pending(); }
 
  private:
   void BeginEpoch(const Placement& placement, const Manifest& manifest);
@@ -67,9 +70,9 @@ class Mirror {
   std::set<FileId> lingering_;
   Instant linger_until_;
 
-  std::set<FileId> last_needed_;
+  Sweeper sweeper_;
   bool may_delete_ = false;
-  bool has_files_ = false;
+  bool restored_ = false;   // An earlier process left files, which have yet to be swept.
   bool caught_up_ = false;  // It has been whole, so what it lacks is live and not history.
   uint64_t missing_bytes_ = 0;
 

@@ -16,7 +16,7 @@ void Remnants::Note(const Manifest& last) {
 
 void Remnants::Forget(const Manifest& manifest) {
   if (files_.empty()) return;
-  for (const auto& [id, file] : FilesOf(manifest)) files_.erase(id);
+  for (const FileInfo& file : FilesOf(manifest)) files_.erase(file.id);
 }
 
 bool Remnants::Take(FileId id) {

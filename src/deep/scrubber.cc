@@ -24,8 +24,7 @@ void Scrubber::Doubt(const Item& item) {
 }
 
 void Scrubber::Sweep(std::deque<Item> items, Duration period) {
-  double bytes = 0;
-  for (const Item& item : items) bytes += static_cast<double>(item.file.bytes);
+  const auto bytes = static_cast<double>(store_->total_bytes());
   const auto rate = static_cast<uint64_t>(bytes / std::max(Seconds(period), 1.0));
   sweep_bytes_per_second_ = std::max(kLeastBytesPerSecond, rate);
   swept_ = std::move(items);

@@ -22,7 +22,7 @@ class Scrubber {
 
   // Checks a file next, at full speed. Ignored if many are waiting: whoever doubts the file will say so again.
   void Doubt(const Item& item);
-  // Checks all of `items` slowly, in about `period`. Requires: !sweeping().
+  // Checks `items` slowly, at the rate that gets through the whole store in about `period`. Requires: !sweeping().
   void Sweep(std::deque<Item> items, Duration period);
   bool sweeping() const { return !swept_.empty(); }
 

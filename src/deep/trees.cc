@@ -28,7 +28,8 @@ void Trees::Adopt(const Manifest& manifest, Instant now) {
   tree->mark = {manifest.version, manifest.covered};
   tree->time = manifest.time;
   for (const RunInfo& info : manifest.runs) {
-    auto run = OpenRun(info);
+    const auto held = Held(info);
+    auto run = held ? held : Run::Open(store_, shard_, info);
     if (!run) return;
     tree->runs.push_back(std::move(*run));
   }
@@ -40,17 +41,15 @@ void Trees::Adopt(const Manifest& manifest, Instant now) {
 }
 
 void Trees::DropDamaged() {
+  if (const uint64_t damages = store_.damages(); std::exchange(damages_seen_, damages) == damages) return;
   sound_ = sound_ && !newest_->damaged();
   std::erase_if(replaced_, [](const Replaced& old) { return old.tree->damaged(); });
 }
 
-Result<std::shared_ptr<const Run>> Trees::OpenRun(const RunInfo& info) const {
-  if (newest_) {
-    for (const auto& run : newest_->runs) {
-      if (run->info().table == info.table && !run->damaged()) return run;
-    }
-  }
-  return Run::Open(store_, shard_, info);
+std::shared_ptr<const Run> Trees::Held(const RunInfo& info) const {
+  if (!sound_) return nullptr;
+  const auto found = std::ranges::find(newest_->runs, info.table, [](const auto& run) { return run->info().table; });
+  return found == newest_->runs.end() ? nullptr : *found;
 }
 
 bool Trees::Expire(Instant now) {
@@ -83,11 +82,9 @@ Result<std::shared_ptr<const Tree>> Trees::Find(LogIndex oldest, LogIndex newest
   return Fail(Code::kUnavailable, "this node's files of the shard are behind or damaged");
 }
 
-void Trees::AddFilesTo(std::set<FileId>& files) const {
-  const auto add = [&files](const Tree& tree) {
-    for (const auto& run : tree.runs) {
-      for (const FileInfo& file : run->info().Files()) files.insert(file.id);
-    }
+void Trees::AddRunsTo(std::vector<const RunInfo*>& runs) const {
+  const auto add = [&runs](const Tree& tree) {
+    for (const auto& run : tree.runs) runs.push_back(&run->info());
   };
   if (newest_) add(*newest_);
   for (const Replaced& old : replaced_) add(*old.tree);

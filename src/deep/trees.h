@@ -2,7 +2,7 @@
 
 #include <deque>
 #include <memory>
-#include <set>
+#include <vector>
 
 #include "deep/messages.h"
 #include "store/run.h"
@@ -27,7 +27,7 @@ class Trees {
 
   // Makes `manifest` the newest tree, or renews that tree after a repair. Requires: all its files are here and sound.
   void Adopt(const Manifest& manifest, Instant now);
-  // Stops reading from trees in which a file has been marked damaged. Reads do not look, since that costs each file.
+  // Stops reading from trees in which a file has been marked damaged. Nothing else looks, since that costs each file.
   void DropDamaged();
   // Returns whether any replaced tree went.
   bool Expire(Instant now);
@@ -37,7 +37,9 @@ class Trees {
   bool sound() const { return sound_; }  // There is a newest tree, and it is not damaged.
   // The newest undamaged tree with `covered` in the window. Fails with kStale if all are later, else with kUnavailable.
   Result<std::shared_ptr<const Tree>> Find(LogIndex oldest, LogIndex newest) const;
-  void AddFilesTo(std::set<FileId>& files) const;
+  // The run, open, if the newest tree is sound and has it. Then all of its files are here.
+  std::shared_ptr<const Run> Held(const RunInfo& info) const;
+  void AddRunsTo(std::vector<const RunInfo*>& runs) const;
 
  private:
   struct Replaced {
@@ -47,12 +49,11 @@ class Trees {
     mutable bool read = false;  // Since the last Expire.
   };
 
-  Result<std::shared_ptr<const Run>> OpenRun(const RunInfo& info) const;
-
   FileStore& store_;
   ShardId shard_;
   std::shared_ptr<const Tree> newest_;
   bool sound_ = false;
+  uint64_t damages_seen_ = 0;      // The store's, when the trees were last looked at.
   std::deque<Replaced> replaced_;  // Newest first, and one for each `covered`.
 };
 

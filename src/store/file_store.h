@@ -70,6 +70,8 @@ class FileStore {
   virtual Result<std::unique_ptr<IncomingFile>> Receive(ShardId shard, const FileInfo& info) = 0;
   // Of every file that is listed, held, being written or spare.
   virtual uint64_t total_bytes() const = 0;
+  // Rises whenever a file is marked damaged.
+  virtual uint64_t damages() const = 0;
   // The FileId::maker of the files that WriteRun and RunMerge make here. Those are listed on a worker, before the loop
   // hears of them, so whoever discards unknown files must spare this maker's while such work is under way.
   virtual uint64_t maker() const = 0;

@@ -36,6 +36,7 @@ class Folder {
   Descriptors& descriptors() { return descriptors_; }
   Spares& spares() { return spares_; }
   WriteBehind& write_behind() { return write_behind_; }
+  std::atomic<uint64_t>& damages() { return damages_; }
   std::atomic<uint64_t>& total_bytes() { return total_bytes_; }
 
   std::string PathOf(const FileName& name) const { return path_ + "/" + name.ToString(); }
@@ -60,6 +61,7 @@ class Folder {
   Spares spares_;
   WriteBehind write_behind_;
   std::atomic<uint64_t> total_bytes_ = 0;
+  std::atomic<uint64_t> damages_ = 0;
 
   std::mutex mutex_;
   std::vector<std::string> doomed_;  // At most one path for each file on the disk.

@@ -63,8 +63,13 @@ Result<> LocalFile::ReadCached(uint64_t offset, std::span<char> into) const {
   return Noted(file->ReadCached(offset, into));
 }
 
+void LocalFile::MarkDamaged() const {
+  damaged_ = true;
+  ++folder_->damages();
+}
+
 Result<> LocalFile::Noted(Result<> read) const {
-  if (!read && read.error().code != Code::kWouldBlock) damaged_ = true;
+  if (!read && read.error().code != Code::kWouldBlock) MarkDamaged();
   return read;
 }
 
@@ -78,7 +83,7 @@ Result<> LocalFile::HashMore(ContentHash& hash, uint64_t size) const {
 }
 
 tl::unexpected<Error> LocalFile::Damage(std::string_view what) const {
-  damaged_ = true;
+  MarkDamaged();
   return Fail(Code::kCorrupt, fmt::format("{} is damaged: {}", path(), what));
 }
 

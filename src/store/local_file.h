@@ -49,6 +49,7 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
   void RemoveNow();
 
  private:
+  void MarkDamaged() const;
   Result<> Noted(Result<> read) const;
 
   const std::shared_ptr<Folder> folder_;

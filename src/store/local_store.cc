@@ -137,7 +137,8 @@ Result<> LocalStore::Seal(std::span<FileWriter* const> writers) {
 
 void LocalStore::AddSealed(const std::shared_ptr<LocalFile>& file) {
   const std::lock_guard lock(mutex_);
-  if (listings_.size() >= prune_at_) {
+  // Only a scratch file goes without a Discard.
+  if (!folder_->durable() && listings_.size() >= prune_at_) {
     std::erase_if(listings_, [](const auto& item) { return item.second.empty(); });
     prune_at_ = 2 * listings_.size();
   }

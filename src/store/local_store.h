@@ -33,6 +33,7 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   void Discard(ShardId shard, FileId id) override;
   std::optional<std::string> Withdraw(ShardId shard, FileId id) override;
   Result<std::unique_ptr<IncomingFile>> Receive(ShardId shard, const FileInfo& info) override;
+  uint64_t damages() const override { return folder_->damages(); }
   uint64_t total_bytes() const override { return folder_->total_bytes() + folder_->spares().bytes(); }
   uint64_t maker() const override { return maker_; }
 

@@ -81,9 +81,9 @@ struct Found {
 };
 Result<Found> Search(std::span<const Entry> newest, const Runs& runs, const Query& query, bool keep_tombstones, Io io);
 
-// Blocks. About what share of the bytes of the first run's table has keys that a later run of `runs` has too. It tries
-// a few dozen keys on their filters.
-Result<double> OverwritingShare(const Runs& runs);
+// Blocks. Up to `count` keys, in order, each of which stands for an equal share of the run's LiveBytes. So a key with a
+// very large value may be there several times. It reads the whole table if that is small, or points at much.
+Result<Strings> SampleKeys(const Run& run, size_t count);
 
 // The row for a state that came from a batch. `row.key` is left empty.
 Result<Row> RowOf(std::string_view state, bool keys_only);

@@ -16,8 +16,15 @@ RunInfo RunOf(uint64_t bytes, uint64_t tombstones = 0) {
   return {.table = {.bytes = bytes}, .entries = bytes / kEntryBytes, .tombstones = tombstones};
 }
 
+// Each run's keys are drawn evenly from the oldest's.
 ShardShape ShapeOf(const std::vector<RunInfo>& runs, Duration idle = 0s) {
-  return {runs, std::vector<bool>(runs.size(), true), std::vector<double>(runs.size(), 1), idle, 60s};
+  ShardShape shape{runs, std::vector<bool>(runs.size(), true), {}, idle, 60s};
+  double absent = 1;
+  for (const RunInfo& run : runs) {
+    shape.shadowed.push_back(1 - absent);
+    absent *= 1 - std::min(1.0, static_cast<double>(run.entries) / static_cast<double>(runs.back().entries));
+  }
+  return shape;
 }
 
 struct Costs {
@@ -78,8 +85,8 @@ TEST(MergePolicy, ANodeHasRoomAgainOnceEnoughMergesHaveBegun) {
     }
     return bulk;
   };
-  EXPECT_FALSE(HasRoom(node_with(4)));
-  EXPECT_TRUE(HasRoom(node_with(5)));
+  EXPECT_FALSE(HasRoom(node_with(5)));
+  EXPECT_TRUE(HasRoom(node_with(6)));
 }
 
 TEST(MergePolicy, NewRunsMergeWhileOldOnesAreBusyOrMissing) {
@@ -93,12 +100,50 @@ TEST(MergePolicy, NewRunsMergeWhileOldOnesAreBusyOrMissing) {
   EXPECT_FALSE(plans[0].includes_oldest);
 }
 
-TEST(MergePolicy, TombstonesCountAsTheDataThatTheyMayDelete) {
-  const RunInfo old = RunOf(100 * kMiB);
-  EXPECT_TRUE(PlanMerges(ShapeOf({RunOf(kMiB), old})).empty());
-  const auto plans = PlanMerges(ShapeOf({RunOf(kMiB, old.entries / 2), old}));
-  ASSERT_EQ(plans.size(), 1U);
-  EXPECT_TRUE(plans[0].includes_oldest);
+TEST(MergePolicy, TombstonesThatDeleteNothingAreGarbageThemselves) {
+  const auto plans_with = [](uint64_t tombstones) {
+    const std::vector runs{RunOf(40 * kMiB, tombstones), RunOf(100 * kMiB)};
+    ShardShape shape = ShapeOf(runs);
+    shape.shadowed = {0, 0};
+    return PlanMerges(shape);
+  };
+  EXPECT_TRUE(plans_with(0).empty());
+  EXPECT_TRUE(plans_with(40 * kMiB / kEntryBytes).at(0).includes_oldest);
+}
+
+// Gives the most that one merge wrote.
+uint64_t MergeUntilSettled(std::vector<RunInfo>& runs) {
+  uint64_t most = 0;
+  RunInfo& run = runs.at(0);
+  for (uint64_t number = 0; !PlanMerges(ShapeOf(runs)).empty(); ++number) {
+    const MergePlan plan = PlanMerges(ShapeOf(runs)).front();
+    std::erase_if(run.values, [&](const ValueFileUse& use) { return plan.reclaim.contains(use.file.id); });
+    const uint64_t moved = plan.work_bytes - run.table.bytes;
+    run.values.push_back({{{2, number}, moved}, moved});
+    most = std::max(most, plan.work_bytes);
+  }
+  return most;
+}
+
+TEST(MergePolicy, AHugeShardIsReclaimedInSlices) {
+  std::vector runs{RunOf(400 * kMiB)};
+  for (uint64_t i = 0; i < 1000; ++i) runs[0].values.push_back({{{1, i}, 250 * kMiB}, 135 * kMiB});
+  EXPECT_LE(MergeUntilSettled(runs), kGiB);
+  uint64_t bytes = 0;
+  for (const FileInfo& file : runs[0].Files()) bytes += file.bytes;
+  EXPECT_LT(static_cast<double>(bytes) / static_cast<double>(runs[0].LiveBytes()), 1.3);
+}
+
+TEST(MergePolicy, SoundValueFilesAreJoinedOnlyWhenAShardHasTooMany) {
+  std::vector runs{RunOf(20 * kMiB)};
+  for (uint64_t i = 0; i < 9200; ++i) {
+    runs[0].values.push_back({{{1, i}, 7 * kMiB}, 7 * kMiB});
+    if (i == 1000) {
+      EXPECT_TRUE(PlanMerges(ShapeOf(runs)).empty());
+    }
+  }
+  EXPECT_LE(MergeUntilSettled(runs), 300 * kMiB);
+  EXPECT_LT(runs[0].values.size(), 1300U);
 }
 
 TEST(MergePolicy, AFewDeletionsSettleLaterInALargerShard) {

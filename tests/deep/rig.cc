@@ -197,7 +197,7 @@ ShardReport Rig::Describe() {
 
 std::set<FileId> Rig::CommittedFiles() const {
   std::set<FileId> files;
-  for (const auto& [id, file] : FilesOf(committed_)) files.insert(id);
+  for (const FileInfo& file : FilesOf(committed_)) files.insert(file.id);
   return files;
 }
 

@@ -49,6 +49,84 @@ TEST_F(Space, ARunOfMostlyNewKeysCountsOnlyItsOverwrites) {
   EXPECT_EQ(merges(), 1U);
 }
 
+// The shard is never idle, and the large values are few among many small ones.
+class LargeValues : public Space, public testing::WithParamInterface<bool> {};
+
+TEST_P(LargeValues, AreReclaimedWhileSmallWritesGoOn) {
+  constexpr int kSmall = 40'000;
+  constexpr int kLarge = 500;
+  Writes first = rig_.Values(0, kSmall);
+  first.merge(rig_.Values(kSmall, kLarge, 16 * kKiB));
+  ASSERT_TRUE(rig_.HandOff(first));
+  ASSERT_TRUE(rig_.Settle());
+  ASSERT_GT(rig_.Describe().deep_bytes, 12'000'000U);
+
+  ASSERT_TRUE(rig_.HandOff(GetParam() ? Rig::Deletions(kSmall, kLarge) : rig_.Values(kSmall, kLarge)));
+  for (int second = 0; second < 10; ++second) {
+    ASSERT_TRUE(rig_.HandOff(rig_.Values(second * 10, 10)));
+    rig_.world.RunFor(1s);
+  }
+  EXPECT_LT(rig_.holder("b1").load().deep_bytes, 5'000'000U);
+  EXPECT_EQ(rig_.ReadAll(), rig_.contents());
+}
+
+INSTANTIATE_TEST_SUITE_P(Space, LargeValues, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Deleted" : "OverwrittenBySmallOnes"; });
+
+TEST_F(Space, LargeValuesThatOnlyGrowInNumberAreNotMerged) {
+  for (int i = 0; i < 4; ++i) ASSERT_TRUE(rig_.HandOff(rig_.Values(kKeys + 100 * i, 100, 16 * kKiB)));
+  ASSERT_TRUE(rig_.Settle());
+  EXPECT_EQ(merges(), 0U);
+}
+
+// The parameter is the share of the keys, in thousandths, whose values are large.
+class SteadyState : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SteadyState, OverwritesAndDeletesThatNeverPauseTakeLittleSpace) {
+  constexpr int kHandOffs = 240;
+  const int keys = static_cast<int>(12'000'000 / (110 + 8 * GetParam()));
+  Rig rig;
+  rig.Place({"m1"}, {"b1"});
+  sim::Random& random = rig.world.random();
+  const auto value = [&](int key) { return rig.Values(key, 1, random.Next() % 1000 < GetParam() ? 8000 : 100); };
+  const auto live_bytes = [&] {
+    const auto run = MakeRun(*rig.node("w1").store, {rig.contents().begin(), rig.contents().end()}, 0, 1);
+    return static_cast<double>(run->info().LiveBytes());
+  };
+  Writes all;
+  for (int key = 0; key < keys; ++key) all.merge(random.OneIn(10) ? Writes() : value(key));
+  ASSERT_TRUE(rig.HandOff(all));
+
+  double live = 0;
+  double mean = 0;
+  double peak = 0;
+  DeepLoad warm;
+  for (int i = -kHandOffs / 3; i < kHandOffs; ++i) {
+    Writes writes;
+    for (int n = 0; n < keys / 50; ++n) {
+      const int key = static_cast<int>(random.Next() % keys);
+      writes.merge(random.OneIn(10) ? Rig::Deletions(key, 1) : value(key));
+    }
+    ASSERT_TRUE(rig.HandOff(writes));
+    rig.world.RunFor(10s);
+    if (i <= 0) warm = rig.holder("m1").load();
+    if (i < 0) continue;
+    if (i % 20 == 0) live = live_bytes();
+    const double space = static_cast<double>(rig.holder("b1").load().deep_bytes) / live;
+    mean += space / kHandOffs;
+    peak = std::max(peak, space);
+  }
+  const DeepLoad load = rig.holder("m1").load();
+  const double rewrites = static_cast<double>(load.merged_bytes - warm.merged_bytes) /
+                          static_cast<double>(load.hand_off_bytes - warm.hand_off_bytes);
+  RecordProperty("mean_peak_rewrites", testing::PrintToString(std::tuple(mean, peak, rewrites)));
+  EXPECT_LE(mean, 1.3);
+  EXPECT_LE(peak, 1.5);
+  EXPECT_LE(rewrites, 5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Space, SteadyState, testing::Values(0, 10, 1000), testing::PrintToStringParamName());
+
 TEST_F(Space, TheInputsOfAMergeGoSoonUnlessAReadStillUsesThem) {
   const DeepReader reader = rig_.node("w1").stewards->Reader(kShard);
   for (const bool reading : {false, true}) {

@@ -47,6 +47,8 @@ class MidMove : public Script, public testing::WithParamInterface<Case> {
 
 TEST_P(MidMove, APowerCutLosesNothingAndTheMoveEnds) {
   const auto [role, change, step, victim] = GetParam();
+  // The workload's keys may miss the shard that moves.
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) Put(cluster.TagIn(shard), Noise(16 * kKiB));
   Workload workload(cluster);
   world.RunFor(3s);
 

@@ -42,9 +42,6 @@ struct Identity {
   std::vector<uint64_t> incarnations;
   std::vector<NodeInfo> founders;
 };
-struct SegmentList {
-  std::vector<uint32_t> ids;
-};
 
 // In the log.
 

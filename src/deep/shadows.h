@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/runtime.h"
+#include "store/run.h"
+
+namespace tercet::deep {
+
+// How much of each of a shard's runs newer runs have overwritten or deleted. It keeps a sample of each run's keys,
+// drawn by their bytes, and looks those up in each run that arrives above. So a deletion counts as what it deletes.
+class Shadows {
+ public:
+  // `on_update` runs when ShareOf may have new answers.
+  Shadows(Runtime& runtime, Task on_update) : runtime_(runtime), on_update_(std::move(on_update)) {}
+
+  // Catches up with `runs`, which are all of the shard's, on a worker. Does nothing while it is at that already.
+  void Follow(const Runs& runs);
+  // The share of the run's LiveBytes, as far as is known.
+  double ShareOf(const RunInfo& run) const;
+
+ private:
+  struct Sample {
+    size_t drawn = 0;
+    Strings visible;       // Those of the keys that no newer run has,
+    LogIndex checked = 0;  // of the runs up to here.
+  };
+  using Samples = std::map<FileId, Sample>;  // By table.
+
+  // Blocks.
+  static Samples Update(const Runs& runs, Samples old);
+
+  Runtime& runtime_;
+  Task on_update_;
+  Samples samples_;
+  bool working_ = false;
+  Lifetime life_;
+};
+
+}  // namespace tercet::deep
