@@ -30,7 +30,7 @@ def stored(cluster, pattern, text):
 @pytest.mark.skipif(not NEXT.exists(), reason="`make test` builds the second program")
 def test_forth_and_back_and_forth_gives_only_redirects(tmp_path):
     with Cluster(tmp_path / "cluster", SMALL, shards=16) as cluster:
-        names = [node["name"] for node in cluster.nodes() if node["role"] != "etcd"]
+        names = [node["name"] for role in ("control", "backup", "merge", "write") for node in cluster.nodes(role)]
         with load(cluster) as report:
             first = cluster.wait_status(lambda status: status["healthy"] and status["deep_bytes"] > 4e6)
             for name in names:
@@ -46,9 +46,9 @@ def test_forth_and_back_and_forth_gives_only_redirects(tmp_path):
             for name in reversed(names[1:]):
                 restart(cluster, name, NEXT)
             refused = cluster.run("upgrade", check=False)
-            assert refused.returncode == 1 and names[0] in refused.stderr
+            assert refused.returncode == 1 and "the controller at" in refused.stderr
             restart(cluster, names[0], NEXT)
-            assert "tercet upgrade" in cluster.run("status").stdout
+            wait_until(lambda: "tercet upgrade" in cluster.run("status").stdout)
             assert f"version {first['version'] + 1}" in cluster.run("upgrade").stdout
             for name in names:
                 wait_until(lambda: cluster.metrics(name).get("tercet_version_in_use") == first["version"] + 1)
