@@ -20,7 +20,12 @@ class Backup : public Script {
     Put("k", "deep");
     HandOver();
   }
-  bool Listed() { return Contains(client.Lookup("k"), std::string("backup-1")); }
+  // By a new client, since the old one may still hold a connection to a process that has lost power.
+  bool Listed() {
+    const std::vector<std::string> nodes = Client(cluster).Lookup("k");
+    EXPECT_FALSE(nodes.empty());
+    return Contains(nodes, std::string("backup-1"));
+  }
   // Overwrites a few keys, and gives the longest time that a write took.
   Duration Surge(Duration length) {
     Duration longest{};
