@@ -2,6 +2,7 @@
 # make run      starts a local cluster and drives a meter rollout through it
 # make test     runs every test
 # make lint     checks format and lints
+# make golden   writes the golden files again, after a change of format that is meant
 # make fuzz     fuzzes the parsers
 # make models   checks the Spin models, in about seven minutes
 # make package  builds a Debian package in build/release
@@ -15,7 +16,7 @@ TERCET := $(BUILD)/tercet
 DIR ?= build/demo
 PORT ?= 6380
 
-.PHONY: all configure run test lint fuzz models package clean
+.PHONY: all configure run test lint golden fuzz models package clean
 .NOTPARALLEL:
 
 all: configure
@@ -47,6 +48,10 @@ test: configure
 lint: configure
 	@$(INSTALL) lint
 	scripts/lint.sh $(BUILD) $(JOBS)
+
+golden: configure
+	cmake --build $(BUILD) --parallel $(JOBS) --target formats_test
+	TERCET_WRITE_GOLDEN=1 $(BUILD)/tests/formats_test
 
 fuzz:
 	@$(INSTALL) build fuzz

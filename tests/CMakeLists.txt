@@ -17,6 +17,8 @@ tercet_test(control control posix)
 tercet_test(check check)
 tercet_test(bench bench)
 tercet_test(cli cli)
+tercet_test(formats control log deep)
+target_compile_definitions(formats_test PRIVATE SOURCE_FOLDER="${PROJECT_SOURCE_DIR}")
 
 add_executable(store_timing timing/store_timing.cc)
 target_link_libraries(store_timing PRIVATE tercet_store tercet_posix tercet_allocator)

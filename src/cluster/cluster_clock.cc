@@ -20,11 +20,6 @@ constexpr Duration kVoteLasts = 5min;
 constexpr Duration kCloseEnough = 100ms;
 constexpr Duration kWarnAtError = 10s;
 
-struct AskWallClock {
-  static constexpr std::string_view kName = "clock.ask";
-  using Reply = UnixMs;
-};
-
 // Far enough from the limits of Duration for any sum.
 constexpr Duration kLatestReading = 200 * 365 * 24h;
 

@@ -10,6 +10,11 @@
 
 namespace tercet {
 
+struct AskWallClock {
+  static constexpr std::string_view kName = "clock.ask";
+  using Reply = UnixMs;
+};
+
 // The time of day by most machines' wall clocks. It runs on this machine's boot clock, and is moved only as far as a
 // majority demands: forward to a time that most machines have reached, or back to one that most have not passed. So
 // wrong clocks on up to half of them change nothing. It needs no controller.

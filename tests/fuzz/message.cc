@@ -2,16 +2,8 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "cluster/map_step.h"
-#include "control/admin_messages.h"
-#include "deep/messages.h"
-#include "deep/saved_manifests.h"
 #include "fuzz/targets.h"
-#include "log/identity.h"
-#include "log/messages.h"
-#include "log/roll_call.h"
-#include "roles/common/messages.h"
-#include "scan/messages.h"
+#include "support/encoded_types.h"
 
 namespace tercet::fuzz {
 namespace {
@@ -47,18 +39,7 @@ void Add(std::vector<Type>& types) {
   T sample{};
   Fill(sample);
   types.push_back({SurvivesRoundTrip<T>, Encode(sample)});
-  if constexpr (requires {
-                  T::kName;
-                  typename T::Reply;
-                })
-    Add<typename T::Reply>(types);
-}
-
-template <class... T>
-std::vector<Type> TypesOf() {
-  std::vector<Type> types;
-  (Add<T>(types), ...);
-  return types;
+  if constexpr (Request<T>) Add<typename T::Reply>(types);
 }
 
 ClusterMap SmallMap() {
@@ -84,12 +65,8 @@ bool AppliesAsStep(const Bytes& bytes) {
 
 const std::vector<Type>& Types() {
   static const std::vector<Type> kTypes = [] {
-    auto types =
-        TypesOf<Error, LogFrame, Seal, FetchRecords, AskStanding, Opening, Checkpoint, ShardMemory, Identity, Manifest,
-                deep::SavedManifest, deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged,
-                deep::Install, deep::AskRelease, deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries,
-                CallRoll, scan::ReadShard, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Fetch,
-                scan::Release, ReadForOwner, MapUpdate, CheckIn, Probe, control::AdminRequest>();
+    std::vector<Type> types;
+    ForEachEncodedType([&]<class T> { Add<T>(types); });
     types.push_back({AppliesAsStep, Encode(MakeWholeStep(SmallMap(), {1, 1}))});
     return types;
   }();

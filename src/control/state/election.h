@@ -24,6 +24,14 @@ class Election {
     Function<Result<>()> eligible;
   };
 
+  // The value of an election key.
+  struct Claim {
+    using V1 = v1::Claim;
+    uint64_t controller = 0;
+    Address address;
+    uint64_t audience = 0;
+  };
+
   Election(Runtime& runtime, Registry& registry, Address self, Hooks hooks);
 
   // Looks at etcd now, rather than at the next tick.
@@ -40,13 +48,6 @@ class Election {
   const Redirect& redirect() const { return redirect_; }
 
  private:
-  struct Claim {
-    using V1 = v1::Claim;
-    uint64_t controller = 0;
-    Address address;
-    uint64_t audience = 0;
-  };
-
   void EndTerm(std::string why, Instant stand_at, Task revoked);
   void Tick();
   void OnObserved(const std::vector<Registry::Item>& items);

@@ -7,12 +7,6 @@ constexpr Duration kTimeout = 1s;
 // A holder that is down may have seen later versions, and must still take the salvaged manifest as the newest.
 constexpr uint64_t kVersionLeap = 1 << 20;
 
-struct RecallManifest {
-  static constexpr std::string_view kName = "salvage.recall";
-  using Reply = std::optional<Manifest>;
-  ShardId shard = 0;
-};
-
 struct Recall {
   size_t unanswered = 1;
   Manifest newest;

@@ -8,6 +8,12 @@
 
 namespace tercet {
 
+struct RecallManifest {
+  static constexpr std::string_view kName = "salvage.recall";
+  using Reply = std::optional<Manifest>;
+  ShardId shard = 0;
+};
+
 void ServeRecalls(Peers& peers, const Holder& holder);
 
 // Asks every merge node and backup that is up. Gives `logged`, or a later manifest if one remembers it, marked as

@@ -1,0 +1,151 @@
+// The very bytes of each format that is laid out by hand, and of one record of each kind of place.
+
+#include <fmt/format.h>
+
+#include "control/fake_registry.h"
+#include "control/state/cluster_memory.h"
+#include "deep/saved_manifests.h"
+#include "formats/golden.h"
+#include "log/identity.h"
+#include "log/segment.h"
+#include "log/segment_list.h"
+#include "peer/frame.h"
+#include "peer/handshake.h"
+#include "sim/world.h"
+#include "store/local_store.h"
+#include "store/run.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kLarge = 100;
+constexpr Epoch kEpoch{7, 0x1122334455667788};
+constexpr Process kProcess{NodeId{0xa1}, Incarnation{0xb2}, MachineId{0xc3}, ZoneId{0xd4}};
+
+// Lines of zeroes are left out.
+std::string Dump(std::string_view title, std::string_view bytes) {
+  constexpr size_t kWidth = 32;
+  std::string text = fmt::format("{}, {} bytes\n", title, bytes.size());
+  for (size_t at = 0; at < bytes.size(); at += kWidth) {
+    const std::string_view line = bytes.substr(at, kWidth);
+    if (line.find_first_not_of('\0') == std::string_view::npos) continue;
+    text += fmt::format("{:04x} ", at);
+    for (const char byte : line) text += fmt::format(" {:02x}", static_cast<uint8_t>(byte));
+    text += '\n';
+  }
+  return text;
+}
+
+// Every form of state, in the order of their keys.
+std::string Mutations() {
+  std::string noise;
+  for (uint64_t i = 0; noise.size() < kLarge; ++i) noise += RawBytes(Hash("", i));
+  const std::string repeats(3 * kLarge, 'r');
+  std::string batch;
+  for (const Mutation& mutation : {Mutation{"plain", "value"}, Mutation{"{m1}:deleted"}, Mutation{"{m1}:large", noise},
+                                   Mutation{"{m1}:remembered", std::nullopt, 300, 1'800'000'000'000},
+                                   Mutation{"{m2}:compressed", repeats, 5}, Mutation{"{m2}:versioned", "", 1}}) {
+    AppendMutation(batch, mutation, kLarge);
+  }
+  return batch;
+}
+
+class GoldenBytes : public testing::Test {
+ protected:
+  std::string DumpDisk() {
+    world_.RunFor(5s);
+    std::string text;
+    for (const auto& [path, content] : host_.drive().Save().files) text += Dump(path, content);
+    return text;
+  }
+
+  sim::World world_{1};
+  sim::Host& host_ = world_.AddHost("host");
+  Runtime& runtime_ = host_.Boot();
+};
+
+TEST_F(GoldenBytes, Batch) { ExpectGolden("batch.txt", Dump("batch", EncodeStamp(1'700'000'000'000) + Mutations())); }
+
+TEST_F(GoldenBytes, TableAndValueFile) {
+  const auto folder =
+      std::make_shared<Folder>(runtime_.disk(), "deep", true, MakeBlockCache(kMiB), Folder::Limits{8, kGiB});
+  const auto store = std::make_shared<LocalStore>(folder, 0x5be1c09a77d2f413, false);
+  ASSERT_TRUE(store->Recover());
+  const std::string batch = Mutations();
+  std::string_view rest = batch;
+  std::vector<Entry> entries;
+  while (const auto entry = TakeEntry(rest)) entries.push_back(*entry);
+  const auto run = WriteRun(*store, {.shard = 3, .large_value_bytes = kLarge, .block_bytes = 64}, entries, 1, 2);
+  ASSERT_TRUE(run);
+  ExpectGolden("run.txt", DumpDisk() + Dump("its entry in a manifest", Encode((*run)->info())));
+}
+
+TEST_F(GoldenBytes, Log) {
+  Chunk chunk;
+  chunk.Start(2, 0, 4096);
+  const Checkpoint checkpoint{.covered = 9, .manifest = Bytes(Encode(Manifest{.version = 3, .covered = 9}))};
+  for (const Record& record :
+       {Record::Finish(Record::Draft(Mutations()), 3, RecordKind::kWrites, kEpoch, 10),
+        Record::Pack(Record::Draft(Mutations() + Mutations()), 3, kEpoch, 11),
+        Record::Finish(Record::Draft(Encode(checkpoint)), 3, RecordKind::kInstall, kEpoch, 12)}) {
+    chunk.Add(record.bytes().view());
+  }
+  ASSERT_TRUE(runtime_.disk().MakeFolder("node"));
+  ASSERT_TRUE(SaveSegmentList(runtime_.disk(), {{1, 4096}, {2, 8192}}));
+  ExpectGolden("log.txt", Dump(SegmentPath(2), chunk.Finish()) + DumpDisk());
+}
+
+TEST_F(GoldenBytes, SmallFiles) {
+  ASSERT_TRUE(SaveIdentity(runtime_.disk(), {.name = "merge-1",
+                                             .role = Role::kMerge,
+                                             .cluster_id = 77,
+                                             .shard_count = 4,
+                                             .incarnations = {Incarnation{300}},
+                                             .version = 2}));
+  deep::SavedManifests manifests(runtime_);
+  manifests.Set(3, deep::SavedManifest{kEpoch, {.version = 3, .covered = 9, .sources = {kProcess.node}}});
+  sim::FakeEtcd etcd(world_);
+  const auto registry = etcd.Connect(runtime_);
+  control::ClusterMemory memory(runtime_, *registry, "secret", [] {});
+  ASSERT_TRUE(memory.Open());
+  memory.Remember(memory.Signed({.cluster_id = 77, .shard_count = 4, .version = 2}));
+  ExpectGolden("small-files.txt", DumpDisk());
+}
+
+TEST_F(GoldenBytes, Etcd) {
+  using namespace control;
+  const Placement placement{.epoch = kEpoch, .members = {kProcess}};
+  ExpectGolden(
+      "etcd.txt",
+      Dump(ClusterKey(), EncodeRecord(ClusterRecord{.cluster_id = 77, .shard_count = 4, .version = 2})) +
+          Dump(NodeKey(kProcess.node), EncodeRecord(NodeRecord{.info = {.process = kProcess, .name = "write-1"}})) +
+          Dump(ShardKey(3), EncodeRecord(ShardRecord{.shard = 3, .active = placement})));
+}
+
+// The nonces are the first numbers that a simulated process draws.
+TEST_F(GoldenBytes, Link) {
+  const peer::Local ours{runtime_, kProcess, "secret", 50ms, 77, {2, 3}};
+  const peer::Local theirs{runtime_, {NodeId{0xe5}}, "secret", 50ms, 77, {2, 2}};
+  std::array ends{peer::Handshake(ours, peer::Handshake::Dial{NodeId{0xe5}, Lane::kBulk}),
+                  peer::Handshake(theirs, std::nullopt)};
+  std::string text;
+  size_t turn = 0;
+  for (const char* step : {"dialler's greeting", "acceptor's greeting", "dialler's proof", "acceptor's proof"}) {
+    const std::string sent = ends.at(turn % 2).TakeOutput();
+    std::string_view input = sent;
+    ASSERT_TRUE(ends.at(++turn % 2).Advance(input));
+    text += Dump(step, sent);
+  }
+  const Bytes body(Encode(Error{Code::kStale, "why"}));
+  using enum peer::Kind;
+  for (const peer::Kind kind :
+       {kMessage, kRequest, kReply, kFailure, kPing, kPong, kDeaf, kHearing, kRetire, kCluster, kTwin}) {
+    text +=
+        Dump("frame", std::string(RawBytes(peer::HeaderFor(kind, MessageType{0x01020304}, peer::CallId{5}, {&body, 1})))
+                          .append(body.view()));
+  }
+  ExpectGolden("link.txt", text);
+}
+
+}  // namespace
+}  // namespace tercet

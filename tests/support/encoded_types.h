@@ -1,0 +1,52 @@
+#pragma once
+
+// Every type that is encoded by itself. The types of their fields, and of their replies, need not be listed.
+
+#include <tuple>
+
+#include "cluster/cluster_clock.h"
+#include "cluster/map_step.h"
+#include "control/admin_messages.h"
+#include "control/nodes/control_watch.h"
+#include "control/state/election.h"
+#include "control/state/records.h"
+#include "deep/messages.h"
+#include "deep/saved_manifests.h"
+#include "log/identity.h"
+#include "log/messages.h"
+#include "log/roll_call.h"
+#include "roles/common/messages.h"
+#include "roles/common/recall.h"
+#include "roles/common/timely_read.h"
+#include "scan/messages.h"
+
+namespace tercet {
+
+// clang-format off
+using EncodedTypes = std::tuple<
+    // Stored.
+    Identity, Opening, Checkpoint, ShardMemory, Manifest, deep::SavedManifest,
+    control::ClusterRecord, control::NodeRecord, control::ShardRecord, control::Election::Claim,
+    // Messages.
+    Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock,
+    control::AdminRequest, control::AskBuild,
+    LogFrame, Seal, FetchRecords, AskStanding, CallRoll,
+    deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
+    deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries,
+    scan::ReadShard, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Fetch, scan::Release,
+    ReadForOwner, RecallManifest, LogTime>;
+// clang-format on
+
+template <class T>
+concept Request = requires {
+  T::kName;
+  typename T::Reply;
+};
+
+// Calls `visit.operator()<T>()` for each.
+template <class Visit>
+void ForEachEncodedType(Visit visit) {
+  [&]<class... T>(std::tuple<T...>*) { (visit.template operator()<T>(), ...); }(static_cast<EncodedTypes*>(nullptr));
+}
+
+}  // namespace tercet
