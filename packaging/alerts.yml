@@ -12,12 +12,30 @@ groups:
           action: "Run tercet status, which says what each waits for."
 
       - alert: TercetNoLeader
-        expr: sum by (job) (tercet_controller_leading) == 0 or absent(tercet_controller_leading)
+        # Controllers that don't answer have no series, so a job is also known by its nodes and by its past.
+        expr: >
+          (
+            sum by (job) (tercet_node_connections) * 0
+            or sum by (job) (last_over_time(tercet_controller_leading[1w])) * 0 and on (job) up
+            or sum by (job) (tercet_controller_leading)
+            or sum by (job) (up{job=~"tercet.*"}) * 0
+          ) unless on (job) tercet_controller_leading == 1
+          or absent_over_time(tercet_controller_leading[1w])
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No controller leads, so a failed node would not be replaced."
           action: "Check etcd and the controllers' /health."
+
+      - alert: TercetClusterDown
+        expr: >
+          sum by (job) (up) == 0
+          and on (job) (up{job=~"tercet.*"} or last_over_time(tercet_controller_leading[1w]))
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No process of {{ $labels.job }} answers."
+          action: "Check its machines and their network, and start every process."
 
       - alert: TercetNodeDown
         expr: tercet_cluster_nodes{state="down"} > 0
@@ -36,11 +54,12 @@ groups:
           action: "Add nodes of the role that tercet status names as the bottleneck."
 
       - alert: TercetWritesRefused
-        expr: tercet_cluster_refused_writes_per_second > 0
-        for: 1m
+        # From the counters, since a rate of the last half second misses refusals that come and go.
+        expr: sum by (job) (increase(tercet_node_refused_writes_total[2m])) > 0
+        for: 3m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value | humanize }} writes a second are refused."
+          summary: "About {{ $value | humanize }} writes were refused in two minutes."
           action: "Add nodes of the role that tercet status names as the bottleneck."
 
       - alert: TercetBackupLag
@@ -82,3 +101,33 @@ groups:
         annotations:
           summary: "{{ $value }} {{ $labels.role }} nodes take no new data."
           action: "Free space, or add a node of that role."
+
+      - alert: TercetTrouble
+        expr: tercet_cluster_troubles > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Status names {{ $value }} troubles of the kind {{ $labels.kind }}."
+          action: "Run tercet status, which gives each one's cause."
+
+      - alert: TercetEtcdRefuses
+        expr: increase(tercet_controller_etcd_refusals_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd has refused requests of {{ $labels.instance }}."
+          action: "Read that controller's log, which has etcd's reasons."
+
+      - alert: TercetFileDamaged
+        expr: increase(tercet_node_damaged_files_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged files."
+          action: "They are repaired from other nodes. Read its log, and check or replace its disk."
+
+      - alert: TercetCertificateExpires
+        expr: tercet_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.use }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          action: "Replace its files. No restart is needed."

@@ -56,7 +56,8 @@ class Service : public Controller {
       if (!leader_ && check_in.leaderless && knocks_.size() < kMaxKnocks) {
         knocks_[check_in.node.process.node] = runtime_.Now();
       }
-      respond(leader_ ? leader_->OnCheckIn(check_in) : CheckInReply{.redirect = Elsewhere()});
+      if (leader_) return leader_->OnCheckIn(check_in, std::move(respond));
+      respond(CheckInReply{.redirect = Elsewhere()});
     });
     peers_.Serve<AskEntry>([this](const Process&, const AskEntry& ask, Responder<AskEntry> respond) {
       respond(leader_ ? leader_->OnAskEntry(ask) : guard_.Objection().map([this] { return Admittance{Elsewhere()}; }));
@@ -166,6 +167,9 @@ class Service : public Controller {
       Metrics metrics;
       metrics.Gauge("tercet_controller_leading", "1 if this controller leads.", leading() ? 1 : 0);
       metrics.Versions(options_.build, leader_ ? leader_->version() : 0);
+      metrics.Event("tercet_controller_etcd_refusals_total", "Requests that etcd refused.", runtime_,
+                    "control.etcd_refused");
+      metrics.Certificates(runtime_.network());
       metrics.Events(runtime_);
       HttpResponse response = metrics.Response();
       if (leader_) response.body += leader_->Status(Format::kMetrics);

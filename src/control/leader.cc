@@ -124,7 +124,15 @@ bool Leader::AllGaveEpochs() const {
 
 // Nodes
 
-CheckInReply Leader::OnCheckIn(const CheckIn& check_in) {
+void Leader::OnCheckIn(const CheckIn& check_in, Responder<CheckIn> respond) {
+  AddressCheck& addresses = members_.addresses();
+  if (!addresses.Holds(check_in)) return respond(Answer(check_in));
+  addresses.AfterDial(check_in.node, [this, &addresses, check_in, respond = std::move(respond)]() mutable {
+    respond(addresses.Holds(check_in) ? CheckInReply{.verdict = Verdict::kAskAgain} : Answer(check_in));
+  });
+}
+
+CheckInReply Leader::Answer(const CheckIn& check_in) {
   if (auto reply = Admit(check_in)) return std::move(*reply);
   CheckInReply reply = Hear(members_.Of(check_in.node.process.node), check_in);
   // This very report may have completed the list of nodes.

@@ -19,7 +19,7 @@ class Leader {
   Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory,
          const ControlWatch& watch, Ledger& ledger, const Records& records, bool succeeds);
 
-  CheckInReply OnCheckIn(const CheckIn& check_in);
+  void OnCheckIn(const CheckIn& check_in, Responder<CheckIn> respond);
   void OnLinkBroken(NodeId node) { members_.OnLinkBroken(node); }
   Result<AdminReply> OnAdmin(const AdminRequest& request);
   Result<Admittance> OnAskEntry(const AskEntry& ask) { return upgrader_.OnAskEntry(ask); }
@@ -41,6 +41,7 @@ class Leader {
   bool MayBalance() const;
   bool AllGaveEpochs() const;
 
+  CheckInReply Answer(const CheckIn& check_in);
   std::optional<CheckInReply> Admit(const CheckIn& check_in);
   CheckInReply Hear(Node& node, const CheckIn& check_in);
   void TakeMemories(Node& node, const CheckIn& check_in);

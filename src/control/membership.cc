@@ -17,6 +17,7 @@ Membership::Membership(Runtime& runtime, Peers& peers, Duration suspect_after, c
       roster_(runtime, peers, parts.ledger, records),
       detector_(runtime, peers, suspect_after, [this](NodeId id) { OnChanged(id); }),
       assessor_(runtime, roster_, detector_),
+      addresses_(runtime, peers, roster_),
       refresh_(runtime, [this] { RefreshChanged(); }) {
   for (const auto& [id, node] : roster_.nodes()) OnListed(id);
 }
@@ -36,6 +37,7 @@ std::optional<CheckInReply> Membership::Admit(const CheckIn& check_in) {
 void Membership::OnReport(Node& node, const CheckIn& check_in) {
   const bool leaves = check_in.report.leaving && !node.report.leaving;
   node.Take(check_in, runtime_.Now());
+  addresses_.OnReport(node);
   detector_.OnReport(node.id(), check_in.hears, check_in.report.suspects);
   assessor_.OnReport(node.id(), check_in.report);
   if (leaves) Refresh(node);
@@ -63,6 +65,7 @@ void Membership::ExpelStrays(uint64_t cluster_id) {
 }
 
 void Membership::Tick() {
+  addresses_.Tick();
   detector_.Tick();
   assessor_.Tick();
   for (const auto& [id, node] : roster_.nodes()) Refresh(node);

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "control/nodes/address_check.h"
 #include "control/nodes/assessor.h"
 #include "control/shards/shards.h"
 
@@ -25,6 +26,7 @@ class Membership {
   const Roster& roster() const { return roster_; }
   const Detector& detector() const { return detector_; }
   const Examiner& examiner() const { return assessor_.examiner(); }
+  AddressCheck& addresses() { return addresses_; }
   // Requires: the node is listed.
   Node& Of(NodeId id) { return *roster_.Find(id); }
   // Its entry in the map.
@@ -61,6 +63,7 @@ class Membership {
   Roster roster_;
   Detector detector_;
   Assessor assessor_;
+  AddressCheck addresses_;
   std::set<NodeId> changed_;
   Deferred refresh_;
 };

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "deep/files.h"
 #include "deep/install_check.h"
+#include "runtime/damage.h"
 
 namespace tercet::deep {
 namespace {
@@ -71,8 +72,11 @@ void Merger::OnOffer(const Offer& offer) {
 void Merger::Reconcile() {
   proposer_.Settle();
   // A merge's damaged output has no other copy to be repaired from, so the merge is done again.
-  proposer_.Withdraw(
-      [this](const Edit& edit) { return !edit.IsHandOff() && !AllSound(*parts_.store, shard_, edit.new_files); });
+  proposer_.Withdraw([this](const Edit& edit) {
+    if (edit.IsHandOff() || AllSound(*parts_.store, shard_, edit.new_files)) return false;
+    ReportDamage(parts_.runtime, "the output of a merge is damaged; merging again");
+    return true;
+  });
   running_.remove_if([this](const Running& running) {
     if (!Settled(committed_, running.edit)) return false;
     running.job->done = nullptr;

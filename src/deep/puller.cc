@@ -1,6 +1,10 @@
 #include "deep/puller.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+
+#include "runtime/damage.h"
 
 namespace tercet::deep {
 namespace {
@@ -122,6 +126,9 @@ void Puller::OnEnd(Key key, bool repair, Transfer::Outcome outcome) {
   if (done && repair) {
     ++files_repaired_;
     parts_.runtime.Count("deep.files_repaired");
+    ReportDamage(
+        parts_.runtime,
+        fmt::format("a deep file of shard {} was damaged, and has been replaced by another node's copy", key.first));
   }
   if (const auto queue = queues_.find(key.first); queue != queues_.end()) {
     auto& entries = queue->second.entries;

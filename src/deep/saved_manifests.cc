@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "runtime/damage.h"
 #include "runtime/small_file.h"
 
 namespace tercet::deep {
@@ -34,6 +35,8 @@ std::map<ShardId, SavedManifest> SavedManifests::Load() {
       runtime_.Halt(saved.error().message);
     } else {
       runtime_.Count("deep.saved_manifests_damaged");
+      ReportDamage(runtime_, "the saved manifest of shard " + name +
+                                 " is lost, and will be fetched again: " + saved.error().message);
     }
   }
   return loaded;

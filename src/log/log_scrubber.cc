@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/damage.h"
+
 namespace tercet {
 namespace {
 
@@ -39,7 +41,7 @@ void LogScrubber::Step(uint32_t offset) {
     // A segment that was freed meanwhile can't be read either, but is no longer there to be condemned.
     if (!next && wal_.Condemn(segment)) {
       runtime_.Count("log.scrub_found_damage");
-      runtime_.Log(Severity::kWarning, SegmentPath(segment) + " is damaged; moving its records to a new file");
+      ReportDamage(runtime_, SegmentPath(segment) + " is damaged; moving its records to a new file");
     }
     if (next == end) runtime_.Count("log.segments_scrubbed");
     runtime_.After(kRest, life_.Bind([this, rest = next.value_or(end), end] {

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/codec.h"
+#include "runtime/damage.h"
 #include "runtime/set_aside.h"
 
 namespace tercet {
@@ -150,25 +151,24 @@ void LogStore::ReadPlaces(std::vector<Place> places, Callback<std::vector<Record
   std::vector<Location> locations;
   locations.reserve(places.size());
   for (const Place& place : places) locations.push_back(place.location);
-  wal_.Read(std::move(locations),
-            [this, places = std::move(places), done = std::move(done)](std::vector<Record> records) mutable {
-              // A segment may have been reused during the read, and then holds other records.
-              size_t good = 0;
-              while (good < records.size() && records[good].shard() == places[good].shard &&
-                     records[good].epoch() == places[good].epoch && records[good].index() == places[good].index) {
-                ++good;
-              }
-              records.erase(records.begin() + static_cast<ptrdiff_t>(good), records.end());
-              if (good < places.size() && StillAt(places[good]) && unreadable_.insert(places[good].location).second) {
-                const Place& bad = places[good];
-                runtime_.Count("log.damaged_record");
-                runtime_.Log(Severity::kWarning,
-                             "a record in " + SegmentPath(bad.location.segment) + " is damaged; fetching another copy");
-                wal_.Condemn(bad.location.segment);
-                on_change_(bad.shard, true);
-              }
-              done(std::move(records));
-            });
+  wal_.Read(std::move(locations), [this, places = std::move(places),
+                                   done = std::move(done)](std::vector<Record> records) mutable {
+    // A segment may have been reused during the read, and then holds other records.
+    size_t good = 0;
+    while (good < records.size() && records[good].shard() == places[good].shard &&
+           records[good].epoch() == places[good].epoch && records[good].index() == places[good].index) {
+      ++good;
+    }
+    records.erase(records.begin() + static_cast<ptrdiff_t>(good), records.end());
+    if (good < places.size() && StillAt(places[good]) && unreadable_.insert(places[good].location).second) {
+      const Place& bad = places[good];
+      runtime_.Count("log.damaged_record");
+      ReportDamage(runtime_, "a record in " + SegmentPath(bad.location.segment) + " is damaged; fetching another copy");
+      wal_.Condemn(bad.location.segment);
+      on_change_(bad.shard, true);
+    }
+    done(std::move(records));
+  });
 }
 
 const ShardMemory& LogStore::memory(ShardId shard) const { return Get(shard).memory; }

@@ -2,11 +2,11 @@
 
 #include <fmt/core.h>
 
+#include "runtime/descriptor_shares.h"
+
 namespace tercet::peer {
 namespace {
 
-// Every node of the largest cluster may dial a controller at once.
-constexpr size_t kMaxStrangers = 8192;
 // So that strangers can't fill the log.
 constexpr Duration kLogEvery = 5s;
 
@@ -17,7 +17,7 @@ Lobby::~Lobby() {
 }
 
 void Lobby::Enter(std::unique_ptr<Stream> stream) {
-  if (links_.size() == kMaxStrangers) {
+  if (!links_.empty() && links_.size() == DescriptorShares(local_.runtime).handshakes) {
     local_.runtime.Count("peer.lobby_full");
     links_.front()->Close({Code::kOverloaded, "too many handshakes are under way"});
   }

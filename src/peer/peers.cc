@@ -94,9 +94,13 @@ const Process& Peers::self() const { return impl_->board_.local.self; }
 
 void Peers::SetMachine(MachineId machine) {
   impl_->board_.local.self.machine = machine;
-  for (auto& [node, contact] : impl_->contacts_) {
-    for (const Lane lane : {Lane::kLive, Lane::kBulk}) contact.route(lane).CloseLinksToOtherThan({});
-  }
+  for (const auto& [node, contact] : impl_->contacts_) HangUp(node);
+}
+
+void Peers::HangUp(NodeId node) {
+  const auto found = impl_->contacts_.find(node);
+  if (found == impl_->contacts_.end()) return;
+  for (const Lane lane : {Lane::kLive, Lane::kBulk}) found->second.route(lane).HangUp();
 }
 
 bool Peers::IsPeerGreeting(char first_byte) { return first_byte == peer::kMagic.front(); }

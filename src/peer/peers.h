@@ -103,6 +103,8 @@ class Peers {
   // Send, for a body that is already encoded: the concatenation of `parts`, which are not copied.
   void SendParts(NodeId to, Lane lane, MessageType type, std::vector<Bytes> parts);
 
+  // Closes the links to `node`. A later message makes a new one.
+  void HangUp(NodeId node);
   // Bytes queued for `to` and not yet taken by the kernel. Past a hard limit the link is reset.
   size_t Backlog(NodeId to, Lane lane = Lane::kLive) const;
 

@@ -83,6 +83,10 @@ void Route::CheckCluster() {
   for (const auto& link : links()) link->CheckCluster();
 }
 
+void Route::HangUp() {
+  for (const auto& link : links()) Dismiss(*link, "it is no longer needed");
+}
+
 bool Route::CloseLinksToOtherThan(const Process& remote) {
   bool any = false;
   for (const auto& link : links()) {

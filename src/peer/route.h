@@ -55,6 +55,7 @@ class Route final : public Link::Owner {
   void DialAnyway();
   void Tick(bool watched, bool late);
   void CheckCluster();
+  void HangUp();
   // Returns whether there were any.
   bool CloseLinksToOtherThan(const Process& remote);
 

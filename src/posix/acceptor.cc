@@ -1,6 +1,7 @@
 #include "posix/acceptor.h"
 
 #include <fmt/core.h>
+#include <netinet/in.h>
 
 #include "posix/dialler.h"
 
@@ -48,8 +49,7 @@ class Acceptor final : public Listener, public EventLoop::Watcher {
   void Rest(int error) {
     runtime_.Count("net.accept_paused");
     if (!std::exchange(resting_logged_, true)) {
-      runtime_.Log(Severity::kWarning, SystemError(error, "can't accept a connection").message +
-                                           "; raise the limit on open files (ulimit -n, or LimitNOFILE in systemd)");
+      runtime_.Log(Severity::kWarning, SystemError(error, "can't accept a connection").message);
     }
     loop_.Rewatch(socket_.get(), 0, *this);
     loop_.After(kRestWhenFull, life_.Bind([this] { loop_.Rewatch(socket_.get(), EPOLLIN, *this); }));
@@ -73,7 +73,7 @@ Error ListenError(int number, const Address& address) {
           "the port is in use; stop the process that has it (`ss -ltnp sport = :{}` names it), or choose another port",
           address.port));
     case EADDRNOTAVAIL:
-      return explained("this machine has no such address; use one that `ip address` lists, or 0.0.0.0 for all");
+      return explained("this machine has no such address; use one that `ip address` lists, or [::] for all");
     case EACCES:
       return explained("only root may use a port below 1024; choose a higher one");
     default:
@@ -89,7 +89,11 @@ Result<std::unique_ptr<Listener>> OpenAcceptor(Runtime& runtime, EventLoop& loop
   if (!endpoints) return Fail(endpoints.error());
   const Endpoint& endpoint = endpoints->front();
   auto socket = MakeSocket(endpoint);
+  // "::" is every address of the machine: those of IPv4 too, and only those if its kernel has no IPv6.
+  if (!socket && address.host == "::") return OpenAcceptor(runtime, loop, {"0.0.0.0", address.port}, std::move(accept));
   if (!socket) return Fail(socket.error());
+  const int off = 0;
+  if (endpoint.family() == AF_INET6) setsockopt(socket->get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof(off));
   if (bind(socket->get(), endpoint.raw(), endpoint.size) != 0 || listen(socket->get(), kBacklog) != 0) {
     return Fail(ListenError(errno, address));
   }

@@ -40,8 +40,11 @@ Result<std::vector<Endpoint>> Resolve(const Address& address) { return LookUp(ad
 Address ToAddress(const Endpoint& endpoint) {
   std::array<char, NI_MAXHOST> host{};
   getnameinfo(endpoint.raw(), endpoint.size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  std::string_view text = host.data();
+  constexpr std::string_view kMapped = "::ffff:";  // How an IPv6 listener sees a client of IPv4.
+  if (text.starts_with(kMapped) && text.find('.') != std::string_view::npos) text.remove_prefix(kMapped.size());
   // The port has the same place in both families.
-  return {host.data(), ntohs(reinterpret_cast<const sockaddr_in*>(endpoint.raw())->sin_port)};
+  return {std::string(text), ntohs(reinterpret_cast<const sockaddr_in*>(endpoint.raw())->sin_port)};
 }
 
 }  // namespace tercet::posix

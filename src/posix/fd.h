@@ -39,7 +39,9 @@ inline Error SystemError(int number, std::string_view what, std::string_view sub
   if (number == ENOENT) code = Code::kNotFound;
   std::string message(what);
   if (!subject.empty()) message.append(" ").append(subject);
-  return {code, message + ": " + std::generic_category().message(number)};
+  message.append(": ").append(std::generic_category().message(number));
+  if (number == EMFILE) message += "; raise the limit on open files (ulimit -n, or LimitNOFILE in systemd)";
+  return {code, message};
 }
 
 // Fails with errno.

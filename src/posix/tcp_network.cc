@@ -24,6 +24,13 @@ Result<> TcpNetwork::Load(const std::optional<TlsOptions>& options, std::unique_
   return TlsContext::Create(runtime_, helper_, *options).map([&](auto loaded) { context = std::move(loaded); });
 }
 
+std::map<std::string, int64_t> TcpNetwork::CertificateExpiries() const {
+  std::map<std::string, int64_t> expiries;
+  if (tls_ && tls_->expiry()) expiries["cluster"] = *tls_->expiry();
+  if (etcd_tls_ && etcd_tls_->expiry()) expiries["etcd"] = *etcd_tls_->expiry();
+  return expiries;
+}
+
 Result<std::unique_ptr<Listener>> TcpNetwork::Listen(const Address& address, Callback<std::unique_ptr<Stream>> accept) {
   if (tls_ && tls_->options().cert_file.empty()) {
     return Fail(Code::kInvalid, "listening with TLS needs a certificate and its key; give both files");

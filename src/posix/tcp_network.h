@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <memory>
 #include <optional>
 
@@ -25,6 +27,8 @@ class TcpNetwork final : public Network {
   Result<std::unique_ptr<Listener>> Listen(const Address& address, Callback<std::unique_ptr<Stream>> accept) override;
   std::unique_ptr<Stream> Connect(const Address& address) override;
   std::unique_ptr<Stream> ConnectToEtcd(const Address& address, bool tls) override;
+  size_t descriptor_limit() const override { return descriptor_limit_; }
+  std::map<std::string, int64_t> CertificateExpiries() const override;
 
  private:
   Result<> Load(const std::optional<TlsOptions>& options, std::unique_ptr<TlsContext>& context);
@@ -35,6 +39,7 @@ class TcpNetwork final : public Network {
   EventLoop& loop_;
   WorkerPool& helper_;
   std::optional<Endpoint> source_;
+  const size_t descriptor_limit_ = sysconf(_SC_OPEN_MAX);
   Block shared_input_;
   std::unique_ptr<TlsContext> tls_;
   std::unique_ptr<TlsContext> etcd_tls_;

@@ -4,6 +4,8 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
+#include <ctime>
 #include <fstream>
 #include <sstream>
 
@@ -78,6 +80,39 @@ Result<Context> Load(const TlsOptions& options) {
   return context;
 }
 
+struct Validity {
+  int64_t from = 0;
+  std::optional<int64_t> until;  // Empty without a certificate.
+};
+
+int64_t UnixSeconds(const ASN1_TIME* time) {
+  tm parts{};
+  ASN1_TIME_to_tm(time, &parts);
+  return timegm(&parts);
+}
+
+// When all of the chain is valid, as far as it leads toward a trusted authority.
+Validity ValidityOf(SSL_CTX* context) {
+  Validity validity;
+  X509* certificate = SSL_CTX_get0_certificate(context);
+  STACK_OF(X509)* intermediates = nullptr;
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> search(X509_STORE_CTX_new(),
+                                                                               X509_STORE_CTX_free);
+  if (certificate == nullptr || SSL_CTX_get0_chain_certs(context, &intermediates) != 1 ||
+      X509_STORE_CTX_init(search.get(), SSL_CTX_get_cert_store(context), certificate, intermediates) != 1) {
+    return validity;
+  }
+  X509_verify_cert(search.get());
+  ERR_clear_error();
+  STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(search.get());
+  for (int i = 0; i < sk_X509_num(chain); ++i) {
+    const X509* link = sk_X509_value(chain, i);
+    validity.from = std::max(validity.from, UnixSeconds(X509_get0_notBefore(link)));
+    validity.until = std::min(validity.until.value_or(INT64_MAX), UnixSeconds(X509_get0_notAfter(link)));
+  }
+  return validity;
+}
+
 }  // namespace
 
 std::string TakeTlsError() {
@@ -94,6 +129,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::Create(Runtime& runtime, WorkerP
   auto context = Load(tls->options_);
   if (!context) return Fail(context.error());
   tls->context_ = std::move(*context);
+  tls->expiry_ = ValidityOf(tls->get()).until;
   return tls;
 }
 
@@ -108,21 +144,35 @@ void TlsContext::LookForChange() {
   struct Look {
     uint64_t fingerprint = 0;
     Result<Context> context;  // Null if nothing changed.
+    Validity validity;
+    bool premature = false;
   };
   auto look = std::make_shared<Look>();
   helper_.Run(
-      [look, options = options_, known = fingerprint_] {
+      [look, options = options_, known = fingerprint_, retry = premature_] {
         look->fingerprint = Fingerprint(options);
-        if (look->fingerprint != known) look->context = Load(options);
+        if (look->fingerprint == known && !retry) return;
+        look->context = Load(options);
+        if (look->context) look->validity = ValidityOf(look->context->get());
+        look->premature = look->validity.from > std::time(nullptr);
+        if (look->premature) {
+          look->context =
+              Fail(Code::kInvalid,
+                   fmt::format("the TLS certificate {} is not valid for another {} s, and is used from then on",
+                               options.cert_file, look->validity.from - std::time(nullptr)));
+        }
       },
       life_.Bind([this, look] {
         looking_ = false;
-        fingerprint_ = look->fingerprint;
+        const bool changed = std::exchange(fingerprint_, look->fingerprint) != look->fingerprint;
+        premature_ = look->premature;
+        if (premature_ && !changed) return;
         if (!look->context) {
           runtime_.Count("tls.reload_failed");
           runtime_.Log(Severity::kWarning, "keeping the old TLS files: " + look->context.error().message);
         } else if (*look->context) {
           context_ = *look->context;
+          expiry_ = look->validity.until;
           runtime_.Count("tls.reloaded");
           runtime_.Log(Severity::kInfo, "loaded the changed TLS files");
         }

@@ -8,7 +8,6 @@
 namespace tercet::resp {
 
 // A further connection gets an error and is closed.
-inline constexpr size_t kMaxConnections = 32768;
 
 // A request or a reply of this size is never refused for want of memory.
 inline constexpr size_t kSmallBytes = 16 * kKiB;

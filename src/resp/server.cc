@@ -29,10 +29,6 @@ class RespServer::Impl final : public WriteListener {
   }
 
   void Accept(std::unique_ptr<Stream> stream) {
-    if (context_.connections >= resp::kMaxConnections) {
-      context_.runtime.Count("resp.connection_refused");
-      return stream->Write("-ERR max number of clients reached\r\n");
-    }
     if (free_.empty()) {
       free_.push_back(static_cast<SessionId>(seats_.size()));
       seats_.emplace_back();

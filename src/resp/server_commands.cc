@@ -10,6 +10,7 @@
 
 #include "base/version.h"
 #include "resp/glob.h"
+#include "runtime/descriptor_shares.h"
 
 namespace tercet::resp {
 namespace {
@@ -28,7 +29,8 @@ void Info(Args wanted, const Context& context, Reply& reply) {
                              "uptime_in_seconds:{}\r\n",
                              kRedisVersion, ThisBuild().release, (context.runtime.Now() - context.started) / 1s)},
       {"Clients", fmt::format("connected_clients:{}\r\nmaxclients:{}\r\nrequest_bytes:{}\r\nreply_bytes:{}\r\n",
-                              context.connections, kMaxConnections, context.request_bytes, context.reply_bytes)},
+                              context.connections, DescriptorShares(context.runtime).clients, context.request_bytes,
+                              context.reply_bytes)},
       {"Persistence", "loading:0\r\n"},
       {"Stats", fmt::format("total_connections_received:{}\r\ntotal_commands_processed:{}\r\n",
                             context.connections_received, context.commands_received)},
@@ -48,7 +50,7 @@ void Info(Args wanted, const Context& context, Reply& reply) {
   reply.Verbatim(text);
 }
 
-void Config(Args args, Reply& reply) {
+void Config(Args args, const Context& context, Reply& reply) {
   if (args.size() < 3 || !Is(args[1], "get")) return reply.Error(UnknownSubcommand(args));
   // What a Redis with the same behaviour would report.
   Named settings = {
@@ -57,7 +59,7 @@ void Config(Args args, Reply& reply) {
       {"cluster-enabled", "yes"},
       {"cluster-require-full-coverage", "no"},
       {"databases", "1"},
-      {"maxclients", std::to_string(kMaxConnections)},
+      {"maxclients", std::to_string(DescriptorShares(context.runtime).clients)},
       {"proto-max-bulk-len", std::to_string(kMaxValueBytes)},
       {"save", ""},
   };
@@ -82,7 +84,7 @@ Reply RunServerCommand(Verb verb, Args args, Protocol protocol, Context& context
   } else if (verb == Verb::kCommand) {
     DescribeCommands(args, reply);
   } else if (verb == Verb::kConfig) {
-    Config(args, reply);
+    Config(args, context, reply);
   } else {
     Info(args.subspan(1), context, reply);
   }

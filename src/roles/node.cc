@@ -14,6 +14,7 @@
 #include "roles/node_metrics.h"
 #include "roles/room.h"
 #include "roles/write/write_node.h"
+#include "runtime/damage.h"
 #include "runtime/set_aside.h"
 #include "web/front_door.h"
 
@@ -101,6 +102,7 @@ class RunningNode final : public Node, ControlLink::Host {
     FrontDoor::Routes routes{Peers::IsPeerGreeting,
                              [this](std::unique_ptr<Stream> stream) { peers_.Accept(std::move(stream)); },
                              [this](std::unique_ptr<Stream> stream) { http_.Accept(std::move(stream)); }};
+    routes.open_clients = [this] { return early_clients_.size() + (clients_ ? clients_->connections() : 0); };
     if (options_.role != Role::kMerge)
       routes.client = [this](std::unique_ptr<Stream> stream) { Welcome(std::move(stream)); };
     auto door = FrontDoor::Open(runtime_, options_.listen, std::move(routes));
@@ -173,7 +175,7 @@ class RunningNode final : public Node, ControlLink::Host {
     return role_->logs().Recover().map([this](bool damaged) {
       if (!damaged) return;
       runtime_.Count("log.damaged_at_start");
-      runtime_.Log(Severity::kWarning, "the log is damaged; this node will copy what it needs from others");
+      ReportDamage(runtime_, "the log is damaged; this node will copy what it needs from others");
       identity_.incarnations.clear();
     });
   }

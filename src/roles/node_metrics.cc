@@ -1,10 +1,11 @@
 #include "roles/node_metrics.h"
 
+#include "runtime/damage.h"
 #include "web/metrics.h"
 
 namespace tercet {
 
-HttpResponse NodeMetrics(const Runtime& runtime, const NodeReport& report, size_t connections, const Build& build,
+HttpResponse NodeMetrics(Runtime& runtime, const NodeReport& report, size_t connections, const Build& build,
                          Version version) {
   Metrics metrics;
   const auto gauge = [&](std::string_view name, std::string_view help, auto value) {
@@ -40,6 +41,8 @@ HttpResponse NodeMetrics(const Runtime& runtime, const NodeReport& report, size_
   gauge("tercet_node_disk_free_bytes", "Free space on its disk.", load.disk_free_bytes);
   gauge("tercet_node_disk_total_bytes", "Size of its disk.", load.disk_total_bytes);
   metrics.Versions(build, version);
+  metrics.Event("tercet_node_damaged_files_total", "Damaged files found and repaired.", runtime, kDamageEvent);
+  metrics.Certificates(runtime.network());
   metrics.Events(runtime);
   return metrics.Response();
 }

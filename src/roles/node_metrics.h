@@ -7,7 +7,7 @@
 namespace tercet {
 
 // A node's page for Prometheus. It holds no keys.
-HttpResponse NodeMetrics(const Runtime& runtime, const NodeReport& report, size_t connections, const Build& build,
+HttpResponse NodeMetrics(Runtime& runtime, const NodeReport& report, size_t connections, const Build& build,
                          Version version);
 
 }  // namespace tercet

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -75,6 +76,11 @@ class Network {
   virtual std::unique_ptr<Stream> Connect(const Address& address) = 0;
   // Listen and Connect use TLS if the cluster does. etcd has certificates of its own, and its URL says whether to.
   virtual std::unique_ptr<Stream> ConnectToEtcd(const Address& address, bool /*tls*/) { return Connect(address); }
+
+  // How many streams and files the process can have open at once. See runtime/descriptor_shares.h.
+  virtual size_t descriptor_limit() const = 0;
+  // When each certificate that the process shows stops being valid, in seconds since 1970, by what it is used for.
+  virtual std::map<std::string, int64_t> CertificateExpiries() const { return {}; }
 };
 
 }  // namespace tercet

@@ -30,7 +30,10 @@ class ProcessNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> Listen(const Address& address, Callback<std::unique_ptr<Stream>> accept) override;
   std::unique_ptr<Stream> Connect(const Address& address) override;
+  size_t descriptor_limit() const override { return descriptor_limit_; }
 
+  // Only reported, and not enforced.
+  void SetDescriptorLimit(size_t limit) { descriptor_limit_ = limit; }
   void ResetConnectionsTo(HostId host);
   // Closes everything, as the process ends.
   void Shutdown(bool tell_peers);
@@ -48,6 +51,7 @@ class ProcessNetwork final : public Network {
   Loop& loop_;
   const std::string host_name_;
   const HostId host_;
+  size_t descriptor_limit_ = size_t{1} << 20;
   bool shut_down_ = false;
   uint16_t last_local_port_ = 0;
   std::map<uint16_t, std::shared_ptr<Accept>> listeners_;

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "runtime/descriptor_shares.h"
+
 namespace tercet {
 namespace {
 
-// For each store. Reads of a file that is not open must leave the event loop, so it is generous.
-constexpr size_t kDescriptorLimit = 2048;
 // To reuse a smaller file would save less than its two renames cost.
 constexpr uint64_t kLeastSpareBytes = 256 * kKiB;
 
@@ -14,7 +14,7 @@ constexpr uint64_t kLeastSpareBytes = 256 * kKiB;
 
 Result<std::shared_ptr<FileStore>> FileStore::Open(Runtime& runtime, std::string folder, Kind kind,
                                                    std::shared_ptr<BlockCache> cache) {
-  const Folder::Limits limits{runtime.Chaos("store.few_descriptors") ? 2 : kDescriptorLimit,
+  const Folder::Limits limits{runtime.Chaos("store.few_descriptors") ? 2 : DescriptorShares(runtime).cached_files,
                               runtime.Chaos("store.small_spares") ? 1 : kLeastSpareBytes};
   const bool tiny_blocks = runtime.Chaos("store.tiny_blocks");
   auto shared =

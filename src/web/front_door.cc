@@ -1,15 +1,19 @@
 #include "web/front_door.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <list>
 
+#include "runtime/descriptor_shares.h"
 #include "runtime/schedule.h"
 
 namespace tercet {
 namespace {
 
-// When it is reached, the oldest makes room.
 constexpr size_t kMaxUndecided = 16384;
+constexpr std::string_view kTooManyClients = "-ERR max number of clients reached\r\n";
+constexpr Duration kComplaintInterval = 30s;
 constexpr size_t kLongestFirstLine = 4 * kKiB;
 constexpr Duration kPatience = 10s;
 // Connection pools open Redis connections long before they use them.
@@ -44,7 +48,10 @@ Protocol Classify(std::string_view input) {
 class Door final : public FrontDoor {
  public:
   Door(Runtime& runtime, Routes routes)
-      : runtime_(runtime), routes_(std::move(routes)), sweeper_(runtime, kSweepEvery, [this] { Sweep(); }) {}
+      : runtime_(runtime),
+        shares_(runtime),
+        routes_(std::move(routes)),
+        sweeper_(runtime, kSweepEvery, [this] { Sweep(); }) {}
 
   Result<> Listen(const Address& address) {
     return runtime_.network()
@@ -67,9 +74,11 @@ class Door final : public FrontDoor {
   };
 
   void Enter(std::unique_ptr<Stream> stream) {
-    if (visitors_.size() == kMaxUndecided) {
+    // The newcomer may be a peer, so it is the oldest that makes room.
+    const bool full = visitors_.size() + routes_.open_clients() >= shares_.undecided + shares_.clients;
+    if (visitors_.size() == kMaxUndecided || (full && !visitors_.empty())) {
       runtime_.Count("door.full");
-      visitors_.pop_front();
+      RefuseSurplus(visitors_.front());
     }
     const auto place = visitors_.emplace(visitors_.end());
     place->door = this;
@@ -88,6 +97,9 @@ class Door final : public FrontDoor {
       Refuse(visitor, "-ERR this port does not use TLS\r\n");
     } else if (const Protocol protocol = Classify(input); protocol == Protocol::kHttp) {
       Pass(visitor, routes_.http, "HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+    } else if (protocol == Protocol::kRedis && routes_.open_clients() >= shares_.clients) {
+      runtime_.Count("door.client_refused");
+      RefuseSurplus(visitor);
     } else if (protocol == Protocol::kRedis) {
       Pass(visitor, routes_.client,
            "-ERR this process serves no Redis clients; connect to a write node, which `tercet status` lists\r\n");
@@ -113,6 +125,17 @@ class Door final : public FrontDoor {
     visitors_.erase(visitor.place);
   }
 
+  void RefuseSurplus(Visitor& visitor) {
+    Refuse(visitor, kTooManyClients);
+    if (runtime_.Now() < complain_at_) return;
+    complain_at_ = runtime_.Now() + kComplaintInterval;
+    runtime_.Log(Severity::kWarning,
+                 fmt::format("refusing connections beyond {}: close idle ones{}", shares_.clients,
+                             shares_.clients < DescriptorShares::kMostClients
+                                 ? ", or raise the limit on open files (ulimit -n, or LimitNOFILE in systemd)"
+                                 : ""));
+  }
+
   void Sweep() {
     const Instant now = runtime_.Now();
     const size_t late = visitors_.remove_if([now](const Visitor& visitor) { return visitor.deadline <= now; });
@@ -120,7 +143,9 @@ class Door final : public FrontDoor {
   }
 
   Runtime& runtime_;
+  const DescriptorShares shares_;
   Routes routes_;
+  Instant complain_at_;
   std::list<Visitor> visitors_;  // Oldest first.
   std::unique_ptr<Listener> listener_;
   Ticker sweeper_;

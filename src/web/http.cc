@@ -7,13 +7,13 @@
 #include <boost/beast/http/status.hpp>
 #include <list>
 
+#include "runtime/descriptor_shares.h"
+
 namespace tercet {
 namespace {
 
 namespace http = boost::beast::http;
 
-// When it is reached, the oldest makes room, so that stalled connections can't lock a health check out.
-constexpr size_t kMaxExchanges = 128;
 constexpr uint32_t kMaxHeaderBytes = 16 * kKiB;
 constexpr Duration kDeadline = 10s;
 
@@ -34,7 +34,8 @@ class HttpServer::Impl {
       : runtime_(runtime), handler_(std::move(handler)) {}
 
   void Accept(std::unique_ptr<Stream> stream) {
-    if (exchanges_.size() == kMaxExchanges) {
+    // The oldest makes room, so that stalled connections can't lock a health check out.
+    if (!exchanges_.empty() && exchanges_.size() >= DescriptorShares(runtime_).http) {
       runtime_.Count("http.too_many_connections");
       exchanges_.pop_front();
     }

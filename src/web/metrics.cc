@@ -57,6 +57,18 @@ void Metrics::Events(const Runtime& runtime) {
   }
 }
 
+void Metrics::Event(std::string_view name, std::string_view help, const Runtime& runtime, std::string_view event) {
+  const auto found = runtime.counters().find(event);
+  Counter(name, help, found == runtime.counters().end() ? 0 : static_cast<double>(found->second));
+}
+
+void Metrics::Certificates(const Network& network) {
+  for (const auto& [use, expiry] : network.CertificateExpiries()) {
+    Gauge("tercet_certificate_expiry_timestamp_seconds", "When the certificate in use, or one in its chain, expires.",
+          static_cast<double>(expiry), {{"use", use}});
+  }
+}
+
 void Metrics::Add(std::string_view type, std::string_view name, std::string_view help, double value, Labels labels) {
   auto family = families_.find(name);
   if (family == families_.end()) {

@@ -27,6 +27,9 @@ class Metrics {
   void Versions(const Build& build, Version in_use);
   // Adds each of runtime.counters() as tercet_events_total{event="NAME"}.
   void Events(const Runtime& runtime);
+  // One event as a counter of its own, which is there from zero on, so that an alert sees the first.
+  void Event(std::string_view name, std::string_view help, const Runtime& runtime, std::string_view event);
+  void Certificates(const Network& network);
 
   std::string Text() const;
   HttpResponse Response() const;

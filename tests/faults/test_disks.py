@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 
@@ -69,6 +70,8 @@ def test_deep_files_that_rot_under_a_node_are_repaired(tmp_path, victim):
     with Rig(tmp_path, {"scrub_every": "5s"}) as cluster:
         damage(cluster.data(victim).glob("deep/*.data"))
         cluster.await_node(victim, lambda node: node["files_repaired"] > 0, "to repair a file")
+        assert cluster.metric(victim, "tercet_node_damaged_files_total") > 0
+        assert "was damaged, and has been replaced" in Path(cluster.node(victim)["log"]).read_text()
 
 
 def move_to_small_disk(cluster, name):

@@ -33,15 +33,42 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'tercet_controller_leading{job="t"}', values: 1x9 stale}
+      - {series: 'up{job="t"}', values: 1x9 0x89}
+      - {series: 'tercet_controller_leading{job="live"}', values: 1x99}
+      - {series: 'up{job="live"}', values: 1x99}
+      - {series: 'tercet_controller_leading{job="no-longer-scraped"}', values: 1x9 stale}
+      - {series: 'up{job="no-longer-scraped"}', values: 1x9 stale}
+      - {series: 'up{job="another-product"}', values: 0x99}
     alert_rule_test:
       - {alertname: TercetNoLeader, eval_time: 10m}
       - alertname: TercetNoLeader
         eval_time: 11m
         exp_alerts:
-          - exp_labels: {severity: critical}
+          - exp_labels: {severity: critical, job: t}
             exp_annotations:
               summary: No controller leads, so a failed node would not be replaced.
               action: Check etcd and the controllers' /health.
+      - {alertname: TercetClusterDown, eval_time: 10m}
+      - alertname: TercetClusterDown
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: t}
+            exp_annotations:
+              summary: No process of t answers.
+              action: Check its machines and their network, and start every process.
+
+  # This one has never answered.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tercet-b"}', values: 0x99}
+    alert_rule_test:
+      - alertname: TercetClusterDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: tercet-b}
+            exp_annotations:
+              summary: No process of tercet-b answers.
+              action: Check its machines and their network, and start every process.
 
   - interval: 1m
     input_series:
@@ -75,15 +102,16 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tercet_cluster_refused_writes_per_second', values: 0x9 1500x89}
+      - {series: 'tercet_node_refused_writes_total{job="on-and-off"}', values: 0x9 5 5 10 10 15 15 20 20}
+      - {series: 'tercet_node_refused_writes_total{job="one-failover"}', values: 0x9 500x89}
     alert_rule_test:
-      - {alertname: TercetWritesRefused, eval_time: 10m}
+      - {alertname: TercetWritesRefused, eval_time: 12m}
       - alertname: TercetWritesRefused
-        eval_time: 11m
+        eval_time: 13m
         exp_alerts:
-          - exp_labels: {severity: critical}
+          - exp_labels: {severity: critical, job: on-and-off}
             exp_annotations:
-              summary: 1.5k writes a second are refused.
+              summary: About 5 writes were refused in two minutes.
               action: Add nodes of the role that tercet status names as the bottleneck.
 
   - interval: 1m
@@ -152,3 +180,55 @@ tests:
             exp_annotations:
               summary: 2 backup nodes take no new data.
               action: Free space, or add a node of that role.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tercet_cluster_troubles{kind="etcd"}', values: 0x9 2x89}
+    alert_rule_test:
+      - {alertname: TercetTrouble, eval_time: 11m}
+      - alertname: TercetTrouble
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: etcd}
+            exp_annotations:
+              summary: Status names 2 troubles of the kind etcd.
+              action: Run tercet status, which gives each one's cause.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tercet_controller_etcd_refusals_total{instance="a"}', values: 0x9 1x89}
+    alert_rule_test:
+      - {alertname: TercetEtcdRefuses, eval_time: 9m}
+      - alertname: TercetEtcdRefuses
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: etcd has refused requests of a.
+              action: Read that controller's log, which has etcd's reasons.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tercet_node_damaged_files_total{instance="a"}', values: 0x9 1x89}
+    alert_rule_test:
+      - {alertname: TercetFileDamaged, eval_time: 9m}
+      - alertname: TercetFileDamaged
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: a has found damaged files.
+              action: They are repaired from other nodes. Read its log, and check or replace its disk.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tercet_certificate_expiry_timestamp_seconds{instance="a",use="etcd"}', values: 1210170x99}
+    alert_rule_test:
+      - {alertname: TercetCertificateExpires, eval_time: 19m}
+      - alertname: TercetCertificateExpires
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, use: etcd}
+            exp_annotations:
+              summary: The etcd certificate of a expires in 13d 23h 49m 30s.
+              action: Replace its files. No restart is needed.

@@ -1,5 +1,6 @@
 """A controller and its etcd: whom it trusts, what it shows, and whose etcd it is."""
 
+import json
 import subprocess
 import urllib.error
 import urllib.request
@@ -7,7 +8,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
-from ops.watch import log_of
+from ops.watch import log_of, metric
 from support.cluster import TERCET, Cluster, tercet, wait_until
 
 
@@ -91,3 +92,13 @@ def test_a_second_cluster_on_the_same_etcd_is_refused(tmp_path):
         first.start("control-1")
         assert first.wait_settled()["cluster_id"] == cluster_id
         assert cure in health(address) and not (tmp_path / "control/controller/cluster").exists()
+
+
+def test_a_full_etcds_refusals_are_logged_and_counted(tmp_path):
+    with Cluster(tmp_path / "cluster", shards=4) as cluster:
+        alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "1"}
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        opener.open(cluster.url("etcd-1", "v3/maintenance/alarm"), json.dumps(alarm).encode(), 30).close()
+        cluster.add("merge")
+        wait_until(lambda: metric(cluster, "control-1", "tercet_controller_etcd_refusals_total") > 5, what="refusals")
+        assert 1 <= log_of(cluster, "control-1").count("kv/txn: etcd is full") <= 3

@@ -1,6 +1,10 @@
-"""What a node makes of its host: its name, its kernel and its storage."""
+"""What a node makes of its host: its name, its kernel, its storage, its limits and its addresses."""
 
+import json
 import os
+import re
+import resource
+import socket
 import subprocess
 import tempfile
 from contextlib import ExitStack, contextmanager
@@ -8,7 +12,9 @@ from contextlib import ExitStack, contextmanager
 import pytest
 from redis.cluster import RedisCluster
 
+from ops.watch import ROOT, SMALL, load, log_of, metric
 from support.cluster import TERCET, Cluster, reserve_ports, tercet, wait_until
+from support.isolated import IsolatedCluster
 
 UNSHARE = ["unshare", "--uts", "--mount", *["--map-root-user"] * (os.geteuid() != 0)]
 
@@ -101,3 +107,55 @@ def test_a_data_folder_on_tmpfs_is_refused(in_memory, tmp_path):
 def test_a_local_cluster_on_tmpfs_says_that_it_is_a_trial(in_memory):
     with Cluster(f"{in_memory}/cluster", shards=4) as cluster:
         assert "a power cut would lose all data" in cluster.run("local", "up").stdout
+
+
+@pytest.mark.parametrize("greeting", [b"", b"PING\r\n", b"\xf7", b"GET /health HTTP/1.1\r\n"])
+def test_idle_connections_leave_a_node_its_descriptors(tmp_path, greeting):
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
+    settings = {**SMALL, "log_segment_bytes": "256KiB"}
+    with Cluster(tmp_path / "cluster", settings, shards=4) as cluster:
+        cluster.stop()
+        cluster.run("local", "up", launcher=["prlimit", "--nofile=1024:1024"])
+        cluster.wait_settled()
+        with load(cluster) as report, ExitStack() as held:
+            for node in cluster.nodes("write") * 1100:
+                held.enter_context(socket.create_connection((node["host"], node["port"]), 30)).sendall(greeting)
+            # A peer still gets in, and new files are still opened.
+            cluster.add("backup")
+            before = metric(cluster, "merge-1", "tercet_node_hand_offs_total")
+            wait_until(lambda: metric(cluster, "merge-1", "tercet_node_hand_offs_total") > before, what="a hand-off")
+            cluster.wait_settled()
+            if greeting == b"PING\r\n":
+                surplus = held.enter_context(socket.create_connection((cluster.host, cluster.port), 30))
+                surplus.sendall(greeting)
+                assert surplus.recv(100) == b"-ERR max number of clients reached\r\n"
+                assert "raise the limit on open files" in log_of(cluster, "write-1")
+            held.close()
+        assert report["ok"] and "Too many open files" not in log_of(cluster, "write-1")
+
+
+@pytest.mark.parametrize("host", ["::1", "127.0.0.1"])
+def test_the_units_listen_on_either_family(tmp_path, host):
+    """The command line of the packaged units, in a network of its own."""
+    unit = (ROOT / "packaging/tercet.service.in").read_text()
+    listen = re.search(r"--listen (\S+)", unit)[1].replace("%i", "{}")
+    with IsolatedCluster(tmp_path / "cluster", shards=4) as cluster:
+        cluster.stop()
+        cluster.start("etcd-1")
+        control = f"[{host}]:{cluster.port + 90}"
+        (tmp_path / "tercet.toml").write_text(
+            f'control = ["{control}"]\nadvertise = "{host}"\netcd = ["{cluster.url("etcd-1")}"]\n'
+            f'secret_file = "{cluster.dir}/secret"\npassword_file = "{cluster.dir}/secret"\n')
+        for node in cluster.nodes("control") + servers(cluster):
+            kind = ["control"] if node["role"] == "control" else ["node", "--role", node["role"]]
+            port = cluster.port + 90 if node["role"] == "control" else node["port"]
+            cluster.launch(*kind, *["--machine", node["name"]] * (len(kind) > 1), "--data", node["data_dir"],
+                           "--listen", listen.format(port), "--config", tmp_path / "tercet.toml")
+
+        def serves():
+            status = cluster.inside(TERCET, "status", "--json", "--config", tmp_path / "tercet.toml", check=False)
+            return status and json.loads(status)["healthy"]
+
+        wait_until(serves, what="the cluster to serve")
+        assert "none wrong" in cluster.inside(TERCET, "bench", "--connect", f"[{host}]:{cluster.port}", "--meters=100",
+                                              "--password-file", cluster.dir / "secret", "--rate=1k", "--duration=1s")

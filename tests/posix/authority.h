@@ -17,12 +17,13 @@ class Authority {
   TlsOptions Trust() const { return {.ca_file = folder_ / "ca.pem"}; }
 
   // `hosts` is a list such as "IP:127.0.0.1,DNS:localhost".
-  TlsOptions Issue(const std::string& hosts = "IP:127.0.0.1,DNS:localhost", Duration valid_for = 1h) {
+  TlsOptions Issue(const std::string& hosts = "IP:127.0.0.1,DNS:localhost", Duration valid_for = 1h,
+                   Duration valid_in = -24h) {
     const std::string name = "leaf" + std::to_string(serial_);
     TlsOptions files{folder_ / (name + ".pem"), folder_ / (name + ".key"), Trust().ca_file};
     const Key key = NewKey();
     PEM_write_bio_X509(Output(files.cert_file).get(),
-                       Sign(key.get(), name, NID_subject_alt_name, hosts, valid_for).get());
+                       Sign(key.get(), name, NID_subject_alt_name, hosts, valid_for, valid_in).get());
     PEM_write_bio_PrivateKey(Output(files.key_file).get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
     return files;
   }
@@ -38,12 +39,13 @@ class Authority {
     X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, reinterpret_cast<const uint8_t*>(text.c_str()), -1, -1, 0);
   }
 
-  Certificate Sign(EVP_PKEY* key, const std::string& name, int extension_id, const std::string& value, Duration valid) {
+  Certificate Sign(EVP_PKEY* key, const std::string& name, int extension_id, const std::string& value, Duration valid,
+                   Duration valid_in = -24h) {
     Certificate certificate(X509_new(), X509_free);
     X509* raw = certificate.get();
     X509_set_version(raw, X509_VERSION_3);
     ASN1_INTEGER_set(X509_get_serialNumber(raw), ++serial_);
-    X509_gmtime_adj(X509_getm_notBefore(raw), -24h / 1s);
+    X509_gmtime_adj(X509_getm_notBefore(raw), valid_in / 1s);
     X509_gmtime_adj(X509_getm_notAfter(raw), valid / 1s);
     SetName(X509_get_subject_name(raw), name);
     SetName(X509_get_issuer_name(raw), "authority");

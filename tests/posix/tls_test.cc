@@ -94,6 +94,15 @@ TEST_F(Tls, EtcdMayHaveItsOwnAuthority) {
   EXPECT_THAT(Visit({}, true), HasSubstr("certificate was refused"));
 }
 
+TEST_F(Tls, WhatEtcdsOptionsLeaveOutComesFromTheClusters) {
+  TlsOptions strict = authority_.Issue();
+  strict.require_client_cert = true;
+  Serve(strict);
+  const TlsOptions own = authority_.Issue();
+  EXPECT_EQ(Visit({.tls = authority_.Trust(), .etcd_tls = TlsOptions{own.cert_file, own.key_file}}, true), "welcome");
+  EXPECT_EQ(Visit({.tls = own, .etcd_tls = authority_.Trust()}, true), "welcome");
+}
+
 TEST_F(Tls, ReloadsGoodFilesAndOutlivesBadOnes) {
   const TlsOptions files = authority_.Issue();
   Serve(files);
@@ -106,6 +115,30 @@ TEST_F(Tls, ReloadsGoodFilesAndOutlivesBadOnes) {
   std::filesystem::rename(renewed.key_file, files.key_file);
   ASSERT_TRUE(AwaitEvent("tls.reloaded"));
   EXPECT_EQ(Visit({.tls = other_.Trust()}), "welcome");
+}
+
+TEST_F(Tls, ARenewedCertificateWaitsUntilItIsValid) {
+  const TlsOptions files = authority_.Issue();
+  Serve(files);
+  const auto renew = [&](Duration valid_in) {
+    const TlsOptions renewed = other_.Issue("IP:127.0.0.1", 2h, valid_in);
+    std::filesystem::rename(renewed.cert_file, files.cert_file);
+    std::filesystem::rename(renewed.key_file, files.key_file);
+  };
+  renew(30min);
+  ASSERT_TRUE(AwaitEvent("tls.reload_failed"));
+  EXPECT_EQ(Visit({.tls = authority_.Trust()}), "welcome");
+  renew(3s);
+  ASSERT_TRUE(AwaitEvent("tls.reloaded"));
+  EXPECT_EQ(Visit({.tls = other_.Trust()}), "welcome");
+}
+
+TEST_F(Tls, TheExpiryIsThatOfTheChainsFirstToGo) {
+  for (const auto& [leaf, expected] : {std::pair(10min, 10min), {600min, 60min}}) {
+    const auto runtime = MakeRuntime({.tls = authority_.Issue("IP:127.0.0.1", leaf)});
+    EXPECT_EQ((runtime->network().CertificateExpiries().at("cluster") - std::time(nullptr) + 150) / 300,
+              expected / 5min);
+  }
 }
 
 TEST_F(Tls, BadFilesAreNamedAtStart) {

@@ -176,14 +176,5 @@ TEST_F(Bounds, RepliesThatWaitFillTheNodeAndLargeOnesAreThenRefused) {
   EXPECT_EQ(client.Call("STRLEN large"), fmt::format(":{}", kMaxValueBytes - kKiB));
 }
 
-TEST_F(Bounds, Connections) {
-  while (clients.size() < kMaxConnections) Connect();
-  world.RunFor(100ms);
-  EXPECT_EQ(Connect().Next().text, "-ERR max number of clients reached");
-  client.Close();
-  world.RunFor(100ms);
-  EXPECT_EQ(Connect().Call("PING"), "+PONG");
-}
-
 }  // namespace
 }  // namespace tercet::resp

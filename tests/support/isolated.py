@@ -71,6 +71,7 @@ class IsolatedCluster(Cluster):
         self._enter = ["nsenter", f"--target={self._keeper.pid}", "--net", "--mount",
                        *([] if as_root else ["--user", "--preserve-credentials"])]
         self._jobs = []
+        self._by_hand = []
 
     def run(self, *arguments, environment=(), **options):
         """`environment` holds NAME=VALUE words, which the processes that the command starts inherit."""
@@ -97,6 +98,11 @@ class IsolatedCluster(Cluster):
         self._jobs.append(job)
         return job
 
+    def launch(self, *arguments):
+        """Starts a server process by hand. It ends with the cluster."""
+        with (self.dir / "logs/by-hand.log").open("a") as log:
+            self._by_hand.append(subprocess.Popen([*self._enter, TERCET, *map(str, arguments)], stderr=log))
+
     def others(self, *names):
         return [node["name"] for node in self.nodes() if node["name"] not in names]
 
@@ -113,6 +119,9 @@ class IsolatedCluster(Cluster):
     def down(self):
         for job in self._jobs:
             job.abandon()
+        for process in self._by_hand:
+            process.kill()
+            process.wait()
         if (self.dir / "cluster.json").exists():
             self.stop()
         self._keeper.communicate()  # Unmounts the disks.

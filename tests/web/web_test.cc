@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "sim/process_network.h"
 #include "sim/world.h"
 #include "support/probe.h"
 #include "web/front_door.h"
@@ -22,7 +23,8 @@ class Web : public testing::Test {
                             {.is_peer = [](char first) { return first == '\xf7'; },
                              .peer = [this](auto stream) { peers_.emplace_back(std::move(stream)); },
                              .http = [this](auto stream) { http_.Accept(std::move(stream)); },
-                             .client = std::move(client)});
+                             .client = std::move(client),
+                             .open_clients = [this] { return clients_.size(); }});
   }
 
   Probe& Send(std::string_view bytes, uint16_t port = 1) {
@@ -59,6 +61,21 @@ TEST_F(Web, PassesPeersAndClientsOnWithTheirInput) {
     ASSERT_EQ(clients_.size(), 1) << command;
     EXPECT_EQ(clients_.back().input, command);
   }
+}
+
+TEST_F(Web, ClientsGetHalfOfTheDescriptorsAndNeverShutOutAPeer) {
+  dynamic_cast<sim::ProcessNetwork&>(runtime_.network()).SetDescriptorLimit(256);
+  const auto door = Open(3, [this](auto stream) { clients_.emplace_back(std::move(stream)); });
+  for (int i = 0; i < 128; ++i) EXPECT_FALSE(Send("PING\r\n", 3).closed);
+  EXPECT_EQ(Send("PING\r\n", 3).input, "-ERR max number of clients reached\r\n");
+  for (int i = 0; i < 300; ++i) Send("", 3);
+  EXPECT_EQ(std::ranges::count_if(visitors_, [](const Probe& visitor) { return !visitor.closed; }), 128 + 16);
+
+  Send("\xf7hello", 3);
+  EXPECT_EQ(peers_.size(), 1);
+  EXPECT_THAT(Send("GET /health HTTP/1.1\r\n\r\n", 3).input, EndsWith("at /health"));
+  clients_.pop_front();
+  EXPECT_FALSE(Send("PING\r\n", 3).closed);
 }
 
 TEST_F(Web, NoHttpRequestReachesRedis) {

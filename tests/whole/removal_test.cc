@@ -115,7 +115,8 @@ TEST_F(Removal, ANodeStaysWhileAProposalThatNamedItIsNotSuperseded) {
     ASSERT_TRUE(Succeeded(fresh.AwaitHealthy()));
     fresh.host("write-2").CutPower();
     const std::string newcomer = fresh.Add(Role::kWrite);
-    fresh.world().RunFor(delay + 5ms);
+    while (fresh.Status().value().at("nodes").size() < fresh.Nodes().size()) fresh.world().RunFor(1ms);
+    fresh.world().RunFor(delay);
     const auto ask = [&](auto done) { fresh.admin().Remove(newcomer, done); };
     for (int tries = 0; !fresh.Await<AdminClient::Removal>(ask).value().finished; fresh.world().RunFor(10ms))
       ASSERT_LT(++tries, 3000);

@@ -23,6 +23,8 @@ constexpr Duration kTimeout = 1s;
 constexpr int kKeysPerPage = 1000;
 constexpr uint16_t kDefaultPort = 2379;
 constexpr size_t kQuotedBytes = 200;
+constexpr Duration kLogRepeatsEvery = 10s;
+constexpr size_t kMostRefusalsKept = 64;
 
 // gRPC's codes, which the gateway passes on.
 constexpr int kNotFound = 5;
@@ -65,7 +67,8 @@ Error Refusal(const Json& reply) {
 
 class Etcd : public Registry {
  public:
-  Etcd(Runtime& runtime, const std::vector<HttpClient::Server>& servers) : client_(runtime, servers) {
+  Etcd(Runtime& runtime, const std::vector<HttpClient::Server>& servers)
+      : runtime_(runtime), client_(runtime, servers) {
     for (const auto& server : servers) members_.try_emplace(ToString(server.address), runtime, std::vector{server});
   }
 
@@ -164,17 +167,19 @@ class Etcd : public Registry {
 
   template <class T, class Read>
   void Call(HttpClient& client, std::string_view method, const Json& request, Callback<Result<T>> done, Read read) {
-    auto interpret = [read](const HttpClient::Reply& reply) -> Result<T> {
+    auto interpret = [this, method = std::string(method), read](const HttpClient::Reply& reply) -> Result<T> {
       try {
         const Json body = Json::parse(reply.body);
-        return !reply.ok() || body.contains("error") ? Fail(Refusal(body)) : read(body);
+        return !reply.ok() || body.contains("error") ? Fail(Noted(method, Refusal(body))) : read(body);
       } catch (const std::exception&) {
         return Fail(
-            Code::kTimeout,
-            fmt::format("the server at --etcd does not answer like etcd 3.4 or later (HTTP {}: {}); give etcd's client "
-                        "URL, and set enable-grpc-gateway in etcd's config file if it has one",
-                        reply.status,
-                        Json(reply.body.substr(0, kQuotedBytes)).dump(-1, ' ', true, Json::error_handler_t::replace)));
+            Noted(method,
+                  {Code::kTimeout,
+                   fmt::format(
+                       "the server at --etcd does not answer like etcd 3.4 or later (HTTP {}: {}); give etcd's client "
+                       "URL, and set enable-grpc-gateway in etcd's config file if it has one",
+                       reply.status,
+                       Json(reply.body.substr(0, kQuotedBytes)).dump(-1, ' ', true, Json::error_handler_t::replace))}));
       }
     };
     client.Post(fmt::format("/v3/{}", method), request.dump(), kTimeout,
@@ -185,6 +190,27 @@ class Etcd : public Registry {
                 });
   }
 
+  // Callers retry at once, so a refusal that repeats is logged with a count, and not each time.
+  Error Noted(std::string_view method, Error refusal) {
+    if (refusal.code == Code::kStale) return refusal;  // A lease that has ended is an answer.
+    runtime_.Count("control.etcd_refused");
+    const std::string text = fmt::format("{}: {}", method, refusal.message);
+    if (repeats_.size() >= kMostRefusalsKept && !repeats_.contains(text)) repeats_.clear();
+    Repeats& repeats = repeats_[text];
+    ++repeats.count;
+    if (runtime_.Now() < repeats.log_at) return refusal;
+    runtime_.Log(Severity::kError, repeats.count == 1 ? text : fmt::format("{} ({} times)", text, repeats.count));
+    repeats = {.log_at = runtime_.Now() + kLogRepeatsEvery};
+    return refusal;
+  }
+
+  struct Repeats {
+    uint64_t count = 0;
+    Instant log_at;
+  };
+
+  Runtime& runtime_;
+  std::map<std::string, Repeats> repeats_;
   HttpClient client_;
   std::map<std::string, HttpClient> members_;  // Each reaches only the member at its address.
 };

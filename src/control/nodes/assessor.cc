@@ -40,7 +40,7 @@ Condition Assessor::Assess(const Node& node) const {
           .disk_full = diagnosis.disk_full,
           .shaky = runtime_.Now() < finding.shaky_until,
           .throttling = node.report.load.throttling,
-          .stalled = diagnosis.stalled,
+          .stalled = diagnosis.stalled || !node.record.address_fault.empty(),
           .capacity = diagnosis.capacity,
           .file_capacity = diagnosis.file_capacity,
           .room_bytes = diagnosis.room_bytes,

@@ -206,8 +206,8 @@ void Examiner::CheckAbility(const Patient& patient) {
     chart.stalled_until = now + std::min(chart.duties.patience() / 4, kLongestStallProbation);
     hung ? Blame(diagnosis, Ailment::kHungDisk, fmt::format("a sync has waited for {}", Words(wait_us)))
          : Blame(diagnosis, Ailment::kFailingDisk, vitals.disk_error);
-  } else if (!node.fault.empty()) {
-    Blame(diagnosis, Ailment::kWrongAddress, node.fault);
+  } else if (!node.record.address_fault.empty()) {
+    Blame(diagnosis, Ailment::kWrongAddress, node.record.address_fault);
   } else if (now < chart.full_until && now >= chart.stalled_until) {
     Blame(diagnosis, Ailment::kFullDisk);
   }
@@ -216,7 +216,7 @@ void Examiner::CheckAbility(const Patient& patient) {
     diagnosis.room_bytes = room;
   }
   diagnosis.disk_full = now < chart.full_until;
-  diagnosis.stalled = now < chart.stalled_until || !node.fault.empty();
+  diagnosis.stalled = now < chart.stalled_until || !node.record.address_fault.empty();
   chart.stalled_since = diagnosis.stalled ? chart.stalled_since.value_or(now) : std::optional<Instant>();
 }
 

@@ -156,6 +156,13 @@ void Roster::Describe(NodeId id, const CheckIn& check_in) {
   Store(record);
 }
 
+void Roster::SetAddressFault(NodeId id, const std::string& fault) {
+  NodeRecord& record = nodes_.at(id).record;
+  if (record.address_fault.empty() == fault.empty()) return;
+  record.address_fault = fault;
+  Store(record);
+}
+
 void Roster::Drain(NodeId id) {
   NodeRecord& record = nodes_.at(id).record;
   if (!std::exchange(record.draining, true)) Store(record);

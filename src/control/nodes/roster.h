@@ -26,7 +26,6 @@ struct Node {
   std::optional<uint64_t> drained_at;  // The `sequence` at which it first seemed drained.
   uint64_t cluster_id = 0;
   uint32_t shard_count = 0;
-  std::string fault;  // Why it can't be reached at its address, if it can't.
   NodeReport report;  // The last, without its shards.
   Meter writes, write_bytes, reads, refused_writes, copied_bytes, hand_off_bytes, merged_bytes;
   CopyPace copy_pace;
@@ -58,6 +57,8 @@ class Roster {
 
   // Keeps what the check-in says of its process.
   void Describe(NodeId id, const CheckIn& check_in);
+  // The first cause stands until it is cleared.
+  void SetAddressFault(NodeId id, const std::string& fault);
   void Drain(NodeId id);
   // Its running process, if any, can't come back. A fresh start under its name can.
   void Remove(NodeId id);

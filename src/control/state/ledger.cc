@@ -72,7 +72,6 @@ void Ledger::OnCommitted(const std::vector<std::string>& keys, const Result<int6
   if (!revision) {
     // The keys stay in flight until Reconcile learns what became of them.
     runtime_.Count("control.commit_in_doubt");
-    if (revision.error().code == Code::kNoSpace) runtime_.Log(Severity::kError, revision.error().message);
     in_doubt_ = true;
     return;
   }

@@ -34,9 +34,10 @@ struct NodeRecord {
   NodeInfo info;             // `up` is not kept.
   bool placeholder = false;  // A placement names it, and nothing else is known of it.
   bool draining = false;
-  bool removed = false;  // Keeps `info.process` out, if that still runs.
-  uint64_t kernel = 0;   // As in CheckIn.
-  Build build;           // Of the latest process, if that has reported.
+  bool removed = false;       // Keeps `info.process` out, if that still runs.
+  uint64_t kernel = 0;        // As in CheckIn.
+  Build build;                // Of the latest process, if that has reported.
+  std::string address_fault;  // Why it can't be reached at its address, if it can't.
 };
 
 struct ShardRecord {

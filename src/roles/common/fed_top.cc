@@ -1,5 +1,7 @@
 #include "roles/common/fed_top.h"
 
+#include "runtime/damage.h"
+
 namespace tercet {
 namespace {
 
@@ -51,6 +53,7 @@ void FedTop::Repair() {
   const Follower* follower = log_.follower();
   if (follower == nullptr || !(top_->damaged() || LastLoss(follower->opening().lineage) > last_loss_)) return;
   runtime_.Count("top.rebuilt");
+  if (top_->damaged()) ReportDamage(runtime_, "a file of the top levels is damaged; rebuilding them from the log");
   Rebuild();
 }
 

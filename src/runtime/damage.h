@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string_view>
+
+#include "runtime/runtime.h"
+
+namespace tercet {
+
+inline constexpr std::string_view kDamageEvent = "disk.damage";
+
+// Tells the operator of a damaged file, and of what is done about it. Repairs hide a failing disk from clients, so each
+// is logged, and counted for an alert.
+inline void ReportDamage(Runtime& runtime, std::string_view text) {
+  runtime.Count(kDamageEvent);
+  runtime.Log(Severity::kWarning, text);
+}
+
+}  // namespace tercet
