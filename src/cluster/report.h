@@ -35,6 +35,8 @@ struct ShardReport {
   uint64_t writes = 0;
   uint64_t write_bytes = 0;
   uint64_t reads = 0;
+  bool copying_tail =
+      false;  // The proposal waits for records that are on their way, so it needs time and no successor.
 };
 
 struct HotTag {

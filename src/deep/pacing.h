@@ -19,6 +19,7 @@ class Resend {
     sent_ = now;
     return true;
   }
+  bool sent() const { return sent_.has_value(); }
   // The message has changed, so it is due at once.
   void Reset() { sent_.reset(); }
 

@@ -22,6 +22,8 @@ void Publisher::Advance() {
   for (Target& target : targets_) {
     if (target.Holds(version)) continue;
     const bool informed = target.state && target.state->seen_version >= version;
+    // A manifest can be long, and repeats must not pile up on a slow link.
+    if (target.resend.sent() && peers_.Backlog(target.process.node) > 0) continue;
     if (!target.resend.Due(runtime_.Now(), informed || peers_.Suspected(target.process.node))) continue;
     message_.whole_holders = static_cast<uint32_t>(WholeHolders().size());
     peers_.Send(target.process.node, message_);

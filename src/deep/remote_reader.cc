@@ -57,7 +57,8 @@ void RemoteReader::Dispatch(std::shared_ptr<Pending> read) {
     return;
   }
   const Instant now = runtime_.Now();
-  if (now >= read->deadline) {
+  const auto sending = [this](NodeId node) { return peers_.LongReplyArriving(node); };
+  if (now >= read->deadline && std::ranges::none_of(read->overdue, sending)) {
     runtime_.Count("deep.reads_unanswered");
     Finish(*read, Fail(WhyUnanswered(*read)));
     return;
@@ -85,7 +86,8 @@ void RemoteReader::Dispatch(std::shared_ptr<Pending> read) {
 
 bool RemoteReader::Answering(NodeId node, Duration within) const {
   const auto answered = answered_at_.find(node);
-  return answered != answered_at_.end() && runtime_.Now() - answered->second < within;
+  return (answered != answered_at_.end() && runtime_.Now() - answered->second < within) ||
+         peers_.LongReplyArriving(node);
 }
 
 Error RemoteReader::WhyUnanswered(const Pending& read) const {

@@ -5,7 +5,9 @@
 namespace tercet {
 namespace {
 
-constexpr Duration kSealTimeout = 500ms;
+// A seal waits for a sync, which may be slow. So it is repeated in case it was lost, but any answer counts.
+constexpr Duration kRepeatSealAfter = 500ms;
+constexpr Duration kSealTimeout = 30s;
 constexpr Duration kUsefulAnswerWait = 1s;
 constexpr Duration kStuckAfter = 1500ms;
 constexpr Duration kSalvageWait = 2s;
@@ -57,12 +59,16 @@ void Candidate::SendSeals() {
 }
 
 void Candidate::SendSeal(Epoch epoch, const Process& member) {
-  if (epochs_.at(epoch).replies.contains(member.node) || !asking_.emplace(epoch, member.node).second) return;
+  Instant& ask_at = ask_at_[{epoch, member.node}];
+  const Instant now = context_.runtime.Now();
+  if (epochs_.at(epoch).replies.contains(member.node) || now < ask_at) return;
+  if (ask_at != Instant() && context_.peers.LongReplyArriving(member.node)) return;
+  ask_at = now + kRepeatSealAfter;
   const Seal seal{shard_, epoch, member.incarnation, proposal_.next, salvages()};
   context_.peers.Call(member.node, seal, kSealTimeout,
                       life_.Bind([this, epoch, node = member.node](Result<SealReply> reply) {
-                        asking_.erase({epoch, node});
-                        if (reply) OnReply(epoch, node, std::move(*reply));
+                        ask_at_.erase({epoch, node});
+                        if (reply && !epochs_.at(epoch).replies.contains(node)) OnReply(epoch, node, std::move(*reply));
                       }));
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "cluster/report.h"
 #include "log/context.h"
@@ -54,7 +54,7 @@ class Candidate {
   Hooks hooks_;
   const Instant began_;
   std::map<Epoch, SealedEpoch> epochs_;
-  std::set<std::pair<Epoch, NodeId>> asking_;
+  std::map<std::pair<Epoch, NodeId>, Instant> ask_at_;
   Epoch recalled_for_;
   std::optional<Checkpoint> recalled_;
   Lifetime recall_;

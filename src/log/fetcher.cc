@@ -3,7 +3,9 @@
 namespace tercet {
 namespace {
 
+// For the source to read its disk. One that misses it gets twice as long next time, in case it is only slow.
 constexpr Duration kTimeout = 2s;
+constexpr Duration kLongestTimeout = 16s;
 
 std::vector<Record> ParseReply(const FetchRecords& request, const std::vector<Bytes>& reply) {
   std::vector<Record> records;
@@ -74,8 +76,9 @@ void Fetcher::TryNextSource(std::unique_ptr<Job> job) {
   job->sources.erase(source);
   const FetchRecords request = job->request;
   const Lane lane = job->purpose == Purpose::kTail ? Lane::kLive : Lane::kBulk;
-  const Duration timeout = peers_.Suspected(node) ? kTimeout / 10 : kTimeout;
-  auto on_reply = [this, job = std::move(job)](const Result<std::vector<Bytes>>& reply) mutable {
+  const Duration timeout = peers_.Suspected(node) ? kTimeout / 10 : std::max(kTimeout, patience_[node]);
+  auto on_reply = [this, node, timeout, job = std::move(job)](const Result<std::vector<Bytes>>& reply) mutable {
+    patience_[node] = reply || peers_.Suspected(node) ? Duration() : std::min(2 * timeout, kLongestTimeout);
     std::vector<Record> records = reply ? ParseReply(job->request, *reply) : std::vector<Record>();
     if (records.empty()) return TryNextSource(std::move(job));
     Finish(std::move(job), std::move(records));

@@ -49,6 +49,7 @@ class Fetcher {
   LogStore& store_;
   std::map<Purpose, Queue> queues_;
   std::set<ShardId> starved_;  // Those whose last replay got nothing.
+  std::map<NodeId, Duration> patience_;
   Lifetime life_;
 };
 

@@ -160,7 +160,7 @@ void Follower::SendAck() {
   if (sealed()) return send_(Ack{.shard = shard_, .epoch = epoch(), .sealed_by = sealed_by_});
   questions_.Begin();
   send_(Ack{shard_, epoch(), votes_ ? held_ : 0, commit_, round_, questions_.begun(), 0, votes_ && whole_ >= held_,
-            readable_});
+            readable_, fetching()});
 }
 
 }  // namespace tercet

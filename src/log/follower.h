@@ -25,6 +25,7 @@ class Follower {
   LogIndex covered() const { return covered_; }
   // Whether it needs a record that no node has been able to give.
   bool starved() const { return starved_ && (held_ < last_ || whole_ < held_); }
+  bool fetching() const { return fetching_tail_ && !starved_; }
 
   void OnAppend(const Append& append, const Record* record);
   void OnStoreChanged(bool damage);

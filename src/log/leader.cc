@@ -97,6 +97,7 @@ void Leader::OnAck(const Process& from, const Ack& ack) {
   peer.ack.commit = std::max(peer.ack.commit, ack.commit);
   peer.ack.complete = ack.complete;
   peer.ack.readable = ack.readable;
+  peer.ack.fetching = ack.fetching;
 
   if (peer.votes) {
     AdvanceCommit();
@@ -151,7 +152,8 @@ void Leader::Tick() {
     const bool unready =
         (peer.votes && !peer.ack.complete) || (placement().HasBackup(peer.process) && !peer.ack.readable);
     if (!peer.joined) {
-      Send(peer, &open_record_, true);
+      // It carries a manifest, and repeats must not pile up on a slow link.
+      if (context_.peers.Backlog(peer.process.node) == 0) Send(peer, &open_record_, true);
     } else if (behind || (unready && slow_tick)) {
       Send(peer, nullptr, true);
     }
@@ -177,6 +179,8 @@ void Leader::Describe(ShardReport& report) const {
   report.readers = Readers();
   const Instant now = context_.runtime.Now();
   for (const Peer& peer : peers_) {
+    report.copying_tail |=
+        !opened_ && !is_self(peer) && peer.ack.fetching && !context_.peers.Suspected(peer.process.node);
     if (peer.votes && peer.ack.held < peer.goal && now - peer.goal_set > kLaggingAfter) {
       report.lagging.push_back(peer.process.node);
     }

@@ -56,7 +56,7 @@ class Leader {
   void Tick();
 
   bool copied() const;
-  // Fills in log_copied, readers and lagging.
+  // Fills in what it knows of its followers.
   void Describe(ShardReport& report) const;
   std::vector<NodeId> Readers() const;
 

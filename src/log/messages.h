@@ -30,6 +30,7 @@ struct Ack {
   uint64_t sealed_by = 0;  // The number of the proposal that sealed it. If set, nothing else counts.
   bool complete = false;   // It holds the log of earlier epochs too.
   bool readable = false;   // A backup that can answer reads.
+  bool fetching = false;   // Records that it needs for its next acknowledgement are on their way.
 };
 
 // All that one node has for another in one turn of its loop.

@@ -277,6 +277,7 @@ std::optional<ShardReport> ShardLog::Report() const {
         "a damaged record at the end of its log, which no other member has. If it stays unreadable, a salvage loses "
         "nothing unless another node runs on an old image of its disk";
   }
+  report.copying_tail = !leader_->opened() && follower_->fetching();
   leader_->Describe(report);
   return report;
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "peer/link.h"
+
 namespace tercet::peer {
 namespace {
 
@@ -28,17 +30,25 @@ CallId Calls::Start(Duration timeout, Done done) {
   Call& call = calls_[place];
   const Instant now = runtime_.Now();
   call.done = std::move(done);
-  call.deadline = now + std::clamp(timeout, Duration{}, kLongestTimeout);
+  call.timeout = std::clamp(timeout, Duration{}, kLongestTimeout);
+  call.deadline = now + call.timeout / 2;
+  call.stage = Stage::kSent;
   call.link = nullptr;
   call.generation = std::max(call.generation + 1, 1U);
   SweepBy(call.deadline, now);
-  return CallId{uint64_t{call.generation} << 32 | place};
+  return IdOf(call);
 }
 
-bool Calls::Assign(CallId id, const Link* link) {
+CallId Calls::IdOf(const Call& call) const {
+  return CallId{uint64_t{call.generation} << 32 | static_cast<uint64_t>(&call - calls_.data())};
+}
+
+bool Calls::Assign(CallId id, Link* link) {
   Call* call = Find(id);
-  if (call != nullptr) call->link = link;
-  return call != nullptr;
+  if (call == nullptr) return false;
+  call->link = link;
+  call->stage = Stage::kSent;
+  return true;
 }
 
 void Calls::Finish(CallId id, const Link* link, const Result<Bytes>& reply) {
@@ -49,6 +59,16 @@ void Calls::Finish(CallId id, const Link* link, const Result<Bytes>& reply) {
   }
   Done done = Take(*call);
   done(reply);
+}
+
+void Calls::OnEcho(CallId id, const Link* link) {
+  Call* call = Find(id);
+  if (call == nullptr || call->link != link) return;
+  if (call->stage == Stage::kSecondMark) return TimeOut(*call);
+  const Instant now = runtime_.Now();
+  call->stage = Stage::kArrived;
+  call->deadline = now + call->timeout / 2;
+  SweepBy(call->deadline, now);
 }
 
 void Calls::Fail(CallId id, const Error& why) {
@@ -85,17 +105,36 @@ void Calls::SweepBy(Instant deadline, Instant now) {
   runtime_.After(sweep_at_ - now, sweep_life_.Bind([this] { Sweep(); }));
 }
 
+bool Calls::Prolong(Call& call, Instant now) {
+  if (call.stage == Stage::kFirstMark || call.stage == Stage::kSecondMark) {
+    call.deadline = call.link->heard_at() + call.timeout;
+    if (call.deadline > now) runtime_.Count("peer.call_prolonged");
+    return call.deadline > now;
+  }
+  const bool first = call.stage == Stage::kSent;
+  // It is to this process, or still waits for a link.
+  if (call.link == nullptr && !first) return false;
+  call.deadline = now + call.timeout / 2;
+  call.stage = call.link == nullptr ? Stage::kArrived : first ? Stage::kFirstMark : Stage::kSecondMark;
+  if (call.link != nullptr) call.link->Send({.kind = Kind::kMark, .call = IdOf(call)}, {});
+  return true;
+}
+
+void Calls::TimeOut(Call& call) {
+  runtime_.Count("peer.call_timeout");
+  Report(Take(call), {Code::kTimeout, "no answer came in time"});
+}
+
 void Calls::Sweep() {
   const Instant now = runtime_.Now();
   Instant next = Instant::max();
   for (Call& call : calls_) {
     if (!call.done) continue;
-    if (call.deadline > now) {
+    if (call.deadline > now || Prolong(call, now)) {
       next = std::min(next, call.deadline);
-      continue;
+    } else {
+      TimeOut(call);
     }
-    runtime_.Count("peer.call_timeout");
-    Report(Take(call), {Code::kTimeout, "no answer came in time"});
   }
   sweep_at_ = Instant::max();
   if (next != Instant::max()) SweepBy(next, now);

@@ -26,6 +26,8 @@ enum class Kind : uint8_t {
   kRetire,   // "Start nothing new here, and think nothing of it when I close."
   kCluster,  // The body is the sender's new cluster id.
   kTwin,     // "I am closing this, as another process has your name."
+  kMark,     // "Send this back." It queues behind all that was sent before it, and so does its echo.
+  kEcho,
 };
 
 // Zero is no call.

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kLeastPatience = 1s;
 constexpr Duration kStrangerDeadline = 5s;
 constexpr Duration kIdleAfter = 60s;
+constexpr size_t kLongFrameBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -100,7 +101,10 @@ size_t Link::OnInput(const Bytes& input) {
   if (handshake_) AdvanceHandshake(rest);
   if (ready()) {
     pulse_.OnInput(buffer.size() - unconsumed_);
-    if (pulse_.two_way()) owner_->OnHeard(*this);
+    if (pulse_.two_way()) {
+      heard_at_ = local_.runtime.Now();
+      owner_->OnHeard(*this);
+    }
     TakeFrames(buffer, rest);
   }
   if (ready()) {
@@ -131,13 +135,14 @@ void Link::AdvanceHandshake(std::string_view& input) {
 void Link::TakeFrames(const Bytes& buffer, std::string_view& input) {
   while (open() && input.size() >= sizeof(FrameHeader)) {
     const auto header = LoadRaw<FrameHeader>(input.data());
-    if (header.body_bytes > kMaxBodyBytes || header.kind > Kind::kTwin) {
+    if (header.body_bytes > kMaxBodyBytes || header.kind > Kind::kEcho) {
       local_.runtime.Count("peer.malformed_frame");
       Close({Code::kCorrupt, "it sent a malformed or oversized frame"});
       return;
     }
     pulse_.OnFrame(header.kind);
     const size_t size = sizeof(FrameHeader) + header.body_bytes;
+    long_reply_arriving_ = input.size() < size && header.kind == Kind::kReply && size > kLongFrameBytes;
     if (input.size() < size) {
       stream_->Expect(size);
       return;
@@ -151,6 +156,10 @@ void Link::TakeFrames(const Bytes& buffer, std::string_view& input) {
 void Link::TakeFrame(const FrameHeader& header, const Bytes& body) {
   if (header.kind <= Kind::kFailure) {
     owner_->OnFrame(*this, header, body);
+  } else if (header.kind == Kind::kMark) {
+    Send({.kind = Kind::kEcho, .call = header.call}, {});
+  } else if (header.kind == Kind::kEcho) {
+    owner_->OnEcho(*this, header.call);
   } else if (header.kind == Kind::kRetire) {
     retired_ = true;
   } else if (header.kind == Kind::kTwin) {

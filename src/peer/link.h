@@ -23,6 +23,7 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
     // Input came that shows the link to work both ways.
     virtual void OnHeard(Link& /*link*/) {}
     virtual void OnFrame(Link& /*link*/, const FrameHeader& /*header*/, const Bytes& /*body*/) {}
+    virtual void OnEcho(Link& /*link*/, CallId /*call*/) {}
     // The last call. The code is kInvalid or kCorrupt if either end refused the other.
     virtual void OnLost(Link& link, const Error& why) = 0;
   };
@@ -53,6 +54,9 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
   bool dialled() const { return dialled_; }
   bool retired() const { return retired_; }
   bool fresh() const { return pulse_.fresh(); }
+  // When input last showed that the link works both ways.
+  Instant heard_at() const { return heard_at_; }
+  bool long_reply_arriving() const { return open() && long_reply_arriving_ && fresh(); }
   size_t backlog() const { return open() ? stream_->queued_bytes() : 0; }
   const Address& address() const { return address_; }
   // Both require that the link is or was ready.
@@ -77,6 +81,8 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
   Identity theirs_;
   uint64_t told_cluster_ = 0;
   Pulse pulse_;
+  Instant heard_at_;
+  bool long_reply_arriving_ = false;
   size_t unconsumed_ = 0;
   int64_t handshake_ticks_ = 0;
   bool dialled_;

@@ -79,6 +79,8 @@ class Peers {
   }
 
   // `done` runs exactly once: with the reply, the server's error, or kTimeout, which a broken link causes at once.
+  // `timeout` bounds the time without progress: while a link that works is carrying the request or the reply, or what
+  // was queued before them, the call waits.
   template <class M>
   void Call(NodeId to, const M& request, Duration timeout, Callback<Result<typename M::Reply>> done,
             Lane lane = Lane::kLive) {
@@ -107,6 +109,9 @@ class Peers {
   void HangUp(NodeId node);
   // Bytes queued for `to` and not yet taken by the kernel. Past a hard limit the link is reset.
   size_t Backlog(NodeId to, Lane lane = Lane::kLive) const;
+
+  // Whether a long reply from `from` has begun to arrive on the live lane. Asking again would only queue behind it.
+  bool LongReplyArriving(NodeId from) const;
 
   // Keeps live links to exactly these nodes open and exchanges heartbeats on them. Other links close when idle.
   void Watch(std::vector<NodeId> nodes);

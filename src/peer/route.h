@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -63,6 +64,7 @@ class Route final : public Link::Owner {
   bool empty() const { return links_.empty() && waiting_.empty(); }
   // Of all links, as a reply goes back on the one that asked.
   size_t backlog() const;
+  bool long_reply_arriving() const { return std::ranges::any_of(links_, &Link::long_reply_arriving); }
 
  private:
   struct Waiting {
@@ -73,6 +75,7 @@ class Route final : public Link::Owner {
   void OnReady(Link& link) override;
   void OnHeard(Link& link) override;
   void OnFrame(Link& link, const FrameHeader& header, const Bytes& body) override;
+  void OnEcho(Link& link, CallId call) override { board_.calls.OnEcho(call, &link); }
   void OnLost(Link& link, const Error& why) override;
 
   void FollowAddress();

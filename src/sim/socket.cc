@@ -124,10 +124,17 @@ void Socket::Send(Kind kind, std::string bytes) {
   scheduler_.Trace(Hash(bytes));
   const Slowness link = links_.Draw(host_, peer_->host_);
   link_free_ = std::max(link_free_, scheduler_.now() + links_.Depart(host_, bytes.size()));
-  if (link.bytes_per_second != 0) link_free_ += Duration(bytes.size() * Duration(1s).count() / link.bytes_per_second);
-  const Instant arrival = std::max(link_free_ + link.delay, under_way_.empty() ? Instant() : under_way_.back().arrival);
-  under_way_.push_back({kind, scheduler_.now(), arrival, std::move(bytes)});
-  scheduler_.After(arrival - scheduler_.now(), nullptr, [self = shared_from_this()] { self->Transmit(); });
+  const auto launch = [&](std::string piece) {
+    if (link.bytes_per_second != 0) link_free_ += Duration(piece.size() * Duration(1s).count() / link.bytes_per_second);
+    const Instant arrival =
+        std::max(link_free_ + link.delay, under_way_.empty() ? Instant() : under_way_.back().arrival);
+    under_way_.push_back({kind, scheduler_.now(), arrival, std::move(piece)});
+    scheduler_.After(arrival - scheduler_.now(), nullptr, [self = shared_from_this()] { self->Transmit(); });
+  };
+  // A slow link trickles; it does not fall silent and then deliver a whole window.
+  const size_t piece = std::max<size_t>(link.bytes_per_second / 50, 1500);
+  if (link.bytes_per_second == 0 || bytes.size() <= piece) return launch(std::move(bytes));
+  for (size_t at = 0; at < bytes.size(); at += piece) launch(bytes.substr(at, piece));
 }
 
 void Socket::Transmit() {

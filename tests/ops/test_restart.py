@@ -82,9 +82,8 @@ def future_small_file(old):
 
 
 def future_log_segment(old):
-    end, = struct.unpack_from("<I", old, 20)
-    checked = struct.pack("<I", FUTURE) + old[12:end]
-    return old[:4] + struct.pack("<I", checksum(checked)) + checked + old[end:]
+    checked = old[:4] + struct.pack("<I", FUTURE) + old[8:508]
+    return checked + struct.pack("<I", checksum(checked)) + old[512:]
 
 
 @pytest.mark.parametrize("pattern, rewrite", [("node/identity", future_small_file), ("*/*.log", future_log_segment)])

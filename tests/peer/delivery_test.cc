@@ -3,6 +3,7 @@
 
 #include "base/ids.h"
 #include "peer/fixture.h"
+#include "runtime/schedule.h"
 
 namespace tercet::peer {
 namespace {
@@ -59,6 +60,39 @@ TEST_P(Delivery, AShortTimeoutIsHonouredBesideALongOne) {
   EXPECT_THAT(Ask(a_, b_.id, {"ignore"}, 10ms), FailsWith(Code::kTimeout, "in time"));
   EXPECT_GE(world_.Now() - start, 10ms);
   EXPECT_LE(world_.Now() - start, 15ms);
+}
+
+TEST_P(Delivery, ACallOutlastsItsTimeoutWhileItsRequestOrReplyIsOnItsWay) {
+  const std::string text(4 * kMiB, 'x');
+  for (const auto& [from, to] : {std::pair(a_.host, b_.host), std::pair(b_.host, a_.host)}) {
+    world_.SlowLink(*from, *to, {.bytes_per_second = kMiB});
+    std::vector<Result<std::string>> answers;
+    for (const std::string& asked : {text, std::string("behind it"), std::string("ignore")})
+      a_.peers->Call(b_.id, Echo{asked}, 500ms, [&answers](auto reply) { answers.push_back(std::move(reply)); });
+    ASSERT_TRUE(world_.RunUntil([&] { return answers.size() == 3; }, 10s));
+    EXPECT_TRUE(answers[0] == text);
+    EXPECT_EQ(answers[1], "behind it");
+    EXPECT_THAT(answers[2], FailsWith(Code::kTimeout, "in time"));
+    world_.HealAll();
+  }
+}
+
+TEST_P(Delivery, OtherTrafficDoesNotKeepAnUnansweredCallAlive) {
+  world_.SlowLink(*b_.host, *a_.host, {.bytes_per_second = kMiB});
+  const Ticker chatter(*b_.runtime, 50ms, [this] { b_.peers->Send(a_.id, Note{1, std::string(50 * kKiB, 'x')}); });
+  world_.RunFor(1s);
+  EXPECT_THAT(Ask(a_, b_.id, {"ignore"}, 500ms), FailsWith(Code::kTimeout, "in time"));
+}
+
+TEST_P(Delivery, ACallFailsOnceItsReplyStopsArriving) {
+  world_.SlowLink(*b_.host, *a_.host, {.bytes_per_second = kMiB});
+  std::optional<Result<std::string>> answer;
+  a_.peers->Call(b_.id, Echo{std::string(4 * kMiB, 'x')}, 300ms, [&answer](auto reply) { answer = std::move(reply); });
+  world_.RunFor(2s);
+  ASSERT_FALSE(answer);
+  world_.Partition(*a_.host, *b_.host);
+  ASSERT_TRUE(world_.RunUntil([&] { return answer.has_value(); }, 1s));
+  EXPECT_FALSE(*answer);
 }
 
 TEST_P(Delivery, ALateReplyDoesNotAnswerTheNextCall) {

@@ -68,32 +68,32 @@ class IsolatedCluster(Cluster):
             ["unshare", "--net", "--mount", *([] if as_root else ["--map-root-user"]), "sh", "-ec", _SET_UP],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         assert self._keeper.stdout.readline() == "ready\n", "can't set up a network namespace with nftables"
-        self._enter = ["nsenter", f"--target={self._keeper.pid}", "--net", "--mount",
+        self.enter = ["nsenter", f"--target={self._keeper.pid}", "--net", "--mount",
                        *([] if as_root else ["--user", "--preserve-credentials"])]
         self._jobs = []
         self._by_hand = []
 
     def run(self, *arguments, environment=(), **options):
         """`environment` holds NAME=VALUE words, which the processes that the command starts inherit."""
-        return super().run(*arguments, launcher=[*self._enter, "env", *environment], **options)
+        return super().run(*arguments, launcher=[*self.enter, "env", *environment], **options)
 
     def inside(self, *command, check=True):
         """Runs any program in the namespaces, and returns its output."""
-        done = subprocess.run([*self._enter, *map(str, command)], capture_output=True, text=True, timeout=180,
+        done = subprocess.run([*self.enter, *map(str, command)], capture_output=True, text=True, timeout=180,
                               env={**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin"})
         assert not check or done.returncode == 0, f"{command} exited with {done.returncode}:\n{done.stderr}"
         return done.stdout
 
     def begin(self, *command):
         """Starts any program in the namespaces, with pipes for its input and output."""
-        return subprocess.Popen([*self._enter, *map(str, command)], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+        return subprocess.Popen([*self.enter, *map(str, command)], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                                 text=True)
 
     def page(self, name, path):
         return self.inside(sys.executable, "-I", "-c", _FETCH, self.url(name, path))
 
     def spawn(self, command, *flags):
-        job = Job([*self._enter, TERCET, command, f"--dir={self.dir}", *flags],
+        job = Job([*self.enter, TERCET, command, f"--dir={self.dir}", *flags],
                   self.dir.parent / f"{command}-{len(self._jobs)}")
         self._jobs.append(job)
         return job
@@ -113,6 +113,14 @@ class IsolatedCluster(Cluster):
         ways = [sides, sides[::-1]] if both_ways else [sides]
         self.inside("nft", ";".join(f"add rule ip faults cuts ip saddr {{{a}}} ip daddr {{{b}}} drop" for a, b in ways))
 
+    def limit(self, name, rate):
+        """Caps all that a process sends, at a rate such as "40mbit". A cluster has one such cap."""
+        self.inside("tc", "qdisc", "replace", "dev", "lo", "root", "handle", "1:", "htb", check=False)
+        self.inside("tc", *f"class replace dev lo parent 1: classid 1:1 htb rate {rate} burst 256k".split())
+        self.inside("tc", *"qdisc replace dev lo parent 1:1 sfq".split(), check=False)
+        self.inside("nft", "add chain ip faults caps { type filter hook output priority 0; }; flush chain ip faults caps;"
+                    f"add rule ip faults caps ip saddr {self.node(name)['host']} meta priority set 1:1")
+
     def mend(self):
         self.inside("nft", "flush chain ip faults cuts")
 
@@ -125,5 +133,5 @@ class IsolatedCluster(Cluster):
         if (self.dir / "cluster.json").exists():
             self.stop()
         self._keeper.communicate()  # Unmounts the disks.
-        self._enter = []
+        self.enter = []
         super().down()

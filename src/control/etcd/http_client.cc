@@ -40,7 +40,8 @@ class HttpClient::Connection : public StreamHandler {
         fmt::format("POST {} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\nContent-Length: {}\r\n\r\n",
                     path, ToString(client_.servers_[server_].address), body.size()));
     stream_->Write(body);
-    client_.runtime_.After(timeout, timer_.Bind([this] { Abort("no answer in time"); }));
+    timeout_ = timeout;
+    RestartTimer();
     done_ = std::move(done);
   }
 
@@ -50,6 +51,7 @@ class HttpClient::Connection : public StreamHandler {
   }
 
   size_t OnInput(const Bytes& input) override {
+    if (!idle()) RestartTimer();
     size_t used = 0;
     boost::beast::error_code error;
     while (!idle() && !error && used < input.size() && !parser_->is_done()) {
@@ -68,6 +70,12 @@ class HttpClient::Connection : public StreamHandler {
   void OnClosed(const Error& why) override { Abort(why.message); }
 
  private:
+  // A long answer may take any time, as long as it keeps coming.
+  void RestartTimer() {
+    timer_.Reset();
+    client_.runtime_.After(timeout_, timer_.Bind([this] { Abort("no answer in time"); }));
+  }
+
   void Abort(std::string_view why) {
     client_.Finish(id_, Fail(Code::kTimeout, fmt::format("{}: {}", ToString(client_.servers_[server_].address), why)),
                    false);
@@ -79,6 +87,7 @@ class HttpClient::Connection : public StreamHandler {
   std::unique_ptr<Stream> stream_;
   Callback<Result<Reply>> done_;
   std::optional<http::response_parser<http::string_body>> parser_;
+  Duration timeout_{};
   Lifetime timer_;
 };
 

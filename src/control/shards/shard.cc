@@ -82,7 +82,7 @@ Shard::Heard Shard::Hear(const Process& from, const ShardReport& report, Instant
 
   if (record.proposal && IsAbout(report, from, record.proposal->next)) {
     of_proposal = {report, now};
-    if (!report.waiting_for.empty()) alive_at = now;
+    if (!report.waiting_for.empty() || report.copying_tail) alive_at = now;
     return {known, report.phase != ShardPhase::kSealing};
   }
   if (!record.active || !IsAbout(report, from, *record.active)) {

@@ -100,6 +100,7 @@ std::string StuckOn(const Outlook& outlook, ShardId id) {
   if (!record.active && !outlook.shards.blank_allowed() && shard.waiver == Waiver::kNone) {
     return "etcd and the nodes that are up know nothing of it: start the nodes that are down";
   }
+  if (shard.of_proposal && shard.of_proposal->report.copying_tail) return "";
   if (!serves && record.proposal && (shard.attempts > 2 || outlook.now - shard.proposed_at > kSlowChange)) {
     return fmt::format("{} to open epoch {}", outlook.roster.NameOf(record.proposal->next.owner().node),
                        record.proposal->next.epoch.number);
