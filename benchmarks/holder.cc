@@ -99,28 +99,46 @@ void Bench(const std::string& folder, uint32_t shards, uint64_t files) {
   }
   Measure(runtime, "idle", 5s);
 
-  size_t hand_offs = 0;
-  Lifetime life;
-  const Ticker owner(runtime, 50ms, [&, next = 0U]() mutable {
+  {
+    size_t hand_offs = 0;
+    Lifetime life;
+    const Ticker owner(runtime, 50ms, [&, next = 0U]() mutable {
+      const ShardId shard = next++ % shards;
+      const auto install = [&, shard](const RunInfo& run) {
+        peers.Send(self.node, deep::Offer{shard, kEpoch, run});
+        runtime.After(5ms, life.Bind([&, shard, run] {
+          Manifest& manifest = manifests[shard];
+          manifest.runs.insert(manifest.runs.begin(), run);
+          ++manifest.version;
+          manifest.covered = run.upto;
+          publish(shard);
+          ++hand_offs;
+        }));
+      };
+      runtime.Compute(
+          Pool::kFlush,
+          [store, shard, upto = manifests[shard].covered + 1] { return WriteOneKey(*store, shard, upto); },
+          life.Bind(install));
+    });
+    Measure(runtime, "hand-offs", 10s);
+    TERCET_CHECK(holder.Covered(0) == manifests[0].covered && holder.Covered(0) > 1U);
+    fmt::print("{} hand-offs; a manifest takes {} bytes\n", hand_offs, Encode(manifests[0]).size());
+  }
+
+  // As on a new backup: every file is missing, and each owner repeats its manifest once a second.
+  const Placement joined{.epoch = {2, 2}, .members = {self}, .backups = {self}};
+  for (Manifest& manifest : manifests) {
+    manifest.version += 2;
+    manifest.sources = {NodeIdOf("a"), NodeIdOf("b"), NodeIdOf("c")};
+    for (ValueFileUse& use : manifest.runs.back().values) ++use.file.id.maker;
+    ++manifest.runs.back().table.id.maker;
+  }
+  const Ticker owners(runtime, Duration(1s) / shards, [&, next = 0U]() mutable {
     const ShardId shard = next++ % shards;
-    const auto install = [&, shard](const RunInfo& run) {
-      peers.Send(self.node, deep::Offer{shard, kEpoch, run});
-      runtime.After(5ms, life.Bind([&, shard, run] {
-        Manifest& manifest = manifests[shard];
-        manifest.runs.insert(manifest.runs.begin(), run);
-        ++manifest.version;
-        manifest.covered = run.upto;
-        publish(shard);
-        ++hand_offs;
-      }));
-    };
-    runtime.Compute(
-        Pool::kFlush, [store, shard, upto = manifests[shard].covered + 1] { return WriteOneKey(*store, shard, upto); },
-        life.Bind(install));
+    peers.Send(self.node, deep::Publish{shard, joined, manifests[shard]});
   });
-  Measure(runtime, "hand-offs", 10s);
-  TERCET_CHECK(holder.Covered(0) == manifests[0].covered && holder.Covered(0) > 1U);
-  fmt::print("{} hand-offs; a manifest takes {} bytes\n", hand_offs, Encode(manifests[0]).size());
+  Measure(runtime, "joining", 5s);
+  Measure(runtime, "copying", 5s);
 }
 
 }  // namespace

@@ -24,6 +24,7 @@ constexpr double kLeastHidden = 0.05;
 constexpr double kHiddenPerTableByte = 0.35;
 
 // One merge moves this much of the values, or more beside large tables, which each such slice writes again.
+// It never moves less than they hold, so that the tables at most double the work.
 constexpr uint64_t kSliceBytes = 256 * kMiB;
 constexpr uint64_t kLargestSliceBytes = 512 * kMiB;
 // With more value files a shard's smallest are joined. That writes them again, so it waits as long as it can.
@@ -64,7 +65,8 @@ void ChooseReclaim(std::span<const RunInfo> inputs, bool too_many_files, MergePl
     live += run.LiveBytes();
     dead += DeadBytes(run);
   }
-  const uint64_t most_work = plan.work_bytes + std::clamp(4 * plan.work_bytes, kSliceBytes, kLargestSliceBytes);
+  const uint64_t tables = plan.work_bytes;
+  const uint64_t most_work = tables + std::max(std::clamp(4 * tables, kSliceBytes, kLargestSliceBytes), tables);
   const auto take = [&](const ValueFileUse& use) {
     if (!plan.reclaim.empty() && plan.work_bytes + use.live_bytes > most_work) return;
     if (!plan.reclaim.insert(use.file.id).second) return;

@@ -15,11 +15,17 @@ namespace tercet::deep {
 
 // Steward to holder.
 struct Publish {
+  struct LeftOut {
+    uint32_t place = 0;  // Among the runs of the whole manifest. Rising.
+    FileId table;
+  };
+
   static constexpr std::string_view kName = "deep.publish";
   ShardId shard = 0;
   Placement placement;
-  Manifest manifest;           // Committed.
-  uint32_t whole_holders = 0;  // The shards with the fewest are copied first.
+  Manifest manifest;              // Committed.
+  uint32_t whole_holders = 0;     // The shards with the fewest are copied first.
+  std::vector<LeftOut> left_out;  // Of `manifest`. See abridge.h.
 };
 
 struct TreeMark {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "deep/abridge.h"
 #include "deep/files.h"
 
 namespace tercet::deep {
@@ -27,6 +28,7 @@ Mirror::Mirror(HolderParts& parts, ShardId shard)
     : parts_(parts),
       shard_(shard),
       trees_(*parts.store, shard),
+      shortfall_(*parts.store, shard),
       remnants_(parts, shard, [this] { Save(); }),
       sweeper_(*parts.store, shard,
                [this](FileId id) {
@@ -41,7 +43,7 @@ void Mirror::Restore(std::optional<SavedManifest> saved) {
   highest_epoch_ = manifest_epoch_ = saved->epoch;
   manifest_ = std::move(saved->manifest);
   has_manifest_ = true;
-  if (MissingFiles().empty()) trees_.Adopt(manifest_, parts_.runtime.Now());
+  if (NextMissing().empty()) trees_.Adopt(manifest_, parts_.runtime.Now());
   parts_.remote.SetRoute(shard_, {.others = manifest_.sources});
   Refresh();
 }
@@ -53,6 +55,9 @@ std::optional<LogIndex> Mirror::covered() const {
 
 void Mirror::OnPublish(Publish publish) {
   const Epoch epoch = publish.placement.epoch;
+  // A repeat, or one that another has overtaken, only asks for the state.
+  const bool news = !duties_ || epoch != manifest_epoch_ || publish.manifest.version > manifest_.version;
+  if (news && !Unabridge(manifest_, publish)) return parts_.runtime.Count("deep.stale_publishes");
   if (!publish.manifest.WellFormed()) return parts_.runtime.Count("deep.malformed_publishes");
   if (epoch < highest_epoch_ || publish.placement.members.empty()) {
     parts_.runtime.Count("deep.stale_publishes");
@@ -63,7 +68,7 @@ void Mirror::OnPublish(Publish publish) {
   if (!publish.placement.HasHolder(parts_.peers.self())) return;
   if (!duties_ || epoch > manifest_epoch_) {
     BeginEpoch(publish.placement, publish.manifest);
-  } else if (publish.manifest.version > manifest_.version) {
+  } else if (news) {
     SetManifest(std::move(publish.manifest));
   }
   whole_holders_ = publish.whole_holders;
@@ -187,8 +192,7 @@ void Mirror::OnReleased(const Release& release) {
 
 void Mirror::Reconcile() {
   trees_.DropDamaged();
-  const std::vector<FileInfo> missing = MissingFiles();
-  missing_bytes_ = 0;
+  const std::vector<FileInfo> missing = NextMissing();
   if (has_manifest_ && missing.empty()) {
     trees_.Adopt(manifest_, parts_.runtime.Now());
     caught_up_ = duties_.has_value();
@@ -197,7 +201,6 @@ void Mirror::Reconcile() {
   if (merger_) merger_->Reconcile();
   Pull(missing);
   if (duties_) {
-    for (const FileInfo& file : missing) missing_bytes_ += file.bytes;
     ReportStaged();
     ReportState(missing);
   }
@@ -205,15 +208,8 @@ void Mirror::Reconcile() {
   if (std::exchange(covered_reported_, covered()) != covered()) parts_.on_tree(shard_);
 }
 
-std::vector<FileInfo> Mirror::MissingFiles() const {
-  std::vector<FileInfo> missing;
-  for (const RunInfo& run : manifest_.runs) {
-    if (trees_.Held(run)) continue;
-    for (const FileInfo& file : run.Files()) {
-      if (!FindSound(*parts_.store, shard_, file)) missing.push_back(file);
-    }
-  }
-  return missing;
+std::vector<FileInfo> Mirror::NextMissing() {
+  return shortfall_.Next(manifest_, [this](FileId file) { return parts_.puller.Unfindable(shard_, file); });
 }
 
 void Mirror::Pull(const std::vector<FileInfo>& missing) {
@@ -260,7 +256,7 @@ void Mirror::ReportStaged() {
 void Mirror::ReportState(const std::vector<FileInfo>& missing) {
   HolderState state{.shard = shard_, .epoch = duties_->epoch, .seen_version = manifest_.version};
   if (trees_.sound()) state.whole = trees_.newest()->mark;
-  state.missing_bytes = missing_bytes_;
+  state.missing_bytes = shortfall_.bytes();
   state.stuck =
       std::ranges::any_of(missing, [this](const FileInfo& file) { return parts_.puller.Unfindable(shard_, file.id); });
   reporter_.Update(duties_->owner().node, state, std::exchange(state_asked_, false));

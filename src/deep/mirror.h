@@ -6,6 +6,7 @@
 
 #include "deep/merger.h"
 #include "deep/remnants.h"
+#include "deep/shortfall.h"
 #include "deep/staging.h"
 #include "deep/state_reporter.h"
 #include "deep/sweeper.h"
@@ -33,7 +34,7 @@ class Mirror {
   const Trees& trees() const { return trees_; }
   const Manifest* manifest() const { return has_manifest_ ? &manifest_ : nullptr; }
   std::optional<LogIndex> covered() const;
-  uint64_t missing_bytes() const { return missing_bytes_; }
+  uint64_t missing_bytes() const { return duties_ ? shortfall_.bytes() : 0; }
   bool kept() const { return has_manifest_ || restored_ || sweeper_.has_files() || remnants_.pending(); }
 
  private:
@@ -44,7 +45,7 @@ class Mirror {
   void Save();
 
   void Reconcile();
-  std::vector<FileInfo> MissingFiles() const;
+  std::vector<FileInfo> NextMissing();
   void Pull(const std::vector<FileInfo>& missing);
   std::vector<NodeId> SourcesOf(const FileInfo& file, bool live) const;
   void ReportStaged();
@@ -63,6 +64,7 @@ class Mirror {
   uint32_t whole_holders_ = 0;
 
   Trees trees_;
+  Shortfall shortfall_;
   Staging staging_;
   Remnants remnants_;
   std::optional<Merger> merger_;
@@ -74,7 +76,6 @@ class Mirror {
   bool may_delete_ = false;
   bool restored_ = false;   // An earlier process left files, which have yet to be swept.
   bool caught_up_ = false;  // It has been whole, so what it lacks is live and not history.
-  uint64_t missing_bytes_ = 0;
 
   StateReporter reporter_;
   bool state_asked_ = false;

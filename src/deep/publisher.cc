@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "deep/abridge.h"
+
 namespace tercet::deep {
 
 Publisher::Publisher(Runtime& runtime, Peers& peers, ShardId shard, Placement placement, Manifest committed)
@@ -10,11 +12,32 @@ Publisher::Publisher(Runtime& runtime, Peers& peers, ShardId shard, Placement pl
       message_{shard, std::move(placement), std::move(committed)},
       first_version_(message_.manifest.version) {
   for (const Process& holder : message_.placement.Holders()) targets_.push_back({holder});
+  NoteRuns();
 }
 
 void Publisher::SetCommitted(Manifest manifest) {
   message_.manifest = std::move(manifest);
   for (Target& target : targets_) target.resend.Reset();
+  NoteRuns();
+}
+
+void Publisher::NoteRuns() {
+  const std::map<FileId, uint64_t> before = std::exchange(listed_since_, {});
+  for (const RunInfo& run : committed().runs) {
+    const auto listed = before.find(run.table.id);
+    listed_since_[run.table.id] = listed != before.end() ? listed->second : committed().version;
+  }
+}
+
+// A holder's manifest is of this epoch, and no older than the one that it has reported. So it has every run that has
+// been listed from then until now.
+void Publisher::Send(const Target& target) {
+  Publish publish{message_.shard, message_.placement, {}, static_cast<uint32_t>(WholeHolders().size())};
+  const auto known = [&](const RunInfo& run) {
+    return target.state && listed_since_.at(run.table.id) <= target.state->seen_version;
+  };
+  Abridge(committed(), known, publish);
+  peers_.Send(target.process.node, publish);
 }
 
 void Publisher::Advance() {
@@ -25,8 +48,7 @@ void Publisher::Advance() {
     // A manifest can be long, and repeats must not pile up on a slow link.
     if (target.resend.sent() && peers_.Backlog(target.process.node) > 0) continue;
     if (!target.resend.Due(runtime_.Now(), informed || peers_.Suspected(target.process.node))) continue;
-    message_.whole_holders = static_cast<uint32_t>(WholeHolders().size());
-    peers_.Send(target.process.node, message_);
+    Send(target);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "deep/messages.h"
@@ -39,11 +40,15 @@ class Publisher {
     bool Holds(uint64_t version) const { return state && state->whole && state->whole->version >= version; }
   };
 
+  void NoteRuns();
+  void Send(const Target& target);
+
   Runtime& runtime_;
   Peers& peers_;
   Publish message_;
   uint64_t first_version_;
-  std::vector<Target> targets_;  // Mergers first.
+  std::map<FileId, uint64_t> listed_since_;  // The version from which each run, by its table, has been committed.
+  std::vector<Target> targets_;              // Mergers first.
   LogIndex readable_ = 0;
 };
 

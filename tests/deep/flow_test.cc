@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "deep/abridge.h"
 #include "deep/merge_policy.h"
 #include "deep/rig.h"
 
@@ -50,6 +51,27 @@ TEST(Flow, ASettledShardSendsNothing) {
     rig.world.RunFor(20s);
     EXPECT_EQ(heard, 0) << listener;
   }
+}
+
+TEST(Flow, APublishHasOnlyTheRunsThatItsHolderHasNotReportedSeeing) {
+  Rig rig;
+  rig.Place({"m1"}, {"b1", "p1"});
+  Peers& puppet = *rig.node("p1").peers;
+  Publish last;
+  puppet.On<Publish>([&last](const Process&, Publish publish) { last = std::move(publish); });
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(rig.HandOff(rig.Values(10 * i, 10)));
+  rig.world.RunFor(2s);
+  ASSERT_EQ(last.manifest, rig.committed());
+  const Manifest held = last.manifest;
+
+  puppet.Call(NodeIdOf("w1"), HolderState{kShard, last.placement.epoch, 1, held.version}, 1s, [](const auto&) {});
+  ASSERT_TRUE(rig.HandOff(rig.Values(100, 10)));
+  rig.world.RunFor(2s);
+  EXPECT_EQ(last.manifest.runs.size(), 1U);
+  Publish copy = last;
+  EXPECT_FALSE(Unabridge({}, copy));
+  ASSERT_TRUE(Unabridge(held, last));
+  EXPECT_EQ(last.manifest, rig.committed());
 }
 
 TEST(Flow, OverwritesAreMergedAndDiskUseLevelsOff) {

@@ -184,6 +184,30 @@ TEST_F(Mirroring, WithEveryCopyGoneTheShardSaysSoAndSalvageKeepsTheRest) {
   EXPECT_EQ(rig_.Describe().waiting_for, "");
 }
 
+TEST(History, FilesThatNoSourceHasHoldUpNoOthers) {
+  Rig rig;
+  const Placement placement = rig.NextPlacement({"p1"}, {"b1"}, "p1");
+  Node& puppet = rig.node("p1");
+  const PuppetFiles files{puppet};
+  Manifest manifest{.version = 9, .covered = 200};
+  Runs kept;
+  uint64_t lost_bytes = 0;
+  for (LogIndex upto = manifest.covered; upto > 0; --upto) {
+    const auto run = MakeRun(*puppet.store, rig.Values(0, 5), upto - 1, upto);
+    manifest.runs.push_back(run->info());
+    if (upto <= 100) {
+      kept.push_back(run);
+    } else {
+      lost_bytes += run->info().table.bytes;
+      puppet.store->Discard(kShard, run->info().table.id);
+    }
+  }
+  puppet.peers->Send(NodeIdOf("b1"), Publish{kShard, placement, manifest});
+  rig.world.RunFor(20s);
+  EXPECT_EQ(rig.FilesOnDisk("b1").size(), kept.size());
+  EXPECT_EQ(rig.holder("b1").load().missing_bytes, lost_bytes);
+}
+
 TEST(History, GoesShardByShardAndTheFewestCopiesFirst) {
   Rig rig;
   rig.settings.copy_bytes_per_second = kMiB;
