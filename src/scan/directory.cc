@@ -32,11 +32,6 @@ KeyRange RangeOf(std::string_view stem) {
   return {std::string(stem), std::string(stem) + '\0'};
 }
 
-// Requires: `tag` has an end.
-KeyRange Overlap(const KeyRange& tag, const KeyRange& range) {
-  return {std::max(tag.start, range.start), range.end.empty() ? tag.end : std::min(tag.end, range.end)};
-}
-
 }  // namespace
 
 Directory::Directory(Runtime& runtime, ScanSource& source, uint64_t most_bytes)

@@ -15,6 +15,12 @@ inline KeyRange RangeOfPrefix(std::string_view prefix) {
   return {std::string(prefix), std::move(end)};
 }
 
+inline bool IsEmpty(const KeyRange& range) { return !range.end.empty() && range.start >= range.end; }
+
+inline KeyRange Overlap(const KeyRange& a, const KeyRange& b) {
+  return {std::max(a.start, b.start), a.end.empty() || b.end.empty() ? a.end + b.end : std::min(a.end, b.end)};
+}
+
 // What a scan has left of `range` after `key`, which lies in it. Nothing if no key can follow.
 inline std::optional<KeyRange> RangePast(const KeyRange& range, const std::string& key, bool reverse) {
   if (!reverse) return KeyRange{key + '\0', range.end};

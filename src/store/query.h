@@ -34,6 +34,8 @@ struct Query {
   // Empty, or one for each key. If the key has no version as high as this, an empty row will do, and so a run whose
   // ceiling is below it need not be read. Zero asks for the row in any case. Only with `keys_only`.
   std::vector<uint64_t> newer;
+  // A range's answer also gets a row that is not live for each run of many tombstones that it steps over.
+  bool marks_gaps = false;
 };
 
 struct Row {

@@ -73,6 +73,7 @@ enum class Io : uint8_t {
 // are not live and do not count toward the limit; and for keys, `decided[i]` says whether key i was found at all.
 struct Found {
   static constexpr size_t kMaxTombstones = 4096;
+  static constexpr size_t kMarkedGap = 256;  // What Query::marks_gaps calls many.
 
   std::vector<Row> rows;
   std::vector<bool> decided;

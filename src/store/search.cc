@@ -34,14 +34,16 @@ class Searcher {
 
     found_.rows.reserve(std::min<size_t>(query_.limit, kUsualRows));
     size_t live = 0;
+    size_t gap = 0;
     for (MergedCursor cursor(std::move(pointers), query_.reverse); cursor.valid();) {
       const RangeSource& source = cursor.source();
-      if (keep_tombstones || !IsTombstone(source.state())) {
+      gap = IsTombstone(source.state()) ? gap + 1 : 0;
+      if (gap == 0 || keep_tombstones || (query_.marks_gaps && gap == Found::kMarkedGap)) {
         Row& row = found_.rows.emplace_back();
         row.key = source.key();
         if (auto filled = Fill(row, source.state(), source.run()); !filled) return Fail(filled.error());
         live += row.live ? 1 : 0;
-        found_.cut_short = found_.rows.size() - live == Found::kMaxTombstones;
+        found_.cut_short = keep_tombstones && found_.rows.size() - live == Found::kMaxTombstones;
         if (live == query_.limit || found_.cut_short) break;
       }
       if (auto next = Step().and_then([&] { return cursor.Next(); }); !next) return Fail(next.error());

@@ -81,6 +81,7 @@ struct PinnedTop {
 // The rows of the top or of the deep levels, a page at a time.
 class Pages {
  public:
+  Pages() = default;
   explicit Pages(std::optional<KeyRange> range) : unread_(std::move(range)) {}
 
   bool starved() const { return next_ == rows_.size() && unread_; }
@@ -96,7 +97,8 @@ class Pages {
 
   Query NextQuery(const Query& whole, uint64_t rows) {
     asked_ = static_cast<uint32_t>(std::min<uint64_t>(rows, most_rows_));
-    return {.range = unread_, .limit = asked_, .reverse = whole.reverse, .keys_only = whole.keys_only};
+    return {
+        .range = unread_, .limit = asked_, .reverse = whole.reverse, .keys_only = whole.keys_only, .marks_gaps = true};
   }
 
   Result<> Accept(Result<Found> page, bool reverse) {
@@ -121,7 +123,8 @@ class Pages {
   uint32_t most_rows_ = UINT32_MAX;
 };
 
-// Lays the top's rows and tombstones over the deep levels' rows. Whichever page it waits for keeps it alive.
+// Lays the top's rows and tombstones over the deep levels' rows, in one stretch after another between the dead ranges.
+// Whichever page it waits for keeps it alive.
 class RangeRead : public std::enable_shared_from_this<RangeRead> {
  public:
   RangeRead(Runtime& runtime, std::vector<MemtableSlice> slices, LowerLevels lower, Query query)
@@ -129,9 +132,10 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
         pinned_(std::make_shared<PinnedTop>(PinnedTop{std::move(slices), lower.runs})),
         lower_(std::move(lower)),
         query_(std::move(query)),
-        top_(query_.range),
-        deep_(lower_.needs_deep() && !(lower_.gaps && lower_.gaps->Covers(*query_.range)) ? query_.range
-                                                                                          : std::nullopt) {}
+        watch_(lower_.dead->Watch(*query_.range, query_.reverse)),
+        stretches_(lower_.dead->Rest(*query_.range)) {
+    if (!query_.reverse) std::ranges::reverse(stretches_);
+  }
 
   void Start(AnswerCallback done) {
     done_ = std::move(done);
@@ -153,10 +157,38 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
     if (needed() > 0) {
       if (top_.starved()) return AskTop();
       if (deep_.starved()) return AskDeep();
-      if (top_.front() == nullptr && deep_.front() != nullptr && rows_.empty()) return TakeDeepPage();
+      if (top_.front() == nullptr && deep_.front() != nullptr && rows_.empty() && !passed_many() &&
+          deep_.Tombstones() == 0) {
+        return TakeDeepPage();
+      }
       if (top_.front() != nullptr || deep_.front() != nullptr) return TakeRow();
+      if (!stretches_.empty()) return NextStretch();
+      if (passed_many()) LearnGap(std::nullopt);
     }
     Finish(Answer{std::move(rows_), lower_.position});
+  }
+
+  void NextStretch() {
+    const KeyRange stretch = std::move(stretches_.back());
+    stretches_.pop_back();
+    top_ = Pages(stretch);
+    deep_ = lower_.needs_deep() && !(lower_.gaps && lower_.gaps->Covers(stretch)) ? Pages(stretch) : Pages();
+    // The dead range before it grows by the tombstones that follow, however few.
+    if (query_.reverse ? stretch.end != query_.range->end : stretch.start != query_.range->start) {
+      passed_ += Found::kMarkedGap;
+    }
+  }
+
+  bool passed_many() const { return passed_ >= Found::kMarkedGap; }
+
+  // Nothing lives between the last row and `next`, or the end of the range.
+  void LearnGap(const std::optional<std::string>& next) {
+    std::optional<KeyRange> gap = query_.range;
+    if (!rows_.empty()) gap = RangePast(*gap, rows_.back().key, query_.reverse);
+    if (gap && next) gap = RangePast(*gap, *next, !query_.reverse);
+    if (!gap) return;
+    runtime_.Count("top.dead_range_noted");
+    lower_.dead->Learn(*gap, *watch_);
   }
 
   // The top has nothing more, as is usual, so the page need not be copied.
@@ -174,7 +206,12 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
     if (from_top) top_.Pop();
     if (!from_top || (deep != nullptr && deep->key == top->key)) deep_.Pop();
     Row& row = from_top ? *top : *deep;
-    if (!row.live) return;
+    if (!row.live) {
+      passed_ += from_top && top_shows_tombstones_ ? 1 : Found::kMarkedGap;
+      return;
+    }
+    if (passed_many()) LearnGap(row.key);
+    passed_ = 0;
     bytes_ += ReplyBytes(row);
     rows_.push_back(std::move(row));
   }
@@ -187,7 +224,7 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
           Pool::kMerge, [pinned = pinned_] { pinned->Sort(); }, [self = shared_from_this()] { self->AskTop(); });
     }
     // Tombstones matter only while the deep levels have rows left for them to hide.
-    const bool keep_tombstones = deep_.starved() || deep_.front() != nullptr;
+    const bool keep_tombstones = top_shows_tombstones_ = deep_.starved() || deep_.front() != nullptr;
     SearchSoon(
         runtime_,
         [pinned = pinned_, query = top_.NextQuery(query_, needed()), keep_tombstones](Io io) {
@@ -221,10 +258,14 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
   std::shared_ptr<const PinnedTop> pinned_;
   LowerLevels lower_;
   Query query_;
+  std::shared_ptr<const DeadRanges::Unwritten> watch_;
+  std::vector<KeyRange> stretches_;  // Those not yet begun, the next one last.
   Pages top_;
   Pages deep_;
   std::vector<Row> rows_;
   uint64_t bytes_ = 0;
+  uint64_t passed_ = 0;                // About how many tombstones have followed the last row.
+  bool top_shows_tombstones_ = false;  // And not only marks.
   AnswerCallback done_;
   bool waiting_ = false;
   bool looping_ = false;

@@ -45,6 +45,7 @@ void ShardTop::Apply(LogIndex index, std::string_view batch) {
     WatchAge();
   }
   active_->Append(batch);
+  if (dead_) dead_->OnApplied(batch);
   CountMemory();
   if (active_->bytes() >= context_.budget.memtable_limit()) Flush();
 }
@@ -54,6 +55,7 @@ void ShardTop::Forget(LogIndex covered) {
   floor_ = covered;
   era_ = context_.rows->NewEra();
   gaps_ = nullptr;
+  if (covered > applied_) dead_ = nullptr;
   applied_ = std::max(applied_, covered);
   if (offer_ && offer_->info().upto <= covered) offer_.reset();
 
@@ -92,11 +94,12 @@ std::unique_ptr<Snapshot> ShardTop::Pin(Query query, DeepReader deep) {
   for (const Frozen& frozen : frozen_) memtables.push_back(frozen.memtable.get());
   const auto pin = query.range ? PinRange : PinKeys;
   const bool across_tags = query.range && !EntryIndex::GroupOf(*query.range);
+  if (query.range && !dead_) dead_ = std::make_shared<DeadRanges>();
   if (across_tags && !gaps_) gaps_ = std::make_shared<DeepGaps>();
-  auto snapshot =
-      pin(context_.runtime, {memtables.data(), memtables.size()},
-          {runs_, std::move(deep), floor_, applied_, time(), context_.rows, era_, across_tags ? gaps_ : nullptr},
-          std::move(query));
+  auto snapshot = pin(context_.runtime, {memtables.data(), memtables.size()},
+                      {runs_, std::move(deep), floor_, applied_, time(), context_.rows, era_,
+                       across_tags ? gaps_ : nullptr, query.range ? dead_ : nullptr},
+                      std::move(query));
   CountMemory();  // Reads build indexes.
   return snapshot;
 }

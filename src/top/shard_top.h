@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "top/budget.h"
+#include "top/dead_ranges.h"
 #include "top/deep_gaps.h"
 #include "top/memtable.h"
 #include "top/row_cache.h"
@@ -95,7 +96,8 @@ class ShardTop final : public Top, private TopBudget::Member {
   UnixMs time_ = 0;
   Beneath beneath_;
   RowCache::Era era_ = context_.rows->NewEra();
-  std::shared_ptr<DeepGaps> gaps_;  // Made by the first scan of an era.
+  std::shared_ptr<DeepGaps> gaps_;    // Made by the first scan of an era.
+  std::shared_ptr<DeadRanges> dead_;  // Made by the first scan, and dropped if the top skips records.
 
   std::unique_ptr<Memtable> active_;
   LogIndex active_after_ = 0;

@@ -6,6 +6,7 @@
 #include "runtime/runtime.h"
 #include "store/run.h"
 #include "store/snapshot.h"
+#include "top/dead_ranges.h"
 #include "top/deep_gaps.h"
 #include "top/memtable.h"
 #include "top/row_cache.h"
@@ -25,6 +26,7 @@ struct LowerLevels {
   std::shared_ptr<RowCache> rows;
   RowCache::Era era = 0;
   std::shared_ptr<DeepGaps> gaps;  // Of this era. Null for a read that stays inside one tag.
+  std::shared_ptr<DeadRanges> dead;
 
   // At floor 0 the top holds the whole log.
   bool needs_deep() const { return floor > 0; }

@@ -1,0 +1,76 @@
+#include <fmt/core.h>
+
+#include "top/rig.h"
+
+namespace tercet::test {
+namespace {
+
+std::string Job(uint64_t number) { return fmt::format("{{queue}}:{:06}", number); }
+
+Shard::Changes Jobs(uint64_t first, uint64_t end, const std::optional<std::string>& value) {
+  Shard::Changes changes;
+  for (uint64_t i = first; i < end; ++i) changes.emplace_back(Job(i), value);
+  return changes;
+}
+
+class Tombstones : public testing::TestWithParam<bool> {
+ protected:
+  void ExpectRight(const Query& query) {
+    ASSERT_EQ(Describe(shard.Read(query).value()), Describe(Ask(shard.At(shard.top->applied()), query)));
+  }
+
+  Node node{1};
+  Shard shard{node, 0, true};
+};
+
+TEST_P(Tombstones, AQueuesHeadIsPassedOnlyOnce) {
+  const bool reverse = GetParam();
+  shard.WriteDeep(Jobs(0, 30'000, "v"));
+  // One job is stuck at each end.
+  shard.Write(Jobs(1, 14'000, std::nullopt));
+  shard.Write(Jobs(16'000, 29'999, std::nullopt));
+  const Query head{.range = KeyRange{Job(0), Job(30'000)}, .limit = 10, .reverse = reverse};
+  ExpectRight(head);
+  EXPECT_GT(shard.deep_rows, 13'000U);
+  for (uint64_t taken = 0; taken < 100; taken += 10) {
+    shard.Write(reverse ? Jobs(15'990 - taken, 16'000 - taken, std::nullopt)
+                        : Jobs(14'000 + taken, 14'010 + taken, std::nullopt));
+    shard.deep_rows = 0;
+    ExpectRight(head);
+    EXPECT_LT(shard.deep_rows, Found::kMaxTombstones + 50);  // One page, with spares for the far tombstones.
+  }
+}
+
+TEST_P(Tombstones, AWriteDuringTheScanOrOneThatTheTopSkipsIsNotHidden) {
+  shard.Write(Jobs(0, 2000, std::nullopt));
+  const Query all{.range = KeyRange{}, .reverse = GetParam()};
+  const auto snapshot = shard.Pin(all);
+  shard.Write(Jobs(700, 701, "during"));
+  snapshot->Read([](const Result<Answer>& answer) { EXPECT_TRUE(answer.value().rows.empty()); });
+  node.world.RunFor(1s);
+  ASSERT_EQ(node.world.counter("top.dead_range_noted"), 1U);
+  ExpectRight(all);
+  shard.WriteDeep(Jobs(1500, 1501, "skipped"));
+  ExpectRight(all);
+}
+
+TEST_P(Tombstones, AgreeWithAMap) {
+  sim::Random& random = node.world.random();
+  const auto bound = [&random] { return random.OneIn(3) ? "" : Job(random.Below(4000)); };
+  for (int step = 0; step < 300 && !HasFailure(); ++step) {
+    const uint64_t first = random.Below(4000);
+    if (random.OneIn(4)) shard.Write(Jobs(first, first + random.Below(900), std::nullopt));
+    if (random.OneIn(2)) shard.Write(Jobs(first, first + random.OneOf({1, 1, 40}), "v"));
+    if (random.OneIn(30)) shard.Write({{"", random.OneIn(2) ? std::optional("v") : std::nullopt}});
+    if (random.OneIn(60)) shard.top->Forget(shard.top->applied());
+    ExpectRight({.range = KeyRange{bound(), bound()},
+                 .limit = random.OneOf({1U, 10U, UINT32_MAX}),
+                 .reverse = GetParam() != random.OneIn(4)});
+  }
+  EXPECT_GT(node.world.counter("top.dead_range_noted"), 50U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Directions, Tombstones, testing::Bool());
+
+}  // namespace
+}  // namespace tercet::test
