@@ -15,7 +15,7 @@ constexpr size_t kUntaggedStemBytes = 4;
 // Past this, one search of each shard costs less than one of each tag.
 constexpr size_t kMostStems = 256;
 constexpr uint64_t kBytesPerStem = 80;
-constexpr uint32_t kKeysPerPage = 4096;
+constexpr uint32_t kKeysPerPage = 1024;
 // It is dropped when no scan has asked for this long, and begun again this often if it is full.
 constexpr Duration kKeptFor = 1h;
 
@@ -140,7 +140,8 @@ void Directory::Unlist(ShardId shard) {
 // Each page begins in a turn of its own, so a directory never changes inside a call on it.
 void Directory::ListFrom(std::string start) {
   runtime_.After({}, content_->listing.Bind([this, start = std::move(start)] {
-    source_.Read(content_->queue.back(), {.range = KeyRange{start}, .limit = kKeysPerPage, .keys_only = true},
+    source_.Read(content_->queue.back(),
+                 {.range = KeyRange{start}, .limit = kKeysPerPage, .keys_only = true, .one_per_tag = true},
                  content_->listing.Bind([this](const Result<Answer>& page) { OnListed(page); }));
   }));
 }

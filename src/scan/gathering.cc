@@ -196,8 +196,7 @@ void Gathering::AskCut() {
                 .query = NarrowedQuery(),
                 .for_backups = on_backups_,
                 .keep_for = 2 * shared_.settings.request_timeout,
-                .hold_for = Doubled(kFirstHold + RoundOf(owners_.size()), conflicts_),
-                .refusals = conflicts_};
+                .hold_for = Doubled(kFirstHold + RoundOf(owners_.size()), conflicts_)};
   AskAll(
       owners_, Lane::kLive,
       [cut](const Party& owner) {

@@ -7,10 +7,10 @@
 namespace tercet::scan {
 namespace {
 
-// Writes are held for at most one part in this many of the time.
-constexpr int kTimeShare = 3;
-constexpr Duration kOverdraftPerRefusal = 20ms;
-constexpr uint32_t kMostCountedRefusals = 8;
+constexpr Duration kLongest = 80ms;
+// A few holds in a row are no reason to make scans wait.
+constexpr Duration kFreeExcess = 20ms;
+constexpr Duration kRemembersWrites = 1s;
 
 }  // namespace
 
@@ -22,30 +22,24 @@ bool Touches(std::string_view batch, const KeyRange& range) {
 }
 
 Holds::Holds(Runtime& runtime, Callback<ShardId> resume)
-    : runtime_(runtime),
-      resume_(runtime,
-              [this, resume = std::move(resume)]() mutable {
-                Settle();
-                for (const ShardId shard : std::exchange(blocked_, {})) resume(shard);
-              }),
-      settled_(runtime.Now()) {}
+    : runtime_(runtime), resume_shard_(std::move(resume)), resume_(runtime, [this] { Resume(); }) {}
 
 bool Holds::Blocks(ShardId shard, std::string_view batch) {
   if (ranges_.empty()) return false;
   if (blocked_.contains(shard)) return true;
   if (std::ranges::none_of(ranges_, [batch](const auto& hold) { return Touches(batch, hold.second); })) return false;
   runtime_.Count("scan.commit_put_off");
-  Settle();
   blocked_.insert(shard);
+  if (!blocked_since_) blocked_since_ = runtime_.Now();
+  met_writes_until_ = runtime_.Now() + kRemembersWrites;
   return true;
 }
 
-void Holds::Begin(uint64_t id, const KeyRange& range, Duration duration, uint32_t refusals) {
-  Settle();
-  if (credit_ + kOverdraftPerRefusal * std::min(refusals, kMostCountedRefusals) <= Duration::zero() ||
-      runtime_.Chaos("scan.refuse_hold")) {
+void Holds::Begin(uint64_t id, const KeyRange& range, Duration duration) {
+  if ((blocked_since_ && runtime_.Now() - *blocked_since_ > kLongest) || runtime_.Chaos("scan.refuse_hold")) {
     return runtime_.Count("scan.hold_refused");
   }
+  Settle();
   ranges_.emplace(id, range);
   runtime_.After(std::min(duration, kLongest), life_.Bind([this, id] {
     if (ranges_.contains(id)) runtime_.Count("scan.hold_expired");
@@ -54,16 +48,29 @@ void Holds::Begin(uint64_t id, const KeyRange& range, Duration duration, uint32_
 }
 
 void Holds::End(uint64_t id) {
+  Settle();
   if (ranges_.erase(id) > 0 && !blocked_.empty()) resume_.Request();
 }
 
+void Holds::Resume() {
+  for (const ShardId shard : std::exchange(blocked_, {})) resume_shard_(shard);
+  if (blocked_.empty()) blocked_since_.reset();
+}
+
+Duration Holds::Rest() {
+  Settle();
+  if (next_turn_ <= settled_ && excess_ > kFreeExcess && settled_ < met_writes_until_) {
+    runtime_.Count("scan.rested");
+    next_turn_ = settled_ + excess_ - kFreeExcess / 2;
+  }
+  return std::max(next_turn_ - settled_, Duration::zero());
+}
+
+// All owners hold at about the same times, so each can judge for the cluster, though a writer waits on only one.
 void Holds::Settle() {
   const Duration elapsed = runtime_.Now() - settled_;
   settled_ += elapsed;
-  // A paused process is not charged for more than a hold could have lasted.
-  const Duration held = blocked_.empty() ? Duration::zero() : std::min(elapsed, kLongest);
-  rested_ = std::min(std::max(rested_, settled_) + kTimeShare * held, settled_ + kTimeShare * kLongest);
-  credit_ = std::min(credit_ + elapsed / kTimeShare - held, kFullCredit);
+  excess_ = std::clamp(excess_ + (ranges_.empty() ? -elapsed : elapsed * 3 / 2), Duration::zero(), 2 * kLongest);
 }
 
 }  // namespace tercet::scan

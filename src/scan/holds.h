@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "runtime/schedule.h"
@@ -11,37 +12,36 @@ namespace tercet::scan {
 bool Touches(std::string_view batch, const KeyRange& range);
 
 // The ranges in which an owner puts off commits. Holds serve progress only: a scan is checked with or without one.
-//
-// Time in which a commit was actually put off is paid from a credit that refills, so scans can't starve writes.
 class Holds {
  public:
-  static constexpr Duration kLongest = 80ms;
-
   // `resume` is called for each shard that was blocked, once a hold has ended, and never inside a call.
   Holds(Runtime& runtime, Callback<ShardId> resume);
 
   bool Blocks(ShardId shard, std::string_view batch);
-  // How long scans are asked to wait before they cut. All coordinators heed all owners, so their holds overlap rather
-  // than add up.
-  Duration rest() const { return std::max(rested_ - runtime_.Now(), Duration::zero()); }
+  size_t blocked_shards() const { return blocked_.size(); }
 
-  // Holds nothing if holds have had their share of time. A scan may overdraw the credit a little for each of its
-  // `refusals`, so that newer scans can't starve it. The hold ends by itself after `duration`.
-  void Begin(uint64_t id, const KeyRange& range, Duration duration, uint32_t refusals);
+  // The hold ends by itself after `duration`. None begins while overlapping ones have kept commits waiting for long.
+  void Begin(uint64_t id, const KeyRange& range, Duration duration);
   void End(uint64_t id);
 
- private:
-  static constexpr Duration kFullCredit = 100ms;
+  // How long a scan should wait before it cuts, so that holds which meet writes stand for at most about two fifths of
+  // the time. All who ask meanwhile are given the same moment, and their holds overlap rather than add up.
+  Duration Rest();
 
+ private:
+  void Resume();
   void Settle();
 
   Runtime& runtime_;
+  Callback<ShardId> resume_shard_;
   Deferred resume_;
   std::map<uint64_t, KeyRange> ranges_;  // At most one for each cut.
   std::set<ShardId> blocked_;
-  Duration credit_ = kFullCredit;
+  std::optional<Instant> blocked_since_;
+  Instant met_writes_until_;
+  Duration excess_{};  // The time with no hold that it would take to get back to that share.
   Instant settled_;
-  Instant rested_;
+  Instant next_turn_;
   Lifetime life_;
 };
 

@@ -74,7 +74,6 @@ struct Cut {
   bool for_backups = false;
   Duration keep_for{};
   Duration hold_for{};
-  uint32_t refusals = 0;  // Of this scan's earlier holds. They give it priority.
 };
 
 // Take snapshots. Sent to backups, while the cuts stand.

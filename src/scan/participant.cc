@@ -79,7 +79,7 @@ class ScanParticipant::Impl {
     if (const Result<> serving = CheckServing(locate.shards); !serving) return respond(Fail(serving.error()));
     if (host_.InDoubt()) return respond(Fail(Code::kUnavailable, "a write's outcome is not yet known"));
     const scan::Directory::Found found = directory_.Find(locate.range, locate.shards);
-    scan::Locate::Reply reply{.few_tags = found.by_tag && found.pieces.size() <= scan::kFewTags, .rest = holds_.rest()};
+    scan::Locate::Reply reply{.few_tags = found.by_tag && found.pieces.size() <= scan::kFewTags, .rest = holds_.Rest()};
     for (const scan::Piece& piece : found.pieces) reply.shards.push_back(piece.shard);
     std::ranges::sort(reply.shards);
     reply.shards.erase(std::unique(reply.shards.begin(), reply.shards.end()), reply.shards.end());
@@ -129,7 +129,7 @@ class ScanParticipant::Impl {
     cut.range = *request.query.range;
     cut.epochs.reserve(request.shards.size());
     for (const ShardId shard : request.shards) cut.epochs.push_back({shard, serving_[shard]});
-    holds_.Begin(cut.ticket, cut.range, request.hold_for, request.refusals);
+    holds_.Begin(cut.ticket, cut.range, request.hold_for);
     runtime_.After(scan::KeptFor(request.keep_for),
                    cut.life.Bind([this, attempt = request.attempt] { Drop(attempt); }));
     return cut;
@@ -187,6 +187,8 @@ void ScanParticipant::OnServing(ShardId shard, Epoch epoch) { impl_->SetEpoch(sh
 void ScanParticipant::OnSealed(ShardId shard) { impl_->SetEpoch(shard, {}); }
 
 bool ScanParticipant::MayCommit(ShardId shard, std::string_view batch) { return !impl_->holds().Blocks(shard, batch); }
+
+size_t ScanParticipant::shards_put_off() const { return impl_->holds().blocked_shards(); }
 
 void ScanParticipant::OnCommitted(ShardId shard, std::string_view batch) { impl_->OnCommitted(shard, batch); }
 

@@ -35,6 +35,7 @@ class ScanParticipant {
   void OnSealed(ShardId shard);
   // Whether a batch that two members have synced may count as committed. If not, nobody may learn of it yet.
   bool MayCommit(ShardId shard, std::string_view batch);
+  size_t shards_put_off() const;
   // Every batch, as it commits.
   void OnCommitted(ShardId shard, std::string_view batch);
 

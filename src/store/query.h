@@ -36,6 +36,9 @@ struct Query {
   std::vector<uint64_t> newer;
   // A range's answer also gets a row that is not live for each run of many tombstones that it steps over.
   bool marks_gaps = false;
+  // A range's answer need only show every {tag} prefix of its live keys, and those that have none. It may show dead
+  // keys.
+  bool one_per_tag = false;
 };
 
 struct Row {

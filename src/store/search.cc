@@ -38,7 +38,9 @@ class Searcher {
     for (MergedCursor cursor(std::move(pointers), query_.reverse); cursor.valid();) {
       const RangeSource& source = cursor.source();
       gap = IsTombstone(source.state()) ? gap + 1 : 0;
-      if (gap == 0 || keep_tombstones || (query_.marks_gaps && gap == Found::kMarkedGap)) {
+      const bool wanted =
+          gap == 0 ? !RepeatsTag(source.key()) : keep_tombstones || (query_.marks_gaps && gap == Found::kMarkedGap);
+      if (wanted) {
         Row& row = found_.rows.emplace_back();
         row.key = source.key();
         if (auto filled = Fill(row, source.state(), source.run()); !filled) return Fail(filled.error());
@@ -52,6 +54,12 @@ class Searcher {
   }
 
  private:
+  bool RepeatsTag(std::string_view key) const {
+    if (!query_.one_per_tag || found_.rows.empty()) return false;
+    const std::string_view tag = TagPrefix(found_.rows.back().key);
+    return !tag.empty() && key.starts_with(tag);
+  }
+
   Result<> Step() { return allowance_.Spend(Allowance::kStepWork); }
 
   // Only the oldest runs can be left out: one whose ceiling is low may hide a higher version in an older one.

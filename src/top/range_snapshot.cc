@@ -28,7 +28,8 @@ std::optional<std::vector<Entry>> MergeToLimit(std::vector<Entries> sources, con
                                                size_t most) {
   const auto next_of = [&query](Entries source) { return query.reverse ? source.back() : source.front(); };
   std::vector<Entry> merged;
-  for (uint32_t live = 0; live < query.limit && merged.size() - live < most_tombstones && !sources.empty();) {
+  for (uint32_t live = 0;
+       (live < query.limit || query.one_per_tag) && merged.size() - live < most_tombstones && !sources.empty();) {
     if (merged.size() == most) return std::nullopt;
     Entry first = next_of(sources.front());
     for (const Entries source : sources) {
@@ -97,8 +98,12 @@ class Pages {
 
   Query NextQuery(const Query& whole, uint64_t rows) {
     asked_ = static_cast<uint32_t>(std::min<uint64_t>(rows, most_rows_));
-    return {
-        .range = unread_, .limit = asked_, .reverse = whole.reverse, .keys_only = whole.keys_only, .marks_gaps = true};
+    return {.range = unread_,
+            .limit = asked_,
+            .reverse = whole.reverse,
+            .keys_only = whole.keys_only,
+            .marks_gaps = !whole.one_per_tag,
+            .one_per_tag = whole.one_per_tag};
   }
 
   Result<> Accept(Result<Found> page, bool reverse) {
@@ -179,7 +184,7 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
     }
   }
 
-  bool passed_many() const { return passed_ >= Found::kMarkedGap; }
+  bool passed_many() const { return !query_.one_per_tag && passed_ >= Found::kMarkedGap; }
 
   // Nothing lives between the last row and `next`, or the end of the range.
   void LearnGap(const std::optional<std::string>& next) {
@@ -224,7 +229,8 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
           Pool::kMerge, [pinned = pinned_] { pinned->Sort(); }, [self = shared_from_this()] { self->AskTop(); });
     }
     // Tombstones matter only while the deep levels have rows left for them to hide.
-    const bool keep_tombstones = top_shows_tombstones_ = deep_.starved() || deep_.front() != nullptr;
+    const bool keep_tombstones = top_shows_tombstones_ =
+        !query_.one_per_tag && (deep_.starved() || deep_.front() != nullptr);
     SearchSoon(
         runtime_,
         [pinned = pinned_, query = top_.NextQuery(query_, needed()), keep_tombstones](Io io) {

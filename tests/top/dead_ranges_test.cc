@@ -1,5 +1,9 @@
 #include <fmt/core.h>
 
+#include <set>
+
+#include "store/key.h"
+#include "store/paging.h"
 #include "top/rig.h"
 
 namespace tercet::test {
@@ -31,13 +35,14 @@ TEST_P(Tombstones, AQueuesHeadIsPassedOnlyOnce) {
   shard.Write(Jobs(16'000, 29'999, std::nullopt));
   const Query head{.range = KeyRange{Job(0), Job(30'000)}, .limit = 10, .reverse = reverse};
   ExpectRight(head);
-  EXPECT_GT(shard.deep_rows, 13'000U);
+  const KeyRange passed = reverse ? KeyRange{Job(16'000), Job(29'999)} : KeyRange{Job(2), Job(14'000)};
   for (uint64_t taken = 0; taken < 100; taken += 10) {
     shard.Write(reverse ? Jobs(15'990 - taken, 16'000 - taken, std::nullopt)
                         : Jobs(14'000 + taken, 14'010 + taken, std::nullopt));
-    shard.deep_rows = 0;
+    shard.deep_ranges.clear();
     ExpectRight(head);
-    EXPECT_LT(shard.deep_rows, Found::kMaxTombstones + 50);  // One page, with spares for the far tombstones.
+    EXPECT_EQ(shard.deep_ranges.size(), 2U);
+    for (const KeyRange& asked : shard.deep_ranges) EXPECT_TRUE(IsEmpty(Overlap(asked, passed)));
   }
 }
 
@@ -68,6 +73,30 @@ TEST_P(Tombstones, AgreeWithAMap) {
                  .reverse = GetParam() != random.OneIn(4)});
   }
   EXPECT_GT(node.world.counter("top.dead_range_noted"), 50U);
+}
+
+// The fake deep levels give every row, which the query allows.
+TEST(OnePerTag, ShowsEveryTagThatHasALiveKey) {
+  Node node(1);
+  Shard shard(node, 0, true);
+  sim::Random& random = node.world.random();
+  for (int step = 0; step < 400; ++step, node.world.RunFor(1ms)) {
+    Shard::Changes changes(40);
+    for (auto& [key, value] : changes) {
+      key = fmt::format("{{m{:03}}}:{}", random.Below(600), random.Below(4));
+      if (random.OneIn(3)) value = node.Noise(50);
+    }
+    shard.Write(changes);
+    if (step == 100) shard.top->Forget(50);
+  }
+  std::set<std::string> shown;
+  for (std::string start = "{"; !start.empty();) {
+    const Query page{.range = KeyRange{start}, .limit = 20, .keys_only = true, .one_per_tag = true};
+    const std::vector<Row> rows = shard.Read(page).value().rows;
+    for (const Row& row : rows) shown.emplace(TagPrefix(row.key));
+    start = rows.size() < page.limit ? "" : RangeOfPrefix(TagPrefix(rows.back().key)).end;
+  }
+  for (const auto& [key, value] : shard.At(shard.top->applied())) EXPECT_TRUE(shown.contains(key.substr(0, 6))) << key;
 }
 
 INSTANTIATE_TEST_SUITE_P(Directions, Tombstones, testing::Bool());

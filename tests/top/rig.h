@@ -66,7 +66,7 @@ class Shard {
       ++deep_reads;
       sim::Random& random = node_.world.random();
       Result<Answer> answer = Ask(At(random.Between(oldest, newest)), asked);
-      deep_rows += answer->rows.size();
+      if (asked.range) deep_ranges.push_back(*asked.range);
       uint64_t bytes = 0;
       for (const Row& row : answer->rows) bytes += row.value.size();
       if (bytes > kMaxRequestBytes) answer = Fail(Code::kInvalid, "page with AFTER");
@@ -105,7 +105,7 @@ class Shard {
   std::unique_ptr<Top> top;
   int offers = 0;
   int deep_reads = 0;
-  size_t deep_rows = 0;
+  std::vector<KeyRange> deep_ranges;
 
  private:
   std::string BatchOf(const Changes& changes) const {
