@@ -19,7 +19,12 @@ void Pacer::Begin() {
 }
 
 void Pacer::OnSettled() {
-  if (--in_flight_ == 0 && awaits_commit_) CheckAfter({});
+  if (--in_flight_ <= put_off_ && awaits_commit_) CheckAfter({});
+}
+
+void Pacer::SetPutOff(size_t batches) {
+  put_off_ = batches;
+  if (in_flight_ <= put_off_ && awaits_commit_) CheckAfter({});
 }
 
 void Pacer::CheckAfter(Duration delay) {
@@ -34,7 +39,7 @@ void Pacer::Check() {
   const Duration left = began_ + kLongestWait - runtime_.Now();
   const bool pouring =
       flushed_writes_ >= kPouringWrites && std::exchange(checked_writes_, waiting_writes_) != waiting_writes_;
-  if (left > Duration::zero() && (pouring || in_flight_ > 0)) {
+  if (left > Duration::zero() && (pouring || in_flight_ > put_off_)) {
     CheckAfter(pouring ? std::min(kPause, left) : left);
     awaits_commit_ = !pouring;
     return;

@@ -19,6 +19,8 @@ class Pacer {
   void OnAppended() { ++in_flight_; }
   // A batch has committed, or its epoch has ended.
   void OnSettled();
+  // This many batches are synced and wait only for a scan, so later writes need not wait for them.
+  void SetPutOff(size_t batches);
 
  private:
   void Begin();
@@ -31,6 +33,7 @@ class Pacer {
   uint64_t checked_writes_ = 0;
   uint64_t flushed_writes_ = 0;  // In the last flush.
   uint64_t in_flight_ = 0;
+  uint64_t put_off_ = 0;
   bool awaits_commit_ = false;
   Instant began_;
   Lifetime check_;

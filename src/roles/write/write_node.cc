@@ -165,10 +165,15 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     logs_.roll_call().Confirm(epochs, node_.settings.request_timeout, std::move(done));
   }
   void ResumeCommits(ShardId shard) override {
+    pacer_.SetPutOff(participant_.shards_put_off());
     if (Leader* leader = logs_.Of(shard).serving()) leader->AdvanceCommit();
   }
 
-  bool MayCommit(ShardId shard, const Record& record) override { return participant_.MayCommit(shard, record.batch()); }
+  bool MayCommit(ShardId shard, const Record& record) override {
+    if (participant_.MayCommit(shard, record.batch())) return true;
+    pacer_.SetPutOff(participant_.shards_put_off());
+    return false;
+  }
   void OnCommitted(ShardId shard, const Record& record) override {
     Of(shard).OnCommitted(record);
     if (!waiting_.empty()) advance_.Request();
