@@ -1,8 +1,7 @@
 #include "roles/write/batches.h"
 
-#include <ranges>
-
 #include "base/check.h"
+#include "base/hash.h"
 
 namespace tercet {
 namespace {
@@ -55,23 +54,46 @@ void Batches::Flush() {
   const bool pack =
       usual_bytes_ >= kLeastPackedBytes && usual_bytes_ < usual_writes_ * context_.node.settings.large_value_bytes / 2;
   leader->AppendWrites(std::exchange(draft_, {}), pack);
-  in_log_.push_back({leader->newest(), bytes, opened_, std::exchange(tickets_, {}), std::exchange(index_, {})});
+  Batch& batch = in_log_.emplace_back(Batch{leader->newest(), {}, opened_, std::exchange(tickets_, {})});
+  batch.entries = batch.record.batch().substr(batch.record.batch().size() - bytes);
   context_.pacer.OnAppended();
 }
 
-std::optional<std::string_view> Batches::FindUncommitted(std::string_view key) {
-  if (!draft_.empty()) {
-    if (const auto state = index_.Find(std::string_view(draft_).substr(sizeof(RecordHeader)), key)) return state;
+std::string_view Batches::EntriesOf(uint64_t batch) const {
+  if (batch <= flushed_) return in_log_[batch - settled_ - 1].entries;
+  return draft_.empty() ? std::string_view() : std::string_view(draft_).substr(sizeof(RecordHeader));
+}
+
+void Batches::Index() {
+  for (;; indexed_ = {indexed_.batch + 1}) {
+    const std::string_view entries = EntriesOf(indexed_.batch);
+    for (std::string_view rest = entries.substr(indexed_.offset); !rest.empty();) {
+      index_.Add(static_cast<uint32_t>(Hash(TakeEntry(rest).value().key)), indexed_);
+      indexed_.offset = static_cast<uint32_t>(entries.size() - rest.size());
+    }
+    if (indexed_.batch > flushed_) return;
+    in_log_[indexed_.batch - settled_ - 1].index_end = index_.end();
   }
-  for (Batch& batch : std::views::reverse(in_log_)) {
-    if (const auto state = batch.Find(key)) return state;
-  }
-  return std::nullopt;
+}
+
+std::optional<Batches::Uncommitted> Batches::Find(std::string_view key, uint64_t hash) {
+  Index();
+  std::optional<Uncommitted> found;
+  index_.Find(static_cast<uint32_t>(hash), [&](TailIndex::Place place) {
+    std::string_view rest = EntriesOf(place.batch).substr(place.offset);
+    const Entry entry = TakeEntry(rest).value();
+    if (entry.key == key) found = {entry.state, place.batch == settled_ + 1};
+    return found.has_value();
+  });
+  return found;
 }
 
 void Batches::Settle(const Batch& batch) {
-  uncommitted_bytes_ -= batch.bytes;
-  context_.budget.Settle(batch.bytes);
+  ++settled_;
+  index_.DropBefore(indexed_.batch > settled_ ? batch.index_end : index_.end());
+  if (indexed_.batch <= settled_) indexed_ = {settled_ + 1};
+  uncommitted_bytes_ -= batch.entries.size();
+  context_.budget.Settle(batch.entries.size());
   context_.pacer.OnSettled();
 }
 
@@ -84,10 +106,10 @@ void Batches::OnCommitted(const Record& record) {
   context_.outcomes.Succeed(batch.tickets);
   context_.traffic.OnCommitted(batch.tickets.size(), context_.node.runtime.Now() - batch.opened);
   writes_ += batch.tickets.size();
-  write_bytes_ += batch.bytes;
+  write_bytes_ += batch.entries.size();
   context_.totals.writes += batch.tickets.size();
-  context_.totals.write_bytes += batch.bytes;
-  waiting_.Release(++settled_);
+  context_.totals.write_bytes += batch.entries.size();
+  waiting_.Release(settled_);
 }
 
 void Batches::OnSealed() {
@@ -96,7 +118,6 @@ void Batches::OnSealed() {
     Settle(batch);
     orphans_.push_back(std::move(batch));
   }
-  settled_ = flushed_;
   stamped_ = 0;
   stalled_ = false;
   waiting_.FailAll({Code::kUnavailable, "the slot is changing hands"});
@@ -135,6 +156,7 @@ void Batches::AskSuccessor() {
 }
 
 void Batches::Tick() {
+  index_.Shrink();
   const Instant now = context_.node.runtime.Now();
   const Duration timeout = context_.node.settings.request_timeout;
   uint64_t number = settled_;

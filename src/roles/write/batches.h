@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "roles/common/wait_list.h"
-#include "roles/write/batch_index.h"
+#include "roles/write/tail_index.h"
 #include "roles/write/write_context.h"
 
 namespace tercet {
@@ -32,9 +32,12 @@ class Batches {
   // Appends the open batch to the log.
   void Flush();
 
-  // The key's last state in the writes that have not committed, or only in their oldest batch.
-  std::optional<std::string_view> FindUncommitted(std::string_view key);
-  std::optional<std::string_view> FindInOldest(std::string_view key) { return in_log_.front().Find(key); }
+  struct Uncommitted {
+    std::string_view state;
+    bool commits_next = false;  // It is in the oldest batch.
+  };
+  // The key's last write that has not committed. `hash` is Hash(key).
+  std::optional<Uncommitted> Find(std::string_view key, uint64_t hash);
 
   void OnCommitted(const Record& record);
   // The epoch has ended here. Those who wait for a commit get kUnavailable.
@@ -59,19 +62,17 @@ class Batches {
  private:
   struct Batch {
     Record record;
-    uint64_t bytes = 0;  // Of its writes, which end the record.
+    std::string_view entries;  // In the record.
     Instant opened;
     std::vector<Ticket> tickets;
-    BatchIndex index;
-
-    std::optional<std::string_view> Find(std::string_view key) {
-      const std::string_view all = record.batch();
-      return index.Find(all.substr(all.size() - bytes), key);
-    }
+    uint64_t index_end = 0;  // Set once all its entries are in the index.
   };
 
   void Open();
   void Account(Ticket ticket, size_t bytes);
+  // Requires: the batch is open or in the log.
+  std::string_view EntriesOf(uint64_t batch) const;
+  void Index();
   void Settle(const Batch& batch);
   void GiveUp(Batch& batch);
   void AskSuccessor();
@@ -82,7 +83,6 @@ class Batches {
 
   std::string draft_;
   std::vector<Ticket> tickets_;
-  BatchIndex index_;
   UnixMs stamp_ = 0;
   UnixMs stamped_ = 0;
   Instant opened_;
@@ -95,6 +95,9 @@ class Batches {
   uint64_t given_up_ = 0;
   std::deque<Batch> in_log_;
   std::deque<Batch> orphans_;  // Of epochs that have ended.
+  // Writes are indexed only when a key is sought, so that blind writes alone pay nothing for it.
+  TailIndex index_;
+  TailIndex::Place indexed_{.batch = 1};
   WaitList waiting_;
   bool stalled_ = false;
   bool asking_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/hash.h"
 #include "store/run.h"
 
 namespace tercet {
@@ -70,7 +71,7 @@ bool WriteQueue::Advance() {
   if (ready()) {
     down_ = false;
     unready_since_.reset();
-    for (const LaneId& id : std::exchange(due_, {})) AdvanceLane(id);
+    if (!due_.empty()) AdvanceLanes();
     AdvanceArrivals();
   } else {
     CancelLookups();
@@ -93,12 +94,19 @@ void WriteQueue::AwaitService() {
   if (down_) RefuseAll(Down());
 }
 
+void WriteQueue::AdvanceLanes() {
+  std::vector<LaneId> due = std::exchange(due_, {});
+  std::ranges::sort(due);
+  due.erase(std::ranges::unique(due).begin(), due.end());
+  for (const LaneId id : due) AdvanceLane(id);
+}
+
 void WriteQueue::AdvanceLane(LaneId id) {
   const auto lane = lanes_.find(id);
   if (lane == lanes_.end()) return;
   while (!lane->second.empty()) {
     const Step step = TryFirst(lane->second);
-    if (step == Step::kWaitsForBudget) due_.insert(id);
+    if (step == Step::kWaitsForBudget) due_.push_back(id);
     if (step != Step::kGone) return;
   }
   lanes_.erase(lane);
@@ -149,8 +157,8 @@ bool WriteQueue::FindRows(const PendingWrite& write) {
   for (size_t i = 0; i < write.key_count(); ++i) {
     const std::string_view key = write.key(i);
     const Need need = write.need();
-    if (const auto state = batches_.FindUncommitted(key)) {
-      rows_.push_back(RowOf(*state, !need.value).value());
+    if (const auto written = batches_.Find(key, Hash(key))) {
+      rows_.push_back(RowOf(written->state, !need.value).value());
     } else if (write.lookup) {
       rows_.push_back(*write.lookup->rows[i]);
     } else {
@@ -205,7 +213,7 @@ void WriteQueue::LookUp(PendingWrite& write) {
 }
 
 void WriteQueue::OnLookedUp(PendingWrite& write, Result<Answer> answer) {
-  due_.insert(LaneOf(write));
+  due_.push_back(LaneOf(write));
   context_.on_progress(shard_);
   if (answer && answer->rows.size() != write.key_count())
     answer = Fail(Code::kUnavailable, "a lookup had a malformed answer");
@@ -226,10 +234,11 @@ void WriteQueue::OnCommitting() {
   for (auto& [id, lane] : lanes_) {
     for (PendingWrite& write : lane) {
       for (size_t i = 0; write.lookup && i < write.key_count(); ++i) {
-        const auto state = batches_.FindInOldest(write.key(i));
-        if (!state) continue;
+        // A later write of the key hides this one until it commits in its turn.
+        const auto written = batches_.Find(write.key(i), Hash(write.key(i)));
+        if (!written || !written->commits_next) continue;
         context_.node.runtime.Count("write.lookup_overtaken");
-        Keep(write, i, RowOf(*state, !write.need().value).value());
+        Keep(write, i, RowOf(written->state, !write.need().value).value());
       }
     }
   }

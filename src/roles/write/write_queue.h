@@ -1,8 +1,7 @@
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -45,15 +44,16 @@ class WriteQueue {
   bool ready() const { return log_.serving() != nullptr && !batches_.stalled() && context_.node.clock.known(); }
 
  private:
-  using LaneId = std::pair<uint32_t, Slot>;
+  using LaneId = uint64_t;
   enum class Step : uint8_t { kGone, kWaitsForBudget, kWaitsForRows };
 
-  static LaneId LaneOf(Slot slot, Ticket ticket) { return {ConnectionOf(ticket), slot}; }
+  static LaneId LaneOf(Slot slot, Ticket ticket) { return LaneId{ConnectionOf(ticket)} << 32 | slot; }
   static LaneId LaneOf(const PendingWrite& write) { return LaneOf(write.slot, write.ticket); }
 
   PendingWrite& Arrive(Slot slot, Ticket ticket);
   void Arrived(PendingWrite& write);
   void AwaitService();
+  void AdvanceLanes();
   void AdvanceLane(LaneId id);
   void AdvanceArrivals();
 
@@ -79,10 +79,11 @@ class WriteQueue {
   Source& source_;
 
   PendingWrites arrivals_;
-  std::map<LaneId, PendingWrites> lanes_;  // Each is older than the arrivals, and either due or waiting for a lookup.
-  std::set<LaneId> due_;
-  std::vector<Row> rows_;  // What FindRows found.
-  bool down_ = false;      // A write has waited in vain for the shard to serve, so later ones need not.
+  // Each is older than the arrivals, and either due or waiting for a lookup.
+  boost::unordered_flat_map<LaneId, PendingWrites> lanes_;
+  std::vector<LaneId> due_;  // May repeat.
+  std::vector<Row> rows_;    // What FindRows found.
+  bool down_ = false;        // A write has waited in vain for the shard to serve, so later ones need not.
   std::optional<Instant> unready_since_;
 };
 
