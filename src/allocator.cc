@@ -5,7 +5,8 @@
 #include <cstdint>
 
 // With an arena for each thread, a process keeps the sum of their peaks: a third more than it ever uses at once.
-const char* malloc_conf = "narenas:1,oversize_threshold:0";
+// Indexes and caches are probed at random, and with huge pages those probes miss the TLB far less often.
+const char* malloc_conf = "narenas:1,oversize_threshold:0,thp:always";
 
 namespace {
 

@@ -2,12 +2,14 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "base/prefetch.h"
 
 namespace tercet {
 namespace {
 
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kLeastPackedBytes = 256;  // Setting LZ4 up costs more than less could save.
+constexpr size_t kAheadBytes = 320;
 constexpr Duration kAskAgain = 5ms;
 
 }  // namespace
@@ -28,6 +30,8 @@ void Batches::Account(Ticket ticket, size_t bytes) {
   context_.pacer.OnWrite();
   context_.budget.Take(bytes);
   uncommitted_bytes_ += bytes;
+  // A node fills too many batches at once for the processor to see that each is written in order.
+  PrefetchBytes(draft_.data() + draft_.size(), std::min(kAheadBytes, draft_.capacity() - draft_.size()));
   if (draft_.size() >= kBatchBytes) Flush();
 }
 

@@ -38,6 +38,7 @@ class Batches {
   };
   // The key's last write that has not committed. `hash` is Hash(key).
   std::optional<Uncommitted> Find(std::string_view key, uint64_t hash);
+  void Prefetch(uint64_t hash) const { index_.Prefetch(static_cast<uint32_t>(hash)); }
 
   void OnCommitted(const Record& record);
   // The epoch has ended here. Those who wait for a commit get kUnavailable.

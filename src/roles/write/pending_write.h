@@ -15,7 +15,8 @@ namespace tercet {
 // them up to date, so they stay the rows at the commit position for as long as the epoch lasts.
 struct Lookup {
   std::vector<std::optional<Row>> rows;  // One for each key.
-  std::optional<Result<>> answer;        // Once it is a success, every row is set.
+  bool answered = false;                 // With an error, or else every row is set.
+  std::optional<Error> error;
 };
 
 // A write that has not entered its shard's log yet. With neither `if_newer` nor `change` it is blind.

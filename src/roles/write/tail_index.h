@@ -25,6 +25,11 @@ class TailIndex {
     if (end_ - begin_ == ring_.size()) Grow();
     ring_[end_ & (ring_.size() - 1)] = {.batch = place.batch, .offset = place.offset, .hash = hash};
     Link(end_++);
+    __builtin_prefetch(&ring_[(end_ + kNodesAhead) & (ring_.size() - 1)], 1);
+  }
+
+  void Prefetch(uint32_t hash) const {
+    if (!buckets_.empty()) __builtin_prefetch(&buckets_[hash & (buckets_.size() - 1)], 1);
   }
 
   // Calls `matches(place)` for the entries with this hash, until it returns true.
@@ -48,6 +53,7 @@ class TailIndex {
  private:
   static constexpr size_t kLeastEntries = 16;
   static constexpr size_t kBucketsPerEntry = 2;
+  static constexpr size_t kNodesAhead = 4;
 
   struct Node {
     uint64_t previous = 0;

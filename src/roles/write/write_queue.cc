@@ -39,6 +39,7 @@ void WriteQueue::Write(Slot slot, std::span<const Mutation> mutations, Ticket ti
 // It is decided a few dozen writes later, so that their waits for memory overlap.
 void WriteQueue::WriteIfNewer(Slot slot, const Mutation& mutation, Ticket ticket) {
   if (FedTop* top = source_.CurrentTop()) top->Prefetch(mutation.key);
+  batches_.Prefetch(Hash(mutation.key));
   PendingWrite& write = Arrive(slot, ticket);
   write.if_newer = mutation.version;
   Encode(write.batch, mutation);
@@ -131,9 +132,9 @@ void WriteQueue::AdvanceArrivals() {
 
 WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
   PendingWrite& write = writes.front();
-  if (write.lookup && !write.lookup->answer) return Step::kWaitsForRows;
-  if (write.lookup && !*write.lookup->answer) {
-    const Error error = write.lookup->answer->error();
+  if (write.lookup && !write.lookup->answered) return Step::kWaitsForRows;
+  if (write.lookup && write.lookup->error) {
+    const Error error = *write.lookup->error;
     error.code == Code::kUnavailable ? RefuseLane(writes, error) : RefuseFirst(writes, error);
     return Step::kGone;
   }
@@ -213,6 +214,7 @@ void WriteQueue::LookUp(PendingWrite& write) {
 }
 
 void WriteQueue::OnLookedUp(PendingWrite& write, Result<Answer> answer) {
+  write.lookup->answered = true;
   due_.push_back(LaneOf(write));
   context_.on_progress(shard_);
   if (answer && answer->rows.size() != write.key_count())
@@ -220,11 +222,10 @@ void WriteQueue::OnLookedUp(PendingWrite& write, Result<Answer> answer) {
   if (!answer) {
     const Code code = answer.error().code;
     const bool only_this_write = code == Code::kInvalid || code == Code::kOverloaded;
-    write.lookup->answer = Fail(only_this_write ? code : Code::kUnavailable, answer.error().message);
+    write.lookup->error = Error{only_this_write ? code : Code::kUnavailable, answer.error().message};
     return;
   }
   clock_.Observe(answer->time);
-  write.lookup->answer = Result<>();
   for (size_t i = 0; write.lookup && i < answer->rows.size(); ++i) {
     if (!write.lookup->rows[i]) Keep(write, i, std::move(answer->rows[i]));
   }
