@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_map.h"
 #include "log/fetcher.h"
+#include "log/hedge.h"
 #include "log/log_store.h"
 #include "log/outbox.h"
 #include "log/slicer.h"
@@ -15,6 +16,7 @@ struct LogContext {
   const ClusterMap& map;
   LogStore& store;
   Outbox& outbox;
+  Hedge& hedge;
   Fetcher& fetcher;
   uint64_t unapplied_bytes = 0;  // Records that feeds keep in memory.
   Slicer slicer{runtime};

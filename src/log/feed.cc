@@ -40,12 +40,11 @@ void Feed::Offer(const Record& record, const Follower& follower) {
   fresh_.push_back(behind ? record.Detached() : record);
 }
 
-bool Feed::Leads(std::deque<Record>& records, const Lineage& lineage) {
-  const LogIndex wanted = consumer_.applied() + 1;
+bool Feed::Leads(std::deque<Record>& records, const Follower& follower, LogIndex wanted) {
   while (!records.empty()) {
     const Record& front = records.front();
     if (front.index() > wanted) break;
-    if (front.index() == wanted && lineage.Includes(front.epoch(), wanted)) return true;
+    if (front.index() == wanted && follower.MakerOf(wanted) == front.epoch()) return true;
     DropFront(records);
   }
   return false;
@@ -73,17 +72,18 @@ bool Feed::Apply(std::deque<Record>& records) {
 void Feed::Pump(const Follower& follower) {
   const LogIndex before = consumer_.applied();
   starved_ &= before < follower.commit();
+  if (before >= follower.commit() && !replaying_) return;
   if (before < follower.commit() && before < follower.covered()) consumer_.SkipTo(follower.covered());
   const Lineage& lineage = follower.opening().lineage;
   while (consumer_.applied() < follower.commit() && consumer_.has_room()) {
     const LogIndex wanted = consumer_.applied() + 1;
-    if (lineage.At(wanted).lost()) {
+    if (follower.MakerOf(wanted) == Epoch{}) {
       consumer_.Apply(lineage.SpanEnd(wanted), {});
-    } else if (Leads(fresh_, lineage)) {
+    } else if (Leads(fresh_, follower, wanted)) {
       if (!Apply(fresh_)) break;
     } else if (!consumer_.has_room_to_replay()) {
       break;
-    } else if (Leads(fetched_, lineage)) {
+    } else if (Leads(fetched_, follower, wanted)) {
       if (!Apply(fetched_)) break;
     } else {
       Replay(follower, fresh_.empty() ? follower.commit() : std::min(follower.commit(), fresh_.front().index() - 1));
@@ -95,6 +95,11 @@ void Feed::Pump(const Follower& follower) {
   if (consumer_.applied() == before) return;
   starved_ = false;
   consumer_.OnProgress();
+}
+
+void Feed::Prefetch() const {
+  PrefetchBytes(&consumer_, 2 * kCacheLineBytes);
+  if (!fresh_.empty()) PrefetchBytes(&fresh_.front(), 2 * sizeof(Record));
 }
 
 void Feed::Resume() {

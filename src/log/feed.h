@@ -33,12 +33,13 @@ class Feed {
   // Keeps a record that is not yet committed, if memory allows.
   void Offer(const Record& record, const Follower& follower);
   void Pump(const Follower& follower);
+  void Prefetch() const;
   // Whether it needs a record that no node has been able to give.
   bool starved() const { return starved_; }
 
  private:
   // Drops what is outdated, and returns whether the first record is the one that the consumer needs next.
-  bool Leads(std::deque<Record>& records, const Lineage& lineage);
+  bool Leads(std::deque<Record>& records, const Follower& follower, LogIndex wanted);
   void DropFront(std::deque<Record>& records);
   // Returns false if the record must wait for a later turn.
   bool Apply(std::deque<Record>& records);

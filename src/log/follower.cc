@@ -9,27 +9,32 @@ constexpr uint64_t kCalmBacklogBytes = 8 * kMiB;
 
 }  // namespace
 
-Follower::Follower(LogContext& context, ShardId shard, Opening opening, Callback<const Ack&> send)
+Follower::Follower(LogContext& context, ShardId shard, Opening opening, Callback<const Ack&> send,
+                   Callback<const Held&> send_held)
     : context_(context),
       shard_(shard),
+      votes_(opening.placement.HasMember(context.peers.self())),
+      owns_(opening.placement.owner() == context.peers.self()),
+      epoch_(opening.placement.epoch),
+      opened_at_(opening.index()),
+      last_(opened_at_),
+      held_(opening.copy_after),
+      send_held_(std::move(send_held)),
       opening_(std::move(opening)),
-      votes_(opening_.placement.HasMember(context.peers.self())),
       send_(std::move(send)),
-      last_(opening_.index()),
-      held_(opening_.copy_after),
       ack_(context.runtime, [this] { SendAck(); }) {}
 
 void Follower::OnAppend(const Append& append, const Record* record) {
   if (append.wants_ack || sealed()) ack_.Request();
   if (sealed()) return;
 
-  const bool owner = placement().owner() == context_.peers.self();
   const bool gap =
       append.last > last_ + (record != nullptr ? 1 : 0) || (record != nullptr && record->kind() == RecordKind::kOpen);
   if (record != nullptr && votes_) {
-    if (owner ||
+    if (owns_ ||
         (context_.store.wal().backlog_bytes() < kMostBacklogBytes && !context_.runtime.Chaos("log.shed_record"))) {
       context_.store.Add(*record);
+      if (record->index() == stored_ + 1) ++stored_;
     } else {
       context_.runtime.Count("log.records_shed");
     }
@@ -48,7 +53,14 @@ void Follower::OnAppend(const Append& append, const Record* record) {
     ack_.Request();
   }
   if (gap) Advance();
-  questions_.Finish(append.answered);
+  if (append.answered != 0) questions_.Finish(append.answered);
+}
+
+void Follower::OnSynced(Epoch epoch, LogIndex index) {
+  const bool next = epoch == epoch_ && index == held_ + 1 && whole_ >= held_ && stored_ == last_;
+  if (!next || !votes_ || sealed()) return Advance();
+  whole_ = held_ = index;
+  send_held_({shard_, epoch.number, epoch.nonce, index});
 }
 
 void Follower::OnStoreChanged(bool damage) {
@@ -65,7 +77,7 @@ void Follower::Tick() {
     questions_.Wait([] {});
     ack_.Request();
   }
-  if (held_ < last_ || whole_ < held_) Advance();
+  if (whole_ < held_ || (held_ < last_ && stored_ != last_)) Advance();
 }
 
 void Follower::Advance() {
@@ -79,6 +91,7 @@ void Follower::Advance() {
   whole_ = store.Reach(shard_, lineage, std::max({whole_, trimmed, opening_.checkpoint.covered}), true);
   if (held > held_ || (whole_ >= held) != was_complete) ack_.Request();
   held_ = held;
+  if (held_ >= last_) stored_ = last_;
 
   if (context_.store.wal().backlog_bytes() > kCalmBacklogBytes) return;
   if (held_ < last_ && !fetching_tail_) {

@@ -13,12 +13,15 @@ namespace tercet {
 // gap. A backup with no vote stores nothing.
 class Follower {
  public:
-  // `send` takes acknowledgements to the owner.
-  Follower(LogContext& context, ShardId shard, Opening opening, Callback<const Ack&> send);
+  // The callbacks take acknowledgements to the owner.
+  Follower(LogContext& context, ShardId shard, Opening opening, Callback<const Ack&> send,
+           Callback<const Held&> send_held);
 
   const Opening& opening() const { return opening_; }
   const Placement& placement() const { return opening_.placement; }
-  Epoch epoch() const { return opening_.placement.epoch; }
+  Epoch epoch() const { return epoch_; }
+  // The epoch whose record stands at `index`.
+  Epoch MakerOf(LogIndex index) const { return index >= opened_at_ ? epoch_ : opening_.lineage.At(index).epoch; }
   bool votes() const { return votes_; }
   // Zero until the owner says that the epoch's active record has committed. Nothing is applied or trimmed before.
   LogIndex commit() const { return commit_; }
@@ -26,9 +29,13 @@ class Follower {
   // Whether it needs a record that no node has been able to give.
   bool starved() const { return starved_ && (held_ < last_ || whole_ < held_); }
   bool fetching() const { return fetching_tail_ && !starved_; }
+  bool calm() const { return sealed() || !votes_ || (whole_ >= held_ && stored_ == last_); }
 
   void OnAppend(const Append& append, const Record* record);
+  void OnSynced(Epoch epoch, LogIndex index);
   void OnStoreChanged(bool damage);
+  // How much of it a record touches.
+  static constexpr size_t kHotBytes = 192;
   void Tick();
 
   // From now on it stores nothing, acknowledges nothing and confirms nothing.
@@ -51,22 +58,27 @@ class Follower {
 
   LogContext& context_;
   const ShardId shard_;
-  const Opening opening_;
   const bool votes_;
-  Callback<const Ack&> send_;
-
-  LogIndex last_;
-  LogIndex commit_ = 0;
-  LogIndex covered_ = 0;
-  LogIndex held_;       // From the opening's `copy_after`.
-  LogIndex whole_ = 0;  // The same, from the start of the log.
-  uint64_t round_ = 0;
-  uint64_t sealed_by_ = 0;
+  const bool owns_;
   bool readable_ = false;
   bool fetching_tail_ = false;
   bool backfilling_ = false;
-  Fetcher::Place backfill_place_;
   bool starved_ = false;
+  const Epoch epoch_;
+  const LogIndex opened_at_;
+  LogIndex last_;
+  LogIndex commit_ = 0;
+  LogIndex covered_ = 0;
+  LogIndex held_;        // From the opening's `copy_after`.
+  LogIndex whole_ = 0;   // The same, from the start of the log.
+  LogIndex stored_ = 0;  // Every record after `held_` up to here was stored as it came, and so is synced in its turn.
+  uint64_t round_ = 0;
+  uint64_t sealed_by_ = 0;
+  Callback<const Held&> send_held_;
+
+  const Opening opening_;
+  Callback<const Ack&> send_;
+  Fetcher::Place backfill_place_;
   Rounds questions_;
 
   Deferred ack_;

@@ -1,6 +1,7 @@
 #include "log/leader.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/check.h"
 #include "cluster/copies.h"
@@ -17,12 +18,12 @@ constexpr uint64_t kSlowTicks = 8;
 Leader::Leader(LogContext& context, ShardId shard, Opening opening, Hooks hooks)
     : context_(context),
       shard_(shard),
-      opening_(std::move(opening)),
-      open_record_(
-          Record::Finish(Record::Draft(Encode(opening_)), shard, RecordKind::kOpen, epoch(), opening_.index())),
+      epoch_(opening.placement.epoch),
       hooks_(std::move(hooks)),
-      last_(opening_.index()),
-      covered_(opening_.checkpoint.covered),
+      last_(opening.index()),
+      covered_(opening.checkpoint.covered),
+      opening_(std::move(opening)),
+      open_record_(Record::Finish(Record::Draft(Encode(opening_)), shard, RecordKind::kOpen, epoch_, last_)),
       round_(context.runtime, [this] { BeginRound(); }),
       announce_(context.runtime, [this] {
         for (const Peer& peer : peers_) Send(peer, nullptr, false);
@@ -33,25 +34,60 @@ Leader::Leader(LogContext& context, ShardId shard, Opening opening, Hooks hooks)
   for (const Process& backup : placement().backups) {
     if (!placement().HasMember(backup)) peers_.push_back({.process = backup});
   }
+  AssignHaste();
+}
+
+// The partner is the first member that makes two copies with the owner.
+void Leader::AssignHaste() {
+  const Peer* partner = nullptr;
+  for (Peer& peer : std::span(peers_).subspan(1)) {
+    peer.queue = &context_.outbox.To(peer.process.node);
+    if (!peer.votes) {
+      peer.haste = Outbox::Haste::kIdle;
+    } else if (partner == nullptr && AreTwoCopies(placement().owner(), peer.process, placement().members)) {
+      partner = &peer;
+    } else {
+      peer.haste = Outbox::Haste::kSpare;
+    }
+  }
+  if (partner != nullptr && placement().members.size() > 2) partner_ = &context_.hedge.Of(partner->process.node);
+}
+
+void Leader::WatchPartner(uint64_t round) {
+  if (partner_ != nullptr && !context_.outbox.hurried()) context_.hedge.Begin(*partner_, {shard_, last_, round});
+}
+
+bool Leader::Awaits(const Hedge::Exchange& exchange) const {
+  return exchange.round != 0 ? confirmations_.Awaits(exchange.round) : on_two_ < exchange.index;
+}
+
+void Leader::Prefetch() const {
+  PrefetchBytes(peers_.data(), peers_.size() * sizeof(Peer));
+  PrefetchBytes(placement().members.data(), placement().members.size() * sizeof(Process));
+  if (!uncommitted_.empty()) PrefetchBytes(&uncommitted_.front(), sizeof(Record));
 }
 
 void Leader::Start() {
   for (const Peer& peer : peers_) Send(peer, &open_record_, true);
 }
 
-void Leader::Send(const Peer& peer, const Record* record, bool wants_ack) {
-  Append append{shard_,        epoch(),  last_, commit_, covered_, is_self(peer) ? 0 : confirmations_.begun(),
-                peer.answered, wants_ack};
+void Leader::Send(const Peer& peer, const Record* record, bool wants_ack, Outbox::Haste haste) {
+  Append append{
+      .shard = shard_, .epoch = epoch_, .last = last_, .commit = commit_, .covered = covered_, .wants_ack = wants_ack};
   if (is_self(peer)) return hooks_.deliver(append, record);
-  if (record != nullptr) append.record = record->bytes();
-  context_.outbox.Send(peer.process.node, std::move(append));
+  if (record == nullptr) {
+    append.round = confirmations_.begun();
+    append.answered = peer.answered;
+  }
+  context_.outbox.Send(*peer.queue, append, record, haste);
 }
 
 LogIndex Leader::AppendRecord(RecordKind kind, std::string draft) {
   const Record record = kind == RecordKind::kPacked ? Record::Pack(std::move(draft), shard_, epoch(), ++last_)
                                                     : Record::Finish(std::move(draft), shard_, kind, epoch(), ++last_);
   uncommitted_.push_back(record);
-  for (const Peer& peer : peers_) Send(peer, &record, false);
+  for (const Peer& peer : peers_) Send(peer, &record, false, serving() ? peer.haste : Outbox::Haste::kNow);
+  WatchPartner(0);
   return record.index();
 }
 
@@ -70,20 +106,17 @@ void Leader::AppendInstall(Checkpoint checkpoint) {
   AppendRecord(RecordKind::kInstall, Record::Draft(Encode(checkpoint)));
 }
 
-void Leader::Confirm(Task task, Ask whom) {
-  ask_all_ |= whom == Ask::kAll;
+void Leader::Confirm(Task task) {
   confirmations_.Wait(std::move(task));
   round_.Request();
 }
 
 void Leader::BeginRound() {
   confirmations_.Begin();
-  const bool ask_all = std::exchange(ask_all_, false);
   for (const Peer& peer : peers_) {
-    if (!peer.votes || is_self(peer)) continue;
-    Send(peer, nullptr, false);
-    if (!ask_all && !context_.peers.Suspected(peer.process.node)) break;
+    if (peer.votes && !is_self(peer)) Send(peer, nullptr, false, peer.haste);
   }
+  WatchPartner(confirmations_.begun());
 }
 
 void Leader::Announce() { announce_.Request(); }
@@ -93,7 +126,7 @@ void Leader::OnAck(const Process& from, const Ack& ack) {
   if (found == peers_.end()) return;
   Peer& peer = *found;
   peer.joined = true;
-  peer.ack.held = std::max(peer.ack.held, std::min(ack.held, last_));
+  peer.held = std::max(peer.held, std::min(ack.held, last_));
   peer.ack.commit = std::max(peer.ack.commit, ack.commit);
   peer.ack.complete = ack.complete;
   peer.ack.readable = ack.readable;
@@ -113,18 +146,25 @@ void Leader::OnAck(const Process& from, const Ack& ack) {
   }
 }
 
+void Leader::OnHeld(const Process& from, LogIndex index) {
+  const auto peer = std::ranges::find(peers_, from, &Peer::process);
+  if (peer == peers_.end() || !peer->votes) return;
+  peer->held = std::max(peer->held, std::min(index, last_));
+  if (index > on_two_) AdvanceCommit();
+}
+
 void Leader::Answer(Peer& peer, uint64_t question) {
   peer.answered = std::max(peer.answered, question);
   Send(peer, nullptr, false);
 }
 
 void Leader::AdvanceCommit() {
-  const LogIndex on_two = HeldTwice(placement().members, [this](size_t i) { return peers_[i].ack.held; });
-  if (!opened_ && on_two >= opening_.index()) {
+  on_two_ = HeldTwice(placement().members, [this](size_t i) { return peers_[i].held; });
+  if (!opened_ && on_two_ >= opening_.index()) {
     opened_ = true;
     hooks_.on_opened();
   }
-  while (!uncommitted_.empty() && uncommitted_.front().index() <= on_two && hooks_.may_commit(uncommitted_.front())) {
+  while (!uncommitted_.empty() && uncommitted_.front().index() <= on_two_ && hooks_.may_commit(uncommitted_.front())) {
     const Record record = std::move(uncommitted_.front());
     uncommitted_.pop_front();
     commit_ = record.index();
@@ -141,14 +181,17 @@ void Leader::RestoreUncommitted() {
 
 void Leader::Tick() {
   const bool slow_tick = ++ticks_ % kSlowTicks == 0;
+  // While records flow, each carries the commit position and shows up any gap.
+  const bool quiet = std::exchange(last_at_tick_, last_) == last_;
   const Instant now = context_.runtime.Now();
   for (Peer& peer : peers_) {
-    if (peer.ack.held >= peer.goal) {
+    if (peer.held >= peer.goal) {
       peer.goal = commit_;
       peer.goal_set = now;
     }
     if (is_self(peer) || (!slow_tick && context_.peers.Suspected(peer.process.node))) continue;
-    const bool behind = peer.ack.commit < commit_ || (peer.votes && (peer.ack.held < last_ || !confirmations_.idle()));
+    const bool behind = (quiet && peer.ack.commit < commit_) ||
+                        (peer.votes && ((quiet && peer.held < last_) || !confirmations_.idle()));
     const bool unready =
         (peer.votes && !peer.ack.complete) || (placement().HasBackup(peer.process) && !peer.ack.readable);
     if (!peer.joined) {
@@ -162,7 +205,7 @@ void Leader::Tick() {
 
 bool Leader::copied() const {
   return serving() && std::ranges::all_of(peers_, [this](const Peer& peer) {
-           return !peer.votes || (peer.ack.complete && peer.ack.held >= opening_.index());
+           return !peer.votes || (peer.ack.complete && peer.held >= opening_.index());
          });
 }
 
@@ -181,7 +224,7 @@ void Leader::Describe(ShardReport& report) const {
   for (const Peer& peer : peers_) {
     report.copying_tail |=
         !opened_ && !is_self(peer) && peer.ack.fetching && !context_.peers.Suspected(peer.process.node);
-    if (peer.votes && peer.ack.held < peer.goal && now - peer.goal_set > kLaggingAfter) {
+    if (peer.votes && peer.held < peer.goal && now - peer.goal_set > kLaggingAfter) {
       report.lagging.push_back(peer.process.node);
     }
   }

@@ -26,7 +26,7 @@ class Leader {
 
   const Opening& opening() const { return opening_; }
   const Placement& placement() const { return opening_.placement; }
-  Epoch epoch() const { return opening_.placement.epoch; }
+  Epoch epoch() const { return epoch_; }
   bool opened() const { return opened_; }
   bool serving() const { return commit_ != 0; }
   LogIndex last() const { return last_; }
@@ -42,13 +42,16 @@ class Leader {
   void AppendInstall(Checkpoint checkpoint);
 
   // Runs `task` once another member has said, after this call, that the epoch stands. It never runs if the epoch ends.
-  // kOne saves messages, but the caller must ask again if that member is slow.
-  enum class Ask : uint8_t { kAll, kOne };
-  void Confirm(Task task, Ask whom = Ask::kAll);
+  void Confirm(Task task);
   // Tells every follower the commit position now, rather than with the next record or tick.
   void Announce();
 
   void OnAck(const Process& from, const Ack& ack);
+  void OnHeld(const Process& from, LogIndex index);
+  bool Awaits(const Hedge::Exchange& exchange) const;
+  // How much of it a record touches, and what that points to.
+  static constexpr size_t kHotBytes = 384;
+  void Prefetch() const;
   // Commits what it can. Call it when may_commit would no longer say no.
   void AdvanceCommit();
   // After damage to the disk: no other node may have these records.
@@ -63,35 +66,44 @@ class Leader {
  private:
   struct Peer {
     Process process;
+    Outbox::Queue* queue = nullptr;  // Null for this node.
+    LogIndex held = 0;
+    Outbox::Haste haste = Outbox::Haste::kNow;  // Of writes, and of confirmations.
     bool votes = false;
     bool joined = false;
-    Ack ack;  // The furthest that it has said.
+    Ack ack;  // The furthest that it has said, but for `held`.
     uint64_t answered = 0;
     LogIndex goal = 0;  // The commit position at `goal_set`, which it has yet to reach.
     Instant goal_set;
   };
 
   LogIndex AppendRecord(RecordKind kind, std::string draft);
-  void Send(const Peer& peer, const Record* record, bool wants_ack);
+  void Send(const Peer& peer, const Record* record, bool wants_ack, Outbox::Haste haste = Outbox::Haste::kNow);
+  void AssignHaste();
+  void WatchPartner(uint64_t round);
   void BeginRound();
   void Answer(Peer& peer, uint64_t question);
   bool is_self(const Peer& peer) const { return &peer == &peers_.front(); }
 
   LogContext& context_;
   const ShardId shard_;
-  const Opening opening_;
-  const Record open_record_;
+  const Epoch epoch_;
   Hooks hooks_;
   std::vector<Peer> peers_;  // The first is this node.
 
+  Hedge::Watch* partner_ = nullptr;  // Null unless a member is spare.
   bool opened_ = false;
   LogIndex last_;
+  LogIndex on_two_ = 0;
   LogIndex commit_ = 0;
   LogIndex covered_;
   std::deque<Record> uncommitted_;
+
+  const Opening opening_;
+  const Record open_record_;
   Rounds confirmations_;
-  bool ask_all_ = false;  // In the next round.
   uint64_t ticks_ = 0;
+  LogIndex last_at_tick_ = 0;
 
   Deferred round_;
   Deferred announce_;

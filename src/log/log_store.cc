@@ -31,7 +31,7 @@ LogStore::LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId,
     : runtime_(runtime),
       on_change_(std::move(on_change)),
       debt_limit_bytes_(settings.debt_limit_bytes),
-      wal_(runtime, settings.log_segment_bytes),
+      wal_(runtime, settings.log_segment_bytes, [this] { AnnounceSynced(); }),
       scrubber_(runtime, wal_, settings.scrub_every),
       ticker_(runtime, 1s, [this] { EmptySparseSegments(); }) {}
 
@@ -44,7 +44,7 @@ Result<bool> LogStore::Recover() {
       wal_.Release(location);
       return false;
     }
-    Shard& shard = shards_[record.shard()];
+    Shard& shard = shards_.Get(record.shard());
     if (record.kind() != RecordKind::kMemory) {
       Index(shard, record, location);
       return true;
@@ -56,7 +56,8 @@ Result<bool> LogStore::Recover() {
     Trim(shard);
     return true;
   });
-  for (auto& [id, shard] : shards_) {
+  for (const ShardId id : shards_.ids()) {
+    Shard& shard = shards_.Get(id);
     std::erase_if(shard.memory.set_aside, [this](SegmentId segment) { return !wal_.SetAside(segment); });
     Trim(shard);
   }
@@ -65,12 +66,14 @@ Result<bool> LogStore::Recover() {
 
 const LogStore::Shard& LogStore::Get(ShardId id) const {
   static const Shard kUnknown;
-  const auto found = shards_.find(id);
-  return found == shards_.end() ? kUnknown : found->second;
+  const Shard* found = shards_.Find(id);
+  return found == nullptr ? kUnknown : *found;
 }
 
 const Location* LogStore::Find(ShardId shard, Epoch epoch, LogIndex index) const {
-  const auto& series = Get(shard).series;
+  const Shard& kept = Get(shard);
+  if (kept.recent != nullptr && kept.recent_epoch == epoch) return kept.recent->Find(index);
+  const auto& series = kept.series;
   const auto found = series.find(epoch);
   return found == series.end() ? nullptr : found->second.Find(index);
 }
@@ -81,7 +84,9 @@ const Location* LogStore::FindSound(ShardId shard, Epoch epoch, LogIndex index) 
 }
 
 void LogStore::Index(Shard& shard, const Record& record, Location location) {
-  Series& series = shard.series[record.epoch()];
+  if (shard.recent == nullptr || shard.recent_epoch != record.epoch()) shard.recent = &shard.series[record.epoch()];
+  shard.recent_epoch = record.epoch();
+  Series& series = *shard.recent;
   Drop(shard, series.Put(record.index(), location));
   shard.bytes += location.bytes + kRecordOverhead;
   if (record.kind() == RecordKind::kOpen || record.kind() == RecordKind::kInstall) {
@@ -97,15 +102,31 @@ void LogStore::Drop(Shard& shard, Location location) {
 }
 
 void LogStore::Add(const Record& record) {
-  Shard& shard = shards_[record.shard()];
+  Shard& shard = shards_.Get(record.shard());
   if (record.index() <= shard.memory.trimmed || FindSound(record.shard(), record.epoch(), record.index()) != nullptr)
     return;
-  Index(shard, record, wal_.Append(record.bytes().view()));
-  NoticeAfterSync(record.shard());
+  const Location location = wal_.Append(record.bytes().view());
+  Index(shard, record, location);
+  unsynced_.push_back({record.shard(), record.epoch(), record.index(), location});
 }
 
-void LogStore::NoticeAfterSync(ShardId id) {
-  wal_.AfterSync([this, id] { on_change_(id, false); });
+void LogStore::Prefetch(ShardId id, int step) const {
+  const Shard* shard = shards_.Find(id);
+  if (shard == nullptr) return;
+  if (step == 0) {
+    PrefetchBytes(shard, 1);
+    PrefetchBytes(&shard->memory.trimmed, 1);
+  } else if (shard->recent != nullptr) {
+    step == 1 ? PrefetchBytes(shard->recent, sizeof(Series)) : shard->recent->PrefetchEnd();
+  }
+}
+
+void LogStore::AnnounceSynced() {
+  const auto end =
+      std::ranges::partition_point(unsynced_, [this](const Place& place) { return wal_.Synced(place.location); });
+  const std::vector<Place> synced(unsynced_.begin(), end);
+  unsynced_.erase(unsynced_.begin(), end);
+  on_synced_(synced);
 }
 
 LogIndex LogStore::Reach(ShardId shard, const Lineage& lineage, LogIndex after, bool synced) const {
@@ -184,16 +205,18 @@ Epoch LogStore::LatestEpoch(ShardId id) const {
 }
 
 void LogStore::SaveMemory(ShardId id) {
-  Shard& shard = shards_[id];
+  Shard& shard = shards_.Get(id);
   const Record record = Record::Finish(Record::Draft(Encode(shard.memory)), id, RecordKind::kMemory, {}, 0);
   const Location replaced = std::exchange(shard.memory_location, wal_.Append(record.bytes().view()));
   if (replaced.segment != 0) wal_.Release(replaced);
-  wal_.AfterSync([&shard, trimmed = shard.memory.trimmed] { shard.synced_trim = trimmed; });
-  NoticeAfterSync(id);
+  wal_.AfterSync([this, id, &shard, trimmed = shard.memory.trimmed] {
+    shard.synced_trim = trimmed;
+    on_change_(id, false);
+  });
 }
 
 void LogStore::RememberProposal(ShardId shard, const Placement& proposal) {
-  std::vector<Placement>& proposals = shards_[shard].memory.proposals;
+  std::vector<Placement>& proposals = shards_.Get(shard).memory.proposals;
   if (Contains(proposals, proposal)) return;
   proposals.push_back(proposal);
   SaveMemory(shard);
@@ -205,7 +228,7 @@ void LogStore::Activate(Shard& shard, const Placement& placement) {
 }
 
 void LogStore::RememberCommitted(ShardId id, const Placement& placement, const Lineage& lineage, LogIndex covered) {
-  Shard& shard = shards_[id];
+  Shard& shard = shards_.Get(id);
   const bool later = !shard.memory.active || shard.memory.active->epoch < placement.epoch;
   if (!later && covered <= shard.memory.trimmed) return;
   if (later) {
@@ -226,7 +249,7 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
 
 void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineage) {
   if (memory(id).salvaged == salvaged) return;
-  Shard& shard = shards_[id];
+  Shard& shard = shards_.Get(id);
   shard.memory.salvaged = salvaged;
   size_t count = 0;
   for (const auto& [epoch, series] : shard.series) {
@@ -252,11 +275,12 @@ void LogStore::Trim(Shard& shard) {
   for (auto& [epoch, series] : shard.series) {
     series.KeepOnly(shard.memory.trimmed + 1, kNoEnd, [&](Location location) { Drop(shard, location); });
   }
+  shard.recent = nullptr;
   std::erase_if(shard.series, [](const auto& entry) { return entry.second.empty(); });
 }
 
 void LogStore::Release(ShardId id, const Placement& active) {
-  Shard& shard = shards_[id];
+  Shard& shard = shards_.Get(id);
   if (!shard.memory.active || shard.memory.active->epoch < active.epoch) {
     Activate(shard, active);
     SaveMemory(id);
@@ -320,12 +344,7 @@ std::vector<Extent> LogStore::Extents(ShardId shard) const {
   return extents;
 }
 
-std::vector<ShardId> LogStore::Shards() const {
-  std::vector<ShardId> ids;
-  ids.reserve(shards_.size());
-  for (const auto& [id, shard] : shards_) ids.push_back(id);
-  return ids;
-}
+std::vector<ShardId> LogStore::Shards() const { return shards_.ids(); }
 
 // An idle or stuck shard must not pin the log, so its few records are copied to the head.
 void LogStore::EmptySparseSegments() {
@@ -333,7 +352,8 @@ void LogStore::EmptySparseSegments() {
   const std::set<SegmentId> sparse = wal_.SparseSegments(debt_limit_bytes_);
   if (sparse.empty()) return;
   std::vector<Place> places;
-  for (const auto& [id, shard] : shards_) {
+  for (const ShardId id : shards_.ids()) {
+    const Shard& shard = Get(id);
     if (sparse.contains(shard.memory_location.segment)) SaveMemory(id);
     for (const auto& [epoch, series] : shard.series) {
       for (LogIndex index = series.first(); index <= series.last(); ++index) {
@@ -363,7 +383,7 @@ void LogStore::Move(std::deque<Place> rest) {
       runtime_.Count("log.records_moved", copies.size());
       for (size_t i = 0; i < copies.size(); ++i) {
         const Place& place = places[i];
-        wal_.Release(StillAt(place) ? shards_.at(place.shard).series.at(place.epoch).Put(place.index, copies[i])
+        wal_.Release(StillAt(place) ? shards_.Get(place.shard).series.at(place.epoch).Put(place.index, copies[i])
                                     : copies[i]);
       }
       Move(std::move(rest));

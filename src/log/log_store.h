@@ -3,8 +3,10 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
+#include "base/by_shard.h"
 #include "base/settings.h"
 #include "base/v1/records.h"
 #include "log/lineage.h"
@@ -45,14 +47,26 @@ struct EpochHolding {
 // checkpoint covers it, a committed epoch rules it out, or the node is released.
 class LogStore {
  public:
-  // `on_change` runs when records of a shard have been synced, or found unreadable.
+  struct Place {
+    ShardId shard = 0;
+    Epoch epoch;
+    LogIndex index = 0;
+    Location location;
+  };
+
+  // `on_change` runs when a shard's memory has been synced, or one of its records is found unreadable.
   LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId, bool /*damage*/> on_change);
+  // The listener hears of the records that each sync has made durable, in the order of their adding.
+  void OnSynced(Callback<std::span<const Place>> listener) { on_synced_ = std::move(listener); }
 
   // Blocks. Returns whether the disk has lost records, in which case the node must not vouch for its past.
   Result<bool> Recover();
 
   // Does nothing if the record is here already, or trimmed.
   void Add(const Record& record);
+  // Brings what Add needs towards the processor. Each `step`, from 0 to 2, should have had time to arrive before the
+  // next.
+  void Prefetch(ShardId shard, int step) const;
   // The last index up to which every record after `after` in `lineage` is here. `synced` ignores the others.
   LogIndex Reach(ShardId shard, const Lineage& lineage, LogIndex after, bool synced) const;
   // The first index in `wanted` whose record is here, or one past its end.
@@ -86,11 +100,13 @@ class LogStore {
 
  private:
   struct Shard {
+    Epoch recent_epoch;
+    Series* recent = nullptr;  // Of that epoch, in `series`. Null if it is not known.
+    uint64_t bytes = 0;
+    LogIndex synced_trim = 0;
     ShardMemory memory;
     Location memory_location;
-    LogIndex synced_trim = 0;
     std::map<Epoch, Series> series;
-    uint64_t bytes = 0;
   };
 
   const Shard& Get(ShardId id) const;
@@ -101,15 +117,9 @@ class LogStore {
   void Activate(Shard& shard, const Placement& placement);
   void Trim(Shard& shard);
   void SaveMemory(ShardId id);
-  void NoticeAfterSync(ShardId id);
+  void AnnounceSynced();
   void EmptySparseSegments();
 
-  struct Place {
-    ShardId shard = 0;
-    Epoch epoch;
-    LogIndex index = 0;
-    Location location;
-  };
   void ReadPlaces(std::vector<Place> places, Callback<std::vector<Record>> done);
   bool StillAt(const Place& place) const;
   void Move(std::deque<Place> rest);
@@ -119,7 +129,9 @@ class LogStore {
   const uint64_t debt_limit_bytes_;
   Wal wal_;
   LogScrubber scrubber_;
-  std::map<ShardId, Shard> shards_;
+  ByShard<Shard> shards_;
+  std::vector<Place> unsynced_;  // In order.
+  Callback<std::span<const Place>> on_synced_ = [](auto) {};
   // Records whose read has failed. They are fetched again, but kept meanwhile: the failure may pass.
   std::set<Location> unreadable_;
   bool moving_ = false;

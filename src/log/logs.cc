@@ -1,5 +1,7 @@
 #include "log/logs.h"
 
+#include <functional>
+
 namespace tercet {
 namespace {
 
@@ -14,14 +16,17 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
       listener_(listener),
       store_(runtime, settings, [this](ShardId shard, bool damage) { Of(shard).OnStoreChanged(damage); }),
       outbox_(runtime, peers),
+      hedge_(runtime, outbox_,
+             [this](const Hedge::Exchange& exchange) {
+               const Leader* leader = Of(exchange.shard).serving();
+               return leader != nullptr && leader->Awaits(exchange);
+             }),
       fetcher_(peers, store_),
-      context_{runtime, peers, map, store_, outbox_, fetcher_},
+      context_{runtime, peers, map, store_, outbox_, hedge_, fetcher_},
       roll_call_(peers, map, context_.epochs_stamp, [this](const Process& owner) { return RollOf(owner); }),
-      ticker_(runtime, kTick,
-              [this] {
-                for (const auto& [shard, log] : shards_) log->Tick();
-              }),
+      ticker_(runtime, kTick, [this] { Tick(); }),
       leftover_ticker_(runtime, kLeftoverTick, [this] { OfferLeftovers(); }) {
+  store_.OnSynced([this](std::span<const LogStore::Place> synced) { OnSynced(synced); });
   peers.On<LogFrame>([this](const Process& from, const LogFrame& frame) { OnFrame(from, frame); });
   peers.Serve<Seal>([this](const Process&, const Seal& seal, Responder<Seal> respond) {
     if (seal.shard >= kSlotCount) return respond(Fail(Code::kInvalid, "no such shard"));
@@ -40,22 +45,56 @@ Result<bool> Logs::Recover() {
   return damaged;
 }
 
-ShardLog& Logs::Of(ShardId shard) {
-  std::unique_ptr<ShardLog>& log = shards_[shard];
-  if (!log) log = std::make_unique<ShardLog>(context_, shard, listener_);
-  return *log;
+ShardLog& Logs::Of(ShardId shard) { return shards_.Get(shard, context_, shard, listener_); }
+
+void Logs::Prefetch(ShardId shard, int step) const {
+  if (const ShardLog* log = shards_.Find(shard)) log->Prefetch(step);
+  store_.Prefetch(shard, step);
+}
+
+void Logs::Tick() {
+  const std::set<ShardId> restless = std::exchange(restless_, {});
+  const auto tick = [this](ShardId shard, ShardLog& log) {
+    log.Tick();
+    if (!log.calm()) restless_.insert(shard);
+  };
+  for (const ShardId shard : restless) tick(shard, Of(shard));
+  shards_.ForEachInTurn([&](ShardId shard, ShardLog& log) {
+    if (!restless.contains(shard)) tick(shard, log);
+  });
+}
+
+void Logs::OnSynced(std::span<const LogStore::Place> synced) {
+  ForEachWarm(synced, std::mem_fn(&LogStore::Place::shard),
+              [this](const LogStore::Place& place) { Of(place.shard).OnSynced(place.epoch, place.index); });
 }
 
 void Logs::OnMapChanged(const std::vector<ShardId>& changed) {
   const NodeId self = context_.peers.self().node;
   for (const ShardId shard : changed) {
     const ShardEntry& entry = context_.map.shards[shard];
-    if (shards_.contains(shard) || (entry.proposal && entry.proposal->next.owner().node == self))
-      Of(shard).OnMapChanged(entry);
+    if (shards_.Find(shard) == nullptr && !(entry.proposal && entry.proposal->next.owner().node == self)) continue;
+    restless_.insert(shard);
+    Of(shard).OnMapChanged(entry);
   }
 }
 
 void Logs::OnFrame(const Process& from, const LogFrame& frame) {
+  std::vector<std::pair<Append, Record>> records;
+  records.reserve(std::min<size_t>(frame.positions.size() / 4, 1024));
+  if (!ForEachRecord(
+          frame, [&](Append&& append, Record&& record) { records.emplace_back(std::move(append), std::move(record)); }))
+    context_.runtime.Count("log.bad_record_received");
+  ForEachWarm(
+      std::span(records), [](const auto& item) { return item.first.shard; },
+      [&](const auto& item) { Of(item.first.shard).OnAppend(from, item.first, &item.second); });
+
+  const std::span helds(reinterpret_cast<const Held*>(frame.helds.data()), frame.helds.size() / sizeof(Held));
+  ForEachWarm(
+      helds, [](const Held& held) { return held.shard; },
+      [&](const Held& held) {
+        if (ShardLog* log = shards_.Find(held.shard)) log->OnHeld(from, held);
+      });
   for (const Append& append : frame.appends) {
     if (append.shard < kSlotCount) Of(append.shard).OnAppend(from, append);
   }
@@ -65,7 +104,7 @@ void Logs::OnFrame(const Process& from, const LogFrame& frame) {
 }
 
 void Logs::PumpAll() {
-  for (const auto& [shard, log] : shards_) log->Pump();
+  shards_.ForEach([](ShardId, ShardLog& log) { log.Pump(); });
 }
 
 void Logs::AskOwner(ShardId shard, Callback<Result<Standing>> done) {
@@ -81,18 +120,18 @@ void Logs::AskOwner(ShardId shard, Callback<Result<Standing>> done) {
 }
 
 void Logs::OfferLeftovers() {
-  for (const auto& [shard, log] : shards_) {
-    if (!log->leftover()) continue;
-    AskOwner(shard, life_.Bind([&log = *log](const Result<Standing>& standing) {
+  shards_.ForEach([this](ShardId shard, ShardLog& log) {
+    if (!log.leftover()) return;
+    AskOwner(shard, life_.Bind([&log](const Result<Standing>& standing) {
       if (standing) log.OnStanding(*standing);
     }));
-  }
+  });
 }
 
 RollCall::Roll Logs::RollOf(const Process& owner) const {
   RollCall::Roll roll;
-  for (const auto& [shard, log] : shards_) {
-    const Follower* follower = log->follower();
+  for (const ShardId shard : shards_.ids()) {
+    const Follower* follower = shards_.Find(shard)->follower();
     if (follower != nullptr && follower->votes() && !follower->sealed() && follower->placement().owner() == owner) {
       roll.push_back({shard, follower->epoch()});
     }
@@ -102,8 +141,8 @@ RollCall::Roll Logs::RollOf(const Process& owner) const {
 
 std::vector<ShardReport> Logs::Reports() const {
   std::vector<ShardReport> reports;
-  for (const auto& [shard, log] : shards_) {
-    if (auto report = log->Report()) reports.push_back(std::move(*report));
+  for (const ShardId shard : shards_.ids()) {
+    if (auto report = shards_.Find(shard)->Report()) reports.push_back(std::move(*report));
   }
   return reports;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
-#include <memory>
+#include <set>
+#include <span>
 
 #include "base/settings.h"
 #include "log/identity.h"
@@ -22,6 +22,19 @@ class Logs {
   ShardLog& Of(ShardId shard);
   void OnMapChanged(const std::vector<ShardId>& changed);
   void PumpAll();
+  // Calls `visit` for each item, in groups whose shards' logs have been fetched from memory together. With thousands of
+  // shards, a record otherwise spends most of its time waiting for them.
+  template <class Item, class ShardOf, class Visit>
+  void ForEachWarm(std::span<Item> items, const ShardOf& shard_of, const Visit& visit) {
+    constexpr size_t kGroup = 32;
+    for (; !items.empty(); items = items.subspan(std::min(kGroup, items.size()))) {
+      const std::span<Item> group = items.first(std::min(kGroup, items.size()));
+      for (int step = 0; step < 3; ++step) {
+        for (const Item& item : group) Prefetch(shard_of(item), step);
+      }
+      for (Item& item : group) visit(item);
+    }
+  }
   // Asks the shard's owner, as the map names it.
   void AskOwner(ShardId shard, Callback<Result<Standing>> done);
 
@@ -32,7 +45,10 @@ class Logs {
   RollCall& roll_call() { return roll_call_; }
 
  private:
+  void Prefetch(ShardId shard, int step) const;
   void OnFrame(const Process& from, const LogFrame& frame);
+  void OnSynced(std::span<const LogStore::Place> synced);
+  void Tick();
   void OfferLeftovers();
   RollCall::Roll RollOf(const Process& owner) const;
 
@@ -40,10 +56,12 @@ class Logs {
   LogListener& listener_;
   LogStore store_;
   Outbox outbox_;
+  Hedge hedge_;
   Fetcher fetcher_;
   LogContext context_;
   RollCall roll_call_;
-  std::map<ShardId, std::unique_ptr<ShardLog>> shards_;
+  ByShard<ShardLog> shards_;
+  std::set<ShardId> restless_;  // Those that get every tick.
   Ticker ticker_;
   Ticker leftover_ticker_;
   Lifetime life_;

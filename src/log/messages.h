@@ -17,7 +17,7 @@ struct Append {
   uint64_t round = 0;     // To be echoed by a member that is not sealed, which confirms the owner's reads.
   uint64_t answered = 0;  // `commit` was confirmed after the follower's question with this number arrived.
   bool wants_ack = false;
-  Bytes record;  // May be empty. An open record makes the follower join the epoch.
+  Bytes record;  // Empty, or the open record, which makes the follower join the epoch. See LogFrame for the others.
 };
 
 struct Ack {
@@ -33,11 +33,23 @@ struct Ack {
   bool fetching = false;   // Records that it needs for its next acknowledgement are on their way.
 };
 
-// All that one node has for another in one turn of its loop.
+// The usual acknowledgement, from a member that holds all the log: it has synced one more record.
+struct [[gnu::packed]] Held {
+  ShardId shard = 0;
+  uint64_t epoch_number = 0;
+  uint64_t epoch_nonce = 0;
+  LogIndex index = 0;
+};
+
+// All that one node has for another. With many shards most records hold one write, so they and their acknowledgements
+// are plain bytes. They are taken before the rest.
 struct LogFrame {
   static constexpr std::string_view kName = "log.frame";
   std::vector<Append> appends;
   std::vector<Ack> acks;
+  std::vector<Bytes> records;  // Each is one or more, back to back.
+  std::string positions;       // For each record, an Append's `commit` and `covered`, as varints.
+  std::string helds;
 };
 
 struct SealReply {

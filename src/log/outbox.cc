@@ -5,37 +5,105 @@ namespace {
 
 constexpr size_t kFrameBytes = 1 * kMiB;
 constexpr size_t kMostBacklogBytes = 48 * kMiB;
+constexpr size_t kLeastSharedBytes = 1 * kKiB;
+// What may wait leaves at this beat, or once there is this much. After a quiet beat it does not wait at all.
+constexpr Duration kBeat = 16ms;
+constexpr size_t kCompanyBytes = 256 * kKiB;
+constexpr Duration kHurryFor = 100ms;
 
 }  // namespace
 
 Outbox::Outbox(Runtime& runtime, Peers& peers)
-    : runtime_(runtime), peers_(peers), flush_(runtime, [this] {
-        for (auto& [to, pending] : pending_) Flush(to, pending);
-        pending_.clear();
-      }) {}
+    : runtime_(runtime),
+      peers_(peers),
+      flush_(runtime, [this] { FlushUpTo(hurried_ ? Haste::kSpare : Haste::kNow); }) {}
 
-void Outbox::Send(NodeId to, Append append) {
-  Pending& pending = pending_[to];
-  if (pending.record_bytes + append.record.size() > kFrameBytes) Flush(to, pending);
-  pending.record_bytes += append.record.size();
-  pending.frame.appends.push_back(std::move(append));
-  flush_.Request();
+Outbox::Queue& Outbox::To(NodeId node) {
+  Queue& queue = queues_[node];
+  queue.to_ = node;
+  return queue;
+}
+
+void Outbox::Send(Queue& queue, const Append& append, const Record* record, Haste haste) {
+  if (record == nullptr || record->kind() == RecordKind::kOpen) {
+    queue.frame_.appends.push_back(append);
+    Note(queue, haste);
+    if (record == nullptr) return;
+    // Records are taken before appends, so those of the new epoch must go in a later frame.
+    queue.frame_.appends.back().record = record->bytes();
+    return Flush(queue);
+  }
+  const Bytes& bytes = record->bytes();
+  if (queue.record_bytes_ + bytes.size() > kFrameBytes) Flush(queue);
+  if (bytes.size() < kLeastSharedBytes) {
+    queue.run_.append(bytes.view());
+  } else {
+    if (!queue.run_.empty()) queue.frame_.records.emplace_back(std::exchange(queue.run_, {}));
+    queue.frame_.records.push_back(bytes);
+  }
+  PutVarint(queue.frame_.positions, append.commit);
+  PutVarint(queue.frame_.positions, append.covered);
+  queue.record_bytes_ += bytes.size();
+  Note(queue, queue.record_bytes_ < kCompanyBytes ? haste : Haste::kNow);
 }
 
 void Outbox::Send(NodeId to, const Ack& ack) {
-  pending_[to].frame.acks.push_back(ack);
-  flush_.Request();
+  Queue& queue = To(to);
+  queue.frame_.acks.push_back(ack);
+  Note(queue, Haste::kNow);
 }
 
-void Outbox::Flush(NodeId to, Pending& pending) {
-  if (peers_.Backlog(to) > kMostBacklogBytes || runtime_.Chaos("log.drop_appends")) {
-    runtime_.Count("log.appends_dropped", pending.frame.appends.size());
-    pending.frame.appends.clear();
+void Outbox::Send(NodeId to, const Held& held) {
+  Queue& queue = To(to);
+  queue.frame_.helds.append(RawBytes(held));
+  Note(queue, Haste::kNow);
+}
+
+void Outbox::Note(Queue& queue, Haste haste) {
+  if (queue.haste_ && *queue.haste_ <= haste) return;
+  if (!queue.haste_) waiting_.push_back(&queue);
+  if (haste != Haste::kNow && runtime_.Now() - queue.sent_at_ > 2 * kBeat) haste = Haste::kNow;
+  queue.haste_ = haste;
+  if (haste == Haste::kNow || (haste == Haste::kSpare && hurried_)) return flush_.Request();
+  if (std::exchange(beat_set_, true)) return;
+  AtNextBeat(runtime_, kBeat, life_.Bind([this] {
+    // After the other timers, so that the records of this beat go along.
+    runtime_.Post(life_.Bind([this] {
+      beat_set_ = false;
+      FlushUpTo(Haste::kIdle);
+    }));
+  }));
+}
+
+void Outbox::Hurry() {
+  hurried_ = true;
+  for (Queue* queue : waiting_) queue->haste_ = Haste::kNow;
+  flush_.Request();
+  hurry_.Reset();
+  runtime_.After(kHurryFor, hurry_.Bind([this] { hurried_ = false; }));
+}
+
+void Outbox::FlushUpTo(Haste haste) {
+  std::erase_if(waiting_, [&](Queue* queue) {
+    if (queue->haste_ > haste) return false;
+    Flush(*queue);
+    queue->haste_.reset();
+    return true;
+  });
+}
+
+void Outbox::Flush(Queue& queue) {
+  LogFrame frame = std::exchange(queue.frame_, {});
+  if (!queue.run_.empty()) frame.records.push_back(Bytes::Copy(queue.run_));
+  queue.run_.clear();
+  queue.record_bytes_ = 0;
+  if (peers_.Backlog(queue.to_) > kMostBacklogBytes || runtime_.Chaos("log.drop_appends")) {
+    runtime_.Count("log.appends_dropped", frame.appends.size() + frame.records.size());
+    frame = {.acks = std::move(frame.acks), .helds = std::move(frame.helds)};
   }
-  if (!pending.frame.appends.empty() || !pending.frame.acks.empty()) {
-    peers_.SendParts(to, Lane::kLive, TypeOf<LogFrame>(), EncodeSharing(pending.frame));
-  }
-  pending = {};
+  if (frame.appends.empty() && frame.acks.empty() && frame.records.empty() && frame.helds.empty()) return;
+  queue.sent_at_ = runtime_.Now();
+  peers_.SendParts(queue.to_, Lane::kLive, TypeOf<LogFrame>(), EncodeSharing(frame));
 }
 
 }  // namespace tercet

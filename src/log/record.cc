@@ -55,11 +55,12 @@ std::string_view Record::batch() const {
   return expanded_.view();
 }
 
-Result<Record> Record::Parse(const Bytes& bytes) {
-  if (bytes.size() < sizeof(RecordHeader)) return Fail(Code::kCorrupt, "log record is cut short");
-  const auto header = LoadRaw<RecordHeader>(bytes.data());
-  if (header.body_bytes > bytes.size() - sizeof(header)) return Fail(Code::kCorrupt, "log record is cut short");
-  Bytes whole = bytes.Slice(0, sizeof(header) + header.body_bytes);
+Result<Record> Record::Parse(const Bytes& bytes, size_t offset) {
+  const size_t size = bytes.size() - offset;
+  if (size < sizeof(RecordHeader)) return Fail(Code::kCorrupt, "log record is cut short");
+  const auto header = LoadRaw<RecordHeader>(bytes.data() + offset);
+  if (header.body_bytes > size - sizeof(header)) return Fail(Code::kCorrupt, "log record is cut short");
+  Bytes whole = bytes.Slice(offset, sizeof(header) + header.body_bytes);
   if (header.checksum != ChecksumOf(whole.view()) || header.kind > RecordKind::kPacked || header.shard >= kSlotCount) {
     return Fail(Code::kCorrupt, "log record is damaged");
   }

@@ -39,8 +39,8 @@ class Record {
   static Record Finish(std::string draft, ShardId shard, RecordKind kind, Epoch epoch, LogIndex index);
   // A kWrites record, compressed if that pays. It keeps the draft too, so that its maker need not expand it.
   static Record Pack(std::string draft, ShardId shard, Epoch epoch, LogIndex index);
-  // The record at the start of `bytes`, verified.
-  static Result<Record> Parse(const Bytes& bytes);
+  // The record that starts at `offset`, verified. Requires: that is within `bytes`.
+  static Result<Record> Parse(const Bytes& bytes, size_t offset = 0);
 
   ShardId shard() const { return header_.shard; }
   RecordKind kind() const { return header_.kind == RecordKind::kPacked ? RecordKind::kWrites : header_.kind; }

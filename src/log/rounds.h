@@ -21,6 +21,7 @@ class Rounds {
     if (!waiting_.empty()) begun_ = waiting_.back().first;
   }
   uint64_t begun() const { return begun_; }
+  bool Awaits(uint64_t round) const { return finished_ < round && !idle(); }
   bool idle() const { return waiting_.empty(); }
 
   void Finish(uint64_t round) {

@@ -76,7 +76,7 @@ template <class Locate>
 bool PassRecords(SegmentId segment, const Bytes& chunk, size_t at, const Locate& locate, RecordSink& on_record) {
   bool good = true;
   while (at < chunk.size()) {
-    const auto record = Record::Parse(chunk.Slice(at));
+    const auto record = Record::Parse(chunk, at);
     if (!record) return false;
     const auto bytes = static_cast<uint32_t>(record->bytes().size());
     good &= on_record(Location{segment, static_cast<uint32_t>(locate(at)), bytes}, *record);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "base/prefetch.h"
 #include "log/segment.h"
 
 namespace tercet {
@@ -20,6 +21,10 @@ class Series {
   // Returns the location that this one replaces, if any.
   Location Put(LogIndex index, Location location) {
     if (locations_.empty()) first_ = index;
+    if (index == first_ + locations_.size()) {
+      locations_.push_back(location);
+      return {};
+    }
     for (; first_ > index; --first_) locations_.emplace_front();
     if (index - first_ >= locations_.size()) locations_.resize(index - first_ + 1);
     return std::exchange(locations_[index - first_], location);
@@ -33,6 +38,9 @@ class Series {
     std::erase_if(landmarks, [&](const auto& entry) { return entry.first < first || entry.first > last; });
   }
 
+  void PrefetchEnd() const {
+    if (!empty()) PrefetchBytes(&locations_.back(), 2 * sizeof(Location));
+  }
   bool empty() const { return locations_.empty(); }
   LogIndex first() const { return first_; }
   LogIndex last() const { return first_ + locations_.size() - 1; }

@@ -34,6 +34,7 @@ void ShardLog::Promise(Epoch epoch) {
 
 void ShardLog::StopLeading(uint64_t superseded_by) {
   if (leader_->serving()) listener_.OnSealing(shard_);
+  context_.outbox.Hurry();
   const bool was_active = leader_->last() > leader_->opening().index();
   ended_ = ShardReport{shard_, leader_->epoch(), was_active ? ShardPhase::kSealed : ShardPhase::kOutbid, superseded_by};
   leader_.reset();
@@ -95,7 +96,9 @@ void ShardLog::Lead(Opening opening) {
   waiver_would_open_ = false;
   context_.runtime.Count("log.epoch_opened");
   const Process self = context_.peers.self();
-  follower_ = std::make_unique<Follower>(context_, shard_, opening, [this, self](const Ack& ack) { OnAck(self, ack); });
+  follower_ = std::make_unique<Follower>(
+      context_, shard_, opening, [this, self](const Ack& ack) { OnAck(self, ack); },
+      [this](const Held& held) { OnHeld(context_.peers.self(), held); });
   Leader::Hooks hooks{[this](const Append& append, const Record* record) { Deliver(append, record); },
                       [this, epoch] {
                         unopened_.erase(epoch);
@@ -151,25 +154,27 @@ bool ShardLog::Join(const Process& from, const Record& record) {
     return false;
   }
   Promise(record.epoch());
-  follower_ =
-      std::make_unique<Follower>(context_, shard_, std::move(*opening),
-                                 [this, owner = from.node](const Ack& ack) { context_.outbox.Send(owner, ack); });
+  follower_ = std::make_unique<Follower>(
+      context_, shard_, std::move(*opening),
+      [this, owner = from.node](const Ack& ack) { context_.outbox.Send(owner, ack); },
+      [&outbox = context_.outbox, owner = from.node](const Held& held) { outbox.Send(owner, held); });
   listener_.OnFollowing(shard_);
   return true;
 }
 
 void ShardLog::OnAppend(const Process& from, const Append& append) {
-  std::optional<Record> record;
-  if (!append.record.empty()) {
-    auto parsed = Record::Parse(append.record);
-    if (!parsed || parsed->shard() != shard_ || parsed->epoch() != append.epoch ||
-        parsed->kind() == RecordKind::kMemory) {
-      return context_.runtime.Count("log.bad_record_received");
-    }
-    record = std::move(*parsed);
-  }
+  if (append.record.empty()) return OnAppend(from, append, nullptr);
+  const auto record = Record::Parse(append.record);
+  if (!record || record->shard() != shard_ || record->epoch() != append.epoch)
+    return context_.runtime.Count("log.bad_record_received");
+  OnAppend(from, append, &*record);
+}
+
+void ShardLog::OnAppend(const Process& from, const Append& append, const Record* record) {
+  if (record != nullptr && record->kind() == RecordKind::kMemory)
+    return context_.runtime.Count("log.bad_record_received");
   if (!follower_ || follower_->epoch() != append.epoch) {
-    if (record && record->kind() == RecordKind::kOpen) {
+    if (record != nullptr && record->kind() == RecordKind::kOpen) {
       if (!Join(from, *record)) return;
     } else {
       if (append.epoch < promised()) {
@@ -179,7 +184,7 @@ void ShardLog::OnAppend(const Process& from, const Append& append) {
       return;
     }
   }
-  Deliver(append, record ? &*record : nullptr);
+  Deliver(append, record);
 }
 
 void ShardLog::Deliver(const Append& append, const Record* record) {
@@ -192,6 +197,26 @@ void ShardLog::OnAck(const Process& from, const Ack& ack) {
   if (!leader_ || leader_->epoch() != ack.epoch) return;
   if (ack.sealed_by == 0) return leader_->OnAck(from, ack);
   if (leader_->placement().HasFollower(from)) StopLeading(ack.sealed_by);
+}
+
+void ShardLog::OnHeld(const Process& from, const Held& held) {
+  if (leader_ && leader_->epoch() == Epoch{held.epoch_number, held.epoch_nonce}) leader_->OnHeld(from, held.index);
+}
+
+void ShardLog::Prefetch(int step) const {
+  if (step == 0) return PrefetchBytes(this, kCacheLineBytes);
+  if (step == 1) {
+    if (follower_) PrefetchBytes(follower_.get(), Follower::kHotBytes);
+    if (feed_) PrefetchBytes(feed_.get(), sizeof(Feed));
+    if (leader_) PrefetchBytes(leader_.get(), Leader::kHotBytes);
+    return;
+  }
+  if (feed_) feed_->Prefetch();
+  if (leader_) leader_->Prefetch();
+}
+
+bool ShardLog::calm() const {
+  return !candidate_ && (!leader_ || leader_->copied()) && (!follower_ || follower_->calm());
 }
 
 void ShardLog::OnSeal(const Seal& seal, bool vouches, Responder<Seal> respond) {

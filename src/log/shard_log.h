@@ -49,10 +49,19 @@ class ShardLog {
 
   void OnMapChanged(const ShardEntry& entry);
   void OnAppend(const Process& from, const Append& append);
+  void OnAppend(const Process& from, const Append& append, const Record* record);
+  void OnHeld(const Process& from, const Held& held);
+  void OnSynced(Epoch epoch, LogIndex index) {
+    if (follower_) follower_->OnSynced(epoch, index);
+  }
+  // As LogStore::Prefetch.
+  void Prefetch(int step) const;
   void OnAck(const Process& from, const Ack& ack);
   void OnSeal(const Seal& seal, bool vouches, Responder<Seal> respond);
   void OnStoreChanged(bool damage);
   void Tick();
+  // Whether it only carries records, so that its ticks can be put off.
+  bool calm() const;
 
   Epoch promised() const;
   Result<Standing> standing();
@@ -79,19 +88,19 @@ class ShardLog {
   LogContext& context_;
   const ShardId shard_;
   LogListener& listener_;
+  std::unique_ptr<Leader> leader_;
+  std::unique_ptr<Follower> follower_;
+  std::unique_ptr<Feed> feed_;
 
   Epoch promised_;
   Epoch last_stood_;          // No proposal is carried out twice, since that could write an index twice.
   std::set<Epoch> unopened_;  // Its own proposals that it has never reported as opened.
   std::unique_ptr<Candidate> candidate_;
-  std::unique_ptr<Leader> leader_;
   std::unique_ptr<Candidate> second_look_;  // Repeats the seals of the leader's epoch, while that can't open.
   Instant sealed_at_;                       // When they were last answered.
   bool waiver_would_open_ = false;          // By those answers, only an operator's word is lacking.
-  std::unique_ptr<Follower> follower_;
-  std::unique_ptr<Feed> feed_;
-  std::optional<ShardReport> ended_;  // Why it no longer leads or stands, until the map moves on.
-  Instant fed_;                       // When it last lacked no record.
+  std::optional<ShardReport> ended_;        // Why it no longer leads or stands, until the map moves on.
+  Instant fed_;                             // When it last lacked no record.
   Lifetime life_;
 };
 

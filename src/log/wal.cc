@@ -56,9 +56,10 @@ struct Wal::Writer {
   std::unique_ptr<File> file;
 };
 
-Wal::Wal(Runtime& runtime, uint64_t segment_bytes)
+Wal::Wal(Runtime& runtime, uint64_t segment_bytes, Task on_sync)
     : runtime_(runtime),
       segment_bytes_(std::min(segment_bytes, kGiB)),
+      on_sync_(std::move(on_sync)),
       writer_(std::make_shared<Writer>()),
       flush_(runtime, [this] { Flush(); }),
       retire_(runtime, [this] { RetireEmptySegments(); }),
@@ -182,6 +183,7 @@ void Wal::OnWritten(const Result<>& written, SegmentId reused, Instant began) {
   synced_ = Location{spare_->segment(), spare_->end_offset(), 0};
   std::vector<Task> tasks = std::exchange(after_writing_, {});
   Flush();
+  on_sync_();
   for (Task& task : tasks) task();
 }
 

@@ -19,7 +19,8 @@ namespace tercet {
 // process.
 class Wal {
  public:
-  Wal(Runtime& runtime, uint64_t segment_bytes);
+  // `on_sync` runs after each sync.
+  Wal(Runtime& runtime, uint64_t segment_bytes, Task on_sync);
 
   // Blocks. Passes on every record on disk, oldest first; each counts as live until it is released.
   // Returns whether records that had been synced may be missing.
@@ -76,6 +77,7 @@ class Wal {
 
   Runtime& runtime_;
   const uint64_t segment_bytes_;
+  Task on_sync_;
   std::map<SegmentId, Segment> segments_;
   std::deque<SegmentId> free_;  // Files that wait to be reused.
   std::shared_ptr<Writer> writer_;

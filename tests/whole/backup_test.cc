@@ -172,6 +172,7 @@ TEST_F(Backup, ALocalReadDoesNotGoBackwardWhenTheTopIsRebuilt) {
   for (int i = 0; i < 140; ++i) Put("filler", Noise(8 * kKiB));
   Put("k", "new");
   Put("filler", "carries the commit position");
+  world.RunFor(20ms);
   ASSERT_EQ(reader.Run(Get("k"), "backup-1").found, Values{"new"});
 
   sim::Drive& drive = cluster.host("backup-1").drive();

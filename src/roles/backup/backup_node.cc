@@ -42,9 +42,9 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
     report.deep = holder_.load();
     report.load.reads = reads_;
     report.load.top_bytes = tops_.bytes();
-    for (const auto& [id, shard] : shards_) {
-      report.load.backup_lag_ms = std::max(report.load.backup_lag_ms, static_cast<uint64_t>(shard->lag() / 1ms));
-    }
+    shards_.ForEach([&](ShardId, const BackupShard& shard) {
+      report.load.backup_lag_ms = std::max(report.load.backup_lag_ms, static_cast<uint64_t>(shard.lag() / 1ms));
+    });
     std::set<ShardId> kept;
     for (const auto& shards : {logs_.ShardsKept(), holder_.ShardsKept()}) kept.insert(shards.begin(), shards.end());
     report.shards_kept = static_cast<uint32_t>(kept.size());
@@ -82,24 +82,21 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
     ShardLog& log = logs_.Of(shard);
     const bool backs_up = log.follower() != nullptr && log.follower()->placement().HasBackup(node_.peers.self());
     if (!backs_up) {
-      if (const auto dropped = shards_.extract(shard)) dropped.mapped()->Redirect();
+      if (const auto dropped = shards_.Take(shard)) dropped->Redirect();
     } else if (BackupShard* backup = Find(shard)) {
       backup->OnNewEpoch();
     } else {
-      shards_[shard] = std::make_unique<BackupShard>(node_, shard, log, tops_, holder_, unconfirmed_);
+      shards_.Get(shard, node_, shard, log, tops_, holder_, unconfirmed_);
     }
   }
   void OnNews() override {}
 
-  BackupShard* Find(ShardId shard) {
-    const auto found = shards_.find(shard);
-    return found == shards_.end() ? nullptr : found->second.get();
-  }
+  BackupShard* Find(ShardId shard) { return shards_.Find(shard); }
 
   Error NotHere() const { return node_.map().shards.empty() ? NoMap() : Moved(); }
 
   void Tick() {
-    for (const auto& [id, shard] : shards_) shard->Tick();
+    shards_.ForEachInTurn([](ShardId, BackupShard& shard) { shard.Tick(); });
     holder_.SetLiveLatency(logs_.store().wal().sync_latency());
   }
 
@@ -111,7 +108,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   ScanReader scan_reader_;
   Outcomes outcomes_;
   ReadQueue::Unconfirmed unconfirmed_;
-  std::map<ShardId, std::unique_ptr<BackupShard>> shards_;
+  ByShard<BackupShard> shards_;
   uint64_t reads_ = 0;
   Ticker ticker_;
 };

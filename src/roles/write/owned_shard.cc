@@ -9,9 +9,6 @@ namespace {
 constexpr Duration kBackupTimeout = 100ms;
 // A log that holds no writes is trimmed when it is this long.
 constexpr uint64_t kIdleLogBytes = 128 * kKiB;
-// The faster of two members confirms sooner, but a node that is crowded with reads gains more by waking only one.
-constexpr uint64_t kCrowdOfKeys = 32;
-constexpr Duration kAskAllEvery = 4ms;
 
 Manifest ManifestOf(const Checkpoint& checkpoint) {
   Manifest manifest = checkpoint.manifest.empty() ? Manifest{} : Decode<Manifest>(checkpoint.manifest).value();
@@ -152,19 +149,8 @@ void OwnedShard::LookUp(Query query, AnswerCallback done) {
 }
 
 void OwnedShard::AskForConfirmation() {
-  Runtime& runtime = context_.node.runtime;
-  if (context_.unconfirmed.keys < kCrowdOfKeys && !runtime.Chaos("write.ask_one_member")) return Ask(Leader::Ask::kAll);
-  Ask(Leader::Ask::kOne);
-  if (std::exchange(will_ask_all_, true)) return;
-  AtNextBeat(runtime, kAskAllEvery, life_.Bind([this] {
-    will_ask_all_ = false;
-    if (read_queue_.awaits_confirmation()) Ask(Leader::Ask::kAll);
-  }));
-}
-
-void OwnedShard::Ask(Leader::Ask whom) {
   if (Leader* leader = log_.serving())
-    leader->Confirm([this, newest = read_queue_.newest()] { read_queue_.OnConfirmed(newest, commit_); }, whom);
+    leader->Confirm([this, newest = read_queue_.newest()] { read_queue_.OnConfirmed(newest, commit_); });
 }
 
 void OwnedShard::Read(Query query, AnswerCallback done) {

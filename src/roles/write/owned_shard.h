@@ -52,7 +52,6 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
   FedTop* CurrentTop() override;
   void LookUp(Query query, AnswerCallback done) override;
   void AskForConfirmation() override;
-  void Ask(Leader::Ask whom);
   bool Fetch(const ReadQueue::Read& read, AnswerCallback done) override;
   bool FetchFromBackup(Leader& leader, const ReadQueue::Read& read, AnswerCallback done);
   Error Excuse(std::optional<Error> last) override;
@@ -72,7 +71,6 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
   LogIndex commit_ = 0;
   UnixMs next_forgetting_ = kNever;  // The time after which merges can drop the versions that some deep run remembers.
   bool replaying_ = false;
-  bool will_ask_all_ = false;
   uint64_t reads_ = 0;
   Lifetime life_;
 };

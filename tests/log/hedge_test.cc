@@ -1,0 +1,66 @@
+// The third member hears late, unless it is needed.
+
+#include "log/rig.h"
+
+namespace tercet {
+namespace {
+
+class ThirdMember : public LogTest {
+ protected:
+  ThirdMember() { Change("abc", {}); }
+
+  Leader& leader() { return *node('a').log().serving(); }
+  // Gives the time that the write took to commit.
+  Duration TimedWrite() {
+    const Instant began = world.Now();
+    const LogIndex index = leader().AppendWrites(Record::Draft("w"));
+    EXPECT_TRUE(world.RunUntil([&] { return leader().commit() >= index; }, 1s));
+    return world.Now() - began;
+  }
+  uint64_t Syncs(char name) { return node(name).logs.store().wal().disk_bytes() / kDiskBlockBytes; }
+};
+
+TEST_F(ThirdMember, SyncsFarLessOftenThanThePartnerAndStillGetsEverything) {
+  // Until a sync is slow by chance, which hurries it for a while.
+  uint64_t calm_writes = 0;
+  uint64_t calm_syncs = 0;
+  for (int round = 0; round < 10; ++round, Settle()) {
+    const uint64_t hedges = world.counter("log.hedged");
+    const uint64_t syncs = Syncs('c');
+    for (int i = 0; i < 16; ++i) TimedWrite();
+    if (world.counter("log.hedged") != hedges) continue;
+    calm_writes += 16;
+    calm_syncs += Syncs('c') - syncs;
+  }
+  ASSERT_GT(calm_writes, 0U);
+  EXPECT_LT(calm_syncs, calm_writes / 3);
+  EXPECT_EQ(node('c').shown.size(), 160U);
+  EXPECT_EQ(CopiesOf(leader().epoch(), leader().last()), 3U);
+}
+
+TEST_F(ThirdMember, StepsInForAPartnerThatFreezesOrAnOwnersDiskThatStalls) {
+  for (const char slow : {'b', 'a'}) {
+    for (int i = 0; i < 5; ++i) TimedWrite();
+    host(slow).StallPool(Pool::kLog, true);
+    Duration total{};
+    for (int i = 0; i < 200; ++i) total += TimedWrite();
+    EXPECT_LT(total, 200 * 3ms) << slow;
+    host(slow).StallPool(Pool::kLog, false);
+    Settle();
+  }
+}
+
+TEST_F(ThirdMember, ConfirmsReadsForAFrozenPartner) {
+  TimedWrite();
+  host('b').Pause(true);
+  const Instant began = world.Now();
+  for (int i = 0; i < 200; ++i) {
+    bool confirmed = false;
+    leader().Confirm([&confirmed] { confirmed = true; });
+    ASSERT_TRUE(world.RunUntil([&] { return confirmed; }, 1s));
+  }
+  EXPECT_LT(world.Now() - began, 200 * 1ms);
+}
+
+}  // namespace
+}  // namespace tercet
