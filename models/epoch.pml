@@ -9,6 +9,9 @@
  * Two faults may also strike together, which is more than the copies cover: one disk is emptied, and another loses its
  * last record. Then the shard may stop for good, but must not go on without that record.
  *
+ * An owner that stays may guess its opening and send it before the seals are answered. If they bear the guess out, it
+ * activates the epoch itself, and etcd may never hear of that.
+ *
  * The witness of an epoch of two members is left to rollback.pml. Without it this model allows more, so here etcd forgets
  * only the successor of an epoch of three.
  *
@@ -39,6 +42,7 @@ typedef Epoch {
   byte maker[INDEXES];  /* the lineage: which epoch's record stands at each index */
   byte open, copyAfter, last, commit, writes;
   byte acked[NODES];    /* as the owner has heard */
+  byte guessed;         /* the epoch that its owner went on from without waiting for the seals, if any */
   byte known, activated;  /* sets of earlier epochs, as its candidate has learned of them */
   Replies from[2]       /* of epochs 1 and 2 */
 }
@@ -114,10 +118,37 @@ inline activate(e) {
   }
 }
 
+inline activateAlone(e) {
+  atomic {
+#ifdef NO_FENCE_FOR_GUESS
+    epoch[e].phase != serving &&
+#else
+    epoch[e].phase == opened &&
+#endif
+    epoch[e].guessed != 0 && ACKS(e, epoch[e].open) >= 2 && LEADS(e) ->
+    epoch[e].phase = serving;
+    append(e)
+  }
+}
+
 /* ---- The candidate: src/log/candidate.cc and succession.cc ---- */
 
 #define PARENT(e) (IN(epoch[e].activated, 2) -> 2 : 1)
 #define HEARD(e, old) epoch[e].from[(old) - 1]
+
+inline guess(e, old) {
+  atomic {
+    epoch[e].phase == sealing && epoch[e].open == 0 && epoch[e].activated == BIT(old) && HEARD(e, old).answered == 0 &&
+    epoch[e].owner == epoch[old].owner && epoch[old].commit > 0 && LEADS(old) ->
+    epoch[e].guessed = old;
+    epoch[e].last = epoch[old].last;
+    for (i : 1 .. epoch[e].last) { epoch[e].maker[i] = epoch[old].maker[i] }
+    epoch[e].copyAfter = epoch[old].commit;
+    append(e);
+    epoch[e].open = epoch[e].last;
+    node[epoch[e].owner].promised = e
+  }
+}
 
 inline seal(e, old, n) {
   atomic {
@@ -160,7 +191,7 @@ inline seal(e, old, n) {
 #endif
 #define FENCED(e, old) (COUNT(HEARD(e, old).fresh) >= NEEDED(old) || \
     (ALL_ANSWERED(e, old) && COUNT(HEARD(e, old).vouching) >= NEEDED(old)) || \
-    (IN(HEARD(e, old).fresh, epoch[old].owner) && (epoch[old].open == 0 || ACKS(old, epoch[old].open) < 2)))
+    (IN(HEARD(e, old).fresh, epoch[old].owner) && (epoch[old].phase == sealing || ACKS(old, epoch[old].open) < 2)))
 
 #ifdef NO_WORD_ON_TAIL
 #define NEVER_COMMITTED(e) true
@@ -168,10 +199,31 @@ inline seal(e, old, n) {
 #define NEVER_COMMITTED(e) (HEARD(e, PARENT(e)).vouching == epoch[PARENT(e)].members)
 #endif
 
+#define ALL_FENCED(e) (FENCED(e, PARENT(e)) && (!IN(epoch[e].known, 2) || FENCED(e, 2)))
+
+inline endSealing(e) {  /* the replies are forgotten, so that equal states are seen to be equal */
+  epoch[e].phase = opened;
+  for (i : 1 .. 2) {
+    HEARD(e, i).answered = 0; HEARD(e, i).vouching = 0; HEARD(e, i).fresh = 0;
+    HEARD(e, i).furthest = 0; HEARD(e, i).second = 0
+  }
+  epoch[e].known = 0;
+  epoch[e].activated = 0
+}
+
+#ifdef NO_CHECK_OF_GUESS
+#define AS_GUESSED(e) true
+#else
+#define AS_GUESSED(e) (PARENT(e) == epoch[e].guessed && HEARD(e, PARENT(e)).furthest + 1 == epoch[e].open)
+#endif
+
+inline confirm(e) {
+  atomic { epoch[e].phase == sealing && epoch[e].guessed != 0 && LEADS(e) && ALL_FENCED(e) && AS_GUESSED(e) -> endSealing(e) }
+}
+
 inline decide(e) {
   atomic {
-    epoch[e].phase == sealing && LEADS(e) && FENCED(e, PARENT(e)) && (!IN(epoch[e].known, 2) || FENCED(e, 2)) &&
-    HEARD(e, PARENT(e)).furthest > 0 ->
+    epoch[e].phase == sealing && epoch[e].guessed == 0 && LEADS(e) && ALL_FENCED(e) && HEARD(e, PARENT(e)).furthest > 0 ->
     if
     :: epoch[e].last = HEARD(e, PARENT(e)).furthest
     :: !diskLost && NEVER_COMMITTED(e) && HEARD(e, PARENT(e)).second > 0 ->  /* a broken tail is left out; after a restart, on an operator's word */
@@ -187,14 +239,8 @@ inline decide(e) {
 #endif
     append(e);
     epoch[e].open = epoch[e].last;
-    epoch[e].phase = opened;
     node[epoch[e].owner].promised = e;
-    for (i : 1 .. 2) {  /* forgotten, so that equal states are seen to be equal */
-      HEARD(e, i).answered = 0; HEARD(e, i).vouching = 0; HEARD(e, i).fresh = 0;
-      HEARD(e, i).furthest = 0; HEARD(e, i).second = 0
-    }
-    epoch[e].known = 0;
-    epoch[e].activated = 0
+    endSealing(e)
   }
 }
 
@@ -203,7 +249,7 @@ inline decide(e) {
 /* A member syncs the tail with the open record, or else the next record, and acknowledges it. */
 inline store(e, n) {
   atomic {
-    (epoch[e].phase == opened || epoch[e].phase == serving) && TAKES_PART(n, e) && epoch[e].acked[n] < epoch[e].last ->
+    epoch[e].open > 0 && TAKES_PART(n, e) && epoch[e].acked[n] < epoch[e].last ->
     end = (epoch[e].acked[n] == 0 -> epoch[e].open : epoch[e].acked[n] + 1);
     for (i : epoch[e].copyAfter + 1 .. end) {
       node[n].synced[epoch[e].maker[i]] = node[n].synced[epoch[e].maker[i]] | BIT(i)
@@ -323,6 +369,9 @@ end_:
   :: activate(2) :: activate(3)
   SEALS(2, 1) SEALS(3, 1) SEALS(3, 2)
   :: decide(2) :: decide(3)
+  :: guess(2, 1) :: guess(3, 1) :: guess(3, 2)
+  :: confirm(2) :: confirm(3)
+  :: activateAlone(2) :: activateAlone(3)
   FOR_MEMBERS(store, 1) FOR_MEMBERS(store, 2) FOR_MEMBERS(store, 3)
   :: write(1) :: write(2)
   :: advance(1) :: advance(2) :: advance(3)

@@ -19,7 +19,7 @@
 typedef Epoch {
   byte members, owner;
   byte ancestors;         /* a set of epochs; empty until it has sealed them */
-  bool opened, chosen;    /* two members have its open record; etcd has made it active */
+  bool opened, chosen;    /* two members have its open record; etcd or its owner has made it active */
   byte activeAt           /* the members that have its active record */
 }
 
@@ -94,7 +94,12 @@ inline open() {
 }
 
 inline choose() {
-  atomic { epoch[latest].opened && !epoch[latest].chosen -> epoch[latest].chosen = true; etcdActive = latest }
+  atomic { epoch[latest].opened -> epoch[latest].chosen = true; etcdActive = latest }
+}
+
+/* An owner that stays does not wait for etcd. Here any owner may do so. */
+inline chooseAlone() {
+  atomic { epoch[latest].opened && !epoch[latest].chosen -> epoch[latest].chosen = true }
 }
 
 /* The owner writes the active record first. The promise: an epoch that serves descends from all that have served. */
@@ -132,7 +137,7 @@ end_:
   :: propose(20, 4)  /* only 2 and 4 are left */
   :: propose(9, 0)   /* only 0 and 3 are left */
   :: propose(11, 1)  /* 1 takes over, with 0 and 3 */
-  :: open() :: choose()
+  :: open() :: choose() :: chooseAlone()
   FOR_NODES(seal, 1) FOR_NODES(seal, 2) FOR_NODES(seal, 3)
   FOR_NODES(activate, 2) FOR_NODES(activate, 3) FOR_NODES(activate, 4)
   :: etcdActive = 1

@@ -104,6 +104,7 @@ void Leader::AppendInstall(Checkpoint checkpoint) {
   TERCET_CHECK(serving());
   checkpoint.salvaged = opening_.checkpoint.salvaged;
   AppendRecord(RecordKind::kInstall, Record::Draft(Encode(checkpoint)));
+  checkpoint_ = std::move(checkpoint);
 }
 
 void Leader::Confirm(Task task) {

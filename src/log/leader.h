@@ -34,8 +34,11 @@ class Leader {
   const Record& newest() const { return uncommitted_.back(); }
   LogIndex commit() const { return commit_; }
   LogIndex covered() const { return covered_; }
+  // The last that it has appended, committed or not.
+  const Checkpoint& checkpoint() const { return checkpoint_; }
 
-  // etcd has made the epoch active. Repeating the call is harmless.
+  // Requires: etcd has made the epoch active, or it has opened after a guess that proved right. Repeating the call is
+  // harmless.
   void Activate();
   // Both require serving(). `draft` comes from Record::Draft, and is compressed if `pack` is set.
   LogIndex AppendWrites(std::string draft, bool pack = false);
@@ -97,6 +100,7 @@ class Leader {
   LogIndex on_two_ = 0;
   LogIndex commit_ = 0;
   LogIndex covered_;
+  Checkpoint checkpoint_ = opening_.checkpoint;
   std::deque<Record> uncommitted_;
 
   const Opening opening_;

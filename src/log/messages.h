@@ -57,7 +57,7 @@ struct SealReply {
   ShardMemory memory;
   bool vouches = false;  // Its disk has been the named member's all along, as far as it can tell.
   bool fresh = false;    // It is still the very process that the placement names.
-  // It is the epoch's owner, and no second member has synced the opening. So no controller has made the epoch active.
+  // It is the epoch's owner, and has never taken it for opened. So nobody has made the epoch active.
   bool never_opened = false;
   LogIndex commit = 0;
   EpochHolding holding;

@@ -32,14 +32,15 @@ void ShardLog::Promise(Epoch epoch) {
   if (follower_ && follower_->epoch() < epoch) follower_->Seal(epoch);
 }
 
-void ShardLog::StopLeading(uint64_t superseded_by) {
+std::unique_ptr<Leader> ShardLog::StopLeading(uint64_t superseded_by) {
   if (leader_->serving()) listener_.OnSealing(shard_);
   context_.outbox.Hurry();
   const bool was_active = leader_->last() > leader_->opening().index();
   ended_ = ShardReport{shard_, leader_->epoch(), was_active ? ShardPhase::kSealed : ShardPhase::kOutbid, superseded_by};
-  leader_.reset();
+  std::unique_ptr<Leader> stopped = std::move(leader_);
   second_look_.reset();
   listener_.OnNews();
+  return stopped;
 }
 
 void ShardLog::OnMapChanged(const ShardEntry& entry) {
@@ -55,11 +56,16 @@ void ShardLog::OnMapChanged(const ShardEntry& entry) {
     }
   }
   const Epoch wanted = entry.proposal ? entry.proposal->next.epoch : Epoch{};
-  if (candidate_ && candidate_->proposal().next.epoch != wanted) candidate_.reset();
+  if (candidate_ && candidate_->proposal().next.epoch != wanted) {
+    if (leader_ && leader_->epoch() == candidate_->proposal().next.epoch) StopLeading(leader_->epoch().number);
+    candidate_.reset();
+  }
   if (entry.proposal && entry.proposal->next.owner() == self && wanted != last_stood_) Stand(entry, *entry.proposal);
   if (ended_ && entry.active && entry.active->epoch > ended_->epoch) ended_.reset();
 }
 
+// An owner that stays knows where its log ends, so it sends the open record along with the seals, and one sync serves
+// both. That is only a guess until they are answered, since etcd may have forgotten a later epoch.
 void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
   const Epoch epoch = proposal.next.epoch;
   const Epoch latest = std::max(promised(), last_stood_);
@@ -69,11 +75,15 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
   }
   last_stood_ = epoch;
   // Its last records must leave before its seals, or the members would refuse them and then have to fetch them.
-  if (leader_) Promise(epoch);
+  const bool stays = serving() != nullptr && entry.active && entry.active->epoch == leader_->epoch() &&
+                     proposal.waiver == Waiver::kNone;
+  const std::unique_ptr<Leader> old = leader_ ? StopLeading(epoch.number) : nullptr;
+  if (old) Promise(epoch);
   unopened_.insert(epoch);
   Candidate::Hooks hooks{[this, epoch](Opening opening) {
                            context_.runtime.Post(life_.Bind([this, epoch, opening = std::move(opening)]() mutable {
-                             if (candidate_ && candidate_->proposal().next.epoch == epoch) Lead(std::move(opening));
+                             if (candidate_ && candidate_->proposal().next.epoch == epoch)
+                               OnDecided(std::move(opening));
                            }));
                          },
                          [this] { listener_.OnNews(); },
@@ -81,15 +91,37 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
                            listener_.RecallCheckpoint(shard_, logged, std::move(done));
                          }};
   candidate_ = std::make_unique<Candidate>(context_, shard_, entry.active, proposal, std::move(hooks));
+  if (!stays || context_.runtime.Chaos("log.no_guess")) return;
+  guessed_ = epoch;
+  Lead(Guess(old->opening(), old->last(), old->commit(), old->checkpoint(), proposal.next));
+}
+
+void ShardLog::OnDecided(Opening opening) {
+  const Epoch epoch = opening.placement.epoch;
+  candidate_.reset();
+  if (guessed_ != epoch && promised() <= epoch) return Lead(std::move(opening));
+  if (leader_ && ContinueAlike(leader_->opening(), opening)) return AdvanceOpening();
+  if (leader_) {
+    context_.runtime.Count("log.guess_wrong");
+    StopLeading(epoch.number);
+  }
+  if (!ended_ || ended_->epoch != epoch) ended_ = ShardReport{shard_, epoch, ShardPhase::kOutbid, promised().number};
+  listener_.OnNews();
+}
+
+// After a right guess the owner does not wait for etcd. Any later proposal seals a party that this one has sealed, and
+// so finds this epoch, as it would one that etcd had forgotten.
+void ShardLog::AdvanceOpening() {
+  if (candidate_ || !leader_->opened()) return;
+  unopened_.erase(leader_->epoch());
+  listener_.OnNews();
+  if (guessed_ != leader_->epoch()) return;
+  context_.runtime.Count("log.activated_alone");
+  leader_->Activate();
 }
 
 void ShardLog::Lead(Opening opening) {
   const Epoch epoch = opening.placement.epoch;
-  candidate_.reset();
-  if (promised() > epoch) {
-    ended_ = ShardReport{shard_, epoch, ShardPhase::kOutbid, promised().number};
-    return listener_.OnNews();
-  }
   Promise(epoch);
   ended_.reset();
   sealed_at_ = context_.runtime.Now();
@@ -100,10 +132,7 @@ void ShardLog::Lead(Opening opening) {
       context_, shard_, opening, [this, self](const Ack& ack) { OnAck(self, ack); },
       [this](const Held& held) { OnHeld(context_.peers.self(), held); });
   Leader::Hooks hooks{[this](const Append& append, const Record* record) { Deliver(append, record); },
-                      [this, epoch] {
-                        unopened_.erase(epoch);
-                        listener_.OnNews();
-                      },
+                      [this] { AdvanceOpening(); },
                       [this](const Record& record) {
                         listener_.OnCommitted(shard_, record);
                         if (record.kind() == RecordKind::kActive) listener_.OnNews();
@@ -117,7 +146,7 @@ void ShardLog::Lead(Opening opening) {
 // The only copy of the tail may have been lost since the seal. An opening is never changed, so if the seals would now
 // give an earlier end, the epoch makes way for another.
 void ShardLog::Reconsider() {
-  if (!leader_ || leader_->opened()) return second_look_.reset();
+  if (!leader_ || leader_->opened() || candidate_) return second_look_.reset();
   if (second_look_) return second_look_->Tick();
   if (context_.runtime.Now() - sealed_at_ < kSecondLookAfter) return;
   const ShardEntry& entry = context_.map.shards[shard_];

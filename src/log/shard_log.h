@@ -77,9 +77,11 @@ class ShardLog {
 
  private:
   void Promise(Epoch epoch);
-  void StopLeading(uint64_t superseded_by);
+  std::unique_ptr<Leader> StopLeading(uint64_t superseded_by);
   void Stand(const ShardEntry& entry, const Proposal& proposal);
+  void OnDecided(Opening opening);
   void Lead(Opening opening);
+  void AdvanceOpening();
   void Reconsider();
   void OnSecondLook(const Opening& opening);
   bool Join(const Process& from, const Record& record);
@@ -94,6 +96,7 @@ class ShardLog {
 
   Epoch promised_;
   Epoch last_stood_;          // No proposal is carried out twice, since that could write an index twice.
+  Epoch guessed_;             // The last that it opened before its seals were answered. See Stand.
   std::set<Epoch> unopened_;  // Its own proposals that it has never reported as opened.
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<Candidate> second_look_;  // Repeats the seals of the leader's epoch, while that can't open.

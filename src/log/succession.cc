@@ -133,6 +133,17 @@ std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next
   return ContinueFromFurthest(parent, next);
 }
 
+Opening Guess(const Opening& parent, LogIndex last, LogIndex commit, const Checkpoint& checkpoint,
+              const Placement& next) {
+  const SealReply own{.commit = commit,
+                      .holding = {.end = last, .opening = parent, .checkpoint_index = last, .checkpoint = checkpoint}};
+  return ContinueFromFurthest({parent.placement, true, {{parent.placement.owner().node, own}}}, next).value();
+}
+
+bool ContinueAlike(const Opening& a, const Opening& b) {
+  return a.index() == b.index() && a.lineage.At(a.index() - 1).epoch == b.lineage.At(b.index() - 1).epoch;
+}
+
 Opening Begin(const Placement& next) { return Opening{next, Lineage{{SpanOf(next, 1)}}, 0, {}}; }
 
 Checkpoint LastCheckpoint(const SealedEpoch& parent) {

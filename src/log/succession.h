@@ -40,6 +40,14 @@ std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed);
 // One that has restarted is believed only with an operator's word that it runs on no old image: `disks_are_true`.
 std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next, bool disks_are_true = false);
 
+// What Continue will give, as the owner of `parent` knows before any seal is answered, unless another epoch has come
+// between. It has appended up to `last`, with `checkpoint` as the last checkpoint, and committed up to `commit`.
+Opening Guess(const Opening& parent, LogIndex last, LogIndex commit, const Checkpoint& checkpoint,
+              const Placement& next);
+
+// Whether the two go on from the same record.
+bool ContinueAlike(const Opening& a, const Opening& b);
+
 // The opening of a new shard.
 Opening Begin(const Placement& next);
 

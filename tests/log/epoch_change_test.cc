@@ -76,9 +76,40 @@ TEST_F(EpochChange, ATailOnOneMachineIsCopiedBeforeItIsShown) {
   host('b').Kill();
   ASSERT_FALSE(Write('a', "tail"));
   ASSERT_EQ(CopiesOf(first.epoch, 3), 1U);
+  world.Isolate(host('c'));
   Propose("ac", first);
-  ASSERT_EQ(PhaseAt('a'), ShardPhase::kOpened);
+  EXPECT_EQ(node('a').shown, Texts{});
+  world.HealAll();
+  ASSERT_TRUE(world.RunUntil([&] { return node('a').log().serving() != nullptr; }, 5s));
   EXPECT_EQ(CopiesOf(first.epoch, 3), 2U);
+}
+
+TEST_F(EpochChange, AnOwnerThatStaysDoesNotServeOnNewMembersBeforeTheOldAreSealed) {
+  const Placement first = Change("abc", {});
+  world.Isolate(host('b'));
+  world.Isolate(host('c'));
+  const Placement second = Propose("ade", first);
+  ASSERT_EQ(CopiesOf(second.epoch, 3), 3U);
+  EXPECT_EQ(PhaseAt('a'), ShardPhase::kSealing);
+  EXPECT_FALSE(Write('a', "early"));
+  world.Isolate(host('b'), false);
+  ASSERT_TRUE(world.RunUntil([&] { return node('a').log().serving() != nullptr; }, 5s));
+  EXPECT_TRUE(Write('a', "one"));
+}
+
+TEST_F(EpochChange, AnOwnerThatWasReplacedUnknownToItGivesUpItsGuess) {
+  const Placement first = Change("abc", {});
+  world.Isolate(host('a'));
+  Change("bcd", first);
+  ASSERT_TRUE(Write('b', "kept"));
+  // As from an etcd that has forgotten the second epoch.
+  Propose("ace", first);
+  world.HealAll();
+  ASSERT_TRUE(world.RunUntil([&] { return PhaseAt('a') != ShardPhase::kSealing; }, 5s));
+  EXPECT_EQ(PhaseAt('a'), ShardPhase::kOutbid);
+  EXPECT_EQ(world.counter("log.guess_wrong"), 1);
+  Change("ace", first);
+  EXPECT_EQ(node('a').shown, Texts{"kept"});
 }
 
 TEST_F(EpochChange, NothingIsShownUntilTheEpochIsActive) {

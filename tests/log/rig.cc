@@ -73,8 +73,10 @@ void LogTest::Activate(const Placement& placement, ShardId shard) {
 }
 
 Placement LogTest::Change(std::string_view members, const std::optional<Placement>& active, ShardId shard) {
+  ShardLog& log = node(members.front()).log(shard);
+  const bool stays = active && log.serving() != nullptr && log.serving()->epoch() == active->epoch;
   Placement next = Propose(members, active, Waiver::kNone, shard);
-  EXPECT_EQ(node(members.front()).log(shard).Report().value().phase, ShardPhase::kOpened);
+  EXPECT_EQ(log.Report().value().phase, stays ? ShardPhase::kServing : ShardPhase::kOpened);
   Activate(next, shard);
   EXPECT_NE(node(members.front()).log(shard).serving(), nullptr);
   return next;

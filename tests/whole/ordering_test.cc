@@ -97,7 +97,7 @@ TEST_F(InDoubt, AReadThatWaitsIntoTheNextEpochSeesWhatThatKept) {
   StallLog(false);
   ASSERT_TRUE(world.RunUntil([&] { return read->has_value(); }, 5s));
   EXPECT_EQ((*read)->found, Values{"2"});
-  EXPECT_NE(cluster.PlacementOf(key).epoch, epoch);
+  EXPECT_NE(cluster.node(owner)->Report().shards.at(ShardOf(SlotOf(key), 2)).epoch, epoch);
 }
 
 }  // namespace
