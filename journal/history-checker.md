@@ -26,6 +26,18 @@ showed a second gap: `PREFIX {m1}` is recorded as the range from `{m1}` to `{m1~
 scan of a meter had counted as a scan across slots, and its order on the connection was never checked. Both are now checked, as is
 the order of a wide scan against its whole connection. The system passed all three unchanged.
 
+## Uncertain writes
+
+Once a key on which the search gave up counted as a failure, about one seed in 100 failed so. Versions had made it common: a write that keeps the
+version may carry that of any uncertain write before it, which shows only much later. The search remembered which uncertain writes it had spent, so
+on its way back it met each dead end once for every subset of them, and a seed can have a few dozen on one key.
+
+Now each may at first be spent any number of times, and a position is only the certain operations taken and the key's state. No order then means no
+order at all, and an order that spends none twice is real. Otherwise just those that were spent twice are counted from then on, and the search starts again.
+Uncertain increments are counted from the start, since repeating them would give values without end.
+
+Pruning a set of spent writes when a subset had failed was considered. It does nothing for the many sets of equal size.
+
 ## Evidence
 
 - On 20,000 random histories of 8 operations on one key, more than 2,000 of them wrong, the verdict equals that of trying

@@ -1,9 +1,14 @@
-// Decides whether one key's accesses have a legal order, by a depth-first search that remembers its dead ends. In a
+// Decides whether one key's accesses have a legal order, by a depth-first search that visits no position twice. In a
 // right history it seldom backtracks: it takes reads as soon as they fit, tries the most urgent write first, and
 // spends an uncertain write only where that changes what the next access can do.
+//
+// To remember which uncertain writes are spent would multiply the positions by all their subsets. So at first each may
+// be spent any number of times. If there is no order even so, there is none. If an order spends none twice, it is real.
+// Otherwise those that it did spend twice become scarce, and the search begins again.
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <optional>
 #include <set>
 #include <tuple>
@@ -117,29 +122,26 @@ class Search {
       if (items_[last_certain].step->lane == item.step->lane) item.predecessor = last_certain;
       if (item.step->operation->outcome == Outcome::kOk) last_certain = i;
     }
-    items_[0].taken = true;
+    items_[0].taken = 1;
     BlurUnseenValues();
     ChainByStart();
+    SortIntoKinds();
   }
 
   enum class End : uint8_t { kFound, kImpossible, kGaveUp };
 
   End Run(uint64_t spare_moves) {
-    uint64_t budget = spare_moves + kMovesPerAccess * items_.size();
-    Open(kNone, State());
-    while (items_[0].next != 0) {
-      if (frames_.back().first_move == moves_.size()) {
-        if (required_taken_ >= furthest_) NoteImpasse();
-        if (frames_.size() == 1) return End::kImpossible;
-        Close();
-        continue;
-      }
-      if (budget-- == 0) return End::kGaveUp;
-      const uint32_t move = moves_.back();
-      moves_.pop_back();
-      Open(move, *Apply(frames_.back().state, items_[move].access));
+    budget_ = spare_moves + kMovesPerAccess * items_.size();
+    for (;;) {
+      const End end = Explore();
+      if (end != End::kFound || !RationOverspent()) return end;
+      while (frames_.size() > 1) Close();
+      taken_hash_ = 0;
+      frames_.clear();
+      moves_.clear();
+      visited_.clear();
+      furthest_ = 0;
     }
-    return End::kFound;
   }
 
   // The last steps of the longest legal order, and those that could not follow it.
@@ -152,10 +154,16 @@ class Search {
     uint32_t source = kNone;
     uint32_t predecessor = 0;  // On its connection.
     uint32_t waiting_readers = 0;
-    bool taken = false;
+    uint32_t taken = 0;  // How often.
+    uint32_t kind = 0;   // Of an uncertain write.
     // A ring through item 0 of the required items not yet taken, by start.
     uint32_t previous = 0;
     uint32_t next = 0;
+  };
+  // Uncertain writes that do the same. The earliest that is not spent stands for them all.
+  struct Kind {
+    std::vector<uint32_t> items;  // By start.
+    bool scarce = false;
   };
   struct Frame {
     uint32_t move;  // That led here.
@@ -163,6 +171,32 @@ class Search {
     uint32_t writer;
     size_t first_move;  // Its untried moves lie in `moves_` from here on, best last.
   };
+
+  End Explore() {
+    Open(kNone, State());
+    while (items_[0].next != 0) {
+      if (frames_.back().first_move == moves_.size()) {
+        if (required_taken_ >= furthest_) NoteImpasse();
+        if (frames_.size() == 1) return End::kImpossible;
+        Close();
+        continue;
+      }
+      if (budget_-- == 0) return End::kGaveUp;
+      const uint32_t move = moves_.back();
+      moves_.pop_back();
+      Open(move, *Apply(frames_.back().state, items_[move].access));
+    }
+    return End::kFound;
+  }
+
+  // Returns whether the order that was found spends some write twice.
+  bool RationOverspent() {
+    bool any = false;
+    for (const uint32_t spare : spare_) {
+      if (items_[spare].taken > 1) any = kinds_[items_[spare].kind].scarce = true;
+    }
+    return any;
+  }
 
   // Uncertain writes of values that nobody asked about are all alike, so only one of them need be tried.
   void BlurUnseenValues() {
@@ -186,10 +220,25 @@ class Search {
     }
   }
 
+  void SortIntoKinds() {
+    std::map<std::tuple<Access::Test, Token, Access::Effect, Token, Access::Age, uint64_t, bool>, uint32_t> known;
+    for (const uint32_t spare : spare_) {
+      const Access& a = items_[spare].access;
+      const auto [kind, added] =
+          known.try_emplace({a.test, a.tested, a.effect, a.operand, a.age, a.version, a.clears_version}, kinds_.size());
+      // An increment that could be repeated would give values without end.
+      if (added) kinds_.push_back({.scarce = a.effect == Access::Effect::kAdd});
+      kinds_[kind->second].items.push_back(spare);
+      items_[spare].kind = kind->second;
+    }
+  }
+
+  bool Counted(uint32_t move) const { return items_[move].step->happened || kinds_[items_[move].kind].scarce; }
+
   void SetTaken(uint32_t move, bool taken) {
     Item& item = items_[move];
-    item.taken = taken;
-    taken_hash_ ^= Hash(RawBytes(move));
+    item.taken += taken ? 1 : -1;
+    if (Counted(move)) taken_hash_ ^= Hash(RawBytes(move));
     if (item.source != kNone) items_[item.source].waiting_readers += taken ? -1 : 1;
     if (!item.step->happened) return;
     items_[item.previous].next = taken ? item.next : move;
@@ -204,29 +253,34 @@ class Search {
       writer = items_[move].access.writes() ? move : frames_.back().writer;
     }
     frames_.push_back({move, state, writer, moves_.size()});
-    if (dead_ends_.empty() || !dead_ends_.contains(Position())) ListMoves();
+    const int64_t deadline = ListReady();
+    if (visited_.insert(Position(deadline)).second) ListMoves(deadline);
   }
 
   void Close() {
-    dead_ends_.insert(Position());
     SetTaken(frames_.back().move, false);
     frames_.pop_back();
   }
 
-  bool SpentSpare() const { return frames_.size() > 1 && !items_[frames_.back().move].step->happened; }
+  bool SpentScarce() const {
+    return frames_.size() > 1 && !items_[frames_.back().move].step->happened && Counted(frames_.back().move);
+  }
 
   // A hash of all that decides which moves are left.
-  uint64_t Position() const {
-    const auto mix = [](const State& state, uint64_t seed) {
+  uint64_t Position(int64_t deadline) const {
+    const auto mix = [deadline](const State& state, uint64_t seed) {
+      // No access that is left ends before the deadline.
+      const int64_t doubtful_from =
+          state.doubtful_from != kNever && state.doubtful_from <= deadline ? kDawn : state.doubtful_from;
       const std::array<uint64_t, 5> words = {static_cast<uint64_t>(state.value.type),
                                              static_cast<uint64_t>(state.value.number), state.version ? 1U : 0U,
-                                             state.version.value_or(0), static_cast<uint64_t>(state.doubtful_from)};
+                                             state.version.value_or(0), static_cast<uint64_t>(doubtful_from)};
       return Hash(RawBytes(words), seed);
     };
     const Frame& frame = frames_.back();
     const uint64_t position =
         mix(frame.state, taken_hash_ + (items_[frame.writer].waiting_readers != 0 ? frame.writer + 1 : 0));
-    return SpentSpare() ? mix(frames_[frames_.size() - 2].state, position) : position;
+    return SpentScarce() ? mix(frames_[frames_.size() - 2].state, position) : position;
   }
 
   // Fills `ready_` with the required items that may come next, and returns the time by which one of them must.
@@ -235,7 +289,7 @@ class Search {
     int64_t deadline = kNever;
     for (uint32_t i = items_[0].next; i != 0 && items_[i].step->earliest <= deadline; i = items_[i].next) {
       deadline = std::min(deadline, items_[i].step->latest);
-      if (items_[items_[i].predecessor].taken) ready_.push_back(i);
+      if (items_[items_[i].predecessor].taken != 0) ready_.push_back(i);
     }
     return deadline;
   }
@@ -246,11 +300,10 @@ class Search {
     if (!next) return false;
     if (!item.access.writes()) return true;
     if (items_[frame.writer].waiting_readers > (item.source == frame.writer ? 1U : 0U)) return false;
-    return !SpentSpare() || Apply(frames_[frames_.size() - 2].state, item.access) != next;
+    return !SpentScarce() || Apply(frames_[frames_.size() - 2].state, item.access) != next;
   }
 
-  void ListMoves() {
-    const int64_t deadline = ListReady();
+  void ListMoves(int64_t deadline) {
     const State& state = frames_.back().state;
     bool blocked = false;
     bool carries_version = false;
@@ -269,26 +322,24 @@ class Search {
   }
 
   void ListSpareMoves(int64_t deadline) {
-    std::set<std::tuple<Access::Test, Token, Access::Effect, Token, Access::Age, uint64_t, bool>> kinds;
     const size_t first = moves_.size();
-    for (const uint32_t i : spare_) {
-      const Item& item = items_[i];
-      if (item.step->earliest > deadline) break;
-      const Access& access = item.access;
-      if (!item.taken && IsWorthTrying(item) &&
-          kinds
-              .emplace(access.test, access.tested, access.effect, access.operand, access.age, access.version,
-                       access.clears_version)
-              .second) {
-        moves_.push_back(i);
+    for (const Kind& kind : kinds_) {
+      if (items_[kind.items.front()].step->earliest > deadline) break;
+      auto next = std::ranges::find(kind.items, 0U, [this](uint32_t i) { return items_[i].taken; });
+      if (next == kind.items.end() || items_[*next].step->earliest > deadline) {
+        if (kind.scarce) continue;
+        next = kind.items.begin();
       }
+      if (IsWorthTrying(items_[*next])) moves_.push_back(*next);
     }
-    // Those that unblock something at once are the best.
-    std::stable_partition(moves_.begin() + first, moves_.end(), [this](uint32_t spare) {
+    // The best are not spent yet, and unblock something at once.
+    std::ranges::stable_sort(moves_.begin() + first, moves_.end(), {}, [this](uint32_t spare) {
       const State& state = frames_.back().state;
       const State next = *Apply(state, items_[spare].access);
-      return std::ranges::none_of(
-          ready_, [&](uint32_t i) { return Allows(next, items_[i].access) && !Allows(state, items_[i].access); });
+      const auto unblocked = [&](uint32_t i) {
+        return Allows(next, items_[i].access) && !Allows(state, items_[i].access);
+      };
+      return std::pair(items_[spare].taken == 0, std::ranges::any_of(ready_, unblocked));
     });
   }
 
@@ -307,10 +358,12 @@ class Search {
   std::vector<Item> items_;  // Item 0 is the key's initial absence.
   std::vector<uint32_t> required_;
   std::vector<uint32_t> spare_;  // Uncertain writes, which may be left out.
+  std::vector<Kind> kinds_;      // By the start of the first.
   std::vector<uint32_t> ready_;
   std::vector<Frame> frames_;
   std::vector<uint32_t> moves_;
-  std::unordered_set<uint64_t> dead_ends_;
+  std::unordered_set<uint64_t> visited_;
+  uint64_t budget_ = 0;
   uint64_t taken_hash_ = 0;
   size_t required_taken_ = 0;
   size_t furthest_ = 0;
