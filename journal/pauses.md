@@ -123,3 +123,31 @@ is the write nodes', and more than this layout can sustain.
   saves one sync of five, about 3 ms, and the second changes the proved protocol.
 
 A first run of merge nodes, stopped after nine trials, gave 60 ms for adding one and 50 ms for removing one.
+
+## Fewer steps when the owner stays
+
+Most changes keep the owner: a standby, a backup or a merge node comes or goes. Such a change held writes for a seal, an open record, a
+write to etcd and an active record, one after another.
+
+The owner knows where its own log ends, so the open record can go with the seals. And etcd is not needed for safety at all: the
+rules for an etcd that forgets already let any later proposal find an epoch that etcd does not list. Only creation and salvage,
+whose proposals need not seal a common party, depend on the compare-and-swap.
+
+In the simulator, with 20 ms for each write and sync of the log, a standby was killed 40 times under a steady stream of writes:
+
+| | Longest wait, mean of 40 | Over calm (57 ms) |
+|---|---|---|
+| Before | 117 ms | 59 ms |
+| The open record goes with the seals | 101 ms | 43 ms |
+| And the owner activates the epoch itself | 97 ms | 40 ms |
+
+The simulated etcd answers in a few milliseconds and loops take no time there, so the second change should gain more on busy machines.
+It also lets the shard go on if the controller dies in the middle. The gain on real processes has not been measured: the only machine was too busy.
+
+An owner that changes does not activate itself. Clients reach it only through the map, so it would gain little, and it would serve a shard that its own map gives to another.
+
+**Not built:** letting writes follow the active record at once, which would leave one sync over calm. Most writes are conditional, and would have to be
+decided against the old epoch's uncommitted batches, while the steward of the files must still wait for the commit.
+
+**The model** found a fork at first, after 371 million states. `epoch.pml` has no witness, so two proposals from an epoch of two members could miss each other, and only
+etcd had kept them apart. The code has the witness, and `rollback.pml`, which has it too, finds no error in 130 million states when any owner may activate itself.

@@ -13,7 +13,7 @@
  * activates the epoch itself, and etcd may never hear of that.
  *
  * The witness of an epoch of two members is left to rollback.pml. Without it this model allows more, so here etcd forgets
- * only the successor of an epoch of three.
+ * only the successor of an epoch of three, and only such a successor is guessed.
  *
  * A record is named by the epoch that made it and its index. Each -DNO_... flag takes one rule out, and must produce
  * a counterexample; `models/check` runs them all.
@@ -139,7 +139,7 @@ inline activateAlone(e) {
 inline guess(e, old) {
   atomic {
     epoch[e].phase == sealing && epoch[e].open == 0 && epoch[e].activated == BIT(old) && HEARD(e, old).answered == 0 &&
-    epoch[e].owner == epoch[old].owner && epoch[old].commit > 0 && LEADS(old) ->
+    epoch[e].owner == epoch[old].owner && epoch[old].commit > 0 && LEADS(old) && COUNT(epoch[old].members) == 3 ->
     epoch[e].guessed = old;
     epoch[e].last = epoch[old].last;
     for (i : 1 .. epoch[e].last) { epoch[e].maker[i] = epoch[old].maker[i] }

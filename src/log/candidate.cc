@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kRepeatSealAfter = 500ms;
 constexpr Duration kSealTimeout = 30s;
 constexpr Duration kUsefulAnswerWait = 1s;
+// An old owner that comes back has the top, which this node would have to replay. The controller gets this long to
+// give it the shard again.
+constexpr Duration kRecallWait = 200ms;
 constexpr Duration kStuckAfter = 1500ms;
 constexpr Duration kSalvageWait = 2s;
 
@@ -81,6 +84,10 @@ void Candidate::OnReply(Epoch epoch, NodeId node, SealReply reply) {
   SealedEpoch& sealed = epochs_.at(epoch);
   if (reply.holding.activated && !std::exchange(sealed.activated, true))
     context_.runtime.Count("log.found_later_epoch");
+  const bool restarted_owner = node == sealed.placement.owner().node && reply.vouches && !reply.fresh;
+  if (restarted_owner && node != context_.peers.self().node && context_.runtime.Now() - began_ > kRecallWait) {
+    not_before_ = context_.runtime.Now() + kRecallWait;
+  }
   sealed.replies[node] = std::move(reply);
   if (epochs_.size() != known) SendSeals();
   Decide();
@@ -109,7 +116,7 @@ void Candidate::Decide() {
     opening = Begin(proposal_.next);
   } else if (salvages()) {
     opening = DecideSalvage(from->second);
-  } else if (Fenced() && !AwaitsUsefulAnswer(from->second)) {
+  } else if (Fenced() && !AwaitsUsefulAnswer(from->second) && context_.runtime.Now() >= not_before_) {
     opening = Continue(from->second, proposal_.next, proposal_.waiver == Waiver::kSilence);
   }
   if (!opening) return;

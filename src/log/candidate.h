@@ -53,6 +53,7 @@ class Candidate {
   const Proposal proposal_;
   Hooks hooks_;
   const Instant began_;
+  Instant not_before_;
   std::map<Epoch, SealedEpoch> epochs_;
   std::map<std::pair<Epoch, NodeId>, Instant> ask_at_;
   Epoch recalled_for_;

@@ -46,7 +46,7 @@ class IncomingFile {
 // A folder of tables and value files, by shard. Thread-safe; the methods that say so block.
 //
 // In a durable store files are synced before they are listed, and stay until Discard. In a scratch store nothing is
-// synced, opening empties the folder, and a file goes with its last handle.
+// synced, and a file goes with its last handle.
 class FileStore {
  public:
   enum class Kind : uint8_t { kDurable, kScratch };
@@ -57,6 +57,8 @@ class FileStore {
   virtual ~FileStore() = default;
 
   virtual std::shared_ptr<StoredFile> Find(ShardId shard, FileId id) const = 0;  // Null if absent.
+  // The only handles of the files that a scratch store found when it was opened. They may be unfinished.
+  virtual std::vector<std::shared_ptr<StoredFile>> TakeLeftovers() = 0;
   virtual std::vector<ShardId> Shards() const = 0;
   // Finished and partial files alike, in order.
   virtual std::vector<FileId> List(ShardId shard) const = 0;

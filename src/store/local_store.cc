@@ -40,7 +40,7 @@ Result<> LocalStore::Recover() {
   std::ranges::stable_sort(names, {}, &FileName::copy);
   for (const FileName& name : names) {
     next_copy_ = name.copy + 1;
-    if (folder_->durable() && name.stage != Stage::kDraft) {
+    if (!folder_->durable() || name.stage != Stage::kDraft) {
       Adopt(name);
     } else {
       folder_->RemoveNow(folder_->PathOf(name));
@@ -61,8 +61,10 @@ void LocalStore::Adopt(const FileName& name) {
   }
   const std::lock_guard lock(mutex_);
   Listing& listing = listings_[{name.shard, name.id}];
-  if (name.stage == Stage::kFinished) {
+  // A scratch file keeps the name of a draft.
+  if (name.stage == Stage::kFinished || !folder_->durable()) {
     SetFinished(listing, file);
+    if (!folder_->durable()) leftovers_.push_back(file);
   } else {
     SetArrival(listing, file);
   }

@@ -28,6 +28,7 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   Result<> Recover();
 
   std::shared_ptr<StoredFile> Find(ShardId shard, FileId id) const override { return FindLocal(shard, id); }
+  std::vector<std::shared_ptr<StoredFile>> TakeLeftovers() override { return std::exchange(leftovers_, {}); }
   std::vector<ShardId> Shards() const override;
   std::vector<FileId> List(ShardId shard) const override;
   void Discard(ShardId shard, FileId id) override;
@@ -69,6 +70,7 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   void SetArrival(Listing& listing, const std::shared_ptr<LocalFile>& file);
 
   const std::shared_ptr<Folder> folder_;
+  std::vector<std::shared_ptr<StoredFile>> leftovers_;
   const uint64_t maker_;
   const bool tiny_blocks_;
   std::atomic<uint64_t> next_copy_ = 1;

@@ -50,6 +50,17 @@ void ShardTop::Apply(LogIndex index, std::string_view batch) {
   if (active_->bytes() >= context_.budget.memtable_limit()) Flush();
 }
 
+void ShardTop::Inherit(Runs runs) {
+  TERCET_CHECK(applied_ == floor_ && runs.back()->info().after <= floor_);
+  const RunInfo& newest = runs.front()->info();
+  if (newest.upto <= floor_) return;
+  applied_ = active_after_ = last_write_ = newest.upto;
+  time_ = newest.time;
+  SetRuns(std::move(runs));
+  if (on_offer_) unoffered_since_ = context_.runtime.Now();
+  WatchAge();
+}
+
 void ShardTop::Forget(LogIndex covered) {
   if (covered <= floor_) return;
   floor_ = covered;

@@ -38,6 +38,8 @@ class ShardTop final : public Top, private TopBudget::Member {
   std::unique_ptr<Snapshot> Pin(Query query, DeepReader deep) override;
   std::optional<Row> Peek(std::string_view key, const Need& need) override;
   void Prefetch(std::string_view key) override { active_->Prefetch(key); }
+  const std::shared_ptr<const Runs>& runs() const override { return runs_; }
+  void Inherit(Runs runs) override;
   std::shared_ptr<const Run> offer() const override { return offer_; }
   void ExpectReads() override { active_->PrepareToRead(); }
   void HandOverSoon() override { WantOffer(applied_); }

@@ -1,5 +1,6 @@
 #include "top/top.h"
 
+#include "top/saved_tops.h"
 #include "top/shard_top.h"
 
 namespace tercet {
@@ -9,10 +10,12 @@ class Tops::Impl {
   Impl(Runtime& runtime, const Settings& node_settings, std::shared_ptr<FileStore> scratch, uint64_t row_cache_bytes,
        Task on_room)
       : settings(node_settings),
+        saved(runtime, *scratch, settings.memtable_bytes / 4),
         budget(runtime, settings, std::move(on_room)),
         context{runtime, settings, std::move(scratch), budget, std::make_shared<RowCache>(row_cache_bytes)} {}
 
   const Settings settings;
+  SavedTops saved;
   TopBudget budget;
   const TopContext context;
 };
@@ -26,6 +29,8 @@ Tops::~Tops() = default;
 std::unique_ptr<Top> Tops::Create(ShardId shard, LogIndex floor, Task on_offer) {
   return std::make_unique<ShardTop>(impl_->context, shard, floor, std::move(on_offer));
 }
+
+SavedTops& Tops::saved() { return impl_->saved; }
 
 bool Tops::has_spare_room() const { return impl_->budget.has_spare_room(); }
 bool Tops::has_room() const { return impl_->budget.has_room(); }

@@ -9,6 +9,8 @@
 
 namespace tercet {
 
+class SavedTops;
+
 // What a committed manifest says of the deep levels.
 struct Beneath {
   LogIndex covered = 0;
@@ -50,6 +52,11 @@ class Top {
   // Reads are coming. A top that nobody reads puts off indexing, and catching up on many at once stalls the loop.
   virtual void ExpectReads() = 0;
 
+  // Newest first. They are replaced, and never changed.
+  virtual const std::shared_ptr<const Runs>& runs() const = 0;
+  // Goes on from the runs of an earlier top with the same floor. Requires: nothing is applied yet.
+  virtual void Inherit(Runs runs) = 0;
+
   // The run that is ready to be handed over, or null. It has after <= floor() < upto, and stays the same until Forget
   // passes its end. Newer runs are merged among themselves meanwhile, so that reads touch a bounded number.
   virtual std::shared_ptr<const Run> offer() const = 0;
@@ -74,6 +81,8 @@ class Tops {
 
   // An owner's top has `on_offer`, which runs when offer() becomes set. A backup's has none, and makes no offers.
   std::unique_ptr<Top> Create(ShardId shard, LogIndex floor, Task on_offer);
+
+  SavedTops& saved();
 
   // False while the memtables are over budget. Apply still works, but callers stop feeding them.
   bool has_room() const;

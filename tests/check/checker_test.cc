@@ -264,6 +264,20 @@ TEST(Checker, NonsenseIsReportedAndNotTrusted) {
   ExpectBreach(Breach::kMalformed, {Get(2, 1, kAbsent)});
 }
 
+TEST(Checker, ManyUncertainVersionsDoNotHideAnOrderOrItsLack) {
+  // Each conditional write may carry any of the uncertain versions, and only the last read says which did.
+  History history;
+  for (int64_t i = 0; i < 30; ++i) history.push_back(SetIf(0, 1, Kind::kSetIfNewer, "u", true, 100 + i).Uncertain());
+  history.push_back(Set(2, 3, "a"));
+  for (int64_t i = 0; i < 10; ++i) history.push_back(SetIf(4 + 2 * i, 5 + 2 * i, Kind::kSetIfPresent, "b", true));
+  history.push_back(Op(30, 31, {.kind = Kind::kReadVersion, .keys = {"k"}, .found = {"117"}}));
+  history.push_back(Get(32, 33, "b"));
+  ExpectRight(history);
+  history.push_back(Op(34, 35, {.kind = Kind::kReadVersion, .keys = {"k"}, .found = {"116"}}));
+  const Verdict verdict = Check(history);
+  EXPECT_FALSE(verdict.violations.empty()) << Describe(verdict);
+}
+
 TEST(Checker, AKeyOnWhichTheSearchGivesUpDoesNotPass) {
   // No sum of even amounts is odd, but only trying them all shows that.
   History history;

@@ -48,7 +48,7 @@ TEST(FileStore, TheRemovalOfAnOldCopySparesTheNewOne) {
   EXPECT_EQ(ContentOf(*machine.store, kId), kContent);
 }
 
-TEST(FileStore, AScratchFileGoesWithItsLastHandleOrAtRestart) {
+TEST(FileStore, AScratchFileGoesWithItsLastHandleAlsoAfterARestart) {
   Machine machine(1, FileStore::Kind::kScratch);
   machine.drive().faults().sync_fails_one_in = 1;
   const RunPtr kept = Must(TryWrite(*machine.store, {{"key", {"value"}}}));
@@ -59,6 +59,8 @@ TEST(FileStore, AScratchFileGoesWithItsLastHandleOrAtRestart) {
   EXPECT_THAT(machine.drive().Files(), SizeIs(1));
   EXPECT_EQ(machine.store->total_bytes(), kept->info().table.bytes);
   machine.Restart();
+  EXPECT_THAT(machine.store->TakeLeftovers(), SizeIs(1));
+  machine.Settle();
   EXPECT_THAT(machine.drive().Files(), IsEmpty());
 }
 

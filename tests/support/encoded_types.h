@@ -19,13 +19,14 @@
 #include "roles/common/recall.h"
 #include "roles/common/timely_read.h"
 #include "scan/messages.h"
+#include "top/saved_tops.h"
 
 namespace tercet {
 
 // clang-format off
 using EncodedTypes = std::tuple<
     // Stored.
-    Identity, Opening, Checkpoint, ShardMemory, Manifest, deep::SavedManifest,
+    Identity, Opening, Checkpoint, ShardMemory, Manifest, deep::SavedManifest, SavedTopList,
     control::ClusterRecord, control::NodeRecord, control::ShardRecord, control::Election::Claim,
     // Messages.
     Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock,

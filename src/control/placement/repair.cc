@@ -26,6 +26,10 @@ class Repairer {
 
   std::optional<Placement> Run() {
     const auto fit = [](const Worker& node) { return node.available() && node.quick(); };
+    if (needs_.returned && fit(fleet_.Of(*needs_.returned)) && fleet_.Of(*needs_.returned).sound()) {
+      Consider(&fleet_.Of(*needs_.returned));
+      if (best_) return std::move(best_);
+    }
     if (!old_.members.empty()) {
       const Worker& owner = fleet_.Of(old_.owner().node);
       if (owner.role == Role::kWrite && owner.staying() && owner.quick()) Consider(&owner);

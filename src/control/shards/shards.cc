@@ -246,7 +246,14 @@ bool Shards::Maimed(const Placement& placement) const {
 std::optional<Placement> Shards::Repaired(ShardId id, bool new_epoch) const {
   const ShardRecord& record = shards_[id].record;
   RepairNeeds needs{.new_epoch = new_epoch};
-  if (record.active && record.proposal) needs.to_seal = record.active->members;
+  if (record.active && record.proposal) {
+    needs.to_seal = record.active->members;
+    const Process& owner = record.active->owner();
+    // With no other member left as it was, the proposal has been waiting for this very node.
+    const auto runs = [this](const Process& member) { return fleet_.Runs(member); };
+    if (std::ranges::none_of(needs.to_seal, runs) && fleet_.Of(owner.node).role == Role::kWrite)
+      needs.returned = owner.node;
+  }
   std::optional<Placement> next = Repair(fleet_, id, needs);
   if (!next || (!new_epoch && next == fleet_.placement(id))) return next;
   return WithHeardParties(fleet_, id, std::move(*next));

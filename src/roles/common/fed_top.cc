@@ -1,6 +1,7 @@
 #include "roles/common/fed_top.h"
 
 #include "runtime/damage.h"
+#include "top/saved_tops.h"
 
 namespace tercet {
 namespace {
@@ -27,15 +28,54 @@ FedTop::FedTop(Runtime& runtime, Tops& tops, ShardId shard, ShardLog& log, Shard
   Rebuild();
 }
 
-FedTop::~FedTop() { log_.SetConsumer(nullptr); }
+FedTop::~FedTop() {
+  log_.SetConsumer(nullptr);
+  tops_.saved().Drop(shard_);
+}
 
 void FedTop::Rebuild() {
   // Until the epoch commits, `covered` is zero; the feed then skips to it.
   const Follower& follower = *log_.follower();
-  top_ = tops_.Create(shard_, follower.covered(), on_offer_ ? Task(on_offer_) : Task());
+  top_ = Inherit(follower);
+  if (!top_) top_ = Create(follower.covered());
   top_->SetBeneath(beneath_);
   last_loss_ = LastLoss(follower.opening().lineage);
   log_.SetConsumer(this);
+}
+
+std::unique_ptr<Top> FedTop::Create(LogIndex floor) {
+  return tops_.Create(shard_, floor, on_offer_ ? Task(on_offer_) : Task());
+}
+
+// Only a salvage changes what has committed. It leaves a gap in the lineage, or gives a record's index to another
+// epoch.
+std::unique_ptr<Top> FedTop::Inherit(const Follower& follower) {
+  std::optional<SavedTops::Left> left = tops_.saved().Take(shard_);
+  if (!left) return nullptr;
+  const Opening& opening = follower.opening();
+  const LogIndex covered = std::max(follower.covered(), opening.checkpoint.covered);
+  const LogIndex upto = left->runs.front()->info().upto;
+  if (left->saved.floor > covered || upto <= covered || LastLoss(opening.lineage) != 0 ||
+      opening.lineage.At(upto).epoch.nonce != left->saved.epochs.front()) {
+    return nullptr;
+  }
+  runtime_.Count("top.inherited");
+  std::unique_ptr<Top> top = Create(left->saved.floor);
+  top->Inherit(std::move(left->runs));
+  top->Forget(follower.covered());
+  return top;
+}
+
+void FedTop::SaveRuns() {
+  const std::shared_ptr<const Runs>& runs = top_->runs();
+  if (log_.follower() == nullptr || saved_.lock() == runs) return;
+  saved_ = runs;
+  SavedTop saved{shard_, top_->floor()};
+  for (const auto& run : *runs) {
+    saved.runs.push_back(run->info());
+    saved.epochs.push_back(log_.follower()->opening().lineage.At(run->info().upto).epoch.nonce);
+  }
+  tops_.saved().Set(std::move(saved));
 }
 
 void FedTop::SetBeneath(const Beneath& beneath) {
@@ -90,6 +130,7 @@ void FedTop::Read(LogIndex position, Query query, Instant deadline, AnswerCallba
 
 void FedTop::Tick() {
   Repair();
+  SaveRuns();
   OnProgress();
   if (!waiting_.empty()) waiting_.Expire(runtime_.Now(), StillReplaying());
 }

@@ -46,6 +46,10 @@ class FedTop : public Consumer {
 
  private:
   void Rebuild();
+  // Null unless the last process left runs of the log as this epoch has it.
+  std::unique_ptr<Top> Inherit(const Follower& follower);
+  std::unique_ptr<Top> Create(LogIndex floor);
+  void SaveRuns();
 
   Runtime& runtime_;
   Tops& tops_;
@@ -56,6 +60,7 @@ class FedTop : public Consumer {
   Beneath beneath_;
   std::function<void()> on_offer_;
   std::unique_ptr<Top> top_;
+  std::weak_ptr<const Runs> saved_;
   LogIndex last_loss_ = 0;  // The end of the latest salvage that the top was built after.
   LogIndex shown_ = 0;      // Reads never go back before this, even when the top is rebuilt.
   WaitList waiting_;
