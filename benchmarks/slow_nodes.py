@@ -3,8 +3,8 @@
 
     benchmarks/slow_nodes.py --rate 100k --dir /mnt/fast write-1:stutter write-1:delay+write-2:half-cpu
 
-Each trial spoils some nodes of a new local cluster with default settings, in a network namespace of its own, for
-`--hold` seconds. `tercet bench` supplies the open-loop load and checks every answer. $TERCET names the program.
+Each trial spoils some nodes of a new local cluster, in a network namespace of its own, for `--hold`
+seconds. `tercet bench` supplies the open-loop load and checks every answer. $TERCET names the program.
 """
 
 import argparse
@@ -41,6 +41,7 @@ def faults(cluster: Any, disks: Any, link_bytes: float) -> dict[str, Callable[[s
             "thin-link": lambda name: slow_link(cluster, name, bytes_per_second=link_bytes),
             "slow-disk": lambda name: disks.spoiled(cluster.node(name), "slow"),
             "hung-disk": lambda name: disks.spoiled(cluster.node(name), "hung"),
+            "full-disk": lambda name: disks.spoiled(cluster.node(name), "full"),
             "read-only": lambda name: disks.spoiled(cluster.node(name), "read-only")}
 
 
@@ -73,10 +74,11 @@ def describe(trial: str, timeline: list[Json], struck: int, hold: int, told: dic
 
 def run_trial(trial: str, disks: Any, options: argparse.Namespace) -> str:
     shape = {name: getattr(options, name) for name in ("write", "merge", "backup")}
+    settings = dict(item.split("=") for item in options.set)
     with tempfile.TemporaryDirectory(dir=options.dir) as name, contextlib.ExitStack() as stack:
         folder = Path(name).resolve()
         with starting_on(options.server_cores):
-            cluster = stack.enter_context(IsolatedCluster(folder / "cluster", **shape))
+            cluster = stack.enter_context(IsolatedCluster(folder / "cluster", settings, **shape))
         load = cluster.spawn("bench", "--duration=24h", "--warmup=0s", f"--rate={options.rate}", *options.bench.split())
         load.await_output(lambda: "writes/s" in load.stderr(), "the preload", 3600)
         told = {f"(calm) {what}": at for what, at in watch(cluster, options.warmup + CALM_SECONDS).items()}
@@ -99,6 +101,7 @@ def main() -> None:
         add(f"--{name}", type=int, default=default, help="as for 'tercet local up' (default: %(default)s)")
     for name in ("server", "load"):
         add(f"--{name}-cores", type=core_list, default=sorted(os.sched_getaffinity(0)), help="such as 0-3,8")
+    add("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting for every node")
     add("--warmup", type=int, default=5, help="seconds of load before the calm is measured (default: %(default)s)")
     add("--hold", type=int, default=25, help="seconds that each fault lasts (default: %(default)s)")
     add("--link-mbit", type=float, default=60, help="of a thin link (default: %(default)s)")

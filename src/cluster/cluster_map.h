@@ -52,13 +52,20 @@ struct ShardEntry {
   friend bool operator==(const ShardEntry&, const ShardEntry&) = default;
 };
 
+enum class ControlState : uint8_t {
+  kOk,
+  kDegraded,  // A controller or a member of etcd is out of order.
+  kDown,      // Nothing can fail over: etcd is full, or no leader answers.
+};
+
 // A node's copy of what the controllers decided. It may be stale, or go backward with etcd: no safety rests on it.
 struct ClusterMap {
   uint64_t cluster_id = 0;
   uint64_t version = 0;  // Differs after each change of this copy.
   // A node that a placement names but that is not here has been removed by the operator.
   std::map<NodeId, NodeInfo> nodes;
-  std::vector<ShardEntry> shards;  // Empty until the first contact with a controller.
+  std::vector<ShardEntry> shards;            // Empty until the first contact with a controller.
+  ControlState control = ControlState::kOk;  // From the answers to reports, and not from steps.
 
   const NodeInfo* Find(NodeId node) const {
     const auto found = nodes.find(node);

@@ -59,6 +59,7 @@ class ControlLink::Impl {
  private:
   CheckIn Compose(const CheckInReply& last) {
     if (!last.machine.empty() && last.machine != options_.self.machine && map_.shards.empty()) MoveTo(last.machine);
+    if (std::exchange(map_.control, reporter_.control()) != reporter_.control()) ++map_.version;
     if (last.version > options_.version) host_.OnVersion(options_.version = last.version);
     CheckIn check_in{.node = options_.self,
                      .cluster_id = options_.cluster_id,

@@ -58,6 +58,7 @@ struct CheckInReply {
   bool rebuilding = true;  // The leader may not know every node, so its map is no list of founders.
   std::string machine;     // If set, the node is on this machine, and not on the one that it gave.
   Version version = 0;     // The cluster's, if that is settled.
+  ControlState control = ControlState::kOk;
 };
 
 // A node's regular report.

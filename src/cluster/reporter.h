@@ -24,6 +24,7 @@ class Reporter {
   // Of the leader that answered last.
   uint64_t term() const { return last_reply_.term; }
   bool rebuilding() const { return last_reply_.rebuilding; }
+  ControlState control() { return Leaderless() ? ControlState::kDown : last_reply_.control; }
 
   void ReportSoon() { soon_.Request(); }
   // Reports now, and often for a while, so that the leader can tell a lasting fault from a passing one.

@@ -138,6 +138,7 @@ CheckInReply Leader::Answer(const CheckIn& check_in) {
   // This very report may have completed the list of nodes.
   reply.rebuilding = stage_ < Stage::kListening || !cluster_.knows_all_nodes;
   reply.version = upgrader_.Settled();
+  reply.control = watch_.state();
   return reply;
 }
 

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "cluster/trial.h"
 #include "control/nodes/machines.h"
 
 namespace tercet::control {
@@ -11,6 +12,7 @@ namespace tercet::control {
 Membership::Membership(Runtime& runtime, Peers& peers, Duration suspect_after, const Parts& parts,
                        const std::vector<NodeRecord>& records)
     : runtime_(runtime),
+      peers_(peers),
       fleet_(parts.fleet),
       publisher_(parts.publisher),
       shards_(parts.shards),
@@ -40,6 +42,7 @@ void Membership::OnReport(Node& node, const CheckIn& check_in) {
   addresses_.OnReport(node);
   detector_.OnReport(node.id(), check_in.hears, check_in.report.suspects);
   assessor_.OnReport(node.id(), check_in.report);
+  if (const uint64_t rate = examiner().Of(node.id()).trial_bytes_per_second) peers_.Send(node.id(), LinkTrial{rate});
   if (leaves) Refresh(node);
 }
 

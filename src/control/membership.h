@@ -57,6 +57,7 @@ class Membership {
   void Refresh(const Node& node);
 
   Runtime& runtime_;
+  Peers& peers_;
   Fleet& fleet_;
   Publisher& publisher_;
   Shards& shards_;

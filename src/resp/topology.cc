@@ -230,15 +230,17 @@ void Info(const ClusterMap& map, Self self, Reply& reply) {
       if (map.nodes.at(id).up) served += range.size();
     }
   }
+  constexpr std::array kControlStates = {"ok", "degraded", "down"};
   const int64_t doubtful = DoubtfulSlots(map);
   const auto ailing = std::ranges::count_if(
       map.nodes, [](const auto& entry) { return entry.second.up && entry.second.ailment != Ailment::kNone; });
   reply.Verbatim(
       fmt::format("cluster_state:{}\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\ncluster_slots_pfail:{}\r\n"
                   "cluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\ncluster_current_epoch:{}\r\n"
-                  "cluster_my_epoch:{}\r\ncluster_ailing_nodes:{}\r\n",
+                  "cluster_my_epoch:{}\r\ncluster_ailing_nodes:{}\r\ncluster_control:{}\r\n",
                   served > 0 ? "ok" : "fail", assigned, served - doubtful, doubtful, assigned - served, known, owners,
-                  epoch, my_epoch, ailing));
+                  epoch, my_epoch, ailing,
+                  kControlStates.at(std::min<size_t>(static_cast<size_t>(map.control), kControlStates.size() - 1))));
 }
 
 struct View {

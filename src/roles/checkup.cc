@@ -4,14 +4,18 @@
 #include <utility>
 
 #include "cluster/messages.h"
+#include "cluster/trial.h"
 
 namespace tercet {
 namespace {
 
 constexpr Duration kBeat = kReportInterval;
-constexpr Duration kMeanLoopSampleGap = 50ms;
+constexpr Duration kMeanLoopSampleGap = 25ms;
 // The median of five is this node's own delay even when two of the others are slow.
 constexpr size_t kPeersPinged = 5;
+// A trial's pings carry the traffic of this time. So they are late only on a link that could not carry it.
+constexpr Duration kTrialBurst = 8ms;
+constexpr uint64_t kMostPaddingBytes = kMiB;
 constexpr unsigned kFailuresToReport = 3;
 constexpr const char* kProbeFile = "node/probe";
 
@@ -35,6 +39,11 @@ uint64_t Checkup::Readings::lasting_us() const {
 
 Checkup::Checkup(Runtime& runtime, Peers& peers, const ClusterMap& map)
     : runtime_(runtime), peers_(peers), map_(map), beat_(runtime, kBeat, [this] { Beat(); }) {
+  peers.Serve<Echo>([](const Process&, Echo echo, Responder<Echo> respond) { respond(std::move(echo.padding)); });
+  peers.On<LinkTrial>(life_.Bind([this](const Process&, const LinkTrial& trial) {
+    trial_bytes_ = trial.bytes_per_second / (1s / kTrialBurst);
+    trial_until_ = runtime_.Now() + 3 * kBeat;
+  }));
   SampleLoop();
 }
 
@@ -81,8 +90,10 @@ void Checkup::PingPeers() {
   pings_.Reset();
   const std::vector<NodeId> chosen = ChoosePeers();
   round_trips_.assign(chosen.size(), kBeat);
+  const uint64_t padding = runtime_.Now() < trial_until_ ? trial_bytes_ / std::max<size_t>(chosen.size(), 1) : 0;
+  const Echo echo{Bytes(std::string(std::min(padding, kMostPaddingBytes), '\0'))};
   for (size_t i = 0; i < chosen.size(); ++i) {
-    peers_.Call(chosen[i], Probe{}, 2 * kBeat, pings_.Bind([this, i, sent = runtime_.Now()](const Result<Process>&) {
+    peers_.Call(chosen[i], echo, 2 * kBeat, pings_.Bind([this, i, sent = runtime_.Now()](const Result<Bytes>&) {
       round_trips_[i] = runtime_.Now() - sent;
     }));
   }

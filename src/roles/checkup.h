@@ -52,6 +52,9 @@ class Checkup {
   int64_t loop_samples_ = 0;
   std::vector<Duration> round_trips_;
 
+  uint64_t trial_bytes_ = 0;  // For the pings of one beat.
+  Instant trial_until_;
+
   std::optional<Instant> disk_probed_at_;  // While a probe is under way.
   unsigned disk_failures_ = 0;             // In a row.
   std::string disk_error_;

@@ -1,10 +1,12 @@
 """Nodes that are alive but slow or unable to work, and what status says of them and of the control plane."""
 
 import os
+import sys
 
 import pytest
 
 from faults.rig import DEADLINE, Rig
+from faults.test_disks import fill, make_room, move_to_small_disk
 from support.cluster import wait_until
 from support.held_syncs import HeldSyncs
 from support.slowdowns import slow_link, stutter
@@ -13,10 +15,19 @@ VICTIMS = ["write-1", "merge-1", "backup-1"]
 _HEALTH = """import sys, urllib.error, urllib.request as u
 try: print(200, u.build_opener(u.ProxyHandler({})).open(sys.argv[1]).read().decode())
 except urllib.error.HTTPError as error: print(error.code, error.read().decode())"""
+# Sets or deletes the keys of a range until one is refused. Prints how many it did, and the refusal.
+_STORE = """import os, sys, time, redis
+host, port, verb, first, end = sys.argv[1:]
+client = redis.RedisCluster(host, int(port))
+for key in range(int(first), int(end)):
+    try: client.set(f"large{key}", os.urandom(100_000)) if verb == "set" else client.delete(f"large{key}")
+    except redis.ResponseError as error: sys.exit(print(key, error))
+    time.sleep(0.004)
+print(end, "done")"""
 
 
 def health(cluster, name):
-    return cluster.inside("python3", "-I", "-c", _HEALTH, cluster.url(name, "health"))
+    return cluster.inside(sys.executable, "-I", "-c", _HEALTH, cluster.url(name, "health"))
 
 
 def await_trouble(cluster, kind, cause, subject=None):
@@ -90,7 +101,7 @@ def test_status_tells_of_a_dead_controller_and_a_dead_etcd_member(tmp_path):
 def test_status_tells_of_a_full_etcd(tmp_path):
     def alarm(action):
         request = f'{{"action": "{action}", "alarm": "NOSPACE", "memberID": "1"}}'
-        cluster.inside("python3", "-I", "-c", "import sys, urllib.request as u; "
+        cluster.inside(sys.executable, "-I", "-c", "import sys, urllib.request as u; "
                        "u.build_opener(u.ProxyHandler({})).open(sys.argv[1], sys.argv[2].encode())",
                        cluster.url("etcd-1", "v3/maintenance/alarm"), request)
 
@@ -101,3 +112,29 @@ def test_status_tells_of_a_full_etcd(tmp_path):
         cluster.await_service()
         alarm("DEACTIVATE")
         wait_until(lambda: "etcd" not in health(cluster, "control-1"), DEADLINE, "the trouble to pass")
+
+
+def test_cluster_with_full_merge_disks_deletes_its_way_out(tmp_path):
+    def store(*command):
+        return cluster.inside(sys.executable, "-I", "-c", _STORE, cluster.host, cluster.port, *command).split(" ", 1)
+
+    with Rig(tmp_path, {"debt_limit_bytes": "64MiB"}, merge=1) as cluster:
+        move_to_small_disk(cluster, "merge-1")
+        stored, refusal = store("set", 0, 10_000)
+        assert "full; delete keys" in refusal
+        await_trouble(cluster, "node", "full-disk", "merge-1")
+        assert cluster.status()["add_role"] == "merge"
+        assert health(cluster, "write-1").startswith("503 the disks")
+
+        half = int(stored) // 2
+        assert store("delete", 0, half) == [str(half), "done\n"]
+        wait_until(lambda: store("set", 0, 100)[1] == "done\n", DEADLINE, "room for writes")
+
+
+def test_full_merge_node_hands_its_shards_to_one_with_room(tmp_path):
+    with Rig(tmp_path) as cluster:
+        move_to_small_disk(cluster, "merge-1")
+        cluster.await_node("merge-1", lambda node: fill(cluster, "merge-1") or node["shards"] == 0, "to be relieved")
+        cluster.await_service()
+        cluster.await_merges("merge-2")
+        make_room(cluster, "merge-1")

@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_clock.h"
 #include "cluster/map_step.h"
+#include "cluster/trial.h"
 #include "control/admin_messages.h"
 #include "control/nodes/control_watch.h"
 #include "control/state/election.h"
@@ -29,7 +30,7 @@ using EncodedTypes = std::tuple<
     Identity, Opening, Checkpoint, ShardMemory, Manifest, deep::SavedManifest, SavedTopList,
     control::ClusterRecord, control::NodeRecord, control::ShardRecord, control::Election::Claim,
     // Messages.
-    Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock,
+    Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, Echo, LinkTrial,
     control::AdminRequest, control::AskBuild,
     LogFrame, Seal, FetchRecords, AskStanding, CallRoll,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,

@@ -1,9 +1,13 @@
 // For LD_PRELOAD. Files in the folder $HELD_SYNCS that are named after a process's id spoil its disk: while PID is
-// there its syncs wait, with PID.slow each takes 150 ms, and with PID.read-only its writes fail.
+// there its syncs wait, with PID.slow each takes 150 ms, with PID.read-only its writes fail, and with PID.full
+// it has no room.
 
+#define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -23,7 +27,14 @@ int fsync(int fd) { return SyncWhenReleased(SYS_fsync, fd); }
 int fdatasync(int fd) { return SyncWhenReleased(SYS_fdatasync, fd); }
 
 ssize_t pwrite(int fd, const void* bytes, size_t count, off_t offset) {
-  if (!Marked(".read-only")) return syscall(SYS_pwrite64, fd, bytes, count, offset);
-  errno = EROFS;
+  const int error = Marked(".read-only") ? EROFS : Marked(".full") ? ENOSPC : 0;
+  if (error == 0) return syscall(SYS_pwrite64, fd, bytes, count, offset);
+  errno = error;
   return -1;
+}
+
+int fstatvfs(int fd, struct statvfs* space) {
+  const int result = ((int (*)(int, struct statvfs*))dlsym(RTLD_NEXT, "fstatvfs"))(fd, space);
+  if (Marked(".full")) space->f_bavail = 0;
+  return result;
 }

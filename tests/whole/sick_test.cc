@@ -145,6 +145,25 @@ TEST_F(Ward, ThreeNodesThatAreSlowAtOnceAreEachBlamedForTheirOwnFault) {
   EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
 }
 
+TEST_F(Ward, ANodeWithAThinLinkGetsNoShardBackUntilTheLinkCouldCarryAShare) {
+  Lifetime loading;
+  ShardId writes = 0;
+  std::function<void()> write = [&] {
+    ++writes;
+    client.Submit(Set(cluster.TagIn(writes % 8) + std::to_string(writes % 200), Noise(4 * kKiB)), [](const auto&) {});
+    world.After(4ms, loading.Bind(write));
+  };
+  write();
+  world.LimitUplink(cluster.host("write-1"), 200 * kKiB);
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("control.ailment.slow-link") > 0; }, 6s));
+  world.RunFor(4s);
+  for (int second = 0; second < 12; ++second, world.RunFor(1s)) ASSERT_EQ(Duties("write-1"), 0) << second;
+
+  world.HealAll();
+  world.RunFor(8s);
+  EXPECT_GT(StatusOf("write-1").at("capacity"), 0);
+}
+
 TEST_F(Ward, WhenAllAreSlowOrOneFreezesOnceNobodyLosesAShare) {
   Workload workload(cluster);
   for (const std::string& name : cluster.Nodes()) {
@@ -172,6 +191,23 @@ TEST_F(Ward, NoEventLoopSyncsOnceItsNodeHasStarted) {
   workload.Drain();
   world.RunFor(65s);
   for (const std::string& name : names) EXPECT_EQ(cluster.host(name).drive().loop_syncs(), 0) << name;
+}
+
+TEST_F(Ward, ClientsAreToldOfTheControlPlane) {
+  const auto told = [&] {
+    world.RunFor(6s);
+    return client.Call("write-1", {"CLUSTER", "INFO"}).text;
+  };
+  EXPECT_THAT(told(), HasSubstr("cluster_control:ok"));
+  cluster.etcd().SetDeadMember("etcd-3:2379");
+  EXPECT_THAT(told(), HasSubstr("cluster_control:degraded"));
+  cluster.etcd().SetFull(true);
+  EXPECT_THAT(told(), testing::AllOf(HasSubstr("cluster_control:down"), HasSubstr("cluster_state:ok")));
+  cluster.etcd().SetFull(false);
+  cluster.etcd().SetDeadMember("");
+  EXPECT_THAT(told(), HasSubstr("cluster_control:ok"));
+  cluster.host("control-1").Kill();
+  EXPECT_THAT(told(), HasSubstr("cluster_control:down"));
 }
 
 class LoneMerger : public Ward {

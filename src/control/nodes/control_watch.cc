@@ -47,6 +47,14 @@ void ControlWatch::Round() {
       life_.Bind([this](const std::string& member, const Result<>& state) { members_[member].Note(state); }));
 }
 
+ControlState ControlWatch::state() const {
+  const std::vector<Finding> members = FailingEtcdMembers();
+  if (std::ranges::any_of(members, [](const Finding& member) { return member.error.code == Code::kNoSpace; })) {
+    return ControlState::kDown;
+  }
+  return members.empty() && FailingControllers().empty() ? ControlState::kOk : ControlState::kDegraded;
+}
+
 std::vector<ControlWatch::Finding> ControlWatch::Failing(const Subjects& subjects) {
   std::vector<Finding> findings;
   for (const auto& [address, subject] : subjects) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/version.h"
+#include "cluster/cluster_map.h"
 #include "control/etcd/registry.h"
 #include "peer/peers.h"
 #include "runtime/schedule.h"
@@ -35,6 +36,7 @@ class ControlWatch {
   // Whether nodes have named the controllers, and each of those has been asked.
   bool surveyed() const { return !mentions_.empty() && controllers_.size() >= mentions_.size(); }
 
+  ControlState state() const;
   // Those that have failed several times in a row.
   std::vector<Finding> FailingControllers() const { return Failing(controllers_); }
   std::vector<Finding> FailingEtcdMembers() const { return Failing(members_); }

@@ -24,8 +24,6 @@ constexpr Duration kReportLife = 2 * kReportInterval;
 
 // A node is slow when a delay of its own is this many times the usual one, and above the floor for its kind.
 constexpr double kOutlier = 4;
-// At this many times the floor no client should wait for the node at all.
-constexpr double kSevere = 5;
 // Nodes measure and report at different moments, so one is always the first to tell of a spell that they all have.
 constexpr Duration kStandsOutFor = 2 * kReportInterval + 200ms;
 // No probe shows whether a node without votes would still trail.
@@ -35,21 +33,27 @@ constexpr Duration kUsualHalfLife = 1s;
 // Loads far below these slow nobody, however unequal.
 constexpr double kTriflingRequests = 2000;
 constexpr double kTriflingBytes = 4.0 * kMiB;
-// Queues grow much faster than load, so a node with a quarter more than usual is allowed 2.4 times the delay.
-constexpr double kLoadExponent = 4;
+// What a write node sends, against the bytes of its writes: the log twice, and hand-offs.
+constexpr double kLinkBytesPerByte = 3;
+// A trial can be wrong about a link with long round trips, so in the end the node gets another chance.
+constexpr Duration kLongestTrial = 10min;
 
 struct DelayKind {
   Ailment ailment;
   uint64_t Vitals::*us;
   Duration floor;
+  Duration severe;  // No client should wait for the node at all.
+  // Queues grow much faster than load, so the delay that is allowed grows with this power of it.
+  double load_exponent;
   const char* words;
 };
 
 // A late loop delays the other two probes as well, so it is blamed first.
 constexpr std::array<DelayKind, 3> kDelayKinds = {{
-    {Ailment::kSlowCpu, &Vitals::loop_delay_us, 5ms, "its event loop runs {} late, against {} for its peers"},
-    {Ailment::kSlowLink, &Vitals::link_delay_us, 10ms, "a round trip takes {}, against {} for its peers"},
-    {Ailment::kSlowDisk, &Vitals::disk_delay_us, 50ms, "a sync takes {}, against {} for its peers"},
+    {Ailment::kSlowCpu, &Vitals::loop_delay_us, 1500us, 25ms, 6,
+     "its event loop runs {} late, against {} for its peers"},
+    {Ailment::kSlowLink, &Vitals::link_delay_us, 10ms, 50ms, 4, "a round trip takes {}, against {} for its peers"},
+    {Ailment::kSlowDisk, &Vitals::disk_delay_us, 50ms, 250ms, 4, "a sync takes {}, against {} for its peers"},
 }};
 
 double Microseconds(Duration duration) { return Seconds(duration) * 1e6; }
@@ -155,7 +159,7 @@ void Examiner::Tick() {
       CheckAbility(patient);
       if (!diagnosis.disabled()) RationDuties(patient, norms_[role]);
       if (patient.node->info().role != Role::kWrite) RationFiles(patient, norms_[role]);
-      Conclude(patient, before);
+      Conclude(patient, norms_[role], before);
     }
   }
 }
@@ -225,14 +229,14 @@ Examiner::Sign Examiner::WorstSign(const Patient& patient, const Norm& norm) {
   const double load = std::max({1.0, (RequestsOf(node) + kTriflingRequests) / (norm.requests + kTriflingRequests),
                                 (BytesOf(node) + kTriflingBytes) / (norm.bytes + kTriflingBytes)});
   const bool replaying = runtime_.Now() < patient.chart->replaying_until;
-  const double leeway = std::pow(load, kLoadExponent) * (replaying ? kOutlier : 1);
   Sign worst;
   for (size_t i = 0; i < kDelays; ++i) {
     const DelayKind& kind = kDelayKinds[i];
     const auto us = static_cast<double>(node.report.load.vitals.*kind.us);
+    const double leeway = std::pow(load, kind.load_exponent) * (replaying ? kOutlier : 1);
     const double excess = us / (leeway * std::max(Microseconds(kind.floor), kOutlier * norm.delays_us[i]));
     if (excess > 1) {
-      return {kind.ailment, excess, us > kSevere * Microseconds(kind.floor),
+      return {kind.ailment, excess, us > Microseconds(kind.severe),
               fmt::format(fmt::runtime(kind.words), Words(us), Words(norm.delays_us[i]))};
     }
     worst.excess = std::max(worst.excess, excess);
@@ -286,7 +290,7 @@ void Examiner::RationFiles(const Patient& patient, const Norm& norm) {
   }
 }
 
-void Examiner::Conclude(const Patient& patient, Ailment before) {
+void Examiner::Conclude(const Patient& patient, const Norm& norm, Ailment before) {
   const Chart& chart = *patient.chart;
   Diagnosis& diagnosis = patient.chart->diagnosis;
   const double capacity = std::exchange(diagnosis.capacity, chart.duties.share());
@@ -295,6 +299,9 @@ void Examiner::Conclude(const Patient& patient, Ailment before) {
   if (diagnosis.recovering && !diagnosis.stalled && chart.duties.full() && chart.files.full()) {
     Blame(diagnosis, Ailment::kNone);
   }
+  const bool on_trial = diagnosis.ailment == Ailment::kSlowLink && diagnosis.capacity == 0 &&
+                        runtime_.Now() - chart.duties.changed_at() < kLongestTrial;
+  diagnosis.trial_bytes_per_second = on_trial ? static_cast<uint64_t>(kLinkBytesPerByte * norm.bytes) : 0;
   diagnosis.news = diagnosis.current() != before;
   if (!diagnosis.news) return;
   const std::string& name = patient.node->info().name;

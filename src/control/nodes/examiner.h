@@ -24,6 +24,7 @@ struct Diagnosis {
   double file_capacity = 1;
   uint64_t room_bytes = 0;
   Symptoms symptoms;
+  uint64_t trial_bytes_per_second = 0;  // See LinkTrial. Zero for none.
 
   bool disabled() const { return stalled || disk_full; }
   // What other nodes should go by. A slow node counts as slow until it has carried a full share again.
@@ -93,7 +94,7 @@ class Examiner {
   Sign WorstSign(const Patient& patient, const Norm& norm);
   void RationDuties(const Patient& patient, Norm& norm);
   void RationFiles(const Patient& patient, const Norm& norm);
-  void Conclude(const Patient& patient, Ailment before);
+  void Conclude(const Patient& patient, const Norm& norm, Ailment before);
 
   Runtime& runtime_;
   const Roster& roster_;

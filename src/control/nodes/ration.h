@@ -23,6 +23,7 @@ class Ration {
 
   double share() const { return kShares[level_]; }
   bool full() const { return level_ == kFull; }
+  Instant changed_at() const { return changed_at_; }
   Duration patience() const { return patience_; }
 
   // The node fails at its present share. Halves that, at most once a step, or takes all of it.

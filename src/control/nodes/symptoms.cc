@@ -6,8 +6,11 @@ namespace tercet::control {
 namespace {
 
 constexpr Duration kEvidenceNeeded = 3s;
-// So a symptom that shows a third of the time or more stays, and one that has ended goes within 6 s.
+// So a symptom that shows a third of the time or more stays.
 constexpr int kFadesSlowerBy = 2;
+
+// Latency comes and goes in longer spells than debt does, and only status goes by it.
+Duration MostEvidence(Symptom symptom) { return symptom >= Symptom::kSlowCommits ? 10s : kEvidenceNeeded; }
 
 constexpr double kMergersSaturated = 0.85;
 // The staleness that backups promise.
@@ -43,9 +46,10 @@ bool Shows(const NodeReport& report, Symptom symptom) {
 void Symptoms::Note(const NodeReport& report, Duration elapsed) {
   for (size_t i = 0; i < latches_.size(); ++i) {
     Latch& latch = latches_[i];
-    latch.evidence += Shows(report, static_cast<Symptom>(i)) ? elapsed : -elapsed / kFadesSlowerBy;
-    latch.evidence = std::clamp(latch.evidence, Duration::zero(), kEvidenceNeeded);
-    latch.on = latch.evidence == kEvidenceNeeded || (latch.on && latch.evidence > Duration::zero());
+    const auto symptom = static_cast<Symptom>(i);
+    latch.evidence += Shows(report, symptom) ? elapsed : -elapsed / kFadesSlowerBy;
+    latch.evidence = std::clamp(latch.evidence, Duration::zero(), MostEvidence(symptom));
+    latch.on = latch.evidence >= kEvidenceNeeded || (latch.on && latch.evidence > Duration::zero());
   }
 }
 

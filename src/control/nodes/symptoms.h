@@ -10,10 +10,11 @@ namespace tercet::control {
 // What a node's reports say of how it copes with its load, whatever its peers' say.
 enum class Symptom : uint8_t {
   kInDebt,
-  kSlowCommits,
   kHoldingHandOffs,
   kMergesBusy,
   kStaleBackup,
+  // Latencies.
+  kSlowCommits,
   kBusyLoop,
   kSlowSyncs,
   kSlowRoundTrips,

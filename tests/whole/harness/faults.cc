@@ -34,6 +34,10 @@ std::span<const Nemesis::Fault> Nemesis::Faults() {
       {"slow-net", &Nemesis::SlowNetwork},
       {"reset", &Nemesis::ResetConnections},
       {"slow-disk", &Nemesis::SlowDisk},
+      {"hung-disk", &Nemesis::HangDisk},
+      {"read-only", &Nemesis::MakeDiskReadOnly},
+      {"stutter", &Nemesis::Stutter},
+      {"thin-link", &Nemesis::LimitUplink},
       {"full-disk", &Nemesis::FillDisk},
       {"bad-disk", &Nemesis::FailDisk},
       {"wipe", &Nemesis::WipeDisk},
@@ -206,6 +210,46 @@ std::string Nemesis::SlowDisk() {
   faults.delay = random_.OneOf<Duration>({10ms, 100ms, 1s});
   Later([&faults] { faults.delay = {}; });
   return node;
+}
+
+// These four last long enough for the node to be judged, and at times for its duties to start back.
+void Nemesis::AfterJudgement(Task undo) {
+  world_.After(random_.Between(2s, 6s) + AnyLength(), fault_life_.Bind(std::move(undo)));
+}
+
+std::string Nemesis::HangDisk() {
+  std::string node = AnyNode();
+  sim::DiskFaults& faults = cluster_.host(node).drive().faults();
+  faults.hung = true;
+  AfterJudgement([&faults] { faults.hung = false; });
+  return node;
+}
+
+std::string Nemesis::MakeDiskReadOnly() {
+  std::string node = AnyNode();
+  sim::DiskFaults& faults = cluster_.host(node).drive().faults();
+  faults.read_only = true;
+  unsound_disks_.insert(node);
+  AfterJudgement([&faults] { faults.read_only = false; });
+  return node;
+}
+
+std::string Nemesis::Stutter() {
+  sim::Host& host = cluster_.host(AnyNode());
+  const Duration stop = random_.OneOf<Duration>({30ms, 250ms});
+  const Duration length = random_.Between(2s, 8s);
+  for (Duration at{}; at < length; at += stop + 20ms) {
+    world_.After(at, fault_life_.Bind([&host] { host.Pause(true); }));
+    world_.After(at + stop, fault_life_.Bind([&host] { host.Pause(false); }));
+  }
+  return host.name();
+}
+
+std::string Nemesis::LimitUplink() {
+  const sim::Host& host = cluster_.host(AnyNode());
+  world_.LimitUplink(host, random_.OneOf<uint64_t>({100 * kKiB, kMiB}));
+  AfterJudgement([this, &host] { world_.LimitUplink(host, 0); });
+  return host.name();
 }
 
 std::string Nemesis::FillDisk() {

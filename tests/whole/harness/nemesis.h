@@ -62,6 +62,10 @@ class Nemesis {
   std::string SlowNetwork();
   std::string ResetConnections();
   std::string SlowDisk();
+  std::string HangDisk();
+  std::string MakeDiskReadOnly();
+  std::string Stutter();
+  std::string LimitUplink();
   std::string FillDisk();
   std::string FailDisk();
   std::string WipeDisk();
@@ -98,6 +102,7 @@ class Nemesis {
   Duration AnyLength();
   // Runs `undo` after a random time, unless Heal comes first.
   void Later(Task undo);
+  void AfterJudgement(Task undo);
   // Cuts a process's power, and keeps it down for `length`.
   void KeepDown(const std::string& name, Duration length);
   // Uses up the one loss that is allowed, on a node that it returns. Empty if none is allowed now.
