@@ -16,6 +16,8 @@ constexpr size_t kUntaggedStemBytes = 4;
 constexpr size_t kMostStems = 256;
 constexpr uint64_t kBytesPerStem = 80;
 constexpr uint32_t kKeysPerPage = 1024;
+// Shards that are listed at once: one in this many, since the more there are the smaller they are.
+constexpr size_t kShardsPerListing = 16;
 // It is dropped when no scan has asked for this long, and begun again this often if it is full.
 constexpr Duration kKeptFor = 1h;
 
@@ -47,7 +49,7 @@ void Directory::CloseIfStale() {
   if (content_->bytes < most_bytes_ && runtime_.Now() - asked_at_ < kKeptFor) {
     return runtime_.After(kKeptFor, life_.Bind([this] { CloseIfStale(); }));
   }
-  content_->listing.Reset();
+  content_->listing.clear();
   runtime_.Offload(
       Pool::kCopy, [content = std::move(content_)]() mutable { content.reset(); }, [] {});
 }
@@ -55,7 +57,7 @@ void Directory::CloseIfStale() {
 Directory::Found Directory::Find(const KeyRange& range, std::span<const ShardId> shards) {
   if (!content_) Open();
   asked_at_ = runtime_.Now();
-  const bool was_listing = !content_->queue.empty();
+  AddSeen();
   const std::optional<std::vector<Stem>> stems = StemsIn(range);
   std::vector<ShardId> whole;
   for (const ShardId shard : shards) {
@@ -63,9 +65,11 @@ Directory::Found Directory::Find(const KeyRange& range, std::span<const ShardId>
     if (state != State::kListed || !stems) whole.push_back(shard);
     if (state != State::kUnlisted) continue;
     state = State::kQueued;
-    content_->queue.insert(content_->queue.begin(), shard);
+    content_->queue.push_back(shard);
+    if (content_->known.size() <= shard) content_->known.resize(shard + 1);
   }
-  if (!was_listing && !content_->queue.empty()) ListFrom({});
+  listing_width_ = 1 + shards.size() / kShardsPerListing;
+  ListMore();
 
   Found found;
   if (stems) {
@@ -114,55 +118,66 @@ void Directory::OnCommitted(ShardId shard, std::string_view batch) {
 
 void Directory::Note(ShardId shard, std::string_view stem) {
   Content& content = *content_;
-  if (content.known.size() <= shard) content.known.resize(shard + 1);
-  const XXH128_hash_t hash = XXH3_128bits_withSeed(stem.data(), stem.size(), seed_);
-  const Fingerprint print{hash.low64, hash.high64};
-  if (content.known[shard].contains(print)) return;
-  if (content.bytes >= most_bytes_) {
-    if (std::exchange(content.states[shard], State::kTooLarge) != State::kTooLarge) {
+  if (content.seen_count == content.seen.size()) AddSeen();
+  Seen& seen = content.seen[content.seen_count++];
+  seen.stem.first = stem;
+  seen.stem.second = shard;
+  seen.print = PrintSet::PrintOf(stem, seed_);
+  content.known[shard].Prefetch(seen.print);
+}
+
+void Directory::AddSeen() {
+  Content& content = *content_;
+  for (const auto& [stem, print] : std::span(content.seen).first(std::exchange(content.seen_count, 0))) {
+    PrintSet& known = content.known[stem.second];
+    if (known.Contains(print)) continue;
+    if (content.bytes < most_bytes_) {
+      known.Add(print);
+      content.stems.insert(stem);
+      content.bytes += kBytesPerStem + stem.first.size();
+    } else if (std::exchange(content.states[stem.second], State::kTooLarge) != State::kTooLarge) {
       runtime_.Count("scan.directory_full");
     }
-    return;
   }
-  content.known[shard].insert(print);
-  content.stems.emplace(stem, shard);
-  content.bytes += kBytesPerStem + stem.size();
 }
 
 void Directory::Unlist(ShardId shard) {
   if (!content_) return;
-  content_->states[shard] = State::kUnlisted;
-  std::vector<ShardId>& queue = content_->queue;
-  if (!queue.empty() && queue.back() == shard) return ListNext(State::kUnlisted);
-  std::erase(queue, shard);
+  std::erase(content_->queue, shard);
+  EndListing(shard, State::kUnlisted);
+}
+
+void Directory::ListMore() {
+  for (; !content_->queue.empty() && content_->listing.size() < listing_width_; content_->queue.pop_front()) {
+    ListFrom(content_->queue.front(), {});
+  }
 }
 
 // Each page begins in a turn of its own, so a directory never changes inside a call on it.
-void Directory::ListFrom(std::string start) {
-  runtime_.After({}, content_->listing.Bind([this, start = std::move(start)] {
-    source_.Read(content_->queue.back(),
-                 {.range = KeyRange{start}, .limit = kKeysPerPage, .keys_only = true, .one_per_tag = true},
-                 content_->listing.Bind([this](const Result<Answer>& page) { OnListed(page); }));
+void Directory::ListFrom(ShardId shard, std::string start) {
+  const Lifetime& life = content_->listing[shard];
+  runtime_.After({}, life.Bind([this, &life, shard, start = std::move(start)] {
+    source_.Read(shard, {.range = KeyRange{start}, .limit = kKeysPerPage, .keys_only = true, .one_per_tag = true},
+                 life.Bind([this, shard](const Result<Answer>& page) { OnListed(shard, page); }));
   }));
 }
 
-void Directory::OnListed(const Result<Answer>& page) {
-  if (!page) return ListNext(State::kUnlisted);
-  const ShardId shard = content_->queue.back();
+void Directory::OnListed(ShardId shard, const Result<Answer>& page) {
+  if (!page) return EndListing(shard, State::kUnlisted);
   for (const Row& row : page->rows) Note(shard, StemOf(row.key));
-  if (content_->states[shard] == State::kTooLarge) return ListNext(State::kTooLarge);
+  AddSeen();
+  if (content_->states[shard] == State::kTooLarge) return EndListing(shard, State::kTooLarge);
   // The stem of a key with no tag has its shard searched whole, so it stands for tagged keys under it too.
   std::string next = page->rows.size() < kKeysPerPage ? "" : RangeOf(StemOf(page->rows.back().key)).end;
-  if (!next.empty()) return ListFrom(std::move(next));
+  if (!next.empty()) return ListFrom(shard, std::move(next));
   runtime_.Count("scan.shard_listed");
-  ListNext(State::kListed);
+  EndListing(shard, State::kListed);
 }
 
-void Directory::ListNext(State outcome) {
-  content_->listing.Reset();
-  content_->states[content_->queue.back()] = outcome;
-  content_->queue.pop_back();
-  if (!content_->queue.empty()) ListFrom({});
+void Directory::EndListing(ShardId shard, State outcome) {
+  content_->states[shard] = outcome;
+  content_->listing.erase(shard);
+  ListMore();
 }
 
 }  // namespace tercet::scan

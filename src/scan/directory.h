@@ -2,13 +2,16 @@
 
 #include <absl/container/btree_set.h>
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <array>
+#include <deque>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "runtime/runtime.h"
+#include "scan/print_set.h"
 #include "scan/reader.h"
 
 namespace tercet::scan {
@@ -37,20 +40,23 @@ class Directory {
 
  private:
   using Stem = std::pair<std::string, ShardId>;
-  using Fingerprint = std::pair<uint64_t, uint64_t>;
-  struct FirstHalf {
-    size_t operator()(const Fingerprint& print) const { return print.first; }
-  };
   enum class State : uint8_t { kUnlisted, kQueued, kListed, kTooLarge };
+
+  // The stem of a write, while the memory that tells whether it is new is being fetched.
+  struct Seen {
+    Stem stem;
+    PrintSet::Print print;
+  };
 
   struct Content {
     absl::btree_set<Stem> stems;
-    // The same by shard, for the one look-up that each write needs.
-    std::vector<boost::unordered_flat_set<Fingerprint, FirstHalf>> known;
+    std::vector<PrintSet> known;  // The same by shard, for the one look-up that each write needs.
+    std::array<Seen, 32> seen;
+    size_t seen_count = 0;
     std::vector<State> states;
-    std::vector<ShardId> queue;  // The last is being listed.
+    std::deque<ShardId> queue;
+    std::map<ShardId, Lifetime> listing;
     uint64_t bytes = 0;
-    Lifetime listing;
   };
 
   void Open();
@@ -58,9 +64,11 @@ class Directory {
   // The stems under which `range` may have keys. Nothing if they are very many.
   std::optional<std::vector<Stem>> StemsIn(const KeyRange& range) const;
   void Note(ShardId shard, std::string_view stem);
-  void ListFrom(std::string start);
-  void OnListed(const Result<Answer>& page);
-  void ListNext(State outcome);
+  void AddSeen();
+  void ListMore();
+  void ListFrom(ShardId shard, std::string start);
+  void OnListed(ShardId shard, const Result<Answer>& page);
+  void EndListing(ShardId shard, State outcome);
 
   Runtime& runtime_;
   ScanSource& source_;
@@ -68,6 +76,7 @@ class Directory {
   const uint64_t seed_;
   std::unique_ptr<Content> content_;  // Null while no scan needs it.
   Instant asked_at_;
+  size_t listing_width_ = 1;
   Lifetime life_;
 };
 

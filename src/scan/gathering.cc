@@ -12,9 +12,10 @@ namespace {
 // A hold normally ends at the check. This limit matters when the coordinator is slow or gone, and doubles with each
 // conflict in case round trips are long.
 constexpr Duration kFirstHold = 20ms;
+constexpr int kRoundsPerHold = 2;
 // An attempt needs an answer from every owner, so one lost message is repeated rather than waited out. Repeats of the
 // bulk steps may cost an owner disk reads.
-constexpr Duration kRepeatLiveAfter = 10ms;
+constexpr Duration kRepeatLiveAfter = 40ms;
 constexpr Duration kRepeatBulkAfter = 100ms;
 // One loop asks all the owners and takes their answers, so a round takes longer the more there are.
 constexpr Duration kRoundPerOwner = 250us;
@@ -131,6 +132,7 @@ void Gathering::AskAll(std::vector<Party>& parties, Lane lane, Make make, Take t
 void Gathering::Begin() {
   if (const Result<> found = FindOwners(); !found) return Retry(found.error());
   located_.clear();
+  began_at_ = shared_.runtime.Now();
   AskAll(
       owners_, Lane::kLive,
       [this](const Party& owner) {
@@ -148,6 +150,7 @@ void Gathering::Begin() {
 }
 
 void Gathering::OnLocated() {
+  round_ = std::max(shared_.runtime.Now() - began_at_, RoundOf(owners_.size()));
   if (!needs_survey_ || surveyed_ || located_.empty()) return CutInTurn();
   shared_.runtime.Count("scan.surveyed");
   reach_.emplace(query_, spare_rows_, located_);
@@ -196,7 +199,7 @@ void Gathering::AskCut() {
                 .query = NarrowedQuery(),
                 .for_backups = on_backups_,
                 .keep_for = 2 * shared_.settings.request_timeout,
-                .hold_for = Doubled(kFirstHold + RoundOf(owners_.size()), conflicts_)};
+                .hold_for = Doubled(kFirstHold + kRoundsPerHold * round_, conflicts_)};
   AskAll(
       owners_, Lane::kLive,
       [cut](const Party& owner) {

@@ -99,6 +99,8 @@ class Gathering {
   std::vector<Party> owners_;
   std::vector<Party> sources_;
   std::optional<uint64_t> attempt_;  // While nodes may have cuts or pins.
+  Instant began_at_;
+  Duration round_{};  // How long it took to hear from all owners.
   Instant cut_after_;
   bool written_ = false;
   int steps_left_ = 0;

@@ -1,0 +1,77 @@
+// What scans across shards cost the writers of their range, in simulated time.
+
+#include <fmt/core.h>
+
+#include <deque>
+
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+class ScanDelay : public Script {
+ protected:
+  // Ten of them get 1,400 writes a second, as hot meters do in a rollout.
+  static constexpr uint64_t kMeters = 70;
+  static constexpr Duration kWriteEvery = 100us;
+  static constexpr int kWrites = 12'000;
+
+  ScanDelay() : Script({.shards = 64, .writes = 4, .merges = 1, .backups = 2, .settings = {}}) {}
+
+  static std::string Meter(uint64_t number) { return fmt::format("{{m{:04}}}", number); }
+
+  struct Latencies {
+    std::vector<Duration> all;
+
+    Callback<check::Operation> Timer(sim::World& world) {
+      return [this, &world, began = world.Now()](const check::Operation& done) {
+        EXPECT_EQ(done.error, "");
+        all.push_back(world.Now() - began);
+      };
+    }
+    Duration P99() {
+      std::ranges::sort(all);
+      return all.empty() ? 0ms : all[all.size() * 99 / 100];
+    }
+  };
+
+  // Returns the writers' 99th percentile, with a hundred scans a second from these clients.
+  Duration Measure(std::deque<Client>& scanners) {
+    Latencies writes;
+    Latencies scans;
+    for (int i = 0; i < kWrites; ++i, world.RunFor(kWriteEvery)) {
+      client.Submit(Set(Meter(world.random().Below(kMeters)) + ":r", "v"), writes.Timer(world));
+      if (scanners.empty() || !world.random().OneIn(100)) continue;
+      const uint64_t first = world.random().Below(kMeters - 10);
+      world.random().Pick(scanners).Submit(Range(Meter(first), Meter(first + 10)), scans.Timer(world));
+    }
+    world.RunFor(1s);
+    EXPECT_LT(scans.P99(), 25ms);
+    return writes.P99();
+  }
+};
+
+TEST_F(ScanDelay, WritersHardlyNoticeScans) {
+  const std::vector<std::string> nodes = cluster.Nodes();
+  for (const std::string& a : nodes) {
+    cluster.host(a).drive().faults().delay = 1ms;
+    for (const std::string& b : nodes) {
+      if (a < b) world.SlowLink(cluster.host(a), cluster.host(b), {1ms});
+    }
+  }
+  std::deque<Client> none;
+  std::deque<Client> on_owners;
+  std::deque<Client> on_backups;
+  for (int i = 0; i < 16; ++i) {
+    ASSERT_EQ(on_owners.emplace_back(cluster).Insist(Prefix("{")).error, "");
+    ASSERT_EQ(on_backups.emplace_back(cluster, check::Source::kBackup).Insist(Prefix("{")).error, "");
+  }
+  const Duration alone = Measure(none);
+  EXPECT_LT(Measure(on_owners), alone * 6 / 5);
+  EXPECT_LT(Measure(on_backups), alone * 6 / 5);
+  EXPECT_GT(world.counter("scan.commit_put_off"), 100);
+  EXPECT_EQ(world.counter("scan.conflict"), 0);
+}
+
+}  // namespace
+}  // namespace tercet::whole
