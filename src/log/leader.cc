@@ -22,6 +22,7 @@ Leader::Leader(LogContext& context, ShardId shard, Opening opening, Hooks hooks)
       hooks_(std::move(hooks)),
       last_(opening.index()),
       covered_(opening.checkpoint.covered),
+      checkpoint_(opening.checkpoint),
       opening_(std::move(opening)),
       open_record_(Record::Finish(Record::Draft(Encode(opening_)), shard, RecordKind::kOpen, epoch_, last_)),
       round_(context.runtime, [this] { BeginRound(); }),

@@ -100,7 +100,7 @@ class Leader {
   LogIndex on_two_ = 0;
   LogIndex commit_ = 0;
   LogIndex covered_;
-  Checkpoint checkpoint_ = opening_.checkpoint;
+  Checkpoint checkpoint_;
   std::deque<Record> uncommitted_;
 
   const Opening opening_;
