@@ -243,7 +243,7 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
     }
   }
   shard.memory.trimmed = std::max(shard.memory.trimmed, covered);
-  SaveMemory(id);
+  wal_.Patiently(!later, [&] { SaveMemory(id); });
   Trim(shard);
 }
 

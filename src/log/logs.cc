@@ -85,9 +85,11 @@ void Logs::OnFrame(const Process& from, const LogFrame& frame) {
   if (!ForEachRecord(
           frame, [&](Append&& append, Record&& record) { records.emplace_back(std::move(append), std::move(record)); }))
     context_.runtime.Count("log.bad_record_received");
-  ForEachWarm(
-      std::span(records), [](const auto& item) { return item.first.shard; },
-      [&](const auto& item) { Of(item.first.shard).OnAppend(from, item.first, &item.second); });
+  store_.wal().Patiently(frame.early, [&] {
+    ForEachWarm(
+        std::span(records), [](const auto& item) { return item.first.shard; },
+        [&](const auto& item) { Of(item.first.shard).OnAppend(from, item.first, &item.second); });
+  });
 
   const std::span helds(reinterpret_cast<const Held*>(frame.helds.data()), frame.helds.size() / sizeof(Held));
   ForEachWarm(

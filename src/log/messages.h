@@ -50,6 +50,7 @@ struct LogFrame {
   std::vector<Bytes> records;  // Each is one or more, back to back.
   std::string positions;       // For each record, an Append's `commit` and `covered`, as varints.
   std::string helds;
+  bool early = false;  // The records only came along with something urgent, and their sync may wait for a beat.
 };
 
 struct SealReply {

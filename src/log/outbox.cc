@@ -6,10 +6,11 @@ namespace {
 constexpr size_t kFrameBytes = 1 * kMiB;
 constexpr size_t kMostBacklogBytes = 48 * kMiB;
 constexpr size_t kLeastSharedBytes = 1 * kKiB;
-// What may wait leaves at this beat, or once there is this much. After a quiet beat it does not wait at all.
-constexpr Duration kBeat = 16ms;
+// What may wait leaves at the slow beat, or once there is this much. On a quiet link it does not wait at all.
 constexpr size_t kCompanyBytes = 256 * kKiB;
-constexpr Duration kHurryFor = 100ms;
+// One slow sync calls for little. A hurry that is needed again as soon as it has ended lasts twice as long.
+constexpr Duration kShortestHurry = 2ms;
+constexpr Duration kLongestHurry = 256ms;
 
 }  // namespace
 
@@ -44,6 +45,7 @@ void Outbox::Send(Queue& queue, const Append& append, const Record* record, Hast
   PutVarint(queue.frame_.positions, append.commit);
   PutVarint(queue.frame_.positions, append.covered);
   queue.record_bytes_ += bytes.size();
+  queue.records_due_ |= haste == Haste::kNow;
   Note(queue, queue.record_bytes_ < kCompanyBytes ? haste : Haste::kNow);
 }
 
@@ -62,11 +64,14 @@ void Outbox::Send(NodeId to, const Held& held) {
 void Outbox::Note(Queue& queue, Haste haste) {
   if (queue.haste_ && *queue.haste_ <= haste) return;
   if (!queue.haste_) waiting_.push_back(&queue);
-  if (haste != Haste::kNow && runtime_.Now() - queue.sent_at_ > 2 * kBeat) haste = Haste::kNow;
+  if (haste != Haste::kNow && runtime_.Now() - queue.sent_at_ > 2 * kSlowBeat) {
+    haste = Haste::kNow;
+    queue.records_due_ = true;
+  }
   queue.haste_ = haste;
   if (haste == Haste::kNow || (haste == Haste::kSpare && hurried_)) return flush_.Request();
   if (std::exchange(beat_set_, true)) return;
-  AtNextBeat(runtime_, kBeat, life_.Bind([this] {
+  AtNextBeat(runtime_, kSlowBeat, life_.Bind([this] {
     // After the other timers, so that the records of this beat go along.
     runtime_.Post(life_.Bind([this] {
       beat_set_ = false;
@@ -80,12 +85,17 @@ void Outbox::Hurry() {
   for (Queue* queue : waiting_) queue->haste_ = Haste::kNow;
   flush_.Request();
   hurry_.Reset();
-  runtime_.After(kHurryFor, hurry_.Bind([this] { hurried_ = false; }));
+  const Instant now = runtime_.Now();
+  hurry_for_ =
+      now - hurry_ends_ < 3 * kFlushBeat ? std::clamp(2 * hurry_for_, kShortestHurry, kLongestHurry) : kShortestHurry;
+  hurry_ends_ = now + hurry_for_;
+  runtime_.After(hurry_for_, hurry_.Bind([this] { hurried_ = false; }));
 }
 
 void Outbox::FlushUpTo(Haste haste) {
   std::erase_if(waiting_, [&](Queue* queue) {
     if (queue->haste_ > haste) return false;
+    queue->records_due_ |= haste == Haste::kIdle;
     Flush(*queue);
     queue->haste_.reset();
     return true;
@@ -94,6 +104,7 @@ void Outbox::FlushUpTo(Haste haste) {
 
 void Outbox::Flush(Queue& queue) {
   LogFrame frame = std::exchange(queue.frame_, {});
+  frame.early = !std::exchange(queue.records_due_, false) && !hurried_;
   if (!queue.run_.empty()) frame.records.push_back(Bytes::Copy(queue.run_));
   queue.run_.clear();
   queue.record_bytes_ = 0;

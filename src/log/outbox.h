@@ -32,6 +32,7 @@ class Outbox {
     std::string run_;  // Small records, back to back.
     size_t record_bytes_ = 0;
     std::optional<Haste> haste_;  // Of its most urgent message.
+    bool records_due_ = false;    // Its records would be leaving even if nothing else did.
     Instant sent_at_;
   };
 
@@ -58,6 +59,8 @@ class Outbox {
   std::map<NodeId, Queue> queues_;
   std::vector<Queue*> waiting_;
   bool hurried_ = false;
+  Duration hurry_for_{};
+  Instant hurry_ends_;
   bool beat_set_ = false;
   Deferred flush_;
   Lifetime hurry_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "log/sector.h"
 
@@ -11,9 +12,14 @@ namespace tercet {
 
 using SegmentEnds = std::map<SegmentId, uint32_t>;
 
+struct SegmentList {
+  SegmentEnds ends;
+  std::set<SegmentId> spares;  // Files that only wait to be reused, which a start need not read.
+};
+
 // Both block. A missing or damaged list is an empty one.
-Result<SegmentEnds> LoadSegmentList(Disk& disk);
+Result<SegmentList> LoadSegmentList(Disk& disk);
 // Returns whether the old list is gone for good. With no room for a new one, having none is the next best.
-bool SaveSegmentList(Disk& disk, const SegmentEnds& ends);
+bool SaveSegmentList(Disk& disk, const SegmentList& list);
 
 }  // namespace tercet

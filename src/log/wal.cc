@@ -12,6 +12,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kFullDiskRetry = 100ms;
+constexpr size_t kAmpleChunkBytes = 1 * kMiB;
 constexpr size_t kLeastFreeSegments = 4;
 // A disk that discards what is removed holds up every sync meanwhile.
 constexpr uint64_t kRemovedBytesPerSecond = 64 * kMiB;
@@ -26,6 +27,7 @@ bool ReadBlockByBlock(File& file, std::span<char> content) {
     const std::span<char> block = content.subspan(offset, std::min(kDiskBlockBytes, content.size() - offset));
     bool read = false;
     for (int i = 0; i < kTries && !read; ++i) read = file.Read(offset, block).has_value();
+    if (!read) std::ranges::fill(block, '\0');
     whole &= read;
   }
   return whole;
@@ -78,39 +80,45 @@ Result<bool> Wal::Recover(RecordSink on_record) {
     segments_[location.segment].live_bytes += location.bytes;
     return on_record(location, record);
   };
+  std::string buffer;
   SegmentId last = 0;
   for (const std::string& name : *names) {
     SegmentId id = 0;
     std::from_chars(name.data(), name.data() + name.size(), id);
     if (id == 0 || SegmentPath(id) != fmt::format("{}/{}", kLogFolder, name)) continue;
-    const auto scan = RecoverSegment(id, count);
+    if (listed->spares.contains(id)) {
+      free_.push_back(id);
+      continue;
+    }
+    const auto scan = RecoverSegment(id, buffer, count);
     if (!scan) return Fail(scan.error());
     segments_[id].end = scan->end;
-    segments_[id].damaged = scan->damaged || (listed->contains(id) && scan->end < listed->at(id));
+    segments_[id].damaged = scan->damaged || (listed->ends.contains(id) && scan->end < listed->ends.at(id));
     segments_[id].reusable = scan->reusable;
     if (scan->version == v1::kVersion) last_of_version_1_ = id;
     if (last != 0 && last == id - 1 && segments_[last].end < scan->previous_end) segments_[last].damaged = true;
     last = id;
   }
   const bool missing =
-      !std::ranges::all_of(*listed, [this](const auto& entry) { return segments_.contains(entry.first); });
+      !std::ranges::all_of(listed->ends, [this](const auto& entry) { return segments_.contains(entry.first); });
   // Nothing is appended to an old segment, so a torn chunk is always the last in its file.
-  previous_end_ = last == 0 ? 0 : segments_[last].end;
-  StartChunk(last + 1, 0);
-  synced_ = Location{last + 1, 0, 0};
+  const SegmentId highest = std::max(last, listed->spares.empty() ? 0 : *listed->spares.rbegin());
+  previous_end_ = last == 0 || last != highest ? 0 : segments_[last].end;
+  StartChunk(highest + 1, 0);
+  synced_ = Location{highest + 1, 0, 0};
   retire_.Request();
   return missing || std::ranges::any_of(segments_, [](const auto& segment) { return segment.second.damaged; });
 }
 
-Result<SegmentScan> Wal::RecoverSegment(SegmentId id, RecordSink& on_record) {
+Result<SegmentScan> Wal::RecoverSegment(SegmentId id, std::string& content, RecordSink& on_record) {
   const auto file = runtime_.disk().Open(SegmentPath(id), OpenMode::kWrite);
   if (!file) return Fail(file.error());
   // The last process may have died between a write and its sync, and all that is found here will count as synced.
   const auto size = (*file)->Sync().and_then([&] { return (*file)->Size(); });
   if (!size) return Fail(size.error());
-  std::string content(*size, '\0');
+  content.resize(*size);
   const bool whole = (*file)->Read(0, content) || ReadBlockByBlock(**file, content);
-  auto scan = ScanSegment(id, Bytes(std::move(content)), on_record);
+  auto scan = ScanSegment(id, Bytes(nullptr, content), on_record);
   if (scan) scan->damaged |= !whole;
   return scan;
 }
@@ -126,13 +134,14 @@ void Wal::StartChunk(SegmentId segment, uint32_t offset) {
 }
 
 Location Wal::Append(std::string_view record) {
-  flush_.Request();
+  RequestFlush();
   segments_.rbegin()->second.live_bytes += record.size();
   return open_->Add(record);
 }
 
 void Wal::AfterSync(Task task) {
   if (!open_->empty()) {
+    RequestFlush();
     after_open_.push_back(std::move(task));
   } else if (writing_) {
     after_writing_.push_back(std::move(task));
@@ -141,8 +150,20 @@ void Wal::AfterSync(Task task) {
   }
 }
 
+void Wal::RequestFlush() {
+  if (!patient_ || open_->size() >= kAmpleChunkBytes) {
+    due_ = true;
+    return flush_.Request();
+  }
+  if (std::exchange(beat_set_, true)) return;
+  AtNextBeat(runtime_, kSlowBeat, life_.Bind([this] {
+    beat_set_ = false;
+    RequestFlush();
+  }));
+}
+
 void Wal::Flush() {
-  if (writing_ || open_->empty()) return;
+  if (writing_ || !std::exchange(due_, false) || open_->empty()) return;
   writing_ = true;
   std::swap(open_, spare_);
   std::swap(after_open_, after_writing_);
@@ -177,6 +198,7 @@ void Wal::OnWritten(const Result<>& written, SegmentId reused, Instant began) {
     runtime_.Halt("the log can't be written, so this node stops; check its disk: " + written.error().message);
     return;
   }
+  runtime_.Count("log.syncs");
   sync_latency_ += (runtime_.Now() - began - sync_latency_) / 16;
   writing_ = false;
   if (spare_->offset() == 0) retire_.Request();
@@ -196,14 +218,15 @@ void Wal::Release(Location location) {
 void Wal::RetireEmptySegments() {
   retire_again_ = retiring_;
   if (std::exchange(retiring_, true)) return;
-  SegmentEnds kept = SyncedEnds();
-  std::erase_if(kept, [](const auto& entry) { return entry.second == 0; });
+  SegmentList kept{SyncedEnds(), {free_.begin(), free_.end()}};
+  std::erase_if(kept.ends, [](const auto& entry) { return entry.second == 0; });
   listed_ = synced_;
   std::vector<SegmentId> empty;
   for (const auto& [id, segment] : segments_) {
     if (segment.live_bytes != 0 || id == open_->segment()) continue;
     empty.push_back(id);
-    kept.erase(id);
+    kept.ends.erase(id);
+    if (segment.reusable && !segment.unwanted()) kept.spares.insert(id);
   }
   AfterSync([this, kept = std::move(kept), empty = std::move(empty)] {
     runtime_.Compute(

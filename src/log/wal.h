@@ -12,6 +12,9 @@
 
 namespace tercet {
 
+// Whatever may wait for company, on a link or in the log, goes at multiples of this on the clock.
+inline constexpr Duration kSlowBeat = 16ms;
+
 // A node's one physical log, shared by all its shards.
 //
 // What is appended in one turn of the loop, or during the previous sync, goes to disk in one direct write and one sync.
@@ -22,12 +25,20 @@ class Wal {
   // `on_sync` runs after each sync.
   Wal(Runtime& runtime, uint64_t segment_bytes, Task on_sync);
 
-  // Blocks. Passes on every record on disk, oldest first; each counts as live until it is released.
+  // Blocks. Passes on every record on disk, oldest first; each counts as live until it is released,
+  // and its bytes last only for the call.
   // Returns whether records that had been synced may be missing.
   Result<bool> Recover(RecordSink on_record);
 
   Location Append(std::string_view record);
   bool Synced(Location location) const { return location < synced_; }
+  // What `work` appends, or awaits, may wait for the slow beat if nothing else needs a sync.
+  template <class Work>
+  void Patiently(bool patient, const Work& work) {
+    const bool before = std::exchange(patient_, patient);
+    work();
+    patient_ = before;
+  }
   // Runs `task` once all that has been appended so far is synced.
   void AfterSync(Task task);
   // The record is no longer needed. Its space is reused only after all that has been appended so far is synced.
@@ -64,8 +75,9 @@ class Wal {
   };
   struct Writer;
 
-  Result<SegmentScan> RecoverSegment(SegmentId id, RecordSink& on_record);
+  Result<SegmentScan> RecoverSegment(SegmentId id, std::string& content, RecordSink& on_record);
   void StartChunk(SegmentId segment, uint32_t offset);
+  void RequestFlush();
   void Flush();
   void Write(SegmentId reused);
   void OnWritten(const Result<>& written, SegmentId reused, Instant began);
@@ -87,6 +99,9 @@ class Wal {
   std::vector<Task> after_open_;
   std::vector<Task> after_writing_;
   uint32_t previous_end_ = 0;
+  bool patient_ = false;
+  bool due_ = false;  // Someone is waiting for the open chunk.
+  bool beat_set_ = false;
   bool writing_ = false;
   bool full_ = false;
   bool retiring_ = false;

@@ -101,6 +101,19 @@ TEST_F(LogEnd, NoPowerCutLooksLikeDamageInNewFilesOrReusedOnes) {
   }
 }
 
+TEST_F(LogEnd, AStartDoesNotReadSpareFilesAndStillReusesThem) {
+  for (LogIndex index = 1; index <= 20; ++index) Sync(WriteAt(index, 60 * kKiB));
+  store->RememberCommitted(0, {kEpoch}, {{{kEpoch, 1}}}, 19);
+  world.RunFor(500ms);
+  ASSERT_TRUE(host.drive().Damage(SegmentPath(1), 100));
+  EXPECT_FALSE(Start());
+  EXPECT_EQ(Read(20, 20).size(), 1U);
+  const size_t files = host.drive().List(kLogFolder)->size();
+  Sync(WriteAt(21, 100));
+  EXPECT_EQ(host.drive().List(kLogFolder)->size(), files);
+  EXPECT_FALSE(Start());
+}
+
 TEST_F(LogEnd, ARecordThatMakesNoSenseUnderARightChecksumIsDamage) {
   for (const RecordKind kind : {RecordKind::kMemory, RecordKind::kOpen, RecordKind::kInstall}) {
     store->wal().Append(Record::Finish(Record::Draft("\xff\xff"), 0, kind, kEpoch, 1).bytes().view());

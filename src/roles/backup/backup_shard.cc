@@ -129,7 +129,8 @@ void BackupShard::Tick() {
   reads_.Advance();
 
   const bool caught_up = follower.commit() != 0 && top_->applied() >= follower.commit();
-  if (caught_up || follower.commit() == 0) caught_up_ = now;
+  behind_ = !caught_up && follower.commit() != 0;
+  if (!behind_) caught_up_ = now;
   readable_ = whole() && !node_.leaving && (caught_up || (readable_ && lag() < kMostLag));
   follower.SetReadable(readable_);
 }

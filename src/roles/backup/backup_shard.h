@@ -35,7 +35,7 @@ class BackupShard final : ReadQueue::Host {
   void Redirect();
 
   // For how long it has been unable to apply all that it knows to be committed.
-  Duration lag() const { return node_.runtime.Now() - caught_up_; }
+  Duration lag() const { return behind_ ? node_.runtime.Now() - caught_up_ : Duration(); }
 
  private:
   struct Proof {
@@ -63,6 +63,7 @@ class BackupShard final : ReadQueue::Host {
   ReadBatcher proved_readers_;
 
   bool readable_ = false;
+  bool behind_ = false;  // At the last tick.
   Instant caught_up_;
   bool skipped_;  // Its top lacks the log from before it joined, and it has answered nothing.
   std::optional<Proof> proof_;

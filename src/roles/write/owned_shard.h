@@ -30,7 +30,8 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
   void Tick();
 
   bool elsewhere() {
-    return log_.serving() == nullptr && OwnedElsewhere(context_.node.map(), shard_, context_.node.peers.self().node);
+    return !steward_ && log_.serving() == nullptr &&
+           OwnedElsewhere(context_.node.map(), shard_, context_.node.peers.self().node);
   }
   // Writes count from their admission on. Else the same room would be given out again until they reach the log.
   uint64_t debt_bytes() const {

@@ -2,10 +2,12 @@
 
 #include <utility>
 
+#include "log/outbox.h"
+
 namespace tercet {
 namespace {
 
-constexpr Duration kLongestWait = 4ms;
+constexpr Duration kLongestWait = kFlushBeat;
 // After a flush of this many writes, the next waits until none has come for a pause.
 constexpr uint64_t kPouringWrites = 64;
 constexpr Duration kPause = 1ms;
@@ -15,7 +17,12 @@ constexpr Duration kPause = 1ms;
 void Pacer::Begin() {
   began_ = runtime_.Now();
   checked_writes_ = 0;
-  CheckAfter({});
+  overlapped_ = in_flight_ > 0;
+  if (!gauge_.streaming() || flushed_writes_ >= kPouringWrites) return CheckAfter({});
+  AtNextBeat(runtime_, kFlushBeat, check_.Bind([this] {
+    runtime_.Count("write.waited_for_beat", waiting_writes_);
+    Flush();
+  }));
 }
 
 void Pacer::OnSettled() {
@@ -44,6 +51,14 @@ void Pacer::Check() {
     awaits_commit_ = !pouring;
     return;
   }
+  Flush();
+}
+
+void Pacer::Flush() {
+  awaits_commit_ = false;
+  check_.Reset();
+  runtime_.Count("write.flushes");
+  gauge_.OnFlush(runtime_.Now(), waiting_writes_, overlapped_);
   flushed_writes_ = std::exchange(waiting_writes_, 0);
   flush_();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/write/stream_gauge.h"
 #include "runtime/runtime.h"
 
 namespace tercet {
@@ -8,7 +9,8 @@ namespace tercet {
 // as hundreds of small writes, so writes wait for company, but only while that is likely to pay:
 //  - a lone write goes at once;
 //  - while earlier writes are uncommitted, later ones wait for that commit;
-//  - while writes keep pouring in, they wait for a few milliseconds.
+//  - while writes keep pouring in, they wait for a few milliseconds;
+//  - a thinner stream, whose clients don't wait for replies, goes at a steady beat.
 class Pacer {
  public:
   Pacer(Runtime& runtime, Task flush) : runtime_(runtime), flush_(std::move(flush)) {}
@@ -26,6 +28,7 @@ class Pacer {
   void Begin();
   void CheckAfter(Duration delay);
   void Check();
+  void Flush();
 
   Runtime& runtime_;
   Task flush_;
@@ -35,6 +38,8 @@ class Pacer {
   uint64_t in_flight_ = 0;
   uint64_t put_off_ = 0;
   bool awaits_commit_ = false;
+  bool overlapped_ = false;
+  StreamGauge gauge_;
   Instant began_;
   Lifetime check_;
 };

@@ -30,6 +30,10 @@ class ShardList {
   }
   bool empty() const { return shards_.empty(); }
 
+  std::vector<ShardId> Take() {
+    for (const ShardId shard : shards_) listed_[shard] = 0;
+    return std::exchange(shards_, {});
+  }
   // Empties the list, and visits what it held, from the `first` on and round. Visits may add to it.
   template <class Visit>
   void Drain(size_t first, const Visit& visit) {
@@ -88,7 +92,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
 
   void OnMapChanged(const std::vector<ShardId>& changed) override {
     for (const ShardId shard : changed) {
-      if (shard < by_id_.size() && by_id_[shard]) by_id_[shard]->OnMapChanged();
+      if (OwnedShard* owned = shards_.Find(shard)) owned->OnMapChanged();
     }
   }
 
@@ -158,7 +162,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     return leader->commit();
   }
   bool InDoubt() override {
-    std::erase_if(in_doubt_, [](OwnedShard* shard) { return !shard->batches().in_doubt(); });
+    std::erase_if(in_doubt_, [](OwnedShard* shard) { return !shard->batches().in_doubt() || shard->elsewhere(); });
     return !in_doubt_.empty();
   }
   void Confirm(std::vector<ShardEpoch> epochs, Callback<Result<>> done) override {
@@ -184,18 +188,11 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
   void OnNews() override { node_.control.ReportSoon(); }
 
-  OwnedShard& Of(ShardId shard) {
-    by_id_.resize(std::max<size_t>(by_id_.size(), shard + 1));
-    if (!by_id_[shard]) {
-      by_id_[shard] = std::make_unique<OwnedShard>(context_, shard);
-      shards_.push_back(by_id_[shard].get());
-    }
-    return *by_id_[shard];
-  }
+  OwnedShard& Of(ShardId shard) { return shards_.Get(shard, context_, shard); }
 
   // Null if requests for the shard are to be turned away at once.
   OwnedShard* Route(ShardId shard) {
-    if (shard < by_id_.size() && by_id_[shard]) return by_id_[shard]->elsewhere() ? nullptr : by_id_[shard].get();
+    if (OwnedShard* owned = shards_.Find(shard)) return owned->elsewhere() ? nullptr : owned;
     const ClusterMap& map = node_.map();
     return shard >= map.shards.size() || OwnedElsewhere(map, shard, node_.peers.self().node) ? nullptr : &Of(shard);
   }
@@ -216,16 +213,17 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
   void Flush() {
-    open_.Drain(0, [this](ShardId shard) { by_id_[shard]->batches().Flush(); });
+    const std::vector<ShardId> open = open_.Take();
+    logs_.ForEachWarm(std::span(open), std::identity(), [this](ShardId shard) { Of(shard).batches().Flush(); });
     budget_.pressed() ? MeasureDebt() : MeasureBacklog();
   }
 
   void MeasureDebt() {
     uint64_t debt_bytes = 0;
     uint64_t log_bytes = 0;
-    for (const OwnedShard* shard : shards_) {
-      debt_bytes += shard->debt_bytes();
-      log_bytes += shard->log_bytes();
+    for (const ShardId id : shards_.ids()) {
+      debt_bytes += shards_.Find(id)->debt_bytes();
+      log_bytes += shards_.Find(id)->log_bytes();
     }
     budget_.SetDebt(debt_bytes, log_bytes);
     MeasureBacklog();
@@ -249,7 +247,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     arrivals_ = 0;
     // Starting at another shard each time shares out a scarce allowance.
     waiting_.Drain(turn_, [this](ShardId shard) {
-      if (by_id_[shard]->queue().Advance()) waiting_.Add(shard);
+      if (Of(shard).queue().Advance()) waiting_.Add(shard);
     });
   }
 
@@ -266,19 +264,17 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
   void Tick() {
-    in_doubt_.clear();
-    // A request may add a shard while this runs.
-    for (size_t i = 0; i < shards_.size(); ++i) {  // NOLINT(modernize-loop-convert)
-      shards_[i]->Tick();
-      if (shards_[i]->batches().in_doubt() && !shards_[i]->elsewhere()) in_doubt_.push_back(shards_[i]);
-    }
+    shards_.ForEachInTurn([this](ShardId, OwnedShard& shard) {
+      shard.Tick();
+      if (shard.batches().in_doubt() && !Contains(in_doubt_, &shard)) in_doubt_.push_back(&shard);
+    });
     MeasureDebt();
     // Overwrites keep a top small while its log grows, and only a hand-off trims the log.
     if (budget_.debt_bytes() > top_settings_.top_bytes + top_settings_.top_bytes / 2) {
-      const uint64_t mean = budget_.debt_bytes() / shards_.size();
-      for (OwnedShard* shard : shards_) {
-        if (shard->debt_bytes() >= mean) shard->TrimLogSoon();
-      }
+      const uint64_t mean = budget_.debt_bytes() / shards_.ids().size();
+      shards_.ForEach([mean](ShardId, OwnedShard& shard) {
+        if (shard.debt_bytes() >= mean) shard.TrimLogSoon();
+      });
     }
   }
 
@@ -296,8 +292,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   WriteContext context_;
   Deferred advance_;
 
-  std::vector<std::unique_ptr<OwnedShard>> by_id_;
-  std::vector<OwnedShard*> shards_;
+  ByShard<OwnedShard> shards_;
   ShardList open_;                     // Those with an open batch.
   ShardList waiting_;                  // Those whose queues may move.
   std::vector<OwnedShard*> in_doubt_;  // Doubt begins only at a tick.

@@ -1,0 +1,49 @@
+// When writes wait for company.
+
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+class Pacing : public Script {
+ protected:
+  Pacing() : Script({.shards = 4, .writes = 1, .merges = 1, .backups = 2}) {}
+
+  // Runs clients that each wait for a reply, and gives the share of their writes that waited for a beat.
+  double ShareHeldBack(int clients) {
+    std::vector<std::unique_ptr<Client>> all;
+    uint64_t writes = 0;
+    std::function<void(int)> next = [&](int i) {
+      all[i]->Submit(
+          Set("k" + std::to_string(i), "v"), [&, i](const check::Operation&) { ++writes, next(i); }, "write-1");
+    };
+    for (int i = 0; i < clients; ++i) all.push_back(std::make_unique<Client>(cluster));
+    for (int i = 0; i < clients; ++i) next(i);
+    world.RunFor(5s);
+    return static_cast<double>(world.counter("write.waited_for_beat")) / static_cast<double>(writes);
+  }
+};
+
+TEST_F(Pacing, ASteadyStreamSharesOneFlushInEachBeat) {
+  uint64_t acknowledged = 0;
+  const auto stream = [&](int writes) {
+    for (int i = 0; i < writes; ++i, world.RunFor(world.random().Between(0us, 600us))) {
+      client.Submit(
+          Set("k" + std::to_string(i), "v"),
+          [&](const check::Operation& done) { acknowledged += done.error.empty() ? 1 : 0; }, "write-1");
+    }
+  };
+  stream(1000);
+  const uint64_t flushes = world.counter("write.flushes");
+  stream(6000);
+  EXPECT_LT(world.counter("write.flushes") - flushes, 6000U / 11);
+  world.RunFor(100ms);
+  EXPECT_EQ(acknowledged, 7000U);
+}
+
+TEST_F(Pacing, ALoneClientNeverWaits) { EXPECT_EQ(ShareHeldBack(1), 0); }
+
+TEST_F(Pacing, ClientsThatWaitForTheirRepliesAreSeldomHeldBack) { EXPECT_LT(ShareHeldBack(16), 0.05); }
+
+}  // namespace
+}  // namespace tercet::whole
