@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "posix/dirty_pages.h"
 #include "posix/fd.h"
 
 namespace tercet::posix {
@@ -147,6 +148,8 @@ class DataFolder final : public Disk {
     std::ranges::sort(names);
     return names;
   }
+
+  Duration KernelPatience() override { return ReadKernelPatience(); }
 
   Result<DiskSpace> Space() override {
     struct statvfs status {};

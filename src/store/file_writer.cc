@@ -39,7 +39,7 @@ Result<> FileWriter::Seal() {
   if (sealed && file_->folder().durable()) {
     sealed = descriptor_->Sync().and_then([&] { return file_->RenameFinished(); });
   }
-  if (sealed && !file_->folder().durable()) file_->folder().write_behind().Add(file_->path(), hash_.bytes());
+  if (sealed && !file_->folder().durable()) file_->folder().write_behind().Add(file_->path(), hash_.bytes(), file_);
   // Left open, so that the event loop can read the new file.
   if (sealed) file_->folder().descriptors().Insert(file_->cache_id(), std::move(descriptor_));
   return sealed;

@@ -6,7 +6,6 @@ namespace {
 // A last handle may go on a worker, which has no way to wake the loop, so the loop looks.
 constexpr Duration kSweepEvery = 100ms;
 constexpr Duration kSpareLife = 5s;
-constexpr Duration kWriteBehindAfter = 8s;
 
 }  // namespace
 
@@ -17,7 +16,7 @@ Folder::Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<Block
       cache_(std::move(cache)),
       least_spare_bytes_(limits.least_spare_bytes),
       descriptors_(limits.descriptors),
-      write_behind_(kWriteBehindAfter / kSweepEvery) {}
+      write_behind_(kSweepEvery) {}
 
 void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
   runtime.After(kSweepEvery, [&runtime, folder = std::move(folder)] {
@@ -31,16 +30,17 @@ void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
     }
     for (const FileName& name : folder->spares_.Expire(kSpareLife / kSweepEvery))
       doomed.push_back(folder->PathOf(name));
-    if (!folder->write_behind_.Tick() && doomed.empty() && retired.empty()) {
+    const bool lingering = folder->write_behind_.Tick();
+    if (!lingering && doomed.empty() && retired.empty()) {
       if (in_use) Sweep(runtime, folder);
       return;
     }
     runtime.Offload(
         Pool::kCopy,
-        [folder, doomed = std::move(doomed), retired = std::move(retired)]() mutable {
+        [folder, lingering, doomed = std::move(doomed), retired = std::move(retired)]() mutable {
           folder->MakeSpares(retired);
           for (std::string& path : doomed) folder->RemoveNow(std::move(path));
-          folder->write_behind_.Work(folder->disk_);
+          if (lingering) folder->write_behind_.Work(folder->disk_, folder->disk_.KernelPatience());
         },
         [&runtime, folder] { Sweep(runtime, folder); });
   });

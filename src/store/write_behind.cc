@@ -1,42 +1,69 @@
 #include "store/write_behind.h"
 
+#include <algorithm>
+
 namespace tercet {
 namespace {
 
 // Removals wait for Work, and each file that they take is one fewer to write.
 constexpr uint64_t kMostBytesAtOnce = 64 * kMiB;
+// Under a heavy load most files are gone by then, however little patience the kernel has.
+constexpr Duration kLeastAge = 8s;
+constexpr Duration kAheadOfKernel = 2s;
+// The kernel shares its threshold among the disks by how much each has lately written back, so one piece goes this
+// often in any case. Otherwise the system's own disk would soon have all of it.
+constexpr Duration kTrickle = 2s;
 
 }  // namespace
 
-void WriteBehind::Add(std::string path, uint64_t bytes) {
+void WriteBehind::Add(std::string path, uint64_t bytes, std::weak_ptr<const void> file) {
   const std::lock_guard lock(mutex_);
-  waiting_.push_back({std::move(path), bytes, round_ + delay_rounds_});
+  waiting_.push_back({std::move(path), bytes, std::move(file), now_});
 }
 
 bool WriteBehind::Tick() {
   const std::lock_guard lock(mutex_);
-  ++round_;
-  return !waiting_.empty() && waiting_.front().due <= round_;
+  now_ += round_;
+  while (!waiting_.empty() && waiting_.front().file.expired()) waiting_.pop_front();
+  return !waiting_.empty() && now_ - waiting_.front().added >= kLeastAge;
+}
+
+// The youngest has the longest to live, so writing it relieves the kernel for longest.
+std::optional<WriteBehind::Waiting> WriteBehind::TakeYoungest(Duration least_age) {
+  const std::lock_guard lock(mutex_);
+  auto next = std::ranges::upper_bound(waiting_, now_ - least_age, {}, &Waiting::added);
+  while (next != waiting_.begin()) {
+    Waiting youngest = std::move(*--next);
+    next = waiting_.erase(next);
+    if (youngest.file.expired()) continue;
+    last_write_ = now_;
+    return youngest;
+  }
+  return std::nullopt;
 }
 
 // A failure needs no answer: what the kernel then drops fails its checksum when it is read.
-void WriteBehind::Work(Disk& disk) {
-  for (uint64_t left = kMostBytesAtOnce; left > 0;) {
-    std::unique_lock lock(mutex_);
-    if (waiting_.empty() || waiting_.front().due > round_) return;
-    Waiting next = std::move(waiting_.front());
-    waiting_.pop_front();
-    lock.unlock();
-    const auto file = disk.Open(next.path, OpenMode::kRead);
-    if (!file) continue;
-    for (; next.written < next.bytes && left > 0; left -= kWritebackBytes) {
-      next.written += kWritebackBytes;
-      std::ignore = (*file)->WriteBack(next.written);
+void WriteBehind::Work(Disk& disk, Duration patience) {
+  const auto write = [&](Duration least_age, uint64_t left) {
+    for (std::optional<Waiting> next; left > 0 && (next = TakeYoungest(least_age));) {
+      const auto file = disk.Open(next->path, OpenMode::kRead);
+      if (!file) continue;
+      for (; next->written < next->bytes && left > 0; left -= kWritebackBytes) {
+        next->written += kWritebackBytes;
+        std::ignore = (*file)->WriteBack(next->written);
+      }
+      std::ignore = (*file)->WriteBack(next->written);  // Waits for the last piece.
+      if (next->written >= next->bytes) continue;
+      const std::lock_guard lock(mutex_);
+      const auto place = std::ranges::upper_bound(waiting_, next->added, {}, &Waiting::added);
+      waiting_.insert(place, std::move(*next));
     }
-    std::ignore = (*file)->WriteBack(next.written);  // Waits for the last piece.
-    lock.lock();
-    if (next.written < next.bytes) waiting_.push_front(std::move(next));
-  }
+  };
+  write(std::max(kLeastAge, patience - kAheadOfKernel), kMostBytesAtOnce);
+  std::unique_lock lock(mutex_);
+  if (now_ - last_write_ < kTrickle) return;
+  lock.unlock();
+  write(kLeastAge, kWritebackBytes);
 }
 
 }  // namespace tercet

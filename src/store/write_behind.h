@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/units.h"
@@ -13,30 +15,35 @@ namespace tercet {
 // kernel wants them gone, would stall the log's syncs on the same disk for hundreds of ms.
 inline constexpr uint64_t kWritebackBytes = 1 * kMiB;
 
-// Writes back the scratch files that outlive a delay, before the kernel does it in a burst. Under a heavy load they are
-// removed sooner than that, and never reach the disk. Thread-safe.
+// Writes scratch files back just before the kernel would do it in a burst. Most are removed sooner than that, and never
+// reach the disk. Thread-safe.
 class WriteBehind {
  public:
-  explicit WriteBehind(uint64_t delay_rounds) : delay_rounds_(delay_rounds) {}
+  explicit WriteBehind(Duration round) : round_(round) {}
 
-  void Add(std::string path, uint64_t bytes);
-  // Counts one round, and returns whether Work has any.
+  // It is forgotten once `file` has expired.
+  void Add(std::string path, uint64_t bytes, std::weak_ptr<const void> file);
+  // Counts one round, and returns whether Work may have any.
   bool Tick();
-  // Blocks, for a bounded number of bytes.
-  void Work(Disk& disk);
+  // Blocks, for a bounded number of bytes. `patience` is the disk's KernelPatience.
+  void Work(Disk& disk, Duration patience);
 
  private:
   struct Waiting {
     std::string path;
     uint64_t bytes = 0;
-    uint64_t due = 0;
+    std::weak_ptr<const void> file;
+    Duration added{};
     uint64_t written = 0;
   };
 
-  const uint64_t delay_rounds_;
+  std::optional<Waiting> TakeYoungest(Duration least_age);
+
+  const Duration round_;
   std::mutex mutex_;
   std::deque<Waiting> waiting_;  // Oldest first.
-  uint64_t round_ = 0;
+  Duration now_{};
+  Duration last_write_{};
 };
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "store/fixture.h"
+#include "store/write_behind.h"
 
 namespace tercet::store_test {
 namespace {
@@ -73,6 +74,32 @@ TEST(FileStore, AScratchFileIsWrittenBackOnlyIfItLasts) {
   EXPECT_EQ(machine.drive().WrittenBack(machine.PathOf(table.id)), 0U);
   machine.Settle();
   EXPECT_EQ(machine.drive().WrittenBack(machine.PathOf(table.id)), table.bytes);
+}
+
+TEST(WriteBehind, WaitsForAsLongAsTheKernelWouldButForATrickle) {
+  Machine machine;
+  WriteBehind behind(1s);
+  const auto alive = std::make_shared<int>();
+  constexpr uint64_t kBytes = 16 * kWritebackBytes;
+  const auto add = [&](const std::string& path) {
+    Must(Must(machine.drive().Open(path, OpenMode::kWrite))->Write(0, std::string(kBytes, 'x')));
+    behind.Add(path, kBytes, alive);
+  };
+  const auto wait = [&](int seconds, Duration patience) {
+    while (seconds-- > 0) {
+      if (behind.Tick()) behind.Work(machine.drive(), patience);
+    }
+    return machine.drive().WrittenBack("old") + machine.drive().WrittenBack("young");
+  };
+  add("old");
+  behind.Tick();
+  add("young");
+  EXPECT_EQ(wait(6, 30s), 0);
+  EXPECT_EQ(wait(20, 30s), 10 * kWritebackBytes);
+  wait(1, 30s);
+  EXPECT_EQ(machine.drive().WrittenBack("old"), kBytes);
+  EXPECT_LT(machine.drive().WrittenBack("young"), kBytes);
+  EXPECT_EQ(wait(1, 0s), 2 * kBytes);
 }
 
 TEST(FileStore, LeavesOtherFilesAlone) {
