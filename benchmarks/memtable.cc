@@ -9,6 +9,8 @@
 #include <ctime>
 #include <random>
 
+#include "base/hash.h"
+
 namespace tercet {
 namespace {
 
@@ -64,7 +66,7 @@ class Writer {
 };
 
 size_t Read(Memtable& memtable, Reads reads, std::string_view key) {
-  if (reads == Reads::kPoint) return memtable.Find(key) ? 1 : 0;
+  if (reads == Reads::kPoint) return memtable.Find(key, Hash(key)) ? 1 : 0;
   const std::string meter(key.substr(0, key.find('}')));
   return memtable.Slice({meter + '}', meter + '~'}).recent.size();
 }

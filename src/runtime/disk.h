@@ -66,7 +66,8 @@ class Disk {
   // The names in a folder, sorted.
   virtual Result<std::vector<std::string>> List(const std::string& path) = 0;
   virtual Result<DiskSpace> Space() = 0;
-  // For how long the kernel now lets written pages wait, before it writes them all in a burst. Zero if it may start soon.
+  // For how long the kernel now lets written pages wait, before it writes them all in a burst. Zero if it may start
+  // soon.
   virtual Duration KernelPatience() { return {}; }
 };
 

@@ -19,20 +19,21 @@ void PrefetchEnd(std::string_view block) {
 Result<> KeySearch::FindPartitions(const Table& table) {
   const auto root = table.Root(allowance_);
   if (!root) return Fail(root.error());
-  if (wanted_.size() > 1 && root->size() <= kMostPrefetchedRootBytes) PrefetchBytes(root->data(), root->size());
+  if (probes_.size() > 1 && root->size() <= kMostPrefetchedRootBytes) PrefetchBytes(root->data(), root->size());
   BlockView view;
   if (!view.Open(root->view())) return table.Malformed();
-  probes_.clear();
-  for (Wanted& wanted : wanted_) {
+  size_t kept = 0;
+  for (const Probe& candidate : probes_) {
     BlockSearch search;
-    search.Start(view, wanted.key);
+    search.Start(view, candidate.wanted->key);
     if (!search.Finish()) return table.Malformed();
     if (!search.found()) continue;
-    Probe& probe = probes_.emplace_back();
-    probe.wanted = &wanted;
+    Probe& probe = probes_[kept++];
+    probe.wanted = candidate.wanted;
     std::string_view value = search.entry().value;
     if (!TakeExtent(value, probe.place) || !TakeExtent(value, probe.filter)) return table.Malformed();
   }
+  probes_.resize(kept);
   return {};
 }
 
@@ -108,8 +109,13 @@ Result<> KeySearch::Descend(const Table& table, BlockKind kind, OnEnded on_ended
   return {};
 }
 
-Result<> KeySearch::SearchIn(const Table& table, OnFound on_found) {
-  for (Wanted& wanted : wanted_) --wanted.tables_left;
+Result<> KeySearch::SearchIn(const LocalRun& run, OnFound on_found) {
+  const Table& table = run.table();
+  probes_.clear();
+  for (Wanted& wanted : wanted_) {
+    --wanted.tables_left;
+    if (run.MayHold(wanted.hash)) probes_.emplace_back().wanted = &wanted;
+  }
   const auto follow = [&](Probe& probe) -> Result<> {
     std::string_view value = probe.search.entry().value;
     if (!TakeExtent(value, probe.place)) return table.Malformed();
@@ -120,7 +126,9 @@ Result<> KeySearch::SearchIn(const Table& table, OnFound on_found) {
     probe.wanted->tables_left = 0;
     return on_found(probe.wanted->id, probe.search.entry().value);
   };
-  auto searched = FindPartitions(table).and_then([&] { return Filter(table); });
+  Result<> searched;
+  if (!probes_.empty()) searched = FindPartitions(table);
+  if (searched && run.filter_bytes() == 0) searched = Filter(table);
   if (searched && !probes_.empty()) {
     searched =
         Descend(table, BlockKind::kIndex, follow).and_then([&] { return Descend(table, BlockKind::kData, report); });

@@ -2,7 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
-#include "store/table.h"
+#include "store/local_run.h"
 
 namespace tercet {
 
@@ -19,8 +19,12 @@ class KeySearch {
   bool empty() const { return wanted_.empty(); }
   // It is sought in the first `tables` tables.
   void Add(std::string_view key, size_t id, size_t tables) { wanted_.push_back({key, Hash(key), id, tables}); }
+  // Starts the waits for memory that SearchIn will begin with.
+  void Prefetch(const LocalRun& run) const {
+    for (const Wanted& wanted : wanted_) run.PrefetchMayHold(wanted.hash);
+  }
   // Passes on the state of each key that the table has, and drops that key.
-  Result<> SearchIn(const Table& table, OnFound on_found);
+  Result<> SearchIn(const LocalRun& run, OnFound on_found);
 
  private:
   struct Wanted {

@@ -37,8 +37,13 @@ Result<std::shared_ptr<const Run>> Run::Open(FileStore& store, ShardId shard, Ru
   return std::make_shared<const LocalRun>(std::move(info), std::move(*table), std::move(values));
 }
 
-LocalRun::LocalRun(RunInfo info, std::shared_ptr<LocalFile> table, std::vector<ValueFile> values)
-    : info_(std::move(info)), table_(std::move(table)), values_(std::move(values)) {
+LocalRun::LocalRun(RunInfo info, std::shared_ptr<LocalFile> table, std::vector<ValueFile> values,
+                   std::string_view filter)
+    : filter_(filter.size() / kFilterLineBytes),
+      info_(std::move(info)),
+      table_(std::move(table)),
+      values_(std::move(values)) {
+  filter.copy(reinterpret_cast<char*>(filter_.data()), filter_bytes());
   std::ranges::sort(values_, {}, IdOf);
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "store/filter.h"
 #include "store/run.h"
 #include "store/table.h"
 
@@ -19,18 +20,29 @@ struct ValueFile {
 // The one Run.
 class LocalRun final : public Run {
  public:
-  LocalRun(RunInfo info, std::shared_ptr<LocalFile> table, std::vector<ValueFile> values);
+  LocalRun(RunInfo info, std::shared_ptr<LocalFile> table, std::vector<ValueFile> values, std::string_view filter = {});
   static const LocalRun& Of(const Run& run) { return static_cast<const LocalRun&>(run); }
 
   const RunInfo& info() const override { return info_; }
   bool damaged() const override;
+  uint64_t filter_bytes() const override { return filter_.size() * kFilterLineBytes; }
 
+  // False if it surely has no key, and no tag prefix, with this Hash. It reads only memory.
+  bool MayHold(uint64_t hash) const { return filter_.empty() || FilterMayHold(filter(), hash); }
+  void PrefetchMayHold(uint64_t hash) const { PrefetchFilter(filter(), hash); }
   const Table& table() const { return table_; }
   // For a state and a pointer from this run's table, which is marked damaged if they are bad.
   Result<State> Parse(std::string_view state) const;
   Result<const ValueFile*> Resolve(const ValuePointer& pointer) const;
 
  private:
+  struct alignas(kFilterLineBytes) FilterLine {
+    std::array<char, kFilterLineBytes> bytes;
+  };
+
+  std::string_view filter() const { return {reinterpret_cast<const char*>(filter_.data()), filter_bytes()}; }
+
+  std::vector<FilterLine> filter_;
   const RunInfo info_;
   const Table table_;
   std::vector<ValueFile> values_;  // In the order of their ids.

@@ -28,8 +28,10 @@ Result<RangeSource> RangeSource::Open(const LocalRun& run, const Query& query, A
   const KeyRange& range = *query.range;
   RangeSource source({}, query);
   source.run_ = &run;
+  const std::string_view prefix = SharedTagPrefix(range);
+  if (!prefix.empty() && !run.MayHold(Hash(prefix))) return source;
   source.cursor_ = std::make_unique<TableCursor>(run.table(), allowance);
-  if (const std::string_view prefix = SharedTagPrefix(range); !prefix.empty()) {
+  if (!prefix.empty() && run.filter_bytes() == 0) {
     const auto may_hold = source.cursor_->MayHold(range.start, Hash(prefix));
     if (!may_hold) return Fail(may_hold.error());
     if (!*may_hold) return source;

@@ -21,7 +21,8 @@ class Run {
   virtual ~Run() = default;
 
   virtual const RunInfo& info() const = 0;
-  virtual bool damaged() const = 0;  // Whether any of its files is.
+  virtual bool damaged() const = 0;           // Whether any of its files is.
+  virtual uint64_t filter_bytes() const = 0;  // See WriteOptions::keep_filter.
 };
 
 // Newest first: a key's state is the one in the first run that has it.
@@ -37,6 +38,9 @@ struct WriteOptions {
   uint32_t partition_keys = 4096;
   // A logged time that the shard has reached for all who will read the run. See RunInfo::time.
   UnixMs time = 0;
+  // The Run that is returned keeps one filter of all its keys in memory, unless they are very many. A read then passes
+  // it by with one cache miss.
+  bool keep_filter = false;
 };
 
 // Blocks. `entries` are sorted by key and distinct, and may be none. A failure leaves no file behind.

@@ -110,7 +110,8 @@ Result<std::shared_ptr<const Run>> RunWriter::Finish(LogIndex after, LogIndex up
     info.values.push_back({use.values.info, use.live_bytes});
     values.push_back(std::move(use.values));
   }
-  return std::make_shared<const LocalRun>(std::move(info), table_file_.file(), std::move(values));
+  return std::make_shared<const LocalRun>(std::move(info), table_file_.file(), std::move(values),
+                                          table_.WholeFilter().view());
 }
 
 void RunWriter::Abandon() {

@@ -83,10 +83,13 @@ class Searcher {
         search.Add(key, i, runs);
       }
     }
+    for (const auto& run : runs_) {
+      if (LocalRun::Of(*run).filter_bytes() > 0) search.Prefetch(LocalRun::Of(*run));
+    }
     for (auto next = runs_.begin(); next != runs_.end() && !search.empty(); ++next) {
       const LocalRun& run = LocalRun::Of(**next);
       const auto decide = [this, &run](size_t i, std::string_view state) { return Decide(i, state, &run); };
-      if (auto searched = search.SearchIn(run.table(), decide); !searched) return searched;
+      if (auto searched = search.SearchIn(run, decide); !searched) return searched;
     }
     return {};
   }

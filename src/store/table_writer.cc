@@ -7,11 +7,13 @@ namespace {
 
 // Bounds an index partition when blocks hold few keys.
 constexpr size_t kMaxPartitionBlocks = 256;
+constexpr size_t kMostHashesKept = 1 << 20;
 
 }  // namespace
 
 TableWriter::TableWriter(FileWriter& out, const WriteOptions& options) : out_(out), options_(options) {
   out_.pending().Room(kPieceBytes + 2 * options.block_bytes);
+  if (options.keep_filter) all_hashes_.emplace();
 }
 
 void TableWriter::Guide::Add(std::string_view key, std::initializer_list<FramePlace> extents) {
@@ -50,8 +52,16 @@ void TableWriter::EndPartition() {
             {Emit(BlockKind::kIndex, index_.block.Finish()), Emit(BlockKind::kFilter, filter_.view())});
   index_.block.Clear();
   index_.children = 0;
+  if (all_hashes_ && all_hashes_->size() > kMostHashesKept) all_hashes_.reset();
+  if (all_hashes_) all_hashes_->insert(all_hashes_->end(), hashes_.begin(), hashes_.end());
   hashes_.clear();
   tag_prefix_bytes_ = 0;
+}
+
+Buffer TableWriter::WholeFilter() const {
+  Buffer filter;
+  if (all_hashes_) BuildFilter(*all_hashes_, filter);
+  return filter;
 }
 
 Result<> TableWriter::Finish() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <initializer_list>
+#include <optional>
 #include <vector>
 
 #include "store/block.h"
@@ -30,6 +31,8 @@ class TableWriter {
   }
 
   Result<> Finish();
+  // After Finish. Empty unless it is to be kept.
+  Buffer WholeFilter() const;
   uint64_t entries() const { return entries_; }
 
  private:
@@ -52,6 +55,7 @@ class TableWriter {
   uint64_t entries_ = 0;
   size_t tag_prefix_bytes_ = 0;   // Of the last key, if its prefix is in `hashes_`.
   std::vector<uint64_t> hashes_;  // For this partition's filter.
+  std::optional<std::vector<uint64_t>> all_hashes_;
   BlockBuilder data_{16};
   KeyBuffer last_key_;
   Guide index_;

@@ -15,8 +15,9 @@ constexpr uint64_t kSpareChunkShare = 8;
 
 }  // namespace
 
-TopBudget::TopBudget(Runtime& runtime, const Settings& settings, Task on_room)
+TopBudget::TopBudget(Runtime& runtime, const Settings& settings, uint64_t most_filter_bytes, Task on_room)
     : settings_(settings),
+      most_filter_bytes_(most_filter_bytes),
       on_room_(std::move(on_room)),
       chunks_(std::make_shared<ChunkPool>(settings.memtable_bytes / kSpareChunkShare)),
       balance_(runtime, [this] { Balance(); }) {}

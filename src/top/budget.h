@@ -29,7 +29,7 @@ class TopBudget {
     virtual bool StartMerge() = 0;
   };
 
-  TopBudget(Runtime& runtime, const Settings& settings, Task on_room);
+  TopBudget(Runtime& runtime, const Settings& settings, uint64_t most_filter_bytes, Task on_room);
 
   void Join(Member* member) { members_.push_back(member); }
   void Leave(Member* member);
@@ -37,11 +37,13 @@ class TopBudget {
   // A member reports each change in its size.
   void ChangeMemory(uint64_t from, uint64_t to);
   void ChangeDisk(uint64_t from, uint64_t to);
+  void ChangeFilters(uint64_t from, uint64_t to) { filter_bytes_ += to - from; }
   void RequestMerge(Member* member);
   void MergeEnded();
 
   bool has_spare_room() const { return memory_bytes_ <= settings_.memtable_bytes / 8 * 7; }
   bool has_room() const { return memory_bytes_ <= settings_.memtable_bytes; }
+  bool has_room_for_filters() const { return filter_bytes_ < most_filter_bytes_; }
   uint64_t bytes() const { return memory_bytes_ + disk_bytes_; }
   // The size at which a memtable is flushed even though the node has room.
   uint64_t memtable_limit() const;
@@ -53,6 +55,7 @@ class TopBudget {
   void Shed(uint64_t limit, uint64_t (Member::*size)() const, void (Member::*relieve)());
 
   const Settings& settings_;
+  const uint64_t most_filter_bytes_;
   Task on_room_;
   std::shared_ptr<ChunkPool> chunks_;
   std::vector<Member*> members_;
@@ -60,6 +63,7 @@ class TopBudget {
   size_t merges_ = 0;
   uint64_t memory_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
+  uint64_t filter_bytes_ = 0;
   uint64_t growth_bytes_ = 0;  // Since the last Balance.
   bool was_full_ = false;
   Deferred balance_;

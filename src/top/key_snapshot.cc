@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/hash.h"
 #include "store/paging.h"
 #include "top/snapshots.h"
 
@@ -92,8 +93,9 @@ class KeySnapshot final : public Snapshot {
 };
 
 std::optional<Entry> FindNewest(std::span<Memtable* const> memtables, std::string_view key) {
+  const uint64_t hash = Hash(key);
   for (Memtable* memtable : memtables) {
-    if (auto entry = memtable->Find(key)) return entry;
+    if (auto entry = memtable->Find(key, hash)) return entry;
   }
   return std::nullopt;
 }
@@ -105,7 +107,7 @@ std::unique_ptr<Snapshot> PinKeys(Runtime& runtime, std::span<Memtable* const> m
   KeyRead read{runtime, std::move(lower), std::move(query)};
   if (read.query.keys.size() > 1) {
     for (Memtable* memtable : memtables) {
-      for (const std::string_view key : read.query.keys) memtable->Prefetch(key);
+      for (const std::string_view key : read.query.keys) memtable->Prefetch(Hash(key));
     }
   }
   for (const std::string_view key : read.query.keys) {

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "store/key.h"
 
 namespace tercet {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr uint64_t kIndexStepBytes = 128 * kKiB;
 constexpr uint64_t kMostUnindexedBytes = 4 * kMiB;
 constexpr int kMemtablesExpectingReads = 4;
+static_assert(ChunkPool::kChunkBytes <= EntryIndex::kMostExtentBytes);
 
 // A larger group is scanned like any other range, so that paging through it does not sort it for each page.
 constexpr size_t kMostGroupEntries = 512;
@@ -26,7 +28,8 @@ constexpr uint64_t kUnsortedShare = 64;
 
 Memtable::Memtable(std::shared_ptr<ChunkPool> pool, const Memtable* previous)
     : arena_(std::make_shared<Arena>(std::move(pool))),
-      expect_reads_(previous != nullptr ? std::max(previous->expect_reads_ - 1, 0) : 0) {}
+      expect_reads_(previous != nullptr ? std::max(previous->expect_reads_ - 1, 0) : 0),
+      index_(extents_, previous != nullptr ? previous->index_.keys() : 0) {}
 
 void Memtable::Append(std::string_view batch) {
   while (batch.size() > arena_->room()) {
@@ -69,7 +72,7 @@ void Memtable::Advance(Cursor& cursor, uint64_t leave_bytes, Consumer consume) c
 }
 
 void Memtable::Index(uint64_t leave_bytes) {
-  Advance(indexed_, leave_bytes, [this](std::string_view entries) { index_.Add(entries); });
+  Advance(indexed_, leave_bytes, [this](std::string_view entries) { index_.Add(indexed_.extent, entries); });
 }
 
 void Memtable::PrepareToRead() {
@@ -77,14 +80,14 @@ void Memtable::PrepareToRead() {
   Index(0);
 }
 
-std::optional<Entry> Memtable::Find(std::string_view key) {
+std::optional<Entry> Memtable::Find(std::string_view key, uint64_t hash) {
   PrepareToRead();
-  return index_.Find(key);
+  return index_.Find(key, hash);
 }
 
-void Memtable::Prefetch(std::string_view key) {
+void Memtable::Prefetch(uint64_t hash) {
   PrepareToRead();
-  index_.Prefetch(key);
+  index_.Prefetch(hash);
 }
 
 MemtableSlice Memtable::Slice(const KeyRange& range) {
@@ -92,7 +95,9 @@ MemtableSlice Memtable::Slice(const KeyRange& range) {
     PrepareToRead();
     if (auto entries = index_.FindGroup(*group, kMostGroupEntries)) {
       std::erase_if(*entries, [&range](const Entry& entry) { return !range.Contains(entry.key); });
-      std::ranges::sort(*entries, {}, &Entry::key);
+      std::ranges::sort(*entries, [](const Entry& a, const Entry& b) { return CompareKeys(a.key, b.key) < 0; });
+      entries->erase(std::ranges::unique(*entries, {}, [](const Entry& entry) { return entry.key.data(); }).begin(),
+                     entries->end());
       return {arena_, std::move(*entries), nullptr};
     }
   }

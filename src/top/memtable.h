@@ -23,12 +23,13 @@ class Memtable {
  public:
   // `previous` is the shard's last memtable, if any, which tells whether to expect reads.
   Memtable(std::shared_ptr<ChunkPool> pool, const Memtable* previous);
+  Memtable(const Memtable&) = delete;
 
   void Append(std::string_view batch);
-  // The entry stays valid for as long as memory() is held.
-  std::optional<Entry> Find(std::string_view key);
+  // `hash` is Hash(key). The entry stays valid for as long as memory() is held.
+  std::optional<Entry> Find(std::string_view key, uint64_t hash);
   // Lets the waits for memory of several keys' Finds overlap.
-  void Prefetch(std::string_view key);
+  void Prefetch(uint64_t hash);
   MemtableSlice Slice(const KeyRange& range);
   // All that was appended so far.
   std::shared_ptr<SortedEntries> Sorted();

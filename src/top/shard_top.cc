@@ -29,6 +29,7 @@ ShardTop::~ShardTop() {
   EndMerge();
   context_.budget.ChangeMemory(memory_bytes_, 0);
   context_.budget.ChangeDisk(disk_bytes_, 0);
+  context_.budget.ChangeFilters(filter_bytes_, 0);
   context_.budget.Leave(this);
 }
 
@@ -44,6 +45,7 @@ void ShardTop::Apply(LogIndex index, std::string_view batch) {
     unoffered_since_ = context_.runtime.Now();
     WatchAge();
   }
+  if (on_offer_) context_.versions.Note(batch);
   active_->Append(batch);
   if (dead_) dead_->OnApplied(batch);
   CountMemory();
@@ -56,6 +58,7 @@ void ShardTop::Inherit(Runs runs) {
   if (newest.upto <= floor_) return;
   applied_ = active_after_ = last_write_ = newest.upto;
   time_ = newest.time;
+  unseen_ = {};
   SetRuns(std::move(runs));
   if (on_offer_) unoffered_since_ = context_.runtime.Now();
   WatchAge();
@@ -66,7 +69,10 @@ void ShardTop::Forget(LogIndex covered) {
   floor_ = covered;
   era_ = context_.rows->NewEra();
   gaps_ = nullptr;
-  if (covered > applied_) dead_ = nullptr;
+  if (covered > applied_) {
+    dead_ = nullptr;
+    unseen_ = {};
+  }
   applied_ = std::max(applied_, covered);
   if (offer_ && offer_->info().upto <= covered) offer_.reset();
 
@@ -115,9 +121,14 @@ std::unique_ptr<Snapshot> ShardTop::Pin(Query query, DeepReader deep) {
   return snapshot;
 }
 
-std::optional<Row> ShardTop::Peek(std::string_view key, const Need& need) {
-  std::optional<Entry> entry = active_->Find(key);
-  for (size_t i = 0; !entry && i < frozen_.size(); ++i) entry = frozen_[i].memtable->Find(key);
+std::optional<Row> ShardTop::Peek(std::string_view key, uint64_t hash, const Need& need) {
+  if (need.newer && on_offer_) {
+    // The earliest is kept, since a later one would be as recent as the top's own last flush.
+    if (!unseen_.known && CeilingBeneathMemtables().known) unseen_ = CeilingBeneathMemtables();
+    if (context_.versions.BoundOf(hash) < *need.newer && unseen_.IsBelow(*need.newer, key)) return Row();
+  }
+  std::optional<Entry> entry = active_->Find(key, hash);
+  for (size_t i = 0; !entry && i < frozen_.size(); ++i) entry = frozen_[i].memtable->Find(key, hash);
   if (entry && need.value && entry->state.size() > kMostEagerStateBytes) return std::nullopt;
   std::optional<Row> row = entry ? RowOf(entry->state, !need.value).value() : PeekBeneathMemtables(key, need);
   if (row) row->AgeTo(time());
@@ -126,11 +137,7 @@ std::optional<Row> ShardTop::Peek(std::string_view key, const Need& need) {
 
 std::optional<Row> ShardTop::PeekBeneathMemtables(std::string_view key, const Need& need) {
   const uint64_t newer = need.newer.value_or(0);
-  if (!ceiling_) {
-    ceiling_ = DeepCeiling();
-    for (const auto& run : *runs_) ceiling_->Include(run->info().ceiling);
-  }
-  if (ceiling_->IsBelow(newer, key)) return Row();
+  if (CeilingBeneathMemtables().IsBelow(newer, key)) return Row();
 
   context_.runtime.Count("top.peeked_in_runs");
   const bool deep_matters = floor_ > 0 && !DeepCeiling().IsBelow(newer, key);
@@ -140,6 +147,14 @@ std::optional<Row> ShardTop::PeekBeneathMemtables(std::string_view key, const Ne
   if (deep_matters) context_.rows->Find(era_, query, *found);
   if (deep_matters && !found->decided.front()) return std::nullopt;
   return std::move(found->rows.front());
+}
+
+const Ceiling& ShardTop::CeilingBeneathMemtables() {
+  if (!ceiling_) {
+    ceiling_ = DeepCeiling();
+    for (const auto& run : *runs_) ceiling_->Include(run->info().ceiling);
+  }
+  return *ceiling_;
 }
 
 // A key with no write in the top is the same at every position from the floor to applied().
@@ -179,7 +194,10 @@ void ShardTop::BackOff(std::string_view what, const Error& error) {
 
 // Other files live for seconds and never leave the node, so compressing them would be wasted.
 WriteOptions ShardTop::Options(bool for_offer) const {
-  return {.shard = shard_, .large_value_bytes = context_.settings.large_value_bytes, .compress = for_offer};
+  return {.shard = shard_,
+          .large_value_bytes = context_.settings.large_value_bytes,
+          .compress = for_offer,
+          .keep_filter = context_.budget.has_room_for_filters()};
 }
 
 void ShardTop::Flush() {
@@ -233,12 +251,15 @@ void ShardTop::CountMemory() {
 
 void ShardTop::SetRuns(Runs runs) {
   uint64_t bytes = 0;
+  uint64_t filter_bytes = 0;
   LogIndex newer_begins = applied_;
   for (const auto& run : runs) {
     const RunInfo& info = run->info();
     TERCET_CHECK(info.WellFormed() && info.upto <= std::exchange(newer_begins, info.after));
     bytes += DiskBytes(info);
+    filter_bytes += run->filter_bytes();
   }
+  context_.budget.ChangeFilters(std::exchange(filter_bytes_, filter_bytes), filter_bytes);
   context_.budget.ChangeDisk(std::exchange(disk_bytes_, bytes), bytes);
   runs_ = std::make_shared<const Runs>(std::move(runs));
   ceiling_.reset();

@@ -8,6 +8,7 @@
 #include "top/dead_ranges.h"
 #include "top/deep_gaps.h"
 #include "top/memtable.h"
+#include "top/recent_versions.h"
 #include "top/row_cache.h"
 #include "top/small_merge.h"
 #include "top/top.h"
@@ -19,6 +20,7 @@ struct TopContext {
   const Settings& settings;
   std::shared_ptr<FileStore> store;
   TopBudget& budget;
+  RecentVersions& versions;  // Only owners use it.
   std::shared_ptr<RowCache> rows;
 };
 
@@ -36,8 +38,8 @@ class ShardTop final : public Top, private TopBudget::Member {
   void SetBeneath(const Beneath& beneath) override;
   UnixMs time() const override { return std::max(time_, beneath_.covered <= applied_ ? beneath_.time : 0); }
   std::unique_ptr<Snapshot> Pin(Query query, DeepReader deep) override;
-  std::optional<Row> Peek(std::string_view key, const Need& need) override;
-  void Prefetch(std::string_view key) override { active_->Prefetch(key); }
+  std::optional<Row> Peek(std::string_view key, uint64_t hash, const Need& need) override;
+  void Prefetch(uint64_t hash) override { context_.versions.Prefetch(hash); }
   const std::shared_ptr<const Runs>& runs() const override { return runs_; }
   void Inherit(Runs runs) override;
   std::shared_ptr<const Run> offer() const override { return offer_; }
@@ -62,6 +64,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   bool StartMerge() override;
 
   std::optional<Row> PeekBeneathMemtables(std::string_view key, const Need& need);
+  const Ceiling& CeilingBeneathMemtables();
   const Ceiling& DeepCeiling() const;
 
   // Starts whatever work is due. Safe to call at any time.
@@ -111,6 +114,8 @@ class ShardTop final : public Top, private TopBudget::Member {
 
   std::shared_ptr<const Runs> runs_ = std::make_shared<Runs>();
   std::optional<Ceiling> ceiling_;  // Of the runs and the deep levels. Made when it is needed.
+  Ceiling unseen_;                  // Of the keys whose latest write this top was never given.
+  uint64_t filter_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
   std::unique_ptr<SmallMerge> merge_;
   bool backing_off_ = false;

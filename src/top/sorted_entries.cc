@@ -2,83 +2,137 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <boost/container/static_vector.hpp>
 #include <boost/sort/pdqsort/pdqsort.hpp>
-#include <cstring>
-#include <tuple>
+#include <limits>
+#include <numeric>
+
+#include "store/key.h"
 
 namespace tercet {
 namespace {
 
-// Keys are ranked by those of their first bytes that are not the same in all of them. A rank holds such bytes and then
-// the entry's place in the input, so nearly all of a sort is branch-free comparison of integers in one dense array.
-__extension__ using Rank = unsigned __int128;
-constexpr size_t kPlaceBits = 32;
-constexpr size_t kRankedBytes = sizeof(Rank) - kPlaceBits / 8;
-constexpr size_t kHeadBytes = 48;
-// A sort takes 80 bytes for each entry, which for tiny ones is several times the memtable.
+// Keys are ranked by those of their first bits that are not the same in all of them. A rank holds such bits and then
+// the entry's place in the input, so nearly all of a sort is done on integers in one dense array.
+using Rank = uint64_t;
+constexpr size_t kHeadBytes = 32;
+// A sort takes 110 bytes for each entry, which for tiny ones is several times the memtable.
 constexpr size_t kMostSortedAtOnce = 128 * 1024;
+constexpr size_t kLeastForRadix = 1024;
+constexpr size_t kRadixBits = 11;
 
-uint32_t PlaceOf(Rank rank) { return static_cast<uint32_t>(rank); }
-
-// A key's first bytes, padded with zeros.
+// A key's first bytes after those that all share, padded with zeros. Keys lie far apart between their values, so this
+// copy is all that a sort reads of most.
 using Head = std::array<uint8_t, kHeadBytes>;
 
-Head HeadOf(std::string_view key) {
-  Head head{};
-  std::copy_n(key.data(), std::min(key.size(), kHeadBytes), reinterpret_cast<char*>(head.data()));
-  return head;
+// Returns whether the heads hold the whole of every key.
+bool CopyHeads(std::span<const Entry> entries, std::span<Head> heads) {
+  constexpr size_t kPrefetchAhead = 16;
+  const std::string_view first = entries.front().key;
+  size_t shared = first.size() > kHeadBytes ? first.size() : 0;
+  for (size_t i = 1; i < entries.size() && shared > 0; ++i)
+    shared = CommonPrefix(first.substr(0, shared), entries[i].key);
+  bool whole = true;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    __builtin_prefetch(entries[std::min(i + kPrefetchAhead, entries.size() - 1)].key.data());
+    CopyShort(reinterpret_cast<char*>(heads[i].data()), entries[i].key.substr(shared, kHeadBytes));
+    whole &= entries[i].key.size() <= shared + kHeadBytes;
+  }
+  return whole;
 }
 
-// Keys lie between their values, too far apart for the processor to see a pattern.
-void PrefetchAhead(const std::vector<Entry>& entries, const Entry& entry) {
-  constexpr ptrdiff_t kAhead = 16;
-  if (&entries.back() - &entry >= kAhead) __builtin_prefetch((&entry)[kAhead].key.data());
-}
-
-std::vector<size_t> OffsetsThatVary(const std::vector<Entry>& entries) {
-  const Head first = HeadOf(entries.front().key);
+// Returns the ranks, and how many bits of them are in use.
+std::pair<std::vector<Rank>, size_t> RanksOf(std::span<const Head> heads, size_t place_bits) {
   Head varies{};
-  for (const Entry& entry : entries) {
-    PrefetchAhead(entries, entry);
-    const Head head = HeadOf(entry.key);
+  for (const Head first = heads.front(); const Head& head : heads) {
     for (size_t i = 0; i < kHeadBytes; ++i) varies[i] |= head[i] ^ first[i];
   }
-  std::vector<size_t> offsets;
-  for (size_t i = 0; i < kHeadBytes && offsets.size() < kRankedBytes; ++i) {
-    if (varies[i] != 0) offsets.push_back(i);
+  struct Digit {
+    size_t offset;
+    size_t dropped_bits;
+    size_t bits;
+  };
+  boost::container::static_vector<Digit, kHeadBytes> digits;
+  size_t used = place_bits;
+  for (size_t i = 0; i < kHeadBytes; ++i) {
+    const size_t width = std::bit_width(varies[i]);
+    const size_t bits = std::min(width, std::numeric_limits<Rank>::digits - used);
+    if (bits > 0) digits.push_back({i, width - bits, bits});
+    used += bits;
   }
-  return offsets;
+  std::vector<Rank> ranks(heads.size());
+  for (size_t place = 0; place < heads.size(); ++place) {
+    Rank rank = 0;
+    for (const auto [offset, dropped_bits, bits] : digits) {
+      rank = rank << bits | (heads[place][offset] >> dropped_bits & ((1U << bits) - 1));
+    }
+    ranks[place] = rank << place_bits | place;
+  }
+  return {std::move(ranks), used};
 }
 
-std::vector<Rank> RanksOf(const std::vector<Entry>& entries) {
-  const std::vector<size_t> offsets = OffsetsThatVary(entries);
-  std::vector<Rank> ranks;
-  ranks.reserve(entries.size());
-  for (const Entry& entry : entries) {
-    PrefetchAhead(entries, entry);
-    Rank rank = 0;
-    for (const size_t at : offsets)
-      rank = rank << 8 | (at < entry.key.size() ? static_cast<uint8_t>(entry.key[at]) : 0);
-    ranks.push_back(rank << kPlaceBits | ranks.size());
+// The ranks are in order of their bits below `low_bit` already.
+void SortRanks(std::vector<Rank>& ranks, size_t low_bit, size_t end_bit) {
+  if (ranks.size() < kLeastForRadix) return boost::sort::pdqsort_branchless(ranks.begin(), ranks.end());
+  std::vector<Rank> moved(ranks.size());
+  for (; low_bit < end_bit; low_bit += kRadixBits) {
+    const auto digit = [low_bit](Rank rank) { return rank >> low_bit & ((1U << kRadixBits) - 1); };
+    std::array<uint32_t, 1U << kRadixBits> next{};
+    for (const Rank rank : ranks) ++next[digit(rank)];
+    std::exclusive_scan(next.begin(), next.end(), next.begin(), 0U);
+    for (const Rank rank : ranks) moved[next[digit(rank)]++] = rank;
+    ranks.swap(moved);
   }
-  return ranks;
+}
+
+// Of two entries with one key, `newer`'s stays. It is usually much the shorter list, so most of `older` is not read.
+std::vector<Entry> Union(std::span<const Entry> newer, std::span<const Entry> older) {
+  std::vector<Entry> both;
+  both.reserve(newer.size() + older.size());
+  for (const Entry& entry : newer) {
+    const auto before = [&entry](const Entry& other) { return CompareKeys(other.key, entry.key) < 0; };
+    size_t reach = 1;
+    while (reach < older.size() && before(older[reach])) reach *= 2;
+    auto rest = std::partition_point(older.begin() + reach / 2, older.begin() + std::min(reach, older.size()), before);
+    both.insert(both.end(), older.begin(), rest);
+    both.push_back(entry);
+    older = {rest != older.end() && rest->key == entry.key ? rest + 1 : rest, older.end()};
+  }
+  both.insert(both.end(), older.begin(), older.end());
+  return both;
 }
 
 }  // namespace
 
 std::vector<Entry> SortKeepingLast(const std::vector<Entry>& entries) {
   if (entries.size() < 2) return entries;
-  std::vector<Rank> ranks = RanksOf(entries);
-  boost::sort::pdqsort_branchless(ranks.begin(), ranks.end());
+  std::vector<Head> heads(entries.size());
+  const bool heads_are_whole = CopyHeads(entries, heads);
+  const size_t place_bits = std::bit_width(entries.size() - 1);
+  auto [ranks, used_bits] = RanksOf(heads, place_bits);
+  SortRanks(ranks, place_bits, used_bits);
 
-  const auto key_of = [&entries](Rank rank) { return entries[PlaceOf(rank)].key; };
+  const auto entry_of = [&](Rank rank) -> const Entry& { return entries[rank & ((Rank{1} << place_bits) - 1)]; };
+  const bool ranks_are_whole = heads_are_whole && used_bits < std::numeric_limits<Rank>::digits;
+  // For ranks that tie. Whole ones tie only for keys that are the same but for zeros at the end.
+  const auto order = [&](Rank a, Rank b) {
+    const std::string_view left = entry_of(a).key;
+    const std::string_view right = entry_of(b).key;
+    return ranks_are_whole ? static_cast<int>(left.size()) - static_cast<int>(right.size()) : CompareKeys(left, right);
+  };
   std::vector<Entry> sorted;
   sorted.reserve(entries.size());
   for (auto tie = ranks.begin(); tie != ranks.end();) {
-    const auto end = std::find_if(tie + 1, ranks.end(), [&](Rank rank) { return (rank ^ *tie) >> kPlaceBits != 0; });
-    boost::sort::pdqsort(tie, end, [&](Rank a, Rank b) { return std::tuple(key_of(a), a) < std::tuple(key_of(b), b); });
+    const auto end = std::find_if(tie + 1, ranks.end(), [&](Rank rank) { return (rank ^ *tie) >> place_bits != 0; });
+    const auto differ = [&](Rank a, Rank b) { return order(a, b) != 0; };
+    if (std::adjacent_find(tie, end, differ) == end) {
+      tie = end - 1;
+    } else {
+      boost::sort::pdqsort(tie, end, [&](Rank a, Rank b) { return std::pair(order(a, b), a) < std::pair(0, b); });
+    }
     for (; tie != end; ++tie) {
-      if (tie + 1 == end || key_of(*tie) != key_of(tie[1])) sorted.push_back(entries[PlaceOf(*tie)]);
+      if (tie + 1 == end || differ(*tie, tie[1])) sorted.push_back(entry_of(*tie));
     }
   }
   return sorted;
@@ -98,13 +152,7 @@ void SortedEntries::Sort() {
   const auto sort_in = [&] {
     std::vector<Entry> sorted = SortKeepingLast(fresh);
     fresh.clear();
-    if (!old.empty()) {
-      std::vector<Entry> both;
-      both.reserve(sorted.size() + old.size());
-      std::ranges::set_union(sorted, old, std::back_inserter(both), {}, &Entry::key, &Entry::key);
-      sorted = std::move(both);
-    }
-    entries_ = std::move(sorted);
+    entries_ = old.empty() ? std::move(sorted) : Union(sorted, old);
     old = entries_;
   };
   for (std::string_view batch : batches_) {

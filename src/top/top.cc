@@ -7,22 +7,25 @@ namespace tercet {
 
 class Tops::Impl {
  public:
-  Impl(Runtime& runtime, const Settings& node_settings, std::shared_ptr<FileStore> scratch, uint64_t row_cache_bytes,
+  Impl(Runtime& runtime, const Settings& node_settings, std::shared_ptr<FileStore> scratch, uint64_t cache_bytes,
        Task on_room)
       : settings(node_settings),
         saved(runtime, *scratch, settings.memtable_bytes / 4),
-        budget(runtime, settings, std::move(on_room)),
-        context{runtime, settings, std::move(scratch), budget, std::make_shared<RowCache>(row_cache_bytes)} {}
+        budget(runtime, settings, cache_bytes / 8, std::move(on_room)),
+        versions(cache_bytes / 8),
+        context{runtime, settings, std::move(scratch),
+                budget,  versions, std::make_shared<RowCache>(cache_bytes / 4 * 3)} {}
 
   const Settings settings;
   SavedTops saved;
   TopBudget budget;
+  RecentVersions versions;
   const TopContext context;
 };
 
-Tops::Tops(Runtime& runtime, const Settings& settings, std::shared_ptr<FileStore> scratch, uint64_t row_cache_bytes,
+Tops::Tops(Runtime& runtime, const Settings& settings, std::shared_ptr<FileStore> scratch, uint64_t cache_bytes,
            Task on_room)
-    : impl_(std::make_unique<Impl>(runtime, settings, std::move(scratch), row_cache_bytes, std::move(on_room))) {}
+    : impl_(std::make_unique<Impl>(runtime, settings, std::move(scratch), cache_bytes, std::move(on_room))) {}
 
 Tops::~Tops() = default;
 

@@ -45,10 +45,10 @@ class Top {
 
   // Fixes the answer to `query` at applied(). `deep` is asked only for what the top does not decide.
   virtual std::unique_ptr<Snapshot> Pin(Query query, DeepReader deep) = 0;
-  // The key's row at applied(), if memory decides it cheaply.
-  virtual std::optional<Row> Peek(std::string_view key, const Need& need) = 0;
-  // Starts the waits for memory of a Peek that will soon follow.
-  virtual void Prefetch(std::string_view key) = 0;
+  // The key's row at applied(), if memory decides it cheaply. `hash` is Hash(key).
+  virtual std::optional<Row> Peek(std::string_view key, uint64_t hash, const Need& need) = 0;
+  // Starts the waits for memory of a Peek with `newer` that will soon follow.
+  virtual void Prefetch(uint64_t hash) = 0;
   // Reads are coming. A top that nobody reads puts off indexing, and catching up on many at once stalls the loop.
   virtual void ExpectReads() = 0;
 
@@ -73,9 +73,9 @@ class Top {
 // A node's tops, and the budgets that they share: it decides which to flush, merge and offer. It outlives them.
 class Tops {
  public:
-  // `scratch` is a store of Kind::kScratch. `on_room` runs when has_room() turns true. Rows from the deep levels are
-  // cached in `row_cache_bytes`.
-  Tops(Runtime& runtime, const Settings& settings, std::shared_ptr<FileStore> scratch, uint64_t row_cache_bytes,
+  // `scratch` is a store of Kind::kScratch. `on_room` runs when has_room() turns true. `cache_bytes` is for rows from
+  // the deep levels, recent versions and the filters of runs.
+  Tops(Runtime& runtime, const Settings& settings, std::shared_ptr<FileStore> scratch, uint64_t cache_bytes,
        Task on_room);
   ~Tops();
 

@@ -57,7 +57,8 @@ class ModelRun {
             random_.OneIn(2),
             random_.OneOf({1U, 200U, 4096U}),
             random_.OneOf({1U, 20U, 4096U}),
-            upto_};
+            upto_,
+            random_.OneIn(2)};
   }
 
   void Flush() {

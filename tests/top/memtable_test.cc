@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/hash.h"
 #include "sim/random.h"
 
 namespace tercet {
@@ -48,7 +49,7 @@ TEST(Memtable, AgreesWithAMapOnAwkwardKeys) {
       if (!random.OneIn(1 + seed * seed)) continue;
 
       const std::string key = AwkwardKey(random);
-      const auto found = memtable.Find(key);
+      const auto found = memtable.Find(key, Hash(key));
       ASSERT_EQ(found.has_value(), model.contains(key));
       ASSERT_TRUE(!found || found->state == model[key]);
       const KeyRange range = random.OneIn(3) ? KeyRange{"{a}", "{a~"} : KeyRange{key, AwkwardKey(random)};
@@ -75,6 +76,23 @@ TEST(Memtable, AScanOfOneTagSortsNothingElse) {
   EXPECT_EQ(slice.older, nullptr);
 }
 
+TEST(Memtable, KeysWithOneHashStayApart) {
+  std::map<uint32_t, std::string> by_hash;
+  std::array<std::string, 2> keys;
+  for (int i = 0; keys[0].empty(); ++i) {
+    keys[1] = "{m}:" + std::to_string(i);
+    keys[0] = std::exchange(by_hash[Checksum(keys[1])], keys[1]);
+  }
+  Memtable memtable(std::make_shared<ChunkPool>(0), nullptr);
+  std::string batch;
+  for (const char* round : {"old", "new"}) {
+    for (const std::string& key : keys) AppendMutation(batch, {key, round + key}, kKiB);
+  }
+  memtable.Append(batch);
+  for (const std::string& key : keys) EXPECT_TRUE(memtable.Find(key, Hash(key)).value().state.ends_with("new" + key));
+  EXPECT_EQ(memtable.Slice({"{m}", "{m~"}).recent.size(), 2U);
+}
+
 TEST(Memtable, RepeatedScansShareOneSort) {
   Memtable memtable(std::make_shared<ChunkPool>(0), nullptr);
   std::string batch;
@@ -96,7 +114,7 @@ TEST(Memtable, AnAlmostIdleOneIsSmall) {
   std::string batch;
   AppendMutation(batch, {"key", "value"}, kKiB);
   memtable.Append(batch);
-  EXPECT_TRUE(memtable.Find("key"));
+  EXPECT_TRUE(memtable.Find("key", Hash("key")));
   EXPECT_LE(memtable.bytes(), kKiB);
 }
 
