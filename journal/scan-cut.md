@@ -67,6 +67,10 @@ It turns the range into reads of single tags. Those use the memtable's list for 
   since with thousands of shards a batch holds one write.
 - The set that a write looks in has 128-bit hashes. With 64 bits, 40 million meters would give a chance of about one in a million to lose one from scans.
 
+Paging through everything, as an export does, still surveyed every shard for each page. Now owners name their first tags when they are located,
+and the node guesses from its last page how many it needs. A page of 205 rows over 1,024 shards then takes under 30 snapshots and no survey, where it took a read
+of every shard. A guess that falls short costs one attempt, and the survey follows.
+
 ## The roll call
 
 Confirming 4,096 epochs one by one would cost more than reading ten meters. A member now answers for all the epochs that it shares with an owner. It sends the

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "scan/limits.h"
 #include "store/batch.h"
 #include "store/key.h"
 #include "store/paging.h"
@@ -12,8 +13,6 @@ namespace tercet::scan {
 namespace {
 
 constexpr size_t kUntaggedStemBytes = 4;
-// Past this, one search of each shard costs less than one of each tag.
-constexpr size_t kMostStems = 256;
 constexpr uint64_t kBytesPerStem = 80;
 constexpr uint32_t kKeysPerPage = 1024;
 // Shards that are listed at once: one in this many, since the more there are the smaller they are.
@@ -101,10 +100,25 @@ std::optional<std::vector<Directory::Stem>> Directory::StemsIn(const KeyRange& r
     }
   }
   for (auto at = stems.lower_bound({range.start, 0}); at != stems.end() && range.Contains(at->first); ++at) {
-    if (found.size() >= kMostStems) return std::nullopt;
+    if (found.size() >= kMostTags) return std::nullopt;
     found.push_back(*at);
   }
   return found;
+}
+
+std::optional<std::vector<std::string>> Directory::FirstTags(const Locate& locate) {
+  const auto listed = [this](ShardId shard) { return content_->states[shard] == State::kListed; };
+  if (locate.tags_wanted == 0 || !std::ranges::all_of(locate.shards, listed)) return std::nullopt;
+  const absl::btree_set<Stem>& stems = content_->stems;
+  auto first = stems.lower_bound({locate.range.start, 0});
+  auto end = locate.range.end.empty() ? stems.end() : stems.lower_bound({locate.range.end, 0});
+  std::vector<std::string> tags;
+  for (size_t seen = 0; first != end && tags.size() < locate.tags_wanted; ++seen) {
+    const auto& [stem, shard] = locate.reverse ? *--end : *first++;
+    if (!IsTagged(stem) || seen == 4 * kMostTags) return std::nullopt;
+    if (std::ranges::binary_search(locate.shards, shard)) tags.push_back(stem);
+  }
+  return tags;
 }
 
 void Directory::OnCommitted(ShardId shard, std::string_view batch) {

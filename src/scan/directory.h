@@ -34,6 +34,10 @@ class Directory {
   // Requires: the node serves these shards, which are sorted.
   Found Find(const KeyRange& range, std::span<const ShardId> shards);
 
+  // The answer to Locate::tags_wanted. Call it after Find. Nothing unless the shards are listed and those stems are
+  // tagged.
+  std::optional<std::vector<std::string>> FirstTags(const Locate& locate);
+
   void OnCommitted(ShardId shard, std::string_view batch);
   // Records may commit that OnCommitted is not told of.
   void Unlist(ShardId shard);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "scan/limits.h"
+#include "store/key.h"
 #include "store/paging.h"
 
 namespace tercet::scan {
@@ -34,6 +36,18 @@ Duration RoundOf(size_t owners) { return kRoundPerOwner * static_cast<int64_t>(o
 Party& PartyOf(std::vector<Party>& parties, NodeId node) {
   const auto at = std::ranges::lower_bound(parties, node, {}, &Party::node);
   return at != parties.end() && at->node == node ? *at : *parties.insert(at, {node});
+}
+
+double RowsPerTag(const std::vector<Row>& rows) {
+  size_t tags = 0;
+  std::string_view last;
+  for (const Row& row : rows) {
+    if (!last.empty() && row.key.starts_with(last)) continue;
+    last = TagPrefix(row.key);
+    if (last.empty()) return 0;
+    ++tags;
+  }
+  return static_cast<double>(rows.size()) / static_cast<double>(tags);
 }
 
 Result<NodeId> OwnerOf(const ClusterMap& map, ShardId shard) {
@@ -132,26 +146,47 @@ void Gathering::AskAll(std::vector<Party>& parties, Lane lane, Make make, Take t
 void Gathering::Begin() {
   if (const Result<> found = FindOwners(); !found) return Retry(found.error());
   located_.clear();
+  few_tags_ = true;
+  first_tags_.emplace();
   began_at_ = shared_.runtime.Now();
+  // Twice an owner's share, and a few more.
+  const size_t tags = TagsInPage();
+  const auto tags_wanted = static_cast<uint32_t>(std::min(tags, 2 * tags / owners_.size() + 4));
   AskAll(
       owners_, Lane::kLive,
-      [this](const Party& owner) {
-        return Locate{*NarrowedQuery().range, owner.shards};
+      [this, tags_wanted](const Party& owner) {
+        return Locate{*NarrowedQuery().range, owner.shards, query_.reverse, tags_wanted};
       },
       [this](const Party& owner, const Locate::Reply& reply) -> Result<> {
         if (!std::ranges::includes(owner.shards, reply.shards))
           return Fail(Code::kCorrupt, "an owner named other shards");
         located_.insert(located_.end(), reply.shards.begin(), reply.shards.end());
-        needs_survey_ |= !reply.few_tags;
+        few_tags_ &= reply.few_tags;
+        if (!reply.first_tags) first_tags_.reset();
+        if (first_tags_) first_tags_->insert(first_tags_->end(), reply.first_tags->begin(), reply.first_tags->end());
         cut_after_ = std::max(cut_after_, shared_.runtime.Now() + reply.rest);
         return {};
       },
       &Gathering::OnLocated);
 }
 
+size_t Gathering::TagsInPage() const {
+  if (sizing_ != Sizing::kNone || must_survey_ || shared_.rows_per_tag == 0) return 0;
+  const double tags = 1.25 * query_.limit / shared_.rows_per_tag + 2;
+  return tags <= kMostTags ? static_cast<size_t>(tags) : 0;
+}
+
 void Gathering::OnLocated() {
   round_ = std::max(shared_.runtime.Now() - began_at_, RoundOf(owners_.size()));
-  if (!needs_survey_ || surveyed_ || located_.empty()) return CutInTurn();
+  if (sizing_ != Sizing::kNone) return CutInTurn();
+  if (const size_t tags = TagsInPage(); tags > 0 && first_tags_ && first_tags_->size() >= tags) {
+    std::ranges::sort(*first_tags_, [this](const auto& a, const auto& b) { return Precedes(a, b, query_.reverse); });
+    const std::string& last = (*first_tags_)[tags - 1];
+    narrowed_ = Overlap(*query_.range, query_.reverse ? KeyRange{last} : KeyRange{"", RangeOfPrefix(last).end});
+    sizing_ = Sizing::kByTags;
+    return CutInTurn();
+  }
+  if ((few_tags_ && !must_survey_) || located_.empty()) return CutInTurn();
   shared_.runtime.Count("scan.surveyed");
   reach_.emplace(query_, spare_rows_, located_);
   AskSurvey();
@@ -176,7 +211,7 @@ void Gathering::OnSurveyed() {
   if (reach_->too_large()) return Finish(Fail(ReplyTooLarge()));
   narrowed_ = reach_->narrowed();
   reach_.reset();
-  surveyed_ = true;
+  sizing_ = Sizing::kSurveyed;
   CutInTurn();
 }
 
@@ -192,6 +227,12 @@ Query Gathering::NarrowedQuery() const {
   return query;
 }
 
+void Gathering::SurveyNextTime() {
+  must_survey_ = true;
+  sizing_ = Sizing::kNone;
+  narrowed_.reset();
+}
+
 void Gathering::AskCut() {
   attempt_ = shared_.runtime.Random();
   sources_.clear();
@@ -199,7 +240,8 @@ void Gathering::AskCut() {
                 .query = NarrowedQuery(),
                 .for_backups = on_backups_,
                 .keep_for = 2 * shared_.settings.request_timeout,
-                .hold_for = Doubled(kFirstHold + kRoundsPerHold * round_, conflicts_)};
+                .hold_for = Doubled(kFirstHold + kRoundsPerHold * round_, conflicts_),
+                .surveyed = sizing_ == Sizing::kSurveyed};
   AskAll(
       owners_, Lane::kLive,
       [cut](const Party& owner) {
@@ -226,7 +268,8 @@ void Gathering::AskPin() {
   AskAll(
       sources_, Lane::kLive,
       [this](Party& source) {
-        return Pin{*attempt_, std::move(source.pieces), query_, 2 * shared_.settings.request_timeout};
+        return Pin{*attempt_, std::move(source.pieces), query_, 2 * shared_.settings.request_timeout,
+                   sizing_ == Sizing::kSurveyed};
       },
       [](Party& source, Pin::Reply reply) {
         source.ticket = reply.ticket;
@@ -265,11 +308,13 @@ void Gathering::OnCheckedOrFetched() {
   attempt_.reset();
   Result<std::vector<Row>> rows = page_->Take();
   if (!rows) return Finish(Fail(rows.error()));
+  if (rows->size() == query_.limit) shared_.rows_per_tag = RowsPerTag(*rows);
   if (rows->size() == query_.limit || !narrowed_) return Finish(Answer{std::move(*rows)});
   shared_.runtime.Count("scan.widened");
-  spare_rows_ = std::min<uint64_t>(4 * (spare_rows_ + query_.limit - rows->size()) + kFirstSpareRows, UINT32_MAX);
-  surveyed_ = false;
-  narrowed_.reset();
+  if (sizing_ == Sizing::kSurveyed) {
+    spare_rows_ = std::min<uint64_t>(4 * (spare_rows_ + query_.limit - rows->size()) + kFirstSpareRows, UINT32_MAX);
+  }
+  SurveyNextTime();
   last_error_ = {Code::kOverloaded, "keys kept being deleted from the range"};
   EndAttempt();
   Begin();
@@ -288,7 +333,10 @@ void Gathering::EndAttempt() {
 
 void Gathering::Retry(Error why) {
   // A piece can be too large when the page is not, unless a survey has narrowed the range.
-  if (why.code == Code::kInvalid && std::exchange(needs_survey_, true)) return Finish(Fail(std::move(why)));
+  if (why.code == Code::kInvalid) {
+    if (must_survey_ || sizing_ == Sizing::kSurveyed) return Finish(Fail(std::move(why)));
+    SurveyNextTime();
+  }
   EndAttempt();
   if (why.code == Code::kUnavailable || why.code == Code::kTimeout) shared_.obstacle = why.message;
   last_error_ = std::move(why);

@@ -35,10 +35,12 @@ struct Coordination {
   // The owners of all shards, as of one version of the map.
   std::vector<Party> owners{};
   std::optional<uint64_t> owners_version{};
+  // As in the last full page. Zero before the first, or if its keys had no tags.
+  double rows_per_tag = 0;
 };
 
-// One scan across shards: locate, survey if the range is wide, cut, check and fetch, again and again until it succeeds
-// or its deadline passes. models/cut.pml is its model.
+// One scan across shards: locate, narrow a wide range to the page, cut, check and fetch, again and again until it
+// succeeds or its deadline passes. models/cut.pml is its model.
 //
 // Every cut and pin comes before the moment at which the checks are sent, and every check after it. So if no owner
 // committed a write to the range in between, and none was replaced, the snapshots are all the state at that moment.
@@ -53,6 +55,7 @@ class Gathering {
 
  private:
   using Step = void (Gathering::*)();
+  enum class Sizing : uint8_t { kNone, kByTags, kSurveyed };
 
   Result<> FindOwners();
   // Where to read the shard: on a backup if the scan reads there, and else on its owner.
@@ -65,6 +68,8 @@ class Gathering {
   void AskAll(std::vector<Party>& parties, Lane lane, Make make, Take take, Step next);
 
   void Begin();
+  // How many tags the page probably takes, or zero if that is not worth a guess.
+  size_t TagsInPage() const;
   void OnLocated();
   void AskSurvey();
   void OnSurveyed();
@@ -76,6 +81,7 @@ class Gathering {
   void OnCheckedOrFetched();
 
   Query NarrowedQuery() const;
+  void SurveyNextTime();
   void EndAttempt();
   void Retry(Error why);
   void Finish(Result<Answer> answer);
@@ -90,10 +96,12 @@ class Gathering {
   uint32_t conflicts_ = 0;
 
   std::vector<ShardId> located_;
-  bool needs_survey_ = false;
+  bool few_tags_ = true;
+  std::optional<std::vector<std::string>> first_tags_;
+  bool must_survey_ = false;
   uint64_t spare_rows_ = 0;
   std::optional<Reach> reach_;
-  bool surveyed_ = false;
+  Sizing sizing_ = Sizing::kNone;
   std::optional<KeyRange> narrowed_;
 
   std::vector<Party> owners_;

@@ -11,6 +11,8 @@ namespace tercet::scan {
 inline constexpr size_t kMostUnderWay = 256;
 // A range in which no owner has more tags than this is read without a survey.
 inline constexpr size_t kFewTags = 32;
+// Past this, one search of each of an owner's shards costs less than one of each tag.
+inline constexpr size_t kMostTags = 256;
 
 inline Duration KeptFor(Duration wish) { return std::clamp<Duration>(wish, 0s, 30s); }
 

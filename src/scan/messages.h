@@ -24,10 +24,14 @@ struct Locate {
     std::vector<ShardId> shards;
     bool few_tags = false;  // So few that the range needs no survey.
     Duration rest{};        // For how long its writes should be left alone, after earlier cuts.
+    // The first tag prefixes in the range, if it has no other keys among them.
+    std::optional<std::vector<std::string>> first_tags;
   };
 
   KeyRange range;
   std::vector<ShardId> shards;
+  bool reverse = false;
+  uint32_t tags_wanted = 0;
 };
 
 // Which keys lie at the start of a range. The answer only sizes the range that is cut: no safety rests on it.
@@ -74,6 +78,7 @@ struct Cut {
   bool for_backups = false;
   Duration keep_for{};
   Duration hold_for{};
+  bool surveyed = false;
 };
 
 // Take snapshots. Sent to backups, while the cuts stand.
@@ -87,6 +92,7 @@ struct Pin {
   std::vector<Piece> pieces;
   Query query;
   Duration keep_for{};
+  bool surveyed = false;  // The pieces together hold about one page.
 };
 
 // Sent once every owner has cut and every piece is pinned. Ends the cut, and succeeds only if every epoch still stands.

@@ -23,6 +23,12 @@ void Page::Trim() {
     bytes_ += ReplyBytes(rows_[kept++]);
   rows_.resize(kept);
   trimmed_bytes_ = bytes_;
+  if (kept > 0 && (kept == limit_ || bytes_ > kMaxRequestBytes)) last_key_ = rows_.back().key;
+}
+
+bool Page::Excludes(const KeyRange& range) const {
+  if (!last_key_) return false;
+  return reverse_ ? !range.end.empty() && range.end <= *last_key_ : *last_key_ < range.start;
 }
 
 Result<std::vector<Row>> Page::Take() {

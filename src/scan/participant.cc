@@ -6,6 +6,7 @@
 #include "scan/holds.h"
 #include "scan/limits.h"
 #include "scan/scans.h"
+#include "store/paging.h"
 
 namespace tercet {
 namespace {
@@ -77,18 +78,23 @@ class ScanParticipant::Impl {
 
   void On(const scan::Locate& locate, Responder<scan::Locate> respond) {
     if (const Result<> serving = CheckServing(locate.shards); !serving) return respond(Fail(serving.error()));
+    if (IsEmpty(locate.range)) return respond(Fail(Code::kInvalid, "a scan needs a range"));
     if (host_.InDoubt()) return respond(Fail(Code::kUnavailable, "a write's outcome is not yet known"));
     const scan::Directory::Found found = directory_.Find(locate.range, locate.shards);
-    scan::Locate::Reply reply{.few_tags = found.by_tag && found.pieces.size() <= scan::kFewTags, .rest = holds_.Rest()};
+    scan::Locate::Reply reply{.few_tags = found.by_tag && found.pieces.size() <= scan::kFewTags,
+                              .rest = holds_.Rest(),
+                              .first_tags = directory_.FirstTags(locate)};
     for (const scan::Piece& piece : found.pieces) reply.shards.push_back(piece.shard);
     std::ranges::sort(reply.shards);
     reply.shards.erase(std::unique(reply.shards.begin(), reply.shards.end()), reply.shards.end());
     // A shard that is replaying its log is waited for here, where that holds up no write.
-    scan::FanOut(reply.shards.size(), life_.Bind([this, shards = reply.shards](size_t i, scan::Done done) {
-      host_.Pin(shards[i], 0, {}, [done = std::move(done)](Result<std::unique_ptr<Snapshot>> pinned) mutable {
-        done(pinned ? Result<>() : Fail(pinned.error()));
-      });
-    }),
+    scan::FanOut(reply.first_tags && !found.by_tag ? 0 : reply.shards.size(),
+                 life_.Bind([this, shards = reply.shards](size_t i, scan::Done done) {
+                   host_.Pin(shards[i], 0, {},
+                             [done = std::move(done)](Result<std::unique_ptr<Snapshot>> pinned) mutable {
+                               done(pinned ? Result<>() : Fail(pinned.error()));
+                             });
+                 }),
                  [reply, respond = std::move(respond)](const Result<>& ready) mutable {
                    respond(ready.map([&reply] { return std::move(reply); }));
                  });
@@ -115,7 +121,7 @@ class ScanParticipant::Impl {
     if (request.for_backups || pieces.empty()) {
       return finish(Announce(pieces).map([&] { return scan::Cut::Reply{cut.ticket, false, std::move(pieces)}; }));
     }
-    reader_.Pin({attempt, std::move(pieces), std::move(request.query), request.keep_for}, cut.ticket,
+    reader_.Pin({attempt, std::move(pieces), std::move(request.query), request.keep_for, request.surveyed}, cut.ticket,
                 [ticket = cut.ticket, finish = std::move(finish)](const Result<scan::Pin::Reply>& pinned) mutable {
                   // Snapshots from an earlier copy of the request belong to another cut.
                   if (pinned && pinned->ticket != ticket) return finish(scan::Forgotten());

@@ -9,7 +9,7 @@ namespace tercet {
 namespace {
 
 // Pieces that no survey has sized may each be as large as a reply.
-constexpr size_t kMostUnsizedReads = 8;
+constexpr size_t kMostUnsizedReads = 16;
 
 }  // namespace
 
@@ -65,6 +65,10 @@ void ScanReader::Pin(scan::Pin request, uint64_t ticket, Responder<scan::Pin> re
   Pins& pins = pins_[attempt];
   pins.ticket = ticket;
   pins.request = std::move(request);
+  // The pieces that come first in the scan's direction may make it needless to read the others.
+  std::ranges::sort(pins.request.pieces, [reverse = pins.request.query.reverse](const auto& a, const auto& b) {
+    return a.range.start != b.range.start ? Precedes(a.range.start, b.range.start, reverse) : a.shard < b.shard;
+  });
   pins.snapshots.resize(pins.request.pieces.size());
   runtime_.After(scan::KeptFor(pins.request.keep_for), pins.life.Bind([this, attempt] {
     runtime_.Count("scan.pin_expired");
@@ -97,6 +101,7 @@ void ScanReader::Fetch(scan::Fetch fetch, Responder<scan::Fetch> respond) {
   if (std::exchange(pins.fetching, true)) return;  // A repeat.
   auto page = std::make_shared<scan::Page>(pins.request.query);
   auto read = [&pins, page](size_t i, scan::Done done) {
+    if (page->Excludes(pins.request.pieces[i].range)) return done({});
     std::exchange(pins.snapshots[i], nullptr)->Read([page, done = std::move(done)](Result<Answer> answer) mutable {
       if (!answer) return done(Fail(answer.error()));
       page->Add(std::move(answer->rows));
@@ -109,9 +114,8 @@ void ScanReader::Fetch(scan::Fetch fetch, Responder<scan::Fetch> respond) {
     }));
     pins_.erase(attempt);
   };
-  const size_t count = pins.snapshots.size();
-  scan::FanOut(count, pins.life.Bind(read), pins.life.Bind(std::move(finish)),
-               count <= scan::kFewTags ? kMostUnsizedReads : scan::kWidestFanOut);
+  scan::FanOut(pins.snapshots.size(), pins.life.Bind(read), pins.life.Bind(std::move(finish)),
+               pins.request.surveyed ? scan::kWidestFanOut : kMostUnsizedReads);
 }
 
 }  // namespace tercet

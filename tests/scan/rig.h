@@ -8,6 +8,7 @@
 #include "scan/scans.h"
 #include "sim/world.h"
 #include "store/batch.h"
+#include "store/paging.h"
 #include "support/model.h"
 
 namespace tercet::test {
@@ -54,7 +55,9 @@ class FakeOwner : public ScanHost {
     if (!query.range) return done(nullptr);
     if (auto hook = std::exchange(before_pin, nullptr)) hook();
     if (!shards.contains(shard)) return done(Fail(Code::kMoved, "not here"));
-    done(std::make_unique<Copy>(Ask(shards[shard].data, query), snapshots));
+    Result<Answer> answer = Ask(shards[shard].data, query);
+    if (ReplyBytes(*answer) > kMaxRequestBytes) answer = Fail(ReplyTooLarge());
+    done(std::make_unique<Copy>(std::move(answer), snapshots));
   }
 
   Result<LogIndex> Announce(ShardId) override { return 0; }
@@ -107,11 +110,11 @@ class FakeOwner : public ScanHost {
 
   class Copy : public Snapshot {
    public:
-    Copy(Answer answer, std::shared_ptr<char> token) : answer_(std::move(answer)), token_(std::move(token)) {}
+    Copy(Result<Answer> answer, std::shared_ptr<char> token) : answer_(std::move(answer)), token_(std::move(token)) {}
     void Read(AnswerCallback done) override { done(std::move(answer_)); }
 
    private:
-    Answer answer_;
+    Result<Answer> answer_;
     std::shared_ptr<char> token_;
   };
 

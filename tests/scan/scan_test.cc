@@ -5,6 +5,7 @@
 
 #include "scan/messages.h"
 #include "scan/rig.h"
+#include "store/paging.h"
 
 namespace tercet::test {
 namespace {
@@ -118,6 +119,41 @@ TEST(Scan, AgreesWithAMapOnOddKeysThatComeAndGo) {
       ASSERT_EQ(Describe(cluster.Scan(query).value()), Describe(Ask(model, query))) << seed << " " << i;
     }
   }
+}
+
+TEST(Scan, PagesThroughEverythingWithoutSearchingEveryShard) {
+  for (const bool reverse : {false, true}) {
+    Cluster cluster(1, 1024);
+    const Model model = Load(cluster, 2000, 10);
+    cluster.List();
+    Query page{.range = KeyRange{}, .limit = 205, .reverse = reverse};
+    std::vector<Row> rows = cluster.Scan(page).value().rows;
+    const uint64_t pinned = cluster.world.counter("scan.pieces_pinned");
+    for (; !rows.empty(); rows = cluster.Scan(page).value().rows) {
+      ASSERT_EQ(Describe({rows}), Describe(Ask(model, page)));
+      page.range = RangePast(*page.range, rows.back().key, reverse);
+    }
+    EXPECT_LT(cluster.world.counter("scan.pieces_pinned") - pinned, 3000U);
+    EXPECT_LE(cluster.world.counter("scan.surveyed"), 2U);
+  }
+}
+
+TEST(Scan, SurveysWhenTheTagsHoldFewerRowsOrLargerOnesThanExpected) {
+  Cluster cluster(1, 8);
+  Model model = Load(cluster, 10, 20);
+  const auto put = [&](const std::string& key, std::string value) {
+    model[key] = cluster.DataOf(key)[key] = std::move(value);
+  };
+  for (uint64_t meter = 10; meter < 100; ++meter) put(KeyOf(meter, 0), "alone");
+  for (uint64_t reg = 0; reg < 40; ++reg) put(KeyOf(100, reg), "small");
+  for (uint64_t reg = 0; reg < 40; ++reg) put(KeyOf(101, reg), std::string(2 * kMiB, 'x'));
+  cluster.List();
+  for (const uint64_t meter : {0, 10, 100}) {
+    const Query page{.range = KeyRange{KeyOf(meter, 0)}, .limit = 40};
+    EXPECT_EQ(Describe(cluster.Scan(page).value()), Describe(Ask(model, page)));
+  }
+  EXPECT_EQ(cluster.world.counter("scan.widened"), 1U);
+  EXPECT_EQ(cluster.world.counter("scan.retried"), 1U);
 }
 
 TEST(Scan, ListsAShardOfManyPages) {
