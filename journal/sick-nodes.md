@@ -32,7 +32,7 @@ for the loop. A flat excuse above 1.25 times the load was the first idea, but it
 
 The floor of 5 ms was a guess made for fear of noise. Measured over 90 s at a load average of 80, a write node's lasting lateness had a median of
 0.24 ms and a maximum of 1.9 ms, and never stood four times above its peers'. Round trips stood out in 4 of 172 samples, up to 4 ms, and
-syncs in 1, at 44 ms. So those two floors stayed. Lowering the loop's floor made a node with twice the load look sick, which is why its exponent is six.
+syncs in 1, at 44 ms. So those two floors stayed. With the new floor, 200 s with a surge moved nothing. Lowering the loop's floor made a node with twice the load look sick, which is why its exponent is six.
 
 ## Giving back
 
@@ -57,7 +57,8 @@ writes for as long as a copy takes.
 `healthy` keeps its meaning, which scripts rely on, and `degraded` is new. `cluster_state` stays `ok` on a full cluster, since some clients refuse to connect otherwise and could not delete.
 Controllers learn of each other from the nodes' `--control`, so nothing is stored and nothing must be forgotten by hand.
 
-With symptoms that faded in 6 s the bottleneck line took six forms in 90 s on the noisy disk. Latency symptoms now take up to 20 s to fade.
+With symptoms that faded in 6 s the bottleneck line took six forms in 90 s on the noisy disk. Latency symptoms now take up to 20 s to fade. It then took six forms in 200 s,
+with one of them three quarters of the time: better, but the line still follows a p99 that hovers around 25 ms.
 
 ## Known limits
 

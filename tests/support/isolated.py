@@ -69,7 +69,7 @@ class IsolatedCluster(Cluster):
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         assert self._keeper.stdout.readline() == "ready\n", "can't set up a network namespace with nftables"
         self.enter = ["nsenter", f"--target={self._keeper.pid}", "--net", "--mount",
-                       *([] if as_root else ["--user", "--preserve-credentials"])]
+                      *([] if as_root else ["--user", "--preserve-credentials"])]
         self._jobs = []
         self._by_hand = []
 
@@ -118,7 +118,8 @@ class IsolatedCluster(Cluster):
         self.inside("tc", "qdisc", "replace", "dev", "lo", "root", "handle", "1:", "htb", check=False)
         self.inside("tc", *f"class replace dev lo parent 1: classid 1:1 htb rate {rate} burst 256k".split())
         self.inside("tc", *"qdisc replace dev lo parent 1:1 sfq".split(), check=False)
-        self.inside("nft", "add chain ip faults caps { type filter hook output priority 0; }; flush chain ip faults caps;"
+        self.inside("nft",
+                    "add chain ip faults caps { type filter hook output priority 0; }; flush chain ip faults caps;"
                     f"add rule ip faults caps ip saddr {self.node(name)['host']} meta priority set 1:1")
 
     def mend(self):
