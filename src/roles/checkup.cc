@@ -83,7 +83,8 @@ void Checkup::ProbeDisk() {
       }));
 }
 
-// The pings share the live lane with the log, and so wait in the same queues.
+// The pings share the live lane with the log, and so wait in the same queues. One that is not back by the next beat
+// counts as that long, even if it has failed: a link that is flooded breaks, and must not pass for a prompt one.
 void Checkup::PingPeers() {
   std::ranges::sort(round_trips_);
   link_.Add(round_trips_.empty() ? Duration() : round_trips_[(round_trips_.size() - 1) / 2]);
@@ -93,8 +94,8 @@ void Checkup::PingPeers() {
   const uint64_t padding = runtime_.Now() < trial_until_ ? trial_bytes_ / std::max<size_t>(chosen.size(), 1) : 0;
   const Echo echo{Bytes(std::string(std::min(padding, kMostPaddingBytes), '\0'))};
   for (size_t i = 0; i < chosen.size(); ++i) {
-    peers_.Call(chosen[i], echo, 2 * kBeat, pings_.Bind([this, i, sent = runtime_.Now()](const Result<Bytes>&) {
-      round_trips_[i] = runtime_.Now() - sent;
+    peers_.Call(chosen[i], echo, 2 * kBeat, pings_.Bind([this, i, sent = runtime_.Now()](const Result<Bytes>& back) {
+      if (back) round_trips_[i] = runtime_.Now() - sent;
     }));
   }
 }
@@ -105,7 +106,7 @@ std::vector<NodeId> Checkup::ChoosePeers() {
   const auto consider = [&](const NodeInfo* node) {
     if (node == nullptr || !node->up || node->ailment != Ailment::kNone) return;
     const NodeId id = node->process.node;
-    if (node->process.machine != self.machine && !peers_.Suspected(id) && !Contains(chosen, id)) chosen.push_back(id);
+    if (node->process.machine != self.machine && !Contains(chosen, id)) chosen.push_back(id);
   };
   for (size_t i = 0; i < neighbours_.size() && chosen.size() < kPeersPinged; ++i) {
     consider(map_.Find(neighbours_[next_neighbour_++ % neighbours_.size()]));
