@@ -64,4 +64,5 @@ with one of them three quarters of the time: better, but the line still follows 
 
 - A new leader starts with blank records, so a node that is slow only under load relapses once.
 - A write node whose disk hangs goes on serving for a while, and its shards pause for about a second when they move.
+- The verdict rests on the node's own reports. Behind a queue of 4 s on its link, it is named after 7.5 s. Its peers' pings would tell sooner, and are not reported.
 - A disk that fails one write in five passes the probe.

@@ -155,9 +155,12 @@ TEST_F(Ward, ANodeWithAThinLinkGetsNoShardBackUntilTheLinkCouldCarryAShare) {
   };
   write();
   world.LimitUplink(cluster.host("write-1"), 200 * kKiB);
-  ASSERT_TRUE(world.RunUntil([&] { return world.counter("control.ailment.slow-link") > 0; }, 6s));
-  world.RunFor(4s);
-  for (int second = 0; second < 12; ++second, world.RunFor(1s)) ASSERT_EQ(Duties("write-1"), 0) << second;
+  // Its reports, too, wait behind 4 s of other bytes.
+  world.RunFor(10s);
+  for (int second = 0; second < 12; ++second, world.RunFor(1s)) {
+    ASSERT_EQ(Duties("write-1"), 0) << second;
+    ASSERT_EQ(StatusOf("write-1").at("ailment"), "slow-link") << second;
+  }
 
   world.HealAll();
   world.RunFor(8s);
