@@ -26,7 +26,7 @@ constexpr Duration kReportLife = 2 * kReportInterval;
 constexpr double kOutlier = 4;
 // Nodes measure and report at different moments, so one is always the first to tell of a spell that they all have.
 constexpr Duration kStandsOutFor = 2 * kReportInterval + 200ms;
-// No probe shows whether a node without votes would still trail.
+// No probe shows whether a node without votes would still trail, unless one has found the cause.
 constexpr Duration kTrailingProbation = 45s;
 // Nor do they all report the end of a common spell at once, so what was usual is forgotten slowly.
 constexpr Duration kUsualHalfLife = 1s;
@@ -263,12 +263,12 @@ void Examiner::RationDuties(const Patient& patient, Norm& norm) {
     chart.slow_since = chart.slow_since.value_or(now);
     // If half the load has not helped, load is not the cause.
     chart.duties.Cut(now, sign.severe || now - *chart.slow_since >= kDutyPace.step);
-    if (trailing) chart.duties.Hold(now + kTrailingProbation);
+    chart.probation_until = trailing ? now + kTrailingProbation : now;
     Blame(chart.diagnosis, sign.ailment, std::move(sign.evidence));
     return;
   }
   chart.slow_since.reset();
-  sign.excess > 0.5 ? chart.duties.Hold(now) : chart.duties.Climb(now);
+  sign.excess > 0.5 || now < chart.probation_until ? chart.duties.Hold(now) : chart.duties.Climb(now);
 }
 
 void Examiner::RationFiles(const Patient& patient, const Norm& norm) {

@@ -66,6 +66,7 @@ class Examiner {
     Instant stalled_until;
     Instant full_until;
     Instant trailing_until;
+    Instant probation_until;
     Instant replaying_until;
   };
   struct Patient {

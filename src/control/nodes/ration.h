@@ -40,8 +40,8 @@ class Ration {
     changed_at_ = now;
   }
 
-  // The node is not known to be well before `until`.
-  void Hold(Instant until) { unwell_at_ = std::max(unwell_at_, until); }
+  // The node is not known to be well.
+  void Hold(Instant now) { unwell_at_ = now; }
 
   // The node is well.
   void Climb(Instant now) {
