@@ -41,6 +41,21 @@ TEST_F(Pacing, ASteadyStreamSharesOneFlushInEachBeat) {
   EXPECT_EQ(acknowledged, 7000U);
 }
 
+TEST_F(Pacing, AHeavyStreamFlushesLessOftenOnlyWhileCommitsAreBehind) {
+  const auto flushes_in_120ms = [&](Duration disk_delay) {
+    for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = disk_delay;
+    uint64_t before = 0;
+    for (int i = 0; i < 7200; ++i, world.RunFor(25us)) {
+      if (i == 2400) before = world.counter("write.flushes");
+      client.Submit(
+          Set("k" + std::to_string(i), "v"), [](const check::Operation&) {}, "write-1");
+    }
+    return world.counter("write.flushes") - before;
+  };
+  EXPECT_GE(flushes_in_120ms(0ms), 28U);
+  EXPECT_THAT(flushes_in_120ms(20ms), testing::AllOf(testing::Ge(9U), testing::Le(11U)));
+}
+
 TEST_F(Pacing, ALoneClientNeverWaits) { EXPECT_EQ(ShareHeldBack(1), 0); }
 
 TEST_F(Pacing, ClientsThatWaitForTheirRepliesAreSeldomHeldBack) { EXPECT_LT(ShareHeldBack(16), 0.05); }

@@ -8,6 +8,8 @@ namespace tercet {
 namespace {
 
 constexpr Duration kLongestWait = kFlushBeat;
+// If commits take longer than that under a heavy load, more flushes would only add to their queue.
+constexpr Duration kLongestWaitWhenBehind = 3 * kLongestWait;
 // After a flush of this many writes, the next waits until none has come for a pause.
 constexpr uint64_t kPouringWrites = 64;
 constexpr Duration kPause = 1ms;
@@ -43,7 +45,8 @@ void Pacer::CheckAfter(Duration delay) {
 }
 
 void Pacer::Check() {
-  const Duration left = began_ + kLongestWait - runtime_.Now();
+  const bool behind = flushed_writes_ >= kPouringWrites && in_flight_ > put_off_;
+  const Duration left = began_ + (behind ? kLongestWaitWhenBehind : kLongestWait) - runtime_.Now();
   const bool pouring =
       flushed_writes_ >= kPouringWrites && std::exchange(checked_writes_, waiting_writes_) != waiting_writes_;
   if (left > Duration::zero() && (pouring || in_flight_ > put_off_)) {

@@ -9,7 +9,7 @@ namespace tercet {
 // as hundreds of small writes, so writes wait for company, but only while that is likely to pay:
 //  - a lone write goes at once;
 //  - while earlier writes are uncommitted, later ones wait for that commit;
-//  - while writes keep pouring in, they wait for a few milliseconds;
+//  - while writes keep pouring in, they wait for a few milliseconds, and longer if commits are behind;
 //  - a thinner stream, whose clients don't wait for replies, goes at a steady beat.
 class Pacer {
  public:

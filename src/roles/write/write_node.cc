@@ -12,7 +12,7 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kQueueTick = 2ms;
 constexpr Duration kPeriod = 1s;
 // Writes are decided in groups that are large enough to overlap their waits for memory, and still in the CPU's cache.
-constexpr uint32_t kArrivalsPerAdvance = 64;
+constexpr uint32_t kArrivalsPerAdvance = 256;
 constexpr uint64_t kMostLogBacklogBytes = 32 * kMiB;
 
 // Hand-offs must begin well before writers are slowed.
