@@ -29,8 +29,6 @@ class FedTop : public Consumer {
   void WhenApplied(LogIndex position, Instant deadline, Callback<Result<>> done);
   // One attempt to read at `position` or later. It fails if the deep levels move on meanwhile.
   void Read(LogIndex position, Query query, Instant deadline, AnswerCallback done);
-  std::optional<Row> Peek(std::string_view key, const Need& need) { return top_->Peek(key, Hash(key), need); }
-  void Prefetch(std::string_view key) { top_->Prefetch(Hash(key)); }
   // A snapshot at `position` or later, as soon as that is applied.
   void Pin(LogIndex position, Query query, Instant deadline, SnapshotCallback done);
   void Tick();

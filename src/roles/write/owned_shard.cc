@@ -142,7 +142,7 @@ void OwnedShard::Tick() {
   }
 }
 
-FedTop* OwnedShard::CurrentTop() { return steward_ && top_->applied() >= commit_ ? top_.get() : nullptr; }
+Top* OwnedShard::CurrentTop() { return steward_ && top_->applied() >= commit_ ? &top_->top() : nullptr; }
 
 void OwnedShard::LookUp(Query query, AnswerCallback done) {
   lookups_.Read(std::move(query), context_.Deadline(), std::move(done));

@@ -50,7 +50,7 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
   bool StampIfPast(UnixMs due);
   void OfferTop();
 
-  FedTop* CurrentTop() override;
+  Top* CurrentTop() override;
   void LookUp(Query query, AnswerCallback done) override;
   void AskForConfirmation() override;
   bool Fetch(const ReadQueue::Read& read, AnswerCallback done) override;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/hash.h"
 #include "resp/backend.h"
 #include "top/top.h"
 
@@ -27,6 +28,7 @@ struct PendingWrite {
   uint64_t waiting_bytes = 0;
   std::string batch;
   std::optional<uint64_t> if_newer;  // `batch` is logged only if this is above the version of its one key.
+  uint64_t key_hash = 0;             // Of that key.
   std::unique_ptr<Change> change;    // Decides what goes into `batch`.
   std::shared_ptr<Lookup> lookup;    // Resetting it cancels it.
 
@@ -38,6 +40,7 @@ struct PendingWrite {
     std::string_view entries = batch;
     return change ? change->reads.keys[index] : TakeEntry(entries)->key;
   }
+  uint64_t hash(size_t index) const { return change ? Hash(key(index)) : key_hash; }
   Need need() const {
     if (!change) return {.newer = if_newer};
     const Query& reads = change->reads;

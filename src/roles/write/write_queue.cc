@@ -36,11 +36,12 @@ void WriteQueue::Write(Slot slot, std::span<const Mutation> mutations, Ticket ti
   Arrived(write);
 }
 
-// It is decided a few dozen writes later, so that their waits for memory overlap.
+// It is decided some writes later, so that their waits for memory overlap.
 void WriteQueue::WriteIfNewer(Slot slot, const Mutation& mutation, Ticket ticket) {
-  if (FedTop* top = source_.CurrentTop()) top->Prefetch(mutation.key);
-  batches_.Prefetch(Hash(mutation.key));
   PendingWrite& write = Arrive(slot, ticket);
+  write.key_hash = Hash(mutation.key);
+  if (Top* top = source_.CurrentTop()) top->Prefetch(write.key_hash);
+  batches_.Prefetch(write.key_hash);
   write.if_newer = mutation.version;
   Encode(write.batch, mutation);
   Arrived(write);
@@ -157,14 +158,15 @@ bool WriteQueue::FindRows(const PendingWrite& write) {
   rows_.clear();
   for (size_t i = 0; i < write.key_count(); ++i) {
     const std::string_view key = write.key(i);
+    const uint64_t hash = write.hash(i);
     const Need need = write.need();
-    if (const auto written = batches_.Find(key, Hash(key))) {
+    if (const auto written = batches_.Find(key, hash)) {
       rows_.push_back(RowOf(written->state, !need.value).value());
     } else if (write.lookup) {
       rows_.push_back(*write.lookup->rows[i]);
     } else {
-      FedTop* top = context_.node.runtime.Chaos("write.look_up_needlessly") ? nullptr : source_.CurrentTop();
-      std::optional<Row> row = top != nullptr ? top->Peek(key, need) : std::nullopt;
+      Top* top = context_.node.runtime.Chaos("write.look_up_needlessly") ? nullptr : source_.CurrentTop();
+      std::optional<Row> row = top != nullptr ? top->Peek(key, hash, need) : std::nullopt;
       if (!row) return false;
       rows_.push_back(std::move(*row));
     }
@@ -236,7 +238,7 @@ void WriteQueue::OnCommitting() {
     for (PendingWrite& write : lane) {
       for (size_t i = 0; write.lookup && i < write.key_count(); ++i) {
         // A later write of the key hides this one until it commits in its turn.
-        const auto written = batches_.Find(write.key(i), Hash(write.key(i)));
+        const auto written = batches_.Find(write.key(i), write.hash(i));
         if (!written || !written->commits_next) continue;
         context_.node.runtime.Count("write.lookup_overtaken");
         Keep(write, i, RowOf(written->state, !write.need().value).value());

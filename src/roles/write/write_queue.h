@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "roles/common/fed_top.h"
+#include "roles/common/shard_clock.h"
 #include "roles/write/batches.h"
 
 namespace tercet {
@@ -23,7 +23,7 @@ class WriteQueue {
    public:
     virtual ~Source() = default;
     // Null unless it has applied all that has committed.
-    virtual FedTop* CurrentTop() = 0;
+    virtual Top* CurrentTop() = 0;
     // Reads at the commit position or later, or fails by a deadline.
     virtual void LookUp(Query query, AnswerCallback done) = 0;
   };
