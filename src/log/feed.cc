@@ -18,7 +18,7 @@ Feed::~Feed() {
   while (!fetched_.empty()) DropFront(fetched_);
 }
 
-void Feed::DropFront(std::deque<Record>& records) {
+void Feed::DropFront(Ring<Record>& records) {
   context_.unapplied_bytes -= records.front().bytes().size();
   records.pop_front();
 }
@@ -40,7 +40,7 @@ void Feed::Offer(const Record& record, const Follower& follower) {
   fresh_.push_back(behind ? record.Detached() : record);
 }
 
-bool Feed::Leads(std::deque<Record>& records, const Follower& follower, LogIndex wanted) {
+bool Feed::Leads(Ring<Record>& records, const Follower& follower, LogIndex wanted) {
   while (!records.empty()) {
     const Record& front = records.front();
     if (front.index() > wanted) break;
@@ -50,7 +50,7 @@ bool Feed::Leads(std::deque<Record>& records, const Follower& follower, LogIndex
   return false;
 }
 
-bool Feed::Apply(std::deque<Record>& records) {
+bool Feed::Apply(Ring<Record>& records) {
   const Record& record = records.front();
   const uint64_t bytes = record.bytes().size();
   if (credit_bytes_ >= bytes) {
@@ -97,9 +97,11 @@ void Feed::Pump(const Follower& follower) {
   consumer_.OnProgress();
 }
 
-void Feed::Prefetch() const {
-  PrefetchBytes(&consumer_, 2 * kCacheLineBytes);
-  if (!fresh_.empty()) PrefetchBytes(&fresh_.front(), 2 * sizeof(Record));
+void Feed::Prefetch(int step) const {
+  if (step == 1 && !fresh_.empty()) PrefetchBytes(fresh_.front().bytes().data(), 4 * kCacheLineBytes);
+  if (step > 0) return consumer_.PrefetchForApply(step - 1);
+  PrefetchBytes(&consumer_, 6 * kCacheLineBytes);
+  fresh_.Prefetch();
 }
 
 void Feed::Resume() {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "base/ring.h"
 #include "log/follower.h"
 
 namespace tercet {
@@ -19,6 +18,8 @@ class Consumer {
   // Everything after applied() up to `covered` has left the log. It must take that from the deep levels.
   virtual void SkipTo(LogIndex covered) = 0;
   virtual void OnProgress() = 0;
+  // Brings what Apply needs towards the processor, one pointer further with each step from 0 to 3.
+  virtual void PrefetchForApply(int /*step*/) const {}
 };
 
 // Gives a consumer the committed records of one shard, in order, across epochs. Fresh records come from memory; the
@@ -33,16 +34,16 @@ class Feed {
   // Keeps a record that is not yet committed, if memory allows.
   void Offer(const Record& record, const Follower& follower);
   void Pump(const Follower& follower);
-  void Prefetch() const;
+  void Prefetch(int step) const;
   // Whether it needs a record that no node has been able to give.
   bool starved() const { return starved_; }
 
  private:
   // Drops what is outdated, and returns whether the first record is the one that the consumer needs next.
-  bool Leads(std::deque<Record>& records, const Follower& follower, LogIndex wanted);
-  void DropFront(std::deque<Record>& records);
+  bool Leads(Ring<Record>& records, const Follower& follower, LogIndex wanted);
+  void DropFront(Ring<Record>& records);
   // Returns false if the record must wait for a later turn.
-  bool Apply(std::deque<Record>& records);
+  bool Apply(Ring<Record>& records);
   void Resume();
   void Replay(const Follower& follower, LogIndex last);
 
@@ -50,8 +51,8 @@ class Feed {
   const ShardId shard_;
   Consumer& consumer_;
   Task on_ready_;
-  std::deque<Record> fresh_;  // In rising order, with gaps.
-  std::deque<Record> fetched_;
+  Ring<Record> fresh_;  // In rising order, with gaps.
+  Ring<Record> fetched_;
   Fetcher::Place place_;  // Of `fetched_`, while only the slicer holds it up.
   bool replaying_ = false;
   uint64_t credit_bytes_ = 0;

@@ -65,7 +65,7 @@ bool Leader::Awaits(const Hedge::Exchange& exchange) const {
 void Leader::Prefetch() const {
   PrefetchBytes(peers_.data(), peers_.size() * sizeof(Peer));
   PrefetchBytes(placement().members.data(), placement().members.size() * sizeof(Process));
-  if (!uncommitted_.empty()) PrefetchBytes(&uncommitted_.front(), sizeof(Record));
+  uncommitted_.Prefetch();
 }
 
 void Leader::Start() {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
+#include "base/ring.h"
 #include "cluster/report.h"
 #include "log/context.h"
 #include "log/rounds.h"
@@ -101,7 +101,7 @@ class Leader {
   LogIndex commit_ = 0;
   LogIndex covered_;
   Checkpoint checkpoint_;
-  std::deque<Record> uncommitted_;
+  Ring<Record> uncommitted_;
 
   const Opening opening_;
   const Record open_record_;

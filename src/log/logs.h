@@ -27,9 +27,11 @@ class Logs {
   template <class Item, class ShardOf, class Visit>
   void ForEachWarm(std::span<Item> items, const ShardOf& shard_of, const Visit& visit) {
     constexpr size_t kGroup = 32;
+    constexpr size_t kAlwaysWarm = 128;
+    const int steps = shards_.ids().size() > kAlwaysWarm ? ShardLog::kPrefetchSteps : 0;
     for (; !items.empty(); items = items.subspan(std::min(kGroup, items.size()))) {
       const std::span<Item> group = items.first(std::min(kGroup, items.size()));
-      for (int step = 0; step < 3; ++step) {
+      for (int step = 0; step < steps; ++step) {
         for (const Item& item : group) Prefetch(shard_of(item), step);
       }
       for (Item& item : group) visit(item);

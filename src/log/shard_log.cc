@@ -240,8 +240,8 @@ void ShardLog::Prefetch(int step) const {
     if (leader_) PrefetchBytes(leader_.get(), Leader::kHotBytes);
     return;
   }
-  if (feed_) feed_->Prefetch();
-  if (leader_) leader_->Prefetch();
+  if (feed_) feed_->Prefetch(step - 2);
+  if (leader_ && step == 2) leader_->Prefetch();
 }
 
 bool ShardLog::calm() const {

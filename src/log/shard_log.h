@@ -55,6 +55,7 @@ class ShardLog {
     if (follower_) follower_->OnSynced(epoch, index);
   }
   // As LogStore::Prefetch.
+  static constexpr int kPrefetchSteps = 7;
   void Prefetch(int step) const;
   void OnAck(const Process& from, const Ack& ack);
   void OnSeal(const Seal& seal, bool vouches, Responder<Seal> respond);

@@ -13,6 +13,10 @@ namespace {
 
 constexpr Duration kFullDiskRetry = 100ms;
 constexpr size_t kAmpleChunkBytes = 1 * kMiB;
+// After so many small syncs in close succession, blank space is written ahead. That doubles their few bytes.
+constexpr uint32_t kSyncsBeforeBlanking = 64;
+constexpr size_t kSmallChunkBytes = 16 * kKiB;
+constexpr size_t kBlankBytes = 256 * kKiB;
 constexpr size_t kLeastFreeSegments = 4;
 // A disk that discards what is removed holds up every sync meanwhile.
 constexpr uint64_t kRemovedBytesPerSecond = 64 * kMiB;
@@ -37,7 +41,7 @@ bool ReadBlockByBlock(File& file, std::span<char> content) {
 
 // The state of the log thread.
 struct Wal::Writer {
-  Result<> Write(Disk& disk, Chunk& chunk, SegmentId reused) {
+  Result<> Write(Disk& disk, Chunk& chunk, SegmentId reused, uint64_t blank_until) {
     if (segment != chunk.segment()) {
       const std::string path = SegmentPath(chunk.segment());
       if (reused != 0) {
@@ -47,14 +51,25 @@ struct Wal::Writer {
       if (!opened) return Fail(opened.error());
       if (auto synced = disk.SyncFolder(kLogFolder); !synced) return Fail(Code::kIo, synced.error().message);
       file = std::move(*opened);
+      size = file->Size().value_or(0);
       segment = chunk.segment();
     }
     if (auto written = file->Write(chunk.offset(), chunk.Finish()); !written) return written;
+    if (chunk.end_offset() >= size && blank_until > chunk.end_offset()) Blank(chunk.end_offset(), blank_until);
     // Whatever the cause, a failed sync must not be taken for a full disk and tried again.
     return file->Sync().map_error([](const Error& error) { return Error{Code::kIo, error.message}; });
   }
 
+  // The sync of a write that makes its file grow must write the inode too. So it grows in fewer steps, if there is
+  // room.
+  void Blank(uint64_t from, uint64_t until) {
+    alignas(kDiskBlockBytes) static char zeros[kBlankBytes];
+    std::ignore = file->Write(from, {zeros, until - from});
+    size = until;
+  }
+
   SegmentId segment = 0;
+  uint64_t size = 0;  // At least.
   std::unique_ptr<File> file;
 };
 
@@ -178,13 +193,21 @@ void Wal::Flush() {
 }
 
 void Wal::Write(SegmentId reused) {
+  const Instant now = runtime_.Now();
+  const bool close = now - std::exchange(written_at_, now) < 2 * kSlowBeat;
+  small_syncs_ = !close                               ? 0
+                 : spare_->size() <= kSmallChunkBytes ? std::min(small_syncs_ + 1, 2 * kSyncsBeforeBlanking)
+                                                      : small_syncs_ / 2;
+  const uint64_t blank_until =
+      small_syncs_ < kSyncsBeforeBlanking
+          ? 0
+          : std::min(spare_->end_offset() + kBlankBytes, segment_bytes_ / kDiskBlockBytes * kDiskBlockBytes);
   runtime_.Compute(
       Pool::kLog,
-      [&disk = runtime_.disk(), writer = writer_, chunk = spare_, reused] {
-        return writer->Write(disk, *chunk, reused);
+      [&disk = runtime_.disk(), writer = writer_, chunk = spare_, reused, blank_until] {
+        return writer->Write(disk, *chunk, reused, blank_until);
       },
-      life_.Bind(
-          [this, reused, began = runtime_.Now()](const Result<>& written) { OnWritten(written, reused, began); }));
+      life_.Bind([this, reused, began = now](const Result<>& written) { OnWritten(written, reused, began); }));
 }
 
 void Wal::OnWritten(const Result<>& written, SegmentId reused, Instant began) {

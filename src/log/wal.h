@@ -109,6 +109,8 @@ class Wal {
   Location synced_;
   Location listed_;  // `synced_`, when the list of segments was last drawn up.
   SegmentId last_of_version_1_ = 0;
+  Instant written_at_;
+  uint32_t small_syncs_ = 0;
   Duration sync_latency_{};
 
   Deferred flush_;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "top/arena.h"
 #include "top/entry_index.h"
 #include "top/sorted_entries.h"
@@ -30,6 +31,10 @@ class Memtable {
   std::optional<Entry> Find(std::string_view key, uint64_t hash);
   // Lets the waits for memory of several keys' Finds overlap.
   void Prefetch(uint64_t hash);
+  void PrefetchForAppend(int step) const {
+    if (step == 0) return PrefetchBytes(this, sizeof(*this));
+    step == 1 ? PrefetchBytes(arena_.get(), sizeof(Arena)) : PrefetchBytes(arena_->next(), 4 * kCacheLineBytes);
+  }
   MemtableSlice Slice(const KeyRange& range);
   // All that was appended so far.
   std::shared_ptr<SortedEntries> Sorted();

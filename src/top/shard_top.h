@@ -39,6 +39,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   UnixMs time() const override { return std::max(time_, beneath_.covered <= applied_ ? beneath_.time : 0); }
   std::unique_ptr<Snapshot> Pin(Query query, DeepReader deep) override;
   std::optional<Row> Peek(std::string_view key, uint64_t hash, const Need& need) override;
+  void PrefetchForApply(int step) const override { active_->PrefetchForAppend(step); }
   void Prefetch(uint64_t hash) override { context_.versions.Prefetch(hash); }
   const std::shared_ptr<const Runs>& runs() const override { return runs_; }
   void Inherit(Runs runs) override;

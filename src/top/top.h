@@ -49,6 +49,8 @@ class Top {
   virtual std::optional<Row> Peek(std::string_view key, uint64_t hash, const Need& need) = 0;
   // Starts the waits for memory of a Peek with `newer` that will soon follow.
   virtual void Prefetch(uint64_t hash) = 0;
+  // Brings what Apply needs towards the processor, one pointer further with each step from 0 to 2.
+  virtual void PrefetchForApply(int step) const = 0;
   // Reads are coming. A top that nobody reads puts off indexing, and catching up on many at once stalls the loop.
   virtual void ExpectReads() = 0;
 

@@ -101,6 +101,22 @@ TEST_F(LogEnd, NoPowerCutLooksLikeDamageInNewFilesOrReusedOnes) {
   }
 }
 
+TEST_F(LogEnd, AStreamOfSmallSyncsSeldomGrowsTheFileAndStillTearsCleanly) {
+  for (int cut = 0; cut < 20; ++cut) {
+    const LogIndex first = 1000 * cut + 1;
+    std::set<uint64_t> sizes;
+    for (LogIndex index = first; index < first + 200; ++index) {
+      Sync(WriteAt(index, 100));
+      if (index > first + 100) sizes.insert(host.drive().used_bytes() / kDiskBlockBytes);
+    }
+    EXPECT_LT(sizes.size(), 8U);
+    host.CrashAtDiskCall(sim::Crash::kCutPower, world.random().Between(1, 150));
+    for (LogIndex index = first + 200; host.running(); ++index) Sync(WriteAt(index, 2000));
+    ASSERT_FALSE(Start());
+    ASSERT_EQ(Read(first, first + 199).size(), 200U);
+  }
+}
+
 TEST_F(LogEnd, AStartDoesNotReadSpareFilesAndStillReusesThem) {
   for (LogIndex index = 1; index <= 20; ++index) Sync(WriteAt(index, 60 * kKiB));
   store->RememberCommitted(0, {kEpoch}, {{{kEpoch, 1}}}, 19);

@@ -40,6 +40,9 @@ class FedTop : public Consumer {
   bool has_room_to_replay() const override { return tops_.has_spare_room(); }
   void Apply(LogIndex index, std::string_view batch) override { top_->Apply(index, batch); }
   void SkipTo(LogIndex covered) override { top_->Forget(covered); }
+  void PrefetchForApply(int step) const override {
+    step == 0 ? PrefetchBytes(top_.get(), 5 * kCacheLineBytes) : top_->PrefetchForApply(step - 1);
+  }
   void OnProgress() override;
 
  private:
