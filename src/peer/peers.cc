@@ -116,9 +116,9 @@ void Peers::SetCluster(uint64_t cluster_id) {
 
 void Peers::SetDirectory(Function<std::optional<Address>(NodeId)> lookup) { impl_->directory_ = std::move(lookup); }
 
-NodeId Peers::Alias(const Address& address) {
+NodeId Peers::Alias(const Address& address, uint8_t line) {
   // The seed keeps it apart from the id of a node that is named after its address.
-  const NodeId alias{Hash(ToString(address), 1)};
+  const NodeId alias{Hash(ToString(address), 1 + line)};
   impl_->aliases_.try_emplace(alias, address);
   return alias;
 }

@@ -60,8 +60,8 @@ class Peers {
   // Says where to dial a node. One with no known address is reached only over a link that it opened.
   void SetDirectory(Function<std::optional<Address>(NodeId)> lookup);
   // An id that stands for whoever listens at `address`, for reaching controllers. Messages that arrive over such a
-  // link carry this id as `from.node`.
-  NodeId Alias(const Address& address);
+  // link carry this id as `from.node`. Each `line` to an address has links of its own.
+  NodeId Alias(const Address& address, uint8_t line = 0);
 
   template <class M>
   void Send(NodeId to, const M& message, Lane lane = Lane::kLive) {

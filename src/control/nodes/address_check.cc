@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kDialTimeout = 2s;
 constexpr Duration kLongestHold = 400ms;  // Of one report, which must not time out.
+constexpr uint8_t kOwnLink = 1;  // Hanging up must fail nobody else's call.
 constexpr size_t kDialsAtOnce = 256;
 constexpr size_t kRechecksPerTick = 8;
 constexpr Duration kRecheckAfter = 10s;
@@ -32,8 +33,9 @@ bool AddressCheck::Holds(const CheckIn& check_in) {
   const Node* known = roster_.Find(info.process.node);
   const bool listed = known != nullptr && known->info().process == info.process;
   const bool proven = known != nullptr && known->info().address == info.address && known->record.address_fault.empty();
+  const bool refused = known != nullptr && known->info().role != info.role;
   // One that has a map was admitted by an earlier leader, and must not wait to go on with its duties.
-  if (listed || proven || check_in.map_version.term != 0) return false;
+  if (listed || proven || refused || check_in.map_version.term != 0) return false;
   Trial& trial = TrialOf(info);
   trial.newcomer = true;
   if (!trial.ended_at) Dial(info, trial);
@@ -76,7 +78,7 @@ void AddressCheck::Dial(const NodeInfo& info, Trial& trial) {
   trial.dialling = true;
   ++dialling_;
   runtime_.Count("control.address_dialled");
-  const NodeId alias = peers_.Alias(info.address);
+  const NodeId alias = peers_.Alias(info.address, kOwnLink);
   peers_.Call(alias, Probe{}, kDialTimeout, life_.Bind([this, alias, info](const Result<Process>& answer) {
     --dialling_;
     runtime_.Post(life_.Bind([this, alias] { peers_.HangUp(alias); }));
