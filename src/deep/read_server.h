@@ -3,12 +3,13 @@
 #include <memory>
 #include <vector>
 
+#include "deep/cold_reads.h"
 #include "deep/remote_reader.h"
 #include "deep/trees.h"
 
 namespace tercet::deep {
 
-// Answers queries from a holder's trees: on the loop if the blocks are in memory, and else on a worker.
+// Answers queries from a holder's trees: at once if the blocks are in memory, and else through ColdReads.
 class ReadServer {
  public:
   struct Hooks {
@@ -25,16 +26,15 @@ class ReadServer {
   struct Request;
 
   void Serve(NodeId asker, std::vector<DeepQuery> queries, Responder<DeepQueries> respond);
-  void ReadFromDisk(const std::shared_ptr<Request>& request, std::vector<size_t> indexes);
   void Reply(Request& request);
   void Conclude(DeepQuery query, Result<Answer> answer, AnswerCallback done);
-  Result<Answer> ReadFromMemory(const Tree& tree, const Query& query);
+  Result<Answer> ReadFromMemory(const Tree& tree, const Query& query, Misses& misses);
 
   Runtime& runtime_;
   Peers& peers_;
   RemoteReader& remote_;
   Hooks hooks_;
-  size_t disk_jobs_ = 0;
+  ColdReads cold_;
   Lifetime life_;
 };
 

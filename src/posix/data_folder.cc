@@ -8,8 +8,11 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
+#include <optional>
 
+#include "posix/direct_reads.h"
 #include "posix/dirty_pages.h"
 #include "posix/fd.h"
 
@@ -17,6 +20,11 @@ namespace tercet::posix {
 namespace {
 
 namespace fs = std::filesystem;
+
+// A ColdView costs as much as a few misses, so a file that is opened for one read gets none.
+constexpr uint32_t kMissesToGoDirect = 4;
+// These still go through the page cache, so that what is read often gets there in the end.
+constexpr uint32_t kCachedOneIn = 16;
 
 class PosixFile final : public File {
  public:
@@ -34,6 +42,9 @@ class PosixFile final : public File {
   }
 
   Result<> ReadCached(uint64_t offset, std::span<char> into) override {
+    if (const ColdView* cold = cold_; cold != nullptr && cold->Lacks(offset, into.size())) {
+      return Fail(Code::kWouldBlock, "not cached");
+    }
     const iovec part{into.data(), into.size()};
     // A direct read waits for the disk even with RWF_NOWAIT. Any error will show again in the Read that follows.
     if (!direct_ && preadv2(fd_.get(), &part, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(into)) return {};
@@ -79,10 +90,22 @@ class PosixFile final : public File {
     return status.st_size;
   }
 
+  // Counts a read that the page cache lacks. Returns the descriptor for it, if it is to go past the cache.
+  std::optional<int> DirectFdForMiss() {
+    const uint32_t misses = ++misses_;
+    if (misses == kMissesToGoDirect && !view_ && view_.emplace(fd_.get()).usable()) cold_ = &*view_;
+    const ColdView* cold = cold_;
+    if (cold == nullptr || misses % kCachedOneIn == kMissesToGoDirect) return std::nullopt;
+    return cold->direct_fd();
+  }
+
  private:
   Fd fd_;
   std::string path_;
   bool direct_;
+  std::atomic<uint32_t> misses_ = 0;
+  std::optional<ColdView> view_;
+  std::atomic<const ColdView*> cold_ = nullptr;  // Set once `view_` is ready.
 };
 
 Result<> SyncFolderAt(const fs::path& path) {
@@ -155,6 +178,19 @@ class DataFolder final : public Disk {
     struct statvfs status {};
     if (fstatvfs(lock_.get(), &status) != 0) return SystemFailure("can't get the free space of", root_);
     return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+  }
+
+  void ReadTogether(std::span<FileRead> reads) override {
+    std::vector<DirectRead> direct;
+    for (FileRead& read : reads) {
+      if (const auto fd = static_cast<PosixFile*>(read.file)->DirectFdForMiss()) {
+        direct.push_back({*fd, read.offset, read.into, &read.done});
+      } else {
+        read.file->Prefetch(read.offset, read.into.size());
+      }
+    }
+    ReadDirect(direct);
+    for (FileRead& read : reads) read.done = read.done || read.file->Read(read.offset, read.into);
   }
 
  private:

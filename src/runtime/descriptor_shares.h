@@ -22,7 +22,8 @@ struct DescriptorShares {
   size_t handshakes = std::min<size_t>(limit / 16, 8192);
   size_t http = std::min<size_t>(limit / 32, 128);
   // For each of a node's two stores. Reads of a file that is not open must leave the event loop, so it is generous.
-  size_t cached_files = std::min<size_t>(limit / 16, 2048);
+  // A file that is mostly read from the disk has two descriptors and a mapping.
+  size_t cached_files = std::min<size_t>(limit / 32, 8192);
 };
 
 }  // namespace tercet

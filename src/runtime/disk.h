@@ -46,6 +46,14 @@ enum class OpenMode : uint8_t {
   kDirect,  // As kWrite, past the page cache. Offsets, sizes and addresses are multiples of kDiskBlockBytes.
 };
 
+// One of several reads that are made together.
+struct FileRead {
+  File* file = nullptr;
+  uint64_t offset = 0;
+  std::span<char> into;
+  bool done = false;  // A read that is not may be tried with File::Read, which says why it fails.
+};
+
 struct DiskSpace {
   uint64_t total_bytes = 0;
   uint64_t free_bytes = 0;
@@ -69,6 +77,10 @@ class Disk {
   // For how long the kernel now lets written pages wait, before it writes them all in a burst. Zero if it may start
   // soon.
   virtual Duration KernelPatience() { return {}; }
+  // For small reads of this disk's files, which ReadCached has just refused. They wait for the disk side by side.
+  virtual void ReadTogether(std::span<FileRead> reads) {
+    for (FileRead& read : reads) read.done = read.file->Read(read.offset, read.into).has_value();
+  }
 };
 
 }  // namespace tercet

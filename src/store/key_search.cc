@@ -37,6 +37,12 @@ Result<> KeySearch::FindPartitions(const Table& table) {
   return {};
 }
 
+bool KeySearch::GiveUp(const Probe& probe) {
+  probe.wanted->given_up = true;
+  probe.wanted->tables_left = 0;
+  return allowance_.GoesOn();
+}
+
 void KeySearch::Locate(const Table& table, FramePlace Probe::*block) {
   for (const Probe& probe : probes_) table.Prefetch(probe.*block);
   for (Probe& probe : probes_) probe.cached = table.Locate(probe.*block);
@@ -50,8 +56,8 @@ Result<> KeySearch::Filter(const Table& table) {
   size_t kept = 0;
   for (const Probe& probe : probes_) {
     const auto may_hold = table.MayHold(probe.filter, probe.wanted->hash, allowance_);
-    if (!may_hold) return Fail(may_hold.error());
-    if (!*may_hold) continue;
+    if (!may_hold && !GiveUp(probe)) return Fail(may_hold.error());
+    if (!may_hold.value_or(false)) continue;
     probes_[kept].wanted = probe.wanted;
     probes_[kept++].place = probe.place;
   }
@@ -83,7 +89,11 @@ Result<> KeySearch::Descend(const Table& table, BlockKind kind, OnEnded on_ended
   for (Probe& probe : probes_) {
     // The keys of one meter share blocks, which a full cache may not take.
     if (probe.place.offset != offset) block = table.Block(probe.place, kind, allowance_);
-    if (!block) return Fail(block.error());
+    if (!block && !GiveUp(probe)) return Fail(block.error());
+    if (!block) {
+      offset.reset();
+      continue;
+    }
     offset = probe.place.offset;
     probe.block = *block;
     if (!probe.cached.empty()) {
@@ -106,6 +116,8 @@ Result<> KeySearch::Descend(const Table& table, BlockKind kind, OnEnded on_ended
   for (Probe* probe : searching) {
     if (auto ended = end(*probe); !ended) return ended;
   }
+  const auto given_up = [](const Probe& probe) { return probe.wanted->given_up; };
+  if (allowance_.incomplete()) probes_.erase(std::ranges::remove_if(probes_, given_up).begin(), probes_.end());
   return {};
 }
 

@@ -32,6 +32,7 @@ class KeySearch {
     uint64_t hash = 0;
     size_t id = 0;
     size_t tables_left = 0;
+    bool given_up = false;
   };
   // A key on its way down one table.
   struct Probe {
@@ -44,6 +45,8 @@ class KeySearch {
   };
 
   Result<> FindPartitions(const Table& table);
+  // For a key whose next block could not be had. Returns whether the others may go on.
+  bool GiveUp(const Probe& probe);
   void Locate(const Table& table, FramePlace Probe::*block);
   Result<> Filter(const Table& table);
   // Searches each probe's next block, and calls `on_ended(probe)` while the block is held.

@@ -44,7 +44,7 @@ Function<Result<bool>(uint64_t)> LocalFile::Verifier(const FileInfo& expected) {
   };
 }
 
-Result<> LocalFile::Read(uint64_t offset, std::span<char> into) const {
+Result<std::shared_ptr<File>> LocalFile::Descriptor() const {
   std::shared_ptr<File> file = folder_->descriptors().Find(cache_id_);
   if (!file) {
     auto opened = folder_->disk().Open(path(), OpenMode::kRead);
@@ -54,7 +54,11 @@ Result<> LocalFile::Read(uint64_t offset, std::span<char> into) const {
     file = std::move(*opened);
     folder_->descriptors().Insert(cache_id_, file);
   }
-  return Noted(file->Read(offset, into));
+  return file;
+}
+
+Result<> LocalFile::Read(uint64_t offset, std::span<char> into) const {
+  return Descriptor().and_then([&](const std::shared_ptr<File>& file) { return Noted(file->Read(offset, into)); });
 }
 
 Result<> LocalFile::ReadCached(uint64_t offset, std::span<char> into) const {

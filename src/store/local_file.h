@@ -33,6 +33,8 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
   bool on_spare() const { return spare_.has_value(); }
   bool Holds(uint64_t offset, uint64_t size) const { return offset <= bytes_ && size <= bytes_ - offset; }
 
+  // Blocks if the file has to be opened.
+  Result<std::shared_ptr<File>> Descriptor() const;
   Result<> Read(uint64_t offset, std::span<char> into) const;
   // Fails with kWouldBlock unless the file is open and the kernel has the bytes.
   Result<> ReadCached(uint64_t offset, std::span<char> into) const;

@@ -15,7 +15,7 @@ Result<Bytes> Expanded(std::string_view compressed, uint64_t size, const LocalFi
   return home != nullptr ? home->Damage(kWhat) : Fail(Code::kCorrupt, kWhat);
 }
 
-Result<Bytes> Fetched(const State& state, const LocalRun& run, const Allowance& allowance) {
+Result<Bytes> Fetched(const State& state, const LocalRun& run, Allowance& allowance) {
   const ValuePointer& pointer = state.pointer;
   const auto found = run.Resolve(pointer);
   if (!found) return Fail(found.error());

@@ -66,10 +66,22 @@ class RunMerge {
   virtual Result<std::shared_ptr<const Run>> Step(uint64_t input_bytes) = 0;
 };
 
-enum class Io : uint8_t {
-  kMemoryOnly,  // For the event loop: fails with kWouldBlock rather than wait for a disk or work for long.
-  kBlocking,
+class Misses;
+
+// How a search may reach the disk.
+struct Io {
+  // For the event loop: fails with kWouldBlock rather than wait for a disk or work for long.
+  static const Io kMemoryOnly;
+  static const Io kBlocking;
+
+  bool blocking = false;
+  // If set, the search reads what this has fetched. One that may not block notes here all that it can tell it needs.
+  Misses* misses = nullptr;
+
+  friend bool operator==(const Io&, const Io&) = default;
 };
+inline constexpr Io Io::kMemoryOnly{.blocking = false};
+inline constexpr Io Io::kBlocking{.blocking = true};
 
 // Runs `query` on `newest`, which is sorted, distinct and newer than every run, and then on `runs`.
 //

@@ -53,6 +53,8 @@ class Searcher {
     return std::move(found_);
   }
 
+  bool incomplete() const { return allowance_.incomplete(); }
+
  private:
   bool RepeatsTag(std::string_view key) const {
     if (!query_.one_per_tag || found_.rows.empty()) return false;
@@ -105,15 +107,17 @@ class Searcher {
     if (RangeSource list(newest_, query_); list.valid()) sources.push_back(std::move(list));
     for (const auto& run : runs_) {
       auto source = RangeSource::Open(LocalRun::Of(*run), query_, allowance_);
-      if (!source) return Fail(source.error());
-      if (source->valid()) sources.push_back(std::move(*source));
+      if (!source && !allowance_.GoesOn()) return Fail(source.error());
+      if (source && source->valid()) sources.push_back(std::move(*source));
     }
+    if (incomplete()) return Fail(Code::kWouldBlock, "not cached");
     return sources;
   }
 
   // A range's row has its key already.
   Result<> Fill(Row& row, std::string_view state, const LocalRun* run) {
-    if (auto filled = FillRow(row, state, run, query_.keys_only, allowance_, values_); !filled) return filled;
+    if (auto filled = FillRow(row, state, run, query_.keys_only, allowance_, values_); !filled && !allowance_.GoesOn())
+      return filled;
     if (row.live) answer_bytes_ += query_.range ? ReplyBytes(row) : row.value.size();
     if (answer_bytes_ > kMaxRequestBytes) return Fail(ReplyTooLarge());
     return {};
@@ -133,7 +137,9 @@ class Searcher {
 
 Result<Found> Search(std::span<const Entry> newest, const Runs& runs, const Query& query, bool keep_tombstones, Io io) {
   Searcher searcher(newest, runs, query, io);
-  return query.range ? searcher.Range(keep_tombstones) : searcher.Keys(keep_tombstones);
+  auto found = query.range ? searcher.Range(keep_tombstones) : searcher.Keys(keep_tombstones);
+  if (found && searcher.incomplete()) found = Fail(Code::kWouldBlock, "not cached");
+  return found;
 }
 
 }  // namespace tercet

@@ -6,6 +6,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMaxKeptRootBytes = 4 * kKiB;  // Enough for about 500,000 short keys.
+constexpr size_t kCursorReadAhead = 8 * kKiB;   // So that the blocks of a few dozen keys take one read.
 
 }  // namespace
 
@@ -36,11 +37,11 @@ Result<Bytes> Table::Root(Allowance& allowance) const {
   return root;
 }
 
-Result<Bytes> Table::Block(FramePlace extent, BlockKind kind, Allowance& allowance) const {
+Result<Bytes> Table::Block(FramePlace extent, BlockKind kind, Allowance& allowance, size_t ahead) const {
   if (auto spent = allowance.Spend(Allowance::kStepWork); !spent) return Fail(spent.error());
   const BlockCache::Key key = KeyOf(extent);
   if (auto cached = cache().Find(key)) return std::move(*cached);
-  auto block = ReadBlock(extent, kind, allowance);
+  auto block = ReadBlock(extent, kind, allowance, ahead);
   if (block)
     kind == BlockKind::kData ? cache().Offer(key, *block) : cache().Insert(key, BlockCache::Class::kGuide, *block);
   return block;
@@ -81,16 +82,17 @@ Result<std::string> Table::KeyNear(uint64_t offset, Allowance& allowance) const 
   return child.map([&](FramePlace /*data*/) { return std::move(key); });
 }
 
-Result<Bytes> Table::ReadBlock(FramePlace extent, BlockKind kind, Allowance& allowance) const {
+Result<Bytes> Table::ReadBlock(FramePlace extent, BlockKind kind, Allowance& allowance, size_t ahead) const {
   if (!file_->Holds(extent.offset, extent.bytes)) return file_->Damage("an index points outside the file");
   if (auto spent = allowance.Spend(extent.bytes); !spent) return Fail(spent.error());
   // Placed so that the block starts on a cache line, as a filter's lines must.
   const FreshBytes fresh(extent.bytes + kFilterLineBytes);
   const size_t padding = -(reinterpret_cast<uintptr_t>(fresh.span.data()) + sizeof(FrameHeader)) % kFilterLineBytes;
   const Bytes frame = fresh.bytes.Slice(padding, extent.bytes);
-  const auto header = allowance.Read(*file_, extent.offset, fresh.span.subspan(padding, extent.bytes)).and_then([&] {
-    return CheckFrame(*file_, extent.offset, frame.view());
-  });
+  const auto header =
+      allowance.Read(*file_, extent.offset, fresh.span.subspan(padding, extent.bytes), ahead).and_then([&] {
+        return CheckFrame(*file_, extent.offset, frame.view());
+      });
   if (!header) return Fail(header.error());
   if (header->kind != kind) return file_->Damage("an index points at the wrong kind of block");
   if (!header->compressed()) return frame.Slice(sizeof(FrameHeader));
@@ -120,7 +122,8 @@ Result<> TableCursor::Descend(size_t level, Place place) {
     FramePlace child;
     if (!TakeExtent(value, child)) return Malformed();
     const auto kind = static_cast<BlockKind>(level + 1);
-    if (auto opened = OpenLevel(level + 1, table_.Block(child, kind, allowance_)); !opened) return opened;
+    const size_t ahead = kind == BlockKind::kData ? kCursorReadAhead : 0;
+    if (auto opened = OpenLevel(level + 1, table_.Block(child, kind, allowance_, ahead)); !opened) return opened;
     // A parent holds its child's last key, so the child must have the place.
     BlockCursor& cursor = levels_[level + 1].cursor;
     if (!place(cursor) || !cursor.valid()) return Malformed();

@@ -25,7 +25,8 @@ class Table {
   Result<FramePlace> RootExtent(Allowance& allowance) const;
   // The bytes may not outlive the table.
   Result<Bytes> Root(Allowance& allowance) const;
-  Result<Bytes> Block(FramePlace extent, BlockKind kind, Allowance& allowance) const;
+  // `ahead` is as for Allowance::Read.
+  Result<Bytes> Block(FramePlace extent, BlockKind kind, Allowance& allowance, size_t ahead = 0) const;
   // False if the filter at `extent` surely lacks `hash`.
   Result<bool> MayHold(FramePlace extent, uint64_t hash, Allowance& allowance) const;
   // As BlockCache's.
@@ -40,7 +41,7 @@ class Table {
 
   BlockCache& cache() const { return file_->folder().cache(); }
   BlockCache::Key KeyOf(FramePlace extent) const { return {file_->cache_id(), extent.offset}; }
-  Result<Bytes> ReadBlock(FramePlace extent, BlockKind kind, Allowance& allowance) const;
+  Result<Bytes> ReadBlock(FramePlace extent, BlockKind kind, Allowance& allowance, size_t ahead) const;
 
   const std::shared_ptr<LocalFile> file_;
   mutable std::atomic<uint64_t> root_offset_ = kUnread;

@@ -99,6 +99,13 @@ TEST_F(Reads, WhenEveryHolderIsSlowAReadIsNotSentToAllAgainAndAgain) {
   EXPECT_LT(asked, 2000);
 }
 
+TEST_F(Reads, ColdOnesWaitForTheDiskTogetherAndBlockNoWorker) {
+  for (const char* name : {"m1", "b1"}) rig_.host(name).drive().faults().uncached_one_in = 1;
+  EXPECT_EQ(GetEach(0, 1000), 1000);
+  EXPECT_EQ(rig_.world.counter("deep.blocking_reads"), 0U);
+  EXPECT_GT(rig_.world.counter("deep.cold_pieces"), 10 * rig_.world.counter("deep.cold_batches"));
+}
+
 TEST_F(Reads, AnswersTooLargeForOneReplyAllArrive) {
   Writes writes;
   for (int i = 0; i < 20; ++i) writes[Rig::Key(i)] = std::string(4 * kMiB, static_cast<char>('a' + i));

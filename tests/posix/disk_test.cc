@@ -4,10 +4,12 @@
 #include <sys/syscall.h>
 
 #include <array>
+#include <deque>
 #include <thread>
 
 #include "posix/fd.h"
 #include "posix/fixture.h"
+#include "posix/host.h"
 #include "runtime/small_file.h"
 
 namespace tercet::posix {
@@ -30,6 +32,35 @@ TEST_F(DataFolder, IsLockedWhileInUse) {
   EXPECT_THAT(second.error().message, HasSubstr("in use by another process; stop that process"));
   runtime_.reset();
   EXPECT_TRUE(PosixRuntime::Create({.data_folder = path_}));
+}
+
+TEST_F(DataFolder, ReadsTogetherAtAnyOffsetAndMostlyPastThePageCache) {
+  std::string content(16 * kMiB + 123, '\0');
+  for (size_t i = 0; i < content.size(); ++i) content[i] = static_cast<char>(i * 2654435761U >> 13);
+  const auto file = disk_.Open("file", OpenMode::kWrite).value();
+  ASSERT_TRUE(file->Write(0, content) && file->Sync() && disk_.Rename("file", "renamed"));
+  file->DropCache();
+
+  std::vector<std::pair<uint64_t, size_t>> ranges = {{content.size() - 5000, 5000}, {9 * kMiB + 1, 2 * kMiB}};
+  for (size_t i = 0; i < 200; ++i) ranges.emplace(ranges.begin(), i * 40'001, 1 + i * 37);
+  ranges.emplace_back(content.size() - 10, 11);
+  std::deque<std::string> buffers;
+  std::vector<FileRead> reads;
+  reads.reserve(ranges.size());
+  for (const auto& [offset, size] : ranges) reads.push_back({file.get(), offset, buffers.emplace_back(size, '\0')});
+  disk_.ReadTogether(reads);
+
+  EXPECT_FALSE(reads.back().done);
+  size_t cached = 0;
+  for (size_t i = 0; i + 1 < reads.size(); ++i) {
+    EXPECT_TRUE(reads[i].done && buffers[i] == content.substr(ranges[i].first, ranges[i].second)) << i;
+    cached += file->ReadCached(reads[i].offset, reads[i].into) ? 1 : 0;
+  }
+  EXPECT_GE(cached, reads.size() / 16);
+  // On tmpfs, all is cached.
+  if (!VolatileStorageOf(path_)) {
+    EXPECT_LT(cached, reads.size() / 4);
+  }
 }
 
 TEST_F(DataFolder, KeepsFilesAndFolders) {

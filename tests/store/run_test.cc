@@ -2,6 +2,7 @@
 
 #include "store/block_cache.h"
 #include "store/fixture.h"
+#include "store/misses.h"
 
 namespace tercet::store_test {
 namespace {
@@ -117,6 +118,32 @@ TEST(Search, InMemoryOpensNoFileAndBoundsItsWork) {
   EXPECT_TRUE(Search({}, runs, one, false, Io::kMemoryOnly));
   EXPECT_EQ(CodeOf(Search({}, runs, {.range = KeyRange()}, false, Io::kMemoryOnly)), Code::kWouldBlock);
   EXPECT_FALSE(runs[0]->damaged());
+}
+
+TEST(Search, NotesAllTheMissesOfEachLevelInOneRound) {
+  Machine machine(1, FileStore::Kind::kDurable, 64 * kMiB);
+  const Model model = Meters(0, 2000);
+  const RunInfo info = Must(TryWrite(*machine.store, model))->info();
+  machine.Restart();
+  machine.drive().faults().uncached_one_in = 1;
+  const Runs runs{Must(Run::Open(*machine.store, kShard, info))};
+  Query query;
+  for (int meter = 0; meter < 2000; meter += 100)
+    query.keys.Add(fmt::format("{{m{:08}}}:reg:0{}", meter, meter / 100 % 5));
+
+  Misses misses;
+  int rounds = 0;
+  Result<Found> found;
+  for (; !(found = Search({}, runs, query, false, {.misses = &misses})); ++rounds) {
+    ASSERT_GT(misses.pending(), 0U) << found.error().message;
+    Misses::Fetch(machine.drive(), {&misses, 1});
+  }
+  EXPECT_EQ(rounds, 6) << "the footer, the root, filters, indexes, blocks and values";
+  for (size_t i = 0; i < query.keys.size(); ++i) {
+    const Row& row = found->rows[i];
+    EXPECT_EQ(row.live ? std::optional<std::string>(row.value.view()) : std::nullopt,
+              model.at(std::string(query.keys[i])).value);
+  }
 }
 
 TEST(Search, StopsEarlyAmongVeryManyTombstones) {

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kDialTimeout = 2s;
 constexpr Duration kLongestHold = 400ms;  // Of one report, which must not time out.
-constexpr uint8_t kOwnLink = 1;  // Hanging up must fail nobody else's call.
+constexpr uint8_t kOwnLink = 1;           // Hanging up must fail nobody else's call.
 constexpr size_t kDialsAtOnce = 256;
 constexpr size_t kRechecksPerTick = 8;
 constexpr Duration kRecheckAfter = 10s;
