@@ -86,3 +86,14 @@ Two write nodes and two backups on eight cores, 150,000 writes a second of the r
 | Before | 72 | 3,670 ms | 3,900 ms | 2.73, 2.89 |
 | Cut, directory and roll call | 101 | 590 ms | 295 ms | 2.52, 2.57 |
 | And the last rule for holds, and the quick listing | 94, all that were sent | 178 ms | 32 ms (15 with no ranges) | 2.27, 2.30 |
+
+With no writes, 400 ranges of 500 rows a second, less the CPU of the same cluster at 10 a second (`tercet bench --ops range --backup-share 0 --meters 40k --rate 400`):
+
+| Shards | CPU for each range, all servers | p50 | p99 |
+|---|---|---|---|
+| 64 | 1.9 ms | 3.3 ms | 15 ms |
+| 4,096 | 1.7 ms | 5.4 ms | 110 ms |
+
+The tail with 4,096 shards comes with the idle cost of 2,048 shards on a node, whose ticks fill the profile. The floor for 500 rows is about 0.2 ms; the rest is
+spread over wake-ups, encoding each row for the coordinator, and sorting rows twice. At 25 ranges for each million writes that is 50 ns a write, so it was left.
+On the rollout mix, scans of both kinds and the directory are now about 2% of all CPU.

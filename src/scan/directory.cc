@@ -151,6 +151,10 @@ void Directory::AddSeen() {
       content.bytes += kBytesPerStem + stem.first.size();
     } else if (std::exchange(content.states[stem.second], State::kTooLarge) != State::kTooLarge) {
       runtime_.Count("scan.directory_full");
+      if (std::exchange(content.warned, true)) continue;
+      runtime_.Log(Severity::kWarning,
+                   "this node has too many tags to keep in half of cache_bytes, so scans across shards will search "
+                   "some shards whole; raise cache_bytes");
     }
   }
 }

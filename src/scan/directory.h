@@ -61,6 +61,7 @@ class Directory {
     std::deque<ShardId> queue;
     std::map<ShardId, Lifetime> listing;
     uint64_t bytes = 0;
+    bool warned = false;
   };
 
   void Open();

@@ -100,7 +100,7 @@ Result<> Gathering::FindOwners() {
 }
 
 Result<NodeId> Gathering::SourceOf(ShardId shard) {
-  const Result<NodeId> owner = OwnerOf(shared_.map, shard);
+  Result<NodeId> owner = OwnerOf(shared_.map, shard);
   if (!owner || !on_backups_) return owner;
   const std::vector<NodeId>& readers = shared_.map.shards[shard].readers;
   if (Contains(readers, shared_.peers.self().node)) return shared_.peers.self().node;

@@ -73,5 +73,23 @@ TEST_F(ScanDelay, WritersHardlyNoticeScans) {
   EXPECT_EQ(world.counter("scan.conflict"), 0);
 }
 
+class ScanInResize : public Script {
+ protected:
+  ScanInResize() : Script({.shards = 512, .writes = 4, .merges = 2, .backups = 3, .settings = {}}) {}
+};
+
+TEST_F(ScanInResize, NoneIsRefused) {
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 1ms;
+  for (int i = 0; i < 10; ++i) Put(fmt::format("{{m{}}}", i), "v");
+  cluster.Add(Role::kWrite);
+  cluster.Add(Role::kBackup);
+  const uint64_t epochs = world.counter("log.epoch_opened");
+  for (const Instant end = world.Now() + 10s; world.Now() < end; world.RunFor(10ms)) {
+    ASSERT_EQ(client.Run(Prefix("{m")).found, Values(10, "v"));
+  }
+  EXPECT_GT(world.counter("log.epoch_opened"), epochs + 100);
+  EXPECT_GT(world.counter("scan.retried"), 0);
+}
+
 }  // namespace
 }  // namespace tercet::whole
