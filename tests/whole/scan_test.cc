@@ -17,14 +17,18 @@ class Scans : public Script {
 
 TEST_F(Scans, OneEndsThoughWritesIntoItsRangeNeverPause) {
   Put("k0", "v");
-  std::shared_ptr<std::optional<check::Operation>> scan;
-  for (int i = 0; i < 10'000 && !(scan && *scan); ++i, world.RunFor(20us)) {
-    client.Submit(Set("k" + std::to_string(i % 500), std::to_string(i)), [](const check::Operation&) {});
-    if (i == 500) scan = Begin(reader, Prefix("k"), "backup-1");
-    if (i == 0) world.SlowLink(cluster.host("write-1"), cluster.host("backup-1"), {3ms});
+  world.SlowLink(cluster.host("write-1"), cluster.host("backup-1"), {3ms});
+  // One alone may fall between two flushes.
+  int writes = 0;
+  for (int scans = 0; scans < 5; ++scans) {
+    std::shared_ptr<std::optional<check::Operation>> scan;
+    for (int i = 0; i < 10'000 && !(scan && *scan); ++i, ++writes, world.RunFor(20us)) {
+      client.Submit(Set("k" + std::to_string(i % 500), std::to_string(writes)), [](const check::Operation&) {});
+      if (i == 500) scan = Begin(reader, Prefix("k"), "backup-1");
+    }
+    ASSERT_TRUE(scan->has_value());
+    EXPECT_EQ(scan->value().error, "");
   }
-  ASSERT_TRUE(scan->has_value());
-  EXPECT_EQ(scan->value().error, "");
   EXPECT_GT(world.counter("scan.commit_put_off"), 0);
 }
 
