@@ -1,5 +1,6 @@
 #include "deep/holder.h"
 
+#include "base/by_shard.h"
 #include "deep/file_server.h"
 #include "deep/files.h"
 #include "deep/mirror.h"
@@ -33,10 +34,7 @@ class Holder::Impl {
     Listen(peers);
   }
 
-  const deep::Mirror* Find(ShardId shard) const {
-    const auto found = mirrors_.find(shard);
-    return found == mirrors_.end() ? nullptr : found->second.get();
-  }
+  const deep::Mirror* Find(ShardId shard) const { return mirrors_.Find(shard); }
 
   deep::ReadServer& reads() { return reads_; }
   deep::CopyRate& copy_rate() { return copy_rate_; }
@@ -47,23 +45,21 @@ class Holder::Impl {
     load.copied_bytes = puller_.history_bytes();
     load.files_repaired = puller_.files_repaired();
     load.merge_busy = merges_.busy();
-    for (const auto& [shard, mirror] : mirrors_) {
-      load.missing_bytes += mirror->missing_bytes();
-      if (const deep::Merger* merger = mirror->merger()) {
+    mirrors_.ForEach([&load](ShardId, deep::Mirror& mirror) {
+      load.missing_bytes += mirror.missing_bytes();
+      if (const deep::Merger* merger = mirror.merger()) {
         load.merge_debt_bytes += merger->debt_bytes();
         load.refusing_hand_offs |= merger->holding_back();
       }
-    }
+    });
     // The last byte of a file counts as missing until the file is synced.
     if (load.missing_bytes > 0) load.missing_bytes -= std::min(load.missing_bytes - 1, puller_.arriving_bytes());
     return load;
   }
 
   std::vector<ShardId> ShardsKept() const {
-    std::vector<ShardId> shards;
-    for (const auto& [shard, mirror] : mirrors_) {
-      if (mirror->kept()) shards.push_back(shard);
-    }
+    std::vector<ShardId> shards = mirrors_.ids();
+    std::erase_if(shards, [this](ShardId shard) { return !Find(shard)->kept(); });
     return shards;
   }
 
@@ -84,17 +80,13 @@ class Holder::Impl {
   }
 
   // A mirror stays once it is made, even when released: it remembers the highest epoch that it has seen.
-  deep::Mirror& MirrorOf(ShardId shard) {
-    std::unique_ptr<deep::Mirror>& mirror = mirrors_[shard];
-    if (!mirror) mirror = std::make_unique<deep::Mirror>(parts_, shard);
-    return *mirror;
-  }
+  deep::Mirror& MirrorOf(ShardId shard) { return mirrors_.Get(shard, parts_, shard); }
 
-  deep::Merger* MergerOf(ShardId shard) { return mirrors_.contains(shard) ? mirrors_[shard]->merger() : nullptr; }
+  deep::Merger* MergerOf(ShardId shard) { return Find(shard) != nullptr ? MirrorOf(shard).merger() : nullptr; }
 
   Callback<ShardId> Refresher() {
     return [this](ShardId shard) {
-      if (mirrors_.contains(shard)) mirrors_[shard]->Refresh();
+      if (deep::Mirror* mirror = mirrors_.Find(shard)) mirror->Refresh();
     };
   }
 
@@ -108,7 +100,11 @@ class Holder::Impl {
     copy_rate_.Adjust();
     puller_.Tick();
     merges_.Tick();
-    for (const auto& [shard, mirror] : mirrors_) mirror->Tick();
+    const std::set<ShardId> restless = std::exchange(parts_.restless, {});
+    for (const ShardId shard : restless) MirrorOf(shard).Tick();
+    mirrors_.ForEachInTurn([&restless](ShardId shard, deep::Mirror& mirror) {
+      if (!restless.contains(shard)) mirror.Tick();
+    });
     // With no merge to wait for, holding hand-offs back would gain nothing.
     intake_.Tick(merges_.idle() ? 0 : deep::Strain(merges_.bulk(), settings_.top_bytes), merges_.TakeProgress());
     if (!scrubber_.sweeping()) ContinueScrub();
@@ -120,6 +116,7 @@ class Holder::Impl {
       next_scrub_ = parts_.runtime.Now() + settings_.scrub_every;
       unscrubbed_ = ShardsKept();
     }
+    if (unscrubbed_.empty()) return;
     std::deque<deep::Scrubber::Item> items;
     for (; !unscrubbed_.empty() && items.size() < kScrubbedAtOnce; unscrubbed_.pop_back()) {
       const Manifest* manifest = MirrorOf(unscrubbed_.back()).manifest();
@@ -142,7 +139,7 @@ class Holder::Impl {
   deep::ReadServer reads_;
   deep::SavedManifests saved_;
   deep::HolderParts parts_;
-  std::map<ShardId, std::unique_ptr<deep::Mirror>> mirrors_;
+  ByShard<deep::Mirror> mirrors_;
   Instant next_scrub_;
   std::vector<ShardId> unscrubbed_;
   Ticker ticker_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "cluster/cluster_map.h"
 #include "cluster/report.h"
@@ -25,7 +26,8 @@ struct HolderParts {
   RemoteReader& remote;
   SavedManifests& saved;
   Callback<ShardId> on_tree;
-  DeepLoad totals;  // Only the counts of installs.
+  DeepLoad totals;             // Only the counts of installs.
+  std::set<ShardId> restless;  // Those that need the next tick. The others may wait for their turn.
 };
 
 }  // namespace tercet::deep

@@ -225,6 +225,15 @@ Bulk& Bulk::operator+=(const Bulk& other) {
   return *this;
 }
 
+Bulk& Bulk::operator-=(const Bulk& other) {
+  shards -= other.shards;
+  runs -= other.runs;
+  settled_bytes -= other.settled_bytes;
+  garbage_bytes -= other.garbage_bytes;
+  claimed_bytes -= other.claimed_bytes;
+  return *this;
+}
+
 Bulk BulkOf(const ShardShape& shape) {
   const Outcome outcome = OutcomeOf(shape);
   Bulk bulk{1, shape.runs.size(), outcome.kept_bytes, outcome.hidden_bytes + outcome.dead_bytes};

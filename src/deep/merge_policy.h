@@ -44,6 +44,7 @@ struct Bulk {
   uint64_t claimed_bytes = 0;  // The part of that whose merges have begun.
 
   Bulk& operator+=(const Bulk& other);
+  Bulk& operator-=(const Bulk& other);
 };
 
 // Requires: there is a run.

@@ -48,10 +48,20 @@ bool MergePool::Writing(ShardId shard) const {
   return std::ranges::any_of(jobs_, [shard](const auto& job) { return job->shard == shard; });
 }
 
-Bulk MergePool::bulk() const {
-  Bulk sum;
-  for (const auto& [shard, client] : clients_) sum += client->bulk();
-  return sum;
+void MergePool::Update(ShardId shard, Client& client, const Bulk& bulk) {
+  bulk_ -= std::exchange(bulks_[shard], bulk);
+  bulk_ += bulk;
+  if (client.plans().empty()) {
+    clients_.erase(shard);
+  } else {
+    clients_[shard] = &client;
+  }
+  schedule_.Request();  // Even with no plan here, the bulk may end another shard's wait.
+}
+
+void MergePool::Withdraw(ShardId shard) {
+  bulk_ -= std::exchange(bulks_[shard], {});
+  clients_.erase(shard);
 }
 
 void MergePool::Schedule() {

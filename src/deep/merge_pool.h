@@ -23,7 +23,6 @@ class MergePool {
    public:
     virtual ~Client() = default;
 
-    virtual const Bulk& bulk() const = 0;
     virtual const std::vector<MergePlan>& plans() const = 0;
     // Calls Add unless the plan has become impossible. Either way, plans() no longer has the plan afterwards.
     virtual void Start(MergePlan plan) = 0;
@@ -41,16 +40,16 @@ class MergePool {
   // `on_end` runs when a job of the shard has ended in any way, and left the files alone.
   MergePool(Runtime& runtime, const Settings& settings, Callback<ShardId> on_end);
 
-  void Join(ShardId shard, Client& client) { clients_[shard] = &client; }
-  void Leave(ShardId shard) { clients_.erase(shard); }
-  void OnPlansChanged() { schedule_.Request(); }
+  // The shard's plans are the client's, until Withdraw, and its part in bulk() is now `bulk`.
+  void Update(ShardId shard, Client& client, const Bulk& bulk);
+  void Withdraw(ShardId shard);
   void Add(std::shared_ptr<Job> job);
   // Call it every kTick.
   void Tick();
 
   // Whether a job, even an abandoned one, may be writing files of the shard.
   bool Writing(ShardId shard) const;
-  Bulk bulk() const;
+  const Bulk& bulk() const { return bulk_; }
   double busy() const { return busy_; }
   bool idle() const { return jobs_.empty(); }
   // The input of the steps begun since the last call.
@@ -67,7 +66,9 @@ class MergePool {
   const Settings& settings_;
   size_t threads_;
   Callback<ShardId> on_end_;
-  std::map<ShardId, Client*> clients_;
+  std::map<ShardId, Client*> clients_;  // Those that have plans.
+  std::map<ShardId, Bulk> bulks_;
+  Bulk bulk_;  // Their sum.
   std::vector<std::shared_ptr<Job>> jobs_;
   std::deque<std::shared_ptr<Job>> ready_;  // Waiting for a thread.
   size_t steps_ = 0;                        // Running, or waiting for the pacer.

@@ -36,13 +36,11 @@ Merger::Merger(HolderParts& parts, ShardId shard, const Manifest& committed, con
       on_change_(std::move(on_change)),
       proposer_(parts, shard, committed),
       shadows_(parts.runtime, [this] { on_change_(); }),
-      admitted_at_(parts.runtime.Now()) {
-  parts_.merges.Join(shard_, *this);
-}
+      admitted_at_(parts.runtime.Now()) {}
 
 Merger::~Merger() {
   for (const Running& running : running_) running.job->done = nullptr;
-  parts_.merges.Leave(shard_);
+  parts_.merges.Withdraw(shard_);
   DropOffer();
 }
 
@@ -153,10 +151,11 @@ void Merger::Replan() {
     shape.shadowed.push_back(shadows_.ShareOf(run));
     shape.free.push_back(here && !InUse(run.table.id));
   }
-  bulk_ = runs_here_ > 0 && runs_here_ == committed_.runs.size() ? BulkOf(shape) : Bulk();
+  // Only once all of the shard's files are here can its garbage be merged away.
+  const Bulk bulk = runs_here_ > 0 && runs_here_ == committed_.runs.size() ? BulkOf(shape) : Bulk();
   plans_.clear();
   if (now >= no_merge_before_ && !Replaced()) plans_ = PlanMerges(shape);
-  parts_.merges.OnPlansChanged();  // Even with no plan here, the bulk may end another shard's wait.
+  parts_.merges.Update(shard_, *this, bulk);
 }
 
 // Only saves work: the map may be stale, and the steward is what fences a replaced merger.

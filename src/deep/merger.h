@@ -31,9 +31,9 @@ class Merger final : private MergePool::Client {
   void AddWantsTo(std::map<FileId, Puller::Want>& wants) const;
   void AddFilesTo(std::set<FileId>& files) const;
   uint64_t debt_bytes() const;
-  // Empty until all of the shard's files are here, since only then can its garbage be merged away.
-  const Bulk& bulk() const override { return bulk_; }
   bool holding_back() const;
+  // Whether it may have a message to repeat.
+  bool restless() const { return offer_ || !proposer_.idle(); }
 
  private:
   struct Running {
@@ -63,7 +63,6 @@ class Merger final : private MergePool::Client {
   bool admitted_ = false;  // The offer's files are being pulled, or are here.
   Instant offered_at_;
   Instant admitted_at_;
-  Bulk bulk_;
   size_t runs_here_ = 0;
   std::list<Running> running_;
   std::vector<MergePlan> plans_;

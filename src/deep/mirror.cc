@@ -152,6 +152,13 @@ void Mirror::Tick() {
   remnants_.Advance();
   reporter_.Tick();
   AskForRelease();
+  NoteIfRestless();
+}
+
+void Mirror::NoteIfRestless() {
+  const bool restless = reporter_.unheard() || trees_.has_replaced() || !lingering_.empty() || remnants_.pending() ||
+                        (merger_ && merger_->restless());
+  if (restless) parts_.restless.insert(shard_);
 }
 
 void Mirror::AskForRelease() {
@@ -205,6 +212,7 @@ void Mirror::Reconcile() {
     ReportState(missing);
   }
   if (may_delete_) DeleteUnneeded();
+  NoteIfRestless();
   if (std::exchange(covered_reported_, covered()) != covered()) parts_.on_tree(shard_);
 }
 

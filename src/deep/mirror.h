@@ -40,6 +40,7 @@ class Mirror {
  private:
   void BeginEpoch(const Placement& placement, const Manifest& manifest);
   void SetManifest(Manifest manifest);
+  void NoteIfRestless();
   void AskForRelease();
   void OnReleased(const Release& release);
   void Save();

@@ -85,6 +85,12 @@ void Proposer::OnStaged(const Process& from, const Staged& staged) {
   Advance();
 }
 
+bool Proposer::idle() const {
+  return jobs_.empty() && std::ranges::all_of(targets_, [this](const Target& target) {
+           return target.stale || target.heard_sequence == sequence_;
+         });
+}
+
 const RunInfo* Proposer::hand_off() const {
   for (const Job& job : jobs_) {
     if (job.edit.IsHandOff() && job.edit.output) return &*job.edit.output;

@@ -32,6 +32,8 @@ class Proposer {
   void OnStaged(const Process& from, const Staged& staged);
 
   const Placement& placement() const { return placement_; }
+  // It has no edit, and every holder knows that.
+  bool idle() const;
   const RunInfo* hand_off() const;
   bool HasInput(FileId table) const;
   void AddFilesTo(std::set<FileId>& files) const;

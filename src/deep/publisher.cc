@@ -52,6 +52,10 @@ void Publisher::Advance() {
   }
 }
 
+bool Publisher::settled() const {
+  return std::ranges::all_of(targets_, [this](const Target& target) { return target.Holds(committed().version); });
+}
+
 bool Publisher::OnState(const Process& from, const HolderState& state) {
   const auto target = std::ranges::find(targets_, from, &Target::process);
   if (target == targets_.end() || (target->state && target->state->sequence >= state.sequence)) return false;

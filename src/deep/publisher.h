@@ -19,6 +19,7 @@ class Publisher {
   void SetCommitted(Manifest manifest);
   // Sends what is due, which is nothing once every holder is whole.
   void Advance();
+  bool settled() const;  // Every holder has the committed manifest whole.
   // Returns whether anything below changed.
   bool OnState(const Process& from, const HolderState& state);
 

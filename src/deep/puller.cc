@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kLiveSlots = 24;
 constexpr ptrdiff_t kLiveSlotsPerSource = 8;  // So that a frozen source can't take them all.
 constexpr size_t kHistorySlots = 6;
+// Thousands of shards can wait for a few sources, so only a tick looks at them all.
+constexpr size_t kWaitersTriedAtOnce = 16;
 constexpr Duration kRetryPause = 50ms;
 constexpr Duration kLongestPause = 1s;
 
@@ -33,6 +35,7 @@ void Puller::Set(ShardId shard, std::map<FileId, Want> wants, uint32_t whole_hol
   for (const auto& [key, transfer] : transfers_) {
     if (key.first == shard && !wants.contains(key.second)) transfer->Stop();
   }
+  if (const auto old = queues_.find(shard); old != queues_.end()) histories_.erase({old->second.whole_holders, shard});
   if (wants.empty()) {
     queues_.erase(shard);
     return;
@@ -40,9 +43,8 @@ void Puller::Set(ShardId shard, std::map<FileId, Want> wants, uint32_t whole_hol
   Queue& queue = queues_[shard];
   std::erase_if(queue.entries, [&](const auto& entry) { return !wants.contains(entry.first); });
   queue.whole_holders = whole_holders;
-  queue.has_live = false;
   for (auto& [id, want] : wants) {
-    queue.has_live |= want.live;
+    want.live ? Enqueue(shard) : void(histories_.emplace(whole_holders, shard));
     Entry& entry = queue.entries[id];
     if (entry.want.sources != want.sources) entry = {};
     entry.want = std::move(want);
@@ -52,6 +54,7 @@ void Puller::Set(ShardId shard, std::map<FileId, Want> wants, uint32_t whole_hol
 
 void Puller::Tick() {
   for (const ShardId shard : std::exchange(untold_, {})) on_change_(shard);
+  ticked_ = true;
   if (!queues_.empty()) pump_.Request();
 }
 
@@ -74,27 +77,37 @@ uint64_t Puller::arriving_bytes() const {
   return bytes;
 }
 
+void Puller::Enqueue(ShardId shard) {
+  if (in_line_.insert(shard).second) line_.push_back(shard);
+}
+
 void Puller::Pump() {
-  std::vector<std::pair<uint32_t, ShardId>> order;
-  order.reserve(queues_.size());
-  for (const auto& [shard, queue] : queues_) order.emplace_back(queue.whole_holders, shard);
-  std::ranges::sort(order);
-  for (const auto& [copies, shard] : order) StartSome(shard, queues_[shard], false);
-  // Live files start from a random shard, so that none starves when slots are scarce.
-  if (order.empty()) return;
-  std::ranges::rotate(order, order.begin() + static_cast<ptrdiff_t>(parts_.runtime.Random() % order.size()));
-  for (const auto& [copies, shard] : order) {
-    if (Queue& queue = queues_[shard]; queue.has_live) StartSome(shard, queue, true);
+  for (auto next = histories_.begin(); next != histories_.end() && HasSlot(false); ++next) {
+    StartSome(next->second, queues_.at(next->second), false);
+  }
+  size_t patience = std::exchange(ticked_, false) ? line_.size() : kWaitersTriedAtOnce;
+  for (size_t left = line_.size(); left > 0 && patience > 0 && HasSlot(true); --left) {
+    const ShardId shard = line_.front();
+    line_.pop_front();
+    const auto queue = queues_.find(shard);
+    if (queue != queues_.end() && StartSome(shard, queue->second, true)) {
+      line_.push_back(shard);
+      --patience;
+    } else {
+      in_line_.erase(shard);
+    }
   }
 }
 
-void Puller::StartSome(ShardId shard, Queue& queue, bool live) {
+bool Puller::StartSome(ShardId shard, Queue& queue, bool live) {
   const Instant now = parts_.runtime.Now();
+  bool waits = false;
   for (auto& [id, entry] : queue.entries) {
-    if (!HasSlot(live)) return;
     const Key key{shard, id};
-    if (entry.want.live != live || entry.not_before > now || transfers_.contains(key)) continue;
-    const std::optional<NodeId> source = ChooseSource(entry);
+    if (entry.want.live != live || transfers_.contains(key)) continue;
+    if (!HasSlot(live)) return true;
+    const std::optional<NodeId> source = entry.not_before <= now ? ChooseSource(entry) : std::nullopt;
+    waits |= !source;
     if (!source) continue;
     const bool repair = parts_.store->Find(shard, id) != nullptr;
     live_transfers_ += live ? 1 : 0;
@@ -102,6 +115,7 @@ void Puller::StartSome(ShardId shard, Queue& queue, bool live) {
         std::make_unique<Transfer>(parts_, shard, entry.want.file, *source, live,
                                    [this, key, repair](Transfer::Outcome outcome) { OnEnd(key, repair, outcome); });
   }
+  return waits;
 }
 
 std::optional<NodeId> Puller::ChooseSource(Entry& entry) const {
@@ -134,7 +148,10 @@ void Puller::OnEnd(Key key, bool repair, Transfer::Outcome outcome) {
     auto& entries = queue->second.entries;
     if (done) entries.erase(key.second);
     more_to_come = !entries.empty();
-    if (const auto entry = entries.find(key.second); entry != entries.end()) Postpone(entry->second, outcome);
+    if (const auto entry = entries.find(key.second); entry != entries.end()) {
+      Postpone(entry->second, outcome);
+      if (entry->second.want.live) Enqueue(key.first);
+    }
   }
   // A look at the shard costs time for each of its files, which is too much to pay after each old file.
   if (!live && more_to_come) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -48,11 +49,12 @@ class Puller {
   struct Queue {
     std::map<FileId, Entry> entries;
     uint32_t whole_holders = 0;
-    bool has_live = false;
   };
 
   void Pump();
-  void StartSome(ShardId shard, Queue& queue, bool live);
+  void Enqueue(ShardId shard);
+  // Returns whether some file of that kind has yet to start.
+  bool StartSome(ShardId shard, Queue& queue, bool live);
   std::optional<NodeId> ChooseSource(Entry& entry) const;
   void OnEnd(Key key, bool repair, Transfer::Outcome outcome);
   void Postpone(Entry& entry, Transfer::Outcome outcome) const;
@@ -62,6 +64,10 @@ class Puller {
   Callback<ShardId> on_change_;
   std::map<ShardId, Queue> queues_;
   std::map<Key, std::unique_ptr<Transfer>> transfers_;
+  std::set<std::pair<uint32_t, ShardId>> histories_;  // The queues with old files, by their whole holders.
+  std::deque<ShardId> line_;                          // Shards that may have a live file that has yet to start.
+  std::set<ShardId> in_line_;
+  bool ticked_ = false;       // Since the last Pump.
   std::set<ShardId> untold_;  // Of a change, until the next Tick.
   size_t live_transfers_ = 0;
   uint64_t files_repaired_ = 0;

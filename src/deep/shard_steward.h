@@ -36,7 +36,9 @@ class ShardSteward final : public Steward {
 
   const Epoch& epoch() const { return placement_.epoch; }
   const Manifest& committed() const { return publisher_.committed(); }
-  void Tick() { advance_.Request(); }
+  void Tick() {
+    if (offer_ || census_ || !publisher_.settled()) advance_.Request();
+  }
   void OnHolderState(const Process& from, const HolderState& state);
   Verdict OnInstall(const Process& from, const Install& install);
   // Whether `from` may drop all that it keeps of the shard.

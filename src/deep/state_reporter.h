@@ -23,6 +23,7 @@ class StateReporter {
     Tick();
   }
 
+  bool unheard() const { return unheard_; }
   void Stop() { unheard_ = false; }
 
   void Tick() {

@@ -34,6 +34,7 @@ class Trees {
   void Clear();
 
   const Tree* newest() const { return newest_.get(); }
+  bool has_replaced() const { return !replaced_.empty(); }
   bool sound() const { return sound_; }  // There is a newest tree, and it is not damaged.
   // The newest undamaged tree with `covered` in the window. Fails with kStale if all are later, else with kUnavailable.
   Result<std::shared_ptr<const Tree>> Find(LogIndex oldest, LogIndex newest) const;
