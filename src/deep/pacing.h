@@ -13,9 +13,11 @@ inline constexpr Duration kTick = 100ms;
 // Times the repeats of a message that has not had its effect.
 class Resend {
  public:
-  // Whether to send now. A true answer starts the next wait, which is longer if `patient`.
+  // Whether to send now. A true answer starts the next wait, which is long if `patient`. It grows long in any case
+  // after a few repeats, as the message is then more likely queued behind thousands of other shards' than lost.
   bool Due(Instant now, bool patient) {
-    if (sent_ && now - *sent_ < (patient ? kPatientWait : kWait)) return false;
+    if (sent_ && now - *sent_ < (patient || sends_ > kQuickRepeats ? kPatientWait : kWait)) return false;
+    sends_ = sent_ ? sends_ + 1 : 1;
     sent_ = now;
     return true;
   }
@@ -26,8 +28,10 @@ class Resend {
  private:
   static constexpr Duration kWait = 150ms;
   static constexpr Duration kPatientWait = 1s;
+  static constexpr uint64_t kQuickRepeats = 3;
 
   std::optional<Instant> sent_;
+  uint64_t sends_ = 0;
 };
 
 // Spaces out work so that it keeps to a rate.
