@@ -8,10 +8,14 @@ target_compile_definitions(upgrade_test PRIVATE STORED_CLUSTERS="${CMAKE_CURRENT
 target_link_libraries(upgrade_test PRIVATE whole_harness GTest::gmock_main)
 gtest_discover_tests(upgrade_test TEST_PREFIX upgrade. DISCOVERY_MODE PRE_TEST)
 
+include(next_release.cmake)
+add_executable(rolling_test rolling_test.cc)
+target_link_libraries(rolling_test PRIVATE whole_harness next_release GTest::gmock_main)
+
+# These compile all of src/ again, so only `make test` builds them.
 option(TERCET_NEXT_RELEASE "Build the program a second time, with added fields, for the tests of rolling upgrades" OFF)
 if(TERCET_NEXT_RELEASE)
-  include(next_release.cmake)
-  add_executable(rolling_test rolling_test.cc)
-  target_link_libraries(rolling_test PRIVATE whole_harness next_release GTest::gmock_main)
   gtest_discover_tests(rolling_test TEST_PREFIX upgrade. DISCOVERY_MODE PRE_TEST)
+else()
+  set_target_properties(next_parts tercet_next next_release rolling_test PROPERTIES EXCLUDE_FROM_ALL ON)
 endif()

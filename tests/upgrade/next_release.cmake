@@ -50,6 +50,9 @@ target_include_directories(next_parts SYSTEM PUBLIC ${Boost_INCLUDE_DIRS})
 add_executable(tercet_next ${PROJECT_SOURCE_DIR}/src/main.cc)
 target_link_libraries(tercet_next PRIVATE next_parts tercet_third_party tercet_allocator)
 
+# Linters are to see each source file once.
+set_target_properties(next_parts tercet_next PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+
 # Its symbols are hidden, so one process can run both releases.
 add_library(next_release SHARED next_release.cc)
 target_link_libraries(next_release PRIVATE next_parts lz4 xxhash crypto)
