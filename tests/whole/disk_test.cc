@@ -35,6 +35,25 @@ TEST_F(Disks, AFullOneInAnyRoleLosesNothing) {
   EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
 }
 
+TEST_F(Disks, AnAddedBackupFreesTwoFullOnes) {
+  for (int i = 0; i < 400; ++i) Put("k" + std::to_string(i), Noise(8 * kKiB));
+  HandOver();
+  const std::vector<std::string> full = cluster.Nodes(Role::kBackup);
+  for (const std::string& name : full) {
+    sim::Drive& drive = cluster.host(name).drive();
+    drive.faults().capacity_bytes = drive.used_bytes();
+  }
+  Workload workload(cluster);
+  world.RunFor(5s);
+  const std::string added = cluster.Add(Role::kBackup);
+  const auto freed = [&](const std::string& name) { return !cluster.node(name)->Report().load.disk_full; };
+  ASSERT_TRUE(world.RunUntil([&] { return std::ranges::all_of(full, freed); }, 20s));
+  EXPECT_EQ(cluster.node(added)->Report().shards_kept, 2);
+  EXPECT_TRUE(Succeeded(workload.AwaitWrites()));
+  for (const std::string& name : full) cluster.host(name).drive().faults() = {};
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
 TEST_F(Disks, EveryMachineLosesPowerInTheMiddleOfAWriteAgainAndAgain) {
   Workload workload(cluster);
   for (uint64_t round = 1; round <= 6; ++round) {
