@@ -90,7 +90,7 @@ def with_debt(restart: bool, options: argparse.Namespace) -> str:
         if restart:
             cluster.stop()
             since = time.time()
-            cluster.up()
+            cluster.run("local", "up", "--timeout=1s", check=False)  # It would go on to wait for health.
         else:
             since = time.time()
             cluster.kill("write-1")

@@ -18,6 +18,17 @@ already had to cope with a damaged file. The list names the epoch of each run's 
 
 With 2,000 writes of debt in the simulator, a restart of all nodes replayed 5,023 records before, and under 500 after.
 
+On real processes the gain is small at the sizes that the disk allowed. With `benchmarks/recovery.py restart --debt 850MiB --backups 1`, one trial each on
+eight cores of a busy machine, and the list removed by hand for the second row:
+
+| 0.86 GiB of debt on each of two write nodes | Reads | Scans across shards | Healthy |
+|---|---|---|---|
+| With the list | 2.9 s | 4.0 s | 11.6 s |
+| Without | 4.8 s | 5.0 s | 7.8 s |
+
+Why health came later with the list is not known. Up to 256 MiB of that debt is memtable, and replayed in any case. **8 GiB was not tried.** An owner that was killed
+with 0.54 GiB of debt had its keys read within 1.0 s, through a backup, and scans across shards within 2.3 s.
+
 ## What went wrong
 
 The first test passed on three tops of four. The late node's shard had gone to its standby, which had been waiting for that very node's seal, and so had to replay

@@ -32,6 +32,11 @@ Holders in distinct zones are reached by balance and not by repair, a few shards
 Meanwhile a merge node stands in for a shard whose holders are all in one zone. That copies those shards twice, once, when a cluster
 is first given zones.
 
+## Measured
+
+`benchmarks/recovery.py` loses the zone of the leading controller, with a third of etcd, at 30,000 writes/s of the rollout mix. On a busy machine, in one trial each, writes were
+back at 90% after 3.8 s (killed) and 4.3 s (cut off), and the longest pause of a slot was 4.5 s.
+
 ## What went wrong
 
 The test of random conditions found moves that never ended, at its 624th cluster. One node of a machine had a zone and another had

@@ -101,7 +101,7 @@ class IsolatedCluster(Cluster):
     def launch(self, *arguments):
         """Starts a server process by hand. It ends with the cluster."""
         with (self.dir / "logs/by-hand.log").open("a") as log:
-            self._by_hand.append(subprocess.Popen([*self._enter, TERCET, *map(str, arguments)], stderr=log))
+            self._by_hand.append(subprocess.Popen([*self.enter, TERCET, *map(str, arguments)], stderr=log))
 
     def others(self, *names):
         return [node["name"] for node in self.nodes() if node["name"] not in names]
