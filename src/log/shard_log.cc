@@ -241,6 +241,7 @@ void ShardLog::Prefetch(int step) const {
     return;
   }
   if (feed_) feed_->Prefetch(step - 2);
+  if (leader_) listener_.Prefetch(shard_, step - 2);
   if (leader_ && step == 2) leader_->Prefetch();
 }
 

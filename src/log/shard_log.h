@@ -25,6 +25,8 @@ class LogListener {
   // The epoch is about to be sealed here. This is the last chance to append.
   virtual void OnSealing(ShardId /*shard*/) {}
   virtual void RecallCheckpoint(ShardId /*shard*/, const Checkpoint& /*logged*/, Callback<Checkpoint> /*done*/) {}
+  // Brings what OnCommitted needs towards the processor, one pointer further with each step from 0.
+  virtual void Prefetch(ShardId /*shard*/, int /*step*/) {}
   // The controller should hear of a change at once.
   virtual void OnNews() = 0;
 };

@@ -52,6 +52,13 @@ void TopBudget::MergeEnded() {
   balance_.Request();
 }
 
+Duration TopBudget::BookHandOff(Instant now) {
+  constexpr int64_t kAtOnce = 64;
+  const Duration gap = settings_.hand_off_after / std::max(kAtOnce, static_cast<int64_t>(members_.size()));
+  next_hand_off_ = std::max(next_hand_off_, now - kAtOnce * gap) + gap;
+  return members_.size() <= kAtOnce ? Duration() : std::max(next_hand_off_ - now, Duration());
+}
+
 void TopBudget::Balance() {
   growth_bytes_ = 0;
   if (bytes() > settings_.top_bytes) Shed(settings_.top_bytes, &Member::offerable_bytes, &Member::HandOver);

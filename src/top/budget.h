@@ -40,6 +40,9 @@ class TopBudget {
   void ChangeFilters(uint64_t from, uint64_t to) { filter_bytes_ += to - from; }
   void RequestMerge(Member* member);
   void MergeEnded();
+  // How long a member whose writes have grown old waits for its turn. Thousands of shards that began together would
+  // otherwise hand over within seconds of each other, every time.
+  Duration BookHandOff(Instant now);
 
   bool has_spare_room() const { return memory_bytes_ <= settings_.memtable_bytes / 8 * 7; }
   bool has_room() const { return memory_bytes_ <= settings_.memtable_bytes; }
@@ -65,6 +68,7 @@ class TopBudget {
   uint64_t disk_bytes_ = 0;
   uint64_t filter_bytes_ = 0;
   uint64_t growth_bytes_ = 0;  // Since the last Balance.
+  Instant next_hand_off_ = Instant::min();
   bool was_full_ = false;
   Deferred balance_;
 };

@@ -337,11 +337,18 @@ void ShardTop::WatchAge() {
   const Duration limit = context_.settings.hand_off_after;
   const Duration age = limit - Duration(context_.runtime.Random() % (limit.count() / 4 + 1));
   const Instant since = *unoffered_since_;
-  context_.runtime.After(std::max(since + age - context_.runtime.Now(), Duration::zero()), life_.Bind([this, since] {
+  auto hand_over = life_.Bind([this, since] {
     watching_age_ = false;
     if (unoffered_since_ == since) HandOverSoon();
     WatchAge();
-  }));
+  });
+  context_.runtime.After(std::max(since + age - context_.runtime.Now(), Duration::zero()),
+                         life_.Bind([this, since, then = std::move(hand_over)]() mutable {
+                           const Duration wait = unoffered_since_ == since
+                                                     ? context_.budget.BookHandOff(context_.runtime.Now())
+                                                     : Duration();
+                           wait > Duration::zero() ? context_.runtime.After(wait, std::move(then)) : then();
+                         }));
 }
 
 }  // namespace tercet

@@ -95,6 +95,19 @@ TEST(Top, OffersOnlyTheLargestShardWhenOverBudget) {
   EXPECT_EQ(small.offers, 0);
 }
 
+TEST(Top, ManyShardsThatBeganTogetherHandOverEvenly) {
+  Node node(1, {.hand_off_after = 10s});
+  std::deque<Shard> shards;
+  for (ShardId id = 0; id < 1000; ++id) shards.emplace_back(node, id, true).Write({{"k", "v"}});
+  int offered = 0;
+  for (int second = 0; second < 20; ++second) {
+    node.world.RunFor(1s);
+    const int before = std::exchange(offered, static_cast<int>(std::ranges::count(shards, 1, &Shard::offers)));
+    EXPECT_LE(offered - before, 170);
+  }
+  EXPECT_EQ(offered, 1000);
+}
+
 TEST(Top, SteadyStateMergesEachWriteOnlyForItsOffer) {
   Settings settings = TinySettings();
   settings.memtable_bytes = 256 * kKiB;

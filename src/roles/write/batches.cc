@@ -58,7 +58,8 @@ void Batches::Flush() {
   const bool pack =
       usual_bytes_ >= kLeastPackedBytes && usual_bytes_ < usual_writes_ * context_.node.settings.large_value_bytes / 2;
   leader->AppendWrites(std::exchange(draft_, {}), pack);
-  Batch& batch = in_log_.emplace_back(Batch{leader->newest(), {}, opened_, std::exchange(tickets_, {})});
+  in_log_.push_back({leader->newest(), {}, opened_, std::exchange(tickets_, {})});
+  Batch& batch = in_log_.back();
   batch.entries = batch.record.batch().substr(batch.record.batch().size() - bytes);
   context_.pacer.OnAppended();
 }

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <string>
 #include <vector>
 
+#include "base/ring.h"
 #include "roles/common/wait_list.h"
 #include "roles/write/tail_index.h"
 #include "roles/write/write_context.h"
@@ -29,6 +29,11 @@ class Batches {
   // Has the open batch, or one of its own, raise the shard's logged time. Requires: the log is serving.
   void Stamp(UnixMs time);
   UnixMs stamped() const { return stamped_; }  // The highest so far in this epoch.
+  // Brings the batches under way towards the processor.
+  void PrefetchBatches() const {
+    in_log_.Prefetch();
+    PrefetchBytes(draft_.data(), std::min(draft_.size(), 4 * kCacheLineBytes));
+  }
   // Appends the open batch to the log.
   void Flush();
 
@@ -94,8 +99,8 @@ class Batches {
   uint64_t flushed_ = 0;
   uint64_t settled_ = 0;
   uint64_t given_up_ = 0;
-  std::deque<Batch> in_log_;
-  std::deque<Batch> orphans_;  // Of epochs that have ended.
+  Ring<Batch> in_log_;
+  Ring<Batch> orphans_;  // Of epochs that have ended.
   // Writes are indexed only when a key is sought, so that blind writes alone pay nothing for it.
   TailIndex index_;
   TailIndex::Place indexed_{.batch = 1};

@@ -182,6 +182,11 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     Of(shard).OnCommitted(record);
     if (!waiting_.empty()) advance_.Request();
   }
+  void Prefetch(ShardId shard, int step) override {
+    OwnedShard* owned = shards_.Find(shard);
+    if (owned != nullptr && step == 0) PrefetchBytes(&owned->batches(), sizeof(Batches));
+    if (owned != nullptr && step == 1) owned->batches().PrefetchBatches();
+  }
   void OnSealing(ShardId shard) override { Of(shard).OnSealing(); }
   void RecallCheckpoint(ShardId shard, const Checkpoint& logged, Callback<Checkpoint> done) override {
     tercet::RecallCheckpoint(node_.peers, node_.map(), shard, logged, std::move(done));
