@@ -58,3 +58,10 @@ Tables are still written whole, so the bound of 1 GiB fails for a table over 512
 We designed a cure and did not build it. The oldest run would be cut by key into slices, each merged with the runs above it while those stay in place, so that reads need no change.
 But a hand-off's value file would then be shared among slices, so dead bytes, the sampling of garbage, the checks of an install and its model would all have to work across runs.
 More shards avoid the problem.
+
+## Many shards on one holder
+
+With 4,096 shards on one merge node and 50,000 writes/s, shards hand over in waves, and a fifth of the node's samples were in the puller: after every copy it sorted and searched all the waiting
+shards, while the few sources were busy anyway. Shards now wait in a line, of which a copy's end tries 16 and a tick all. By that the node went from 0.41 to 0.27 cores, and the backup from 0.78 to 0.62
+(one run each, on a busy machine). Ticking only the mirrors and stewards that have something under way, and keeping a running sum of the garbage, came before it and were not measured.
+Slowing a message's repeats after the third showed no gain on the merge node (0.29), and the write nodes went from 1.26 to 1.01 cores, in a run that had other changes too.

@@ -40,3 +40,25 @@ A merge node's flush threads are idle, so it runs there.
 
 The kept row is the cheapest that meets 1.3 and 1.5 in every mix. One shard is the dearest case for small values, as it must keep its own peak down.
 A node with many shards merges them in turn at its bound of 25% (it was 30%), each at about a half.
+
+## On real processes
+
+Two write nodes, one merge node and one backup, 32 shards, `top_bytes=32MiB`, `hand_off_after=3s`, and `--ops set=98,del=2` at a fixed rate. Space is the merge node's `deep_bytes`, twice a second
+for 26 s, against 98% of its size after the load. The machine was busy. One run each: mean, peak, and bytes merged for each byte handed off.
+
+| Mix; live data; rewritten every | 0.1.0 | Now |
+|---|---|---|
+| *state*; 320 MB; 25 s | 1.40, 1.46, 1.65 | 1.30, 1.38, 1.79 |
+| *history*; 315 MB; 13 s | 1.40, 1.45, 1.07 | 1.35, 1.44, 1.24 |
+| *large*; 335 MB; 14 s | 1.40, 1.46, 1.05 | 1.35, 1.39, 1.26 |
+| *large*; 167 MB; 50 s (65 s of samples) | | 1.31, 1.33, 1.66 |
+
+So with large values the mean misses 1.3 at these paces. These figures count spares, which stay for 5 s and may take a tenth; the simulator's runs pause
+between hand-offs and have none. By that reckoning the spares are the whole of the miss, and would be nothing where data is rewritten over days; we did not run without them.
+Lower thresholds would meet the goal here too, at a price that every cluster would pay for good, so we left them.
+
+## Space against disk writes
+
+In the rollout mix (10 million keys, 330,000 writes/s, two backups, default settings), 57 s brought 3.5 GB of keys and values. Each of the three holders wrote 1.7 GB of hand-offs and 1.4 GB of merges.
+That is 1.45 and 1.2 of the 3.8 disk bytes for each user byte. A hand-off there holds over half of its shard, so every second one is merged at once, and no choice of runs would make that cheaper.
+Only more space would: to merge half as often would save 0.6, and take the mean to about 1.5. Merges were 31% of the merge node's CPU, and the sampling 1%.

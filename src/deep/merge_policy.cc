@@ -11,7 +11,7 @@ constexpr uint64_t kTinyTableBytes = 64 * kKiB;  // All smaller tables are one t
 constexpr size_t kCrowdedRuns = 18;              // From here runs are merged even if their sizes differ.
 constexpr size_t kCrowdedWidth = 4;
 
-// Shares of the live bytes. journal/deep-space.md has what other figures cost.
+// Shares of the live bytes. journal/deep-garbage.md has what other figures cost.
 constexpr double kSteadyGarbage = 0.25;  // Of a whole node.
 constexpr double kStrainFromGarbage = 0.5;
 constexpr double kMaxGarbage = 1.5;  // Of one shard, and of a whole node.
