@@ -42,6 +42,10 @@ page cache twice a second. Eight cores of a busy machine with a shared disk, in 
 | Cold `GET`, closed loop, two runs | 49 and 66 | 29 and 36 |
 | Of which holders | 40 and 51 | 21 and 29 |
 | Cold `GET` at 10,000 a second: holders | 95 | 66 |
-| Cached `GET` | 10 | 11 |
+| Cold `PREFIX` of one meter, two runs | 154 and 216 | 109 and 120 |
+| Cached `GET`, two runs | 10 and 12 | 11 and 11 |
 
-The goal is 25. Half of a holder's time is now in the kernel's block layer, and `mincore` is 6%.
+Cold scans first got worse, 254 against 211: a meter's three blocks took three rounds, and direct reads fetched their shared pages twice. A
+cursor's miss now takes 8 KiB more with it.
+
+The goal for a `GET` is 25. Half of a holder's time is now in the kernel's block layer, and `mincore` is 6%.

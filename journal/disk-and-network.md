@@ -107,3 +107,19 @@ could then not be ridden out without a pause.
 
 Not adopted: writing all of the top's files back at once ([pauses](pauses.md#what-is-left)); AVX2 checksums, which are 1.7 to 2.8 times as fast
 on bytes in cache but need a dispatcher that Debian's static xxHash lacks, for at most 4% of the CPU of *large*.
+
+## System calls under the rollout mix
+
+One profile at 200,000 writes a second, of two write nodes and two backups on a busy machine, at 649a4b1. Shares of a write node's CPU:
+
+| Call | Share |
+|---|---|
+| Sending, which on loopback includes the receiver's TCP and its wake-up | 17% |
+| The log's writes and syncs | 7% |
+| Receiving | 6% |
+| `epoll_wait` | 4% |
+| Waking workers, and their sleeping | 1.2% |
+| Timers and the clock | 0.5% |
+
+We had suspected the workers' semaphores and the loop's alarm, and they are not worth changing. The cost is that of each packet, so it falls
+only with fewer and longer turns of the loop.
