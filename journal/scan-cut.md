@@ -97,3 +97,14 @@ With no writes, 400 ranges of 500 rows a second, less the CPU of the same cluste
 The tail with 4,096 shards comes with the idle cost of 2,048 shards on a node, whose ticks fill the profile. The floor for 500 rows is about 0.2 ms; the rest is
 spread over wake-ups, encoding each row for the coordinator, and sorting rows twice. At 25 ranges for each million writes that is 50 ns a write, so it was left.
 On the rollout mix, scans of both kinds and the directory are now about 2% of all CPU.
+
+On a quiet machine, with four write nodes, two merge nodes and four backups, and 600,000 writes a second of the rollout mix in a contiguous surge. Each row is one
+run of 20 s, with p50 and p99 in ms:
+
+| | Writes | `GET` | `PREFIX` | `RANGE` | Server cores |
+|---|---|---|---|---|---|
+| No ranges | 7.2, 61 (a wave of hand-offs; calm seconds had 11 to 13) | 2.2, 6.4 | 2.4, 6.8 | | 7.21 |
+| 98 ranges a second, none refused | 7.2, 15.2 | 2.5, 6.5 | 2.6, 6.5 | 8.7, 21.2 | 7.17 |
+
+Against the calm seconds that is 1.2 to 1.4 times, and these two runs can't tell the scans from the noise. At 400,000 writes a second on five write nodes a `RANGE` took
+5 and 10 ms with 64 shards, but **69 and 137 ms with 4,096**. That run was not profiled. A scan waits for four turns of every owner's loop, so long turns are the first suspect.
