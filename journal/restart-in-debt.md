@@ -26,7 +26,7 @@ eight cores of a busy machine, and the list removed by hand for the second row:
 | With the list | 2.9 s | 4.0 s | 11.6 s |
 | Without | 4.8 s | 5.0 s | 7.8 s |
 
-Why health came later with the list is not known. Up to 256 MiB of that debt is memtable, and replayed in any case. **8 GiB was not tried.** An owner that was killed
+Health came late in some runs for another reason, given below. Up to 256 MiB of that debt is memtable, and replayed in any case. **8 GiB was not tried.** An owner that was killed
 with 0.54 GiB of debt had its keys read within 1.0 s, through a backup, and scans across shards within 2.3 s.
 
 ## What went wrong
@@ -34,6 +34,9 @@ with 0.54 GiB of debt had its keys read within 1.0 s, through a backup, and scan
 The first test passed on three tops of four. The late node's shard had gone to its standby, which had been waiting for that very node's seal, and so had to replay
 all. The controller now gives such a shard back to an owner that returns. That alone lost the race, since the seal is answered before the node's first report is
 acted on. So a standby that has waited for the old owner leaves the controller 200 ms more.
+
+The same race had a second form, which showed as health after 14.7 s where all was served after 5.6 s. The backup started last, so the waiting proposal had left it out. It answered
+the seal, was released, dropped its log, and was then made a member again and copied all of it back. So once every old member has returned, the proposal is now made anew from the active placement.
 
 ## What is left
 

@@ -163,3 +163,11 @@ The node, which held no data, stopped and said why.
 
 The first version passed its script and not the seed: that controller had only lost the race for the election key, and never seen the leader.
 With the fix, at efb2651, seeds 8,100,001 to 8,150,000 had no failure.
+
+## After versions, zones and the shorter epoch change
+
+- **One seed in 100 had no verdict,** once a key on which the checker gave up counted as a failure. All were right histories. See [the checker](history-checker.md#uncertain-writes).
+- **Nearly every seed crashed** at 5b3ca20, though each of two changes had passed alone. One moved a member of `Leader` further down, and the other initialised a new member from it.
+  Git merged them without a conflict, and the compiler did not warn.
+- **Seed 11004273 at 18bfa79 was healthy, with no backup listed for a shard.** An owner that stays can now report that it serves, with its readers, while its epoch is still a proposal.
+  The controller took later reports with the same readers for no news, and never published them. It now compares with the readers that it has taken (`Shard.ReadersAreNews*`).

@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kRepeatSealAfter = 500ms;
 constexpr Duration kSealTimeout = 30s;
 constexpr Duration kUsefulAnswerWait = 1s;
-// An old owner that comes back has the top, which this node would have to replay. The controller gets this long to
-// give it the shard again.
+// A member that comes back has log and top that others would have to copy and replay. The controller gets this long to
+// give it its place again.
 constexpr Duration kRecallWait = 200ms;
 constexpr Duration kStuckAfter = 1500ms;
 constexpr Duration kSalvageWait = 2s;
@@ -84,8 +84,10 @@ void Candidate::OnReply(Epoch epoch, NodeId node, SealReply reply) {
   SealedEpoch& sealed = epochs_.at(epoch);
   if (reply.holding.activated && !std::exchange(sealed.activated, true))
     context_.runtime.Count("log.found_later_epoch");
-  const bool restarted_owner = node == sealed.placement.owner().node && reply.vouches && !reply.fresh;
-  if (restarted_owner && node != context_.peers.self().node && context_.runtime.Now() - began_ > kRecallWait) {
+  const bool left_out = !Names(proposal_.next.members, node) ||
+                        (node == sealed.placement.owner().node && node != context_.peers.self().node);
+  if (left_out && Names(sealed.placement.members, node) && reply.vouches && !reply.fresh &&
+      context_.runtime.Now() - began_ > kRecallWait) {
     not_before_ = context_.runtime.Now() + kRecallWait;
   }
   sealed.replies[node] = std::move(reply);

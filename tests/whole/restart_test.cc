@@ -79,6 +79,19 @@ TEST_F(RestartInDebt, EachNodeGoesOnFromItsRunsThoughOneOwnerIsLate) {
   EXPECT_LT(world.counter("log.records_replayed"), kKeys / 4);
 }
 
+TEST_F(RestartInDebt, ABackupThatIsLateKeepsItsVoteAndItsLog) {
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).Kill();
+  for (const std::string& name : cluster.Nodes()) {
+    if (name != "backup-1") Start(name);
+  }
+  world.RunFor(3s);
+  const uint64_t activated = world.counter("control.activated");
+  Start("backup-1");
+  ExpectAllKeys();
+  EXPECT_EQ(world.counter("control.activated") - activated, cluster.shape().shards);
+  EXPECT_EQ(world.counter("log.backfilled"), 0);
+}
+
 TEST_F(RestartInDebt, RunsThatAPowerCutOrRotHasSpoiledAreMadeAgain) {
   for (const std::string& name : cluster.Nodes()) {
     sim::Host& host = cluster.host(name);

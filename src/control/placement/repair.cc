@@ -22,14 +22,13 @@ int Newcomers(const std::vector<Process>& old, const std::vector<Process>& next)
 class Repairer {
  public:
   Repairer(const Fleet& fleet, ShardId shard, const RepairNeeds& needs)
-      : fleet_(fleet), shard_(shard), needs_(needs), old_(fleet.placement(shard).value_or(Placement{})) {}
+      : fleet_(fleet),
+        shard_(shard),
+        needs_(needs),
+        old_((needs.start ? needs.start : fleet.placement(shard)).value_or(Placement{})) {}
 
   std::optional<Placement> Run() {
     const auto fit = [](const Worker& node) { return node.available() && node.quick(); };
-    if (needs_.returned && fit(fleet_.Of(*needs_.returned)) && fleet_.Of(*needs_.returned).sound()) {
-      Consider(&fleet_.Of(*needs_.returned));
-      if (best_) return std::move(best_);
-    }
     if (!old_.members.empty()) {
       const Worker& owner = fleet_.Of(old_.owner().node);
       if (owner.role == Role::kWrite && owner.staying() && owner.quick()) Consider(&owner);

@@ -12,7 +12,7 @@ struct RepairNeeds {
   // A new epoch is due whatever the placement, so its owner must be in touch with the controller.
   bool new_epoch = false;
   std::vector<Process> to_seal;    // The active epoch's members, which the owner should be able to reach.
-  std::optional<NodeId> returned;  // An owner that has restarted before another could take over. It has the top.
+  std::optional<Placement> start;  // What to change, in place of the fleet's placement.
 };
 
 // The least change that suits the shard's placement in `fleet` to the condition of the nodes: the same placement if it

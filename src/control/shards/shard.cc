@@ -89,7 +89,8 @@ Shard::Heard Shard::Hear(const Process& from, const ShardReport& report, Instant
     return {.known = known && (!serves || (record.active && report.epoch.number <= record.active->epoch.number))};
   }
 
-  const bool news = !Says(of_active, report.phase) || of_active->report.readers != report.readers;
+  const bool new_phase = !Says(of_active, report.phase);
+  const std::vector<Process> former_readers = readers;
   of_active = {report, now};
   if (!record.proposal && (serves || !report.waiting_for.empty())) alive_at = now;
   if (serves) {
@@ -99,7 +100,7 @@ Shard::Heard Shard::Hear(const Process& from, const ShardReport& report, Instant
     std::erase_if(readers, [&](const Process& backup) { return !Contains(report.readers, backup.node); });
     whole = WholeHolders(*this, report, now);
   }
-  return {known, news};
+  return {known, new_phase || readers != former_readers};
 }
 
 }  // namespace tercet::control

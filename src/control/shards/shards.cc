@@ -199,7 +199,10 @@ void Shards::ReviewProposal(ShardId id, Shard& shard) {
   const bool misplaced = next->owner() != proposed.owner() || std::ranges::any_of(proposed.members, [&](auto& member) {
                            return !owner.Reaches(member.node) && !next->HasMember(member);
                          });
-  if (!maimed && !failed && !misplaced) return;
+  const bool left_out = AllHaveReturned(shard.record) && std::ranges::any_of(next->members, [&](const Process& member) {
+                          return Names(shard.record.active->members, member.node) && !proposed.HasMember(member);
+                        });
+  if (!maimed && !failed && !misplaced && !left_out) return;
   runtime_.Count("control.proposal_replaced");
   shard.mended_at = runtime_.Now();
   Propose(id, std::move(*next));
@@ -243,17 +246,19 @@ bool Shards::Maimed(const Placement& placement) const {
   return !std::ranges::all_of(placement.members, [this](const Process& member) { return fleet_.Runs(member); });
 }
 
+// The proposal was made without some of them, and has had to wait for them all the same. They have the log and the top.
+bool Shards::AllHaveReturned(const ShardRecord& record) const {
+  const auto returned = [this](const Process& member) {
+    return !fleet_.Runs(member) && fleet_.Of(member.node).sound();
+  };
+  return record.active && record.proposal && std::ranges::all_of(record.active->members, returned);
+}
+
 std::optional<Placement> Shards::Repaired(ShardId id, bool new_epoch) const {
   const ShardRecord& record = shards_[id].record;
   RepairNeeds needs{.new_epoch = new_epoch};
-  if (record.active && record.proposal) {
-    needs.to_seal = record.active->members;
-    const Process& owner = record.active->owner();
-    // With no other member left as it was, the proposal has been waiting for this very node.
-    const auto runs = [this](const Process& member) { return fleet_.Runs(member); };
-    if (std::ranges::none_of(needs.to_seal, runs) && fleet_.Of(owner.node).role == Role::kWrite)
-      needs.returned = owner.node;
-  }
+  if (record.active && record.proposal) needs.to_seal = record.active->members;
+  if (AllHaveReturned(record)) needs.start = record.active;
   std::optional<Placement> next = Repair(fleet_, id, needs);
   if (!next || (!new_epoch && next == fleet_.placement(id))) return next;
   return WithHeardParties(fleet_, id, std::move(*next));
