@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-import time
 
 from faults.rig import DEADLINE, Rig
 from support.cluster import wait_until
@@ -13,12 +12,20 @@ def test_a_record_that_takes_many_seconds_to_fetch_gets_through_after_a_crash(tm
         owner = cluster.node("write-2")
         direct = ["redis-cli", "-h", owner["host"], "-p", str(owner["port"])]
         key = next(key for key in map(str, range(99)) if cluster.inside(*direct, "SET", key, "small").strip() == "OK")
-        (tmp_path / "value").write_bytes(os.urandom(15 << 20))
+        noise = os.urandom(15 << 20)
+        (tmp_path / "value").write_bytes(noise)
         cluster.limit("write-2", "40mbit")
         with (tmp_path / "value").open("rb") as value:
             writer = subprocess.Popen([*cluster.enter, *direct, "-x", "SET", key], stdin=value,
                                       stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        time.sleep(1)  # The owner has synced the record, and the others have a small part of it.
+
+        def logged():
+            # A sector's stamp may cut one of the two pieces.
+            segments = [path.read_bytes() for path in (cluster.data("write-2") / "log").iterdir()
+                        if path.stat().st_size > len(noise)]
+            return any(noise[-100:] in segment or noise[-200:-100] in segment for segment in segments)
+
+        wait_until(logged, DEADLINE, "the owner to log the record, long before the others have it")
         members = ["write-1", "write-2", "backup-1"]
         cluster.kill_together(members)
         writer.wait()

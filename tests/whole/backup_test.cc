@@ -83,6 +83,8 @@ TEST_F(Backup, ALongRebuildReplaysNoLog) {
   StoreHistory();
   Surge(1s);
   Wipe("backup-1");
+  // Or the new epoch's first records would go into the dead link, and have to be fetched.
+  world.ResetConnections(cluster.host(cluster.OwnerOf("k")), cluster.host("backup-1"));
   Start("backup-1");
   const uint64_t replayed = world.counter("log.records_replayed");
   Surge(1s);
