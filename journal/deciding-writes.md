@@ -18,10 +18,10 @@ from a lookup. All options below were only reasoned about, except the chosen one
 | Question | Options | Choice |
 |---|---|---|
 | Where is a write charged? | Reserve at the gate, or check at the append | At the append. Reserved bytes that wait for a dead holder would either stop the whole node, or come back all at once and pass the bound on uncommitted bytes. |
-| How are uncommitted writes found? | Hash every write as it is added; chains by slot; an index for each batch, built when first asked | The last. Traffic with no conditions pays nothing, and the index dies with its batch. Chains by slot are long for one hot meter. |
+| How are uncommitted writes found? | Hash every write as it is added; chains by slot; an index that is built when first asked | The last, so traffic with no conditions pays nothing. Chains by slot are long for one hot meter. One index for each batch was built first, and [replaced](request-path-cost.md). |
 | What waits behind a lookup? | The slot, the key, or the connection's slot | The connection's slot, which is the least that the promise of order allows. In the rollout mix it hardly changes latency, since replies leave in order anyway. It matters when holders are slow: other clients' blind writes go on. |
 | How does a lookup stay true while others write the key? | Look at the top again; keep committed batches while a lookup is out; void it and ask again; update its rows at each commit | Update the rows. The top can't say that a key is unchanged, and is of no use during a replay. Keeping batches has no bound under large values. Asking again can starve a transaction on hot keys. |
-| When is `IFNEWER` decided? | At once, or some writes later | Up to 64 writes later, or at the end of the turn, after a prefetch. |
+| When is `IFNEWER` decided? | At once, or some writes later | Up to 256 writes later, or at the end of the turn, after a prefetch. |
 | Is a `DEL` counted beside its commit? | Log a tombstone that inherits its version, or look up first | Look up first. It is 2% of writes, the lookup mostly ends within the batch's own wait, and an inheriting tombstone would complicate every merge and read. |
 
 The order of the connection's lanes in `resp/` changed too. Any command with a job, such as a `DEL`, used to put every write of the connection

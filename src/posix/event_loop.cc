@@ -15,6 +15,8 @@ namespace {
 
 constexpr size_t kWatcherBytes = 320;  // About a connection's.
 
+constexpr Duration kStreamGap = 1ms;
+
 // Each watcher makes a system call, which is time enough for the next two to arrive from memory.
 template <class Item, class Projection>
 void PrefetchNext(std::span<Item> rest, Projection watcher_of) {
@@ -115,8 +117,17 @@ void EventLoop::AwaitTurn() {
   std::this_thread::sleep_for(next_turn_at_ - now);
 }
 
+void EventLoop::RestInStream() {
+  const Instant now = BootClock();
+  if (now >= *stream_until_) return stream_until_.reset();
+  const bool has_work = !posted_.empty() || !at_turn_end_.empty() || (!timers_.empty() && timers_.front().due <= now);
+  turn_began_ = has_work ? now : std::max(now, turn_began_ + kStreamGap);
+  std::this_thread::sleep_for(turn_began_ - now);
+}
+
 void EventLoop::Poll() {
   if (turn_gap_ > Duration{}) AwaitTurn();
+  if (stream_until_) RestInStream();
   const int count =
       epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), PrepareToSleep() ? -1 : 0);
   TERCET_CHECK(count >= 0 || errno == EINTR);

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -41,6 +42,8 @@ class EventLoop {
 
   // Holds a loop that would wake more often than this, for long, to one turn in each `gap`.
   void SpaceTurns(Duration gap) { turn_gap_ = gap; }
+  // For this long, a loop with nothing left to do rests until a millisecond after its last turn began.
+  void ExpectStream(Duration length) { stream_until_ = BootClock() + length; }
 
   void Post(Task task) { posted_.push_back(std::move(task)); }
   void After(Duration delay, Task task);
@@ -70,6 +73,7 @@ class EventLoop {
 
   void Poll();
   void AwaitTurn();
+  void RestInStream();
   bool PrepareToSleep();
   void RunSubmitted();
   void RunTimers();
@@ -86,6 +90,8 @@ class EventLoop {
   Instant alarm_at_;
   Duration turn_gap_{};
   Instant next_turn_at_;
+  std::optional<Instant> stream_until_;
+  Instant turn_began_;  // Kept only in a stream.
   std::vector<Task> posted_;
   std::vector<std::shared_ptr<Watcher>> at_turn_end_;
   std::vector<std::shared_ptr<Watcher>> ending_;

@@ -46,6 +46,9 @@ class Runtime {
   virtual void Post(Task task) = 0;
   // There is no cancelling: bind the task to a Lifetime.
   virtual void After(Duration delay, Task task) = 0;
+  // Says that requests will stream in for this long. The loop may then rest between its turns, so that each does more
+  // for its wake-up and its system calls. Input and timers may be a millisecond late.
+  virtual void ExpectStream(Duration /*length*/) {}
   // Runs `work` on a worker, and then `done` on the loop. `work` may outlive its caller, so it owns what it touches.
   virtual void Offload(Pool pool, Task work, Task done) = 0;
 

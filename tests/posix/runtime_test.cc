@@ -40,6 +40,21 @@ TEST_F(Loop, TimersRunInOrderAndNeverEarly) {
   EXPECT_THAT(order, ElementsAre(0, 1, 2));
 }
 
+TEST_F(Loop, InAStreamAnIdleLoopRestsBetweenTurns) {
+  runtime_->ExpectStream(1h);
+  const Instant start = runtime_->Now();
+  int turns = 0;
+  std::function<void()> next = [&] {
+    ++turns;
+    runtime_->Offload(
+        Pool::kRead, [] {}, next);
+  };
+  next();
+  runtime_->After(20ms, [this] { runtime_->Stop(); });
+  ASSERT_TRUE(runtime_->Run());
+  EXPECT_LE(turns, (runtime_->Now() - start) / 1ms + 3);
+}
+
 TEST_F(Loop, TurnsAreSpacedOnceABurstIsSpent) {
   runtime_ = MakeRuntime({.turn_gap = 1ms});
   const Instant start = runtime_->Now();

@@ -12,6 +12,8 @@ namespace tercet {
 namespace {
 
 constexpr Duration kTick = 50ms;
+// About the rate at which an owner's pacer sees a stream.
+constexpr uint64_t kStreamingWritesPerTick = 3200;
 
 class BackupNode final : public RoleService, public Backend, LogListener, ScanSource {
  public:
@@ -96,7 +98,12 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   Error NotHere() const { return node_.map().shards.empty() ? NoMap() : Moved(); }
 
   void Tick() {
-    shards_.ForEachInTurn([](ShardId, BackupShard& shard) { shard.Tick(); });
+    uint64_t writes = 0;
+    shards_.ForEachInTurn([&writes](ShardId, BackupShard& shard) {
+      shard.Tick();
+      writes += shard.TakeWriteCount();
+    });
+    if (writes >= kStreamingWritesPerTick) node_.runtime.ExpectStream(2 * kTick);
     holder_.SetLiveLatency(logs_.store().wal().sync_latency());
   }
 

@@ -34,6 +34,7 @@ class BackupShard final : ReadQueue::Host {
   // Call it before destroying this object, unless the node is ending.
   void Redirect();
 
+  uint64_t TakeWriteCount() { return top_->TakeWriteCount(); }
   // For how long it has been unable to apply all that it knows to be committed.
   Duration lag() const { return behind_ ? node_.runtime.Now() - caught_up_ : Duration(); }
 

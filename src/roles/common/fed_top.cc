@@ -84,6 +84,12 @@ void FedTop::SetBeneath(const Beneath& beneath) {
   clock_.Observe(beneath.time);
 }
 
+void FedTop::Apply(LogIndex index, std::string_view batch) {
+  top_->Apply(index, batch);
+  // As if all were the size of the first.
+  if (std::string_view rest = batch; TakeEntry(rest)) writes_ += batch.size() / (batch.size() - rest.size());
+}
+
 void FedTop::OnProgress() {
   clock_.Observe(top_->time());
   waiting_.Release(top_->applied());

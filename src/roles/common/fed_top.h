@@ -31,6 +31,8 @@ class FedTop : public Consumer {
   void Read(LogIndex position, Query query, Instant deadline, AnswerCallback done);
   // A snapshot at `position` or later, as soon as that is applied.
   void Pin(LogIndex position, Query query, Instant deadline, SnapshotCallback done);
+  // About how many writes it has applied since the last call.
+  uint64_t TakeWriteCount() { return std::exchange(writes_, 0); }
   void Tick();
   // Call it before destroying this object, unless the node is ending.
   void FailWaiting(const Error& error);
@@ -38,7 +40,7 @@ class FedTop : public Consumer {
   LogIndex applied() const override { return top_->applied(); }
   bool has_room() const override { return tops_.has_room(); }
   bool has_room_to_replay() const override { return tops_.has_spare_room(); }
-  void Apply(LogIndex index, std::string_view batch) override { top_->Apply(index, batch); }
+  void Apply(LogIndex index, std::string_view batch) override;
   void SkipTo(LogIndex covered) override { top_->Forget(covered); }
   void PrefetchForApply(int step) const override {
     step == 0 ? PrefetchBytes(top_.get(), 5 * kCacheLineBytes) : top_->PrefetchForApply(step - 1);
@@ -64,6 +66,7 @@ class FedTop : public Consumer {
   std::weak_ptr<const Runs> saved_;
   LogIndex last_loss_ = 0;  // The end of the latest salvage that the top was built after.
   LogIndex shown_ = 0;      // Reads never go back before this, even when the top is rebuilt.
+  uint64_t writes_ = 0;
   WaitList waiting_;
 };
 

@@ -13,6 +13,8 @@ constexpr Duration kLongestWaitWhenBehind = 3 * kLongestWait;
 // After a flush of this many writes, the next waits until none has come for a pause.
 constexpr uint64_t kPouringWrites = 64;
 constexpr Duration kPause = 1ms;
+// Clients that each wait for a reply fill the loop before they make a flush this large, so resting can't slow them.
+constexpr uint64_t kStreamingWrites = 256;
 
 }  // namespace
 
@@ -63,6 +65,7 @@ void Pacer::Flush() {
   runtime_.Count("write.flushes");
   gauge_.OnFlush(runtime_.Now(), waiting_writes_, overlapped_);
   flushed_writes_ = std::exchange(waiting_writes_, 0);
+  if (flushed_writes_ >= kStreamingWrites) runtime_.ExpectStream(2 * kLongestWaitWhenBehind);
   flush_();
 }
 

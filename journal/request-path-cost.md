@@ -1,0 +1,58 @@
+# What a write costs on its owner, and what was tried
+
+## Method
+
+The machine was busy (load 40 to 90 on 32 virtual cores), and the same build gave from 110,000 to 270,000 writes for each core-second
+at different times. So two clusters ran **side by side** on the same cores, each with two write nodes, one merge node and two backups,
+on the rollout mix in a closed loop (32 connections, 600 deep, 60,000 to 100,000 meters), for 7 or 8 measured seconds. Two runs of
+the same setting then differed by 1 to 3%, once by 6%. Runs this short do almost no heavy merging. Figures are for all roles together.
+
+## The roofline
+
+An `IFNEWER` of 190 bytes must be copied from the socket, parsed, hashed twice, checked against one cache line, encoded, compressed, checksummed,
+sent three times, copied to the memtable and indexed. LZ4 is 0.25 µs of that, the copies and sends about 0.3, and two misses that prefetching hides
+about 0.1 each: a little under 1 µs on the owner's loop. 2 million writes a second on four write nodes allow 2 µs.
+
+The loop took about 3.5 µs on the busy machine, 45% of all CPU. By one profile with call graphs, at 7.7 µs in all:
+
+| On the owner's loop | Share of all CPU |
+|---|---|
+| Sending: replies and small frames; records | 4.2%; 2.3% |
+| Parsing, dispatch, encoding and the queue | about 7% |
+| Deciding: the top; the uncommitted batches | about 3%; 2.2% |
+| Applying, indexing and noting versions and tags | about 5% |
+| LZ4 | 3.6% |
+| Reads and lookups | about 6% |
+| The log's bookkeeping | about 5% |
+| Receiving | 2.1% |
+
+No step is large, and nearly all of each is waiting for memory.
+
+## What each change gained
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Huge pages for the heap | 12% (112,000 to 125,000), for 3% more resident memory | Yes. An earlier trial on reads had shown nothing, so we nearly did not try. |
+| Resting 1 ms between turns of the loop | GAPFIGURES | Yes, in a stream only |
+| Up to 12 ms for a flush, not 4 | 6% (126,000 to 134,000) | Only while the last flush is uncommitted, so a node that keeps up adds no latency |
+| Deciding 256 arrivals at a time, not 64 | 3% (134,000 to 139,000) | Yes |
+| Reading 128 KiB of a connection in a turn, not 32 | 1%, and a worse tail for reads | No |
+| Link-time optimisation | -1% and 6% in two runs | No. It would slow every build. |
+| One index of a shard's uncommitted writes, not one for each batch | Not timed alone. A search no longer costs a probe for each batch in flight, which was dozens. | Yes |
+| A slot's CRC four bytes at a step | From 0.48% to 0.17% of a profile | Yes |
+
+Against 0.1.0, side by side, before the last three kept changes to pacing: plain `SET` 263,000 against 243,000; hot `GET` 161,000 against 151,000; a lone
+write 2.5 ms against 2.7, and a lone read 0.53 ms against 0.50.
+
+## When may the loop rest?
+
+A rest costs each hop up to a millisecond, which would cut a client that waits for each reply to a fraction of its rate. So the loop rests only after a flush of
+256 writes, or on a backup that applies as many. Clients that wait for replies fill the loop before they reach that rate, and a full loop never rests.
+A flag in the log's frames was considered for backups, but write nodes would then keep each other resting.
+
+## What is left
+
+- The owner walks each batch four times: for the uncommitted index, the recent versions, the memtable's index and the directory of tags. Noting versions
+  at the append would let most writes skip the first and save the second, about 3% together.
+- With 2,048 shards on two write nodes nearly every write is a record of its own, and the request path is under a tenth of the cost.
+- A hot `GET` costs about 5 µs here, a fifth of it in the kernel, with no function above 4%.
