@@ -90,7 +90,7 @@ def future_log_segment(old):
 def test_a_node_refuses_a_newer_format_and_leaves_it_alone(cluster, pattern, rewrite):
     cluster.wait_settled()
     cluster.kill("write-2")
-    path = min(Path(cluster.node("write-2")["data_dir"]).glob(pattern))
+    path = max(Path(cluster.node("write-2")["data_dir"]).glob(pattern))  # An older segment may be a spare.
     old = path.read_bytes()
     path.write_bytes(rewrite(old))
 
