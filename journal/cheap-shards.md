@@ -15,6 +15,17 @@ All figures are single runs on a busy machine, where a miss costs two or three t
 The steps within a row were not measured apart. After the second, two write nodes at 120,000 writes a second took 3.08 cores with 4,096 shards and 2.08 with 64. That is 1.5 times, against a goal of 1.3, and it flatters us: the
 owners' loops were full, so their batches had grown.
 
+On a quiet machine, at 0674ba5, five write nodes, two merge nodes and four backups took all of 400,000 writes a second in one run each. **The goal is missed: 1.41 times.**
+
+| Shards | Cores | Write nodes | Backups | Merge nodes | p99 |
+|---|---|---|---|---|---|
+| 64 | 7.71 | 5.35 | 1.51 | 0.80 | 12.4 ms |
+| 4,096 | 10.90 | 5.76 | 4.10 | 0.97 | 62 ms |
+
+We had worked on the owners, and the gap that is left is nearly all the backups'. A backup's profile at 4,096 shards has 20% in copying small files and saving manifests, 14% in flushing tiny memtables, 8% in
+`TopBudget::Shed` looking at every top after every flush, and 14% in cache misses to apply one write. It applies a record only when the next one brings the commit position, and by then the record is cold.
+Filling in that position when the frame leaves, rather than when the record is queued, is the next thing to try.
+
 ## Turned down
 
 | Option | Why not |

@@ -18,6 +18,8 @@ latencies are poor and rows far apart in time differ by up to 25%. Each pair bel
 
 In the last run there were 517 flushes and 1,216 syncs a second, p50 was 5.4 ms and p99 11.5 ms. At 120,000 writes a second there were 415 flushes, 970 syncs and 9,200 frames, most of them for reads.
 
+On a quiet machine, at 0674ba5, the same load took 0.80 cores with a p99 of 5.95 ms. Release 0.1.0 took 2.3, so the goal of a third is missed by 0.03.
+
 ## Choices
 
 **Two members at once, and a hedge.** Sending to all three lets the faster two commit, and that is worth something only when one is slow. So the owner watches one exchange with each partner
