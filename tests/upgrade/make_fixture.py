@@ -56,7 +56,8 @@ class Writer:
 
 
 def etcd_keys(cluster):
-    command = ["etcdctl", "--endpoints", cluster.url("etcd-1").rstrip("/"), "get", "--prefix", "/tercet/state/", "-wjson"]
+    url = cluster.url("etcd-1").rstrip("/")
+    command = ["etcdctl", "--endpoints", url, "get", "--prefix", "/tercet/state/", "-wjson"]
     items = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)["kvs"]
     return {base64.b64decode(item["key"]).decode(): base64.b64decode(item["value"]).hex() for item in items}
 

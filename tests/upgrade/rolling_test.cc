@@ -24,17 +24,18 @@ class Rolling : public testing::TestWithParam<uint64_t> {
   }
 
   // As the runbook has it.
-  void Roll(const Program& program) {
-    for (const std::string& name : Shuffled()) {
-      if (!Contains(cluster_.controllers(), name)) {
-        cluster_.Stop(name);
-        ASSERT_TRUE(world_.RunUntil([&] { return !cluster_.host(name).running(); }, 10s));
-      }
-      cluster_.programs[name] = program;
-      ASSERT_TRUE(Succeeded(cluster_.Start(name)));
-      ASSERT_TRUE(Succeeded(cluster_.AwaitHealthy()));
-      std::erase_if(never_stored_, [this](std::string_view text) { return Stored(text); });
+  void Restart(const std::string& name, const Program& program) {
+    if (!Contains(cluster_.controllers(), name)) {
+      cluster_.Stop(name);
+      ASSERT_TRUE(world_.RunUntil([&] { return !cluster_.host(name).running(); }, 10s));
     }
+    cluster_.programs[name] = program;
+    ASSERT_TRUE(Succeeded(cluster_.Start(name)));
+    ASSERT_TRUE(Succeeded(cluster_.AwaitHealthy()));
+    std::erase_if(never_stored_, [this](std::string_view text) { return Stored(text); });
+  }
+  void Roll(const Program& program) {
+    for (const std::string& name : Shuffled()) ASSERT_NO_FATAL_FAILURE(Restart(name, program));
   }
 
   bool Stored(std::string_view text) {
@@ -60,6 +61,8 @@ TEST_P(Rolling, ForthAndBackAndForthGivesOnlyRedirectsOnABusyMachine) {
   Workload workload(cluster_);
   const BusyMachine busy(cluster_);
   ASSERT_NO_FATAL_FAILURE(Roll(kNext));
+  // An old controller may have led until now, and only a restart makes the new one write a node's record.
+  ASSERT_NO_FATAL_FAILURE(Restart("write-1", kNext));
   EXPECT_THAT(never_stored_, testing::IsEmpty());
   EXPECT_EQ(version(), current_);
   ASSERT_NO_FATAL_FAILURE(Roll(kThis));

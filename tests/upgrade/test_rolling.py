@@ -41,7 +41,8 @@ def test_forth_and_back_and_forth_gives_only_redirects(tmp_path):
 
             for name in names:
                 restart(cluster, name, TERCET)
-            assert {node["release"] for node in cluster.status()["nodes"]} == {first["nodes"][0]["release"]}
+            old = {first["nodes"][0]["release"]}
+            cluster.wait_status(lambda status: {node["release"] for node in status["nodes"]} == old, timeout=10)
 
             for name in reversed(names[1:]):
                 restart(cluster, name, NEXT)
