@@ -172,7 +172,7 @@ class DataFolder final : public Disk {
     return names;
   }
 
-  Duration KernelPatience() override { return ReadKernelPatience(); }
+  KernelPatience Patience() override { return ReadKernelPatience(); }
 
   Result<DiskSpace> Space() override {
     struct statvfs status {};

@@ -32,10 +32,10 @@ bool GroupIsCrowded() {
 
 }  // namespace
 
-Duration ReadKernelPatience() {
+KernelPatience ReadKernelPatience() {
   const uint64_t threshold = NumberAfter("nr_dirty_background_threshold ", "/proc/vmstat").value_or(0);
-  if (NumberAfter("nr_dirty ", "/proc/vmstat").value_or(0) >= threshold / 2 || GroupIsCrowded()) return {};
-  return static_cast<int64_t>(NumberAfter("", "/proc/sys/vm/dirty_expire_centisecs").value_or(0)) * 10ms;
+  return {static_cast<int64_t>(NumberAfter("", "/proc/sys/vm/dirty_expire_centisecs").value_or(0)) * 10ms,
+          NumberAfter("nr_dirty ", "/proc/vmstat").value_or(0) >= threshold / 2 || GroupIsCrowded()};
 }
 
 }  // namespace tercet

@@ -59,6 +59,12 @@ struct DiskSpace {
   uint64_t free_bytes = 0;
 };
 
+// When the kernel will write unsynced pages back by itself, which it does in a burst.
+struct KernelPatience {
+  Duration expiry{};    // Counted from the first write to the file.
+  bool crowded = true;  // So many pages wait that it may start at any time.
+};
+
 // One process's data folder; paths are relative to it. Calls block and are thread-safe: after start-up, make them in
 // Runtime::Offload. A creation, rename or removal survives power loss only after SyncFolder.
 class Disk {
@@ -74,9 +80,7 @@ class Disk {
   // The names in a folder, sorted.
   virtual Result<std::vector<std::string>> List(const std::string& path) = 0;
   virtual Result<DiskSpace> Space() = 0;
-  // For how long the kernel now lets written pages wait, before it writes them all in a burst. Zero if it may start
-  // soon.
-  virtual Duration KernelPatience() { return {}; }
+  virtual KernelPatience Patience() { return {}; }
   // For small reads of this disk's files, which ReadCached has just refused. They wait for the disk side by side.
   virtual void ReadTogether(std::span<FileRead> reads) {
     for (FileRead& read : reads) read.done = read.file->Read(read.offset, read.into).has_value();

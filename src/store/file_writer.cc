@@ -36,10 +36,10 @@ Result<> FileWriter::Flush() {
 Result<> FileWriter::Seal() {
   Result<> sealed = Open();
   if (sealed && file_->on_spare()) sealed = descriptor_->Truncate(hash_.bytes());
-  if (sealed && file_->folder().durable()) {
-    sealed = descriptor_->Sync().and_then([&] { return file_->RenameFinished(); });
-  }
-  if (sealed && !file_->folder().durable()) file_->folder().write_behind().Add(file_->path(), hash_.bytes(), file_);
+  if (sealed && file_->folder().durable()) sealed = descriptor_->Sync();
+  if (sealed) sealed = file_->RenameFinished();
+  if (sealed && !file_->folder().durable())
+    file_->folder().write_behind().Add(file_->path(), hash_.bytes(), file_->born(), file_);
   // Left open, so that the event loop can read the new file.
   if (sealed) file_->folder().descriptors().Insert(file_->cache_id(), std::move(descriptor_));
   return sealed;

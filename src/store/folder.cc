@@ -15,8 +15,9 @@ Folder::Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<Block
       durable_(durable),
       cache_(std::move(cache)),
       least_spare_bytes_(limits.least_spare_bytes),
-      descriptors_(limits.descriptors),
-      write_behind_(kSweepEvery) {}
+      // The kernel counts a file's age from its first content, so an old one would be written back early.
+      reuse_scratch_for_(limits.reuse_any_scratch ? Duration::max() : disk.Patience().expiry / 4),
+      descriptors_(limits.descriptors) {}
 
 void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
   runtime.After(kSweepEvery, [&runtime, folder = std::move(folder)] {
@@ -30,7 +31,7 @@ void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
     }
     for (const FileName& name : folder->spares_.Expire(kSpareLife / kSweepEvery))
       doomed.push_back(folder->PathOf(name));
-    const bool lingering = folder->write_behind_.Tick();
+    const bool lingering = folder->write_behind_.Tick(runtime.Now());
     if (!lingering && doomed.empty() && retired.empty()) {
       if (in_use) Sweep(runtime, folder);
       return;
@@ -40,7 +41,7 @@ void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
         [folder, lingering, doomed = std::move(doomed), retired = std::move(retired)]() mutable {
           folder->MakeSpares(retired);
           for (std::string& path : doomed) folder->RemoveNow(std::move(path));
-          if (lingering) folder->write_behind_.Work(folder->disk_, folder->disk_.KernelPatience());
+          if (lingering) folder->write_behind_.Work(folder->disk_, folder->disk_.Patience());
         },
         [&runtime, folder] { Sweep(runtime, folder); });
   });
@@ -51,11 +52,15 @@ void Folder::RemoveLater(std::string path) {
   doomed_.push_back(std::move(path));
 }
 
-void Folder::Retire(const FileName& name, uint64_t bytes) {
-  // A scratch file often goes before it is written back, and then has no blocks.
-  if (!durable_ || bytes < least_spare_bytes_ || bytes > most_spare_bytes()) return RemoveLater(PathOf(name));
+void Folder::Retire(const Spares::Spare& file) {
+  if (!durable_ && write_behind_.Now() - file.born < reuse_scratch_for_) {
+    for (const FileName& unwanted : spares_.Add(file, most_spare_bytes())) RemoveLater(PathOf(unwanted));
+    return;
+  }
+  if (!durable_ || file.bytes < least_spare_bytes_ || file.bytes > most_spare_bytes())
+    return RemoveLater(PathOf(file.name));
   const std::lock_guard lock(mutex_);
-  retired_.push_back({name, bytes});
+  retired_.push_back(file);
 }
 
 void Folder::MakeSpares(const std::vector<Spares::Spare>& retired) {

@@ -21,6 +21,7 @@ class Folder {
   struct Limits {
     size_t descriptors = 0;
     uint64_t least_spare_bytes = 0;
+    bool reuse_any_scratch = false;
   };
 
   Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<BlockCache> cache, const Limits& limits);
@@ -43,7 +44,7 @@ class Folder {
   // Touches neither the disk nor the runtime, so it is safe on any thread, and while the process is taken down.
   void RemoveLater(std::string path);
   // As RemoveLater, for a sound and finished file, which may serve as a spare first.
-  void Retire(const FileName& name, uint64_t bytes);
+  void Retire(const Spares::Spare& file);
   // Blocks. A removal that fails is tried again later.
   void RemoveNow(std::string path);
 
@@ -57,6 +58,7 @@ class Folder {
   const bool durable_;
   const std::shared_ptr<BlockCache> cache_;
   const uint64_t least_spare_bytes_;
+  const Duration reuse_scratch_for_;
   Descriptors descriptors_;
   Spares spares_;
   WriteBehind write_behind_;

@@ -10,6 +10,7 @@ LocalFile::LocalFile(std::shared_ptr<Folder> folder, const FileName& name, uint6
     : folder_(std::move(folder)),
       name_(name),
       spare_(folder_->spares().Take(expected_bytes)),
+      born_(spare_ ? spare_->born : folder_->write_behind().Now()),
       cache_id_(folder_->cache().NewFile()) {}
 
 LocalFile::~LocalFile() {
@@ -17,8 +18,8 @@ LocalFile::~LocalFile() {
   const uint64_t bytes = bytes_;
   SetBytes(0);
   if (kept_ || removed_) return;
-  if (name_.stage == Stage::kFinished && !damaged_) {
-    folder_->Retire(name_, bytes);
+  if (sealed_ && !damaged_) {
+    folder_->Retire({name_, bytes, born_});
   } else {
     folder_->RemoveLater(path());
   }
@@ -98,8 +99,10 @@ void LocalFile::SetBytes(uint64_t bytes) {
 
 Result<> LocalFile::RenameFinished() {
   FileName finished = name_;
-  finished.stage = Stage::kFinished;
-  return folder_->disk().Rename(path(), folder_->PathOf(finished)).map([&] {
+  if (folder_->durable()) finished.stage = Stage::kFinished;
+  const std::string goal = folder_->PathOf(finished);
+  return (path() == goal ? Result<>() : folder_->disk().Rename(path(), goal)).map([&] {
+    sealed_ = true;
     name_.stage = finished.stage;
     spare_.reset();
   });

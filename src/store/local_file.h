@@ -29,8 +29,9 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
   Folder& folder() const { return *folder_; }
   ShardId shard() const { return name_.shard; }
   uint64_t cache_id() const { return cache_id_; }
-  std::string path() const { return folder_->PathOf(spare_.value_or(name_)); }
+  std::string path() const { return folder_->PathOf(spare_ ? spare_->name : name_); }
   bool on_spare() const { return spare_.has_value(); }
+  Duration born() const { return born_; }
   bool Holds(uint64_t offset, uint64_t size) const { return offset <= bytes_ && size <= bytes_ - offset; }
 
   // Blocks if the file has to be opened.
@@ -56,7 +57,9 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
 
   const std::shared_ptr<Folder> folder_;
   FileName name_;
-  std::optional<FileName> spare_;
+  std::optional<Spares::Spare> spare_;
+  const Duration born_;
+  bool sealed_ = name_.stage == Stage::kFinished;
   const uint64_t cache_id_;
   uint64_t bytes_ = 0;
   bool removed_ = false;

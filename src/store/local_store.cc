@@ -15,7 +15,8 @@ constexpr uint64_t kLeastSpareBytes = 256 * kKiB;
 Result<std::shared_ptr<FileStore>> FileStore::Open(Runtime& runtime, std::string folder, Kind kind,
                                                    std::shared_ptr<BlockCache> cache) {
   const Folder::Limits limits{runtime.Chaos("store.few_descriptors") ? 2 : DescriptorShares(runtime).cached_files,
-                              runtime.Chaos("store.small_spares") ? 1 : kLeastSpareBytes};
+                              runtime.Chaos("store.small_spares") ? 1 : kLeastSpareBytes,
+                              runtime.Chaos("store.reuse_scratch")};
   const bool tiny_blocks = runtime.Chaos("store.tiny_blocks");
   auto shared =
       std::make_shared<Folder>(runtime.disk(), std::move(folder), kind == Kind::kDurable, std::move(cache), limits);

@@ -120,7 +120,12 @@ void RunWriter::Abandon() {
 
 Result<std::shared_ptr<const Run>> WriteRun(FileStore& store, const WriteOptions& options,
                                             std::span<const Entry> entries, LogIndex after, LogIndex upto) {
-  RunWriter writer(LocalStore::Of(store), options, {});
+  RunWriter::Forecast forecast;
+  for (const auto& [key, state] : entries) {
+    forecast.table_bytes += key.size();
+    (state.size() < options.large_value_bytes ? forecast.table_bytes : forecast.value_bytes) += state.size();
+  }
+  RunWriter writer(LocalStore::Of(store), options, forecast);
   auto run = AddEntries(writer, entries).and_then([&] { return writer.Finish(after, upto); });
   if (!run) writer.Abandon();
   return run;

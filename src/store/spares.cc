@@ -13,7 +13,7 @@ std::vector<FileName> Spares::Add(const Spare& spare, uint64_t most_bytes) {
   return surplus;
 }
 
-std::optional<FileName> Spares::Take(uint64_t bytes) {
+std::optional<Spares::Spare> Spares::Take(uint64_t bytes) {
   if (bytes == 0) return std::nullopt;
   const auto misfit = [bytes](const Spare& spare) {
     return std::max(spare.bytes, bytes) - std::min(spare.bytes, bytes);
@@ -21,7 +21,9 @@ std::optional<FileName> Spares::Take(uint64_t bytes) {
   const std::lock_guard lock(mutex_);
   const auto nearest = std::ranges::min_element(waiting_, {}, misfit);
   if (nearest == waiting_.end() || misfit(*nearest) > std::min(nearest->bytes, bytes)) return std::nullopt;
-  return Remove(nearest);
+  const Spare taken = *nearest;
+  Remove(nearest);
+  return taken;
 }
 
 std::vector<FileName> Spares::Expire(uint64_t rounds) {

@@ -16,24 +16,31 @@ constexpr Duration kTrickle = 2s;
 
 }  // namespace
 
-void WriteBehind::Add(std::string path, uint64_t bytes, std::weak_ptr<const void> file) {
+Duration WriteBehind::Now() {
   const std::lock_guard lock(mutex_);
-  waiting_.push_back({std::move(path), bytes, std::move(file), now_});
+  return now_;
 }
 
-bool WriteBehind::Tick() {
+void WriteBehind::Add(std::string path, uint64_t bytes, Duration born, std::weak_ptr<const void> file) {
   const std::lock_guard lock(mutex_);
-  now_ += round_;
+  waiting_.push_back({std::move(path), bytes, std::move(file), born, now_});
+}
+
+bool WriteBehind::Tick(Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (!first_tick_) first_tick_ = now;
+  now_ = now - *first_tick_;
   while (!waiting_.empty() && waiting_.front().file.expired()) waiting_.pop_front();
   return !waiting_.empty() && now_ - waiting_.front().added >= kLeastAge;
 }
 
 // The youngest has the longest to live, so writing it relieves the kernel for longest.
-std::optional<WriteBehind::Waiting> WriteBehind::TakeYoungest(Duration least_age) {
+std::optional<WriteBehind::Waiting> WriteBehind::TakeYoungest(Duration since_birth) {
   const std::lock_guard lock(mutex_);
-  auto next = std::ranges::upper_bound(waiting_, now_ - least_age, {}, &Waiting::added);
+  auto next = std::ranges::upper_bound(waiting_, now_ - kLeastAge, {}, &Waiting::added);
   while (next != waiting_.begin()) {
-    Waiting youngest = std::move(*--next);
+    if (now_ - (--next)->born < since_birth && !next->file.expired()) continue;
+    Waiting youngest = std::move(*next);
     next = waiting_.erase(next);
     if (youngest.file.expired()) continue;
     last_write_ = now_;
@@ -43,9 +50,9 @@ std::optional<WriteBehind::Waiting> WriteBehind::TakeYoungest(Duration least_age
 }
 
 // A failure needs no answer: what the kernel then drops fails its checksum when it is read.
-void WriteBehind::Work(Disk& disk, Duration patience) {
-  const auto write = [&](Duration least_age, uint64_t left) {
-    for (std::optional<Waiting> next; left > 0 && (next = TakeYoungest(least_age));) {
+void WriteBehind::Work(Disk& disk, const KernelPatience& patience) {
+  const auto write = [&](Duration since_birth, uint64_t left) {
+    for (std::optional<Waiting> next; left > 0 && (next = TakeYoungest(since_birth));) {
       const auto file = disk.Open(next->path, OpenMode::kRead);
       if (!file) continue;
       for (; next->written < next->bytes && left > 0; left -= kWritebackBytes) {
@@ -59,11 +66,11 @@ void WriteBehind::Work(Disk& disk, Duration patience) {
       waiting_.insert(place, std::move(*next));
     }
   };
-  write(std::max(kLeastAge, patience - kAheadOfKernel), kMostBytesAtOnce);
+  write(patience.crowded ? 0s : patience.expiry - kAheadOfKernel, kMostBytesAtOnce);
   std::unique_lock lock(mutex_);
   if (now_ - last_write_ < kTrickle) return;
   lock.unlock();
-  write(kLeastAge, kWritebackBytes);
+  write(0s, kWritebackBytes);
 }
 
 }  // namespace tercet

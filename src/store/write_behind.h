@@ -19,29 +19,30 @@ inline constexpr uint64_t kWritebackBytes = 1 * kMiB;
 // reach the disk. Thread-safe.
 class WriteBehind {
  public:
-  explicit WriteBehind(Duration round) : round_(round) {}
-
-  // It is forgotten once `file` has expired.
-  void Add(std::string path, uint64_t bytes, std::weak_ptr<const void> file);
-  // Counts one round, and returns whether Work may have any.
-  bool Tick();
-  // Blocks, for a bounded number of bytes. `patience` is the disk's KernelPatience.
-  void Work(Disk& disk, Duration patience);
+  // The time from the first Tick to the last, for threads that have no clock.
+  Duration Now();
+  // It is forgotten once `file` has expired. `born` is when its first content was written, if it has had others.
+  void Add(std::string path, uint64_t bytes, Duration born, std::weak_ptr<const void> file);
+  // Returns whether Work may have any.
+  bool Tick(Instant now);
+  // Blocks, for a bounded number of bytes.
+  void Work(Disk& disk, const KernelPatience& patience);
 
  private:
   struct Waiting {
     std::string path;
     uint64_t bytes = 0;
     std::weak_ptr<const void> file;
+    Duration born{};
     Duration added{};
     uint64_t written = 0;
   };
 
-  std::optional<Waiting> TakeYoungest(Duration least_age);
+  std::optional<Waiting> TakeYoungest(Duration since_birth);
 
-  const Duration round_;
   std::mutex mutex_;
   std::deque<Waiting> waiting_;  // Oldest first.
+  std::optional<Instant> first_tick_;
   Duration now_{};
   Duration last_write_{};
 };

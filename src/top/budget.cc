@@ -33,8 +33,11 @@ void TopBudget::ChangeMemory(uint64_t from, uint64_t to) {
   memory_bytes_ += to - from;
   if (to > from) growth_bytes_ += to - from;
   was_full_ = was_full_ || !has_room();
-  const uint64_t step = std::min(settings_.memtable_bytes, settings_.top_bytes) / kBalancesPerBudget;
-  if (was_full_ || growth_bytes_ >= step) balance_.Request();
+  if (has_grown()) balance_.Request();
+}
+
+bool TopBudget::has_grown() const {
+  return was_full_ || growth_bytes_ >= std::min(settings_.memtable_bytes, settings_.top_bytes) / kBalancesPerBudget;
 }
 
 void TopBudget::ChangeDisk(uint64_t from, uint64_t to) {
@@ -60,11 +63,12 @@ Duration TopBudget::BookHandOff(Instant now) {
 }
 
 void TopBudget::Balance() {
-  growth_bytes_ = 0;
+  const bool grown = has_grown();
+  if (grown) growth_bytes_ = 0;
   if (bytes() > settings_.top_bytes) Shed(settings_.top_bytes, &Member::offerable_bytes, &Member::HandOver);
   // The last quarter is for what arrives while flushes run.
   const uint64_t flush_at = settings_.memtable_bytes / 4 * 3;
-  if (memory_bytes_ > flush_at) Shed(flush_at, &Member::flushable_bytes, &Member::Flush);
+  if (grown && memory_bytes_ > flush_at) Shed(flush_at, &Member::flushable_bytes, &Member::Flush);
   while (merges_ < kMostMerges && !merge_queue_.empty()) {
     Member* const member = merge_queue_.front();
     merge_queue_.pop_front();

@@ -53,6 +53,7 @@ class TopBudget {
   const std::shared_ptr<ChunkPool>& chunks() const { return chunks_; }
 
  private:
+  bool has_grown() const;
   void Balance();
   // Calls `relieve` on members, largest first, until the sum of their `size` is at most `limit`.
   void Shed(uint64_t limit, uint64_t (Member::*size)() const, void (Member::*relieve)());
@@ -67,8 +68,8 @@ class TopBudget {
   uint64_t memory_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
   uint64_t filter_bytes_ = 0;
-  uint64_t growth_bytes_ = 0;  // Since the last Balance.
   Instant next_hand_off_ = Instant::min();
+  uint64_t growth_bytes_ = 0;  // Since the last look at the memtables.
   bool was_full_ = false;
   Deferred balance_;
 };

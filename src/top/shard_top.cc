@@ -166,7 +166,11 @@ const Ceiling& ShardTop::DeepCeiling() const {
 }
 
 bool ShardTop::damaged() const {
-  return std::ranges::any_of(*runs_, [](const auto& run) { return run->damaged(); });
+  const uint64_t damages = context_.store->damages();
+  if (damages == sound_at_damages_) return false;
+  if (std::ranges::any_of(*runs_, [](const auto& run) { return run->damaged(); })) return true;
+  sound_at_damages_ = damages;
+  return false;
 }
 
 void ShardTop::Advance() {
@@ -263,6 +267,7 @@ void ShardTop::SetRuns(Runs runs) {
   context_.budget.ChangeDisk(std::exchange(disk_bytes_, bytes), bytes);
   runs_ = std::make_shared<const Runs>(std::move(runs));
   ceiling_.reset();
+  sound_at_damages_ = 0;
 }
 
 Runs ShardTop::TierToMerge() const {

@@ -114,8 +114,9 @@ class ShardTop final : public Top, private TopBudget::Member {
   Lifetime flush_life_;
 
   std::shared_ptr<const Runs> runs_ = std::make_shared<Runs>();
-  std::optional<Ceiling> ceiling_;  // Of the runs and the deep levels. Made when it is needed.
-  Ceiling unseen_;                  // Of the keys whose latest write this top was never given.
+  std::optional<Ceiling> ceiling_;         // Of the runs and the deep levels. Made when it is needed.
+  Ceiling unseen_;                         // Of the keys whose latest write this top was never given.
+  mutable uint64_t sound_at_damages_ = 0;  // The store's count when the runs were last found sound.
   uint64_t filter_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
   std::unique_ptr<SmallMerge> merge_;

@@ -78,28 +78,30 @@ TEST(FileStore, AScratchFileIsWrittenBackOnlyIfItLasts) {
 
 TEST(WriteBehind, WaitsForAsLongAsTheKernelWouldButForATrickle) {
   Machine machine;
-  WriteBehind behind(1s);
+  WriteBehind behind;
+  Instant now;
+  behind.Tick(now);
   const auto alive = std::make_shared<int>();
   constexpr uint64_t kBytes = 16 * kWritebackBytes;
   const auto add = [&](const std::string& path) {
     Must(Must(machine.drive().Open(path, OpenMode::kWrite))->Write(0, std::string(kBytes, 'x')));
-    behind.Add(path, kBytes, alive);
+    behind.Add(path, kBytes, behind.Now(), alive);
   };
-  const auto wait = [&](int seconds, Duration patience) {
+  const auto wait = [&](int seconds, KernelPatience patience) {
     while (seconds-- > 0) {
-      if (behind.Tick()) behind.Work(machine.drive(), patience);
+      if (behind.Tick(now += 1s)) behind.Work(machine.drive(), patience);
     }
     return machine.drive().WrittenBack("old") + machine.drive().WrittenBack("young");
   };
   add("old");
-  behind.Tick();
+  behind.Tick(now += 1s);
   add("young");
-  EXPECT_EQ(wait(6, 30s), 0);
-  EXPECT_EQ(wait(20, 30s), 10 * kWritebackBytes);
-  wait(1, 30s);
+  EXPECT_EQ(wait(6, {30s, false}), 0);
+  EXPECT_EQ(wait(20, {30s, false}), 10 * kWritebackBytes);
+  wait(1, {30s, false});
   EXPECT_EQ(machine.drive().WrittenBack("old"), kBytes);
   EXPECT_LT(machine.drive().WrittenBack("young"), kBytes);
-  EXPECT_EQ(wait(1, 0s), 2 * kBytes);
+  EXPECT_EQ(wait(1, {30s, true}), 2 * kBytes);
 }
 
 TEST(FileStore, LeavesOtherFilesAlone) {

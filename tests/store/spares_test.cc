@@ -41,6 +41,22 @@ TEST(Spares, AShorterOrLongerFileTakesOverTheSpace) {
   }
 }
 
+TEST(Spares, AScratchRunIsWrittenOverAnOldOneAndHasItsOwnName) {
+  Machine machine(1, FileStore::Kind::kScratch);
+  machine.world.ForceChaos("store.reuse_scratch", true);
+  machine.Restart();
+  const WriteOptions plain{kShard, UINT64_MAX, false};
+  const RunPtr ballast = Must(TryWrite(*machine.store, Meters(0, 2000), plain));
+  Must(TryWrite(*machine.store, Meters(0, 100), plain));
+  machine.Settle();
+  const Model model = Meters(500, 90);
+  const RunPtr run = Must(TryWrite(*machine.store, model, plain));
+  EXPECT_THAT(machine.drive().Files(), SizeIs(2));
+  EXPECT_EQ(machine.store->total_bytes(), machine.drive().used_bytes());
+  machine.Restart();
+  EXPECT_TRUE(Must(ReadAll({Must(tercet::Run::Open(*machine.store, kShard, run->info()))})) == model);
+}
+
 TEST(Spares, OneThatNothingFitsIsRemoved) {
   Machine machine;
   MakeSpare(machine);
