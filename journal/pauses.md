@@ -151,3 +151,4 @@ decided against the old epoch's uncommitted batches, while the steward of the fi
 
 **The model** found a fork at first, after 371 million states. `epoch.pml` has no witness, so two proposals from an epoch of two members could miss each other, and only
 etcd had kept them apart. The code has the witness, and `rollback.pml`, which has it too, finds no error in 130 million states when any owner may activate itself.
+With guesses only from epochs of three, `epoch.pml` has no error in 393 million states.

@@ -171,3 +171,6 @@ With the fix, at efb2651, seeds 8,100,001 to 8,150,000 had no failure.
   Git merged them without a conflict, and the compiler did not warn.
 - **Seed 11004273 at 18bfa79 was healthy, with no backup listed for a shard.** An owner that stays can now report that it serves, with its readers, while its epoch is still a proposal.
   The controller took later reports with the same readers for no news, and never published them. It now compares with the readers that it has taken (`Shard.ReadersAreNews*`).
+- **Seed 12000343 at 18bfa79, with the faults narrowed to etcd and membership, was healthy and answered no scan across shards.** A proposal that etcd then forgot had sealed the members
+  of an idle shard. A scan used to confirm each epoch with a message that drew their refusal. The roll call that replaced it only leaves the epoch out, so the owner never learned. After a failed
+  roll call it now asks its members itself (`Rollback.ARollCallShows*`).

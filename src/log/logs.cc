@@ -130,6 +130,18 @@ void Logs::OfferLeftovers() {
   });
 }
 
+// A roll does not say why it lacks an epoch. If a proposal that etcd has forgotten has sealed the members of an idle
+// shard, its owner learns that only by asking them itself.
+void Logs::Confirm(const std::vector<ShardEpoch>& epochs, Duration timeout, Callback<Result<>> done) {
+  roll_call_.Confirm(epochs, timeout,
+                     life_.Bind([this, epochs, done = std::move(done)](const Result<>& confirmed) mutable {
+                       for (const ShardEpoch& asked : confirmed ? std::span<const ShardEpoch>() : epochs) {
+                         if (Leader* leader = Of(asked.shard).serving()) leader->Confirm([] {});
+                       }
+                       done(confirmed);
+                     }));
+}
+
 RollCall::Roll Logs::RollOf(const Process& owner) const {
   RollCall::Roll roll;
   for (const ShardId shard : shards_.ids()) {

@@ -44,7 +44,8 @@ class Logs {
   std::vector<KnownEpoch> KnownEpochs() const;
   std::vector<ShardId> ShardsKept() const;
   LogStore& store() { return store_; }
-  RollCall& roll_call() { return roll_call_; }
+  // As RollCall::Confirm.
+  void Confirm(const std::vector<ShardEpoch>& epochs, Duration timeout, Callback<Result<>> done);
 
  private:
   void Prefetch(ShardId shard, int step) const;

@@ -86,6 +86,22 @@ TEST_F(Rollback, ARestartedOwnerCannotSayThatItNeverOpenedAnEpoch) {
   EXPECT_EQ(PhaseAt('a'), ShardPhase::kSealing);
 }
 
+// Otherwise every scan across shards would fail until the shard's next request.
+TEST_F(Rollback, ARollCallShowsAnIdleOwnerThatAForgottenProposalHasSealedItsMembers) {
+  const Placement first = Change("abc", {});
+  world.RunFor(2s);
+  world.Partition(host('a'), host('d'));
+  Propose("de", first);
+  host('d').CutPower();
+  world.RunFor(2s);
+  ASSERT_EQ(PhaseAt('a'), ShardPhase::kServing);
+  std::optional<bool> confirmed;
+  node('a').logs.Confirm({{0, first.epoch}}, 1s, [&](const Result<>& result) { confirmed = result.has_value(); });
+  world.RunFor(2s);
+  EXPECT_EQ(confirmed, false);
+  EXPECT_EQ(PhaseAt('a'), ShardPhase::kSealed);
+}
+
 // Otherwise it would never follow the shard, and nobody would know.
 TEST_F(Rollback, ABackupWithNoVoteThatKnowsOfALaterEpochEndsThisOne) {
   Placement forgotten = Change("abc", {});

@@ -166,7 +166,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     return !in_doubt_.empty();
   }
   void Confirm(std::vector<ShardEpoch> epochs, Callback<Result<>> done) override {
-    logs_.roll_call().Confirm(epochs, node_.settings.request_timeout, std::move(done));
+    logs_.Confirm(epochs, node_.settings.request_timeout, std::move(done));
   }
   void ResumeCommits(ShardId shard) override {
     pacer_.SetPutOff(participant_.shards_put_off());
