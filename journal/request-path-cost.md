@@ -43,7 +43,8 @@ No step is large, and nearly all of each is waiting for memory.
 | A slot's CRC four bytes at a step | From 0.48% to 0.17% of a profile | Yes |
 
 Against 0.1.0, side by side, before the last three kept changes to pacing: plain `SET` 263,000 against 243,000; hot `GET` 161,000 against 151,000; a lone
-write 2.5 ms against 2.7, and a lone read 0.53 ms against 0.50.
+write 2.5 ms against 2.7, and a lone read 0.53 ms against 0.50. With all of them, `IFNEWER` with rising versions gave
+306,000 beside 362,000 for `SET`, so 1.18 times the CPU, on data that fitted in memory.
 
 ## When may the loop rest?
 

@@ -88,7 +88,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
     } else if (BackupShard* backup = Find(shard)) {
       backup->OnNewEpoch();
     } else {
-      shards_.Get(shard, node_, shard, log, tops_, holder_, unconfirmed_);
+      shards_.Get(shard, node_, shard, log, tops_, holder_);
     }
   }
   void OnNews() override {}
@@ -114,7 +114,6 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   ScanCoordinator coordinator_;
   ScanReader scan_reader_;
   Outcomes outcomes_;
-  ReadQueue::Unconfirmed unconfirmed_;
   ByShard<BackupShard> shards_;
   uint64_t reads_ = 0;
   Ticker ticker_;

@@ -16,14 +16,13 @@ constexpr Duration kMostLag = 1s;
 
 }  // namespace
 
-BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder,
-                         ReadQueue::Unconfirmed& unconfirmed)
+BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder)
     : node_(node),
       shard_(shard),
       log_(log),
       tops_(tops),
       holder_(holder),
-      reads_(node.runtime, *this, unconfirmed),
+      reads_(node.runtime, *this, node.early_answer_bytes),
       asking_readers_(node.runtime,
                       [this](Query query, Instant deadline, AnswerCallback done) {
                         reads_.Add({std::move(query), deadline}, std::move(done));

@@ -19,8 +19,7 @@ namespace tercet {
 class BackupShard final : ReadQueue::Host {
  public:
   // Requires: the log has a follower.
-  BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder,
-              ReadQueue::Unconfirmed& unconfirmed);
+  BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder);
 
   void Read(Query query, const ReadMode& mode, AnswerCallback done);
   // For an owner, which has confirmed `position` itself.

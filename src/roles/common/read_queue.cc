@@ -11,8 +11,8 @@ constexpr uint64_t kMostEarlyBytes = 8 * kMiB;
 
 }  // namespace
 
-ReadQueue::ReadQueue(Runtime& runtime, Host& host, Unconfirmed& unconfirmed)
-    : runtime_(runtime), host_(host), unconfirmed_(unconfirmed), ask_(runtime, [this] {
+ReadQueue::ReadQueue(Runtime& runtime, Host& host, uint64_t& early_bytes)
+    : runtime_(runtime), host_(host), early_bytes_(early_bytes), ask_(runtime, [this] {
         if (awaits_confirmation()) host_.AskForConfirmation();
       }) {}
 
@@ -26,14 +26,8 @@ void ReadQueue::Add(Read read, AnswerCallback done) {
 
 void ReadQueue::AwaitConfirmation(uint64_t number, Entry& entry) {
   entry.position.reset();
-  unconfirmed_.keys += entry.query.keys.size();
   newest_unconfirmed_ = number;
   ask_.Request();
-}
-
-void ReadQueue::Uncharge(Entry& entry) {
-  if (!entry.position) unconfirmed_.keys -= entry.query.keys.size();
-  unconfirmed_.answer_bytes -= std::exchange(entry.early_bytes, 0);
 }
 
 void ReadQueue::OnConfirmed(uint64_t newest, LogIndex position) {
@@ -43,7 +37,6 @@ void ReadQueue::OnConfirmed(uint64_t newest, LogIndex position) {
     if (read == reads_.end() || read->first > newest) break;
     confirmed_ = read->first;
     if (read->second.position) continue;
-    Uncharge(read->second);
     read->second.position = position;
     Step(read);
   }
@@ -65,7 +58,7 @@ void ReadQueue::Step(Entries::iterator read) {
   if (confirmed && entry.fetching) return;
   if (runtime_.Now() > entry.deadline) return Finish(read, Fail(host_.Excuse(std::move(entry.error))));
   if (entry.fetching || entry.early) return;
-  if (!confirmed && (!entry.may_be_early || unconfirmed_.answer_bytes >= kMostEarlyBytes)) return;
+  if (!confirmed && (!entry.may_be_early || early_bytes_ >= kMostEarlyBytes)) return;
   entry.fetching = true;
   auto done =
       epoch_.Bind([this, number = read->first](Result<Answer> answer) { OnFetched(number, std::move(answer)); });
@@ -85,11 +78,10 @@ void ReadQueue::OnFetched(uint64_t number, Result<Answer> answer) {
     return AdvanceSoon();
   }
   if (entry.position) return Finish(read, std::move(answer));
-  entry.may_be_early =
-      answer && unconfirmed_.answer_bytes < kMostEarlyBytes && !runtime_.Chaos("read.drop_early_answer");
+  entry.may_be_early = answer && early_bytes_ < kMostEarlyBytes && !runtime_.Chaos("read.drop_early_answer");
   if (!entry.may_be_early) return;
   entry.early_bytes = ReplyBytes(*answer);
-  unconfirmed_.answer_bytes += entry.early_bytes;
+  early_bytes_ += entry.early_bytes;
   entry.early = std::move(*answer);
 }
 

@@ -34,13 +34,8 @@ class ReadQueue {
     virtual Error Excuse(std::optional<Error> last) = 0;
   };
 
-  // Of all of a node's reads that wait for a confirmation.
-  struct Unconfirmed {
-    uint64_t keys = 0;
-    uint64_t answer_bytes = 0;
-  };
-
-  ReadQueue(Runtime& runtime, Host& host, Unconfirmed& unconfirmed);
+  // `early_bytes` counts, for the whole node, the answers that wait for a confirmation.
+  ReadQueue(Runtime& runtime, Host& host, uint64_t& early_bytes);
 
   void Add(Read read, AnswerCallback done);
 
@@ -69,7 +64,7 @@ class ReadQueue {
   using Entries = std::map<uint64_t, Entry>;
 
   void AwaitConfirmation(uint64_t number, Entry& entry);
-  void Uncharge(Entry& entry);
+  void Uncharge(Entry& entry) { early_bytes_ -= std::exchange(entry.early_bytes, 0); }
   void Step(Entries::iterator read);
   void OnFetched(uint64_t number, Result<Answer> answer);
   void AdvanceSoon();
@@ -77,7 +72,7 @@ class ReadQueue {
 
   Runtime& runtime_;
   Host& host_;
-  Unconfirmed& unconfirmed_;
+  uint64_t& early_bytes_;
   Entries reads_;
   uint64_t newest_ = 0;
   uint64_t newest_unconfirmed_ = 0;

@@ -23,7 +23,7 @@ OwnedShard::OwnedShard(WriteContext& context, ShardId shard)
       shard_(shard),
       log_(context.logs.Of(shard)),
       batches_(context, shard),
-      read_queue_(context.node.runtime, *this, context.unconfirmed),
+      read_queue_(context.node.runtime, *this, context.node.early_answer_bytes),
       readers_(context.node.runtime,
                [this](Query query, Instant deadline, AnswerCallback done) {
                  read_queue_.Add({std::move(query), deadline}, std::move(done));

@@ -4,6 +4,7 @@
 
 #include "roles/common/fed_top.h"
 #include "roles/common/read_batcher.h"
+#include "roles/common/read_queue.h"
 #include "roles/write/write_queue.h"
 
 namespace tercet {

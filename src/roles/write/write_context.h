@@ -2,7 +2,6 @@
 
 #include "deep/steward.h"
 #include "roles/common/outcomes.h"
-#include "roles/common/read_queue.h"
 #include "roles/common/role.h"
 #include "roles/write/budget.h"
 #include "roles/write/pacer.h"
@@ -30,7 +29,6 @@ struct WriteContext {
   Callback<ShardId> on_progress;  // Its queue should be advanced later in this turn of the loop.
 
   PendingWrites spare_writes;
-  ReadQueue::Unconfirmed unconfirmed;
   NodeLoad totals;
 
   // For a request that starts to wait now.
