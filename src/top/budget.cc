@@ -42,6 +42,7 @@ bool TopBudget::has_grown() const {
 
 void TopBudget::ChangeDisk(uint64_t from, uint64_t to) {
   disk_bytes_ += to - from;
+  shrank_ |= to < from;
   balance_.Request();
 }
 
@@ -65,7 +66,9 @@ Duration TopBudget::BookHandOff(Instant now) {
 void TopBudget::Balance() {
   const bool grown = has_grown();
   if (grown) growth_bytes_ = 0;
-  if (bytes() > settings_.top_bytes) Shed(settings_.top_bytes, &Member::offerable_bytes, &Member::HandOver);
+  if ((std::exchange(shrank_, false) || grown) && makes_offers_ && bytes() > settings_.top_bytes) {
+    Shed(settings_.top_bytes, &Member::offerable_bytes, &Member::HandOver);
+  }
   // The last quarter is for what arrives while flushes run.
   const uint64_t flush_at = settings_.memtable_bytes / 4 * 3;
   if (grown && memory_bytes_ > flush_at) Shed(flush_at, &Member::flushable_bytes, &Member::Flush);

@@ -31,7 +31,10 @@ class TopBudget {
 
   TopBudget(Runtime& runtime, const Settings& settings, uint64_t most_filter_bytes, Task on_room);
 
-  void Join(Member* member) { members_.push_back(member); }
+  void Join(Member* member, bool offers) {
+    members_.push_back(member);
+    makes_offers_ |= offers;
+  }
   void Leave(Member* member);
 
   // A member reports each change in its size.
@@ -70,6 +73,8 @@ class TopBudget {
   uint64_t filter_bytes_ = 0;
   Instant next_hand_off_ = Instant::min();
   uint64_t growth_bytes_ = 0;  // Since the last look at the memtables.
+  bool makes_offers_ = false;
+  bool shrank_ = false;  // Since the last Balance, so a hand-off may have ended.
   bool was_full_ = false;
   Deferred balance_;
 };

@@ -22,7 +22,7 @@ constexpr Duration kRetryAfter = 200ms;
 ShardTop::ShardTop(const TopContext& context, ShardId shard, LogIndex floor, Task on_offer)
     : context_(context), shard_(shard), on_offer_(std::move(on_offer)), floor_(floor), applied_(floor) {
   ReplaceActive();
-  context_.budget.Join(this);
+  context_.budget.Join(this, on_offer_ != nullptr);
 }
 
 ShardTop::~ShardTop() {

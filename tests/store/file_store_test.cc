@@ -89,7 +89,8 @@ TEST(WriteBehind, WaitsForAsLongAsTheKernelWouldButForATrickle) {
   };
   const auto wait = [&](int seconds, KernelPatience patience) {
     while (seconds-- > 0) {
-      if (behind.Tick(now += 1s)) behind.Work(machine.drive(), patience);
+      now += 1s;
+      if (behind.Tick(now)) behind.Work(machine.drive(), patience);
     }
     return machine.drive().WrittenBack("old") + machine.drive().WrittenBack("young");
   };
