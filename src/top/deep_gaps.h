@@ -11,11 +11,12 @@ namespace tercet {
 // then reads it, and most have nothing on its page, so this spares them the second question. Use it on the loop only.
 //
 // A gap holds for every later pin of the same top at the same floor: a key that is live then, and was not at the
-// position of the gap, has a write in the top.
+// position of the gap, has a write in the top. It says nothing to an earlier pin, whose keys may have been deleted
+// since.
 class DeepGaps {
  public:
-  // Notes what lies before the first of `rows`, which answer a query of `range`.
-  void Learn(KeyRange range, bool reverse, const std::vector<Row>& rows) {
+  // Notes what lies before the first of `rows`, which answer a query of `range` for a pin at `position`.
+  void Learn(KeyRange range, bool reverse, const std::vector<Row>& rows, LogIndex position) {
     if (!rows.empty() && reverse) range.start = rows.front().key + '\0';
     if (!rows.empty() && !reverse) {
       if (rows.front().key.empty()) return;
@@ -23,12 +24,14 @@ class DeepGaps {
     }
     if (range.start.size() + range.end.size() > kMostKeyBytes) return;
     if (gaps_.size() == kMostGaps) gaps_.pop_front();
-    gaps_.push_back(std::move(range));
+    gaps_.push_back({std::move(range), position});
   }
 
-  bool Covers(const KeyRange& range) const {
-    return std::ranges::any_of(gaps_, [&range](const KeyRange& gap) {
-      return gap.start <= range.start && (gap.end.empty() || (!range.end.empty() && range.end <= gap.end));
+  bool Covers(const KeyRange& range, LogIndex position) const {
+    return std::ranges::any_of(gaps_, [&range, position](const Gap& known) {
+      const KeyRange& gap = known.range;
+      return known.position <= position && gap.start <= range.start &&
+             (gap.end.empty() || (!range.end.empty() && range.end <= gap.end));
     });
   }
 
@@ -36,7 +39,12 @@ class DeepGaps {
   static constexpr size_t kMostGaps = 16;
   static constexpr size_t kMostKeyBytes = 512;
 
-  std::deque<KeyRange> gaps_;
+  struct Gap {
+    KeyRange range;
+    LogIndex position = 0;
+  };
+
+  std::deque<Gap> gaps_;
 };
 
 }  // namespace tercet

@@ -177,7 +177,8 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
     const KeyRange stretch = std::move(stretches_.back());
     stretches_.pop_back();
     top_ = Pages(stretch);
-    deep_ = lower_.needs_deep() && !(lower_.gaps && lower_.gaps->Covers(stretch)) ? Pages(stretch) : Pages();
+    const bool known_empty = lower_.gaps && lower_.gaps->Covers(stretch, lower_.position);
+    deep_ = lower_.needs_deep() && !known_empty ? Pages(stretch) : Pages();
     // The dead range before it grows by the tombstones that follow, however few.
     if (query_.reverse ? stretch.end != query_.range->end : stretch.start != query_.range->start) {
       passed_ += Found::kMarkedGap;
@@ -243,8 +244,8 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
     waiting_ = true;
     lower_.deep(deep_.NextQuery(query_, needed() + std::min(top_.Tombstones(), kMostSpareRows)), lower_.floor,
                 lower_.position, [self = shared_from_this()](Result<Answer> page) {
-                  if (page && self->lower_.gaps)
-                    self->lower_.gaps->Learn(self->deep_.unread(), self->query_.reverse, page->rows);
+                  if (const LowerLevels& lower = self->lower_; page && lower.gaps)
+                    lower.gaps->Learn(self->deep_.unread(), self->query_.reverse, page->rows, lower.position);
                   self->OnPage(self->deep_,
                                std::move(page).map([](Answer&& answer) { return Found{std::move(answer.rows)}; }));
                 });

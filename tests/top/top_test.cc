@@ -283,6 +283,26 @@ TEST(Top, ARangeInWhichTheDeepLevelsHadNothingIsNotAskedAgainUntilTheyChange) {
   }
 }
 
+TEST(Top, AGapThatALaterScanFoundHidesNoKeyFromAnEarlierOne) {
+  Node node(1, {});
+  Shard shard(node, 0, true);
+  shard.WriteDeep({{"a", "1"}});
+  const Query all{.range = KeyRange{}};
+  const auto early = shard.Pin(all);
+  shard.Write({{"a", std::nullopt}});
+  // The deletion has reached a holder, and the top's floor has yet to move.
+  const auto newest = [&](const Query& asked, LogIndex, LogIndex position, AnswerCallback done) {
+    done(Ask(shard.At(position), asked));
+  };
+  std::vector<std::vector<std::string>> answers;
+  const auto keep = [&](const Result<Answer>& answer) { answers.push_back(Describe(answer.value())); };
+  shard.top->Pin(all, newest)->Read(keep);
+  node.world.RunFor(10ms);
+  early->Read(keep);
+  node.world.RunFor(10ms);
+  EXPECT_THAT(answers, ElementsAre(ElementsAre(), ElementsAre("a = 1:1")));
+}
+
 TEST(Top, OnlyTheFinalAnswerCountsTowardTheSizeLimit) {
   Node node(1, {});
   Shard shard(node, 0, false);
