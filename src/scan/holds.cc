@@ -25,7 +25,9 @@ Holds::Holds(Runtime& runtime, Callback<ShardId> resume)
     : runtime_(runtime), resume_shard_(std::move(resume)), resume_(runtime, [this] { Resume(); }) {}
 
 bool Holds::Blocks(ShardId shard, std::string_view batch) {
-  if (ranges_.empty()) return false;
+  // The shard may have been blocked in its last epoch. The next one's active record must pass, since only an epoch that
+  // serves is resumed.
+  if (ranges_.empty() || batch.empty()) return false;
   if (blocked_.contains(shard)) return true;
   if (std::ranges::none_of(ranges_, [batch](const auto& hold) { return Touches(batch, hold.second); })) return false;
   runtime_.Count("scan.commit_put_off");

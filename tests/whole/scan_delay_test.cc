@@ -91,5 +91,39 @@ TEST_F(ScanInResize, NoneIsRefused) {
   EXPECT_GT(world.counter("scan.retried"), 0);
 }
 
+class ScanInEpochChange : public Script {
+ protected:
+  ScanInEpochChange() : Script({.shards = 1, .writes = 3, .merges = 2, .backups = 1, .settings = {}}) {}
+};
+
+TEST_F(ScanInEpochChange, AHoldDoesNotKeepTheNextEpochFromServing) {
+  Put("k", "old");
+  const std::string owner = cluster.OwnerOf("k");
+  std::vector<std::string> outsiders = cluster.Nodes(Role::kWrite);
+  for (const std::string& member : Names(cluster.PlacementOf("k").members)) std::erase(outsiders, member);
+  // The scan's cut stands from 150 to 210 ms after the proposal, which reaches the owner in between.
+  world.SlowLink(cluster.host(owner), cluster.host(outsiders.at(0)), {30ms});
+  world.SlowLink(cluster.host(owner), cluster.host("control-1"), {165ms});
+  const auto rises = [this](const char* counter, Duration limit) {
+    return world.RunUntil([&, before = world.counter(counter)] { return world.counter(counter) > before; }, limit);
+  };
+  Client scanner(cluster);
+  ASSERT_EQ(scanner.Run(Prefix("k"), outsiders.at(0)).error, "");
+  cluster.host(cluster.MergerOf("k")).Kill();
+  ASSERT_TRUE(rises("control.proposed", 5s));
+  const auto scan = Begin(scanner, Prefix("k"), outsiders.at(0));
+  ASSERT_TRUE(rises("scan.pieces_pinned", 160ms));
+  const auto held = Begin(client, Set("k", "new"), owner);
+  ASSERT_TRUE(rises("scan.commit_put_off", 10ms));
+  ASSERT_TRUE(rises("log.activated_alone", 40ms));
+  const Instant began = world.Now();
+  ASSERT_TRUE(world.RunUntil([&] { return held->has_value(); }, 10s));
+  EXPECT_LT(Seconds(world.Now() - began), 0.2);
+  EXPECT_EQ(held->value().error, "");
+  ASSERT_TRUE(world.RunUntil([&] { return scan->has_value(); }, 10s));
+  EXPECT_EQ(scan->value().error, "");
+  EXPECT_TRUE(EveryAnswerRight(cluster));
+}
+
 }  // namespace
 }  // namespace tercet::whole
