@@ -90,15 +90,16 @@ TEST(Golden, Schema) { ExpectGolden("schema.txt", WholeSchema()); }
 
 TEST(Golden, EveryMessageIsInTheSchema) {
   const std::string schema = WholeSchema();
-  const std::regex declaration(R"(string_view kName = ("[^"]+"))");
   size_t messages = 0;
   for (const auto& file : std::filesystem::recursive_directory_iterator(SOURCE_FOLDER "/src")) {
     std::ifstream lines(file.path());
-    std::smatch match;
     for (std::string line; file.is_regular_file() && std::getline(lines, line);) {
-      if (line.find("kName") == std::string::npos || !std::regex_search(line, match, declaration)) continue;
+      const size_t declaration = line.find("string_view kName = \"");
+      if (declaration == std::string::npos) continue;
+      const size_t quote = line.find('"', declaration);
+      const std::string name = line.substr(quote, line.find('"', quote + 1) + 1 - quote);
       ++messages;
-      EXPECT_NE(schema.find(match[1]), std::string::npos) << "Add " << match[1] << " to tests/support/encoded_types.h";
+      EXPECT_NE(schema.find(name), std::string::npos) << "Add " << name << " to tests/support/encoded_types.h";
     }
   }
   EXPECT_GT(messages, 0U);
