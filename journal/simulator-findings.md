@@ -174,3 +174,6 @@ With the fix, at efb2651, seeds 8,100,001 to 8,150,000 had no failure.
 - **Seed 12000343 at 18bfa79, with the faults narrowed to etcd and membership, was healthy and answered no scan across shards.** A proposal that etcd then forgot had sealed the members
   of an idle shard. A scan used to confirm each epoch with a message that drew their refusal. The roll call that replaced it only leaves the epoch out, so the owner never learned. After a failed
   roll call it now asks its members itself (`Rollback.ARollCallShows*`).
+- **Seed 42 at fea5ff0 needed a salvage** after a zone was destroyed, and seed 11011638 at ff9f8d3 ended the same way. In the first, a partition took a third zone away in the half second before the leader
+  noticed the loss, so it proposed an epoch with two parties in the destroyed zone. Then the owner restarted, and nobody could say that this epoch had never opened. That is two lost disks of three, and the shard
+  is right to refuse. The generator had checked for such placements only before the loss. It now restarts the controllers with the zone, so none can follow. `zone-down` and `ThreeZones.*` cover a leader that survives.
