@@ -105,6 +105,30 @@ TEST_F(RestartInDebt, RunsThatAPowerCutOrRotHasSpoiledAreMadeAgain) {
   EXPECT_GT(world.counter("top.rebuilt"), 0);
 }
 
+// A kill can catch a new file half written over an old one, which still has its name and size. No read shows that here.
+TEST_F(RestartInDebt, RunsThatHoldAnotherFilesBytesAreNotHandedOver) {
+  cluster.shape().settings.hand_off_after = 1s;
+  for (const std::string& name : cluster.Nodes()) {
+    cluster.host(name).Kill();
+    sim::DiskImage image = cluster.host(name).drive().Save();
+    std::string other;
+    for (auto& [path, content] : image.files) {
+      if (!path.starts_with("top/")) continue;
+      const std::string bytes = std::exchange(other, content).substr(0, content.size() / 2);
+      content.replace(0, bytes.size(), bytes);
+    }
+    cluster.host(name).drive().Restore(image);
+  }
+  for (const std::string& name : cluster.Nodes()) Start(name);
+  world.RunFor(15s);
+  EXPECT_EQ(world.counter("top.inherited"), 4);
+  EXPECT_EQ(world.counter("top.rebuilt"), 2);
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) {
+    for (const std::string& path : cluster.host(name).drive().Files()) EXPECT_FALSE(path.starts_with("top/")) << path;
+  }
+  ExpectAllKeys();
+}
+
 TEST_F(RestartInDebt, RunsDoNotBringBackWhatASalvageGaveUp) {
   for (const std::string& name : cluster.Nodes()) cluster.host(name).Kill();
   for (const std::string& name : cluster.Nodes()) {
