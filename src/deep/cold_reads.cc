@@ -11,12 +11,21 @@ constexpr size_t kBatchPieces = 48;
 constexpr Duration kLongestGathering = 300us;
 // Enough for a footer, a root, a filter, an index, a block and a value.
 constexpr int kMostRounds = 6;
+// A search keeps its pieces until it ends, so the rest wait before their first read. These fill every worker's batch.
+constexpr size_t kMostBegun = 1024;
 
 }  // namespace
 
 void ColdReads::Resume(Misses misses, Attempt attempt, Task done) {
-  ++waiting_;
-  Enqueue({std::move(misses), std::move(attempt), std::move(done)});
+  line_.push_back({std::move(misses), std::move(attempt), std::move(done)});
+  BeginMore();
+}
+
+void ColdReads::BeginMore() {
+  for (; !line_.empty() && begun_ < kMostBegun; line_.pop_front()) {
+    ++begun_;
+    Enqueue(std::move(line_.front()));
+  }
 }
 
 void ColdReads::Enqueue(Search search) {
@@ -63,7 +72,8 @@ void ColdReads::Send() {
 }
 
 void ColdReads::Finish(Task done) {
-  --waiting_;
+  --begun_;
+  BeginMore();
   done();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -21,7 +22,7 @@ class ColdReads {
 
   // For a search that has just failed on the loop with these misses. `done` runs once `attempt` has succeeded.
   void Resume(Misses misses, Attempt attempt, Task done);
-  size_t waiting() const { return waiting_; }
+  size_t waiting() const { return line_.size() + begun_; }
 
  private:
   struct Search {
@@ -32,15 +33,17 @@ class ColdReads {
   };
   using Batch = std::vector<Search>;
 
+  void BeginMore();
   void Enqueue(Search search);
   void SendIfDue();
   void Send();
   void Finish(Task done);
 
   Runtime& runtime_;
+  std::deque<Search> line_;  // Those that have not begun.
+  size_t begun_ = 0;
   Batch next_;
   size_t next_pieces_ = 0;
-  size_t waiting_ = 0;
   size_t batches_out_ = 0;
   bool timed_ = false;
   Deferred send_;
