@@ -3,14 +3,14 @@
 // The names of types, fields and enums' values, which C++20 gives only inside the name of a function template.
 
 #include <boost/pfr/core.hpp>
-#include <regex>
+#include <boost/regex.hpp>
 #include <string>
 
 namespace tercet::names {
 
 inline std::string Find(const std::string& signature, const char* pattern) {
-  std::smatch match;
-  return std::regex_search(signature, match, std::regex(pattern)) ? match[1].str() : "";
+  boost::smatch match;
+  return boost::regex_search(signature, match, boost::regex(pattern)) ? match[1].str() : "";
 }
 
 template <class T>
