@@ -176,4 +176,5 @@ With the fix, at efb2651, seeds 8,100,001 to 8,150,000 had no failure.
   roll call it now asks its members itself (`Rollback.ARollCallShows*`).
 - **Seed 42 at fea5ff0 needed a salvage** after a zone was destroyed, and seed 11011638 at ff9f8d3 ended the same way. In the first, a partition took a third zone away in the half second before the leader
   noticed the loss, so it proposed an epoch with two parties in the destroyed zone. Then the owner restarted, and nobody could say that this epoch had never opened. That is two lost disks of three, and the shard
-  is right to refuse. The generator had checked for such placements only before the loss. It now restarts the controllers with the zone, so none can follow. `zone-down` and `ThreeZones.*` cover a leader that survives.
+  is right to refuse. The generator had checked for such placements only before the loss. Restarting the controllers with the zone avoided the case, but then no seed had a leader that outlives a destroyed zone. So the
+  simulated operator now salvages such a shard, and the checker still allows no loss.

@@ -80,6 +80,9 @@ void Nemesis::SalvageWithoutLoss() {
       const auto cause = shard.at("waiting_for").get<std::string>();
       const auto says = [&cause](const std::string& words) { return cause.find(words) != std::string::npos; };
       if (loss_is_final_ && says("a damaged record") && says("a salvage loses nothing")) return true;
+      // A leader that has yet to notice may name two processes of a destroyed zone, in an epoch that so took no write.
+      const bool named_the_destroyed = zone_destroyed_ && world_.counter("control.placed_at_mercy_of_one_zone") != 0;
+      if (named_the_destroyed && says("too many of its members have lost theirs")) return true;
       return std::ranges::any_of(removed_, [&](const std::string& gone) {
         const bool awaited = says(gone + " to come back") || says("unknown-") || says("no longer listed");
         // A shard that was never created looks the same as one that only a lost machine knew.
@@ -90,9 +93,9 @@ void Nemesis::SalvageWithoutLoss() {
     if (stuck.empty() || !std::all_of(stuck.begin(), stuck.end(), needs_only_the_word)) return;
     world_.Log("the operator salvages");
     ++struck_["fault.salvaged_without_loss"];
-    const bool never_created =
+    const bool warned =
         std::any_of(stuck.begin(), stuck.end(), [](const auto& shard) { return shard.at("may_lose_writes") == true; });
-    cluster_.admin().Salvage({.accept_loss = never_created}, [](const auto& /*report*/) {});
+    cluster_.admin().Salvage({.accept_loss = warned}, [](const auto& /*report*/) {});
   }));
 }
 

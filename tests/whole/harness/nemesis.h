@@ -127,6 +127,7 @@ class Nemesis {
   bool healed_ = false;
   bool splitting_ = false;
   bool rezoned_ = false;
+  bool zone_destroyed_ = false;
 
   std::map<std::string, Instant> restart_at_;
   std::set<std::string> unsound_disks_;

@@ -27,18 +27,16 @@ std::string Nemesis::StopZone() {
 }
 
 // Its nodes return on empty disks. The copies cover that only if no shard has had to do with fewer zones.
-// Nor may one be placed on two of the destroyed processes afterwards, as another fault could make a leader do that has
-// yet to notice. So the controllers restart too: a new leader names only processes that it has heard.
 std::string Nemesis::DestroyZone() {
   if (cluster_.shape().zones < 3 || rezoned_ || world_.counter("control.placed_at_mercy_of_one_zone") != 0) return "";
   const std::string node = TakeLoss(true);
   if (node.empty()) return "";
+  zone_destroyed_ = true;
   std::string zone = cluster_.ZoneOf(node);
   for (const std::string& name : cluster_.InZone(zone)) {
     cluster_.host(name).CutPower();
     if (!Contains(cluster_.controllers(), name)) cluster_.host(name).drive().Wipe();
   }
-  for (const std::string& name : cluster_.controllers()) cluster_.host(name).Kill();
   return zone;
 }
 
