@@ -51,3 +51,50 @@ Neither has been reproduced.
 | Can an empty roll pass for an unchanged one? | The codec keeps an empty list apart from none. | Reading |
 | Can a spare be written over during a cold read? | A piece holds its file, and a file becomes a spare only after its last handle. | Reading |
 | Do cold reads work with no AIO? | They fall back to `pread`. | `strace -e inject=` failed `io_setup`, `io_submit` and `mincore` in turn under `DataFolder.ReadsTogether*`. All bytes were right; without AIO only its check on the page cache failed. |
+
+# A second review
+
+Another language model, which had also written none of the code, read what the first had left: the log's sectors and list of segments, the migration from 0.1.0 and the
+new assertions, logged time, walks with `SCAN`, and the judging of sick nodes. No person took part. It was one short reading, and it ran no real cluster.
+
+## Proved and fixed
+
+Each test failed before its fix. Each is of one part; no whole cluster was made to show the fault.
+
+| Fault | What met | Test |
+|---|---|---|
+| A whole segment of 0.1.0 was read as damaged, and its records were dropped | Stamps as the sign of version 2, and any bytes at all in version 1 | `LogEnd.ASectorOfVersionOneThatPassesForStampedCostsNoRecord` |
+| `SCAN` passed over a shard with no placement, and gave no error | Walks, and a map that is rebuilt after etcd was lost | `Scans.ScanDoesNotPassOverAShardWithNoPlacement` |
+| In a full cluster, a holder that was down for a while never got its shards back | Full nodes take no new shards, and only a merge frees a disk | `Capacity.AFullHolderThatReturnsGetsBackTheShardsThatNoOtherCouldTake` |
+
+**The segment.** A file counted as version 1 only if none of its sectors had a right stamp. One sector in 2^32 has one by chance, so one segment of 64 MiB in 33,000 did:
+about 3% for an upgrade with 1,000 segments. The node then vouched for nothing, so the cost was a copy, or a stuck shard if it had the only one left. A client's value could do the same. Now a
+sound first chunk of version 1 decides, whose header no client writes. The old test remains for a file whose first chunk is bad.
+
+**The walk.** A shard whose owner is down was already listed by every node, so that the walk fails. One with no placement was listed by none. It has keys when etcd was lost
+and the nodes that know it are down. Now every node lists it, and the walk waits for an owner or gets `-CLUSTERDOWN`.
+
+**The full holder.** A merger that is down for 1.5 s is dropped. If the other merge nodes are full, its shards have no merger, and when it came back full it was passed over too. No deletion could then be merged.
+The only backup fared alike. Now a full node that lost a shard while it was away is the last resort for that shard. Any full node would have been simpler, but
+one that lacks the files would spend its reserve on copying them. Only the leader's memory says who held what, so the fault remains if the leader changes in between.
+
+## Suspected, and left
+
+None has been reproduced.
+
+- A cursor does not name its node. If a node with another name takes over an address in the middle of a walk, the client goes on there, and misses the rest of the old node's shards.
+- A first chunk of 0.1.0 that a power cut tore in a new file counts as damage, since its sectors have no stamps. That errs on the safe side.
+
+## Looked for, and not found
+
+All by reading.
+
+| Question | Why it holds |
+|---|---|
+| Can an old sector of a reused file pass for a new one? | The rename is synced before the first write, and a start numbers on from the highest file or spare. |
+| Can a segment be listed as a spare too soon? | The list is saved after the records that replace its own are synced. |
+| Can bytes of 0.1.0 begin with `80 00`? | Each such struct begins with a varint, and that release wrote none padded. |
+| Can a placement or a manifest of 0.1.0 trip an assertion? | That release kept the same rules for machines and for the order of runs. Records from etcd are checked before they are used. |
+| Can a merge forget a version that a read would still show? | It goes by the committed manifest's time, and a copy is pinned no earlier than what that manifest covers. |
+| Can a write be decided by a time that is not logged? | A row that the clock ages puts a stamp in the same batch. |
+| Can slowness take every node of a role? | A node is cut only while half of its role stays sound, and repair falls back to slow owners and members, and then to any that are alive. |

@@ -101,7 +101,9 @@ std::string_view Chunk::Finish() {
 
 Result<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, RecordSink& on_record) {
   const auto unstamped = [](const std::optional<Stamp>& stamp) { return !stamp || stamp->segment == 0; };
-  if (EachSector(content.view(), 0, unstamped)) {
+  // Any sector of version 1 may pass for stamped, by chance or by a client's value, so the first chunk decides if it
+  // can.
+  if (v1::StartsWithChunk(content.view()) || EachSector(content.view(), 0, unstamped)) {
     if (auto old = v1::ScanSegment(segment, content, on_record)) return *old;
   }
   SegmentScan scan;

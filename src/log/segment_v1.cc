@@ -26,6 +26,10 @@ std::optional<ChunkHeader> SoundChunkAt(size_t offset, std::string_view rest) {
 
 }  // namespace
 
+bool StartsWithChunk(std::string_view content) {
+  return content.size() >= sizeof(ChunkHeader) && SoundChunkAt(0, content);
+}
+
 std::optional<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, RecordSink& on_record) {
   std::optional<SegmentScan> scan;
   for (size_t offset = 0; offset + sizeof(ChunkHeader) <= content.size();) {

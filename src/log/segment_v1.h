@@ -9,6 +9,8 @@ namespace tercet::v1 {
 
 inline constexpr uint32_t kVersion = 1;
 
+// Whether the first chunk is a sound one of this version, from any life of the file.
+bool StartsWithChunk(std::string_view content);
 // Nothing if `content` has no chunk of this version, from any life of the file.
 std::optional<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, RecordSink& on_record);
 std::optional<uint32_t> VerifyChunk(File& file, SegmentId segment, uint32_t offset, uint32_t end);

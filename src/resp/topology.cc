@@ -305,7 +305,8 @@ bool Topology::Lists(ShardId shard) const {
   const ShardEntry& entry = map_.shards[shard];
   // Another node's map may already show the proposal as active.
   if (entry.proposal && entry.proposal->next.Serves(self_)) return true;
-  if (!entry.active) return false;
+  // It may have keys all the same, if etcd was lost.
+  if (!entry.active) return true;
   if (entry.active->Serves(self_) || Contains(entry.former_nodes, self_)) return true;
   // A client may pass over a node that is down, so a shard that has no other is listed by all.
   const NodeInfo* owner = OwnerOf(map_, shard);

@@ -120,6 +120,29 @@ TEST_F(Capacity, ANewBackupFreesBothOfTwoFullOnes) {
   for (const NodeId node : full) EXPECT_EQ(Has(node, Duty::kBackup), kShards - 80);
 }
 
+// It frees nothing while it has no shard, and no deletion is merged without it.
+TEST_F(Capacity, AFullHolderThatReturnsGetsBackTheShardsThatNoOtherCouldTake) {
+  for (const auto& [role, duty, each] :
+       {std::tuple(Role::kMerge, Duty::kMerger, 2U), {Role::kBackup, Duty::kBackup, 1U}}) {
+    BuildApart(each);
+    Join(Role::kWrite);
+    Settle();
+    for (const Role holder : {Role::kMerge, Role::kBackup}) {
+      for (unsigned i = 0; i < each; ++i) Set(Nth(holder, i), &Condition::disk_full, true);
+    }
+    Settle();
+    const NodeId node = Nth(role, 0);
+    const std::set<ShardId> held = fleet->Of(node).shards(duty);
+    ASSERT_FALSE(held.empty());
+    Set(node, &Condition::presence, Presence::kGone);
+    Settle();
+    ASSERT_EQ(Has(node, duty), 0);
+    Set(node, &Condition::presence, Presence::kUp);
+    Settle();
+    EXPECT_TRUE(fleet->Of(node).shards(duty) == held) << Has(node, duty) << " of " << held.size();
+  }
+}
+
 TEST_F(Capacity, SharesAreEvenWhileDisksAreEmptyAndFollowTheirRoomAsTheyFill) {
   BuildApart(2);
   const NodeId small = Nth(Role::kMerge, 0);

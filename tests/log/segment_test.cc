@@ -140,9 +140,11 @@ TEST_F(LogEnd, ARecordThatMakesNoSenseUnderARightChecksumIsDamage) {
   }
 }
 
+constexpr size_t kOldHeaderBytes = 28;
+
 // As release 0.1.0 wrote it.
 std::string OldChunk(SegmentId segment, uint32_t offset, const Record& record) {
-  const auto bytes = static_cast<uint32_t>(28 + record.bytes().size());
+  const auto bytes = static_cast<uint32_t>(kOldHeaderBytes + record.bytes().size());
   const std::string rest =
       std::string(RawBytes(std::array<uint32_t, 5>{1, segment, offset, bytes, 0})).append(record.bytes().view());
   std::string chunk = "TCWL" + std::string(RawBytes(Checksum(rest))) + rest;
@@ -168,6 +170,21 @@ TEST_F(LogEnd, SegmentsOfVersionOneAreReadAndScrubbedButNeverReused) {
   store->RememberCommitted(0, {kEpoch}, {{{kEpoch, 1}}}, 2);
   world.RunFor(1s);
   EXPECT_FALSE(host.drive().Save().files.contains(SegmentPath(7)));
+}
+
+// One sector in 2^32 does by chance, which is one full segment in 33,000.
+TEST_F(LogEnd, ASectorOfVersionOneThatPassesForStampedCostsNoRecord) {
+  constexpr size_t kSector = 2 * kDiskSectorBytes;
+  std::string body(5000, 'v');
+  StampSector(&body[kSector - kOldHeaderBytes - sizeof(RecordHeader)], kSector, 12345, false);
+  const Record record = Record::Finish(Record::Draft(body), 0, RecordKind::kWrites, kEpoch, 1);
+  host.CutPower();
+  sim::DiskImage image = host.drive().Save();
+  const std::string& file = image.files[SegmentPath(7)] = OldChunk(7, 0, record);
+  ASSERT_TRUE(StampOf(&file[kSector], kSector));
+  host.drive().Restore(image);
+  EXPECT_FALSE(Start());
+  EXPECT_EQ(Read(1, 1).size(), 1U);
 }
 
 }  // namespace

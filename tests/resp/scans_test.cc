@@ -135,6 +135,17 @@ TEST_F(Scans, ScanListsShardsThatAreOnTheirWayHereOrWhoseOwnerIsDown) {
   EXPECT_EQ(Call("SCAN 0"), "[0 [b]]");
 }
 
+// As when etcd was lost, and the nodes that know the shard are down.
+TEST_F(Scans, ScanDoesNotPassOverAShardWithNoPlacement) {
+  backend.Put("b", "in the first shard");
+  map.shards[0].active.reset();
+  EXPECT_EQ(Call("SCAN 0"), "[0 [b]]");
+  ASSERT_FALSE(backend.calls.empty());
+  EXPECT_THAT(backend.calls.front(), HasSubstr("through_owner"));
+  backend.read_error = Error{Code::kUnavailable, "it has no owner"};
+  EXPECT_THAT(Call("SCAN 0"), StartsWith("-CLUSTERDOWN"));
+}
+
 TEST(Glob, MatchesAsRedisDoes) {
   for (const char* pattern : {"*", "h?llo", "h*l*o*", "h[ae]llo", "h[^a]llo", "h[f-a]llo", "h\\ello", "hell[o"}) {
     EXPECT_TRUE(GlobMatches(pattern, "hello")) << pattern;

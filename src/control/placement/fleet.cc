@@ -77,9 +77,10 @@ void Fleet::Assign(ShardId shard, const Placement& placement) {
   if (state.placement) {
     Count(shard, *state.placement, false);
     std::vector<NodeId>& former = state.former_holders;
-    // One that is sound has only been relieved, and soon deletes the files.
+    // One that is sound, or up and full, has only been relieved, and soon deletes the files.
     for (const Process& holder : state.placement->Holders()) {
-      if (!Of(holder.node).sound()) former.push_back(holder.node);
+      const Worker& node = Of(holder.node);
+      if (!node.sound() && !(node.alive() && node.disk_full)) former.push_back(holder.node);
     }
     std::erase_if(former, [holders = placement.Holders()](NodeId node) { return Names(holders, node); });
     if (former.size() > kFormerHoldersKept) former.erase(former.begin(), former.end() - kFormerHoldersKept);

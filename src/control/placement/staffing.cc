@@ -10,6 +10,7 @@ namespace {
 
 // What Crowding counts for two holders on one machine, against 1 for two in one zone.
 constexpr int kOneMachine = 4;
+constexpr int kLastResort = 1000;  // More than any crowding.
 
 int Closeness(const Process& a, const Process& b) {
   return a.machine == b.machine ? kOneMachine : SameZone(a, b) ? 1 : 0;
@@ -57,6 +58,13 @@ class Staffing {
     return node.available() && fleet_.Capacity(node, duty) > 0 && fleet_.HasSpace(node);
   }
 
+  // For a place that must be filled. A full disk is freed only by merging deletions, so one that was away with the
+  // shard's files is better than none.
+  bool TakesInNeed(const Worker& node) const {
+    return node.available() || (node.presence == Presence::kUp && !node.draining && !node.leaving && !node.stalled &&
+                                fleet_.OnceHeld(shard_, node.id()));
+  }
+
   void KeepBackups() {
     for (const Process& process : old_.backups) {
       const Worker& node = Of(process);
@@ -92,6 +100,8 @@ class Staffing {
       });
       if (other != nullptr) kept = other;
     }
+    if (kept == nullptr)
+      kept = Find(Role::kMerge, Duty::kMerger, [this](const Worker& node) { return Allow(TakesInNeed(node)); });
     if (kept != nullptr) next_.mergers = {kept->process};
   }
 
@@ -116,10 +126,11 @@ class Staffing {
       const Process& process = node.process;
       const bool free =
           !OnMachine(next_.backups, process.machine) || (replaced != Process{} && replaced.machine == process.machine);
-      if (!free || !(needed ? node.available() : Takes(node, Duty::kBackup)) || !Connected(node)) return Penalty();
+      if (!free || !(needed ? TakesInNeed(node) : Takes(node, Duty::kBackup)) || !Connected(node)) return Penalty();
       // A shard's only backup is also its log's third member, which the owner's zone can't supply.
       const int beside_owner = fleet_.backup_copies() == 1 ? Closeness(process, owner_.process) : 0;
-      return Penalty((kOneMachine + 1) * Crowding(next_, replaced, process) + beside_owner);
+      return Penalty((kOneMachine + 1) * Crowding(next_, replaced, process) + beside_owner +
+                     (node.disk_full ? kLastResort : 0));
     });
   }
 
