@@ -247,5 +247,35 @@ TEST_F(Owner, ALookupEndsWithItsEpoch) {
   EXPECT_EQ(Read("n"), Values{"10"});
 }
 
+class OwnerOfTwo : public Script {
+ protected:
+  OwnerOfTwo() : Script({.shards = 4, .writes = 2, .merges = 1, .backups = 1}) {}
+};
+
+TEST_F(OwnerOfTwo, AWriteThatAScanHoldsStopsNoOtherShard) {
+  const std::string key = "k" + cluster.TagIn(0);
+  const std::string owner = cluster.OwnerOf(key);
+  ShardId sibling = 1;
+  while (cluster.OwnerOf(cluster.TagIn(sibling)) != owner) ++sibling;
+  const std::string elsewhere = cluster.TagIn(sibling);
+  const std::string coordinator = owner == "write-1" ? "write-2" : "write-1";
+  Put(key, "old");
+  Client scanner(cluster);
+  Client other(cluster);
+  ASSERT_EQ(other.Insist(Set(elsewhere, "old")).error, "");
+  ASSERT_EQ(scanner.Run(Prefix("k"), coordinator).error, "");
+  world.SlowLink(cluster.host(owner), cluster.host(coordinator), {8ms});
+  const uint64_t pinned = world.counter("scan.pieces_pinned");
+  const auto scan = Begin(scanner, Prefix("k"), coordinator);
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("scan.pieces_pinned") > pinned; }, 1s));
+  const auto held = Begin(client, Set(key, "new"), owner);
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("scan.commit_put_off") > 0; }, 1s));
+  EXPECT_EQ(other.Run(Set(elsewhere, "new"), owner).error, "");
+  EXPECT_FALSE(held->has_value());
+  ASSERT_TRUE(world.RunUntil([&] { return held->has_value() && scan->has_value(); }, 1s));
+  EXPECT_EQ(held->value().error, "");
+  EXPECT_TRUE(EveryAnswerRight(cluster));
+}
+
 }  // namespace
 }  // namespace tercet::whole
