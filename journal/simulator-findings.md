@@ -178,3 +178,8 @@ With the fix, at efb2651, seeds 8,100,001 to 8,150,000 had no failure.
   noticed the loss, so it proposed an epoch with two parties in the destroyed zone. Then the owner restarted, and nobody could say that this epoch had never opened. That is two lost disks of three, and the shard
   is right to refuse. The generator had checked for such placements only before the loss. Restarting the controllers with the zone avoided the case, but then no seed had a leader that outlives a destroyed zone. So the
   simulated operator now salvages such a shard, and the checker still allows no loss.
+  is right to refuse. The generator had checked for such placements only before the loss. It now restarts the controllers with the zone, so none can follow. `zone-down` and `ThreeZones.*` cover a leader that survives.
+- **Seed 10036195 at 3112d1f had no backup to read from.** The drain of its only backup had begun, etcd forgot it, the repeated removal was refused, and etcd went back again, to where the drain had begun.
+  The cluster finished the drain and status said `draining`, which is right. The read-back had expected that node to serve, and now leaves out one that status lists as draining.
+
+Over 55,000 seeds from 10,010,000 and from 11,000,000 ran on eight successive commits, from f016dcc to 3ff172a, so not all on the last. None showed a loss or a wrong answer, or lacked a verdict. The four that failed are above.
