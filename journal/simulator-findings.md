@@ -169,7 +169,7 @@ With the fix, at efb2651, seeds 8,100,001 to 8,150,000 had no failure.
 - **One seed in 100 had no verdict,** once a key on which the checker gave up counted as a failure. All were right histories. See [the checker](history-checker.md#uncertain-writes).
 - **Nearly every seed crashed** at 5b3ca20, though each of two changes had passed alone. One moved a member of `Leader` further down, and the other initialised a new member from it.
   Git merged them without a conflict, and the compiler did not warn.
-- **Seed 11004273 at 18bfa79 was healthy, with no backup listed for a shard.** An owner that stays can now report that it serves, with its readers, while its epoch is still a proposal.
+- **Seed 11004273 at 18bfa79 was healthy, with no backup listed for a shard.** So was 11006992 at 4c52b9f. An owner that stays can now report that it serves, with its readers, while its epoch is still a proposal.
   The controller took later reports with the same readers for no news, and never published them. It now compares with the readers that it has taken (`Shard.ReadersAreNews*`).
 - **Seed 12000343 at 18bfa79, with the faults narrowed to etcd and membership, was healthy and answered no scan across shards.** A proposal that etcd then forgot had sealed the members
   of an idle shard. A scan used to confirm each epoch with a message that drew their refusal. The roll call that replaced it only leaves the epoch out, so the owner never learned. After a failed
@@ -178,7 +178,6 @@ With the fix, at efb2651, seeds 8,100,001 to 8,150,000 had no failure.
   noticed the loss, so it proposed an epoch with two parties in the destroyed zone. Then the owner restarted, and nobody could say that this epoch had never opened. That is two lost disks of three, and the shard
   is right to refuse. The generator had checked for such placements only before the loss. Restarting the controllers with the zone avoided the case, but then no seed had a leader that outlives a destroyed zone. So the
   simulated operator now salvages such a shard, and the checker still allows no loss.
-  is right to refuse. The generator had checked for such placements only before the loss. It now restarts the controllers with the zone, so none can follow. `zone-down` and `ThreeZones.*` cover a leader that survives.
 - **Seed 10036195 at 3112d1f had no backup to read from.** The drain of its only backup had begun, etcd forgot it, the repeated removal was refused, and etcd went back again, to where the drain had begun.
   The cluster finished the drain and status said `draining`, which is right. The read-back had expected that node to serve, and now leaves out one that status lists as draining.
 
