@@ -85,13 +85,14 @@ Result<> KeySearch::Descend(const Table& table, BlockKind kind, OnEnded on_ended
   }
   boost::container::static_vector<Probe*, kMostKeys> searching;
   Result<Bytes> block;
-  std::optional<uint64_t> offset;
+  constexpr uint64_t kNoBlock = UINT64_MAX;
+  uint64_t offset = kNoBlock;
   for (Probe& probe : probes_) {
     // The keys of one meter share blocks, which a full cache may not take.
     if (probe.place.offset != offset) block = table.Block(probe.place, kind, allowance_);
     if (!block && !GiveUp(probe)) return Fail(block.error());
     if (!block) {
-      offset.reset();
+      offset = kNoBlock;
       continue;
     }
     offset = probe.place.offset;
