@@ -43,6 +43,32 @@ which is more than p99 forgives, and each shard arrives with its whole log.
 
 The same class, with slower steps, rations files. It replaced the rule for lagging members, with its placement function, and the rule for refusing mergers.
 
+## A link too full for the node's own reports
+
+The test of a thin link (200 KiB/s, under 1 MB/s of writes) ran on one seed. When it failed, we dropped its bound of 6 s, in the belief that the
+reports were only late. That was wrong. In 11 of 30 seeds the node was neither named nor relieved in 40 s, a quarter of all writes got no answer,
+and status listed no trouble. Its check-ins timed out behind a queue of 5 s and never arrived. Trickling bytes kept its neighbours from suspecting it,
+so it was silent and not down, and silent nodes were not examined.
+
+| Option | Outcome |
+|---|---|
+| Take a stale report, among fresh ones, for a slow link | Not built. A node that has lost only the leader looks just the same, and must keep its duties |
+| Examine a silent node that owners list as trailing | Not built. In two traces that began 4 to 5 s after the fault, and it covers only voters |
+| Every node reports whose pings were late | Not built. It adds to every report, for what is rare |
+| The leader has the last two nodes that vouched for a silent node ping it | Chosen. It costs nothing while all report, and at most 160 calls a second. The witnesses keep the time, so a slow or new leader convicts nobody |
+
+| Step, in the simulator | Named after | Relieved after |
+|---|---|---|
+| Before, 30 seeds | Never, in 11 | Never, in 11 |
+| Witnesses, 32 seeds | 3.3 to 5.0 s; 8.8 s in one that was found down first | Up to 11.5 s |
+| And the log is fetched from a slow link last, 60 seeds | 3.4 to 5.0 s | 1.0 to 5.6 s |
+
+The second fault had been hidden by the first. A new epoch asked the old owner first for the tail of the log, and a call does not time out while bytes
+trickle in, so the shard waited 6 s for records that a prompt member had too. A second of what remains is the wait for the old owner's seal.
+
+Once relieved, the node has no neighbours, and in over half the seeds it counts as down for some seconds while its queue drains. Status used to drop the cause
+then, and now keeps it. The test has its bound back, and runs on eight seeds.
+
 ## A full cluster
 
 Letting `DEL` through the write gate is not enough. Writes went on until the debt limit, so the deletions stood in the log behind debt that no holder had room
@@ -64,5 +90,7 @@ with one of them three quarters of the time: better, but the line still follows 
 
 - A new leader starts with blank records, so a node that is slow only under load relapses once.
 - A write node whose disk hangs goes on serving for a while, and its shards pause for about a second when they move.
-- The verdict rests on the node's own reports. Behind a queue of 4 s on its link, it is named after 7.5 s. Its peers' pings would tell sooner, and are not reported.
+- A node whose link is flooded and that has fewer than two neighbours is judged only by its own reports.
+- A flooded node that is found down before it is named is relieved at once, but named only when its reports get through.
+- A node that is found down before it is named comes back with a clean record. On real machines a link capped to 10 Mbit/s, under a load of 25, flapped so for 18 s. That was before the witnesses, which do not address it.
 - A disk that fails one write in five passes the probe.

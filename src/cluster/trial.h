@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "peer/process.h"
 
 namespace tercet {
 
@@ -13,6 +14,14 @@ struct Echo {
   using Reply = Bytes;
 
   Bytes padding;
+};
+
+// From the leader, to a neighbour of a node whose reports have stopped: ping that node.
+struct PingFor {
+  static constexpr std::string_view kName = "control.ping_for.1";
+  using Reply = bool;  // Whether the ping was back within kReportInterval.
+
+  NodeId node{};
 };
 
 // From the leader, to a node whose link was slow. An idle link that is thin is as prompt as any, so the node is to pad

@@ -22,7 +22,7 @@ std::vector<Record> ParseReply(const FetchRecords& request, const std::vector<By
 
 }  // namespace
 
-Fetcher::Fetcher(Peers& peers, LogStore& store) : peers_(peers), store_(store) {
+Fetcher::Fetcher(Peers& peers, LogStore& store, const ClusterMap& map) : peers_(peers), store_(store), map_(map) {
   queues_[Purpose::kTail].free_places = 64;
   queues_[Purpose::kReplay].free_places = 3;
   queues_[Purpose::kBackfill].free_places = 1;
@@ -68,9 +68,11 @@ void Fetcher::StartWaiting(Purpose purpose) {
 
 void Fetcher::TryNextSource(std::unique_ptr<Job> job) {
   std::erase(job->sources, peers_.self().node);
-  // Asking a node that is frozen would hold the job up, so those that answer go first.
-  auto source = std::ranges::find_if(job->sources, [this](NodeId node) { return !peers_.Suspected(node); });
-  if (source == job->sources.end()) source = job->sources.begin();
+  // Asking a node that is frozen would hold the job up, and so would a flooded link, over which no call times out.
+  const auto source = std::ranges::min_element(job->sources, {}, [this](NodeId id) {
+    const NodeInfo* node = map_.Find(id);
+    return std::pair(peers_.Suspected(id), node != nullptr && node->ailment == Ailment::kSlowLink);
+  });
   if (source == job->sources.end()) return Finish(std::move(job), {});
   const NodeId node = *source;
   job->sources.erase(source);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "cluster/cluster_map.h"
 #include "log/messages.h"
 #include "peer/peers.h"
 
@@ -24,7 +25,7 @@ class Fetcher {
   using Place = std::shared_ptr<void>;
   using Done = Callback<std::vector<Record>, Place>;
 
-  Fetcher(Peers& peers, LogStore& store);
+  Fetcher(Peers& peers, LogStore& store, const ClusterMap& map);
 
   // Gives consecutive records from the start of `wanted`, or none if neither this node nor any of `sources` did.
   void Fetch(ShardId shard, const Extent& wanted, const std::vector<NodeId>& sources, Purpose purpose, Done done);
@@ -47,6 +48,7 @@ class Fetcher {
 
   Peers& peers_;
   LogStore& store_;
+  const ClusterMap& map_;
   std::map<Purpose, Queue> queues_;
   std::set<ShardId> starved_;  // Those whose last replay got nothing.
   std::map<NodeId, Duration> patience_;

@@ -1,10 +1,10 @@
 #include "roles/checkup.h"
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "cluster/messages.h"
-#include "cluster/trial.h"
 
 namespace tercet {
 namespace {
@@ -40,6 +40,9 @@ uint64_t Checkup::Readings::lasting_us() const {
 Checkup::Checkup(Runtime& runtime, Peers& peers, const ClusterMap& map)
     : runtime_(runtime), peers_(peers), map_(map), beat_(runtime, kBeat, [this] { Beat(); }) {
   peers.Serve<Echo>([](const Process&, Echo echo, Responder<Echo> respond) { respond(std::move(echo.padding)); });
+  peers.Serve<PingFor>(life_.Bind([this](const Process&, const PingFor& ask, Responder<PingFor> respond) {
+    PingForLeader(ask.node, std::move(respond));
+  }));
   peers.On<LinkTrial>(life_.Bind([this](const Process&, const LinkTrial& trial) {
     trial_bytes_ = trial.bytes_per_second / (1s / kTrialBurst);
     trial_until_ = runtime_.Now() + 3 * kBeat;
@@ -98,6 +101,17 @@ void Checkup::PingPeers() {
       if (back) round_trips_[i] = runtime_.Now() - sent;
     }));
   }
+}
+
+// A call waits for as long as bytes trickle in, so this needs a timer of its own.
+void Checkup::PingForLeader(NodeId node, Responder<PingFor> respond) {
+  const auto answer = [waiting = std::make_shared<Responder<PingFor>>(std::move(respond))](bool prompt) {
+    if (*waiting) std::exchange(*waiting, nullptr)(prompt);
+  };
+  runtime_.After(kBeat, life_.Bind([answer] { answer(false); }));
+  peers_.Call(node, Echo{}, kBeat, life_.Bind([answer](const Result<Bytes>& back) {
+    if (back) answer(true);
+  }));
 }
 
 std::vector<NodeId> Checkup::ChoosePeers() {

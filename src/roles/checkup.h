@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/report.h"
+#include "cluster/trial.h"
 #include "peer/peers.h"
 #include "runtime/schedule.h"
 
@@ -38,6 +39,7 @@ class Checkup {
   void Beat();
   void ProbeDisk();
   void PingPeers();
+  void PingForLeader(NodeId node, Responder<PingFor> respond);
   std::vector<NodeId> ChoosePeers();
 
   Runtime& runtime_;

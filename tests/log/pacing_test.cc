@@ -103,7 +103,8 @@ TEST(Fetcher, ReplaysOfLowShardsGoFirstAndEachHoldsItsPlace) {
   Runtime& runtime = world.AddHost("a").Boot();
   Peers peers(runtime, {Process{NodeIdOf("a"), Incarnation{1}, MachineIdOf("a")}, "secret"});
   LogStore store(runtime, Settings{}, [](ShardId, bool) {});
-  Fetcher fetcher(peers, store);
+  const ClusterMap map;
+  Fetcher fetcher(peers, store, map);
   std::vector<ShardId> served;
   std::deque<Fetcher::Place> places;
   for (const ShardId shard : {9, 8, 7, 6, 4, 5}) {
@@ -124,7 +125,8 @@ TEST(Fetcher, ShardsWhoseLogNobodyHasDoNotKeepHigherOnesFromReplaying) {
   Runtime& runtime = world.AddHost("a").Boot();
   Peers peers(runtime, {Process{NodeIdOf("a"), Incarnation{1}, MachineIdOf("a")}, "secret"});
   LogStore store(runtime, Settings{}, [](ShardId, bool) {});
-  Fetcher fetcher(peers, store);
+  const ClusterMap map;
+  Fetcher fetcher(peers, store, map);
   std::map<ShardId, size_t> turns;
   std::deque<std::pair<ShardId, Fetcher::Place>> running;
   const auto fetch = [&](ShardId shard) {

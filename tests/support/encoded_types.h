@@ -30,7 +30,7 @@ using EncodedTypes = std::tuple<
     Identity, Opening, Checkpoint, ShardMemory, Manifest, deep::SavedManifest, SavedTopList,
     control::ClusterRecord, control::NodeRecord, control::ShardRecord, control::Election::Claim,
     // Messages.
-    Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, Echo, LinkTrial,
+    Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, Echo, PingFor, LinkTrial,
     control::AdminRequest, control::AskBuild,
     LogFrame, Seal, FetchRecords, AskStanding, CallRoll,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,

@@ -8,27 +8,34 @@ namespace {
 
 using testing::HasSubstr;
 
+Shape WardShape() { return {.shards = 8, .writes = 4, .merges = 2, .backups = 3}; }
+
+nlohmann::json StatusIn(Cluster& cluster, const std::string& name) {
+  const nlohmann::json status = cluster.Status().value();
+  for (const auto& node : status.at("nodes")) {
+    if (node.at("name") == name) return node;
+  }
+  return {};
+}
+
+// Shards in which clients wait for the node: it owns, votes or, if `merging` counts, merges.
+size_t DutiesIn(Cluster& cluster, const std::string& name, bool merging = true) {
+  const auto named = [&](const Process& process) { return cluster.NameOf(process) == name; };
+  size_t duties = 0;
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+    const std::string tag = cluster.TagIn(shard);
+    duties +=
+        std::ranges::any_of(cluster.PlacementOf(tag).members, named) || (merging && cluster.MergerOf(tag) == name);
+  }
+  return duties;
+}
+
 class Ward : public Script {
  protected:
-  explicit Ward(const Shape& shape = {.shards = 8, .writes = 4, .merges = 2, .backups = 3}) : Script(shape) {}
+  explicit Ward(const Shape& shape = WardShape()) : Script(shape) {}
 
-  nlohmann::json StatusOf(const std::string& name) {
-    const nlohmann::json status = cluster.Status().value();
-    for (const auto& node : status.at("nodes")) {
-      if (node.at("name") == name) return node;
-    }
-    return {};
-  }
-
-  // Shards in which clients wait for the node: it owns, votes or, if `merging` counts, merges.
-  size_t Duties(const std::string& name, bool merging = true) {
-    size_t duties = 0;
-    for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
-      const std::string tag = cluster.TagIn(shard);
-      duties += Contains(Names(cluster.PlacementOf(tag).members), name) || (merging && cluster.MergerOf(tag) == name);
-    }
-    return duties;
-  }
+  nlohmann::json StatusOf(const std::string& name) { return StatusIn(cluster, name); }
+  size_t Duties(const std::string& name, bool merging = true) { return DutiesIn(cluster, name, merging); }
 
   // The longest that a write and a read of an old key take, in any shard.
   Duration SlowestRequest() {
@@ -145,26 +152,52 @@ TEST_F(Ward, ThreeNodesThatAreSlowAtOnceAreEachBlamedForTheirOwnFault) {
   EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
 }
 
-TEST_F(Ward, ANodeWithAThinLinkGetsNoShardBackUntilTheLinkCouldCarryAShare) {
+// The seed decides whether the node's reports stop, come late, or are overtaken by a neighbour's suspicion.
+class ThinLink : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ThinLink, IsNamedAndGetsNoShardBackUntilItCouldCarryAShare) {
+  Cluster cluster(GetParam(), WardShape());
+  sim::World& world = cluster.world();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  Client client(cluster);
   Lifetime loading;
   ShardId writes = 0;
   std::function<void()> write = [&] {
     ++writes;
-    client.Submit(Set(cluster.TagIn(writes % 8) + std::to_string(writes % 200), Noise(4 * kKiB)), [](const auto&) {});
+    std::string noise(4 * kKiB, '\0');
+    std::ranges::generate(noise, [&] { return static_cast<char>(world.random().Next()); });
+    client.Submit(Set(cluster.TagIn(writes % 8) + std::to_string(writes % 200), noise), [](const auto&) {});
     world.After(4ms, loading.Bind(write));
   };
   write();
   world.LimitUplink(cluster.host("write-1"), 200 * kKiB);
-  // Its reports, too, wait behind 4 s of other bytes.
-  world.RunFor(10s);
-  for (int second = 0; second < 12; ++second, world.RunFor(1s)) {
-    ASSERT_EQ(Duties("write-1"), 0) << second;
-    ASSERT_EQ(StatusOf("write-1").at("ailment"), "slow-link") << second;
+  const Instant began = world.Now();
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("control.ailment.slow-link") > 0; }, 6s));
+  for (world.RunFor(4s); world.Now() - began < 22s; world.RunFor(1s)) {
+    SCOPED_TRACE(Seconds(world.Now() - began));
+    ASSERT_EQ(DutiesIn(cluster, "write-1"), 0);
+    if (world.Now() - began >= 10s) {
+      ASSERT_EQ(StatusIn(cluster, "write-1").at("ailment"), "slow-link");
+    }
   }
 
   world.HealAll();
   world.RunFor(8s);
-  EXPECT_GT(StatusOf("write-1").at("capacity"), 0);
+  EXPECT_GT(StatusIn(cluster, "write-1").at("capacity"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ThinLink, testing::Range<uint64_t>(1, 9));
+
+TEST_F(Ward, ANodeThatHasLostOnlyTheControllerKeepsItsDuties) {
+  Workload workload(cluster);
+  const size_t duties = Duties("write-1");
+  Cut("write-1", "control-1");
+  world.RunFor(15s);
+  EXPECT_GT(world.counter("control.witnesses_asked"), 0);
+  EXPECT_EQ(world.counter("control.share_cut"), 0);
+  EXPECT_EQ(Duties("write-1"), duties);
+  world.HealAll();
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
 }
 
 TEST_F(Ward, WhenAllAreSlowOrOneFreezesOnceNobodyLosesAShare) {

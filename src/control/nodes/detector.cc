@@ -1,8 +1,10 @@
 #include "control/nodes/detector.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "cluster/messages.h"
+#include "cluster/trial.h"
 
 namespace tercet::control {
 namespace {
@@ -15,6 +17,9 @@ constexpr Duration kProbeGap = 80ms;
 // When thousands are out of touch, the leader is new or overloaded, and dialling them all would keep it from hearing
 // any.
 constexpr size_t kUnaccusedProbedPerTick = 32;
+constexpr size_t kInquiriesPerTick = 8;
+// One round of late pings may be the witnesses' own pause.
+constexpr unsigned kLateRoundsToChoke = 2;
 // How long a suspicion must outlast proof that the accused is alive, for the link to be at fault.
 constexpr Duration kBrokenAfter = 150ms;
 // A node that has just come back has yet to be redialled.
@@ -40,6 +45,7 @@ void Detector::Track(const Process& process) {
   if (subject.process == process) return;
   if (subject.finding.seen && subject.finding.health != Health::kDown) NoteFall(subject);
   subject.process = process;
+  subject.inquiry.late_rounds = subject.inquiry.late = 0;
   subject.tracked_at = subject.finding.since = runtime_.Now();
   DropStaleAccusations(subject, true);
 }
@@ -67,7 +73,10 @@ void Detector::OnReport(NodeId node, const std::vector<NodeId>& hears, const std
   subject.failed = subject.lost = false;
   subject.hears = hears;
   for (const NodeId id : hears) {
-    if (Subject* other = Find(id)) other->vouched_at = now;
+    Subject* other = Find(id);
+    if (other == nullptr) continue;
+    other->vouched_at = now;
+    if (other->witnesses[0] != node) other->witnesses = {node, other->witnesses[0]};
   }
   for (const NodeId id : suspects) {
     if (Subject* other = Find(id); other != nullptr && id != node) Accuse(subject, *other);
@@ -173,6 +182,45 @@ void Detector::Tick() {
   std::ranges::sort(quiet);
   for (const auto& [since, id] : quiet) ProbeUnaccused(subjects_.at(id));
   unaccused_probed_ = 0;
+  Inquire();
+}
+
+// A flooded link lets an old report through now and then, so only a prompt ping ends an inquiry.
+void Detector::Inquire() {
+  const Instant now = runtime_.Now();
+  std::vector<std::tuple<bool, Instant, NodeId>> due;
+  for (auto& [id, subject] : subjects_) {
+    Inquiry& inquiry = subject.inquiry;
+    if (subject.finding.health == Health::kDown || now - inquiry.late_at > kSilentAfter) inquiry.late_rounds = 0;
+    const bool fresh = inquiry.late_rounds == 0;
+    const bool wanted = !fresh || (subject.finding.health == Health::kSilent && Vouched(subject));
+    if (wanted && subject.witnesses[1] && inquiry.open == 0 && now - inquiry.asked_at >= kReportInterval) {
+      due.emplace_back(fresh, inquiry.asked_at, id);
+    }
+  }
+  std::ranges::sort(due);
+  due.resize(std::min(due.size(), kInquiriesPerTick));
+  for (const auto& [fresh, asked_at, id] : due) AskWitnesses(subjects_.at(id));
+}
+
+void Detector::AskWitnesses(Subject& subject) {
+  runtime_.Count("control.witnesses_asked");
+  subject.inquiry.asked_at = runtime_.Now();
+  subject.inquiry.late = 0;
+  const auto done = [this, process = subject.process](const Result<bool>& prompt) {
+    Subject* pinged = Find(process.node);
+    if (pinged == nullptr || pinged->inquiry.open == 0) return;
+    Inquiry& inquiry = pinged->inquiry;
+    if (prompt && !*prompt && pinged->process == process) ++inquiry.late;
+    if (--inquiry.open > 0) return;
+    inquiry.late_rounds = inquiry.late == pinged->witnesses.size() ? inquiry.late_rounds + 1 : 0;
+    if (inquiry.late_rounds > 0) inquiry.late_at = runtime_.Now();
+  };
+  for (const std::optional<NodeId>& witness : subject.witnesses) {
+    if (!witness) continue;
+    ++subject.inquiry.open;
+    peers_.Call(*witness, PingFor{subject.process.node}, 2 * kReportInterval, life_.Bind(done));
+  }
 }
 
 void Detector::Judge(Subject& subject) {
@@ -216,6 +264,10 @@ void Detector::NoteFall(Subject& subject) {
 }
 
 bool Detector::Accused(const Subject& subject) const { return runtime_.Now() - subject.accused_at < kAccusationLife; }
+
+bool Detector::Choked(const Subject& subject) const {
+  return subject.finding.health != Health::kDown && subject.inquiry.late_rounds >= kLateRoundsToChoke;
+}
 
 bool Detector::Vouched(const Subject& subject) const { return runtime_.Now() - subject.vouched_at < kSilentAfter; }
 

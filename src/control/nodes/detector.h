@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <set>
@@ -15,7 +16,8 @@ namespace tercet::control {
 // the node's neighbours say. Neither is enough alone.
 //
 // It keeps no heartbeat of its own, which would cost a core at 4,000 nodes. It probes a node when the link resets,
-// when a neighbour suspects it, and when its reports stop.
+// when a neighbour suspects it, and when its reports stop. If they stop and neighbours still hear it, it has two of
+// those ping it, to tell a node that has lost only the leader from one whose link is flooded.
 class Detector {
  public:
   enum class Health : uint8_t {
@@ -44,12 +46,14 @@ class Detector {
   // To be called about ten times a second.
   void Tick();
 
-  // Requires: the node is tracked, as for the next two.
+  // Requires: the node is tracked, as for the next three.
   const Finding& Of(NodeId node) const { return subjects_.at(node).finding; }
   // Down, or nobody can say that it isn't.
   bool SeemsDown(NodeId node) const;
   // Something is amiss with it, and the outcome is open.
   bool InDoubt(NodeId node) const;
+  // Its neighbours hear it, but their pings do not come back in time. Its own reports are then stale, if any arrive.
+  bool Choked(NodeId node) const { return Choked(subjects_.at(node)); }
   size_t reporting() const { return reporting_; }
   // When that last reached a new high.
   Instant grew_at() const { return grew_at_; }
@@ -61,6 +65,15 @@ class Detector {
     std::optional<Instant> contradicted_at;  // When the accused was first found alive all the same.
     Instant repeated_at;
     bool broken = false;
+  };
+
+  // What the neighbours that ping a node for the leader have found.
+  struct Inquiry {
+    Instant asked_at = kNever;
+    Instant late_at = kNever;
+    unsigned open = 0;         // Questions of this round.
+    unsigned late = 0;         // Answers of this round.
+    unsigned late_rounds = 0;  // In a row.
   };
 
   struct Subject {
@@ -79,6 +92,8 @@ class Detector {
     bool cut_off = false;
     unsigned falls = 0;
     std::vector<NodeId> hears;
+    std::array<std::optional<NodeId>, 2> witnesses;  // The last two nodes that vouched for it, latest first.
+    Inquiry inquiry;
     std::map<NodeId, Accusation> accusations;  // By this node.
     std::multiset<NodeId> broken;              // The other ends, once for each end that says so.
   };
@@ -92,9 +107,12 @@ class Detector {
   void SetBroken(Subject& one, NodeId other, bool broken);
   void SendProbe(Subject& subject);
   void ProbeUnaccused(Subject& subject);
+  void Inquire();
+  void AskWitnesses(Subject& subject);
   void Judge(Subject& subject);
   void NoteFall(Subject& subject);
   bool Accused(const Subject& subject) const;
+  bool Choked(const Subject& subject) const;
   bool Vouched(const Subject& subject) const;
 
   Runtime& runtime_;

@@ -37,6 +37,8 @@ constexpr double kTriflingBytes = 4.0 * kMiB;
 constexpr double kLinkBytesPerByte = 3;
 // A trial can be wrong about a link with long round trips, so in the end the node gets another chance.
 constexpr Duration kLongestTrial = 10min;
+// By then the queue on a relieved link has drained, and a node that is still silent is simply down.
+constexpr Duration kLongestFlood = 30s;
 
 struct DelayKind {
   Ailment ailment;
@@ -118,6 +120,15 @@ Examiner::Chart& Examiner::ChartOf(const Node& node) {
   return chart;
 }
 
+Examiner::Patient Examiner::Admit(const Node& node) {
+  Vitals vitals = node.report.load.vitals;
+  // What the node would say, if its reports got through.
+  if (detector_.Choked(node.id())) vitals.link_delay_us = kReportInterval / 1us;
+  Patient patient{&node, &ChartOf(node)};
+  for (size_t i = 0; i < kDelays; ++i) patient.delays_us[i] = static_cast<double>(vitals.*kDelayKinds[i].us);
+  return patient;
+}
+
 void Examiner::OnReport(NodeId node, const NodeReport& report) {
   const Instant now = runtime_.Now();
   Chart& chart = ChartOf(*roster_.Find(node));
@@ -139,11 +150,14 @@ void Examiner::Tick() {
   std::array<std::vector<Patient>, 3> by_role;
   std::vector<double> disk_waits;
   for (const auto& [id, node] : roster_.nodes()) {
-    if (!node.reported() || detector_.Of(id).health != Detector::Health::kUp) {
-      ChartOf(node).diagnosis.news = false;
+    const bool reports = node.reported() && detector_.Of(id).health == Detector::Health::kUp;
+    if (!reports && !detector_.Choked(id)) {
+      Chart& chart = ChartOf(node);
+      chart.diagnosis.news = false;
+      if (ticked_at_ - chart.examined_at > kLongestFlood) chart.diagnosis.explains_silence = false;
       continue;
     }
-    by_role[static_cast<size_t>(node.info().role)].push_back({&node, &ChartOf(node)});
+    by_role[static_cast<size_t>(node.info().role)].push_back(Admit(node));
     const Vitals& vitals = node.report.load.vitals;
     disk_waits.push_back(static_cast<double>(std::max(vitals.disk_wait_us, vitals.disk_delay_us)));
   }
@@ -160,23 +174,26 @@ void Examiner::Tick() {
       if (!diagnosis.disabled()) RationDuties(patient, norms_[role]);
       if (patient.node->info().role != Role::kWrite) RationFiles(patient, norms_[role]);
       Conclude(patient, norms_[role], before);
+      patient.chart->examined_at = ticked_at_;
     }
   }
 }
 
 void Examiner::Survey(const std::vector<Patient>& patients, Duration elapsed, Norm& norm) {
   // A node that has been relieved is prompt because it is idle.
-  std::vector<const Node*> working;
+  std::vector<const Patient*> working;
   bool room = false;
   bool copying = false;
   norm.nodes = norm.sound = 0;
-  for (const auto& [node, chart] : patients) {
+  for (const Patient& patient : patients) {
+    const Node* node = patient.node;
+    const Chart* chart = patient.chart;
     room = room || (!chart->slow_since && HasRoomForFiles(*node, chart->diagnosis));
     copying = copying || node->copied_bytes.rate() > 0;
     if (chart->diagnosis.disabled() || node->record.draining) continue;
     ++norm.nodes;
     if (chart->duties.share() < 0.5) continue;
-    working.push_back(node);
+    working.push_back(&patient);
     if (!chart->slow_since && runtime_.Now() >= chart->trailing_until) ++norm.sound;
   }
   if (!room || copying) norm.files_tight_at = runtime_.Now();
@@ -184,13 +201,13 @@ void Examiner::Survey(const std::vector<Patient>& patients, Duration elapsed, No
   const auto median = [&working](const auto& figure) {
     std::vector<double> values;
     values.reserve(working.size());
-    for (const Node* node : working) values.push_back(static_cast<double>(figure(*node)));
+    for (const Patient* patient : working) values.push_back(figure(*patient));
     return Median(std::move(values));
   };
-  norm.requests = median(RequestsOf);
-  norm.bytes = median(BytesOf);
+  norm.requests = median([](const Patient& patient) { return RequestsOf(*patient.node); });
+  norm.bytes = median([](const Patient& patient) { return BytesOf(*patient.node); });
   for (size_t i = 0; i < kDelays; ++i) {
-    const auto delay = [i](const Node& node) { return node.report.load.vitals.*kDelayKinds[i].us; };
+    const auto delay = [i](const Patient& patient) { return patient.delays_us[i]; };
     UpdateUsual(norm.delays_us[i], median(delay), elapsed);
   }
 }
@@ -212,7 +229,8 @@ void Examiner::CheckAbility(const Patient& patient) {
          : Blame(diagnosis, Ailment::kFailingDisk, vitals.disk_error);
   } else if (!node.record.address_fault.empty()) {
     // A dial also times out on a link that is flooded.
-    const bool flooded = static_cast<double>(vitals.link_delay_us) >= Microseconds(kReportInterval);
+    const bool flooded =
+        detector_.Choked(node.id()) || static_cast<double>(vitals.link_delay_us) >= Microseconds(kReportInterval);
     Blame(diagnosis, flooded && diagnosis.ailment == Ailment::kSlowLink ? Ailment::kSlowLink : Ailment::kWrongAddress,
           node.record.address_fault);
   } else if (now < chart.full_until && now >= chart.stalled_until) {
@@ -235,7 +253,7 @@ Examiner::Sign Examiner::WorstSign(const Patient& patient, const Norm& norm) {
   Sign worst;
   for (size_t i = 0; i < kDelays; ++i) {
     const DelayKind& kind = kDelayKinds[i];
-    const auto us = static_cast<double>(node.report.load.vitals.*kind.us);
+    const double us = patient.delays_us[i];
     const double leeway = std::pow(load, kind.load_exponent) * (replaying ? kOutlier : 1);
     const double excess = us / (leeway * std::max(Microseconds(kind.floor), kOutlier * norm.delays_us[i]));
     if (excess > 1) {
@@ -302,8 +320,8 @@ void Examiner::Conclude(const Patient& patient, const Norm& norm, Ailment before
   if (diagnosis.recovering && !diagnosis.stalled && chart.duties.full() && chart.files.full()) {
     Blame(diagnosis, Ailment::kNone);
   }
-  const bool on_trial = diagnosis.ailment == Ailment::kSlowLink && diagnosis.capacity == 0 &&
-                        runtime_.Now() - chart.duties.changed_at() < kLongestTrial;
+  diagnosis.explains_silence = diagnosis.ailment == Ailment::kSlowLink && diagnosis.capacity == 0;
+  const bool on_trial = diagnosis.explains_silence && runtime_.Now() - chart.duties.changed_at() < kLongestTrial;
   diagnosis.trial_bytes_per_second = on_trial ? static_cast<uint64_t>(kLinkBytesPerByte * norm.bytes) : 0;
   diagnosis.news = diagnosis.current() != before;
   if (!diagnosis.news) return;

@@ -14,9 +14,10 @@ namespace tercet::control {
 
 struct Diagnosis {
   Ailment ailment = Ailment::kNone;
-  std::string evidence;     // In plain words. May be empty.
-  bool recovering = false;  // The ailment no longer shows, and the node is getting its share back.
-  bool news = false;        // The last tick changed current().
+  std::string evidence;           // In plain words. May be empty.
+  bool recovering = false;        // The ailment no longer shows, and the node is getting its share back.
+  bool news = false;              // The last tick changed current().
+  bool explains_silence = false;  // It holds even if the node seems down, as one behind a flooded link does.
   // As in Condition.
   bool disk_full = false;
   bool stalled = false;
@@ -59,6 +60,7 @@ class Examiner {
     Diagnosis diagnosis;
     Ration duties;
     Ration files;
+    Instant examined_at;
     Instant usual_at;  // When it last did not stand out.
     std::optional<Instant> slow_since;
     std::optional<Instant> stalled_since;
@@ -72,6 +74,7 @@ class Examiner {
   struct Patient {
     const Node* node;
     Chart* chart;
+    std::array<double, kDelays> delays_us{};
   };
   // What is usual for the nodes of one role.
   struct Norm {
@@ -90,6 +93,7 @@ class Examiner {
   };
 
   Chart& ChartOf(const Node& node);
+  Patient Admit(const Node& node);
   void CheckAbility(const Patient& patient);
   void Survey(const std::vector<Patient>& patients, Duration elapsed, Norm& norm);
   Sign WorstSign(const Patient& patient, const Norm& norm);

@@ -61,7 +61,8 @@ void AppendRow(const Outlook& outlook, const NodeRow& row, std::string& out) {
   object.Add("newest_version", node.record.build.versions.newest);
   object.Add("reporting", worker.presence == Presence::kUp);
   object.Add("unreachable", unreachable);
-  const Ailment ailment = row.down() ? Ailment::kNone : outlook.examiner.Of(node.id()).ailment;
+  const Diagnosis& diagnosis = outlook.examiner.Of(node.id());
+  const Ailment ailment = row.down() && !diagnosis.explains_silence ? Ailment::kNone : diagnosis.ailment;
   object.Add("ailment", TextOf(ailment).name);
   object.Add("capacity", worker.stalled ? 0.0 : worker.capacity);
   object.Add("file_capacity", worker.stalled ? 0.0 : worker.file_capacity);

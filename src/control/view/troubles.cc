@@ -84,7 +84,7 @@ std::vector<Trouble> ListTroubles(const Outlook& outlook) {
   std::vector<Trouble> troubles = ListTroubles(outlook.watch);
   for (const auto& [id, node] : outlook.roster.nodes()) {
     const Diagnosis& diagnosis = outlook.examiner.Of(id);
-    if (diagnosis.ailment != Ailment::kNone && !outlook.detector.SeemsDown(id)) {
+    if (diagnosis.ailment != Ailment::kNone && (diagnosis.explains_silence || !outlook.detector.SeemsDown(id))) {
       troubles.push_back(TroubleOf(outlook, node, diagnosis));
     }
   }
