@@ -83,6 +83,7 @@ one that lacks the files would spend its reserve on copying them. Only the leade
 None has been reproduced.
 
 - A cursor does not name its node. If a node with another name takes over an address in the middle of a walk, the client goes on there, and misses the rest of the old node's shards.
+  Since mended in part: a node now also lists the shards of any listed node that had its address. A removed node's address is forgotten, so that case remains, and the manual says so.
 - A first chunk of 0.1.0 that a power cut tore in a new file counts as damage, since its sectors have no stamps. That errs on the safe side.
 
 ## Looked for, and not found

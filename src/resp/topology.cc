@@ -307,10 +307,18 @@ bool Topology::Lists(ShardId shard) const {
   if (entry.proposal && entry.proposal->next.Serves(self_)) return true;
   // It may have keys all the same, if etcd was lost.
   if (!entry.active) return true;
-  if (entry.active->Serves(self_) || Contains(entry.former_nodes, self_)) return true;
+  // Clients know a node by its address, which this one may have taken over.
+  const NodeInfo* self = map_.Find(self_);
+  const auto is_here = [&](NodeId node) {
+    const NodeInfo* other = map_.Find(node);
+    return node == self_ || (self != nullptr && other != nullptr && other->address == self->address);
+  };
+  if (is_here(entry.active->owner().node) || std::ranges::any_of(entry.active->backups, is_here, &Process::node) ||
+      std::ranges::any_of(entry.former_nodes, is_here)) {
+    return true;
+  }
   // A client may pass over a node that is down, so a shard that has no other is listed by all.
   const NodeInfo* owner = OwnerOf(map_, shard);
-  const NodeInfo* self = map_.Find(self_);
   if (self != nullptr && self->role == Role::kBackup) return entry.readers.empty();
   return owner == nullptr || !owner->up;
 }

@@ -146,6 +146,17 @@ TEST_F(Scans, ScanDoesNotPassOverAShardWithNoPlacement) {
   EXPECT_THAT(Call("SCAN 0"), StartsWith("-CLUSTERDOWN"));
 }
 
+TEST_F(Scans, ScanListsTheShardsOfTheNodeThatHadThisAddress) {
+  backend.Put("b", "in the first shard");
+  SetOwner(0, "write-2");
+  const NodeId replaced = NodeIdOf("write-0");
+  map.nodes[replaced] = {{replaced}, "write-0", "write-0", Role::kWrite, {"elsewhere", 6380}};
+  map.shards[0].former_nodes = {replaced};
+  EXPECT_EQ(Call("SCAN 0"), "[0 []]");
+  map.nodes[replaced].address = map.nodes[NodeIdOf("write-1")].address;
+  EXPECT_EQ(Call("SCAN 0"), "[0 [b]]");
+}
+
 TEST(Glob, MatchesAsRedisDoes) {
   for (const char* pattern : {"*", "h?llo", "h*l*o*", "h[ae]llo", "h[^a]llo", "h[f-a]llo", "h\\ello", "hell[o"}) {
     EXPECT_TRUE(GlobMatches(pattern, "hello")) << pattern;
