@@ -60,3 +60,10 @@ A flag in the log's frames was considered for backups, but write nodes would the
   at the append would let most writes skip the first and save the second, about 3% together.
 - With 2,048 shards on two write nodes nearly every write is a record of its own, and the request path is under a tenth of the cost.
 - A hot `GET` costs about 5 µs here, a fifth of it in the kernel, with no function above 4%.
+
+## What huge pages cost in memory
+
+"3% more resident memory" held for the rollout mix, and not for tiny writes. `test_memtables_of_tiny_writes` went past its bound of 229 MiB: peaks were 195 to 239 MiB with huge
+pages, and 167 to 211 without. A shorter decay of free pages (203 to 238) and a looser fit of extents (195 to 239) did not help. The cause was older: a 32 MiB memtable of 12-byte
+entries has a million keys, and its sort grows two arrays of 32 bytes a key, whose discarded copies leave holes that a huge page keeps resident. A memtable is now also flushed at
+250,000 keys, which ordinary values never reach. The peaks are 130 to 160 MiB (six runs).

@@ -41,11 +41,15 @@ class Memtable {
 
   std::shared_ptr<const void> memory() const { return arena_; }
   uint64_t bytes() const { return arena_->bytes() + index_.bytes() + (sorted_ ? sorted_->bytes() : 0); }
+  // Whether to flush it, however few its bytes: the sort takes 64 for each key, which no budget counts.
+  bool crowded() const { return index_.keys() >= kMostKeys; }
 
   // Indexes what it holds, and from now on what arrives. Find and Slice do this themselves.
   void PrepareToRead();
 
  private:
+  static constexpr size_t kMostKeys = 250'000;
+
   // How far a consumer has come through the extents.
   struct Cursor {
     size_t extent = 0;

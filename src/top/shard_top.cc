@@ -49,7 +49,7 @@ void ShardTop::Apply(LogIndex index, std::string_view batch) {
   active_->Append(batch);
   if (dead_) dead_->OnApplied(batch);
   CountMemory();
-  if (active_->bytes() >= context_.budget.memtable_limit()) Flush();
+  if (active_->bytes() >= context_.budget.memtable_limit() || active_->crowded()) Flush();
 }
 
 void ShardTop::Inherit(Runs runs) {
