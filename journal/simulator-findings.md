@@ -182,3 +182,5 @@ With the fix, at efb2651, seeds 8,100,001 to 8,150,000 had no failure.
   The cluster finished the drain and status said `draining`, which is right. The read-back had expected that node to serve, and now leaves out one that status lists as draining.
 
 Over 55,000 seeds from 10,010,000 and from 11,000,000 ran on eight successive commits, from f016dcc to 3ff172a, so not all on the last. None showed a loss or a wrong answer, or lacked a verdict. The four that failed are above.
+
+With all those fixes, at 699104d, the 50,000 new seeds from 20,000,000 to 20,049,999 had no failure.
