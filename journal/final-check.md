@@ -1,4 +1,4 @@
-# The last check of the promises
+# The last check of 0.1.0's promises
 
 A model that had no hand in the code made this check, with a recording client and a checker of its own. **No run on efb2651, or on 01a5d6f
 before it, showed a loss or a wrong answer**, on one machine or on 13. Earlier commits had [one wrong answer and one needless outage](#findings), both fixed.
