@@ -4,7 +4,7 @@
 # make lint     checks format and lints
 # make golden   writes the golden files again, after a change of format that is meant
 # make fuzz     fuzzes the parsers
-# make models   checks the Spin models, in about seven minutes
+# make models   checks the Spin models, in about half an hour
 # make package  builds a Debian package in build/release
 
 JOBS ?= $(shell scripts/jobs.sh)
