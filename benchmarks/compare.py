@@ -40,18 +40,20 @@ Figures = dict[str, float]
 
 # Default settings, on as many nodes as suit 16 cores.
 FULL = "--write 4 --merge 2 --backup 4"
+# Four write nodes' loops are full at about a million writes a second.
+WIDE = "--write 8 --merge 2 --backup 4"
 # With these budgets the four nodes that take writes and the two merge nodes may use 896 MiB together. The tops are
 # small beside the data, so that a short run spans several deep merges.
 LEAN = "--set backup_copies=1 --set memtable_bytes=128MiB --set cache_bytes=64MiB --set top_bytes=256MiB"
 # A model of that cluster at a quarter of the size, so that ten times its data fits on a small disk.
 QUARTER = "--set backup_copies=1 --shards 16 --set memtable_bytes=32MiB --set cache_bytes=16MiB --set top_bytes=64MiB"
-TERCET_STORES = {"tercet": FULL, "tercet-tls": f"{FULL} --tls", "tercet-lean": LEAN, "tercet-small": QUARTER,
-                 "tercet-tenfold": QUARTER}
+TERCET_STORES = {"tercet": FULL, "tercet-wide": WIDE, "tercet-tls": f"{FULL} --tls", "tercet-lean": LEAN,
+                 "tercet-small": QUARTER, "tercet-tenfold": QUARTER}
 # These have this much of the data, and run for this share of the time.
 RESIZED = {"tercet-small": (0.25, 0.7), "tercet-tenfold": (2.5, 3)}
 # What the variants run, unless --cases says.
 MAIN_CASES = {"tercet-lean": ("state", "history", "large"), "tercet-tls": ("rollout",),
-              **dict.fromkeys(RESIZED, ("state",))}
+              "tercet-wide": ("rollout", "rollout-2m"), **dict.fromkeys(RESIZED, ("state",))}
 PEER_PAIRS = 6
 # Each data set is about 4.5 GiB of keys and values.
 METERS = {"state": 500_000, "history": 6_500, "large": 6_000}
