@@ -53,3 +53,27 @@ Keeping the old setting would have flattered Tercet by 30%. The comparison uses 
 
 The baseline, 672f99c, takes 468,000 to 505,000 writes/s of the mix in a closed loop, at 57,900 to 62,300 per core-second, with a read p99 of
 over a second (three runs of 30 s).
+
+## How the figure moved
+
+Single runs of the store `tercet` on the case `rollout`, on quiet machines except where the row says. Machines differ, so small steps mean little.
+
+| Commit | What it added | Writes/s | Per core-second | µs a write: write, backup, merge nodes |
+|---|---|---|---|---|
+| cff0c24 | Release 0.1.0 | 546,000 | 63,200 | |
+| e680774 | Conditional writes decided at the end of the log | 699,000 | 78,000 | |
+| 48bf5d0 | Ceilings, and the cut | 687,000 | 97,400 | 5.98, 3.38, 0.85 |
+| f016dcc | Huge pages, and a late third member (a noisy host) | 801,000 | 105,500 | 5.36, 3.22, 0.83 |
+| d10d4c5 | Resting loops, longer flushes, the top's write-back, spread hand-offs | 950,000 | 136,800 | 4.34, 2.32, 0.61 |
+
+**Hand-offs stalled the log.** At 600,000 writes a second, write p99 was 614 ms at f016dcc. All 64 shards handed over within 8 s, and the disk held up the log: write p50 was
+500 ms while reads stayed near 20 ms. There was no such stall on tmpfs, and the same stall with plain `SET`s. At d10d4c5 the p99 was 30.7 ms.
+
+That one run was too little to call it cured. Three runs at 6bc75c6 gave 1,753, 754 and 860 ms. In the second the host was quiet and the p99 of reads was 11 ms, which points at the
+disk again. Debt fell by 1.9 GiB in each, so large merges fell within the measured time. We did not trace them, and don't know whether the guest's disk or a later commit made the difference.
+
+**Loops were full at any rate.** Before loops rested, each client packet got a turn of its own, so the write nodes' loops were full at any open-loop rate: 5.35 cores on five nodes at
+400,000 writes a second.
+
+**Left open.** Eight write nodes, offered 2 million a second, took 0.94, 1.02 and 1.68 million on 10 to 12 cores; the spread is unexplained. And reads with small budgets came out
+15 to 43% below 0.1.0 on a noisy guest, although a [run side by side](request-path-cost.md#what-each-change-gained) before the last changes to pacing had hot `GET`s 7% ahead.

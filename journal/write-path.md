@@ -5,7 +5,7 @@ backup copy, closed loop, one run on a busy machine). Its profile was flat: no s
 samples, flushes and small merges 30%, heavy merges 10%, the log thread 7% and copies 6%.
 
 The shares below are from single profiles on a machine that was busy with other work. They say where time went, not how
-much faster the whole became; [docs/benchmarks.md](../docs/benchmarks.md) has that.
+much faster the whole became; [the figures of 0.1.0](figures-of-0.1.0.md#against-the-baseline) have that.
 
 ## When to close a batch
 
