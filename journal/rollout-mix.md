@@ -77,3 +77,17 @@ disk again. Debt fell by 1.9 GiB in each, so large merges fell within the measur
 
 **Left open.** Eight write nodes, offered 2 million a second, took 0.94, 1.02 and 1.68 million on 10 to 12 cores; the spread is unexplained. And reads with small budgets came out
 15 to 43% below 0.1.0 on a noisy guest, although a [run side by side](request-path-cost.md#what-each-change-gained) before the last changes to pacing had hot `GET`s 7% ahead.
+
+## Hand-offs still come in waves
+
+We took the fall of the write p99 at 600,000 a second, from 614 to 31 ms, for a cure. It was one run on one guest; three on another gave 754 to 1,753 ms. So 6bc75c6 ran
+once more, for 66 s on an idle third guest, with `/sys/block/*/stat` sampled each second:
+
+| | Device, MB/s | Discarded, MB/s | Write p99 of a second |
+|---|---|---|---|
+| Between waves | 200 to 210 | 0 | 20 to 31 ms |
+| First wave: debt falls from 3.6 to 0.6 GB in 8 s | 430 to 790 | 230 to 740 | 30 to 101 ms |
+| Second wave, about 28 s later | 400 to 1,040 | Up to 160 | 24 to 39 ms |
+
+The whole run's p99 was 38 ms. With 16 shards a node the hand-offs still bunch, so the disk's load swings fivefold, and a guest whose disk is slower at that peak, or at discards,
+would stall the log. That is inferred: the stalled runs were not sampled. Pacing hand-offs by bytes, so that the device sees about the mean, is the next thing to try.
