@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
 #include <tuple>
 
 #include "base/quantity.h"
@@ -11,14 +10,15 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kOtherVoters = 14;
 constexpr Duration kPollEvery = 1s;
+constexpr Duration kSeekEvery = 100ms;
 // An answer is good to within half of the time that it took.
-constexpr Duration kLongestRoundTrip = 1s;
-// A machine that falls silent keeps its vote for this long, so that a partition does not hand the time to a few.
-constexpr Duration kVoteLasts = 5min;
-constexpr Duration kCloseEnough = 100ms;
-constexpr Duration kWarnAtError = 10s;
+constexpr Duration kLongestRoundTrip = ClusterClock::kError;
+constexpr size_t kContacts = 14;
+// At the start of a large cluster only this many machines ask all others, and the rest take the time from them.
+constexpr size_t kCountingMachines = 3;
+// Clocks that differ by more are not just a little off.
+constexpr Duration kSplit = 10s;
 
 // Far enough from the limits of Duration for any sum.
 constexpr Duration kLatestReading = 200 * 365 * 24h;
@@ -27,108 +27,165 @@ Duration Reading(Runtime& runtime) { return std::clamp<Duration>(runtime.WallClo
 
 }  // namespace
 
-ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ClusterMap& map,
+ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ClusterMap& map, Duration longest_deadline,
                            Function<std::vector<NodeId>()> neighbours)
     : runtime_(runtime),
       peers_(peers),
       map_(map),
+      longest_deadline_(longest_deadline),
       neighbours_(std::move(neighbours)),
+      asked_last_(peers.self().machine),
       ticker_(runtime, kPollEvery, [this] { Poll(); }) {
   peers.Serve<AskWallClock>(life_.Bind([this](const Process&, const AskWallClock&, Responder<AskWallClock> respond) {
-    respond(static_cast<UnixMs>(Reading(runtime_) / 1ms));
+    ClockReading reading{.wall = ToNow(OwnWall())};
+    if (times_) reading = {reading.wall, ToNow(times_->steady), ToNow(times_->shown), times_->agreed};
+    respond(reading);
   }));
 }
 
-UnixMs ClusterClock::Now() const {
-  if (!boot_time_) return 0;
-  return static_cast<UnixMs>(std::max<int64_t>((*boot_time_ + runtime_.Now().time_since_epoch()) / 1ms, 0));
+Duration ClusterClock::OwnWall() const { return Reading(runtime_) - runtime_.Now().time_since_epoch(); }
+
+UnixMs ClusterClock::ToNow(Duration time) const {
+  return static_cast<UnixMs>(std::max<int64_t>((time + runtime_.Now().time_since_epoch()) / 1ms, 0));
+}
+
+bool ClusterClock::ready() const {
+  return times_ || (seeking_since_ && runtime_.Now() - *seeking_since_ > kLongestRoundTrip + kSeekEvery);
+}
+
+UnixMs ClusterClock::Earliest() const { return times_ ? ToNow(std::min(times_->steady, times_->shown)) : 0; }
+
+std::optional<UnixMs> ClusterClock::Latest() const {
+  if (!times_) return std::nullopt;
+  return ToNow(std::max(times_->steady, times_->shown));
 }
 
 void ClusterClock::OnMapChanged() {
-  if (known() && votes_.size() >= kOtherVoters) return;
-  for (const Process& voter : Voters()) {
-    if (const auto vote = votes_.find(voter.machine); vote == votes_.end() || !vote->second.boot_time) Ask(voter);
-  }
-}
-
-std::vector<Process> ClusterClock::Voters() {
-  const std::vector<NodeId> neighbours = neighbours_();
-  std::vector<std::tuple<bool, uint64_t, Process>> ranked;
-  for (const auto& [id, node] : map_.nodes) {
-    if (!node.up) continue;
-    const uint64_t lot = Hash(RawBytes(id), static_cast<uint64_t>(peers_.self().node));
-    ranked.emplace_back(!std::ranges::binary_search(neighbours, id), lot, node.process);
-  }
-  std::ranges::sort(ranked);
-  std::set<MachineId> machines{peers_.self().machine};
-  std::vector<Process> voters;
-  for (const auto& [stranger, lot, process] : ranked) {
-    if (voters.size() < kOtherVoters && machines.insert(process.machine).second) voters.push_back(process);
-  }
-  return voters;
+  if (times_) return;
+  ListMachines();
+  if (seeking_since_) return;
+  seeking_since_ = runtime_.Now();
+  seeker_ = std::make_unique<Ticker>(runtime_, kSeekEvery, [this] { Seek(); });
+  Seek();
 }
 
 void ClusterClock::Poll() {
-  if (agreed()) Steer();
-  std::erase_if(votes_, [now = runtime_.Now()](const auto& entry) {
-    return !entry.second.asking && now - entry.second.heard > kVoteLasts;
-  });
-  for (const Process& voter : Voters()) Ask(voter);
+  ListMachines();
+  if (!agreed()) return Seek();
+  Steer();
+  WarnOfOwnClock();
+  AskInTurn();
 }
 
-void ClusterClock::Ask(const Process& voter) {
-  if (std::exchange(votes_[voter.machine].asking, true)) return;
-  own_vote_ = Reading(runtime_) - runtime_.Now().time_since_epoch();
-  auto on_reply = [this, machine = voter.machine, asked = runtime_.Now()](const Result<UnixMs>& reading) {
-    const Instant now = runtime_.Now();
-    Vote& vote = votes_[machine];
-    vote.asking = false;
-    if (reading && *reading <= static_cast<UnixMs>(kLatestReading / 1ms) && now - asked <= kLongestRoundTrip) {
-      vote.boot_time = static_cast<int64_t>(*reading) * 1ms - (asked + (now - asked) / 2).time_since_epoch();
-      vote.heard = now;
-    }
+void ClusterClock::ListMachines() {
+  machines_.clear();
+  for (const auto& [id, node] : map_.nodes) {
+    if (node.up || !machines_.contains(node.process.machine)) machines_[node.process.machine] = id;
+  }
+  machines_.erase(peers_.self().machine);
+  std::erase_if(votes_, [this](const auto& entry) { return !machines_.contains(entry.first); });
+  if (!agreed()) contacts_ = Contacts();
+}
+
+// Machines that are up come first, and among them the neighbours, to which there are links anyway.
+std::vector<MachineId> ClusterClock::Contacts() {
+  const std::vector<NodeId> neighbours = neighbours_();
+  std::vector<std::tuple<bool, bool, uint64_t, MachineId>> ranked;
+  size_t up_before_self = 0;
+  for (const auto& [machine, node] : machines_) {
+    const bool up = map_.Find(node)->up;
+    if (up && machine < peers_.self().machine) ++up_before_self;
+    const uint64_t lot = Hash(RawBytes(node), static_cast<uint64_t>(peers_.self().node));
+    ranked.emplace_back(!up, !std::ranges::binary_search(neighbours, node), lot, machine);
+  }
+  std::ranges::sort(ranked);
+  if (up_before_self >= kCountingMachines) ranked.resize(std::min(ranked.size(), kContacts));
+  std::vector<MachineId> contacts(ranked.size());
+  std::ranges::transform(ranked, contacts.begin(), [](const auto& entry) { return std::get<MachineId>(entry); });
+  return contacts;
+}
+
+void ClusterClock::Seek() {
+  if (times_) seeker_.reset();
+  if (agreed()) return;
+  for (const MachineId machine : contacts_) Ask(machine);
+}
+
+// Each question to a stranger opens a link, so the more machines there are, the fewer it asks in a poll.
+void ClusterClock::AskInTurn() {
+  if (machines_.empty()) return;
+  const auto machines = static_cast<double>(machines_.size());
+  for (asks_due_ += std::min(machines, kContacts * kContacts / machines); asks_due_ >= 1; --asks_due_) {
+    const auto next = machines_.upper_bound(asked_last_);
+    asked_last_ = (next == machines_.end() ? machines_.begin() : next)->first;
+    Ask(asked_last_);
+  }
+}
+
+void ClusterClock::Ask(MachineId machine) {
+  if (std::exchange(votes_[machine].asking, true)) return;
+  auto on_reply = [this, machine, asked = runtime_.Now()](const Result<ClockReading>& reading) {
+    if (!votes_.contains(machine)) return;
+    votes_[machine].asking = false;
+    votes_[machine].tried = true;
+    const Duration round_trip = runtime_.Now() - asked;
+    if (reading && round_trip <= kLongestRoundTrip) Hear(machine, *reading, asked + round_trip / 2);
     if (!agreed()) Begin();
   };
-  peers_.Call(voter.node, AskWallClock{}, kLongestRoundTrip, life_.Bind(std::move(on_reply)));
+  peers_.Call(machines_.at(machine), AskWallClock{}, kLongestRoundTrip, life_.Bind(std::move(on_reply)));
+}
+
+void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant at) {
+  if (std::max({reading.wall, reading.steady, reading.shown}) >
+      static_cast<UnixMs>((kLatestReading + kLatestReading / 4) / 1ms))
+    return;
+  const auto here = [at](UnixMs time) { return static_cast<int64_t>(time) * 1ms - at.time_since_epoch(); };
+  votes_[machine].wall = here(reading.wall);
+  if (reading.shown == 0 || agreed() || (!reading.agreed && Count())) return;
+  times_ = Times{here(reading.steady), here(reading.shown), reading.agreed};
 }
 
 std::optional<ClusterClock::Bounds> ClusterClock::Count() const {
-  std::vector<Duration> heard{own_vote_};
-  size_t awaited = 0;
+  std::vector<Duration> heard{OwnWall()};
   for (const auto& [machine, vote] : votes_) {
-    if (vote.boot_time) {
-      heard.push_back(*vote.boot_time);
-    } else if (vote.asking) {
-      ++awaited;
-    }
+    if (vote.wall) heard.push_back(*vote.wall);
   }
-  const size_t majority = (heard.size() + awaited) / 2 + 1;
-  if (heard.size() < std::max<size_t>(majority, 2)) return std::nullopt;
+  const size_t majority = (machines_.size() + 1) / 2 + 1;
+  if (heard.size() < majority) return std::nullopt;
   std::ranges::sort(heard);
   return Bounds{heard[heard.size() - majority], heard[majority - 1]};
 }
 
+// A contact that has yet to answer may have run all along, and then knows better than the wall clocks.
 void ClusterClock::Begin() {
-  const std::optional<Bounds> bounds = Count();
-  if (!bounds) return;
-  boot_time_ = bounds->reached;
-  const Duration spread = bounds->not_passed - bounds->reached;
-  doubt_ = spread > kCloseEnough ? spread : 0s;
+  if (!std::ranges::all_of(contacts_, [this](MachineId machine) { return votes_[machine].tried; })) return;
+  if (const std::optional<Bounds> bounds = Count())
+    times_ = Times{bounds->reached, bounds->not_passed, bounds->not_passed - bounds->reached <= kSplit};
 }
 
-// Two polls in a row must demand a move, since one may catch the clocks halfway through being set.
 void ClusterClock::Steer() {
+  Duration& steady = times_->steady;
+  Duration& shown = times_->shown;
+  // Two polls in a row must demand a move, since one may catch the clocks halfway through being set.
   const std::optional<Bounds> before = std::exchange(last_count_, Count());
-  if (!before || !last_count_) return;
-  boot_time_ = std::clamp(*boot_time_, std::min(before->reached, last_count_->reached),
-                          std::max(before->not_passed, last_count_->not_passed));
+  if (before && last_count_) {
+    shown = std::clamp(shown, std::min(before->reached, last_count_->reached),
+                       std::max(before->not_passed, last_count_->not_passed));
+    next_steady_ = std::clamp(steady, std::min(next_steady_, shown), std::max(next_steady_, shown));
+    if (runtime_.Now() - watched_since_ <= longest_deadline_) return;
+    steady = next_steady_;
+  }
+  next_steady_ = shown;
+  watched_since_ = runtime_.Now();
+}
 
-  const Duration error = own_vote_ - std::clamp(own_vote_, last_count_->reached, last_count_->not_passed);
-  const bool outvoted = std::chrono::abs(error) > kWarnAtError;
+void ClusterClock::WarnOfOwnClock() {
+  const Duration error = OwnWall() - times_->shown;
+  const bool outvoted = std::chrono::abs(error) > kSplit;
   if (std::exchange(warned_, outvoted) || !outvoted) return;
   runtime_.Count("clock.outvoted");
   runtime_.Log(Severity::kWarning,
-               fmt::format("this machine's clock is {} {} most others, and is ignored",
+               fmt::format("this machine's clock is {} {} the cluster's, and is ignored",
                            FormatDuration(std::chrono::abs(error)), error > 0s ? "ahead of" : "behind"));
 }
 

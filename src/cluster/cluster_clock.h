@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -10,59 +11,98 @@
 
 namespace tercet {
 
-struct AskWallClock {
-  static constexpr std::string_view kName = "clock.ask";
-  using Reply = UnixMs;
+struct ClockReading {
+  UnixMs wall = 0;
+  // The node's ClusterClock, for a node that has just started. Zero if it has none.
+  UnixMs steady = 0;
+  UnixMs shown = 0;
+  bool agreed = false;
 };
 
-// The time of day by most machines' wall clocks. It runs on this machine's boot clock, and is moved only as far as a
-// majority demands: forward to a time that most machines have reached, or back to one that most have not passed. So
-// wrong clocks on up to half of them change nothing. It needs no controller.
+struct AskWallClock {
+  static constexpr std::string_view kName = "clock.ask";
+  using Reply = ClockReading;
+};
+
+// The time of day, as two bounds: deadlines pass by the earlier and are set by the later, so that a doubt about the
+// time can only make them last longer. It needs no controller.
 //
-// Each machine has one vote. In a large cluster a node asks only some, its neighbours first.
+// The bounds are two times that both run on this machine's boot clock:
+//  - The shown time is moved only as far as most of all listed machines demand: forward to a time that most have
+//    reached, or back to one that most have not passed. A machine that is not heard demands nothing.
+//  - The steady time follows it only once that has stood for as long as a deadline lasts. By then every deadline from
+//    before the move has passed, so no jump of any number of wall clocks ends one early.
+//
+// A node that starts takes both from one that runs. Only if there is none do the wall clocks decide alone.
 class ClusterClock {
  public:
-  ClusterClock(Runtime& runtime, Peers& peers, const ClusterMap& map, Function<std::vector<NodeId>()> neighbours);
+  // No deadline is set further ahead than `longest_deadline`.
+  ClusterClock(Runtime& runtime, Peers& peers, const ClusterMap& map, Duration longest_deadline,
+               Function<std::vector<NodeId>()> neighbours);
 
-  // False until enough other machines have answered, and true from then on.
-  bool known() const { return boot_time_.has_value(); }
-  // Zero unless known().
-  UnixMs Now() const;
-  // How much later it may really be. Zero once a majority has agreed, which only an even split at the start prevents.
-  Duration doubt() const { return doubt_; }
+  // Two nodes' readings of the same clocks may differ by this much.
+  static constexpr Duration kError = 1s;
+
+  // False for the first moments, in which it is worth waiting for other machines' answers.
+  bool ready() const;
+  // Zero if the time is not known.
+  UnixMs Earliest() const;
+  std::optional<UnixMs> Latest() const;
   void OnMapChanged();
 
  private:
-  // Wall clocks are compared by the time at which they put the zero of this machine's boot clock.
-  struct Vote {
-    std::optional<Duration> boot_time;
-    Instant heard;
-    bool asking = false;
+  // Every time here is kept as the time of day at which it puts the zero of this machine's boot clock.
+  struct Times {
+    Duration steady{};
+    Duration shown{};
+    bool agreed = false;  // If not, the clocks were split at the start, and these are only the bounds of the split.
   };
 
-  // Most machines have reached the first, and most have not passed the second, whatever the awaited ones say.
+  struct Vote {
+    std::optional<Duration> wall;
+    bool asking = false;
+    bool tried = false;
+  };
+
+  // Most machines have reached the first, and most have not passed the second, whatever the unheard ones show.
   struct Bounds {
     Duration reached{};
     Duration not_passed{};
   };
 
-  std::vector<Process> Voters();
   void Poll();
-  void Ask(const Process& voter);
+  void ListMachines();
+  std::vector<MachineId> Contacts();
+  void Seek();
+  void AskInTurn();
+  void Ask(MachineId machine);
+  void Hear(MachineId machine, const ClockReading& reading, Instant at);
   std::optional<Bounds> Count() const;
   void Begin();
   void Steer();
-  bool agreed() const { return known() && doubt_ == 0s; }
+  void WarnOfOwnClock();
+  Duration OwnWall() const;
+  UnixMs ToNow(Duration time) const;
+  bool agreed() const { return times_ && times_->agreed; }
 
   Runtime& runtime_;
   Peers& peers_;
   const ClusterMap& map_;
+  const Duration longest_deadline_;
   Function<std::vector<NodeId>()> neighbours_;
-  std::map<MachineId, Vote> votes_;  // Of other machines.
-  Duration own_vote_{};
-  std::optional<Duration> boot_time_;
-  Duration doubt_{};
+
+  std::map<MachineId, NodeId> machines_;  // The other listed ones, each with a node to ask.
+  std::map<MachineId, Vote> votes_;
+  std::vector<MachineId> contacts_;  // Asked again and again until the time is agreed.
+  std::optional<Instant> seeking_since_;
+  std::unique_ptr<Ticker> seeker_;
+  MachineId asked_last_{};
+  double asks_due_ = 0;
+
+  std::optional<Times> times_;
   std::optional<Bounds> last_count_;
+  Duration next_steady_{};  // The nearest to the steady time that the shown one has been since `watched_since_`.
+  Instant watched_since_;
   bool warned_ = false;
   Ticker ticker_;
   Lifetime life_;

@@ -8,6 +8,7 @@
 #include "resp/server.h"
 #include "roles/backup/backup_node.h"
 #include "roles/checkup.h"
+#include "roles/common/shard_clock.h"
 #include "roles/doorstep.h"
 #include "roles/merge/merge_node.h"
 #include "roles/neighbours.h"
@@ -80,12 +81,7 @@ class RunningNode final : public Node, ControlLink::Host {
                   options_.kernel, options_.build, identity_.version},
                  *this),
         neighbourhood_(control_.map(), peers_.self().node),
-        clock_(runtime, peers_, control_.map(),
-               [this] {
-                 std::vector<NodeId> nodes = neighbourhood_.Nodes();
-                 checkup_.SetNeighbours(nodes);
-                 return nodes;
-               }),
+        clock_(runtime, peers_, control_.map(), VersionLife(options_.settings), [this] { return Neighbours(); }),
         checkup_(runtime, peers_, control_.map()),
         context_{runtime,
                  options_.settings,
@@ -293,6 +289,7 @@ class RunningNode final : public Node, ControlLink::Host {
   Ticker space_ticker_;
   size_t set_aside_files_ = 0;
   Ticker set_aside_ticker_{runtime_, 2s, [this] { CountSetAside(); }};
+  Ticker neighbour_ticker_{runtime_, 1s, [this] { checkup_.SetNeighbours(Neighbours()); }};
   std::unique_ptr<Ticker> leave_ticker_;
   Lifetime life_;
 };

@@ -38,7 +38,7 @@ class Runtime {
 
   // The boot clock, which runs on through a pause or a suspend and never jumps.
   virtual Instant Now() = 0;
-  // The time since 1970 by this machine's wall clock, which may be wrong and may jump. Only ClusterClock judges it.
+  // The time since 1970 by this machine's wall clock, which may be wrong and may jump. No answer may rest on it alone.
   virtual Duration WallClock() = 0;
   virtual uint64_t Random() = 0;
 

@@ -37,6 +37,8 @@ class Process final : public Runtime {
   Process(Surroundings& surroundings, std::string host_name, Drive& drive, Duration clock_offset,
           const Duration& wall_clock_error);
 
+  void LoseTime(Duration length) { clock_offset_ -= length; }
+
   Instant Now() override { return surroundings_.scheduler.now() + clock_offset_; }
   Duration WallClock() override { return surroundings_.TrueTime() + wall_clock_error_; }
   uint64_t Random() override { return surroundings_.scheduler.random().Next(); }
@@ -61,7 +63,7 @@ class Process final : public Runtime {
  private:
   Surroundings& surroundings_;
   const std::string host_name_;
-  const Duration clock_offset_;
+  Duration clock_offset_;
   const Duration& wall_clock_error_;
   Loop loop_;
   ProcessDisk disk_;

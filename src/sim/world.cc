@@ -49,6 +49,11 @@ class Machine final : public Host {
     if (running()) latest().loop().Pause(paused);
   }
 
+  void LoseTime(Duration length) override {
+    TERCET_CHECK(paused());
+    latest().LoseTime(length);
+  }
+
   void StallPool(Pool pool, bool stalled) override {
     if (running()) latest().workers().Stall(pool, stalled);
   }

@@ -37,6 +37,8 @@ class Host {
   virtual void CrashAtDiskCall(Crash crash, uint64_t calls) = 0;
   // Freezes the loop and the workers. The kernel still accepts connections and bytes, and the clock runs on.
   virtual void Pause(bool paused) = 0;
+  // Takes back this much of a pause from the process's boot clock, which stands still in a paused virtual machine.
+  virtual void LoseTime(Duration length) = 0;
   // Holds back the offloaded work of one pool that has not yet begun, so that a script can stop a process mid-job.
   virtual void StallPool(Pool pool, bool stalled) = 0;
   // Makes its wall clock jump to this far ahead of the true time. The error lasts through restarts and power cuts.

@@ -141,6 +141,20 @@ TEST_F(Backup, ALocalReadIsNeverTwoSecondsStale) {
   EXPECT_EQ(reader.Run(Get("k"), "backup-1").error, "MOVED");
 }
 
+TEST_F(Backup, ALocalReadIsNotStaleAfterAPauseThatStoppedTheBootClock) {
+  Put("k", "old");
+  Client reader(cluster, Source::kLocal);
+  ASSERT_EQ(reader.Run(Get("k"), "backup-1").found, Values{"old"});
+  CutOffFromOwner();
+  cluster.host("backup-1").Pause(true);
+  const Instant paused = world.Now();
+  Put("k", "new");
+  world.RunFor(6s);
+  cluster.host("backup-1").LoseTime(world.Now() - paused);
+  cluster.host("backup-1").Pause(false);
+  EXPECT_EQ(reader.Run(Get("k"), "backup-1").error, "MOVED");
+}
+
 TEST_F(Backup, ALocalReadShowsNothingFromBeforeItsConnectionAskedForIt) {
   Put("k", "old");
   ASSERT_EQ(Client(cluster, Source::kLocal).Run(Get("k"), "backup-1").found, Values{"old"});

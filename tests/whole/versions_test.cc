@@ -1,3 +1,4 @@
+#include "roles/common/shard_clock.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -7,16 +8,17 @@ constexpr Duration kKeep = 60s;
 constexpr Duration kYear = 365 * 24h;
 constexpr Duration kUntilClocksAreRead = 4s;
 
-Shape KeepingForAMinute() {
-  Shape shape{.shards = 1};
+Shape KeepingForAMinute(Shape shape) {
   shape.settings.keep_versions_for = kKeep;
   return shape;
 }
 
 class Versions : public Script {
  protected:
-  Versions() : Script(KeepingForAMinute()) {}
+  explicit Versions(const Shape& shape = {.shards = 1}) : Script(KeepingForAMinute(shape)) {}
 
+  // From a deletion to its deadline.
+  Duration life() { return VersionLife(cluster.shape().settings); }
   bool Applies(const Request& write) { return client.Insist(write).applied; }
   void SetAndDelete(const std::string& key, uint64_t version) {
     ASSERT_TRUE(Applies(SetIfNewer(key, "v", version)));
@@ -35,11 +37,19 @@ class Versions : public Script {
     for (const std::string& node : nodes) cluster.host(node).SetWallClockError(error);
     world.RunFor(kUntilClocksAreRead);
   }
-  void StopAllFor(Duration length) {
+  void StopAllFor(
+      Duration length, const std::function<void()>& on_start = [] {}) {
     for (const std::string& node : cluster.Nodes()) cluster.host(node).CutPower();
     world.RunFor(length);
     for (const std::string& node : cluster.Nodes()) Start(node);
+    on_start();
     ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
+  // To the cluster, this is a stop of that length.
+  void StopAllWithClocksAt(
+      Duration error, const std::function<void()>& on_start = [] {}) {
+    for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(error);
+    StopAllFor(1s, on_start);
   }
   uint64_t DeepFiles() {
     uint64_t files = 0;
@@ -76,9 +86,9 @@ TEST_F(Versions, EveryCopyForgetsAtTheDeadlineAndNotBefore) {
   ASSERT_TRUE(Applies(SetIfNewer("kept", "v", 7)));
   world.RunFor(kKeep / 2);
   ASSERT_EQ(client.Insist(Del({"k"})).number, 0);  // This does not start the wait again.
-  world.RunFor(deleted + kKeep - 300ms - world.Now());
+  world.RunFor(deleted + life() - 300ms - world.Now());
   ExpectVersion("k", "10");
-  world.RunFor(deleted + kKeep + 10ms - world.Now());
+  world.RunFor(deleted + life() + 10ms - world.Now());
   ExpectVersion("k", std::nullopt);
   ExpectVersion("kept", "7");
   EXPECT_TRUE(Applies(SetIfNewer("k", "again", 1)));
@@ -91,7 +101,7 @@ TEST_F(Versions, AReadOrAWriteLogsTheTimeOnWhichItDepends) {
   SetAndDelete("written", 10);
   world.RunFor(5s);
   SetAndDelete("last", 10);
-  world.RunFor(kKeep - 9s);
+  world.RunFor(life() - 9s);
   ExpectVersion("read", std::nullopt);
   EXPECT_EQ(world.counter("time.asked_by_read"), 1);
   world.RunFor(5s);
@@ -103,7 +113,7 @@ TEST_F(Versions, MergesDropThemInTheEndThoughNobodyAsks) {
   SetAndDelete("k", 10);
   world.RunFor(kKeep / 2);
   const uint64_t merges = world.counter("deep.merges_started");
-  world.RunFor(kKeep / 2 - 1s);
+  world.RunFor(life() - kKeep / 2 - 1s);
   EXPECT_EQ(world.counter("deep.merges_started"), merges) << "it merges again and again, and gains nothing";
   EXPECT_EQ(DeepFiles(), 1);
   world.RunFor(20s);
@@ -126,50 +136,116 @@ TEST_F(Versions, HalfOfTheClocksCanNeitherHastenNorDelayIt) {
     SetClocks(wrong, error);
     SetAndDelete("other", 10);
     ExpectVersion("k", "10");
-    world.RunFor(kKeep);
+    world.RunFor(life());
     ExpectVersion("k", std::nullopt);
     ExpectVersion("other", std::nullopt);
   }
   EXPECT_TRUE(EveryAnswerRight(cluster));
 }
 
-TEST_F(Versions, TimeFollowsMostClocksForwardAndNeverFalls) {
+TEST_F(Versions, AJumpOfEveryClockAndBackEndsNoDeadlineEarly) {
+  for (const Duration error : {kYear, -kYear}) {
+    SetAndDelete("before", 10);
+    SetClocks(cluster.Nodes(), error);
+    ExpectVersion("before", "10");
+    const std::string during = error > 0s ? "ahead" : "behind";
+    SetAndDelete(during, 10);
+    SetClocks(cluster.Nodes(), 0s);
+    ExpectVersion("before", "10");
+    ExpectVersion(during, "10");
+    SetAndDelete("after", 10);
+    world.RunFor(life());
+    ExpectVersion("before", std::nullopt);
+    ExpectVersion("after", std::nullopt);
+  }
+  EXPECT_TRUE(EveryAnswerRight(cluster));
+}
+
+TEST_F(Versions, AJumpThatLastsIsFollowedOnceTheOlderDeadlinesHavePassed) {
+  SetAndDelete("before", 10);
+  SetClocks(cluster.Nodes(), kYear);
+  SetAndDelete("after", 10);
+  world.RunFor(kKeep - kUntilClocksAreRead - 1s);
+  ExpectVersion("before", "10");
+  ExpectVersion("after", "10");
+  world.RunFor(life() + 10s);
+  ExpectVersion("before", std::nullopt);
+  ExpectVersion("after", std::nullopt);
+  EXPECT_TRUE(EveryAnswerRight(cluster));
+}
+
+TEST_F(Versions, NodesThatRestartDuringAJumpTakeTheTimeFromOneThatRuns) {
   SetAndDelete("k", 10);
-  std::vector<std::string> others = cluster.Nodes();
-  std::erase(others, cluster.OwnerOf("k"));
-  SetClocks(others, kYear);
+  SetClocks(cluster.Nodes(), kYear);
+  std::vector<std::string> restarted = cluster.Nodes();
+  std::erase(restarted, "merge-2");
+  for (const std::string& node : restarted) cluster.host(node).CutPower();
+  for (const std::string& node : restarted) Start(node);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+}
+
+TEST_F(Versions, TheLoggedTimeNeverFalls) {
+  SetAndDelete("k", 10);
+  StopAllWithClocksAt(kYear);
   ExpectVersion("k", std::nullopt);
-  SetClocks(others, 0s);
-  ExpectVersion("k", std::nullopt);
-  StopAllFor(1s);
+  StopAllWithClocksAt(0s);
   ExpectVersion("k", std::nullopt);
 
   // It does not stand still for the year, either.
   SetAndDelete("k", 5);
-  world.RunFor(kKeep - 1s);
+  world.RunFor(life() - 1s);
   ExpectVersion("k", "5");
-  world.RunFor(kKeep / 10);
+  world.RunFor(life() / 10);
   ExpectVersion("k", std::nullopt);
 }
 
 TEST_F(Versions, ANewOwnerLearnsTheTimeFromTheManifest) {
-  cluster.host(cluster.MergerOf("k")).StallPool(Pool::kMerge, true);
+  const auto stall_merges = [this] {
+    for (const char* merger : {"merge-1", "merge-2"}) cluster.host(merger).StallPool(Pool::kMerge, true);
+  };
+  stall_merges();
   SetAndDelete("k", 10);
   HandOver();
-  // The writes put the stamp in a run with entries.
-  for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(kYear);
-  for (const Instant end = world.Now() + kUntilClocksAreRead; world.Now() < end; world.RunFor(20ms)) Put("other", "v");
-  SetClocks(cluster.Nodes(), 0s);
+  StopAllWithClocksAt(kYear, stall_merges);
+  // This puts a stamp in a run with entries.
+  SetAndDelete("other", 10);
   HandOver();
+  StopAllWithClocksAt(0s, stall_merges);
   cluster.host(cluster.OwnerOf("k")).Kill();
   EXPECT_TRUE(Applies(SetIfNewer("k", "again", 1)));
+}
+
+TEST_F(Versions, ASlowCommitDoesNotShortenTheTime) {
+  ASSERT_TRUE(Applies(SetIfNewer("k", "v", 10)));
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  for (const std::string& member : members) cluster.host(member).StallPool(Pool::kLog, true);
+  const auto deletion = Begin(client, Del({"k"}), cluster.OwnerOf("k"));
+  world.RunFor(1s);
+  ASSERT_FALSE(*deletion);
+  for (const std::string& member : members) cluster.host(member).StallPool(Pool::kLog, false);
+  world.RunFor(kKeep);
+  EXPECT_EQ((*deletion)->number, 1);
+  ExpectVersion("k", "10");
+}
+
+TEST_F(Versions, NoneIsShownPastItsDeadlineBecauseTheOwnerIsSlow) {
+  SetAndDelete("k", 10);
+  SetAndDelete("other", 10);
+  world.RunFor(life() - 100ms);
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  for (const std::string& member : members) cluster.host(member).StallPool(Pool::kLog, true);
+  world.RunFor(200ms);
+  const check::Operation read = Client(cluster, check::Source::kBackup).Run(GetVersion("k"), "backup-1");
+  EXPECT_EQ(read.error, "MOVED");
+  EXPECT_NE(client.Run(GetVersion("k"), cluster.OwnerOf("k")).found, Values{"10"});
 }
 
 TEST_F(Versions, TimeCatchesUpAfterALongStop) {
   SetAndDelete("old", 10);
   world.RunFor(kKeep / 2);
   SetAndDelete("k", 10);
-  StopAllFor(kKeep / 2);
+  StopAllFor(life() - kKeep / 2);
   ExpectVersion("old", std::nullopt);
   ExpectVersion("k", "10");
   EXPECT_TRUE(EveryAnswerRight(cluster));
@@ -182,7 +258,7 @@ TEST_F(Versions, AnEvenSplitAtTheStartForgetsNothingEarly) {
   SetAndDelete("k", 10);
   SetClocks(wrong, 0s);
   ExpectVersion("k", "10");
-  world.RunFor(kKeep);
+  world.RunFor(life());
   ExpectVersion("k", std::nullopt);
 }
 
@@ -211,6 +287,76 @@ TEST_F(Versions, AnIdleShardLogsNothing) {
   world.RunFor(30s);
   ExpectVersion("k", "10");
   EXPECT_EQ(world.counter("time.stamps"), stamps);
+}
+
+// The log's three machines are fewer than half.
+class VersionsOnSevenMachines : public Versions {
+ protected:
+  VersionsOnSevenMachines() : Versions({.shards = 1, .writes = 2, .merges = 4, .backups = 1}) {}
+
+  void RestartOnlyTheLogWithTwoClocksAt(Duration error) {
+    for (const std::string& node : cluster.Nodes()) cluster.host(node).CutPower();
+    for (const char* node : {"write-1", "write-2"}) cluster.host(node).SetWallClockError(error);
+    for (const char* node : {"write-1", "write-2", "backup-1"}) Start(node);
+    world.RunFor(6s);
+  }
+  void StartTheRest() {
+    for (const char* node : {"merge-1", "merge-2", "merge-3", "merge-4"}) Start(node);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    world.RunFor(kUntilClocksAreRead);
+  }
+};
+
+TEST_F(VersionsOnSevenMachines, TwoEarlyClocksThatStartFirstEndNoDeadline) {
+  SetAndDelete("k", 10);
+  RestartOnlyTheLogWithTwoClocksAt(kYear);
+  EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+  StartTheRest();
+  ExpectVersion("k", "10");
+  world.RunFor(life());
+  ExpectVersion("k", std::nullopt);
+}
+
+TEST_F(VersionsOnSevenMachines, TwoLateClocksThatStartFirstSetNoEarlyDeadline) {
+  RestartOnlyTheLogWithTwoClocksAt(-kYear);
+  SetAndDelete("k", 10);
+  StartTheRest();
+  EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+}
+
+TEST_F(VersionsOnSevenMachines, ARestartDuringAPartitionDoesNotHandTheTimeToTwoClocks) {
+  SetClocks({"write-1", "write-2"}, kYear);
+  SetAndDelete("k", 10);
+  for (const char* node : {"merge-1", "merge-2", "merge-3", "merge-4"}) cluster.host(node).Pause(true);
+  for (const char* node : {"write-1", "write-2"}) {
+    Start(node);
+    world.RunFor(3s);
+  }
+  EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+}
+
+// More machines than a node has contacts.
+class VersionsOnFortyMachines : public Versions {
+ protected:
+  VersionsOnFortyMachines() : Versions({.shards = 1, .writes = 2, .merges = 36, .backups = 2}) {}
+};
+
+TEST_F(VersionsOnFortyMachines, NineteenWrongClocksChangeNothing) {
+  std::vector<std::string> wrong = {"write-1", "write-2", "backup-1", "backup-2", cluster.MergerOf("k")};
+  for (const std::string& node : cluster.Nodes()) {
+    if (wrong.size() < 19 && !Contains(wrong, node)) wrong.push_back(node);
+  }
+  for (const Duration error : {kYear, -kYear}) {
+    SetAndDelete("running", 10);
+    SetClocks(wrong, error);
+    ExpectVersion("running", "10");
+    StopAllFor(1s);
+    SetAndDelete("restarted", 10);
+    ExpectVersion("running", "10");
+    world.RunFor(life());
+    ExpectVersion("running", std::nullopt);
+    ExpectVersion("restarted", std::nullopt);
+  }
 }
 
 }  // namespace

@@ -58,10 +58,11 @@ bool BackupShard::whole() {
 
 void BackupShard::AskForConfirmation() {
   last_asked_ = node_.runtime.Now();
-  log_.follower()->Freshen(life_.Bind([this, newest = reads_.newest(), asked = last_asked_] {
-    proof_ = Proof{asked, log_.follower()->commit()};
-    reads_.OnConfirmed(newest, proof_->position);
-  }));
+  log_.follower()->Freshen(
+      life_.Bind([this, newest = reads_.newest(), asked = last_asked_, wall = node_.runtime.WallClock()] {
+        proof_ = Proof{asked, wall, log_.follower()->commit()};
+        reads_.OnConfirmed(newest, proof_->position);
+      }));
 }
 
 void BackupShard::Read(Query query, const ReadMode& mode, AnswerCallback done) {
@@ -75,11 +76,17 @@ void BackupShard::Read(Query query, const ReadMode& mode, AnswerCallback done) {
   ReadAsLogged(std::move(query), mode, std::move(done));
 }
 
+// A paused virtual machine's boot clock may stand still, and a wall clock may be set, so the larger age counts.
+Duration BackupShard::ProofAge() const {
+  return std::max<Duration>(node_.runtime.Now() - proof_->asked,
+                            std::chrono::abs(node_.runtime.WallClock() - proof_->asked_by_wall_clock));
+}
+
 void BackupShard::ReadAsLogged(Query query, const ReadMode& mode, AnswerCallback done) {
   if (!readable_ || !whole()) return done(Fail(Moved()));
   const Instant now = node_.runtime.Now();
   const Instant deadline = now + kPatience;
-  if (mode.local_since && proof_ && proof_->asked > *mode.local_since && now - proof_->asked < kProofLife) {
+  if (mode.local_since && proof_ && proof_->asked > *mode.local_since && ProofAge() < kProofLife) {
     if (now - last_asked_ > kProofRenewal) AskForConfirmation();
     return proved_readers_.Read(std::move(query), deadline, std::move(done));
   }

@@ -40,9 +40,11 @@ class BackupShard final : ReadQueue::Host {
  private:
   struct Proof {
     Instant asked;
+    Duration asked_by_wall_clock{};
     LogIndex position = 0;  // Covers all that was acknowledged or read before `asked`.
   };
 
+  Duration ProofAge() const;
   void ReadAsLogged(Query query, const ReadMode& mode, AnswerCallback done);
   void StartTop();
   void ReplayIfStillSkipped();

@@ -21,11 +21,13 @@ AnswerCallback KeepingTime(NodeContext& node, ShardId shard, UnixMs now, Callbac
         const std::optional<Placement>& active = node.map().shards[shard].active;
         if (due == 0 || !active) return done(std::move(answer));
         node.runtime.Count("time.asked_by_read");
-        node.peers.Call(active->owner().node, LogTime{shard, due}, kPatience,
-                        [answer = std::move(answer), read_again = std::move(read_again),
+        const NodeId owner = active->owner().node;
+        const bool here = owner == node.peers.self().node;
+        node.peers.Call(owner, LogTime{shard, due}, here ? node.settings.request_timeout : kPatience,
+                        [here, answer = std::move(answer), read_again = std::move(read_again),
                          done = std::move(done)](const Result<bool>& logged) mutable {
-                          if (!logged) return done(std::move(answer));
-                          read_again(std::move(done));
+                          if (!logged) return done(Fail(here ? Down() : Moved()));
+                          *logged ? read_again(std::move(done)) : done(std::move(answer));
                         });
       };
 }

@@ -4,7 +4,8 @@
 
 namespace tercet {
 
-// Asks a shard's owner to log its time, if that has reached `due`. The reply comes once the stamp has committed.
+// Asks a shard's owner to log its time, if that has reached `due`. The reply is true once the stamp has
+// committed, and false if the time has not come.
 struct LogTime {
   static constexpr std::string_view kName = "owner.log_time";
   using Reply = bool;
@@ -14,7 +15,7 @@ struct LogTime {
 
 // A shard logs its time only when an answer depends on it, so a read may find a deadline that has passed by `now`
 // and not yet in the log. This wraps the `done` of such a read. It then has the owner log the time, and passes `done`
-// to `read_again`, which must see all that has committed. If the owner does not answer, the first answer stands.
+// to `read_again`, which must see all that has committed. If the owner does not answer, the read fails.
 AnswerCallback KeepingTime(NodeContext& node, ShardId shard, UnixMs now, Callback<AnswerCallback> read_again,
                            AnswerCallback done);
 

@@ -97,7 +97,8 @@ bool OwnedShard::StampIfPast(UnixMs due) {
 }
 
 void OwnedShard::LogTimeIfPast(UnixMs due, Callback<Result<bool>> done) {
-  if (!StampIfPast(due)) return done(Fail(Code::kUnavailable, "the time has not come, or can't be logged"));
+  if (!queue_.ready()) return done(Fail(Down()));
+  if (!StampIfPast(due)) return done(false);
   batches_.WhenCommitted(context_.Deadline(), [done = std::move(done)](const Result<>& committed) mutable {
     done(committed.map([] { return true; }));
   });

@@ -44,7 +44,7 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
   void Describe(ShardReport& report);
 
  private:
-  static constexpr UnixMs kNever = UINT64_MAX;
+  static constexpr UnixMs kNever = ShardClock::kNever;
 
   void BeginServing(const Leader& leader);
   void OnManifest(const Manifest& manifest);

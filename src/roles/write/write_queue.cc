@@ -183,7 +183,7 @@ void WriteQueue::DecideAndAppend(PendingWrite& write) {
   if (write.change) {
     for (Mutation& mutation : write.change->decide(rows_)) {
       if (!mutation.value && mutation.version) {
-        mutation.forget_at = clock_.After(context_.node.settings.keep_versions_for);
+        mutation.forget_at = clock_.After(VersionLife(context_.node.settings));
         Stamp();
       }
       Encode(write.batch, mutation);

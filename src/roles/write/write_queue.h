@@ -41,7 +41,7 @@ class WriteQueue {
   // Forgets what was looked up, since another owner may write before this one serves again.
   void CancelLookups();
   void RefuseAll(const Error& error);
-  bool ready() const { return log_.serving() != nullptr && !batches_.stalled() && context_.node.clock.known(); }
+  bool ready() const { return log_.serving() != nullptr && !batches_.stalled() && context_.node.clock.ready(); }
 
  private:
   using LaneId = uint64_t;

@@ -222,10 +222,7 @@ std::string Cluster::NameOf(const Process& process) const {
 }
 
 check::Verdict Cluster::Check() const {
-  // Two nodes' readings of the cluster's clock may differ by this much on a slow network.
-  constexpr Duration kClockSlack = 1200ms;
-  return check::Check(history_,
-                      {.versions_kept = std::max<Duration>(shape_.settings.keep_versions_for - kClockSlack, 0s)});
+  return check::Check(history_, {.versions_kept = shape_.settings.keep_versions_for});
 }
 
 std::string Cluster::TagIn(ShardId shard) const {

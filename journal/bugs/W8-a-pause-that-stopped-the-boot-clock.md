@@ -1,0 +1,15 @@
+# W8. `READONLY LOCAL` was stale after a pause that stopped the boot clock
+
+**Found by** a model testing for wrong answers.
+
+**How it showed.** A backup was frozen and cut off for 6 s while its boot clock stood still, as in a paused virtual machine. On waking it answered with a value that was 6 s out of date.
+
+**Cause.** It aged its proof of freshness by the boot clock alone.
+
+**Fix.** The age is the larger of what the boot clock and the wall clock say, and a step of the wall clock in either direction counts.
+
+**Test.** `Backup.ALocalReadIsNotStaleAfterAPauseThatStoppedTheBootClock`, for which the simulator can now take time from a paused process.
+
+**Cost.** One more reading of a clock for each local read, and one round trip after the wall clock is set.
+
+**What is left.** If both clocks stand still, nothing on that machine can tell, and any test that could would be the round trip that `READONLY` makes. The README states the assumption.
