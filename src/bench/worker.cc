@@ -15,7 +15,6 @@ constexpr Duration kConnectPatience = 3s;
 constexpr int kSweepPatienceFactor = 6;
 constexpr size_t kSweepBytes = 8 * kMiB;
 constexpr size_t kMaxSweepRequests = 256;
-constexpr uint32_t kSurveyedMeters = 16;
 // Past this, an open loop counts each new request as failed.
 constexpr size_t kMaxOutstanding = 1 << 20;
 // A generator that is behind still reads its replies.
@@ -95,10 +94,9 @@ void Worker::Feed() {
   if (board_ == nullptr) return;
   const Instant now = runtime_.Now();
   if (!board_->aborted()) {
-    const bool more = phase_ == Phase::kConnect  ? AwaitConnections(now)
-                      : phase_ == Phase::kSurvey ? FeedSurvey(now)
-                      : phase_ == Phase::kLoad   ? FeedLoad(now)
-                                                 : FeedSweep(now);
+    const bool more = phase_ == Phase::kConnect ? AwaitConnections(now)
+                      : phase_ == Phase::kLoad  ? FeedLoad(now)
+                                                : FeedSweep(now);
     if (more || outstanding() > 0) return;
   }
   scorer_->Finish();
@@ -115,16 +113,6 @@ bool Worker::AwaitConnections(Instant now) {
   return true;
 }
 
-bool Worker::FeedSurvey(Instant now) {
-  for (; swept_ < traffic_.meters(); swept_ += std::max(1U, traffic_.meters() / kSurveyedMeters)) {
-    Request& request = NewRequest(now);
-    request.op = Op::kSurvey;
-    request.meter = traffic_.MeterAt(swept_);
-    Launch(request, now);
-  }
-  return false;
-}
-
 bool Worker::FeedSweep(Instant now) {
   const Dataset& dataset = ledger_.dataset();
   const size_t window = std::clamp<size_t>(kSweepBytes / dataset.MeanMeterBytes(), 1, kMaxSweepRequests);
@@ -135,7 +123,7 @@ bool Worker::FeedSweep(Instant now) {
       continue;
     }
     Request& request = NewRequest(now);
-    request.op = Op::kMset;
+    request.op = phase_ == Phase::kSurvey ? Op::kSurvey : Op::kMset;
     request.meter = meter;
     request.keys = ~uint64_t{0} >> (kMaxKeysPerMeter - dataset.keys_per_meter());
     Launch(request, now);

@@ -12,7 +12,7 @@ namespace tercet::bench {
 
 enum class Phase : uint8_t {
   kConnect,   // Gets a fresh slot map, and opens connections.
-  kSurvey,    // Reads a sample of the meters, and refuses to go on if they hold real data.
+  kSurvey,    // Reads every key, and refuses to go on if one holds real data.
   kPreload,   // Writes every key once.
   kLoad,      // The measured part.
   kReadBack,  // Reads every key from its owner and from each of its backups.
@@ -34,7 +34,6 @@ class Worker final : Router::Owner {
   // Starts whatever requests should start now. Each of the four returns whether more will follow.
   void Feed();
   bool AwaitConnections(Instant now);
-  bool FeedSurvey(Instant now);
   bool FeedSweep(Instant now);
   bool FeedLoad(Instant now);
   void StartReadBack(Meter meter, Instant now);
