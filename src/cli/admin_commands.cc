@@ -1,4 +1,4 @@
-// The commands that ask the leading controller: `status`, `remove`, `salvage` and `upgrade`.
+// The commands that ask the leading controller: `create`, `status`, `remove`, `salvage` and `upgrade`.
 
 #include <unistd.h>
 
@@ -90,6 +90,10 @@ Result<> Upgrade(AdminSession& session, const AdminFlags&) {
   return session.Upgrade().map([](const std::string& outcome) { fmt::print("{}\n", outcome); });
 }
 
+Result<> Create(AdminSession& session, const AdminFlags&) {
+  return session.Create().map([](const std::string& outcome) { fmt::print("{}\n", outcome); });
+}
+
 auto InSession(std::shared_ptr<AdminFlags> flags, Result<> (*run)(AdminSession&, const AdminFlags&)) {
   return [flags = std::move(flags), run] {
     return flags->cluster.Resolved().and_then(AdminSession::Open).and_then([&](AdminSession session) {
@@ -99,6 +103,18 @@ auto InSession(std::shared_ptr<AdminFlags> flags, Result<> (*run)(AdminSession&,
 }
 
 }  // namespace
+
+Command CreateCommand() {
+  const auto flags = std::make_shared<AdminFlags>();
+  return {
+      .name = "create",
+      .summary = "Create a new, empty cluster of the nodes that are running.",
+      .flags = flags->cluster.With({}),
+      .run = InSession(flags, Create),
+      .takes_config = true,
+      .footer = "Run it once, when you deploy. It changes nothing if etcd, the controller or a node knows a cluster.",
+  };
+}
 
 Command StatusCommand() {
   const auto flags = std::make_shared<AdminFlags>();

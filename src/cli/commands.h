@@ -7,6 +7,7 @@ namespace tercet::cli {
 Command NodeCommand();
 Command ControlCommand();
 Command LocalCommand();
+Command CreateCommand();
 Command StatusCommand();
 Command RemoveCommand();
 Command SalvageCommand();

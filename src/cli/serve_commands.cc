@@ -191,7 +191,8 @@ Command ControlCommand() {
                   {"--shards", ShardCount([&controller](uint32_t count) { controller.shards = count; }),
                    "Shards of a new cluster: a power of two, fixed for good."},
                   {"--expected-nodes", Count(controller.expected_nodes, 1, 100'000),
-                   "Create a new cluster as soon as this many nodes have reported. Default: once arrivals pause."},
+                   "In place of `tercet create`: do that once this many blank nodes have reported. For one start "
+                   "only."},
                   {"--secret-file", SecretFile(controller.secret), std::string(kSecretHelp)},
                   SetFlag(controller.settings),
               },

@@ -96,6 +96,7 @@ struct AskEntry {
 
   uint64_t cluster_id = 0;
   Build build;
+  uint32_t shard_count = 0;
 };
 
 // Tells a process that it must stop, where it can't be told in a reply: of two with one name, only one keeps a link.

@@ -16,8 +16,8 @@ using control::AdminRequest;
 constexpr Duration kAnswerTimeout = 1500ms;
 // Outlasts a change of leader.
 constexpr Duration kSearchFor = 7s;
-constexpr Duration kUpgradePatience = 30s;
-constexpr Duration kAskUpgradeEvery = 100ms;
+constexpr Duration kInsistFor = 30s;
+constexpr Duration kInsistEvery = 100ms;
 
 }  // namespace
 
@@ -33,12 +33,13 @@ class AdminClient::Impl {
     Try({std::move(request), std::move(done), runtime_.Now() + kSearchFor});
   }
 
-  void Upgrade(Duration patience, Callback<Result<std::string>> done) {
-    Ask({AdminRequest::Verb::kUpgrade}, [this, patience, done = std::move(done)](Result<AdminReply> reply) mutable {
+  // Repeats a request until it has finished.
+  void Insist(AdminRequest::Verb verb, Duration patience, Callback<Result<std::string>> done) {
+    Ask({verb}, [this, verb, patience, done = std::move(done)](Result<AdminReply> reply) mutable {
       if (!reply || reply->finished) return done(reply.map([](const AdminReply& answer) { return answer.text; }));
       if (patience <= 0s) return done(Fail(Code::kTimeout, fmt::format("still {}; run it again", reply->text)));
-      runtime_.After(kAskUpgradeEvery, life_.Bind([this, patience, done = std::move(done)]() mutable {
-        Upgrade(patience - kAskUpgradeEvery, std::move(done));
+      runtime_.After(kInsistEvery, life_.Bind([this, verb, patience, done = std::move(done)]() mutable {
+        Insist(verb, patience - kInsistEvery, std::move(done));
       }));
     });
   }
@@ -110,6 +111,12 @@ void AdminClient::Salvage(control::SalvageOptions options, Callback<Result<Salva
              });
 }
 
-void AdminClient::Upgrade(Callback<Result<std::string>> done) { impl_->Upgrade(kUpgradePatience, std::move(done)); }
+void AdminClient::Upgrade(Callback<Result<std::string>> done) {
+  impl_->Insist(AdminRequest::Verb::kUpgrade, kInsistFor, std::move(done));
+}
+
+void AdminClient::Create(Callback<Result<std::string>> done) {
+  impl_->Insist(AdminRequest::Verb::kCreate, kInsistFor, std::move(done));
+}
 
 }  // namespace tercet

@@ -37,6 +37,9 @@ class AdminClient {
   // Fails with kInvalid if some processes are ready for a later one and others are not.
   void Upgrade(Callback<Result<std::string>> done);
 
+  // Creates a cluster of the nodes that have reported, unless there is one. The text says which it was.
+  void Create(Callback<Result<std::string>> done);
+
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;

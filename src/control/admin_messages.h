@@ -19,7 +19,7 @@ struct AdminRequest {
   static constexpr std::string_view kName = "control.admin.1";
   using Reply = AdminReply;
 
-  enum class Verb : uint8_t { kStatus, kRemove, kSalvage, kUpgrade };
+  enum class Verb : uint8_t { kStatus, kRemove, kSalvage, kUpgrade, kCreate };
 
   Verb verb = Verb::kStatus;
   std::string name;

@@ -59,8 +59,9 @@ class Service : public Controller {
       if (leader_) return leader_->OnCheckIn(check_in, std::move(respond));
       respond(CheckInReply{.redirect = Elsewhere()});
     });
-    peers_.Serve<AskEntry>([this](const Process&, const AskEntry& ask, Responder<AskEntry> respond) {
-      respond(leader_ ? leader_->OnAskEntry(ask) : guard_.Objection().map([this] { return Admittance{Elsewhere()}; }));
+    peers_.Serve<AskEntry>([this](const Process& from, const AskEntry& ask, Responder<AskEntry> respond) {
+      respond(leader_ ? leader_->OnAskEntry(from.node, ask)
+                      : guard_.Objection().map([this] { return Admittance{Elsewhere()}; }));
     });
     peers_.Serve<AdminRequest>([this](const Process&, const AdminRequest& request, Responder<AdminRequest> respond) {
       respond(leader_ ? leader_->OnAdmin(request) : AdminReply{.redirect = Elsewhere()});

@@ -46,6 +46,8 @@ Result<AdminReply> Desk::OnAdmin(const AdminRequest& request) {
       return Salvage(request.salvage);
     case AdminRequest::Verb::kUpgrade:
       return upgrader_.Upgrade();
+    case AdminRequest::Verb::kCreate:
+      break;  // The leader's own business.
   }
   return Fail(Code::kInvalid, "the controller does not know this request: upgrade it");
 }

@@ -63,7 +63,7 @@ void Leader::Tick() {
 }
 
 void Leader::Advance() {
-  if (stage_ == Stage::kFounding) Found();
+  if (stage_ == Stage::kFounding) Found(/*ordered=*/false);
   if (stage_ == Stage::kListening && ledger_.idle()) {
     const auto accounted_for = [this](const auto& entry) {
       return entry.second.gave_epochs || members_.detector().Of(entry.first).health == Health::kDown;
@@ -74,9 +74,14 @@ void Leader::Advance() {
   if (stage_ == Stage::kActing && !shards_.blank_allowed() && (created_ || AllGaveEpochs())) shards_.AllowBlank();
 }
 
-void Leader::Found() {
-  const Founding founding = DecideFounding(memory_.cluster(), members_.roster(), fleet_, options_.expected_nodes,
-                                           succeeds_, runtime_.Now() - arrival_at_);
+void Leader::Found(bool ordered) {
+  const Hearing hearing{.remembered = memory_.cluster(),
+                        .at_the_door = at_the_door_,
+                        .quiet = runtime_.Now() - arrival_at_,
+                        .succeeds = succeeds_,
+                        .ordered = ordered,
+                        .expected_nodes = options_.expected_nodes};
+  const Founding founding = DecideFounding(hearing, members_.roster(), fleet_);
   founding_waits_for_ = founding.why;
   if (founding.step == Founding::Step::kWait) return;
   created_ = founding.step == Founding::Step::kCreate;
@@ -130,6 +135,11 @@ void Leader::OnCheckIn(const CheckIn& check_in, Responder<CheckIn> respond) {
   addresses.AfterDial(check_in.node, [this, &addresses, check_in, respond = std::move(respond)]() mutable {
     respond(addresses.Holds(check_in) ? CheckInReply{.verdict = Verdict::kAskAgain} : Answer(check_in));
   });
+}
+
+Result<Admittance> Leader::OnAskEntry(NodeId from, const AskEntry& ask) {
+  if (stage_ == Stage::kFounding && at_the_door_.emplace(from, ask).second) arrival_at_ = runtime_.Now();
+  return upgrader_.OnAskEntry(ask);
 }
 
 CheckInReply Leader::Answer(const CheckIn& check_in) {
@@ -260,7 +270,18 @@ Result<AdminReply> Leader::OnAdmin(const AdminRequest& request) {
   if (stage_ == Stage::kListening || stage_ == Stage::kRecording) {
     return AdminReply{.redirect = Redirect{.why = "it has just taken over, and waits for the nodes to report"}};
   }
-  return desk_.OnAdmin(request);
+  return request.verb == AdminRequest::Verb::kCreate ? Create() : desk_.OnAdmin(request);
+}
+
+// The order counts only at this instant, so none is left over to be carried out after a later loss.
+AdminReply Leader::Create() {
+  if (stage_ == Stage::kFounding) {
+    Found(/*ordered=*/true);
+    return {.text = "waiting: " + (stage_ == Stage::kFounding ? founding_waits_for_ : "etcd has yet to answer")};
+  }
+  return {.finished = true,
+          .text = fmt::format("Cluster {:016x} {}, with {} shards.", cluster_.cluster_id,
+                              created_ ? "is created" : "exists already", cluster_.shard_count)};
 }
 
 }  // namespace tercet::control

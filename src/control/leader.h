@@ -22,7 +22,7 @@ class Leader {
   void OnCheckIn(const CheckIn& check_in, Responder<CheckIn> respond);
   void OnLinkBroken(NodeId node) { members_.OnLinkBroken(node); }
   Result<AdminReply> OnAdmin(const AdminRequest& request);
-  Result<Admittance> OnAskEntry(const AskEntry& ask) { return upgrader_.OnAskEntry(ask); }
+  Result<Admittance> OnAskEntry(NodeId from, const AskEntry& ask);
 
   const std::string& Status(Format format) { return desk_.Status(format); }
   std::optional<Address> AddressOf(NodeId node) const;
@@ -35,7 +35,7 @@ class Leader {
 
   void Tick();
   void Advance();
-  void Found();
+  void Found(bool ordered);
   void Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards);
   void Act();
   bool MayBalance() const;
@@ -49,6 +49,7 @@ class Leader {
   void ListNodes(const std::vector<NodeInfo>& nodes, bool complete);
 
   Outlook Look();
+  AdminReply Create();
 
   Runtime& runtime_;
   const ControllerOptions& options_;
@@ -65,6 +66,7 @@ class Leader {
   ClusterRecord cluster_;
   bool created_ = false;  // By this leader, so that no shard can have a past.
   std::string founding_waits_for_;
+  std::map<NodeId, AskEntry> at_the_door_;
 
   Fleet fleet_;
   Publisher publisher_;

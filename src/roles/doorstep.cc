@@ -41,8 +41,8 @@ class Doorstep final : public Node {
 
  private:
   void Ask() {
-    peers_->Call(peers_->Alias(search_.target()), AskEntry{identity_.cluster_id, options_.build}, kAnswerTimeout,
-                 life_.Bind([this](const Result<Admittance>& entry) { OnAnswer(entry); }));
+    peers_->Call(peers_->Alias(search_.target()), AskEntry{identity_.cluster_id, options_.build, identity_.shard_count},
+                 kAnswerTimeout, life_.Bind([this](const Result<Admittance>& entry) { OnAnswer(entry); }));
   }
 
   void OnAnswer(const Result<Admittance>& entry) {

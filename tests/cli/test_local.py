@@ -178,3 +178,16 @@ def test_listening_beyond_loopback_needs_credentials(planned, tmp_path):
     for arguments, flag in [(node, "--secret-file"), ([*node, f"--secret-file={tmp_path}/secret"], "--password-file"),
                             (["control", data, listen, f"--etcd=http://{nobody}"], "--secret-file")]:
         assert f"give {flag}" in tercet(*arguments, check=False, timeout=10).stderr
+
+
+def test_a_folder_that_has_served_gets_a_new_cluster_only_on_an_order(tmp_path):
+    with Cluster(tmp_path / "cluster", shards=4, write=1, merge=1, backup=1) as cluster:
+        first = cluster.status()["cluster_id"]
+        assert first in cluster.run("create").stdout
+        cluster.stop()
+        for node in cluster.nodes():
+            shutil.rmtree(node["data_dir"])
+        assert cluster.run("local", "up", "--timeout=3s", check=False).returncode == 1
+        cluster.wait_status(lambda status: "tercet create" in json.dumps(status), what="the advice")
+        assert "is created" in cluster.run("create").stdout
+        assert cluster.wait_settled()["cluster_id"] != first

@@ -276,12 +276,33 @@ TEST(Founding, FollowerPointsToALeaderThatIsNotListed) {
 
 TEST(Founding, WaitsForArrivalsToPause) {
   Rig rig({.write = 0, .merge = 0, .backup = 0});
+  std::string outcome;
+  rig.admin().Create([&](Result<std::string> text) { outcome = text.value(); });
   for (const char* name : {"write-1", "write-2", "write-3", "write-4", "merge-1", "backup-1"}) {
     rig.Add(name);
     rig.world.RunFor(1s);
   }
   EXPECT_TRUE(rig.AwaitHealthy());
   EXPECT_EQ(rig.proposals(), 64);
+  EXPECT_TRUE(rig.Await([&] { return !outcome.empty(); }, 1s));
+  EXPECT_THAT(outcome, HasSubstr("is created"));
+}
+
+TEST(Founding, BlankNodesAreNoOrderToCreateACluster) {
+  Rig rig({.write = 0, .merge = 0, .backup = 0});
+  for (const char* name : {"write-1", "write-2", "merge-1", "backup-1"}) rig.Add(name);
+  rig.world.RunFor(60s);
+  EXPECT_EQ(rig.world.counter("control.created"), 0);
+  EXPECT_THAT(rig.Status().dump(), HasSubstr("tercet create"));
+}
+
+TEST(Founding, NeverGivesUpOnTheExpectedNodes) {
+  Rig rig({.write = 3, .merge = 1, .backup = 1});
+  rig.Kill("write-3");
+  rig.world.RunFor(60s);
+  EXPECT_EQ(rig.world.counter("control.created"), 0);
+  rig.Start("write-3");
+  EXPECT_TRUE(rig.AwaitHealthy());
 }
 
 }  // namespace

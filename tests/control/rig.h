@@ -53,6 +53,7 @@ class Rig {
   const std::map<std::string, Seat>& seats() const { return seats_; }
   const std::vector<Address>& addresses() const { return addresses_; }
 
+  AdminClient& admin() { return *admin_; }
   nlohmann::json Status();
   nlohmann::json StatusOf(const std::string& name);
   Result<AdminClient::Removal> Remove(const std::string& name);

@@ -22,6 +22,15 @@ class Scale : public testing::Test {
     unsigned machine;
   };
 
+  Scale() { OrderCreation(); }
+
+  // The operator repeats `tercet create` until it succeeds.
+  void OrderCreation() {
+    rig.admin().Create([this](const Result<std::string>& outcome) {
+      if (!outcome) OrderCreation();
+    });
+  }
+
   void AddNode(Role role, unsigned machine) {
     NodeInfo info{
         .name = fmt::format("node-{}", seats.size()), .machine = fmt::format("machine-{}", machine), .role = role};

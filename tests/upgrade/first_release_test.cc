@@ -128,6 +128,13 @@ TEST_P(FirstRelease, OpensAfterEtcdIsLost) {
   ExpectEveryValueRight();
 }
 
+TEST_P(FirstRelease, ItsNodesRebuildABlankControlPlane) {
+  cluster_.etcd().Wipe();
+  cluster_.host("control-1").drive().Wipe();
+  StartAll();
+  ExpectEveryValueRight();
+}
+
 TEST_P(FirstRelease, ANodeChangesNothingUntilANewControllerLetsItIn) {
   ASSERT_TRUE(Succeeded(cluster_.Start("write-1")));
   world_.RunFor(10s);

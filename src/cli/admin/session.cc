@@ -50,4 +50,8 @@ Result<std::string> AdminSession::Upgrade() {
   return Await<std::string>([&](auto done) { client_->Upgrade(done); });
 }
 
+Result<std::string> AdminSession::Create() {
+  return Await<std::string>([&](auto done) { client_->Create(done); });
+}
+
 }  // namespace tercet::cli

@@ -24,6 +24,7 @@ class AdminSession {
   Result<AdminClient::Removal> Remove(const std::string& name);
   Result<AdminClient::Salvaged> Salvage(control::SalvageOptions options);
   Result<std::string> Upgrade();
+  Result<std::string> Create();
 
  private:
   AdminSession() = default;

@@ -50,6 +50,7 @@ Result<Layout> Layout::Load(const std::string& dir) {
     }
     auto layout = json.get<Layout>();
     layout.zones = json.value("zones", 0U);
+    layout.is_new = json.value("is_new", false);
     layout.dir = std::filesystem::canonical(dir);
     return layout;
   } catch (const std::exception& error) {
@@ -61,6 +62,7 @@ Result<> Layout::Save() const {
   nlohmann::json stored = *this;
   stored["version"] = kFormatVersion;
   stored["zones"] = zones;
+  stored["is_new"] = is_new;
   auto listed = nlohmann::ordered_json::array();
   for (const Member& member : members) {
     if (member.child.pid == 0) continue;  // Never started. A script that signalled pid 0 would hit itself.

@@ -45,6 +45,7 @@ struct Layout {
   std::vector<std::string> retired;  // Names of removed members. Neither a name nor an address is used twice.
   std::string etcd_token;            // Drawn anew whenever etcd starts from nothing.
   uint32_t zones = 0;                // How many the members are dealt over, if any.
+  bool is_new = false;               // It has never served, so its controllers may create the cluster.
 
   // Fails with kNotFound if `dir` holds no cluster.
   static Result<Layout> Load(const std::string& dir);

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <utility>
 
 #include "cli/flags/suggest.h"
 #include "cli/local/certificates.h"
@@ -58,6 +59,7 @@ Result<Layout> Plan(const std::string& dir, const LocalShape& shape) {
     return Fail(Code::kInvalid, "each write goes to two machines, so --write and --backup must add up to 2 or more");
   }
   layout.first_nodes = write + merge + backup;
+  layout.is_new = true;
   const std::pair<std::string_view, uint32_t> roles[] = {
       {"write", write}, {"merge", merge}, {"backup", backup}, {kControl, control}, {kEtcd, control >= 3 ? 3 : 1}};
   for (const auto& [role, count] : roles) {
@@ -184,13 +186,18 @@ Result<Layout> StartMissing(const std::string& dir, const LocalShape& shape, con
   });
 }
 
+Result<> NoteCreated(const std::string& dir) {
+  const auto note = [](Layout& layout) { return std::exchange(layout.is_new, false) ? layout.Save() : Result<>(); };
+  return Change(dir, note).map([](const Layout&) {});
+}
+
 }  // namespace
 
 Result<> LocalUp(const std::string& dir, const LocalShape& shape, const std::vector<std::string>& settings,
                  Duration patience) {
   auto layout = StartMissing(dir, shape, settings, patience);
   if (!layout) return Fail(layout.error());
-  return AwaitServing(*layout, patience).map([&] {
+  return AwaitServing(*layout, patience).and_then([&] { return NoteCreated(dir); }).map([&] {
     const auto writers = layout->WithRole("write");
     fmt::print("The cluster serves, with {} write, {} merge and {} backup nodes.\n", writers.size(),
                layout->WithRole("merge").size(), layout->WithRole("backup").size());

@@ -53,7 +53,10 @@ Result<> AwaitServing(const Layout& layout, Duration patience) {
   const auto serving = AwaitStatus(layout, patience, layout.members, [&](const Json& status) {
     const int total = status.value("/shards/total"_json_pointer, 0);
     const int served = status.value("/shards/serving"_json_pointer, 0);
-    if (total == 0 || served < total) return fmt::format("{} of {} shards serve", served, total);
+    if (total == 0 || served < total) {
+      const std::string why = status.value("waiting_for", "");
+      return fmt::format("{} of {} shards serve{}{}", served, total, why.empty() ? "" : ": ", why);
+    }
     return Absent(status, layout.members);
   });
   if (!serving && serving.error().code == Code::kUnavailable) {

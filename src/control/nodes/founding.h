@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
+#include "cluster/messages.h"
 #include "control/nodes/roster.h"
 #include "control/placement/fleet.h"
 
@@ -19,9 +21,18 @@ struct Founding {
   uint32_t shard_count = 0;
 };
 
-// Never creates a cluster while the controller remembers one, or a node carries the id of one. `quiet` is the time
-// since a node last arrived. A leader that `succeeds` another does not stop waiting when the expected nodes are in.
-Founding DecideFounding(const std::optional<ClusterRecord>& remembered, const Roster& roster, const Fleet& fleet,
-                        uint32_t expected_nodes, bool succeeds, Duration quiet);
+// What a leader has heard, beside its nodes' reports.
+struct Hearing {
+  std::optional<ClusterRecord> remembered;  // By the controller's own folder.
+  std::map<NodeId, AskEntry> at_the_door;   // Nodes on folders of release 0.1.0, which do not report yet.
+  Duration quiet{};                         // Since a node last arrived.
+  bool succeeds = false;                    // An earlier leader may have given nodes an id.
+  // An operator's two ways to say that the cluster is new.
+  bool ordered = false;
+  uint32_t expected_nodes = 0;
+};
+
+// Never creates a cluster unasked, since those who remember one may only be late, nor while anybody does remember one.
+Founding DecideFounding(const Hearing& hearing, const Roster& roster, const Fleet& fleet);
 
 }  // namespace tercet::control
