@@ -128,6 +128,7 @@ void Link::AdvanceHandshake(std::string_view& input) {
   theirs_ = handshake_->theirs();
   told_cluster_ = handshake_->ours().cluster;
   handshake_.reset();
+  stream_->Trust();
   CheckCluster();
   if (open()) owner_->OnReady(*this);
 }

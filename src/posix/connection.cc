@@ -53,6 +53,7 @@ class Connection::Handle final : public Stream {
 
   void Expect(size_t bytes) override { self_->input_.Expect(bytes); }
   Address remote() const override { return self_->remote_; }
+  void Trust() override { self_->strangers_ = nullptr; }
 
  private:
   bool TakesOutput() {
@@ -91,7 +92,7 @@ void Connection::OnEvents(uint32_t events) {
   const auto self = shared_from_this();
   if ((events & EPOLLOUT) != 0) FlushSoon();
   if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) == 0) return;
-  if (listening() && !input_ended_) {
+  if (listening() && !input_ended_ && !awaits_turn_) {
     Receive();
   } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
     Fail(SystemError(ECONNRESET, "the connection failed"));
@@ -106,11 +107,25 @@ void Connection::Prefetch() const {
 }
 
 void Connection::Receive() {
+  if (strangers_ != nullptr) return ReceiveInTurn();
   for (size_t total = 0; total < kBytesPerTurn && socket_ && listening();) {
     const size_t bytes = ReceiveOnce();
     if (bytes == 0) return;
     total += bytes;
   }
+}
+
+void Connection::ReceiveInTurn() {
+  if (std::exchange(awaits_turn_, true)) return;
+  SetInterest(EPOLLIN, false);
+  strangers_->Add(remote_.host, [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->awaits_turn_ = false;
+    if (!self->socket_ || !self->listening() || self->input_ended_) return;
+    self->SetInterest(EPOLLIN, true);
+    self->ReceiveOnce();
+  });
 }
 
 // Returns the bytes read if they filled the room, so that more may be waiting. Otherwise zero.
@@ -134,8 +149,8 @@ size_t Connection::ReceiveOnce() {
   } else if (got->bytes > 0) {
     input_.Received(got->bytes);
     Offer();
-    ReceiveHeldSoon();
   }
+  if (!got->ended) ReceiveHeldSoon();
   return !got->ended && got->bytes == room.size() ? got->bytes : 0;
 }
 

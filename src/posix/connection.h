@@ -5,6 +5,7 @@
 
 #include "posix/event_loop.h"
 #include "posix/input_buffer.h"
+#include "posix/stranger_turns.h"
 #include "posix/transport.h"
 #include "runtime/network.h"
 
@@ -13,9 +14,9 @@ namespace tercet::posix {
 // A Stream's state and logic. It is shared, so that it outlives a call in which a handler destroys the stream.
 class Connection final : public EventLoop::Watcher, public std::enable_shared_from_this<Connection> {
  public:
-  // Output waits until Attach.
-  Connection(EventLoop& loop, Block& shared_input, Address remote)
-      : loop_(loop), input_(shared_input), remote_(std::move(remote)) {}
+  // Output waits until Attach. With `strangers`, input is read only in their turns until the stream is trusted.
+  Connection(EventLoop& loop, Block& shared_input, Address remote, StrangerTurns* strangers = nullptr)
+      : loop_(loop), strangers_(strangers), input_(shared_input), remote_(std::move(remote)) {}
 
   // The one stream that stands for this connection.
   std::unique_ptr<Stream> MakeStream();
@@ -34,6 +35,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   void Prefetch() const override;
   bool listening() const { return handler_ != nullptr && !paused_ && !loop_.halted(); }
   void Receive();
+  void ReceiveInTurn();
   size_t ReceiveOnce();
   void ReceiveHeldSoon();
   void Offer();
@@ -47,6 +49,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   void Release();
 
   EventLoop& loop_;
+  StrangerTurns* strangers_;
   InputBuffer input_;
   OutputQueue output_;
   Address remote_;
@@ -60,6 +63,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   bool paused_ = false;
   bool resume_posted_ = false;
   bool receive_armed_ = false;
+  bool awaits_turn_ = false;
   bool flush_posted_ = false;
   bool input_ended_ = false;
   bool end_offered_ = false;

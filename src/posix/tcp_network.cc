@@ -38,7 +38,7 @@ Result<std::unique_ptr<Listener>> TcpNetwork::Listen(const Address& address, Cal
   // Sockets never raise it, but a server must also outlive the reader of its log.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   return OpenAcceptor(runtime_, loop_, address, [this, accept = std::move(accept)](Fd socket, Address remote) mutable {
-    const auto connection = std::make_shared<Connection>(loop_, shared_input_, std::move(remote));
+    const auto connection = std::make_shared<Connection>(loop_, shared_input_, std::move(remote), &strangers_);
     auto transport = tls_ ? AcceptTls(runtime_, *tls_, socket.get()) : std::make_unique<Transport>();
     connection->Attach(std::move(socket), std::move(transport));
     accept(connection->MakeStream());

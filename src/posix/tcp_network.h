@@ -8,6 +8,7 @@
 #include "posix/endpoint.h"
 #include "posix/event_loop.h"
 #include "posix/input_buffer.h"
+#include "posix/stranger_turns.h"
 #include "posix/tls_context.h"
 #include "posix/worker_pool.h"
 #include "runtime/runtime.h"
@@ -41,6 +42,7 @@ class TcpNetwork final : public Network {
   std::optional<Endpoint> source_;
   const size_t descriptor_limit_ = sysconf(_SC_OPEN_MAX);
   Block shared_input_;
+  StrangerTurns strangers_{loop_};
   std::unique_ptr<TlsContext> tls_;
   std::unique_ptr<TlsContext> etcd_tls_;
 };

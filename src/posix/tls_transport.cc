@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "base/check.h"
@@ -17,6 +18,9 @@ namespace {
 constexpr size_t kBatchBytes = 128 * kKiB;
 // Bounds the time that one stream takes in a turn of the loop.
 constexpr int kBatchesPerSend = 16;
+constexpr int kRecordsPerReceive = 256;
+// Records with no data in them: a handshake has about ten, and a change of keys one.
+constexpr int kMostEmptyRecordsPerSecond = 64;
 
 // A BIO that appends to `queue`, and so never has to be retried.
 BIO* NewQueueBio(OutputQueue& queue) {
@@ -48,7 +52,18 @@ class TlsTransport final : public Transport {
   TlsTransport(Runtime& runtime, const TlsContext& context, int socket)
       : runtime_(runtime), ssl_(SSL_new(context.get()), SSL_free) {
     TERCET_CHECK(ssl_ != nullptr);
-    SSL_set_bio(ssl_.get(), BIO_new_socket(socket, BIO_NOCLOSE), NewQueueBio(encrypted_));
+    BIO* input = BIO_new_socket(socket, BIO_NOCLOSE);
+    SSL_set_bio(ssl_.get(), input, NewQueueBio(encrypted_));
+    SSL_set_msg_callback_arg(ssl_.get(), this);
+    SSL_set_msg_callback(ssl_.get(), [](int sent, int, int type, const void*, size_t, SSL*, void* self) {
+      if (sent == 0 && type == SSL3_RT_HEADER) static_cast<TlsTransport*>(self)->CountRecord();
+    });
+    // OpenSSL does not return while records with no data keep coming, unless the socket seems to fail.
+    BIO_set_callback_arg(input, reinterpret_cast<char*>(this));
+    BIO_set_callback_ex(input, [](BIO* bio, int call, const char*, size_t, int, long, int result, size_t*) -> long {
+      const bool flooded = reinterpret_cast<TlsTransport*>(BIO_get_callback_arg(bio))->flooded_;
+      return call == BIO_CB_READ && flooded ? -1 : result;
+    });
   }
 
   void Accept(bool require_cert) {
@@ -75,14 +90,16 @@ class TlsTransport final : public Transport {
     if (!screened_) Screen(socket, into);
     size_t total = 0;
     filled_ = false;
-    while (screened_ && !end_ && !filled_) {
+    for (int records = 1; screened_ && !end_ && !filled_; ++records) {
       size_t got = 0;
       ERR_clear_error();
       if (!NoteOutcome(SSL_read_ex(ssl_.get(), into.data() + total, into.size() - total, &got))) break;
       total += got;
+      empty_records_ = std::max(empty_records_ - 1, 0);
       if (SSL_has_pending(ssl_.get()) == 0) break;
-      filled_ = total == into.size();
+      filled_ = total == into.size() || records == kRecordsPerReceive;
     }
+    if (flooded_) end_ = Fail(Code::kInvalid, "the other end sends too many TLS records with no data");
     if (total > 0 || !end_) return Input{total};
     return end_->map([] { return Input{.ended = true}; });
   }
@@ -115,6 +132,16 @@ class TlsTransport final : public Transport {
 
  private:
   bool writable() const { return SSL_is_init_finished(ssl_.get()) == 1 && (!end_ || end_->has_value()); }
+
+  // Each counts as empty until its data is read.
+  void CountRecord() {
+    if (++empty_records_ <= kMostEmptyRecordsPerSecond || flooded_) return;
+    const Instant now = runtime_.Now();
+    flooded_ = counted_since_ && now - *counted_since_ < 1s;
+    if (flooded_) runtime_.Count("tls.flood_refused");
+    counted_since_ = now;
+    empty_records_ = 0;
+  }
 
   // Looks at the first bytes before OpenSSL does.
   void Screen(int socket, std::span<char> scratch) {
@@ -166,7 +193,10 @@ class TlsTransport final : public Transport {
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
   std::optional<Result<>> end_;  // How the input ended. Reported after the bytes that came before.
   bool screened_ = true;
-  bool filled_ = false;  // The last Receive ran out of room.
+  bool filled_ = false;  // The last Receive ran out of room, or had its share of records.
+  int empty_records_ = 0;
+  std::optional<Instant> counted_since_;
+  bool flooded_ = false;
 };
 
 }  // namespace

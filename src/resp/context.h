@@ -29,8 +29,10 @@ struct Context {
   // Has the session's Step called later in this turn of the loop.
   Callback<SessionId> wake;
 
-  Turnstile maps{runtime};
-  Instant next_heavy{};  // When the next command of very many keys may start.
+  // The bytes of slot maps on their way to clients. After a failover thousands ask at once, and all their answers would
+  // fill the turn of the loop, and then the queues, that the node's heartbeats must pass through.
+  Turnstile maps{runtime, 1 * kMiB};
+  Turnstile heavy_commands{runtime, 1};  // Those of very many keys.
   size_t connections = 0;
   uint64_t connections_received = 0;
   uint64_t commands_received = 0;

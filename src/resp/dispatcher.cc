@@ -19,9 +19,9 @@ bool Dispatcher::Dispatch(Args args) {
   if (command == nullptr) {
     Refuse(UnknownCommand(args));
   } else if (!command->Takes(args.size())) {
-    Refuse(WrongArity(command->name));
+    Reject(*command, WrongArity(command->name));
   } else if (client_.access == Access::kNone && command->group != Group::kLogin) {
-    Refuse("NOAUTH Authentication required.");
+    Reject(*command, "NOAUTH Authentication required.");
   } else if (client_.access == Access::kReadOnly && command->group == Group::kWrite) {
     Refuse(fmt::format("NOPERM the read-only password does not allow the '{}' command", command->name));
   } else if (command->group == Group::kTransaction) {
@@ -57,6 +57,14 @@ void Dispatcher::Refuse(std::string_view error) {
     multi_->charge.Clear();
   }
   SendError(error);
+}
+
+// An EXEC ends its transaction even if it is refused itself.
+void Dispatcher::Reject(const Command& command, std::string_view error) {
+  if (command.verb != Verb::kExec) return Refuse(error);
+  multi_.reset();
+  if (error.starts_with("ERR ")) error.remove_prefix(4);
+  SendError(fmt::format("EXECABORT Transaction discarded because of: {}", error));
 }
 
 size_t Dispatcher::Weight(Args args) const { return multi_ && Is(args[0], "exec") ? multi_->keys : args.size(); }

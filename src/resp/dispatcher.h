@@ -45,6 +45,7 @@ class Dispatcher {
   void Submit(std::shared_ptr<Job> job, Slot slot);
   void Queue(const Command& command, Args args);
   void RunTransactionCommand(Verb verb);
+  void Reject(const Command& command, std::string_view error);
   void SendStatus(std::string_view status);
   void SendError(std::string_view error);
 

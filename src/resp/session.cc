@@ -47,6 +47,7 @@ Session::Session(Context& context, SessionId id, std::unique_ptr<Stream> stream)
       trusted_at_(context.runtime.Now()),
       progress_at_(trusted_at_) {
   ++context_.connections;
+  if (client_.access != Access::kNone) stream_->Trust();
   stream_->SetHandler(this);
 }
 
@@ -70,12 +71,13 @@ size_t Session::Consume(std::string_view input) {
   input_.Clear();
   size_t consumed = 0;
   while (consumed < input.size() && !closing_) {
-    if (consumed >= kBytesPerTurn) Yield({});
+    if (consumed >= kBytesPerTurn) Yield();
     if (!HasRoom()) {
       Pause(true);
       break;
     }
-    const Parsed parsed = parser_.Next(input.substr(consumed), client_.access != Access::kNone, context_.words);
+    const bool stranger = client_.access == Access::kNone;
+    const Parsed parsed = parser_.Next(input.substr(consumed), !stranger, context_.words);
     if (parsed.kind == Parsed::Kind::kCommand) {
       const Args args = context_.words.args;
       write_waiting_ = !WaitsForMap(args) && !WaitsForHeavy(args) && !dispatcher_.Dispatch(args);
@@ -84,6 +86,7 @@ size_t Session::Consume(std::string_view input) {
         break;
       }
       closing_ = client_.quit;
+      if (stranger && client_.access != Access::kNone) stream_->Trust();
     } else if (parsed.kind == Parsed::Kind::kIncomplete) {
       const size_t abandoned = AwaitRest(parsed.size);
       if (abandoned == 0 && !input_ended_) return consumed;
@@ -104,9 +107,9 @@ size_t Session::Consume(std::string_view input) {
   return consumed;
 }
 
-void Session::Yield(Duration delay) {
+void Session::Yield() {
   yielded_ = true;
-  context_.runtime.After(delay, life_.Bind([this] {
+  context_.runtime.After({}, life_.Bind([this] {
     yielded_ = false;
     context_.wake(id_);
   }));
@@ -114,15 +117,26 @@ void Session::Yield(Duration delay) {
 
 bool Session::WaitsForHeavy(Args args) {
   const size_t keys = dispatcher_.Weight(args);
-  if (keys < kHeavyKeys || std::exchange(heavy_turn_, false)) return false;
-  const Instant now = context_.runtime.Now();
-  const Instant start = std::max(now, context_.next_heavy);
-  context_.next_heavy = start + kTimePerHeavyKey * static_cast<int64_t>(keys);
-  if (start == now) return false;
+  if (keys < kHeavyKeys || client_.access == Access::kNone || std::exchange(heavy_turn_, false)) return false;
+  const Duration turn = kTimePerHeavyKey * static_cast<int64_t>(keys);
+  if (context_.heavy_commands.open()) {
+    context_.heavy_commands.EnterFor(turn);
+    return false;
+  }
   context_.runtime.Count("resp.heavy_command_put_off");
   heavy_turn_ = true;
-  Yield(start - now);
+  WaitAt(context_.heavy_commands, [this, turn] { context_.heavy_commands.EnterFor(turn); });
   return true;
+}
+
+void Session::WaitAt(Turnstile& turnstile, Task enter) {
+  yielded_ = true;
+  turnstile.Wait(life_.Bind([this, enter = std::move(enter)]() mutable {
+    if (!stream_) return;
+    enter();
+    yielded_ = false;
+    context_.wake(id_);
+  }));
 }
 
 bool Session::WaitsForMap(Args args) {
@@ -133,13 +147,7 @@ bool Session::WaitsForMap(Args args) {
     return false;
   }
   context_.runtime.Count("resp.map_put_off");
-  yielded_ = true;
-  context_.maps.Wait(life_.Bind([this, bytes] {
-    if (!stream_) return;
-    EnterWithMap(bytes);
-    yielded_ = false;
-    context_.wake(id_);
-  }));
+  WaitAt(context_.maps, [this, bytes] { EnterWithMap(bytes); });
   return true;
 }
 

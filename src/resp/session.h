@@ -34,7 +34,9 @@ class Session final : public StreamHandler {
   size_t Consume(std::string_view input);
   // Makes room for a command that is `size` bytes or more. Returns the bytes to consume if it is refused instead.
   size_t AwaitRest(size_t size);
-  void Yield(Duration delay);
+  void Yield();
+  // Yields until it has passed, and calls `enter` then.
+  void WaitAt(Turnstile& turnstile, Task enter);
   // Yields, if the command has very many keys and must wait for others like it.
   bool WaitsForHeavy(Args args);
   // Yields, if the command asks for the map and must wait for its turn.

@@ -54,6 +54,7 @@ TEST_P(Streams, SeveralLongMessagesArriveInOneTurn) {
     if (input.size() % kSize != 0) accepted_->Expect(kSize);
     return input.size() - input.size() % kSize;
   };
+  accepted_->Trust();
   accepted_->SetHandler(&reader);
   client_.stream->Write(Noise(kCount * kSize));
   ASSERT_TRUE(Until([&] { return received == kCount; }));

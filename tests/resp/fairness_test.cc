@@ -18,6 +18,21 @@ TEST(Fairness, ALongPipelineIsTakenOverSeveralTurns) {
   EXPECT_TRUE(harness.runtime.counters().contains("resp.input_paused"));
 }
 
+TEST(Fairness, StrangersBookNoTurnsForBigCommands) {
+  Harness harness({.password = "secret"});
+  std::string line = "a";
+  for (int i = 0; i < 8000; ++i) line += " a";
+  for (int i = 0; i < 200; ++i) harness.Connect().SendRaw(line + "\r\n");
+  TestClient& client = harness.Connect();
+  ASSERT_EQ(client.Call("AUTH secret"), "+OK");
+  harness.world.RunFor(10ms);
+  Strings words(5000, "k");
+  words[0] = "EXISTS";
+  const Instant began = harness.world.Now();
+  EXPECT_EQ(client.CallWords(words), ":0");
+  EXPECT_LT(harness.world.Now() - began, 100ms);
+}
+
 // A map of some 200 kB, on a link of 50 MB/s.
 class MapStorm : public testing::Test {
  protected:

@@ -122,6 +122,12 @@ TEST_F(KeyCommands, ARefusedCommandAbortsItsTransaction) {
   EXPECT_THAT(backend.calls, testing::IsEmpty());
 }
 
+TEST_F(KeyCommands, ARefusedExecEndsItsTransaction) {
+  const char* aborted = "-EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
+  EXPECT_THAT(client.Pipeline({"MULTI", "SET k v", "EXEC x", "GET k", "EXEC x"}),
+              ElementsAre("+OK", "+QUEUED", aborted, "nil", aborted));
+}
+
 TEST_F(KeyCommands, WhatIsUnsupportedIsNamed) {
   EXPECT_THAT(Call("SET k v PX 10"), HasSubstr("'PX' is not supported"));
   EXPECT_THAT(Call("SET k v SOON"), HasSubstr("'SOON'"));
