@@ -38,7 +38,6 @@ std::optional<std::string> Transaction::Add(const Command& command, Args args) {
     default:
       writes_ |= command.group == Group::kWrite;
       reads_ |= command.verb != Verb::kMset;
-      needs_values_ |= command.verb == Verb::kGet || command.verb == Verb::kMget;
       shows_versions_ |= command.verb == Verb::kGetVersion;
       Push({.verb = command.verb, .key_step = static_cast<uint32_t>(command.key_step)}, args.subspan(1));
   }
@@ -76,7 +75,6 @@ std::optional<std::string> Transaction::AddSet(Args args) {
     step.version = *version;
     writes_ = true;
     reads_ |= step.returns_old || step.condition != Condition::kAlways;
-    needs_values_ |= step.returns_old || step.condition == Condition::kEqual;
     Push(step, std::array{args[1], args[2], operand});
   }
   return std::nullopt;
@@ -95,7 +93,7 @@ void Transaction::AddCounter(Verb verb, Args args) {
   if (!amount) return AddError(kNotAnInteger);
   const bool down = verb == Verb::kDecr || verb == Verb::kDecrBy;
   if (down && *amount == std::numeric_limits<int64_t>::min()) return AddError("ERR decrement would overflow");
-  writes_ = reads_ = needs_values_ = true;
+  writes_ = reads_ = true;
   Push({.verb = Verb::kIncrBy, .key_step = 1, .delta = down ? -*amount : *amount}, args.subspan(1, 1));
 }
 
@@ -139,9 +137,21 @@ bool Transaction::only_deletes() const {
       steps_, [](const Step& step) { return step.verb == Verb::kDel || step.verb == Verb::kDelIfNewer; });
 }
 
+bool Transaction::Step::UsesValues() const {
+  return verb == Verb::kGet || verb == Verb::kMget || verb == Verb::kIncrBy || returns_old ||
+         condition == Condition::kEqual;
+}
+
 Query Transaction::MakeQuery() const {
-  Query query{.keys_only = !needs_values_, .shows_versions = shows_versions_};
+  Query query{.keys_only = std::ranges::none_of(steps_, &Step::UsesValues), .shows_versions = shows_versions_};
   for (const Cell& cell : cells_) query.keys.Add(cell.key);
+  if (!query.keys_only && !std::ranges::all_of(steps_, &Step::UsesValues)) {
+    query.spares_value.assign(cells_.size(), 1);
+    for (const Step& step : steps_) {
+      for (size_t i = 0; step.UsesValues() && i < step.words; i += step.key_step)
+        query.spares_value[PlaceOf(step, i)] = 0;
+    }
+  }
   if (const Step& only = steps_.front();
       steps_.size() == 1 && only.condition == Condition::kNewer && !only.returns_old) {
     query.newer = {only.version};
@@ -252,9 +262,9 @@ std::string_view Transaction::Word(const Step& step, size_t index) const {
   return {text_.data() + start, word_ends_[word] - start};
 }
 
-Transaction::Cell& Transaction::CellOf(const Step& step, size_t index) {
-  if (cells_.size() == 1) return cells_.front();
-  return *std::ranges::lower_bound(cells_, Word(step, index), {}, &Cell::key);
+size_t Transaction::PlaceOf(const Step& step, size_t index) const {
+  if (cells_.size() == 1) return 0;
+  return std::ranges::lower_bound(cells_, Word(step, index), {}, &Cell::key) - cells_.begin();
 }
 
 void Transaction::Cell::Assign(Bytes new_value, std::optional<uint64_t> new_version) {

@@ -53,6 +53,8 @@ class Transaction {
     uint32_t key_step = 0;
     int64_t delta = 0;
     uint64_t version = 0;
+
+    bool UsesValues() const;
   };
 
   // A key's state as the steps run.
@@ -76,7 +78,8 @@ class Transaction {
   void AddError(std::string_view error);
   void Push(Step step, Args words);
   std::string_view Word(const Step& step, size_t index) const;
-  Cell& CellOf(const Step& step, size_t index);
+  size_t PlaceOf(const Step& step, size_t index) const;
+  Cell& CellOf(const Step& step, size_t index) { return cells_[PlaceOf(step, index)]; }
   void RunStep(const Step& step, Reply& reply);
   void RunSet(const Step& step, Reply& reply);
   void RunCounter(const Step& step, Reply& reply);
@@ -87,7 +90,6 @@ class Transaction {
   boost::container::small_vector<Cell, 1> cells_;  // Sorted by key.
   bool writes_ = false;
   bool reads_ = false;
-  bool needs_values_ = false;
   bool shows_versions_ = false;
 };
 

@@ -39,6 +39,10 @@ struct Query {
   // A range's answer need only show every {tag} prefix of its live keys, and those that have none. It may show dead
   // keys.
   bool one_per_tag = false;
+  // Empty, or one for each key: whether its row can do without `value`, though other keys' can't.
+  std::vector<uint8_t> spares_value;
+
+  bool WantsValue(size_t key) const { return !keys_only && (key >= spares_value.size() || spares_value[key] == 0); }
 };
 
 struct Row {

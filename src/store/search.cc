@@ -43,7 +43,8 @@ class Searcher {
       if (wanted) {
         Row& row = found_.rows.emplace_back();
         row.key = source.key();
-        if (auto filled = Fill(row, source.state(), source.run()); !filled) return Fail(filled.error());
+        if (auto filled = Fill(row, source.state(), source.run(), !query_.keys_only); !filled)
+          return Fail(filled.error());
         live += row.live ? 1 : 0;
         found_.cut_short = keep_tombstones && found_.rows.size() - live == Found::kMaxTombstones;
         if (live == query_.limit || found_.cut_short) break;
@@ -98,7 +99,7 @@ class Searcher {
 
   Result<> Decide(size_t index, std::string_view state, const LocalRun* run) {
     found_.decided[index] = true;
-    return Fill(found_.rows[index], state, run);
+    return Fill(found_.rows[index], state, run, query_.WantsValue(index));
   }
 
   // Those that have anything in the range, newest first.
@@ -115,8 +116,8 @@ class Searcher {
   }
 
   // A range's row has its key already.
-  Result<> Fill(Row& row, std::string_view state, const LocalRun* run) {
-    if (auto filled = FillRow(row, state, run, query_.keys_only, allowance_, values_); !filled && !allowance_.GoesOn())
+  Result<> Fill(Row& row, std::string_view state, const LocalRun* run, bool with_value) {
+    if (auto filled = FillRow(row, state, run, !with_value, allowance_, values_); !filled && !allowance_.GoesOn())
       return filled;
     if (row.live) answer_bytes_ += query_.range ? ReplyBytes(row) : row.value.size();
     if (answer_bytes_ > kMaxRequestBytes) return Fail(ReplyTooLarge());

@@ -57,6 +57,7 @@ void AskDeep(const std::shared_ptr<KeyRead>& read, const DeepReader& deep_reader
     if (found.decided[i]) continue;
     rest.keys.Add(read->query.keys[i]);
     if (i < read->query.newer.size()) rest.newer.push_back(read->query.newer[i]);
+    if (i < read->query.spares_value.size()) rest.spares_value.push_back(read->query.spares_value[i]);
   }
   auto fill_in = [read, found = std::move(found), asked, done = std::move(done)](Result<Answer> deep) mutable {
     if (!deep) return done(std::move(deep));
@@ -114,7 +115,7 @@ std::unique_ptr<Snapshot> PinKeys(Runtime& runtime, std::span<Memtable* const> m
     const auto entry = FindNewest(memtables, key);
     if (!entry) continue;
     if (read.query.keys.size() == 1 && entry->state.size() <= kMostEagerStateBytes) {
-      return std::make_unique<RowSnapshot>(RowOf(entry->state, read.query.keys_only), read.lower);
+      return std::make_unique<RowSnapshot>(RowOf(entry->state, !read.query.WantsValue(0)), read.lower);
     }
     read.hits.push_back(*entry);
   }

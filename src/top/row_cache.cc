@@ -78,7 +78,7 @@ void RowCache::Find(Era era, const Query& query, Found& found) {
     if (header.has_version) row.version = header.version;
     row.forget_at = header.forget_at;
     found.decided[probe.key] = true;
-    if (query.keys_only) continue;
+    if (!query.WantsValue(probe.key)) continue;
     if (row.live) row.value = values.Copy({key.data() + key.size(), header.value_bytes});
     if (Age(*probe.cell) > ring_bytes_ / 8 * 7) Write(era, probe.hash, query.keys[probe.key], row);
   }
@@ -93,7 +93,9 @@ void RowCache::Add(Era era, const Query& query, const Found& found) {
     ring_ = std::make_unique_for_overwrite<char[]>(ring_bytes_ + kUsualRowBytes);
   }
   StartProbes(era, query, found);
-  for (const Probe& probe : probes_) Write(era, probe.hash, query.keys[probe.key], found.rows[probe.key]);
+  for (const Probe& probe : probes_) {
+    if (query.WantsValue(probe.key)) Write(era, probe.hash, query.keys[probe.key], found.rows[probe.key]);
+  }
 }
 
 void RowCache::Write(Era era, uint64_t hash, std::string_view key, const Row& row) {

@@ -140,8 +140,8 @@ Answer MemoryBackend::Evaluate(std::optional<ShardId> shard, const Query& query)
     if (query.reverse) std::ranges::reverse(answer.rows);
     answer.rows.resize(std::min<size_t>(answer.rows.size(), query.limit));
   }
-  if (query.keys_only) {
-    for (Row& row : answer.rows) row.value = {};
+  for (size_t i = 0; i < answer.rows.size(); ++i) {
+    if (!query.WantsValue(i)) answer.rows[i].value = {};
   }
   return answer;
 }

@@ -20,7 +20,8 @@ ReadBatcher::ReadBatcher(Runtime& runtime, Reader reader)
     : runtime_(runtime), reader_(std::move(reader)), flush_(runtime, [this] { FlushUnlessBusy(); }) {}
 
 void ReadBatcher::Read(Query query, Instant deadline, AnswerCallback done) {
-  if (query.range || query.keys.size() > kBatchKeys / 2) return reader_(std::move(query), deadline, std::move(done));
+  if (query.range || query.keys.size() > kBatchKeys / 2 || !query.spares_value.empty())
+    return reader_(std::move(query), deadline, std::move(done));
   Batch& batch = open_[query.keys_only ? 1 : 0];
   if (batch.members.size() == 1) {
     batch.query.keys.Reserve(kBatchKeys, kBatchKeys * kUsualKeyBytes);

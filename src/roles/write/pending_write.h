@@ -41,10 +41,10 @@ struct PendingWrite {
     return change ? change->reads.keys[index] : TakeEntry(entries)->key;
   }
   uint64_t hash(size_t index) const { return change ? Hash(key(index)) : key_hash; }
-  Need need() const {
+  Need need(size_t index) const {
     if (!change) return {.newer = if_newer};
     const Query& reads = change->reads;
-    return {.value = !reads.keys_only,
+    return {.value = reads.WantsValue(index),
             .newer = reads.newer.size() == 1 ? std::optional(reads.newer.front()) : std::nullopt};
   }
   Query MakeQuery() const {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "store/paging.h"
 #include "store/run.h"
 
 namespace tercet {
@@ -13,6 +14,8 @@ constexpr uint64_t kPendingOverhead = 256;
 // The memory of this many small writes is kept for the next ones.
 constexpr size_t kMostSpareWrites = 1024;
 constexpr size_t kMostSpareBatchBytes = 4 * kKiB;
+// More values are left to a lookup, which expands them off the loop.
+constexpr uint64_t kMostPeekedBytes = 1 * kMiB;
 
 }  // namespace
 
@@ -149,6 +152,11 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
     LookUp(write);
     return Step::kWaitsForRows;
   }
+  if (row_bytes_ > kMaxRequestBytes) {
+    rows_.clear();
+    RefuseFirst(writes, ReplyTooLarge());
+    return Step::kGone;
+  }
   DecideAndAppend(write);
   DropFirst(writes);
   return Step::kGone;
@@ -156,20 +164,23 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
 
 bool WriteQueue::FindRows(const PendingWrite& write) {
   rows_.clear();
-  for (size_t i = 0; i < write.key_count(); ++i) {
+  row_bytes_ = 0;
+  for (size_t i = 0; i < write.key_count() && row_bytes_ <= kMaxRequestBytes; ++i) {
     const std::string_view key = write.key(i);
     const uint64_t hash = write.hash(i);
-    const Need need = write.need();
+    const Need need = write.need(i);
     if (const auto written = batches_.Find(key, hash)) {
       rows_.push_back(RowOf(written->state, !need.value).value());
     } else if (write.lookup) {
       rows_.push_back(*write.lookup->rows[i]);
     } else {
-      Top* top = context_.node.runtime.Chaos("write.look_up_needlessly") ? nullptr : source_.CurrentTop();
+      const bool looks_up = row_bytes_ > kMostPeekedBytes || context_.node.runtime.Chaos("write.look_up_needlessly");
+      Top* top = looks_up ? nullptr : source_.CurrentTop();
       std::optional<Row> row = top != nullptr ? top->Peek(key, hash, need) : std::nullopt;
       if (!row) return false;
       rows_.push_back(std::move(*row));
     }
+    row_bytes_ += rows_.back().value.size();
   }
   return true;
 }
@@ -241,7 +252,7 @@ void WriteQueue::OnCommitting() {
         const auto written = batches_.Find(write.key(i), write.hash(i));
         if (!written || !written->commits_next) continue;
         context_.node.runtime.Count("write.lookup_overtaken");
-        Keep(write, i, RowOf(written->state, !write.need().value).value());
+        Keep(write, i, RowOf(written->state, !write.need(i).value).value());
       }
     }
   }

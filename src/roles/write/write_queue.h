@@ -82,8 +82,9 @@ class WriteQueue {
   // Each is older than the arrivals, and either due or waiting for a lookup.
   boost::unordered_flat_map<LaneId, PendingWrites> lanes_;
   std::vector<LaneId> due_;  // May repeat.
-  std::vector<Row> rows_;    // What FindRows found.
-  bool down_ = false;        // A write has waited in vain for the shard to serve, so later ones need not.
+  std::vector<Row> rows_;    // What FindRows found. It stops once their values pass the limit of a lookup.
+  uint64_t row_bytes_ = 0;
+  bool down_ = false;  // A write has waited in vain for the shard to serve, so later ones need not.
   std::optional<Instant> unready_since_;
 };
 
