@@ -1,10 +1,13 @@
-foreach(name stopped killed)
-  file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/0.1.0/${name}.tar.xz DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/0.1.0
-       PATTERNS "${name}/write-*" "${name}/merge-*" "${name}/backup-*" "${name}/control-*" "${name}/*.json")
+foreach(release 0.1.0 0.2.0)
+  foreach(name stopped killed)
+    file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/${release}/${name}.tar.xz
+         DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/${release}
+         PATTERNS "${name}/write-*" "${name}/merge-*" "${name}/backup-*" "${name}/control-*" "${name}/*.json")
+  endforeach()
 endforeach()
 
 add_executable(upgrade_test first_release_test.cc version_test.cc)
-target_compile_definitions(upgrade_test PRIVATE STORED_CLUSTERS="${CMAKE_CURRENT_BINARY_DIR}/0.1.0")
+target_compile_definitions(upgrade_test PRIVATE STORED_CLUSTERS="${CMAKE_CURRENT_BINARY_DIR}")
 target_link_libraries(upgrade_test PRIVATE whole_harness GTest::gmock_main)
 gtest_discover_tests(upgrade_test TEST_PREFIX upgrade. DISCOVERY_MODE PRE_TEST)
 

@@ -1,4 +1,4 @@
-// The clusters that release 0.1.0 left behind, in 0.1.0/, opened by today's code.
+// The clusters that earlier releases left behind, in 0.1.0/ and 0.2.0/, opened by today's code.
 
 #include <boost/algorithm/hex.hpp>
 #include <filesystem>
@@ -34,9 +34,10 @@ std::string FirstReleasesGreeting() {
 }
 
 // Nothing runs at first.
-class FirstRelease : public testing::TestWithParam<uint64_t> {
+class StoredCluster : public testing::TestWithParam<uint64_t> {
  protected:
-  FirstRelease() {
+  explicit StoredCluster(const char* release)
+      : folder_(fs::path(STORED_CLUSTERS) / release / (GetParam() % 2 == 0 ? "stopped" : "killed")) {
     cluster_.Add(Role::kBackup);
     for (const std::string& name : Everyone()) {
       cluster_.host(name).Kill();
@@ -88,7 +89,7 @@ class FirstRelease : public testing::TestWithParam<uint64_t> {
       const auto takes = [&, &key = key](uint64_t version) {
         return client.Call(cluster_.OwnerOf(key), {"SET", key, "x", "IFNEWER", std::to_string(version)}).ToString();
       };
-      const uint64_t version = stored.value("version", 0U);
+      const uint64_t version = stored.value("version", stored.value("remembers", 0U));
       if (version != 0) {
         ASSERT_EQ(takes(version), "(nil)") << key;
       }
@@ -96,12 +97,31 @@ class FirstRelease : public testing::TestWithParam<uint64_t> {
     }
   }
 
-  const fs::path folder_ = fs::path(STORED_CLUSTERS) / (GetParam() % 2 == 0 ? "stopped" : "killed");
+  void OpenWithCrashesThroughout() {
+    StartAll();
+    for (const std::string& name : Everyone()) {
+      cluster_.host(name).CrashAtDiskCall(sim::Crash::kCutPower, 1 + world_.random().Next() % (1 + GetParam() * 2));
+    }
+    Nemesis nemesis(cluster_, {"kill", "power", "mid-io", "blackout", "etcd-lossy"}, {700ms, 1s}, {});
+    world_.RunFor(15s);
+    nemesis.Heal();
+    for (const std::string& name : Everyone()) cluster_.host(name).CrashAtDiskCall(sim::Crash::kCutPower, 0);
+    EXPECT_EQ(nemesis.unprovoked_halt(), "");
+    ExpectEveryValueRight();
+    ExpectEveryVersionRight();
+  }
+
+  const fs::path folder_;
   const nlohmann::json expected_ = Json("expected.json");
   Cluster cluster_{GetParam()};
   sim::World& world_ = cluster_.world();
   std::map<std::string, sim::DiskImage> disks_;
   std::map<std::string, std::string> etcd_;
+};
+
+class FirstRelease : public StoredCluster {
+ protected:
+  FirstRelease() : StoredCluster("0.1.0") {}
 };
 
 TEST_P(FirstRelease, OpensWithEveryKeyRightAndKeepsItsDeepFiles) {
@@ -173,22 +193,37 @@ INSTANTIATE_TEST_SUITE_P(Stored, FirstRelease, testing::Values(0, 1),
 
 using InterruptedMigration = FirstRelease;
 
-TEST_P(InterruptedMigration, LosesNothing) {
-  StartAll();
-  for (const std::string& name : Everyone()) {
-    cluster_.host(name).CrashAtDiskCall(sim::Crash::kCutPower, 1 + world_.random().Next() % (1 + GetParam() * 2));
+TEST_P(InterruptedMigration, LosesNothing) { OpenWithCrashesThroughout(); }
+
+INSTANTIATE_TEST_SUITE_P(Seed, InterruptedMigration, testing::Range<uint64_t>(0, 12),
+                         testing::PrintToStringParamName());
+
+class SecondRelease : public StoredCluster {
+ protected:
+  // The simulator's day is put back to the one after they were made, so that deleted keys still have their versions.
+  SecondRelease() : StoredCluster("0.2.0") {
+    for (const std::string& name : Everyone()) cluster_.host(name).SetWallClockError(-7 * 24h);
   }
-  Nemesis nemesis(cluster_, {"kill", "power", "mid-io", "blackout", "etcd-lossy"}, {700ms, 1s}, {});
-  world_.RunFor(15s);
-  nemesis.Heal();
-  for (const std::string& name : Everyone()) cluster_.host(name).CrashAtDiskCall(sim::Crash::kCutPower, 0);
-  EXPECT_EQ(nemesis.unprovoked_halt(), "");
+};
+
+TEST_P(SecondRelease, OpensWithEveryKeyRight) {
+  StartAll();
+  ExpectEveryValueRight();
+  world_.RunFor(30s);
   ExpectEveryValueRight();
   ExpectEveryVersionRight();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, InterruptedMigration, testing::Range<uint64_t>(0, 12),
-                         testing::PrintToStringParamName());
+TEST_P(SecondRelease, RebuildsABlankControlPlane) {
+  cluster_.etcd().Wipe();
+  cluster_.host("control-1").drive().Wipe();
+  StartAll();
+  ExpectEveryValueRight();
+}
+
+TEST_P(SecondRelease, OpensWithCrashesThroughout) { OpenWithCrashesThroughout(); }
+
+INSTANTIATE_TEST_SUITE_P(Seed, SecondRelease, testing::Range<uint64_t>(0, 6), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace tercet::whole

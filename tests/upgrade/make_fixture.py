@@ -1,9 +1,10 @@
-"""Makes the stored clusters in 0.1.0/ with that release's program. They are made once, and never again.
+"""Makes a release's stored clusters, such as 0.2.0/, with its program. They are made once, and never again.
 
-    TERCET=/path/to/tercet-0.1.0 PYTHONPATH=tests python3 tests/upgrade/make_fixture.py
+    TERCET=/path/to/tercet-0.2.0 PYTHONPATH=tests python3 tests/upgrade/make_fixture.py
 
 Each archive holds the folder of a local cluster, etcd's included, and two files for the tests:
-expected.json, with each key's value and version, and etcd.json, with etcd's keys in hexadecimal.
+expected.json, with each key's value and version, or the version that it remembers,
+and etcd.json, with etcd's keys in hexadecimal.
 """
 
 import base64
@@ -22,6 +23,7 @@ from support.cluster import tercet, wait_until
 from upgrade.stored import FOLDER, cluster_at_stored_port
 
 SETTINGS = {"memtable_bytes": "256KiB", "top_bytes": "256KiB", "log_segment_bytes": "256KiB", "hand_off_after": "1s"}
+RELEASE = tercet("--version").stdout.split()[1]
 LOG_ONLY = {"memtable_bytes": "64MiB", "top_bytes": "64MiB", "hand_off_after": "1h"}
 
 
@@ -46,7 +48,9 @@ class Writer:
             self.clock += 1
             if choice < 0.15:
                 self.client.delete(key)
-                self.expected[key] = {}
+                old = self.expected.get(key, {})
+                remembers = RELEASE != "0.1.0" and old.get("version", old.get("remembers"))
+                self.expected[key] = {"remembers": remembers} if remembers else {}
             elif choice < 0.55:
                 assert self.client.execute_command("SET", key, value, "IFNEWER", self.clock)
                 self.expected[key] = {"value": value, "version": self.clock}
@@ -94,13 +98,12 @@ def make(name, how, scratch):
         # etcd sets this room aside for its next log file.
         for spare in cluster.dir.glob("etcd-1/member/wal/*.tmp"):
             spare.unlink()
-        with tarfile.open(FOLDER / f"{name}.tar.xz", "w:xz", preset=9) as archive:
+        with tarfile.open(FOLDER / RELEASE / f"{name}.tar.xz", "w:xz", preset=9) as archive:
             archive.add(cluster.dir, name)
 
 
 if __name__ == "__main__":
-    assert "0.1.0" in tercet("--version").stdout
-    FOLDER.mkdir(exist_ok=True)
+    (FOLDER / RELEASE).mkdir()
     with tempfile.TemporaryDirectory() as folder:
         make("stopped", signal.SIGTERM, Path(folder))
         make("killed", signal.SIGKILL, Path(folder))

@@ -1,4 +1,4 @@
-"""The clusters that release 0.1.0 left behind."""
+"""The clusters that each release left behind."""
 
 import os
 import tarfile
@@ -7,7 +7,8 @@ from unittest import mock
 
 from support.cluster import Cluster, wait_until
 
-FOLDER = Path(__file__).parent / "0.1.0"
+FOLDER = Path(__file__).parent
+RELEASES = ["0.1.0", "0.2.0"]
 # Their etcd lists the nodes' addresses, so they run where they were made, one at a time.
 PORTS = "15900-15999"
 
@@ -23,8 +24,8 @@ def cluster_at_stored_port(folder, settings=None, **shape):
         return wait_until(claim, 600, f"the ports {PORTS}")
 
 
-def unpack(name, into):
+def unpack(release, name, into):
     """Returns the stored cluster, not yet started."""
-    with tarfile.open(FOLDER / f"{name}.tar.xz") as archive:
+    with tarfile.open(FOLDER / release / f"{name}.tar.xz") as archive:
         archive.extractall(into)
     return cluster_at_stored_port(into / name)

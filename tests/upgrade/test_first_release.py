@@ -1,4 +1,4 @@
-"""The clusters that release 0.1.0 left behind, with their etcd, on real processes."""
+"""The clusters that earlier releases left behind, with their etcd, on real processes."""
 
 import json
 import socket
@@ -10,7 +10,7 @@ import redis
 from redis.cluster import RedisCluster
 
 from support.cluster import TERCET
-from upgrade.stored import unpack
+from upgrade.stored import RELEASES, unpack
 
 
 def contents(folder):
@@ -18,10 +18,11 @@ def contents(folder):
 
 
 @pytest.mark.parametrize("name", ["stopped", "killed"])
-def test_opens_with_every_key_right(tmp_path, name):
-    with unpack(name, tmp_path) as cluster:
+@pytest.mark.parametrize("release", RELEASES)
+def test_opens_with_every_key_right(tmp_path, release, name):
+    with unpack(release, name, tmp_path) as cluster:
         expected = json.loads((cluster.dir / "expected.json").read_text())
-        live = {key: stored["value"] for key, stored in expected.items() if stored}
+        live = {key: stored["value"] for key, stored in expected.items() if "value" in stored}
         assert cluster.wait_healthy()["version"] >= 2
         for node in cluster.nodes("write") + cluster.nodes("backup"):
             with redis.Redis(node["host"], node["port"], decode_responses=True, single_connection_client=True) as one:
@@ -31,13 +32,13 @@ def test_opens_with_every_key_right(tmp_path, name):
 
         client = RedisCluster(host=cluster.host, port=cluster.port)
         for key, stored in expected.items():
-            version = stored.get("version", 0)
-            assert not version or not client.execute_command("SET", key, "x", "IFNEWER", version), key
+            version = stored.get("version", stored.get("remembers", 0))  # The latter may have lapsed by now.
+            assert "version" not in stored or not client.execute_command("SET", key, "x", "IFNEWER", version), key
             assert client.execute_command("SET", key, "x", "IFNEWER", version + 1), key
 
 
 def test_a_node_among_old_ones_says_what_to_do_and_changes_nothing(tmp_path):
-    cluster = unpack("killed", tmp_path)
+    cluster = unpack("0.1.0", "killed", tmp_path)
     folder = cluster.dir / "backup-1"
     before = contents(folder)
     with socket.create_server((cluster.host, cluster.port + 1)) as old_controller:
