@@ -90,6 +90,12 @@ class PosixFile final : public File {
     return status.st_size;
   }
 
+  Result<uint64_t> Links() override {
+    struct stat status {};
+    if (fstat(fd_.get(), &status) != 0) return SystemFailure("can't count the links of", path_);
+    return status.st_nlink;
+  }
+
   // Counts a read that the page cache lacks. Returns the descriptor for it, if it is to go past the cache.
   std::optional<int> DirectFdForMiss() {
     const uint32_t misses = ++misses_;

@@ -36,6 +36,7 @@ class Fd {
 inline Error SystemError(int number, std::string_view what, std::string_view subject = {}) {
   Code code = Code::kIo;
   if (number == ENOSPC || number == EDQUOT) code = Code::kNoSpace;
+  if (number == EMFILE || number == ENFILE) code = Code::kOverloaded;
   if (number == ENOENT) code = Code::kNotFound;
   std::string message(what);
   if (!subject.empty()) message.append(" ").append(subject);

@@ -38,6 +38,8 @@ class File {
   // After a failure the file's unsynced content is unknown for good: never sync it again.
   virtual Result<> Sync() = 0;
   virtual Result<uint64_t> Size() = 0;
+  // How many names it has: none once it is removed, and several if someone has made hard links to it.
+  virtual Result<uint64_t> Links() = 0;
 };
 
 enum class OpenMode : uint8_t {

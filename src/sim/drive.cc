@@ -85,6 +85,7 @@ class Drive::Handle final : public File {
   }
 
   Result<uint64_t> Size() override { return size(); }
+  Result<uint64_t> Links() override { return inode_->outside_links + (inode_->linked ? 1 : 0); }
 
  private:
   uint64_t size() const { return inode_->content.bytes().size(); }
@@ -118,6 +119,7 @@ class Drive::Handle final : public File {
 };
 
 Result<std::unique_ptr<File>> Drive::Open(const std::string& path, OpenMode mode) {
+  if (faults_.open_fails) return Fail(Code::kOverloaded, "too many open files");
   const std::string name = Normalize(path);
   auto found = names_.find(name);
   if (found == names_.end()) {
@@ -246,6 +248,12 @@ void Drive::Restore(const DiskImage& image) {
     durable_names_.emplace(name, std::make_shared<Inode>(Inode{Content(bytes)}));
   }
   ShowDurableNames();
+}
+
+std::shared_ptr<const Content> Drive::Link(const std::string& path) {
+  const std::shared_ptr<Inode>& inode = names_.at(path);
+  ++inode->outside_links;
+  return {inode, &inode->content};
 }
 
 uint64_t Drive::FreeBytes() const { return faults_.capacity_bytes - std::min(faults_.capacity_bytes, used_bytes_); }

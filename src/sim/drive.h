@@ -26,6 +26,7 @@ struct DiskFaults {
   Duration delay{};        // Added to the time that offloaded work takes, for each sync and once if it reads or writes.
   bool hung = false;       // Offloaded work that syncs does not end.
   bool read_only = false;  // Every change and sync fails.
+  bool open_fails = false;  // As when the process has no descriptor left.
   uint64_t sync_fails_one_in = 0;
   uint64_t write_fails_one_in = 0;  // A failed write may have written a part.
   uint64_t read_fails_one_in = 0;
@@ -58,6 +59,8 @@ class Drive final : public Disk {
   bool Damage(const std::string& path);
   // Damage that reads meet only after DropCache or a loss of power.
   void DamageBehindCache(const std::string& path, uint64_t offset) { names_.at(path)->hidden_damage = offset; }
+  // A hard link from outside the data folder. The result shows what the file holds at any later time.
+  std::shared_ptr<const Content> Link(const std::string& path);
 
   // Use these only while no process runs. Host::CutPower calls LosePower.
   void LosePower();
@@ -70,6 +73,7 @@ class Drive final : public Disk {
   struct Inode {
     Content content;
     bool linked = true;
+    uint64_t outside_links = 0;
     uint64_t written_back = 0;
     std::optional<uint64_t> hidden_damage;
 

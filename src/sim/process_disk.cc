@@ -40,6 +40,9 @@ class ProcessDisk::Handle final : public File {
   Result<uint64_t> Size() override {
     return disk_.Guard(Access::kRead, [&] { return file_->Size(); });
   }
+  Result<uint64_t> Links() override {
+    return disk_.Guard(Access::kRead, [&] { return file_->Links(); });
+  }
 
  private:
   ProcessDisk& disk_;
