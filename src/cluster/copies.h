@@ -10,6 +10,14 @@
 
 namespace tercet {
 
+inline bool SpanTwoMachines(const std::vector<Process>& processes) {
+  return std::ranges::any_of(processes, [&](const Process& other) { return other.machine != processes[0].machine; });
+}
+
+inline bool SpanTwoZones(const std::vector<Process>& processes) {
+  return std::ranges::any_of(processes, [&](const Process& other) { return !SameZone(other, processes[0]); });
+}
+
 // Whether copies on `a` and `b`, two of `keepers`, are enough.
 inline bool AreTwoCopies(const Process& a, const Process& b, const std::vector<Process>& keepers) {
   if (!SameZone(a, b)) return true;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/units.h"
 #include "cluster/cluster_map.h"
 
 namespace tercet {
@@ -13,6 +15,20 @@ enum class ShardPhase : uint8_t {
   kOpened,   // Two members have synced the proposal's open record: make it active.
   kServing,
   kSealed,  // Was serving `epoch`, and needs a new one, numbered above `highest_epoch`.
+};
+
+// Under load some keeper is always a moment behind. A holder that is behind for this long no longer has a copy.
+inline constexpr Duration kLongestTrail = 5s;
+
+// The members that do not have all of a shard's committed log, or the holders that do not have all of its files.
+struct Gaps {
+  std::vector<NodeId> lacking;   // Not heard from, still copying, damaged, or behind for seconds.
+  std::vector<NodeId> trailing;  // They lack only the newest, which two others have.
+};
+
+struct CopyGaps {
+  Gaps log;
+  Gaps files;
 };
 
 // From a shard's owner, or the owner of a proposal for it.
@@ -37,6 +53,7 @@ struct ShardReport {
   uint64_t reads = 0;
   bool copying_tail =
       false;  // The proposal waits for records that are on their way, so it needs time and no successor.
+  std::optional<CopyGaps> gaps;  // Release 0.2.0 leaves it out.
 };
 
 struct HotTag {

@@ -5,6 +5,12 @@
 #include "deep/abridge.h"
 
 namespace tercet::deep {
+namespace {
+
+// Past this, a holder's last miss stands for the later ones too.
+constexpr size_t kMostMisses = 64;
+
+}  // namespace
 
 Publisher::Publisher(Runtime& runtime, Peers& peers, ShardId shard, Placement placement, Manifest committed)
     : runtime_(runtime),
@@ -15,10 +21,26 @@ Publisher::Publisher(Runtime& runtime, Peers& peers, ShardId shard, Placement pl
   NoteRuns();
 }
 
+void Publisher::ExpectFiles(uint64_t version, std::vector<Process> synced_by) {
+  expected_[version] = std::move(synced_by);
+}
+
 void Publisher::SetCommitted(Manifest manifest) {
   message_.manifest = std::move(manifest);
   for (Target& target : targets_) target.resend.Reset();
   NoteRuns();
+  NoteMisses();
+}
+
+void Publisher::NoteMisses() {
+  while (!expected_.empty() && expected_.begin()->first <= committed().version) {
+    const auto install = expected_.extract(expected_.begin());
+    for (Target& target : targets_) {
+      if (Contains(install.mapped(), target.process)) continue;
+      if (target.misses.size() < kMostMisses) target.misses.push_back({.committed_at = runtime_.Now()});
+      target.misses.back().version = install.key();
+    }
+  }
 }
 
 void Publisher::NoteRuns() {
@@ -61,6 +83,7 @@ bool Publisher::OnState(const Process& from, const HolderState& state) {
   if (target == targets_.end() || (target->state && target->state->sequence >= state.sequence)) return false;
   const bool changed = !target->state || target->state->whole != state.whole || target->state->stuck != state.stuck;
   target->state = state;
+  std::erase_if(target->misses, [&](const Miss& miss) { return target->Holds(miss.version); });
   if (state.whole) readable_ = std::max(readable_, std::min(state.whole->covered, committed().covered));
   return changed;
 }
@@ -73,10 +96,24 @@ std::vector<Process> Publisher::WholeHolders() const {
   return whole;
 }
 
+Gaps Publisher::FileGaps() const {
+  Gaps gaps;
+  for (const Target& target : targets_) {
+    const bool behind = !target.misses.empty();
+    if (!target.Holds(first_version_) || (behind && runtime_.Now() - target.misses[0].committed_at > kLongestTrail)) {
+      gaps.lacking.push_back(target.process.node);
+    } else if (behind) {
+      gaps.trailing.push_back(target.process.node);
+    }
+  }
+  return gaps;
+}
+
 uint64_t Publisher::UnfindableBytes() const {
   uint64_t bytes = 0;
   for (const Target& target : targets_) {
-    if (target.Holds(first_version_)) return 0;
+    if (peers_.Suspected(target.process.node)) continue;
+    if (target.Holds(first_version_) && target.misses.empty()) return 0;
     if (target.state && target.state->stuck) bytes = std::max(bytes, target.state->missing_bytes);
   }
   return bytes;

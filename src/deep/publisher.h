@@ -1,8 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
+#include "cluster/report.h"
 #include "deep/messages.h"
 #include "deep/pacing.h"
 #include "deep/remote_reader.h"
@@ -16,6 +18,8 @@ class Publisher {
   Publisher(Runtime& runtime, Peers& peers, ShardId shard, Placement placement, Manifest committed);
 
   const Manifest& committed() const { return message_.manifest; }
+  // The manifest of this version, which has yet to commit, brings new files. Only `synced_by` are known to have them.
+  void ExpectFiles(uint64_t version, std::vector<Process> synced_by);
   void SetCommitted(Manifest manifest);
   // Sends what is due, which is nothing once every holder is whole.
   void Advance();
@@ -26,22 +30,31 @@ class Publisher {
   // The holders with an undamaged tree of this epoch. Every file of a later manifest was staged on two of this epoch's
   // holders, so once all are whole no former holder is needed.
   std::vector<Process> WholeHolders() const;
+  // The holders that are not known to have every file of the committed manifest.
+  Gaps FileGaps() const;
   // The highest `covered` of any tree that a holder has reported.
   LogIndex readable() const { return readable_; }
-  // How much a holder lacks that no source gives it, or 0 if some holder is whole or all are getting on.
+  // How much a holder lacks that no source gives it, or 0 if a holder that is up has every file or all are getting on.
   uint64_t UnfindableBytes() const;
   ReadRoute Route() const;
 
  private:
+  struct Miss {
+    uint64_t version = 0;
+    Instant committed_at;
+  };
+
   struct Target {
     Process process;
     std::optional<HolderState> state;
     Resend resend;
+    std::deque<Miss> misses;  // The installs since its last whole tree that committed without it. Oldest first.
 
     bool Holds(uint64_t version) const { return state && state->whole && state->whole->version >= version; }
   };
 
   void NoteRuns();
+  void NoteMisses();
   void Send(const Target& target);
 
   Runtime& runtime_;
@@ -50,6 +63,7 @@ class Publisher {
   uint64_t first_version_;
   std::map<FileId, uint64_t> listed_since_;  // The version from which each run, by its table, has been committed.
   std::vector<Target> targets_;              // Mergers first.
+  std::map<uint64_t, std::vector<Process>> expected_;
   LogIndex readable_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "cluster/copies.h"
 #include "deep/files.h"
 #include "deep/install_check.h"
 
@@ -72,6 +73,7 @@ void ShardSteward::Describe(ShardReport& report) const {
   report.files_copied = FilesCopied();
   report.whole_holders.clear();
   for (const Process& holder : publisher_.WholeHolders()) report.whole_holders.push_back(holder.node);
+  if (report.gaps) report.gaps->files = publisher_.FileGaps();
   report.deep_bytes = deep_bytes_;
   if (const uint64_t bytes = publisher_.UnfindableBytes(); bytes > 0) {
     report.waiting_for = fmt::format("{} bytes of deep files, some of which no node that is up can give", bytes);
@@ -84,7 +86,9 @@ void ShardSteward::OnHolderState(const Process& from, const HolderState& state) 
 
 Verdict ShardSteward::OnInstall(const Process& from, const Install& install) {
   const Verdict verdict = CheckInstall(placement_, latest_, from, install);
-  if (verdict == Verdict::kAccepted) Append(ApplyEdit(latest_, install.edit));
+  if (verdict != Verdict::kAccepted) return verdict;
+  if (!install.edit.new_files.empty()) publisher_.ExpectFiles(latest_.version + 1, install.synced_by);
+  Append(ApplyEdit(latest_, install.edit));
   return verdict;
 }
 
@@ -111,8 +115,7 @@ void ShardSteward::Advance() {
     SkipTo(offer_->info().upto, offer_->info().time);
     return;
   }
-  const std::vector<Process> holders = placement_.Holders();
-  const bool spread = std::ranges::any_of(holders, [&](const Process& p) { return p.machine != holders[0].machine; });
+  const bool spread = SpanTwoMachines(placement_.Holders());
   std::vector<NodeId> sources = WithHolders(spread && FilesCopied() ? std::vector<NodeId>{} : latest_.sources);
   if (std::ranges::is_permutation(sources, latest_.sources)) return;
   Manifest next = latest_;

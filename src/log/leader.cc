@@ -205,10 +205,11 @@ void Leader::Tick() {
   }
 }
 
+bool Leader::HasEarlierLog(const Peer& peer) const { return peer.ack.complete && peer.held >= opening_.index(); }
+
 bool Leader::copied() const {
-  return serving() && std::ranges::all_of(peers_, [this](const Peer& peer) {
-           return !peer.votes || (peer.ack.complete && peer.held >= opening_.index());
-         });
+  return serving() &&
+         std::ranges::all_of(peers_, [this](const Peer& peer) { return !peer.votes || HasEarlierLog(peer); });
 }
 
 std::vector<NodeId> Leader::Readers() const {
@@ -222,12 +223,18 @@ std::vector<NodeId> Leader::Readers() const {
 void Leader::Describe(ShardReport& report) const {
   report.log_copied = copied();
   report.readers = Readers();
+  Gaps& gaps = report.gaps.emplace().log;
   const Instant now = context_.runtime.Now();
   for (const Peer& peer : peers_) {
     report.copying_tail |=
         !opened_ && !is_self(peer) && peer.ack.fetching && !context_.peers.Suspected(peer.process.node);
-    if (peer.votes && peer.held < peer.goal && now - peer.goal_set > kLaggingAfter) {
-      report.lagging.push_back(peer.process.node);
+    if (!peer.votes) continue;
+    const bool lagging = peer.held < peer.goal && now - peer.goal_set > kLaggingAfter;
+    if (lagging) report.lagging.push_back(peer.process.node);
+    if (lagging || !HasEarlierLog(peer)) {
+      gaps.lacking.push_back(peer.process.node);
+    } else if (peer.held < commit_) {
+      gaps.trailing.push_back(peer.process.node);
     }
   }
 }

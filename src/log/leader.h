@@ -86,6 +86,7 @@ class Leader {
   void WatchPartner(uint64_t round);
   void BeginRound();
   void Answer(Peer& peer, uint64_t question);
+  bool HasEarlierLog(const Peer& peer) const;
   bool is_self(const Peer& peer) const { return &peer == &peers_.front(); }
 
   LogContext& context_;

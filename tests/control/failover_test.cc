@@ -169,9 +169,13 @@ TEST_F(Failover, NewBackupEndsTheGraceOfADeadOne) {
   Begin();
   rig->Kill("backup-1");
   rig->world.RunFor(2s);
-  EXPECT_TRUE(rig->AwaitHealthy(1s));
+  const nlohmann::json shards = rig->Status()["shards"];
+  EXPECT_EQ(shards["serving"], 64);
+  EXPECT_EQ(shards["moving"], 0);
+  EXPECT_EQ(shards["fully_copied"], 0);
   rig->Add("backup-3");
   EXPECT_TRUE(rig->Await([&] { return rig->Naming("backup-3") == 64; }, 1s));
+  EXPECT_TRUE(rig->AwaitHealthy());
 }
 
 TEST_F(Failover, MergeNodeStandsInForTheOnlyBackup) {

@@ -23,6 +23,8 @@ class CopyPace {
   }
 
   double bytes_per_second() const { return rate_; }
+  // Since when the node has lacked some file in every report.
+  std::optional<Instant> began() const { return began_; }
 
  private:
   std::optional<Instant> began_;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "cluster/copies.h"
 
 namespace tercet::control {
 namespace {
@@ -165,6 +166,13 @@ double Fleet::Capacity(const Worker& node, Duty duty) const {
 bool Fleet::HasSpace(const Worker& node) const {
   const uint64_t bytes = (node.shards(FileDutyOf(node.role)).size() + 1) * shard_bytes_;
   return node.room_bytes == 0 || static_cast<double>(bytes) <= kMostFill * static_cast<double>(node.room_bytes);
+}
+
+bool CanCommit(const Fleet& fleet, const Placement& placement) {
+  const auto votes = [&](size_t i) -> LogIndex {
+    return fleet.Runs(placement.members[i]) && fleet.Of(placement.members[i].node).syncs() ? 1 : 0;
+  };
+  return votes(0) != 0 && HeldTwice(placement.members, votes) != 0;
 }
 
 bool InZoneOf(const std::vector<Process>& processes, const Process& process) {

@@ -144,6 +144,8 @@ class Fleet {
   std::vector<Shard> shards_;
 };
 
+// Whether its owner and enough of its other members run and can sync.
+bool CanCommit(const Fleet& fleet, const Placement& placement);
 bool OnMachine(const std::vector<Process>& processes, MachineId machine);
 bool InZoneOf(const std::vector<Process>& processes, const Process& process);
 size_t CountZones(const std::vector<Process>& processes);

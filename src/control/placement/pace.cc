@@ -4,8 +4,6 @@
 #include <chrono>
 #include <set>
 
-#include "cluster/copies.h"
-
 namespace tercet::control {
 namespace {
 
@@ -23,13 +21,10 @@ constexpr Duration kLead = 100ms;
 
 Haste HasteOf(const Fleet& fleet, const Placement& active) {
   const Worker& owner = fleet.Of(active.owner().node);
-  const auto votes = [&](const Process& member) { return fleet.Runs(member) && fleet.Of(member.node).syncs(); };
-  const bool commits =
-      HeldTwice(active.members, [&](size_t i) -> LogIndex { return votes(active.members[i]) ? 1 : 0; }) != 0;
-  if (!votes(active.owner()) || !commits || !owner.unreachable.empty()) return Haste::kNow;
+  if (!CanCommit(fleet, active) || !owner.unreachable.empty()) return Haste::kNow;
   const auto lasts = [&](const Process& member) {
     const Worker& node = fleet.Of(member.node);
-    return votes(member) && !node.leaving && node.quick();
+    return fleet.Runs(member) && node.syncs() && !node.leaving && node.quick();
   };
   return std::ranges::count_if(active.members, lasts) < kFullLog ? Haste::kSoon : Haste::kAtLeisure;
 }

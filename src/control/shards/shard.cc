@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/messages.h"
-
 namespace tercet::control {
 namespace {
 
@@ -16,17 +14,6 @@ constexpr unsigned kBackoffDoublings = 8;
 
 bool IsAbout(const ShardReport& report, const Process& from, const Placement& placement) {
   return report.epoch == placement.epoch && from == placement.owner();
-}
-
-// A new epoch's owner has yet to hear from the holders, so for a moment what was known of them stands.
-std::vector<Process> WholeHolders(const Shard& shard, const ShardReport& report, Instant now) {
-  const bool new_epoch = now - shard.changed_at < 2 * kReportInterval;
-  std::vector<Process> holders = shard.record.active->Holders();
-  std::erase_if(holders, [&](const Process& holder) {
-    const bool presumed = new_epoch && (report.deep_bytes == 0 || Contains(shard.whole, holder));
-    return !presumed && !report.files_copied && !Contains(report.whole_holders, holder.node);
-  });
-  return holders;
 }
 
 }  // namespace
@@ -98,7 +85,7 @@ Shard::Heard Shard::Hear(const Process& from, const ShardReport& report, Instant
     reads.Note(report.reads, now);
     readers = record.active->backups;
     std::erase_if(readers, [&](const Process& backup) { return !Contains(report.readers, backup.node); });
-    whole = WholeHolders(*this, report, now);
+    holdings.Take(*record.active, report, now);
   }
   return {known, new_phase || readers != former_readers};
 }

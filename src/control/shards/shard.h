@@ -7,6 +7,7 @@
 
 #include "cluster/report.h"
 #include "control/nodes/meter.h"
+#include "control/shards/holdings.h"
 #include "control/state/records.h"
 
 namespace tercet::control {
@@ -26,7 +27,7 @@ struct Shard {
   std::optional<Word> of_proposal;  // The last that the proposal's owner said.
   Instant alive_at;                 // When it last served, or its epoch last changed, or it said what it waits for.
   std::vector<Process> readers;
-  std::vector<Process> whole;  // The holders that have the files, as far as is known. For status alone.
+  Holdings holdings;
   Meter writes, reads;
   // When each of the record's former nodes left. For one that left under another leader, when this one learned of it.
   std::map<NodeId, Instant> left_at;

@@ -20,6 +20,7 @@ struct Figure {
 constexpr Figure kTotals[] = {
     {"version", "tercet_cluster_version", "The version of the formats that the cluster writes."},
     {"attainable_version", "tercet_cluster_attainable_version", "The newest version that all its processes speak."},
+    {"zones", "tercet_cluster_zones", "The zones that its nodes name."},
     {"debt_bytes", "tercet_cluster_debt_bytes", "What write nodes have not handed over."},
     {"merge_debt_bytes", "tercet_cluster_merge_debt_bytes", "What merge nodes have not merged."},
     {"backup_debt_bytes", "tercet_cluster_backup_debt_bytes", "The files that backups still lack."},
@@ -35,8 +36,9 @@ constexpr Figure kShards[] = {
     {"total", "tercet_cluster_shards", "All shards."},
     {"serving", "tercet_cluster_shards_serving", "Shards that take reads and writes."},
     {"fully_copied", "tercet_cluster_shards_fully_copied", "Shards with all the copies that the live machines allow."},
-    {"single_copy", "tercet_cluster_shards_single_copy", "Serving shards whose files are whole on under two machines."},
-    {"zone_exposed", "tercet_cluster_shards_zone_exposed", "Serving shards that the loss of one zone could stop."},
+    {"single_copy", "tercet_cluster_shards_single_copy", "Shards whose log or files are on under two live machines."},
+    {"single_zone", "tercet_cluster_shards_single_zone", "Shards whose log or files are in under two live zones."},
+    {"zone_exposed", "tercet_cluster_shards_zone_exposed", "Shards that the loss of one zone could stop, or worse."},
     {"moving", "tercet_cluster_shards_moving", "Shards between epochs, or replaying."},
     {"stuck", "tercet_cluster_shards_stuck", "Shards that wait for a node or for the operator."},
 };
@@ -68,12 +70,13 @@ std::string RenderGauges(const Json& status, const std::vector<NodeRow>& rows) {
   Metrics metrics;
   metrics.Gauge("tercet_cluster_healthy", "1 if every shard serves, is fully copied and is not being moved.",
                 status["healthy"].get<bool>() ? 1 : 0);
-  for (const std::string kind : {"node", "controller", "etcd"}) {
+  for (const std::string kind : {"node", "role", "controller", "etcd"}) {
     const Json& troubles = status["troubles"];
     const auto count = std::count_if(troubles.begin(), troubles.end(), [&kind](const Json& trouble) {
       return trouble["kind"] == kind && trouble["gravity"] != "past";
     });
-    metrics.Gauge("tercet_cluster_troubles", "Nodes, controllers and etcd members that status names as in trouble.",
+    metrics.Gauge("tercet_cluster_troubles",
+                  "Nodes, roles, controllers and etcd members that status names as in trouble.",
                   static_cast<double>(count), {{"kind", kind}});
   }
   for (const Figure& figure : kTotals) {

@@ -8,6 +8,7 @@
 
 #include "base/quantity.h"
 #include "base/slot.h"
+#include "control/view/copy_count.h"
 
 namespace tercet::control {
 namespace {
@@ -24,14 +25,8 @@ bool Names(const ShardRecord& record, NodeId node) {
 bool CopiedWithout(const Outlook& outlook, ShardId id, NodeId node) {
   const Shard& shard = outlook.shards.all()[id];
   if (!outlook.shards.Serves(id) || Names(shard.record, node) || !shard.serving()->log_copied) return false;
-  const auto runs = [&](const Process& process) { return outlook.fleet.Runs(process); };
-  const ShardReport& report = *shard.serving();
-  std::set<MachineId> machines;
-  for (const Process& holder : shard.record.active->Holders()) {
-    if (runs(holder) && (report.files_copied || Contains(report.whole_holders, holder.node)))
-      machines.insert(holder.machine);
-  }
-  return machines.size() >= 2 && std::ranges::count_if(shard.record.active->members, runs) >= 2;
+  const CopyCount copies = CountCopies(outlook, id);
+  return copies.log.OnTwoMachines() && copies.files.OnTwoMachines();
 }
 
 }  // namespace
@@ -97,6 +92,7 @@ std::string StuckOn(const Outlook& outlook, ShardId id) {
   if (!serves && !outlook.waiting_for.empty()) return outlook.waiting_for;
   if (std::string words = shard.waiting_for(); !words.empty()) return words;
   if (!outlook.acting) return "";
+  if (serves && FilesOutOfReach(outlook, id)) return "a merge node or a backup that has its deep files to come back";
   if (!record.active && !outlook.shards.blank_allowed() && shard.waiver == Waiver::kNone) {
     return "etcd and the nodes that are up know nothing of it: start the nodes that are down";
   }

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/copies.h"
+#include "control/view/copy_count.h"
+
 namespace tercet::control {
 namespace {
 
@@ -14,71 +17,82 @@ class Tallier {
       if (!backup->draining && !backup->stalled) machines.insert(backup->process.machine);
     }
     backups_possible_ = std::min(machines.size(), fleet_.backup_copies());
+    std::set<ZoneId> zones;
+    for (const auto& [id, node] : outlook.roster.nodes()) zones.insert(node.info().process.zone);
+    tally_.zones = zones.size() - zones.count(ZoneId{});
   }
 
   ShardTally Run() && {
     for (ShardId id = 0; id < outlook_.shards.all().size(); ++id) {
       const Shard& shard = outlook_.shards.all()[id];
       if (outlook_.shards.ReadinessOf(id) == Readiness::kChanging) ++tally_.moving;
-      if (outlook_.shards.Serves(id)) CountServing(shard);
+      const CopyCount copies = CountCopies(outlook_, id);
+      CountRisks(shard, copies);
+      if (outlook_.shards.Serves(id)) CountCatchingUp(shard, copies);
+      if (!TakesRequests(id)) continue;
+      ++tally_.serving;
+      if (FullyCopied(shard, copies)) ++tally_.fully_copied;
     }
     return std::move(tally_);
   }
 
  private:
-  void CountServing(const Shard& shard) {
+  bool TakesRequests(ShardId id) const {
+    const Shard& shard = outlook_.shards.all()[id];
+    return outlook_.shards.Serves(id) && CanCommit(fleet_, *shard.record.active) &&
+           shard.serving()->waiting_for.empty() && !FilesOutOfReach(outlook_, id);
+  }
+
+  void CountRisks(const Shard& shard, const CopyCount& copies) {
+    if (!copies.log.OnTwoMachines() || !copies.files.OnTwoMachines()) ++tally_.single_copy;
+    if (tally_.zones == 0) return;
+    const bool in_one_zone = !copies.log.InTwoZones() || !copies.files.InTwoZones();
+    if (in_one_zone) ++tally_.single_zone;
+    if (in_one_zone || OneZoneCouldStop(shard.record)) ++tally_.zone_exposed;
+  }
+
+  bool OneZoneCouldStop(const ShardRecord& record) const {
+    const auto fragile = [this](const Placement& placement) {
+      std::vector<Process> parties = placement.members;
+      if (const Process* witness = placement.witness()) parties.push_back(*witness);
+      std::erase_if(parties, [this](const Process& party) { return !Present(outlook_, party); });
+      return CountZones(parties) < size_t{kFullLog};
+    };
+    return fragile(*record.active) || (record.proposal && fragile(record.proposal->next));
+  }
+
+  void CountCatchingUp(const Shard& shard, const CopyCount& copies) {
+    const Placement& placement = *shard.record.active;
+    if (shard.serving()->replaying) ++tally_.catching_up[placement.owner().node];
+    for (const Process& holder : placement.Holders()) {
+      const bool near = Contains(copies.files.on, holder) || Contains(shard.holdings.files().trailing, holder);
+      if (!near && Present(outlook_, holder)) ++tally_.catching_up[holder.node];
+    }
+  }
+
+  bool FullyCopied(const Shard& shard, const CopyCount& copies) const {
     const Placement& placement = *shard.record.active;
     const ShardReport& report = *shard.serving();
-    const auto runs = [this](const Process& process) {
-      return fleet_.Runs(process) && !fleet_.Of(process.node).stalled;
+    // One that can't work stays listed only if no other node could take its place, and status names it as a trouble.
+    const auto excused = [this](const Process& holder) {
+      return fleet_.Runs(holder) && fleet_.Of(holder.node).stalled;
     };
-    if (const Worker& owner = fleet_.Of(placement.owner().node); owner.stalled || owner.disk_full) return;
-    if (!std::ranges::any_of(placement.members.begin() + 1, placement.members.end(), runs)) return;
-    ++tally_.serving;
-    if (report.replaying) ++tally_.catching_up[placement.owner().node];
-
-    bool live_holders_whole = true;
-    std::set<MachineId> whole_machines;
+    const auto has_files = [&](const Process& holder) { return Contains(copies.files.on, holder); };
     const std::vector<Process> holders = placement.Holders();
-    for (const Process& holder : holders) {
-      if (!runs(holder)) continue;
-      const bool whole = report.files_copied || Contains(report.whole_holders, holder.node);
-      live_holders_whole = live_holders_whole && whole;
-      if (Contains(shard.whole, holder)) {
-        whole_machines.insert(holder.machine);
-      } else {
-        ++tally_.catching_up[holder.node];
-      }
-    }
-    if (whole_machines.size() < 2) ++tally_.single_copy;
-    if (ZoneExposed(shard)) ++tally_.zone_exposed;
-
-    // A dead holder that is kept listed counts against the shard only if a live node could take its place.
-    const bool files = std::ranges::all_of(holders, runs) ? report.files_copied : live_holders_whole;
-    const bool enough =
-        static_cast<size_t>(std::ranges::count_if(placement.backups, runs)) >= backups_possible_ &&
-        (fleet_.Alive(Role::kMerge).empty() || (!placement.mergers.empty() && runs(placement.mergers[0])));
-    const bool second = whole_machines.size() >= 2 || !SecondMachineExists(whole_machines);
-    if (files && enough && second && report.log_copied && report.waiting_for.empty() &&
-        std::ranges::all_of(placement.members, runs)) {
-      ++tally_.fully_copied;
-    }
+    const bool files =
+        std::ranges::all_of(holders, [&](auto& holder) { return has_files(holder) || excused(holder); }) &&
+        (report.files_copied || std::ranges::any_of(holders, excused));
+    const bool enough = static_cast<size_t>(std::ranges::count_if(placement.backups, has_files)) >= backups_possible_ &&
+                        (fleet_.Alive(Role::kMerge).empty() || (!placement.mergers.empty() && has_files(holders[0])));
+    // Until there is a second machine for files, none is made, and the log has everything.
+    const bool second =
+        copies.files.OnTwoMachines() || (!shard.holdings.has_files() && !SecondMachineExists(copies.files.on));
+    return files && enough && second && report.log_copied && copies.log.on == placement.members;
   }
 
-  bool ZoneExposed(const Shard& shard) const {
-    Placement live = *shard.record.active;
-    std::vector<Process> whole = shard.whole;
-    for (std::vector<Process>* processes : {&live.members, &live.mergers, &whole}) {
-      std::erase_if(*processes, [this](const Process& process) { return !fleet_.Runs(process); });
-    }
-    // A placement that has lost a member has no witness either.
-    if (live.members.size() < shard.record.active->members.size()) live.mergers.clear();
-    return AtMercyOfOneZone(live, whole);
-  }
-
-  bool SecondMachineExists(const std::set<MachineId>& used) const {
+  bool SecondMachineExists(const std::vector<Process>& used) const {
     return std::ranges::any_of(fleet_.Alive(Role::kMerge), [&](const Worker* node) {
-      return !node->draining && !node->stalled && !used.contains(node->process.machine);
+      return !node->draining && !node->stalled && !OnMachine(used, node->process.machine);
     });
   }
 

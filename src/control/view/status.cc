@@ -55,11 +55,13 @@ class Summary {
                    {"version", outlook_.version},
                    {"attainable_version", outlook_.attainable_version},
                    {"waiting_for", outlook_.waiting_for},
+                   {"zones", tally_.zones},
                    {"shards",
                     {{"total", outlook_.shard_count},
                      {"serving", tally_.serving},
                      {"fully_copied", tally_.fully_copied},
                      {"single_copy", tally_.single_copy},
+                     {"single_zone", tally_.single_zone},
                      {"zone_exposed", tally_.zone_exposed},
                      {"moving", tally_.moving},
                      {"stuck", stuck.size()}}}};
@@ -84,7 +86,8 @@ class Summary {
              const Node& node = *row.node;
              // A node on probation is about to get its share back.
              const bool owed = !row.down() && outlook_.now < outlook_.detector.Of(node.id()).shaky_until;
-             const bool handing_over = node.record.draining && !row.down() && node.report.shards_kept > 0;
+             const bool handing_over =
+                 !row.down() && (node.report.leaving || (node.record.draining && node.report.shards_kept > 0));
              return owed || handing_over || Blocks(outlook_, node) || outlook_.detector.InDoubt(node.id());
            });
   }

@@ -4,8 +4,12 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
+#include <set>
 
 #include "base/text.h"
+#include "cluster/copies.h"
+#include "cluster/role_name.h"
 
 namespace tercet::control {
 namespace {
@@ -51,6 +55,45 @@ Trouble TroubleOf(const Outlook& outlook, const Node& node, const Diagnosis& dia
   return trouble;
 }
 
+// A node that is down is no trouble while others of its role make up for it.
+std::optional<Trouble> Shortage(const Outlook& outlook, Role role) {
+  std::set<MachineId> listed;
+  std::set<MachineId> up;
+  std::string absent;
+  for (const auto& [id, node] : outlook.roster.nodes()) {
+    if (node.info().role != role || node.record.draining) continue;
+    listed.insert(node.info().process.machine);
+    if (outlook.fleet.Of(id).alive()) {
+      up.insert(node.info().process.machine);
+    } else if (absent.empty() || node.info().name < absent) {
+      absent = node.info().name;
+    }
+  }
+  const std::string name(RoleName(role));
+  if (role == Role::kMerge && outlook.fleet.Alive(role).empty()) {
+    return Trouble{
+        "role", name, "none-up", Gravity::kBlocking,
+        "No merge node is up, so nothing is handed over, and writes are refused at the debt limit. Start one."};
+  }
+  const size_t wanted = role == Role::kBackup ? outlook.fleet.backup_copies() : role == Role::kWrite ? 2 : 1;
+  if (up.size() >= std::min(wanted, listed.size())) return std::nullopt;
+  return Trouble{
+      "role", name, "too-few", Gravity::kCovered,
+      fmt::format("{} is down, and no other {} node can take its place. Start it, or add one.", absent, name)};
+}
+
+// Nodes that are up and can't work are troubles of their own.
+std::optional<Trouble> NoSecondHolder(const Fleet& fleet) {
+  std::vector<Process> holders;
+  for (const Role role : {Role::kMerge, Role::kBackup}) {
+    for (const Worker* holder : fleet.Alive(role)) holders.push_back(holder->process);
+  }
+  if (SpanTwoMachines(holders) || fleet.Alive(Role::kMerge).empty()) return std::nullopt;
+  return Trouble{"role", "backup", "one-machine", Gravity::kBlocking,
+                 "Only one machine that is up can hold files, so nothing is handed over, and writes are refused at the "
+                 "debt limit. Start a backup on another machine."};
+}
+
 }  // namespace
 
 bool Blocks(const Outlook& outlook, const Node& node) {
@@ -87,6 +130,10 @@ std::vector<Trouble> ListTroubles(const Outlook& outlook) {
     if (diagnosis.ailment != Ailment::kNone && (diagnosis.explains_silence || !outlook.detector.SeemsDown(id))) {
       troubles.push_back(TroubleOf(outlook, node, diagnosis));
     }
+  }
+  for (const auto& trouble : {Shortage(outlook, Role::kWrite), Shortage(outlook, Role::kMerge),
+                              Shortage(outlook, Role::kBackup), NoSecondHolder(outlook.fleet)}) {
+    if (trouble && outlook.acting) troubles.push_back(*trouble);
   }
   std::ranges::stable_sort(troubles, std::greater<>(), &Trouble::gravity);
   return troubles;
