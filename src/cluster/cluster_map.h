@@ -38,6 +38,9 @@ struct Proposal {
   Placement next;
   bool await_owner = false;  // The active epoch's owner is thought alive, so it is worth a short wait for its seal.
   Waiver waiver = Waiver::kNone;
+  // An earlier leader's proposal of a salvage, which may have served though etcd does not say so. It may have sealed no
+  // party of the active epoch, so nobody else could tell the owner to seal it.
+  std::optional<Placement> unsettled;
 
   friend bool operator==(const Proposal&, const Proposal&) = default;
 };

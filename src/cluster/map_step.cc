@@ -56,6 +56,7 @@ class StepWriter {
       shard.next = Index(entry.proposal->next);
       shard.await_owner = entry.proposal->await_owner;
       shard.waiver = entry.proposal->waiver;
+      shard.unsettled = entry.proposal->unsettled;
     }
     step_.shards.push_back(std::move(shard));
   }
@@ -113,7 +114,8 @@ ShardEntry Resolve(const MapStep& step, const MapStep::Shard& shard) {
     entry.active = Resolve(step, *shard.active);
     for (const uint32_t i : shard.readers) entry.readers.push_back(entry.active->backups[i].node);
   }
-  if (shard.next) entry.proposal = Proposal{Resolve(step, *shard.next), shard.await_owner, shard.waiver};
+  if (shard.next)
+    entry.proposal = Proposal{Resolve(step, *shard.next), shard.await_owner, shard.waiver, shard.unsettled};
   return entry;
 }
 

@@ -26,6 +26,7 @@ struct MapStep {
     Waiver waiver = Waiver::kNone;
     std::vector<uint32_t> readers;  // Indexes into the active placement's backups.
     std::vector<NodeId> former_nodes;
+    std::optional<Placement> unsettled;
   };
 
   std::optional<MapVersion> base;  // Empty: the step is a whole map.

@@ -106,9 +106,11 @@ Result<AdminReply> Desk::Salvage(const SalvageOptions& options) {
   AdminReply reply{.finished = std::ranges::all_of(stuck, freed), .text = DescribeSalvage(outlook, stuck, options)};
   if (options.dry_run) return reply;
   if (std::ranges::any_of(stuck, freed)) runtime_.Log(Severity::kWarning, reply.text);
+  std::vector<ShardId> ids;
   for (const StuckShard& shard : stuck) {
-    if (freed(shard)) shards_.Salvage(shard.id);
+    if (freed(shard)) ids.push_back(shard.id);
   }
+  shards_.Salvage(ids);
   return reply;
 }
 

@@ -20,9 +20,8 @@ FileServer::FileServer(Runtime& runtime, Peers& peers, std::shared_ptr<FileStore
   peers.On<DoubtFile>(life_.Bind([this](const Process&, const DoubtFile& doubt) {
     scrubber_.Doubt({doubt.shard, doubt.file});
   }));
-  peers.Serve<ListFiles>(life_.Bind([this](const Process&, const ListFiles& list, Responder<ListFiles> respond) {
-    respond(SoundFiles(list.shard));
-  }));
+  peers.Serve<ListFiles>(life_.Bind(
+      [this](const Process&, const ListFiles& list, Responder<ListFiles> respond) { respond(SoundFiles(list)); }));
 }
 
 void FileServer::OnFetch(NodeId from, const FetchChunk& fetch, Responder<FetchChunk> respond) {
@@ -64,13 +63,16 @@ void FileServer::ReadChunk(const FetchChunk& fetch, std::shared_ptr<StoredFile> 
       }));
 }
 
-std::vector<FileId> FileServer::SoundFiles(ShardId shard) const {
-  std::vector<FileId> files = store_->List(shard);
-  std::erase_if(files, [&](FileId id) {
-    const auto file = store_->Find(shard, id);
-    return !file || file->damaged();
-  });
-  return files;
+std::vector<FileId> FileServer::SoundFiles(const ListFiles& list) const {
+  std::vector<FileId> sound;
+  for (const FileInfo& file : list.files) {
+    if (FindSound(*store_, list.shard, file)) sound.push_back(file.id);
+  }
+  // Release 0.2.0 names no files.
+  for (const FileId id : list.files.empty() ? store_->List(list.shard) : std::vector<FileId>()) {
+    if (const auto file = store_->Find(list.shard, id); file && !file->damaged()) sound.push_back(id);
+  }
+  return sound;
 }
 
 }  // namespace tercet::deep

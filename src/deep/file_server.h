@@ -17,7 +17,7 @@ class FileServer {
  private:
   void OnFetch(NodeId from, const FetchChunk& fetch, Responder<FetchChunk> respond);
   void ReadChunk(const FetchChunk& fetch, std::shared_ptr<StoredFile> file, Responder<FetchChunk> respond);
-  std::vector<FileId> SoundFiles(ShardId shard) const;
+  std::vector<FileId> SoundFiles(const ListFiles& list) const;
 
   Runtime& runtime_;
   Peers& peers_;

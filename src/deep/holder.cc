@@ -22,7 +22,7 @@ class Holder::Impl {
         remote_(runtime, peers, map, settings.request_timeout),
         reads_(runtime, peers, remote_,
                {[this](const deep::DeepQuery& query) { return FindTree(query); }, Refresher()}),
-        saved_(runtime),
+        saved_(runtime, Refresher()),
         parts_{runtime, settings_,          peers, map, store, puller_, merges_, intake_, remote_,
                saved_,  std::move(on_tree), {}},
         ticker_(runtime, deep::kTick, [this] { Tick(); }) {
@@ -93,7 +93,7 @@ class Holder::Impl {
   Result<std::shared_ptr<const deep::Tree>> FindTree(const deep::DeepQuery& query) const {
     const deep::Mirror* mirror = Find(query.shard);
     if (mirror == nullptr) return Fail(Code::kUnavailable, "this node does not hold the shard");
-    return mirror->trees().Find(query.oldest, query.newest);
+    return mirror->trees().Find(query);
   }
 
   void Tick() {
@@ -152,9 +152,11 @@ Holder::Holder(Runtime& runtime, const Settings& settings, Peers& peers, const C
 
 Holder::~Holder() = default;
 
-std::optional<LogIndex> Holder::Covered(ShardId shard) const {
+std::optional<LogIndex> Holder::Covered(ShardId shard, const Descent& descent) const {
   const deep::Mirror* mirror = impl_->Find(shard);
-  return mirror != nullptr ? mirror->covered() : std::nullopt;
+  const deep::Tree* tree = mirror != nullptr ? mirror->trees().newest() : nullptr;
+  if (tree == nullptr || !descent.Includes(tree->mark.version)) return std::nullopt;
+  return tree->mark.covered;
 }
 
 UnixMs Holder::TimeCovered(ShardId shard) const {
@@ -167,9 +169,14 @@ std::optional<Manifest> Holder::LastManifest(ShardId shard) const {
   return *mirror->manifest();
 }
 
-DeepReader Holder::Reader(ShardId shard) {
-  return [&reads = impl_->reads(), shard](Query query, LogIndex oldest, LogIndex newest, AnswerCallback done) {
-    reads.Read({shard, std::move(query), oldest, newest}, std::move(done));
+std::optional<Manifest> Holder::LastWholeManifest(ShardId shard) const {
+  return Covered(shard) ? std::optional(impl_->Find(shard)->trees().newest()->Outline()) : std::nullopt;
+}
+
+DeepReader Holder::Reader(ShardId shard, const Descent& descent) {
+  return [&reads = impl_->reads(), shard, descent = descent.since != 0 ? std::optional(descent) : std::nullopt](
+             Query query, LogIndex oldest, LogIndex newest, AnswerCallback done) {
+    reads.Read({shard, std::move(query), oldest, newest, descent}, std::move(done));
   };
 }
 

@@ -22,13 +22,15 @@ class Holder {
          std::shared_ptr<FileStore> durable, Callback<ShardId> on_tree);
   ~Holder();
 
-  // The `covered` of the newest committed manifest whose files are all here, if there is one.
-  std::optional<LogIndex> Covered(ShardId shard) const;
+  // The `covered` of the newest committed manifest whose files are all here, if there is one and `descent` includes it.
+  std::optional<LogIndex> Covered(ShardId shard, const Descent& descent = {}) const;
   UnixMs TimeCovered(ShardId shard) const;  // That manifest's time.
   // The newest committed manifest seen here, whole or not, for a salvage that finds no log.
   std::optional<Manifest> LastManifest(ShardId shard) const;
+  // The newest whose files were all here.
+  std::optional<Manifest> LastWholeManifest(ShardId shard) const;
   // Reads whole trees here, and asks another holder when a file turns out to be damaged. May answer before it returns.
-  DeepReader Reader(ShardId shard);
+  DeepReader Reader(ShardId shard, const Descent& descent = {});
 
   // How long the node's log syncs take at present. Copies of old files back off when it rises.
   void SetLiveLatency(Duration latency);

@@ -8,6 +8,21 @@
 
 namespace tercet {
 
+// Which of a shard's manifests are of its present history, by their versions. A salvage starts above every version that
+// it can't see, and so tells those apart from its own.
+struct Descent {
+  uint64_t since = 0;  // The version of the last salvage, if there was one.
+  // A salvage that accepts no loss keeps the manifests from the salvage before it up to the one that it found.
+  uint64_t kept_from = 0;
+  uint64_t kept_upto = 0;
+
+  bool Includes(uint64_t version) const {
+    return version >= since || (version != 0 && version >= kept_from && version <= kept_upto);
+  }
+
+  friend bool operator==(const Descent&, const Descent&) = default;
+};
+
 // The deep levels of one shard. Only a committed record of the shard's log changes it.
 //
 // Invariant: `runs` are newest first, and each key's state after the record `covered` is the one in the first run that
@@ -19,8 +34,13 @@ struct Manifest {
   std::vector<RunInfo> runs;
   // Nodes that may have the files: present holders, and former ones until the present ones are whole.
   std::vector<NodeId> sources;
-  UnixMs time = 0;        // The shard's logged time after the record `covered`.
-  uint64_t salvaged = 0;  // The version at which a salvage last accepted a loss, if one has.
+  UnixMs time = 0;  // The shard's logged time after the record `covered`.
+  // See Descent.
+  uint64_t salvaged = 0;
+  uint64_t kept_from = 0;
+  uint64_t kept_upto = 0;
+
+  Descent descent() const { return {salvaged, kept_from, kept_upto}; }
 
   // Whether the runs are distinct, in order and within `covered`. One from a peer or a disk may not be.
   bool WellFormed() const;

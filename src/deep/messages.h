@@ -111,8 +111,11 @@ struct Install {
 };
 
 struct Release {
-  Epoch epoch;            // The steward's.
-  uint64_t salvaged = 0;  // As in its manifest.
+  Epoch epoch;  // The steward's.
+  // Its manifest's Descent.
+  uint64_t salvaged = 0;
+  uint64_t kept_from = 0;
+  uint64_t kept_upto = 0;
 };
 
 // Former holder to steward. An error means that the files are still needed.
@@ -123,11 +126,12 @@ struct AskRelease {
   bool restarted = false;  // The files are an earlier process's, which may have seen epochs that this one has not.
 };
 
-// Steward to source, for a salvage. The reply lists the shard's undamaged files.
+// To a holder, for a salvage. The reply lists those of `files` that it can give, or with none, all that it has.
 struct ListFiles {
   static constexpr std::string_view kName = "deep.list_files";
   using Reply = std::vector<FileId>;
   ShardId shard = 0;
+  std::vector<FileInfo> files;
 };
 
 struct FetchChunk {
@@ -153,6 +157,7 @@ struct DeepQuery {
   Query query;
   LogIndex oldest = 0;
   LogIndex newest = 0;
+  std::optional<Descent> descent;  // After a salvage: a tree of any other history must not answer.
 };
 
 struct DeepAnswer {

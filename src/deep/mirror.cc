@@ -43,7 +43,11 @@ void Mirror::Restore(std::optional<SavedManifest> saved) {
   highest_epoch_ = manifest_epoch_ = saved->epoch;
   manifest_ = std::move(saved->manifest);
   has_manifest_ = true;
-  if (NextMissing().empty()) trees_.Adopt(manifest_, parts_.runtime.Now());
+  if (NextMissing().empty()) {
+    trees_.Adopt(manifest_, parts_.runtime.Now());
+  } else if (saved->whole && AllSound(*parts_.store, shard_, FilesOf(*saved->whole))) {
+    trees_.Adopt(*saved->whole, parts_.runtime.Now());
+  }
   parts_.remote.SetRoute(shard_, {.others = manifest_.sources});
   Refresh();
 }
@@ -88,6 +92,7 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
     merger_.reset();
     remnants_.Note(manifest_);
   }
+  if (!manifest.descent().Includes(manifest_.version)) merger_.reset();
   if (manifest.version > manifest_.version + 1) caught_up_ = false;
   lingering_.clear();
   AddUncommittedFilesTo(lingering_);
@@ -107,8 +112,18 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
   }
 }
 
+// Of a manifest that the salvage kept, nothing was given up. Other files here may be from a later one.
+void Mirror::NoteSalvage(const Descent& descent) {
+  if (descent.since == manifest_.salvaged) return;
+  remnants_.Note(manifest_);
+  sweeper_.Doubt();
+  if (descent.Includes(manifest_.version) && manifest_.version < descent.since) remnants_.Forget(manifest_);
+  if (trees_.newest() != nullptr && !descent.Includes(trees_.newest()->mark.version)) trees_.Clear();
+  shortfall_.Reset();
+}
+
 void Mirror::SetManifest(Manifest manifest) {
-  if (manifest.salvaged != manifest_.salvaged) remnants_.Note(manifest_);
+  NoteSalvage(manifest.descent());
   manifest_ = std::move(manifest);
   remnants_.Forget(manifest_);
   has_manifest_ = true;
@@ -118,7 +133,11 @@ void Mirror::SetManifest(Manifest manifest) {
 
 void Mirror::Save() {
   if (remnants_.pending()) return;
-  parts_.saved.Set(shard_, has_manifest_ ? std::optional(SavedManifest{manifest_epoch_, manifest_}) : std::nullopt);
+  if (!has_manifest_) return parts_.saved.Set(shard_, std::nullopt);
+  SavedManifest saved{manifest_epoch_, manifest_};
+  const Tree* tree = trees_.newest();
+  if (tree != nullptr && tree->mark.version != manifest_.version) saved.whole = tree->Outline();
+  parts_.saved.Set(shard_, std::move(saved));
 }
 
 void Mirror::OnStage(const Process& from, const Stage& stage) {
@@ -181,7 +200,7 @@ void Mirror::OnReleased(const Release& release) {
   }
   parts_.runtime.Count("deep.shards_released");
   highest_epoch_ = release.epoch;
-  if (release.salvaged != manifest_.salvaged) remnants_.Note(manifest_);
+  NoteSalvage({release.salvaged, release.kept_from, release.kept_upto});
   if (merger_) merger_->Resign();
   merger_.reset();
   duties_.reset();
@@ -201,7 +220,9 @@ void Mirror::Reconcile() {
   trees_.DropDamaged();
   const std::vector<FileInfo> missing = NextMissing();
   if (has_manifest_ && missing.empty()) {
+    const Tree* before = trees_.newest();
     trees_.Adopt(manifest_, parts_.runtime.Now());
+    if (trees_.newest() != before) Save();
     caught_up_ = duties_.has_value();
   }
   staging_.OnCommitted(manifest_.version);
@@ -274,6 +295,8 @@ void Mirror::DeleteUnneeded() {
   Sweeper::Needs needs{.files = lingering_, .merging = parts_.merges.Writing(shard_)};
   for (const RunInfo& run : manifest_.runs) needs.runs.push_back(&run);
   trees_.AddRunsTo(needs.runs);
+  // A salvage may have to start from what is saved. But remnants must have gone before anything new is.
+  if (has_manifest_ && !remnants_.pending()) parts_.saved.AddRunsTo(shard_, needs.runs);
   AddUncommittedFilesTo(needs.files);
   parts_.puller.AddFilesTo(shard_, needs.files);
   sweeper_.Sweep(std::move(needs));

@@ -39,6 +39,7 @@ class Mirror {
 
  private:
   void BeginEpoch(const Placement& placement, const Manifest& manifest);
+  void NoteSalvage(const Descent& descent);
   void SetManifest(Manifest manifest);
   void NoteIfRestless();
   void AskForRelease();

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
+#include <set>
+#include <vector>
 
 #include "base/v1/records.h"
 #include "cluster/placement.h"
@@ -14,30 +17,42 @@ struct SavedManifest {
   using V1 = v1::SavedManifest;
   Epoch epoch;  // That published it.
   Manifest manifest;
+  std::optional<Manifest> whole;  // The last whose files were all here, if that is an earlier one.
 };
 
 // A holder's copy of each shard's last manifest, in one small file each. It lets a restarted holder answer reads at
-// once. It is written late and may be old or absent, so nothing is ever deleted on its word.
+// once, and a salvage that finds no log starts from it. It is written late and may be old or absent, so nothing is ever
+// deleted on its word, and the files that it names stay until a later one is on the disk.
 class SavedManifests {
  public:
   static constexpr uint32_t kFormatVersion = 1;
 
-  explicit SavedManifests(Runtime& runtime) : runtime_(runtime) {}
+  // `on_written` runs when AddRunsTo may give less for a shard.
+  explicit SavedManifests(
+      Runtime& runtime, Callback<ShardId> on_written = [](ShardId) {})
+      : runtime_(runtime), on_written_(std::move(on_written)) {}
 
   // Blocks. Skips damaged files, and halts the process at a format that it does not know.
   std::map<ShardId, SavedManifest> Load();
   // An empty `saved` removes the shard's file.
   void Set(ShardId shard, std::optional<SavedManifest> saved);
+  // The runs that a restart may find in the shard's file. None once a write has failed, since a full disk can be freed
+  // only by deleting.
+  void AddRunsTo(ShardId shard, std::vector<const RunInfo*>& runs) const;
 
  private:
   using Changes = std::map<ShardId, std::optional<SavedManifest>>;
 
   void WriteSoon();
-  // Blocks. Returns the changes that failed.
-  static Changes Write(Disk& disk, Changes changes);
+  // Blocks. Returns the shards whose change failed.
+  static std::set<ShardId> Write(Disk& disk, const Changes& changes);
+  void OnWritten(const std::set<ShardId>& failed);
 
   Runtime& runtime_;
+  Callback<ShardId> on_written_;
   Changes unwritten_;
+  std::shared_ptr<Changes> in_flight_ = std::make_shared<Changes>();
+  Changes written_;
   bool writing_ = false;
   Lifetime life_;
 };

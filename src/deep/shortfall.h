@@ -18,6 +18,8 @@ class Shortfall {
   // `hopeless` do not count toward the few that it gives, so they hold up no others.
   std::vector<FileInfo> Next(const Manifest& manifest, Function<bool(FileId) const> hopeless);
   // As of the last Next.
+  // A run that it knows may have changed, which only a salvage does.
+  void Reset() { lacks_.clear(); }
   uint64_t bytes() const { return bytes_; }
 
  private:

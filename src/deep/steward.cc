@@ -38,6 +38,14 @@ class Stewards::Impl {
 
   deep::StewardParts& parts() { return parts_; }
 
+  void SetDescent(ShardId shard, const Descent& descent) {
+    if (descent.since != 0) descents_[shard] = descent;
+  }
+  std::optional<Descent> DescentOf(ShardId shard) const {
+    const auto found = descents_.find(shard);
+    return found == descents_.end() ? std::nullopt : std::optional(found->second);
+  }
+
  private:
   deep::ShardSteward* Find(ShardId shard) const {
     const auto found = parts_.stewards.find(shard);
@@ -58,11 +66,13 @@ class Stewards::Impl {
     deep::ShardSteward* steward = Find(ask.shard);
     if (steward == nullptr) return Fail(Code::kMoved, "this node does not own the shard");
     if (!steward->OnAskRelease(from, ask)) return Fail(Code::kUnavailable, "the shard's files are still needed");
-    return deep::Release{steward->epoch(), steward->committed().salvaged};
+    const Manifest& committed = steward->committed();
+    return deep::Release{steward->epoch(), committed.salvaged, committed.kept_from, committed.kept_upto};
   }
 
   deep::RemoteReader reader_;
   deep::StewardParts parts_;
+  std::map<ShardId, Descent> descents_;  // Of the shards that were ever salvaged. Reads outlive a steward.
   deep::CopyRate copy_rate_;
   deep::Scrubber scrubber_;
   deep::FileServer file_server_;
@@ -77,13 +87,14 @@ Stewards::Stewards(Runtime& runtime, const Settings& settings, Peers& peers, con
 Stewards::~Stewards() = default;
 
 std::unique_ptr<Steward> Stewards::Create(ShardId shard, Placement placement, Manifest committed, Hooks hooks) {
+  impl_->SetDescent(shard, committed.descent());
   return std::make_unique<deep::ShardSteward>(impl_->parts(), shard, std::move(placement), std::move(committed),
                                               std::move(hooks));
 }
 
 DeepReader Stewards::Reader(ShardId shard) {
-  return [&reader = impl_->parts().reader, shard](Query query, LogIndex oldest, LogIndex newest, AnswerCallback done) {
-    reader.Read({shard, std::move(query), oldest, newest}, std::move(done));
+  return [&impl = *impl_, shard](Query query, LogIndex oldest, LogIndex newest, AnswerCallback done) {
+    impl.parts().reader.Read({shard, std::move(query), oldest, newest, impl.DescentOf(shard)}, std::move(done));
   };
 }
 

@@ -16,6 +16,12 @@ bool Tree::damaged() const {
   return std::ranges::any_of(runs, [](const auto& run) { return run->damaged(); });
 }
 
+Manifest Tree::Outline() const {
+  Manifest manifest{.version = mark.version, .covered = mark.covered, .time = time};
+  for (const auto& run : runs) manifest.runs.push_back(run->info());
+  return manifest;
+}
+
 Result<Answer> Tree::Read(const Query& query, Io io) const {
   auto found = Search({}, runs, query, false, io);
   if (!found) return Fail(std::move(found.error()));
@@ -69,16 +75,20 @@ void Trees::Clear() {
   replaced_.clear();
 }
 
-Result<std::shared_ptr<const Tree>> Trees::Find(LogIndex oldest, LogIndex newest) const {
-  const auto fits = [&](const Tree& tree) { return tree.mark.covered >= oldest && tree.mark.covered <= newest; };
-  if (!newest_) return Fail(Code::kUnavailable, "this node does not have all of the shard's files");
+Result<std::shared_ptr<const Tree>> Trees::Find(const DeepQuery& query) const {
+  const auto descends = [&](const Tree& tree) { return !query.descent || query.descent->Includes(tree.mark.version); };
+  const auto fits = [&](const Tree& tree) {
+    return tree.mark.covered >= query.oldest && tree.mark.covered <= query.newest && descends(tree);
+  };
+  if (!newest_ || !descends(*newest_))
+    return Fail(Code::kUnavailable, "this node does not have all of the shard's files");
   if (sound_ && fits(*newest_)) return newest_;
   for (const Replaced& old : replaced_) {
     if (!fits(*old.tree)) continue;
     old.read = true;
     return old.tree;
   }
-  if (newest_->mark.covered > newest) return Fail(Code::kStale, "the deep levels have moved past this read");
+  if (newest_->mark.covered > query.newest) return Fail(Code::kStale, "the deep levels have moved past this read");
   return Fail(Code::kUnavailable, "this node's files of the shard are behind or damaged");
 }
 

@@ -16,6 +16,8 @@ struct Tree {
   UnixMs time = 0;
 
   bool damaged() const;
+  // Its manifest, as far as the tree keeps it.
+  Manifest Outline() const;
   Result<Answer> Read(const Query& query, Io io) const;
 };
 
@@ -36,8 +38,8 @@ class Trees {
   const Tree* newest() const { return newest_.get(); }
   bool has_replaced() const { return !replaced_.empty(); }
   bool sound() const { return sound_; }  // There is a newest tree, and it is not damaged.
-  // The newest undamaged tree with `covered` in the window. Fails with kStale if all are later, else with kUnavailable.
-  Result<std::shared_ptr<const Tree>> Find(LogIndex oldest, LogIndex newest) const;
+  // The newest undamaged tree that the query allows. Fails with kStale if all are later, else with kUnavailable.
+  Result<std::shared_ptr<const Tree>> Find(const DeepQuery& query) const;
   // The run, open, if the newest tree is sound and has it. Then all of its files are here.
   std::shared_ptr<const Run> Held(const RunInfo& info) const;
   void AddRunsTo(std::vector<const RunInfo*>& runs) const;

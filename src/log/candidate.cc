@@ -26,6 +26,7 @@ Candidate::Candidate(LogContext& context, ShardId shard, const std::optional<Pla
       began_(context.runtime.Now()) {
   if (active) Learn(*active, true);
   if (const auto& remembered = context_.store.memory(shard).active) Learn(*remembered, true);
+  if (proposal_.unsettled) Learn(*proposal_.unsettled, false);
   context_.runtime.Post(life_.Bind([this] { Tick(); }));
 }
 
@@ -52,7 +53,7 @@ void Candidate::Tick() {
 
 void Candidate::SendSeals() {
   if (decided_ || outbid_by_ != 0) return;
-  for (auto it = parent(); it != epochs_.end(); ++it) {
+  for (auto it = salvages() ? epochs_.cbegin() : parent(); it != epochs_.end(); ++it) {
     for (const Process& party : PartiesTo(it->second.placement)) SendSeal(it->first, party);
     if (!salvages()) continue;
     for (const auto& [id, node] : context_.map.nodes) {
@@ -114,16 +115,15 @@ void Candidate::Decide() {
   }
   const auto from = parent();
   std::optional<Opening> opening;
-  if (from == epochs_.end()) {
+  if (salvages()) {
+    opening = DecideSalvage();
+  } else if (from == epochs_.end()) {
     opening = Begin(proposal_.next);
-  } else if (salvages()) {
-    opening = DecideSalvage(from->second);
   } else if (Fenced() && !AwaitsUsefulAnswer(from->second) && context_.runtime.Now() >= not_before_) {
     opening = Continue(from->second, proposal_.next, proposal_.waiver == Waiver::kSilence);
   }
   if (!opening) return;
   opening->salvaged = salvages();
-  if (salvages()) opening->checkpoint.salvaged = proposal_.next.epoch;
   decided_ = true;
   hooks_.on_decided(std::move(*opening));
 }
@@ -148,11 +148,27 @@ bool Candidate::AllThatAreUpAnswered() const {
                       [&](const auto& entry) { return std::ranges::any_of(Silent(entry.second), up); });
 }
 
-std::optional<Opening> Candidate::DecideSalvage(const SealedEpoch& parent) {
+// If every node is back on a copy that is older than etcd, the latest epoch has no log anywhere, but an earlier one
+// has.
+const SealedEpoch& Candidate::LatestWithLog() const {
+  static const SealedEpoch kNone;
+  const auto has_log = [](const auto& reply) { return reply.second.holding.end != 0; };
+  for (auto it = epochs_.rbegin(); it != epochs_.rend(); ++it) {
+    if (it->second.activated && std::ranges::any_of(it->second.replies, has_log)) return it->second;
+  }
+  return parent() != epochs_.end() ? parent()->second : kNone;
+}
+
+std::optional<Opening> Candidate::DecideSalvage() {
   if (context_.runtime.Now() - began_ < kSalvageWait || !AllThatAreUpAnswered()) return std::nullopt;
+  const SealedEpoch& parent = LatestWithLog();
   if (std::exchange(recalled_for_, parent.placement.epoch) != parent.placement.epoch) {
     recalled_.reset();
     recall_.Reset();
+    recall_at_ = {};
+  }
+  if (!recalled_ && context_.runtime.Now() >= recall_at_) {
+    recall_at_ = context_.runtime.Now() + kSalvageWait;
     hooks_.recall_checkpoint(LastCheckpoint(parent),
                              recall_.Bind([this](Checkpoint checkpoint) { recalled_ = std::move(checkpoint); }));
   }

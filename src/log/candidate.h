@@ -17,7 +17,8 @@ class Candidate {
   struct Hooks {
     Callback<Opening> on_decided;  // At most once.
     Task on_outbid;
-    // For a salvage: the log's last checkpoint, or a later one that a holder of deep files remembers.
+    // For a salvage: the log's last checkpoint, or a later one that a holder of deep files remembers, less the files
+    // that are lost. It gives no answer if a holder that is up gave none.
     Callback<const Checkpoint&, Callback<Checkpoint>> recall_checkpoint;
   };
 
@@ -43,7 +44,8 @@ class Candidate {
   bool Fenced() const;
   bool OnlySilenceIsInTheWay() const;
   bool AllThatAreUpAnswered() const;
-  std::optional<Opening> DecideSalvage(const SealedEpoch& parent);
+  const SealedEpoch& LatestWithLog() const;
+  std::optional<Opening> DecideSalvage();
   bool AwaitsUsefulAnswer(const SealedEpoch& parent) const;
   // The latest activated epoch, and all that follow it.
   std::map<Epoch, SealedEpoch>::const_iterator parent() const;
@@ -56,7 +58,8 @@ class Candidate {
   Instant not_before_;
   std::map<Epoch, SealedEpoch> epochs_;
   std::map<std::pair<Epoch, NodeId>, Instant> ask_at_;
-  Epoch recalled_for_;
+  std::optional<Epoch> recalled_for_;
+  Instant recall_at_;
   std::optional<Checkpoint> recalled_;
   Lifetime recall_;
   uint64_t outbid_by_ = 0;

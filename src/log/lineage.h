@@ -8,6 +8,9 @@
 
 namespace tercet {
 
+// A salvage can't know how far the lost log reached, and no index may be used twice, so it leaps at least this far.
+inline constexpr LogIndex kSalvageLeap = LogIndex{1} << 40;
+
 // Consecutive records of a shard's history that one epoch made.
 struct Span {
   Epoch epoch;  // Zero for records that were lost, and given up by a salvage.
@@ -59,6 +62,11 @@ struct Opening {
   bool salvaged = false;  // The operator accepted a loss here.
 
   LogIndex index() const { return lineage.spans.back().first; }
+  // The index after the last record that it takes over. That is index(), but for a salvage's leap.
+  LogIndex resumes_at() const {
+    const Span& before = lineage.At(index() - 1);
+    return before.lost() ? before.first : index();
+  }
   bool well_formed() const { return !placement.members.empty() && !lineage.spans.empty(); }
 };
 

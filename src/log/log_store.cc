@@ -210,7 +210,7 @@ void LogStore::SaveMemory(ShardId id) {
   const Location replaced = std::exchange(shard.memory_location, wal_.Append(record.bytes().view()));
   if (replaced.segment != 0) wal_.Release(replaced);
   wal_.AfterSync([this, id, &shard, trimmed = shard.memory.trimmed] {
-    shard.synced_trim = trimmed;
+    shard.synced_trim = std::min(trimmed, shard.memory.trimmed);
     on_change_(id, false);
   });
 }
@@ -251,6 +251,8 @@ void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineag
   if (memory(id).salvaged == salvaged) return;
   Shard& shard = shards_.Get(id);
   shard.memory.salvaged = salvaged;
+  shard.memory.trimmed = std::min(shard.memory.trimmed, lineage.spans.front().first - 1);
+  shard.synced_trim = std::min(shard.synced_trim, shard.memory.trimmed);
   size_t count = 0;
   for (const auto& [epoch, series] : shard.series) {
     for (LogIndex index = series.first(); index <= series.last(); ++index) {

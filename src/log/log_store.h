@@ -83,7 +83,8 @@ class LogStore {
   // `placement` has committed its active record, and a checkpoint that covers `covered`.
   void RememberCommitted(ShardId shard, const Placement& placement, const Lineage& lineage, LogIndex covered);
   // To be called before the two around it. If `salvaged` is news, the records that `lineage` lacks may be the only copy
-  // of what was lost, and their segments are set aside once they are dropped.
+  // of what was lost, and their segments are set aside once they are dropped. A trim into the lineage is taken back,
+  // since the checkpoint behind it may be lost too.
   void RememberSalvage(ShardId shard, Epoch salvaged, const Lineage& lineage);
   // Drops every record: the members of `active` hold all that is needed.
   void Release(ShardId shard, const Placement& active);

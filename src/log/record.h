@@ -67,7 +67,7 @@ struct Checkpoint {
   using V1 = v1::Checkpoint;
   LogIndex covered = 0;  // Records up to here are no longer needed, once this has committed.
   Bytes manifest;        // Empty for a new shard.
-  Epoch salvaged;        // The last in which the operator accepted a loss, if any.
+  Epoch salvaged;        // The last that a salvage opened, if any.
 };
 
 }  // namespace tercet

@@ -1,5 +1,7 @@
 #include "log/shard_log.h"
 
+#include "log/salvage_mark.h"
+
 namespace tercet {
 namespace {
 
@@ -98,8 +100,12 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
 
 void ShardLog::OnDecided(Opening opening) {
   const Epoch epoch = opening.placement.epoch;
+  const Waiver waiver = candidate_->proposal().waiver;
   candidate_.reset();
-  if (guessed_ != epoch && promised() <= epoch) return Lead(std::move(opening));
+  if (guessed_ != epoch && promised() <= epoch) {
+    if (MarkIfSalvaged(opening, waiver)) listener_.MarkManifest(opening.checkpoint, waiver);
+    return Lead(std::move(opening));
+  }
   if (leader_ && ContinueAlike(leader_->opening(), opening)) return AdvanceOpening();
   if (leader_) {
     context_.runtime.Count("log.guess_wrong");
@@ -127,6 +133,7 @@ void ShardLog::Lead(Opening opening) {
   sealed_at_ = context_.runtime.Now();
   waiver_would_open_ = false;
   context_.runtime.Count("log.epoch_opened");
+  NoteEarlierSalvage(opening);
   const Process self = context_.peers.self();
   follower_ = std::make_unique<Follower>(
       context_, shard_, opening, [this, self](const Ack& ack) { OnAck(self, ack); },
@@ -162,11 +169,18 @@ void ShardLog::Reconsider() {
 void ShardLog::OnSecondLook(const Opening& opening) {
   if (!leader_ || leader_->epoch() != opening.placement.epoch || leader_->opened() || !second_look_) return;
   const auto waived = std::exchange(second_look_, nullptr)->OpeningIfDisksAreTrue();
-  waiver_would_open_ = waived && waived->index() < leader_->opening().index();
+  waiver_would_open_ = waived && waived->index() < leader_->opening().resumes_at();
   sealed_at_ = context_.runtime.Now();
-  if (opening.index() >= leader_->opening().index()) return;
+  if (opening.index() >= leader_->opening().resumes_at()) return;
   context_.runtime.Count("log.opening_given_up");
   StopLeading(leader_->epoch().number);
+}
+
+// A member must not acknowledge an opening on the strength of a trim in a history that was given up. The salvage's own
+// epoch may yet come to nothing, so that one is noted only when it commits.
+void ShardLog::NoteEarlierSalvage(const Opening& opening) {
+  if (opening.checkpoint.salvaged == opening.placement.epoch) return;
+  context_.store.RememberSalvage(shard_, opening.checkpoint.salvaged, opening.lineage);
 }
 
 bool ShardLog::Join(const Process& from, const Record& record) {
@@ -183,6 +197,7 @@ bool ShardLog::Join(const Process& from, const Record& record) {
     return false;
   }
   Promise(record.epoch());
+  NoteEarlierSalvage(*opening);
   follower_ = std::make_unique<Follower>(
       context_, shard_, std::move(*opening),
       [this, owner = from.node](const Ack& ack) { context_.outbox.Send(owner, ack); },

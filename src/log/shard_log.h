@@ -24,7 +24,10 @@ class LogListener {
   virtual bool MayCommit(ShardId /*shard*/, const Record& /*record*/) { return true; }
   // The epoch is about to be sealed here. This is the last chance to append.
   virtual void OnSealing(ShardId /*shard*/) {}
+  // For a salvage that accepts a loss. See Candidate::Hooks.
   virtual void RecallCheckpoint(ShardId /*shard*/, const Checkpoint& /*logged*/, Callback<Checkpoint> /*done*/) {}
+  // An opening's checkpoint has got a new mark of a salvage, so its manifest needs one too.
+  virtual void MarkManifest(Checkpoint& /*checkpoint*/, Waiver /*waiver*/) {}
   // Brings what OnCommitted needs towards the processor, one pointer further with each step from 0.
   virtual void Prefetch(ShardId /*shard*/, int /*step*/) {}
   // The controller should hear of a change at once.
@@ -87,6 +90,7 @@ class ShardLog {
   void AdvanceOpening();
   void Reconsider();
   void OnSecondLook(const Opening& opening);
+  void NoteEarlierSalvage(const Opening& opening);
   bool Join(const Process& from, const Record& record);
   void Deliver(const Append& append, const Record* record);
 

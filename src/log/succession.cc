@@ -7,9 +7,6 @@
 namespace tercet {
 namespace {
 
-// A salvage can't know how far the lost log reached, and no index may be used twice, so it leaps this far.
-constexpr LogIndex kSalvageLeap = LogIndex{1} << 40;
-
 Span SpanOf(const Placement& placement, LogIndex first) {
   Span span{placement.epoch, first, {}};
   for (const Process& member : placement.members) span.keepers.push_back(member.node);

@@ -30,6 +30,7 @@ Result<std::shared_ptr<const Run>> Run::Open(FileStore& store, ShardId shard, Ru
   if (!table) return Fail(table.error());
   std::vector<ValueFile> values;
   for (const ValueFileUse& use : info.values) {
+    if (use.lost()) continue;
     auto file = FindWhole(LocalStore::Of(store), shard, use.file);
     if (!file) return Fail(file.error());
     values.push_back({use.file, std::move(*file)});
@@ -45,6 +46,17 @@ LocalRun::LocalRun(RunInfo info, std::shared_ptr<LocalFile> table, std::vector<V
       values_(std::move(values)) {
   filter.copy(reinterpret_cast<char*>(filter_.data()), filter_bytes());
   std::ranges::sort(values_, {}, IdOf);
+  for (const ValueFileUse& use : info_.values) {
+    if (use.lost()) lost_.push_back(use.file.id);
+  }
+  std::ranges::sort(lost_);
+}
+
+std::string_view LocalRun::UnlessLost(std::string_view state) const {
+  constexpr std::string_view kBareTombstone("\0", 1);
+  if (state.empty() || FormOf(state) != Form::kPointer) return state;
+  const auto parsed = ParseState(state);
+  return parsed && std::ranges::binary_search(lost_, parsed->pointer.file) ? kBareTombstone : state;
 }
 
 bool LocalRun::damaged() const {
@@ -53,7 +65,7 @@ bool LocalRun::damaged() const {
 }
 
 Result<State> LocalRun::Parse(std::string_view state) const {
-  auto parsed = ParseState(state);
+  auto parsed = ParseState(Effective(state));
   if (!parsed) parsed = table_.file().Damage(parsed.error().message);
   return parsed;
 }

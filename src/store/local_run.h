@@ -31,6 +31,8 @@ class LocalRun final : public Run {
   bool MayHold(uint64_t hash) const { return filter_.empty() || FilterMayHold(filter(), hash); }
   void PrefetchMayHold(uint64_t hash) const { PrefetchFilter(filter(), hash); }
   const Table& table() const { return table_; }
+  // What a state from this run's table stands for: itself, or a tombstone if its value is lost.
+  std::string_view Effective(std::string_view state) const { return lost_.empty() ? state : UnlessLost(state); }
   // For a state and a pointer from this run's table, which is marked damaged if they are bad.
   Result<State> Parse(std::string_view state) const;
   Result<const ValueFile*> Resolve(const ValuePointer& pointer) const;
@@ -41,11 +43,13 @@ class LocalRun final : public Run {
   };
 
   std::string_view filter() const { return {reinterpret_cast<const char*>(filter_.data()), filter_bytes()}; }
+  std::string_view UnlessLost(std::string_view state) const;
 
   std::vector<FilterLine> filter_;
   const RunInfo info_;
   const Table table_;
   std::vector<ValueFile> values_;  // In the order of their ids.
+  std::vector<FileId> lost_;       // In order.
 };
 
 }  // namespace tercet

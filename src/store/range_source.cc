@@ -54,7 +54,7 @@ Result<> RangeSource::Next() {
 
 void RangeSource::Settle() {
   if (cursor_) {
-    current_ = {cursor_->key(), cursor_->state()};
+    current_ = {cursor_->key(), cursor_->valid() ? run_->Effective(cursor_->state()) : cursor_->state()};
     // The seek has seen to the bound at which the scan starts.
     const KeyRange& range = *query_->range;
     valid_ = cursor_->valid() && (query_->reverse ? CompareKeys(current_.key, range.start) >= 0

@@ -31,6 +31,9 @@ struct ValueFileUse {
   FileInfo file;
   uint64_t live_bytes = 0;  // How much of the file this run points at.
 
+  // A salvage has given the file up, and left only its id. The keys that point into it count as deleted.
+  bool lost() const { return file.bytes == 0; }
+
   friend bool operator==(const ValueFileUse&, const ValueFileUse&) = default;
 };
 
@@ -50,7 +53,9 @@ struct RunInfo {
 
   std::vector<FileInfo> Files() const {
     std::vector<FileInfo> files{table};
-    for (const ValueFileUse& use : values) files.push_back(use.file);
+    for (const ValueFileUse& use : values) {
+      if (!use.lost()) files.push_back(use.file);
+    }
     return files;
   }
 

@@ -80,7 +80,7 @@ class MergeWork {
   }
 
   Result<> Keep(const Input& input) {
-    const std::string_view state = input.state();
+    const std::string_view state = input.run.Effective(input.state());
     if (options_.drop_tombstones && IsBareTombstone(state)) return {};
     return writer_.Passes(state) ? writer_.AddPassing(input.key(), state) : KeepParsed(input);
   }

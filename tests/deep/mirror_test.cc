@@ -164,24 +164,13 @@ TEST_F(Mirroring, ADamagedInputIsRepairedAndTheMergeDoneAgain) {
   EXPECT_EQ(rig_.ReadAll(), rig_.contents());
 }
 
-TEST_F(Mirroring, WithEveryCopyGoneTheShardSaysSoAndSalvageKeepsTheRest) {
-  const Writes newer = rig_.Values(2000, 10);
-  ASSERT_TRUE(rig_.HandOff(newer));
-  ASSERT_TRUE(rig_.Settle());
-  rig_.steward().Salvage();
-  rig_.world.RunFor(3s);
-  EXPECT_EQ(rig_.committed().runs.size(), 2U) << "nothing is lost yet";
-
+TEST_F(Mirroring, WithEveryCopyGoneTheShardSaysSo) {
   Damage("m1");
   rig_.Kill("b1");
   rig_.Place({"m1"}, {"b2"});
   EXPECT_EQ(rig_.ReadAll().error().code, Code::kUnavailable);
   rig_.world.RunFor(5s);
   EXPECT_THAT(rig_.Describe().waiting_for, testing::HasSubstr("deep files"));
-  rig_.steward().Salvage();
-  ASSERT_TRUE(rig_.Settle());
-  EXPECT_EQ(rig_.ReadAll()->size(), newer.size());
-  EXPECT_EQ(rig_.Describe().waiting_for, "");
 }
 
 TEST(History, FilesThatNoSourceHasHoldUpNoOthers) {

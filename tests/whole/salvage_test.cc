@@ -1,4 +1,4 @@
-#include "whole/harness/script.h"
+#include "whole/harness/salvage_script.h"
 
 namespace tercet::whole {
 namespace {
@@ -7,9 +7,9 @@ using testing::AllOf;
 using testing::HasSubstr;
 
 // Enough nodes that shard 0 can lose all of one kind of copy while some other shard does not.
-class Salvage : public Script {
+class Salvage : public SalvageScript {
  protected:
-  Salvage() : Script({.shards = 8, .writes = 4, .merges = 2, .backups = 4}) {}
+  Salvage() : SalvageScript({.shards = 8, .writes = 4, .merges = 2, .backups = 4}) {}
 
   void Lose(const std::vector<Process>& processes) {
     const std::vector<std::string> names = Names(processes);
@@ -28,14 +28,6 @@ class Salvage : public Script {
     }
   }
 
-  void CutPowerOf(const std::vector<std::string>& names) {
-    for (const std::string& name : names) cluster.host(name).CutPower();
-  }
-  bool HasSetAside(const std::string& name, const std::string& text) {
-    return std::ranges::any_of(cluster.host(name).drive().Save().files, [&](const auto& file) {
-      return file.first.starts_with("set-aside/") && file.second.find(text) != std::string::npos;
-    });
-  }
   uint64_t FilesSetAsideBy(const std::string& name) {
     const nlohmann::json status = cluster.Status().value();
     for (const auto& node : status.at("nodes")) {

@@ -1,9 +1,12 @@
 #include "control/shards/shards.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "base/check.h"
+#include "cluster/salvage_rank.h"
 #include "control/placement/layout.h"
 #include "control/placement/repair.h"
 
@@ -20,6 +23,9 @@ constexpr double kLeastToRead = 0.5;  // Of a backup's capacity.
 bool CallsForNewEpoch(const std::optional<Shard::Word>& word) {
   return Says(word, ShardPhase::kOutbid) || Says(word, ShardPhase::kSealed);
 }
+
+// The proposal is of a salvage that no operator's word stands behind any more.
+bool Lapsed(const Shard& shard) { return shard.record.proposal && shard.record.proposal->waiver > shard.waiver; }
 
 bool Unplaced(const Shard& shard) { return !shard.record.active && !shard.record.proposal; }
 
@@ -44,7 +50,7 @@ void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
     if (!record.active && !record.proposal) continue;
     const Placement& latest = record.proposal ? record.proposal->next : *record.active;
     shard.highest_epoch = latest.epoch.number;
-    shard.waiver = record.proposal ? record.proposal->waiver : Waiver::kNone;
+    if (Lapsed(shard)) shard.record.proposal->unsettled = latest;
     fleet_.Assign(record.shard, latest);
   }
 }
@@ -74,6 +80,7 @@ ShardEntry Shards::EntryOf(ShardId id) const {
   const Shard& shard = shards_[id];
   ShardEntry entry{
       .active = shard.record.active, .proposal = shard.record.proposal, .former_nodes = shard.record.former_nodes};
+  if (Lapsed(shard)) entry.proposal.reset();
   if (!entry.active) return entry;
   for (const Process& backup : entry.active->backups) {
     if (Contains(shard.readers, backup) && fleet_.Runs(backup)) entry.readers.push_back(backup.node);
@@ -171,10 +178,13 @@ void Shards::ReviewRequested() {
 void Shards::Review(ShardId id) {
   Shard& shard = shards_[id];
   if (shard.storing || (refining_ && Unplaced(shard))) return;
+  ReviewWaiver(id, shard);
   publisher_.SetShard(id, EntryOf(id));
   // Nodes can't be late with what they have not been told.
   if (publisher_.Withholds(id)) shard.alive_at = runtime_.Now();
-  if (!shard.record.active && !blank_allowed_ && shard.waiver == Waiver::kNone) return;
+  const bool may_start =
+      blank_allowed_ || shard.waiver != Waiver::kNone || Says(shard.of_proposal, ShardPhase::kServing);
+  if (!shard.record.active && !may_start) return;
   if (shard.record.proposal) {
     ReviewProposal(id, shard);
   } else {
@@ -182,8 +192,21 @@ void Shards::Review(ShardId id) {
   }
 }
 
+void Shards::ReviewWaiver(ShardId id, Shard& shard) {
+  const auto runs = [this](const Process& process) { return fleet_.Runs(process); };
+  if (shard.waiver == Waiver::kLoss && !std::ranges::all_of(*counted_on_.at(id), runs)) {
+    runtime_.Count("control.salvage_called_off");
+    runtime_.Log(Severity::kWarning,
+                 fmt::format("shard {}: the salvage is called off, since another node has gone down", id));
+    shard.waiver = Waiver::kNone;
+  }
+  if (shard.waiver == Waiver::kNone) counted_on_.erase(id);
+  if (Lapsed(shard)) shard.needs_epoch = true;
+}
+
 void Shards::ReviewProposal(ShardId id, Shard& shard) {
-  if (Says(shard.of_proposal, ShardPhase::kOpened) || Says(shard.of_proposal, ShardPhase::kServing)) {
+  if ((Says(shard.of_proposal, ShardPhase::kOpened) && !Lapsed(shard)) ||
+      Says(shard.of_proposal, ShardPhase::kServing)) {
     Activate(id);
     return;
   }
@@ -276,11 +299,19 @@ void Shards::ProposeAssigned(ShardId id) {
   Propose(id, std::move(*next));
 }
 
-void Shards::Salvage(ShardId id) {
-  shards_[id].waiver = shards_[id].needs();
-  shards_[id].needs_epoch = true;
-  shards_[id].attempts = 0;
-  Request(id);
+void Shards::Salvage(const std::vector<ShardId>& ids) {
+  const auto running = std::make_shared<std::vector<Process>>();
+  for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
+    for (const Worker* node : fleet_.Alive(role)) running->push_back(node->process);
+  }
+  for (const ShardId id : ids) {
+    Shard& shard = shards_[id];
+    shard.waiver = shard.needs();
+    shard.needs_epoch = true;
+    shard.attempts = 0;
+    counted_on_[id] = running;
+    Request(id);
+  }
 }
 
 void Shards::Propose(ShardId id, Placement next) {
@@ -297,13 +328,16 @@ void Shards::Propose(ShardId id, Placement next) {
   shard.proposed_at = now;
   shard.needs_epoch = false;
   shard.of_proposal.reset();
-  next.epoch = {++shard.highest_epoch, runtime_.Random()};
+  shard.highest_epoch = shard.waiver == Waiver::kNone ? shard.highest_epoch + 1
+                                                      : SalvageEpochNumber(shard.highest_epoch, runtime_.WallClock());
+  next.epoch = {shard.highest_epoch, runtime_.Random()};
   TERCET_CHECK(!shard.storing && fleet_.MayPropose(next));
   TERCET_CHECK(!record.active || record.active->epoch < next.epoch);
   if (AtMercyOfOneZone(next, next.Holders())) runtime_.Count("control.placed_at_mercy_of_one_zone");
   fleet_.Assign(id, next);
   const bool await_owner = record.active && fleet_.Runs(record.active->owner());
-  record.proposal = Proposal{std::move(next), await_owner, shard.waiver};
+  record.proposal =
+      Proposal{std::move(next), await_owner, shard.waiver, record.proposal ? record.proposal->unsettled : std::nullopt};
   Store(id);
 }
 

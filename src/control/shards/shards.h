@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -47,13 +49,16 @@ class Shards {
   void ProposeAssigned(ShardId id);
   // Whether the node must wait for its turn before a change that no fault forces.
   bool Busy(NodeId node) const { return pace_.Busy(node, Haste::kAtLeisure, runtime_.Now()); }
-  void Salvage(ShardId id);
+  // An operator's word. It is never taken from etcd, so it ends with this leader. One that accepts a loss also ends if
+  // another node goes down, since that could widen the loss.
+  void Salvage(const std::vector<ShardId>& ids);
 
  private:
   void Refine();
   void Request(ShardId id);
   void ReviewRequested();
   void Review(ShardId id);
+  void ReviewWaiver(ShardId id, Shard& shard);
   void ReviewProposal(ShardId id, Shard& shard);
   void ReviewActive(ShardId id, Shard& shard);
   // Whether it has lost a member, which no backoff may delay.
@@ -75,6 +80,8 @@ class Shards {
   bool started_ = false;
   bool blank_allowed_ = false;
   bool refining_ = false;  // The first placements are still drafts.
+  // For each shard with a waiver, the processes that ran when it was given.
+  std::map<ShardId, std::shared_ptr<const std::vector<Process>>> counted_on_;
   std::set<ShardId> urgent_;
   std::set<ShardId> routine_;
   Deferred review_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "roles/common/recall.h"
 #include "roles/common/timely_read.h"
 
 namespace tercet {
@@ -14,6 +15,8 @@ constexpr Duration kProofRenewal = 250ms;
 constexpr Duration kPatience = 500ms;
 constexpr Duration kMostLag = 1s;
 
+Descent DescentOf(ShardLog& log) { return ManifestOf(log.follower()->opening().checkpoint).descent(); }
+
 }  // namespace
 
 BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& tops, Holder& holder)
@@ -22,6 +25,7 @@ BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& 
       log_(log),
       tops_(tops),
       holder_(holder),
+      descent_(DescentOf(log)),
       reads_(node.runtime, *this, node.early_answer_bytes),
       asking_readers_(node.runtime,
                       [this](Query query, Instant deadline, AnswerCallback done) {
@@ -32,17 +36,17 @@ BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& 
                         reads_.Add({std::move(query), deadline, proof_->position}, std::move(done));
                       }),
       caught_up_(node.runtime.Now()),
-      skipped_(!holder.Covered(shard)) {
+      skipped_(!Covered()) {
   StartTop();
   if (skipped_) top_->top().Forget(log.follower()->opening().index());
 }
 
 void BackupShard::StartTop() {
-  top_.emplace(node_.runtime, tops_, shard_, log_, clock_, holder_.Reader(shard_), nullptr);
+  top_.emplace(node_.runtime, tops_, shard_, log_, clock_, holder_.Reader(shard_, descent_), nullptr);
 }
 
 void BackupShard::ReplayIfStillSkipped() {
-  const std::optional<LogIndex> covered = holder_.Covered(shard_);
+  const std::optional<LogIndex> covered = Covered();
   const Follower& follower = *log_.follower();
   if (!covered || follower.commit() == 0) return;
   skipped_ = false;
@@ -52,7 +56,7 @@ void BackupShard::ReplayIfStillSkipped() {
 }
 
 bool BackupShard::whole() {
-  const std::optional<LogIndex> covered = holder_.Covered(shard_);
+  const std::optional<LogIndex> covered = Covered();
   return covered && *covered >= top_->top().floor();
 }
 
@@ -111,13 +115,18 @@ bool BackupShard::Fetch(const ReadQueue::Read& read, AnswerCallback done) {
 }
 
 void BackupShard::OnNewEpoch() {
+  if (const Descent descent = DescentOf(log_); std::exchange(descent_, descent) != descent) {
+    Redirect();
+    proof_.reset();
+    StartTop();
+  }
   top_->Repair();
   log_.follower()->SetReadable(readable_);
   if (reads_.awaits_confirmation()) AskForConfirmation();
 }
 
 void BackupShard::OnTreeChanged() {
-  const std::optional<LogIndex> covered = holder_.Covered(shard_);
+  const std::optional<LogIndex> covered = Covered();
   if (!covered) return;
   top_->top().Forget(*covered);
   top_->SetBeneath({*covered, holder_.TimeCovered(shard_)});

@@ -48,6 +48,7 @@ class BackupShard final : ReadQueue::Host {
   void ReadAsLogged(Query query, const ReadMode& mode, AnswerCallback done);
   void StartTop();
   void ReplayIfStillSkipped();
+  std::optional<LogIndex> Covered() const { return holder_.Covered(shard_, descent_); }
   bool whole();
   void AskForConfirmation() override;
   bool Fetch(const ReadQueue::Read& read, AnswerCallback done) override;
@@ -58,6 +59,7 @@ class BackupShard final : ReadQueue::Host {
   ShardLog& log_;
   Tops& tops_;
   Holder& holder_;
+  Descent descent_;  // By the log. The holder may hear of a salvage later, and its tree is of no use until then.
   ShardClock clock_{node_.runtime, node_.clock};
   std::optional<FedTop> top_;  // Never empty.
   ReadQueue reads_;

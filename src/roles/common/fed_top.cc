@@ -6,12 +6,8 @@
 namespace tercet {
 namespace {
 
-LogIndex LastLoss(const Lineage& lineage) {
-  LogIndex last = 0;
-  for (size_t i = 0; i + 1 < lineage.spans.size(); ++i) {
-    if (lineage.spans[i].lost()) last = lineage.spans[i + 1].first;
-  }
-  return last;
+bool HasLossUpTo(const Lineage& lineage, LogIndex index) {
+  return std::ranges::any_of(lineage.spans, [index](const Span& span) { return span.lost() && span.first <= index; });
 }
 
 }  // namespace
@@ -39,7 +35,8 @@ void FedTop::Rebuild() {
   top_ = Inherit(follower);
   if (!top_) top_ = Create(follower.covered());
   top_->SetBeneath(beneath_);
-  last_loss_ = LastLoss(follower.opening().lineage);
+  lineage_ = follower.opening().lineage;
+  salvaged_ = follower.opening().checkpoint.salvaged;
   log_.SetConsumer(this);
 }
 
@@ -55,7 +52,7 @@ std::unique_ptr<Top> FedTop::Inherit(const Follower& follower) {
   const Opening& opening = follower.opening();
   const LogIndex covered = std::max(follower.covered(), opening.checkpoint.covered);
   const LogIndex upto = left->runs.front()->info().upto;
-  if (left->saved.floor > covered || upto <= covered || LastLoss(opening.lineage) != 0 ||
+  if (left->saved.floor > covered || upto <= covered || HasLossUpTo(opening.lineage, upto) ||
       opening.lineage.At(upto).epoch.nonce != left->saved.epochs.front()) {
     return nullptr;
   }
@@ -95,9 +92,23 @@ void FedTop::OnProgress() {
   waiting_.Release(top_->applied());
 }
 
+// A salvage may change the deep levels too, so any salvage ends a top. One of release 0.2.0 may have left no mark, and
+// shows only by giving the indexes of committed records to its own.
+bool FedTop::Follow(const Opening& opening) {
+  const Lineage& lineage = opening.lineage;
+  if (lineage.spans.back().epoch == lineage_.spans.back().epoch) return true;
+  const Lineage old = std::exchange(lineage_, lineage);
+  const LogIndex applied = top_->applied();
+  const bool both_tell = applied >= std::max({top_->floor() + 1, old.spans.front().first, lineage.spans.front().first});
+  if (opening.checkpoint.salvaged == salvaged_ && (!both_tell || old.At(applied).epoch == lineage.At(applied).epoch))
+    return true;
+  shown_ = 0;
+  return false;
+}
+
 void FedTop::Repair() {
   const Follower* follower = log_.follower();
-  if (follower == nullptr || !(top_->damaged() || LastLoss(follower->opening().lineage) > last_loss_)) return;
+  if (follower == nullptr || (Follow(follower->opening()) && !top_->damaged())) return;
   runtime_.Count("top.rebuilt");
   if (top_->damaged()) ReportDamage(runtime_, "a file of the top levels is damaged; rebuilding them from the log");
   Rebuild();

@@ -23,6 +23,7 @@ class FedTop : public Consumer {
   // Call it before the first read, and whenever the deep levels cover more.
   void SetBeneath(const Beneath& beneath);
   // Starts again from the deep levels if a file of the top is damaged, or it holds records that a salvage gave up.
+  // Call it whenever the log has joined another epoch.
   void Repair();
 
   // `done` runs once the top has applied `position`, or fails with kUnavailable at `deadline`.
@@ -52,6 +53,8 @@ class FedTop : public Consumer {
   // Null unless the last process left runs of the log as this epoch has it.
   std::unique_ptr<Top> Inherit(const Follower& follower);
   std::unique_ptr<Top> Create(LogIndex floor);
+  // Returns whether the records that it has applied still stand.
+  bool Follow(const Opening& opening);
   void SaveRuns();
 
   Runtime& runtime_;
@@ -64,8 +67,9 @@ class FedTop : public Consumer {
   std::function<void()> on_offer_;
   std::unique_ptr<Top> top_;
   std::weak_ptr<const Runs> saved_;
-  LogIndex last_loss_ = 0;  // The end of the latest salvage that the top was built after.
-  LogIndex shown_ = 0;      // Reads never go back before this, even when the top is rebuilt.
+  Lineage lineage_;     // Under which it has applied its records.
+  Epoch salvaged_;      // As in that opening's checkpoint.
+  LogIndex shown_ = 0;  // Reads never go back before this, even when the top is rebuilt.
   uint64_t writes_ = 0;
   WaitList waiting_;
 };

@@ -3,8 +3,8 @@
 #include "deep/holder.h"
 #include "log/record.h"
 
-// A salvage may find no log, or only an old part. It then starts from the last manifest that the holders of deep files
-// remember.
+// A salvage's side of the deep levels. It may find no log, or only an old part, and then starts from the last manifest
+// that the holders remember. That is settled before its epoch opens, so no node ever sees the shard half salvaged.
 
 namespace tercet {
 
@@ -12,13 +12,19 @@ struct RecallManifest {
   static constexpr std::string_view kName = "salvage.recall";
   using Reply = std::optional<Manifest>;
   ShardId shard = 0;
+  bool whole = false;  // Not the newest, but the newest whose files the holder had all of.
 };
+
+Manifest ManifestOf(const Checkpoint& checkpoint);
 
 void ServeRecalls(Peers& peers, const Holder& holder);
 
-// Asks every merge node and backup that is up. Gives `logged`, or a later manifest if one remembers it, marked as
-// salvaged.
-void RecallCheckpoint(Peers& peers, const ClusterMap& map, ShardId shard, const Checkpoint& logged,
+// Asks every merge node and backup that is up. Gives `logged`, or a later manifest if one remembers it, less what none
+// of them has. An operator gives up what is gone and not what is slow, so if one fails to answer, `done` never runs.
+void RecallCheckpoint(Runtime& runtime, Peers& peers, const ClusterMap& map, ShardId shard, const Checkpoint& logged,
                       Callback<Checkpoint> done);
+
+// Makes the checkpoint's manifest the first of a new Descent.
+void MarkManifest(Checkpoint& checkpoint, Waiver waiver);
 
 }  // namespace tercet

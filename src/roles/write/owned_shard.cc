@@ -1,6 +1,7 @@
 #include "roles/write/owned_shard.h"
 
 #include "roles/common/messages.h"
+#include "roles/common/recall.h"
 #include "roles/common/timely_read.h"
 
 namespace tercet {
@@ -9,12 +10,6 @@ namespace {
 constexpr Duration kBackupTimeout = 100ms;
 // A log that holds no writes is trimmed when it is this long.
 constexpr uint64_t kIdleLogBytes = 128 * kKiB;
-
-Manifest ManifestOf(const Checkpoint& checkpoint) {
-  Manifest manifest = checkpoint.manifest.empty() ? Manifest{} : Decode<Manifest>(checkpoint.manifest).value();
-  manifest.covered = checkpoint.covered;
-  return manifest;
-}
 
 }  // namespace
 
@@ -70,7 +65,6 @@ void OwnedShard::BeginServing(const Leader& leader) {
                           if (steward_) top_->top().Forget(steward_->readable());
                         }};
   steward_ = context_.stewards.Create(shard_, leader.placement(), std::move(opening), std::move(hooks));
-  if (leader.opening().salvaged) steward_->Salvage();
   OfferTop();
 
   batches_.Resolve(leader.epoch(), leader.opening().lineage);

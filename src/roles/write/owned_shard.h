@@ -26,6 +26,10 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
 
   void OnCommitted(const Record& record);
   void OnSealing();
+  // Before the top gets any record of an epoch, whoever owns that.
+  void OnFollowing() {
+    if (top_) top_->Repair();
+  }
   // Gives up the top and redirects what waits, if the shard has settled on another node.
   void OnMapChanged();
   void Tick();

@@ -187,10 +187,14 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     if (owned != nullptr && step == 0) PrefetchBytes(&owned->batches(), sizeof(Batches));
     if (owned != nullptr && step == 1) owned->batches().PrefetchBatches();
   }
+  void OnFollowing(ShardId shard) override {
+    if (OwnedShard* owned = shards_.Find(shard)) owned->OnFollowing();
+  }
   void OnSealing(ShardId shard) override { Of(shard).OnSealing(); }
   void RecallCheckpoint(ShardId shard, const Checkpoint& logged, Callback<Checkpoint> done) override {
-    tercet::RecallCheckpoint(node_.peers, node_.map(), shard, logged, std::move(done));
+    tercet::RecallCheckpoint(node_.runtime, node_.peers, node_.map(), shard, logged, std::move(done));
   }
+  void MarkManifest(Checkpoint& checkpoint, Waiver waiver) override { tercet::MarkManifest(checkpoint, waiver); }
   void OnNews() override { node_.control.ReportSoon(); }
 
   OwnedShard& Of(ShardId shard) { return shards_.Get(shard, context_, shard); }

@@ -1,0 +1,25 @@
+#include "log/salvage_mark.h"
+
+#include <algorithm>
+
+#include "cluster/salvage_rank.h"
+
+namespace tercet {
+
+bool MarkIfSalvaged(Opening& opening, Waiver waiver) {
+  const Epoch epoch = opening.placement.epoch;
+  std::vector<Span>& spans = opening.lineage.spans;
+  if (waiver == Waiver::kNone) {
+    if (opening.checkpoint.salvaged != Epoch{} || opening.index() < kSalvageLeap) return false;
+  } else {
+    if (opening.resumes_at() == opening.index()) {
+      spans.insert(spans.end() - 1, Span{Epoch{}, opening.index(), {}});
+      spans.back().first += kSalvageLeap;
+    }
+    spans.back().first = std::max(spans.back().first, LeastIndexOfSalvage(epoch));
+  }
+  opening.checkpoint.salvaged = epoch;
+  return true;
+}
+
+}  // namespace tercet

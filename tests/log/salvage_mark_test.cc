@@ -1,0 +1,44 @@
+#include "log/salvage_mark.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/salvage_rank.h"
+
+namespace tercet {
+namespace {
+
+Opening OpeningAt(Epoch epoch, LogIndex index) { return {{epoch}, {{{{1, 1}, 1}, {epoch, index}}}}; }
+
+TEST(SalvageMark, AnOrdinaryOpeningStaysAsItIs) {
+  Opening opening = OpeningAt({2, 2}, 100);
+  EXPECT_FALSE(MarkIfSalvaged(opening, Waiver::kNone));
+  EXPECT_EQ(opening.index(), 100U);
+  EXPECT_EQ(opening.checkpoint.salvaged, Epoch{});
+}
+
+TEST(SalvageMark, ALeapThatTheFirstReleaseLeftUnmarkedIsMarkedOnce) {
+  Opening opening = OpeningAt({2, 2}, kSalvageLeap + 100);
+  EXPECT_TRUE(MarkIfSalvaged(opening, Waiver::kNone));
+  EXPECT_EQ(opening.index(), kSalvageLeap + 100);
+  EXPECT_EQ(opening.checkpoint.salvaged, (Epoch{2, 2}));
+  EXPECT_FALSE(MarkIfSalvaged(opening, Waiver::kNone));
+}
+
+TEST(SalvageMark, ASalvageOutranksAnEarlierOneOfWhichItKnowsNothing) {
+  constexpr Duration kNow = 57 * 365 * 24h;
+  Opening first = OpeningAt({SalvageEpochNumber(5000, kNow), 1}, 1'000'000);
+  Opening second = OpeningAt({SalvageEpochNumber(0, kNow + 1min), 1}, 2);
+  ASSERT_TRUE(MarkIfSalvaged(first, Waiver::kSilence));
+  ASSERT_TRUE(MarkIfSalvaged(second, Waiver::kSilence));
+  EXPECT_EQ(first.resumes_at(), 1'000'000U);
+  EXPECT_GT(second.placement.epoch.number, first.placement.epoch.number + 10'000);
+  EXPECT_GT(second.index(), first.index() + 1'000'000'000);
+}
+
+TEST(SalvageMark, AWrongClockNeitherTakesTheEpochBackNorUsesUpTheIndexes) {
+  EXPECT_GT(SalvageEpochNumber(5000, 0s), 5000U);
+  EXPECT_LT(LeastIndexOfSalvage({SalvageEpochNumber(0, Duration::max()), 1}), LogIndex{1} << 63);
+}
+
+}  // namespace
+}  // namespace tercet

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+
+// The steps that tests of a salvage share.
+class SalvageScript : public Script {
+ protected:
+  using Script::Script;
+
+  void CutPowerOf(const std::vector<std::string>& names) {
+    for (const std::string& name : names) cluster.host(name).CutPower();
+  }
+  void StartAll(const std::vector<std::string>& names) {
+    for (const std::string& name : names) Start(name);
+  }
+  bool HasSetAside(const std::string& name, const std::string& text) {
+    return std::ranges::any_of(cluster.host(name).drive().Save().files, [&](const auto& file) {
+      return file.first.starts_with("set-aside/") && file.second.find(text) != std::string::npos;
+    });
+  }
+  // Waits until shard 0 is stuck, and salvages it.
+  void SalvageOnceStuck(control::SalvageOptions options = {.accept_loss = true}) {
+    for (int i = 0; i < 90 && Stuck().empty(); ++i) world.RunFor(1s);
+    ASSERT_THAT(cluster.Salvage(options).value(), testing::HasSubstr("shard 0 "));
+  }
+};
+
+}  // namespace tercet::whole

@@ -1,0 +1,128 @@
+// A salvage gives up no more of the deep levels than is gone.
+
+#include "whole/harness/salvage_script.h"
+
+namespace tercet::whole {
+namespace {
+
+class SalvageOfFiles : public SalvageScript {
+ protected:
+  SalvageOfFiles() : SalvageScript({.shards = 1, .merges = 1, .backups = 1}) {}
+
+  // Stops the holders, changes each of their deep files that has `text`, and starts them again.
+  void Spoil(const std::string& text, const std::function<void(sim::DiskImage&, const std::string&)>& change) {
+    CutPowerOf(holders);
+    for (const std::string& name : holders) {
+      sim::DiskImage image = cluster.host(name).drive().Save();
+      for (const auto& [path, content] : cluster.host(name).drive().Save().files) {
+        if (path.starts_with("deep/") && content.find(text) != std::string::npos) change(image, path);
+      }
+      cluster.host(name).drive().Restore(image);
+    }
+    StartAll(holders);
+  }
+  void LoseFilesWith(const std::string& text) {
+    Spoil(text, [](sim::DiskImage& image, const std::string& path) { image.files.erase(path); });
+  }
+  // Hands `key` over until the merge node has begun a merge, which is left stalled.
+  void WriteUntilAMerge(const std::string& key) {
+    cluster.host("merge-1").StallPool(Pool::kMerge, true);
+    const auto merging = [&] { return world.counter("deep.merges_started") > 0; };
+    for (int i = 0; !merging(); ++i) {
+      ASSERT_LT(i, 100);
+      Put(key, value = Noise(100));
+      world.RunUntil(merging, 3s);
+    }
+    world.RunFor(3s);
+  }
+  void LoseEveryDiskBut(const std::string& survivor) {
+    CutPowerOf(cluster.Nodes());
+    for (const std::string& name : cluster.Nodes()) {
+      if (name != survivor) Wipe(name);
+    }
+    StartAll(cluster.Nodes());
+    world.RunFor(10s);
+  }
+
+  const std::vector<std::string> holders{"merge-1", "backup-1"};
+  std::string value;
+};
+
+TEST_F(SalvageOfFiles, ALostLargeValueBringsNoOldValueBack) {
+  cluster.host("merge-1").StallPool(Pool::kMerge, true);
+  ASSERT_EQ(client.Insist(MSet({"{k}gone", "{k}large", "{k}set"}, {"old", "old", "old"})).error, "");
+  HandOver();
+  const std::string large = Noise(5000);
+  ASSERT_EQ(client.Insist(Multi({"{k}gone", "{k}large", "{k}set"}, {std::nullopt, large, "new"})).error, "");
+  HandOver();
+  LoseFilesWith(large);
+  cluster.host("merge-1").StallPool(Pool::kMerge, true);
+  SalvageOnceStuck();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  const auto expect_the_rest = [&] {
+    EXPECT_EQ(client.Insist(MGet({"{k}gone", "{k}large", "{k}set"})).found,
+              (Values{std::nullopt, std::nullopt, "new"}));
+    EXPECT_EQ(client.Insist(Prefix("{k}")).found, Values{"new"});
+  };
+  expect_the_rest();
+
+  const uint64_t merges = world.counter("deep.install_accepted");
+  cluster.host("merge-1").StallPool(Pool::kMerge, false);
+  world.RunFor(20s);
+  ASSERT_GT(world.counter("deep.install_accepted"), merges);
+  Start(cluster.OwnerOf("{k}"));
+  expect_the_rest();
+}
+
+TEST_F(SalvageOfFiles, ATableThatIsCutShortEverywhereIsGivenUp) {
+  Put("k", value = Noise(100));
+  HandOver();
+  Spoil(value, [](sim::DiskImage& image, const std::string& path) { image.files.at(path).pop_back(); });
+  SalvageOnceStuck();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_EQ(Read("k"), Values{std::nullopt});
+}
+
+TEST_F(SalvageOfFiles, AHolderThatStopsJustAfterAMergeStillHasEveryKey) {
+  WriteUntilAMerge("k");
+  const uint64_t installs = world.counter("deep.install_accepted");
+  cluster.host("merge-1").StallPool(Pool::kMerge, false);
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("deep.install_accepted") > installs; }, 1s));
+  world.RunFor(800ms);
+  LoseEveryDiskBut("merge-1");
+  SalvageOnceStuck();
+  EXPECT_EQ(Read("k"), Values{value});
+}
+
+TEST_F(SalvageOfFiles, AMergesInputsStandInForItsLostOutput) {
+  const std::string behind = cluster.Add(Role::kBackup);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  WriteUntilAMerge("k");
+  for (const std::string& holder : holders) Cut(behind, holder);
+  const uint64_t installs = world.counter("deep.install_accepted");
+  cluster.host("merge-1").StallPool(Pool::kMerge, false);
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("deep.install_accepted") > installs; }, 1s));
+  world.RunFor(100ms);
+  CutPowerOf({"control-1", "merge-1", "backup-1", "write-1", "write-2"});
+  world.RunFor(3s);
+  world.HealAll();
+  Start("control-1");
+  LoseEveryDiskBut(behind);
+  SalvageOnceStuck();
+  EXPECT_EQ(Read("k"), Values{value});
+}
+
+TEST_F(SalvageOfFiles, ItWaitsForAHolderThatIsOnlySlow) {
+  Put("k", "v");
+  HandOver();
+  LoseEveryDiskBut("merge-1");
+  SalvageOnceStuck();
+  world.RunFor(1900ms);
+  for (const char* name : {"write-1", "write-2"}) Cut("merge-1", name);
+  world.RunFor(1400ms);
+  world.HealAll();
+  EXPECT_EQ(Read("k"), Values{"v"});
+}
+
+}  // namespace
+}  // namespace tercet::whole
