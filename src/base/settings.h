@@ -18,6 +18,7 @@ struct Settings {
   uint64_t merge_bytes_per_second = 0;        // Cap on heavy merges; 0 is none.
   uint64_t merge_threads = 2;
   uint64_t backup_copies = 2;  // Read by controllers.
+  uint64_t least_zones = 2;    // At 1, a cluster of several zones goes on inside one. Read by controllers.
 
   Duration hand_off_after = 30s;      // Age at which even a small top is handed over.
   Duration suspect_after = 400ms;     // Silence after which a peer is reported.

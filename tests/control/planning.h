@@ -25,7 +25,7 @@ class Planning : public testing::Test {
   }
 
   void Reset(size_t shards, size_t copies = 2) {
-    fleet = std::make_unique<Fleet>(copies);
+    fleet = std::make_unique<Fleet>(copies, least_zones);
     fleet->SetShardCount(shards);
     nodes.clear();
   }
@@ -145,6 +145,7 @@ class Planning : public testing::Test {
     for (const Process& member : placement.members) EXPECT_TRUE(fleet->Runs(member));
   }
 
+  size_t least_zones = 2;  // From the next Reset on.
   std::unique_ptr<Fleet> fleet;
   std::vector<NodeId> nodes;
   const std::vector<Role> all_roles = {Role::kWrite, Role::kMerge, Role::kBackup};

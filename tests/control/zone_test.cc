@@ -113,7 +113,15 @@ TEST_F(Zones, AMergeNodeStandsInForBackupsThatAreAllInOneZone) {
   for (ShardId shard = 0; shard < 16; ++shard) EXPECT_EQ(CountZones(fleet->placement(shard)->Holders()), 2);
 }
 
-TEST_F(Zones, TheLastZoneDoesNotWaitForHoldersInTheOthers) {
+TEST_F(Zones, NoLogIsPlacedInTheLastZoneAlone) {
+  BuildIn(2, 6, 64, all_roles);
+  SetPresence(2, Presence::kGone);
+  for (ShardId shard = 0; shard < 64; ++shard) EXPECT_FALSE(Repair(*fleet, shard, {.new_epoch = true}));
+  EXPECT_NE(WhyUnplaceable(*fleet), "");
+}
+
+TEST_F(Zones, IfAllowedTheLastZoneDoesNotWaitForHoldersInTheOthers) {
+  least_zones = 1;
   BuildIn(2, 6, 64, all_roles);
   SetPresence(2, Presence::kDown);
   RepairAll();

@@ -102,6 +102,12 @@ class TwoZones : public Zoned {
  protected:
   TwoZones() : Zoned({.writes = 2, .merges = 2, .backups = 2, .zones = 2}) {}
 
+  void AllowOneZone() {
+    cluster.shape().settings.least_zones = 1;
+    Start("control-1");
+  }
+  uint64_t HandOffs() { return cluster.node("merge-1")->Report().deep.hand_offs_installed; }
+
   // With no controller, nobody replaces it.
   sim::Host& StallTheOneApart(const std::vector<Process>& processes, Pool pool) {
     cluster.host("control-1").Pause(true);
@@ -139,7 +145,61 @@ TEST_F(TwoZones, AFileIsNotInstalledFromTwoHoldersOfOneZone) {
   EXPECT_EQ(installed(), 1);
 }
 
-TEST_F(TwoZones, TheOneThatIsLeftGoesOnAloneIfItsNodesGoOneByOne) {
+TEST_F(TwoZones, WhileOneIsCutOffNoWriteIsAcknowledgedThatTheLossOfTheOtherWouldTake) {
+  for (const std::string& name : cluster.InZone("zone-2")) world.Isolate(cluster.host(name));
+  world.RunFor(30s);
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+    EXPECT_NE(client.Insist(Set(cluster.TagIn(shard), "v"), 2s, "write-1").error, "") << shard;
+  }
+  const nlohmann::json status = cluster.Status().value();
+  EXPECT_EQ(status["shards"]["serving"], 0);
+  EXPECT_EQ(status["shards"]["single_zone"], cluster.shape().shards);
+  EXPECT_THAT(status["waiting_for"].get<std::string>(), testing::HasSubstr("two zones"));
+  world.HealAll();
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  ExpectEveryShardToServe();
+}
+
+TEST_F(TwoZones, WhileTheHoldersOfOneAreDownWritesStayInTheLog) {
+  for (const char* name : {"merge-2", "backup-2"}) cluster.host(name).CutPower();
+  world.RunFor(30s);
+  ExpectEveryShardToServe();
+  HandOver();
+  EXPECT_EQ(HandOffs(), 0);
+  EXPECT_THAT(cluster.Status().value()["troubles"].dump(), testing::HasSubstr("one-zone"));
+  Start("backup-2");
+  HandOver();
+  EXPECT_GT(HandOffs(), 0);
+}
+
+TEST_F(TwoZones, TheLastNodeOfOneIsRemovedOnlyIfThatIsAllowed) {
+  Put("k", "v");
+  HandOver();
+  ASSERT_TRUE(Succeeded(cluster.Remove("merge-2")));
+  const auto refusal = [&] { return std::string(Succeeded(cluster.Remove("backup-2")).message()); };
+  EXPECT_THAT(refusal(), testing::HasSubstr("one zone only"));
+  cluster.host("backup-2").CutPower();
+  world.RunFor(30s);
+  EXPECT_THAT(refusal(), testing::HasSubstr("one zone only"));
+  AllowOneZone();
+  EXPECT_TRUE(Succeeded(cluster.Remove("backup-2")));
+  EXPECT_EQ(Read("k"), Values{"v"});
+}
+
+class ZoneOfOneMachine : public Zoned {
+ protected:
+  ZoneOfOneMachine() : Zoned({.writes = 3, .merges = 2, .backups = 0, .zones = 2}) {}
+};
+
+TEST_F(ZoneOfOneMachine, ItsDeathStopsNoWriteAndStatusSaysWhatIsAtStake) {
+  cluster.host("write-2").CutPower();
+  ExpectEveryShardToServe();
+  EXPECT_EQ(cluster.Status().value()["shards"]["single_zone"], cluster.shape().shards);
+}
+
+TEST_F(TwoZones, IfAllowedTheOneThatIsLeftGoesOnAlone) {
+  AllowOneZone();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   Workload workload(cluster);
   for (const std::string& name : cluster.InZone("zone-2")) {
     cluster.host(name).CutPower();

@@ -37,6 +37,7 @@ std::vector<Flag> SettingsTable(Settings& s) {
       {"merge_bytes_per_second", Size(s.merge_bytes_per_second, 0, kMostBytes), "Cap on heavy merges; 0 is none."},
       {"merge_threads", Count(s.merge_threads, 1, 256), "Threads for heavy merges."},
       {"backup_copies", Count(s.backup_copies, 1, 8), "Backups of each shard. Read by controllers."},
+      {"least_zones", Count(s.least_zones, 1, 2), "At 1, several zones may go on inside one. Read by controllers."},
       {"hand_off_after", Time(s.hand_off_after, 10ms, 24h), "Age at which even a small top is handed over."},
       {"suspect_after", Time(s.suspect_after, 50ms, 10min), "Silence after which a peer is reported."},
       {"request_timeout", Time(s.request_timeout, 50ms, 10min), "How long a request may wait before it is refused."},

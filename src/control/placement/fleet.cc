@@ -36,10 +36,38 @@ bool Fleet::SetCondition(const Condition& condition) {
   Worker& worker = workers_[condition.process.node];
   if (static_cast<const Condition&>(worker) == condition) return false;
   if (worker.alive()) Leave(worker);
+  List(worker, false);
   static_cast<Condition&>(worker) = condition;
+  List(worker, true);
   if (worker.alive()) Enter(worker);
   ++version_;
   return true;
+}
+
+void Fleet::List(const Worker& worker, bool add) {
+  const Process& process = worker.process;
+  if (process.zone == ZoneId{} || worker.draining) return;
+  const auto list = [&](Listed& listed) {
+    auto& machines = listed[process.zone];
+    if ((add ? ++machines[process.machine] : --machines[process.machine]) == 0) machines.erase(process.machine);
+    if (machines.empty()) listed.erase(process.zone);
+  };
+  if (worker.role != Role::kMerge) list(listed_members_);
+  if (worker.role != Role::kWrite) list(listed_holders_);
+}
+
+bool Fleet::NeedsZoneBesides(const Process& process, Duty duty) const {
+  if (least_zones_ < 2) return false;
+  std::optional<MachineId> first;
+  for (const auto& [zone, machines] : HoldsFiles(duty) ? listed_holders_ : listed_members_) {
+    if (zone == process.zone) continue;
+    for (const auto& [machine, nodes] : machines) {
+      if (machine == process.machine) continue;
+      first = first.value_or(machine);
+      if (first != machine) return true;
+    }
+  }
+  return false;
 }
 
 void Fleet::Enter(const Worker& worker) {
@@ -143,6 +171,15 @@ bool Fleet::MayPropose(const Placement& placement) const {
          std::ranges::none_of(placement.members, is(Role::kMerge)) &&
          std::ranges::all_of(placement.mergers, is(Role::kMerge)) &&
          std::ranges::all_of(placement.backups, is(Role::kBackup));
+}
+
+std::vector<Process> Fleet::AliveBut(Role role) const {
+  std::vector<Process> processes;
+  for (const Role other : {Role::kWrite, Role::kMerge, Role::kBackup}) {
+    if (other == role) continue;
+    for (const Worker* node : Alive(other)) processes.push_back(node->process);
+  }
+  return processes;
 }
 
 size_t Fleet::Quota(Role role, Duty duty) const {

@@ -85,7 +85,8 @@ struct Worker : Condition {
 // What placement is decided from: the condition of each node, and where each shard is or is about to be.
 class Fleet {
  public:
-  explicit Fleet(size_t backup_copies) : backup_copies_(backup_copies) {}
+  explicit Fleet(size_t backup_copies, size_t least_zones = 2)
+      : backup_copies_(backup_copies), least_zones_(least_zones) {}
   Fleet(const Fleet&) = delete;
   Fleet& operator=(const Fleet&) = delete;
 
@@ -98,6 +99,7 @@ class Fleet {
   void NoteShardBytes(uint64_t bytes);
 
   size_t backup_copies() const { return backup_copies_; }
+  size_t least_zones() const { return least_zones_; }
   size_t shard_count() const { return shards_.size(); }
   // Rises with each change of a condition, and with the size of the shards once that matters.
   uint64_t version() const { return version_; }
@@ -109,6 +111,9 @@ class Fleet {
   bool MayPropose(const Placement& placement) const;
   // The nodes of a role that are alive, by id.
   const std::vector<const Worker*>& Alive(Role role) const { return alive_[static_cast<size_t>(role)]; }
+  // Those of the other two roles: but for kMerge all that could keep a log, and but for kWrite all that could hold
+  // files.
+  std::vector<Process> AliveBut(Role role) const;
   // How many shards each node has for a duty when they are spread evenly, rounded up.
   size_t Quota(Role role, Duty duty) const;
   // How much of a duty the node should have, from 0 to 1, against the others of its role. Every share follows this.
@@ -117,6 +122,9 @@ class Fleet {
   bool HasSpace(const Worker& node) const;
   // How many zones have a node that is alive.
   size_t zone_count() const { return zones_.size(); }
+  // Whether the log, or with a duty that holds files those, must wait for a zone other than that of `process`, even if
+  // no node there works. They must if other zones list two machines for them, so that no single fault makes them wait.
+  bool NeedsZoneBesides(const Process& process, Duty duty) const;
 
   const std::optional<Placement>& placement(ShardId shard) const { return shards_[shard].placement; }
   // Whether the node was lately dropped as a holder of the shard, and so may still have its files.
@@ -130,12 +138,19 @@ class Fleet {
 
   void Count(ShardId shard, const Placement& placement, bool add);
 
+  void List(const Worker& worker, bool add);
   void Enter(const Worker& worker);
   void Leave(const Worker& worker);
   // A disk with this much room is no reason for a smaller share.
   double AmpleRoom(Role role) const;
 
+  using Listed = std::map<ZoneId, std::map<MachineId, size_t>>;
+
   size_t backup_copies_;
+  size_t least_zones_;
+  // The nodes of named zones that could keep a log, or files, and are not draining. Up or down.
+  Listed listed_members_;
+  Listed listed_holders_;
   uint64_t version_ = 1;
   uint64_t shard_bytes_ = 0;
   std::map<uint64_t, size_t> zones_;  // The nodes that are alive in each.

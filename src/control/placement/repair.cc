@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/copies.h"
 #include "control/placement/pick.h"
 #include "control/placement/staffing.h"
 
@@ -117,8 +118,12 @@ std::optional<Placement> WithHeardParties(const Fleet& fleet, ShardId shard, Pla
 std::string WhyUnplaceable(const Fleet& fleet) {
   const auto& writers = fleet.Alive(Role::kWrite);
   if (writers.empty()) return "no write node is up: start one";
-  const auto elsewhere = [&](const Worker* node) { return node->process.machine != writers.front()->process.machine; };
-  if (std::ranges::any_of(writers, elsewhere) || std::ranges::any_of(fleet.Alive(Role::kBackup), elsewhere)) return "";
+  const std::vector<Process> members = fleet.AliveBut(Role::kMerge);
+  if (!SpanTwoZones(members) && fleet.NeedsZoneBesides(members.front(), Duty::kMember)) {
+    return "a write must reach two zones, and every write node and backup that is up is in one: start one in another "
+           "zone, or restart the controllers with --set least_zones=1 to go on inside this one";
+  }
+  if (SpanTwoMachines(members)) return "";
   return "a write must reach two machines, and every write node and backup that is up is on one: start one on another "
          "machine, or check --machine";
 }

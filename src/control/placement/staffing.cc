@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/copies.h"
 #include "control/placement/pick.h"
 
 namespace tercet::control {
@@ -164,9 +165,24 @@ class Staffing {
     return stand_in != nullptr;
   }
 
+  // Keeps a holder of another zone listed though it can't sync, so that no file is installed in one zone alone. It
+  // takes no other's place. Returns whether there is one.
+  bool KeepDistantHolder() {
+    if (SpanTwoZones(next_.Holders())) return true;
+    for (const Process& process : old_.Holders()) {
+      const Worker& node = Of(process);
+      if (node.draining || node.role == Role::kWrite || InZoneOf(next_.Holders(), node.process)) continue;
+      if (node.role == Role::kMerge && next_.mergers.size() > 1) continue;
+      (node.role == Role::kMerge ? next_.mergers : next_.backups).push_back(node.process);
+      return true;
+    }
+    return false;
+  }
+
   void SecureSecondCopy() {
     if (next_.mergers.empty() || HasSecondCopy() || (fleet_.zone_count() > 1 && FindSecondCopy(Apart::kZones))) return;
     if (!FindSecondCopy(Apart::kMachines)) return;
+    if (fleet_.NeedsZoneBesides(next_.mergers.front(), Duty::kBackup) && KeepDistantHolder()) return;
     // No holder in another zone can sync, and while one is listed every install waits for it.
     std::erase_if(next_.backups, [this](const Process& backup) { return !SameZone(backup, next_.mergers.front()); });
   }
@@ -234,8 +250,11 @@ class Staffing {
       apart_ = apart;
       FillMembers([](const Worker& node) { return node.quick(); });
       FillMembers([](const Worker&) { return true; });
+      if (next_.members.size() > 1) continue;
+      if (apart == Apart::kZones && !fleet_.NeedsZoneBesides(owner_.process, Duty::kMember)) continue;
+      AddAnyMember();
+      if (next_.members.size() == 1) return;
     }
-    if (next_.members.size() == 1) AddAnyMember();
     // One order for one set, so that it never looks like a change.
     std::ranges::sort(next_.members.begin() + 1, next_.members.end(), {},
                       [this](const Process& member) { return std::pair(Of(member).role, member.node); });

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "base/quantity.h"
 #include "base/slot.h"
+#include "cluster/copies.h"
 #include "control/view/copy_count.h"
 
 namespace tercet::control {
@@ -21,39 +21,65 @@ bool Names(const ShardRecord& record, NodeId node) {
          (record.proposal && tercet::Names(Everyone(record.proposal->next), node));
 }
 
+// The nodes that are up and staying, besides the one that is to be removed.
+struct Rest {
+  Rest(const Fleet& fleet, NodeId removed) {
+    for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
+      for (const Worker* other : fleet.Alive(role)) {
+        if (other->id() == removed || other->draining) continue;
+        ++count[role];
+        if (role != Role::kMerge) members.push_back(other->process);
+        if (role != Role::kWrite) holders.push_back(other->process);
+      }
+    }
+  }
+
+  std::map<Role, size_t> count;
+  std::vector<Process> members;  // Those that could keep a log.
+  std::vector<Process> holders;
+};
+
+bool IsOnlySecondZone(const Fleet& fleet, const Process& process, const std::vector<Process>& others) {
+  return fleet.least_zones() > 1 && !SpanTwoZones(others) && !InZoneOf(others, process);
+}
+
 // Only an epoch without the node counts: in any other, it may be one of just two holders of the newest files.
-bool CopiedWithout(const Outlook& outlook, ShardId id, NodeId node) {
+bool CopiedWithout(const Outlook& outlook, ShardId id, NodeId node, const Rest& rest) {
   const Shard& shard = outlook.shards.all()[id];
   if (!outlook.shards.Serves(id) || Names(shard.record, node) || !shard.serving()->log_copied) return false;
+  const auto apart = [&](const Copies& copies, const std::vector<Process>& keepers) {
+    return outlook.fleet.least_zones() > 1 && SpanTwoZones(keepers) ? copies.InTwoZones() : copies.OnTwoMachines();
+  };
   const CopyCount copies = CountCopies(outlook, id);
-  return copies.log.OnTwoMachines() && copies.files.OnTwoMachines();
+  return apart(copies.log, rest.members) && apart(copies.files, rest.holders);
 }
 
 }  // namespace
 
 Result<> CheckRemoval(const Outlook& outlook, const Node& node) {
-  std::map<Role, size_t> others;
-  std::set<MachineId> log_machines;
-  std::set<MachineId> holder_machines;
-  for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
-    for (const Worker* other : outlook.fleet.Alive(role)) {
-      if (other->id() == node.id() || other->draining) continue;
-      ++others[role];
-      if (role != Role::kMerge) log_machines.insert(other->process.machine);
-      if (role != Role::kWrite) holder_machines.insert(other->process.machine);
-    }
-  }
+  Rest rest(outlook.fleet, node.id());
   const Role role = node.info().role;
   const auto refuse = [&](std::string_view why, std::string_view cure) {
     return Fail(Code::kInvalid, fmt::format("can't remove {}: {}. Start {} first", node.info().name, why, cure));
   };
-  if (role == Role::kWrite && others[role] == 0) return refuse("no write node would be up", "another write node");
-  if (role == Role::kMerge && others[role] == 0) return refuse("no merge node would be up", "another merge node");
-  if (role != Role::kMerge && log_machines.size() < 2) {
+  if (role == Role::kWrite && rest.count[role] == 0) return refuse("no write node would be up", "another write node");
+  if (role == Role::kMerge && rest.count[role] == 0) return refuse("no merge node would be up", "another merge node");
+  if (role != Role::kMerge && !SpanTwoMachines(rest.members)) {
     return refuse("writes could no longer reach two machines", "a write node or a backup on another machine");
   }
-  if (role != Role::kWrite && holder_machines.size() < 2) {
+  if (role != Role::kWrite && !SpanTwoMachines(rest.holders)) {
     return refuse("the deep files would be on one machine only", "a backup or a merge node on another machine");
+  }
+  const auto confines = [&](std::string_view what, std::string_view cure) {
+    return Fail(Code::kInvalid, fmt::format("can't remove {}: {} would be in one zone only. Start {} in another zone "
+                                            "first, or restart the controllers with --set least_zones=1",
+                                            node.info().name, what, cure));
+  };
+  if (role != Role::kMerge && IsOnlySecondZone(outlook.fleet, node.info().process, rest.members)) {
+    return confines("new writes", "a write node or a backup");
+  }
+  if (role != Role::kWrite && IsOnlySecondZone(outlook.fleet, node.info().process, rest.holders)) {
+    return confines("the deep files", "a backup or a merge node");
   }
   return {};
 }
@@ -70,10 +96,11 @@ std::string DrainProgress(const Outlook& outlook, const Node& node) {
 }
 
 std::string StillNeeded(const Outlook& outlook, const Node& node) {
+  const Rest rest(outlook.fleet, node.id());
   size_t exposed = 0;
   bool stuck = false;
   for (ShardId id = 0; id < outlook.shards.all().size(); ++id) {
-    if (CopiedWithout(outlook, id, node.id())) continue;
+    if (CopiedWithout(outlook, id, node.id(), rest)) continue;
     ++exposed;
     stuck = stuck || !StuckOn(outlook, id).empty();
   }

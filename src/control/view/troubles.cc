@@ -84,11 +84,15 @@ std::optional<Trouble> Shortage(const Outlook& outlook, Role role) {
 
 // Nodes that are up and can't work are troubles of their own.
 std::optional<Trouble> NoSecondHolder(const Fleet& fleet) {
-  std::vector<Process> holders;
-  for (const Role role : {Role::kMerge, Role::kBackup}) {
-    for (const Worker* holder : fleet.Alive(role)) holders.push_back(holder->process);
+  if (fleet.Alive(Role::kMerge).empty()) return std::nullopt;
+  const std::vector<Process> holders = fleet.AliveBut(Role::kWrite);
+  if (!SpanTwoZones(holders) && fleet.NeedsZoneBesides(holders.front(), Duty::kBackup)) {
+    return Trouble{"role", "backup", "one-zone", Gravity::kBlocking,
+                   "Only one zone has a merge node or a backup that is up, so nothing is handed over, and writes are "
+                   "refused at the debt limit. Start one in another zone, or restart the controllers with --set "
+                   "least_zones=1."};
   }
-  if (SpanTwoMachines(holders) || fleet.Alive(Role::kMerge).empty()) return std::nullopt;
+  if (SpanTwoMachines(holders)) return std::nullopt;
   return Trouble{"role", "backup", "one-machine", Gravity::kBlocking,
                  "Only one machine that is up can hold files, so nothing is handed over, and writes are refused at the "
                  "debt limit. Start a backup on another machine."};

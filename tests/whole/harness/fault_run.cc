@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "whole/harness/disks.h"
 #include "whole/harness/nemesis.h"
 #include "whole/harness/workload.h"
 
@@ -48,6 +49,9 @@ std::optional<Trouble> DemandRecovery(Cluster& cluster, Nemesis& nemesis, Worklo
   }
   if (const Result<> healthy = cluster.AwaitHealthy(kRecoveryLimit); !healthy) {
     return Trouble{"not healthy after the faults ended", healthy.error().message};
+  }
+  if (const Result<> audit = nemesis.damaged() ? Result<>() : AuditStatus(cluster); !audit) {
+    return Trouble{"healthy, but " + audit.error().message};
   }
   workload.Resume();
   const Result<> written = workload.AwaitWrites();

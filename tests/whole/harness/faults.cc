@@ -41,6 +41,7 @@ std::span<const Nemesis::Fault> Nemesis::Faults() {
       {"full-disk", &Nemesis::FillDisk},
       {"bad-disk", &Nemesis::FailDisk},
       {"wipe", &Nemesis::WipeDisk},
+      {"hasty", &Nemesis::AwaitAllClear},
       {"old-disk", &Nemesis::RollBackDisk},
       {"damage", &Nemesis::DamageFile},
       {"damage-tail", &Nemesis::DamageEndOfLog},
@@ -284,6 +285,8 @@ std::string Nemesis::WipeDisk() {
   }
   return "the machine of " + node;
 }
+
+std::string Nemesis::AwaitAllClear() { return std::exchange(hasty_, true) ? "" : "the operator watches status"; }
 
 // Takes images of all disks the first time, and puts one back the next.
 std::string Nemesis::RollBackDisk() {

@@ -80,6 +80,7 @@ void Nemesis::SalvageWithoutLoss() {
       const auto cause = shard.at("waiting_for").get<std::string>();
       const auto says = [&cause](const std::string& words) { return cause.find(words) != std::string::npos; };
       if (loss_is_final_ && says("a damaged record") && says("a salvage loses nothing")) return true;
+      if (says("a member's lost disk")) return true;
       // A leader that has yet to notice may name two processes of a destroyed zone, in an epoch that so took no write.
       const bool named_the_destroyed = zone_destroyed_ && world_.counter("control.placed_at_mercy_of_one_zone") != 0;
       if (named_the_destroyed && says("too many of its members have lost theirs")) return true;
@@ -144,7 +145,7 @@ std::string Nemesis::TakeLoss(bool noticeable) {
   if (!lost_disk_.empty()) return "";
   any_loss_ = true;
   lost_disk_ = AnyNode();
-  lost_disk_back_at_ = world_.Now();
+  lost_at_ = world_.Now();
   loss_is_final_ = !noticeable;
   return lost_disk_;
 }
@@ -170,11 +171,10 @@ void Nemesis::KeepStriking() {
 void Nemesis::Supervise() {
   for (const std::string& name : Processes()) {
     if (cluster_.host(name).running()) continue;
-    if (name == lost_disk_) lost_disk_back_at_ = world_.Now();
     const Instant due = restart_at_.try_emplace(name, world_.Now() + (healed_ ? 0s : AnyLength())).first->second;
     if (world_.Now() >= due) Revive(name);
   }
-  if (twin_ != nullptr && twin_->running()) lost_disk_back_at_ = world_.Now();
+  if (twin_ != nullptr && twin_->running()) lost_at_ = world_.Now();
   WatchHealth();
   ContinueRemoval();
   world_.After(kSupervisionInterval, life_.Bind([this] { Supervise(); }));
@@ -194,19 +194,31 @@ void Nemesis::Revive(const std::string& name) {
 }
 
 void Nemesis::WatchHealth() {
-  if (healed_ || lost_disk_.empty() || loss_is_final_ || world_.Now() < lost_disk_back_at_ + kStatusLag) return;
+  if (healed_ || loss_is_final_ || (lost_disk_.empty() && !hasty_)) return;
+  // As the runbook asks, the operator goes by status once it can know of the last loss: when the nodes are back, or
+  // their silence has had time to show.
+  const auto joined = [this](const std::string& name) {
+    return cluster_.node(name) != nullptr && !cluster_.node(name)->map().shards.empty();
+  };
+  const bool all_back = twinned_.empty() && removed_.empty() && std::ranges::all_of(cluster_.Nodes(), joined);
+  if (!lost_disk_.empty() && !all_back && world_.Now() < lost_at_ + kStatusLag) return;
   if (std::exchange(asking_status_, true)) return;
-  cluster_.admin().Status(life_.Bind([this](const Result<std::string>& text) {
+  cluster_.admin().Status(life_.Bind([this, lost_at = lost_at_](const Result<std::string>& text) {
     asking_status_ = false;
-    if (!text) return;
-    // Health is measured by the machines that are up, so it proves the loss made good only if all of them are.
-    const nlohmann::json status = nlohmann::json::parse(*text);
-    const nlohmann::json& nodes = status.at("nodes");
-    if (status.at("healthy").get<bool>() && nodes.size() == cluster_.Nodes().size() &&
-        std::all_of(nodes.begin(), nodes.end(), [](const auto& node) { return node.at("state") == "up"; })) {
-      lost_disk_.clear();
-    }
+    if (text && !healed_ && lost_at == lost_at_) OnStatus(nlohmann::json::parse(*text));
   }));
+}
+
+void Nemesis::OnStatus(const nlohmann::json& status) {
+  const bool all_clear = status.at("healthy") == true && status.at("degraded") == false;
+  if (all_clear) lost_disk_.clear();
+  if (!hasty_) return;
+  std::string victim = DestroyZoneIfAllowed(status);
+  if (victim.empty() && all_clear) victim = WipeDisk();
+  if (victim.empty()) return;
+  hasty_ = false;
+  world_.Log("status allows the loss of " + victim);
+  ++struck_["fault.loss_that_status_allowed"];
 }
 
 void Nemesis::ContinueRemoval() {
@@ -215,6 +227,7 @@ void Nemesis::ContinueRemoval() {
   cluster_.admin().Remove(name, life_.Bind([this, name](const Result<AdminClient::Removal>& removal) {
     asking_removal_ = false;
     removal_progress_ = name + ": " + (removal ? removal->progress : removal.error().message);
+    if (removal_progress_.find("least_zones") != std::string::npos) return AllowOneZone();
     if (removal ? !removal->finished : removal.error().code != Code::kInvalid) return;
     // A dead node's removal is refused until the others have made good its copies.
     if (!removal && removed_.contains(name) && removal.error().message.find("no node") == std::string::npos) return;

@@ -32,6 +32,8 @@ class Nemesis {
   void Heal();
   bool removing() const { return !leaving_.empty(); }
   const std::string& removal_progress() const { return removal_progress_; }
+  // Whether some damage may lie unnoticed.
+  bool damaged() const { return loss_is_final_; }
   // Set if a process halted or found damage though its disk was sound, or started and overlooked damage.
   const std::string& unprovoked_halt() const { return unprovoked_halt_; }
   const Counters& struck() const { return struck_; }
@@ -69,6 +71,7 @@ class Nemesis {
   std::string FillDisk();
   std::string FailDisk();
   std::string WipeDisk();
+  std::string AwaitAllClear();
   std::string RollBackDisk();
   std::string DamageFile();
   std::string ReplaceMachine();
@@ -83,6 +86,10 @@ class Nemesis {
   std::string StopZone();
   std::string DestroyZone();
   std::string Rezone();
+  void WipeZone(const std::vector<std::string>& names);
+  // Destroys a zone if status says that the cluster can do without any one. Returns which.
+  std::string DestroyZoneIfAllowed(const nlohmann::json& status);
+  void AllowOneZone();
 
   // In plots.cc: faults of several steps, which chance would seldom put together.
   std::string SplitAndForget();
@@ -113,6 +120,7 @@ class Nemesis {
   void Supervise();
   void Revive(const std::string& name);
   void WatchHealth();
+  void OnStatus(const nlohmann::json& status);
   void ContinueRemoval();
   void RepeatRemovals();
   void SalvageWithoutLoss();
@@ -139,7 +147,8 @@ class Nemesis {
   std::string lost_disk_;  // Whose loss the cluster has yet to make good.
   bool any_loss_ = false;
   bool loss_is_final_ = false;
-  Instant lost_disk_back_at_;
+  Instant lost_at_;
+  bool hasty_ = false;  // The operator destroys a disk or a zone the moment that status allows.
   bool asking_status_ = false;
   std::map<std::string, sim::DiskImage> disk_images_;
   sim::FakeEtcd::Image etcd_image_;

@@ -1,5 +1,7 @@
 // The faults of a Nemesis that strike a whole zone.
 
+#include <nlohmann/json.hpp>
+
 #include "whole/harness/nemesis.h"
 
 namespace tercet::whole {
@@ -31,13 +33,41 @@ std::string Nemesis::DestroyZone() {
   if (cluster_.shape().zones < 3 || rezoned_ || world_.counter("control.placed_at_mercy_of_one_zone") != 0) return "";
   const std::string node = TakeLoss(true);
   if (node.empty()) return "";
-  zone_destroyed_ = true;
   std::string zone = cluster_.ZoneOf(node);
-  for (const std::string& name : cluster_.InZone(zone)) {
+  WipeZone(cluster_.InZone(zone));
+  return zone;
+}
+
+void Nemesis::WipeZone(const std::vector<std::string>& names) {
+  zone_destroyed_ = true;
+  for (const std::string& name : names) {
     cluster_.host(name).CutPower();
     if (!Contains(cluster_.controllers(), name)) cluster_.host(name).drive().Wipe();
   }
+}
+
+std::string Nemesis::DestroyZoneIfAllowed(const nlohmann::json& status) {
+  if (status.at("zones") == 0 || status.at("shards").at("zone_exposed") != 0) return "";
+  // A node that has yet to restart is still in its former zone.
+  const nlohmann::json& nodes = status.at("nodes");
+  std::string zone = nodes.at(random_.Below(nodes.size())).at("zone");
+  std::vector<std::string> names = cluster_.Nodes();
+  std::erase_if(names, [&](const std::string& name) {
+    return std::none_of(nodes.begin(), nodes.end(),
+                        [&](const auto& node) { return node.at("name") == name && node.at("zone") == zone; });
+  });
+  if (names.empty()) return "";
+  lost_disk_.clear();
+  TakeLoss(true);
+  WipeZone(names);
   return zone;
+}
+
+// The operator means to remove the node, though it is the last that keeps a second zone.
+void Nemesis::AllowOneZone() {
+  if (std::exchange(cluster_.shape().settings.least_zones, 1) == 1) return;
+  world_.Log("the operator allows one zone");
+  for (const std::string& name : cluster_.controllers()) cluster_.host(name).Kill();
 }
 
 // The operator changes the zones, and restarts some of the nodes. The others take theirs whenever they next start.
