@@ -185,6 +185,18 @@ class LogInOneZone : public Counted {
   LogInOneZone() : Counted(OneZone()) {}
 };
 
+TEST_F(LogInOneZone, ALeaderThatFoundEtcdEmptyCallsNoShardSafe) {
+  cluster.host("control-1").Kill();
+  cluster.etcd().Wipe();
+  Wipe("control-1");
+  for (const char* name : {"write-1", "write-2", "merge-1", "backup-1"}) cluster.host(name).CutPower();
+  cluster.Add(Role::kMerge);
+  Start("control-1");
+  world.RunFor(5s);
+  EXPECT_EQ(Shards("single_copy"), kShards);
+  EXPECT_EQ(Shards("zone_exposed"), kShards);
+}
+
 TEST_F(LogInOneZone, ThatZoneMayBeLostTheMomentThatNoShardIsExposed) {
   for (int round = 0; round < 16; ++round) Fill(64 * kKiB);
   EXPECT_EQ(Shards("single_zone"), kShards);

@@ -23,11 +23,13 @@ class Tallier {
   }
 
   ShardTally Run() && {
+    // A leader that found etcd empty has no shards until the nodes have told it of the cluster.
+    for (size_t id = outlook_.shards.all().size(); id < outlook_.shard_count; ++id) CountRisks({}, {});
     for (ShardId id = 0; id < outlook_.shards.all().size(); ++id) {
       const Shard& shard = outlook_.shards.all()[id];
       if (outlook_.shards.ReadinessOf(id) == Readiness::kChanging) ++tally_.moving;
       const CopyCount copies = CountCopies(outlook_, id);
-      CountRisks(shard, copies);
+      CountRisks(shard.record, copies);
       if (outlook_.shards.Serves(id)) CountCatchingUp(shard, copies);
       if (!TakesRequests(id)) continue;
       ++tally_.serving;
@@ -43,12 +45,12 @@ class Tallier {
            shard.serving()->waiting_for.empty() && !FilesOutOfReach(outlook_, id);
   }
 
-  void CountRisks(const Shard& shard, const CopyCount& copies) {
+  void CountRisks(const ShardRecord& record, const CopyCount& copies) {
     if (!copies.log.OnTwoMachines() || !copies.files.OnTwoMachines()) ++tally_.single_copy;
     if (tally_.zones == 0) return;
     const bool in_one_zone = !copies.log.InTwoZones() || !copies.files.InTwoZones();
     if (in_one_zone) ++tally_.single_zone;
-    if (in_one_zone || OneZoneCouldStop(shard.record)) ++tally_.zone_exposed;
+    if (in_one_zone || OneZoneCouldStop(record)) ++tally_.zone_exposed;
   }
 
   bool OneZoneCouldStop(const ShardRecord& record) const {
