@@ -47,14 +47,16 @@ std::string MountOptions(const std::string& device) {
   return "";
 }
 
-std::optional<std::string> InMemory(const fs::path& path, const std::string& device) {
+std::optional<std::string> MemoryFileSystem(const fs::path& path) {
   const int64_t type = FileSystemType(path);
   if (type == TMPFS_MAGIC) return "tmpfs";
   if (type == RAMFS_MAGIC) return "ramfs";
-  std::error_code none;
-  const std::string disk = fs::read_symlink("/sys/dev/block/" + device, none).filename();
-  if (disk.starts_with("ram") || disk.starts_with("zram")) return "the RAM disk " + disk;
   return std::nullopt;
+}
+
+std::optional<std::string> InMemory(const fs::path& path, const std::string& device) {
+  const auto memory = MemoryFileSystem(path);
+  return memory ? memory : VolatileStorageUnder("/sys/dev/block/" + device);
 }
 
 std::string DeviceOf(const fs::path& path) {
@@ -76,6 +78,24 @@ Result<uint64_t> KernelId() {
     return Fail(Code::kInvalid, "this container hides which host it runs on");
   }
   return ReadWholeFile(kBootId).map([](const std::string& id) { return Hash(id) | 1; });
+}
+
+std::optional<std::string> VolatileStorageUnder(const std::string& device_folder) {
+  std::error_code error;
+  fs::path disk = fs::canonical(device_folder, error);
+  if (error) return std::nullopt;
+  if (fs::exists(disk / "partition", error)) disk = disk.parent_path();
+  const std::string name = disk.filename();
+  if (name.starts_with("ram") || name.starts_with("zram")) return "the RAM disk " + name;
+  const auto over = [&name](const std::string& beneath) { return fmt::format("{}, which is on {}", name, beneath); };
+  if (std::string file; std::getline(std::ifstream(disk / "loop/backing_file"), file)) {
+    // Only the file's own file system is asked. In a container the path is the host's, and may lead back here.
+    if (const auto beneath = MemoryFileSystem(fs::path(file).parent_path())) return over(*beneath);
+  }
+  for (fs::directory_iterator part(disk / "slaves", error), end; part != end; part.increment(error)) {
+    if (const auto beneath = VolatileStorageUnder(part->path())) return over(*beneath);
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> VolatileStorageOf(const std::string& folder) {

@@ -16,5 +16,7 @@ Result<uint64_t> KernelId();
 
 // What the folder is on, such as "tmpfs", if a power cut is sure to empty it. The folder need not exist yet.
 std::optional<std::string> VolatileStorageOf(const std::string& folder);
+// The same for a block device, by its folder in sysfs. It follows partitions, loop devices, RAID and the device mapper.
+std::optional<std::string> VolatileStorageUnder(const std::string& device_folder);
 
 }  // namespace tercet::posix

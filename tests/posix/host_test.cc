@@ -1,0 +1,47 @@
+#include "posix/host.h"
+
+#include <fstream>
+
+#include "posix/fixture.h"
+
+namespace tercet::posix {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Folders that look like those of block devices in sysfs.
+class BlockDevices : public testing::Test {
+ protected:
+  void Write(const std::string& path, const std::string& line) {
+    fs::create_directories(fs::path(sys / path).parent_path());
+    std::ofstream(sys / path) << line << "\n";
+  }
+  void Stack(const std::string& upper, const std::string& lower) {
+    fs::create_directories(sys / (upper + "/slaves"));
+    fs::create_directories(sys / lower);
+    fs::create_directory_symlink(sys / lower, fs::path(sys / upper) / "slaves" / fs::path(lower).filename());
+  }
+
+  TempFolder sys;
+};
+
+TEST_F(BlockDevices, ALoopDeviceOverMemoryIsVolatile) {
+  ASSERT_EQ(VolatileStorageOf("/dev/shm"), "tmpfs");
+  Write("loop0/loop/backing_file", "/dev/shm/image (deleted)");
+  Write("loop0/loop0p1/partition", "1");
+  Write("loop1/loop/backing_file", "/a/path/of/the/host/image");
+  EXPECT_EQ(VolatileStorageUnder(sys / "loop0"), "loop0, which is on tmpfs");
+  EXPECT_EQ(VolatileStorageUnder(sys / "loop0/loop0p1"), "loop0, which is on tmpfs");
+  EXPECT_EQ(VolatileStorageUnder(sys / "loop1"), std::nullopt);
+}
+
+TEST_F(BlockDevices, SoIsAVolumeWithAnyPartOnARamDisk) {
+  Stack("dm-0", "md0");
+  Stack("md0", "sda");
+  EXPECT_EQ(VolatileStorageUnder(sys / "dm-0"), std::nullopt);
+  Stack("md0", "zram0");
+  EXPECT_EQ(VolatileStorageUnder(sys / "dm-0"), "dm-0, which is on md0, which is on the RAM disk zram0");
+}
+
+}  // namespace
+}  // namespace tercet::posix
