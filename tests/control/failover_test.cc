@@ -178,6 +178,20 @@ TEST_F(Failover, NewBackupEndsTheGraceOfADeadOne) {
   EXPECT_TRUE(rig->AwaitHealthy());
 }
 
+// These owners report as release 0.2.0 does, which calls a holder whole however far it has fallen behind.
+TEST_F(Failover, UnderOwnersOfAnOlderReleaseAHolderThatLacksFilesIsNoCopy) {
+  Begin();
+  (*rig)["backup-2"].node->base.deep.missing_bytes = kMiB;
+  rig->world.RunFor(2s);
+  EXPECT_EQ(rig->Status()["shards"]["fully_copied"], 64);
+  rig->world.RunFor(5s);
+  EXPECT_EQ(rig->Status()["shards"]["fully_copied"], 0);
+  EXPECT_EQ(rig->Status()["shards"]["single_copy"], 0);
+  rig->Kill("backup-1");
+  rig->world.RunFor(1s);
+  EXPECT_EQ(rig->Status()["shards"]["single_copy"], 64);
+}
+
 TEST_F(Failover, MergeNodeStandsInForTheOnlyBackup) {
   Begin({.backup = 1});
   const auto standing_in = [&] { return rig->Count([](auto& placed) { return placed.mergers.size() == 2; }); };

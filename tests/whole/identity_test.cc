@@ -107,6 +107,29 @@ TEST_F(Containers, StayOneMachineWhileTheyReturnFromAReboot) {
   ExpectOneMachineForEachHost();
 }
 
+// Nothing can tie the new node to its host's other nodes until one of them returns.
+TEST_F(Containers, ANewNodeOnARebootedHostIsNoSecondCopyBesideItsNodesThatAreDown) {
+  HandOver();
+  for (const char* name : {"write-1", "merge-1", "backup-1", "merge-2", "backup-2"}) cluster.host(name).CutPower();
+  ++boots['1'];
+  const auto containers = cluster.edit_flags;
+  cluster.edit_flags = [&](NodeOptions& options) {
+    containers(options);
+    if (options.name == "backup-3") options.kernel = 100 * boots['1'] + '1';
+  };
+  cluster.Add(Role::kBackup);
+  for (const char* next : {"merge-1", "backup-1", "write-1"}) {
+    world.RunFor(5s);
+    const nlohmann::json status = cluster.Status().value();
+    EXPECT_EQ(status["healthy"], false) << next;
+    EXPECT_EQ(status["shards"]["single_copy"], cluster.shape().shards) << next;
+    Start(next);
+  }
+  EXPECT_THAT(MachinesOf('1'), testing::IsSupersetOf(MachinesOf('3')));
+  for (const char* name : {"merge-2", "backup-2"}) Start(name);
+  ExpectEveryKey();
+}
+
 TEST_F(Containers, StayOneMachineThroughTheLossOfEtcd) {
   cluster.etcd().RollBack({});
   Start("control-1");
