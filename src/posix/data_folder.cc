@@ -8,6 +8,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <filesystem>
 #include <optional>
@@ -26,11 +27,14 @@ constexpr uint32_t kMissesToGoDirect = 4;
 // These still go through the page cache, so that what is read often gets there in the end.
 constexpr uint32_t kCachedOneIn = 16;
 
+bool PastCache(OpenMode mode) { return mode == OpenMode::kDirect || mode == OpenMode::kUncached; }
+
 class PosixFile final : public File {
  public:
-  PosixFile(Fd fd, std::string path, bool direct) : fd_(std::move(fd)), path_(std::move(path)), direct_(direct) {}
+  PosixFile(Fd fd, std::string path, OpenMode mode) : fd_(std::move(fd)), path_(std::move(path)), mode_(mode) {}
 
   Result<> Read(uint64_t offset, std::span<char> into) override {
+    if (mode_ == OpenMode::kUncached) return ReadWholeBlocks(offset, into);
     while (!into.empty()) {
       const ssize_t got = TEMP_FAILURE_RETRY(pread(fd_.get(), into.data(), into.size(), static_cast<off_t>(offset)));
       if (got < 0) return SystemFailure("can't read", path_);
@@ -47,7 +51,8 @@ class PosixFile final : public File {
     }
     const iovec part{into.data(), into.size()};
     // A direct read waits for the disk even with RWF_NOWAIT. Any error will show again in the Read that follows.
-    if (!direct_ && preadv2(fd_.get(), &part, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(into)) return {};
+    if (!PastCache(mode_) && preadv2(fd_.get(), &part, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(into))
+      return {};
     return Fail(Code::kWouldBlock, "not cached");
   }
 
@@ -106,9 +111,29 @@ class PosixFile final : public File {
   }
 
  private:
+  Result<> ReadWholeBlocks(uint64_t offset, std::span<char> into) {
+    struct alignas(kDiskBlockBytes) Blocks {
+      std::array<char, 64 * kDiskBlockBytes> bytes;
+    };
+    const auto blocks = std::make_unique_for_overwrite<Blocks>();
+    while (!into.empty()) {
+      const size_t skipped = offset % kDiskBlockBytes;
+      const size_t wanted = (skipped + into.size() + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
+      const ssize_t got = TEMP_FAILURE_RETRY(pread(fd_.get(), blocks->bytes.data(), std::min(wanted, sizeof(Blocks)),
+                                                   static_cast<off_t>(offset - skipped)));
+      if (got < 0) return SystemFailure("can't read", path_);
+      if (static_cast<size_t>(got) <= skipped) return Fail(Code::kCorrupt, path_ + " is cut short");
+      const size_t used = std::min(got - skipped, into.size());
+      std::copy_n(blocks->bytes.data() + skipped, used, into.data());
+      into = into.subspan(used);
+      offset += used;
+    }
+    return {};
+  }
+
   Fd fd_;
   std::string path_;
-  bool direct_;
+  OpenMode mode_;
   std::atomic<uint32_t> misses_ = 0;
   std::optional<ColdView> view_;
   std::atomic<const ColdView*> cold_ = nullptr;  // Set once `view_` is ready.
@@ -140,15 +165,20 @@ class DataFolder final : public Disk {
   DataFolder(Fd lock, std::string root) : lock_(std::move(lock)), root_(std::move(root)) {}
 
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
-    const bool direct = mode == OpenMode::kDirect;
-    const int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT) | (direct ? O_DIRECT : 0);
+    const bool direct = PastCache(mode);
+    const int flags = O_CLOEXEC | (OnlyReads(mode) ? O_RDONLY : O_RDWR | O_CREAT) | (direct ? O_DIRECT : 0);
     std::string full = Full(path);
     Fd fd(open(full.c_str(), flags, 0600));
     if (!fd && direct && errno == EINVAL) {
+      if (OnlyReads(mode)) {
+        auto cached = Open(path, OpenMode::kRead);
+        if (cached) (*cached)->DropCache();
+        return cached;
+      }
       return Fail(Code::kIo, fmt::format("the file system of {} has no direct I/O; use ext4 or XFS", root_));
     }
     if (!fd) return SystemFailure("can't open", full);
-    return std::make_unique<PosixFile>(std::move(fd), std::move(full), direct);
+    return std::make_unique<PosixFile>(std::move(fd), std::move(full), mode);
   }
 
   Result<> Remove(const std::string& path) override {

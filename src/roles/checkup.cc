@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/messages.h"
+#include "runtime/damage.h"
 
 namespace tercet {
 namespace {
@@ -17,6 +18,9 @@ constexpr size_t kPeersPinged = 5;
 constexpr Duration kTrialBurst = 8ms;
 constexpr uint64_t kMostPaddingBytes = kMiB;
 constexpr unsigned kFailuresToReport = 3;
+// Errors in this many of the last beats are no passing fault. The disk then counts as failing until it has been calm.
+constexpr size_t kBadBeatsToReport = 6;
+constexpr size_t kCalmBeats = 10;
 constexpr const char* kProbeFile = "node/probe";
 
 uint64_t Microseconds(Duration duration) { return static_cast<uint64_t>(duration / 1us); }
@@ -55,7 +59,21 @@ Vitals Checkup::vitals() const {
           .link_delay_us = link_.lasting_us(),
           .disk_delay_us = disk_.lasting_us(),
           .disk_wait_us = disk_probed_at_ ? Microseconds(runtime_.Now() - *disk_probed_at_) : 0,
-          .disk_error = disk_failures_ >= kFailuresToReport ? disk_error_ : ""};
+          .disk_error = DiskError()};
+}
+
+std::string Checkup::DiskError() const {
+  if (disk_failures_ >= kFailuresToReport) return disk_error_;
+  return failing_work_ ? "reads, writes or syncs of its files keep failing, and its log says how" : "";
+}
+
+void Checkup::JudgeDiskErrors() {
+  const auto counted = runtime_.counters().find(kDiskErrorEvent);
+  const uint64_t errors = counted != runtime_.counters().end() ? counted->second : 0;
+  bad_beats_ <<= 1;
+  bad_beats_[0] = std::exchange(work_errors_, errors) != errors;
+  if ((bad_beats_ << (bad_beats_.size() - kCalmBeats)).none()) bad_beats_.reset();
+  failing_work_ = bad_beats_.count() >= (failing_work_ ? 1 : kBadBeatsToReport);
 }
 
 // At random times, as requests come, so that it can't fall in step with a stutter.
@@ -71,6 +89,7 @@ void Checkup::SampleLoop() {
 void Checkup::Beat() {
   if (loop_samples_ > 0) loop_.Add(std::exchange(lateness_, {}) / std::exchange(loop_samples_, 0));
   PingPeers();
+  JudgeDiskErrors();
   if (!disk_probed_at_) ProbeDisk();
 }
 

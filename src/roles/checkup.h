@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,6 +39,8 @@ class Checkup {
   void SampleLoop();
   void Beat();
   void ProbeDisk();
+  void JudgeDiskErrors();
+  std::string DiskError() const;
   void PingPeers();
   void PingForLeader(NodeId node, Responder<PingFor> respond);
   std::vector<NodeId> ChoosePeers();
@@ -60,6 +63,10 @@ class Checkup {
   std::optional<Instant> disk_probed_at_;  // While a probe is under way.
   unsigned disk_failures_ = 0;             // In a row.
   std::string disk_error_;
+  // A disk may pass the probe and yet fail real work.
+  uint64_t work_errors_ = 0;   // As of the last beat.
+  std::bitset<20> bad_beats_;  // Those with such errors. The lowest is the last.
+  bool failing_work_ = false;
 
   Ticker beat_;
   Lifetime pings_;

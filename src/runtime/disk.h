@@ -44,9 +44,12 @@ class File {
 
 enum class OpenMode : uint8_t {
   kRead,
-  kWrite,   // Reads too. Creates the file if it is missing, and keeps its content otherwise.
-  kDirect,  // As kWrite, past the page cache. Offsets, sizes and addresses are multiples of kDiskBlockBytes.
+  kUncached,  // As kRead, but from the disk itself, whatever the page cache has.
+  kWrite,     // Reads too. Creates the file if it is missing, and keeps its content otherwise.
+  kDirect,    // As kWrite, past the page cache. Offsets, sizes and addresses are multiples of kDiskBlockBytes.
 };
+
+inline bool OnlyReads(OpenMode mode) { return mode == OpenMode::kRead || mode == OpenMode::kUncached; }
 
 // One of several reads that are made together.
 struct FileRead {

@@ -53,7 +53,7 @@ class Drive::Handle final : public File {
   void DropCache() override { inode_->ShowDamage(); }
 
   Result<> Write(uint64_t offset, std::string_view bytes) override {
-    if (mode_ == OpenMode::kRead) return Fail(Code::kIo, "the file is open for reading only");
+    if (OnlyReads(mode_)) return Fail(Code::kIo, "the file is open for reading only");
     if (Misaligned(offset, bytes)) return Fail(Code::kIo, "misaligned direct write");
     const uint64_t limit = size() + drive_.FreeBytes();
     if (offset + bytes.size() > limit) {
@@ -121,14 +121,16 @@ class Drive::Handle final : public File {
 Result<std::unique_ptr<File>> Drive::Open(const std::string& path, OpenMode mode) {
   if (faults_.open_fails) return Fail(Code::kOverloaded, "too many open files");
   const std::string name = Normalize(path);
+  if (faults_.unopenable == name && !name.empty()) return Fail(Code::kIo, "simulated open error");
   auto found = names_.find(name);
   if (found == names_.end()) {
     if (HasFolder(name)) return Fail(Code::kIo, path + " is a folder");
-    if (mode == OpenMode::kRead || !HasFolder(FolderOf(name))) return Missing(path);
-    if (FreeBytes() == 0) return Full();
+    if (OnlyReads(mode) || !HasFolder(FolderOf(name))) return Missing(path);
+    if (FreeBytes() == 0 || faults_.no_inodes) return Full();
     found = names_.emplace(name, std::make_shared<Inode>()).first;
     unsynced_names_.push_back({"", name, found->second});
   }
+  if (mode == OpenMode::kUncached) found->second->ShowDamage();
   return std::make_unique<Handle>(*this, found->second, mode);
 }
 
@@ -136,6 +138,7 @@ Result<> Drive::Remove(const std::string& path) {
   const std::string name = Normalize(path);
   const auto found = names_.find(name);
   if (found == names_.end()) return HasFolder(name) ? Fail(Code::kIo, path + " is a folder") : Missing(path);
+  if (Strikes(faults_.remove_fails_one_in)) return Fail(Code::kIo, "simulated removal error");
   unsynced_names_.push_back({name, "", found->second});
   Unlink(found);
   return {};

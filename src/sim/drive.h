@@ -30,6 +30,9 @@ struct DiskFaults {
   uint64_t sync_fails_one_in = 0;
   uint64_t write_fails_one_in = 0;  // A failed write may have written a part.
   uint64_t read_fails_one_in = 0;
+  uint64_t remove_fails_one_in = 0;
+  bool no_inodes = false;        // No file can be made, however many bytes are free.
+  std::string unopenable;        // The path of a file that gives an error whenever it is opened.
   uint64_t uncached_one_in = 4;  // How often ReadCached says kWouldBlock.
 };
 
@@ -57,7 +60,7 @@ class Drive final : public Disk {
   // Flips one bit of the byte at `offset`, or of a random byte. Returns whether there was such a byte.
   bool Damage(const std::string& path, uint64_t offset);
   bool Damage(const std::string& path);
-  // Damage that reads meet only after DropCache or a loss of power.
+  // Damage that reads meet only after DropCache, an uncached open or a loss of power.
   void DamageBehindCache(const std::string& path, uint64_t offset) { names_.at(path)->hidden_damage = offset; }
   // A hard link from outside the data folder. The result shows what the file holds at any later time.
   std::shared_ptr<const Content> Link(const std::string& path);

@@ -50,7 +50,7 @@ class ProcessDisk::Handle final : public File {
 };
 
 Result<std::unique_ptr<File>> ProcessDisk::Open(const std::string& path, OpenMode mode) {
-  auto file = Guard(mode == OpenMode::kRead ? Access::kRead : Access::kChange, [&] { return drive_.Open(path, mode); });
+  auto file = Guard(OnlyReads(mode) ? Access::kRead : Access::kChange, [&] { return drive_.Open(path, mode); });
   if (!file) return file;
   return std::make_unique<Handle>(*this, std::move(*file));
 }

@@ -23,10 +23,13 @@ class StoredFile {
   virtual uint64_t bytes() const = 0;
   // Blocks. The bytes are not verified. Fails with kInvalid if they pass the end of the file.
   virtual Result<Bytes> ReadRaw(uint64_t offset, uint64_t size) const = 0;
-  // Whether a read of this file has failed, or met a bad checksum. Such a file must be replaced.
+  // Whether a read of this file has failed, or met a bad checksum. Such a file must not count as a copy.
   virtual bool damaged() const = 0;
-  // Reads the whole file against `expected`, a piece at a time, for a scrub. Each call blocks for about `step_bytes`
-  // and returns whether the end was reached. A mismatch marks the file damaged and fails with kCorrupt.
+  // Whether it is damaged() only because the disk gave an error, which may pass.
+  virtual bool doubted() const = 0;
+  // Reads the whole file against `expected`, a piece at a time: by its path, and past every cache. Each call blocks for
+  // about `step_bytes` and returns whether the end was reached. A mismatch marks the file damaged and fails with
+  // kCorrupt. A match ends a doubt.
   virtual Function<Result<bool>(uint64_t step_bytes)> Verifier(const FileInfo& expected) = 0;
 };
 
@@ -70,6 +73,10 @@ class FileStore {
   // Blocks, and reads what has arrived so far. It takes over from an earlier IncomingFile for the same file, whose
   // calls then fail with kStale, as they do after Discard.
   virtual Result<std::unique_ptr<IncomingFile>> Receive(ShardId shard, const FileInfo& info) = 0;
+  // Drops what has arrived of a file, and keeps the finished one.
+  virtual void StopReceiving(ShardId shard, FileId id) = 0;
+  // The shards that have a doubted file, in order. It looks at every file.
+  virtual std::vector<ShardId> DoubtedShards() const = 0;
   // Of every file that is listed, held, being written or spare.
   virtual uint64_t total_bytes() const = 0;
   // Rises whenever a file is marked damaged.

@@ -4,12 +4,23 @@ namespace tercet {
 
 Result<> FileWriter::Open() {
   if (descriptor_) return {};
-  return file_->folder().disk().Open(file_->path(), OpenMode::kWrite).map([&](std::unique_ptr<File> opened) {
-    descriptor_ = std::move(opened);
-  });
+  Disk& disk = file_->folder().disk();
+  const auto open = [&] { return disk.Open(file_->path(), OpenMode::kWrite); };
+  auto opened = open();
+  if (!opened && opened.error().code == Code::kNotFound)
+    opened = disk.MakeFolder(file_->folder().path()).and_then(open);
+  // Whoever has made a hard link to a spare expects it to stay as it is.
+  if (opened && file_->on_spare() && hash_.bytes() == 0 && (*opened)->Links() != 1U) {
+    opened = disk.Remove(file_->path()).and_then(open);
+  }
+  if (!opened) return Fail(opened.error());
+  descriptor_ = std::move(*opened);
+  return {};
 }
 
-Result<> FileWriter::Write(std::string_view bytes) {
+Result<> FileWriter::Write(std::string_view bytes) { return file_->folder().Noted(Append(bytes)); }
+
+Result<> FileWriter::Append(std::string_view bytes) {
   if (auto written = Open().and_then([&] { return descriptor_->Write(hash_.bytes(), bytes); }); !written) {
     return written;
   }
@@ -42,7 +53,7 @@ Result<> FileWriter::Seal() {
     file_->folder().write_behind().Add(file_->path(), hash_.bytes(), file_->born(), file_);
   // Left open, so that the event loop can read the new file.
   if (sealed) file_->folder().descriptors().Insert(file_->cache_id(), std::move(descriptor_));
-  return sealed;
+  return file_->folder().Noted(sealed);
 }
 
 void FileWriter::Abandon() {

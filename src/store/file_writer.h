@@ -35,6 +35,7 @@ class FileWriter {
 
  private:
   Result<> Open();
+  Result<> Append(std::string_view bytes);
 
   ContentHash hash_;
   std::shared_ptr<LocalFile> file_;

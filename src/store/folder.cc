@@ -1,11 +1,16 @@
 #include "store/folder.h"
 
+#include "runtime/damage.h"
+
 namespace tercet {
 namespace {
 
 // A last handle may go on a worker, which has no way to wake the loop, so the loop looks.
 constexpr Duration kSweepEvery = 100ms;
 constexpr Duration kSpareLife = 5s;
+constexpr Duration kLogErrorEvery = 1s;
+// A disk that says that it is full with more than this free has run out of something else, such as inodes.
+constexpr uint64_t kPlentyBytes = 256 * kMiB;
 
 }  // namespace
 
@@ -22,6 +27,7 @@ Folder::Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<Block
 void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
   runtime.After(kSweepEvery, [&runtime, folder = std::move(folder)] {
     const bool in_use = folder.use_count() > 1;
+    folder->ReportErrors(runtime);
     std::vector<std::string> doomed;
     std::vector<Spares::Spare> retired;
     {
@@ -45,6 +51,23 @@ void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
         },
         [&runtime, folder] { Sweep(runtime, folder); });
   });
+}
+
+void Folder::NoteError(const Error& error) {
+  if (error.code == Code::kOverloaded) return;
+  if (error.code == Code::kNoSpace && disk_.Space().value_or(DiskSpace()).free_bytes < kPlentyBytes) return;
+  const std::lock_guard lock(mutex_);
+  ++errors_;
+  last_error_ = error.message;
+}
+
+void Folder::ReportErrors(Runtime& runtime) {
+  const std::lock_guard lock(mutex_);
+  if (errors_ == 0) return;
+  runtime.Count(kDiskErrorEvent, std::exchange(errors_, 0));
+  if (error_logged_at_ && runtime.Now() - *error_logged_at_ < kLogErrorEvery) return;
+  error_logged_at_ = runtime.Now();
+  runtime.Log(Severity::kWarning, "the disk gives errors: " + last_error_);
 }
 
 void Folder::RemoveLater(std::string path) {
@@ -75,7 +98,7 @@ void Folder::MakeSpares(const std::vector<Spares::Spare>& retired) {
     }
   }
   // The old name must be gone for good, or a power cut could bring it back over another file's content.
-  const bool renamed = !drafts.empty() && disk_.SyncFolder(path_);
+  const bool renamed = !drafts.empty() && Noted(disk_.SyncFolder(path_));
   for (const Spares::Spare& draft : drafts) {
     for (const FileName& unwanted : renamed ? spares_.Add(draft, most_spare_bytes()) : std::vector{draft.name}) {
       RemoveNow(PathOf(unwanted));

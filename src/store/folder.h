@@ -26,8 +26,8 @@ class Folder {
 
   Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<BlockCache> cache, const Limits& limits);
 
-  // Carries out RemoveLater, Retire and the write-behind on a worker, for as long as anyone else holds `folder`. Call
-  // it on the loop.
+  // Carries out RemoveLater, Retire and the write-behind on a worker, and reports errors, for as long as anyone else
+  // holds `folder`. Call it on the loop.
   static void Sweep(Runtime& runtime, std::shared_ptr<Folder> folder);
 
   Disk& disk() const { return disk_; }
@@ -47,8 +47,15 @@ class Folder {
   void Retire(const Spares::Spare& file);
   // Blocks. A removal that fails is tried again later.
   void RemoveNow(std::string path);
+  // May block. Has a failed disk call logged and counted, unless the disk is full or descriptors have run out.
+  void NoteError(const Error& error);
+  Result<> Noted(Result<> result) {
+    if (!result) NoteError(result.error());
+    return result;
+  }
 
  private:
+  void ReportErrors(Runtime& runtime);
   uint64_t most_spare_bytes() const { return total_bytes_ / 10; }
   // Blocks.
   void MakeSpares(const std::vector<Spares::Spare>& retired);
@@ -68,6 +75,9 @@ class Folder {
   std::mutex mutex_;
   std::vector<std::string> doomed_;  // At most one path for each file on the disk.
   std::vector<Spares::Spare> retired_;
+  uint64_t errors_ = 0;  // That have yet to be reported.
+  std::string last_error_;
+  std::optional<Instant> error_logged_at_;
 };
 
 }  // namespace tercet

@@ -18,7 +18,7 @@ LocalFile::~LocalFile() {
   const uint64_t bytes = bytes_;
   SetBytes(0);
   if (kept_ || removed_) return;
-  if (sealed_ && !damaged_) {
+  if (sealed_ && !damaged()) {
     folder_->Retire({name_, bytes, born_});
   } else {
     folder_->RemoveLater(path());
@@ -33,15 +33,51 @@ Result<Bytes> LocalFile::ReadRaw(uint64_t offset, uint64_t size) const {
   return Read(offset, fresh.span).map([&] { return std::move(fresh.bytes); });
 }
 
-Function<Result<bool>(uint64_t)> LocalFile::Verifier(const FileInfo& expected) {
-  return [file = shared_from_this(), expected,
-          hash = std::make_unique<ContentHash>()](uint64_t step_bytes) -> Result<bool> {
-    if (file->bytes() != expected.bytes) return file->Damage("it has the wrong size");
-    const uint64_t step = std::min(std::max<uint64_t>(step_bytes, 1), expected.bytes - hash->bytes());
-    if (auto hashed = file->HashMore(*hash, step); !hashed) return Fail(hashed.error());
-    if (hash->bytes() < expected.bytes) return false;
-    if (hash->value() != expected.hash) return file->Damage("it has the wrong hash");
+class LocalFile::Verification {
+ public:
+  Verification(std::shared_ptr<LocalFile> file, const FileInfo& expected)
+      : file_(std::move(file)), expected_(expected) {}
+
+  Result<bool> Step(uint64_t bytes) {
+    if (auto opened = Open(); !opened) return Fail(opened.error());
+    const uint64_t step = std::min(std::max<uint64_t>(bytes, 1), expected_.bytes - hash_.bytes());
+    if (auto hashed = file_->HashMore(*on_disk_, hash_, step); !hashed) return Fail(hashed.error());
+    if (hash_.bytes() < expected_.bytes) return false;
+    on_disk_.reset();
+    if (hash_.value() != expected_.hash) return file_->Damage("it has the wrong hash");
+    if (file_->doubted()) EndDoubt();
     return true;
+  }
+
+ private:
+  Result<> Open() {
+    if (on_disk_) return {};
+    auto opened = file_->folder_->disk().Open(file_->path(), OpenMode::kUncached);
+    if (!opened) return file_->Failed(opened.error());
+    const auto size = (*opened)->Size();
+    if (!size) return file_->Failed(size.error());
+    if (*size != expected_.bytes) return file_->Damage("it has the wrong size");
+    on_disk_ = std::move(*opened);
+    return {};
+  }
+
+  // The kept descriptor may be what failed, and the size may never have been learned.
+  void EndDoubt() {
+    file_->folder_->descriptors().Erase(file_->cache_id_);
+    file_->SetBytes(expected_.bytes);
+    Health doubted = Health::kDoubted;
+    file_->health_.compare_exchange_strong(doubted, Health::kSound);
+  }
+
+  ContentHash hash_;
+  const std::shared_ptr<LocalFile> file_;
+  const FileInfo expected_;
+  std::unique_ptr<File> on_disk_;
+};
+
+Function<Result<bool>(uint64_t)> LocalFile::Verifier(const FileInfo& expected) {
+  return [verification = std::make_unique<Verification>(shared_from_this(), expected)](uint64_t step_bytes) {
+    return verification->Step(step_bytes);
   };
 }
 
@@ -49,9 +85,7 @@ Result<std::shared_ptr<File>> LocalFile::Descriptor() const {
   std::shared_ptr<File> file = folder_->descriptors().Find(cache_id_);
   if (!file) {
     auto opened = folder_->disk().Open(path(), OpenMode::kRead);
-    if (!opened && opened.error().code == Code::kNotFound) return Damage("it has vanished");
-    // Any other cause, such as a lack of descriptors, says nothing of the file.
-    if (!opened) return Fail(opened.error());
+    if (!opened) return Failed(opened.error());
     file = std::move(*opened);
     folder_->descriptors().Insert(cache_id_, file);
   }
@@ -68,34 +102,37 @@ Result<> LocalFile::ReadCached(uint64_t offset, std::span<char> into) const {
   return Noted(file->ReadCached(offset, into));
 }
 
-void LocalFile::MarkDamaged() const {
-  damaged_ = true;
-  ++folder_->damages();
-}
-
-Result<> LocalFile::Noted(Result<> read) const {
-  if (!read && read.error().code != Code::kWouldBlock) MarkDamaged();
-  return read;
+tl::unexpected<Error> LocalFile::Failed(const Error& error) const {
+  if (error.code == Code::kWouldBlock || error.code == Code::kOverloaded) return Fail(error);
+  if (error.code == Code::kCorrupt) return Damage("it is cut short");
+  if (Health sound = Health::kSound; health_.compare_exchange_strong(sound, Health::kDoubted)) {
+    ++folder_->damages();
+    folder_->NoteError(error);
+  }
+  return error.code == Code::kNotFound ? Fail(Code::kCorrupt, path() + " has vanished") : Fail(error);
 }
 
 Result<> LocalFile::HashMore(ContentHash& hash, uint64_t size) const {
+  if (size == 0) return {};
+  return Descriptor().and_then([&](const std::shared_ptr<File>& file) { return HashMore(*file, hash, size); });
+}
+
+Result<> LocalFile::HashMore(File& from, ContentHash& hash, uint64_t size) const {
   Buffer piece;
   for (; size > 0; size -= piece.size()) {
-    if (auto read = Read(hash.bytes(), piece.Reset(std::min(size, kPieceBytes))); !read) return read;
+    if (auto read = Noted(from.Read(hash.bytes(), piece.Reset(std::min(size, kPieceBytes)))); !read) return read;
     hash.Add(piece.view());
   }
   return {};
 }
 
 tl::unexpected<Error> LocalFile::Damage(std::string_view what) const {
-  MarkDamaged();
+  health_ = Health::kDamaged;
+  ++folder_->damages();
   return Fail(Code::kCorrupt, fmt::format("{} is damaged: {}", path(), what));
 }
 
-void LocalFile::SetBytes(uint64_t bytes) {
-  folder_->total_bytes() += bytes - bytes_;
-  bytes_ = bytes;
-}
+void LocalFile::SetBytes(uint64_t bytes) { folder_->total_bytes() += bytes - bytes_.exchange(bytes); }
 
 Result<> LocalFile::RenameFinished() {
   FileName finished = name_;

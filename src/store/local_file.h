@@ -23,7 +23,8 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
   FileId id() const override { return name_.id; }
   uint64_t bytes() const override { return bytes_; }
   Result<Bytes> ReadRaw(uint64_t offset, uint64_t size) const override;
-  bool damaged() const override { return damaged_; }
+  bool damaged() const override { return health_ != Health::kSound; }
+  bool doubted() const override { return health_ == Health::kDoubted; }
   Function<Result<bool>(uint64_t step_bytes)> Verifier(const FileInfo& expected) override;
 
   Folder& folder() const { return *folder_; }
@@ -44,6 +45,9 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
   // Marks the file damaged, and returns the kCorrupt error that says so.
   tl::unexpected<Error> Damage(std::string_view what) const;
 
+  // Notes that an open or a read has failed, and returns the error. A lack of descriptors says nothing of the file.
+  tl::unexpected<Error> Failed(const Error& error) const;
+
   void Keep(bool kept) { kept_ = kept; }
 
   // For the file's one writer, before it is listed as finished. The last two block.
@@ -52,8 +56,11 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
   void RemoveNow();
 
  private:
-  void MarkDamaged() const;
-  Result<> Noted(Result<> read) const;
+  enum class Health : uint8_t { kSound, kDoubted, kDamaged };
+  class Verification;
+
+  Result<> Noted(const Result<>& read) const { return read ? read : Failed(read.error()); }
+  Result<> HashMore(File& from, ContentHash& hash, uint64_t size) const;
 
   const std::shared_ptr<Folder> folder_;
   FileName name_;
@@ -61,10 +68,10 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
   const Duration born_;
   bool sealed_ = name_.stage == Stage::kFinished;
   const uint64_t cache_id_;
-  uint64_t bytes_ = 0;
+  std::atomic<uint64_t> bytes_ = 0;
   bool removed_ = false;
   std::atomic<bool> kept_ = false;
-  mutable std::atomic<bool> damaged_ = false;
+  mutable std::atomic<Health> health_ = Health::kSound;
 };
 
 }  // namespace tercet

@@ -57,8 +57,10 @@ void LocalStore::Adopt(const FileName& name) {
       folder_->disk().Open(file->path(), OpenMode::kRead).and_then([](auto open) { return open->Size(); });
   if (size) {
     file->SetBytes(*size);
+  } else if (size.error().code == Code::kOverloaded) {
+    file->Failed({Code::kIo, size.error().message});  // With no size it is of no use until it is verified.
   } else {
-    file->Damage(size.error().message);
+    file->Failed(size.error());
   }
   const std::lock_guard lock(mutex_);
   Listing& listing = listings_[{name.shard, name.id}];
@@ -68,6 +70,7 @@ void LocalStore::Adopt(const FileName& name) {
     if (!folder_->durable()) leftovers_.push_back(file);
   } else {
     SetArrival(listing, file);
+    listing.arrival->inherited = true;
   }
 }
 
@@ -100,6 +103,17 @@ std::vector<ShardId> LocalStore::Shards() const {
   return shards;
 }
 
+std::vector<ShardId> LocalStore::DoubtedShards() const {
+  std::vector<ShardId> shards;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [key, listing] : listings_) {
+    if ((shards.empty() || shards.back() != key.first) && listing.kept && listing.kept->doubted()) {
+      shards.push_back(key.first);
+    }
+  }
+  return shards;
+}
+
 std::vector<FileId> LocalStore::List(ShardId shard) const {
   std::vector<FileId> ids;
   const std::lock_guard lock(mutex_);
@@ -116,6 +130,11 @@ void LocalStore::Discard(ShardId shard, FileId id) {
   SetFinished(found->second, nullptr);
   SetArrival(found->second, nullptr);
   listings_.erase(found);
+}
+
+void LocalStore::StopReceiving(ShardId shard, FileId id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = listings_.find({shard, id}); found != listings_.end()) SetArrival(found->second, nullptr);
 }
 
 std::optional<std::string> LocalStore::Withdraw(ShardId shard, FileId id) {
@@ -135,7 +154,7 @@ Result<> LocalStore::Seal(std::span<FileWriter* const> writers) {
   for (FileWriter* writer : writers) {
     if (auto sealed = writer->Seal(); !sealed) return sealed;
   }
-  return folder_->durable() ? folder_->disk().SyncFolder(folder_->path()) : Result<>();
+  return folder_->durable() ? folder_->Noted(folder_->disk().SyncFolder(folder_->path())) : Result<>();
 }
 
 void LocalStore::AddSealed(const std::shared_ptr<LocalFile>& file) {

@@ -14,6 +14,7 @@ struct Arrival {
   explicit Arrival(std::shared_ptr<LocalFile> partial) : file(std::move(partial)) {}
 
   const std::shared_ptr<LocalFile> file;
+  bool inherited = false;  // From an earlier process.
   std::mutex mutex;
   uint64_t receivers = 0;  // How many there have been. Only the latest may write.
 };
@@ -34,6 +35,8 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   void Discard(ShardId shard, FileId id) override;
   std::optional<std::string> Withdraw(ShardId shard, FileId id) override;
   Result<std::unique_ptr<IncomingFile>> Receive(ShardId shard, const FileInfo& info) override;
+  void StopReceiving(ShardId shard, FileId id) override;
+  std::vector<ShardId> DoubtedShards() const override;
   uint64_t damages() const override { return folder_->damages(); }
   uint64_t total_bytes() const override { return folder_->total_bytes() + folder_->spares().bytes(); }
   uint64_t maker() const override { return maker_; }

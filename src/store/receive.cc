@@ -26,6 +26,19 @@ class Receiver final : public IncomingFile {
     return false;
   }
 
+  // Starts with as much of `earlier` as can be copied. Requires: the arrival's lock is held, and nothing has arrived.
+  bool CopyFrom(const LocalFile& earlier) {
+    const uint64_t end = earlier.bytes() <= expected_.bytes ? earlier.bytes() : 0;
+    Buffer piece;
+    while (writer_.size() < end) {
+      const std::span<char> into = piece.Reset(std::min<uint64_t>(end - writer_.size(), kPieceBytes));
+      if (!earlier.Read(writer_.size(), into) || !writer_.Write(piece.view())) break;
+    }
+    if (!arrival_->file->damaged()) return true;
+    Drop();
+    return false;
+  }
+
   uint64_t received_bytes() const override { return writer_.size(); }
 
   Result<> Append(std::string_view bytes) override {
@@ -58,7 +71,6 @@ class Receiver final : public IncomingFile {
     return Fail(Code::kStale, "the incoming file was finished, discarded or taken over");
   }
 
-  // At once: a restart must not find a file whose sync or write-back has failed, and sync it again.
   void Drop() {
     store_->EndArrival(*arrival_, false);
     writer_.Abandon();
@@ -74,12 +86,18 @@ class Receiver final : public IncomingFile {
 }  // namespace
 
 Result<std::unique_ptr<IncomingFile>> LocalStore::Receive(ShardId shard, const FileInfo& info) {
-  // A second round starts from nothing, which can't fail.
-  for (;;) {
+  // An earlier process's sync may have failed. The page cache then has bytes that no later sync would write, so they
+  // are copied to a new file. Each further round starts from less, and one from nothing can't fail.
+  for (std::shared_ptr<LocalFile> earlier;;) {
     const std::shared_ptr<Arrival> arrival = ArrivalOf(shard, info);
     const std::lock_guard lock(arrival->mutex);
+    if (arrival->inherited) {
+      if (EndArrival(*arrival, false)) earlier = arrival->file;
+      continue;
+    }
     auto receiver = std::make_unique<Receiver>(shared_from_this(), arrival, info);
-    if (receiver->Resume()) return receiver;
+    if (!receiver->Resume()) continue;
+    if (!earlier || receiver->received_bytes() > 0 || receiver->CopyFrom(*std::exchange(earlier, {}))) return receiver;
   }
 }
 

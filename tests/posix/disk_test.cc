@@ -128,6 +128,19 @@ TEST_F(DataFolder, DirectWritesAreSeenByOrdinaryReads) {
   EXPECT_EQ(read, noise.substr(7, 100));
 }
 
+TEST_F(DataFolder, UncachedReadsTakeAnyOffsetAndSize) {
+  EXPECT_EQ(disk_.Open("file", OpenMode::kUncached).error().code, Code::kNotFound);
+  const std::string noise = Noise(600'001);
+  ASSERT_TRUE((*disk_.Open("file", OpenMode::kWrite))->Write(0, noise));
+  const auto file = *disk_.Open("file", OpenMode::kUncached);
+  for (const size_t offset : {0, 7, 4096, 599'999}) {
+    std::string read(noise.size() - offset, '\0');
+    ASSERT_TRUE(file->Read(offset, read));
+    EXPECT_TRUE(read == noise.substr(offset));
+    EXPECT_EQ(file->Read(offset + 1, read).error().code, Code::kCorrupt);
+  }
+}
+
 // As the log does: a reused file is overwritten directly, while a reader pulls its old content into the page cache.
 TEST_F(DataFolder, ARacingReaderLeavesNoOldBytesInTheCache) {
   constexpr uint64_t kBytes = 200 * kDiskBlockBytes;

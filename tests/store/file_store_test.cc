@@ -139,6 +139,22 @@ TEST(Receive, AFailedWriteBackIsNotForgottenByARestart) {
   EXPECT_TRUE(ContentOf(*machine.store, kId) == content);
 }
 
+TEST(Receive, AFailedSyncIsNotRetriedByARestartThatStillFindsTheFile) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Machine machine(seed);
+    machine.drive().faults().sync_fails_one_in = 1;
+    machine.drive().faults().remove_fails_one_in = 1;
+    ASSERT_EQ(CodeOf(Deliver(*machine.store, Info(), kContent)), Code::kIo);
+    machine.host.Kill();
+    machine.drive().faults() = {};
+    machine.Restart();
+    Must(Deliver(*machine.store, Info(), kContent));
+    machine.host.CutPower();
+    machine.Restart();
+    EXPECT_EQ(ContentOf(*machine.store, kId), kContent);
+  }
+}
+
 TEST(Receive, ResumesAfterARestart) {
   Machine machine;
   Must(Must(machine.store->Receive(kShard, Info()))->Append(kContent.substr(0, 9)));

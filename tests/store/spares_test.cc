@@ -57,6 +57,22 @@ TEST(Spares, AScratchRunIsWrittenOverAnOldOneAndHasItsOwnName) {
   EXPECT_TRUE(Must(ReadAll({Must(tercet::Run::Open(*machine.store, kShard, run->info()))})) == model);
 }
 
+TEST(Spares, AFileWithASecondLinkIsNotWrittenOver) {
+  Machine machine;
+  Put(machine, kBallast, std::string(20 * kOldBytes, 'b'));
+  Put(machine, kOld, std::string(kOldBytes, 'o'));
+  const auto linked = machine.drive().Link(machine.PathOf(kOld));
+  machine.store->Discard(kShard, kOld);
+  machine.Settle();
+  const std::string content(kOldBytes * 3 / 4, 'n');
+  Put(machine, kNew, content);
+  EXPECT_TRUE(linked->bytes() == std::string(kOldBytes, 'o'));
+  EXPECT_THAT(machine.drive().Files(), SizeIs(2));
+  machine.host.CutPower();
+  machine.Restart();
+  EXPECT_TRUE(ContentOf(*machine.store, kNew) == content);
+}
+
 TEST(Spares, OneThatNothingFitsIsRemoved) {
   Machine machine;
   MakeSpare(machine);
