@@ -1,4 +1,4 @@
-// The commands that ask the leading controller: `create`, `status`, `remove`, `salvage` and `upgrade`.
+// The commands that ask the leading controller: `create`, `status`, `remove`, `verify`, `salvage` and `upgrade`.
 
 #include <unistd.h>
 
@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "cli/admin/status_view.h"
+#include "cli/admin/verify.h"
 #include "cli/cluster_flags.h"
 #include "cli/commands.h"
 #include "cli/flags/values.h"
@@ -78,6 +79,8 @@ Result<> Remove(AdminSession& session, const AdminFlags& flags) {
   return {};
 }
 
+Result<> Verify(AdminSession& session, const AdminFlags& flags) { return VerifyHolders(session, flags.name); }
+
 Result<> Salvage(AdminSession& session, const AdminFlags& flags) {
   return session.Salvage(flags.salvage).and_then([&](const AdminClient::Salvaged& salvaged) -> Result<> {
     fmt::print("{}\n", salvaged.report);
@@ -140,6 +143,19 @@ Command RemoveCommand() {
       .run = InSession(flags, Remove),
       .takes_config = true,
       .footer = "It refuses if a promise would break. With --dir it also stops the process and takes it off the list.",
+  };
+}
+
+Command VerifyCommand() {
+  const auto flags = std::make_shared<AdminFlags>();
+  return {
+      .name = "verify",
+      .summary = "Read every deep file from its disk now, and repair the bad ones.",
+      .flags = flags->cluster.With(
+          {{"--without", Text(flags->name, "NAME"), "Leave out this node, whose disk is to be replaced."}}),
+      .run = InSession(flags, Verify),
+      .takes_config = true,
+      .footer = "It exits with 0 once every merge node and backup has a sound copy of all that it should hold.",
   };
 }
 

@@ -12,6 +12,7 @@ Command StatusCommand();
 Command RemoveCommand();
 Command SalvageCommand();
 Command UpgradeCommand();
+Command VerifyCommand();
 Command BenchCommand();
 Command ProbeCommand();
 Command CheckCommand();

@@ -44,6 +44,10 @@ class AdminClient::Impl {
     });
   }
 
+  void Verify(const Address& node, uint64_t id, Callback<Result<VerifyProgress>> done) {
+    peers_.Call(peers_.Alias(node), VerifyFiles{id}, kAnswerTimeout, std::move(done));
+  }
+
  private:
   struct Errand {
     AdminRequest request;
@@ -113,6 +117,10 @@ void AdminClient::Salvage(control::SalvageOptions options, Callback<Result<Salva
 
 void AdminClient::Upgrade(Callback<Result<std::string>> done) {
   impl_->Insist(AdminRequest::Verb::kUpgrade, kInsistFor, std::move(done));
+}
+
+void AdminClient::Verify(const Address& node, uint64_t id, Callback<Result<VerifyProgress>> done) {
+  impl_->Verify(node, id, std::move(done));
 }
 
 void AdminClient::Create(Callback<Result<std::string>> done) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/verify.h"
 #include "control/admin_messages.h"
 #include "runtime/runtime.h"
 
@@ -39,6 +40,9 @@ class AdminClient {
 
   // Creates a cluster of the nodes that have reported, unless there is one. The text says which it was.
   void Create(Callback<Result<std::string>> done);
+
+  // Asks the holder at `node` itself. Starts the check `id` of its deep files, or says how far that has come.
+  void Verify(const Address& node, uint64_t id, Callback<Result<VerifyProgress>> done);
 
  private:
   class Impl;

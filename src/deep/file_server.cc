@@ -64,13 +64,19 @@ void FileServer::ReadChunk(const FetchChunk& fetch, std::shared_ptr<StoredFile> 
 }
 
 std::vector<FileId> FileServer::SoundFiles(const ListFiles& list) const {
+  // A salvage must not give up a file for an error that may pass.
+  const auto may_recover = [&](FileId id) {
+    const auto file = store_->Find(list.shard, id);
+    return file && file->may_recover();
+  };
   std::vector<FileId> sound;
   for (const FileInfo& file : list.files) {
-    if (FindSound(*store_, list.shard, file)) sound.push_back(file.id);
+    if (FindSound(*store_, list.shard, file) || may_recover(file.id)) sound.push_back(file.id);
   }
   // Release 0.2.0 names no files.
   for (const FileId id : list.files.empty() ? store_->List(list.shard) : std::vector<FileId>()) {
-    if (const auto file = store_->Find(list.shard, id); file && !file->damaged()) sound.push_back(id);
+    if (const auto file = store_->Find(list.shard, id); file && (!file->damaged() || file->may_recover()))
+      sound.push_back(id);
   }
   return sound;
 }

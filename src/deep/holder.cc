@@ -1,10 +1,12 @@
 #include "deep/holder.h"
 
 #include "base/by_shard.h"
+#include "cluster/verify.h"
+#include "deep/doubts.h"
 #include "deep/file_server.h"
-#include "deep/files.h"
 #include "deep/mirror.h"
 #include "deep/read_server.h"
+#include "deep/scrub_rounds.h"
 
 namespace tercet {
 
@@ -15,6 +17,11 @@ class Holder::Impl {
       : settings_(settings),
         copy_rate_(settings.copy_bytes_per_second),
         scrubber_(runtime, store, Refresher()),
+        auditor_(runtime, store, Refresher(),
+                 [this] {
+                   copy_rate_.NoteCopying();
+                   return copy_rate_.bytes_per_second();
+                 }),
         file_server_(runtime, peers, store, copy_rate_, scrubber_),
         puller_(runtime, settings_, peers, store, copy_rate_, Refresher()),
         merges_(runtime, settings_, [this](ShardId shard) { MirrorOf(shard).OnMergeEnded(); }),
@@ -23,14 +30,14 @@ class Holder::Impl {
         reads_(runtime, peers, remote_,
                {[this](const deep::DeepQuery& query) { return FindTree(query); }, Refresher()}),
         saved_(runtime, Refresher()),
-        parts_{runtime, settings_,          peers, map, store, puller_, merges_, intake_, remote_,
-               saved_,  std::move(on_tree), {}},
+        parts_{runtime,  settings_,          peers, map, store, puller_, merges_, intake_, remote_, saved_,
+               auditor_, std::move(on_tree), {}},
+        doubts_(runtime, *store, scrubber_, [this](ShardId shard) { return ManifestOf(shard); }),
+        rounds_(runtime, store, settings.scrub_every,
+                {[this](ShardId shard) { return BeginScrub(shard); }, Refresher()}),
         ticker_(runtime, deep::kTick, [this] { Tick(); }) {
     for (const ShardId shard : store->Shards()) MirrorOf(shard).Restore(std::nullopt);
     for (auto& [shard, saved] : saved_.Load()) MirrorOf(shard).Restore(std::move(saved));
-    // At a random phase, so that nodes neither scrub together nor put it off for ever by restarting.
-    const auto period = static_cast<uint64_t>(std::max<Duration>(settings.scrub_every, 1ns).count());
-    next_scrub_ = runtime.Now() + Duration(runtime.Random() % period);
     Listen(peers);
   }
 
@@ -71,6 +78,8 @@ class Holder::Impl {
     peers.On<deep::Stage>(life_.Bind([this](const Process& from, const deep::Stage& stage) {
       if (stage.shard < kSlotCount) MirrorOf(stage.shard).OnStage(from, stage);
     }));
+    peers.Serve<VerifyFiles>(life_.Bind(
+        [this](const Process&, const VerifyFiles& ask, Responder<VerifyFiles> respond) { respond(Verify(ask.id)); }));
     peers.On<deep::Offer>(life_.Bind([this](const Process&, const deep::Offer& offer) {
       if (deep::Merger* merger = MergerOf(offer.shard)) merger->OnOffer(offer);
     }));
@@ -107,30 +116,43 @@ class Holder::Impl {
     });
     // With no merge to wait for, holding hand-offs back would gain nothing.
     intake_.Tick(merges_.idle() ? 0 : deep::Strain(merges_.bulk(), settings_.top_bytes), merges_.TakeProgress());
-    if (!scrubber_.sweeping()) ContinueScrub();
+    doubts_.Tick();
+    rounds_.Tick();
   }
 
-  // A shard at a time, since to list all the files would hold up the loop.
-  void ContinueScrub() {
-    if (unscrubbed_.empty() && parts_.runtime.Now() >= next_scrub_) {
-      next_scrub_ = parts_.runtime.Now() + settings_.scrub_every;
-      unscrubbed_ = ShardsKept();
-    }
-    if (unscrubbed_.empty()) return;
-    std::deque<deep::Scrubber::Item> items;
-    for (; !unscrubbed_.empty() && items.size() < kScrubbedAtOnce; unscrubbed_.pop_back()) {
-      const Manifest* manifest = MirrorOf(unscrubbed_.back()).manifest();
-      if (manifest == nullptr) continue;
-      for (const FileInfo& file : deep::FilesOf(*manifest)) items.push_back({unscrubbed_.back(), file});
-    }
-    if (!items.empty()) scrubber_.Sweep(std::move(items), settings_.scrub_every / 2);
+  const Manifest* ManifestOf(ShardId shard) const { return Find(shard) != nullptr ? Find(shard)->manifest() : nullptr; }
+
+  // Writing the saved manifest again is as cheap as checking it.
+  const Manifest* BeginScrub(ShardId shard) {
+    if (ManifestOf(shard) != nullptr) MirrorOf(shard).Save();
+    return ManifestOf(shard);
   }
 
-  static constexpr size_t kScrubbedAtOnce = 1000;
+  Result<VerifyProgress> Verify(uint64_t id) {
+    const ClusterMap& map = parts_.map;
+    if (map.shards.empty()) return Fail(Code::kUnavailable, "no controller has answered this node yet");
+    if (std::ranges::count(verifications_, id) == 0) {
+      verifications_.push_back(id);
+      if (verifications_.size() > kRememberedVerifications) verifications_.pop_front();
+      mirrors_.ForEach([](ShardId, deep::Mirror& mirror) { mirror.Verify(); });
+    }
+    VerifyProgress progress;
+    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+      const std::optional<Placement>& active = map.shards[shard].active;
+      if (!active || !deep::HasHolderNode(*active, parts_.peers.self().node)) continue;
+      const deep::Mirror* mirror = Find(shard);
+      progress.shards_left += mirror == nullptr || !mirror->verified() ? 1 : 0;
+      progress.shards_stuck += mirror != nullptr && mirror->stuck() ? 1 : 0;
+    }
+    return progress;
+  }
+
+  static constexpr size_t kRememberedVerifications = 64;
 
   Settings settings_;
   deep::CopyRate copy_rate_;
-  deep::Scrubber scrubber_;
+  deep::Scrubber scrubber_;  // For files in doubt.
+  deep::Scrubber auditor_;
   deep::FileServer file_server_;
   deep::Puller puller_;
   deep::MergePool merges_;
@@ -140,8 +162,9 @@ class Holder::Impl {
   deep::SavedManifests saved_;
   deep::HolderParts parts_;
   ByShard<deep::Mirror> mirrors_;
-  Instant next_scrub_;
-  std::vector<ShardId> unscrubbed_;
+  deep::Doubts doubts_;
+  deep::ScrubRounds rounds_;
+  std::deque<uint64_t> verifications_;
   Ticker ticker_;
   Lifetime life_;
 };

@@ -10,6 +10,7 @@
 #include "deep/puller.h"
 #include "deep/remote_reader.h"
 #include "deep/saved_manifests.h"
+#include "deep/scrubber.h"
 
 namespace tercet::deep {
 
@@ -25,6 +26,7 @@ struct HolderParts {
   Intake& intake;
   RemoteReader& remote;
   SavedManifests& saved;
+  Scrubber& auditor;
   Callback<ShardId> on_tree;
   DeepLoad totals;             // Only the counts of installs.
   std::set<ShardId> restless;  // Those that need the next tick. The others may wait for their turn.

@@ -35,7 +35,7 @@ struct TreeMark {
   friend bool operator==(const TreeMark&, const TreeMark&) = default;
 };
 
-// Holder to steward, after each Publish and whenever `whole` or `stuck` changes.
+// Holder to steward, after each Publish and whenever `whole`, `stuck` or `unverified` changes.
 struct HolderState {
   static constexpr std::string_view kName = "deep.holder_state";
   using Reply = bool;
@@ -45,7 +45,8 @@ struct HolderState {
   uint64_t seen_version = 0;
   std::optional<TreeMark> whole;  // Its newest tree, unless that is damaged.
   uint64_t missing_bytes = 0;
-  bool stuck = false;  // Every source has failed to give one of the manifest's files.
+  bool stuck = false;       // Every source has failed to give one of the manifest's files.
+  bool unverified = false;  // It has yet to make sure of its copy, so no former holder may go. See audit.h.
 };
 
 // Steward to first merger.

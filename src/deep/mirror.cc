@@ -13,22 +13,23 @@ namespace {
 constexpr Duration kLingerFor = 2s;
 constexpr Duration kReleaseTimeout = 1s;
 
-bool HasHolderNode(const Placement& placement, NodeId node) {
-  const auto is_node = [node](const Process& process) { return process.node == node; };
-  return std::ranges::any_of(placement.mergers, is_node) || std::ranges::any_of(placement.backups, is_node);
-}
-
 bool IsFirstMerger(const Placement& placement, const Process& process) {
   return !placement.mergers.empty() && placement.mergers.front() == process;
 }
 
 }  // namespace
 
+bool HasHolderNode(const Placement& placement, NodeId node) {
+  const auto is_node = [node](const Process& process) { return process.node == node; };
+  return std::ranges::any_of(placement.mergers, is_node) || std::ranges::any_of(placement.backups, is_node);
+}
+
 Mirror::Mirror(HolderParts& parts, ShardId shard)
     : parts_(parts),
       shard_(shard),
       trees_(*parts.store, shard),
       shortfall_(*parts.store, shard),
+      audit_(*parts.store, parts.auditor, shard, [this] { Refresh(); }),
       remnants_(parts, shard, [this] { Save(); }),
       sweeper_(*parts.store, shard,
                [this](FileId id) {
@@ -101,6 +102,7 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
   staged_asked_ = false;
   manifest_epoch_ = placement.epoch;
   duties_ = placement;
+  audit_.BeginEpoch(placement, manifest);
   may_delete_ = true;
   SetManifest(manifest);
   if (IsFirstMerger(placement, parts_.peers.self())) {
@@ -159,6 +161,11 @@ void Mirror::OnMergeEnded() {
   Refresh();
 }
 
+void Mirror::Verify() {
+  audit_.Demand();
+  Refresh();
+}
+
 void Mirror::Tick() {
   if (!kept()) return;
   const Instant now = parts_.runtime.Now();
@@ -204,6 +211,7 @@ void Mirror::OnReleased(const Release& release) {
   if (merger_) merger_->Resign();
   merger_.reset();
   duties_.reset();
+  audit_.Reset();
   has_manifest_ = false;
   manifest_ = {};
   trees_.Clear();
@@ -229,6 +237,7 @@ void Mirror::Reconcile() {
   if (merger_) merger_->Reconcile();
   Pull(missing);
   if (duties_) {
+    audit_.Advance(manifest_, missing.empty());
     ReportStaged();
     ReportState(missing);
   }
@@ -286,7 +295,8 @@ void Mirror::ReportState(const std::vector<FileInfo>& missing) {
   HolderState state{.shard = shard_, .epoch = duties_->epoch, .seen_version = manifest_.version};
   if (trees_.sound()) state.whole = trees_.newest()->mark;
   state.missing_bytes = shortfall_.bytes();
-  state.stuck =
+  state.unverified = audit_.pending();
+  state.stuck = stuck_ =
       std::ranges::any_of(missing, [this](const FileInfo& file) { return parts_.puller.Unfindable(shard_, file.id); });
   reporter_.Update(duties_->owner().node, state, std::exchange(state_asked_, false));
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "deep/audit.h"
 #include "deep/merger.h"
 #include "deep/remnants.h"
 #include "deep/shortfall.h"
@@ -13,6 +14,9 @@
 #include "deep/trees.h"
 
 namespace tercet::deep {
+
+// Whether it names any process of the node as a holder.
+bool HasHolderNode(const Placement& placement, NodeId node);
 
 // One shard on one holder. After any event it compares the newest manifest and the staged files with the folder, and
 // then pulls what is missing, deletes what is not needed, and reports.
@@ -28,6 +32,10 @@ class Mirror {
   void Refresh() { reconcile_.Request(); }
   // A merge may have left files that nothing names.
   void OnMergeEnded();
+  // Reads all the files from the disk again.
+  void Verify();
+  // Has the saved manifest written, even if it is unchanged.
+  void Save();
   void Tick();
 
   Merger* merger() { return merger_ ? &*merger_ : nullptr; }
@@ -35,6 +43,8 @@ class Mirror {
   const Manifest* manifest() const { return has_manifest_ ? &manifest_ : nullptr; }
   std::optional<LogIndex> covered() const;
   uint64_t missing_bytes() const { return duties_ ? shortfall_.bytes() : 0; }
+  bool verified() const { return duties_ && !audit_.pending() && trees_.sound(); }
+  bool stuck() const { return duties_ && stuck_; }
   bool kept() const { return has_manifest_ || restored_ || sweeper_.has_files() || remnants_.pending(); }
 
  private:
@@ -44,7 +54,6 @@ class Mirror {
   void NoteIfRestless();
   void AskForRelease();
   void OnReleased(const Release& release);
-  void Save();
 
   void Reconcile();
   std::vector<FileInfo> NextMissing();
@@ -67,6 +76,8 @@ class Mirror {
 
   Trees trees_;
   Shortfall shortfall_;
+  bool stuck_ = false;
+  Audit audit_;
   Staging staging_;
   Remnants remnants_;
   std::optional<Merger> merger_;

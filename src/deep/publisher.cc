@@ -81,7 +81,8 @@ bool Publisher::settled() const {
 bool Publisher::OnState(const Process& from, const HolderState& state) {
   const auto target = std::ranges::find(targets_, from, &Target::process);
   if (target == targets_.end() || (target->state && target->state->sequence >= state.sequence)) return false;
-  const bool changed = !target->state || target->state->whole != state.whole || target->state->stuck != state.stuck;
+  const bool changed = !target->state || target->state->whole != state.whole || target->state->stuck != state.stuck ||
+                       target->state->unverified != state.unverified;
   target->state = state;
   std::erase_if(target->misses, [&](const Miss& miss) { return target->Holds(miss.version); });
   if (state.whole) readable_ = std::max(readable_, std::min(state.whole->covered, committed().covered));
@@ -107,6 +108,10 @@ Gaps Publisher::FileGaps() const {
     }
   }
   return gaps;
+}
+
+bool Publisher::Verified() const {
+  return std::ranges::all_of(targets_, [](const Target& target) { return target.state && !target.state->unverified; });
 }
 
 uint64_t Publisher::UnfindableBytes() const {

@@ -116,7 +116,8 @@ void ShardSteward::Advance() {
     return;
   }
   const bool spread = SpanTwoMachines(placement_.Holders());
-  std::vector<NodeId> sources = WithHolders(spread && FilesCopied() ? std::vector<NodeId>{} : latest_.sources);
+  const bool replaced = spread && FilesCopied() && publisher_.Verified();
+  std::vector<NodeId> sources = WithHolders(replaced ? std::vector<NodeId>{} : latest_.sources);
   if (std::ranges::is_permutation(sources, latest_.sources)) return;
   Manifest next = latest_;
   next.sources = std::move(sources);

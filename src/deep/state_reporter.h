@@ -13,7 +13,8 @@ class StateReporter {
 
   // Reports `state` if it matters to the steward, or if the steward has `asked` by publishing.
   void Update(NodeId owner, const HolderState& state, bool asked) {
-    if (!asked && state.whole == state_.whole && state.stuck == state_.stuck) return;
+    if (!asked && state.whole == state_.whole && state.stuck == state_.stuck && state.unverified == state_.unverified)
+      return;
     const uint64_t sequence = state_.sequence + 1;
     state_ = state;
     state_.sequence = sequence;

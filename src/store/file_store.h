@@ -27,6 +27,8 @@ class StoredFile {
   virtual bool damaged() const = 0;
   // Whether it is damaged() only because the disk gave an error, which may pass.
   virtual bool doubted() const = 0;
+  // Whether it is doubted(), and has yet to fail so many verifications that the error must be taken to last.
+  virtual bool may_recover() const = 0;
   // Reads the whole file against `expected`, a piece at a time: by its path, and past every cache. Each call blocks for
   // about `step_bytes` and returns whether the end was reached. A mismatch marks the file damaged and fails with
   // kCorrupt. A match ends a doubt.

@@ -39,6 +39,14 @@ class LocalFile::Verification {
       : file_(std::move(file)), expected_(expected) {}
 
   Result<bool> Step(uint64_t bytes) {
+    Result<bool> ended = Read(bytes);
+    if (ended == true) file_->failed_verifications_ = 0;
+    if (!ended && ended.error().code != Code::kOverloaded) ++file_->failed_verifications_;
+    return ended;
+  }
+
+ private:
+  Result<bool> Read(uint64_t bytes) {
     if (auto opened = Open(); !opened) return Fail(opened.error());
     const uint64_t step = std::min(std::max<uint64_t>(bytes, 1), expected_.bytes - hash_.bytes());
     if (auto hashed = file_->HashMore(*on_disk_, hash_, step); !hashed) return Fail(hashed.error());
@@ -49,7 +57,6 @@ class LocalFile::Verification {
     return true;
   }
 
- private:
   Result<> Open() {
     if (on_disk_) return {};
     auto opened = file_->folder_->disk().Open(file_->path(), OpenMode::kUncached);

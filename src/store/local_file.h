@@ -25,6 +25,7 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
   Result<Bytes> ReadRaw(uint64_t offset, uint64_t size) const override;
   bool damaged() const override { return health_ != Health::kSound; }
   bool doubted() const override { return health_ == Health::kDoubted; }
+  bool may_recover() const override { return doubted() && failed_verifications_ < kMostFailedVerifications; }
   Function<Result<bool>(uint64_t step_bytes)> Verifier(const FileInfo& expected) override;
 
   Folder& folder() const { return *folder_; }
@@ -58,6 +59,7 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
  private:
   enum class Health : uint8_t { kSound, kDoubted, kDamaged };
   class Verification;
+  static constexpr uint32_t kMostFailedVerifications = 30;
 
   Result<> Noted(const Result<>& read) const { return read ? read : Failed(read.error()); }
   Result<> HashMore(File& from, ContentHash& hash, uint64_t size) const;
@@ -72,6 +74,7 @@ class LocalFile final : public StoredFile, public std::enable_shared_from_this<L
   bool removed_ = false;
   std::atomic<bool> kept_ = false;
   mutable std::atomic<Health> health_ = Health::kSound;
+  std::atomic<uint32_t> failed_verifications_ = 0;  // In a row.
 };
 
 }  // namespace tercet

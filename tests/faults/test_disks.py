@@ -1,13 +1,15 @@
 """Data folders that come back empty, old or damaged, and disks that fill up."""
 
+import os
 import shutil
 import time
 from pathlib import Path
 
 import pytest
+import redis
 
 from faults.rig import DEADLINE, Rig
-from support.cluster import wait_until
+from support.cluster import Cluster, wait_until
 
 
 def damage(files):
@@ -72,6 +74,19 @@ def test_deep_files_that_rot_under_a_node_are_repaired(tmp_path, victim):
         cluster.await_node(victim, lambda node: node["files_repaired"] > 0, "to repair a file")
         assert cluster.metric(victim, "tercet_node_damaged_files_total") > 0
         assert "was damaged, and has been replaced" in Path(cluster.node(victim)["log"]).read_text()
+
+
+def test_verify_repairs_the_other_copies_before_a_disk_is_replaced(tmp_path):
+    with Cluster(tmp_path, {"hand_off_after": "1s"}, write=2, merge=1, backup=1, shards=2) as cluster:
+        cluster.wait_settled()
+        redis.RedisCluster(cluster.host, cluster.port).set("key", os.urandom(1000))
+        folder = Path(cluster.node("backup-1")["data_dir"])
+        cluster.wait_status(lambda status: status["healthy"] and status["deep_bytes"] > 1000, what="a hand-off")
+        damage(folder.glob("deep/*.data"))
+
+        assert "no node named merge-9" in cluster.run("verify", "--without", "merge-9", check=False).stderr
+        assert "is sound" in cluster.run("verify", "--without", "merge-1").stdout
+        assert cluster.metrics("backup-1")["tercet_node_damaged_files_total"] > 0
 
 
 def move_to_small_disk(cluster, name):

@@ -7,12 +7,14 @@
 #include "cluster/cluster_clock.h"
 #include "cluster/map_step.h"
 #include "cluster/trial.h"
+#include "cluster/verify.h"
 #include "control/admin_messages.h"
 #include "control/nodes/control_watch.h"
 #include "control/state/election.h"
 #include "control/state/records.h"
 #include "deep/messages.h"
 #include "deep/saved_manifests.h"
+#include "deep/scrub_rounds.h"
 #include "log/identity.h"
 #include "log/messages.h"
 #include "log/roll_call.h"
@@ -27,14 +29,14 @@ namespace tercet {
 // clang-format off
 using EncodedTypes = std::tuple<
     // Stored.
-    Identity, Opening, Checkpoint, ShardMemory, Manifest, deep::SavedManifest, SavedTopList,
+    Identity, Opening, Checkpoint, ShardMemory, Manifest, deep::SavedManifest, SavedTopList, deep::ScrubPosition,
     control::ClusterRecord, control::NodeRecord, control::ShardRecord, control::Election::Claim,
     // Messages.
     Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, Echo, PingFor, LinkTrial,
     control::AdminRequest, control::AskBuild,
     LogFrame, Seal, FetchRecords, AskStanding, CallRoll,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
-    deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries,
+    deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,
     scan::ReadShard, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Fetch, scan::Release,
     ReadForOwner, RecallManifest, LogTime>;
 // clang-format on

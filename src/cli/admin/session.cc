@@ -50,6 +50,10 @@ Result<std::string> AdminSession::Upgrade() {
   return Await<std::string>([&](auto done) { client_->Upgrade(done); });
 }
 
+Result<VerifyProgress> AdminSession::Verify(const Address& node, uint64_t id) {
+  return Await<VerifyProgress>([&](auto done) { client_->Verify(node, id, done); });
+}
+
 Result<std::string> AdminSession::Create() {
   return Await<std::string>([&](auto done) { client_->Create(done); });
 }

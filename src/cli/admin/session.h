@@ -25,6 +25,7 @@ class AdminSession {
   Result<AdminClient::Salvaged> Salvage(control::SalvageOptions options);
   Result<std::string> Upgrade();
   Result<std::string> Create();
+  Result<VerifyProgress> Verify(const Address& node, uint64_t id);
 
  private:
   AdminSession() = default;

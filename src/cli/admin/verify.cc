@@ -1,0 +1,83 @@
+#include "cli/admin/verify.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <thread>
+
+#include "base/text.h"
+#include "cluster/role_name.h"
+
+namespace tercet::cli {
+namespace {
+
+constexpr Duration kAskEvery = 250ms;
+constexpr Duration kShowEvery = 5s;
+// Outlasts a restart, or a source that is slow to answer.
+constexpr Duration kPatience = 10s;
+
+struct Candidate {
+  std::string name;
+  Address address;
+  Instant hopeful_at = std::chrono::steady_clock::now();
+  bool verified = false;
+};
+
+Result<std::vector<Candidate>> HoldersBut(const nlohmann::ordered_json& status, const std::string& spared) {
+  std::vector<Candidate> holders;
+  bool known = spared.empty();
+  for (const auto& node : status.value("nodes", nlohmann::ordered_json::array())) {
+    const std::string name = node.value("name", "");
+    known = known || name == spared;
+    if (name == spared || node.value("role", "") == RoleName(Role::kWrite)) continue;
+    const auto address = ParseAddress(node.value("address", ""));
+    if (!address) return Fail(Code::kUnavailable, fmt::format("{} has not been heard from", name));
+    holders.push_back({name, *address});
+  }
+  if (!known) return Fail(Code::kInvalid, fmt::format("there is no node named {}: `tercet status` lists them", spared));
+  if (holders.empty()) return Fail(Code::kUnavailable, "no other node holds deep files");
+  return holders;
+}
+
+// Returns how many shards the holder has left.
+Result<uint32_t> Ask(AdminSession& session, Candidate& holder, uint64_t id) {
+  const auto progress = session.Verify(holder.address, id);
+  const Instant now = std::chrono::steady_clock::now();
+  if (progress && progress->shards_stuck == 0) holder.hopeful_at = now;
+  holder.verified = progress && progress->shards_left == 0;
+  if (now - holder.hopeful_at <= kPatience) return progress ? progress->shards_left : 0;
+  const std::string why =
+      progress ? fmt::format("in {} shards it lacks a sound file that no node gives it", progress->shards_stuck)
+               : progress.error().message;
+  return Fail(Code::kUnavailable, fmt::format("{} is not verified, so keep every disk: {}", holder.name, why));
+}
+
+}  // namespace
+
+Result<> VerifyHolders(AdminSession& session, const std::string& spared) {
+  auto holders = session.Status().and_then([&](const auto& status) { return HoldersBut(status, spared); });
+  if (!holders) return Fail(holders.error());
+  std::random_device random;
+  const uint64_t id = std::uniform_int_distribution<uint64_t>()(random);
+  // Those that have finished are asked again too, as they may have restarted or lost a file meanwhile.
+  for (Instant shown = std::chrono::steady_clock::now();; std::this_thread::sleep_for(kAskEvery)) {
+    uint64_t shards_left = 0;
+    for (Candidate& holder : *holders) {
+      const auto left = Ask(session, holder, id);
+      if (!left) return Fail(left.error());
+      shards_left += *left;
+    }
+    if (std::ranges::all_of(*holders, &Candidate::verified)) break;
+    if (const Instant now = std::chrono::steady_clock::now(); now - shown >= kShowEvery) {
+      fmt::print("{} copies of shards are still to be verified\n", shards_left);
+      shown = now;
+    }
+  }
+  fmt::print("Every deep file is sound on every merge node and backup{}.\n",
+             spared.empty() ? "" : " other than " + Printable(spared));
+  return {};
+}
+
+}  // namespace tercet::cli

@@ -1,0 +1,194 @@
+// How a holder finds out whether its copy is sound, and what waits for that.
+
+#include <gmock/gmock.h>
+
+#include "cluster/verify.h"
+#include "deep/rig.h"
+
+namespace tercet::deep {
+namespace {
+
+// About 4 MB in one run, on m1 and b1.
+class Scrubbing : public testing::Test {
+ protected:
+  void SetUp() override {
+    rig_.Place({"m1"}, {"b1"});
+    ASSERT_TRUE(rig_.HandOff(rig_.Values(0, 1000, 4000)));
+    ASSERT_TRUE(rig_.Settle());
+    values_ = rig_.committed().runs[0].values[0].file.id;
+    rig_.world.RunFor(2s);
+  }
+
+  void RestartBackup() {
+    rig_.Start("b1");
+    rig_.Place({"m1"}, {"b1"});
+  }
+  void ScrubBackupEvery(Duration period) {
+    rig_.settings.scrub_every = period;
+    RestartBackup();
+  }
+
+  sim::Drive& drive(const std::string& name) { return rig_.host(name).drive(); }
+  std::string Path(const std::string& name) { return rig_.FilesOnDisk(name).at(values_); }
+  void Rot(const std::string& name) { drive(name).DamageBehindCache(Path(name), 100); }
+  uint64_t Repairs(const std::string& name) { return rig_.holder(name).load().files_repaired; }
+
+  // With nothing but its disk.
+  void ExpectAllDataOn(const std::string& name) {
+    rig_.world.RunFor(2s);
+    for (const auto& [id, node] : rig_.map.nodes) {
+      if (node.name != "w1") rig_.Kill(node.name);
+    }
+    rig_.host(name).CutPower();
+    rig_.Start(name);
+    EXPECT_TRUE(rig_.ReadAll(rig_.holder(name).Reader(kShard)) == rig_.contents());
+  }
+
+  VerifyProgress Verify(const std::string& name, uint64_t id) {
+    std::optional<Result<VerifyProgress>> reply;
+    rig_.node("w1").peers->Call(NodeIdOf(name), VerifyFiles{id}, 1s, [&](Result<VerifyProgress> r) { reply = r; });
+    rig_.world.RunUntil([&] { return reply.has_value(); }, 2s);
+    return reply.value().value();
+  }
+
+  Rig rig_;
+  FileId values_;
+};
+
+TEST_F(Scrubbing, FindsDamageUnderThePageCache) {
+  ScrubBackupEvery(10s);
+  Rot("b1");
+  rig_.world.RunFor(15s);
+  ExpectAllDataOn("b1");
+}
+
+TEST_F(Scrubbing, FindsFilesAndManifestsThatWereRemovedWhileOpen) {
+  ScrubBackupEvery(10s);
+  rig_.world.RunFor(12s);
+  ASSERT_TRUE(rig_.ReadAll(rig_.holder("b1").Reader(kShard)));
+  for (const std::string& path : drive("b1").Files()) ASSERT_TRUE(drive("b1").Remove(path));
+  rig_.world.RunFor(15s);
+  ExpectAllDataOn("b1");
+}
+
+TEST_F(Scrubbing, FindsAFileThatHasGrown) {
+  ScrubBackupEvery(10s);
+  const auto file = drive("b1").Open(Path("b1"), OpenMode::kWrite).value();
+  ASSERT_TRUE(file->Write(file->Size().value(), "more"));
+  rig_.world.RunFor(15s);
+  EXPECT_EQ(Repairs("b1"), 1U);
+}
+
+// A round takes over 4 s here, and no process lives for 3 s.
+TEST_F(Scrubbing, GoesOnWhereARestartStoppedIt) {
+  for (int i = 1; i < 5; ++i) ASSERT_TRUE(rig_.HandOff(rig_.Values(1000 * i, 1000, 4000)));
+  ASSERT_TRUE(rig_.Settle());
+  rig_.world.RunFor(2s);
+  drive("b1").DamageBehindCache(rig_.FilesOnDisk("b1").rbegin()->second, 100);
+  for (int i = 0; i < 16; ++i) {
+    ScrubBackupEvery(20s);
+    rig_.world.RunFor(2500ms);
+  }
+  EXPECT_GE(rig_.world.counter("deep.scrub_found_damage"), 1U);
+  EXPECT_THAT(rig_.world.counter("deep.scrub_rounds"), testing::AllOf(testing::Ge(1U), testing::Le(3U)));
+}
+
+TEST_F(Scrubbing, APassingReadErrorOnEveryCopyNeedsNoOperator) {
+  for (const char* name : {"m1", "b1"}) drive(name).faults().read_fails_one_in = 1;
+  ASSERT_FALSE(rig_.ReadAll());
+  rig_.world.RunFor(5s);
+  EXPECT_FALSE(rig_.Describe().files_copied);
+  for (const char* name : {"m1", "b1"}) drive(name).faults() = {};
+  rig_.world.RunFor(3s);
+  EXPECT_TRUE(rig_.ReadAll() == rig_.contents());
+  EXPECT_TRUE(rig_.Describe().files_copied);
+  EXPECT_EQ(rig_.Describe().waiting_for, "");
+}
+
+TEST_F(Scrubbing, ASalvageCountsOnADoubtedFileUntilItsErrorHasLasted) {
+  const auto listed = [this] {
+    std::optional<size_t> count;
+    rig_.node("w1").peers->Call(NodeIdOf("b1"), ListFiles{kShard, rig_.committed().runs[0].Files()}, 1s,
+                                [&](const Result<std::vector<FileId>>& files) { count = files.value().size(); });
+    rig_.world.RunFor(2s);
+    return count;
+  };
+  rig_.Kill("m1");
+  drive("b1").faults().unopenable = Path("b1");
+  RestartBackup();
+  rig_.world.RunFor(10s);
+  EXPECT_EQ(listed(), rig_.CommittedFiles().size());
+  rig_.world.RunFor(30s);
+  EXPECT_EQ(listed(), rig_.CommittedFiles().size() - 1);
+}
+
+TEST_F(Scrubbing, APassingErrorAtTheStartCondemnsNoFile) {
+  rig_.Kill("m1");
+  drive("b1").faults().unopenable = Path("b1");
+  RestartBackup();
+  rig_.world.RunFor(5s);
+  ASSERT_FALSE(rig_.ReadAll());
+  drive("b1").faults() = {};
+  rig_.world.RunFor(3s);
+  EXPECT_TRUE(rig_.ReadAll(rig_.holder("b1").Reader(kShard)) == rig_.contents());
+}
+
+TEST_F(Scrubbing, AFileThatCanNotBeOpenedIsReplaced) {
+  RestartBackup();
+  drive("b1").faults().unopenable = Path("b1");
+  EXPECT_TRUE(rig_.ReadAll(rig_.holder("b1").Reader(kShard)) == rig_.contents());
+  rig_.world.RunFor(2s);
+  EXPECT_EQ(Repairs("b1"), 1U);
+  ExpectAllDataOn("b1");
+}
+
+TEST_F(Scrubbing, ALackOfDescriptorsNeitherCondemnsNorVerifies) {
+  Rot("b1");
+  drive("b1").faults().open_fails = true;
+  Verify("b1", 1);
+  rig_.world.RunFor(5s);
+  EXPECT_EQ(Verify("b1", 1).shards_left, 1U);
+  EXPECT_TRUE(rig_.Describe().files_copied);
+  drive("b1").faults() = {};
+  rig_.world.RunFor(3s);
+  EXPECT_EQ(Repairs("b1"), 1U);
+}
+
+TEST_F(Scrubbing, AFormerHolderGoesOnlyAfterTheOthersAreVerified) {
+  rig_.Place({"m1"}, {"b1", "b2"});
+  ASSERT_TRUE(rig_.Settle());
+  Rot("m1");
+  Rot("b1");
+  rig_.Place({"m1"}, {"b1"});
+  ASSERT_TRUE(rig_.Settle());
+  EXPECT_EQ(Repairs("m1") + Repairs("b1"), 2U);
+  ExpectAllDataOn("b1");
+}
+
+TEST_F(Scrubbing, ChangesOfEpochDoNotStartTheVerifyingAgain) {
+  rig_.settings.copy_bytes_per_second = 4 * kMiB;
+  rig_.Start("b1");
+  rig_.Place({"m1"}, {"b1", "b2"});
+  ASSERT_TRUE(rig_.Settle());
+  for (int i = 0; i < 10; ++i) {
+    rig_.Place({"m1"}, {"b1"});
+    rig_.world.RunFor(300ms);
+  }
+  EXPECT_THAT(rig_.committed().sources, testing::SizeIs(2));
+}
+
+TEST_F(Scrubbing, AnOperatorsCheckEndsOnlyWithASoundCopy) {
+  Rot("b1");
+  rig_.host("m1").Pause(true);
+  EXPECT_EQ(Verify("b1", 1).shards_left, 1U);
+  rig_.world.RunFor(20s);
+  EXPECT_EQ(Verify("b1", 1).shards_left, 1U);
+  EXPECT_EQ(Verify("b1", 1).shards_stuck, 1U);
+  rig_.host("m1").Pause(false);
+  rig_.world.RunFor(5s);
+  EXPECT_EQ(Verify("b1", 1).shards_left, 0U);
+  ExpectAllDataOn("b1");
+}
+
+}  // namespace
+}  // namespace tercet::deep
