@@ -115,7 +115,12 @@ void Merger::DropOffer() {
 bool Merger::Spaced() const { return parts_.runtime.Now() - admitted_at_ >= HandOffSpacing(runs_here_); }
 
 bool Merger::holding_back() const {
-  return offer_ && !admitted_ && (runs_here_ > kSlowAtRuns || parts_.runtime.Now() - offered_at_ > kLongWait);
+  if (!offer_) return false;
+  if (!admitted_) return runs_here_ > kSlowAtRuns || parts_.runtime.Now() - offered_at_ > kLongWait;
+  // The owner is heard, and yet its files don't get here. Another merge node may do better.
+  const auto unfindable = [this](const FileInfo& file) { return parts_.puller.Unfindable(shard_, file.id); };
+  return !parts_.peers.Suspected(proposer_.placement().owner().node) &&
+         std::ranges::any_of(offer_->Files(), unfindable);
 }
 
 void Merger::AddWantsTo(std::map<FileId, Puller::Want>& wants) const {

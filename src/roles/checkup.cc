@@ -58,7 +58,7 @@ Vitals Checkup::vitals() const {
   return {.loop_delay_us = loop_.lasting_us(),
           .link_delay_us = link_.lasting_us(),
           .disk_delay_us = disk_.lasting_us(),
-          .disk_wait_us = disk_probed_at_ ? Microseconds(runtime_.Now() - *disk_probed_at_) : 0,
+          .disk_wait_us = Microseconds(DiskWait()),
           .disk_error = DiskError()};
 }
 
@@ -67,11 +67,24 @@ std::string Checkup::DiskError() const {
   return failing_work_ ? "reads, writes or syncs of its files keep failing, and its log says how" : "";
 }
 
-void Checkup::JudgeDiskErrors() {
-  const auto counted = runtime_.counters().find(kDiskErrorEvent);
-  const uint64_t errors = counted != runtime_.counters().end() ? counted->second : 0;
+Duration Checkup::DiskWait() const {
+  const Instant now = runtime_.Now();
+  return now - std::min(disk_probed_at_.value_or(now), read_hangs_since_.value_or(now));
+}
+
+bool Checkup::Recurred(std::string_view event, uint64_t& seen) const {
+  const auto counted = runtime_.counters().find(event);
+  return counted != runtime_.counters().end() && std::exchange(seen, counted->second) != counted->second;
+}
+
+void Checkup::JudgeRealWork() {
+  if (!Recurred(kReadHangsEvent, read_hangs_)) {
+    read_hangs_since_.reset();
+  } else if (!read_hangs_since_) {
+    read_hangs_since_ = runtime_.Now() - kReadHangsAfter;
+  }
   bad_beats_ <<= 1;
-  bad_beats_[0] = std::exchange(work_errors_, errors) != errors;
+  bad_beats_[0] = Recurred(kDiskErrorEvent, work_errors_);
   if ((bad_beats_ << (bad_beats_.size() - kCalmBeats)).none()) bad_beats_.reset();
   failing_work_ = bad_beats_.count() >= (failing_work_ ? 1 : kBadBeatsToReport);
 }
@@ -89,7 +102,7 @@ void Checkup::SampleLoop() {
 void Checkup::Beat() {
   if (loop_samples_ > 0) loop_.Add(std::exchange(lateness_, {}) / std::exchange(loop_samples_, 0));
   PingPeers();
-  JudgeDiskErrors();
+  JudgeRealWork();
   if (!disk_probed_at_) ProbeDisk();
 }
 

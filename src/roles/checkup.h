@@ -39,8 +39,11 @@ class Checkup {
   void SampleLoop();
   void Beat();
   void ProbeDisk();
-  void JudgeDiskErrors();
+  void JudgeRealWork();
   std::string DiskError() const;
+  Duration DiskWait() const;
+  // Whether the event has been counted since `seen` was last set, which this does.
+  bool Recurred(std::string_view event, uint64_t& seen) const;
   void PingPeers();
   void PingForLeader(NodeId node, Responder<PingFor> respond);
   std::vector<NodeId> ChoosePeers();
@@ -67,6 +70,8 @@ class Checkup {
   uint64_t work_errors_ = 0;   // As of the last beat.
   std::bitset<20> bad_beats_;  // Those with such errors. The lowest is the last.
   bool failing_work_ = false;
+  uint64_t read_hangs_ = 0;
+  std::optional<Instant> read_hangs_since_;
 
   Ticker beat_;
   Lifetime pings_;

@@ -8,6 +8,7 @@ namespace {
 // A last handle may go on a worker, which has no way to wake the loop, so the loop looks.
 constexpr Duration kSweepEvery = 100ms;
 constexpr Duration kSpareLife = 5s;
+constexpr Duration kWatchEvery = 200ms;
 constexpr Duration kLogErrorEvery = 1s;
 // A disk that says that it is full with more than this free has run out of something else, such as inodes.
 constexpr uint64_t kPlentyBytes = 256 * kMiB;
@@ -27,7 +28,6 @@ Folder::Folder(Disk& disk, std::string path, bool durable, std::shared_ptr<Block
 void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
   runtime.After(kSweepEvery, [&runtime, folder = std::move(folder)] {
     const bool in_use = folder.use_count() > 1;
-    folder->ReportErrors(runtime);
     std::vector<std::string> doomed;
     std::vector<Spares::Spare> retired;
     {
@@ -50,6 +50,16 @@ void Folder::Sweep(Runtime& runtime, std::shared_ptr<Folder> folder) {
           if (lingering) folder->write_behind_.Work(folder->disk_, folder->disk_.Patience());
         },
         [&runtime, folder] { Sweep(runtime, folder); });
+  });
+}
+
+void Folder::Watch(Runtime& runtime, std::weak_ptr<Folder> folder) {
+  runtime.After(kWatchEvery, [&runtime, folder = std::move(folder)] {
+    const std::shared_ptr<Folder> watched = folder.lock();
+    if (!watched) return;
+    watched->ReportErrors(runtime);
+    if (watched->read_watch_.Tick() >= kReadHangsAfter / kWatchEvery) runtime.Count(kReadHangsEvent);
+    Watch(runtime, folder);
   });
 }
 

@@ -22,6 +22,7 @@ Result<std::shared_ptr<FileStore>> FileStore::Open(Runtime& runtime, std::string
       std::make_shared<Folder>(runtime.disk(), std::move(folder), kind == Kind::kDurable, std::move(cache), limits);
   auto store = std::make_shared<LocalStore>(shared, runtime.Random(), tiny_blocks);
   if (auto recovered = store->Recover(); !recovered) return Fail(recovered.error());
+  Folder::Watch(runtime, shared);
   Folder::Sweep(runtime, std::move(shared));
   return store;
 }

@@ -190,5 +190,19 @@ TEST_F(Scrubbing, AnOperatorsCheckEndsOnlyWithASoundCopy) {
   ExpectAllDataOn("b1");
 }
 
+TEST(Pulling, AMergerThatCanNotGetAnOfferedRunSaysThatItHoldsHandOffsBack) {
+  Rig rig;
+  const Placement placement = rig.NextPlacement({"m1"}, {"b1"}, "p1");
+  Node& owner = rig.node("p1");
+  const auto run = MakeRun(*owner.store, rig.Values(0, 5), 0, 10);
+  owner.peers->Send(NodeIdOf("m1"), Publish{kShard, placement, {}});
+  owner.peers->Send(NodeIdOf("m1"), Offer{kShard, placement.epoch, run->info()});
+  rig.world.RunFor(5s);
+  EXPECT_TRUE(rig.holder("m1").load().refusing_hand_offs);
+  const PuppetFiles files{owner};
+  rig.world.RunFor(5s);
+  EXPECT_FALSE(rig.holder("m1").load().refusing_hand_offs);
+}
+
 }  // namespace
 }  // namespace tercet::deep

@@ -155,6 +155,12 @@ TEST(Receive, AFailedSyncIsNotRetriedByARestartThatStillFindsTheFile) {
   }
 }
 
+TEST(Receive, MakesAFolderAgainThatHasBeenRemoved) {
+  Machine machine;
+  machine.drive().Wipe();
+  EXPECT_TRUE(Deliver(*machine.store, Info(), kContent));
+}
+
 TEST(Receive, ResumesAfterARestart) {
   Machine machine;
   Must(Must(machine.store->Receive(kShard, Info()))->Append(kContent.substr(0, 9)));
