@@ -21,3 +21,6 @@ The flags were simple: each owner already said which waiver its shard needs. The
 Deep files are renamed too. The holder saves its new manifest only after that, so a crash in between finds the mark new again.
 
 Not built: a command that turns what was set aside back into keys. It belongs with export and import.
+
+Later, the mark was put on every salvage, and the census of files moved before the opening: see [O1](bugs/O1-old-nodes-outranked-a-salvage.md), [D9](bugs/D9-a-plain-salvage-left-no-mark.md)
+and [O2](bugs/O2-a-salvage-dropped-keys-that-a-holder-had.md).

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "base/raw.h"
 #include "runtime/damage.h"
 #include "runtime/small_file.h"
 
@@ -12,11 +13,27 @@ namespace tercet::deep {
 namespace {
 
 constexpr const char* kFolder = "manifests";
+constexpr const char* kBacklog = "backlog";
 constexpr Duration kWriteDelay = 1s;
+constexpr Duration kBacklogDelay = 200ms;
+constexpr size_t kFilesPerRound = 32;
 
 Result<> Remove(Disk& disk, const std::string& name) {
   auto removed = disk.Remove(std::string(kFolder) + "/" + name);
   return !removed && removed.error().code == Code::kNotFound ? Result<>{} : removed;
+}
+
+Result<SavedManifest> Parse(const Bytes& bytes) {
+  auto saved = Decode<SavedManifest>(bytes);
+  if (saved && !(saved->manifest.WellFormed() && (!saved->whole || saved->whole->WellFormed())))
+    return Fail(Code::kCorrupt, "its runs make no sense");
+  return saved;
+}
+
+void ReportUnreadable(Runtime& runtime, const std::string& what, const Error& error) {
+  if (error.code == Code::kInvalid) return runtime.Halt(error.message);
+  runtime.Count("deep.saved_manifests_damaged");
+  ReportDamage(runtime, what + " is lost, and will be fetched again: " + error.message);
 }
 
 }  // namespace
@@ -27,33 +44,47 @@ std::map<ShardId, SavedManifest> SavedManifests::Load() {
     ShardId shard = 0;
     std::from_chars(name.data(), name.data() + name.size(), shard);
     if (name != std::to_string(shard) || shard >= kSlotCount) continue;
-    auto saved = ReadSmallFile(runtime_.disk(), kFolder, name, kFormatVersion).and_then(Decode<SavedManifest>);
-    if (saved && !(saved->manifest.WellFormed() && (!saved->whole || saved->whole->WellFormed())))
-      saved = Fail(Code::kCorrupt, "its runs make no sense");
-    if (saved) {
-      written_[shard] = *saved;
+    if (auto saved = ReadSmallFile(runtime_.disk(), kFolder, name, kFormatVersion).and_then(Parse)) {
       loaded.emplace(shard, std::move(*saved));
-    } else if (saved.error().code == Code::kInvalid) {
-      runtime_.Halt(saved.error().message);
     } else {
-      runtime_.Count("deep.saved_manifests_damaged");
-      ReportDamage(runtime_, "the saved manifest of shard " + name +
-                                 " is lost, and will be fetched again: " + saved.error().message);
+      ReportUnreadable(runtime_, "the saved manifest of shard " + name, saved.error());
     }
   }
+  LoadBacklog(loaded);
+  for (const auto& [shard, saved] : loaded) written_[shard] = std::make_shared<const SavedManifest>(saved);
   return loaded;
 }
 
+// Each entry is a shard and a length, as varints, and a SavedManifest.
+void SavedManifests::LoadBacklog(std::map<ShardId, SavedManifest>& loaded) {
+  const Result<Bytes> file = ReadSmallFile(runtime_.disk(), kFolder, kBacklog, kFormatVersion);
+  if (!file && file.error().code != Code::kNotFound)
+    ReportUnreadable(runtime_, "the backlog of saved manifests", file.error());
+  std::string_view rest = file ? file->view() : std::string_view();
+  const auto age = [](const SavedManifest& saved) { return std::pair(saved.epoch, saved.manifest.version); };
+  uint64_t number = 0;
+  uint64_t size = 0;
+  while (GetVarint(rest, number) && GetVarint(rest, size) && number < kSlotCount && size <= rest.size()) {
+    const auto shard = static_cast<ShardId>(number);
+    const auto saved = Parse(Bytes::Copy(rest.substr(0, size)));
+    rest.remove_prefix(size);
+    if (!saved || (loaded.contains(shard) && age(loaded.at(shard)) >= age(*saved))) continue;
+    loaded.insert_or_assign(shard, *saved);
+    Set(shard, *saved);
+  }
+}
+
 void SavedManifests::Set(ShardId shard, std::optional<SavedManifest> saved) {
-  unwritten_[shard] = std::move(saved);
-  WriteSoon();
+  unwritten_[shard] = saved ? std::make_shared<const SavedManifest>(std::move(*saved)) : nullptr;
+  backlog_has_all_ = false;
+  WriteSoon(kWriteDelay);
 }
 
 void SavedManifests::AddRunsTo(ShardId shard, std::vector<const RunInfo*>& runs) const {
   const auto add = [&runs](const Manifest& manifest) {
     for (const RunInfo& run : manifest.runs) runs.push_back(&run);
   };
-  for (const Changes* changes : {&written_, &std::as_const(*in_flight_)}) {
+  for (const Changes* changes : {&written_, &in_flight_->own_files, &in_flight_->rest}) {
     const auto found = changes->find(shard);
     if (found == changes->end() || !found->second) continue;
     add(found->second->manifest);
@@ -61,37 +92,70 @@ void SavedManifests::AddRunsTo(ShardId shard, std::vector<const RunInfo*>& runs)
   }
 }
 
-void SavedManifests::WriteSoon() {
+void SavedManifests::WriteSoon(Duration delay) {
   if (writing_ || unwritten_.empty()) return;
   writing_ = true;
-  runtime_.After(kWriteDelay, life_.Bind([this] {
-    in_flight_->swap(unwritten_);
-    runtime_.Compute(
-        Pool::kCopy, [&disk = runtime_.disk(), changes = in_flight_] { return Write(disk, *changes); },
-        life_.Bind([this](const std::set<ShardId>& failed) { OnWritten(failed); }));
-  }));
+  runtime_.After(delay, life_.Bind([this] { BeginRound(); }));
+}
+
+void SavedManifests::BeginRound() {
+  Round round{.rest = std::exchange(unwritten_, {})};
+  // In turn, so that every shard gets its own file however often the others change.
+  while (!round.rest.empty() && round.own_files.size() < kFilesPerRound) {
+    const auto next = round.rest.lower_bound(next_own_file_);
+    next_own_file_ = round.own_files.insert(round.rest.extract(next != round.rest.end() ? next : round.rest.begin()))
+                         .position->first;
+  }
+  round.writes_backlog = !round.rest.empty() && !std::exchange(backlog_has_all_, true);
+  in_flight_ = std::make_shared<const Round>(std::move(round));
+  runtime_.Compute(
+      Pool::kCopy, [&disk = runtime_.disk(), round = in_flight_] { return Write(disk, *round); },
+      life_.Bind([this](const std::set<ShardId>& failed) { OnWritten(failed); }));
 }
 
 void SavedManifests::OnWritten(const std::set<ShardId>& failed) {
-  if (!failed.empty()) runtime_.Count("deep.manifest_saves_failed");
-  for (auto& [shard, saved] : std::exchange(*in_flight_, {})) {
-    written_.erase(shard);
-    (failed.contains(shard) ? unwritten_ : written_).try_emplace(shard, std::move(saved));
-    on_written_(shard);
+  if (!failed.empty()) {
+    runtime_.Count("deep.manifest_saves_failed");
+    backlog_has_all_ = false;
+  }
+  const std::shared_ptr<const Round> round = std::exchange(in_flight_, std::make_shared<Round>());
+  for (const Changes* changes : {&round->own_files, &round->rest}) {
+    for (const auto& [shard, saved] : *changes) {
+      if (failed.contains(shard) || changes == &round->rest) unwritten_.try_emplace(shard, saved);
+      const auto kept = failed.contains(shard) ? nullptr : saved;
+      if (std::exchange(written_[shard], kept) != kept || kept != saved) on_written_(shard);
+    }
   }
   writing_ = false;
-  WriteSoon();
+  WriteSoon(failed.empty() && !round->rest.empty() ? kBacklogDelay : kWriteDelay);
 }
 
-std::set<ShardId> SavedManifests::Write(Disk& disk, const Changes& changes) {
+std::set<ShardId> SavedManifests::Write(Disk& disk, const Round& round) {
   const bool has_folder = disk.MakeFolder(kFolder).has_value();
   std::set<ShardId> failed;
-  for (const auto& [shard, saved] : changes) {
+  if (round.writes_backlog) {
+    std::string backlog;
+    for (const Changes* changes : {&round.own_files, &round.rest}) {
+      for (const auto& [shard, saved] : *changes) {
+        if (!saved) continue;
+        const std::string entry = Encode(*saved);
+        PutVarint(backlog, shard);
+        PutVarint(backlog, entry.size());
+        backlog += entry;
+      }
+    }
+    if (!has_folder || !WriteSmallFile(disk, kFolder, kBacklog, kFormatVersion, backlog)) {
+      for (const auto& [shard, saved] : round.rest) failed.insert(shard);
+    }
+  }
+  for (const auto& [shard, saved] : round.own_files) {
     const std::string name = std::to_string(shard);
     if (!has_folder ||
         !(saved ? WriteSmallFile(disk, kFolder, name, kFormatVersion, Encode(*saved)) : Remove(disk, name)))
       failed.insert(shard);
   }
+  // If it stays, it only holds older manifests.
+  if (round.rest.empty() && failed.empty()) std::ignore = Remove(disk, kBacklog);
   return failed;
 }
 

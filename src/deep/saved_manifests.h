@@ -23,6 +23,9 @@ struct SavedManifest {
 // A holder's copy of each shard's last manifest, in one small file each. It lets a restarted holder answer reads at
 // once, and a salvage that finds no log starts from it. It is written late and may be old or absent, so nothing is ever
 // deleted on its word, and the files that it names stay until a later one is on the disk.
+//
+// A file takes two syncs, so a thousand shards that change together would be saved many seconds late. Many changes
+// therefore first go into one file, the backlog, and get their own files a few at a time.
 class SavedManifests {
  public:
   static constexpr uint32_t kFormatVersion = 1;
@@ -41,18 +44,29 @@ class SavedManifests {
   void AddRunsTo(ShardId shard, std::vector<const RunInfo*>& runs) const;
 
  private:
-  using Changes = std::map<ShardId, std::optional<SavedManifest>>;
+  using Changes = std::map<ShardId, std::shared_ptr<const SavedManifest>>;  // Null for a removal.
 
-  void WriteSoon();
-  // Blocks. Returns the shards whose change failed.
-  static std::set<ShardId> Write(Disk& disk, const Changes& changes);
+  // What one job on a worker writes.
+  struct Round {
+    Changes own_files;
+    Changes rest;
+    bool writes_backlog = false;  // With both.
+  };
+
+  void LoadBacklog(std::map<ShardId, SavedManifest>& loaded);
+  void WriteSoon(Duration delay);
+  void BeginRound();
+  // Blocks. Returns the shards whose change is not on the disk.
+  static std::set<ShardId> Write(Disk& disk, const Round& round);
   void OnWritten(const std::set<ShardId>& failed);
 
   Runtime& runtime_;
   Callback<ShardId> on_written_;
-  Changes unwritten_;
-  std::shared_ptr<Changes> in_flight_ = std::make_shared<Changes>();
+  Changes unwritten_;  // To their own files.
+  bool backlog_has_all_ = false;
+  std::shared_ptr<const Round> in_flight_ = std::make_shared<Round>();
   Changes written_;
+  ShardId next_own_file_ = 0;
   bool writing_ = false;
   Lifetime life_;
 };

@@ -39,7 +39,8 @@ class Stewards::Impl {
   deep::StewardParts& parts() { return parts_; }
 
   void SetDescent(ShardId shard, const Descent& descent) {
-    if (descent.since != 0) descents_[shard] = descent;
+    descents_.erase(shard);
+    if (descent.since != 0) descents_.emplace(shard, descent);
   }
   std::optional<Descent> DescentOf(ShardId shard) const {
     const auto found = descents_.find(shard);

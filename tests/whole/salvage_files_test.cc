@@ -115,13 +115,34 @@ TEST_F(SalvageOfFiles, AMergesInputsStandInForItsLostOutput) {
 TEST_F(SalvageOfFiles, ItWaitsForAHolderThatIsOnlySlow) {
   Put("k", "v");
   HandOver();
+  cluster.shape().settings.suspect_after = 5s;
+  Start("control-1");
   LoseEveryDiskBut("merge-1");
   SalvageOnceStuck();
-  world.RunFor(1900ms);
-  for (const char* name : {"write-1", "write-2"}) Cut("merge-1", name);
-  world.RunFor(1400ms);
-  world.HealAll();
+  world.RunFor(1500ms);
+  cluster.host("merge-1").Pause(true);
+  world.RunFor(2500ms);
+  cluster.host("merge-1").Pause(false);
   EXPECT_EQ(Read("k"), Values{"v"});
+}
+
+class SalvageOfManyShards : public SalvageScript {
+ protected:
+  static constexpr uint32_t kShards = 256;
+  SalvageOfManyShards() : SalvageScript({.shards = kShards, .merges = 1, .backups = 1}) {}
+};
+
+TEST_F(SalvageOfManyShards, ItKeepsWhatASlowDiskTookOverSecondsBefore) {
+  cluster.host("merge-1").drive().faults().delay = 10ms;
+  for (ShardId shard = 0; shard < kShards; ++shard) Put(cluster.TagIn(shard), "v");
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("deep.install_accepted") >= kShards; }, 60s));
+  world.RunFor(1500ms);
+  CutPowerOf(cluster.Nodes());
+  for (const char* name : {"write-1", "write-2", "backup-1"}) Wipe(name);
+  StartAll(cluster.Nodes());
+  world.RunFor(10s);
+  SalvageOnceStuck();
+  for (ShardId shard = 0; shard < kShards; ++shard) ASSERT_EQ(Read(cluster.TagIn(shard)), Values{"v"}) << shard;
 }
 
 }  // namespace

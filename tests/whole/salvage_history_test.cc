@@ -98,6 +98,10 @@ class OneShard : public SalvageScript {
     world.RunFor(500ms);
     return {nodes, cluster.etcd().Snapshot()};
   }
+  void LoseEtcdAndTheNodes() {
+    CutPowerOf(first_nodes);
+    RollBackEtcd({});
+  }
   void RollBackEtcd(const sim::FakeEtcd::Image& image) {
     cluster.host("control-1").Kill();
     cluster.etcd().RollBack(image);
@@ -114,10 +118,7 @@ TEST_F(OneShard, WritesAfterASalvageOutlastNodesThatEtcdHadForgotten) {
     ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   }
   HandOver();
-  cluster.host("control-1").Kill();
-  CutPowerOf(first_nodes);
-  cluster.etcd().Wipe();
-  Start("control-1");
+  LoseEtcdAndTheNodes();
   const std::vector<std::string> successors = SalvageOnNewNodes().first;
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   Put("k", "reloaded");

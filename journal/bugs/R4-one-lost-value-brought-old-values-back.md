@@ -1,0 +1,21 @@
+# R4. One lost value brought hundreds of other keys' old values back
+
+**Found by** a model reading the project's records, and shown on real processes by a model testing the core.
+
+**How it showed.** One hand-off overwrote 200 keys, deleted 200, and added one large value, whose file was then lost on both holders. After the salvage the 200 read old and the 200 were back.
+
+**Cause.** A run counted as lost if any of its files was.
+
+**Fix.** A run whose table is left stays. The manifest lists the lost value file with a size of zero, and reads and merges take a pointer into it for a tombstone (`LocalRun::Effective`). So those keys read as deleted, and not as their older values. They keep no version, so a reload with `IFNEWER` is taken.
+
+| Way | Why, or why not |
+|---|---|
+| Rewrite the table during the salvage | The table and the other value files may be on different holders, and the new file would have one copy and no manifest to keep it. |
+| A new field that lists the lost files | An owner of 0.2.0 would drop it, and its holders would then take a sound table for damaged. |
+| A size of zero | Chosen. Release 0.2.0 keeps it, and sees a file that nobody has, as before the salvage. It answers nothing wrongly. |
+
+**Test.** `SalvageOfFiles.ALostLargeValueBringsNoOldValueBack`, before and after a merge.
+
+**Cost.** One test of an empty list for each entry that is read or merged. Not measured. After a rollback to 0.2.0, such a shard is stuck again until that run has been merged or the upgrade is repeated.
+
+**What is left.** The log says how many value files went, and not which keys. If a *table* is lost, older values of its keys can still show again: nothing else knows which keys it had, and hiding every older key would lose far more.
