@@ -57,13 +57,6 @@ void ShardSteward::SkipTo(LogIndex upto, UnixMs time) {
   Append(std::move(next));
 }
 
-void ShardSteward::Salvage() {
-  const Manifest& committed = publisher_.committed();
-  if (census_) return;
-  census_.emplace(parts_.runtime, parts_.peers, parts_.map, shard_, committed.runs, WithHolders(committed.sources));
-  advance_.Request();
-}
-
 LogIndex ShardSteward::readable() const {
   const Manifest& committed = publisher_.committed();
   return committed.runs.empty() ? committed.covered : publisher_.readable();
@@ -110,7 +103,6 @@ bool ShardSteward::OnAskRelease(const Process& from, const AskRelease& ask) {
 void ShardSteward::Advance() {
   publisher_.Advance();
   SendOffer();
-  if (census_ && DropLostRuns()) return;
   if (offer_ && offer_->info().entries == 0 && offer_->info().upto > latest_.covered) {
     SkipTo(offer_->info().upto, offer_->info().time);
     return;
@@ -131,24 +123,6 @@ void ShardSteward::SendOffer() {
   if (offer_resend_.Due(parts_.runtime.Now(), parts_.peers.Suspected(merger))) {
     parts_.peers.Send(merger, deep::Offer{shard_, placement_.epoch, offer_->info()});
   }
-}
-
-// Returns whether it appended a manifest.
-bool ShardSteward::DropLostRuns() {
-  const auto lost = census_->Advance();
-  if (!lost) return false;
-  census_.reset();
-  Manifest next = latest_;
-  for (const RunInfo& run : *lost) {
-    if (std::erase(next.runs, run) == 0) continue;
-    parts_.runtime.Count("deep.runs_lost");
-    parts_.runtime.Log(Severity::kWarning,
-                       fmt::format("shard {}: salvage gives up {} keys, written by log records {} to {}", shard_,
-                                   run.entries, run.after + 1, run.upto));
-  }
-  next.salvaged = latest_.version + 1;
-  Append(std::move(next));
-  return true;
 }
 
 bool ShardSteward::FilesCopied() const {

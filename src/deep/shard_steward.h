@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 
-#include "deep/census.h"
 #include "deep/publisher.h"
 #include "deep/steward.h"
 #include "runtime/schedule.h"
@@ -30,14 +29,13 @@ class ShardSteward final : public Steward {
   void OnCommitted(const Manifest& manifest) override;
   void Offer(std::shared_ptr<const Run> run) override;
   void SkipTo(LogIndex upto, UnixMs time) override;
-  void Salvage() override;
   LogIndex readable() const override;
   void Describe(ShardReport& report) const override;
 
   const Epoch& epoch() const { return placement_.epoch; }
   const Manifest& committed() const { return publisher_.committed(); }
   void Tick() {
-    if (offer_ || census_ || !publisher_.settled()) advance_.Request();
+    if (offer_ || !publisher_.settled()) advance_.Request();
   }
   void OnHolderState(const Process& from, const HolderState& state);
   Verdict OnInstall(const Process& from, const Install& install);
@@ -53,7 +51,6 @@ class ShardSteward final : public Steward {
 
   void Advance();
   void SendOffer();
-  bool DropLostRuns();
   bool FilesCopied() const;
   std::vector<NodeId> WithHolders(std::vector<NodeId> sources) const;
   void OnKnowledgeChanged();
@@ -69,7 +66,6 @@ class ShardSteward final : public Steward {
   uint64_t deep_bytes_;  // Of the committed manifest.
   std::shared_ptr<const Run> offer_;
   Resend offer_resend_;
-  std::optional<Census> census_;
   std::map<NodeId, Probation> probations_;
   Deferred advance_;
   Deferred notify_;

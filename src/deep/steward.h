@@ -24,8 +24,6 @@ class Steward {
   virtual void Offer(std::shared_ptr<const Run> run) = 0;
   // No write lies in (covered, upto], so `covered` can advance with no run. `time` is the shard's at `upto`.
   virtual void SkipTo(LogIndex upto, UnixMs time) = 0;
-  // The operator accepts a loss: installs a manifest without the runs whose files no source that is up can give.
-  virtual void Salvage() = 0;
 
   // The `covered` of the newest committed manifest that a holder in this epoch is known to hold whole, or 0. Until that
   // passes a run, the owner keeps the run in its top.
