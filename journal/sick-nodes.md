@@ -94,5 +94,5 @@ with one of them three quarters of the time: better, but the line still follows 
 - A flooded node that is found down before it is named is relieved at once, but named only when its reports get through.
 - A node that is found down before it is named comes back with a clean record. On real machines a link capped to 10 Mbit/s, under a load of 25, flapped so for 18 s. That was before the witnesses, which do not address it.
 - A disk that fails one write in five passes the probe.
-- A controller syncs on its loop once in its life, when it first remembers its cluster. A version on a worker ([patch](patches/remember-off-the-loop.patch)) passed 300 seeds, but broke
+- A controller syncs on its loop once in its life, when it first remembers its cluster. A version on a worker (since [built](bugs/R44-a-controller-synced-on-its-loop.md)) passed 300 seeds, but broke
   `Scale.ANewLeaderFinishesTheFirstLayout` and `Decision.AChainOfThemNeedsNoLookupAndNoCommitBetween`, probably by shifting the start's timing. That was not traced.

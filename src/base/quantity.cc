@@ -81,6 +81,9 @@ Result<uint64_t> ParseSize(std::string_view text) {
 }
 
 Result<Duration> ParseDuration(std::string_view text) {
+  if (text.ends_with('M')) {
+    return Fail(Code::kInvalid, fmt::format("'{}' may mean minutes or months: give 'min', or days as 'd'", text));
+  }
   return Parse(text, "a time with a unit, such as 400ms, 30s, 10m or 24h", kTimes, kOtherTimes).map([](double nanos) {
     return Duration(std::llround(nanos));
   });

@@ -7,11 +7,12 @@
 namespace tercet::cli {
 
 std::vector<Flag> ClusterFlags::With(std::vector<Flag> more) {
-  more.insert(more.begin(), {
-                                {"--control", EndpointList(controllers), "The cluster's controllers."},
-                                {"--secret-file", SecretFile(secret), "The cluster's secret."},
-                                {"--dir", Text(dir, "DIR"), "A local cluster's folder, in place of those two."},
-                            });
+  more.insert(more.begin(),
+              {
+                  {"--control", EndpointList(controllers), "The cluster's controllers."},
+                  {"--secret-file", SecretFile(secret), "The cluster's secret."},
+                  {"--dir", Text(dir, "DIR"), "A local cluster's folder, in place of those two.", false, "--control"},
+              });
   return WithTlsFlags(std::move(more), tls, "--tls", "toward the cluster");
 }
 

@@ -127,6 +127,8 @@ Result<> RunController(ControlFlags flags) {
   PosixRuntime& runtime = **created;
   auto registry = ConnectEtcd(runtime, flags.etcd);
   if (!registry) return Fail(registry.error());
+  if (flags.runtime.tls && !std::ranges::all_of(flags.etcd, secure))
+    runtime.Log(Severity::kWarning, "the cluster uses TLS, but etcd is reached in the clear: give --etcd https URLs");
   const auto controller = Controller::Start(runtime, std::move(*registry), std::move(flags.controller));
   if (!controller) return Fail(controller.error());
   runtime.OnTerminate([&] { (*controller)->Leave([&runtime] { runtime.Stop(); }); });

@@ -149,6 +149,8 @@ class ControlLink::Impl {
     if (step->base && *step->base != version_) return false;
     if (step->cluster_id != options_.cluster_id || step->shard_count != options_.shard_count) return false;
     ApplyStep(*step, map_, changed);
+    for (const NodeInfo& node : step->nodes) runtime_.network().Anticipate(node.address);
+    for (const Address& controller : options_.controllers) runtime_.network().Anticipate(controller);
     version_ = step->version;
     return true;
   }

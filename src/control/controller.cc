@@ -39,7 +39,7 @@ class Service : public Controller {
                          .suspect_after = options_.settings.suspect_after,
                          .versions = options_.build.versions}),
         watch_(runtime, peers_, *registry_, options_.build),
-        guard_(runtime, peers_),
+        guard_(runtime, peers_, [this] { runtime_.Post(term_.Bind([this] { OnFirstRelease(); })); }),
         http_(runtime, [this](std::string_view path) { return Get(path); }),
         election_(runtime, *registry_, options_.advertise.value_or(options_.listen),
                   {.elected = [this](const Registry::Expect& key) { Load(key); },
@@ -117,11 +117,18 @@ class Service : public Controller {
       election_.StepDown(free.error().message, FirstReleaseGuard::kListenFor);
       return;
     }
-    guard_.Pass();
+    if (records->cluster) guard_.Pass();
     ledger_ = std::make_unique<Ledger>(runtime_, *registry_, election_key, items,
                                        [this] { election_.StepDown("etcd no longer has its election key"); });
     leader_ =
         std::make_unique<Leader>(runtime_, peers_, options_, memory_, watch_, *ledger_, *records, election_.succeeds());
+  }
+
+  void OnFirstRelease() {
+    if (!leader_) return;
+    if (leader_->has_cluster()) return guard_.Pass();
+    if (const Result<> free = guard_.Objection(); !free)
+      election_.StepDown(free.error().message, FirstReleaseGuard::kListenFor);
   }
 
   Result<> CheckVersion(const Records& records) const {

@@ -28,6 +28,7 @@ class Leader {
   std::optional<Address> AddressOf(NodeId node) const;
   // How many nodes are in touch. All, while they are still arriving.
   size_t audience() const;
+  bool has_cluster() const { return stage_ != Stage::kFounding; }
   Version version() { return upgrader_.Settled(); }
 
  private:

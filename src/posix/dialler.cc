@@ -24,28 +24,15 @@ Dialler::~Dialler() {
   if (socket_) loop_.Unwatch(socket_.get(), *this);
 }
 
-void Dialler::Start(const Address& address, WorkerPool& resolver) {
-  if (const auto endpoint = NumericEndpoint(address)) {
-    endpoints_.push_back(*endpoint);
+void Dialler::Start(const Address& address, HostNames& names) {
+  names.Find(address, weak_from_this(), [this](HostNames::Found found) {
+    if (found) {
+      endpoints_ = std::move(*found);
+    } else {
+      error_ = found.error();
+    }
     TryNext();
-    return;
-  }
-  auto found = std::make_shared<Result<std::vector<Endpoint>>>();
-  resolver.Run(
-      [found, address, weak = weak_from_this()] {
-        // While the name service is down, dials are given up faster than lookups end.
-        if (!weak.expired()) *found = Resolve(address);
-      },
-      [found, weak = weak_from_this()] {
-        const auto self = weak.lock();
-        if (!self) return;
-        if (*found) {
-          self->endpoints_ = std::move(**found);
-        } else {
-          self->error_ = found->error();
-        }
-        self->TryNext();
-      });
+  });
 }
 
 void Dialler::TryNext() {

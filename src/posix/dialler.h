@@ -6,7 +6,7 @@
 
 #include "posix/endpoint.h"
 #include "posix/event_loop.h"
-#include "posix/worker_pool.h"
+#include "posix/host_names.h"
 
 namespace tercet::posix {
 
@@ -18,7 +18,7 @@ class Dialler final : public EventLoop::Watcher, public std::enable_shared_from_
       : loop_(loop), source_(source), done_(std::move(done)) {}
   ~Dialler() override;
 
-  void Start(const Address& address, WorkerPool& resolver);
+  void Start(const Address& address, HostNames& names);
 
  private:
   void OnEvents(uint32_t events) override;

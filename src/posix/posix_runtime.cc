@@ -5,11 +5,11 @@
 #include <sys/resource.h>
 
 #include <array>
-#include <cstdio>
 
 #include "base/check.h"
 #include "posix/data_folder.h"
 #include "posix/log_line.h"
+#include "posix/log_sink.h"
 #include "posix/scheduling.h"
 #include "posix/tcp_network.h"
 #include "posix/terminate_signal.h"
@@ -84,7 +84,7 @@ class Impl final : public PosixRuntime {
 
   void Log(Severity severity, std::string_view text) override {
     if (severity < log_from_) return;
-    std::ignore = std::fputs(LogLine(std::chrono::system_clock::now(), severity, text).c_str(), stderr);
+    WriteToStderr(LogLine(std::chrono::system_clock::now(), severity, text));
   }
 
   void Halt(std::string_view why) override {

@@ -72,7 +72,7 @@ std::unique_ptr<Stream> TcpNetwork::Dial(const Address& address, const TlsContex
   };
   const auto dialler = std::make_shared<Dialler>(loop_, source_, std::move(done));
   connection->Hold(dialler);
-  dialler->Start(address, helper_);
+  dialler->Start(address, names_);
   return connection->MakeStream();
 }
 

@@ -7,6 +7,7 @@
 
 #include "posix/endpoint.h"
 #include "posix/event_loop.h"
+#include "posix/host_names.h"
 #include "posix/input_buffer.h"
 #include "posix/stranger_turns.h"
 #include "posix/tls_context.h"
@@ -28,6 +29,7 @@ class TcpNetwork final : public Network {
   Result<std::unique_ptr<Listener>> Listen(const Address& address, Callback<std::unique_ptr<Stream>> accept) override;
   std::unique_ptr<Stream> Connect(const Address& address) override;
   std::unique_ptr<Stream> ConnectToEtcd(const Address& address, bool tls) override;
+  void Anticipate(const Address& address) override { names_.Anticipate(address); }
   size_t descriptor_limit() const override { return descriptor_limit_; }
   std::map<std::string, int64_t> CertificateExpiries() const override;
 
@@ -41,6 +43,7 @@ class TcpNetwork final : public Network {
   WorkerPool& helper_;
   std::optional<Endpoint> source_;
   const size_t descriptor_limit_ = sysconf(_SC_OPEN_MAX);
+  HostNames names_{helper_};
   Block shared_input_;
   StrangerTurns strangers_{loop_};
   std::unique_ptr<TlsContext> tls_;

@@ -154,6 +154,10 @@ void TlsContext::LookForChange() {
         if (look->fingerprint == known && !retry) return;
         look->context = Load(options);
         if (look->context) look->validity = ValidityOf(look->context->get());
+        if (look->validity.until && *look->validity.until < std::time(nullptr)) {
+          look->context = Fail(Code::kInvalid,
+                               fmt::format("an authority of the TLS certificate {} has expired", options.cert_file));
+        }
         look->premature = look->validity.from > std::time(nullptr);
         if (look->premature) {
           look->context =

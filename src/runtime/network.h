@@ -78,6 +78,8 @@ class Network {
   virtual std::unique_ptr<Stream> Connect(const Address& address) = 0;
   // Listen and Connect use TLS if the cluster does. etcd has certificates of its own, and its URL says whether to.
   virtual std::unique_ptr<Stream> ConnectToEtcd(const Address& address, bool /*tls*/) { return Connect(address); }
+  // Says that `address` may be dialled some day, when its name might not be found any more.
+  virtual void Anticipate(const Address& /*address*/) {}
 
   // How many streams and files the process can have open at once. See runtime/descriptor_shares.h.
   virtual size_t descriptor_limit() const = 0;

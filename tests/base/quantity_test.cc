@@ -21,6 +21,7 @@ TEST(Quantity, TimesNeedAUnit) {
   EXPECT_EQ(ParseDuration("10m"), 10min);
   EXPECT_EQ(ParseDuration("0"), 0s);
   EXPECT_FALSE(ParseDuration("30"));
+  EXPECT_FALSE(ParseDuration("1M"));
 }
 
 TEST(Quantity, CountsAreWhole) {

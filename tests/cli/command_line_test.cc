@@ -26,6 +26,7 @@ class CommandLineTest : public testing::Test {
     const Command serve{.name = "serve",
                         .flags = {{"--data-dir", Text(data_, "DIR"), "", kRequired},
                                   {"--control", EndpointList(controllers_), ""},
+                                  {"--dir", Text(dir_, "DIR"), "", false, "--control"},
                                   SetFlag(settings_)},
                         .run = [] { return Result<>(); },
                         .takes_config = true};
@@ -39,6 +40,7 @@ class CommandLineTest : public testing::Test {
 
   const std::string config_ = testing::TempDir() + "config-" + std::to_string(getpid());
   std::string data_;
+  std::string dir_;
   std::vector<Address> controllers_;
   Settings settings_;
 };
@@ -57,6 +59,13 @@ TEST_F(CommandLineTest, FlagsWinOverTheFile) {
   EXPECT_EQ(controllers_, (std::vector<Address>{{"c", 3}}));
   EXPECT_EQ(settings_.top_bytes, 2 * kMiB);
   EXPECT_EQ(settings_.merge_threads, 5U);
+}
+
+TEST_F(CommandLineTest, AFlagWinsOverItsRivalInTheFile) {
+  EXPECT_EQ(Run({"serve", "--data-dir=d", "--control=c:3"}, "dir = 'other'"), "");
+  EXPECT_EQ(dir_, "");
+  EXPECT_EQ(Run({"serve", "--data-dir=d"}, "dir = 'other'"), "");
+  EXPECT_EQ(dir_, "other");
 }
 
 TEST_F(CommandLineTest, ListsTakeCommasAndRepeats) {

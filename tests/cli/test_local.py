@@ -191,3 +191,14 @@ def test_a_folder_that_has_served_gets_a_new_cluster_only_on_an_order(tmp_path):
         cluster.wait_status(lambda status: "tercet create" in json.dumps(status), what="the advice")
         assert "is created" in cluster.run("create").stdout
         assert cluster.wait_settled()["cluster_id"] != first
+
+
+def test_commands_on_a_copy_of_the_folder_leave_the_original_alone(tmp_path):
+    with Cluster(tmp_path / "cluster", shards=4, write=2, merge=1, backup=2) as cluster:
+        copy = tmp_path / "copy"
+        copy.mkdir()
+        for name in ("cluster.json", "secret"):
+            shutil.copy(cluster.dir / name, copy)
+        assert "is a copy" in tercet("remove", "backup-2", "--dir", copy, check=False).stderr
+        tercet("local", "down", "--dir", copy)
+        assert {node["state"] for node in cluster.status()["nodes"]} == {"up"}

@@ -16,11 +16,14 @@ using testing::HasSubstr;
 // Gives one answer to every request.
 class Member {
  public:
-  Member(sim::World& world, const std::string& host, unsigned status, std::string_view body)
-      : answer_(fmt::format("HTTP/1.1 {} -\r\nContent-Length: {}\r\n\r\n{}", status, body.size(), body)) {
+  Member(sim::World& world, const std::string& name, unsigned status, std::string_view body)
+      : host(world.AddHost(name)),
+        answer_(fmt::format("HTTP/1.1 {} -\r\nContent-Length: {}\r\n\r\n{}", status, body.size(), body)) {
     const auto accept = [this](std::unique_ptr<Stream> stream) { callers_.emplace_back(std::move(stream), answer_); };
-    listener_ = world.AddHost(host).Boot().network().Listen({host, 2379}, accept).value();
+    listener_ = host.Boot().network().Listen({name, 2379}, accept).value();
   }
+
+  sim::Host& host;
 
  private:
   struct Caller final : StreamHandler {
@@ -52,6 +55,8 @@ class EtcdAnswers : public testing::Test {
     registry_ = ConnectEtcd(runtime_, urls_).value();
   }
 
+  void SlowDown(Duration delay) { world_.SlowHost(members_.back().host, {delay}); }
+
   Result<int64_t> Commit() {
     return Wait<int64_t>([&](auto done) { registry_->Commit({}, {{"/k", "v"}}, done); });
   }
@@ -64,7 +69,7 @@ class EtcdAnswers : public testing::Test {
   Result<T> Wait(Ask ask) {
     std::optional<Result<T>> answer;
     ask([&](Result<T> result) { answer = std::move(result); });
-    world_.RunUntil([&] { return answer.has_value(); }, 5s);
+    world_.RunUntil([&] { return answer.has_value(); }, 20s);
     return std::move(answer).value();
   }
 
@@ -98,6 +103,16 @@ TEST_F(EtcdAnswers, AMemberThatRefusesIsPassedOver) {
   EXPECT_THAT(Commit().error().message, HasSubstr("enable-grpc-gateway"));
   EXPECT_EQ(Commit(), 7);
   EXPECT_EQ(Commit(), 7);
+}
+
+TEST_F(EtcdAnswers, ThatComeLateTeachItToWait) {
+  Add(200, R"({"header": {"revision": "7"}, "succeeded": true})");
+  ASSERT_EQ(Commit(), 7);
+  SlowDown(1200ms);
+  int failures = 0;
+  while (!Commit() && failures < 10) ++failures;
+  EXPECT_LT(failures, 5);
+  for (int i = 0; i < 5; ++i) EXPECT_EQ(Commit(), 7);
 }
 
 }  // namespace

@@ -296,6 +296,16 @@ TEST(Founding, BlankNodesAreNoOrderToCreateACluster) {
   EXPECT_THAT(rig.Status().dump(), HasSubstr("tercet create"));
 }
 
+TEST(Founding, AControllerWhoseDiskHangsStillLeads) {
+  Rig rig({.controllers = 1});
+  rig.controller(0).StallPool(Pool::kLog, true);
+  EXPECT_TRUE(rig.AwaitHealthy());
+  EXPECT_THAT(rig.controller(0).drive().Files(), testing::IsEmpty()) << "it has written on its loop";
+  rig.controller(0).StallPool(Pool::kLog, false);
+  rig.world.RunFor(1s);
+  EXPECT_THAT(rig.controller(0).drive().Files(), testing::ElementsAre("controller/cluster"));
+}
+
 TEST(Founding, NeverGivesUpOnTheExpectedNodes) {
   Rig rig({.write = 3, .merge = 1, .backup = 1});
   rig.Kill("write-3");

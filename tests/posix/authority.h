@@ -10,7 +10,8 @@ namespace tercet::posix {
 // A certificate authority made for one test.
 class Authority {
  public:
-  Authority() : certificate_(Sign(key_.get(), "authority", NID_basic_constraints, "critical,CA:TRUE", 1h)) {
+  explicit Authority(Duration valid_for = 1h)
+      : certificate_(Sign(key_.get(), "authority", NID_basic_constraints, "critical,CA:TRUE", valid_for)) {
     PEM_write_bio_X509(Output(folder_ / "ca.pem").get(), certificate_.get());
   }
 

@@ -8,8 +8,10 @@
 #include <set>
 #include <thread>
 
+#include "posix/fd.h"
 #include "posix/fixture.h"
 #include "posix/log_line.h"
+#include "posix/log_sink.h"
 #include "posix/terminate_signal.h"
 
 namespace tercet::posix {
@@ -38,6 +40,23 @@ TEST_F(Loop, TimersRunInOrderAndNeverEarly) {
   runtime_->After(Duration::max(), [] { ADD_FAILURE(); });
   ASSERT_TRUE(runtime_->Run());
   EXPECT_THAT(order, ElementsAre(0, 1, 2));
+}
+
+TEST_F(Loop, GoesOnWhileNobodyReadsItsLog) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const Fd reader(ends[0]);
+  const Fd saved(dup(STDERR_FILENO));
+  dup2(Fd(ends[1]).get(), STDERR_FILENO);
+  for (int i = 0; i < 3000; ++i) runtime_->Log(Severity::kError, std::string(1000, 'x'));
+
+  std::string text;
+  std::array<char, 4096> piece{};
+  while (!text.ends_with("stderr was not read\n"))
+    text.append(piece.data(), read(reader.get(), piece.data(), piece.size()));
+  DrainStderr();
+  dup2(saved.get(), STDERR_FILENO);
+  EXPECT_LT(text.size(), 3'000'000U);
 }
 
 TEST_F(Loop, InAStreamAnIdleLoopRestsBetweenTurns) {

@@ -133,6 +133,18 @@ TEST_F(Tls, ARenewedCertificateWaitsUntilItIsValid) {
   EXPECT_EQ(Visit({.tls = other_.Trust()}), "welcome");
 }
 
+TEST_F(Tls, ARenewalUnderAnExpiredAuthorityIsNotTaken) {
+  Authority expired(-1h);
+  TlsOptions files = authority_.Issue();
+  files.ca_file = expired.Trust().ca_file;
+  Serve(files);
+  const TlsOptions renewed = expired.Issue();
+  std::filesystem::rename(renewed.cert_file, files.cert_file);
+  std::filesystem::rename(renewed.key_file, files.key_file);
+  ASSERT_TRUE(AwaitEvent("tls.reload_failed"));
+  EXPECT_EQ(Visit({.tls = authority_.Trust()}), "welcome");
+}
+
 TEST_F(Tls, TheExpiryIsThatOfTheChainsFirstToGo) {
   for (const auto& [leaf, expected] : {std::pair(10min, 10min), {600min, 60min}}) {
     const auto runtime = MakeRuntime({.tls = authority_.Issue("IP:127.0.0.1", leaf)});

@@ -188,6 +188,34 @@ TEST_P(FirstRelease, AControllerChangesNothingWhileOldNodesRun) {
   ExpectEveryValueRight();
 }
 
+TEST_P(FirstRelease, AControllerRebuildsNoEtcdWhileOldNodesRun) {
+  cluster_.etcd().Wipe();
+  etcd_.clear();
+  Runtime& old_node = cluster_.host("write-2").Boot();
+  ASSERT_TRUE(Succeeded(cluster_.Start("control-1")));
+  for (int call = 0; call < 50; ++call) {
+    const auto caller = old_node.network().Connect(cluster_.AddressOf("control-1"));
+    caller->Write(FirstReleasesGreeting());
+    world_.RunFor(300ms);
+  }
+  EXPECT_TRUE(EtcdUntouched());
+
+  StartAll();
+  ExpectEveryValueRight();
+}
+
+TEST_P(FirstRelease, AControllerFindsOldNodesThatDoNotCallIt) {
+  const Address listed{"127.0.0.2", 15901};
+  std::vector<std::unique_ptr<Stream>> callers;
+  const auto old_node =
+      world_.AddHost(listed.host).Boot().network().Listen(listed, [&](std::unique_ptr<Stream> stream) {
+        callers.emplace_back(std::move(stream))->Write(FirstReleasesGreeting());
+      });
+  ASSERT_TRUE(Succeeded(cluster_.Start("control-1")));
+  world_.RunFor(15s);
+  EXPECT_TRUE(EtcdUntouched());
+}
+
 INSTANTIATE_TEST_SUITE_P(Stored, FirstRelease, testing::Values(0, 1),
                          [](const auto& info) { return info.param == 0 ? "Stopped" : "Killed"; });
 

@@ -163,6 +163,7 @@ TEST_F(Owner, AMemberWithADamagedLogDoesNotSayWhereItEnds) {
 
 TEST_F(Owner, ANewOneReadsNothingOlderThanItsLogWhileItReplays) {
   Put("k", "new");
+  world.RunFor(50ms);  // If the standby lacked that write, the change of epoch itself would need a read.
   for (const std::string& name : cluster.Nodes()) cluster.host(name).StallPool(Pool::kRead, true);
   cluster.host(owner).Kill();
   ASSERT_TRUE(AwaitNewOwner());

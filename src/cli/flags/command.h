@@ -24,6 +24,8 @@ struct Flag {
   Value value;
   std::string help;
   bool required = false;
+  std::string
+      rival;  // Another way to say the same. If the command line has that flag, a file's value for this is void.
 };
 
 // One command of the program. `run` owns the variables that the flags fill.

@@ -12,6 +12,7 @@
 #include "base/version.h"
 #include "cli/flags/config_file.h"
 #include "cli/flags/suggest.h"
+#include "posix/log_sink.h"
 
 namespace tercet::cli {
 namespace {
@@ -76,6 +77,9 @@ Result<> MergeConfig(Parsed& parsed, const std::list<Parsed>& all) {
   }
   auto file = ReadConfigFile(parsed.config, known);
   if (!file) return Fail(file.error());
+  for (const Flag& flag : parsed.command->flags) {
+    if (!flag.rival.empty() && !parsed.words[flag.rival].empty()) file->erase(flag.name);
+  }
   for (auto& [name, words] : parsed.words) {
     const auto& from_file = (*file)[name];
     if (words.empty() || name == kSetFlag) words.insert(words.begin(), from_file.begin(), from_file.end());
@@ -118,7 +122,8 @@ int Run(const Command& command) {
     if (error.code() == std::errc::broken_pipe) return kExitFailure;  // Its reader, such as head, has seen enough.
     done = Fail(Code::kIo, error.what());
   }
-  if (!done) fmt::print(stderr, "tercet: {}\n", done.error().message);
+  if (!done) posix::WriteToStderr(fmt::format("tercet: {}\n", done.error().message));
+  posix::DrainStderr();
   return done ? 0 : kExitFailure;
 }
 

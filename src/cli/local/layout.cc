@@ -1,6 +1,7 @@
 #include "cli/local/layout.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -20,6 +21,13 @@ namespace {
 
 constexpr int kFormatVersion = 1;
 constexpr size_t kHostsPerSubnet = 250;
+
+// The same after a rename, and different in a copy.
+std::string FolderId(const std::string& dir) {
+  struct stat folder {};
+  stat(dir.c_str(), &folder);
+  return fmt::format("{}/{}", folder.st_dev, folder.st_ino);
+}
 
 // The zone with the fewest members of the role, and then with the fewest of all.
 std::string NextZone(const Layout& layout, std::string_view role) {
@@ -52,6 +60,10 @@ Result<Layout> Layout::Load(const std::string& dir) {
     layout.zones = json.value("zones", 0U);
     layout.is_new = json.value("is_new", false);
     layout.dir = std::filesystem::canonical(dir);
+    layout.is_copy = json.value("folder", FolderId(dir)) != FolderId(dir);
+    for (Member& member : layout.members) {
+      if (layout.is_copy) member.child.birth.clear();
+    }
     return layout;
   } catch (const std::exception& error) {
     return Fail(Code::kCorrupt, fmt::format("{} is damaged: {}", path, error.what()));
@@ -63,6 +75,7 @@ Result<> Layout::Save() const {
   stored["version"] = kFormatVersion;
   stored["zones"] = zones;
   stored["is_new"] = is_new;
+  stored["folder"] = FolderId(dir);
   auto listed = nlohmann::ordered_json::array();
   for (const Member& member : members) {
     if (member.child.pid == 0) continue;  // Never started. A script that signalled pid 0 would hit itself.
@@ -127,6 +140,11 @@ std::vector<Member*> Layout::WithRole(std::string_view role) {
 }
 
 Result<ClusterAccess> Layout::Access() const {
+  if (is_copy) {
+    return Fail(Code::kInvalid, fmt::format("{0} is a copy that has never run, and its addresses are the original's; "
+                                            "start it with 'tercet local up --dir {0}' once that is stopped",
+                                            dir));
+  }
   ClusterAccess access{.controllers = Controllers(), .source_host = std::string(kAdminHost)};
   if (tls) access.tls = TlsOptions{.ca_file = CertPath(kAuthority)};
   return SecretFile(access.secret).take(SecretPath()).map([&] { return access; });

@@ -46,6 +46,7 @@ struct Layout {
   std::string etcd_token;            // Drawn anew whenever etcd starts from nothing.
   uint32_t zones = 0;                // How many the members are dealt over, if any.
   bool is_new = false;               // It has never served, so its controllers may create the cluster.
+  bool is_copy = false;              // Of another folder, whose processes these members are.
 
   // Fails with kNotFound if `dir` holds no cluster.
   static Result<Layout> Load(const std::string& dir);

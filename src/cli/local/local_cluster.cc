@@ -113,6 +113,7 @@ Result<> Start(Layout& layout, const std::vector<Member*>& stopped) {
   }
   auto result = (etcd.empty() ? Result<>() : CheckEtcdInstalled(layout)).and_then([&] { return EnsureSecret(layout); });
   if (!result) return result;
+  layout.is_copy = false;
   result = StartEtcd(layout, etcd);
   for (const bool nodes : {false, true}) {
     for (Member* member : stopped) {

@@ -119,6 +119,8 @@ class Etcd : public Registry {
     Call("lease/revoke", {{"ID", std::to_string(lease)}}, std::move(done), [](const Json&) { return Result<>(); });
   }
 
+  Duration read_time() const override { return client_.LastDelay("/v3/kv/range"); }
+
   void Survey(const MemberState& each) override {
     const auto read = [](const Json& reply) -> Result<> {
       const std::string errors = reply.value("errors", Json::array()).dump();

@@ -15,6 +15,9 @@ namespace http = boost::beast::http;
 
 constexpr size_t kMaxConnections = 64;
 constexpr uint64_t kMaxReplyBytes = 64 * kMiB;
+// A few requests that have timed out go on, to show whether the server is only slow.
+constexpr ptrdiff_t kMostLate = 8;
+constexpr Duration kLongestDelay = 8s;
 
 }  // namespace
 
@@ -30,7 +33,8 @@ class HttpClient::Connection : public StreamHandler {
   }
 
   size_t server() const { return server_; }
-  bool idle() const { return !done_; }
+  bool idle() const { return !parser_; }
+  bool late() const { return parser_ && !done_; }
 
   void Start(std::string_view path, std::string_view body, Duration timeout, Callback<Result<Reply>> done) {
     parser_.emplace();
@@ -40,15 +44,14 @@ class HttpClient::Connection : public StreamHandler {
         fmt::format("POST {} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\nContent-Length: {}\r\n\r\n",
                     path, ToString(client_.servers_[server_].address), body.size()));
     stream_->Write(body);
+    path_ = path;
+    began_ = client_.runtime_.Now();
     timeout_ = timeout;
     RestartTimer();
     done_ = std::move(done);
   }
 
-  Callback<Result<Reply>> TakeCallback() {
-    timer_.Reset();
-    return std::exchange(done_, nullptr);
-  }
+  Callback<Result<Reply>> TakeCallback() { return std::exchange(done_, nullptr); }
 
   size_t OnInput(const Bytes& input) override {
     if (!idle()) RestartTimer();
@@ -62,6 +65,9 @@ class HttpClient::Connection : public StreamHandler {
     } else if (parser_->is_done()) {
       const bool reusable = parser_->keep_alive() && used == input.size();
       Reply reply{parser_->get().result_int(), std::move(parser_->get().body())};
+      parser_.reset();
+      timer_.Reset();
+      if (reply.ok()) client_.delays_[path_] = std::min(client_.runtime_.Now() - began_, kLongestDelay);
       client_.Finish(id_, std::move(reply), reusable);
     }
     return used;
@@ -73,13 +79,24 @@ class HttpClient::Connection : public StreamHandler {
   // A long answer may take any time, as long as it keeps coming.
   void RestartTimer() {
     timer_.Reset();
-    client_.runtime_.After(timeout_, timer_.Bind([this] { Abort("no answer in time"); }));
+    client_.runtime_.After(timeout_, timer_.Bind([this] { OnTimeout(); }));
   }
 
-  void Abort(std::string_view why) {
-    client_.Finish(id_, Fail(Code::kTimeout, fmt::format("{}: {}", ToString(client_.servers_[server_].address), why)),
-                   false);
+  void OnTimeout() {
+    const auto is_late = [](const auto& entry) { return entry.second->late(); };
+    if (late() || std::ranges::count_if(client_.connections_, is_late) >= kMostLate) return Abort(kNoAnswer);
+    timeout_ = kLongestDelay;
+    RestartTimer();
+    client_.Answer(*this, Failure(kNoAnswer));
   }
+
+  Result<Reply> Failure(std::string_view why) const {
+    return Fail(Code::kTimeout, fmt::format("{}: {}", ToString(client_.servers_[server_].address), why));
+  }
+
+  void Abort(std::string_view why) { client_.Finish(id_, Failure(why), false); }
+
+  static constexpr std::string_view kNoAnswer = "no answer in time";
 
   HttpClient& client_;
   uint64_t id_;
@@ -87,6 +104,8 @@ class HttpClient::Connection : public StreamHandler {
   std::unique_ptr<Stream> stream_;
   Callback<Result<Reply>> done_;
   std::optional<http::response_parser<http::string_body>> parser_;
+  std::string path_;
+  Instant began_;
   Duration timeout_{};
   Lifetime timer_;
 };
@@ -109,16 +128,24 @@ void HttpClient::Post(std::string_view path, std::string_view body, Duration tim
     ++last_id_;
     usable = connections_.emplace(last_id_, std::make_unique<Connection>(*this, last_id_, current_)).first;
   }
-  usable->second->Start(path, body, timeout, std::move(done));
+  usable->second->Start(path, body, timeout + 2 * LastDelay(path), std::move(done));
+}
+
+Duration HttpClient::LastDelay(std::string_view path) const {
+  const auto found = delays_.find(path);
+  return found == delays_.end() ? Duration() : found->second;
 }
 
 void HttpClient::Finish(uint64_t id, Result<Reply> reply, bool reusable) {
-  Connection& connection = *connections_.at(id);
+  const std::unique_ptr<Connection> ended = reusable ? nullptr : std::move(connections_.extract(id).mapped());
+  Answer(reusable ? *connections_.at(id) : *ended, std::move(reply));
+}
+
+void HttpClient::Answer(Connection& connection, Result<Reply> reply) {
   auto done = connection.TakeCallback();
-  const bool failed = done && (!reply || !reply->ok());
-  if (failed && connection.server() == current_) current_ = (current_ + 1) % servers_.size();
-  if (!reusable) connections_.erase(id);
-  if (done) done(std::move(reply));
+  if (!done) return;
+  if ((!reply || !reply->ok()) && connection.server() == current_) current_ = (current_ + 1) % servers_.size();
+  done(std::move(reply));
 }
 
 }  // namespace tercet::control

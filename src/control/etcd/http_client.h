@@ -28,16 +28,20 @@ class HttpClient {
   ~HttpClient();
 
   // Fails with kTimeout. After that, or a reply that is not ok, the next request goes to the next server. Nothing is
-  // retried.
+  // retried. The timeout grows with the time that the last good answer at this path took, even one that came too late.
   void Post(std::string_view path, std::string_view body, Duration timeout, Callback<Result<Reply>> done);
+  Duration LastDelay(std::string_view path) const;
 
  private:
   class Connection;
 
+  // Tells the caller of the connection's request.
+  void Answer(Connection& connection, Result<Reply> reply);
   void Finish(uint64_t id, Result<Reply> reply, bool reusable);
 
   Runtime& runtime_;
   std::vector<Server> servers_;
+  std::map<std::string, Duration, std::less<>> delays_;  // By path.
   size_t current_ = 0;
   uint64_t last_id_ = 0;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;

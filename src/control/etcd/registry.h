@@ -40,6 +40,8 @@ class Registry {
   // Fails with kStale if the lease has expired.
   virtual void RenewLease(int64_t lease, Callback<Result<>> done) = 0;
   virtual void RevokeLease(int64_t lease, Callback<Result<>> done) = 0;
+  // How long its latest read took.
+  virtual Duration read_time() const { return {}; }
 
   // Asks each member how it is, and calls back once for each, with its address. kNoSpace means that etcd is full.
   using MemberState = std::function<void(const std::string&, const Result<>&)>;

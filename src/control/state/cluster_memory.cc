@@ -100,9 +100,14 @@ ClusterRecord ClusterMemory::Signed(ClusterRecord cluster) const {
 void ClusterMemory::Remember(const ClusterRecord& cluster) {
   if (cluster_) return;
   cluster_ = cluster;
-  if (const auto saved = WriteSmallFile(runtime_.disk(), kFolder, kFile, kVersion, Encode(cluster)); !saved) {
-    runtime_.Halt("the data folder can't be written: " + saved.error().message);
-  }
+  runtime_.Compute(
+      Pool::kLog,
+      [&disk = runtime_.disk(), bytes = Encode(cluster)] {
+        return WriteSmallFile(disk, kFolder, kFile, kVersion, bytes);
+      },
+      life_.Bind([this](const Result<>& saved) {
+        if (!saved) runtime_.Halt("the data folder can't be written: " + saved.error().message);
+      }));
 }
 
 }  // namespace tercet::control

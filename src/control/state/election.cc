@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/quantity.h"
 #include "control/state/records.h"
 
 namespace tercet::control {
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration kLease = 2s;  // The shortest that etcd grants.
 // A little longer than the lease, which etcd restarts when it changes its own leader.
 constexpr Duration kPatience = 2500ms;
+constexpr Duration kSlow = 1s;
 constexpr Duration kTick = 250ms;
 constexpr Duration kComplaintInterval = 30s;
 
@@ -60,10 +62,16 @@ void Election::EndTerm(std::string why, Instant stand_at, Task revoked) {
 }
 
 void Election::Tick() {
-  if (lease_ && runtime_.Now() - renewed_at_ > kPatience) StepDown("etcd has not renewed its lease");
+  if (lease_ && runtime_.Now() - renewed_at_ > kPatience + Slack()) StepDown("etcd has not renewed its lease");
   if (lease_) Renew();
+  if (staking_ && staked_lease_) registry_.RenewLease(*staked_lease_, [](const Result<>&) {});
+  if (registry_.read_time() > kSlow)
+    Complain(fmt::format("etcd is slow: a read took {}", FormatDuration(registry_.read_time())));
   Observe();
 }
+
+// A slow etcd stretches every wait. The lease counts whole seconds, so a quick one adds nothing.
+Duration Election::Slack() const { return std::chrono::floor<std::chrono::seconds>(3 * registry_.read_time()); }
 
 void Election::Observe() {
   registry_.List(std::string(kElectionPrefix), round_.Bind([this](const Result<std::vector<Registry::Item>>& items) {
@@ -104,41 +112,42 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
     succeeds_ = true;
     redirect_ = {.why = fmt::format("the controller at {} leads", ToString(claim.address))};
     if (claim.address.port != 0 && !IsWildcard(claim.address)) redirect_.leader = claim.address;
-    if (challenge == nullptr && hooks_.audience() > 0) Stake(ChallengeKey(), 0, [](int64_t, int64_t, Instant) {});
+    if (challenge == nullptr && hooks_.audience() > 0) Stake(ChallengeKey(), 0, [](int64_t, int64_t) {});
     return;
   }
   redirect_.leader.reset();
   if (runtime_.Now() < stand_at_) return;
   redirect_.why = "the controllers are electing a leader";
-  Stake(LeaderKey(), holder != nullptr ? holder->revision : 0, [this](int64_t lease, int64_t revision, Instant asked) {
+  Stake(LeaderKey(), holder != nullptr ? holder->revision : 0, [this](int64_t lease, int64_t revision) {
     round_.Reset();
     lease_ = lease;
     revision_ = revision;
-    renewed_at_ = asked;
+    renewed_at_ = runtime_.Now();
     runtime_.Count("control.elected");
     runtime_.Log(Severity::kInfo, "leading");
     hooks_.elected({LeaderKey(), revision});
   });
 }
 
-void Election::Stake(const std::string& key, int64_t revision, Callback<int64_t, int64_t, Instant> staked) {
+void Election::Stake(const std::string& key, int64_t revision, Callback<int64_t, int64_t> staked) {
   if (std::exchange(staking_, true)) return;
-  const Instant asked = runtime_.Now();
-  auto granted = [this, key, revision, asked, staked = std::move(staked)](const Result<int64_t>& lease) mutable {
+  staked_lease_.reset();
+  auto granted = [this, key, revision, staked = std::move(staked)](const Result<int64_t>& lease) mutable {
     if (!lease) {
       staking_ = false;
       OnTrouble(lease.error());
       return;
     }
-    auto done = [this, asked, lease = *lease, staked = std::move(staked)](const Result<int64_t>& result) mutable {
+    staked_lease_ = *lease;
+    auto done = [this, lease = *lease, staked = std::move(staked)](const Result<int64_t>& result) mutable {
       staking_ = false;
-      if (result) return staked(lease, *result, asked);
+      if (result) return staked(lease, *result);
       succeeds_ = true;  // Another may have won.
     };
     const Claim claim{id_, self_, hooks_.audience()};
     registry_.Commit({{key, revision}}, {{key, EncodeRecord(claim), *lease}}, round_.Bind(std::move(done)));
   };
-  registry_.GrantLease(kLease, round_.Bind(std::move(granted)));
+  registry_.GrantLease(kLease + Slack(), round_.Bind(std::move(granted)));
 }
 
 void Election::Renew() {
@@ -154,9 +163,13 @@ void Election::Renew() {
 void Election::OnTrouble(const Error& error) {
   following_ = false;
   if (!lease_) redirect_.why = error.message;
+  Complain(error.message);
+}
+
+void Election::Complain(const std::string& text) {
   if (runtime_.Now() < complain_at_) return;
   complain_at_ = runtime_.Now() + kComplaintInterval;
-  runtime_.Log(Severity::kWarning, error.message);
+  runtime_.Log(Severity::kWarning, text);
 }
 
 }  // namespace tercet::control

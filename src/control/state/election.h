@@ -53,9 +53,11 @@ class Election {
   void OnObserved(const std::vector<Registry::Item>& items);
   void Follow(const Registry::Item* holder, const Registry::Item* challenge);
   // Puts this controller's claim at `key`, under a new lease.
-  void Stake(const std::string& key, int64_t revision, Callback<int64_t, int64_t, Instant> staked);
+  void Stake(const std::string& key, int64_t revision, Callback<int64_t, int64_t> staked);
   void Renew();
+  Duration Slack() const;
   void OnTrouble(const Error& error);
+  void Complain(const std::string& text);
 
   Runtime& runtime_;
   Registry& registry_;
@@ -67,6 +69,7 @@ class Election {
   bool succeeds_ = false;
   bool first_look_ = true;
   bool staking_ = false;
+  std::optional<int64_t> staked_lease_;  // Renewed while its claim is on its way.
   Instant stand_at_;
   Instant complain_at_;
 

@@ -1,0 +1,15 @@
+# O10. `local down` of a copied folder killed the original cluster
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** A running local cluster's folder was copied, and `tercet local down` was run on the copy. Every process of the original was killed. `remove --dir` would have drained the original's node.
+
+**Cause.** `cluster.json` named processes and addresses, and nothing in it said which folder they belonged to.
+
+**Fix.** It records the folder's device and inode. In a copy no process counts as running, and admin commands are refused until it has been started.
+
+**Test.** `test_commands_on_a_copy_of_the_folder_leave_the_original_alone`.
+
+**Cost.** None.
+
+**Not chosen.** The folder's path would make a renamed cluster lose its processes. Comparing a process's stderr with the folder's log would do the same after logs are rotated.
