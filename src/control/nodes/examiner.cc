@@ -276,7 +276,10 @@ void Examiner::RationDuties(const Patient& patient, Norm& norm) {
   const size_t other_sound = norm.sound - std::min<size_t>(norm.sound, counted ? 1 : 0);
   const bool trailing = sign.ailment == Ailment::kTrailingLog;
   if (sign.excess <= 1) chart.usual_at = now;
-  if ((trailing || now - chart.usual_at > kStandsOutFor) && other_sound >= std::max<size_t>(norm.nodes / 2, 1)) {
+  // Rounds of late pings have taken their time already, and a node that floods on is soon taken for dead.
+  const bool choked = sign.ailment == Ailment::kSlowLink && detector_.Choked(patient.node->id());
+  if ((trailing || choked || now - chart.usual_at > kStandsOutFor) &&
+      other_sound >= std::max<size_t>(norm.nodes / 2, 1)) {
     norm.sound = other_sound;
     chart.slow_since = chart.slow_since.value_or(now);
     // If half the load has not helped, load is not the cause.
