@@ -62,7 +62,8 @@ void Canaries::Try(Canary& canary) {
   if (canary.owner.empty()) return;
   Connection& link = LinkTo(canary.links, canary.owner);
   if (!link.idle()) return;
-  link.Send(canary.command, [this, &canary, sent = stage_.Now()](const Reply& reply) { Land(canary, sent, reply); });
+  link.SendFollowingAsk(canary.command,
+                        [this, &canary, sent = stage_.Now()](const Reply& reply) { Land(canary, sent, reply); });
 }
 
 void Canaries::Land(Canary& canary, Duration sent, const Reply& reply) {

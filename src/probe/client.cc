@@ -51,7 +51,7 @@ check::Operation Client::Insist(const Request& request, Duration limit, const st
 }
 
 Reply Client::Call(const std::string& node, const Command& command) {
-  return Await<Reply>(stage_, [&](auto done) { LinkTo(node).connection.Send(command, done); });
+  return Await<Reply>(stage_, [&](auto done) { LinkTo(node).connection.SendFollowingAsk(command, done); });
 }
 
 std::vector<std::string> Client::Lookup(std::string_view key) {
@@ -62,7 +62,9 @@ std::vector<std::string> Client::Lookup(std::string_view key) {
 
 Client::Link& Client::LinkTo(const std::string& node) {
   Link& link = links_.try_emplace(node, stage_, runtime_, node, reads_).first->second;
+  if (link.fenced && link.connection.open() && link.connection.idle()) link.connection.Close();
   if (!link.connection.open()) {
+    link.fenced = false;
     link.number = stage_.NextNumber();
     link.opened_ns = now_ns();
   }
@@ -94,7 +96,9 @@ void Client::Launch(Flight flight, const std::string& node) {
   operation.start_ns = now_ns();
   operation.local_since_ns = link.opened_ns;
   flight.first_error.reset();
+  flight.node = node;
   const std::vector<Command>& commands = flight.request.commands;
+  if (std::exchange(flight.asking, false)) link.connection.Send({"ASKING"}, [](const Reply&) {});
   for (size_t i = 0; i + 1 < commands.size(); ++i) {
     link.connection.Send(commands[i], [this, sequence](Reply reply) {
       std::optional<Reply>& first_error = flights_.at(sequence).first_error;
@@ -108,6 +112,13 @@ void Client::Launch(Flight flight, const std::string& node) {
 void Client::Land(uint64_t sequence, const Reply& last_reply) {
   Flight flight = std::move(flights_.extract(sequence).mapped());
   const Reply reply = flight.first_error.value_or(last_reply);
+  if (reply.error_code() == "ASK") {
+    runtime_.Count("client.ASK");
+    flight.asking = true;
+    const std::string node = flight.node;
+    return Launch(std::move(flight), node);
+  }
+  if (reply.error_code() == "CLUSTERDOWN") links_.at(flight.node).fenced = true;
   const std::optional<Address> moved_to = MovedTo(reply);
   const bool redirect = moved_to && flight.redirects_left-- > 0;
   Request answered = redirect ? flight.request : std::move(flight.request);

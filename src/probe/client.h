@@ -11,8 +11,8 @@
 
 namespace tercet::probe {
 
-// A Redis Cluster client. It routes by CLUSTER SLOTS, follows MOVED, sends nothing else twice, and records every
-// Request.
+// A Redis Cluster client. It routes by CLUSTER SLOTS, follows MOVED and ASK, sends nothing else twice, and records
+// every Request.
 class Client {
  public:
   // `reads` says where reads go: to owners, or to backups after READONLY or READONLY LOCAL.
@@ -45,12 +45,15 @@ class Client {
     Connection connection;
     uint64_t number = 0;
     int64_t opened_ns = 0;
+    bool fenced = false;  // It has had a CLUSTERDOWN, after which only a new connection gets through.
   };
   struct Flight {
     Request request;
     Callback<check::Operation> done;
     int redirects_left = 0;
     std::optional<Reply> first_error;
+    std::string node;
+    bool asking = false;
   };
 
   int64_t now_ns() { return stage_.Now().count(); }

@@ -41,6 +41,14 @@ void Connection::Send(const Command& command, Callback<Reply> done) {
   }
 }
 
+void Connection::SendFollowingAsk(const Command& command, Callback<Reply> done) {
+  Send(command, [this, command, done = std::move(done)](Reply reply) mutable {
+    if (reply.error_code() != "ASK") return done(std::move(reply));
+    Send({"ASKING"}, [](const Reply&) {});
+    SendFollowingAsk(command, std::move(done));
+  });
+}
+
 size_t Connection::OnInput(const Bytes& input) {
   last_progress_ = runtime_.Now();
   std::string_view rest = input.view();

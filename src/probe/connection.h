@@ -21,6 +21,10 @@ class Connection : private StreamHandler {
   Connection(Stage& stage, Runtime& runtime, std::string node, check::Source reads);
 
   void Send(const Command& command, Callback<Reply> done);
+  // The same for a command that stands alone. It is repeated behind ASKING if the node asks for that.
+  void SendFollowingAsk(const Command& command, Callback<Reply> done);
+  // Requires: idle(). The next command opens another connection.
+  void Close() { stream_.reset(); }
   bool idle() const { return waiting_.empty(); }
   bool open() const { return stream_ != nullptr; }
 

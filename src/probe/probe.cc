@@ -8,6 +8,7 @@
 #include "probe/read_back.h"
 #include "probe/real_stage.h"
 #include "probe/traffic.h"
+#include "probe/walker.h"
 
 namespace tercet::probe {
 namespace {
@@ -77,6 +78,7 @@ class Session {
     if (!all_served()) return Fail(Code::kUnavailable, "some shards take no reads or writes; see 'tercet status'");
 
     Traffic traffic(stage_, runtime_, requests_, options_.rate);
+    const Walker walker(stage_, runtime_, stem());
     const Duration start = stage_.Now();
     const auto count = [&] {
       const Traffic::Tally& tally = traffic.tally();
@@ -84,6 +86,7 @@ class Session {
                  {"recorded", stage_.recorded()},
                  {"acknowledged_writes", tally.acknowledged_writes},
                  {"answered_reads", tally.answered_reads},
+                 {"whole_walks", walker.whole_walks()},
                  {"skipped", tally.skipped},
                  {"errors", tally.errors},
                  {"all_served_since", Seconds(canaries.AllServedSince())}};
@@ -97,7 +100,7 @@ class Session {
     }
     traffic.Drain();
     count();
-    return {};
+    return walker.verdict();
   }
 
   Result<> ReadEverything() {

@@ -1,5 +1,7 @@
 #include "probe/slot_map.h"
 
+#include <set>
+
 namespace tercet::probe {
 
 void SlotMap::Take(const Reply& reply) {
@@ -21,6 +23,16 @@ void SlotMap::Take(const Reply& reply) {
 std::vector<std::string> SlotMap::NodesOf(Slot slot) const {
   const auto range = ranges_.lower_bound(slot);
   return range == ranges_.end() ? std::vector<std::string>() : range->second;
+}
+
+std::vector<std::string> SlotMap::Nodes(check::Source kind) const {
+  std::set<std::string> all;
+  for (const auto& [last, nodes] : ranges_) {
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      if ((i == 0) == (kind == check::Source::kOwner)) all.insert(nodes[i]);
+    }
+  }
+  return {all.begin(), all.end()};
 }
 
 std::optional<Address> MovedTo(const Reply& reply) {

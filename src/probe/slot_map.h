@@ -23,6 +23,8 @@ class SlotMap {
   bool empty() const { return ranges_.empty(); }
   // The owner and then the backups, or nothing.
   std::vector<std::string> NodesOf(Slot slot) const;
+  // All the owners, or all the backups.
+  std::vector<std::string> Nodes(check::Source kind) const;
 
  private:
   Stage& stage_;

@@ -42,7 +42,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"ping", kPing, Group::kConnection, -1, 0, false, "Returns PONG, or its argument."},
     {"echo", kEcho, Group::kConnection, 2, 0, false, "Returns its argument."},
     {"select", kSelect, Group::kConnection, 2, 0, false, "Selects database 0, the only one."},
-    {"asking", kAsking, Group::kConnection, 1, 0, false, "Has no effect, as no slot is ever half moved."},
+    {"asking", kAsking, Group::kConnection, 1, 0, false, "Comes before a command that is repeated after an ASK error."},
     {"readonly", kReadOnly, Group::kConnection, -1, 0, false, "Lets a backup answer reads. Option: LOCAL."},
     {"readwrite", kReadWrite, Group::kConnection, 1, 0, false, "Ends READONLY."},
     {"client", kClient, Group::kConnection, -2, 0, false, "ID, INFO, GETNAME, SETNAME or SETINFO."},

@@ -12,6 +12,7 @@
 #include "resp/server.h"
 #include "resp/topology.h"
 #include "resp/turnstile.h"
+#include "resp/whereabouts.h"
 
 namespace tercet::resp {
 
@@ -24,6 +25,7 @@ struct Context {
   Backend& backend;
   RespServer::Options options;
   Topology topology;
+  Whereabouts whereabouts;
   CursorTable cursors;
   Instant started;
   // Has the session's Step called later in this turn of the loop.

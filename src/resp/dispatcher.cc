@@ -12,9 +12,10 @@
 namespace tercet::resp {
 
 bool Dispatcher::Dispatch(Args args) {
-  // A scan across shards is answered by the owners, so a backup's own copy may be older than what it showed.
-  if (std::exchange(gathered_, false) && client_.read_mode.local_since)
+  // The owners may have answered a barrier, so a backup's own copy may be older than what that showed.
+  if (std::exchange(after_barrier_, false) && client_.read_mode.local_since) {
     client_.read_mode.local_since = context_.runtime.Now();
+  }
   const Command* command = FindCommand(args[0]);
   if (command == nullptr) {
     Refuse(UnknownCommand(args));
@@ -41,13 +42,15 @@ bool Dispatcher::Dispatch(Args args) {
     multi_.reset();
     pipeline_.AddReply(RunConnectionCommand(command->verb, args, client_, context_));
   }
+  if (!multi_) asking_ = command != nullptr && command->verb == Verb::kAsking;
   ++context_.commands_received;
   return true;
 }
 
 void Dispatcher::RunScan(Verb verb, Args args) {
   std::shared_ptr<Job> job = MakeScan(verb, args, client_, context_);
-  gathered_ = job->kind == Job::Kind::kBarrier && !job->shard();
+  after_barrier_ = job->kind == Job::Kind::kBarrier;
+  job->asking = asking_;
   pipeline_.Add(std::move(job));
 }
 
@@ -97,7 +100,7 @@ std::optional<Slot> Dispatcher::CheckKeys(const Command& command, Args args) {
 // Without a map a read has no shard to go to. Writes name only a slot, and wait in the backend.
 bool Dispatcher::HasMap() {
   if (context_.topology.shard_count() > 0) return true;
-  SendError("CLUSTERDOWN this node has not yet heard from a controller");
+  SendError(context_.topology.Refusal({Code::kUnavailable, "this node has not yet heard from a controller"}, 0));
   return false;
 }
 
@@ -128,6 +131,7 @@ void Dispatcher::RunOnKeys(const Command& command, Args args) {
 
 void Dispatcher::Submit(std::shared_ptr<Job> job, Slot slot) {
   job->slot = slot;
+  job->asking = asking_;
   job->read_mode = client_.read_mode;
   if (job->kind != Job::Kind::kRead || HasMap()) pipeline_.Add(std::move(job));
 }

@@ -53,7 +53,8 @@ class Dispatcher {
   Client& client_;
   Pipeline& pipeline_;
   std::unique_ptr<Multi> multi_;
-  bool gathered_ = false;  // The last command was a scan across shards.
+  bool after_barrier_ = false;  // The last command was one.
+  bool asking_ = false;         // ASKING came before this command or transaction.
 };
 
 }  // namespace tercet::resp

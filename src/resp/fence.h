@@ -1,61 +1,65 @@
 #pragma once
 
-#include <algorithm>
-#include <cstdint>
+#include <bitset>
+#include <functional>
 #include <map>
-#include <optional>
+#include <memory>
 #include <string>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "base/units.h"
 
 namespace tercet::resp {
 
-// A client sends again a write that was refused with MOVED or CLUSTERDOWN. Had a later write to the slot been accepted
-// meanwhile, the two would swap. So such a refusal fences the slot on that connection: its writes get the same refusal
-// until the session has read all that the client sent before the refusal could reach it.
+// A client sends again a command that was refused with MOVED or CLUSTERDOWN. Had a later one for the slot been accepted
+// meanwhile, the two would swap. So such a refusal fences the slot on that connection: a refused write holds back all
+// its commands, and a refused read its writes.
+//
+// No pause shows that the client has read the refusal, but ASKING does, since a client sends that only in answer to
+// ASK, and reads its replies in order. Once a slot that had moved is here again, its commands are therefore answered
+// with ASK. Those that return behind ASKING pass, in their order, and the fence lifts with the last of them.
+//
+// After an outage it never lifts, and the connection is closed. Libraries follow ASK at once but leave CLUSTERDOWN to
+// the caller, so the later command would come first.
 class Fence {
  public:
-  bool empty() const { return slots_.empty(); }
+  bool Holds(Slot slot, bool write) const { return slots_ && (write ? slots_->writes : slots_->reads)[slot]; }
+  // Why the slot could not be served, unless it had only moved.
+  const Error* Outage(Slot slot) const { return slots_ && slots_->down[slot] ? &slots_->outage : nullptr; }
+  // Whether it keeps the client from a slot that can be served, and only a new connection helps.
+  bool Obstructs(Instant now, const std::function<bool(Slot)>& serves) const;
 
-  // The refusal for a write to `slot`, or null.
-  const std::string* Find(Slot slot) const {
-    const auto found = slots_.find(slot);
-    return found == slots_.end() ? nullptr : &found->second.refusal;
-  }
-
-  // `command` is the number of the refused write on its connection.
-  void Raise(Slot slot, std::string refusal, uint64_t command) {
-    Refused& refused = slots_[slot];
-    refused = {std::move(refusal), std::max(command, refused.command), refused.passable_since};
-  }
-
-  // Since when some fenced slot could have been served, or nothing. `serves` says whether one can be now.
-  template <class Serves>
-  std::optional<Instant> InTheWaySince(Instant now, const Serves& serves) {
-    std::optional<Instant> earliest;
-    for (auto& [slot, refused] : slots_) {
-      refused.passable_since = serves(slot) ? std::optional(refused.passable_since.value_or(now)) : std::nullopt;
-      if (refused.passable_since) earliest = std::min(earliest.value_or(now), *refused.passable_since);
-    }
-    return earliest;
-  }
-
-  // The first `replies` replies have reached the client, and the input has been seen to run dry since.
-  // Slots that are `busy` stay fenced: writes that have been read may still wait there.
-  template <class Busy>
-  void Lift(uint64_t replies, const Busy& busy) {
-    std::erase_if(slots_, [&](const auto& entry) { return entry.second.command < replies && !busy(entry.first); });
-  }
+  // Takes note of a command that has failed. Only an error that clients retry raises the fence.
+  void OnFailed(Slot slot, bool write, const Error& error, Instant now);
+  // Commands that were waiting when a slot was redirected are best sent the same way, even if the slot is back: a
+  // library would bring them home ahead of the first. The fence holds whenever these are forgotten.
+  void KeepRedirect(Slot slot, const std::string& reply) { slots_->redirects[slot] = reply; }
+  const std::string* Redirect(Slot slot) const;
+  void ForgetRedirects();
+  // Takes note of a command that the fence held, and that is answered with ASK.
+  void OnAsk(Slot slot, bool write, Instant now);
+  // Whether a command that follows ASKING passes.
+  bool Redeem(Slot slot);
+  void Clear() { slots_.reset(); }
 
  private:
-  struct Refused {
-    std::string refusal;
-    uint64_t command = 0;
-    std::optional<Instant> passable_since;
+  struct Asked {
+    Instant since;
+    uint32_t open = 0;
+    uint32_t overtaken = 0;  // They were given before the latest refusal, and so prove nothing about it.
+  };
+  struct Slots {
+    std::bitset<kSlotCount> writes, reads, down;
+    Error outage;  // The latest.
+    Instant outage_at;
+    std::map<Slot, Asked> asked;
+    std::map<Slot, std::string> redirects;
   };
 
-  std::map<Slot, Refused> slots_;
+  void Raise(Slot slot, bool write);
+
+  std::unique_ptr<Slots> slots_;
 };
 
 }  // namespace tercet::resp

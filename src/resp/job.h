@@ -35,7 +35,7 @@ class Job {
   virtual std::optional<ShardId> shard() const { return std::nullopt; }
   // Fills in `reply` and `changes`. Only a barrier may ask to read again, with a new query.
   virtual Outcome Run(std::span<const Row> /*rows*/, std::vector<Mutation>& /*changes*/) { return Outcome::kDone; }
-  // Takes the place of Run when a read has failed.
+  // Takes the place of Run when a barrier's read has failed.
   virtual Outcome Recover(const Error& error, const Topology& topology) {
     Refuse(topology.Refusal(error, slot));
     return Outcome::kDone;
@@ -50,6 +50,7 @@ class Job {
 
   Kind kind = Kind::kReply;
   bool only_deletes = false;
+  bool asking = false;  // It came behind ASKING.
   Slot slot = 0;
   ReadMode read_mode;
   Reply reply;
@@ -60,8 +61,9 @@ class Job {
   enum class State : uint8_t {
     kWaiting,
     kRunning,
-    kAnswered,  // Final once the slot's earlier reads are.
-    kParked,    // Its answer came early and found no room. It is read again when its turn comes.
+    kAnswered,    // Final once the slot's earlier reads are.
+    kTurnedBack,  // The same, for a read that the fence has answered.
+    kParked,      // Its answer came early and found no room. It is read again when its turn comes.
   };
 
   Pipeline* pipeline_ = nullptr;  // Null once the pipeline has let go of it.

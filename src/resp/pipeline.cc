@@ -10,6 +10,7 @@ namespace tercet::resp {
 namespace {
 
 constexpr size_t kSmallestRing = 4;
+constexpr uint32_t kOutagesPerRedirect = 3;
 
 void WriteOks(Stream* output, size_t count) {
   constexpr std::string_view kOk = "+OK\r\n";
@@ -33,7 +34,7 @@ Pipeline::~Pipeline() {
 }
 
 Pipeline::Entry* Pipeline::PushPlainWrite(Slot slot) {
-  if (!fence_.empty() && fence_.Find(slot) != nullptr) return nullptr;
+  if (fence_.Holds(slot, true)) return nullptr;
   if (jobs_in_lanes_ > 0) {
     const auto lane = lanes_.find(slot);
     if (lane != lanes_.end() && lane->second.first != nullptr) return nullptr;
@@ -105,13 +106,12 @@ void Pipeline::OnWritten(Ticket ticket, const Error* error) {
   Entry& entry = At(sequence);
   entry.done = true;
   if (error != nullptr) {
-    std::string refusal = context_.topology.Refusal(*error, entry.slot);
     if (!entry.job) Attach(entry, sequence, std::make_shared<Job>(Protocol::kResp2));
-    entry.job->Refuse(refusal);
+    entry.job->Refuse(Refuse(entry.slot, true, *error));
     ChargeReply(*entry.job);
-    if (error->code == Code::kMoved || error->code == Code::kUnavailable) {
-      fence_.Raise(entry.slot, std::move(refusal), NumberOf(sequence));
-    }
+  } else {
+    has_written_ = true;
+    outages_in_a_row_ = 0;
   }
   if (entry.needs_lane) return;
   const auto lane = lanes_.find(entry.slot);
@@ -128,6 +128,8 @@ void Pipeline::Advance(Stream* output) {
   for (size_t next = 0; next < stirred_.size();) AdvanceLane(stirred_[next++]);
   stirred_.clear();
   WriteReplies(output);
+  // A backup takes no write that could pass another, and is there for the reads.
+  if (empty() && context_.options.role == Role::kBackup) fence_.Clear();
   if (empty() || (output != nullptr && output->queued_bytes() >= kMaxQueuedOutputBytes)) return;
   Job* due = At(head_).job.get();
   if (due == nullptr) return;
@@ -192,7 +194,10 @@ void Pipeline::AdvanceLane(Slot slot) {
     const bool is_read = job->kind == Job::Kind::kRead;
     if (is_read ? lane.writes > 0 : job != lane.first) break;
     lane.first_waiting = job->next_in_lane_;
-    if (is_read) {
+    if (is_read && TurnsBack(*job)) {
+      job->state_ = Job::State::kTurnedBack;
+      SettleReads(lane);
+    } else if (is_read) {
       StartRead(*job, job == lane.first);
     } else {
       lane.first = job->next_in_lane_;
@@ -204,7 +209,8 @@ void Pipeline::AdvanceLane(Slot slot) {
 }
 
 void Pipeline::SettleReads(Lane& lane) {
-  while (lane.first != nullptr && lane.first->state_ == Job::State::kAnswered) {
+  while (lane.first != nullptr &&
+         (lane.first->state_ == Job::State::kAnswered || lane.first->state_ == Job::State::kTurnedBack)) {
     Job& job = *lane.first;
     if (!job.leads_ && job.position_ &&
         (*job.position_ < lane.position || context_.runtime.Chaos("resp.repeat_read"))) {
@@ -220,6 +226,39 @@ void Pipeline::SettleReads(Lane& lane) {
     --jobs_in_lanes_;
     At(job.sequence_).done = true;
   }
+}
+
+bool Pipeline::TurnsBack(Job& job) {
+  const bool write = job.kind != Job::Kind::kRead;
+  if ((job.asking && fence_.Redeem(job.slot)) || !fence_.Holds(job.slot, write)) return false;
+  context_.runtime.Count(write ? "resp.write_fenced" : "resp.read_fenced");
+  const Error* outage = fence_.Outage(job.slot);
+  const std::optional<std::string> ask = context_.topology.Ask(job.slot);
+  if (outage != nullptr && (ask || context_.topology.shard_count() == 0)) {
+    job.Refuse(Refuse(job.slot, write, Error(*outage)));
+  } else if (const std::string* redirect = fence_.Redirect(job.slot); ask && redirect != nullptr) {
+    fence_.OnFailed(job.slot, write, {Code::kMoved}, context_.runtime.Now());
+    job.Refuse(*redirect);
+  } else if (ask) {
+    fence_.OnAsk(job.slot, write, context_.runtime.Now());
+    job.Refuse(*ask);
+  } else {
+    job.Refuse(Refuse(job.slot, write, {Code::kMoved}));
+  }
+  ChargeReply(job);
+  context_.wake(session_);
+  return true;
+}
+
+std::string Pipeline::Refuse(Slot slot, bool write, const Error& error) {
+  fence_.OnFailed(slot, write, error, context_.runtime.Now());
+  // A node that is cut off may have lost the slot long ago, and only MOVED makes libraries fetch the map again. Some
+  // also drop the connection, so it is kept for one on which nothing succeeds or waits.
+  const bool redirects = error.code == Code::kUnavailable && tail_ - head_ == 1 && context_.topology.MayBeStale() &&
+                         ++outages_in_a_row_ % kOutagesPerRedirect == 0;
+  std::string reply = context_.topology.Refusal(redirects ? Error{Code::kMoved} : error, slot);
+  if (error.code == Code::kMoved) fence_.KeepRedirect(slot, reply);
+  return reply;
 }
 
 void Pipeline::StartRead(Job& job, bool leads) {
@@ -242,13 +281,8 @@ void Pipeline::StartRead(Job& job, bool leads) {
 bool Pipeline::StartWrite(Job& job) {
   job.state_ = Job::State::kRunning;
   Entry& entry = At(job.sequence_);
-  if (const std::string* refusal = fence_.Find(job.slot)) {
-    context_.runtime.Count("resp.write_fenced");
-    job.Refuse(*refusal);
-    fence_.Raise(job.slot, *refusal, NumberOf(job.sequence_));
-    ChargeReply(job);
+  if (TurnsBack(job)) {
     entry.done = true;
-    context_.wake(session_);
     return false;
   }
   if (job.kind == Job::Kind::kBlindWrite) {
@@ -280,7 +314,15 @@ void Pipeline::OnAnswer(Job& job, const Result<Answer>& answer) {
   __builtin_prefetch(&At(job.sequence_));
   job.position_ = answer ? std::optional(answer->position) : std::nullopt;
   std::vector<Mutation> none;
-  const Job::Outcome outcome = answer ? job.Run(answer->rows, none) : job.Recover(answer.error(), context_.topology);
+  Job::Outcome outcome = Job::Outcome::kDone;
+  if (answer) {
+    outages_in_a_row_ = 0;
+    outcome = job.Run(answer->rows, none);
+  } else if (job.kind == Job::Kind::kRead) {
+    job.Refuse(Refuse(job.slot, false, answer.error()));
+  } else {
+    outcome = job.Recover(answer.error(), context_.topology);
+  }
   if (outcome == Job::Outcome::kReadAgain) {
     job.state_ = Job::State::kWaiting;
     return;

@@ -33,6 +33,8 @@ class Pipeline {
                        context_.request_bytes < kNodeRequestBytes && context_.reply_bytes < kNodeReplyBytes);
   }
   uint64_t replies_given() const { return head_; }
+  // Whether any of its writes has succeeded.
+  bool has_written() const { return has_written_; }
   Fence& fence() { return fence_; }
 
   // Submits a write whose reply is OK, with no job and no copy. Returns false if it has to wait, and so needs a job.
@@ -51,13 +53,7 @@ class Pipeline {
   void Advance(Stream* output);
   void Shrink();
 
-  void LiftFence(uint64_t replies) {
-    fence_.Lift(replies, [this](Slot slot) { return lanes_.contains(slot); });
-  }
-
  private:
-  uint64_t NumberOf(uint32_t sequence) const { return head_ + (sequence - static_cast<uint32_t>(head_)); }
-
   enum class PlainReply : uint8_t { kOk, kNull, kQueued };
 
   struct Entry {
@@ -91,6 +87,10 @@ class Pipeline {
   void PutWritesInLanes();
   void AdvanceLane(Slot slot);
   void SettleReads(Lane& lane);
+  // Answers the command, if it may not pass the fence.
+  bool TurnsBack(Job& job);
+  // The reply to a command of one slot that has failed.
+  std::string Refuse(Slot slot, bool write, const Error& error);
   void StartRead(Job& job, bool leads);
   // Returns whether it has gone to the backend.
   bool StartWrite(Job& job);
@@ -111,7 +111,9 @@ class Pipeline {
   size_t jobs_in_lanes_ = 0;
   std::vector<Slot> stirred_;  // Lanes in which something has ended.
   bool barrier_ = false;       // The last command is one.
+  bool has_written_ = false;
   Fence fence_;
+  uint32_t outages_in_a_row_ = 0;
 
   size_t jobs_ = 0;
   size_t request_bytes_ = 0;

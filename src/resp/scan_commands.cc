@@ -120,6 +120,7 @@ class Walk : public Job {
 
   void Begin(CursorTable::Place place, uint64_t wanted) {
     place_ = std::move(place);
+    if (place_.began) place_.done.resize(context_.topology.shard_count());
     wanted_ = wanted;
     if (Continue() == Outcome::kReadAgain) kind = Kind::kBarrier;
   }
@@ -135,8 +136,11 @@ class Walk : public Job {
     size_t seen = 0;
     while (seen < rows.size() && wanted_ > 0) wanted_ = Visit(rows[seen++].key) ? wanted_ - 1 : 0;
     shard_ended &= seen == rows.size();
-    place_ = shard_ended ? CursorTable::Place{place_.shard + 1}
-                         : CursorTable::Place{place_.shard, Successor(rows[seen - 1].key)};
+    if (shard_ended) {
+      EndShard();
+    } else {
+      place_.from = Successor(rows[seen - 1].key);
+    }
     return Continue();
   }
 
@@ -148,7 +152,7 @@ class Walk : public Job {
   }
 
  protected:
-  virtual bool Covers(ShardId shard, const Topology& topology) const = 0;
+  virtual bool Covers(ShardId shard, Instant began, const Context& context) const = 0;
   // Returns whether to go on.
   virtual bool Visit(const std::string& key) = 0;
   // Fills in the reply. `rest` is where the walk stopped, unless it reached the end.
@@ -157,11 +161,30 @@ class Walk : public Job {
  private:
   uint32_t page() const { return static_cast<uint32_t>(std::min(wanted_, kMaxPageKeys)); }
 
+  void EndShard() {
+    if (place_.shard < place_.done.size()) place_.done[place_.shard] = true;
+    ++place_.shard;
+    place_.from.clear();
+  }
+
+  // Returns whether a shard is left. One that the walk has passed over may have moved since, so it goes round.
+  bool SeekShard() {
+    const size_t count = context_.topology.shard_count();
+    if (!place_.began) return place_.shard < count;
+    context_.whereabouts.Observe(context_.runtime.Now());
+    for (size_t step = 0; step < count; ++step) {
+      const auto shard = static_cast<ShardId>((place_.shard + step) % count);
+      if (place_.done[shard] || !Covers(shard, *place_.began, context_)) continue;
+      if (std::exchange(place_.shard, shard) != shard) place_.from.clear();
+      return true;
+    }
+    return false;
+  }
+
   Outcome Continue() {
-    if (!bounds_.end.empty() && place_.from >= bounds_.end) place_ = {place_.shard + 1};
+    if (!bounds_.end.empty() && place_.from >= bounds_.end) EndShard();
     const Topology& topology = context_.topology;
-    while (place_.shard < topology.shard_count() && !Covers(place_.shard, topology)) place_ = {place_.shard + 1};
-    const bool more = place_.shard < topology.shard_count();
+    const bool more = SeekShard();
     if (more) read_mode.through_owner = !topology.Holds(place_.shard);
     if (more && wanted_ > 0) return Outcome::kReadAgain;
     Finish(more ? std::optional(place_) : std::nullopt, context_);
@@ -182,7 +205,9 @@ class ScanJob final : public Walk {
   size_t request_bytes() const override { return sizeof(ScanJob) + 3 * pattern_.size(); }
 
  private:
-  bool Covers(ShardId shard, const Topology& topology) const override { return topology.Lists(shard); }
+  bool Covers(ShardId shard, Instant began, const Context& context) const override {
+    return context.whereabouts.Lists(shard, began);
+  }
 
   bool Visit(const std::string& key) override {
     if (GlobMatches(pattern_, key)) keys_.push_back(key);
@@ -208,7 +233,9 @@ class CountJob final : public Walk {
   CountJob(const Client& client, Context& context) : Walk(client, context, {}) {}
 
  private:
-  bool Covers(ShardId shard, const Topology& topology) const override { return topology.Holds(shard); }
+  bool Covers(ShardId shard, Instant /*began*/, const Context& context) const override {
+    return context.topology.Holds(shard);
+  }
   bool Visit(const std::string& /*key*/) override { return ++count_ <= kMaxCountedKeys; }
 
   void Finish(std::optional<CursorTable::Place> /*rest*/, Context& /*context*/) override {
@@ -242,7 +269,7 @@ std::shared_ptr<Job> MakeCursorScan(Args args, const Client& client, Context& co
   if (pattern.size() > kMaxKeyBytes) return Refused(client, "ERR a MATCH pattern may be at most 4 KiB");
   auto job = std::make_shared<ScanJob>(client, context, *cursor, pattern);
   // Every key is a string, so a scan for another type starts at its end.
-  job->Begin(strings ? context.cursors.Find(*cursor) : CursorTable::Place{kSlotCount}, count);
+  job->Begin(strings ? context.cursors.Find(*cursor, context.runtime.Now()) : CursorTable::Place{kSlotCount}, count);
   return job;
 }
 
@@ -252,7 +279,7 @@ std::shared_ptr<Job> MakeScan(Verb verb, Args args, const Client& client, Contex
   if (verb == Verb::kScan) return MakeCursorScan(args, client, context);
   if (verb != Verb::kDbsize) return MakeRange(verb, args, client, context);
   auto job = std::make_shared<CountJob>(client, context);
-  job->Begin({}, kMaxCountedKeys + 1);
+  job->Begin({.began = context.runtime.Now()}, kMaxCountedKeys + 1);
   return job;
 }
 

@@ -20,6 +20,7 @@ class RespServer::Impl final : public WriteListener {
                  .backend = backend,
                  .options = options,
                  .topology = {map, options.self, options.tls},
+                 .whereabouts = {map, options.self, options.role, options.longest_walk},
                  .cursors = resp::CursorTable(runtime.Random()),
                  .started = runtime.Now(),
                  .wake = [this](SessionId id) { Wake(id); }},
@@ -91,6 +92,7 @@ class RespServer::Impl final : public WriteListener {
   }
 
   void Tick() {
+    context_.whereabouts.Observe(context_.runtime.Now());
     for (const Seat& seat : seats_) {
       if (seat.session) seat.session->Tick();
     }

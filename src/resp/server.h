@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/settings.h"
 #include "cluster/cluster_map.h"
 #include "resp/backend.h"
 #include "runtime/runtime.h"
@@ -18,6 +19,7 @@ class RespServer {
     std::string password;  // Empty: clients need none.
     std::string read_only_password;
     bool tls = false;  // Whether the cluster's ports speak it.
+    Duration longest_walk = Settings().longest_walk;
   };
 
   RespServer(Runtime& runtime, const ClusterMap& map, Backend& backend, const Options& options);

@@ -22,17 +22,9 @@ constexpr size_t kLargeMapBytes = 16 * kKiB;
 // A client that is far away, or does not read, holds up the others' maps no longer than this.
 constexpr Duration kLongestMapTurn = 100ms;
 
-// Three signs that everything sent before a refusal has been read. A read this short has emptied the socket.
+// A read this short has most likely emptied the socket.
 constexpr size_t kShortReadBytes = 2 * kKiB;
-// Silence, for longer than a round trip.
-constexpr Duration kQuietTime = 10ms;
-// More than the socket buffers at both ends hold, for a client that never lets up.
-constexpr size_t kBacklogBytes = 32 * kMiB;
-
-// From a reply reaching the client's machine to the client acting on it.
-constexpr Duration kReadingTime = 10ms;
-constexpr Duration kLeastResendTime = 200ms;  // TCP's.
-constexpr Duration kLongestFence = 1s;
+constexpr int kTicksBetweenCommands = 4;
 
 }  // namespace
 
@@ -53,17 +45,10 @@ Session::Session(Context& context, SessionId id, std::unique_ptr<Stream> stream)
 
 size_t Session::OnInput(const Bytes& input) {
   ++inputs_;
-  const bool after_pause = std::exchange(backlog_, false);
-  if (pipeline_.fence().empty()) return Consume(input.view());
-
-  const uint64_t sent_before = RepliesSeen();
+  const bool waited = std::exchange(backlog_, false) || input_.bytes() > 0 || input.size() > kShortReadBytes;
+  if (!waited && pipeline_.empty()) pipeline_.fence().ForgetRedirects();
   const size_t consumed = Consume(input.view());
-  fenced_input_bytes_ += consumed;
-  if ((!after_pause && consumed == input.size() && consumed <= kShortReadBytes) ||
-      fenced_input_bytes_ > kBacklogBytes) {
-    pipeline_.LiftFence(sent_before);
-    fenced_input_bytes_ = 0;
-  }
+  in_pieces_ |= consumed < input.size();
   return consumed;
 }
 
@@ -230,7 +215,6 @@ void Session::Step() {
   if (write_waiting_ && context_.backend.accepting()) write_waiting_ = false;
   if (paused_ && !write_waiting_ && HasRoom()) Pause(false);
   if (paused_) stream_->PauseInput(!ReadsAhead());
-  WatchFence();
 }
 
 // A stream reports only output that had backed up, so output that matters is looked at again once it could have left.
@@ -243,39 +227,24 @@ void Session::WatchOutput(bool wrote) {
   }
 }
 
-uint64_t Session::RepliesSeen() {
-  const Instant now = context_.runtime.Now();
-  if (delivery_ && now >= delivery_->seen_at) replies_seen_ = std::exchange(delivery_, std::nullopt)->replies;
-  if (delivery_ || replies_seen_ == pipeline_.replies_given()) return replies_seen_;
-  if (!undelivered_since_) undelivered_since_ = now;
-  if (!stream_->delivered()) return replies_seen_;
-  // A late acknowledgement means lost packets, and what the client sent meanwhile may take as long to be sent again.
-  const Duration late = now - *std::exchange(undelivered_since_, std::nullopt);
-  delivery_ = {pipeline_.replies_given(),
-               now + kReadingTime + (late > kLeastResendTime ? std::min(late, kLongestFence / 2) : 0s)};
-  return replies_seen_;
-}
-
-void Session::WatchFence() {
-  if (pipeline_.fence().empty() || paused_ || std::exchange(watching_fence_, true)) return;
-  context_.runtime.After(kQuietTime, life_.Bind([this, inputs = inputs_, seen = RepliesSeen()] {
-    watching_fence_ = false;
-    if (!stream_) return;
-    Fence& fence = pipeline_.fence();
-    if (inputs == inputs_ && !paused_) pipeline_.LiftFence(seen);
-    // A client that never stops writing to the slot leaves no moment to lift it. A new connection has no fence.
-    const Instant now = context_.runtime.Now();
-    const auto since = fence.InTheWaySince(now, [this](Slot slot) { return context_.backend.Serves(slot); });
-    if (since && now - *since > kLongestFence && !std::exchange(closing_, true)) {
-      context_.runtime.Count("resp.closed_to_lift_fence");
-      return context_.wake(id_);
-    }
-    WatchFence();
-  }));
+// Not while a pipeline is arriving: redis-py repeats all of one of which it misses a reply. Input that comes in pieces
+// may stop between two commands by chance, so that must be seen more than once, if a write could be repeated.
+void Session::CloseIfFencedForGood() {
+  const bool in_pieces = std::exchange(in_pieces_, false) && pipeline_.has_written();
+  const auto serves = [this](Slot slot) { return context_.backend.Serves(slot); };
+  const bool due =
+      !closing_ && !paused_ && input_.bytes() == 0 && pipeline_.fence().Obstructs(context_.runtime.Now(), serves);
+  ticks_fenced_ = due ? ticks_fenced_ + 1 : 0;
+  if (ticks_fenced_ < (in_pieces ? kTicksBetweenCommands : 1)) return;
+  context_.runtime.Count("resp.closed_to_lift_fence");
+  closing_ = true;
+  context_.wake(id_);
 }
 
 void Session::Tick() {
   if (!stream_) return;
+  if (!paused_) pipeline_.fence().ForgetRedirects();
+  CloseIfFencedForGood();
   const Instant now = context_.runtime.Now();
   if (client_.access != Access::kNone) trusted_at_ = now;
   const uint64_t progress = inputs_ + pipeline_.replies_given() - stream_->queued_bytes();

@@ -52,9 +52,7 @@ class Session final : public StreamHandler {
   bool ReadsAhead() const;
   void Close();
   void WatchOutput(bool wrote);
-  void WatchFence();
-  // How many replies the client must have read by now.
-  uint64_t RepliesSeen();
+  void CloseIfFencedForGood();
 
   Context& context_;
   const SessionId id_;
@@ -75,22 +73,15 @@ class Session final : public StreamHandler {
   Charge input_;
   Charge output_;
 
-  // For lifting the fence.
-  bool watching_fence_ = false;
-  uint64_t inputs_ = 0;
-  uint64_t replies_seen_ = 0;
-  struct Delivery {
-    uint64_t replies = 0;
-    Instant seen_at;
-  };
-  std::optional<Delivery> delivery_;
-  std::optional<Instant> undelivered_since_;
-  size_t fenced_input_bytes_ = 0;
+  // For closing a connection that is fenced.
+  bool in_pieces_ = false;  // Since the last tick, some input has been left over.
+  int ticks_fenced_ = 0;
 
   // For the timeouts.
   Instant trusted_at_;
   Instant progress_at_;
   uint64_t progress_ = 0;
+  uint64_t inputs_ = 0;
 
   Lifetime life_;
 };

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/slot.h"
+#include "cluster/ownership.h"
 #include "resp/command_table.h"
 
 namespace tercet::resp {
@@ -283,9 +284,11 @@ std::string Topology::Refusal(const Error& error, Slot slot) const {
       if (const NodeInfo* owner = map_.shards.empty() ? nullptr : OwnerOf(map_, ShardOf(slot, shard_count()))) {
         return fmt::format("MOVED {} {}:{}", slot, owner->address.host, owner->address.port);
       }
-      return fmt::format("CLUSTERDOWN slot {} has no owner", slot);
+      return Refusal({Code::kUnavailable, fmt::format("slot {} has no owner", slot)}, slot);
     case Code::kUnavailable:
-      return "CLUSTERDOWN " + error.message;
+      // The bare word tells libraries that no slot is served, and redis-py then runs a whole pipeline again, with the
+      // writes that other slots have applied. The colon makes it an error that they hand to the caller.
+      return "CLUSTERDOWN: " + error.message;
     case Code::kOverloaded:
     case Code::kNoSpace:
       return "OVERLOADED " + error.message;
@@ -296,31 +299,22 @@ std::string Topology::Refusal(const Error& error, Slot slot) const {
   }
 }
 
+std::optional<std::string> Topology::Ask(Slot slot) const {
+  const NodeInfo* self = map_.Find(self_);
+  if (self == nullptr || self->role != Role::kWrite || map_.shards.empty()) return std::nullopt;
+  if (OwnedElsewhere(map_, ShardOf(slot, shard_count()), self_)) return std::nullopt;
+  return fmt::format("ASK {} {}:{}", slot, self->address.host, self->address.port);
+}
+
+bool Topology::MayBeStale() const {
+  return map_.control == ControlState::kDown && std::ranges::any_of(map_.nodes, [this](const auto& entry) {
+           return entry.first != self_ && entry.second.role == Role::kWrite;
+         });
+}
+
 bool Topology::Holds(ShardId shard) const {
   const ShardEntry& entry = map_.shards[shard];
   return (entry.active && entry.active->owner().node == self_) || Contains(entry.readers, self_);
-}
-
-bool Topology::Lists(ShardId shard) const {
-  const ShardEntry& entry = map_.shards[shard];
-  // Another node's map may already show the proposal as active.
-  if (entry.proposal && entry.proposal->next.Serves(self_)) return true;
-  // It may have keys all the same, if etcd was lost.
-  if (!entry.active) return true;
-  // Clients know a node by its address, which this one may have taken over.
-  const NodeInfo* self = map_.Find(self_);
-  const auto is_here = [&](NodeId node) {
-    const NodeInfo* other = map_.Find(node);
-    return node == self_ || (self != nullptr && other != nullptr && other->address == self->address);
-  };
-  if (is_here(entry.active->owner().node) || std::ranges::any_of(entry.active->backups, is_here, &Process::node) ||
-      std::ranges::any_of(entry.former_nodes, is_here)) {
-    return true;
-  }
-  // A client may pass over a node that is down, so a shard that has no other is listed by all.
-  const NodeInfo* owner = OwnerOf(map_, shard);
-  if (self != nullptr && self->role == Role::kBackup) return entry.readers.empty();
-  return owner == nullptr || !owner->up;
 }
 
 }  // namespace tercet::resp

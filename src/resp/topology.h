@@ -23,12 +23,13 @@ class Topology {
 
   // The error reply for a request to `slot` that failed.
   std::string Refusal(const Error& error, Slot slot) const;
+  // The error reply that has a command sent to this node again, unless the slot is another node's.
+  std::optional<std::string> Ask(Slot slot) const;
+  // Whether another node may have been given this one's shards without its knowledge.
+  bool MayBeStale() const;
 
   // Whether this node is the shard's owner, or is listed for it as a backup.
   bool Holds(ShardId shard) const;
-  // Whether this node's SCAN lists the shard. A client walks the nodes of a map that it fetched some time ago, each at
-  // a time of its own, so that is every shard that such a map may have given to this node.
-  bool Lists(ShardId shard) const;
   size_t shard_count() const { return map_.shards.size(); }
 
  private:

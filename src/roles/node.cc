@@ -109,9 +109,10 @@ class RunningNode final : public Node, ControlLink::Host {
     if (!role) return Fail(role.error());
     role_ = std::move(*role);
     if (Backend* backend = role_->backend()) {
-      clients_ = std::make_unique<RespServer>(runtime_, map(), *backend,
-                                              RespServer::Options{peers_.self().node, options_.role, options_.password,
-                                                                  options_.read_only_password, options_.tls});
+      clients_ = std::make_unique<RespServer>(
+          runtime_, map(), *backend,
+          RespServer::Options{peers_.self().node, options_.role, options_.password, options_.read_only_password,
+                              options_.tls, options_.settings.longest_walk});
     }
     MeasureSpace();
     runtime_.Post(life_.Bind(

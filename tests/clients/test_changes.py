@@ -9,7 +9,7 @@ from contextlib import contextmanager
 import pytest
 
 from clients.stock import Refused
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster, tercet, wait_until
 
 KEYS = [f"{{m{meter:08}}}:reading" for meter in range(64)]
 
@@ -80,3 +80,27 @@ def test_a_new_write_node_causes_no_error(fresh, connect):
             lambda status: status["healthy"] and any(n["name"] == name and n["shards"] for n in status["nodes"]),
             what=f"{name} to own shards")
     assert meters.errors == []
+
+
+def test_a_slot_that_leaves_and_returns_causes_no_error(fresh, connect, kind):
+    """The connections that were told of the first move are still open, and fenced, after the second."""
+    client = connect(fresh)
+
+    def write_all(value):
+        for number, key in enumerate(KEYS):
+            if number % 2 == 0 or kind == "redis-py-debian":  # Its transactions follow no redirect.
+                assert client.call("SET", key, value) == "OK"
+            else:
+                assert client.multi([["SET", key, value], ["GET", key]]) == ["OK", value]
+
+    write_all("first")
+    name = fresh.add("write")
+    fresh.wait_status(lambda status: status["healthy"] and all(
+        node["shards"] >= 5 for node in status["nodes"] if node["role"] == "write"), what=f"{name}'s share")
+    write_all("moved")
+    tercet("remove", name, *fresh.reach())  # Its process runs on, and redirects.
+    write_all("returned")
+    assert [client.call("GET", key) for key in KEYS] == ["returned"] * len(KEYS)
+    fenced = sum(count for node in ("write-1", "write-2") for series, count in fresh.metrics(node).items()
+                 if "resp.write_fenced" in series)
+    assert fenced > 0 or kind == "redis-cli"  # That one connects anew for each command.

@@ -54,9 +54,11 @@ TEST(Connection, ALocalReadAfterAScanAcrossShardsNeedsANewerConfirmation) {
   Harness harness({.role = Role::kBackup});
   auto& client = harness.Connect();
   client.Pipeline({"READONLY LOCAL", "GET k"});
-  const Instant first = harness.backend.last_mode.local_since.value();
-  client.Pipeline({"PREFIX ''", "GET k"});
-  EXPECT_GT(harness.backend.last_mode.local_since.value(), first);
+  for (const char* scan : {"PREFIX ''", "RANGE a b", "SCAN 0", "DBSIZE"}) {
+    const Instant before = harness.backend.last_mode.local_since.value();
+    client.Pipeline({scan, "GET k"});
+    EXPECT_GT(harness.backend.last_mode.local_since.value(), before) << scan;
+  }
 }
 
 TEST(Connection, QuitWaitsForEarlierRepliesAndIgnoresTheRest) {

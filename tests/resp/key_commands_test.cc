@@ -139,21 +139,21 @@ TEST_F(KeyCommands, WhatIsUnsupportedIsNamed) {
 }
 
 TEST_F(KeyCommands, EachFailureHasItsCode) {
-  SetOwner(1, "write-2");
   const std::vector<std::pair<Code, std::string>> cases = {
-      {Code::kMoved, "-MOVED 7629 write-2:6380"}, {Code::kUnavailable, "-CLUSTERDOWN why"},
+      {Code::kMoved, "-MOVED 7629 write-2:6380"}, {Code::kUnavailable, "-CLUSTERDOWN: why"},
       {Code::kOverloaded, "-OVERLOADED why"},     {Code::kNoSpace, "-OVERLOADED why"},
       {Code::kUncertain, "-UNCERTAIN why"},       {Code::kCorrupt, "-ERR why"}};
   for (const auto& [code, reply] : cases) {
+    SetOwner(1, code == Code::kMoved ? "write-2" : "write-1");
+    TestClient& writer = Connect();
     backend.Hold(7629);
-    client.Send("SET k v");
-    client.Send("INCR k");
+    writer.Send("SET k v");
+    writer.Send("INCR k");
     world.RunFor(1s);
     backend.FailWaiting(7629, {code, "why"});
     backend.read_error = Error{code, "why"};
-    client.Send("GET k");
-    EXPECT_THAT(client.Next(3), testing::Each(reply));
-    world.RunFor(1s);
+    EXPECT_THAT(writer.Next(2), testing::Each(reply));
+    EXPECT_EQ(Connect().Call("GET k"), reply);
   }
 }
 

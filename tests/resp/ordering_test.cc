@@ -21,6 +21,16 @@ class Ordering : public testing::Test, public Harness {
     world.RunFor(100ms);
   }
 
+  // Its write is refused, and the slot can then be served again.
+  void BeRefused(const Error& error = {Code::kMoved}) {
+    backend.Hold(SlotOf("k"));
+    SendAll({"SET k 1"});
+    backend.FailWaiting(SlotOf("k"), error);
+    ASSERT_THAT(client.Next().text, testing::StartsWith("-"));
+  }
+
+  static constexpr const char* kDown = "-CLUSTERDOWN: no owner";
+  static constexpr const char* kAsk = "-ASK 7629 write-1:6380";
   TestClient& client = Connect();
 };
 
@@ -62,9 +72,10 @@ TEST_F(Ordering, NoWriteIsAcceptedBehindARetriedRefusal) {
   backend.Hold(SlotOf("k"));
   SendAll({"SET k 1", "GET k", "SET k 2", "SET other 3"});
   backend.FailWaiting(SlotOf("k"), {Code::kUnavailable, "no owner"});
-  EXPECT_THAT(client.Next(4), ElementsAre("-CLUSTERDOWN no owner", "nil", "-CLUSTERDOWN no owner", "+OK"));
-  world.RunFor(100ms);
-  EXPECT_EQ(client.Call("SET k 1"), "+OK");
+  EXPECT_THAT(client.Next(4), ElementsAre(kDown, kDown, kDown, "+OK"));
+  EXPECT_EQ(client.Call("SET k 1"), kDown);
+  EXPECT_EQ(client.Next().text, "closed");
+  EXPECT_EQ(Connect().Call("SET k 1"), "+OK");
 }
 
 TEST_F(Ordering, ARefusalAlsoCoversWritesUnreadInAPausedSocket) {
@@ -80,15 +91,88 @@ TEST_F(Ordering, ARefusalAlsoCoversWritesUnreadInAPausedSocket) {
   EXPECT_EQ(backend.Get("k"), std::nullopt);
 }
 
-TEST_F(Ordering, AWriteRefusedByTheFenceRaisesItAgain) {
+TEST_F(Ordering, NoPauseLiftsTheFence) {
+  for (const Code code : {Code::kMoved, Code::kUnavailable}) {
+    TestClient& slow = Connect();
+    backend.Hold(SlotOf("k"));
+    slow.SendRaw("SET k 1\r\nSET k ");
+    world.RunFor(100ms);
+    backend.FailWaiting(SlotOf("k"), {code, "no owner"});
+    world.RunFor(1min);
+    slow.SendRaw("2\r\n");
+    EXPECT_EQ(slow.Next(2).back(), code == Code::kMoved ? kAsk : kDown);
+    EXPECT_EQ(slow.Next().text, "closed");
+  }
+  EXPECT_EQ(backend.Get("k"), std::nullopt);
+}
+
+TEST_F(Ordering, AFencedConnectionIsNotClosedWhileAPipelineTricklesIn) {
+  BeRefused({Code::kUnavailable, "no owner"});
+  client.SendRaw("INCR ");
+  for (int piece = 0; piece < 40; ++piece) {
+    world.RunFor(300ms);
+    client.SendRaw(piece % 2 == 0 ? "n\r\n" : "INCR ");
+  }
+  EXPECT_EQ(client.Next(20).back(), ":20");
+}
+
+TEST_F(Ordering, TheFenceLiftsWithTheLastCommandThatReturnsBehindAsking) {
+  BeRefused();
+  EXPECT_THAT(client.Pipeline({"SET k 2", "MULTI", "SET k 3", "EXEC"}), ElementsAre(kAsk, "+OK", "+QUEUED", kAsk));
+  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 2", "GET k"}), ElementsAre("+OK", "+OK", kAsk));
+  EXPECT_THAT(client.Pipeline({"ASKING", "MULTI", "SET k 3", "EXEC", "ASKING", "GET k", "INCR k"}),
+              ElementsAre("+OK", "+OK", "+QUEUED", "[+OK]", "+OK", "3", ":4"));
+  world.RunFor(1min);
+  EXPECT_EQ(client.Call("INCR k"), ":5");
+}
+
+TEST_F(Ordering, AskingProvesNothingAboutALaterRefusal) {
+  BeRefused();
+  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 2", "SET k 3"}), ElementsAre("+OK", kAsk, kAsk));
   backend.Hold(SlotOf("k"));
-  SendAll({"SET k 1"});
-  backend.FailWaiting(SlotOf("k"), {Code::kMoved, ""});
-  EXPECT_EQ(client.Next().text, "-MOVED 7629 write-1:6380");
-  EXPECT_EQ(client.Call("SET k 2"), "-MOVED 7629 write-1:6380");
-  EXPECT_EQ(client.Call("SET k 3"), "-MOVED 7629 write-1:6380");
-  world.RunFor(100ms);
-  EXPECT_EQ(client.Call("SET k 1"), "+OK");
+  SendAll({"ASKING", "SET k 2"});
+  backend.FailWaiting(SlotOf("k"), {Code::kMoved});
+  EXPECT_THAT(client.Next(2), ElementsAre("+OK", "-MOVED 7629 write-1:6380"));
+  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 3"}), ElementsAre("+OK", kAsk));
+  EXPECT_EQ(backend.Get("k"), std::nullopt);
+}
+
+TEST_F(Ordering, AFencedCommandIsToldWhatIsTrueOfItsSlotNow) {
+  BeRefused({Code::kUnavailable, "no owner"});
+  backend.Hold(SlotOf("k"));
+  EXPECT_EQ(client.Call("SET k 2"), kDown);
+  SetOwner(1, "write-2");
+  EXPECT_EQ(client.Call("SET k 2"), "-MOVED 7629 write-2:6380");
+  SetOwner(1, "write-1");
+  EXPECT_EQ(client.Call("SET k 2"), kAsk);
+}
+
+TEST_F(Ordering, NoWriteIsAcceptedBehindARefusedRead) {
+  backend.Put("k", "old");
+  backend.read_error = Error{Code::kUnavailable, "no owner"};
+  EXPECT_EQ(client.Call("GET k"), kDown);
+  backend.read_error.reset();
+  EXPECT_THAT(client.Pipeline({"GET k", "DEL k", "GET k"}), ElementsAre("old", kDown, kDown));
+  EXPECT_EQ(backend.Get("k"), "old");
+}
+
+TEST(BackupOrdering, AReadThatWaitsBehindARefusedWriteFollowsItToTheOwner) {
+  Harness harness({.role = Role::kBackup});
+  TestClient& client = harness.Connect();
+  harness.backend.Hold(SlotOf("k"));
+  for (const char* line : {"READONLY", "SET k 1", "GET k"}) client.Send(line);
+  harness.world.RunFor(100ms);
+  harness.backend.FailWaiting(SlotOf("k"), {Code::kMoved});
+  EXPECT_THAT(client.Next(3), ElementsAre("+OK", "-MOVED 7629 write-1:6380", "-MOVED 7629 write-1:6380"));
+  EXPECT_EQ(client.Call("GET k"), "nil");
+}
+
+TEST_F(Ordering, ANodeThatHearsNoControllerSendsAStuckClientToFetchTheMap) {
+  backend.read_error = Error{Code::kUnavailable, "no owner"};
+  for (int i = 0; i < 6; ++i) EXPECT_EQ(client.Call("GET k"), kDown);
+  map.control = ControlState::kDown;
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(client.Call("GET k"), kDown);
+  EXPECT_EQ(client.Call("GET k"), "-MOVED 7629 write-1:6380");
 }
 
 TEST_F(Ordering, AClientThatNeverLetsUpIsNotRefusedForEver) {

@@ -132,6 +132,7 @@ TEST_F(Scans, ScanListsShardsThatAreOnTheirWayHereOrWhoseOwnerIsDown) {
   EXPECT_EQ(Call("SCAN 0"), "[0 [b]]");
   map.shards[0].proposal.reset();
   map.nodes.at(NodeIdOf("write-2")).up = false;
+  ++map.version;
   EXPECT_EQ(Call("SCAN 0"), "[0 [b]]");
 }
 
@@ -146,15 +147,57 @@ TEST_F(Scans, ScanDoesNotPassOverAShardWithNoPlacement) {
   EXPECT_THAT(Call("SCAN 0"), StartsWith("-CLUSTERDOWN"));
 }
 
-TEST_F(Scans, ScanListsTheShardsOfTheNodeThatHadThisAddress) {
-  backend.Put("b", "in the first shard");
-  SetOwner(0, "write-2");
-  const NodeId replaced = NodeIdOf("write-0");
-  map.nodes[replaced] = {{replaced}, "write-0", "write-0", Role::kWrite, {"elsewhere", 6380}};
-  map.shards[0].former_nodes = {replaced};
+// The first shard is write-2's, and this node has seen it nowhere else.
+class ShardElsewhere : public Scans {
+ protected:
+  void SetUp() override {
+    backend.Put("b", "in the first shard");
+    SetOwner(0, "write-2");
+    ASSERT_EQ(Call("SCAN 0"), "[0 []]");
+  }
+
+  void ExpectListedForLongestWalk() {
+    ++map.version;
+    EXPECT_EQ(Call("SCAN 0"), "[0 [b]]");
+    world.RunFor(Settings().longest_walk - 1s);
+    EXPECT_EQ(Call("SCAN 0"), "[0 [b]]");
+    world.RunFor(2s);
+    EXPECT_EQ(Call("SCAN 0"), "[0 []]");
+  }
+
+  Epoch& epoch() { return map.shards[0].active.value().epoch; }
+};
+
+TEST_F(ShardElsewhere, IsListedAfterItsOwnerChangesAddress) {
+  map.nodes[NodeIdOf("write-2")].address = {"elsewhere", 6380};
+  ExpectListedForLongestWalk();
+}
+
+TEST_F(ShardElsewhere, IsListedAfterEpochsThatThisNodeHasNotSeen) {
+  ++epoch().number;
+  ++map.version;
   EXPECT_EQ(Call("SCAN 0"), "[0 []]");
-  map.nodes[replaced].address = map.nodes[NodeIdOf("write-1")].address;
+  epoch().number += 2;
+  ExpectListedForLongestWalk();
+}
+
+TEST_F(ShardElsewhere, IsListedWhileNoControllerIsHeard) {
+  map.control = ControlState::kDown;
   EXPECT_EQ(Call("SCAN 0"), "[0 [b]]");
+}
+
+TEST_F(ShardElsewhere, IsListedByAWalkThatHadPassedItHoweverLongThatTakes) {
+  Fill(40);
+  const std::string cursor = client.Ask("SCAN 0 COUNT 2").items.at(0).text;
+  SetOwner(0, "write-1");
+  world.RunFor(2s);
+  SetOwner(0, "write-2");
+  world.RunFor(2 * Settings().longest_walk);
+  EXPECT_TRUE(ScanAll("", cursor).contains("b"));
+}
+
+TEST_F(ShardElsewhere, IsListedByAWalkThatAnotherProcessBegan) {
+  EXPECT_THAT(ScanAll("", std::to_string(12345 * kSlotCount + 3)), ElementsAre("b"));
 }
 
 TEST(Glob, MatchesAsRedisDoes) {

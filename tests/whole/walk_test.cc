@@ -1,5 +1,6 @@
 // A client's walk over the nodes with SCAN, while shards move.
 
+#include <map>
 #include <set>
 
 #include "whole/harness/script.h"
@@ -130,6 +131,52 @@ TEST_F(Walks, BackupsListTheShardsThatTheyGaveUp) {
   Join(Role::kBackup);
   Walk({"backup-1"});
   EXPECT_EQ(seen, stored);
+}
+
+TEST_F(Walks, AWalkOutlastsLongestWalk) {
+  std::map<std::string, std::string> cursors;
+  for (const std::string& node : cluster.Nodes(Role::kWrite)) cursors[node] = Step(node, "0");
+  Join(Role::kWrite);
+  world.RunFor(kLongestWalk);
+  for (const auto& [node, cursor] : cursors) Walk({node}, cursor);
+  EXPECT_EQ(Missed(), 0);
+}
+
+// As node-redis does, which takes each next node from its newest map.
+TEST_F(Walks, TheClientPassesOverANodeThatHasLeft) {
+  Walk({"write-1"});
+  std::string cursor = "0";
+  for (int page = 0; page < 8; ++page) cursor = Step("write-2", cursor);
+  ASSERT_NE(cursor, "0");
+  ASSERT_TRUE(Succeeded(cluster.Remove("write-3")));
+  Walk({"write-2"}, cursor);
+  EXPECT_EQ(Missed(), 0);
+}
+
+TEST_F(Walks, EveryProcessRestartsOnAnEmptyEtcd) {
+  Walk({"write-1"});
+  Join(Role::kWrite);
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).Kill();
+  cluster.etcd().Wipe();
+  Start("control-1");
+  for (const std::string& name : cluster.Nodes()) Start(name);
+  world.RunFor(20s);
+  AwaitHealthy();
+  Walk({"write-2", "write-3"});
+  EXPECT_EQ(Missed(), 0);
+}
+
+TEST_F(Walks, BackupsListTheShardsOfThoseThatTheClientWasNotToldOf) {
+  Join(Role::kBackup);
+  Join(Role::kBackup);
+  world.RunFor(2 * kLongestWalk);
+  Walk({"backup-1"});
+  ASSERT_GT(Missed(), 0);
+  for (const char* name : {"backup-2", "backup-3", "backup-4"}) Start(name);
+  world.RunFor(10s);
+  AwaitHealthy();
+  Walk({"backup-1"});
+  EXPECT_EQ(Missed(), 0);
 }
 
 TEST_F(Walks, KeysStopRepeatingOnceNoWalkCanNeedIt) {

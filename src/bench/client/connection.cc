@@ -32,6 +32,7 @@ Connection::Connection(Runtime& runtime, const Options& options, Speaker& speake
       options_(options),
       speaker_(speaker),
       owner_(owner),
+      address_(address),
       to_backup_(to_backup),
       stream_(runtime.network().Connect(address)),
       heard_(runtime.Now()) {
@@ -130,6 +131,10 @@ Result<> Connection::Take(wire::Reply reply, Instant now) {
   if (is_error && request.error.empty()) request.error = reply[0].text.empty() ? "ERR" : reply[0].text;
   if (--request.replies_due > 0) return {};
   sent_.pop_front();
+  if (request.error.starts_with("ASK ") && !barrier_due_ && wire::ParseMoved(request.error) == address_) {
+    Repeat(request, now);
+    return {};
+  }
   if (request.error.empty()) speaker_.Judge(request, reply, now);
   if (request.error.empty() && barrier_due_ && IsWrite(request.op)) {
     held_.push_back(&request);
@@ -137,6 +142,16 @@ Result<> Connection::Take(wire::Reply reply, Instant now) {
     owner_.OnAttemptEnd(request, now);
   }
   return {};
+}
+
+void Connection::Repeat(Request& request, Instant now) {
+  std::string commands;
+  wire::AppendCommand(commands, {"ASKING"});
+  request.error.clear();
+  speaker_.Encode(request, now, commands);
+  ++request.replies_due;
+  sent_.push_back(&request);
+  stream_->Write(commands);
 }
 
 // WAIT answers with a count of replicas, and WAITAOF with that and a count of local syncs.

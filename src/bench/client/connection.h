@@ -39,6 +39,8 @@ class Connection final : StreamHandler {
   void OnClosed(const Error& why) override { Break(why); }
 
   Result<> Take(wire::Reply reply, Instant now);
+  // After an ASK that names this same server.
+  void Repeat(Request& request, Instant now);
   void PassBarrier(wire::Reply reply, Instant now);
   bool HasRoom() const;
   void OfferRoom();
@@ -47,6 +49,7 @@ class Connection final : StreamHandler {
   const Options& options_;
   Speaker& speaker_;
   Owner& owner_;
+  const Address address_;
   const bool to_backup_;
   std::unique_ptr<Stream> stream_;
   size_t greetings_due_ = 0;

@@ -6,6 +6,7 @@
 #include "base/settings.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/control_link.h"
+#include "cluster/ownership.h"
 #include "log/identity.h"
 #include "log/logs.h"
 #include "resp/backend.h"
@@ -55,13 +56,6 @@ inline Error NoRoom() {
 }
 inline Error Down() {
   return {Code::kUnavailable, "the slot has no owner that can reach a second machine; see `tercet status`"};
-}
-
-// Whether the map gives the shard to another node, and no change of owner is under way.
-inline bool OwnedElsewhere(const ClusterMap& map, ShardId shard, NodeId self) {
-  const ShardEntry& entry = map.shards[shard];
-  if (!entry.active || entry.active->owner().node == self) return false;
-  return !entry.proposal || entry.proposal->next.owner() == entry.active->owner();
 }
 
 }  // namespace tercet

@@ -1,0 +1,11 @@
+# W11. With backup reads, a pipeline does not read its own write
+
+**Found by** a model testing the clients. **Open:** the server can't fix it.
+
+**How it showed.** With backup reads on, `GET k`, `SET k new`, `GET k` in one pipeline returned the old value twice, in 196 of 200 runs of redis-py and in all of ioredis.
+
+**Cause.** redis-py sends the reads to a backup and the write to the owner, at once. Nothing in a read says that a write on another connection is meant to come first, and the write may not
+have reached any node yet. ioredis sends all to the backup, and then repeats each redirected command by itself, the reads to a backup again.
+
+**What changed.** A backup now [redirects a read that waits behind a refused write](C5-reads-and-writes-passed-a-refusal.md), which does not stop that repeat. `docs/clients.md` says to use a
+client that reads from the owners, or `MULTI`, for a pipeline that mixes reads and writes.

@@ -1,0 +1,73 @@
+#include "resp/fence.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tercet::resp {
+namespace {
+
+// A client that has not answered ASK by then never will.
+constexpr Duration kLongestAsk = 1s;
+// One that only reads is not held back, so it keeps its connection while the outage may still last.
+constexpr Duration kOutageOverAfter = 10s;
+
+}  // namespace
+
+bool Fence::Obstructs(Instant now, const std::function<bool(Slot)>& serves) const {
+  if (!slots_) return false;
+  const auto ignored = [now](const auto& entry) { return now - entry.second.since > kLongestAsk; };
+  if (std::ranges::any_of(slots_->asked, ignored)) return true;
+  const auto down = now - slots_->outage_at > kOutageOverAfter ? slots_->down : slots_->down & slots_->reads;
+  if (down.none()) return false;
+  for (size_t slot = 0; slot < down.size(); ++slot) {
+    if (down[slot] && serves(static_cast<Slot>(slot))) return true;
+  }
+  return false;
+}
+
+void Fence::Raise(Slot slot, bool write) {
+  if (!slots_) slots_ = std::make_unique<Slots>();
+  slots_->writes[slot] = true;
+  if (write) slots_->reads[slot] = true;
+}
+
+void Fence::OnFailed(Slot slot, bool write, const Error& error, Instant now) {
+  if (error.code != Code::kMoved && error.code != Code::kUnavailable) return;
+  Raise(slot, write);
+  slots_->down[slot] = error.code == Code::kUnavailable;
+  if (slots_->down[slot]) {
+    slots_->outage = error;
+    slots_->outage_at = now;
+  }
+  const auto found = slots_->asked.find(slot);
+  if (found != slots_->asked.end()) found->second.overtaken += std::exchange(found->second.open, 0);
+}
+
+const std::string* Fence::Redirect(Slot slot) const {
+  const auto found = slots_->redirects.find(slot);
+  return found == slots_->redirects.end() ? nullptr : &found->second;
+}
+
+void Fence::ForgetRedirects() {
+  if (slots_) slots_->redirects.clear();
+}
+
+void Fence::OnAsk(Slot slot, bool write, Instant now) {
+  Raise(slot, write);
+  ++slots_->asked.try_emplace(slot, Asked{now}).first->second.open;
+}
+
+bool Fence::Redeem(Slot slot) {
+  if (!slots_) return false;
+  const auto found = slots_->asked.find(slot);
+  if (found == slots_->asked.end()) return false;
+  Asked& asked = found->second;
+  const bool passes = asked.overtaken == 0;
+  --(passes ? asked.open : asked.overtaken);
+  if (asked.open + asked.overtaken > 0) return passes;
+  slots_->asked.erase(found);
+  if (passes) slots_->writes[slot] = slots_->reads[slot] = false;
+  return passes;
+}
+
+}  // namespace tercet::resp
