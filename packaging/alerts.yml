@@ -75,8 +75,25 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The files of {{ $value }} shards are whole on only one machine."
+          summary: "The log or the files of {{ $value }} shards are on one live machine at most."
           action: "Start the nodes that are down, or add a backup on another machine."
+
+      - alert: TercetSingleZone
+        expr: tercet_cluster_shards_single_zone > 0 and tercet_cluster_zones >= 2
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The log or the files of {{ $value }} shards are in one zone only."
+          action: "Start the nodes that are down, or add a backup in another zone."
+
+      - alert: TercetZoneExposed
+        # With two zones, the loss of either always stops some shards.
+        expr: tercet_cluster_shards_zone_exposed > 0 and tercet_cluster_zones >= 3
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one zone could stop {{ $value }} shards."
+          action: "Start the nodes that are down, and give each zone a node of each role."
 
       - alert: TercetCopiesMissing
         expr: tercet_cluster_shards - tercet_cluster_shards_fully_copied > 0
@@ -111,14 +128,20 @@ groups:
           action: "Run tercet status, which gives each one's cause."
 
       - alert: TercetEtcdRefuses
-        expr: increase(tercet_controller_etcd_refusals_total[5m]) > 0
+        # A process may count an event before its first scrape, and increase() needs an earlier sample.
+        expr: >
+          increase(tercet_controller_etcd_refusals_total[5m]) > 0
+          or (tercet_controller_etcd_refusals_total > 0 unless tercet_controller_etcd_refusals_total offset 5m)
         labels: {severity: warning}
         annotations:
           summary: "etcd has refused requests of {{ $labels.instance }}."
           action: "Read that controller's log, which has etcd's reasons."
 
       - alert: TercetFileDamaged
-        expr: increase(tercet_node_damaged_files_total[1h]) > 0
+        # A start counts the damage that it finds before its first scrape.
+        expr: >
+          increase(tercet_node_damaged_files_total[1h]) > 0
+          or (tercet_node_damaged_files_total > 0 unless tercet_node_damaged_files_total offset 1h)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has found damaged files."

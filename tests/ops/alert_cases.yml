@@ -137,8 +137,58 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations:
-              summary: The files of 7 shards are whole on only one machine.
+              summary: The log or the files of 7 shards are on one live machine at most.
               action: Start the nodes that are down, or add a backup on another machine.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tercet_cluster_zones{job="one"}', values: 1x99}
+      - {series: 'tercet_cluster_zones{job="two"}', values: 2x99}
+      - {series: 'tercet_cluster_zones{job="three"}', values: 3x99}
+      - {series: 'tercet_cluster_shards_single_zone{job="one"}', values: 64x99}
+      - {series: 'tercet_cluster_shards_single_zone{job="two"}', values: 0x9 7x89}
+      - {series: 'tercet_cluster_shards_zone_exposed{job="two"}', values: 64x99}
+      - {series: 'tercet_cluster_shards_zone_exposed{job="three"}', values: 0x9 5x89}
+    alert_rule_test:
+      - {alertname: TercetSingleZone, eval_time: 14m}
+      - alertname: TercetSingleZone
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: two}
+            exp_annotations:
+              summary: The log or the files of 7 shards are in one zone only.
+              action: Start the nodes that are down, or add a backup in another zone.
+      - {alertname: TercetZoneExposed, eval_time: 24m}
+      - alertname: TercetZoneExposed
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: three}
+            exp_annotations:
+              summary: The loss of one zone could stop 5 shards.
+              action: Start the nodes that are down, and give each zone a node of each role.
+
+  # Processes that were away for two hours, and had counted an event by their first scrape.
+  - interval: 1m
+    input_series:
+      - {series: 'tercet_node_damaged_files_total{instance="a"}', values: 0x9 _x120 1x99}
+      - {series: 'tercet_controller_etcd_refusals_total{instance="b"}', values: 0x9 _x120 1x99}
+    alert_rule_test:
+      - alertname: TercetFileDamaged
+        eval_time: 132m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: a has found damaged files.
+              action: They are repaired from other nodes. Read its log, and check or replace its disk.
+      - {alertname: TercetFileDamaged, eval_time: 195m}
+      - alertname: TercetEtcdRefuses
+        eval_time: 132m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations:
+              summary: etcd has refused requests of b.
+              action: Read that controller's log, which has etcd's reasons.
+      - {alertname: TercetEtcdRefuses, eval_time: 140m}
 
   - interval: 1m
     input_series:
