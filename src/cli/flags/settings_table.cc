@@ -43,7 +43,7 @@ std::vector<Flag> SettingsTable(Settings& s) {
       {"request_timeout", Time(s.request_timeout, 50ms, 10min), "How long a request may wait before it is refused."},
       {"scrub_every", Time(s.scrub_every, 1s, 365 * 24h), "Time in which every file is read and checked once."},
       {"longest_walk", Time(s.longest_walk, 1s, 365 * 24h),
-       "Time for which a node's SCAN still lists a shard that has left it. Read by controllers."},
+       "Time for which a node's SCAN lists a shard that has moved. Read by write nodes, backups and controllers."},
       {"keep_versions_for", Time(s.keep_versions_for, 0s, 3650 * 24h), "How long a deleted key remembers its version."},
   };
 }

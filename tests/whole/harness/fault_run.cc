@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "probe/walker.h"
 #include "whole/harness/disks.h"
 #include "whole/harness/nemesis.h"
 #include "whole/harness/workload.h"
@@ -34,6 +35,13 @@ Result<> AwaitCreation(Cluster& cluster) {
   cluster.world().SetChaos(false);
   return cluster.AwaitHealthy();
 }
+
+// probe::Walker in the simulator.
+class Walks : private Seat, public probe::Walker {
+ public:
+  explicit Walks(Cluster& cluster) : Seat(cluster), Walker(static_cast<Stage&>(*this), host().Boot(), "") {}
+  ~Walks() override { host().Kill(); }
+};
 
 struct Trouble {
   std::string failure;
@@ -84,6 +92,7 @@ RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
     trouble = {"not healthy after creation", created.error().message};
   } else {
     Workload workload(cluster);
+    const Walks walks(cluster);
     // So that the faults have something to lose.
     cluster.world().SetChaos(chaos && strike_at_creation);
     const Result<> written = strike_at_creation ? Result<>() : workload.AwaitWrites();
@@ -95,7 +104,9 @@ RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
     trouble = DemandRecovery(cluster, nemesis, workload);
     if (!written) trouble = {"before any fault, " + written.error().message};
     if (!nemesis.unprovoked_halt().empty()) trouble = {nemesis.unprovoked_halt()};
+    if (!walks.verdict()) trouble = {"wrong answer: " + walks.verdict().error().message};
     result.counters = nemesis.struck();
+    result.counters["client.whole_walks"] = walks.whole_walks();
     result.counters["client.acknowledged_writes"] = workload.acknowledged_writes();
   }
 
