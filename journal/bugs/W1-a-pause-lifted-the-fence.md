@@ -36,3 +36,5 @@ meet a pipeline of redis-py that has stalled exactly between two commands, and t
 **A second bug came out.** `ThinLink.*` then failed in one of its eight seeds, and 24 of 80 did, against 2 before. The old fence had kept refusing a flooded
 node's writes for 0.7 s after its shards had come back, and that rest let the controller name the slow link. With the writes served, the node was taken for dead first. Two rounds of late pings
 from two neighbours now name it at once, without the further 1.2 s, and 1 of 80 fails.
+Another seed then showed the slow link renamed `wrong-address`, after a dial had timed out while the link was on trial. The trial's padding floods a thin link, so such a dial now counts against the link. A wrong
+address on such a node is named up to ten minutes later, and the node has no duties either way.

@@ -228,9 +228,9 @@ void Examiner::CheckAbility(const Patient& patient) {
     hung ? Blame(diagnosis, Ailment::kHungDisk, fmt::format("a sync has waited for {}", Words(wait_us)))
          : Blame(diagnosis, Ailment::kFailingDisk, vitals.disk_error);
   } else if (!node.record.address_fault.empty()) {
-    // A dial also times out on a link that is flooded.
-    const bool flooded =
-        detector_.Choked(node.id()) || static_cast<double>(vitals.link_delay_us) >= Microseconds(kReportInterval);
+    // A dial also times out on a link that is flooded, as a thin one is by its trial.
+    const bool flooded = diagnosis.trial_bytes_per_second > 0 || detector_.Choked(node.id()) ||
+                         static_cast<double>(vitals.link_delay_us) >= Microseconds(kReportInterval);
     Blame(diagnosis, flooded && diagnosis.ailment == Ailment::kSlowLink ? Ailment::kSlowLink : Ailment::kWrongAddress,
           node.record.address_fault);
   } else if (now < chart.full_until && now >= chart.stalled_until) {
