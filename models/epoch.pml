@@ -7,17 +7,36 @@
  * seal finds may also be unreadable. That may follow a fault that lost no disk, and is the last.
  *
  * Two faults may also strike together, which is more than the copies cover: one disk is emptied, and another loses its
- * last record. Then the shard may stop for good, but must not go on without that record.
+ * last record, whether or not it notices. Then the shard may stop for good, but must not go on without that record.
  *
  * An owner that stays may guess its opening and send it before the seals are answered. If they bear the guess out, it
  * activates the epoch itself, and etcd may never hear of that.
  *
- * The witness of an epoch of two members is left to rollback.pml. Without it this model allows more, so here etcd forgets
- * only the successor of an epoch of three, and only such a successor is guessed.
+ * A node stands for a machine, so an epoch of two members is one whose parties are on two machines. One of them is enough
+ * while the leader's record is unbroken, which it no longer is once etcd has forgotten. A witness on a third machine is
+ * left to rollback.pml.
  *
  * A record is named by the epoch that made it and its index. Each -DNO_... flag takes one rule out, and must produce
- * a counterexample; `models/check` runs them all.
+ * a counterexample; `models/check` runs them all. -DFIRST and -DFAULTS select a part of the search.
  */
+
+#define RESTART 1
+#define WIPE 2
+#define IMAGE 4
+#define TWO_DISKS 8
+#define FORGET 16
+
+#if defined(NO_UNBROKEN_RECORD) || defined(NO_BOTH_FOR_GUESS)  /* these would otherwise be found only late */
+#define FIRST 2
+#define FAULTS FORGET
+#endif
+#ifndef FIRST
+#define FIRST 0  /* how many members epoch 1 has; 0 is either */
+#endif
+#ifndef FAULTS
+#define FAULTS 31
+#endif
+#define MAY_STRIKE(fault) (!faulted && (FAULTS & (fault)) != 0)
 
 #define NODES 4
 #define EPOCHS 4   /* 0 is unused */
@@ -43,6 +62,7 @@ typedef Epoch {
   byte open, copyAfter, last, commit, writes;
   byte acked[NODES];    /* as the owner has heard */
   byte guessed;         /* the epoch that its owner went on from without waiting for the seals, if any */
+  bool alone;           /* its seals let its owner activate it */
   byte known, activated;  /* sets of earlier epochs, as its candidate has learned of them */
   Replies from[2]       /* of epochs 1 and 2 */
 }
@@ -56,7 +76,7 @@ typedef Node {
 Epoch epoch[EPOCHS];
 Node node[NODES];
 byte etcdActive = 1, etcdProposal = 1;
-bool faulted, diskLost;
+bool faulted, diskLost, forgot;
 
 byte shown[INDEXES];  /* the maker of each record that any client has seen */
 byte latestShown;
@@ -123,7 +143,7 @@ inline activateAlone(e) {
 #ifdef NO_FENCE_FOR_GUESS
     epoch[e].phase != serving &&
 #else
-    epoch[e].phase == opened &&
+    epoch[e].phase == opened && epoch[e].alone &&
 #endif
     epoch[e].guessed != 0 && ACKS(e, epoch[e].open) >= 2 && LEADS(e) ->
     epoch[e].phase = serving;
@@ -139,7 +159,7 @@ inline activateAlone(e) {
 inline guess(e, old) {
   atomic {
     epoch[e].phase == sealing && epoch[e].open == 0 && epoch[e].activated == BIT(old) && HEARD(e, old).answered == 0 &&
-    epoch[e].owner == epoch[old].owner && epoch[old].commit > 0 && LEADS(old) && COUNT(epoch[old].members) == 3 ->
+    epoch[e].owner == epoch[old].owner && epoch[old].commit > 0 && LEADS(old) ->
     epoch[e].guessed = old;
     epoch[e].last = epoch[old].last;
     for (i : 1 .. epoch[e].last) { epoch[e].maker[i] = epoch[old].maker[i] }
@@ -179,18 +199,29 @@ inline seal(e, old, n) {
   }
 }
 
-#ifdef NO_QUORUM
-#define NEEDED(old) 1
+#ifdef NO_UNBROKEN_RECORD
+#define UNBROKEN(e) true
 #else
-#define NEEDED(old) (COUNT(epoch[old].members) - 1)
+#define UNBROKEN(e) (e == 2 || !forgot)
+#endif
+#ifdef NO_QUORUM
+#define NEEDED(e, old) 1
+#else
+#define NEEDED(e, old) (COUNT(epoch[old].members) == 2 && UNBROKEN(e) -> 1 : 2)
+#endif
+#ifdef NO_DOUBT_OF_RESTARTED
+#define HAS_EVERY_COMMIT(e, old) true
+#else
+#define HAS_EVERY_COMMIT(e, old) (COUNT(HEARD(e, old).vouching) == COUNT(HEARD(e, old).answered) || \
+    COUNT(HEARD(e, old).fresh) + 1 >= COUNT(epoch[old].members))
 #endif
 #ifdef NO_WAIT_FOR_ALL
 #define ALL_ANSWERED(e, old) true
 #else
 #define ALL_ANSWERED(e, old) (HEARD(e, old).answered == epoch[old].members)
 #endif
-#define FENCED(e, old) (COUNT(HEARD(e, old).fresh) >= NEEDED(old) || \
-    (ALL_ANSWERED(e, old) && COUNT(HEARD(e, old).vouching) >= NEEDED(old)) || \
+#define FENCED(e, old) (COUNT(HEARD(e, old).fresh) >= NEEDED(e, old) || \
+    (ALL_ANSWERED(e, old) && COUNT(HEARD(e, old).vouching) >= NEEDED(e, old) && HAS_EVERY_COMMIT(e, old)) || \
     (IN(HEARD(e, old).fresh, epoch[old].owner) && (epoch[old].phase == sealing || ACKS(old, epoch[old].open) < 2)))
 
 #ifdef NO_WORD_ON_TAIL
@@ -217,8 +248,18 @@ inline endSealing(e) {  /* the replies are forgotten, so that equal states are s
 #define AS_GUESSED(e) (PARENT(e) == epoch[e].guessed && HEARD(e, PARENT(e)).furthest + 1 == epoch[e].open)
 #endif
 
+#ifdef NO_BOTH_FOR_GUESS
+#define CERTAIN_TO_BE_FOUND(e) true
+#else
+#define CERTAIN_TO_BE_FOUND(e) (COUNT(HEARD(e, PARENT(e)).vouching) >= 2)
+#endif
+
 inline confirm(e) {
-  atomic { epoch[e].phase == sealing && epoch[e].guessed != 0 && LEADS(e) && ALL_FENCED(e) && AS_GUESSED(e) -> endSealing(e) }
+  atomic {
+    epoch[e].phase == sealing && epoch[e].guessed != 0 && LEADS(e) && ALL_FENCED(e) && AS_GUESSED(e) ->
+    epoch[e].alone = CERTAIN_TO_BE_FOUND(e);
+    endSealing(e)
+  }
 }
 
 inline decide(e) {
@@ -295,45 +336,47 @@ inline reboot(n) {
   for (i : 1 .. 3) { epoch[i].original = epoch[i].original & ~BIT(n) & 15 }
 }
 
-inline restart(n) { atomic { !faulted -> reboot(n) } }
+inline restart(n) { atomic { MAY_STRIKE(RESTART) -> reboot(n) } }
 
 inline stopVouching(n) { for (i : 1 .. 3) { epoch[i].vouchers = epoch[i].vouchers & ~BIT(n) & 15 } }
 
-inline wipe(n) {
-  atomic {
-    !faulted -> reboot(n);
-    diskLost = true;
-    node[n].sealedBy = 0;
-    for (i : 1 .. 3) { node[n].synced[i] = 0 }
-    stopVouching(n)
-  }
+inline emptyDisk(n) {
+  reboot(n);
+  diskLost = true;
+  node[n].sealedBy = 0;
+  for (i : 1 .. 3) { node[n].synced[i] = 0 }
+  stopVouching(n)
 }
+
+inline wipe(n) { atomic { MAY_STRIKE(WIPE) -> emptyDisk(n) } }
 
 /* An image taken just before the node synced its last record. The node can't tell. */
 inline rollBack(n) {
   atomic {
-    !faulted && epoch[etcdActive].acked[n] > epoch[etcdActive].open -> reboot(n);
+    MAY_STRIKE(IMAGE) && epoch[etcdActive].acked[n] > epoch[etcdActive].open -> reboot(n);
     diskLost = true;
     node[n].synced[etcdActive] = node[n].synced[etcdActive] & ~BIT(epoch[etcdActive].acked[n])
   }
 }
 
-/* The start of `n` finds its last chunk damaged, and does not take that for a torn write. */
+/* The start of `n` finds its last chunk damaged, or else takes it for a torn write, or runs on an image. */
 inline damageTail(n, wiped) {
   atomic {
-    !faulted && epoch[etcdActive].acked[n] > epoch[etcdActive].open -> wipe(wiped);
+    MAY_STRIKE(TWO_DISKS) && epoch[etcdActive].acked[n] > epoch[etcdActive].open -> emptyDisk(wiped);
     reboot(n);
     node[n].synced[etcdActive] = node[n].synced[etcdActive] & ~BIT(epoch[etcdActive].acked[n]);
-#ifndef NO_NOTICE_OF_DAMAGE
-    stopVouching(n)
-#endif
+    if
+    :: stopVouching(n)
+    :: skip
+    fi
   }
 }
 
 inline forget() {
   atomic {
-    !faulted && etcdActive == 2 && etcdProposal == 2 && COUNT(epoch[1].members) == 3 ->
+    MAY_STRIKE(FORGET) && etcdActive == 2 && etcdProposal == 2 ->
     faulted = true;
+    forgot = true;
     etcdActive = 1
   }
 }
@@ -345,8 +388,8 @@ inline forget() {
 init {
   atomic {
     if
-    :: epoch[1].members = 7  /* nodes 0, 1 and 2 */
-    :: epoch[1].members = 3  /* nodes 0 and 1 */
+    :: FIRST != 2 -> epoch[1].members = 7  /* nodes 0, 1 and 2 */
+    :: FIRST != 3 -> epoch[1].members = 3  /* nodes 0 and 1 */
     fi;
     epoch[1].original = epoch[1].members;
     epoch[1].vouchers = epoch[1].members;

@@ -33,6 +33,14 @@ enum class Waiver : uint8_t {
   kLoss,     // Whatever the nodes that are up can't give.
 };
 
+// What a leader can tell of epochs that etcd may have forgotten. It matters where an epoch's parties are on only two
+// machines, so that no third can speak for one that is lost. It ends with that leader.
+enum class Assurance : uint8_t {
+  kNone,
+  kAllHeard,  // Every listed node has told this leader of the epochs that it knows.
+  kUnbroken,  // This leader proposed the active epoch, so it knows of every successor that a controller has activated.
+};
+
 // An epoch that a controller has recorded but not yet made active. Its owner carries it out.
 struct Proposal {
   Placement next;
@@ -41,6 +49,7 @@ struct Proposal {
   // An earlier leader's proposal of a salvage, which may have served though etcd does not say so. It may have sealed no
   // party of the active epoch, so nobody else could tell the owner to seal it.
   std::optional<Placement> unsettled;
+  Assurance assurance = Assurance::kNone;
 
   friend bool operator==(const Proposal&, const Proposal&) = default;
 };

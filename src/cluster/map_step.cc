@@ -57,6 +57,7 @@ class StepWriter {
       shard.await_owner = entry.proposal->await_owner;
       shard.waiver = entry.proposal->waiver;
       shard.unsettled = entry.proposal->unsettled;
+      shard.assurance = entry.proposal->assurance;
     }
     step_.shards.push_back(std::move(shard));
   }
@@ -115,7 +116,8 @@ ShardEntry Resolve(const MapStep& step, const MapStep::Shard& shard) {
     for (const uint32_t i : shard.readers) entry.readers.push_back(entry.active->backups[i].node);
   }
   if (shard.next)
-    entry.proposal = Proposal{Resolve(step, *shard.next), shard.await_owner, shard.waiver, shard.unsettled};
+    entry.proposal =
+        Proposal{Resolve(step, *shard.next), shard.await_owner, shard.waiver, shard.unsettled, shard.assurance};
   return entry;
 }
 

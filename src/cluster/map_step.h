@@ -27,6 +27,7 @@ struct MapStep {
     std::vector<uint32_t> readers;  // Indexes into the active placement's backups.
     std::vector<NodeId> former_nodes;
     std::optional<Placement> unsettled;
+    Assurance assurance = Assurance::kNone;
   };
 
   std::optional<MapVersion> base;  // Empty: the step is a whole map.

@@ -52,6 +52,11 @@ struct Placement {
     const bool named = !mergers.empty() && mergers.front().incarnation != Incarnation{};
     return members.size() == 2 && named ? &mergers.front() : nullptr;
   }
+  // Whether its parties, which are the members and the witness, lack a third machine.
+  bool OnTwoMachines() const {
+    return members.size() == 2 &&
+           (witness() == nullptr || std::ranges::count(members, witness()->machine, &Process::machine) != 0);
+  }
   bool HasMember(const Process& process) const { return Contains(members, process); }
   bool HasBackup(const Process& process) const { return Contains(backups, process); }
   bool HasFollower(const Process& process) const { return HasMember(process) || HasBackup(process); }

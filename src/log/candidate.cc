@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 namespace tercet {
 namespace {
 
@@ -14,16 +16,19 @@ constexpr Duration kUsefulAnswerWait = 1s;
 constexpr Duration kRecallWait = 200ms;
 constexpr Duration kStuckAfter = 1500ms;
 constexpr Duration kSalvageWait = 2s;
+// A seal names so many of the latest abandoned proposals unasked, which saves the parties a second sync.
+constexpr ptrdiff_t kAbandonedPerSeal = 4;
 
 }  // namespace
 
 Candidate::Candidate(LogContext& context, ShardId shard, const std::optional<Placement>& active, Proposal proposal,
-                     Hooks hooks)
+                     Hooks hooks, std::set<Epoch> abandoned)
     : context_(context),
       shard_(shard),
       proposal_(std::move(proposal)),
       hooks_(std::move(hooks)),
-      began_(context.runtime.Now()) {
+      began_(context.runtime.Now()),
+      abandoned_(std::move(abandoned)) {
   if (active) Learn(*active, true);
   if (const auto& remembered = context_.store.memory(shard).active) Learn(*remembered, true);
   if (proposal_.unsettled) Learn(*proposal_.unsettled, false);
@@ -33,9 +38,10 @@ Candidate::Candidate(LogContext& context, ShardId shard, const std::optional<Pla
 void Candidate::Learn(const Placement& placement, bool activated) {
   if (placement.epoch == proposal_.next.epoch && !activated) return;
   if (placement.epoch >= proposal_.next.epoch) outbid_by_ = std::max(outbid_by_, placement.epoch.number);
-  if (placement.members.empty()) return;
+  if (placement.members.empty() || (!activated && abandoned_.contains(placement.epoch))) return;
   SealedEpoch& sealed = epochs_.try_emplace(placement.epoch, SealedEpoch{placement}).first->second;
   sealed.activated |= activated;
+  sealed.assurance = proposal_.assurance;
 }
 
 std::map<Epoch, SealedEpoch>::const_iterator Candidate::parent() const {
@@ -49,6 +55,7 @@ std::map<Epoch, SealedEpoch>::const_iterator Candidate::parent() const {
 void Candidate::Tick() {
   SendSeals();
   Decide();
+  TellOfAbandoned();
 }
 
 void Candidate::SendSeals() {
@@ -68,11 +75,15 @@ void Candidate::SendSeal(Epoch epoch, const Process& member) {
   if (epochs_.at(epoch).replies.contains(member.node) || now < ask_at) return;
   if (ask_at != Instant() && context_.peers.LongReplyArriving(member.node)) return;
   ask_at = now + kRepeatSealAfter;
-  const Seal seal{shard_, epoch, member.incarnation, proposal_.next, salvages()};
+  context_.runtime.Count("log.seals_sent");
+  Seal seal{shard_, epoch, member.incarnation, proposal_.next, salvages()};
+  for (const Epoch old : abandoned_ | std::views::reverse | std::views::take(kAbandonedPerSeal))
+    seal.abandoned.push_back(old);
   context_.peers.Call(member.node, seal, kSealTimeout,
                       life_.Bind([this, epoch, node = member.node](Result<SealReply> reply) {
                         ask_at_.erase({epoch, node});
-                        if (reply && !epochs_.at(epoch).replies.contains(node)) OnReply(epoch, node, std::move(*reply));
+                        if (reply && epochs_.contains(epoch) && !epochs_.at(epoch).replies.contains(node))
+                          OnReply(epoch, node, std::move(*reply));
                       }));
 }
 
@@ -80,7 +91,11 @@ void Candidate::OnReply(Epoch epoch, NodeId node, SealReply reply) {
   if (reply.promised > proposal_.next.epoch) outbid_by_ = std::max(outbid_by_, reply.promised.number);
   const size_t known = epochs_.size();
   if (reply.memory.active) Learn(*reply.memory.active, true);
-  for (const Placement& proposal : reply.memory.proposals) Learn(proposal, false);
+  std::vector<Epoch>& remembered = remembered_[node] = {};
+  for (const Placement& proposal : reply.memory.proposals) {
+    Learn(proposal, false);
+    remembered.push_back(proposal.epoch);
+  }
   if (reply.holding.opening && !reply.holding.opening->well_formed()) return;
   SealedEpoch& sealed = epochs_.at(epoch);
   if (reply.holding.activated && !std::exchange(sealed.activated, true))
@@ -92,15 +107,57 @@ void Candidate::OnReply(Epoch epoch, NodeId node, SealReply reply) {
     not_before_ = context_.runtime.Now() + kRecallWait;
   }
   sealed.replies[node] = std::move(reply);
-  if (epochs_.size() != known) SendSeals();
+  const bool learned = epochs_.size() != known;
+  DropAbandoned();
+  if (learned) SendSeals();
   Decide();
 }
 
+void Candidate::DropAbandoned() {
+  const auto from = parent();
+  if (from == epochs_.end()) return;
+  const SealedEpoch* only_parent = &from->second;
+  for (auto it = std::next(from); it != epochs_.end();) {
+    if (IsAbandoned(it->second, only_parent)) {
+      context_.runtime.Count("log.proposal_abandoned");
+      abandoned_.insert(it->first);
+      it = epochs_.erase(it);
+      continue;
+    }
+    // It may yet prove to have been active, and so the parent of the later ones.
+    if (!IsFenced(it->second)) only_parent = nullptr;
+    ++it;
+  }
+}
+
+// While a shard waits, its proposals would otherwise pile up, and each new one would have to seal them all.
+void Candidate::TellOfAbandoned() {
+  if (decided_ || remembered_.empty() || parent() == epochs_.end()) return;
+  for (auto& [node, remembered] : remembered_) {
+    Seal seal{.shard = shard_, .epoch = parent()->first, .proposal = proposal_.next};
+    std::erase_if(remembered, [&](Epoch epoch) {
+      if (abandoned_.contains(epoch)) seal.abandoned.push_back(epoch);
+      return abandoned_.contains(epoch);
+    });
+    if (!seal.abandoned.empty()) context_.peers.Call(node, seal, kSealTimeout, [](const Result<SealReply>&) {});
+  }
+}
+
+bool Candidate::CertainToBeFound() const {
+  return std::all_of(parent(), epochs_.cend(), [](const auto& entry) { return IsCertainToBeFound(entry.second); });
+}
+
 // Without the old owner's seal its writes in flight end as uncertain. And a broken tail can be copied or left out only
-// with the last member's answer.
+// with the last member's answer. One machine's word is the last resort.
 bool Candidate::AwaitsUsefulAnswer(const SealedEpoch& parent) const {
   if (context_.runtime.Now() - began_ >= kUsefulAnswerWait) return false;
   if (HolderOfBrokenTail(parent) && !Silent(parent).empty()) return true;
+  const auto awaited = [&](const Process& member) {
+    const NodeInfo* node = context_.map.Find(member.node);
+    return !parent.replies.contains(member.node) && node != nullptr && node->up &&
+           !context_.peers.Suspected(member.node);
+  };
+  if (!IsCertainToBeFound(parent) && std::ranges::any_of(parent.placement.members, awaited)) return true;
   const Process& owner = parent.placement.owner();
   const bool alive = owner == context_.peers.self() || (proposal_.await_owner && !context_.peers.Suspected(owner.node));
   return alive && !parent.replies.contains(owner.node);
@@ -189,6 +246,15 @@ void Candidate::Describe(ShardReport& report) const {
   for (const NodeId id : unfenced != epochs_.end() ? Silent(unfenced->second) : std::vector<NodeId>()) {
     const NodeInfo* node = context_.map.Find(id);
     silent.push_back(node != nullptr ? node->name : "a node that is no longer listed");
+  }
+  if (silent.empty() && unfenced != epochs_.end() && OnlySilenceIsInTheWay()) {
+    report.needs = Waiver::kSilence;
+    report.waiting_for =
+        "a member's lost disk, since another has restarted and can't prove that it kept all that the two shared. If "
+        "the "
+        "disk is gone for good, a salvage loses nothing unless another node runs on an old image of its disk, or has "
+        "lost its last write";
+    return;
   }
   if (silent.empty()) {
     report.waiting_for = "a disk with the end of its log: too many of its members have lost theirs";

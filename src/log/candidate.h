@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/report.h"
 #include "log/context.h"
@@ -22,7 +23,9 @@ class Candidate {
     Callback<const Checkpoint&, Callback<Checkpoint>> recall_checkpoint;
   };
 
-  Candidate(LogContext& context, ShardId shard, const std::optional<Placement>& active, Proposal proposal, Hooks hooks);
+  // `abandoned` are earlier proposals that are known never to become active.
+  Candidate(LogContext& context, ShardId shard, const std::optional<Placement>& active, Proposal proposal, Hooks hooks,
+            std::set<Epoch> abandoned = {});
 
   const Proposal& proposal() const { return proposal_; }
   // The number of a later proposal that makes this one hopeless, or zero.
@@ -31,6 +34,8 @@ class Candidate {
   void Describe(ShardReport& report) const;
   // What the replies so far would give with an operator's word.
   std::optional<Opening> OpeningIfDisksAreTrue() const;
+  // See IsCertainToBeFound.
+  bool CertainToBeFound() const;
 
   void Tick();
 
@@ -39,6 +44,8 @@ class Candidate {
   void SendSeals();
   void SendSeal(Epoch epoch, const Process& member);
   void OnReply(Epoch epoch, NodeId node, SealReply reply);
+  void DropAbandoned();
+  void TellOfAbandoned();
   void Decide();
   bool salvages() const { return proposal_.waiver == Waiver::kLoss; }
   bool Fenced() const;
@@ -57,6 +64,8 @@ class Candidate {
   const Instant began_;
   Instant not_before_;
   std::map<Epoch, SealedEpoch> epochs_;
+  std::set<Epoch> abandoned_;
+  std::map<NodeId, std::vector<Epoch>> remembered_;  // The proposals that each node last listed.
   std::map<std::pair<Epoch, NodeId>, Instant> ask_at_;
   std::optional<Epoch> recalled_for_;
   Instant recall_at_;

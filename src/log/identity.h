@@ -23,6 +23,9 @@ struct Identity {
   std::vector<Incarnation> incarnations;
   std::vector<NodeInfo> founders;  // See ControlLink::Options.
   Version version = 0;  // The cluster's, as far as this node knows. Zero in a folder as release 0.1.0 left it.
+  // Those of `incarnations` that stopped in order, and left the exact end of their log on record. No image from their
+  // lifetime has this, and no last write of theirs can pass for a torn one.
+  std::vector<Incarnation> finished;
 };
 
 // A missing or damaged file gives an empty identity.

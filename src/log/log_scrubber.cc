@@ -1,6 +1,9 @@
 #include "log/log_scrubber.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "runtime/damage.h"
 
@@ -12,7 +15,8 @@ constexpr Duration kRest = 250ms;
 
 std::optional<uint32_t> VerifySome(Disk& disk, SegmentId segment, uint32_t offset, uint32_t end) {
   const auto file = disk.Open(SegmentPath(segment), OpenMode::kRead);
-  if (!file) return std::nullopt;
+  // A lack of descriptors says nothing of the file, so this step is repeated.
+  if (!file) return file.error().code == Code::kOverloaded ? std::optional(offset) : std::nullopt;
   // The start, or the last scrub, has left it cached. After a power cut it will be read from the disk.
   if (offset == 0) (*file)->DropCache();
   std::optional<uint32_t> next = offset;
@@ -24,7 +28,37 @@ std::optional<uint32_t> VerifySome(Disk& disk, SegmentId segment, uint32_t offse
 
 // A start reads the whole log, so the first scrub is due only a period later.
 LogScrubber::LogScrubber(Runtime& runtime, Wal& wal, Duration every)
-    : runtime_(runtime), wal_(wal), ticker_(runtime, every, [this] { Start(); }) {}
+    : runtime_(runtime),
+      wal_(wal),
+      ticker_(runtime, every, [this] { Start(); }),
+      look_ticker_(runtime, 1s, [this] { LookForMissing(); }) {}
+
+// A file that someone has removed shows in the folder, which is cheap to read.
+void LogScrubber::LookForMissing() {
+  if (std::exchange(looking_, true)) return;
+  const auto find = [&disk = runtime_.disk(), expected = wal_.SyncedEnds()] {
+    std::vector<SegmentId> missing;
+    const auto names = disk.List(kLogFolder);
+    if (!names && names.error().code != Code::kNotFound) return missing;
+    for (const auto& [segment, end] : expected) {
+      const std::string path = SegmentPath(segment);
+      if (end != 0 && !(names && std::ranges::binary_search(*names, path.substr(path.find('/') + 1))))
+        missing.push_back(segment);
+    }
+    return missing;
+  };
+  runtime_.Compute(Pool::kCopy, find, life_.Bind([this](const std::vector<SegmentId>& missing) {
+    looking_ = false;
+    for (const SegmentId segment : missing) Condemn(segment, "is missing");
+  }));
+}
+
+// A segment that was freed meanwhile can't be read either, but is no longer there to be condemned.
+void LogScrubber::Condemn(SegmentId segment, std::string_view fault) {
+  if (!wal_.Condemn(segment)) return;
+  runtime_.Count("log.scrub_found_damage");
+  ReportDamage(runtime_, fmt::format("{} {}; moving its records to a new file", SegmentPath(segment), fault));
+}
 
 void LogScrubber::Start() {
   if (!left_.empty()) return;
@@ -38,11 +72,7 @@ void LogScrubber::Step(uint32_t offset) {
   const SegmentId segment = left_.begin()->first;
   const uint32_t end = left_.begin()->second;
   auto done = [this, segment, end](std::optional<uint32_t> next) {
-    // A segment that was freed meanwhile can't be read either, but is no longer there to be condemned.
-    if (!next && wal_.Condemn(segment)) {
-      runtime_.Count("log.scrub_found_damage");
-      ReportDamage(runtime_, SegmentPath(segment) + " is damaged; moving its records to a new file");
-    }
+    if (!next) Condemn(segment, "is damaged");
     if (next == end) runtime_.Count("log.segments_scrubbed");
     runtime_.After(kRest, life_.Bind([this, rest = next.value_or(end), end] {
       if (rest < end) return Step(rest);

@@ -11,13 +11,17 @@ class LogScrubber {
   LogScrubber(Runtime& runtime, Wal& wal, Duration every);
 
  private:
+  void LookForMissing();
+  void Condemn(SegmentId segment, std::string_view fault);
   void Start();
   void Step(uint32_t offset);
 
   Runtime& runtime_;
   Wal& wal_;
   SegmentEnds left_;
+  bool looking_ = false;
   Ticker ticker_;
+  Ticker look_ticker_;
   Lifetime life_;
 };
 

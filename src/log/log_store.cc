@@ -35,8 +35,8 @@ LogStore::LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId,
       scrubber_(runtime, wal_, settings.scrub_every),
       ticker_(runtime, 1s, [this] { EmptySparseSegments(); }) {}
 
-Result<bool> LogStore::Recover() {
-  auto damaged = wal_.Recover([this](Location location, const Record& record) {
+Result<bool> LogStore::Recover(bool used) {
+  auto damaged = wal_.Recover(used, [this](Location location, const Record& record) {
     if (!Decodes(record)) {
       runtime_.Count("log.undecodable_record");
       runtime_.Log(Severity::kWarning,
@@ -173,7 +173,8 @@ void LogStore::ReadPlaces(std::vector<Place> places, Callback<std::vector<Record
   locations.reserve(places.size());
   for (const Place& place : places) locations.push_back(place.location);
   wal_.Read(std::move(locations), [this, places = std::move(places),
-                                   done = std::move(done)](std::vector<Record> records) mutable {
+                                   done = std::move(done)](Wal::Reading reading) mutable {
+    std::vector<Record>& records = reading.records;
     // A segment may have been reused during the read, and then holds other records.
     size_t good = 0;
     while (good < records.size() && records[good].shard() == places[good].shard &&
@@ -181,7 +182,8 @@ void LogStore::ReadPlaces(std::vector<Place> places, Callback<std::vector<Record
       ++good;
     }
     records.erase(records.begin() + static_cast<ptrdiff_t>(good), records.end());
-    if (good < places.size() && StillAt(places[good]) && unreadable_.insert(places[good].location).second) {
+    if (good < places.size() && !reading.hindered && StillAt(places[good]) &&
+        unreadable_.insert(places[good].location).second) {
       const Place& bad = places[good];
       runtime_.Count("log.damaged_record");
       ReportDamage(runtime_, "a record in " + SegmentPath(bad.location.segment) + " is damaged; fetching another copy");
@@ -215,11 +217,13 @@ void LogStore::SaveMemory(ShardId id) {
   });
 }
 
-void LogStore::RememberProposal(ShardId shard, const Placement& proposal) {
+void LogStore::RememberProposal(ShardId shard, const Placement& proposal, const std::vector<Epoch>& abandoned) {
   std::vector<Placement>& proposals = shards_.Get(shard).memory.proposals;
-  if (Contains(proposals, proposal)) return;
-  proposals.push_back(proposal);
-  SaveMemory(shard);
+  const size_t forgotten = std::erase_if(
+      proposals, [&](const Placement& old) { return old.epoch < proposal.epoch && Contains(abandoned, old.epoch); });
+  const bool known = Contains(proposals, proposal);
+  if (!known) proposals.push_back(proposal);
+  if (!known || forgotten > 0) SaveMemory(shard);
 }
 
 void LogStore::Activate(Shard& shard, const Placement& placement) {

@@ -60,7 +60,8 @@ class LogStore {
   void OnSynced(Callback<std::span<const Place>> listener) { on_synced_ = std::move(listener); }
 
   // Blocks. Returns whether the disk has lost records, in which case the node must not vouch for its past.
-  Result<bool> Recover();
+  // `used` is as for Wal::Recover.
+  Result<bool> Recover(bool used = false);
 
   // Does nothing if the record is here already, or trimmed.
   void Add(const Record& record);
@@ -79,7 +80,8 @@ class LogStore {
   Epoch LatestEpoch(ShardId shard) const;
   // The part of `memory(shard).trimmed` that is on disk.
   LogIndex synced_trim(ShardId shard) const;
-  void RememberProposal(ShardId shard, const Placement& proposal);
+  // It takes the place of those that are `abandoned`.
+  void RememberProposal(ShardId shard, const Placement& proposal, const std::vector<Epoch>& abandoned = {});
   // `placement` has committed its active record, and a checkpoint that covers `covered`.
   void RememberCommitted(ShardId shard, const Placement& placement, const Lineage& lineage, LogIndex covered);
   // To be called before the two around it. If `salvaged` is news, the records that `lineage` lacks may be the only copy

@@ -30,7 +30,7 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
   peers.On<LogFrame>([this](const Process& from, const LogFrame& frame) { OnFrame(from, frame); });
   peers.Serve<Seal>([this](const Process&, const Seal& seal, Responder<Seal> respond) {
     if (seal.shard >= kSlotCount) return respond(Fail(Code::kInvalid, "no such shard"));
-    Of(seal.shard).OnSeal(seal, Contains(identity_.incarnations, seal.member), std::move(respond));
+    Of(seal.shard).OnSeal(seal, identity_, std::move(respond));
   });
   peers.Serve<AskStanding>([this](const Process& from, const AskStanding& ask, Responder<AskStanding> respond) {
     if (ask.shard >= kSlotCount) return respond(Fail(Code::kInvalid, "no such shard"));
@@ -40,7 +40,7 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
 }
 
 Result<bool> Logs::Recover() {
-  auto damaged = store_.Recover();
+  auto damaged = store_.Recover(!identity_.incarnations.empty());
   for (const ShardId shard : store_.Shards()) Of(shard);
   return damaged;
 }
@@ -123,7 +123,7 @@ void Logs::AskOwner(ShardId shard, Callback<Result<Standing>> done) {
 
 void Logs::OfferLeftovers() {
   shards_.ForEach([this](ShardId shard, ShardLog& log) {
-    if (!log.leftover()) return;
+    if (!log.leftover() && !log.stranded()) return;
     AskOwner(shard, life_.Bind([&log](const Result<Standing>& standing) {
       if (standing) log.OnStanding(*standing);
     }));

@@ -63,6 +63,7 @@ struct SealReply {
   LogIndex commit = 0;
   EpochHolding holding;
   std::vector<Extent> extents;  // Only for a salvage.
+  bool finished = false;        // The named process stopped in order, and its log is as it left it.
 };
 
 // Ends every epoch before `proposal` at the receiver, and asks what it holds of `epoch`.
@@ -74,6 +75,7 @@ struct Seal {
   Incarnation member{};  // The receiver's, in the placement of `epoch`.
   Placement proposal;
   bool salvage = false;
+  std::vector<Epoch> abandoned;  // Proposals that are proven never to become active, which the receiver may forget.
 };
 
 struct FetchRecords {

@@ -1,6 +1,6 @@
 #include "log/segment_list.h"
 
-#include <fmt/core.h>
+#include <utility>
 
 #include "runtime/small_file.h"
 
@@ -10,15 +10,27 @@ namespace {
 constexpr const char* kFolder = "node";
 constexpr const char* kFile = "segments";
 constexpr uint32_t kVersion = 2;
+constexpr int kReadTries = 3;
+
+// Varints: a count, the segments, their ends and the spares. Zeros may follow. Version 1 lacks the ends and spares.
+std::string ContentOf(const SegmentList& list) {
+  std::string content;
+  PutVarint(content, list.ends.size());
+  for (const auto& [id, end] : list.ends) PutVarint(content, id);
+  for (const auto& [id, end] : list.ends) PutVarint(content, end);
+  for (const SegmentId id : list.spares) PutVarint(content, id);
+  return content;
+}
 
 }  // namespace
 
-// Varints: a count, the segments, their ends and the spares. Version 1 lacks the last two.
 Result<SegmentList> LoadSegmentList(Disk& disk) {
   if (auto made = disk.MakeFolder(kFolder); !made) return Fail(made.error());
-  const auto content = ReadSmallFile(disk, kFolder, kFile, kVersion);
-  if (!content && content.error().code == Code::kInvalid) return Fail(content.error());
-  std::string_view rest = content ? content->view() : std::string_view();
+  auto content = ReadSmallFile(disk, kFolder, kFile, kVersion);
+  for (int tries = 1; !content && content.error().code == Code::kIo && tries < kReadTries; ++tries)
+    content = ReadSmallFile(disk, kFolder, kFile, kVersion);
+  if (!content) return Fail(content.error());
+  std::string_view rest = content->view();
   SegmentList list;
   SegmentEnds& ends = list.ends;
   uint64_t count = 0;
@@ -28,20 +40,19 @@ Result<SegmentList> LoadSegmentList(Disk& disk) {
   for (auto& [id, end] : ends) {
     if (GetVarint(rest, value)) end = static_cast<uint32_t>(value);
   }
-  while (GetVarint(rest, value)) list.spares.insert(static_cast<SegmentId>(value));
+  while (GetVarint(rest, value) && value != 0) list.spares.insert(static_cast<SegmentId>(value));
   return list;
 }
 
-bool SaveSegmentList(Disk& disk, const SegmentList& list) {
-  const SegmentEnds& ends = list.ends;
-  std::string content;
-  PutVarint(content, ends.size());
-  for (const auto& [id, end] : ends) PutVarint(content, id);
-  for (const auto& [id, end] : ends) PutVarint(content, end);
-  for (const SegmentId id : list.spares) PutVarint(content, id);
-  if (WriteSmallFile(disk, kFolder, kFile, kVersion, content)) return true;
-  const auto removed = disk.Remove(fmt::format("{}/{}", kFolder, kFile));
-  return (removed || removed.error().code == Code::kNotFound) && disk.SyncFolder(kFolder);
+Result<> SaveSegmentList(Disk& disk, SegmentList list) {
+  const auto lacks_room = [](const Result<>& saved) { return !saved && saved.error().code == Code::kNoSpace; };
+  Result<> saved = WriteSmallFile(disk, kFolder, kFile, kVersion, ContentOf(list));
+  while (lacks_room(saved)) {
+    saved = OverwriteSmallFile(disk, kFolder, kFile, kVersion, ContentOf(list));
+    if (list.spares.empty() && list.ends.empty()) break;
+    if (std::exchange(list.spares, {}).empty()) list.ends.erase(list.ends.begin());
+  }
+  return saved;
 }
 
 }  // namespace tercet

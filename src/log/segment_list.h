@@ -17,9 +17,9 @@ struct SegmentList {
   std::set<SegmentId> spares;  // Files that only wait to be reused, which a start need not read.
 };
 
-// Both block. A missing or damaged list is an empty one.
+// Both block. Fails with kInvalid for a later format, with kNotFound, or else because the list can't be read.
 Result<SegmentList> LoadSegmentList(Disk& disk);
-// Returns whether the old list is gone for good. With no room for a new one, having none is the next best.
-bool SaveSegmentList(Disk& disk, const SegmentList& list);
+// Segments are freed only once they are off the list, so on a full disk it goes over the old one, as much as fits.
+Result<> SaveSegmentList(Disk& disk, SegmentList list);
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 #include "log/segment_v1.h"
 
 #include <algorithm>
+#include <array>
 
 namespace tercet::v1 {
 namespace {
@@ -22,6 +23,23 @@ std::optional<ChunkHeader> SoundChunkAt(size_t offset, std::string_view rest) {
                      header.bytes >= sizeof(header) && header.bytes <= rest.size() &&
                      header.checksum == Checksum(rest.substr(0, header.bytes).substr(offsetof(ChunkHeader, version)));
   return sound ? std::optional(header) : std::nullopt;
+}
+
+// Whether `header` was meant for this place, though one of its fields may be damaged.
+bool BelongsAt(const ChunkHeader& header, SegmentId segment, size_t offset) {
+  const std::array fits{header.magic == kChunkMagic, header.version == kVersion, header.segment == segment,
+                        header.offset == offset};
+  return std::ranges::count(fits, false) <= 1;
+}
+
+// Whether a sector of the chunk's own bytes is blank or missing. Its length may be damaged, so padding does not count.
+bool LacksASector(const ChunkHeader& header, std::string_view rest) {
+  const size_t written = rest.find_last_not_of('\0') + 1;
+  if (header.bytes > written) return written % kDiskSectorBytes == 0;
+  for (size_t at = 0; at + kDiskSectorBytes <= header.bytes; at += kDiskSectorBytes) {
+    if (rest.substr(at, kDiskSectorBytes).find_first_not_of('\0') == std::string_view::npos) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -47,6 +65,14 @@ std::optional<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, 
     scan->end = static_cast<uint32_t>(offset);
     scan->previous_end = header->previous_end;
   }
+  const size_t end = scan ? scan->end : 0;
+  if (end + sizeof(ChunkHeader) > content.size()) return scan;
+  const std::string_view rest = content.view().substr(end);
+  const auto last = LoadRaw<ChunkHeader>(rest.data());
+  if (!BelongsAt(last, segment, end) || SoundChunkAt(end, rest)) return scan;
+  if (!scan) scan = {.version = kVersion};
+  scan->torn = true;
+  scan->damaged |= !LacksASector(last, rest);
   return scan;
 }
 

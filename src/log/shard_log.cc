@@ -81,7 +81,6 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
                      proposal.waiver == Waiver::kNone;
   const std::unique_ptr<Leader> old = leader_ ? StopLeading(epoch.number) : nullptr;
   if (old) Promise(epoch);
-  unopened_.insert(epoch);
   Candidate::Hooks hooks{[this, epoch](Opening opening) {
                            context_.runtime.Post(life_.Bind([this, epoch, opening = std::move(opening)]() mutable {
                              if (candidate_ && candidate_->proposal().next.epoch == epoch)
@@ -92,7 +91,8 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
                          [this](const Checkpoint& logged, Callback<Checkpoint> done) {
                            listener_.RecallCheckpoint(shard_, logged, std::move(done));
                          }};
-  candidate_ = std::make_unique<Candidate>(context_, shard_, entry.active, proposal, std::move(hooks));
+  candidate_ = std::make_unique<Candidate>(context_, shard_, entry.active, proposal, std::move(hooks), unopened_);
+  unopened_.insert(epoch);
   if (!stays || context_.runtime.Chaos("log.no_guess")) return;
   guessed_ = epoch;
   Lead(Guess(old->opening(), old->last(), old->commit(), old->checkpoint(), proposal.next));
@@ -101,6 +101,7 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
 void ShardLog::OnDecided(Opening opening) {
   const Epoch epoch = opening.placement.epoch;
   const Waiver waiver = candidate_->proposal().waiver;
+  may_activate_alone_ = candidate_->CertainToBeFound();
   candidate_.reset();
   if (guessed_ != epoch && promised() <= epoch) {
     if (MarkIfSalvaged(opening, waiver)) listener_.MarkManifest(opening.checkpoint, waiver);
@@ -121,7 +122,7 @@ void ShardLog::AdvanceOpening() {
   if (candidate_ || !leader_->opened()) return;
   unopened_.erase(leader_->epoch());
   listener_.OnNews();
-  if (guessed_ != leader_->epoch()) return;
+  if (guessed_ != leader_->epoch() || !may_activate_alone_) return;
   context_.runtime.Count("log.activated_alone");
   leader_->Activate();
 }
@@ -264,16 +265,18 @@ bool ShardLog::calm() const {
   return !candidate_ && (!leader_ || leader_->copied()) && (!follower_ || follower_->calm());
 }
 
-void ShardLog::OnSeal(const Seal& seal, bool vouches, Responder<Seal> respond) {
+void ShardLog::OnSeal(const Seal& seal, const Identity& identity, Responder<Seal> respond) {
   if (seal.proposal.epoch < promised()) return respond(SealReply{.promised = promised()});
   Promise(seal.proposal.epoch);
   const auto& active = context_.store.memory(shard_).active;
-  if (!active || active->epoch < seal.proposal.epoch) context_.store.RememberProposal(shard_, seal.proposal);
+  if (!active || active->epoch < seal.proposal.epoch)
+    context_.store.RememberProposal(shard_, seal.proposal, seal.abandoned);
 
   SealReply reply{.promised = seal.proposal.epoch,
-                  .vouches = vouches,
+                  .vouches = Contains(identity.incarnations, seal.member),
                   .fresh = seal.member == context_.peers.self().incarnation,
-                  .never_opened = unopened_.contains(seal.epoch)};
+                  .never_opened = unopened_.contains(seal.epoch),
+                  .finished = Contains(identity.finished, seal.member)};
   if (follower_ && follower_->epoch() == seal.epoch) reply.commit = follower_->commit();
   context_.store.wal().AfterSync(
       life_.Bind([this, seal, reply = std::move(reply), respond = std::move(respond)]() mutable {
@@ -313,6 +316,12 @@ void ShardLog::OnKeeperPromised(NodeId keeper, Epoch epoch) {
 bool ShardLog::leftover() const {
   const bool keeps = context_.store.HasRecords(shard_) || !context_.store.memory(shard_).proposals.empty();
   return keeps && !(follower_ && follower_->votes());
+}
+
+bool ShardLog::stranded() const {
+  if (!follower_ || follower_->commit() != 0 || shard_ >= context_.map.shards.size()) return false;
+  const ShardEntry& entry = context_.map.shards[shard_];
+  return entry.active && !entry.proposal && entry.active->epoch < follower_->epoch();
 }
 
 void ShardLog::OnStanding(const Standing& standing) {

@@ -7,6 +7,7 @@
 #include "log/candidate.h"
 #include "log/feed.h"
 #include "log/follower.h"
+#include "log/identity.h"
 #include "log/leader.h"
 
 namespace tercet {
@@ -63,7 +64,7 @@ class ShardLog {
   static constexpr int kPrefetchSteps = 7;
   void Prefetch(int step) const;
   void OnAck(const Process& from, const Ack& ack);
-  void OnSeal(const Seal& seal, bool vouches, Responder<Seal> respond);
+  void OnSeal(const Seal& seal, const Identity& identity, Responder<Seal> respond);
   void OnStoreChanged(bool damage);
   void Tick();
   // Whether it only carries records, so that its ticks can be put off.
@@ -76,6 +77,9 @@ class ShardLog {
   // Whether it keeps records or proposals although it is no member, and so should ask the owner whether it may drop
   // them.
   bool leftover() const;
+  // Whether it follows an epoch that has not become active, and that the map has forgotten for an earlier one. It
+  // should then ask the owner too, who makes way for a later epoch.
+  bool stranded() const;
   void OnStanding(const Standing& standing);
 
   // Nothing unless it owns the shard or a proposal for it.
@@ -102,9 +106,10 @@ class ShardLog {
   std::unique_ptr<Feed> feed_;
 
   Epoch promised_;
-  Epoch last_stood_;          // No proposal is carried out twice, since that could write an index twice.
-  Epoch guessed_;             // The last that it opened before its seals were answered. See Stand.
-  std::set<Epoch> unopened_;  // Its own proposals that it has never reported as opened.
+  Epoch last_stood_;                 // No proposal is carried out twice, since that could write an index twice.
+  Epoch guessed_;                    // The last that it opened before its seals were answered. See Stand.
+  bool may_activate_alone_ = false;  // By the answers to its last seals.
+  std::set<Epoch> unopened_;         // Its own proposals that it has never reported as opened.
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<Candidate> second_look_;  // Repeats the seals of the leader's epoch, while that can't open.
   Instant sealed_at_;                       // When they were last answered.

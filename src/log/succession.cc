@@ -1,6 +1,7 @@
 #include "log/succession.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "cluster/copies.h"
 
@@ -47,13 +48,43 @@ Lineage LineageOf(const SealedEpoch& parent, const Account& account, LogIndex co
   return lineage;
 }
 
-// How many of the parties say so.
-size_t CountOf(const SealedEpoch& sealed, bool SealReply::*claim) {
-  return static_cast<size_t>(std::ranges::count_if(PartiesTo(sealed.placement), [&](const Process& party) {
-    const auto reply = sealed.replies.find(party.node);
-    return reply != sealed.replies.end() && reply->second.*claim;
-  }));
+template <class Claim>
+bool Says(const SealedEpoch& sealed, const Process& party, const Claim& claim) {
+  const auto reply = sealed.replies.find(party.node);
+  return reply != sealed.replies.end() && std::invoke(claim, reply->second);
 }
+
+// Any two such sets of parties have one in common, and each has one of the two members that committed a record.
+template <class Claim>
+bool TwoMachinesSay(const SealedEpoch& sealed, const Claim& claim) {
+  std::vector<Process> saying = PartiesTo(sealed.placement);
+  std::erase_if(saying, [&](const Process& party) { return !Says(sealed, party, claim); });
+  return std::ranges::any_of(saying, [&](const Process& party) { return party.machine != saying.front().machine; });
+}
+
+// Of only two machines, all the parties on one. They have every committed record, but a proposal may have sealed only
+// the other machine, so the controller must rule that out.
+bool OneOfTwoMachinesSays(const SealedEpoch& sealed, bool SealReply::*claim, Assurance needed) {
+  if (!sealed.placement.OnTwoMachines() || sealed.assurance < needed) return false;
+  return std::ranges::any_of(sealed.placement.members, [&](const Process& member) {
+    return std::ranges::all_of(PartiesTo(sealed.placement), [&](const Process& party) {
+      return party.machine != member.machine || Says(sealed, party, claim);
+    });
+  });
+}
+
+// A disk that is an old image, or has forgotten its last write, vouches like any other. So each two members that may
+// have committed a record must both vouch, or one of them must know that its log is whole.
+bool HasEveryCommit(const SealedEpoch& sealed) {
+  const std::vector<Process>& members = sealed.placement.members;
+  const auto vouches = [&](const Process& member) { return Says(sealed, member, &SealReply::vouches); };
+  const auto knows = [&](const Process& member) {
+    return Says(sealed, member, &SealReply::fresh) || Says(sealed, member, &SealReply::finished);
+  };
+  return std::ranges::all_of(members, vouches) || std::ranges::count_if(members, knows) + 1 >= std::ssize(members);
+}
+
+bool NeverOpened(const SealedEpoch& sealed) { return Says(sealed, sealed.placement.owner(), &SealReply::never_opened); }
 
 bool OtherMembersSay(const SealedEpoch& sealed, NodeId but, bool SealReply::*claim) {
   return std::ranges::all_of(sealed.placement.members, [&](const Process& member) {
@@ -97,16 +128,38 @@ std::vector<NodeId> Silent(const SealedEpoch& sealed) {
   return silent;
 }
 
-// Any two of three parties include one of the two members that committed a record, and one of the two parties that
-// another proposal sealed. A restarted party may be running on an old image of its disk and can't tell, so its word
-// counts only when nobody is left who could contradict it.
+// A restarted party may be running on an old image of its disk and can't tell, so its word counts only when nobody is
+// left who could contradict it. One machine is enough only where the witness is on one of the two as well, since there
+// a single fault would otherwise stop the shard.
 bool IsFenced(const SealedEpoch& sealed) {
-  return CountOf(sealed, &SealReply::never_opened) > 0 || CountOf(sealed, &SealReply::fresh) >= 2 ||
-         (Silent(sealed).empty() && IsFencedIfDisksAreTrue(sealed));
+  return NeverOpened(sealed) || TwoMachinesSay(sealed, &SealReply::fresh) ||
+         (sealed.placement.witness() != nullptr &&
+          OneOfTwoMachinesSays(sealed, &SealReply::fresh, Assurance::kUnbroken)) ||
+         (Silent(sealed).empty() && IsFencedIfDisksAreTrue(sealed) && HasEveryCommit(sealed));
 }
 
 bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed) {
-  return CountOf(sealed, &SealReply::vouches) >= PartiesTo(sealed.placement).size() - 1;
+  const Assurance needed = Silent(sealed).empty() ? Assurance::kAllHeard : Assurance::kUnbroken;
+  return TwoMachinesSay(sealed, &SealReply::vouches) || OneOfTwoMachinesSays(sealed, &SealReply::vouches, needed);
+}
+
+bool IsCertainToBeFound(const SealedEpoch& sealed) {
+  // An empty disk may have forgotten a later proposal, which sealed only that member.
+  const auto vouches = [&](const Process& member) { return Says(sealed, member, &SealReply::vouches); };
+  return !sealed.placement.OnTwoMachines() || std::ranges::all_of(sealed.placement.members, vouches);
+}
+
+bool IsAbandoned(const SealedEpoch& sealed, const SealedEpoch* only_parent) {
+  if (sealed.activated) return false;
+  if (NeverOpened(sealed)) return true;
+  if (std::ranges::any_of(sealed.replies, [](const auto& reply) { return reply.second.holding.end != 0; }))
+    return false;
+  // Its members may have run on folders that are gone. But it can't have opened without fencing its parent.
+  const auto never_sealed = [&](const SealReply& reply) {
+    return reply.vouches && std::ranges::count(reply.memory.proposals, sealed.placement.epoch, &Placement::epoch) == 0;
+  };
+  return IsFenced(sealed) ||
+         (Silent(sealed).empty() && only_parent != nullptr && TwoMachinesSay(*only_parent, never_sealed));
 }
 
 std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/cluster_map.h"
 #include "log/messages.h"
 
 // The rules of the epoch change: when enough nodes are sealed, and where the log then ends. They do no I/O.
@@ -15,6 +16,7 @@ struct SealedEpoch {
   Placement placement;
   bool activated = false;
   std::map<NodeId, SealReply> replies;
+  Assurance assurance = Assurance::kNone;  // The controller's, for the proposal that seals it.
 };
 
 // Whom a seal of the epoch goes to: its members, and if they are only two, its merge node as a witness. The witness
@@ -28,8 +30,17 @@ std::vector<NodeId> Silent(const SealedEpoch& sealed);
 // replies.
 bool IsFenced(const SealedEpoch& sealed);
 
-// The same, provided that no party runs on an old image of its disk. Only an operator can know that.
+// The same, provided that no party runs on an old image of its disk, and no disk has forgotten its last write. Only an
+// operator can know that.
 bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed);
+
+// Whether every later proposal will learn of this one from a party that it has sealed, whatever the controller assures
+// it of. Only then may its owner activate it alone.
+bool IsCertainToBeFound(const SealedEpoch& sealed);
+
+// Whether the proposal `sealed` is proven never to become active. It then needs no fence, and nobody need remember it.
+// `only_parent` is the only epoch that it can have gone on from, if that is known.
+bool IsAbandoned(const SealedEpoch& sealed, const SealedEpoch* only_parent);
 
 // The party, if any, whose log can't be read to its end, and has its damage beyond the end of every other reply.
 std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed);

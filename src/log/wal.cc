@@ -11,7 +11,7 @@
 namespace tercet {
 namespace {
 
-constexpr Duration kFullDiskRetry = 100ms;
+constexpr Duration kRetryAfter = 100ms;
 constexpr size_t kAmpleChunkBytes = 1 * kMiB;
 // After so many small syncs in close succession, blank space is written ahead. That doubles their few bytes.
 constexpr uint32_t kSyncsBeforeBlanking = 64;
@@ -41,23 +41,48 @@ bool ReadBlockByBlock(File& file, std::span<char> content) {
 
 // The state of the log thread.
 struct Wal::Writer {
-  Result<> Write(Disk& disk, Chunk& chunk, SegmentId reused, uint64_t blank_until) {
+  // Returns how many names the file has. After kNoSpace or kOverloaded the call may be repeated.
+  Result<uint64_t> Write(Disk& disk, Chunk& chunk, SegmentId reused, uint64_t blank_until) {
     if (segment != chunk.segment()) {
-      const std::string path = SegmentPath(chunk.segment());
-      if (reused != 0) {
-        if (auto renamed = disk.Rename(SegmentPath(reused), path); !renamed) return renamed;
-      }
-      auto opened = disk.Open(path, OpenMode::kDirect);
-      if (!opened) return Fail(opened.error());
-      if (auto synced = disk.SyncFolder(kLogFolder); !synced) return Fail(Code::kIo, synced.error().message);
-      file = std::move(*opened);
-      size = file->Size().value_or(0);
-      segment = chunk.segment();
+      if (auto begun = Begin(disk, chunk.segment(), reused); !begun) return Fail(begun.error());
     }
-    if (auto written = file->Write(chunk.offset(), chunk.Finish()); !written) return written;
+    if (auto written = file->Write(chunk.offset(), chunk.Finish()); !written) return Fail(written.error());
     if (chunk.end_offset() >= size && blank_until > chunk.end_offset()) Blank(chunk.end_offset(), blank_until);
     // Whatever the cause, a failed sync must not be taken for a full disk and tried again.
-    return file->Sync().map_error([](const Error& error) { return Error{Code::kIo, error.message}; });
+    if (auto synced = file->Sync(); !synced) return Fail(Code::kIo, synced.error().message);
+    const uint64_t links = file->Links().value_or(1);
+    if (links == 0) return Fail(Code::kIo, SegmentPath(segment) + " has been removed");
+    return links;
+  }
+
+  Result<> Begin(Disk& disk, SegmentId next, SegmentId reused) {
+    const std::string path = SegmentPath(next);
+    if (reused != 0 && reused != last_reused) {
+      if (auto taken = Reuse(disk, SegmentPath(reused), path); !taken) return taken;
+      last_reused = reused;
+    }
+    auto opened = disk.Open(path, OpenMode::kDirect);
+    if (!opened) return Fail(opened.error());
+    if (auto synced = disk.SyncFolder(kLogFolder); !synced) {
+      // With no descriptor for the folder, its sync was never tried.
+      return synced.error().code == Code::kOverloaded ? synced : Fail(Code::kIo, synced.error().message);
+    }
+    file = std::move(*opened);
+    size = file->Size().value_or(0);
+    segment = next;
+    return {};
+  }
+
+  // A spare that has a second name is part of somebody's copy, so it makes way for a new file. So does one
+  // that a full disk can't rename, since only its own room may be left.
+  static Result<> Reuse(Disk& disk, const std::string& spare, const std::string& path) {
+    const auto links = disk.Open(spare, OpenMode::kRead).and_then([](const auto& opened) { return opened->Links(); });
+    if (!links) return links.error().code == Code::kNotFound ? Result<>() : Fail(links.error());
+    if (*links == 1) {
+      auto renamed = disk.Rename(spare, path);
+      if (renamed || renamed.error().code != Code::kNoSpace) return renamed;
+    }
+    return disk.Remove(spare);
   }
 
   // The sync of a write that makes its file grow must write the inode too. So it grows in fewer steps, if there is
@@ -69,6 +94,7 @@ struct Wal::Writer {
   }
 
   SegmentId segment = 0;
+  SegmentId last_reused = 0;
   uint64_t size = 0;  // At least.
   std::unique_ptr<File> file;
 };
@@ -85,12 +111,18 @@ Wal::Wal(Runtime& runtime, uint64_t segment_bytes, Task on_sync)
         RemoveSurplus();
       }) {}
 
-Result<bool> Wal::Recover(RecordSink on_record) {
+Result<bool> Wal::Recover(bool used, RecordSink on_record) {
   Disk& disk = runtime_.disk();
   const auto names = disk.MakeFolder(kLogFolder).and_then([&] { return disk.List(kLogFolder); });
   if (!names) return Fail(names.error());
-  const auto listed = LoadSegmentList(disk);
-  if (!listed) return Fail(listed.error());
+  auto listed = LoadSegmentList(disk);
+  if (!listed && listed.error().code == Code::kInvalid) return Fail(listed.error());
+  // The first list comes before anything else. So without one, nothing says what should be here.
+  const bool unlisted = !listed && (used || !names->empty());
+  if (!listed && !unlisted) {
+    if (auto saved = SaveSegmentList(disk, {}); !saved) return Fail(saved.error());
+  }
+  if (!listed) listed = SegmentList();
   RecordSink count = [&](Location location, const Record& record) {
     segments_[location.segment].live_bytes += location.bytes;
     return on_record(location, record);
@@ -111,6 +143,7 @@ Result<bool> Wal::Recover(RecordSink on_record) {
     segments_[id].damaged = scan->damaged || (listed->ends.contains(id) && scan->end < listed->ends.at(id));
     segments_[id].reusable = scan->reusable;
     if (scan->version == v1::kVersion) last_of_version_1_ = id;
+    left_whole_by_first_release_ = scan->version == v1::kVersion && !scan->torn;
     if (last != 0 && last == id - 1 && segments_[last].end < scan->previous_end) segments_[last].damaged = true;
     last = id;
   }
@@ -122,7 +155,8 @@ Result<bool> Wal::Recover(RecordSink on_record) {
   StartChunk(highest + 1, 0);
   synced_ = Location{highest + 1, 0, 0};
   retire_.Request();
-  return missing || std::ranges::any_of(segments_, [](const auto& segment) { return segment.second.damaged; });
+  return unlisted || missing ||
+         std::ranges::any_of(segments_, [](const auto& segment) { return segment.second.damaged; });
 }
 
 Result<SegmentScan> Wal::RecoverSegment(SegmentId id, std::string& content, RecordSink& on_record) {
@@ -139,7 +173,7 @@ Result<SegmentScan> Wal::RecoverSegment(SegmentId id, std::string& content, Reco
 }
 
 void Wal::StartChunk(SegmentId segment, uint32_t offset) {
-  if (offset >= segment_bytes_ || (offset > 0 && segments_.at(segment).unwanted())) {
+  if (offset >= segment_bytes_ || (offset > 0 && (segments_.at(segment).unwanted() || segments_.at(segment).linked))) {
     previous_end_ = offset;
     ++segment;
     offset = 0;
@@ -178,7 +212,7 @@ void Wal::RequestFlush() {
 }
 
 void Wal::Flush() {
-  if (writing_ || !std::exchange(due_, false) || open_->empty()) return;
+  if (writing_ || closed_ || !std::exchange(due_, false) || open_->empty()) return;
   writing_ = true;
   std::swap(open_, spare_);
   std::swap(after_open_, after_writing_);
@@ -207,29 +241,39 @@ void Wal::Write(SegmentId reused) {
       [&disk = runtime_.disk(), writer = writer_, chunk = spare_, reused, blank_until] {
         return writer->Write(disk, *chunk, reused, blank_until);
       },
-      life_.Bind([this, reused, began = now](const Result<>& written) { OnWritten(written, reused, began); }));
+      life_.Bind([this, reused, began = now](const Result<uint64_t>& links) { OnWritten(links, reused, began); }));
 }
 
-void Wal::OnWritten(const Result<>& written, SegmentId reused, Instant began) {
-  full_ = !written && written.error().code == Code::kNoSpace;
-  if (full_) {
-    runtime_.Count("log.disk_full");
-    runtime_.After(kFullDiskRetry, life_.Bind([this, reused] { Write(reused); }));
+void Wal::OnWritten(const Result<uint64_t>& links, SegmentId reused, Instant began) {
+  full_ = !links && links.error().code == Code::kNoSpace;
+  if (full_ || (!links && links.error().code == Code::kOverloaded)) {
+    runtime_.Count(full_ ? "log.disk_full" : "log.open_put_off");
+    runtime_.After(kRetryAfter, life_.Bind([this, reused] { Write(reused); }));
     return;
   }
-  if (!written) {
-    runtime_.Halt("the log can't be written, so this node stops; check its disk: " + written.error().message);
+  if (!links) {
+    runtime_.Halt("the log can't be written, so this node stops; check its disk: " + links.error().message);
     return;
   }
   runtime_.Count("log.syncs");
   sync_latency_ += (runtime_.Now() - began - sync_latency_) / 16;
   writing_ = false;
-  if (spare_->offset() == 0) retire_.Request();
+  if (*links > 1) {
+    segments_.at(spare_->segment()).linked = true;
+    StopUsingUnwanted();
+  }
+  if (spare_->offset() == 0 || closed_) retire_.Request();
   synced_ = Location{spare_->segment(), spare_->end_offset(), 0};
   std::vector<Task> tasks = std::exchange(after_writing_, {});
   Flush();
   on_sync_();
   for (Task& task : tasks) task();
+}
+
+void Wal::Close(Task done) {
+  closed_ = true;
+  on_closed_ = std::move(done);
+  retire_.Request();
 }
 
 void Wal::Release(Location location) {
@@ -239,27 +283,40 @@ void Wal::Release(Location location) {
 }
 
 void Wal::RetireEmptySegments() {
-  retire_again_ = retiring_;
-  if (std::exchange(retiring_, true)) return;
+  // Once the log is closed, a list that waits for a sync is never saved.
+  retire_again_ = closed_ ? saving_ : retiring_;
+  if (retire_again_) return;
+  retiring_ = true;
   SegmentList kept{SyncedEnds(), {free_.begin(), free_.end()}};
   std::erase_if(kept.ends, [](const auto& entry) { return entry.second == 0; });
   listed_ = synced_;
   std::vector<SegmentId> empty;
   for (const auto& [id, segment] : segments_) {
-    if (segment.live_bytes != 0 || id == open_->segment()) continue;
+    if (segment.live_bytes != 0 || id == open_->segment() || closed_) continue;
     empty.push_back(id);
     kept.ends.erase(id);
     if (segment.reusable && !segment.unwanted()) kept.spares.insert(id);
   }
-  AfterSync([this, kept = std::move(kept), empty = std::move(empty)] {
-    runtime_.Compute(
-        Pool::kCopy, [&disk = runtime_.disk(), kept] { return SaveSegmentList(disk, kept); },
-        life_.Bind([this, empty](bool saved) {
-          if (saved) Free(empty);
-          retiring_ = false;
-          if (retire_again_) retire_.Request();
-        }));
+  if (closed_) return SaveList(std::move(kept), {});
+  AfterSync([this, kept = std::move(kept), empty = std::move(empty)]() mutable {
+    if (!closed_) SaveList(std::move(kept), std::move(empty));
   });
+}
+
+void Wal::SaveList(SegmentList kept, std::vector<SegmentId> empty) {
+  saving_ = true;
+  runtime_.Compute(
+      Pool::kCopy, [&disk = runtime_.disk(), kept = std::move(kept)] { return SaveSegmentList(disk, kept); },
+      life_.Bind([this, empty = std::move(empty), last = closed_ && !writing_](const Result<>& saved) {
+        retiring_ = saving_ = false;
+        if (retire_again_) retire_.Request();
+        if (!saved) {
+          listed_ = {};
+          return;
+        }
+        Free(empty);
+        if (last && on_closed_) std::exchange(on_closed_, nullptr)();
+      }));
 }
 
 void Wal::Free(const std::vector<SegmentId>& segments) {
@@ -292,7 +349,7 @@ void Wal::Remove(SegmentId id, bool set_aside) {
       [] {});
 }
 
-void Wal::Read(std::vector<Location> locations, Callback<std::vector<Record>> done) {
+void Wal::Read(std::vector<Location> locations, Callback<Reading> done) {
   auto read = [&disk = runtime_.disk(), locations = std::move(locations), last_old = last_of_version_1_] {
     std::vector<Record> records;
     Result<std::unique_ptr<File>> file;
@@ -304,12 +361,12 @@ void Wal::Read(std::vector<Location> locations, Callback<std::vector<Record>> do
         file = disk.Open(SegmentPath(open), OpenMode::kRead);
       for (; file && ahead != locations.end() && ahead->segment == open && ahead - at < kReadsInFlight; ++ahead)
         (*file)->Prefetch(ahead->offset, ahead->bytes);
-      if (!file) break;
+      if (!file) return Reading{std::move(records), file.error().code == Code::kOverloaded};
       auto record = ReadRecord(**file, location, open <= last_old ? v1::kVersion : kLogFormatVersion);
       if (!record) break;
       records.push_back(std::move(*record));
     }
-    return records;
+    return Reading{std::move(records)};
   };
   runtime_.Compute(Pool::kRead, std::move(read), life_.Bind(std::move(done)));
 }

@@ -27,8 +27,12 @@ class Wal {
 
   // Blocks. Passes on every record on disk, oldest first; each counts as live until it is released,
   // and its bytes last only for the call.
-  // Returns whether records that had been synced may be missing.
-  Result<bool> Recover(RecordSink on_record);
+  // Returns whether records that had been synced may be missing. `used` says that an earlier process had a log here.
+  Result<bool> Recover(bool used, RecordSink on_record);
+  // Whether Recover found a log that release 0.1.0 wrote last, with no torn write at its end.
+  bool left_whole_by_first_release() const { return left_whole_by_first_release_; }
+  // Syncs nothing more. `done` runs once the list of segments has the log's exact end, if that can be saved.
+  void Close(Task done);
 
   Location Append(std::string_view record);
   bool Synced(Location location) const { return location < synced_; }
@@ -44,8 +48,12 @@ class Wal {
   // The record is no longer needed. Its space is reused only after all that has been appended so far is synced.
   void Release(Location location);
 
+  struct Reading {
+    std::vector<Record> records;
+    bool hindered = false;  // The next record was not tried, for lack of a descriptor.
+  };
   // Gives the records at `locations`, up to the first that can't be read.
-  void Read(std::vector<Location> locations, Callback<std::vector<Record>> done);
+  void Read(std::vector<Location> locations, Callback<Reading> done);
 
   // The segment is damaged: nothing more goes into it, and it is worth emptying. Left on the disk, it would stop the
   // node from vouching at its next start. Returns whether that is news.
@@ -70,6 +78,7 @@ class Wal {
     bool damaged = false;
     bool reusable = true;
     bool set_aside = false;
+    bool linked = false;  // Its file has a second name, under which it must not change.
 
     bool unwanted() const { return damaged || set_aside; }
   };
@@ -80,8 +89,9 @@ class Wal {
   void RequestFlush();
   void Flush();
   void Write(SegmentId reused);
-  void OnWritten(const Result<>& written, SegmentId reused, Instant began);
+  void OnWritten(const Result<uint64_t>& links, SegmentId reused, Instant began);
   void RetireEmptySegments();
+  void SaveList(SegmentList kept, std::vector<SegmentId> empty);
   void Free(const std::vector<SegmentId>& segments);
   void RemoveSurplus();
   void Remove(SegmentId id, bool set_aside = false);
@@ -104,7 +114,11 @@ class Wal {
   bool beat_set_ = false;
   bool writing_ = false;
   bool full_ = false;
+  bool left_whole_by_first_release_ = false;
+  bool closed_ = false;
+  Task on_closed_;
   bool retiring_ = false;
+  bool saving_ = false;
   bool retire_again_ = false;
   Location synced_;
   Location listed_;  // `synced_`, when the list of segments was last drawn up.

@@ -28,6 +28,7 @@ constexpr Duration kSpaceTick = 500ms;
 constexpr Duration kLeaveTick = 20ms;
 // A node that has no shard left stays until clients have sent it nothing for this long.
 constexpr Duration kLeaveLinger = 500ms;
+constexpr Duration kLongestFinish = 300ms;
 
 Result<Identity> IdentityFor(Runtime& runtime, const NodeOptions& options) {
   auto identity = LoadIdentity(runtime.disk());
@@ -130,7 +131,7 @@ class RunningNode final : public Node, ControlLink::Host {
           const uint64_t commands = clients_ ? clients_->commands() : 0;
           if (std::exchange(seen, commands) != commands || neighbourhood_.Votes()) needed = now;
           const bool free = now - needed > kLeaveLinger && (!clients_ || clients_->idle());
-          if (done && (free || now - began > kLongestLeave)) runtime_.Post(std::exchange(done, nullptr));
+          if (done && (free || now - began > kLongestLeave)) Finish(std::exchange(done, nullptr));
         });
   }
 
@@ -168,8 +169,23 @@ class RunningNode final : public Node, ControlLink::Host {
     for (auto& client : std::exchange(early_clients_, {})) clients_->Accept(std::move(client));
   }
 
+  // See Identity::finished. A disk that is too slow for this costs only that.
+  void Finish(Task done) {
+    on_finished_ = std::move(done);
+    const auto exit = [this] {
+      if (on_finished_) runtime_.Post(std::exchange(on_finished_, nullptr));
+    };
+    runtime_.After(kLongestFinish, life_.Bind(exit));
+    role_->logs().store().wal().Close([this, exit] {
+      identity_.finished.push_back(peers_.self().incarnation);
+      StoreIdentity([exit](const Result<>&) { exit(); });
+    });
+  }
+
   Result<> RecoverLog() {
     return role_->logs().Recover().map([this](bool damaged) {
+      // That release kept no record of its stops, and an upgrade from it begins with one.
+      if (role_->logs().store().wal().left_whole_by_first_release()) identity_.finished = identity_.incarnations;
       if (!damaged) return;
       runtime_.Count("log.damaged_at_start");
       ReportDamage(runtime_, "the log is damaged; this node will copy what it needs from others");
@@ -189,6 +205,7 @@ class RunningNode final : public Node, ControlLink::Host {
       const auto idle = std::ranges::find_if(incarnations, [&](Incarnation each) { return !placed.contains(each); });
       if (idle != incarnations.end()) incarnations.erase(idle);
     }
+    std::erase_if(identity_.finished, [&](Incarnation each) { return !Contains(incarnations, each); });
     incarnations.push_back(peers_.self().incarnation);
     return SaveIdentity(runtime_.disk(), identity_);
   }
@@ -292,6 +309,7 @@ class RunningNode final : public Node, ControlLink::Host {
   Ticker set_aside_ticker_{runtime_, 2s, [this] { CountSetAside(); }};
   Ticker neighbour_ticker_{runtime_, 1s, [this] { checkup_.SetNeighbours(Neighbours()); }};
   std::unique_ptr<Ticker> leave_ticker_;
+  Task on_finished_;
   Lifetime life_;
 };
 

@@ -12,22 +12,36 @@ struct Header {
   uint32_t version;
 };
 
+std::string WithHeader(uint32_t version, std::string_view content) {
+  return std::string(RawBytes(Header{Checksum(content, version), version})).append(content);
+}
+
 }  // namespace
 
 Result<> WriteSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version,
                         std::string_view content) {
   const std::string path = folder + "/" + name;
   const std::string draft = path + ".new";
-  std::string bytes(RawBytes(Header{Checksum(content, version), version}));
-  bytes += content;
   if (auto removed = disk.Remove(draft); !removed && removed.error().code != Code::kNotFound) return removed;
   auto file = disk.Open(draft, OpenMode::kWrite);
   if (!file) return Fail(file.error());
   return (*file)
-      ->Write(0, bytes)
+      ->Write(0, WithHeader(version, content))
       .and_then([&] { return (*file)->Sync(); })
       .and_then([&] { return disk.Rename(draft, path); })
       .and_then([&] { return disk.SyncFolder(folder); });
+}
+
+Result<> OverwriteSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version,
+                            std::string content) {
+  auto file = disk.Open(folder + "/" + name, OpenMode::kWrite);
+  if (!file) return Fail(file.error());
+  const auto size = (*file)->Size();
+  if (!size) return Fail(size.error());
+  if (*size < sizeof(Header) + content.size() || (*file)->Links() != 1U)
+    return Fail(Code::kNoSpace, name + " can't be written in place");
+  content.resize(*size - sizeof(Header));
+  return (*file)->Write(0, WithHeader(version, content)).and_then([&] { return (*file)->Sync(); });
 }
 
 Result<Bytes> ReadSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version) {

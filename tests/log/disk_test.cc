@@ -211,5 +211,30 @@ TEST_F(LogDisk, ASpareSegmentThatAFullDiskCouldNotRenameIsStillReused) {
   EXPECT_NE(drive.List(kLogFolder)->front(), oldest);
 }
 
+TEST_F(LogDisk, ALackOfDescriptorsIsNoDamageAndOnlyDelaysTheNextSegment) {
+  const Placement first = Change("ab", {});
+  ASSERT_TRUE(Write('a', "one"));
+  host('b').drive().faults().open_fails = true;
+  node('b').logs.store().Read(0, {first.epoch, 1, 3}, [](const std::vector<Record>&) {});
+  world.RunFor(kScrubEvery + 5s);
+  ASSERT_TRUE(Write('a', std::string(256 * kKiB, 'x')));
+  EXPECT_FALSE(Write('a', "two"));
+  host('b').drive().faults() = {};
+  world.RunFor(2s);
+  EXPECT_EQ(node('a').shown.back(), "two");
+  EXPECT_EQ(world.counter("log.damaged_record") + world.counter("log.scrub_found_damage"), 0U);
+}
+
+TEST_F(LogDisk, ASegmentThatIsRemovedUnderAnIdleNodeIsFetchedAgain) {
+  const Placement first = Change("ab", {});
+  ASSERT_TRUE(Write('a', "one"));
+  ASSERT_TRUE(host('b').drive().Remove(SegmentPath(1)));
+  world.RunFor(10s);
+  host('b').CutPower();
+  Boot('b');
+  EXPECT_EQ(node('b').identity.incarnations.size(), 2U);
+  EXPECT_EQ(node('b').logs.store().Holding(0, first.epoch).end, 3U);
+}
+
 }  // namespace
 }  // namespace tercet

@@ -174,7 +174,7 @@ TEST_F(EpochChange, AFollowerThatRestartsAtOnceKeepsWhatItAcknowledged) {
   Boot('a');
   world.HealAll();
   world.RunFor(1s);
-  Change("cb", first);
+  ChangeOnOperatorsWord("cb", first);
   EXPECT_EQ(node('c').shown, Texts{"one"});
 }
 
@@ -273,7 +273,7 @@ TEST_F(EpochChange, ARestartedMemberIsNotReleasedFromItsOwnEpoch) {
   host('a').drive().Wipe();
   Boot('a');
   world.HealAll();
-  Change("cbd", first);
+  ChangeOnOperatorsWord("cbd", first);
   EXPECT_EQ(node('c').shown, Texts{"one"});
 }
 

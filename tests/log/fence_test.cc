@@ -98,12 +98,12 @@ TEST_F(Fence, ALateAcknowledgementDoesNotMakeAWipedNodeAWitness) {
   world.ResetConnections(host('a'), host('c'));
   world.HealAll();
 
-  const Placement second = Propose("cb", first);
+  Propose("cb", first);
   world.RunFor(3s);
   ASSERT_EQ(PhaseAt('c'), ShardPhase::kSealing);
   Boot('a');
   world.RunFor(2s);
-  Activate(second);
+  ChangeOnOperatorsWord("cb", first);
   EXPECT_EQ(node('c').shown, Texts{"one"});
 }
 

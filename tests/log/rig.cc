@@ -63,8 +63,11 @@ Placement LogTest::Propose(std::string_view members, const std::optional<Placeme
                            ShardId shard) {
   Placement next{.epoch = {++epochs_, world.random().Next()}};
   for (const char name : members) next.members.push_back(processes_.at(name));
-  next.mergers = {processes_.at('w')};
-  Tell(members.front(), shard, {active, Proposal{next, false, waiver}});
+  if (witness_machine) {
+    next.mergers = {processes_.at('w')};
+    next.mergers[0].machine = processes_.at(*witness_machine).machine;
+  }
+  Tell(members.front(), shard, {active, Proposal{.next = next, .waiver = waiver, .assurance = assurance}});
   return next;
 }
 
@@ -80,6 +83,13 @@ Placement LogTest::Change(std::string_view members, const std::optional<Placemen
   Activate(next, shard);
   EXPECT_NE(node(members.front()).log(shard).serving(), nullptr);
   return next;
+}
+
+void LogTest::ChangeOnOperatorsWord(std::string_view members, const Placement& active) {
+  Propose(members, active);
+  world.RunFor(2s);
+  EXPECT_EQ(node(members.front()).log().Report().value().needs, Waiver::kSilence);
+  Activate(Propose(members, active, Waiver::kSilence));
 }
 
 bool LogTest::Write(char owner, const std::string& text, ShardId shard) {

@@ -69,6 +69,8 @@ class LogTest : public testing::Test {
   void Activate(const Placement& placement, ShardId shard = 0);
   // Both steps, expecting them to succeed.
   Placement Change(std::string_view members, const std::optional<Placement>& active, ShardId shard = 0);
+  // The same, expecting that it takes a salvage that accepts no loss.
+  void ChangeOnOperatorsWord(std::string_view members, const Placement& active);
 
   // Returns whether the write committed.
   bool Write(char owner, const std::string& text, ShardId shard = 0);
@@ -80,6 +82,9 @@ class LogTest : public testing::Test {
 
   sim::World world{1};
   ClusterMap map;
+  // For the proposals that follow.
+  std::optional<char> witness_machine = 'w';  // With none there is no merge node.
+  Assurance assurance = Assurance::kNone;
 
  private:
   void Tell(char name, ShardId shard, const ShardEntry& entry);

@@ -148,5 +148,56 @@ TEST_F(Rollback, AWitnessForgetsProposalsOnceALaterEpochServes) {
   EXPECT_EQ(node('w').logs.store().memory(0).active, second);
 }
 
+TEST_F(Rollback, AMemberAndAWitnessOnOneMachineAreNotEnough) {
+  witness_machine = 'b';
+  const Placement first = Change("ab", {});
+  Split("ac", "bdw");
+  assurance = Assurance::kUnbroken;
+  const Placement second = Propose("ac", first);
+  world.RunFor(2s);
+  ASSERT_EQ(PhaseAt('a'), ShardPhase::kOpened) << "one machine's word must not let it serve without etcd";
+  Activate(second);
+  ASSERT_TRUE(Write('a', "forgotten"));
+  assurance = Assurance::kAllHeard;
+  ExpectNoFork("bd", first);
+}
+
+TEST_F(Rollback, EachOfTwoMembersCannotBeWaivedInTurn) {
+  witness_machine.reset();
+  const Placement first = Change("ab", {});
+  Split("ac", "bd");
+  for (const char name : {'a', 'c'}) node(name).map.nodes.at(NodeIdOf("b")).up = false;
+  for (const char name : {'b', 'd'}) node(name).map.nodes.at(NodeIdOf("a")).up = false;
+  assurance = Assurance::kUnbroken;
+  const Placement second = Propose("ac", first, Waiver::kSilence);
+  world.RunFor(2s);
+  Activate(second);
+  ASSERT_TRUE(Write('a', "forgotten"));
+  assurance = Assurance::kAllHeard;
+  Propose("bd", first, Waiver::kSilence);
+  world.RunFor(3s);
+  EXPECT_EQ(PhaseAt('b'), ShardPhase::kSealing);
+  EXPECT_EQ(node('b').log().Report()->needs, Waiver::kLoss);
+}
+
+TEST_F(Rollback, AMemberOfAForgottenOpeningEndsAnEarlierEpoch) {
+  const Placement created = Change("abd", {});
+  const Placement forgotten = Propose("ec", {});
+  ASSERT_EQ(PhaseAt('e'), ShardPhase::kOpened);
+  world.RunFor(3s);
+  ASSERT_NE(node('a').log().serving(), nullptr);
+  const auto tell = [&](const Placement& active) {
+    node('c').map.shards[0] = {active};
+    node('c').logs.OnMapChanged({0});
+    world.RunFor(3s);
+  };
+  tell(created);
+  ASSERT_EQ(PhaseAt('a'), ShardPhase::kSealed);
+  EXPECT_EQ(node('a').log().Report()->highest_epoch, forgotten.epoch.number);
+  EXPECT_FALSE(node('c').logs.ShardsKept().empty());
+  tell(Change("abd", created));
+  EXPECT_TRUE(node('c').logs.ShardsKept().empty());
+}
+
 }  // namespace
 }  // namespace tercet

@@ -187,5 +187,80 @@ TEST_F(LogEnd, ASectorOfVersionOneThatPassesForStampedCostsNoRecord) {
   EXPECT_EQ(Read(1, 1).size(), 1U);
 }
 
+TEST_F(LogEnd, ABadLastChunkOfVersionOneIsDamageUnlessASectorOfItIsMissing) {
+  for (const uint32_t last : {0, 4096}) {
+    sim::DiskImage image = host.drive().Save();
+    image.files[SegmentPath(1)] =
+        (last == 0 ? "" : OldChunk(1, 0, WriteAt(1, 100))) + OldChunk(1, last, WriteAt(2, 1500));
+    for (size_t at = last; at < last + 1500; ++at) {
+      ASSERT_TRUE(FindsDamageAfter(image, [at](std::string& file) { file.at(at) ^= 0x10; })) << at;
+    }
+    EXPECT_FALSE(FindsDamageAfter(image, [last](std::string& file) { file.resize(last + 1024); }));
+    EXPECT_FALSE(FindsDamageAfter(image, [last](std::string& file) { file.replace(last + 512, 512, 512, '\0'); }));
+    EXPECT_FALSE(store->wal().left_whole_by_first_release());
+    EXPECT_FALSE(FindsDamageAfter(image, [](std::string&) {}));
+    EXPECT_TRUE(store->wal().left_whole_by_first_release());
+  }
+}
+
+TEST_F(LogEnd, AListOfSegmentsThatIsDamagedOrMissingIsDamage) {
+  Sync(WriteAt(1, 100));
+  world.RunFor(1100ms);
+  sim::DiskImage image = host.drive().Save();
+  image.files.at("node/segments").clear();
+  EXPECT_TRUE(FindsDamageAfter(image, [](std::string&) {}));
+  image.files.erase("node/segments");
+  EXPECT_TRUE(FindsDamageAfter(image, [](std::string&) {}));
+}
+
+TEST_F(LogEnd, AFullDiskFreesSegmentsAndKeepsItsList) {
+  for (LogIndex index = 1; index <= 20; ++index) Sync(WriteAt(index, 60 * kKiB));
+  world.RunFor(1100ms);
+  host.drive().faults().capacity_bytes = host.drive().used_bytes() + kDiskBlockBytes;
+  store->RememberCommitted(0, {kEpoch}, {{{kEpoch, 1}}}, 19);
+  world.RunFor(1100ms);
+  EXPECT_FALSE(store->wal().SyncedEnds().contains(1));
+  const SegmentId last = store->wal().SyncedEnds().rbegin()->first;
+  EXPECT_TRUE(LoadSegmentList(host.drive()).value().ends.contains(last));
+}
+
+TEST_F(LogEnd, AClosedLogHasItsExactEndOnRecord) {
+  Sync(WriteAt(1, 100));
+  Sync(WriteAt(2, 100));
+  bool closed = false;
+  store->wal().Close([&closed] { closed = true; });
+  store->Add(WriteAt(3, 100));
+  ASSERT_TRUE(world.RunUntil([&closed] { return closed; }, 100ms));
+  EXPECT_EQ(Read(1, 3).size(), 2U);
+  EXPECT_TRUE(FindsDamageAfter(host.drive().Save(), [](std::string& file) { file.resize(kDiskBlockBytes); }));
+}
+
+TEST_F(LogEnd, SegmentsWithASecondLinkAreNeitherReusedNorAppendedToForLong) {
+  LogIndex index = 0;
+  const auto churn = [&] {
+    for (int i = 0; i < 40; ++i) {
+      Sync(WriteAt(++index, 60 * kKiB));
+      store->RememberCommitted(0, {kEpoch}, {{{kEpoch, 1}}}, index - 1);
+      world.RunFor(50ms);
+    }
+  };
+  churn();
+  std::map<std::shared_ptr<const sim::Content>, std::string> copy;
+  const std::vector<std::string> names = host.drive().List(kLogFolder).value();
+  for (const std::string& name : names) copy[host.drive().Link("log/" + name)];
+  Sync(WriteAt(++index, 100));
+  for (auto& [file, bytes] : copy) bytes = file->bytes();
+  churn();
+  for (const auto& [file, bytes] : copy) EXPECT_TRUE(file->bytes() == bytes);
+  EXPECT_EQ(Read(index, index).size(), 1U);
+}
+
+TEST_F(LogEnd, ASyncOfASegmentThatWasRemovedDoesNotCount) {
+  Sync(WriteAt(1, 100));
+  ASSERT_TRUE(host.drive().Remove(SegmentPath(1)));
+  Sync(WriteAt(2, 100));
+  EXPECT_FALSE(host.running());
+}
+
 }  // namespace
 }  // namespace tercet

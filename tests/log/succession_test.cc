@@ -32,13 +32,28 @@ TEST_F(Succession, TheOwnerAloneFencesOnlyAnEpochThatItNeverOpened) {
   EXPECT_TRUE(IsFenced(sealed));
 }
 
-TEST_F(Succession, RestartedMembersCountOnlyOnceAllHaveAnsweredAndTwoVouch) {
+TEST_F(Succession, RestartedMembersCountOnlyOnceAllHaveAnsweredAndVouch) {
   Answer("a", 5).fresh = false;
   Answer("b", 5).fresh = false;
   EXPECT_FALSE(IsFenced(sealed));
-  sealed.replies[NodeIdOf("c")] = {};
+  Answer("c", 5).fresh = false;
   EXPECT_TRUE(IsFenced(sealed));
+  sealed.replies[NodeIdOf("c")] = {};
+  EXPECT_FALSE(IsFenced(sealed));
+  EXPECT_TRUE(IsFencedIfDisksAreTrue(sealed));
   sealed.replies[NodeIdOf("b")].vouches = false;
+  EXPECT_FALSE(IsFencedIfDisksAreTrue(sealed));
+}
+
+TEST_F(Succession, BesideALostDiskEachOtherMemberMustKnowThatItsLogIsWhole) {
+  Answer("a", 5);
+  SealReply& restarted = Answer("b", 5);
+  restarted.fresh = false;
+  sealed.replies[NodeIdOf("c")] = {};
+  EXPECT_FALSE(IsFenced(sealed));
+  restarted.finished = true;
+  EXPECT_TRUE(IsFenced(sealed));
+  sealed.replies.erase(NodeIdOf("c"));
   EXPECT_FALSE(IsFenced(sealed));
 }
 

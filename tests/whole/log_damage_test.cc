@@ -20,6 +20,7 @@ class LastCopyOfAWrite : public Script {
     world.RunFor(1s);
     members = Names(cluster.PlacementOf("k").members);
     ASSERT_EQ(members.size(), 3U);
+    earlier = cluster.host(members[0]).drive().Save();
     cluster.host(members[2]).CutPower();
     cluster.host("control-1").Kill();
     ASSERT_EQ(client.Run(Set("k", "new"), members[0]).error, "");
@@ -30,12 +31,21 @@ class LastCopyOfAWrite : public Script {
     Start("control-1");
     for (const std::string& name : members) Start(name);
   }
+  void ExpectRefusal(const std::string& cause) {
+    EXPECT_FALSE(cluster.AwaitHealthy(30s));
+    EXPECT_EQ(client.Insist(Get("k"), 5s).error, "CLUSTERDOWN");
+    EXPECT_THAT(Stuck(), testing::HasSubstr(cause));
+    EXPECT_TRUE(EveryAnswerRight(cluster));
+  }
 
   std::vector<std::string> members;
+  sim::DiskImage earlier;  // Of the first member, from before the write.
 };
 
-TEST_F(LastCopyOfAWrite, IsServedIfItIsSound) {
+TEST_F(LastCopyOfAWrite, IsServedOnTheOperatorsWordThatItIsSound) {
   StartAll();
+  ExpectRefusal("a salvage loses nothing unless");
+  ASSERT_TRUE(Succeeded(cluster.Salvage()));
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
   EXPECT_EQ(Read("k"), Values{"new"});
 }
@@ -45,10 +55,23 @@ TEST_F(LastCopyOfAWrite, StopsTheShardIfItIsDamagedAtTheVeryEndOfTheLog) {
   const std::string path = "log/" + drive.List("log")->back();
   ASSERT_TRUE(drive.Damage(path, drive.Save().files.at(path).size() - kDiskBlockBytes + 60));
   StartAll();
-  EXPECT_FALSE(cluster.AwaitHealthy(30s));
-  EXPECT_EQ(client.Insist(Get("k"), 5s).error, "CLUSTERDOWN");
-  EXPECT_THAT(Stuck(), testing::HasSubstr("a disk with the end of its log"));
-  EXPECT_TRUE(EveryAnswerRight(cluster));
+  ExpectRefusal("a disk with the end of its log");
+}
+
+TEST_F(LastCopyOfAWrite, StopsTheShardIfTheDiskHasBlankedIt) {
+  sim::Drive& drive = cluster.host(members[0]).drive();
+  sim::DiskImage image = drive.Save();
+  std::string& segment = image.files.at("log/" + drive.List("log")->back());
+  segment.replace(segment.size() - kDiskBlockBytes, kDiskBlockBytes, kDiskBlockBytes, '\0');
+  drive.Restore(image);
+  StartAll();
+  ExpectRefusal("a member's lost disk");
+}
+
+TEST_F(LastCopyOfAWrite, StopsTheShardIfItsNodeReturnsOnAnEarlierImage) {
+  cluster.host(members[0]).drive().Restore(earlier);
+  StartAll();
+  ExpectRefusal("a member's lost disk");
 }
 
 }  // namespace

@@ -24,8 +24,12 @@ bool CallsForNewEpoch(const std::optional<Shard::Word>& word) {
   return Says(word, ShardPhase::kOutbid) || Says(word, ShardPhase::kSealed);
 }
 
-// The proposal is of a salvage that no operator's word stands behind any more.
-bool Lapsed(const Shard& shard) { return shard.record.proposal && shard.record.proposal->waiver > shard.waiver; }
+// The proposal is of a salvage that no operator's word stands behind any more, or rests on another leader's assurance.
+bool Lapsed(const Shard& shard) {
+  const std::optional<Proposal>& proposal = shard.record.proposal;
+  return proposal && (proposal->waiver > shard.waiver ||
+                      (proposal->assurance != Assurance::kNone && proposal->next.epoch != shard.own_proposal));
+}
 
 bool Unplaced(const Shard& shard) { return !shard.record.active && !shard.record.proposal; }
 
@@ -50,7 +54,7 @@ void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
     if (!record.active && !record.proposal) continue;
     const Placement& latest = record.proposal ? record.proposal->next : *record.active;
     shard.highest_epoch = latest.epoch.number;
-    if (Lapsed(shard)) shard.record.proposal->unsettled = latest;
+    if (record.proposal && record.proposal->waiver != Waiver::kNone) shard.record.proposal->unsettled = latest;
     fleet_.Assign(record.shard, latest);
   }
 }
@@ -212,7 +216,9 @@ void Shards::ReviewProposal(ShardId id, Shard& shard) {
   }
   const Placement& proposed = shard.record.proposal->next;
   const bool maimed = Maimed(proposed);
-  const bool failed = shard.needs_epoch || CallsForNewEpoch(shard.of_proposal) || shard.Stalled(runtime_.Now());
+  const bool knows_more = !shard.waiting_for().empty() && AssuranceFor(shard) > shard.record.proposal->assurance;
+  const bool failed =
+      shard.needs_epoch || knows_more || CallsForNewEpoch(shard.of_proposal) || shard.Stalled(runtime_.Now());
   if (!maimed && (shard.BackingOff(runtime_.Now()) || (!failed && shard.repaired_for == fleet_.version()))) return;
   shard.repaired_for = fleet_.version();
   std::optional<Placement> next = Repaired(id, maimed || failed);
@@ -239,7 +245,13 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
       active && shard.Stalled(runtime_.Now()) && fleet_.Of(active->owner().node).presence == Presence::kUp;
   if (active && fleet_.Of(active->owner().node).presence == Presence::kSilent) shard.alive_at = runtime_.Now();
   const bool failed = shard.needs_epoch || CallsForNewEpoch(shard.of_active) || unreported;
-  const bool due = maimed || failed;
+  // While both machines are there, a leader makes the epoch its own, so that it can later go on with either.
+  const auto up = [this](const Process& member) {
+    return fleet_.Of(member.node).presence == Presence::kUp && !fleet_.Of(member.node).unheard;
+  };
+  const bool inherited = Serves(id) && active->OnTwoMachines() && active->epoch != shard.own_active &&
+                         std::ranges::all_of(active->members, up);
+  const bool due = maimed || failed || inherited;
   if (!maimed && shard.BackingOff(runtime_.Now())) return;
   // A new epoch gets to serve before it is improved on.
   const bool starting = !shard.of_active || Says(shard.of_active, ShardPhase::kOpened);
@@ -267,6 +279,17 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
 
 bool Shards::Maimed(const Placement& placement) const {
   return !std::ranges::all_of(placement.members, [this](const Process& member) { return fleet_.Runs(member); });
+}
+
+Assurance Shards::AssuranceFor(const Shard& shard) const {
+  const ShardRecord& record = shard.record;
+  const bool matters =
+      record.active &&
+      (record.active->OnTwoMachines() ||
+       (record.proposal && (record.proposal->next.OnTwoMachines() || record.proposal->assurance != Assurance::kNone)));
+  if (!matters) return Assurance::kNone;
+  if (record.active->epoch == shard.own_active) return Assurance::kUnbroken;
+  return blank_allowed_ ? Assurance::kAllHeard : Assurance::kNone;
 }
 
 // The proposal was made without some of them, and has had to wait for them all the same. They have the log and the top.
@@ -302,7 +325,9 @@ void Shards::ProposeAssigned(ShardId id) {
 void Shards::Salvage(const std::vector<ShardId>& ids) {
   const auto running = std::make_shared<std::vector<Process>>();
   for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
-    for (const Worker* node : fleet_.Alive(role)) running->push_back(node->process);
+    for (const Worker* node : fleet_.Alive(role)) {
+      if (node->presence == Presence::kUp && !node->unheard) running->push_back(node->process);
+    }
   }
   for (const ShardId id : ids) {
     Shard& shard = shards_[id];
@@ -335,9 +360,10 @@ void Shards::Propose(ShardId id, Placement next) {
   TERCET_CHECK(!record.active || record.active->epoch < next.epoch);
   if (AtMercyOfOneZone(next, next.Holders())) runtime_.Count("control.placed_at_mercy_of_one_zone");
   fleet_.Assign(id, next);
+  shard.own_proposal = next.epoch;
   const bool await_owner = record.active && fleet_.Runs(record.active->owner());
-  record.proposal =
-      Proposal{std::move(next), await_owner, shard.waiver, record.proposal ? record.proposal->unsettled : std::nullopt};
+  record.proposal = Proposal{std::move(next), await_owner, shard.waiver,
+                             record.proposal ? record.proposal->unsettled : std::nullopt, AssuranceFor(shard)};
   Store(id);
 }
 
@@ -352,6 +378,7 @@ void Shards::Activate(ShardId id) {
   }
   // A salvage that came too late for this proposal is no longer needed, unless the operator asks again.
   if (std::exchange(shard.waiver, Waiver::kNone) != Waiver::kNone) shard.needs_epoch = false;
+  if (record.proposal->next.epoch == shard.own_proposal) shard.own_active = shard.own_proposal;
   shard.Succeed(std::move(record.proposal->next), runtime_.Now());
   shard.of_active = std::exchange(shard.of_proposal, std::nullopt);
   Store(id);

@@ -63,6 +63,7 @@ class Shards {
   void ReviewActive(ShardId id, Shard& shard);
   // Whether it has lost a member, which no backoff may delay.
   bool Maimed(const Placement& placement) const;
+  Assurance AssuranceFor(const Shard& shard) const;
   bool AllHaveReturned(const ShardRecord& record) const;
   std::optional<Placement> Repaired(ShardId id, bool new_epoch) const;
   void TakeTurn(Shard& shard, const Placement& next, Haste haste);

@@ -245,6 +245,9 @@ void WriteQueue::OnLookedUp(PendingWrite& write, Result<Answer> answer) {
 }
 
 void WriteQueue::OnCommitting() {
+  // A stall ends here, and no write need be waiting to notice that.
+  down_ = false;
+  unready_since_.reset();
   for (auto& [id, lane] : lanes_) {
     for (PendingWrite& write : lane) {
       for (size_t i = 0; write.lookup && i < write.key_count(); ++i) {

@@ -1,0 +1,31 @@
+# D7. A blanked last write and a lost disk brought an old value back
+
+**Found by** a model testing for lost data.
+
+**How it showed.** Two members acknowledged a `SET` while the third stalled, and all three were killed. One returned empty. On the other, one sector of that write read as zeros.
+`GET` gave the old value with no refusal. The manual listed this as an assumption.
+
+**Cause.** An epoch counted as fenced once every party had answered and all but one vouched. With one disk lost, that rests a record on the word of a single restarted node, and a
+blank sector looks exactly like a write that a power cut tore.
+
+**Fix.** `HasEveryCommit` in `src/log/succession.cc`: of each two members that may have committed a record, both must vouch, or one must *know* that its log is whole. A member knows that if it never
+restarted, or if its process stopped in order. For the latter, SIGTERM now closes the log, saves its exact end in `node/segments`, and then adds the process to `finished` in
+`node/identity`. Otherwise the shard waits, and status says what a salvage would assume.
+
+**Tests.** `LastCopyOfAWrite.StopsTheShardIfTheDiskHasBlankedIt`, `Succession.BesideALostDiskEachOtherMemberMustKnowThatItsLogIsWhole`, `LogEnd.AClosedLogHasItsExactEndOnRecord`, and
+`NO_DOUBT_OF_RESTARTED` in `models/epoch.pml`.
+
+**Cost.** A power cut that also takes one disk now needs `tercet salvage`, and so does a lost disk just as another member crashes. A running cluster, or one that was stopped in order, needs none.
+A stop takes two more small syncs, for at most 300 ms. The two new fields mean "as before" when they are empty.
+
+**What was weighed and dropped.** Both were only reasoned about.
+
+| Idea | Why not |
+|---|---|
+| Stop vouching only when a start sees a torn tail | A small write is one sector. Blanked, it leaves nothing to see. |
+| A write position that the leader and the peers remember | In this case the only peer that knew has lost its disk, and the leader hears twice a second. It would have kept a power cut with a lost disk automatic, at the price of leaving this bug in for the last half second, and wholly after a power cut of the controllers. |
+
+A record that is on two disks, of which one is gone, can't be shown to be on the other by anything but that disk. So the choice is between an operator and a guess.
+
+**What is left.** A plain salvage here still loses the write. It says so beforehand, but a remembered position could make it refuse in most such cases.
+Release 0.1.0 noted no orderly stop, so at the upgrade its logs count as whole unless their last write is torn.

@@ -1,0 +1,164 @@
+// Epoch changes that must end with no operator, since every acknowledged write is there.
+
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+class Fencing : public Script {
+ protected:
+  explicit Fencing(const Shape& shape = {}) : Script(shape) {}
+
+  void PutAll(const std::string& value) {
+    for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) Put(cluster.TagIn(shard), value);
+  }
+  void ExpectAll(const std::string& value) {
+    for (ShardId shard = 0; shard < cluster.shape().shards; ++shard)
+      EXPECT_EQ(Read(cluster.TagIn(shard)), Values{value}) << Stuck();
+    EXPECT_TRUE(EveryAnswerRight(cluster));
+  }
+  void CutAllPower() {
+    for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
+  }
+  void StartAll() {
+    for (const std::string& name : cluster.Nodes()) Start(name);
+  }
+};
+
+TEST_F(Fencing, AStartOnUnmountedFoldersDoesNotOutlastTheRealDisks) {
+  PutAll("saved");
+  CutAllPower();
+  std::map<std::string, sim::DiskImage> disks;
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) {
+    disks[name] = cluster.host(name).drive().Save();
+    Wipe(name);
+  }
+  StartAll();
+  world.RunFor(10s);
+  for (const auto& [name, disk] : disks) {
+    cluster.host(name).CutPower();
+    cluster.host(name).drive().Restore(disk);
+  }
+  for (const auto& [name, disk] : disks) Start(name);
+  ExpectAll("saved");
+}
+
+TEST_F(Fencing, ProposalsDoNotPileUpWhileAShardWaits) {
+  PutAll("saved");
+  CutAllPower();
+  for (const char* name : {"write-1", "write-2", "merge-1", "merge-2"}) Start(name);
+  const auto seals_for_restarts = [this](int count) {
+    const uint64_t before = world.counter("log.seals_sent");
+    for (int i = 0; i < count; ++i) {
+      Start("write-2");
+      world.RunFor(700ms);
+    }
+    return world.counter("log.seals_sent") - before;
+  };
+  const uint64_t at_first = seals_for_restarts(10);
+  seals_for_restarts(40);
+  EXPECT_LT(seals_for_restarts(10), 2 * at_first);
+  for (const std::string& name : cluster.Nodes(Role::kBackup)) Start(name);
+  ExpectAll("saved");
+}
+
+TEST_F(Fencing, AStallThatHasEndedDoesNotMakeALaterMoveRefuseWrites) {
+  const std::string owner = cluster.OwnerOf("k");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  const auto stall = [&](bool stalled) {
+    for (const std::string& name : members) cluster.host(name).StallPool(Pool::kLog, stalled);
+  };
+  cluster.host("control-1").Kill();
+  stall(true);
+  for (int i = 0; i < 3; ++i) ASSERT_NE(client.Run(Set("k", "stalled"), owner).error, "");
+  stall(false);
+  world.RunFor(1s);
+  ASSERT_EQ(client.Run(Set("k", "after"), owner).error, "");
+  Start("control-1");
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  cluster.Stop(owner);
+  std::string error;
+  while (error.empty()) error = client.Run(Set("k", "moving"), owner).error;
+  EXPECT_EQ(error, "MOVED");
+}
+
+// Each machine runs one node of each role: write-1, merge-1 and backup-1 are on the first.
+class SharedMachines : public Fencing {
+ protected:
+  explicit SharedMachines(uint32_t count) : Fencing({.shards = 8, .writes = count, .merges = count, .backups = count}) {
+    cluster.edit_flags = [](NodeOptions& options) { options.machine = std::string("db") + options.name.back(); };
+    StartAll();
+  }
+
+  static std::vector<std::string> On(char machine) {
+    return {std::string("write-") + machine, std::string("merge-") + machine, std::string("backup-") + machine};
+  }
+  void AddMachine() {
+    for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) cluster.Add(role);
+  }
+};
+
+class ThreeMachines : public SharedMachines {
+ protected:
+  ThreeMachines() : SharedMachines(3) {}
+};
+
+TEST_F(ThreeMachines, ServeAfterAnOrderlyStopAndTheLossOfOnesDisk) {
+  PutAll("saved");
+  for (const char machine : {'1', '2', '3'}) {
+    for (const std::string& name : On(machine)) cluster.Stop(name);
+    world.RunFor(5s);
+  }
+  for (const std::string& name : On('2')) Wipe(name);
+  Start("control-1");
+  StartAll();
+  ExpectAll("saved");
+}
+
+class TwoMachines : public SharedMachines {
+ protected:
+  TwoMachines() : SharedMachines(2) {}
+};
+
+TEST_F(TwoMachines, GoOnWhenADeadOneIsReplacedAlsoUnderALaterLeader) {
+  PutAll("saved");
+  Start("control-1");
+  world.RunFor(10s);
+  for (const std::string& name : On('2')) cluster.Retire(name);
+  AddMachine();
+  ExpectAll("saved");
+}
+
+TEST_F(TwoMachines, DoNotForkWhenEtcdForgetsThatOneWasReplaced) {
+  PutAll("old");
+  const auto backup = cluster.etcd().Snapshot();
+  const auto pause = [this](char machine, bool paused) {
+    for (const std::string& name : On(machine)) cluster.host(name).Pause(paused);
+  };
+  for (const std::string& name : On('2')) CutFromCluster(name);
+  pause('2', true);
+  AddMachine();
+  for (const std::string& name : On('2')) CutFromCluster(name);
+  PutAll("new");
+  for (const char machine : {'1', '3'}) {
+    for (const std::string& name : On(machine)) cluster.host(name).CutPower();
+  }
+  cluster.host("control-1").Kill();
+  cluster.etcd().RollBack(backup);
+  world.HealAll();
+  pause('2', false);
+  Start("control-1");
+  AddMachine();
+  world.RunFor(20s);
+  ASSERT_TRUE(Succeeded(cluster.Salvage()));
+  world.RunFor(10s);
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard)
+    EXPECT_NE(client.Insist(Get(cluster.TagIn(shard)), 1s).error, "");
+  for (const char machine : {'1', '3'}) {
+    for (const std::string& name : On(machine)) Start(name);
+  }
+  ExpectAll("new");
+}
+
+}  // namespace
+}  // namespace tercet::whole
