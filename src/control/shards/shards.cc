@@ -116,6 +116,9 @@ bool Shards::OnReport(const Process& from, const ShardReport& report) {
   if (report.shard >= shards_.size()) return true;
   const Shard::Heard heard = shards_[report.shard].Hear(from, report, runtime_.Now());
   if (heard.news) Request(report.shard);
+  const Shard& shard = shards_[report.shard];
+  if (!shard.waiting_for().empty() || (!shard.record.proposal && shard.serving() != nullptr))
+    window_.Leave(report.shard);
   return heard.known;
 }
 
@@ -216,6 +219,7 @@ void Shards::ReviewProposal(ShardId id, Shard& shard) {
   }
   const Placement& proposed = shard.record.proposal->next;
   const bool maimed = Maimed(proposed);
+  if (AwaitsParty(shard) && shard.BackingOff(runtime_.Now())) return;
   const bool knows_more = !shard.waiting_for().empty() && AssuranceFor(shard) > shard.record.proposal->assurance;
   const bool failed =
       shard.needs_epoch || knows_more || CallsForNewEpoch(shard.of_proposal) || shard.Stalled(runtime_.Now());
@@ -232,6 +236,10 @@ void Shards::ReviewProposal(ShardId id, Shard& shard) {
                           return Names(shard.record.active->members, member.node) && !proposed.HasMember(member);
                         });
   if (!maimed && !failed && !misplaced && !left_out) return;
+  if (!window_.Admit(id, next->owner().node, runtime_.Now())) {
+    shard.repaired_for = 0;
+    return runtime_.Count("control.change_put_off");
+  }
   runtime_.Count("control.proposal_replaced");
   shard.mended_at = runtime_.Now();
   Propose(id, std::move(*next));
@@ -269,16 +277,24 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
   } else if (shard.serving()->log_copied && !shard.serving()->replaying) {
     shard.mended_at.reset();
   }
-  if (haste != Haste::kNow) {
-    if (!pace_.Allows(*active, *next, haste, runtime_.Now())) return runtime_.Count("control.change_put_off");
-    TakeTurn(shard, *next, haste);
-  }
+  const bool its_turn = haste == Haste::kNow || pace_.Allows(*active, *next, haste, runtime_.Now());
+  if (!its_turn || !window_.Admit(id, next->owner().node, runtime_.Now()))
+    return runtime_.Count("control.change_put_off");
+  if (haste != Haste::kNow) TakeTurn(shard, *next, haste);
   if (unreported) runtime_.Count("control.shard_unreported");
   Propose(id, std::move(*next));
 }
 
 bool Shards::Maimed(const Placement& placement) const {
   return !std::ranges::all_of(placement.members, [this](const Process& member) { return fleet_.Runs(member); });
+}
+
+bool Shards::AwaitsParty(const Shard& shard) const {
+  if (!shard.record.active || shard.needs_epoch) return false;
+  const std::vector<Process>& members = shard.record.active->members;
+  const auto runs = [this](const Process& member) { return fleet_.Runs(member); };
+  const auto down = [this](const Process& member) { return !fleet_.Of(member.node).alive(); };
+  return std::ranges::none_of(members, runs) && std::ranges::any_of(members, down);
 }
 
 Assurance Shards::AssuranceFor(const Shard& shard) const {
@@ -346,8 +362,9 @@ void Shards::Propose(ShardId id, Placement next) {
   runtime_.Count("control.proposed");
   const bool recovered = !record.proposal && shard.of_active && !Says(shard.of_active, ShardPhase::kOpened) &&
                          now - shard.changed_at > kRecoveredAfter;
-  // Backoff is for faults that may recur. A new process is a new hope.
-  const bool new_cause = record.proposal ? Maimed(record.proposal->next) : record.active && Maimed(*record.active);
+  // Backoff is for faults that may recur. A new process is a new hope, unless the shard waits for another.
+  const bool new_cause =
+      record.proposal ? Maimed(record.proposal->next) && !AwaitsParty(shard) : record.active && Maimed(*record.active);
   const bool planned = !record.proposal && shard.serving() != nullptr && !shard.Stalled(runtime_.Now());
   shard.attempts = recovered || new_cause || planned ? 1 : shard.attempts + 1;
   shard.proposed_at = now;

@@ -10,6 +10,7 @@
 #include "control/placement/pace.h"
 #include "control/shards/publisher.h"
 #include "control/shards/shard.h"
+#include "control/shards/window.h"
 #include "control/state/ledger.h"
 
 namespace tercet::control {
@@ -63,6 +64,8 @@ class Shards {
   void ReviewActive(ShardId id, Shard& shard);
   // Whether it has lost a member, which no backoff may delay.
   bool Maimed(const Placement& placement) const;
+  // Whether no proposal could fence its active epoch before a node that is down returns.
+  bool AwaitsParty(const Shard& shard) const;
   Assurance AssuranceFor(const Shard& shard) const;
   bool AllHaveReturned(const ShardRecord& record) const;
   std::optional<Placement> Repaired(ShardId id, bool new_epoch) const;
@@ -77,6 +80,7 @@ class Shards {
   Publisher& publisher_;
   const Duration longest_walk_;
   Pace pace_{fleet_};
+  Window window_;
   std::vector<Shard> shards_;
   bool started_ = false;
   bool blank_allowed_ = false;
