@@ -6,8 +6,8 @@
 
 **Cause.** In Redis the word means that no slot is served. redis-py therefore takes it that nothing was applied, and runs the pipeline again.
 
-**Fix.** The error now reads `-CLUSTERDOWN: ...`. redis-py and ioredis compare the text up to the first space, so they hand this one to the caller, while a program that
-looks at how the error starts sees what it saw before.
+**Fix.** A tab now follows `-CLUSTERDOWN`, in place of a space. redis-py and ioredis compare the text up to the first space, so they hand this one to the caller, while a program that
+looks at how the error starts, or splits it at white space, sees what it saw before. The first form had a colon, which broke the latter kind, our own testers' checker among them.
 
 The bare word also made libraries fetch the map, which is how they left an owner that was cut off and had been replaced. So a node that hears no controller answers
 every third refusal in a row with `-MOVED`, to the owner that it knows. That is kept for a connection with nothing else under way and no success in between, as ioredis

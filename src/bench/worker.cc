@@ -215,7 +215,7 @@ void Worker::OnAttemptEnd(Request& request, Instant now) {
   scorer_->Advance(now);
   if (request.error.empty()) return Succeed(request, now);
 
-  const std::string_view code = std::string_view(request.error).substr(0, request.error.find_first_of(" :"));
+  const std::string_view code = std::string_view(request.error).substr(0, request.error.find_first_of(" \t"));
   scorer_->CountError(code);
   if (IsHopeless(request.error)) {
     OnFatal({Code::kInvalid, fmt::format("the server answers {:?}; for another store, see --peer", request.error)});

@@ -30,7 +30,7 @@ std::optional<int64_t> Reply::integer() const {
   return type == Type::kInteger ? ParseDecimal<int64_t>(text) : std::nullopt;
 }
 
-std::string Reply::error_code() const { return type == Type::kError ? text.substr(0, text.find_first_of(" :")) : ""; }
+std::string Reply::error_code() const { return type == Type::kError ? text.substr(0, text.find_first_of(" \t")) : ""; }
 
 std::string Reply::ToString() const {
   if (type == Type::kNil) return "(nil)";

@@ -287,8 +287,9 @@ std::string Topology::Refusal(const Error& error, Slot slot) const {
       return Refusal({Code::kUnavailable, fmt::format("slot {} has no owner", slot)}, slot);
     case Code::kUnavailable:
       // The bare word tells libraries that no slot is served, and redis-py then runs a whole pipeline again, with the
-      // writes that other slots have applied. The colon makes it an error that they hand to the caller.
-      return "CLUSTERDOWN: " + error.message;
+      // writes that other slots have applied. They end the word only at a space, so with a tab they hand the error to
+      // the caller, and programs that take its first word see no change.
+      return "CLUSTERDOWN\t" + error.message;
     case Code::kOverloaded:
     case Code::kNoSpace:
       return "OVERLOADED " + error.message;

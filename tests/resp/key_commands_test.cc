@@ -140,7 +140,7 @@ TEST_F(KeyCommands, WhatIsUnsupportedIsNamed) {
 
 TEST_F(KeyCommands, EachFailureHasItsCode) {
   const std::vector<std::pair<Code, std::string>> cases = {
-      {Code::kMoved, "-MOVED 7629 write-2:6380"}, {Code::kUnavailable, "-CLUSTERDOWN: why"},
+      {Code::kMoved, "-MOVED 7629 write-2:6380"}, {Code::kUnavailable, "-CLUSTERDOWN\twhy"},
       {Code::kOverloaded, "-OVERLOADED why"},     {Code::kNoSpace, "-OVERLOADED why"},
       {Code::kUncertain, "-UNCERTAIN why"},       {Code::kCorrupt, "-ERR why"}};
   for (const auto& [code, reply] : cases) {

@@ -29,7 +29,7 @@ class Ordering : public testing::Test, public Harness {
     ASSERT_THAT(client.Next().text, testing::StartsWith("-"));
   }
 
-  static constexpr const char* kDown = "-CLUSTERDOWN: no owner";
+  static constexpr const char* kDown = "-CLUSTERDOWN\tno owner";
   static constexpr const char* kAsk = "-ASK 7629 write-1:6380";
   TestClient& client = Connect();
 };
