@@ -160,6 +160,20 @@ TEST_F(OneShard, NodesThatASalvageGaveUpDoNotGoOnWithoutItWhileEtcdKnowsOfIt) {
   EXPECT_EQ(Read("k"), Values{"since"});
 }
 
+TEST_F(OneShard, NorDoTheyIfItBeganFromAnEmptyEtcd) {
+  Put("k", "old");
+  LoseEtcdAndTheNodes();
+  const auto [successors, image] = SalvageOnNewNodes();
+  Put("k", "since");
+  CutPowerOf(successors);
+  RollBackEtcd(image);
+  StartAll(first_nodes);
+  world.RunFor(30s);
+  StartAll(successors);
+  world.RunFor(10s);
+  EXPECT_EQ(Read("k"), Values{"since"});
+}
+
 TEST_F(OneShard, ASalvageIsCalledOffIfAnotherNodeGoesDown) {
   Put("k", "v");
   HandOver();

@@ -34,9 +34,10 @@ struct Shard {
 
   bool needs_epoch = false;
   Waiver waiver = Waiver::kNone;
-  Epoch own_proposal;     // The last that this leader made.
-  Epoch own_active;       // The last that it both proposed and activated.
-  unsigned attempts = 0;  // Proposals in close succession.
+  std::optional<Placement> unsettled;  // As in Proposal. It outlasts the adoption of an earlier epoch.
+  Epoch own_proposal;                  // The last that this leader made.
+  Epoch own_active;                    // The last that it both proposed and activated.
+  unsigned attempts = 0;               // Proposals in close succession.
   Instant proposed_at;
   uint64_t repaired_for = 0;         // The version of the fleet that the placement is known to suit.
   Instant turn_ends;                 // Of its last change. See Pace.

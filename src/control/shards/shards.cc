@@ -54,7 +54,8 @@ void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
     if (!record.active && !record.proposal) continue;
     const Placement& latest = record.proposal ? record.proposal->next : *record.active;
     shard.highest_epoch = latest.epoch.number;
-    if (record.proposal && record.proposal->waiver != Waiver::kNone) shard.record.proposal->unsettled = latest;
+    if (record.proposal)
+      shard.unsettled = record.proposal->waiver != Waiver::kNone ? latest : record.proposal->unsettled;
     fleet_.Assign(record.shard, latest);
   }
 }
@@ -131,6 +132,7 @@ bool Shards::Adopt(const KnownEpoch& known) {
   runtime_.Count("control.epoch_adopted");
   // A proposal that started from an older epoch can't stand, but it may have sealed members, so another must follow.
   if (record.proposal && record.proposal->next.epoch > epoch) shard.needs_epoch = true;
+  if (shard.unsettled && shard.unsettled->epoch <= epoch) shard.unsettled.reset();
   shard.Succeed(known.placement, runtime_.Now());
   shard.highest_epoch = std::max(shard.highest_epoch, epoch.number);
   shard.of_active.reset();
@@ -379,8 +381,7 @@ void Shards::Propose(ShardId id, Placement next) {
   fleet_.Assign(id, next);
   shard.own_proposal = next.epoch;
   const bool await_owner = record.active && fleet_.Runs(record.active->owner());
-  record.proposal = Proposal{std::move(next), await_owner, shard.waiver,
-                             record.proposal ? record.proposal->unsettled : std::nullopt, AssuranceFor(shard)};
+  record.proposal = Proposal{std::move(next), await_owner, shard.waiver, shard.unsettled, AssuranceFor(shard)};
   Store(id);
 }
 
@@ -396,6 +397,7 @@ void Shards::Activate(ShardId id) {
   // A salvage that came too late for this proposal is no longer needed, unless the operator asks again.
   if (std::exchange(shard.waiver, Waiver::kNone) != Waiver::kNone) shard.needs_epoch = false;
   if (record.proposal->next.epoch == shard.own_proposal) shard.own_active = shard.own_proposal;
+  shard.unsettled.reset();
   shard.Succeed(std::move(record.proposal->next), runtime_.Now());
   shard.of_active = std::exchange(shard.of_proposal, std::nullopt);
   Store(id);
