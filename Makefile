@@ -1,6 +1,7 @@
 # make          builds build/release/tercet
 # make run      starts a local cluster and drives a meter rollout through it
-# make test     runs every test
+# make test     runs every test but those of the open bugs
+# make known-issues  runs the tests of the open bugs, which are expected to fail, for five minutes at most
 # make lint     checks format and lints
 # make golden   writes the golden files again, after a change of format that is meant
 # make fuzz     fuzzes the parsers
@@ -16,7 +17,11 @@ TERCET := $(BUILD)/tercet
 DIR ?= build/demo
 PORT ?= 6380
 
-.PHONY: all configure run test lint golden fuzz models package clean
+# A test of an open bug can take two cores and 7 GiB.
+KNOWN_JOBS ?= $(shell scripts/jobs.sh 2 7168)
+KNOWN_SECONDS ?= 290
+
+.PHONY: all configure run test known-issues lint golden fuzz models package clean
 .NOTPARALLEL:
 
 all: configure
@@ -44,6 +49,10 @@ test: configure
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress
 	TERCET=$(TERCET) pytest tests --ignore tests/faults --numprocesses $$(( ($(JOBS) + 7) / 8 )) --dist loadfile
 	TERCET=$(TERCET) pytest tests/faults --numprocesses $$(( ($(JOBS) + 1) / 2 ))
+
+known-issues: all
+	@$(INSTALL) run test
+	TERCET=$(TERCET) tests/known/run.py $(KNOWN_JOBS) $(KNOWN_SECONDS)
 
 lint: configure
 	@$(INSTALL) lint

@@ -1,0 +1,38 @@
+"""Installs the stock clients that Debian does not have."""
+
+import fcntl
+import shutil
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+
+from clients.stock import HERE
+
+INSTALLS = HERE.parents[1] / "build/clients"
+
+
+@contextmanager
+def installing():
+    """Test processes that run side by side share one installation."""
+    INSTALLS.mkdir(parents=True, exist_ok=True)
+    with open(INSTALLS / "lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+def node():
+    with installing():
+        if subprocess.run(["npm", "ls"], cwd=HERE, capture_output=True).returncode != 0:
+            subprocess.run(["npm", "ci", "--ignore-scripts", "--no-audit"], cwd=HERE, check=True)
+    return "node"
+
+
+def python_with_current_redis_py():
+    if not shutil.which("micromamba"):
+        pytest.skip("the current redis-py is installed with micromamba, which is missing")
+    prefix = INSTALLS / "redis-py"
+    with installing():
+        if not (prefix / "bin/python").exists():
+            subprocess.run(["micromamba", "create", "-qy", "-p", prefix, "-c", "conda-forge", "redis-py"], check=True)
+    return prefix / "bin/python"

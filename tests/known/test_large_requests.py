@@ -1,0 +1,178 @@
+"""Large but legal requests."""
+
+import contextlib
+import os
+import random
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from known.lab import Lab
+from known.marks import known, promised
+from known.watch import bystander, meanwhile, memory_watch
+from known.wire import MIB, Link, Refusal
+
+SOON_DEEP = {"hand_off_after": "1s"}
+# The first three terms of the formula in docs/memory.md, with the default settings.
+BUDGETS = (256 + 256 + 96) * MIB
+LARGEST_REPLY = 64 * MIB
+
+
+def too_much(reply):
+    """Whether the node said that the request was too much for it."""
+    return isinstance(reply, Refusal) and reply.startswith(("OVERLOADED", "ERR"))
+
+
+def compare_and_set(keys):
+    return [("SET", key, "new", "IFEQ", "old") for key in keys]
+
+
+def mset(keys, value):
+    return "MSET", *(word for key in keys for word in (key, value))
+
+
+@known("S4", seconds=25)
+def test_one_big_scan_gets_no_node_found_down(tmp_path):
+    """One PREFIX returns 2.5 million small keys, in a reply of 52 MiB."""
+    tags, each = 50, 50_000
+    with Lab(tmp_path, shards=16) as lab:
+        lab.client.insist(mset((b"{%02d}%05d" % (tag, key) for key in range(each)), b"v") for tag in range(tags))
+        lab.wait_settled()
+        node, before = lab.address("write-1"), lab.times_found_down()
+        for _ in range(3):
+            with bystander(node) as waits, Link(node) as link:
+                rows, reply = 0, link.call("PREFIX", "{")
+                while reply and not isinstance(reply, Refusal):
+                    rows += len(reply) // 2
+                    reply = link.call("PREFIX", "{", "LIMIT", 10_000, "AFTER", reply[-2])
+                time.sleep(1)
+            downs = lab.times_found_down() - before
+            promised(downs == 0 and (rows == tags * each or too_much(reply)),
+                     f"a PING waited {max(waits):.2f} s, found down {downs} times; {rows} rows, then {reply!r}")
+
+
+@known("S5", seconds=40)
+def test_one_scan_over_large_deep_values_stays_within_the_memory_formula(tmp_path):
+    """PREFIX across 40 tags asks for 15 values of 4 MiB."""
+    value = b"v" * (4 * MIB)
+    with Lab(tmp_path, SOON_DEEP, shards=64) as lab:
+        lab.client.insist(("SET", f"{{{tag:02}}}{key:02}", value) for tag in range(40) for key in range(15))
+        lab.await_hand_offs()
+        with memory_watch(lab) as memory, Link(lab.address(lab.owner_of("{00}"))) as link:
+            assert link.call("PREFIX", "nothing") == []  # The first scan across shards starts the directory.
+            time.sleep(3)
+            reply = link.call("PREFIX", "{", "LIMIT", 15)
+            time.sleep(3)
+        memory.promised_at_most(BUDGETS + 4 * LARGEST_REPLY)
+        right = reply == [word for key in range(15) for word in (b"{00}%02d" % key, value)]
+        assert right, f"the reply was {reply!r:.200}"
+
+
+@known("S6", seconds=45)
+def test_a_run_of_conditional_writes_over_large_deep_values_stays_within_the_memory_formula(tmp_path):
+    """A pipeline of 12 kB has 200 SET IFEQ on values of 16 MiB."""
+    keys = [f"{{m}}{number:03}" for number in range(200)]
+    with Lab(tmp_path, SOON_DEEP) as lab:
+        lab.client.insist(("SET", key, b"v" * (16 * MIB)) for key in keys)
+        lab.await_hand_offs()
+        with memory_watch(lab) as memory, Link(lab.address(lab.owner_of("{m}"))) as link:
+            replies = Counter(link.pipeline(compare_and_set(keys)))
+            time.sleep(1)
+        memory.promised_at_most(BUDGETS + 4 * LARGEST_REPLY)
+        promised(all(reply is None or too_much(reply) for reply in replies), replies)
+
+
+@known("S7", seconds=20)
+def test_pages_that_wait_for_a_slow_reader_stay_within_the_limit_on_replies(tmp_path):
+    """One client asks for 700 pages of 3 MB, and waits 5 s before it reads."""
+    rows, pages = 3000, 700
+    # With the default, the stall gets the node found down before the pages are built.
+    with Lab(tmp_path, {"suspect_after": "10s"}) as lab:
+        lab.client.insist([mset((f"{{m}}{key:04}" for key in range(rows)), b"v" * 1000)])
+        node, replies = lab.address(lab.owner_of("{m}")), Counter()
+        with memory_watch(lab) as memory, bystander(node) as waits, Link(node) as link:
+            link.send([("PREFIX", "{m}", "LIMIT", rows)] * pages)
+            time.sleep(5)
+            for _ in range(pages):
+                reply = link.reply()
+                replies["refused" if too_much(reply) else reply if isinstance(reply, Refusal) else len(reply) // 2] += 1
+        memory.promised_at_most(BUDGETS + 512 * MIB)
+        promised(max(waits) < 0.6 and {*replies} <= {rows, "refused"},
+                 f"a PING waited {max(waits):.2f} s; the pages were {dict(replies)}")
+
+
+@known("S9", seconds=20)
+def test_pipelined_gets_of_large_deep_values_get_no_clusterdown(tmp_path):
+    """One client pipelines 400 GETs of values of 4 MiB, and reads at full speed."""
+    keys, value = [f"{{m}}{number:03}" for number in range(100)], b"v" * (4 * MIB)
+    # With the default timeout it takes 1,000 GETs, and more memory.
+    with Lab(tmp_path, SOON_DEEP | {"request_timeout": "400ms"}, backup=1) as lab:
+        lab.client.insist(("SET", key, value) for key in keys)
+        lab.await_hand_offs()
+        errors = Counter()
+        with memory_watch(lab) as memory, Link(lab.address(lab.owner_of("{m}"))) as link:
+            for _ in range(3):
+                link.send(("GET", key) for key in keys * 4)
+                replies = (link.reply() for _ in keys * 4)
+                errors.update(f"{reply!s:.100}" for reply in replies if reply != value and not too_much(reply))
+                if errors:
+                    break
+        promised(not errors and not memory.killed, f"of 400 GETs: {dict(errors)}; {memory}")
+
+
+@known("S10", seconds=40)
+def test_a_legal_page_of_versioned_keys_is_served_or_told_to_page(tmp_path):
+    """One tag's PREFIX has 2.45 million deep keys with long versions, and is just within 64 MiB."""
+    count, batch = 2_450_000, 50_000
+    patient = {"suspect_after": "10s", "request_timeout": "10s"}  # So that neither a stall nor a timeout is the cause.
+    with Lab(tmp_path, SOON_DEEP | patient, backup=1) as lab:
+        line = b"SET {m}%07d v IFNEWER 1700000000000000000\r\n"
+        with Link(lab.address(lab.owner_of("{m}"))) as link:
+            for first in range(0, count, batch):
+                link.socket.sendall(b"".join(line % key for key in range(first, first + batch)))
+                taken = link.file.read(5 * batch) == b"+OK\r\n" * batch
+                assert taken, "some writes were refused"
+        lab.await_hand_offs()
+        reply = None
+        with memory_watch(lab) as memory, Link(lab.address(lab.owner_of("{m}"))) as link:
+            reply = link.call("PREFIX", "{m}")
+        served = isinstance(reply, list) and len(reply) == 2 * count
+        told_to_page = isinstance(reply, Refusal) and "page with AFTER" in reply
+        promised(served or told_to_page, f"on an idle cluster, it got {reply or 'no reply'!r:.200}; {memory}")
+
+
+def evict_deep_files(folder):
+    """As on a node that has far more data than memory."""
+    for path in folder.glob("deep/*"):
+        with contextlib.suppress(OSError), path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+@known("R57", seconds=45)
+def test_cold_reads_keep_a_holder_within_the_memory_formula(tmp_path):
+    """Two clients each pipeline 1,000 MGETs of 32 deep keys, whose files are not in the page cache."""
+    settings = {"memtable_bytes": "16MiB", "top_bytes": "16MiB", "cache_bytes": "1MiB", "hand_off_after": "1s",
+                "request_timeout": "10s"}
+    count, value, holders = 1_500_000, b"0123456789", ["merge-1", "backup-1"]
+    with Lab(tmp_path, settings, shards=2, write=1, merge=1, backup=1) as lab:
+        lab.client.insist(mset((f"{{{tag}}}{number:09}" for number in range(first, first + 1000)), value)
+                          for tag in lab.keys for first in range(0, count, 1000))
+        lab.await_hand_offs()
+        for name in holders:
+            lab.kill(name)
+            lab.start(name)
+            lab.wait_settled()
+
+        def read(tag):
+            with Link(lab.address("write-1")) as link:
+                for _ in range(2):
+                    replies = link.pipeline([("MGET", *(f"{{{tag}}}{random.randrange(count):09}" for _ in range(32)))
+                                             for _ in range(1000)])
+                    assert all(isinstance(reply, Refusal) or set(reply) == {value} for reply in replies)
+
+        with meanwhile(evict_deep_files, [lab.data(name) for name in holders], 0.005), ThreadPoolExecutor(2) as clients:
+            list(clients.map(read, lab.keys))
+        peaks = {name: lab.resident_bytes(name, peak=True) // MIB for name in holders}
+        # Memtables, cache, the fixed term, four times 3 MiB in flight, and the answers that may wait for one asker.
+        allowed = 16 + 1 + 96 + 4 * 3 + 32
+        promised(max(peaks.values()) <= allowed, f"the peaks were {peaks} MiB, and {allowed} are allowed")

@@ -1,0 +1,49 @@
+"""The manual's bounds, under the rollout mix."""
+
+import signal
+import time
+
+from known.lab import FLEET, Lab, within
+from known.marks import known, promised
+from known.wire import MIB
+
+
+@known("U1", seconds=90)
+def test_a_backup_that_is_restarted_under_load_keeps_its_files(tmp_path):
+    """A backup gets SIGTERM and is back in 10 s, with a log to replay. This shows more often on busy cores."""
+    with Lab(tmp_path, **FLEET) as lab, lab.surge("80k"):
+        time.sleep(30)
+        before = lab.entries()["backup-1"]["shards"]
+        lab.kill("backup-1", signal.SIGTERM)
+        time.sleep(10)
+        lab.start("backup-1")
+        for _ in range(35):
+            time.sleep(1)
+            now = lab.entries()["backup-1"]
+            promised(now["shards"] >= before * 0.99, f"backup-1 went from {before} shards to {now['shards']}, named "
+                                                     f"{now['ailment']!r} with a lag of {now['backup_lag_ms']} ms")
+
+
+@known("U2", seconds=30)
+def test_debt_stays_within_its_limit_when_a_write_node_dies(tmp_path):
+    """The merge nodes are frozen until writes are refused, and then one of two write nodes is killed."""
+    limit = 16 * MIB
+    with Lab(tmp_path, {"debt_limit_bytes": limit}, shards=64) as lab, lab.surge("20k"):
+        lab.pause("merge-1")
+        lab.pause("merge-2")
+        assert within(60, lambda: all(node["refused_writes"] for node in lab.entries("write").values()))
+        lab.kill("write-1")
+        time.sleep(5)
+        debt = lab.entries()["write-2"]["debt_bytes"]
+        promised(debt <= limit + limit // 16, f"the debt of write-2 is {debt / limit:.0%} of its limit")
+
+
+@known("U3", seconds=75)
+def test_a_merge_node_with_many_shards_stays_within_the_memory_formula(tmp_path):
+    """One merge node has 4,096 shards. The two settings only make it show sooner."""
+    with Lab(tmp_path, {"cache_bytes": "16MiB", "hand_off_after": "8s"}, **FLEET | {"merge": 1}) as lab:
+        with lab.surge("25k"):
+            time.sleep(55)
+        time.sleep(3)
+        resident, allowed = lab.resident_bytes("merge-1") / MIB, 16 + 96
+        promised(resident <= allowed, f"the idle merge node has {resident:.0f} MiB, and may have {allowed}")
