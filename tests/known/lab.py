@@ -61,20 +61,21 @@ class Lab(IsolatedCluster):
 
     def up(self):
         super().up()
-        while self._disks_to_mount:
-            self._move_to_small_disk(*self._disks_to_mount.popitem())
+        if self._disks_to_mount:
+            self.wait_settled()
+            self.kill_together(self.others("etcd-1"))  # A node that went alone would lose its place in the logs.
+            while self._disks_to_mount:
+                self._move_to_small_disk(*self._disks_to_mount.popitem())
+            super().up()
         return self
 
     def _move_to_small_disk(self, name, size):
         folder, aside = self.data(name), self.dir / "aside"
-        self.wait_settled()
-        self.kill(name)
         folder.rename(aside)
         folder.mkdir()
         self.inside("mount", "-t", "tmpfs", "-o", f"size={size}", "small-disk", folder)
         self.inside("cp", "--archive", f"{aside}/.", folder)
         shutil.rmtree(aside)
-        self.start(name)
 
     def down(self):
         try:

@@ -10,7 +10,7 @@ from known.marks import known, promised
 from known.wire import KIB, MIB, Link, Refusal, ask, encode
 
 
-@known("S8", seconds=30)
+@known("S8", seconds=30, strict=True)
 def test_a_slow_reader_that_has_half_closed_gets_its_whole_reply(tmp_path):
     """After a GET of 16 MiB it shuts its sending side, and reads 40 KiB/s for 25 s."""
     value = os.urandom(16 * MIB)
