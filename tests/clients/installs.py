@@ -5,9 +5,8 @@ import shutil
 import subprocess
 from contextlib import contextmanager
 
-import pytest
-
 from clients.stock import HERE
+from support.needs import need
 
 INSTALLS = HERE.parents[1] / "build/clients"
 
@@ -29,8 +28,7 @@ def node():
 
 
 def python_with_current_redis_py():
-    if not shutil.which("micromamba"):
-        pytest.skip("the current redis-py is installed with micromamba, which is missing")
+    need(shutil.which("micromamba"), "micromamba, to install the current redis-py")
     prefix = INSTALLS / "redis-py"
     with installing():
         if not (prefix / "bin/python").exists():

@@ -9,6 +9,7 @@ from faults.rig import DEADLINE, Rig
 from faults.test_disks import fill, make_room, move_to_small_disk
 from support.cluster import wait_until
 from support.held_syncs import HeldSyncs
+from support.needs import need
 from support.slowdowns import slow_link, stutter
 
 VICTIMS = ["write-1", "merge-1", "backup-1"]
@@ -76,8 +77,7 @@ def test_node_whose_log_is_read_only_stops_and_is_replaced(tmp_path, monkeypatch
 @pytest.mark.parametrize("victim, cause", [("write-1", "slow-cpu"), ("write-1", "slow-link"), ("write-1", "slow-disk"),
                                            ("merge-1", "slow-cpu"), ("backup-1", "slow-link")])
 def test_slow_node_is_named_and_relieved(tmp_path, monkeypatch, victim, cause):
-    if cause == "slow-link" and not os.access("/dev/net/tun", os.W_OK):
-        pytest.skip("delaying packets needs /dev/net/tun")
+    need(cause != "slow-link" or os.access("/dev/net/tun", os.W_OK), "/dev/net/tun, to delay packets")
     disks = HeldSyncs(tmp_path, monkeypatch)
     with Rig(tmp_path, write=3) as cluster:
         with {"slow-cpu": stutter(cluster, victim, 0.02, 0.25), "slow-link": slow_link(cluster, victim, delay_ms=80),

@@ -12,6 +12,7 @@ import pytest
 
 from ops.watch import load, log_of, metric
 from support.cluster import PORTS_PER_CLUSTER, Cluster, tercet, wait_until
+from support.needs import need
 
 
 @pytest.fixture(scope="module")
@@ -106,9 +107,9 @@ def capture(first_port, path):
         assert "\n0 packets dropped by kernel" in dump.stderr.read()
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="capturing packets needs root")
 @pytest.mark.parametrize("tls", [False, True], ids=["plain", "tls"])
 def test_the_secret_is_in_no_packet_log_page_or_command_line(tmp_path, tls):
+    need(os.geteuid() == 0, "root, to capture packets")
     cluster = Cluster(tmp_path / "cluster", shards=4, tls=tls)
     try:
         with capture(cluster.port, tmp_path / "packets"):

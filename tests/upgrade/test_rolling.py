@@ -3,10 +3,9 @@
 import signal
 from pathlib import Path
 
-import pytest
-
 from ops.watch import SMALL, load
 from support.cluster import TERCET, Cluster, wait_until
+from support.needs import need
 
 NEXT = Path(TERCET).parent / "tests/upgrade/tercet_next"
 
@@ -27,8 +26,8 @@ def stored(cluster, pattern, text):
     return False
 
 
-@pytest.mark.skipif(not NEXT.exists(), reason="`make test` builds the second program")
 def test_forth_and_back_and_forth_gives_only_redirects(tmp_path):
+    need(NEXT.exists(), "the second program, which `make test` builds")
     with Cluster(tmp_path / "cluster", SMALL, shards=16) as cluster:
         names = [node["name"] for role in ("control", "backup", "merge", "write") for node in cluster.nodes(role)]
         with load(cluster) as report:
