@@ -19,3 +19,5 @@ A cluster of 16,384 shards did not even finish its creation there.
 A flat 10 s between such proposals made status late in naming what a shard waits for, which three tests of the salvage caught.
 
 **Cost.** A node with more than 512 shards fails over in waves; not measured.
+
+**On real processes,** with all three parts but that flat delay, 1,024 shards recovered from the 60 restarts. A cluster of 16,384 was created and reached its sixth restart, where the run's own limit of five minutes ended it.

@@ -174,18 +174,21 @@ class FleetRun {
     std::set<MachineId> lost;
     for (const std::string& machine : off_) lost.insert(MachineIdOf(machine));
     std::set<ShardId> past_cover;
+    std::set<ShardId> files_past_cover;
     for (ShardId shard = 0; shard < before.size(); ++shard) {
       const auto is_lost = [&](const Process& member) { return lost.contains(member.machine); };
       if (std::ranges::count_if(before[shard].active->members, is_lost) >= 2) past_cover.insert(shard);
+      if (std::ranges::count_if(before[shard].active->Holders(), is_lost) >= 2) files_past_cover.insert(shard);
     }
     figures_.shards_past_cover = past_cover.size();
     cluster_.world().RunFor(kMassOutage);
-    if (auto judged = JudgeOutage(past_cover); !judged) return judged;
+    if (auto judged = JudgeOutage(past_cover, files_past_cover); !judged) return judged;
     for (const std::string& machine : std::set(off_)) SwitchOn(machine);
     return AwaitHealthy("after the machines returned");
   }
 
-  Result<> JudgeOutage(const std::set<ShardId>& past_cover) {
+  // A file is installed once two holders have it, so a shard that lost two holders may have to wait for it.
+  Result<> JudgeOutage(std::set<ShardId> past_cover, const std::set<ShardId>& files_past_cover) {
     const auto status = cluster_.Status();
     if (!status) return Fail(status.error());
     const nlohmann::json& stuck = status->at("stuck_shards");
@@ -196,6 +199,11 @@ class FleetRun {
     for (const nlohmann::json& entry : stuck) explained.insert(entry.at("shard").get<ShardId>());
     if (!std::ranges::includes(explained, past_cover)) {
       return Fail(Code::kInvalid, "a shard that lost two members is not listed as stuck: " + stuck.dump());
+    }
+    for (const nlohmann::json& entry : stuck) {
+      const bool lacks_files = entry.at("waiting_for").get<std::string>().find("deep files") != std::string::npos;
+      if (const auto shard = entry.at("shard").get<ShardId>(); lacks_files && files_past_cover.contains(shard))
+        past_cover.insert(shard);
     }
     if (status->at("shards").at("serving") != options_.shards - past_cover.size()) {
       return Fail(Code::kInvalid, "exactly the shards that kept two members should serve: " + stuck.dump());
