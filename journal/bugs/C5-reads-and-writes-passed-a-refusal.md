@@ -17,3 +17,6 @@ redis-py now raises an error for the first pipeline, and nothing is deleted.
 
 **What is left.** A scan across shards passes a fence: it has no slot to be redirected by, and refusing it would give errors in planned moves. A read that reaches a backup after
 its `-MOVED` for a write has left is answered.
+
+`test_a_scan_across_shards_does_not_pass_a_refused_write`, in `tests/known/test_scans.py`, shows the first of those, and
+is expected to fail.

@@ -9,3 +9,6 @@ have reached any node yet. ioredis sends all to the backup, and then repeats eac
 
 **What changed.** A backup now [redirects a read that waits behind a refused write](C5-reads-and-writes-passed-a-refusal.md), which does not stop that repeat. `docs/clients.md` says to use a
 client that reads from the owners, or `MULTI`, for a pipeline that mixes reads and writes.
+
+**Test.** `test_a_pipeline_with_backup_reads_reads_its_own_write`, in `tests/known/test_stock_clients.py`. It is
+expected to fail.

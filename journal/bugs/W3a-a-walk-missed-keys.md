@@ -28,3 +28,7 @@ in every case but multiplies each walk of a quiet cluster too.
 
 **What is left.** `SCAN 0` that reaches a node more than `longest_walk` after the client fetched its list looks like a new walk. And if a node leaves after the last page of all the others, and the client
 then skips it, no node is asked anything more. Only listing everything always would cover those.
+
+`test_a_walk_is_whole_though_it_reaches_a_node_later_than_longest_walk` and
+`test_a_walk_is_whole_though_its_last_node_leaves_before_its_turn`, in `tests/known/test_scans.py`, show those two, and
+are expected to fail.

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from known.wire import MIB, Client, Refusal, ask, refusals, slot_of
+from known.wire import MIB, Client, Refusal, ask, mset, refusals, slot_of
 from support.cluster import TERCET, Cluster
 from support.isolated import IsolatedCluster
 
@@ -159,6 +159,11 @@ class Lab(IsolatedCluster):
 
     def write_to_every_shard(self):
         assert not self.refused_writes(30)
+
+    def fill_every_shard(self, count, value):
+        """Stores `count` keys, a multiple of 1,000, under each of `keys` as a tag."""
+        self.client.insist(mset((f"{{{tag}}}{number:09}" for number in range(first, first + 1000)), value)
+                           for tag in self.keys for first in range(0, count, 1000))
 
     def await_hand_offs(self):
         """Returns the status, once the write nodes keep next to nothing and no file has been made for 3 s."""

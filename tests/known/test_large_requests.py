@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from known.lab import Lab
 from known.marks import known, promised
 from known.watch import bystander, meanwhile, memory_watch
-from known.wire import MIB, Link, Refusal
+from known.wire import MIB, Link, Refusal, mset
 
 SOON_DEEP = {"hand_off_after": "1s"}
 # The first three terms of the formula in docs/memory.md, with the default settings.
@@ -25,10 +25,6 @@ def too_much(reply):
 
 def compare_and_set(keys):
     return [("SET", key, "new", "IFEQ", "old") for key in keys]
-
-
-def mset(keys, value):
-    return "MSET", *(word for key in keys for word in (key, value))
 
 
 @known("S4", seconds=25)
@@ -155,8 +151,7 @@ def test_cold_reads_keep_a_holder_within_the_memory_formula(tmp_path):
                 "request_timeout": "10s"}
     count, value, holders = 1_500_000, b"0123456789", ["merge-1", "backup-1"]
     with Lab(tmp_path, settings, shards=2, write=1, merge=1, backup=1) as lab:
-        lab.client.insist(mset((f"{{{tag}}}{number:09}" for number in range(first, first + 1000)), value)
-                          for tag in lab.keys for first in range(0, count, 1000))
+        lab.fill_every_shard(count, value)
         lab.await_hand_offs()
         for name in holders:
             lab.kill(name)

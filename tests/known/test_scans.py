@@ -1,11 +1,11 @@
-"""Scans that meet an obstacle."""
+"""Scans and walks that meet an obstacle."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from known.lab import Lab
 from known.marks import known, promised
-from known.wire import Link, Refusal, ask, encode, refusals, tally
+from known.wire import Link, Refusal, ask, encode, names, refusals, tally
 
 
 def restart_owner(lab, request_timeout):
@@ -91,3 +91,61 @@ def test_pipelined_scans_end_within_the_time_of_one(tmp_path):
             replies, times = zip(*((link.reply(), round(time.monotonic() - began, 1)) for _ in range(6)))
         assert len(refusals(replies)) == 5 and replies[-1] == b"1", replies
         promised(times[-1] < 10, f"the scans, and the GET behind them, were answered after {times} s: {replies[0]}")
+
+
+@known("C5", seconds=10)
+def test_a_scan_across_shards_does_not_pass_a_refused_write(tmp_path):
+    """A pipeline has a SET and a scan of its key. The owner's peers are frozen until the SET has been refused."""
+    with Lab(tmp_path, shards=4) as lab:
+        key, peers = lab.owned_by("write-1")[0], ["control-1", "write-2", "backup-1", "backup-2"]
+        lab.client.insist([("SET", key, "old")])
+        with Link(lab.address("write-1")) as link, Link(lab.address("write-1")) as other:
+            for name in peers:
+                lab.pause(name)
+            other.send([("SET", f"{{{key}}}", 1)])  # The owner learns from it that the log can't commit.
+            time.sleep(1.7)
+            link.send([("SET", key, "new"), ("PREFIX", "key")])
+            written = link.reply()
+            for name in reversed(peers):
+                lab.resume(name)
+            scanned = link.reply()
+        assert written.startswith("CLUSTERDOWN"), written
+        promised(isinstance(scanned, Refusal), f"behind a SET that got {written!r}, the scan got {scanned}")
+
+
+def walk(lab, nodes):
+    """Returns the keys that SCAN lists on these nodes."""
+    found = set()
+    for name in nodes:
+        with Link(lab.address(name)) as link:
+            cursor = 0
+            while cursor != b"0":
+                cursor, keys = link.call("SCAN", cursor, "COUNT", 100)
+                found.update(key.decode() for key in keys)
+    return found
+
+
+@known("W3a", seconds=15)
+def test_a_walk_is_whole_though_it_reaches_a_node_later_than_longest_walk(tmp_path):
+    """A client has its list of nodes, and another joins. The client comes to them 5 s after that."""
+    keys = names("meter", 400)
+    with Lab(tmp_path, {"longest_walk": "2s"}, shards=16) as lab:
+        lab.client.load(keys, 10)
+        lab.add("write")
+        lab.wait_settled()
+        assert lab.owned_by("write-3")
+        time.sleep(5)
+        missed = {*keys} - walk(lab, ["write-1", "write-2"])
+        promised(not missed, f"the walk ended normally, and missed {len(missed)} of 400 keys")
+
+
+@known("W3g", seconds=10)
+def test_a_walk_is_whole_though_its_last_node_leaves_before_its_turn(tmp_path):
+    """The third node is removed just after the last page of the second. Like node-redis, the client passes it over."""
+    keys = names("meter", 600)
+    with Lab(tmp_path, shards=16, write=3) as lab:
+        lab.client.load(keys, 10)
+        found = walk(lab, ["write-1", "write-2"])
+        lab.run("remove", "write-3")
+        missed = {*keys} - found
+        promised(not missed, f"the walk ended normally, and missed {len(missed)} of 600 keys")

@@ -11,10 +11,12 @@ from pathlib import Path
 import pytest
 
 from clients import installs
-from known.lab import Lab
+from known.lab import Lab, within
 from known.marks import known, promised
+from known.wire import ask
 
-HERE = Path(__file__).parent
+PROGRAMS = Path(__file__).with_name("programs")
+DEBIANS_PYTHON = "/usr/bin/python3"
 
 
 @pytest.fixture
@@ -34,19 +36,24 @@ def running(*command):
             process.terminate()
 
 
+def next_line(program):
+    return json.loads(program.stdout.readline())
+
+
+def prompt(program):
+    print(file=program.stdin, flush=True)
+    return next_line(program)
+
+
 def errors_after_a_kill(lab, victim, python, way):
     """Lets redis-py try for 15 s from the failover on. Returns the errors of its last round."""
     seed = next(node["name"] for node in lab.nodes("write") if node["name"] != victim)
-    with running(python, HERE / "sender.py", *lab.address(seed), way) as sender:
-        def one_round():
-            print(file=sender.stdin, flush=True)
-            return json.loads(sender.stdout.readline())
-
-        assert not one_round()
+    with running(python, PROGRAMS / "sender.py", *lab.address(seed), way) as sender:
+        assert not prompt(sender)
         lab.kill(victim)
         assert not lab.refused_writes(60)
         deadline = time.monotonic() + 15
-        while (errors := one_round()) and time.monotonic() < deadline:
+        while (errors := prompt(sender)) and time.monotonic() < deadline:
             time.sleep(0.5)
         return errors
 
@@ -56,7 +63,7 @@ def sending(lab, node, library, senders, pause_ms=0, **settings):
     """Writes during the block. What it yields holds the report afterwards."""
     options = {"host": lab.host, "port": lab.port, "senders": senders, "pause_ms": pause_ms, "settings": settings}
     report = {}
-    with running(node, HERE / "sender.js", library, json.dumps(options)) as sender:
+    with running(node, PROGRAMS / "sender.js", library, json.dumps(options)) as sender:
         assert sender.stdout.readline() == "connected\n"
         time.sleep(1)
         yield report
@@ -67,7 +74,7 @@ def sending(lab, node, library, senders, pause_ms=0, **settings):
 @known("C1", seconds=25)
 def test_debians_redis_py_outlasts_the_owner_of_slot_0(tmp_path):
     with Lab(tmp_path, write=3, shards=16) as lab:
-        errors = errors_after_a_kill(lab, lab.owner_of(0), "/usr/bin/python3", "plain")
+        errors = errors_after_a_kill(lab, lab.owner_of(0), DEBIANS_PYTHON, "plain")
         promised(not errors, f"15 s after the failover, of 16 writes: {errors}")
 
 
@@ -100,3 +107,68 @@ def test_node_redis_gets_no_error_when_a_node_is_stopped_in_order(tmp_path, node
             lab.kill("write-2", signal.SIGTERM)
             time.sleep(8)
         promised(not report["errors"], report)
+
+
+@known("C6", seconds=20)
+def test_busy_node_redis_gets_no_error_from_a_restart_or_a_removal(tmp_path, node):
+    with Lab(tmp_path, write=4, shards=16) as lab:
+        with running(node, PROGRAMS / "busy_senders.js", lab.host, lab.port) as senders:
+            prompt(senders)
+            time.sleep(1)
+            lab.kill("write-2", signal.SIGTERM)
+            lab.start("write-2")
+            lab.wait_settled()
+            time.sleep(2)
+            after_restart = prompt(senders)
+            lab.run("remove", "write-3")
+            time.sleep(2)
+            errors = prompt(senders)
+        promised(not errors, f"after the restart: {after_restart}; after the removal too: {errors}")
+
+
+@known("C7", seconds=30)
+@pytest.mark.parametrize("version", ["debian", "current"])
+def test_a_pipeline_past_the_limit_counts_once(tmp_path, version):
+    """redis-py sends one INCR, and 220 pairs of a GET and a SET of 1 MiB."""
+    python = installs.python_with_current_redis_py() if version == "current" else DEBIANS_PYTHON
+    with Lab(tmp_path, shards=4) as lab:
+        with running(python, PROGRAMS / "long_pipeline.py", lab.host, lab.port, "large") as sender:
+            _, outcome = next_line(sender), next_line(sender)
+        count = int(lab.send("GET", "{m}:count"))
+        promised(count == 1, f"the counter is {count}, and the caller got {outcome}")
+
+
+@known("C7", seconds=30)
+def test_a_long_pipeline_counts_once_through_an_orderly_stop(tmp_path):
+    """redis-py sends one INCR and a million GETs. The owner gets SIGTERM once it has applied the INCR."""
+    python = installs.python_with_current_redis_py()
+    with Lab(tmp_path, write=3, shards=4) as lab:
+        with running(python, PROGRAMS / "long_pipeline.py", lab.host, lab.port, "many") as sender:
+            next_line(sender)
+            assert within(60, lambda: lab.send("GET", "{m}:count") == b"1")
+            lab.kill(lab.owner_of("{m}"), signal.SIGTERM)
+            time.sleep(8)
+            count = int(lab.send("GET", "{m}:count"))
+        promised(count == 1, f"the counter is {count}")
+
+
+@known("W11", seconds=10)
+@pytest.mark.parametrize("library", ["redis-py", "ioredis"])
+def test_a_pipeline_with_backup_reads_reads_its_own_write(tmp_path, library):
+    command = ([installs.python_with_current_redis_py(), PROGRAMS / "mixed_pipelines.py"] if library == "redis-py" else
+               [installs.node(), PROGRAMS / "mixed_pipelines.js"])
+    with Lab(tmp_path) as lab, running(*command, lab.host, lab.port) as sender:
+        wrong = next_line(sender)
+        promised(not wrong, f"{len(wrong)} of 200 pipelines, such as {wrong[:1]}")
+
+
+@known("R14", seconds=15, strict=True)
+def test_stock_tools_count_the_keys_of_a_large_node(tmp_path):
+    count = 1_200_000
+    with Lab(tmp_path, write=1) as lab:
+        lab.fill_every_shard(count // 8, "1")
+        size = ask(lab.address("write-1"), "DBSIZE", timeout=60)
+        said = lab.inside("redis-cli", "--cluster", "info", f"{lab.host}:{lab.port}", check=False)
+        assert isinstance(size, int) or size.startswith("ERR"), size
+        promised(isinstance(size, int) and abs(size - count) < count / 10 and "keys in 1 masters" in said,
+                 f"DBSIZE gives {size!r}, and `redis-cli --cluster info` prints {said!r}")

@@ -36,6 +36,10 @@ def encode(*command):
     return b"*%d\r\n" % len(words) + b"".join(b"$%d\r\n%s\r\n" % (len(word), word) for word in words)
 
 
+def mset(keys, value):
+    return "MSET", *(word for key in keys for word in (key, value))
+
+
 def names(prefix, count):
     return [f"{prefix}{number}" for number in range(count)]
 
