@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
+**What failed.** A model that tried to break the fix ran `local add` on the copy. The new node had a free port, joined the original, and lifted the guard. Nothing starts in a copy now while any of its ports is taken.
+
 **Not chosen.** The folder's path would make a renamed cluster lose its processes. Comparing a process's stderr with the folder's log would do the same after logs are rotated.

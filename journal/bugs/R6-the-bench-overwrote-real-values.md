@@ -15,4 +15,4 @@
 **Not chosen.** Keys of the bench's own, such as `{bench00000042}`, would also be safe beside meters that begin to write during the run. But they would void every saved `--state` file, and each
 command in the manual that reads what the bench wrote.
 
-**What is left.** A real counter named `count:{m00001234}`, in a cluster with no real register among the bench's meters, can't be told from the bench's own.
+**What is left.** A real counter named `count:{m00001234}`, in a cluster with no real register among the bench's meters, can't be told from the bench's own. A model that tried to break the fix showed that `--ops=incr` changes it.

@@ -8,7 +8,7 @@
 
 **Fix.** `VersionLife` adds twice `request_timeout`, after which a write is answered `-UNCERTAIN`, and a second for the error between two nodes' clocks.
 
-**Test.** `Versions.ASlowCommitDoesNotShortenTheTime`. The tests that expected a version to be gone at exactly `keep_versions_for` now expect that at `VersionLife`, with the same tolerances.
+**Test.** `Versions.ASlowCommitDoesNotShortenTheTime`. The tests that expected a version to be gone at exactly `keep_versions_for` now expect that 4 s later, with the same tolerances.
 
 **Cost.** Versions last 4 s longer by default.
 

@@ -199,6 +199,7 @@ def test_commands_on_a_copy_of_the_folder_leave_the_original_alone(tmp_path):
         copy.mkdir()
         for name in ("cluster.json", "secret"):
             shutil.copy(cluster.dir / name, copy)
+        assert tercet("local", "add", "write", "--dir", copy, check=False).returncode == 1
         assert "is a copy" in tercet("remove", "backup-2", "--dir", copy, check=False).stderr
         tercet("local", "down", "--dir", copy)
         assert {node["state"] for node in cluster.status()["nodes"]} == {"up"}

@@ -172,6 +172,16 @@ TEST_F(Owner, ANewOneReadsNothingOlderThanItsLogWhileItReplays) {
   EXPECT_GT(world.counter("write.read_from_backup"), 0);
 }
 
+TEST_F(Owner, ANewOneThatLacksTheLastWriteReadsNothingOlder) {
+  Cut(owner, standby);
+  Put("k", "new");
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).StallPool(Pool::kRead, true);
+  cluster.host(owner).Kill();
+  EXPECT_NE(client.Run(Get("k"), standby).found, Values{"old"});
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).StallPool(Pool::kRead, false);
+  EXPECT_EQ(Read("k"), Values{"new"});
+}
+
 TEST_F(Owner, AWriteInACutIsShownToNobodyUntilTheCutEnds) {
   Client scanner(cluster);
   Client other(cluster);

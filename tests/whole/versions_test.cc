@@ -1,4 +1,3 @@
-#include "roles/common/shard_clock.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -17,8 +16,8 @@ class Versions : public Script {
  protected:
   explicit Versions(const Shape& shape = {.shards = 1}) : Script(KeepingForAMinute(shape)) {}
 
-  // From a deletion to its deadline.
-  Duration life() { return VersionLife(cluster.shape().settings); }
+  // From a deletion to its deadline, as the manual gives it for the default `request_timeout`.
+  static Duration life() { return kKeep + 4s; }
   bool Applies(const Request& write) { return client.Insist(write).applied; }
   void SetAndDelete(const std::string& key, uint64_t version) {
     ASSERT_TRUE(Applies(SetIfNewer(key, "v", version)));

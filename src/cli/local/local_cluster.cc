@@ -105,6 +105,10 @@ Result<> EnsureSecret(const Layout& layout) {
 
 // Starts and records nothing unless the ports are free.
 Result<> Start(Layout& layout, const std::vector<Member*>& stopped) {
+  // Whatever starts in a copy would join the original, if any of that runs.
+  for (const Member& member : layout.members) {
+    if (auto free = layout.is_copy ? CheckPorts(member) : Result<>(); !free) return free;
+  }
   std::vector<Member*> etcd;
   for (Member* member : stopped) {
     if (auto free = CheckPorts(*member); !free) return free;
