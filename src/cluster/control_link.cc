@@ -113,6 +113,7 @@ class ControlLink::Impl {
     if (!followed) NoteMiss();
     if (map_.version == before) return;
     ForgetFoundersInTime();
+    ForgetRemovedFounders();
     SortUnique(changed);
     host_.OnMapChanged(changed);
     WatchNeighbours();
@@ -165,6 +166,13 @@ class ControlLink::Impl {
     if (options_.founders.empty() || forgetting_founders_ || !std::ranges::all_of(map_.shards, active)) return;
     forgetting_founders_ = true;
     runtime_.After(kFoundersKeptFor, life_.Bind([this] { SetFounders({}); }));
+  }
+
+  // A leader that rebuilds etcd would list them again.
+  void ForgetRemovedFounders() {
+    if (!forgetting_founders_ || reporter_.rebuilding()) return;
+    const auto removed = [this](const NodeInfo& founder) { return map_.Find(founder.process.node) == nullptr; };
+    if (std::erase_if(options_.founders, removed) > 0) host_.OnFounders(options_.founders);
   }
 
   void WatchNeighbours() {

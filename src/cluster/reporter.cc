@@ -43,6 +43,7 @@ void Reporter::Send() {
   check_in.sequence = ++sequence_;
   if (check_in.epochs || sequence_ % kControllersListedEvery == 0) check_in.controllers = search_.controllers();
   check_in.leaderless = Leaderless();
+  check_in.removed = removed_;
   peers_.Call(peers_.Alias(search_.target()), check_in, kAnswerTimeout,
               life_.Bind([this, sequence = sequence_](auto reply) { OnAnswer(sequence, std::move(reply)); }));
   SendAfter(runtime_.Now() < hurry_until_ ? kHurriedInterval : kReportInterval);
@@ -70,9 +71,11 @@ void Reporter::OnAnswer(uint64_t sequence, Result<CheckInReply> reply) {
   using Verdict = CheckInReply::Verdict;
   if (last_reply_.verdict == Verdict::kAskAgain) SendAfter(kHurriedInterval);
   dismissed_ = last_reply_.verdict == Verdict::kRefused;
-  // A removed process goes on reporting: if etcd forgets the removal, it would otherwise be listed and never heard.
+  // A removed process goes on reporting, to remind a leader whose etcd has forgotten. One of release 0.2.0 takes no
+  // notice and accepts it, and may then give it data.
   const bool removed = last_reply_.verdict == Verdict::kRemoved;
-  const bool was_removed = std::exchange(removed_, removed);
+  const bool was_removed = removed_;
+  if (last_reply_.verdict != Verdict::kAskAgain) removed_ = removed;
   if (dismissed_ || (removed && !was_removed)) hooks_.dismissed(last_reply_);
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "control/view/rulings.h"
@@ -14,6 +15,9 @@ namespace {
 // A document for 4,000 nodes is 3 MB. This keeps it for 400 ms, and for next to nothing in a small cluster.
 constexpr Duration kStatusLifePerNode = 100us;
 constexpr Duration kLongestStatusLife = 400ms;
+// Each node that is weighed takes a look at every shard.
+constexpr Duration kTidyInterval = 1s;
+constexpr size_t kTidiedAtOnce = 4;
 
 }  // namespace
 
@@ -55,46 +59,76 @@ Result<AdminReply> Desk::OnAdmin(const AdminRequest& request) {
 Result<AdminReply> Desk::Remove(const std::string& name) {
   const Outlook outlook = look_();
   const Node* node = outlook.roster.FindByName(name);
-  if (node == nullptr) {
-    const auto id = outlook.roster.FindRemoved(name);
-    // After etcd has been emptied the node may only be late, and its drain already under way.
-    if (!id && !outlook.acting) return AdminReply{.text = "the controller is still hearing from the nodes"};
-    if (!id) return Fail(Code::kInvalid, fmt::format("there is no node named {}: `tercet status` lists them", name));
-    const bool stored = ledger_.Stored(NodeKey(*id));
-    return AdminReply{.finished = stored,
-                      .text = fmt::format("{} {}", name, stored ? "is removed" : "is being forgotten")};
-  }
+  if (node == nullptr) return RemoveUnlisted(outlook, name);
   const NodeId id = node->id();
+  // One that can't work may never finish deleting what it keeps, so the others' copies must speak for it.
   const bool dead = outlook.detector.Of(id).health == Detector::Health::kDown;
+  const bool mute = dead || outlook.fleet.Of(id).stalled;
+  std::optional<uint64_t>& drained_at = members_.Of(id).drained_at;
+  const auto wait = [&drained_at](std::string why) {
+    drained_at.reset();
+    return AdminReply{.text = std::move(why)};
+  };
+  if (!dead && node->report.load.set_aside_files > 0) {
+    return Fail(Code::kInvalid,
+                fmt::format("can't remove {} yet: the {} files in its folder set-aside/ may be the only copy of what a "
+                            "salvage gave up. Move them elsewhere or delete them, and run this again",
+                            name, node->report.load.set_aside_files));
+  }
   if (const Result<> allowed = CheckRemoval(outlook, *node); !allowed) {
-    // A drain that has begun goes on, so it must not be reported as refused.
+    // A drain that has begun goes on when it can, so it must not be reported as refused.
     if (!node->record.draining) return Fail(allowed.error());
-    if (dead) return AdminReply{.text = allowed.error().message};
+    return wait("the drain is suspended: " + allowed.error().message);
   }
   members_.Drain(id);
-  std::optional<uint64_t>& drained_at = members_.Of(id).drained_at;
-  if (std::string progress = dead ? StillNeeded(outlook, *node) : DrainProgress(outlook, *node); !progress.empty()) {
-    drained_at.reset();
-    return AdminReply{.text = std::move(progress)};
-  }
+  if (std::string progress = mute ? StillNeeded(outlook, node->info()) : DrainProgress(outlook, *node);
+      !progress.empty())
+    return wait(std::move(progress));
   if (!dead && !drained_at) drained_at = node->sequence;
   // Its last report may be from before it took its last files, and so may the next, which can be on its way.
   if (!dead && node->sequence < *drained_at + 2)
     return AdminReply{.text = fmt::format("{} has yet to confirm that it keeps nothing", name)};
-  // Even a node that keeps nothing may have to say so, about an epoch that etcd has forgotten or a proposal that was
-  // replaced.
-  const auto settled = [this](ShardId shard) {
-    const ShardRecord& record = shards_.all()[shard].record;
-    return shards_.Serves(shard) &&
-           (!record.proposal || record.proposal->next.epoch.number == record.active->epoch.number + 1);
-  };
-  bool all_serve = outlook.acting;
-  for (ShardId shard = 0; shard < shards_.all().size(); ++shard) all_serve = all_serve && settled(shard);
-  if (!all_serve)
+  if (!AllSettled(outlook))
     return AdminReply{.text = fmt::format("{} stays until every shard serves: see `tercet status`", name)};
   runtime_.Log(Severity::kInfo, fmt::format("{} is removed", name));
   members_.Remove(id);
-  return Remove(name);
+  return RemoveUnlisted(outlook, name);
+}
+
+Result<AdminReply> Desk::RemoveUnlisted(const Outlook& outlook, const std::string& name) const {
+  const Removal* removal = outlook.roster.FindRemoved(name);
+  // After etcd has been emptied the node may only be late, and its drain already under way.
+  if (!outlook.acting) return AdminReply{.text = "the controller is still hearing from the nodes"};
+  if (removal == nullptr)
+    return Fail(Code::kInvalid, fmt::format("there is no node named {}: `tercet status` lists them", name));
+  // If etcd has gone back, the node may have joined again since, and have files that no placement tells of.
+  if (std::string need = removal->witnessed ? "" : StillNeeded(outlook, removal->info); !need.empty())
+    return AdminReply{.text = std::move(need)};
+  const bool stored = ledger_.Stored(NodeKey(removal->info.process.node));
+  return AdminReply{.finished = stored,
+                    .text = fmt::format("{} {}", name, stored ? "is removed" : "is being forgotten")};
+}
+
+void Desk::Tick() {
+  if (runtime_.Now() < tidy_at_) return;
+  tidy_at_ = runtime_.Now() + kTidyInterval;
+  std::vector<NodeId> placeholders;
+  for (const auto& [id, node] : members_.roster().nodes()) {
+    if (node.record.placeholder && members_.detector().Of(id).health == Detector::Health::kDown)
+      placeholders.push_back(id);
+  }
+  if (placeholders.empty()) return;
+  const Outlook outlook = look_();
+  if (!AllSettled(outlook)) return;
+  size_t weighed = 0;
+  for (const NodeId id : placeholders) {
+    if (!std::ranges::all_of(outlook.fleet.Of(id).duties, &std::set<ShardId>::empty)) continue;
+    if (++weighed > kTidiedAtOnce) return;
+    const Node& node = members_.Of(id);
+    if (!CheckRemoval(outlook, node) || !StillNeeded(outlook, node.info()).empty()) continue;
+    runtime_.Log(Severity::kInfo, fmt::format("{} is forgotten, as no shard needs it", node.info().name));
+    members_.Expel(id);
+  }
 }
 
 Result<AdminReply> Desk::Salvage(const SalvageOptions& options) {

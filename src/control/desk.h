@@ -17,6 +17,8 @@ class Desk {
        Function<Outlook()> look);
 
   Result<AdminReply> OnAdmin(const AdminRequest& request);
+  // Forgets the nodes that only old placements have named, once `remove` could. For a leader that acts.
+  void Tick();
   // Large clusters get a recent document again, so that watchers can't keep the leader busy.
   const std::string& Status(Format format);
 
@@ -27,6 +29,7 @@ class Desk {
   };
 
   Result<AdminReply> Remove(const std::string& name);
+  Result<AdminReply> RemoveUnlisted(const Outlook& outlook, const std::string& name) const;
   Result<AdminReply> Salvage(const SalvageOptions& options);
 
   Runtime& runtime_;
@@ -36,6 +39,7 @@ class Desk {
   Upgrader& upgrader_;
   Function<Outlook()> look_;
   std::array<Rendered, 4> rendered_;
+  Instant tidy_at_;
 };
 
 }  // namespace tercet::control

@@ -60,6 +60,7 @@ void Leader::Tick() {
     balancer_.Run();
   }
   shards_.Tick();
+  desk_.Tick();
 }
 
 void Leader::Advance() {
@@ -195,6 +196,16 @@ std::optional<CheckInReply> Leader::Admit(const CheckIn& check_in) {
             check_in.cluster_id, cluster_.cluster_id)};
   }
   if (auto reply = upgrader_.Admit(check_in)) return reply;
+  if (check_in.removed && members_.roster().LacksRemoval(check_in.node)) {
+    // Its epochs may be all that shows that a shard has a past. Its map and its founders are out of date.
+    const bool listening = stage_ >= Stage::kListening;
+    if (!listening || !check_in.epochs) {
+      return CheckInReply{.verdict = Verdict::kAskAgain, .term = term_, .wants_epochs = listening};
+    }
+    runtime_.Count("control.removal_recalled");
+    members_.RecallRemoval(check_in.node);
+    for (const KnownEpoch& known : *check_in.epochs) Adopt(known);
+  }
   return members_.Admit(check_in);
 }
 

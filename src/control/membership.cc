@@ -25,11 +25,12 @@ Membership::Membership(Runtime& runtime, Peers& peers, Duration suspect_after, c
 }
 
 std::optional<CheckInReply> Membership::Admit(const CheckIn& check_in) {
+  if (check_in.removed) return roster_.Admit(check_in);
   if (auto reply = CorrectMachine(roster_, detector_, check_in)) return reply;
   const NodeInfo& info = check_in.node;
   const NodeId id = info.process.node;
   const bool newcomer = roster_.Find(id) == nullptr;
-  if (auto reply = roster_.Admit(info)) return reply;
+  if (auto reply = roster_.Admit(check_in)) return reply;
   roster_.Describe(id, check_in);
   if (newcomer) assessor_.NoteNewcomer(info.role);
   if (!Of(id).reported()) OnListed(id);
@@ -56,15 +57,23 @@ void Membership::Remove(NodeId id) {
   OnDelisted(id);
 }
 
+void Membership::RecallRemoval(const NodeInfo& info) {
+  const bool listed = roster_.Find(info.process.node) != nullptr;
+  roster_.RecallRemoval(info);
+  if (listed) OnDelisted(info.process.node);
+}
+
+void Membership::Expel(NodeId id) {
+  roster_.Expel(id);
+  OnDelisted(id);
+}
+
 void Membership::ExpelStrays(uint64_t cluster_id) {
   std::vector<NodeId> strays;
   for (const auto& [id, node] : roster_.nodes()) {
     if (node.cluster_id != 0 && node.cluster_id != cluster_id) strays.push_back(id);
   }
-  for (const NodeId id : strays) {
-    roster_.Expel(id);
-    OnDelisted(id);
-  }
+  for (const NodeId id : strays) Expel(id);
 }
 
 void Membership::Tick() {

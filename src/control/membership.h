@@ -42,6 +42,9 @@ class Membership {
 
   void Drain(NodeId id);
   void Remove(NodeId id);
+  void RecallRemoval(const NodeInfo& info);
+  // Drops a node as if it had never been listed.
+  void Expel(NodeId id);
   // Drops the nodes that carry the id of another cluster.
   void ExpelStrays(uint64_t cluster_id);
 

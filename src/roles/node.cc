@@ -147,8 +147,14 @@ class RunningNode final : public Node, ControlLink::Host {
     report.load.disk_total_bytes = space_.total_bytes;
     report.load.disk_free_bytes = space_.free_bytes;
     report.load.disk_full = context_.disk_full;
+    if (report.shards_kept > 0) counted_with_no_shard_ = false;
     report.load.vitals = checkup_.vitals();
     holdings_ = {report.deep.deep_bytes, report.shards_kept};
+    // A node may be erased once it keeps nothing, so it says so only when it has counted what its last shard set aside.
+    if (report.shards_kept == 0 && !counted_with_no_shard_) {
+      report.shards_kept = 1;
+      CountSetAside();
+    }
     if (options_.role != Role::kWrite && space_.total_bytes > 0) {
       report.deep.room_bytes = std::max<uint64_t>(RoomForFiles(space_, options_.settings, holdings_), 1);
     }
@@ -265,7 +271,10 @@ class RunningNode final : public Node, ControlLink::Host {
     runtime_.Compute(
         Pool::kCopy,
         [&disk = runtime_.disk()] { return disk.List(kSetAsideFolder).value_or(std::vector<std::string>()).size(); },
-        life_.Bind([this](size_t files) { set_aside_files_ = files; }));
+        life_.Bind([this, no_shard = holdings_.shards == 0](size_t files) {
+          set_aside_files_ = files;
+          counted_with_no_shard_ = no_shard;
+        }));
   }
 
   HttpResponse Page(std::string_view path) {
@@ -306,6 +315,7 @@ class RunningNode final : public Node, ControlLink::Host {
   Holdings holdings_;
   Ticker space_ticker_;
   size_t set_aside_files_ = 0;
+  bool counted_with_no_shard_ = false;
   Ticker set_aside_ticker_{runtime_, 2s, [this] { CountSetAside(); }};
   Ticker neighbour_ticker_{runtime_, 1s, [this] { checkup_.SetNeighbours(Neighbours()); }};
   std::unique_ptr<Ticker> leave_ticker_;

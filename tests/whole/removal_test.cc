@@ -4,6 +4,7 @@ namespace tercet::whole {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
 
 // One shard, whose deep files are on merge-1 and backup-1 alone.
 class Removal : public Script {
@@ -13,6 +14,20 @@ class Removal : public Script {
   std::string Refusal(const std::string& name, Duration limit) {
     const Result<> removed = cluster.Remove(name, limit);
     return removed ? "removed" : removed.error().message;
+  }
+  // Leaves the process running.
+  void RemoveOnly(const std::string& name) {
+    for (int tries = 0; !Ask(name).value().finished; world.RunFor(100ms)) ASSERT_LT(++tries, 300);
+    world.RunFor(2s);
+  }
+  Result<AdminClient::Removal> Ask(const std::string& name) {
+    return cluster.Await<AdminClient::Removal>([&](auto done) { cluster.admin().Remove(name, done); });
+  }
+  std::vector<std::string> Listed() {
+    std::vector<std::string> names;
+    const nlohmann::json status = cluster.Status().value();
+    for (const auto& node : status.at("nodes")) names.push_back(node.at("name"));
+    return names;
   }
   void LeaveTheOnlyFilesOnADownBackup() {
     Put("k", "deep");
@@ -72,13 +87,10 @@ TEST_F(Removal, AnEpochChangeStillWaitsForADeadMember) {
 }
 
 TEST_F(Removal, ADrainThatHasBegunIsNeverReportedAsRefused) {
-  const auto ask = [&] {
-    return cluster.Await<AdminClient::Removal>([&](auto done) { cluster.admin().Remove("write-2", done); });
-  };
-  ASSERT_FALSE(ask().value().finished);
+  ASSERT_FALSE(Ask("write-2").value().finished);
   for (const char* name : {"write-2", "backup-1"}) cluster.host(name).Kill();
   world.RunFor(3s);
-  EXPECT_THAT(ask().value().progress, HasSubstr("two machines"));
+  EXPECT_THAT(Ask("write-2").value().progress, HasSubstr("two machines"));
   Start("backup-1");
   world.RunFor(3s);
   ASSERT_THAT(cluster.Salvage().value(), HasSubstr("loses nothing unless"));
@@ -137,15 +149,113 @@ TEST_F(Removal, ANodeThatHasJustDiedIsNotRemovedOnTheWordOfAnOldReport) {
 
 TEST_F(Removal, OneThatEtcdForgetsCanBeDoneAgain) {
   const auto image = cluster.etcd().Snapshot();
-  const auto finished = [&] {
-    return cluster.Await<AdminClient::Removal>([&](auto done) { cluster.admin().Remove("write-2", done); })->finished;
-  };
-  for (int tries = 0; !finished(); world.RunFor(100ms)) ASSERT_LT(++tries, 100);
-  world.RunFor(2s);
+  RemoveOnly("write-2");
   cluster.etcd().RollBack(image);
   Start("control-1");
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
   EXPECT_TRUE(Succeeded(cluster.Remove("write-2")));
+}
+
+TEST_F(Removal, ARemovedProcessStaysOutWhenEtcdIsEmptiedOrGoesBack) {
+  const std::string gone = cluster.Add(Role::kBackup);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  const auto image = cluster.etcd().Snapshot();
+  RemoveOnly(gone);
+  for (const auto& etcd : {image, sim::FakeEtcd::Image{}}) {
+    cluster.etcd().RollBack(etcd);
+    Start("control-1");
+    world.RunFor(15s);
+    EXPECT_THAT(Listed(), Not(testing::Contains(gone)));
+    EXPECT_THAT(Names(cluster.PlacementOf("k").backups), testing::ElementsAre("backup-1"));
+  }
+}
+
+TEST_F(Removal, AnOldRecordOfOneDoesNotSpeakForTheNodeThatJoinedAgain) {
+  const std::string other = cluster.Add(Role::kBackup);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  RemoveOnly("backup-1");
+  const auto image = cluster.etcd().Snapshot();
+  Start("backup-1");
+  Wipe(other);
+  Put("k", "deep");
+  HandOver();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  for (const char* name : {"control-1", "backup-1"}) cluster.host(name).Kill();
+  cluster.etcd().RollBack(image);
+  Start("control-1");
+  world.RunFor(8s);
+  EXPECT_THAT(Listed(), testing::Contains("backup-1"));
+  EXPECT_THAT(Refusal("backup-1", 30s), HasSubstr("one machine only"));
+}
+
+TEST_F(Removal, ANodeThatOnlyAnOldEpochNamesIsForgotten) {
+  cluster.Add(Role::kWrite);
+  cluster.Add(Role::kBackup);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  world.RunFor(2min);
+  cluster.host("backup-1").CutPower();
+  ASSERT_TRUE(Succeeded(cluster.Remove(cluster.OwnerOf("k"))));
+  cluster.host("control-1").Kill();
+  cluster.etcd().Wipe();
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).Pause(name != "backup-1");
+  for (const char* name : {"backup-1", "control-1"}) Start(name);
+  world.RunFor(5s);
+  ASSERT_THAT(Listed(), testing::Contains(HasSubstr("unknown-")));
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).Pause(false);
+  world.RunFor(30s);
+  EXPECT_THAT(Listed(), testing::UnorderedElementsAreArray(cluster.Nodes()));
+}
+
+TEST_F(Removal, AFounderStaysForgottenWhenEtcdIsEmptiedInTheFirstMinute) {
+  ASSERT_TRUE(Succeeded(cluster.Remove("write-2")));
+  world.RunFor(2s);
+  cluster.etcd().Wipe();
+  Start("control-1");
+  world.RunFor(15s);
+  EXPECT_THAT(Listed(), testing::UnorderedElementsAreArray(cluster.Nodes()));
+}
+
+TEST_F(Removal, AnOldEtcdDoesNotHaltANodeWhoseNameHadAnotherRole) {
+  const std::string name = cluster.Add(Role::kMerge);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  const auto image = cluster.etcd().Snapshot();
+  RemoveOnly(name);
+  Wipe(name);
+  cluster.edit_flags = [](NodeOptions& options) { options.role = Role::kBackup; };
+  Start(name);
+  world.RunFor(10s);
+  cluster.etcd().RollBack(image);
+  Start("control-1");
+  world.RunFor(10s);
+  EXPECT_EQ(cluster.host(name).halt_reason(), "");
+  EXPECT_TRUE(Names(cluster.PlacementOf("k").backups).size() == 2 && cluster.AwaitHealthy());
+}
+
+TEST_F(Removal, ANodeWithFilesSetAsideIsNotLetGo) {
+  Put("k", "deep");
+  HandOver();
+  cluster.host("merge-1").CutPower();
+  Wipe("backup-1");
+  Start("backup-1");
+  cluster.Add(Role::kMerge);
+  world.RunFor(1min);
+  ASSERT_TRUE(Succeeded(cluster.Salvage({.accept_loss = true})));
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  Start("merge-1");
+  world.RunFor(100ms);
+  EXPECT_THAT(Refusal("merge-1", 30s), HasSubstr("set-aside/"));
+}
+
+TEST_F(Removal, TheLastMergeNodeStaysIfTheOtherDiesDuringItsDrain) {
+  const std::string other = cluster.Add(Role::kMerge);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  ASSERT_FALSE(Ask("merge-1").value().finished);
+  world.RunFor(5s);
+  cluster.host(other).CutPower();
+  world.RunFor(3s);
+  EXPECT_THAT(Refusal("merge-1", 30s), HasSubstr("suspended: can't remove merge-1: no merge node"));
+  Start(other);
+  EXPECT_TRUE(Succeeded(cluster.Remove("merge-1")));
 }
 
 TEST_F(Removal, ASalvageThatIsSaidToLoseNothingWaitsForFilesOnAMachineThatIsOnlyLate) {

@@ -21,6 +21,11 @@ CheckInReply Refuse(std::string why) { return {.verdict = Verdict::kRefused, .wh
 
 std::string MadeUpName(NodeId id) { return fmt::format("unknown-{:016x}", static_cast<uint64_t>(id)); }
 
+bool WellFormed(const NodeInfo& info) {
+  return info.role <= Role::kBackup &&
+         std::max({info.name.size(), info.machine.size(), info.zone.size(), info.address.host.size()}) <= kMaxNameBytes;
+}
+
 }  // namespace
 
 void Node::Take(const CheckIn& check_in, Instant now) {
@@ -43,7 +48,7 @@ Roster::Roster(Runtime& runtime, Peers& peers, Ledger& ledger, const std::vector
     : runtime_(runtime), peers_(peers), ledger_(ledger) {
   for (const NodeRecord& record : records) {
     if (record.removed) {
-      removed_[record.info.process.node] = record.info;
+      removed_[record.info.process.node] = {record.info};
     } else {
       nodes_[record.info.process.node].record = record;
     }
@@ -65,11 +70,19 @@ const Node* Roster::FindByName(std::string_view name) const {
   return found == nodes_.end() ? Find(NodeIdOf(name)) : &found->second;
 }
 
-std::optional<NodeId> Roster::FindRemoved(std::string_view name) const {
-  for (const auto& [id, info] : removed_) {
-    if (info.name == name || id == NodeIdOf(name)) return id;
+const Removal* Roster::FindRemoved(std::string_view name) const {
+  for (const auto& [id, removal] : removed_) {
+    if (removal.info.name == name || id == NodeIdOf(name)) return &removal;
   }
-  return std::nullopt;
+  return nullptr;
+}
+
+bool Roster::LacksRemoval(const NodeInfo& info) const {
+  const Node* known = Find(info.process.node);
+  if (known == nullptr) return !removed_.contains(info.process.node) && WellFormed(info);
+  // A process that is listed at the address of one that runs came before it.
+  const bool earlier = !known->reported() && known->info().address == info.address;
+  return (known->info().process == info.process || earlier) && WellFormed(info);
 }
 
 std::string Roster::NameOf(NodeId id) const {
@@ -77,17 +90,17 @@ std::string Roster::NameOf(NodeId id) const {
   return node != nullptr ? node->info().name : MadeUpName(id);
 }
 
-std::optional<CheckInReply> Roster::Admit(const NodeInfo& info) {
+std::optional<CheckInReply> Roster::Admit(const CheckIn& check_in) {
+  const NodeInfo& info = check_in.node;
   const NodeId id = info.process.node;
   const Node* known = Find(id);
-  if (known != nullptr && known->info().process == info.process && !known->record.placeholder) return std::nullopt;
-
-  if (const auto removed = removed_.find(id); removed != removed_.end() && removed->second.process == info.process) {
+  const auto removal = removed_.find(id);
+  if (check_in.removed || (removal != removed_.end() && removal->second.info.process == info.process)) {
     return CheckInReply{.verdict = Verdict::kRemoved,
                         .why = "this node has been removed from the cluster, and can be switched off"};
   }
-  if (info.role > Role::kBackup ||
-      std::max({info.name.size(), info.machine.size(), info.zone.size(), info.address.host.size()}) > kMaxNameBytes) {
+  if (known != nullptr && known->info().process == info.process && !known->record.placeholder) return std::nullopt;
+  if (!WellFormed(info)) {
     return Refuse(fmt::format("a node needs a known role, and a name, machine, zone and host of at most {} bytes each",
                               kMaxNameBytes));
   }
@@ -95,8 +108,10 @@ std::optional<CheckInReply> Roster::Admit(const NodeInfo& info) {
     return Refuse(
         fmt::format("the cluster lists {} nodes, the most it can: run `tercet remove` on dead ones", kMaxNodes));
   }
+  // A process that has had a map was admitted by an earlier leader, so a record that does not know it is out of date.
+  const bool outdated = known != nullptr && !known->reported() && check_in.map_version.term != 0;
   if (known != nullptr && !known->record.placeholder) {
-    if (known->info().role != info.role) {
+    if (known->info().role != info.role && !outdated) {
       return Refuse(fmt::format("the name {0} belongs to a {1} node: choose another name, or run `tercet remove {0}`",
                                 info.name, RoleName(known->info().role)));
     }
@@ -104,7 +119,7 @@ std::optional<CheckInReply> Roster::Admit(const NodeInfo& info) {
   }
   runtime_.Log(Severity::kInfo, fmt::format("{} has {}, at {}", info.name, known != nullptr ? "restarted" : "joined",
                                             ToString(info.address)));
-  Enrol({.info = info, .draining = known != nullptr && known->record.draining});
+  Enrol({.info = info, .draining = known != nullptr && known->record.draining && !outdated});
   return std::nullopt;
 }
 
@@ -144,8 +159,12 @@ bool Roster::AddAbsent(const NodeInfo& info) {
 }
 
 bool Roster::AddPlaceholder(const Process& process, Role role) {
-  return !nodes_.contains(process.node) &&
-         AddAbsent({.process = process, .name = MadeUpName(process.node), .role = role});
+  if (nodes_.contains(process.node)) return false;
+  const auto removal = removed_.find(process.node);
+  if (removal != removed_.end() && removal->second.info.process == process) return false;
+  std::string name = removal != removed_.end() ? removal->second.info.name : MadeUpName(process.node);
+  Enrol({.info = {.process = process, .name = std::move(name), .role = role}, .placeholder = true});
+  return true;
 }
 
 void Roster::Describe(NodeId id, const CheckIn& check_in) {
@@ -168,12 +187,16 @@ void Roster::Drain(NodeId id) {
   if (!std::exchange(record.draining, true)) Store(record);
 }
 
-void Roster::Remove(NodeId id) {
-  NodeRecord record = nodes_.at(id).record;
+void Roster::Remove(NodeId id) { NoteRemoval(nodes_.at(id).record, /*witnessed=*/true); }
+
+void Roster::RecallRemoval(const NodeInfo& info) { NoteRemoval({.info = info}, /*witnessed=*/false); }
+
+void Roster::NoteRemoval(NodeRecord record, bool witnessed) {
+  const NodeId id = record.info.process.node;
   record.removed = true;
   Expel(id);
   if (removed_.size() >= kRemovalsKept) ledger_.Put(NodeKey(removed_.extract(removed_.begin()).key()), std::nullopt);
-  removed_[id] = record.info;
+  removed_[id] = {record.info, witnessed};
   Store(record);
 }
 

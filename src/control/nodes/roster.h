@@ -36,6 +36,11 @@ struct Node {
   void Take(const CheckIn& check_in, Instant now);
 };
 
+struct Removal {
+  NodeInfo info;           // Of the process that was removed. It says nothing of the node's later ones.
+  bool witnessed = false;  // Made in this term, so no later process can have come and gone unseen.
+};
+
 // Which nodes belong to the cluster, and which process bears each name.
 class Roster {
  public:
@@ -47,12 +52,15 @@ class Roster {
   // Placeholders have a made-up name.
   const Node* FindByName(std::string_view name) const;
   std::string NameOf(NodeId id) const;
-  std::optional<NodeId> FindRemoved(std::string_view name) const;
+  const Removal* FindRemoved(std::string_view name) const;
+  // Whether the removal of this process is missing here, and nothing is known of a later one of its node.
+  bool LacksRemoval(const NodeInfo& info) const;
 
   // Enrols the sender if it is new or has restarted, or else gives the reply that keeps it out.
-  std::optional<CheckInReply> Admit(const NodeInfo& info);
+  std::optional<CheckInReply> Admit(const CheckIn& check_in);
   // Lists a node that only others have spoken of, unless it is listed or was removed. Returns whether it did.
   bool AddAbsent(const NodeInfo& info);
+  // The same for a process that a placement names, which the removal of another does not keep out.
   bool AddPlaceholder(const Process& process, Role role);
 
   // Keeps what the check-in says of its process.
@@ -62,6 +70,8 @@ class Roster {
   void Drain(NodeId id);
   // Its running process, if any, can't come back. A fresh start under its name can.
   void Remove(NodeId id);
+  // Records again what its process says was done in the past.
+  void RecallRemoval(const NodeInfo& info);
   // Leaves no trace.
   void Expel(NodeId id);
 
@@ -75,6 +85,7 @@ class Roster {
 
   std::optional<CheckInReply> Arbitrate(const NodeInfo& holder, const NodeInfo& challenger);
   void RefuseTwin(const NodeInfo& holder, const NodeInfo& twin);
+  void NoteRemoval(NodeRecord record, bool witnessed);
   void Enrol(NodeRecord record);
   void Store(const NodeRecord& record);
 
@@ -82,7 +93,7 @@ class Roster {
   Peers& peers_;
   Ledger& ledger_;
   NodeTable<Node> nodes_;
-  std::map<NodeId, NodeInfo> removed_;
+  std::map<NodeId, Removal> removed_;
   std::map<NodeId, Dispute> disputes_;  // At most one for each node.
   Lifetime life_;
 };

@@ -95,21 +95,30 @@ std::string DrainProgress(const Outlook& outlook, const Node& node) {
                      node.report.shards_kept);
 }
 
-std::string StillNeeded(const Outlook& outlook, const Node& node) {
-  const Rest rest(outlook.fleet, node.id());
+std::string StillNeeded(const Outlook& outlook, const NodeInfo& node) {
+  const Rest rest(outlook.fleet, node.process.node);
   size_t exposed = 0;
   bool stuck = false;
   for (ShardId id = 0; id < outlook.shards.all().size(); ++id) {
-    if (CopiedWithout(outlook, id, node.id(), rest)) continue;
+    if (CopiedWithout(outlook, id, node.process.node, rest)) continue;
     ++exposed;
     stuck = stuck || !StuckOn(outlook, id).empty();
   }
   if (exposed == 0) return "";
-  return fmt::format(
-      "{} is down, and {} shards are not yet on two other machines: keep its disk{}", node.info().name, exposed,
-      stuck ? ". If `tercet status` goes on listing stuck shards, start it again, or see what is lost by "
-              "`tercet salvage --dry-run`"
-            : "");
+  return fmt::format("{} {}, and {} shards are not yet on two other machines: keep its disk{}", node.name,
+                     outlook.fleet.Of(node.process.node).alive() ? "can't work" : "is down", exposed,
+                     stuck
+                         ? ". If `tercet status` goes on listing stuck shards, start it again, or see what is lost by "
+                           "`tercet salvage --dry-run`"
+                         : "");
+}
+
+bool AllSettled(const Outlook& outlook) {
+  return outlook.acting && std::ranges::all_of(outlook.shards.all(), [&outlook](const Shard& shard) {
+           const ShardRecord& record = shard.record;
+           return outlook.shards.Serves(record.shard) &&
+                  (!record.proposal || record.proposal->next.epoch.number == record.active->epoch.number + 1);
+         });
 }
 
 std::string StuckOn(const Outlook& outlook, ShardId id) {

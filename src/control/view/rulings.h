@@ -13,8 +13,11 @@ namespace tercet::control {
 Result<> CheckRemoval(const Outlook& outlook, const Node& node);
 // What a draining node still does or keeps. Empty once it can be switched off.
 std::string DrainProgress(const Outlook& outlook, const Node& node);
-// The same for one that is down, and so can't say what it keeps. Empty once every shard is on two other machines.
-std::string StillNeeded(const Outlook& outlook, const Node& node);
+// The same for one that is down or can't work, and so can't say. Empty once every shard is on two other machines.
+std::string StillNeeded(const Outlook& outlook, const NodeInfo& node);
+// Whether every shard serves and has no epoch in doubt. Until then even a node that keeps nothing may have to say so,
+// about an epoch that etcd has forgotten or a proposal that was replaced.
+bool AllSettled(const Outlook& outlook);
 
 // What a shard that can't go on is waiting for, in plain words. Empty if it is not stuck.
 std::string StuckOn(const Outlook& outlook, ShardId id);
