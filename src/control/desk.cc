@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "control/placement/rest.h"
 #include "control/view/rulings.h"
 #include "control/view/salvage.h"
 
@@ -75,7 +76,7 @@ Result<AdminReply> Desk::Remove(const std::string& name) {
                             "salvage gave up. Move them elsewhere or delete them, and run this again",
                             name, node->report.load.set_aside_files));
   }
-  if (const Result<> allowed = CheckRemoval(outlook, *node); !allowed) {
+  if (const Result<> allowed = CheckRemoval(outlook.fleet, node->info()); !allowed) {
     // A drain that has begun goes on when it can, so it must not be reported as refused.
     if (!node->record.draining) return Fail(allowed.error());
     return wait("the drain is suspended: " + allowed.error().message);
@@ -125,7 +126,7 @@ void Desk::Tick() {
     if (!std::ranges::all_of(outlook.fleet.Of(id).duties, &std::set<ShardId>::empty)) continue;
     if (++weighed > kTidiedAtOnce) return;
     const Node& node = members_.Of(id);
-    if (!CheckRemoval(outlook, node) || !StillNeeded(outlook, node.info()).empty()) continue;
+    if (!CheckRemoval(outlook.fleet, node.info()) || !StillNeeded(outlook, node.info()).empty()) continue;
     runtime_.Log(Severity::kInfo, fmt::format("{} is forgotten, as no shard needs it", node.info().name));
     members_.Expel(id);
   }

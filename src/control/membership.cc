@@ -6,6 +6,7 @@
 
 #include "cluster/trial.h"
 #include "control/nodes/machines.h"
+#include "control/placement/rest.h"
 
 namespace tercet::control {
 
@@ -123,7 +124,9 @@ void Membership::RefreshChanged() {
 }
 
 void Membership::Refresh(const Node& node) {
-  const Condition condition = assessor_.Assess(node);
+  Condition condition = assessor_.Assess(node);
+  // While the others could not do without it, it works like any other node.
+  condition.draining = condition.draining && CheckRemoval(fleet_, node.info()).has_value();
   const bool was_alive = fleet_.Of(node.id()).alive();
   const bool changed = fleet_.SetCondition(condition);
   if (!changed && !assessor_.examiner().Of(node.id()).news) return;

@@ -110,8 +110,9 @@ Gaps Publisher::FileGaps() const {
   return gaps;
 }
 
-bool Publisher::Verified() const {
-  return std::ranges::all_of(targets_, [](const Target& target) { return target.state && !target.state->unverified; });
+bool Publisher::Verified(const Process& holder) const {
+  const auto target = std::ranges::find(targets_, holder, &Target::process);
+  return target != targets_.end() && target->state && !target->state->unverified;
 }
 
 uint64_t Publisher::UnfindableBytes() const {

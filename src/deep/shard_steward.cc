@@ -107,9 +107,7 @@ void ShardSteward::Advance() {
     SkipTo(offer_->info().upto, offer_->info().time);
     return;
   }
-  const bool spread = SpanTwoMachines(placement_.Holders());
-  const bool replaced = spread && FilesCopied() && publisher_.Verified();
-  std::vector<NodeId> sources = WithHolders(replaced ? std::vector<NodeId>{} : latest_.sources);
+  std::vector<NodeId> sources = WithHolders(FormerHoldersReplaced() ? std::vector<NodeId>{} : latest_.sources);
   if (std::ranges::is_permutation(sources, latest_.sources)) return;
   Manifest next = latest_;
   next.sources = std::move(sources);
@@ -125,11 +123,30 @@ void ShardSteward::SendOffer() {
   }
 }
 
+// A holder whose disk can't work is not waited for, if the others make two copies without it.
+bool ShardSteward::FormerHoldersReplaced() const {
+  const std::vector<Process> holders = placement_.Holders();
+  const std::vector<Process> whole = publisher_.WholeHolders();
+  std::vector<Process> sound;
+  for (const Process& holder : holders) {
+    if (Contains(whole, holder) && publisher_.Verified(holder)) {
+      sound.push_back(holder);
+    } else if (const NodeInfo* info = parts_.map.Find(holder.node); info == nullptr || !Disables(info->ailment)) {
+      return false;
+    }
+  }
+  return NamesEveryHolder() && SpanTwoMachines(sound) && SpanTwoZones(sound) == SpanTwoZones(holders);
+}
+
 bool ShardSteward::FilesCopied() const {
-  // A holder that no committed manifest names could be released by the next epoch, as if it held nothing.
-  const std::vector<NodeId>& sources = publisher_.committed().sources;
-  return WithHolders(sources).size() == sources.size() &&
+  return NamesEveryHolder() &&
          publisher_.WholeHolders().size() == placement_.mergers.size() + placement_.backups.size();
+}
+
+// A holder that no committed manifest names could be released by the next epoch, as if it held nothing.
+bool ShardSteward::NamesEveryHolder() const {
+  const std::vector<NodeId>& sources = publisher_.committed().sources;
+  return WithHolders(sources).size() == sources.size();
 }
 
 std::vector<NodeId> ShardSteward::WithHolders(std::vector<NodeId> sources) const {

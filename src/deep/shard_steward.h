@@ -52,6 +52,8 @@ class ShardSteward final : public Steward {
   void Advance();
   void SendOffer();
   bool FilesCopied() const;
+  bool NamesEveryHolder() const;
+  bool FormerHoldersReplaced() const;
   std::vector<NodeId> WithHolders(std::vector<NodeId> sources) const;
   void OnKnowledgeChanged();
   // The hook may destroy this object.

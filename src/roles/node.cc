@@ -315,7 +315,7 @@ class RunningNode final : public Node, ControlLink::Host {
   Holdings holdings_;
   Ticker space_ticker_;
   size_t set_aside_files_ = 0;
-  bool counted_with_no_shard_ = false;
+  bool counted_with_no_shard_ = identity_.cluster_id == 0;  // A new node has never had one.
   Ticker set_aside_ticker_{runtime_, 2s, [this] { CountSetAside(); }};
   Ticker neighbour_ticker_{runtime_, 1s, [this] { checkup_.SetNeighbours(Neighbours()); }};
   std::unique_ptr<Ticker> leave_ticker_;

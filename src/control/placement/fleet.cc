@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "base/check.h"
 #include "cluster/copies.h"
@@ -93,6 +94,20 @@ void Fleet::NoteShardBytes(uint64_t bytes) {
   const bool mattered = cramped();
   shard_bytes_ = bytes;
   if (mattered || cramped()) ++version_;
+}
+
+bool Fleet::NoteWhole(ShardId shard, std::optional<std::vector<Process>> whole) {
+  Shard& state = shards_[shard];
+  if (state.whole == whole) return false;
+  state.whole = std::move(whole);
+  const auto drains = [this](NodeId node) { return Of(node).draining; };
+  return std::ranges::any_of(state.former_holders, drains) ||
+         (state.placement && std::ranges::any_of(state.placement->Holders(), drains, &Process::node));
+}
+
+bool Fleet::IsWhole(ShardId shard, const Process& holder) const {
+  const auto& whole = shards_[shard].whole;
+  return !whole || Contains(*whole, holder);
 }
 
 void Fleet::Forget(NodeId node) {
@@ -203,6 +218,12 @@ double Fleet::Capacity(const Worker& node, Duty duty) const {
 bool Fleet::HasSpace(const Worker& node) const {
   const uint64_t bytes = (node.shards(FileDutyOf(node.role)).size() + 1) * shard_bytes_;
   return node.room_bytes == 0 || static_cast<double>(bytes) <= kMostFill * static_cast<double>(node.room_bytes);
+}
+
+size_t Fleet::RoomInShards(const Worker& node) const {
+  if (node.room_bytes == 0 || shard_bytes_ == 0) return shards_.size();
+  const auto room = static_cast<uint64_t>(kMostFill * static_cast<double>(node.room_bytes));
+  return std::min<size_t>(room / shard_bytes_, shards_.size());
 }
 
 bool CanCommit(const Fleet& fleet, const Placement& placement) {

@@ -26,8 +26,8 @@ struct Condition {
   Process process;
   Role role = Role::kWrite;
   Presence presence = Presence::kGone;
-  bool unheard = false;  // It has not reported in this term, so `process` is only what etcd or a map lists.
-  bool draining = false;
+  bool unheard = false;   // It has not reported in this term, so `process` is only what etcd or a map lists.
+  bool draining = false;  // False while its drain is suspended.
   bool leaving = false;
   bool disk_full = false;
   bool shaky = false;       // It has come and gone of late.
@@ -98,6 +98,10 @@ class Fleet {
   // Takes the mean size of a shard's deep files. Merges make that swing, so only its peaks are followed closely.
   void NoteShardBytes(uint64_t bytes);
 
+  // Takes the holders that are known to have all of a shard's files, or nothing if it has no files. Returns whether
+  // that is news on which a drain may depend.
+  bool NoteWhole(ShardId shard, std::optional<std::vector<Process>> whole);
+
   size_t backup_copies() const { return backup_copies_; }
   size_t least_zones() const { return least_zones_; }
   size_t shard_count() const { return shards_.size(); }
@@ -120,6 +124,8 @@ class Fleet {
   double Capacity(const Worker& node, Duty duty) const;
   // Whether its disk has room for one more shard's files.
   bool HasSpace(const Worker& node) const;
+  // How many shards' files its disk has room for in all, up to one copy of each.
+  size_t RoomInShards(const Worker& node) const;
   // How many zones have a node that is alive.
   size_t zone_count() const { return zones_.size(); }
   // Whether the log, or with a duty that holds files those, must wait for a zone other than that of `process`, even if
@@ -129,11 +135,15 @@ class Fleet {
   const std::optional<Placement>& placement(ShardId shard) const { return shards_[shard].placement; }
   // Whether the node was lately dropped as a holder of the shard, and so may still have its files.
   bool OnceHeld(ShardId shard, NodeId node) const { return Contains(shards_[shard].former_holders, node); }
+  const std::vector<NodeId>& former_holders(ShardId shard) const { return shards_[shard].former_holders; }
+  bool HasFiles(ShardId shard) const { return shards_[shard].whole.has_value(); }
+  bool IsWhole(ShardId shard, const Process& holder) const;
 
  private:
   struct Shard {
     std::optional<Placement> placement;
     std::vector<NodeId> former_holders;  // The latest last.
+    std::optional<std::vector<Process>> whole;
   };
 
   void Count(ShardId shard, const Placement& placement, bool add);

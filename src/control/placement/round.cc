@@ -100,6 +100,12 @@ std::optional<Placement> Round::Plan(const Move& move) const {
   if (!next || owner.presence != Presence::kUp || !Contains(Places(*next, move.duty), move.to->process))
     return std::nullopt;
   if (next->members.size() < PlacementOf(move.shard).members.size()) return std::nullopt;
+  // A holder that is only slow is not rescued while it has the one whole tree.
+  const auto whole = [&](const Process& holder) { return fleet_.IsWhole(move.shard, holder); };
+  if (HoldsFiles(move.duty) && Rescues(move) && move.from->syncs() && whole(move.from->process) &&
+      std::ranges::none_of(next->Holders(), whole)) {
+    return std::nullopt;
+  }
   const auto foreseen = [&](const Process& holder) { return wanted.HasHolder(holder); };
   if (!Rescues(move) && !std::ranges::all_of(next->Holders(), foreseen)) return std::nullopt;
   const auto stray = [&](const Process& member) { return !wanted.HasFollower(member); };

@@ -1,6 +1,7 @@
 #include "control/placement/staffing.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "cluster/copies.h"
@@ -30,10 +31,12 @@ class Staffing {
       : fleet_(fleet), shard_(shard), old_(old), owner_(owner), next_{.epoch = old.epoch, .members = {owner.process}} {}
 
   std::optional<Placement> Run() && {
+    anchor_ = FindAnchor();
     KeepBackups();
     ChooseMerger();
     ReplaceBackups();
     AddBackups();
+    KeepAnchoringBackup();
     SecureSecondCopy();
     ChooseMembers();
     if (next_.members.size() < 2) return std::nullopt;
@@ -53,6 +56,38 @@ class Staffing {
 
   static bool KeepsFiles(const Worker& node, Role role, Presence worst) {
     return node.role == role && node.presence <= worst && !node.draining;
+  }
+
+  // Debt drains, and a new owner reads, only from a tree that is whole and follows the manifest. So until a holder that
+  // stays has one, a draining holder remains as the anchor, or returns. A backup is best, as it takes nobody's place.
+  const Worker* FindAnchor() const {
+    const Worker* anchor = nullptr;
+    std::tuple<bool, bool, bool> best;
+    const auto weigh = [&](const Worker& node, bool listed) {
+      const std::tuple rank(listed, fleet_.IsWhole(shard_, node.process), node.role == Role::kBackup);
+      if (!node.draining || node.role == Role::kWrite || (anchor != nullptr && rank <= best)) return;
+      anchor = &node;
+      best = rank;
+    };
+    const auto works = [this](const Worker& node) {
+      return node.presence <= Presence::kAway && node.syncs() && owner_.Reaches(node.id());
+    };
+    for (const Process& holder : old_.Holders()) {
+      const Worker& node = Of(holder);
+      if (!works(node)) continue;
+      if (!node.draining && fleet_.IsWhole(shard_, holder)) return nullptr;
+      weigh(node, true);
+    }
+    for (const NodeId id : fleet_.former_holders(shard_)) {
+      if (fleet_.Of(id).presence == Presence::kUp && works(fleet_.Of(id))) weigh(fleet_.Of(id), false);
+    }
+    return anchor != nullptr && fleet_.HasFiles(shard_) ? anchor : nullptr;
+  }
+
+  void KeepAnchoringBackup() {
+    if (anchor_ == nullptr || anchor_->role != Role::kBackup) return;
+    std::erase_if(next_.backups, [this](const Process& other) { return other.machine == anchor_->process.machine; });
+    next_.backups.push_back(anchor_->process);
   }
 
   bool Takes(const Worker& node, Duty duty) const {
@@ -93,6 +128,7 @@ class Staffing {
       if (!KeepsFiles(node, Role::kMerge, Presence::kAway)) continue;
       if (kept == nullptr || Defects(node) < Defects(*kept)) kept = &node;
     }
+    if (anchor_ != nullptr && anchor_->role == Role::kMerge) kept = anchor_;
     if (kept == nullptr || Defects(*kept) > 0) {
       const Worker* other = Find(Role::kMerge, Duty::kMerger, [&](const Worker& node) {
         const int crowding = std::min(Crowding(next_, {}, node.process), kOneMachine);
@@ -273,6 +309,7 @@ class Staffing {
   const Placement& old_;
   const Worker& owner_;
   Placement next_;
+  const Worker* anchor_ = nullptr;
   Apart apart_ = Apart::kZones;  // For the members that are being chosen.
 };
 

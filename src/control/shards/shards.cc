@@ -31,6 +31,16 @@ bool Lapsed(const Shard& shard) {
                       (proposal->assurance != Assurance::kNone && proposal->next.epoch != shard.own_proposal));
 }
 
+// As Fleet::NoteWhole takes them.
+std::optional<std::vector<Process>> WithFiles(const Holdings& holdings) {
+  if (!holdings.has_files()) return std::nullopt;
+  const Holding& files = holdings.files();
+  std::vector<Process> holders = files.keepers;
+  std::erase_if(holders,
+                [&](const Process& each) { return !Contains(files.whole, each) && !Contains(files.trailing, each); });
+  return holders;
+}
+
 bool Unplaced(const Shard& shard) { return !shard.record.active && !shard.record.proposal; }
 
 }  // namespace
@@ -57,6 +67,7 @@ void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
     if (record.proposal)
       shard.unsettled = record.proposal->waiver != Waiver::kNone ? latest : record.proposal->unsettled;
     fleet_.Assign(record.shard, latest);
+    if (record.active) fleet_.NoteWhole(record.shard, std::vector<Process>());
   }
 }
 
@@ -117,7 +128,11 @@ bool Shards::OnReport(const Process& from, const ShardReport& report) {
   if (report.shard >= shards_.size()) return true;
   const Shard::Heard heard = shards_[report.shard].Hear(from, report, runtime_.Now());
   if (heard.news) Request(report.shard);
-  const Shard& shard = shards_[report.shard];
+  Shard& shard = shards_[report.shard];
+  if (shard.serving() != nullptr && fleet_.NoteWhole(report.shard, WithFiles(shard.holdings))) {
+    shard.repaired_for = 0;
+    Request(report.shard);
+  }
   if (!shard.waiting_for().empty() || (!shard.record.proposal && shard.serving() != nullptr))
     window_.Leave(report.shard);
   return heard.known;

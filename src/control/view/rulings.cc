@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <map>
 
 #include "base/quantity.h"
 #include "base/slot.h"
 #include "cluster/copies.h"
+#include "control/placement/rest.h"
 #include "control/view/copy_count.h"
 
 namespace tercet::control {
@@ -19,28 +19,6 @@ constexpr Duration kSlowChange = 5s;
 bool Names(const ShardRecord& record, NodeId node) {
   return (record.active && tercet::Names(Everyone(*record.active), node)) ||
          (record.proposal && tercet::Names(Everyone(record.proposal->next), node));
-}
-
-// The nodes that are up and staying, besides the one that is to be removed.
-struct Rest {
-  Rest(const Fleet& fleet, NodeId removed) {
-    for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
-      for (const Worker* other : fleet.Alive(role)) {
-        if (other->id() == removed || other->draining) continue;
-        ++count[role];
-        if (role != Role::kMerge) members.push_back(other->process);
-        if (role != Role::kWrite) holders.push_back(other->process);
-      }
-    }
-  }
-
-  std::map<Role, size_t> count;
-  std::vector<Process> members;  // Those that could keep a log.
-  std::vector<Process> holders;
-};
-
-bool IsOnlySecondZone(const Fleet& fleet, const Process& process, const std::vector<Process>& others) {
-  return fleet.least_zones() > 1 && !SpanTwoZones(others) && !InZoneOf(others, process);
 }
 
 // Only an epoch without the node counts: in any other, it may be one of just two holders of the newest files.
@@ -55,34 +33,6 @@ bool CopiedWithout(const Outlook& outlook, ShardId id, NodeId node, const Rest& 
 }
 
 }  // namespace
-
-Result<> CheckRemoval(const Outlook& outlook, const Node& node) {
-  Rest rest(outlook.fleet, node.id());
-  const Role role = node.info().role;
-  const auto refuse = [&](std::string_view why, std::string_view cure) {
-    return Fail(Code::kInvalid, fmt::format("can't remove {}: {}. Start {} first", node.info().name, why, cure));
-  };
-  if (role == Role::kWrite && rest.count[role] == 0) return refuse("no write node would be up", "another write node");
-  if (role == Role::kMerge && rest.count[role] == 0) return refuse("no merge node would be up", "another merge node");
-  if (role != Role::kMerge && !SpanTwoMachines(rest.members)) {
-    return refuse("writes could no longer reach two machines", "a write node or a backup on another machine");
-  }
-  if (role != Role::kWrite && !SpanTwoMachines(rest.holders)) {
-    return refuse("the deep files would be on one machine only", "a backup or a merge node on another machine");
-  }
-  const auto confines = [&](std::string_view what, std::string_view cure) {
-    return Fail(Code::kInvalid, fmt::format("can't remove {}: {} would be in one zone only. Start {} in another zone "
-                                            "first, or restart the controllers with --set least_zones=1",
-                                            node.info().name, what, cure));
-  };
-  if (role != Role::kMerge && IsOnlySecondZone(outlook.fleet, node.info().process, rest.members)) {
-    return confines("new writes", "a write node or a backup");
-  }
-  if (role != Role::kWrite && IsOnlySecondZone(outlook.fleet, node.info().process, rest.holders)) {
-    return confines("the deep files", "a backup or a merge node");
-  }
-  return {};
-}
 
 std::string DrainProgress(const Outlook& outlook, const Node& node) {
   const auto placed =

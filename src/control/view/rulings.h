@@ -9,8 +9,6 @@
 
 namespace tercet::control {
 
-// Fails with kInvalid if the nodes that would remain could not keep the promises.
-Result<> CheckRemoval(const Outlook& outlook, const Node& node);
 // What a draining node still does or keeps. Empty once it can be switched off.
 std::string DrainProgress(const Outlook& outlook, const Node& node);
 // The same for one that is down or can't work, and so can't say. Empty once every shard is on two other machines.

@@ -87,7 +87,8 @@ class Summary {
              // A node on probation is about to get its share back.
              const bool owed = !row.down() && outlook_.now < outlook_.detector.Of(node.id()).shaky_until;
              const bool handing_over =
-                 !row.down() && (node.report.leaving || (node.record.draining && node.report.shards_kept > 0));
+                 !row.down() &&
+                 (node.report.leaving || (outlook_.fleet.Of(node.id()).draining && node.report.shards_kept > 0));
              return owed || handing_over || Blocks(outlook_, node) || outlook_.detector.InDoubt(node.id());
            });
   }

@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "cluster/copies.h"
 #include "cluster/role_name.h"
+#include "control/placement/rest.h"
 
 namespace tercet::control {
 namespace {
@@ -133,6 +134,11 @@ std::vector<Trouble> ListTroubles(const Outlook& outlook) {
     const Diagnosis& diagnosis = outlook.examiner.Of(id);
     if (diagnosis.ailment != Ailment::kNone && (diagnosis.explains_silence || !outlook.detector.SeemsDown(id))) {
       troubles.push_back(TroubleOf(outlook, node, diagnosis));
+    }
+    if (const Result<> allowed = node.record.draining ? CheckRemoval(outlook.fleet, node.info()) : Result<>();
+        !allowed) {
+      troubles.push_back({"node", node.info().name, "drain-suspended", Gravity::kCovered,
+                          fmt::format("A drain is suspended: {}.", allowed.error().message)});
     }
   }
   for (const auto& trouble : {Shortage(outlook, Role::kWrite), Shortage(outlook, Role::kMerge),

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <nlohmann/json.hpp>
 
 #include "probe/read_back.h"
 
@@ -82,13 +81,7 @@ Result<> ReadBack(Cluster& cluster, const std::vector<std::string>& tags) {
   Client owners(cluster);
   Client backups(cluster, check::Source::kBackup);
   Client local(cluster, check::Source::kLocal);
-  // An etcd that goes back may take up a drain again that the operator had seen refused. Status then says so.
-  std::vector<std::string> readers = cluster.Nodes(Role::kBackup);
-  for (const nlohmann::json& node :
-       cluster.Status().value_or(nlohmann::json::object()).value("nodes", nlohmann::json::array())) {
-    if (node.at("state") == "draining") std::erase(readers, node.at("name").get<std::string>());
-  }
-  return probe::ReadBack({owners, backups, local}, "", tags, !readers.empty());
+  return probe::ReadBack({owners, backups, local}, "", tags, !cluster.Nodes(Role::kBackup).empty());
 }
 
 }  // namespace tercet::whole

@@ -1,0 +1,15 @@
+# O5. One death in the middle of a drain stopped all writes
+
+Found by a model testing the operator's tools.
+
+**How it showed.** The only backup was being replaced when its successor died. It was up with every file, but took no new ones, and writes got `-OVERLOADED`.
+
+**Cause.** Placement ruled out a draining node even as the last resort.
+
+**Fix.** The drain is suspended, as [H13](H13-draining-holders-left-too-early.md) describes, and status lists the trouble `drain-suspended`.
+
+**Test.** `Drain.ABackupTakesItsWorkBackWhenItsSuccessorDies`.
+
+**Cost.** A successor that only restarts can send shards back and forth once.
+
+**Still missing.** No command calls a drain off. To keep the node, let the removal end and start the node again.

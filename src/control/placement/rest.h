@@ -1,0 +1,25 @@
+#pragma once
+
+// Whether the cluster can do without a node. A drain begins, goes on and ends only while it can.
+
+#include <map>
+#include <vector>
+
+#include "base/result.h"
+#include "control/placement/fleet.h"
+
+namespace tercet::control {
+
+// The nodes that are up, able to work and not draining, besides the one that is to be removed.
+struct Rest {
+  Rest(const Fleet& fleet, NodeId removed);
+
+  std::map<Role, size_t> count;
+  std::vector<Process> members;  // Those that could keep a log.
+  std::vector<Process> holders;
+};
+
+// Fails with kInvalid if the rest could not keep the promises.
+Result<> CheckRemoval(const Fleet& fleet, const NodeInfo& node);
+
+}  // namespace tercet::control
