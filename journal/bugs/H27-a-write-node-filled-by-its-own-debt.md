@@ -5,7 +5,8 @@
 **Found by** a model testing the log and the control plane.
 
 **How it showed** in 0.2.0. While the merge node was away, new keys filled a write node's disk of 160 MiB. Long after
-its return, 86 MiB of debt had not moved, every flush failed for lack of space, and all writes were refused.
+its return, 86 MiB of debt had not moved, every flush failed for lack of space, and all writes were refused. It depends
+on timing: on the present code it showed in two runs of five.
 
 **Cause.** Only a hand-off trims the log, and that needs a flush and a small merge on the same disk. The reserve
 (`src/roles/room.cc`) is a sixteenth of the disk, whatever those need. Small disks are the most exposed.

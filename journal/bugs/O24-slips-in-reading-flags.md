@@ -17,4 +17,4 @@
 **Cost.** A settings file that says `10M` for minutes must be corrected.
 
 **Still open:** the third. It was not attempted. Each such mistake is named in its message.
-`test_a_mistake_in_a_flag_exits_with_the_code_that_the_units_do_not_restart`, in `tests/known/test_flags.py`, is expected to fail.
+`test_a_mistake_in_a_flag_exits_with_the_code_that_the_units_do_not_restart`, in `tests/known/test_tools.py`, is expected to fail.

@@ -16,3 +16,4 @@
 command in the manual that reads what the bench wrote.
 
 **What is left.** A real counter named `count:{m00001234}`, in a cluster with no real register among the bench's meters, can't be told from the bench's own. A model that tried to break the fix showed that `--ops=incr` changes it.
+`test_the_bench_changes_no_real_counter`, in `tests/known/test_tools.py`, is expected to fail.

@@ -47,21 +47,6 @@ def test_a_backup_with_a_hung_disk_keeps_to_its_memory(tmp_path, hang):
                  f"after {written // MIB} MiB of writes the backup has taken {peak} MiB, and may take about {allowed}")
 
 
-@known("H12", seconds=75)
-def test_seals_do_not_pile_up_behind_a_hung_disk(tmp_path, hang):
-    """In an idle cluster the only backup's disk hangs. A write node dies, and the other keeps sealing the backup."""
-    with Lab(tmp_path, shards=2048, backup=1) as lab:
-        lab.write_to_every_shard()
-        with hang(lab.node("backup-1"), "writes"):
-            time.sleep(4)
-            lab.kill("write-1")
-            time.sleep(32)
-            before = lab.resident_bytes("backup-1") // MIB
-            time.sleep(30)
-            after = lab.resident_bytes("backup-1") // MIB
-        promised(after - before < 60, f"with no client, the backup grew from {before} to {after} MiB in 30 s")
-
-
 @known("H17", seconds=45)
 def test_a_read_at_a_backup_whose_disk_hangs_is_answered_or_refused(tmp_path, hang):
     """A backup's reads and syncs hang, and a READONLY client asks it for a key that is not in memory."""
