@@ -25,6 +25,8 @@ namespace {
 constexpr size_t kRememberedIncarnations = 1024;
 constexpr size_t kMaxEarlyClients = 4096;
 constexpr Duration kSpaceTick = 500ms;
+// A write in flight when the node stops gets no answer, and its client may send it again. So none begins this late.
+constexpr Duration kLastWritesTake = 500ms;
 constexpr Duration kLeaveTick = 20ms;
 // A node that has no shard left stays until clients have sent it nothing for this long.
 constexpr Duration kLeaveLinger = 500ms;
@@ -130,6 +132,7 @@ class RunningNode final : public Node, ControlLink::Host {
           const Instant now = runtime_.Now();
           const uint64_t commands = clients_ ? clients_->commands() : 0;
           if (std::exchange(seen, commands) != commands || neighbourhood_.Votes()) needed = now;
+          context_.closing = now - began > kLongestLeave - kLastWritesTake;
           const bool free = now - needed > kLeaveLinger && (!clients_ || clients_->idle());
           if (done && (free || now - began > kLongestLeave)) Finish(std::exchange(done, nullptr));
         });

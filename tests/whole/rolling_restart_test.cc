@@ -29,6 +29,16 @@ TEST_F(Leaving, ANodeThatCannotHandOverGivesUpWithTimeToSpare) {
   EXPECT_FALSE(cluster.host(owner).running());
 }
 
+TEST_F(Leaving, ANodeThatCannotHandOverAnswersEveryWriteThatItTook) {
+  const std::string owner = cluster.OwnerOf("k");
+  cluster.host("control-1").Kill();
+  cluster.Stop(owner);
+  std::string error;
+  for (int i = 0; error.empty() && i < 1'000'000; ++i) error = client.Run(Set("k", "v"), owner).error;
+  EXPECT_EQ(error, "CLUSTERDOWN");
+  EXPECT_TRUE(cluster.host(owner).running());
+}
+
 class RollingRestart : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(RollingRestart, GivesOnlyRedirectsOnABusyMachine) {

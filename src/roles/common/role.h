@@ -27,6 +27,7 @@ struct NodeContext {
   bool disk_full = false;          // Only the space that is reserved for draining is left.
   bool no_room_for_files = false;  // The same goes for the nodes that would hold what is written.
   bool leaving = false;
+  bool closing = false;             // It is about to stop, whether or not it has handed its shards over.
   uint64_t early_answer_bytes = 0;  // Of reads that have their answer and wait for a confirmation.
 
   const ClusterMap& map() const { return control.map(); }

@@ -17,6 +17,8 @@ constexpr Duration kThrottlingLasts = 1s;
 }  // namespace
 
 std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_deletes) {
+  if (node_.closing)
+    return Error{Code::kUnavailable, "this write node is stopping, and could not hand its shards over"};
   if (node_.disk_full && !only_deletes)
     return Error{Code::kNoSpace, "this write node's disk is full; delete keys, free some space or add write nodes"};
   if (node_.no_room_for_files && !only_deletes) return NoRoom();
