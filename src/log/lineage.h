@@ -8,8 +8,12 @@
 
 namespace tercet {
 
-// A salvage can't know how far the lost log reached, and no index may be used twice, so it leaps at least this far.
+// A salvage can't know how far the lost log reached, and no index may be used twice, so a shard's first leaps this far.
 inline constexpr LogIndex kSalvageLeap = LogIndex{1} << 40;
+
+// A later one leaps only as far as its epoch's number makes room for. Otherwise indexes would run ahead of the clock
+// that ranks salvages.
+inline LogIndex LeapFrom(LogIndex index) { return index + (index < kSalvageLeap ? kSalvageLeap : LogIndex{1} << 30); }
 
 // Consecutive records of a shard's history that one epoch made.
 struct Span {

@@ -14,7 +14,7 @@ bool MarkIfSalvaged(Opening& opening, Waiver waiver) {
   } else {
     if (opening.resumes_at() == opening.index()) {
       spans.insert(spans.end() - 1, Span{Epoch{}, opening.index(), {}});
-      spans.back().first += kSalvageLeap;
+      spans.back().first = LeapFrom(spans.back().first);
     }
     spans.back().first = std::max(spans.back().first, LeastIndexOfSalvage(epoch));
   }

@@ -219,8 +219,13 @@ Opening Salvage(const SealedEpoch& parent, const Checkpoint& checkpoint, const P
   }
   std::ranges::sort(found, {}, [](const auto& item) { return std::pair(item.first.first, item.second); });
 
-  // A node that has trimmed further than the checkpoint could not store the records in between.
-  LogIndex reached = std::max(covered, account.trimmed);
+  // A node that has trimmed further than the checkpoint could not store the records in between. But the trim of
+  // one that has missed a salvage belongs to the history that was given up.
+  LogIndex reached = covered;
+  const Epoch mark = LastCheckpoint(parent).salvaged;
+  for (const auto& [node, reply] : parent.replies) {
+    if (reply.memory.salvaged >= mark) reached = std::max(reached, reply.memory.trimmed);
+  }
   std::vector<Span>& spans = opening.lineage.spans;
   spans.push_back({Epoch{}, covered + 1, {}});
   for (const auto& [extent, node] : found) {
@@ -230,7 +235,7 @@ Opening Salvage(const SealedEpoch& parent, const Checkpoint& checkpoint, const P
     reached = extent.last;
   }
   spans.push_back({Epoch{}, reached + 1, {}});
-  spans.push_back(SpanOf(next, reached + kSalvageLeap));
+  spans.push_back(SpanOf(next, LeapFrom(reached)));
   opening.copy_after = covered;
   return opening;
 }

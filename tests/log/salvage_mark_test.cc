@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/salvage_rank.h"
+#include "log/succession.h"
 
 namespace tercet {
 namespace {
@@ -33,6 +34,32 @@ TEST(SalvageMark, ASalvageOutranksAnEarlierOneOfWhichItKnowsNothing) {
   EXPECT_EQ(first.resumes_at(), 1'000'000U);
   EXPECT_GT(second.placement.epoch.number, first.placement.epoch.number + 10'000);
   EXPECT_GT(second.index(), first.index() + 1'000'000'000);
+}
+
+TEST(SalvageMark, SalvagesInARowDoNotRunAheadOfTheClock) {
+  constexpr Duration kNow = 57 * 365 * 24h;
+  Opening last = OpeningAt({1, 1}, 100);
+  for (int i = 0; i < 3; ++i) {
+    last = OpeningAt({SalvageEpochNumber(last.placement.epoch.number, kNow), 1}, last.index() + 100);
+    ASSERT_TRUE(MarkIfSalvaged(last, Waiver::kSilence));
+  }
+  Opening blind = OpeningAt({SalvageEpochNumber(0, kNow + 5s), 1}, 2);
+  ASSERT_TRUE(MarkIfSalvaged(blind, Waiver::kLoss));
+  EXPECT_GT(blind.index(), last.index() + 1'000'000);
+}
+
+TEST(SalvageMark, ATrimFromAHistoryThatWasGivenUpCostsNoRecord) {
+  const Epoch mark{2000, 1};
+  Opening parent = OpeningAt(mark, 500);
+  parent.checkpoint = {.covered = 499, .salvaged = mark};
+  const SealReply member{
+      .memory = {.salvaged = mark},
+      .holding = {.end = 600, .opening = parent, .checkpoint_index = 500, .checkpoint = parent.checkpoint},
+      .extents = {{mark, 500, 600}}};
+  const SealReply returned{.memory = {.trimmed = 9000}};
+  const Opening opening =
+      Salvage({parent.placement, true, {{NodeId{1}, member}, {NodeId{2}, returned}}}, parent.checkpoint, {{4000, 1}});
+  EXPECT_TRUE(opening.lineage.Includes(mark, 600));
 }
 
 TEST(SalvageMark, AWrongClockNeitherTakesTheEpochBackNorUsesUpTheIndexes) {
