@@ -28,6 +28,7 @@ Lost data and wrong answers were fixed first. For most of these there was then n
 | H25, X1 | [A scan never gets past many remembered deletions](H25-X1-scans-behind-remembered-deletions.md) |
 | H26 | [A node with no byte free can't start](H26-a-node-with-no-byte-free-cannot-start.md) |
 | H27 | [A write node that its own debt has filled can't hand over](H27-a-write-node-filled-by-its-own-debt.md) |
+| O14 | [A change of controllers leaves the cluster with no failover](O14-nodes-never-learn-of-a-new-controller.md) |
 | O23 | [A trial restore of a cold copy leaves the original stuck](O23-a-trial-restore-harms-the-original.md) |
 | R2, R7 | [Copies can share a host or a rack that nobody has named](R2-R7-hosts-and-racks-that-nobody-names.md) |
 | R14 | [Stock tools can't count a node's keys](R14-stock-tools-cannot-count-keys.md) |
@@ -113,7 +114,6 @@ that it was only worked out from the code. Other fixes may have changed some of 
 | R65 | The simulator's operator salvages to get some seeds through, so a seed that passes may have needed one. |
 | R68 | No test of `make test` on real processes asserts how long a recovery takes. |
 | R69 | No test of real processes cuts the power, so only the simulator tests the log's syncs. |
-| R70 | The read-back asks nothing of backups when all are draining. |
 | R71 | The bound of 6 s for naming a thin link is tested on a few seeds only. |
 | R73 | `test_slow_links.py` got other timing after it met R28. |
 | R74 | `tercet check` missed two planted faults, and across keys can miss what only an absent key shows. |
@@ -128,6 +128,7 @@ that it was only worked out from the code. Other fixes may have changed some of 
 | R19, H23, R37, R56 | [Not reproduced](R19-R37-R56-the-speed-work-that-was-set-aside.md). |
 | R46, K13 | Not reproduced: a slow read that loses its tree, and scans that are refused during a resize. |
 | R66 | The same loss as [D5](D5-a-replaced-disk-had-the-only-sound-copy.md). |
+| R70 | Fixed with R60: the read-back again demands reads from backups that are draining. |
 | K1, K2, K3, K6, K7, K8, K10, K14 | The same as W1, D8, D2, W4b, W2, W3a, D9 and C1 to C3, in that order. |
 | K5, K11 | What R17 and R24, and what R7 and D10, mean for two promises. |
 | R1, R51, R54, R59 | Missing features: snapshots, `CLIENT LIST`, encryption on disk, and changing the number of shards. |
@@ -153,16 +154,21 @@ Many of these pages end with a narrower case that is left.
 | H7 | [An etcd that took 1.2 s stopped the control plane](H7-a-slow-etcd.md) |
 | H8 | [An unread stderr froze the process](H8-an-unread-stderr.md) |
 | H11 | [An old stall made a later move refuse writes](H11-an-old-stall-refused-later-writes.md) |
+| H13 | [Replacing all of a shard's holders stopped its writes and its reads](H13-draining-holders-left-too-early.md) |
 | H15 | [A merge node that could take no file kept its shards for ever](H15-a-merge-node-that-could-take-no-file.md) |
 | H16 | [A passing read error marked a sound file damaged for good](H16-a-passing-error-condemned-a-file.md) |
 | H18 | [A salvage could not free a shard whose table was cut short on every holder](H18-a-salvage-could-not-free-a-short-table.md) |
+| H19 | [A sick backup blocked `remove` for good](H19-a-sick-backup-blocked-remove.md) |
 | H24 | [A deep file that could not be opened was never repaired](H24-a-file-that-could-not-be-opened.md) |
+| K4 | [`remove` drained a node into a disk that had no room](K4-a-drain-into-a-full-disk.md) |
 | K9, K15, K16, K17, K18, K19, K20, K21, K23, K24 | [Sentences that the program contradicted](K-sentences-that-said-too-much.md) |
 | K12 | [`single_copy` was 0 when it mattered most](K12-single-copy-fell-to-zero.md) |
 | K22 | [The manual said that TLS covers all of a process's connections](K22-etcd-in-the-clear.md) |
 | O2 | [A salvage threw away old keys that a surviving holder had whole](O2-a-salvage-dropped-keys-that-a-holder-had.md) |
 | O3 | [Status said `Healthy` and "fully copied" while no copy of the files was up](O3-healthy-with-no-holder-up.md) |
 | O4 | [Shards that were stuck on their files counted as serving](O4-stuck-shards-counted-as-serving.md) |
+| O5 | [One death in the middle of a drain stopped all writes](O5-a-drain-outlived-its-successor.md) |
+| O6 | [`remove` took the last merge node if the other died during the drain](O6-remove-took-the-last-merge-node.md) |
 | O7 | [`remove` let all files go into one zone](O7-remove-let-all-files-go-into-one-zone.md) |
 | O8 | [After the manual's change of authority, no controller could lead once it restarted](O8-a-change-of-authority.md) |
 | O9 | [A new controller at a new address shut a running cluster of 0.1.0 out of its etcd](O9-old-nodes-that-did-not-call.md) |
@@ -171,9 +177,13 @@ Many of these pages end with a narrower case that is left.
 | O12 | [Folders of 0.1.0 could not rebuild a blank control plane](O12-old-folders-could-not-rebuild-etcd.md) |
 | O13 | [A plain salvage that gave nothing up brought old values back](O13-two-members-waived-in-turn.md) |
 | O15 | [Beside a newer etcd, a salvage dropped a log that three running nodes had](O15-a-salvage-beside-a-newer-etcd-dropped-the-log.md) |
+| O16 | [After an old etcd, `remove` let go a node that had joined again](O16-an-old-removal-spoke-for-a-later-process.md) |
 | O17 | [A salvage took a slow holder for an empty one](O17-a-salvage-took-a-slow-holder-for-an-empty-one.md) |
+| O18 | [`remove` called a folder unneeded whose `set-aside/` was the only copy](O18-remove-ignored-files-set-aside.md) |
 | O19 | [With an empty etcd, a new controller shut out a running cluster of 0.1.0](O19-the-guard-and-an-empty-etcd.md) |
 | O20 | [A renewal whose chain had expired replaced good certificates](O20-a-renewal-under-an-expired-authority.md) |
+| O21 | [Removed nodes rejoined when etcd was rebuilt, so erasing them lost writes](O21-removed-nodes-rejoined-a-rebuilt-etcd.md) |
+| O22 | [An old etcd halted a running node whose name had had another role](O22-an-old-etcd-halted-a-node-with-a-reused-name.md) |
 | O25 | [`TercetFileDamaged` missed damage that a start found after an hour away](O25-an-alert-missed-damage-found-at-a-start.md) |
 | O26 | [With many shards, a salvage dropped hand-offs that a holder had had for seconds](O26-saved-manifests-lagged-with-many-shards.md) |
 | R4 | [One lost value brought hundreds of other keys' old values back](R4-one-lost-value-brought-old-values-back.md) |
@@ -184,11 +194,15 @@ Many of these pages end with a narrower case that is left.
 | R10 | [A wrong answer that only the work that was set aside had fixed](R10-the-fix-that-was-set-aside.md) |
 | R11 | [An old etcd repeated a salvage, and dropped later writes](R11-an-old-etcd-repeated-a-salvage.md) |
 | R13 | [A version was shown past its deadline while the owner was slow](R13-a-version-shown-past-its-deadline.md) |
+| R15 | [A removed node came back as `unknown-ID`](R15-a-removed-node-came-back-as-unknown.md) |
 | R20 | [A node that had joined a forgotten opening kept its records for good](R20-a-member-of-a-forgotten-opening.md) |
 | R22 | [A disk that failed one write in five was never named](R22-a-disk-that-failed-some-writes.md) |
 | R42 | [A torn first chunk of 0.1.0 counted as damage](R42-a-torn-first-chunk-of-an-old-log.md) |
 | R44 | [A hung disk hung a controller that had a new folder](R44-a-controller-synced-on-its-loop.md) |
+| R60 | [A refused removal was carried out after etcd went back](R60-a-refused-removal-was-carried-out.md) |
+| R62 | [An orderly stop that could not hand over cut its writes off](R62-a-stop-cut-its-writes-off.md) |
 | R85 | [Tests skipped themselves, and the run still passed](R85-tests-skipped-themselves.md) |
+| R86 | [A node that was removed in a cluster's first minute came back by name](R86-a-removed-founder-came-back.md) |
 | S1 | [A stranger who kept asking to renegotiate TLS froze the node](S1-tls-records-with-no-data.md) |
 | S2 | [A burst of TLS handshakes got a healthy node found down](S2-a-burst-of-handshakes.md) |
 | S3 | [A stranger could book all the turns for big commands](S3-strangers-booked-the-big-turns.md) |

@@ -116,14 +116,14 @@ class Lab(IsolatedCluster):
             for name in names:
                 act(name)
 
-    def by_hand(self, name, launcher=()):
-        """Starts a stopped node on its folder and address, with no machine named. It ends with the cluster."""
+    def by_hand(self, name, *flags, launcher=()):
+        """Starts a stopped node on its folder and address, with flags of the test's own. It ends with the cluster."""
         node = self.node(name)
         with open(node["log"], "a") as log:
             self._by_hand.append(subprocess.Popen(
                 [*self.enter, *launcher, TERCET, "node", f"--role={node['role']}", f"--name={name}",
                  f"--data={node['data_dir']}", f"--listen={node['host']}:{node['port']}", "--allow-volatile-data",
-                 *self.reach()], stderr=log))
+                 *flags], stderr=log))
         return self._by_hand[-1]
 
     def owner_of(self, key):

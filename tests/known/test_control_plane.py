@@ -13,7 +13,7 @@ import pytest
 from known.lab import TINY, Lab, within
 from known.marks import known, promised
 from known.wire import ask, names, tally
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster, tercet, wait_until
 from support.held_syncs import HeldSyncs
 
 
@@ -64,6 +64,39 @@ def test_a_leader_that_can_open_no_connection_makes_way(tmp_path):
             return status.get("healthy") and newcomer in [node["name"] for node in status["nodes"] if node["shards"]]
 
         promised(within(60, joined), f"60 s later {newcomer} has no shard, or all is not healthy\n{lab.summary()}")
+
+
+@known("O14", seconds=40)
+def test_failover_outlasts_a_change_of_controllers(tmp_path):
+    """A controller is added, the settings file is made current, and the old one is stopped. No node restarts."""
+    with Lab(tmp_path, merge=1, backup=1) as lab:
+        lab.stop()
+        lab.start("etcd-1")
+        lab.start("control-1")
+        old, new = "{}:{}".format(*lab.address("control-1")), f"127.0.0.90:{lab.port + 90}"
+        config = tmp_path / "tercet.toml"
+
+        def configure(*controllers):
+            config.write_text(f"control = {list(controllers)}\nsecret_file = '{lab.dir}/secret'\n"
+                              f"etcd = ['{lab.url('etcd-1').rstrip('/')}']\n")
+
+        configure(old)
+        running = {name: lab.by_hand(name, f"--machine={name}", f"--config={config}")
+                   for name in lab.others("control-1", "etcd-1")}
+        lab.wait_settled()
+        lab.write_to_every_shard()
+
+        configure(old, new)
+        lab.launch("control", f"--listen={new}", f"--data={tmp_path}/new-controller", f"--config={config}")
+        time.sleep(3)
+        configure(new)
+        lab.kill("control-1", signal.SIGTERM)
+        time.sleep(10)
+        assert tercet("status", f"--config={config}", check=False).stdout, "the new controller does not lead"
+
+        running["write-1"].kill()
+        refused = lab.refused_writes(20)
+        promised(not refused, f"20 s after one write node died, {len(refused)} of 8 shards take no write")
 
 
 def give_etcd_its_own_timing(tmp_path, monkeypatch):
@@ -124,7 +157,7 @@ def test_a_running_container_outlasts_the_loss_of_etcd(tmp_path):
     reports before the others of its host, whose way to the controller opens 3 s later."""
     with Lab(tmp_path, write=3, merge=3, backup=3) as lab:
         def start(name):
-            return lab.by_hand(name, container(lab, f"container-{name}", f"host-{name[-1]}"))
+            return lab.by_hand(name, *lab.reach(), launcher=container(lab, f"container-{name}", f"host-{name[-1]}"))
 
         processes = {}
         for name in lab.others("control-1", "etcd-1"):
