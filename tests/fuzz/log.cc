@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "fuzz/targets.h"
+#include "log/segment_list.h"
 #include "log/succession.h"
 #include "sim/world.h"
 
@@ -57,6 +58,8 @@ bool Run(std::string_view input) {
                    .MakeFolder(kLogFolder)
                    .and_then([&] { return runtime.disk().Open(SegmentPath(kSegment), OpenMode::kWrite); })
                    .and_then([&](const std::unique_ptr<File>& file) { return file->Write(0, content); })
+                   .and_then([&] { return runtime.disk().MakeFolder("node"); })
+                   .and_then([&] { return SaveSegmentList(runtime.disk(), {}); })
                    .has_value());
 
   LogStore store(runtime, Settings{.log_segment_bytes = 256 * kKiB},
