@@ -186,6 +186,7 @@ Many of these pages end with a narrower case that is left.
 | O22 | [An old etcd halted a running node whose name had had another role](O22-an-old-etcd-halted-a-node-with-a-reused-name.md) |
 | O25 | [`TercetFileDamaged` missed damage that a start found after an hour away](O25-an-alert-missed-damage-found-at-a-start.md) |
 | O26 | [With many shards, a salvage dropped hand-offs that a holder had had for seconds](O26-saved-manifests-lagged-with-many-shards.md) |
+| O27 | [After two salvages in a row, a later one dropped a log that a running member had](O27-salvages-ran-ahead-of-the-clock.md) |
 | R4 | [One lost value brought hundreds of other keys' old values back](R4-one-lost-value-brought-old-values-back.md) |
 | R5 | [A changed byte in a log of 0.1.0 passed for a torn write](R5-a-changed-byte-in-an-old-log.md) |
 | R8 | [A new node on a rebooted host counted as a second machine beside that host's nodes that were down](R8-a-new-node-on-a-rebooted-host.md) |
