@@ -1,4 +1,4 @@
-# The bugs of 0.2.0
+# The bugs of 0.2.0, and of their fixes
 
 Models that did not write the code found these, by testing real clusters and by reading the project's records (R) and its
 manual (K). The other letters say only where a tester was looking. The README's
@@ -30,6 +30,7 @@ Lost data and wrong answers were fixed first. For most of these there was then n
 | H27 | [A write node that its own debt has filled can't hand over](H27-a-write-node-filled-by-its-own-debt.md) |
 | O14 | [A change of controllers leaves the cluster with no failover](O14-nodes-never-learn-of-a-new-controller.md) |
 | O23 | [A trial restore of a cold copy leaves the original stuck](O23-a-trial-restore-harms-the-original.md) |
+| O29 | [With holders on 0.2.0, no salvage frees a shard that lost a large value](O29-a-salvage-beside-holders-of-0.2.0.md) |
 | R2, R7 | [Copies can share a host or a rack that nobody has named](R2-R7-hosts-and-racks-that-nobody-names.md) |
 | R14 | [Stock tools can't count a node's keys](R14-stock-tools-cannot-count-keys.md) |
 | R16 | [The end of a partition gives `-OVERLOADED`](R16-a-partition-is-called-overload.md) |
