@@ -75,6 +75,7 @@ class ControlLink::Impl {
       (peers_.Suspected(node) ? check_in.report.suspects : check_in.hears).push_back(node);
     }
     if (last.wants_epochs) check_in.epochs = host_.KnownEpochs();
+    if (last.wants_epochs) check_in.traces = host_.Traces();
     if (last.wants_epochs && last.rebuilding) check_in.founders = options_.founders;
     if (last.wants_map && !map_.shards.empty()) check_in.map = Bytes(Encode(MakeWholeStep(map_, version_)));
     return check_in;

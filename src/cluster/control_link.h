@@ -21,6 +21,9 @@ class ControlLink {
     virtual NodeReport Report() = 0;
     // The latest active placement that the node's disk remembers of each shard, for rebuilding etcd.
     virtual std::vector<KnownEpoch> KnownEpochs() = 0;
+    // Other epochs that it has met, and that may be a salvage's or follow one: proposals that sealed it, and epochs
+    // that published its files. The latter have no members.
+    virtual std::vector<KnownEpoch> Traces() { return {}; }
     // The first contact of an empty data folder. The map waits until the node has stored both durably, and says so.
     virtual void OnJoined(uint64_t cluster_id, uint32_t shard_count, Task stored) = 0;
     // Options::founders has changed, and is to be stored.

@@ -81,8 +81,9 @@ struct CheckIn {
   uint64_t kernel = 0;               // Names one boot of one host. Zero if the operator has named the node's machine.
   std::vector<Address> controllers;  // Its --control, from time to time.
   Build build = ThisBuild();
-  Version version = 0;   // The cluster's, as far as the node knows.
-  bool removed = false;  // A leader has told this process that it is removed, which etcd may have forgotten.
+  Version version = 0;             // The cluster's, as far as the node knows.
+  bool removed = false;            // A leader has told this process that it is removed, which etcd may have forgotten.
+  std::vector<KnownEpoch> traces;  // With the epochs. See ControlLink::Host::Traces.
 };
 
 struct Admittance {

@@ -204,7 +204,7 @@ std::optional<CheckInReply> Leader::Admit(const CheckIn& check_in) {
     }
     runtime_.Count("control.removal_recalled");
     members_.RecallRemoval(check_in.node);
-    for (const KnownEpoch& known : *check_in.epochs) Adopt(known);
+    TakeEpochs(check_in);
   }
   return members_.Admit(check_in);
 }
@@ -212,7 +212,7 @@ std::optional<CheckInReply> Leader::Admit(const CheckIn& check_in) {
 void Leader::TakeMemories(Node& node, const CheckIn& check_in) {
   if (check_in.epochs) {
     node.gave_epochs = true;
-    for (const KnownEpoch& known : *check_in.epochs) Adopt(known);
+    TakeEpochs(check_in);
   }
   if (!check_in.founders.empty()) ListNodes(check_in.founders, true);
   if (!check_in.map) return;
@@ -232,6 +232,11 @@ void Leader::TakeMemories(Node& node, const CheckIn& check_in) {
   // A map with gaps may itself come from a rebuild that was cut short.
   ListNodes(whole->nodes,
             std::ranges::all_of(whole->shards, [](const auto& shard) { return shard.active || shard.next; }));
+}
+
+void Leader::TakeEpochs(const CheckIn& check_in) {
+  for (const KnownEpoch& known : *check_in.epochs) Adopt(known);
+  for (const KnownEpoch& trace : check_in.traces) shards_.NoteTrace(trace);
 }
 
 void Leader::Adopt(const KnownEpoch& known) {

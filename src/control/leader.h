@@ -46,6 +46,7 @@ class Leader {
   std::optional<CheckInReply> Admit(const CheckIn& check_in);
   CheckInReply Hear(Node& node, const CheckIn& check_in);
   void TakeMemories(Node& node, const CheckIn& check_in);
+  void TakeEpochs(const CheckIn& check_in);
   void Adopt(const KnownEpoch& known);
   void ListNodes(const std::vector<NodeInfo>& nodes, bool complete);
 

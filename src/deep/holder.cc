@@ -64,6 +64,8 @@ class Holder::Impl {
     return load;
   }
 
+  Epoch EpochOf(ShardId shard) const { return Find(shard) != nullptr ? Find(shard)->manifest_epoch() : Epoch{}; }
+
   std::vector<ShardId> ShardsKept() const {
     std::vector<ShardId> shards = mirrors_.ids();
     std::erase_if(shards, [this](ShardId shard) { return !Find(shard)->kept(); });
@@ -208,5 +210,7 @@ void Holder::SetLiveLatency(Duration latency) { impl_->copy_rate().SetLatency(la
 DeepLoad Holder::load() const { return impl_->Load(); }
 
 std::vector<ShardId> Holder::ShardsKept() const { return impl_->ShardsKept(); }
+
+Epoch Holder::EpochOf(ShardId shard) const { return impl_->EpochOf(shard); }
 
 }  // namespace tercet

@@ -37,6 +37,8 @@ class Holder {
 
   DeepLoad load() const;
   std::vector<ShardId> ShardsKept() const;
+  // The epoch that published its latest manifest of the shard.
+  Epoch EpochOf(ShardId shard) const;
 
  private:
   class Impl;

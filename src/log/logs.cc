@@ -169,6 +169,14 @@ std::vector<KnownEpoch> Logs::KnownEpochs() const {
   return known;
 }
 
+std::vector<KnownEpoch> Logs::KnownProposals() const {
+  std::vector<KnownEpoch> known;
+  for (const ShardId shard : store_.Shards()) {
+    for (const Placement& proposal : store_.memory(shard).proposals) known.push_back({shard, proposal});
+  }
+  return known;
+}
+
 std::vector<ShardId> Logs::ShardsKept() const {
   std::vector<ShardId> kept = store_.Shards();
   std::erase_if(kept, [this](ShardId shard) { return !store_.HasRecords(shard); });

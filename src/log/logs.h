@@ -42,6 +42,8 @@ class Logs {
 
   std::vector<ShardReport> Reports() const;
   std::vector<KnownEpoch> KnownEpochs() const;
+  // Every proposal that has sealed this node, and is later than the active epoch that it knows.
+  std::vector<KnownEpoch> KnownProposals() const;
   std::vector<ShardId> ShardsKept() const;
   LogStore& store() { return store_; }
   // As RollCall::Confirm.

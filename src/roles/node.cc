@@ -5,6 +5,8 @@
 #include <set>
 
 #include "cluster/role_name.h"
+#include "cluster/salvage_rank.h"
+#include "deep/holder.h"
 #include "resp/server.h"
 #include "roles/backup/backup_node.h"
 #include "roles/checkup.h"
@@ -220,6 +222,15 @@ class RunningNode final : public Node, ControlLink::Host {
   }
 
   std::vector<KnownEpoch> KnownEpochs() override { return role_->logs().KnownEpochs(); }
+
+  std::vector<KnownEpoch> Traces() override {
+    std::vector<KnownEpoch> traces = role_->logs().KnownProposals();
+    if (const Holder* holder = role_->holder()) {
+      for (const ShardId shard : holder->ShardsKept()) traces.push_back({shard, {holder->EpochOf(shard)}});
+    }
+    std::erase_if(traces, [](const KnownEpoch& trace) { return !LeapsOver(trace.placement.epoch, 0); });
+    return traces;
+  }
 
   // On the log's thread, which keeps the saves in order.
   void StoreIdentity(Callback<Result<>> done) {

@@ -21,8 +21,11 @@ def test_a_record_that_takes_many_seconds_to_fetch_gets_through_after_a_crash(tm
 
         def logged():
             # A sector's stamp may cut one of the two pieces.
-            segments = [path.read_bytes() for path in (cluster.data("write-2") / "log").iterdir()
-                        if path.stat().st_size > len(noise)]
+            try:
+                segments = [path.read_bytes() for path in (cluster.data("write-2") / "log").iterdir()
+                            if path.stat().st_size > len(noise)]
+            except FileNotFoundError:  # The node has just renamed one.
+                return False
             return any(noise[-100:] in segment or noise[-200:-100] in segment for segment in segments)
 
         wait_until(logged, DEADLINE, "the owner to log the record, long before the others have it")

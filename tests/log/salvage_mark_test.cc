@@ -64,7 +64,9 @@ TEST(SalvageMark, ATrimFromAHistoryThatWasGivenUpCostsNoRecord) {
 
 TEST(SalvageMark, AWrongClockNeitherTakesTheEpochBackNorUsesUpTheIndexes) {
   EXPECT_GT(SalvageEpochNumber(5000, 0s), 5000U);
-  EXPECT_LT(LeastIndexOfSalvage({SalvageEpochNumber(0, Duration::max()), 1}), LogIndex{1} << 63);
+  const Epoch far{SalvageEpochNumber(0, Duration::max()), 1};
+  EXPECT_LT(LeastIndexOfSalvage(far), LogIndex{1} << 63);
+  EXPECT_GT(LeastVersionOfSalvage({SalvageEpochNumber(far.number, 0s), 1}), LeastVersionOfSalvage(far));
 }
 
 }  // namespace

@@ -111,6 +111,60 @@ class OneShard : public SalvageScript {
   const std::vector<std::string> first_nodes = cluster.Nodes();
 };
 
+TEST_F(OneShard, AMergeNodeThatSawASalvageStopsTheHistoryThatWasGivenUp) {
+  const std::vector<std::string> given_up = {"write-1", "write-2", "backup-1"};
+  Put("k", "old");
+  HandOver();
+  CutPowerOf(given_up);
+  const std::vector<std::string> successors = {cluster.Add(Role::kWrite), cluster.Add(Role::kWrite),
+                                               cluster.Add(Role::kBackup)};
+  SalvageOnceStuck();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  Put("k", "reloaded");
+  HandOver();
+  CutPowerOf(cluster.Nodes());
+  RollBackEtcd({});
+  Start("merge-1");
+  StartAll(given_up);
+  world.RunFor(20s);
+  EXPECT_EQ(Client(cluster).Insist(Get("k"), 2s, "write-1").error, "CLUSTERDOWN");
+  std::ignore = cluster.Salvage({});
+  world.RunFor(10s);
+  StartAll(successors);
+  world.RunFor(20s);
+  EXPECT_EQ(Client(cluster).Insist(Get("k")).found, Values{"reloaded"});
+}
+
+TEST_F(OneShard, ANodeThatASalvageOnlySealedDoesNotLiftTheOldHistory) {
+  Put("k", "old");
+  HandOver();
+  const std::string spare = cluster.Add(Role::kWrite);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  ASSERT_FALSE(Contains(Names(cluster.PlacementOf("k").members), spare));
+  cluster.host(spare).CutPower();
+  CutPowerOf(first_nodes);
+  const std::vector<std::string> successors = AddAsManyNodesAgain();
+  world.RunFor(10s);
+  Start(spare);
+  SalvageOnceStuck();
+  world.RunFor(1s);
+  cluster.host(spare).CutPower();
+  world.RunFor(6s);
+  std::ignore = cluster.Salvage({.accept_loss = true});
+  Put("k", "reloaded");
+  HandOver();
+  CutPowerOf(successors);
+  RollBackEtcd({});
+  Start(spare);
+  StartAll(first_nodes);
+  world.RunFor(10s);
+  cluster.host("write-2").Kill();
+  world.RunFor(10s);
+  StartAll(successors);
+  world.RunFor(20s);
+  EXPECT_EQ(Client(cluster).Insist(Get("k")).found, Values{"reloaded"});
+}
+
 TEST_F(OneShard, WritesAfterASalvageOutlastNodesThatEtcdHadForgotten) {
   for (const char* name : {"write-1", "write-2", "write-1"}) {
     for (int i = 0; i < 20; ++i) Put("k", "old");

@@ -41,6 +41,15 @@ std::optional<std::vector<Process>> WithFiles(const Holdings& holdings) {
   return holders;
 }
 
+// Stands for the members of an epoch of which only the number is known. It never answers.
+constexpr Process kUnknownMember;
+
+// The adopted epoch's own parties tell of any ordinary epoch after it.
+bool Settles(Epoch adopted, const Placement& unsettled) {
+  return unsettled.epoch <= adopted ||
+         (unsettled.HasMember(kUnknownMember) && !LeapsOver(unsettled.epoch, adopted.number));
+}
+
 bool Unplaced(const Shard& shard) { return !shard.record.active && !shard.record.proposal; }
 
 }  // namespace
@@ -147,7 +156,7 @@ bool Shards::Adopt(const KnownEpoch& known) {
   runtime_.Count("control.epoch_adopted");
   // A proposal that started from an older epoch can't stand, but it may have sealed members, so another must follow.
   if (record.proposal && record.proposal->next.epoch > epoch) shard.needs_epoch = true;
-  if (shard.unsettled && shard.unsettled->epoch <= epoch) shard.unsettled.reset();
+  if (shard.unsettled && Settles(epoch, *shard.unsettled)) shard.unsettled.reset();
   shard.Succeed(known.placement, runtime_.Now());
   shard.highest_epoch = std::max(shard.highest_epoch, epoch.number);
   shard.of_active.reset();
@@ -158,6 +167,18 @@ bool Shards::Adopt(const KnownEpoch& known) {
   // It was active whether or not etcd says so.
   publisher_.SetShard(known.shard, EntryOf(known.shard));
   return true;
+}
+
+void Shards::NoteTrace(const KnownEpoch& trace) {
+  if (trace.shard >= shards_.size()) return;
+  Shard& shard = shards_[trace.shard];
+  if (!LeapsOver(trace.placement.epoch, shard.highest_epoch)) return;
+  if (shard.unsettled && shard.unsettled->epoch >= trace.placement.epoch) return;
+  runtime_.Count("control.salvage_traced");
+  shard.unsettled = trace.placement;
+  if (trace.placement.members.empty()) shard.unsettled->members = {kUnknownMember};
+  shard.needs_epoch |= shard.record.proposal.has_value();
+  Request(trace.shard);
 }
 
 void Shards::AdoptFormerNodes(ShardId id, const std::vector<NodeId>& nodes) {
@@ -174,7 +195,7 @@ void Shards::Tick() {
   if (!started_) return;
   for (ShardId id = 0; id < shards_.size(); ++id) {
     Shard& shard = shards_[id];
-    const bool quiet = !shard.record.proposal && shard.serving() != nullptr && !shard.needs_epoch &&
+    const bool quiet = !shard.record.proposal && shard.serving() != nullptr && !shard.needs_epoch && !shard.unsettled &&
                        shard.repaired_for == fleet_.version() && !shard.Stalled(runtime_.Now());
     if (!quiet) routine_.insert(routine_.end(), id);
     if (quiet && !shard.storing && shard.ForgetFormer(runtime_.Now() - longest_walk_)) Store(id);
@@ -269,7 +290,7 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
   const bool unreported =
       active && shard.Stalled(runtime_.Now()) && fleet_.Of(active->owner().node).presence == Presence::kUp;
   if (active && fleet_.Of(active->owner().node).presence == Presence::kSilent) shard.alive_at = runtime_.Now();
-  const bool failed = shard.needs_epoch || CallsForNewEpoch(shard.of_active) || unreported;
+  const bool failed = shard.needs_epoch || shard.unsettled || CallsForNewEpoch(shard.of_active) || unreported;
   // While both machines are there, a leader makes the epoch its own, so that it can later go on with either.
   const auto up = [this](const Process& member) {
     return fleet_.Of(member.node).presence == Presence::kUp && !fleet_.Of(member.node).unheard;

@@ -40,6 +40,9 @@ class Shards {
   bool OnReport(const Process& from, const ShardReport& report);
   // Takes a node's word for an active epoch, if that is later than etcd's. Returns whether it did.
   bool Adopt(const KnownEpoch& known);
+  // If the epoch is a salvage's leap beyond all that is known, the known history may have been given up. The shard then
+  // waits for that epoch's nodes, or for another salvage.
+  void NoteTrace(const KnownEpoch& trace);
   // Takes a map's word for the shard's former nodes, which etcd may have lost.
   void AdoptFormerNodes(ShardId id, const std::vector<NodeId>& nodes);
   void OnNodeChanged(NodeId node);

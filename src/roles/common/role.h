@@ -33,6 +33,8 @@ struct NodeContext {
   const ClusterMap& map() const { return control.map(); }
 };
 
+class Holder;
+
 // The part of a node that differs by role.
 class RoleService {
  public:
@@ -41,6 +43,8 @@ class RoleService {
   virtual Logs& logs() = 0;
   // Null for a merge node.
   virtual Backend* backend() { return nullptr; }
+  // Null for a write node.
+  virtual const Holder* holder() const { return nullptr; }
 
   virtual void OnMapChanged(const std::vector<ShardId>& /*changed*/) {}
   virtual void Describe(NodeReport& report) = 0;
