@@ -28,6 +28,7 @@ Lost data and wrong answers were fixed first. For most of these there was then n
 | H25, X1 | [A scan never gets past many remembered deletions](H25-X1-scans-behind-remembered-deletions.md) |
 | H26 | [A node with no byte free can't start](H26-a-node-with-no-byte-free-cannot-start.md) |
 | H27 | [A write node that its own debt has filled can't hand over](H27-a-write-node-filled-by-its-own-debt.md) |
+| H28 | [With two members to a log, an old etcd and one lost machine can need an accepted loss](H28-an-old-etcd-and-a-lost-machine.md) |
 | O14 | [A change of controllers leaves the cluster with no failover](O14-nodes-never-learn-of-a-new-controller.md) |
 | O23 | [A trial restore of a cold copy leaves the original stuck](O23-a-trial-restore-harms-the-original.md) |
 | O29 | [With holders on 0.2.0, no salvage frees a shard that lost a large value](O29-a-salvage-beside-holders-of-0.2.0.md) |
@@ -188,6 +189,8 @@ Many of these pages end with a narrower case that is left.
 | O25 | [`TercetFileDamaged` missed damage that a start found after an hour away](O25-an-alert-missed-damage-found-at-a-start.md) |
 | O26 | [With many shards, a salvage dropped hand-offs that a holder had had for seconds](O26-saved-manifests-lagged-with-many-shards.md) |
 | O27 | [After two salvages in a row, a later one dropped a log that a running member had](O27-salvages-ran-ahead-of-the-clock.md) |
+| O28 | [Once etcd was lost, the history that a salvage gave up could fork or win](O28-a-forgotten-salvage-lost-to-the-old-history.md) |
+| O30 | [After one salvage under a clock past 2109, a returning holder deleted the only copy](O30-a-salvage-under-a-clock-past-2109.md) |
 | R4 | [One lost value brought hundreds of other keys' old values back](R4-one-lost-value-brought-old-values-back.md) |
 | R5 | [A changed byte in a log of 0.1.0 passed for a torn write](R5-a-changed-byte-in-an-old-log.md) |
 | R8 | [A new node on a rebooted host counted as a second machine beside that host's nodes that were down](R8-a-new-node-on-a-rebooted-host.md) |
