@@ -211,6 +211,7 @@ Many of these pages end with a narrower case that is left.
 | S1 | [A stranger who kept asking to renegotiate TLS froze the node](S1-tls-records-with-no-data.md) |
 | S2 | [A burst of TLS handshakes got a healthy node found down](S2-a-burst-of-handshakes.md) |
 | S3 | [A stranger could book all the turns for big commands](S3-strangers-booked-the-big-turns.md) |
+| T1 | [A walk that missed keys cut the probe short](T1-a-missed-walk-cut-the-probe-short.md) |
 | W1 | [A pause lifted the fence, and an older pipelined write won](W1-a-pause-lifted-the-fence.md) |
 | W2 | [`READONLY LOCAL` went backward after `SCAN`](W2-a-local-read-went-backward-after-scan.md) |
 | W3b | [A walk over the backups missed a restarting one's keys](W3b-a-walk-missed-a-restarting-backup.md) |

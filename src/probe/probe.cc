@@ -58,7 +58,7 @@ class Session {
     Result<> read = options_.read_back ? ReadEverything() : Result<>();
     totals_["read_back"] = options_.read_back && read;
     Print();
-    return read;
+    return read ? walks_ : read;
   }
 
  private:
@@ -100,7 +100,8 @@ class Session {
     }
     traffic.Drain();
     count();
-    return walker.verdict();
+    walks_ = walker.verdict();
+    return {};
   }
 
   Result<> ReadEverything() {
@@ -133,6 +134,8 @@ class Session {
   RealStage& stage_;
   RequestSource requests_;
   Json totals_;
+  // Reported last, because the read-back tells a lost key from a walk that missed it.
+  Result<> walks_;
   bool stopped_ = false;
 };
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from clients import installs
+from clients import conftest as installs
 from known.lab import Lab, within
 from known.marks import known, promised
 from known.wire import ask

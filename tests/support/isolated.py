@@ -47,10 +47,14 @@ class Job:
         lines = self._out.read_text().split("\n")[:-1]
         return json.loads(lines[-1]) if lines else {}
 
-    def finish(self):
-        """Ends the load, waits for the read-back, and returns what was printed."""
+    def end(self):
+        """Ends the load, waits for the read-back, and returns the exit code."""
         self._process.send_signal(signal.SIGTERM)
-        code = self._process.wait(300)
+        return self._process.wait(300)
+
+    def finish(self):
+        """Like end(), for a job that must succeed. Returns what was printed."""
+        code = self.end()
         assert code == 0, f"{self._out.stem} exited with {code}:\n{self.stderr()[-4000:]}"
         return self._out.read_text()
 

@@ -16,8 +16,8 @@ class Removal : public Script {
     return removed ? "removed" : removed.error().message;
   }
   // Leaves the process running.
-  void RemoveOnly(const std::string& name) {
-    for (int tries = 0; !Ask(name).value().finished; world.RunFor(100ms)) ASSERT_LT(++tries, 300);
+  void RemoveOnly(const std::string& name, int most_tries = 300) {
+    for (int tries = 0; !Ask(name).value().finished; world.RunFor(100ms)) ASSERT_LT(++tries, most_tries);
     world.RunFor(2s);
   }
   Result<AdminClient::Removal> Ask(const std::string& name) {
@@ -149,7 +149,7 @@ TEST_F(Removal, ANodeThatHasJustDiedIsNotRemovedOnTheWordOfAnOldReport) {
 
 TEST_F(Removal, OneThatEtcdForgetsCanBeDoneAgain) {
   const auto image = cluster.etcd().Snapshot();
-  RemoveOnly("write-2");
+  RemoveOnly("write-2", 100);
   cluster.etcd().RollBack(image);
   Start("control-1");
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));

@@ -1,0 +1,33 @@
+# Checks that the fixes of 0.3.0 have not had
+
+Each group of fixes should be attacked on a real cluster by a model that did not write it. That happened for clocks,
+founding and TLS, and for the first salvage fixes. It has **not** happened for status and zones, the scrub and `verify`,
+the log's fencing, pipelines and walks, drains, or O27, O28 and O30. Their testers began after the deadlines that they
+had been given as times of day, and ran nothing. A deadline should count from the tester's own start.
+
+## Changed tests
+
+Models read the changed tests of the log, the client protocol and drains, without running them. They left these points open.
+Nobody has read the changed tests of status, zones and disks, or that of [T1](bugs/T1-a-missed-walk-cut-the-probe-short.md).
+
+- The window and back-off of epoch changes (H1) have no test in the project that fails without them.
+- `ScanListsTheShardsOfTheNodeThatHadThisAddress` was removed, and its successor does not reuse an address (W3e).
+- `Succession.RestartedMembersCountOnly...` lost one `!IsFenced` assertion.
+- `fleet_run.cc` believes status about missing deep files, and does not look at the disks.
+- The log's fuzz target does not reach a damaged list of segments.
+- The probe follows `ASK` without limit, and closes its own connection after `CLUSTERDOWN`, which could hide a node that does not.
+- The walker's verdict passes with no whole walk.
+
+## Leads
+
+These come from reading, and none has been tried.
+
+- `Fence::Redeem` counts `ASKING` without matching it to a command, so concurrent retries on one connection might reorder writes.
+- `Fence::OnFailed` clears `down` on a later `MOVED`, so `ASK` may follow an outage.
+- An image of a running 0.1.0 node may pass for one that stopped in order, so D8 probably remains at that upgrade.
+- A segment that is moved out of `log/` keeps its link, and may take writes for about a second (X11).
+- A power cut with full disks may tear the lists of segments, which now counts as damage (X2).
+- On two machines, a death just after a change of leader may need an accepted loss.
+- Shards that only wait might fill the window of epoch changes.
+- Status may give a stale all-clear if an owner is paused while a holder is wiped, or if owners run 0.2.0.
+- A drain has not met a successor that keeps pausing or fills its disk, or the removal of a 0.2.0 node.
