@@ -7,9 +7,11 @@ had been given as times of day, and ran nothing. A deadline should count from th
 
 ## Changed tests
 
-Models read the changed tests of the log, the client protocol and drains, without running them. They left these points open.
-Nobody has read the changed tests of status, zones and disks, or that of [T1](bugs/T1-a-missed-walk-cut-the-probe-short.md).
+Models that did not write them read the changed tests of the log, the client protocol, status, zones and drains, without
+running them. Nobody has read that of [T1](bugs/T1-a-missed-walk-cut-the-probe-short.md). These points are open, and the first two make seeds less strict:
 
+- The simulator's operator salvages whenever status names a member's lost disk, without checking that one was lost.
+- It sets `least_zones` to 1 on any refusal that names that setting, so a false refusal goes unseen.
 - The window and back-off of epoch changes (H1) have no test in the project that fails without them.
 - `ScanListsTheShardsOfTheNodeThatHadThisAddress` was removed, and its successor does not reuse an address (W3e).
 - `Succession.RestartedMembersCountOnly...` lost one `!IsFenced` assertion.
@@ -31,3 +33,5 @@ These come from reading, and none has been tried.
 - Shards that only wait might fill the window of epoch changes.
 - Status may give a stale all-clear if an owner is paused while a holder is wiped, or if owners run 0.2.0.
 - A drain has not met a successor that keeps pausing or fills its disk, or the removal of a 0.2.0 node.
+- `HasRoom` ignores which machine or zone has the room, and the zone check of `remove` counts only live nodes.
+- `verify --without` lists the holders once, and the removal of a dead node may not wait for verification.
