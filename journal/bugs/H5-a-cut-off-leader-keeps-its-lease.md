@@ -1,19 +1,25 @@
-# H5. A leader that is cut from some nodes keeps its lease
-
-**Still open.** No fix has been tried.
+# H5. A leader that was cut from some nodes kept its lease
 
 **Found by** a model testing the log and the control plane.
 
-**How it showed** in 0.2.0. The leader of three controllers was cut from the write nodes, or only from the heir, and an
-owner died. Its shards were still down after 30 s. A leader that could open no connection blamed every node's
-`--advertise`, and never used a new node.
+**How it showed.** The leader of three controllers was cut from the write nodes, or only from the heir, and an owner died. Its shards were still down
+after 30 s. A leader that could open no connection blamed every node's `--advertise`, and never used a new node.
 
-**Cause.** A leader yields only if more nodes miss it than report to it (`src/control/state/election.cc`). Its own
-failed dials count only against the nodes (`src/control/nodes/address_check.cc`).
+**Cause.** A follower's challenge counted the nodes that had come to it, and the leader compared that with all that it heard. So it yielded only to a
+majority. Its own failed dials counted only against the nodes.
 
-**A way to fix it.** Yield, with backoff, when shards are stuck on nodes that a follower hears, or when most dials fail.
-Or let followers relay reports and maps.
+**Fix.** Both sides now count the same thing. A follower that can reach a node which the leader lacks asks every listed node (`Canvass`), and challenges with how many answer. The
+leader counts those that report and that it can dial, and names the ones that it can't dial to the other controllers (`Outreach`). Followers leave a free
+election key to a challenger that reaches more than they do. The same canvass fixes [R30](R30-cutting-off-the-leaders-zone.md).
 
-**Test.** `test_failover_happens_though_the_leader_is_cut_from_write_nodes` and
-`test_a_leader_that_can_open_no_connection_makes_way`, in `tests/known/test_control_plane.py`. They are expected to
-fail.
+**Tests.** `Leadership.LeaderCutOffFromSomeNodesMakesWayOnce`, `LeaderThatCanOpenNoConnectionMakesWay` and `StaysWhereNoOtherControllerIsInTouchWithMore`. The
+simulator gained `BlockDials` for the second. The three cases on real processes pass.
+
+**Cost.** Nothing while all are in touch. During a partition each follower sends up to 320 small requests a second. Three new messages and a field, all of which 0.2.0 ignores or declines.
+
+**Tried and dropped.**
+
+- Yielding to any challenge, with a growing pause. A follower that reaches only the one missing node would then lead again and again, each time for about 10 s with no failover.
+- Letting every node that knocked start a canvass. A frozen leader that woke found old reports in its sockets, and wrote a challenge for nothing. A plea now ends when the node says that it has a leader.
+
+**What is left.** If every controller lacks as many nodes, the leader stays, and a shard whose only possible heir it lacks waits for the partition to end. Relaying through followers would cover that.

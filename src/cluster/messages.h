@@ -84,6 +84,7 @@ struct CheckIn {
   Version version = 0;             // The cluster's, as far as the node knows.
   bool removed = false;            // A leader has told this process that it is removed, which etcd may have forgotten.
   std::vector<KnownEpoch> traces;  // With the epochs. See ControlLink::Host::Traces.
+  bool lost_leader = false;        // Its last report got no answer from a leader.
 };
 
 struct Admittance {
@@ -107,6 +108,25 @@ struct Refusal {
 
   Process process;
   std::string why;
+};
+
+// From a leader to a listed process that does not report, and may not know where to. It can answer over the same link.
+struct Introduction {
+  static constexpr std::string_view kName = "control.introduction";
+
+  Process process;
+};
+
+struct Allegiance {
+  NodeId node{};      // Zero if it no longer belongs to the cluster.
+  bool led = false;   // A leader answers its reports.
+  uint64_t term = 0;  // Of the leader that answered last.
+};
+
+// From a controller that does not lead. See control::Canvass.
+struct AskAllegiance {
+  static constexpr std::string_view kName = "control.ask_allegiance";
+  using Reply = Allegiance;
 };
 
 // Asks who is there.

@@ -28,6 +28,21 @@ Reporter::Reporter(Runtime& runtime, Peers& peers, std::vector<Address> controll
     if (refusal.process != peers_.self() || std::exchange(dismissed_, true)) return;
     hooks_.dismissed({.verdict = CheckInReply::Verdict::kRefused, .why = refusal.why});
   }));
+  peers_.Serve<AskAllegiance>(life_.Bind([this](const Process&, AskAllegiance, Responder<AskAllegiance> respond) {
+    respond(dismissed_ || removed_ ? Allegiance{} : Allegiance{peers_.self().node, !missed_, term()});
+  }));
+  // A leader that names another process works from an etcd that has never met this one, such as a copy's.
+  peers_.On<Introduction>(life_.Bind([this](const Process& from, const Introduction& introduction) {
+    if (introduction.process == peers_.self()) OnIntroduction(from.node);
+  }));
+  ReportSoon();
+}
+
+void Reporter::OnIntroduction(NodeId leader) {
+  if (!missed_ || introduced_ == leader) return;
+  runtime_.Count("link.introduced");
+  introduced_ = leader;
+  settled_ = sequence_;
   ReportSoon();
 }
 
@@ -44,7 +59,8 @@ void Reporter::Send() {
   if (check_in.epochs || sequence_ % kControllersListedEvery == 0) check_in.controllers = search_.controllers();
   check_in.leaderless = Leaderless();
   check_in.removed = removed_;
-  peers_.Call(peers_.Alias(search_.target()), check_in, kAnswerTimeout,
+  check_in.lost_leader = missed_ && term() != 0;
+  peers_.Call(introduced_.value_or(peers_.Alias(search_.target())), check_in, kAnswerTimeout,
               life_.Bind([this, sequence = sequence_](auto reply) { OnAnswer(sequence, std::move(reply)); }));
   SendAfter(runtime_.Now() < hurry_until_ ? kHurriedInterval : kReportInterval);
 }
@@ -61,9 +77,10 @@ void Reporter::OnAnswer(uint64_t sequence, Result<CheckInReply> reply) {
     return;
   }
   settled_ = sequence;
+  missed_ = false;
   search_.Found();
   if (reply->term != term()) {
-    runtime_.Log(Severity::kInfo, fmt::format("the controller at {} leads", ToString(search_.target())));
+    runtime_.Log(Severity::kInfo, fmt::format("{} leads", Target()));
   }
   if (Leaderless() || reply->wants_epochs || reply->wants_map) ReportSoon();
   answered_at_ = runtime_.Now();
@@ -81,14 +98,20 @@ void Reporter::OnAnswer(uint64_t sequence, Result<CheckInReply> reply) {
 
 void Reporter::OnMiss(const Redirect& redirect) {
   settled_ = sequence_;
+  missed_ = true;
   if (Leaderless() && runtime_.Now() >= complain_at_) {
     complain_at_ = runtime_.Now() + kComplaintInterval;
     runtime_.Log(Severity::kWarning,
                  fmt::format("no leading controller answers, so nothing can fail over; check --control, the secret "
                              "and etcd. {}: {}",
-                             ToString(search_.target()), redirect.why));
+                             Target(), redirect.why));
   }
+  introduced_.reset();
   SendAfter(search_.Missed(redirect.leader));
+}
+
+std::string Reporter::Target() const {
+  return introduced_ ? "a controller that called this node" : "the controller at " + ToString(search_.target());
 }
 
 bool Reporter::Leaderless() { return runtime_.Now() - answered_at_ > kLeaderlessAfter; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "cluster/leader_search.h"
@@ -13,7 +14,8 @@ namespace tercet {
 class Reporter {
  public:
   struct Hooks {
-    // Gets the leader's last reply, for what that wants. The reporter fills in `sequence` and `leaderless`.
+    // Gets the leader's last reply, for what that wants. The reporter fills in `sequence`, `leaderless` and
+    // `lost_leader`.
     Function<CheckIn(const CheckInReply&)> compose;
     // The leader has refused or removed this process. No more reports are sent.
     Callback<const CheckInReply&> dismissed;
@@ -35,18 +37,22 @@ class Reporter {
   void SendAfter(Duration delay);
   void OnAnswer(uint64_t sequence, Result<CheckInReply> reply);
   void OnMiss(const Redirect& redirect);
+  void OnIntroduction(NodeId leader);
   bool Leaderless();
+  std::string Target() const;
 
   Runtime& runtime_;
   Peers& peers_;
   Hooks hooks_;
   LeaderSearch search_;
+  std::optional<NodeId> introduced_;  // A leader that called first. Reports go there until one is missed.
   CheckInReply last_reply_;
   uint64_t sequence_ = 0;
   uint64_t settled_ = 0;  // Answers to reports up to this one say nothing new.
   Instant answered_at_;
   Instant hurry_until_;
   Instant complain_at_;
+  bool missed_ = false;
   bool dismissed_ = false;
   bool removed_ = false;
   Deferred soon_;

@@ -2,12 +2,13 @@
 
 #include <fmt/core.h>
 
-#include <map>
+#include <limits>
 #include <nlohmann/json.hpp>
 #include <utility>
 
 #include "cluster/map_step.h"
 #include "control/leader.h"
+#include "control/nodes/canvass.h"
 #include "control/state/election.h"
 #include "control/state/first_release_guard.h"
 #include "control/view/page.h"
@@ -22,8 +23,6 @@ namespace {
 constexpr Duration kReloadDelay = 100ms;
 // After records that can't be read, which another controller may be new enough for.
 constexpr Duration kAbstainFor = 5s;
-constexpr Duration kKnockLife = 3s;
-constexpr size_t kMaxKnocks = 20'000;
 constexpr size_t kDeletionsAtOnce = 128;  // etcd's limit.
 
 // The process: its port, its place in the election, and a Leader for as long as it is elected.
@@ -39,12 +38,14 @@ class Service : public Controller {
                          .suspect_after = options_.settings.suspect_after,
                          .versions = options_.build.versions}),
         watch_(runtime, peers_, *registry_, options_.build),
+        canvass_(runtime, peers_, *registry_),
         guard_(runtime, peers_, [this] { runtime_.Post(term_.Bind([this] { OnFirstRelease(); })); }),
         http_(runtime, [this](std::string_view path) { return Get(path); }),
         election_(runtime, *registry_, options_.advertise.value_or(options_.listen),
                   {.elected = [this](const Registry::Expect& key) { Load(key); },
                    .deposed = [this] { Retire(); },
                    .audience = [this] { return Audience(); },
+                   .deserted = [this](uint64_t term) { return canvass_.Deserted(term); },
                    .eligible = [this] { return memory_.verdict(); }}) {
     // The cluster id is left unset, so that a node of another cluster gets far enough to be told so.
     peers_.SetDirectory([this](NodeId node) { return leader_ ? leader_->AddressOf(node) : std::nullopt; });
@@ -53,11 +54,12 @@ class Service : public Controller {
     });
     peers_.Serve<CheckIn>([this](const Process&, const CheckIn& check_in, Responder<CheckIn> respond) {
       watch_.NoteControllers(check_in.controllers);
-      if (!leader_ && check_in.leaderless && knocks_.size() < kMaxKnocks) {
-        knocks_[check_in.node.process.node] = runtime_.Now();
-      }
+      if (check_in.leaderless || check_in.lost_leader) Plead(check_in.node, Canvass::Plea::kUnanswered);
       if (leader_) return leader_->OnCheckIn(check_in, std::move(respond));
       respond(CheckInReply{.redirect = Elsewhere()});
+    });
+    peers_.On<OutOfReach>([this](const Process&, const OutOfReach& message) {
+      for (const NodeInfo& node : message.nodes) Plead(node, Canvass::Plea::kUndialled);
     });
     peers_.Serve<AskEntry>([this](const Process& from, const AskEntry& ask, Responder<AskEntry> respond) {
       respond(leader_ ? leader_->OnAskEntry(from.node, ask)
@@ -83,7 +85,7 @@ class Service : public Controller {
 
  private:
   void Load(const Registry::Expect& election_key) {
-    knocks_.clear();
+    canvass_.Stop();
     elected_ = true;
     registry_->List(std::string(kStatePrefix), term_.Bind([this, election_key](const auto& items) {
       if (items) {
@@ -120,8 +122,8 @@ class Service : public Controller {
     if (records->cluster) guard_.Pass();
     ledger_ = std::make_unique<Ledger>(runtime_, *registry_, election_key, items,
                                        [this] { election_.StepDown("etcd no longer has its election key"); });
-    leader_ =
-        std::make_unique<Leader>(runtime_, peers_, options_, memory_, watch_, *ledger_, *records, election_.succeeds());
+    leader_ = std::make_unique<Leader>(runtime_, peers_, options_, memory_, watch_, *ledger_, *records,
+                                       Leader::Term{election_.term(), election_.succeeds()});
   }
 
   void OnFirstRelease() {
@@ -163,10 +165,13 @@ class Service : public Controller {
 
   Redirect Elsewhere() const { return elected_ ? Redirect{.why = "it is reading etcd"} : election_.redirect(); }
 
-  size_t Audience() {
-    if (elected_) return leader_ ? leader_->audience() : kMaxKnocks;
-    std::erase_if(knocks_, [now = runtime_.Now()](const auto& knock) { return now - knock.second > kKnockLife; });
-    return knocks_.size();
+  void Plead(const NodeInfo& node, Canvass::Plea plea) {
+    if (!elected_) canvass_.Plead(node, plea);
+  }
+
+  size_t Audience() const {
+    if (!elected_) return canvass_.reached();
+    return leader_ ? leader_->audience() : std::numeric_limits<size_t>::max();
   }
 
   HttpResponse Get(std::string_view path) {
@@ -210,13 +215,13 @@ class Service : public Controller {
   ClusterMemory memory_;
   Peers peers_;
   ControlWatch watch_;
+  Canvass canvass_;
   FirstReleaseGuard guard_;
   HttpServer http_;
   std::unique_ptr<FrontDoor> door_;
   bool elected_ = false;
   std::unique_ptr<Ledger> ledger_;
   std::unique_ptr<Leader> leader_;
-  std::map<NodeId, Instant> knocks_;  // When each node that can find no leader last came here.
   Election election_;
   Lifetime term_;
 };

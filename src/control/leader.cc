@@ -26,19 +26,20 @@ constexpr Duration kBalanceGapPerNode = 200us;
 }  // namespace
 
 Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory,
-               const ControlWatch& watch, Ledger& ledger, const Records& records, bool succeeds)
+               const ControlWatch& watch, Ledger& ledger, const Records& records, Term term)
     : runtime_(runtime),
       options_(options),
       memory_(memory),
       watch_(watch),
       ledger_(ledger),
-      succeeds_(succeeds),
-      term_(runtime.Random() | 1),
+      succeeds_(term.succeeds),
+      term_(term.id),
       arrival_at_(runtime.Now()),
       fleet_(options.settings.backup_copies, options.settings.least_zones),
       publisher_(runtime, peers, term_),
       shards_(runtime, ledger, fleet_, publisher_, options.settings.longest_walk),
       members_(runtime, peers, options.settings.suspect_after, {ledger, fleet_, publisher_, shards_}, records.nodes),
+      outreach_(runtime, peers, members_.roster(), members_.detector(), members_.addresses(), watch),
       balancer_(runtime, fleet_, shards_),
       upgrader_(runtime, ledger, members_.roster(), watch, options.build, cluster_),
       desk_(runtime, ledger, members_, shards_, upgrader_, [this] { return Look(); }),
@@ -53,6 +54,7 @@ Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options,
 
 void Leader::Tick() {
   members_.Tick();
+  outreach_.Tick();
   Advance();
   if (stage_ != Stage::kActing) return;
   if (MayBalance() && runtime_.Now() >= balance_at_) {
@@ -257,7 +259,7 @@ std::optional<Address> Leader::AddressOf(NodeId id) const {
 
 size_t Leader::audience() const {
   return runtime_.Now() - members_.detector().grew_at() < kAudienceSettlesAfter ? std::numeric_limits<size_t>::max()
-                                                                                : members_.detector().reporting();
+                                                                                : outreach_.InTouch();
 }
 
 // Operators

@@ -6,6 +6,7 @@
 #include "control/controller.h"
 #include "control/desk.h"
 #include "control/membership.h"
+#include "control/nodes/outreach.h"
 #include "control/shards/balancer.h"
 #include "control/state/cluster_memory.h"
 #include "control/upgrader.h"
@@ -16,8 +17,13 @@ namespace tercet::control {
 // have reported, and from then on keeps every shard placed.
 class Leader {
  public:
+  struct Term {
+    uint64_t id = 0;
+    bool succeeds = false;  // An earlier leader may have given nodes a cluster id that etcd has lost.
+  };
+
   Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options, ClusterMemory& memory,
-         const ControlWatch& watch, Ledger& ledger, const Records& records, bool succeeds);
+         const ControlWatch& watch, Ledger& ledger, const Records& records, Term term);
 
   void OnCheckIn(const CheckIn& check_in, Responder<CheckIn> respond);
   void OnLinkBroken(NodeId node) { members_.OnLinkBroken(node); }
@@ -58,7 +64,7 @@ class Leader {
   ClusterMemory& memory_;
   const ControlWatch& watch_;
   Ledger& ledger_;
-  const bool succeeds_;  // An earlier leader may have given nodes a cluster id that etcd has lost.
+  const bool succeeds_;
   uint64_t term_;
   Stage stage_ = Stage::kFounding;
   Instant stage_since_;
@@ -74,6 +80,7 @@ class Leader {
   Publisher publisher_;
   Shards shards_;
   Membership members_;
+  Outreach outreach_;
   Balancer balancer_;
   Upgrader upgrader_;
   Desk desk_;

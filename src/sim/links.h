@@ -21,6 +21,7 @@ class Links {
 
   void SetCut(HostId from, HostId to, bool cut);
   void SetIsolated(HostId host, bool isolated);
+  void BlockDials(HostId host) { hosts_[host].dials = false; }
   void SetPowered(HostId host, bool powered);
   void SetSlowness(HostId from, HostId to, Slowness slowness) { pairs_[{from, to}].slowness = slowness; }
   void SetSlowness(HostId host, Slowness slowness) { hosts_[host].slowness = slowness; }
@@ -28,6 +29,7 @@ class Links {
   void HealAll();
 
   bool Passes(HostId from, HostId to) const;
+  bool Connects(HostId from, HostId to) const { return hosts_[from].dials && Passes(from, to) && Passes(to, from); }
   // Runs `retry` shortly after the next time that any link is mended.
   void AwaitRepair(Task retry) { waiting_.push_back(std::move(retry)); }
   // Draws the latency of one packet, and gives the link's rate.
@@ -39,6 +41,7 @@ class Links {
   struct HostState {
     bool isolated = false;
     bool powered = true;
+    bool dials = true;
     Slowness slowness;
     uint64_t uplink_rate = 0;
     Instant uplink_free;

@@ -89,6 +89,7 @@ void Process::Own(std::shared_ptr<void> object) { objects_.push_back(std::move(o
 
 void Process::End(Crash crash) {
   if (!loop_.alive()) return;
+  final_counters_ = counters();
   disk_.Detach();
   network_.Shutdown(crash == Crash::kKill);
   loop_.Stop();

@@ -54,6 +54,8 @@ class Process final : public Runtime {
   Loop& loop() { return loop_; }
   Workers& workers() { return workers_; }
   const std::string& halt_reason() const { return halt_reason_; }
+  // Code that was on the stack when the process ended runs on against a dead disk, and what it counts did not happen.
+  const Counters& counted() const { return final_counters_ ? *final_counters_ : counters(); }
   void Own(std::shared_ptr<void> object);
   // Its objects may be on the stack, so they live on until the next event, or until Reap.
   void End(Crash crash);
@@ -71,6 +73,7 @@ class Process final : public Runtime {
   Workers workers_;
   std::vector<std::shared_ptr<void>> objects_;
   std::string halt_reason_;
+  std::optional<Counters> final_counters_;
 };
 
 }  // namespace tercet::sim

@@ -67,7 +67,7 @@ std::shared_ptr<Socket> ProcessNetwork::NewSocket(Address remote) {
 
 void ProcessNetwork::Dial(const std::shared_ptr<Socket>& socket, HostId target, uint16_t port) {
   if (socket->closed()) return;
-  if (!fabric_.links.Passes(host_, target) || !fabric_.links.Passes(target, host_)) {
+  if (!fabric_.links.Connects(host_, target)) {
     fabric_.links.AwaitRepair([this, socket, target, port] { Dial(socket, target, port); });
     return;
   }

@@ -150,6 +150,8 @@ void World::Heal(const Host& a, const Host& b) {
   impl_->fabric.links.SetCut(IdOf(b), IdOf(a), false);
 }
 
+void World::BlockDials(const Host& host) { impl_->fabric.links.BlockDials(IdOf(host)); }
+
 void World::Isolate(const Host& host, bool isolated) { impl_->fabric.links.SetIsolated(IdOf(host), isolated); }
 
 void World::SlowLink(const Host& a, const Host& b, Slowness slowness) {
@@ -179,7 +181,7 @@ Counters World::counters() const {
   Counters total;
   for (const auto& machine : impl_->machines) {
     for (const auto& process : machine->processes()) {
-      for (const auto& [name, count] : process->counters()) total[name] += count;
+      for (const auto& [name, count] : process->counted()) total[name] += count;
     }
   }
   return total;
@@ -189,7 +191,7 @@ uint64_t World::counter(std::string_view name) const {
   uint64_t total = 0;
   for (const auto& machine : impl_->machines) {
     for (const auto& process : machine->processes()) {
-      if (const auto found = process->counters().find(name); found != process->counters().end()) total += found->second;
+      if (const auto found = process->counted().find(name); found != process->counted().end()) total += found->second;
     }
   }
   return total;

@@ -80,6 +80,8 @@ class World {
   void Heal(const Host& a, const Host& b);
   // Cuts, or joins again, all the links of one host, apart from any cuts of single pairs.
   void Isolate(const Host& host, bool isolated = true);
+  // The connections that the host opens hang, as behind a packet filter. Others work. Until HealAll.
+  void BlockDials(const Host& host);
   // Both ways. Replaces the pair's last slowness.
   void SlowLink(const Host& a, const Host& b, Slowness slowness);
   // Slows all the links of one host.

@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "cluster/messages.h"
@@ -86,11 +87,58 @@ TEST_F(Leadership, LeaderCutOffFromEtcdIsSucceeded) {
   ExpectFailoverWithin(5s);
 }
 
-TEST_F(Leadership, LeaderCutOffFromTheNodesYields) {
+TEST_F(Leadership, LeaderCutOffFromTheNodesIsSucceeded) {
   const unsigned old = rig.Leader().value();
   for (const auto& [name, seat] : rig.seats()) rig.world.Partition(*seat.host, rig.controller(old));
   ExpectFailoverWithin(10s);
+  rig.world.RunFor(30s);
+  EXPECT_NE(rig.Leader(), old);
+  EXPECT_EQ(rig.world.counter("control.elected"), 2);
+}
+
+TEST_F(Leadership, LeaderCutOffFromSomeNodesMakesWayOnce) {
+  const unsigned old = rig.Leader().value();
+  for (const char* name : {"write-2", "write-3"}) rig.world.Partition(*rig[name].host, rig.controller(old));
+  ExpectFailoverWithin(10s);
+  rig.world.RunFor(60s);
   EXPECT_EQ(rig.world.counter("control.yielded"), 1);
+  EXPECT_EQ(rig.world.counter("control.elected"), 2);
+}
+
+TEST_F(Leadership, LeaderThatCanOpenNoConnectionMakesWay) {
+  const unsigned old = rig.Leader().value();
+  rig.world.BlockDials(rig.controller(old));
+  rig.Add("write-4");
+  EXPECT_TRUE(rig.Await([&] { return rig.Owned("write-4") == 16; }, 20s));
+  EXPECT_NE(rig.Leader(), old);
+}
+
+TEST_F(Leadership, StaysWhereNoOtherControllerIsInTouchWithMore) {
+  const unsigned old = rig.Leader().value();
+  for (unsigned i = 0; i < 3; ++i) rig.world.Partition(*rig[fmt::format("write-{}", i + 1)].host, rig.controller(i));
+  rig.world.RunFor(60s);
+  EXPECT_EQ(rig.Leader(), old);
+  EXPECT_EQ(rig.world.counter("control.elected"), 1);
+}
+
+TEST_F(Leadership, LeaderThatMostNodesHaveLostIsReplacedBeforeItsLeaseEnds) {
+  const unsigned old = rig.Leader().value();
+  rig.world.Isolate(rig.controller(old));
+  rig.etcd.Isolate(rig.controller(old).name(), true);
+  rig.etcd.SetDown(true);
+  rig.world.RunFor(1900ms);
+  rig.etcd.SetDown(false);
+  ExpectFailoverWithin(1900ms);
+}
+
+TEST(ChangeOfControllers, RunningNodesFollowOneThatTheyWereNeverToldOf) {
+  Rig rig({.write = 3});
+  ASSERT_TRUE(rig.AwaitHealthy());
+  rig.controller(0).CutPower();
+  rig.AddController();
+  rig.world.RunFor(45s);
+  rig.Kill("write-1");
+  EXPECT_TRUE(rig.Await([&] { return rig.Owned("write-1") == 0; }, 2s));
 }
 
 TEST_F(Leadership, OutageOfEtcdMovesNothingAndIsNamed) {

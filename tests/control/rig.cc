@@ -32,11 +32,7 @@ struct Download : StreamHandler {
 }  // namespace
 
 Rig::Rig(Shape shape) : shape_(shape), world(shape.seed), etcd(world) {
-  for (unsigned i = 0; i < shape.controllers; ++i) {
-    addresses_.push_back({fmt::format("control-{}", i), kPort});
-    controllers_.push_back({&world.AddHost(addresses_.back().host)});
-    StartController(i);
-  }
+  for (unsigned i = 0; i < shape.controllers; ++i) AddController();
   sim::Host& desk = world.AddHost("operator");
   operator_ = &desk.Boot();
   admin_ = Give(desk, std::make_shared<AdminClient>(*operator_, addresses_, kSecret));
@@ -44,6 +40,14 @@ Rig::Rig(Shape shape) : shape_(shape), world(shape.seed), etcd(world) {
        {std::pair("write", shape.write), {"merge", shape.merge}, {"backup", shape.backup}}) {
     for (unsigned i = 1; i <= count; ++i) Add(fmt::format("{}-{}", role, i));
   }
+}
+
+unsigned Rig::AddController() {
+  const auto index = static_cast<unsigned>(controllers_.size());
+  addresses_.push_back({fmt::format("control-{}", index), kPort});
+  controllers_.push_back({&world.AddHost(addresses_.back().host)});
+  StartController(index);
+  return index;
 }
 
 void Rig::StartController(unsigned index) {

@@ -39,6 +39,8 @@ class Rig {
   // Starts the controllers and the nodes.
   explicit Rig(Shape shape);
 
+  // Starts a controller that the nodes have not been told of, and returns its index.
+  unsigned AddController();
   void StartController(unsigned index);
   // As SIGTERM does. Returns once the process has ended.
   void StopController(unsigned index);

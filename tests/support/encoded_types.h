@@ -9,6 +9,7 @@
 #include "cluster/trial.h"
 #include "cluster/verify.h"
 #include "control/admin_messages.h"
+#include "control/nodes/canvass.h"
 #include "control/nodes/control_watch.h"
 #include "control/state/election.h"
 #include "control/state/records.h"
@@ -33,7 +34,7 @@ using EncodedTypes = std::tuple<
     control::ClusterRecord, control::NodeRecord, control::ShardRecord, control::Election::Claim,
     // Messages.
     Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, Echo, PingFor, LinkTrial,
-    control::AdminRequest, control::AskBuild,
+    control::AdminRequest, control::AskBuild, control::OutOfReach, Introduction, AskAllegiance,
     LogFrame, Seal, FetchRecords, AskStanding, CallRoll,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
     deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,

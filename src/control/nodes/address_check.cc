@@ -65,6 +65,11 @@ void AddressCheck::OnReport(const Node& node) {
   Dial(node.info(), trial);
 }
 
+bool AddressCheck::Fails(const Node& node) const {
+  const auto trial = trials_.find(node.info().process);
+  return !node.record.address_fault.empty() || (trial != trials_.end() && trial->second.misses + 1 >= kMissesToBlame);
+}
+
 void AddressCheck::Tick() {
   const Instant now = runtime_.Now();
   rechecks_left_ = kRechecksPerTick;

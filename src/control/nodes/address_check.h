@@ -22,6 +22,8 @@ class AddressCheck {
   // Records in the roster what is known of the node's address, and tries it again when that is due.
   void OnReport(const Node& node);
   void Tick();
+  // Whether the node is blamed for its address, or will be unless the next dial works.
+  bool Fails(const Node& node) const;
 
  private:
   struct Trial {

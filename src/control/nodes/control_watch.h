@@ -31,6 +31,11 @@ class ControlWatch {
 
   void NoteControllers(const std::vector<Address>& addresses);
 
+  template <class M>
+  void TellControllers(const M& message) const {
+    for (const auto& [name, mention] : mentions_) peers_.Send(peers_.Alias(mention.address), message);
+  }
+
   // The program of each controller that answers, by its address.
   const std::map<std::string, Build>& builds() const { return builds_; }
   // Whether nodes have named the controllers, and each of those has been asked.

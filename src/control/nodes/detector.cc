@@ -165,8 +165,7 @@ void Detector::SendProbe(Subject& subject) {
 void Detector::Tick() {
   const Instant now = runtime_.Now();
   const bool was_paused = now - std::exchange(ticked_at_, now) > kLateTick;
-  reporting_ = std::ranges::count_if(
-      subjects_, [now](const auto& entry) { return now - entry.second.reported_at <= kSilentAfter; });
+  reporting_ = std::ranges::count_if(subjects_, [this](const auto& entry) { return Reports(entry.second); });
   if (reporting_ > most_reporting_) {
     most_reporting_ = reporting_;
     grew_at_ = now;
@@ -240,7 +239,7 @@ void Detector::Judge(Subject& subject) {
     if (counts && !Contains(unreachable, id)) unreachable.push_back(id);
   }
 
-  Health health = subject.failed || now - subject.reported_at > kSilentAfter ? Health::kSilent : Health::kUp;
+  Health health = subject.failed || !Reports(subject) ? Health::kSilent : Health::kUp;
   if (subject.lost || subject.cut_off) health = Health::kDown;
   Finding& finding = subject.finding;
   if (health == finding.health && unreachable == finding.unreachable) return;
@@ -262,6 +261,8 @@ void Detector::NoteFall(Subject& subject) {
   const Instant now = runtime_.Now();
   subject.falls = now - std::exchange(subject.fell_at, now) > kFallsForgottenAfter ? 1 : subject.falls + 1;
 }
+
+bool Detector::Reports(const Subject& subject) const { return runtime_.Now() - subject.reported_at <= kSilentAfter; }
 
 bool Detector::Accused(const Subject& subject) const { return runtime_.Now() - subject.accused_at < kAccusationLife; }
 

@@ -54,8 +54,8 @@ class Detector {
   bool InDoubt(NodeId node) const;
   // Its neighbours hear it, but their pings do not come back in time. Its own reports are then stale, if any arrive.
   bool Choked(NodeId node) const { return Choked(subjects_.at(node)); }
-  size_t reporting() const { return reporting_; }
-  // When that last reached a new high.
+  bool Reports(NodeId node) const { return Reports(subjects_.at(node)); }
+  // When the number of nodes that do last reached a new high.
   Instant grew_at() const { return grew_at_; }
 
  private:
@@ -105,6 +105,7 @@ class Detector {
   void Accuse(Subject& accuser, Subject& accused);
   void DropStaleAccusations(Subject& accuser, bool all = false);
   void SetBroken(Subject& one, NodeId other, bool broken);
+  bool Reports(const Subject& subject) const;
   void SendProbe(Subject& subject);
   void ProbeUnaccused(Subject& subject);
   void Inquire();

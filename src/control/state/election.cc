@@ -15,11 +15,13 @@ constexpr Duration kLease = 2s;  // The shortest that etcd grants.
 // A little longer than the lease, which etcd restarts when it changes its own leader.
 constexpr Duration kPatience = 2500ms;
 constexpr Duration kSlow = 1s;
+// A node that has just come back may answer a follower before it reports to the leader.
+constexpr Duration kOutbidFor = 1s;
 constexpr Duration kTick = 250ms;
 constexpr Duration kComplaintInterval = 30s;
 
 std::string LeaderKey() { return fmt::format("{}leader", kElectionPrefix); }
-// Set by a follower that more nodes may be able to reach than can reach the leader.
+// Set by a follower that may be in touch with more nodes than the leader is.
 std::string ChallengeKey() { return fmt::format("{}challenge", kElectionPrefix); }
 
 bool IsWildcard(const Address& address) { return address.host == "0.0.0.0" || address.host == "::"; }
@@ -27,6 +29,10 @@ bool IsWildcard(const Address& address) { return address.host == "0.0.0.0" || ad
 const Registry::Item* FindItem(const std::vector<Registry::Item>& items, const std::string& key) {
   const auto found = std::ranges::find(items, key, &Registry::Item::key);
   return found == items.end() ? nullptr : &*found;
+}
+
+Election::Claim ClaimAt(const Registry::Item* item) {
+  return item != nullptr ? DecodeRecord<Election::Claim>(*item).value_or(Election::Claim{}) : Election::Claim{};
 }
 
 }  // namespace
@@ -88,14 +94,21 @@ void Election::OnObserved(const std::vector<Registry::Item>& items) {
   const Registry::Item* challenge = FindItem(items, ChallengeKey());
   if (!lease_) {
     Follow(holder, challenge);
-  } else if (holder == nullptr || holder->revision != revision_ ||
-             DecodeRecord<Claim>(*holder).value_or(Claim{}).controller != id_) {
+  } else if (holder == nullptr || holder->revision != revision_ || ClaimAt(holder).controller != id_) {
     StepDown("etcd no longer has its election key");
-  } else if (challenge != nullptr && DecodeRecord<Claim>(*challenge).value_or(Claim{}).audience > hooks_.audience() &&
-             challenge->revision > revision_) {
+  } else if (Outbid(challenge)) {
     runtime_.Count("control.yielded");
-    StepDown("more nodes can reach another controller", kLease);
+    StepDown("another controller is in touch with more nodes", kLease);
   }
+}
+
+bool Election::Outbid(const Registry::Item* challenge) {
+  if (challenge == nullptr || challenge->revision < revision_ || ClaimAt(challenge).audience <= hooks_.audience()) {
+    outbid_since_.reset();
+    return false;
+  }
+  outbid_since_ = outbid_since_.value_or(runtime_.Now());
+  return runtime_.Now() - *outbid_since_ >= kOutbidFor;
 }
 
 void Election::Follow(const Registry::Item* holder, const Registry::Item* challenge) {
@@ -104,24 +117,30 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
     redirect_ = {.why = eligible.error().message};
     return;
   }
-  const Claim claim = holder != nullptr ? DecodeRecord<Claim>(*holder).value_or(Claim{}) : Claim{};
+  const Claim claim = ClaimAt(holder);
   // Only one process can listen at an address, so a claim to this one's is its dead predecessor's.
   const bool inherited = std::exchange(first_look_, false) && claim.address == self_ && !IsWildcard(self_);
-  following_ = holder != nullptr && claim.controller != id_ && !inherited;
+  const bool another = holder != nullptr && claim.controller != id_ && !inherited;
+  succeeds_ = succeeds_ || another;
+  // Its lease may have seconds left, as etcd restarts every lease when it changes its own leader.
+  following_ = another && !hooks_.deserted(claim.term);
   if (following_) {
-    succeeds_ = true;
     redirect_ = {.why = fmt::format("the controller at {} leads", ToString(claim.address))};
     if (claim.address.port != 0 && !IsWildcard(claim.address)) redirect_.leader = claim.address;
     if (challenge == nullptr && hooks_.audience() > 0) Stake(ChallengeKey(), 0, [](int64_t, int64_t) {});
     return;
   }
   redirect_.leader.reset();
-  if (runtime_.Now() < stand_at_) return;
+  // The leader may have made way for that one.
+  const bool challenged = holder == nullptr && challenge != nullptr && ClaimAt(challenge).controller != id_ &&
+                          ClaimAt(challenge).audience > hooks_.audience();
+  if (runtime_.Now() < stand_at_ || challenged) return;
   redirect_.why = "the controllers are electing a leader";
   Stake(LeaderKey(), holder != nullptr ? holder->revision : 0, [this](int64_t lease, int64_t revision) {
     round_.Reset();
     lease_ = lease;
     revision_ = revision;
+    outbid_since_.reset();
     renewed_at_ = runtime_.Now();
     runtime_.Count("control.elected");
     runtime_.Log(Severity::kInfo, "leading");
@@ -144,7 +163,8 @@ void Election::Stake(const std::string& key, int64_t revision, Callback<int64_t,
       if (result) return staked(lease, *result);
       succeeds_ = true;  // Another may have won.
     };
-    const Claim claim{id_, self_, hooks_.audience()};
+    term_ = runtime_.Random() | 1;
+    const Claim claim{id_, self_, hooks_.audience(), term_};
     registry_.Commit({{key, revision}}, {{key, EncodeRecord(claim), *lease}}, round_.Bind(std::move(done)));
   };
   registry_.GrantLease(kLease + Slack(), round_.Bind(std::move(granted)));

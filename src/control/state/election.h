@@ -18,8 +18,10 @@ class Election {
   struct Hooks {
     Callback<Registry::Expect> elected;
     Task deposed;
-    // How many nodes report to this controller while it leads, or else have come to it for lack of a leader.
+    // How many nodes this controller is in touch with. One that follows counts only when the leader lacks some.
     Function<size_t()> audience;
+    // Whether most nodes have lost the leader of this term.
+    Function<bool(uint64_t)> deserted;
     // Fails while this controller must neither stand nor follow, as the election may be another cluster's.
     Function<Result<>()> eligible;
   };
@@ -30,6 +32,7 @@ class Election {
     uint64_t controller = 0;
     Address address;
     uint64_t audience = 0;
+    uint64_t term = 0;
   };
 
   Election(Runtime& runtime, Registry& registry, Address self, Hooks hooks);
@@ -40,6 +43,8 @@ class Election {
   void StepDown(std::string why, Duration pause = {});
   // Stops leading for good. `done` runs once etcd has dropped the election key, or has failed to.
   void Resign(Task done);
+  // Never zero, and drawn anew for each time that this controller leads.
+  uint64_t term() const { return term_; }
   // Whether etcd answers, and names another controller.
   bool following() const { return following_; }
   // Whether it knows of a term before this one, its own or another's.
@@ -54,6 +59,7 @@ class Election {
   void Follow(const Registry::Item* holder, const Registry::Item* challenge);
   // Puts this controller's claim at `key`, under a new lease.
   void Stake(const std::string& key, int64_t revision, Callback<int64_t, int64_t> staked);
+  bool Outbid(const Registry::Item* challenge);
   void Renew();
   Duration Slack() const;
   void OnTrouble(const Error& error);
@@ -64,6 +70,7 @@ class Election {
   Address self_;
   Hooks hooks_;
   uint64_t id_;
+  uint64_t term_ = 0;
   Redirect redirect_{.why = "the controller has just started"};
   bool following_ = false;
   bool succeeds_ = false;
@@ -76,6 +83,7 @@ class Election {
   // While leading.
   std::optional<int64_t> lease_;
   int64_t revision_ = 0;
+  std::optional<Instant> outbid_since_;
   Instant renewed_at_;
 
   Ticker ticker_;

@@ -26,7 +26,8 @@ Result<> Take(const Registry::Item& item, std::vector<T>& into) {
 }  // namespace
 
 std::string ClusterKey() { return fmt::format("{}cluster", kStatePrefix); }
-std::string NodeKey(NodeId node) { return fmt::format("{}nodes/{:016x}", kStatePrefix, static_cast<uint64_t>(node)); }
+std::string NodesPrefix() { return fmt::format("{}nodes/", kStatePrefix); }
+std::string NodeKey(NodeId node) { return fmt::format("{}{:016x}", NodesPrefix(), static_cast<uint64_t>(node)); }
 std::string ShardKey(ShardId shard) { return fmt::format("{}shards/{:05}", kStatePrefix, shard); }
 
 Result<Records> ParseRecords(const std::vector<Registry::Item>& items) {

@@ -55,6 +55,7 @@ struct Records {
 };
 
 std::string ClusterKey();
+std::string NodesPrefix();
 std::string NodeKey(NodeId node);
 std::string ShardKey(ShardId shard);
 
