@@ -8,7 +8,7 @@
 #include "base/slot.h"
 #include "resp/glob.h"
 #include "store/key.h"
-#include "store/paging.h"
+#include "store/steps.h"
 
 namespace tercet::resp {
 namespace {
@@ -16,8 +16,6 @@ namespace {
 // COUNT is a hint. Longer pages would hold up the event loop.
 constexpr uint64_t kMaxPageKeys = 10'000;
 constexpr uint64_t kMaxMatchSteps = 16'000'000;
-// No count of keys is kept, since plain writes don't look at what they replace. DBSIZE has to walk.
-constexpr uint64_t kMaxCountedKeys = 1'000'000;
 
 std::shared_ptr<Job> Refused(const Client& client, std::string_view error) {
   auto job = std::make_shared<Job>(client.protocol);
@@ -41,10 +39,16 @@ class RangeJob final : public Job {
 
   Outcome Run(std::span<const Row> rows, std::vector<Mutation>& /*changes*/) override {
     reply.Reserve(rows);
-    reply.Array(rows.size() * 2);
+    size_t count = 0;
+    for (const Row& row : rows) count += std::max<size_t>(row.bundled, 1);
+    reply.Array(count * 2);
     for (const Row& row : rows) {
-      reply.Bulk(row.key);
-      reply.Bulk(row.value);
+      if (row.bundled > 0) {
+        reply.Encoded(row.value);
+      } else {
+        reply.Bulk(row.key);
+        reply.Bulk(row.value);
+      }
     }
     return Outcome::kDone;
   }
@@ -66,7 +70,7 @@ bool ContinueAfter(KeyRange& range, std::string_view key, bool reverse) {
 
 std::shared_ptr<Job> MakeRange(Verb verb, Args args, const Client& client, const Context& context) {
   const bool prefix = verb == Verb::kPrefix;
-  Query query;
+  Query query{.bundles = true};
   std::optional<std::string_view> after;
   for (size_t i = prefix ? 2 : 3; i < args.size(); ++i) {
     const bool has_value = i + 1 < args.size();
@@ -128,18 +132,25 @@ class Walk : public Job {
   std::optional<ShardId> shard() const override { return place_.shard; }
 
   Query MakeQuery() const override {
-    return {.range = KeyRange{std::max(place_.from, bounds_.start), bounds_.end}, .limit = page(), .keys_only = true};
+    return {.range = KeyRange{std::max(place_.from, bounds_.start), bounds_.end},
+            .limit = page(),
+            .keys_only = true,
+            .step = StepSize{2 * kStepBytes, true}};
   }
 
   Outcome Run(std::span<const Row> rows, std::vector<Mutation>& /*changes*/) override {
-    bool shard_ended = rows.size() < page();
+    const Row* stop = !rows.empty() && rows.back().stops ? &rows.back() : nullptr;
+    if (stop != nullptr) rows = rows.first(rows.size() - 1);
+    const bool full = rows.size() == page();
     size_t seen = 0;
     while (seen < rows.size() && wanted_ > 0) wanted_ = Visit(rows[seen++].key) ? wanted_ - 1 : 0;
-    shard_ended &= seen == rows.size();
-    if (shard_ended) {
-      EndShard();
-    } else {
+    if (full || seen < rows.size()) {
       place_.from = Successor(rows[seen - 1].key);
+    } else if (stop != nullptr) {
+      place_.from = stop->key;
+      if (Pauses()) wanted_ = 0;
+    } else {
+      EndShard();
     }
     return Continue();
   }
@@ -155,6 +166,8 @@ class Walk : public Job {
   virtual bool Covers(ShardId shard, Instant began, const Context& context) const = 0;
   // Returns whether to go on.
   virtual bool Visit(const std::string& key) = 0;
+  // Whether it ends where a read has stopped short, and leaves the rest to another command.
+  virtual bool Pauses() const = 0;
   // Fills in the reply. `rest` is where the walk stopped, unless it reached the end.
   virtual void Finish(std::optional<CursorTable::Place> rest, Context& context) = 0;
 
@@ -209,6 +222,8 @@ class ScanJob final : public Walk {
     return context.whereabouts.Lists(shard, began);
   }
 
+  bool Pauses() const override { return true; }
+
   bool Visit(const std::string& key) override {
     if (GlobMatches(pattern_, key)) keys_.push_back(key);
     steps_ += key.size() * pattern_.size();
@@ -228,6 +243,7 @@ class ScanJob final : public Walk {
   uint64_t steps_ = 0;
 };
 
+// No count of keys is kept, since plain writes don't look at what they replace. DBSIZE has to walk.
 class CountJob final : public Walk {
  public:
   CountJob(const Client& client, Context& context) : Walk(client, context, {}) {}
@@ -236,10 +252,14 @@ class CountJob final : public Walk {
   bool Covers(ShardId shard, Instant /*began*/, const Context& context) const override {
     return context.topology.Holds(shard);
   }
-  bool Visit(const std::string& /*key*/) override { return ++count_ <= kMaxCountedKeys; }
+  bool Pauses() const override { return false; }
+
+  bool Visit(const std::string& /*key*/) override {
+    ++count_;
+    return true;
+  }
 
   void Finish(std::optional<CursorTable::Place> /*rest*/, Context& /*context*/) override {
-    if (count_ > kMaxCountedKeys) return reply.Error("ERR DBSIZE counts up to a million keys, and this node has more");
     reply.Integer(static_cast<int64_t>(count_));
   }
 
@@ -279,7 +299,7 @@ std::shared_ptr<Job> MakeScan(Verb verb, Args args, const Client& client, Contex
   if (verb == Verb::kScan) return MakeCursorScan(args, client, context);
   if (verb != Verb::kDbsize) return MakeRange(verb, args, client, context);
   auto job = std::make_shared<CountJob>(client, context);
-  job->Begin({.began = context.runtime.Now()}, kMaxCountedKeys + 1);
+  job->Begin({.began = context.runtime.Now()}, UINT64_MAX);
   return job;
 }
 

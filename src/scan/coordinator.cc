@@ -8,7 +8,7 @@
 namespace tercet {
 namespace {
 
-// A running scan may hold two replies' worth of rows. Others wait their turn, and past the second limit are refused.
+// A running scan holds its reply so far. Others wait their turn, and past the second limit are refused.
 constexpr size_t kMostRunning = 16;
 constexpr size_t kMostScans = 1024;
 constexpr Duration kAskAgainAfter = 50ms;
@@ -37,7 +37,7 @@ class ScanCoordinator::Impl {
   }
 
   void ReadThroughOwner(scan::ReadShard read, AnswerCallback done) {
-    AskOwner(std::move(read), shared_.runtime.Now() + scan::kTimeoutsPerScan * shared_.settings.request_timeout,
+    AskOwner(std::move(read), shared_.runtime.Now() + kTimeoutsPerScan * shared_.settings.request_timeout,
              std::move(done));
   }
 

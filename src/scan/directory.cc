@@ -7,7 +7,7 @@
 #include "scan/limits.h"
 #include "store/batch.h"
 #include "store/key.h"
-#include "store/paging.h"
+#include "store/steps.h"
 
 namespace tercet::scan {
 namespace {
@@ -175,19 +175,26 @@ void Directory::ListMore() {
 void Directory::ListFrom(ShardId shard, std::string start) {
   const Lifetime& life = content_->listing[shard];
   runtime_.After({}, life.Bind([this, &life, shard, start = std::move(start)] {
-    source_.Read(shard, {.range = KeyRange{start}, .limit = kKeysPerPage, .keys_only = true, .one_per_tag = true},
-                 life.Bind([this, shard](const Result<Answer>& page) { OnListed(shard, page); }));
+    source_.Read(shard,
+                 {.range = KeyRange{start},
+                  .limit = kKeysPerPage,
+                  .keys_only = true,
+                  .one_per_tag = true,
+                  .step = StepSize{kStepBytes, true}},
+                 life.Bind([this, shard](Result<Answer> page) { OnListed(shard, std::move(page)); }));
   }));
 }
 
-void Directory::OnListed(ShardId shard, const Result<Answer>& page) {
+void Directory::OnListed(ShardId shard, Result<Answer> page) {
   if (!page) return EndListing(shard, State::kUnlisted);
+  const std::optional<std::string> stop = TakeStop(page->rows);
   for (const Row& row : page->rows) Note(shard, StemOf(row.key));
   AddSeen();
   if (content_->states[shard] == State::kTooLarge) return EndListing(shard, State::kTooLarge);
   // The stem of a key with no tag has its shard searched whole, so it stands for tagged keys under it too.
-  std::string next = page->rows.size() < kKeysPerPage ? "" : RangeOf(StemOf(page->rows.back().key)).end;
-  if (!next.empty()) return ListFrom(shard, std::move(next));
+  std::string next = page->rows.empty() ? "" : RangeOf(StemOf(page->rows.back().key)).end;
+  if (stop) return ListFrom(shard, std::max(*stop, next));
+  if (page->rows.size() == kKeysPerPage && !next.empty()) return ListFrom(shard, std::move(next));
   runtime_.Count("scan.shard_listed");
   EndListing(shard, State::kListed);
 }

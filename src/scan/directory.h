@@ -72,7 +72,7 @@ class Directory {
   void AddSeen();
   void ListMore();
   void ListFrom(ShardId shard, std::string start);
-  void OnListed(ShardId shard, const Result<Answer>& page);
+  void OnListed(ShardId shard, Result<Answer> page);
   void EndListing(ShardId shard, State outcome);
 
   Runtime& runtime_;

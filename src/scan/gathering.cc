@@ -26,6 +26,10 @@ constexpr size_t kMostAsked = 64;
 constexpr Duration kFirstBackOff = 4ms;
 constexpr uint32_t kMostDoublings = 6;
 constexpr uint64_t kFirstSpareRows = 8;
+// A survey keeps the keys of the page, so it gives up on a longer one.
+constexpr size_t kMostSurveyedKeys = 32768;
+// Past this many bytes in the replies that a node is gathering, one that needs further steps is refused.
+constexpr uint64_t kMostPageBytes = 256 * kMiB;
 // After this many failed attempts a scan reads on the owners, in case a backup is the cause.
 constexpr uint32_t kMostTriesOnBackups = 2;
 
@@ -62,6 +66,7 @@ Gathering::Gathering(Coordination& shared, Query query, AnswerCallback done)
   const Duration deadline = kTimeoutsPerScan * shared_.settings.request_timeout;
   shared_.runtime.After(deadline, life_.Bind([this, deadline] {
     shared_.runtime.Count("scan.gave_up");
+    if (last_error_.message == ScanTooLong().message) return Finish(Fail(last_error_));
     Finish(Fail(
         last_error_.code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
         fmt::format("the scan got no snapshot of all shards in {:g} s: {}", Seconds(deadline), last_error_.message)));
@@ -186,7 +191,7 @@ void Gathering::OnLocated() {
     sizing_ = Sizing::kByTags;
     return CutInTurn();
   }
-  if ((few_tags_ && !must_survey_) || located_.empty()) return CutInTurn();
+  if ((few_tags_ && !must_survey_) || located_.empty() || survey_stopped_) return CutInTurn();
   shared_.runtime.Count("scan.surveyed");
   reach_.emplace(query_, spare_rows_, located_);
   AskSurvey();
@@ -201,12 +206,22 @@ void Gathering::AskSurvey() {
   }
   AskAll(
       sources_, Lane::kBulk, [this](const Party& source) { return reach_->Request(source.shards); },
-      [this](const Party& source, Survey::Reply reply) { return reach_->Add(source.shards, std::move(reply)); },
+      [this](const Party& source, Survey::Reply reply) {
+        survey_stopped_ |= reply.stopped;
+        return reach_->Add(source.shards, std::move(reply));
+      },
       &Gathering::OnSurveyed);
 }
 
 void Gathering::OnSurveyed() {
   reach_->EndRound();
+  survey_stopped_ |= reach_->key_count() > kMostSurveyedKeys && !reach_->open_shards().empty();
+  // Narrowing only spares writes. The whole range is cut instead, and the fetch passes what is in the way.
+  if (survey_stopped_) {
+    shared_.runtime.Count("scan.survey_stopped");
+    reach_.reset();
+    return CutInTurn();
+  }
   if (!reach_->open_shards().empty()) return AskSurvey();
   if (reach_->too_large()) return Finish(Fail(ReplyTooLarge()));
   narrowed_ = reach_->narrowed();
@@ -239,7 +254,7 @@ void Gathering::AskCut() {
   const Cut cut{.attempt = *attempt_,
                 .query = NarrowedQuery(),
                 .for_backups = on_backups_,
-                .keep_for = 2 * shared_.settings.request_timeout,
+                .keep_for = kTimeoutsPerScan * shared_.settings.request_timeout,
                 .hold_for = Doubled(kFirstHold + kRoundsPerHold * round_, conflicts_),
                 .surveyed = sizing_ == Sizing::kSurveyed};
   AskAll(
@@ -268,7 +283,7 @@ void Gathering::AskPin() {
   AskAll(
       sources_, Lane::kLive,
       [this](Party& source) {
-        return Pin{*attempt_, std::move(source.pieces), query_, 2 * shared_.settings.request_timeout,
+        return Pin{*attempt_, std::move(source.pieces), query_, kTimeoutsPerScan * shared_.settings.request_timeout,
                    sizing_ == Sizing::kSurveyed};
       },
       [](Party& source, Pin::Reply reply) {
@@ -280,7 +295,6 @@ void Gathering::AskPin() {
 
 void Gathering::AskCheckAndFetch() {
   steps_left_ = 2;
-  page_.emplace(query_);
   AskAll(
       owners_, Lane::kLive,
       [this](const Party& owner) {
@@ -291,28 +305,55 @@ void Gathering::AskCheckAndFetch() {
         return written_ ? Fail(Code::kOverloaded, "writes kept landing in the range") : Result<>();
       },
       &Gathering::OnCheckedOrFetched);
-  AskAll(
-      sources_, Lane::kBulk,
-      [this](const Party& source) {
-        return Fetch{*attempt_, source.ticket};
-      },
-      [this](const Party&, Fetch::Reply reply) {
-        page_->Add(std::move(reply.rows));
-        return Result<>();
-      },
-      &Gathering::OnCheckedOrFetched);
+  std::vector<Merge::Source> sources;
+  for (Party& source : sources_) {
+    auto step = [this, &source](StepSize size, AnswerCallback done) {
+      auto on_reply = [done = std::move(done)](Result<Fetch::Reply> reply) mutable {
+        done(std::move(reply).map([](Fetch::Reply&& fetched) { return Answer{std::move(fetched.rows)}; }));
+      };
+      Ask(source.node, Fetch{*attempt_, source.ticket, size, source.fetches++}, Lane::kBulk,
+          kRepeatBulkAfter + RoundOf(sources_.size()), std::make_shared<Responder<Fetch>>(std::move(on_reply)));
+    };
+    sources.push_back({*NarrowedQuery().range, step});
+  }
+  merge_.emplace(shared_.runtime, query_, std::move(sources), kMostAsked, shared_.merge_bytes);
+  page_.emplace(query_);
+  FetchStep();
+}
+
+void Gathering::FetchStep() {
+  merge_->Step({kStepBytes, true}, [this](Result<Answer> step) { OnFetched(std::move(step)); });
+}
+
+void Gathering::OnFetched(Result<Answer> step) {
+  if (!step) return Retry(std::move(step.error()));
+  const bool more = TakeStop(step->rows).has_value();
+  const uint64_t before = page_->bytes();
+  const Result<> added = page_->Add(std::move(step->rows), !more);
+  shared_.page_bytes += page_->bytes() - before;
+  if (!added) return Finish(Fail(added.error()));
+  if (!more) return OnCheckedOrFetched();
+  if (shared_.page_bytes > kMostPageBytes && page_->bytes() > kStepBytes) {
+    shared_.runtime.Count("scan.refused");
+    return Finish(Fail(Code::kOverloaded, "this node is gathering too many large scans"));
+  }
+  last_error_ = ScanTooLong();
+  FetchStep();
 }
 
 void Gathering::OnCheckedOrFetched() {
   if (--steps_left_ > 0) return;
+  for (size_t i = 0; i < sources_.size(); ++i) {
+    if (!merge_->Drained(i)) shared_.peers.Send(sources_[i].node, Release{*attempt_});
+  }
   attempt_.reset();
-  Result<std::vector<Row>> rows = page_->Take();
-  if (!rows) return Finish(Fail(rows.error()));
-  if (rows->size() == query_.limit) shared_.rows_per_tag = RowsPerTag(*rows);
-  if (rows->size() == query_.limit || !narrowed_) return Finish(Answer{std::move(*rows)});
+  const uint64_t count = page_->count();
+  std::vector<Row> rows = page_->Take();
+  if (count == query_.limit && count == rows.size()) shared_.rows_per_tag = RowsPerTag(rows);
+  if (count == query_.limit || !narrowed_) return Finish(Answer{std::move(rows)});
   shared_.runtime.Count("scan.widened");
   if (sizing_ == Sizing::kSurveyed) {
-    spare_rows_ = std::min<uint64_t>(4 * (spare_rows_ + query_.limit - rows->size()) + kFirstSpareRows, UINT32_MAX);
+    spare_rows_ = std::min<uint64_t>(4 * (spare_rows_ + query_.limit - count) + kFirstSpareRows, UINT32_MAX);
   }
   SurveyNextTime();
   last_error_ = {Code::kOverloaded, "keys kept being deleted from the range"};
@@ -322,6 +363,8 @@ void Gathering::OnCheckedOrFetched() {
 
 void Gathering::EndAttempt() {
   attempt_life_.Reset();
+  merge_.reset();
+  if (page_) shared_.page_bytes -= page_->bytes();
   page_.reset();
   if (!attempt_) return;
   for (const Party& owner : owners_) shared_.peers.Send(owner.node, Release{*attempt_});
@@ -332,7 +375,8 @@ void Gathering::EndAttempt() {
 }
 
 void Gathering::Retry(Error why) {
-  // A piece can be too large when the page is not, unless a survey has narrowed the range.
+  // Release 0.2.0 reads each piece whole, and one can be too large when the page is not, unless a survey has narrowed
+  // it.
   if (why.code == Code::kInvalid) {
     if (must_survey_ || sizing_ == Sizing::kSurveyed) return Finish(Fail(std::move(why)));
     SurveyNextTime();

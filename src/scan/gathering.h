@@ -8,12 +8,10 @@
 #include "cluster/cluster_map.h"
 #include "peer/peers.h"
 #include "scan/fan_out.h"
-#include "scan/page.h"
+#include "scan/merge.h"
 #include "scan/reach.h"
 
 namespace tercet::scan {
-
-inline constexpr int kTimeoutsPerScan = 4;
 
 // A node that a scan asks, and what about.
 struct Party {
@@ -21,6 +19,7 @@ struct Party {
   std::vector<ShardId> shards;
   std::vector<Piece> pieces;
   uint64_t ticket = 0;
+  uint64_t fetches = 0;
 };
 
 // What one node's scans share.
@@ -37,6 +36,8 @@ struct Coordination {
   std::optional<uint64_t> owners_version{};
   // As in the last full page. Zero before the first, or if its keys had no tags.
   double rows_per_tag = 0;
+  uint64_t merge_bytes = 0;
+  uint64_t page_bytes = 0;  // Of the replies that are being gathered.
 };
 
 // One scan across shards: locate, narrow a wide range to the page, cut, check and fetch, again and again until it
@@ -78,6 +79,8 @@ class Gathering {
   Result<> OnCut(Party& owner, Cut::Reply reply);
   void AskPin();
   void AskCheckAndFetch();
+  void FetchStep();
+  void OnFetched(Result<Answer> step);
   void OnCheckedOrFetched();
 
   Query NarrowedQuery() const;
@@ -99,6 +102,7 @@ class Gathering {
   bool few_tags_ = true;
   std::optional<std::vector<std::string>> first_tags_;
   bool must_survey_ = false;
+  bool survey_stopped_ = false;
   uint64_t spare_rows_ = 0;
   std::optional<Reach> reach_;
   Sizing sizing_ = Sizing::kNone;
@@ -112,7 +116,8 @@ class Gathering {
   Instant cut_after_;
   bool written_ = false;
   int steps_left_ = 0;
-  std::optional<Page> page_;
+  std::optional<Merge> merge_;  // Of `sources_`.
+  std::optional<Collector> page_;
   Lifetime attempt_life_;
   Lifetime life_;
 };

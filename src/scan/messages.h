@@ -47,12 +47,14 @@ struct Survey {
   };
   struct Reply {
     std::vector<std::vector<Key>> parts;
+    bool stopped = false;  // A part is incomplete, as it would have taken long.
   };
 
   KeyRange range;
   bool reverse = false;
   uint32_t limit = 0;  // For each part.
   std::vector<Part> parts;
+  bool may_stop = false;
 };
 
 // One read of a scan: a tag's share of the range, or all of the range in one shard.
@@ -106,7 +108,7 @@ struct Check {
   uint64_t ticket = 0;
 };
 
-// Read the snapshots, merge them, and let them go.
+// The next step of the merged snapshots. They are let go after the last.
 struct Fetch {
   static constexpr std::string_view kName = "scan.Fetch";
   struct Reply {
@@ -115,9 +117,11 @@ struct Fetch {
 
   uint64_t attempt = 0;
   uint64_t ticket = 0;
+  std::optional<StepSize> size;  // Release 0.2.0 sends none, and asks or answers with all rows at once.
+  uint64_t step = 0;             // How many came before.
 };
 
-// The attempt has failed. Only saves the wait for its cut and snapshots to expire.
+// The attempt has ended. Only saves the wait for its cut and snapshots to expire.
 struct Release {
   static constexpr std::string_view kName = "scan.Release";
 

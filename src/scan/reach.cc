@@ -25,7 +25,7 @@ void Reach::SetPerShard(uint64_t wish) {
 }
 
 Survey Reach::Request(const std::vector<ShardId>& shards) const {
-  Survey survey{narrowed().value_or(*query_.range), query_.reverse, per_shard_};
+  Survey survey{narrowed().value_or(*query_.range), query_.reverse, per_shard_, {}, true};
   for (const ShardId shard : shards) survey.parts.push_back({shard, after_[shard]});
   return survey;
 }

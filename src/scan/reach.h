@@ -23,6 +23,7 @@ class Reach {
 
   // The start of the query's range that holds the page. Nothing if it takes all of the range.
   std::optional<KeyRange> narrowed() const;
+  size_t key_count() const { return keys_.size(); }
   bool too_large() const { return too_large_; }
 
  private:

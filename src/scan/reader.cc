@@ -2,16 +2,8 @@
 
 #include "scan/fan_out.h"
 #include "scan/limits.h"
-#include "scan/page.h"
-#include "store/paging.h"
 
 namespace tercet {
-namespace {
-
-// Pieces that no survey has sized may each be as large as a reply.
-constexpr size_t kMostUnsizedReads = 16;
-
-}  // namespace
 
 ScanReader::ScanReader(Runtime& runtime, Peers& peers, ScanSource& source, Callback<uint64_t> on_release)
     : runtime_(runtime), source_(source) {
@@ -41,9 +33,14 @@ void ScanReader::Survey(scan::Survey survey, Responder<scan::Survey> respond) {
     auto range = after ? RangePast(survey.range, *after, survey.reverse) : survey.range;
     if (!range) return done({});
     source_.Read(shard,
-                 {.range = std::move(range), .limit = survey.limit, .reverse = survey.reverse, .keys_only = true},
+                 {.range = std::move(range),
+                  .limit = survey.limit,
+                  .reverse = survey.reverse,
+                  .keys_only = true,
+                  .step = survey.may_stop ? std::optional(StepSize{kStepBytes, true}) : std::nullopt},
                  [reply, i, done = std::move(done)](Result<Answer> answer) mutable {
                    if (!answer) return done(Fail(answer.error()));
+                   reply->stopped |= TakeStop(answer->rows).has_value();
                    for (Row& row : answer->rows) reply->parts[i].push_back({std::move(row.key), row.size});
                    done({});
                  });
@@ -65,10 +62,6 @@ void ScanReader::Pin(scan::Pin request, uint64_t ticket, Responder<scan::Pin> re
   Pins& pins = pins_[attempt];
   pins.ticket = ticket;
   pins.request = std::move(request);
-  // The pieces that come first in the scan's direction may make it needless to read the others.
-  std::ranges::sort(pins.request.pieces, [reverse = pins.request.query.reverse](const auto& a, const auto& b) {
-    return a.range.start != b.range.start ? Precedes(a.range.start, b.range.start, reverse) : a.shard < b.shard;
-  });
   pins.snapshots.resize(pins.request.pieces.size());
   runtime_.After(scan::KeptFor(pins.request.keep_for), pins.life.Bind([this, attempt] {
     runtime_.Count("scan.pin_expired");
@@ -98,24 +91,36 @@ void ScanReader::Fetch(scan::Fetch fetch, Responder<scan::Fetch> respond) {
     return respond(scan::Forgotten());
   }
   Pins& pins = found->second;
+  if (fetch.step != pins.steps) return respond(scan::Forgotten());
   if (std::exchange(pins.fetching, true)) return;  // A repeat.
-  auto page = std::make_shared<scan::Page>(pins.request.query);
-  auto read = [&pins, page](size_t i, scan::Done done) {
-    if (page->Excludes(pins.request.pieces[i].range)) return done({});
-    std::exchange(pins.snapshots[i], nullptr)->Read([page, done = std::move(done)](Result<Answer> answer) mutable {
-      if (!answer) return done(Fail(answer.error()));
-      page->Add(std::move(answer->rows));
-      done({});
-    });
-  };
-  auto finish = [this, attempt = fetch.attempt, page, respond = std::move(respond)](Result<> result) mutable {
-    respond(result.and_then([&page] { return page->Take(); }).map([](std::vector<Row> rows) {
-      return scan::Fetch::Reply{std::move(rows)};
-    }));
-    pins_.erase(attempt);
-  };
-  scan::FanOut(pins.snapshots.size(), pins.life.Bind(read), pins.life.Bind(std::move(finish)),
-               pins.request.surveyed ? scan::kWidestFanOut : kMostUnsizedReads);
+  if (!pins.merge) {
+    std::vector<scan::Merge::Source> sources;
+    for (size_t i = 0; i < pins.snapshots.size(); ++i) {
+      sources.push_back(
+          {pins.request.pieces[i].range, [snapshot = std::move(pins.snapshots[i])](StepSize size, AnswerCallback done) {
+             snapshot->Step(size, std::move(done));
+           }});
+    }
+    pins.merge.emplace(runtime_, pins.request.query, std::move(sources), scan::kWidestFanOut, merge_bytes_);
+  }
+  if (!fetch.size) return FetchAll(pins, Collector({}), std::move(respond));
+  pins.merge->Step(*fetch.size, [this, &pins, respond = std::move(respond)](Result<Answer> answer) mutable {
+    ++pins.steps;
+    pins.fetching = false;
+    if (!answer || answer->rows.empty() || !answer->rows.back().stops) pins_.erase(uint64_t{pins.request.attempt});
+    respond(std::move(answer).map([](Answer&& step) { return scan::Fetch::Reply{std::move(step.rows)}; }));
+  });
+}
+
+void ScanReader::FetchAll(Pins& pins, Collector rows, Responder<scan::Fetch> respond) {
+  pins.merge->Step({kStepBytes, true},
+                   [this, &pins, rows = std::move(rows), respond = std::move(respond)](Result<Answer> step) mutable {
+                     const bool more = step && TakeStop(step->rows);
+                     const Result<> added = step ? rows.Add(std::move(step->rows), !more) : Fail(step.error());
+                     if (added && more) return FetchAll(pins, std::move(rows), std::move(respond));
+                     pins_.erase(uint64_t{pins.request.attempt});
+                     respond(added.map([&rows] { return scan::Fetch::Reply{rows.Take()}; }));
+                   });
 }
 
 }  // namespace tercet

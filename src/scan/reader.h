@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "peer/peers.h"
+#include "scan/merge.h"
 #include "scan/messages.h"
 #include "store/snapshot.h"
 
@@ -37,15 +38,19 @@ class ScanReader {
     scan::Pin request;
     std::vector<std::unique_ptr<Snapshot>> snapshots;  // By piece.
     bool complete = false;
+    std::optional<scan::Merge> merge;
+    uint64_t steps = 0;  // That have been answered.
     bool fetching = false;
     Lifetime life;
   };
 
   void Survey(scan::Survey survey, Responder<scan::Survey> respond);
   void Fetch(scan::Fetch fetch, Responder<scan::Fetch> respond);
+  void FetchAll(Pins& pins, Collector rows, Responder<scan::Fetch> respond);
 
   Runtime& runtime_;
   ScanSource& source_;
+  uint64_t merge_bytes_ = 0;
   std::map<uint64_t, Pins> pins_;  // By attempt.
   std::shared_ptr<char> survey_token_ = std::make_shared<char>();
   Lifetime life_;

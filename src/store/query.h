@@ -23,6 +23,14 @@ struct KeyRange {
   bool Contains(std::string_view key) const { return key >= start && (end.empty() || key < end); }
 };
 
+// How much one step of a range may return. store/steps.h has the rest.
+struct StepSize {
+  uint32_t bytes = 0;
+  // The asker can't go on without this step. It then gets a row of any size, if that is the very first key that the
+  // range can hold. Otherwise a step stops before a row that does not fit, even with nothing read.
+  bool leads = false;
+};
+
 // A read of one shard: of `range` if there is one, and else of `keys`.
 struct Query {
   Strings keys;
@@ -41,6 +49,9 @@ struct Query {
   bool one_per_tag = false;
   // Empty, or one for each key: whether its row can do without `value`, though other keys' can't.
   std::vector<uint8_t> spares_value;
+  // A range's answer may stop short, at about this size or after a bounded amount of work, with a row that `stops`.
+  std::optional<StepSize> step;
+  bool bundles = false;  // A long range's answer may have rows that are `bundled`.
 
   bool WantsValue(size_t key) const { return !keys_only && (key >= spares_value.size() || spares_value[key] == 0); }
 };
@@ -52,6 +63,10 @@ struct Row {
   uint64_t size = 0;  // Of the value.
   std::optional<uint64_t> version;
   UnixMs forget_at = 0;  // If the key is gone and remembers its version.
+  bool stops = false;    // It is no key's row, but ends a step. `key` is the bound at which the unread part begins.
+  // Unless zero, it stands for so many live rows, whose keys and values are in `value` as bulk strings of RESP. A reply
+  // of millions of rows is then a few hundred buffers, which cost nothing to pass on, send or free.
+  uint32_t bundled = 0;
 
   bool DueAt(UnixMs time) const { return !live && version && forget_at <= time; }
   // Makes it the row as of `time`. Returns whether that changed it.

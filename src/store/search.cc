@@ -1,13 +1,16 @@
 #include "store/key_search.h"
 #include "store/merged_cursor.h"
-#include "store/paging.h"
 #include "store/range_source.h"
 #include "store/rows.h"
+#include "store/steps.h"
 
 namespace tercet {
 namespace {
 
 constexpr size_t kUsualRows = 64;  // About one meter.
+// A step passes about this many entries, in a few milliseconds. A long key counts as several.
+constexpr uint64_t kMostStepEntries = 32768;
+constexpr size_t kKeyBytesPerEntry = 512;
 
 class Searcher {
  public:
@@ -40,6 +43,10 @@ class Searcher {
       gap = IsTombstone(source.state()) ? gap + 1 : 0;
       const bool wanted =
           gap == 0 ? !RepeatsTag(source.key()) : keep_tombstones || (query_.marks_gaps && gap == Found::kMarkedGap);
+      if (query_.step && !FitsStep(source, wanted)) {
+        found_.rows.push_back(StopAt({source.key(), true}, query_.reverse));
+        break;
+      }
       if (wanted) {
         Row& row = found_.rows.emplace_back();
         row.key = source.key();
@@ -57,6 +64,21 @@ class Searcher {
   bool incomplete() const { return allowance_.incomplete(); }
 
  private:
+  // Counts the entry toward the step. A value's size is known before it is read.
+  bool FitsStep(const RangeSource& source, bool wanted) {
+    step_entries_ += 1 + source.key().size() / kKeyBytesPerEntry;
+    if (step_entries_ > kMostStepEntries) return false;
+    if (!wanted) return true;
+    const uint64_t value_bytes =
+        query_.keys_only ? 0
+                         : ParseState(source.state()).map([](const State& state) { return state.size; }).value_or(0);
+    step_bytes_ += StepBytes(source.key(), value_bytes);
+    if (step_bytes_ <= query_.step->bytes) return true;
+    const bool reverse = query_.reverse;
+    return query_.step->leads &&
+           ScanPlace{source.key(), true}.Bound(reverse) == ScanPlace::Of(*query_.range, reverse).key;
+  }
+
   bool RepeatsTag(std::string_view key) const {
     if (!query_.one_per_tag || found_.rows.empty()) return false;
     const std::string_view tag = TagPrefix(found_.rows.back().key);
@@ -132,6 +154,8 @@ class Searcher {
   Slab values_;
   Found found_;
   uint64_t answer_bytes_ = 0;
+  uint64_t step_entries_ = 0;
+  uint64_t step_bytes_ = 0;
 };
 
 }  // namespace

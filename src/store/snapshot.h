@@ -14,6 +14,8 @@ class Snapshot {
   // `done` may run before this returns, and runs even if the snapshot is destroyed first. It gets kStale if the deep
   // levels have moved past the snapshot.
   virtual void Read(AnswerCallback done) = 0;
+  // Takes the place of Read, for a range: gives its next rows. Call it again for as long as the answer `stops`.
+  virtual void Step(StepSize /*size*/, AnswerCallback done) { Read(std::move(done)); }
 };
 
 using SnapshotCallback = Callback<Result<std::unique_ptr<Snapshot>>>;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -14,26 +15,42 @@ namespace tercet {
 // Invariant: no key in such a range is live at the top's applied position.
 class DeadRanges {
  public:
-  // Part of a range in which no live key has been written since some position. A write that lands in it cuts off the
-  // end that a scan in its direction comes to last.
-  struct Unwritten {
-    KeyRange range;
+  // What has been written in the range of a scan since it was pinned.
+  struct Watch {
+    KeyRange scanned;  // What the scan has left after its last row.
+    KeyRange range;    // The same, but past many writes it loses the end that the scan comes to last.
     bool reverse = false;
-    bool empty = false;
+    std::set<std::string, std::less<>> written;  // The keys in `range` that have been made live.
+    std::optional<KeyRange> deleted;             // It holds every key in `scanned` that has been deleted.
+    std::optional<std::string> digging_at;       // The bound of a step under way, in a run of tombstones.
+
+    // The scan has come to a live row with this key.
+    void Pass(const std::string& key);
   };
 
   // Starts to watch the range of a scan, for as long as the result is held.
-  std::shared_ptr<const Unwritten> Watch(const KeyRange& range, bool reverse);
-  // Notes that `range` had no live key when `watch` began.
-  void Learn(const KeyRange& range, const Unwritten& watch);
+  std::shared_ptr<Watch> BeginWatch(const KeyRange& range, bool reverse);
+  // Notes that `range` had no live key when `watch` began. One that `took_steps` is not pushed out by those that did
+  // not.
+  void Learn(const KeyRange& range, const Watch& watch, bool took_steps);
   // What is left of `range` without the dead ranges, in the order of the keys.
   std::vector<KeyRange> Rest(const KeyRange& range);
+  // A range that holds the start of `unread`, in the direction of the scan, and had no live key when `watch` began.
+  std::optional<KeyRange> Ahead(const KeyRange& unread, const Watch& watch) const;
+  // Whether a scan is digging at this bound.
+  bool UnderWay(std::string_view bound, bool reverse) const;
 
   void OnApplied(std::string_view batch);
 
  private:
-  std::vector<Unwritten> dead_;  // Disjoint, the oldest first.
-  std::vector<std::weak_ptr<Unwritten>> watches_;
+  struct Dead {
+    KeyRange range;
+    bool reverse = false;  // A write that lands in it cuts off the end that a scan in this direction comes to last.
+    bool took_steps = false;
+  };
+
+  std::vector<Dead> dead_;  // Disjoint, the oldest first.
+  std::vector<std::weak_ptr<Watch>> watches_;
   uint64_t bytes_since_use_ = 0;
 };
 

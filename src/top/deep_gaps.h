@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "store/query.h"
+#include "store/steps.h"
 
 namespace tercet {
 
@@ -17,10 +17,10 @@ class DeepGaps {
  public:
   // Notes what lies before the first of `rows`, which answer a query of `range` for a pin at `position`.
   void Learn(KeyRange range, bool reverse, const std::vector<Row>& rows, LogIndex position) {
-    if (!rows.empty() && reverse) range.start = rows.front().key + '\0';
-    if (!rows.empty() && !reverse) {
-      if (rows.front().key.empty()) return;
-      range.end = rows.front().key;
+    if (!rows.empty()) {
+      std::string bound = ScanPlace{rows.front().key, !rows.front().stops}.Bound(reverse);
+      if (bound.empty()) return;
+      range = RangeFrom(range, std::move(bound), !reverse);
     }
     if (range.start.size() + range.end.size() > kMostKeyBytes) return;
     if (gaps_.size() == kMostGaps) gaps_.pop_front();

@@ -115,7 +115,7 @@ std::unique_ptr<Snapshot> ShardTop::Pin(Query query, DeepReader deep) {
   if (across_tags && !gaps_) gaps_ = std::make_shared<DeepGaps>();
   auto snapshot = pin(context_.runtime, {memtables.data(), memtables.size()},
                       {runs_, std::move(deep), floor_, applied_, time(), context_.rows, era_,
-                       across_tags ? gaps_ : nullptr, query.range ? dead_ : nullptr},
+                       across_tags ? gaps_ : nullptr, query.range ? dead_ : nullptr, context_.settings.request_timeout},
                       std::move(query));
   CountMemory();  // Reads build indexes.
   return snapshot;

@@ -27,6 +27,7 @@ struct LowerLevels {
   RowCache::Era era = 0;
   std::shared_ptr<DeepGaps> gaps;  // Of this era. Null for a read that stays inside one tag.
   std::shared_ptr<DeadRanges> dead;
+  Duration request_timeout{};
 
   // At floor 0 the top holds the whole log.
   bool needs_deep() const { return floor > 0; }

@@ -1,0 +1,51 @@
+#include "store/steps.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace tercet {
+namespace {
+
+// A value of this size is not worth copying, and a reply has few of them.
+constexpr size_t kLeastUnbundledBytes = 16 * kKiB;
+constexpr size_t kMostFramingBytes = 20;  // Of a key and a value.
+
+void AppendBulk(std::string& text, std::string_view item) {
+  text.append("$").append(std::to_string(item.size())).append("\r\n").append(item).append("\r\n");
+}
+
+}  // namespace
+
+Result<> Collector::Add(std::vector<Row> rows, bool last) {
+  count_ += rows.size();
+  for (const Row& row : rows) bytes_ += ReplyBytes(row);
+  if (bytes_ > kMaxRequestBytes) return Fail(ReplyTooLarge());
+  if (rows_.empty() && (last || !bundles_)) {
+    rows_ = std::move(rows);
+  } else if (!bundles_) {
+    std::ranges::move(rows, std::back_inserter(rows_));
+  } else {
+    for (auto next = rows.begin(); next != rows.end();) {
+      const auto large =
+          std::find_if(next, rows.end(), [](const Row& row) { return row.value.size() >= kLeastUnbundledBytes; });
+      if (large != next) Bundle({next, large});
+      next = large;
+      if (next != rows.end()) rows_.push_back(std::move(*next++));
+    }
+  }
+  return {};
+}
+
+void Collector::Bundle(std::span<const Row> rows) {
+  size_t most = 0;
+  for (const Row& row : rows) most += row.key.size() + row.value.size() + kMostFramingBytes;
+  std::string text;
+  text.reserve(most);
+  for (const Row& row : rows) {
+    AppendBulk(text, row.key);
+    AppendBulk(text, row.value.view());
+  }
+  rows_.push_back({.live = true, .value = Bytes(std::move(text)), .bundled = static_cast<uint32_t>(rows.size())});
+}
+
+}  // namespace tercet

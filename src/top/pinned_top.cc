@@ -1,0 +1,85 @@
+#include "top/pinned_top.h"
+
+#include <algorithm>
+
+#include "store/steps.h"
+
+namespace tercet {
+namespace {
+
+// The most memtable entries that one search gathers, on the loop and on a worker.
+constexpr size_t kMostEntriesOnLoop = 2048;
+constexpr size_t kMostEntries = 8192;
+
+using Entries = std::span<const Entry>;
+
+Entries Within(Entries entries, const KeyRange& range) {
+  const auto begin = std::ranges::lower_bound(entries, std::string_view(range.start), {}, &Entry::key);
+  if (range.end.empty()) return {begin, entries.end()};
+  return {begin, std::ranges::lower_bound(begin, entries.end(), std::string_view(range.end), {}, &Entry::key)};
+}
+
+struct Merged {
+  std::vector<Entry> entries;
+  std::optional<std::string_view> left_from;  // The first key that there was no room for.
+};
+
+// Merges `sources`, newest first, as far as the query's limit or `most` entries reach.
+Merged MergeToLimit(std::vector<Entries> sources, const Query& query, size_t most) {
+  const auto next_of = [&query](Entries source) { return query.reverse ? source.back() : source.front(); };
+  Merged merged;
+  for (uint32_t live = 0; (live < query.limit || query.one_per_tag) && !sources.empty();) {
+    Entry first = next_of(sources.front());
+    for (const Entries source : sources) {
+      if (Precedes(next_of(source).key, first.key, query.reverse)) first = next_of(source);
+    }
+    if (merged.entries.size() == most) {
+      merged.left_from = first.key;
+      break;
+    }
+    for (Entries& source : sources) {
+      if (next_of(source).key == first.key) source = source.subspan(query.reverse ? 0 : 1, source.size() - 1);
+    }
+    std::erase_if(sources, [](Entries source) { return source.empty(); });
+    merged.entries.push_back(first);
+    live += IsTombstone(first.state) ? 0 : 1;
+  }
+  if (query.reverse) std::ranges::reverse(merged.entries);
+  return merged;
+}
+
+}  // namespace
+
+bool PinnedTop::sorted() const {
+  return std::ranges::all_of(slices, [](const MemtableSlice& slice) { return !slice.older || slice.older->ready(); });
+}
+
+void PinnedTop::Sort() const {
+  for (const MemtableSlice& slice : slices) {
+    if (slice.older) slice.older->Get();
+  }
+}
+
+Result<Found> PinnedTop::Find(const Query& query, bool keep_tombstones, Io io) const {
+  std::vector<Entries> sources;
+  for (const MemtableSlice& slice : slices) {
+    sources.push_back(Within(slice.recent, *query.range));
+    if (slice.older) sources.push_back(Within(slice.older->Get(), *query.range));
+  }
+  std::erase_if(sources, [](Entries source) { return source.empty(); });
+  if (sources.size() < 2) return Search(sources.empty() ? Entries() : sources[0], *runs, query, keep_tombstones, io);
+  const Merged merged = MergeToLimit(std::move(sources), query, io.blocking ? kMostEntries : kMostEntriesOnLoop);
+  if (!merged.left_from) return Search(merged.entries, *runs, query, keep_tombstones, io);
+  if (!io.blocking) return Fail(Code::kWouldBlock, "the memtables hold many rows in the range");
+
+  // The runs say nothing of keys that the memtables' remaining entries may hide.
+  Row stop = StopAt({*merged.left_from, true}, query.reverse);
+  Query part = query;
+  part.range = RangeFrom(*query.range, stop.key, !query.reverse);
+  Result<Found> found = Search(merged.entries, *runs, part, keep_tombstones, io);
+  if (!found || found->cut_short || (!found->rows.empty() && found->rows.back().stops)) return found;
+  if (std::ranges::count(found->rows, true, &Row::live) < query.limit) found->rows.push_back(std::move(stop));
+  return found;
+}
+
+}  // namespace tercet
