@@ -38,9 +38,10 @@ class Connection::Handle final : public Stream {
     if (TakesOutput()) self_->output_.AppendShared(std::move(bytes));
   }
 
-  bool delivered() const override {
-    int unacknowledged = 0;
-    return queued_bytes() == 0 && ioctl(self_->socket_.get(), SIOCOUTQ, &unacknowledged) == 0 && unacknowledged == 0;
+  size_t undelivered_bytes() const override {
+    int in_kernel = 0;
+    if (ioctl(self_->socket_.get(), SIOCOUTQ, &in_kernel) != 0) in_kernel = 0;
+    return queued_bytes() + static_cast<size_t>(in_kernel);
   }
   size_t queued_bytes() const override {
     return self_->output_.size() + (self_->transport_ ? self_->transport_->held_output() : 0);

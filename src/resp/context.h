@@ -67,6 +67,9 @@ struct Client {
   std::string library;
   std::string library_version;
   bool quit = false;
+
+  // That library fails the commands that it has for a node, sent or not, once a map lacks the node.
+  bool is_node_redis() const { return library.starts_with("node-redis"); }
 };
 
 }  // namespace tercet::resp

@@ -37,7 +37,7 @@ bool Dispatcher::Dispatch(Args args) {
   } else if (command->group == Group::kScan) {
     if (HasMap()) RunScan(command->verb, args);
   } else if (command->group == Group::kServer) {
-    pipeline_.AddReply(RunServerCommand(command->verb, args, client_.protocol, context_));
+    pipeline_.AddReply(RunServerCommand(command->verb, args, client_, context_));
   } else {
     multi_.reset();
     pipeline_.AddReply(RunConnectionCommand(command->verb, args, client_, context_));
@@ -54,12 +54,25 @@ void Dispatcher::RunScan(Verb verb, Args args) {
   pipeline_.Add(std::move(job));
 }
 
+void Dispatcher::SpoilTransaction() {
+  if (!multi_) return;
+  multi_->job.reset();
+  multi_->charge.Clear();
+}
+
 void Dispatcher::Refuse(std::string_view error) {
-  if (multi_) {
-    multi_->job.reset();
-    multi_->charge.Clear();
-  }
+  SpoilTransaction();
   SendError(error);
+}
+
+void Dispatcher::Drop(Args args) {
+  const Command* command = args.empty() ? nullptr : FindCommand(args[0]);
+  if (command != nullptr && command->group == Group::kTransaction) {
+    multi_ = command->verb == Verb::kMulti ? std::make_unique<Multi>() : nullptr;
+  }
+  SpoilTransaction();
+  asking_ = false;
+  ++context_.commands_received;
 }
 
 // An EXEC ends its transaction even if it is refused itself.

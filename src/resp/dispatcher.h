@@ -21,6 +21,8 @@ class Dispatcher {
   [[nodiscard]] bool Dispatch(Args args);
   // Answers a command with an error. An open MULTI can then only be discarded.
   void Refuse(std::string_view error);
+  // Takes note of a command that the caller refuses, so that no part of its transaction is run. `args` may be empty.
+  void Drop(Args args);
 
   // About how many keys the command would work on.
   size_t Weight(Args args) const;
@@ -40,6 +42,7 @@ class Dispatcher {
   std::optional<Slot> CheckKeys(const Command& command, Args args);
   bool HasMap();
   bool TryPlainWrite(const Command& command, Args args, Slot slot);
+  void SpoilTransaction();
   void RunScan(Verb verb, Args args);
   void RunOnKeys(const Command& command, Args args);
   void Submit(std::shared_ptr<Job> job, Slot slot);

@@ -34,8 +34,8 @@ void Fence::Raise(Slot slot, bool write) {
 void Fence::OnFailed(Slot slot, bool write, const Error& error, Instant now) {
   if (error.code != Code::kMoved && error.code != Code::kUnavailable) return;
   Raise(slot, write);
-  slots_->down[slot] = error.code == Code::kUnavailable;
-  if (slots_->down[slot]) {
+  if (error.code == Code::kUnavailable) {
+    slots_->down[slot] = true;
     slots_->outage = error;
     slots_->outage_at = now;
   }
@@ -49,7 +49,11 @@ const std::string* Fence::Redirect(Slot slot) const {
 }
 
 void Fence::ForgetRedirects() {
-  if (slots_) slots_->redirects.clear();
+  if (!slots_) return;
+  std::erase_if(slots_->redirects, [this](const auto& entry) {
+    const auto found = slots_->asked.find(entry.first);
+    return found == slots_->asked.end() || found->second.overtaken == 0;
+  });
 }
 
 void Fence::OnAsk(Slot slot, bool write, Instant now) {

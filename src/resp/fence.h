@@ -20,20 +20,23 @@ namespace tercet::resp {
 // ASK, and reads its replies in order. Once a slot that had moved is here again, its commands are therefore answered
 // with ASK. Those that return behind ASKING pass, in their order, and the fence lifts with the last of them.
 //
-// After an outage it never lifts, and the connection is closed. Libraries follow ASK at once but leave CLUSTERDOWN to
-// the caller, so the later command would come first.
+// After an outage it never lifts, and the connection is closed. Libraries follow MOVED and ASK at once but leave
+// CLUSTERDOWN to the caller, so the later command would come first.
 class Fence {
  public:
   bool Holds(Slot slot, bool write) const { return slots_ && (write ? slots_->writes : slots_->reads)[slot]; }
   // Why the slot could not be served, unless it had only moved.
   const Error* Outage(Slot slot) const { return slots_ && slots_->down[slot] ? &slots_->outage : nullptr; }
-  // Whether it keeps the client from a slot that can be served, and only a new connection helps.
+  // Why a write was refused in an outage, if one was. What spans slots must not pass that.
+  const Error* LostWrite() const { return slots_ && (slots_->down & slots_->reads).any() ? &slots_->outage : nullptr; }
+  // Whether it keeps the client from a slot that can be served, here or elsewhere, and only a new connection helps.
   bool Obstructs(Instant now, const std::function<bool(Slot)>& serves) const;
 
   // Takes note of a command that has failed. Only an error that clients retry raises the fence.
   void OnFailed(Slot slot, bool write, const Error& error, Instant now);
   // Commands that were waiting when a slot was redirected are best sent the same way, even if the slot is back: a
-  // library would bring them home ahead of the first. The fence holds whenever these are forgotten.
+  // library would bring them home ahead of the first. So are those that were told ASK before it: asked again, they
+  // would return behind later ones. The fence holds whenever these are forgotten.
   void KeepRedirect(Slot slot, const std::string& reply) { slots_->redirects[slot] = reply; }
   const std::string* Redirect(Slot slot) const;
   void ForgetRedirects();

@@ -133,7 +133,11 @@ void Pipeline::Advance(Stream* output) {
   if (empty() || (output != nullptr && output->queued_bytes() >= kMaxQueuedOutputBytes)) return;
   Job* due = At(head_).job.get();
   if (due == nullptr) return;
-  if (due->state_ == Job::State::kParked || (due->kind == Job::Kind::kBarrier && due->state_ == Job::State::kWaiting)) {
+  const bool barrier = due->kind == Job::Kind::kBarrier && due->state_ == Job::State::kWaiting;
+  if (const Error* outage = barrier ? fence_.LostWrite() : nullptr) {
+    context_.runtime.Count("resp.read_fenced");
+    OnAnswer(*due, Fail(*outage));
+  } else if (barrier || due->state_ == Job::State::kParked) {
     StartRead(*due, true);
   }
 }
@@ -234,7 +238,7 @@ bool Pipeline::TurnsBack(Job& job) {
   context_.runtime.Count(write ? "resp.write_fenced" : "resp.read_fenced");
   const Error* outage = fence_.Outage(job.slot);
   const std::optional<std::string> ask = context_.topology.Ask(job.slot);
-  if (outage != nullptr && (ask || context_.topology.shard_count() == 0)) {
+  if (outage != nullptr) {
     job.Refuse(Refuse(job.slot, write, Error(*outage)));
   } else if (const std::string* redirect = fence_.Redirect(job.slot); ask && redirect != nullptr) {
     fence_.OnFailed(job.slot, write, {Code::kMoved}, context_.runtime.Now());

@@ -42,8 +42,8 @@ class RespServer::Impl final : public WriteListener {
   size_t connections() const { return context_.connections; }
   uint64_t commands() const { return context_.commands_received; }
 
-  bool idle() const {
-    return std::ranges::all_of(seats_, [](const Seat& seat) { return !seat.session || seat.session->idle(); });
+  bool Any(bool (*test)(const Session&)) const {
+    return std::ranges::any_of(seats_, [test](const Seat& seat) { return seat.session && test(*seat.session); });
   }
 
  private:
@@ -118,6 +118,16 @@ size_t RespServer::connections() const { return impl_->connections(); }
 
 uint64_t RespServer::commands() const { return impl_->commands(); }
 
-bool RespServer::idle() const { return impl_->idle(); }
+bool RespServer::idle() const {
+  return !impl_->Any([](const Session& session) { return !session.idle(); });
+}
+
+bool RespServer::has_client_midway() const {
+  return impl_->Any([](const Session& session) { return session.midway(); });
+}
+
+bool RespServer::has_fragile_client() const {
+  return impl_->Any([](const Session& session) { return session.client().is_node_redis(); });
+}
 
 }  // namespace tercet

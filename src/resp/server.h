@@ -31,6 +31,11 @@ class RespServer {
   uint64_t commands() const;
   // Whether every command received so far has been answered.
   bool idle() const;
+  // Whether a client that has had a write applied is in the middle of a pipeline. If its connection ended now, its
+  // library might send the whole of that again.
+  bool has_client_midway() const;
+  // Whether a client is connected that fails its commands if it finds the node gone, and so is worth waiting for.
+  bool has_fragile_client() const;
 
  private:
   class Impl;

@@ -77,10 +77,10 @@ void Config(Args args, const Context& context, Reply& reply) {
 
 }  // namespace
 
-Reply RunServerCommand(Verb verb, Args args, Protocol protocol, Context& context) {
-  Reply reply(protocol);
+Reply RunServerCommand(Verb verb, Args args, const Client& client, Context& context) {
+  Reply reply(client.protocol);
   if (verb == Verb::kCluster) {
-    context.topology.Describe(args, reply);
+    context.topology.Describe(args, client.is_node_redis(), reply);
   } else if (verb == Verb::kCommand) {
     DescribeCommands(args, reply);
   } else if (verb == Verb::kConfig) {

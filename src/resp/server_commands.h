@@ -11,6 +11,6 @@ namespace tercet::resp {
 inline constexpr std::string_view kRedisVersion = "7.2.0";
 
 // Runs a command of Group::kServer whose arity is right.
-Reply RunServerCommand(Verb verb, Args args, Protocol protocol, Context& context);
+Reply RunServerCommand(Verb verb, Args args, const Client& client, Context& context);
 
 }  // namespace tercet::resp

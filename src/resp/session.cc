@@ -16,7 +16,9 @@ constexpr size_t kHeavyKeys = 4096;
 constexpr Duration kTimePerHeavyKey = 2us;
 
 constexpr std::string_view kNotReading =
-    "ERR this connection sent too many commands without reading their replies, so none from this one on was run";
+    "-ERR this connection sent too many commands without reading their replies, so this one was not run\r\n";
+constexpr size_t kErrorBytesAtOnce = 256 * kKiB;
+constexpr Duration kDeliveryTick = 10ms;
 
 constexpr size_t kLargeMapBytes = 16 * kKiB;
 // A client that is far away, or does not read, holds up the others' maps no longer than this.
@@ -45,6 +47,7 @@ Session::Session(Context& context, SessionId id, std::unique_ptr<Stream> stream)
 
 size_t Session::OnInput(const Bytes& input) {
   ++inputs_;
+  if (answered_all()) dropping_ = false;
   const bool waited = std::exchange(backlog_, false) || input_.bytes() > 0 || input.size() > kShortReadBytes;
   if (!waited && pipeline_.empty()) pipeline_.fence().ForgetRedirects();
   const size_t consumed = Consume(input.view());
@@ -63,7 +66,9 @@ size_t Session::Consume(std::string_view input) {
     }
     const bool stranger = client_.access == Access::kNone;
     const Parsed parsed = parser_.Next(input.substr(consumed), !stranger, context_.words);
-    if (parsed.kind == Parsed::Kind::kCommand) {
+    if (parsed.kind == Parsed::Kind::kCommand && dropping_) {
+      Drop(context_.words.args);
+    } else if (parsed.kind == Parsed::Kind::kCommand) {
       const Args args = context_.words.args;
       write_waiting_ = !WaitsForMap(args) && !WaitsForHeavy(args) && !dispatcher_.Dispatch(args);
       if (write_waiting_ || yielded_) {
@@ -81,7 +86,7 @@ size_t Session::Consume(std::string_view input) {
     } else if (parsed.kind != Parsed::Kind::kNothing) {
       closing_ = parsed.kind == Parsed::Kind::kBroken;
       context_.runtime.Count(closing_ ? "resp.protocol_error" : "resp.request_too_large");
-      dispatcher_.Refuse(parsed.error);
+      Refuse(parsed.error);
     }
     consumed += parsed.size;
   }
@@ -90,6 +95,22 @@ size_t Session::Consume(std::string_view input) {
   input_.Set(context_.request_bytes, input.size() - consumed);
   if (paused_) stream_->PauseInput(!ReadsAhead());
   return consumed;
+}
+
+void Session::Refuse(std::string_view error) { dropping_ ? Drop({}) : dispatcher_.Refuse(error); }
+
+void Session::Drop(Args args) {
+  dispatcher_.Drop(args);
+  ++dropped_;
+  context_.wake(id_);
+}
+
+bool Session::AnswerDropped() {
+  const uint64_t before = dropped_;
+  for (; dropped_ > 0 && pipeline_.empty() && stream_->queued_bytes() < kErrorBytesAtOnce; --dropped_) {
+    stream_->Write(kNotReading);
+  }
+  return dropped_ != before;
 }
 
 void Session::Yield() {
@@ -153,7 +174,7 @@ size_t Session::AwaitRest(size_t size) {
   // Waiting for room could deadlock, with the memory full of halves of commands.
   if (!context_.RequestFits(size) && parser_.can_abandon()) {
     context_.runtime.Count("resp.request_refused");
-    dispatcher_.Refuse(kRequestsFull);
+    Refuse(kRequestsFull);
     return parser_.Abandon();
   }
   input_.Set(context_.request_bytes, size);
@@ -166,7 +187,7 @@ bool Session::OutputFull() const {
   return output_.bytes() >= (may_queue ? kMaxQueuedOutputBytes : kSmallBytes);
 }
 
-bool Session::HasRoom() const { return !yielded_ && !OutputFull() && pipeline_.has_room(); }
+bool Session::HasRoom() const { return !yielded_ && (dropping_ || (!OutputFull() && pipeline_.has_room())); }
 
 void Session::Pause(bool paused) {
   if (paused && !paused_) context_.runtime.Count("resp.input_paused");
@@ -179,7 +200,7 @@ void Session::Pause(bool paused) {
 }
 
 bool Session::ReadsAhead() const {
-  return OutputFull() && client_.access != Access::kNone && input_.bytes() < kMaxReadAheadBytes &&
+  return OutputFull() && !dropping_ && client_.access != Access::kNone && input_.bytes() < kMaxReadAheadBytes &&
          context_.request_bytes < kNodeRequestBytes / 2;
 }
 
@@ -206,12 +227,25 @@ void Session::Close() {
   context_.wake(id_);
 }
 
+// Input that reaches a closed socket makes the kernel throw away the replies that it still holds.
+void Session::CloseOnceDelivered() {
+  if (input_ended_ || client_.access == Access::kNone || stream_->delivered()) return Close();
+  output_.Clear();
+  if (std::exchange(awaits_delivery_, true)) return;
+  const Duration waited = context_.runtime.Now() - progress_at_;
+  context_.runtime.After(std::max(kDeliveryTick, waited / 10), life_.Bind([this] {
+    awaits_delivery_ = false;
+    context_.wake(id_);
+  }));
+}
+
 void Session::Step() {
   const uint64_t given = pipeline_.replies_given();
   pipeline_.Advance(stream_.get());
   if (!stream_) return;
-  if (closing_ && pipeline_.empty() && stream_->queued_bytes() == 0) return Close();
-  WatchOutput(pipeline_.replies_given() != given);
+  const bool wrote = AnswerDropped() || pipeline_.replies_given() != given;
+  if (closing_ && answered_all()) return CloseOnceDelivered();
+  WatchOutput(wrote);
   if (write_waiting_ && context_.backend.accepting()) write_waiting_ = false;
   if (paused_ && !write_waiting_ && HasRoom()) Pause(false);
   if (paused_) stream_->PauseInput(!ReadsAhead());
@@ -231,14 +265,19 @@ void Session::WatchOutput(bool wrote) {
 // may stop between two commands by chance, so that must be seen more than once, if a write could be repeated.
 void Session::CloseIfFencedForGood() {
   const bool in_pieces = std::exchange(in_pieces_, false) && pipeline_.has_written();
-  const auto serves = [this](Slot slot) { return context_.backend.Serves(slot); };
-  const bool due =
-      !closing_ && !paused_ && input_.bytes() == 0 && pipeline_.fence().Obstructs(context_.runtime.Now(), serves);
+  const auto serves = [this](Slot slot) { return context_.topology.Elsewhere(slot) || context_.backend.Serves(slot); };
+  const bool due = !closing_ && !paused_ && !dropping_ && input_.bytes() == 0 &&
+                   pipeline_.fence().Obstructs(context_.runtime.Now(), serves);
   ticks_fenced_ = due ? ticks_fenced_ + 1 : 0;
   if (ticks_fenced_ < (in_pieces ? kTicksBetweenCommands : 1)) return;
   context_.runtime.Count("resp.closed_to_lift_fence");
   closing_ = true;
   context_.wake(id_);
+}
+
+bool Session::midway() const {
+  return stream_ && pipeline_.has_written() && context_.runtime.Now() - progress_at_ < kStuckTimeout &&
+         (backlog_ || input_.bytes() > 0 || dropped_ > 0 || stream_->queued_bytes() > 0);
 }
 
 void Session::Tick() {
@@ -247,7 +286,9 @@ void Session::Tick() {
   CloseIfFencedForGood();
   const Instant now = context_.runtime.Now();
   if (client_.access != Access::kNone) trusted_at_ = now;
-  const uint64_t progress = inputs_ + pipeline_.replies_given() - stream_->queued_bytes();
+  // The kernel takes megabytes at a time, so the queue alone can stand still for long under a steady reader.
+  const size_t unsent = stream_->queued_bytes() > 0 ? stream_->undelivered_bytes() : 0;
+  const uint64_t progress = inputs_ + pipeline_.replies_given() - dropped_ - unsent;
   if (std::exchange(progress_, progress) != progress || write_waiting_) {
     progress_at_ = now;
   } else {
@@ -255,18 +296,15 @@ void Session::Tick() {
   }
   const bool hoards =
       context_.short_of_memory() && input_.bytes() + output_.bytes() + dispatcher_.queued_bytes() > kSmallBytes;
-  const bool lingers = closing_ && stream_->queued_bytes() > 0;
   const bool stuck = now - progress_at_ >= kStuckTimeout;
-  if (now - trusted_at_ >= kAuthTimeout || ((hoards || lingers) && stuck)) {
-    context_.runtime.Count("resp.connection_evicted");
-    Close();
-  } else if (stuck && paused_ && OutputFull() && !ReadsAhead()) {
-    // The client waits to send. Dropping the rest of its input lets it get to its replies, and then to the error.
+  if (stuck && paused_ && OutputFull() && !ReadsAhead() && client_.access != Access::kNone) {
     context_.runtime.Count("resp.pipeline_cut_off");
-    dispatcher_.Refuse(kNotReading);
-    closing_ = true;
+    dropping_ = true;
     progress_at_ = now;
     Pause(false);
+  } else if (now - trusted_at_ >= kAuthTimeout || (hoards && stuck)) {
+    context_.runtime.Count("resp.connection_evicted");
+    Close();
   }
 }
 

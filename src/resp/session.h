@@ -17,7 +17,10 @@ class Session final : public StreamHandler {
 
   Pipeline& pipeline() { return pipeline_; }
   bool waits_for_backend() const { return write_waiting_; }
-  bool idle() const { return pipeline_.empty() && (!stream_ || (!backlog_ && stream_->queued_bytes() == 0)); }
+  bool idle() const { return answered_all() && !(stream_ && backlog_); }
+  // Whether its client has had a write applied, and is still sending a pipeline or reading the replies to one.
+  bool midway() const;
+  const Client& client() const { return client_; }
   bool finished() const { return !stream_ && pipeline_.empty(); }
 
   // Does whatever has become possible.
@@ -31,7 +34,14 @@ class Session final : public StreamHandler {
   bool OnInputEnd() override;
   void OnClosed(const Error& why) override;
 
+  bool answered_all() const {
+    return pipeline_.empty() && (!stream_ || (dropped_ == 0 && stream_->queued_bytes() == 0));
+  }
   size_t Consume(std::string_view input);
+  void Refuse(std::string_view error);
+  void Drop(Args args);
+  // Returns whether it wrote anything.
+  bool AnswerDropped();
   // Makes room for a command that is `size` bytes or more. Returns the bytes to consume if it is refused instead.
   size_t AwaitRest(size_t size);
   void Yield();
@@ -51,6 +61,7 @@ class Session final : public StreamHandler {
   // Whether input is still taken in while commands are not.
   bool ReadsAhead() const;
   void Close();
+  void CloseOnceDelivered();
   void WatchOutput(bool wrote);
   void CloseIfFencedForGood();
 
@@ -69,9 +80,15 @@ class Session final : public StreamHandler {
   bool closing_ = false;        // No more commands will be taken.
   bool input_ended_ = false;    // Commands that were read ahead may be left.
   bool heavy_turn_ = false;     // The next command has had its wait.
-  size_t map_bytes_ = 0;        // What it has taken through the turnstile.
+  bool awaits_delivery_ = false;
+  size_t map_bytes_ = 0;  // What it has taken through the turnstile.
   Charge input_;
   Charge output_;
+
+  // A client that can't send the rest of its pipeline never gets to its replies. Until it has taken them all, its
+  // commands are only counted, and each gets an error. Were it cut off, its library would repeat the answered ones too.
+  bool dropping_ = false;
+  uint64_t dropped_ = 0;  // Those that have yet to get their error.
 
   // For closing a connection that is fenced.
   bool in_pieces_ = false;  // Since the last tick, some input has been left over.

@@ -112,11 +112,15 @@ std::map<NodeId, Primary> Primaries(const ClusterMap& map) {
   return primaries;
 }
 
-void Slots(const ClusterMap& map, Self /*self*/, Reply& reply) {
+std::vector<SlotRange> SlotRanges(const ClusterMap& map) {
   std::vector<SlotRange> shards = ShardRanges(map);
   EvenOutReplicas(shards);
   std::vector<SlotRange> ranges;
   for (SlotRange& range : shards) Extend(ranges, std::move(range));
+  return ranges;
+}
+
+void WriteRanges(const ClusterMap& map, const std::vector<SlotRange>& ranges, Reply& reply) {
   const auto add_node = [&](NodeId id) {
     const Address& address = map.nodes.at(id).address;
     reply.Array(4);
@@ -133,6 +137,22 @@ void Slots(const ClusterMap& map, Self /*self*/, Reply& reply) {
     add_node(range.owner);
     std::ranges::for_each(range.replicas, add_node);
   }
+}
+
+void Slots(const ClusterMap& map, Self /*self*/, Reply& reply) { WriteRanges(map, SlotRanges(map), reply); }
+
+// No other node is listed so: the client would wait for ever to connect to one that has ended meanwhile.
+void SlotsWithSelf(const ClusterMap& map, Self self, Reply& reply) {
+  std::vector<SlotRange> ranges = SlotRanges(map);
+  const auto lists_self = [self](const SlotRange& range) {
+    return range.owner == self.id || Contains(range.replicas, self.id);
+  };
+  const NodeInfo* node = map.Find(self.id);
+  if (node != nullptr && !ranges.empty() && std::ranges::none_of(ranges, lists_self)) {
+    ranges.push_back(node->role == Role::kWrite ? SlotRange{1, 0, self.id}
+                                                : SlotRange{1, 0, ranges.front().owner, {self.id}});
+  }
+  WriteRanges(map, ranges, reply);
 }
 
 void Shards(const ClusterMap& map, Self self, Reply& reply) {
@@ -249,23 +269,25 @@ struct View {
   void (*render)(const ClusterMap&, Self, Reply&);
 };
 
-constexpr std::array<View, 4> kAll = {{{"slots", Slots}, {"nodes", Nodes}, {"shards", Shards}, {"info", Info}}};
+constexpr std::array<View, 5> kAll = {
+    {{"slots", SlotsWithSelf}, {"slots", Slots}, {"nodes", Nodes}, {"shards", Shards}, {"info", Info}}};
 
 }  // namespace
 
 size_t Topology::LastSize(Args args) const {
   if (args.size() != 2 || !Is(args[0], "cluster")) return 0;
+  size_t size = 0;
   for (size_t i = 0; i < kViews; ++i) {
-    if (Is(args[1], kAll[i].name)) return std::max(resp2_[i].reply.size(), resp3_[i].reply.size());
+    if (Is(args[1], kAll[i].name)) size = std::max({size, resp2_[i].reply.size(), resp3_[i].reply.size()});
   }
-  return 0;
+  return size;
 }
 
-void Topology::Describe(Args args, Reply& reply) {
+void Topology::Describe(Args args, bool list_self, Reply& reply) {
   static_assert(kAll.size() == kViews);
   if (args.size() == 3 && Is(args[1], "keyslot")) return reply.Integer(SlotOf(args[2]));
   if (args.size() == 2 && Is(args[1], "myid")) return reply.Bulk(ClientId(self_));
-  for (size_t i = 0; i < kViews && args.size() == 2; ++i) {
+  for (size_t i = list_self ? 0 : 1; i < kViews && args.size() == 2; ++i) {
     if (!Is(args[1], kAll[i].name)) continue;
     Rendered& rendered = (reply.protocol() == Protocol::kResp3 ? resp3_ : resp2_)[i];
     if (rendered.reply.empty() || rendered.version != map_.version) {
@@ -302,9 +324,12 @@ std::string Topology::Refusal(const Error& error, Slot slot) const {
 
 std::optional<std::string> Topology::Ask(Slot slot) const {
   const NodeInfo* self = map_.Find(self_);
-  if (self == nullptr || self->role != Role::kWrite || map_.shards.empty()) return std::nullopt;
-  if (OwnedElsewhere(map_, ShardOf(slot, shard_count()), self_)) return std::nullopt;
+  if (self == nullptr || self->role != Role::kWrite || map_.shards.empty() || Elsewhere(slot)) return std::nullopt;
   return fmt::format("ASK {} {}:{}", slot, self->address.host, self->address.port);
+}
+
+bool Topology::Elsewhere(Slot slot) const {
+  return !map_.shards.empty() && OwnedElsewhere(map_, ShardOf(slot, shard_count()), self_);
 }
 
 bool Topology::MayBeStale() const {

@@ -43,12 +43,20 @@ std::vector<NodeId> Neighbourhood::Nodes() const {
   return nodes;
 }
 
-bool Neighbourhood::Votes() const {
-  bool votes = false;
+bool Neighbourhood::Any(const std::function<bool(const Placement&)>& test) const {
+  bool found = false;
   for (const ShardId shard : shards_) {
-    ForEachPlacement(map_.shards[shard], [&](const Placement& placement) { votes |= Names(placement.members, self_); });
+    ForEachPlacement(map_.shards[shard], [&](const Placement& placement) { found |= test(placement); });
   }
-  return votes;
+  return found;
+}
+
+bool Neighbourhood::Votes() const {
+  return Any([this](const Placement& placement) { return Names(placement.members, self_); });
+}
+
+bool Neighbourhood::Owns() const {
+  return Any([this](const Placement& placement) { return placement.owner().node == self_; });
 }
 
 }  // namespace tercet

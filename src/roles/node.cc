@@ -32,6 +32,8 @@ constexpr Duration kLastWritesTake = 500ms;
 constexpr Duration kLeaveTick = 20ms;
 // A node that has no shard left stays until clients have sent it nothing for this long.
 constexpr Duration kLeaveLinger = 500ms;
+// A pipeline may seem to have ended for a few ticks, between two pieces of it.
+constexpr Duration kPipelineGap = 100ms;
 constexpr Duration kLongestFinish = 300ms;
 
 Result<Identity> IdentityFor(Runtime& runtime, const NodeOptions& options) {
@@ -135,10 +137,15 @@ class RunningNode final : public Node, ControlLink::Host {
           const uint64_t commands = clients_ ? clients_->commands() : 0;
           if (std::exchange(seen, commands) != commands || neighbourhood_.Votes()) needed = now;
           context_.closing = now - began > kLongestLeave - kLastWritesTake;
-          const bool free = now - needed > kLeaveLinger && (!clients_ || clients_->idle());
-          if (done && (free || now - began > kLongestLeave)) Finish(std::exchange(done, nullptr));
+          if (clients_ && clients_->has_client_midway() && !neighbourhood_.Owns()) stays_until_ = now + kPipelineGap;
+          const bool free =
+              now - needed > kLeaveLinger && (!clients_ || (clients_->idle() && !clients_->has_fragile_client()));
+          const bool due = stays_for_pipeline() ? now - began > kLongestStay : free || now - began > kLongestLeave;
+          if (done && due) Finish(std::exchange(done, nullptr));
         });
   }
+
+  bool stays_for_pipeline() const override { return stays_until_ && runtime_.Now() < *stays_until_; }
 
   const ClusterMap& map() const override { return control_.map(); }
 
@@ -333,6 +340,7 @@ class RunningNode final : public Node, ControlLink::Host {
   Ticker set_aside_ticker_{runtime_, 2s, [this] { CountSetAside(); }};
   Ticker neighbour_ticker_{runtime_, 1s, [this] { checkup_.SetNeighbours(Neighbours()); }};
   std::unique_ptr<Ticker> leave_ticker_;
+  std::optional<Instant> stays_until_;
   Task on_finished_;
   Lifetime life_;
 };

@@ -51,8 +51,9 @@ class Stream {
   virtual void Write(std::string_view bytes) = 0;
   virtual void WriteShared(Bytes bytes) = 0;
   virtual size_t queued_bytes() const = 0;
-  // Whether the other machine has acknowledged all that was written. It costs a system call.
-  virtual bool delivered() const = 0;
+  // What was written, and the other machine has not acknowledged. It costs a system call.
+  virtual size_t undelivered_bytes() const = 0;
+  bool delivered() const { return undelivered_bytes() == 0; }
   // While paused the socket is not read. On resuming, the unconsumed input is offered again.
   virtual void PauseInput(bool paused) = 0;
   // Says that the handler can't go on before the unconsumed input is `bytes` long, so that one buffer can take it.

@@ -24,7 +24,7 @@ class Socket::Handle final : public Stream {
   void Write(std::string_view bytes) override { socket_->Write(bytes); }
   void WriteShared(Bytes bytes) override { socket_->Write(bytes.view()); }
   size_t queued_bytes() const override { return socket_->queued_.size() - socket_->queued_sent_; }
-  bool delivered() const override { return queued_bytes() == 0 && socket_->Acknowledged(); }
+  size_t undelivered_bytes() const override { return queued_bytes() + socket_->Unacknowledged(); }
   void PauseInput(bool paused) override {
     if (std::exchange(socket_->input_paused_, paused) && !paused) OfferAgain();
   }
@@ -150,14 +150,18 @@ void Socket::Transmit() {
     Packet packet = std::move(under_way_.front());
     under_way_.pop_front();
     last_arrival_ = scheduler_.now();
+    last_arrival_bytes_ = packet.bytes.size();
     peer_->Receive(std::move(packet));
   }
 }
 
 // The acknowledgement travels behind whatever the peer had sent before.
-bool Socket::Acknowledged() const {
-  return peer_ && under_way_.empty() && links_.Passes(peer_->host_, host_) &&
-         (peer_->under_way_.empty() || peer_->under_way_.front().sent > last_arrival_);
+size_t Socket::Unacknowledged() const {
+  const bool answered = peer_ && links_.Passes(peer_->host_, host_) &&
+                        (peer_->under_way_.empty() || peer_->under_way_.front().sent > last_arrival_);
+  size_t bytes = answered ? 0 : last_arrival_bytes_;
+  for (const Packet& packet : under_way_) bytes += packet.bytes.size();
+  return bytes;
 }
 
 void Socket::Receive(Packet packet) {

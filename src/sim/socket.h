@@ -48,7 +48,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void Close(std::optional<Kind> last_packet);
   void Send(Kind kind, std::string bytes);
   void Transmit();
-  bool Acknowledged() const;
+  size_t Unacknowledged() const;
   void Receive(Packet packet);
 
   void RequestRead(Duration delay);
@@ -73,6 +73,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::list<Packet> under_way_;
   Instant link_free_;
   Instant last_arrival_;
+  size_t last_arrival_bytes_ = 0;
   bool stalled_ = false;
   bool reset_sent_ = false;
 

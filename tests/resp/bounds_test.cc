@@ -105,20 +105,47 @@ TEST_F(Bounds, APipelineIsServedThoughItIsAllSentBeforeAnyReplyIsRead) {
   EXPECT_EQ(Held("request_bytes"), 0);
 }
 
-TEST_F(Bounds, APipelineThatIsTooLongForThatEndsWithAnError) {
-  const std::string value(kMiB, 'v');
-  client.StopReading(true);
-  for (size_t i = 0; i < (kMaxReadAheadBytes + 3 * kMaxQueuedOutputBytes) / kMiB; ++i) {
-    client.SendRaw(EncodeCommand({"ECHO", value}));
+class TooLongPipeline : public Bounds {
+ protected:
+  static constexpr size_t kEchoes = (kMaxReadAheadBytes + 3 * kMaxQueuedOutputBytes) / kMiB;
+
+  // Sends the echoes and then `last`, and only then reads the replies to the echoes.
+  void Run(const Strings& last) {
+    const std::string value(kMiB, 'v');
+    client.StopReading(true);
+    for (size_t i = 0; i < kEchoes; ++i) client.SendRaw(EncodeCommand({"ECHO", value}));
+    for (const std::string& line : last) client.Send(line);
+    ASSERT_TRUE(world.RunUntil([this] { return client.sent_all(); }, 2 * kStuckTimeout));
+    world.RunFor(2 * kStuckTimeout);
+    EXPECT_LT(Held("request_bytes"), kMiB);
+    client.StopReading(false);
+    size_t served = 1;
+    while (client.Next().text == value) ++served;
+    EXPECT_GT(served, kMaxQueuedOutputBytes / kMiB);
+    EXPECT_THAT(client.Next(kEchoes - served + last.size()), Each(HasSubstr("without reading their replies")));
   }
-  client.Send("SET k v");
-  ASSERT_TRUE(world.RunUntil([this] { return client.sent_all(); }, 2 * kStuckTimeout));
+};
+
+TEST_F(TooLongPipeline, GetsAnErrorForEachCommandThatWasNotRunAndKeepsItsConnection) {
+  Run(Strings(20'000, "SET k v"));
+  EXPECT_EQ(client.Call("GET k"), "nil");
+}
+
+TEST_F(TooLongPipeline, RunsNoPartOfATransactionWhoseStartWasDropped) {
+  Run({"MULTI", "SET k 1"});
+  EXPECT_THAT(client.Pipeline({"SET k 2", "EXEC", "GET k"}), ElementsAre("+QUEUED", StartsWith("-EXECABORT"), "nil"));
+}
+
+TEST_F(Bounds, AConnectionThatIsEndingWaitsForItsClientToRead) {
+  const std::string value(kMaxValueBytes, 'v');
+  backend.Put("k", value);
+  client.StopReading(true);
+  client.Send("GET k");
+  client.Send("QUIT");
+  world.RunFor(3 * kStuckTimeout);
   client.StopReading(false);
-  std::string reply = value;
-  while (reply == value) reply = client.Next().text;
-  EXPECT_THAT(reply, HasSubstr("without reading their replies"));
-  EXPECT_EQ(client.Next().text, "closed");
-  EXPECT_EQ(observer.Call("GET k"), "nil");
+  EXPECT_TRUE(client.Next().text == value);
+  EXPECT_THAT(client.Next(2), ElementsAre("+OK", "closed"));
 }
 
 Strings ManyKeys(const std::string& verb, size_t words) {

@@ -31,6 +31,7 @@ class Ordering : public testing::Test, public Harness {
 
   static constexpr const char* kDown = "-CLUSTERDOWN\tno owner";
   static constexpr const char* kAsk = "-ASK 7629 write-1:6380";
+  static constexpr const char* kMoved = "-MOVED 7629 write-1:6380";
   TestClient& client = Connect();
 };
 
@@ -133,18 +134,53 @@ TEST_F(Ordering, AskingProvesNothingAboutALaterRefusal) {
   SendAll({"ASKING", "SET k 2"});
   backend.FailWaiting(SlotOf("k"), {Code::kMoved});
   EXPECT_THAT(client.Next(2), ElementsAre("+OK", "-MOVED 7629 write-1:6380"));
-  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 3"}), ElementsAre("+OK", kAsk));
+  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 3"}), ElementsAre("+OK", kMoved));
   EXPECT_EQ(backend.Get("k"), std::nullopt);
 }
 
-TEST_F(Ordering, AFencedCommandIsToldWhatIsTrueOfItsSlotNow) {
+TEST_F(Ordering, ALaterCommandIsNotAskedHomeAheadOfOneWhoseAskHasBecomeVoid) {
+  BeRefused();
+  EXPECT_THAT(client.Pipeline({"SET k 2", "SET k 3"}), Each(kAsk));
+  backend.Hold(SlotOf("k"));
+  SendAll({"ASKING", "SET k 2"});
+  backend.FailWaiting(SlotOf("k"), {Code::kMoved});
+  EXPECT_THAT(client.Next(2), ElementsAre("+OK", kMoved));
+  EXPECT_EQ(client.Call("SET k 4"), kMoved);
+  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 3"}), ElementsAre("+OK", kMoved));
+  EXPECT_EQ(client.Call("SET k 2"), kAsk);
+  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 2", "SET k 3", "SET k 4"}), Each("+OK"));
+}
+
+TEST_F(Ordering, NoCommandIsRedirectedPastAnOutage) {
   BeRefused({Code::kUnavailable, "no owner"});
   backend.Hold(SlotOf("k"));
   EXPECT_EQ(client.Call("SET k 2"), kDown);
   SetOwner(1, "write-2");
-  EXPECT_EQ(client.Call("SET k 2"), "-MOVED 7629 write-2:6380");
+  EXPECT_EQ(client.Call("SET k 2"), kDown);
   SetOwner(1, "write-1");
-  EXPECT_EQ(client.Call("SET k 2"), kAsk);
+  EXPECT_EQ(client.Call("SET k 2"), kDown);
+  world.RunFor(5s);
+  EXPECT_EQ(client.Call("PING"), "+PONG");
+  SetOwner(1, "write-2");
+  world.RunFor(1100ms);
+  EXPECT_EQ(world.counter("resp.closed_to_lift_fence"), 1);
+  EXPECT_EQ(client.Next().text, "closed");
+}
+
+TEST_F(Ordering, ARedirectedReadDoesNotMakeAnOutageForgotten) {
+  backend.read_error = Error{Code::kUnavailable, "no owner"};
+  EXPECT_EQ(client.Call("GET k"), kDown);
+  backend.read_error = Error{Code::kMoved};
+  EXPECT_EQ(client.Call("GET k"), kMoved);
+  EXPECT_EQ(client.Call("DEL k"), kDown);
+}
+
+TEST_F(Ordering, NoScanPassesAWriteThatAnOutageRefused) {
+  backend.Hold(SlotOf("k"));
+  SendAll({"SET k 1", "PREFIX ''", "SCAN 0", "DBSIZE", "SET other 2"});
+  backend.FailWaiting(SlotOf("k"), {Code::kUnavailable, "no owner"});
+  EXPECT_THAT(client.Next(5), ElementsAre(kDown, kDown, kDown, kDown, "+OK"));
+  EXPECT_EQ(Connect().Call("PREFIX ''"), "[other 2]");
 }
 
 TEST_F(Ordering, NoWriteIsAcceptedBehindARefusedRead) {

@@ -53,6 +53,16 @@ TEST_F(Topologies, ADeadOwnerStaysListedAndADeadBackupDoesNot) {
               StartsWith("cluster_state:ok\r\ncluster_slots_assigned:16384\r\ncluster_slots_ok:12288\r\n"));
 }
 
+TEST_F(Topologies, ANodeWithNoSlotListsItselfOnlyForNodeRedis) {
+  SetAllReaders({});
+  for (ShardId shard = 0; shard < 4; ++shard) SetOwner(shard, "write-2");
+  EXPECT_THAT(Slots(), ElementsAre(":0 :16383 write-2"));
+  client.Call("CLIENT SETINFO LIB-NAME node-redis");
+  EXPECT_THAT(Slots(), ElementsAre(":0 :16383 write-2", ":1 :0 write-1"));
+  SetOwner(0, "write-1");
+  EXPECT_THAT(Slots(), ElementsAre(":0 :4095 write-1", ":4096 :16383 write-2"));
+}
+
 TEST_F(Topologies, AllViewsNameNodesAlike) {
   SetOwner(1, "write-2");
   const std::string id = client.Call("CLUSTER MYID");

@@ -39,6 +39,80 @@ TEST_F(Leaving, ANodeThatCannotHandOverAnswersEveryWriteThatItTook) {
   EXPECT_TRUE(cluster.host(owner).running());
 }
 
+// A connection to the owner of "k" that has sent a pipeline, and notes whether the replies end with a PONG.
+class PlainClient final : public StreamHandler {
+ public:
+  PlainClient(Cluster& cluster, const std::string& commands)
+      : stream(cluster.world().AddHost("plain").Boot().network().Connect(cluster.AddressOf(cluster.OwnerOf("k")))) {
+    stream->SetHandler(this);
+    stream->Write(commands);
+  }
+
+  size_t OnInput(const Bytes& input) override {
+    ended |= input.view().ends_with("+PONG\r\n");
+    return input.size() - std::min<size_t>(input.size(), 8);
+  }
+  void OnClosed(const Error& /*why*/) override {}
+
+  std::unique_ptr<Stream> stream;
+  bool ended = false;
+};
+
+class LeavingAPipeline : public Script {
+ protected:
+  // The client leaves megabytes of replies unread, and the owner is told to stop.
+  void Stop(const std::string& first) {
+    Put("k", Noise(64 * kKiB));
+    owner = cluster.OwnerOf("k");
+    std::string commands = first + "\r\n";
+    for (int i = 0; i < 64; ++i) commands += "GET k\r\n";
+    reader.emplace(cluster, commands + "PING\r\n");
+    reader->stream->PauseInput(true);
+    world.RunFor(500ms);
+    cluster.Stop(owner);
+  }
+  bool EndsWithin(Duration limit) {
+    return world.RunUntil([this] { return !cluster.host(owner).running(); }, limit);
+  }
+
+  std::string owner;
+  std::optional<PlainClient> reader;
+};
+
+TEST_F(LeavingAPipeline, ANodeStaysUntilAClientThatHasWrittenHasAllItsReplies) {
+  Stop("INCR {k}n");
+  EXPECT_FALSE(EndsWithin(8s));
+  reader->stream->PauseInput(false);
+  EXPECT_TRUE(EndsWithin(1s));
+  EXPECT_TRUE(reader->ended);
+}
+
+TEST_F(LeavingAPipeline, ANodeGivesUpAClientThatTakesNothing) {
+  Stop("INCR {k}n");
+  EXPECT_TRUE(EndsWithin(12s));
+}
+
+TEST_F(LeavingAPipeline, ANodeDoesNotStayForAClientThatHasOnlyRead) {
+  Stop("GET {k}n");
+  EXPECT_TRUE(EndsWithin(4500ms));
+}
+
+TEST_F(LeavingAPipeline, ANodeThatStillOwnsShardsDoesNotStay) {
+  cluster.host("control-1").Kill();
+  Stop("INCR {k}n");
+  EXPECT_TRUE(EndsWithin(4500ms));
+}
+
+TEST_F(Leaving, ANodeUsesAllItsTimeForARestingClientOfNodeRedis) {
+  const std::string owner = cluster.OwnerOf("k");
+  const PlainClient resting(cluster, "CLIENT SETINFO LIB-NAME node-redis\r\n");
+  cluster.Stop(owner);
+  world.RunFor(3900ms);
+  EXPECT_TRUE(cluster.host(owner).running());
+  world.RunFor(200ms);
+  EXPECT_FALSE(cluster.host(owner).running());
+}
+
 class RollingRestart : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(RollingRestart, GivesOnlyRedirectsOnABusyMachine) {
