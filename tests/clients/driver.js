@@ -3,6 +3,7 @@
 
 const fs = require('node:fs');
 const readline = require('node:readline');
+const { setTimeout: sleep } = require('node:timers/promises');
 
 const READS = new Set(['GET', 'MGET', 'EXISTS', 'STRLEN', 'TYPE', 'PREFIX', 'RANGE']);
 
@@ -21,12 +22,14 @@ async function ioredis({ host, port, password, backups, ca }) {
   });
   client.on('error', (error) => console.error(error.message));
   await client.connect();
+  const batch = (kind) => async (commands) => {
+    const results = await client[kind](commands.map(([name, ...args]) => [name.toLowerCase(), ...args])).exec();
+    return results.map(([error, reply]) => error?.message ?? reply);
+  };
   return {
     call: ([name, ...args]) => client[name.toLowerCase()]?.(...args) ?? client.call(name, ...args),
-    multi: async (commands) => {
-      const results = await client.multi(commands.map(([name, ...args]) => [name.toLowerCase(), ...args])).exec();
-      return results.map(([error, reply]) => error?.message ?? reply);
-    },
+    multi: batch('multi'),
+    pipeline: batch('pipeline'),
     pages: async function* (match, count) {
       for (const node of client.nodes('master')) {
         for (let cursor, page; cursor !== '0'; yield page) {
@@ -41,11 +44,12 @@ async function ioredis({ host, port, password, backups, ca }) {
   };
 }
 
-async function nodeRedis({ host, port, password, backups, ca }) {
+async function nodeRedis({ host, port, password, backups, ca, advised }) {
   const client = require('redis').createCluster({
     rootNodes: [{ socket: { host, port } }],
     defaults: { password: password ?? undefined, socket: ca ? { tls: true, ca: fs.readFileSync(ca) } : {} },
     useReplicas: backups,
+    topologyRefreshOnReconnectionAttemptStrategy: advised ? 1 : undefined,
   });
   client.on('error', (error) => console.error(error.message));
   await client.connect();
@@ -61,10 +65,16 @@ async function nodeRedis({ host, port, password, backups, ca }) {
   };
 }
 
-// The first page of a walk over the nodes, and later all the others.
-function walker(client) {
+// Adds the operations that are the same for both libraries.
+function completed(client) {
   let walk;
   return {
+    each: async (commands) => {
+      const replies = commands.map((words, index) => sleep(index / 8).then(() => client.call(words)));
+      await Promise.allSettled(replies);
+      return Promise.all(replies);
+    },
+    // The first page of a walk over the nodes, and later all the others.
     begin_walk: async (count) => (await (walk = client.pages('*', count)).next()).value,
     end_walk: () => rest(walk),
     ...client,
@@ -77,7 +87,7 @@ async function main() {
   for await (const line of readline.createInterface({ input: process.stdin })) {
     const [operation, argument] = JSON.parse(line);
     try {
-      client ??= walker(await connect(JSON.parse(process.argv[3])));
+      client ??= completed(await connect(JSON.parse(process.argv[3])));
       console.log(JSON.stringify({ reply: await client[operation](argument) }));
     } catch (error) {
       console.log(JSON.stringify({ error: error.message }));

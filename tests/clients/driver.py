@@ -1,25 +1,38 @@
 """Runs redis-py for stock.Library. Usage: driver.py PROTOCOL OPTIONS"""
 
 import json
+import logging
 import sys
 from functools import cache
 
 import redis
-from redis.cluster import RedisCluster
+from redis.cluster import ClusterNode, RedisCluster
 
 PROTOCOL = int(sys.argv[1])
 OPTIONS = json.loads(sys.argv[2])
 CURRENT = redis.VERSION >= (6,)
+logging.disable()  # 4.3.4 prints a trace for each redirect.
 
 
 @cache
 def client():
     extra = {"protocol": PROTOCOL} if CURRENT else {}
-    if OPTIONS["backups"]:
+    if OPTIONS["advised"]:
+        extra["reinitialize_steps"] = 1
+    if OPTIONS["advised"] and not CURRENT:
+        extra["dynamic_startup_nodes"] = False
+        extra["startup_nodes"] = [
+            ClusterNode(host, port, redis_connection=redis.Redis(host, port, password=OPTIONS["password"]))
+            for host, port in OPTIONS["seeds"]]
+    else:
+        extra.update(host=OPTIONS["host"], port=OPTIONS["port"])
+    if OPTIONS["backups"] and not CURRENT:
+        extra["read_from_replicas"] = True
+    elif OPTIONS["backups"]:
         extra["load_balancing_strategy"] = redis.cluster.LoadBalancingStrategy.ROUND_ROBIN_REPLICAS
     if OPTIONS["ca"]:
         extra.update(ssl=True, ssl_ca_certs=OPTIONS["ca"])
-    return RedisCluster(OPTIONS["host"], OPTIONS["port"], password=OPTIONS["password"], decode_responses=True, **extra)
+    return RedisCluster(password=OPTIONS["password"], decode_responses=True, **extra)
 
 
 def plain(reply):
@@ -38,10 +51,18 @@ def call(words):
 def multi(commands):
     # Older versions have transactions only on one node's client.
     target = client() if CURRENT else client().get_node_from_key(commands[0][1]).redis_connection
-    transaction = target.pipeline(transaction=True)
+    return pipeline(commands, target.pipeline(transaction=True))
+
+
+def pipeline(commands, batch=None):
+    batch = client().pipeline() if batch is None else batch
     for words in commands:
-        transaction.execute_command(*words)
-    return transaction.execute()
+        batch.execute_command(*words)
+    return batch.execute()
+
+
+def each(commands):
+    return [call(words) for words in commands]
 
 
 def scan(pattern):
@@ -60,7 +81,7 @@ def end_walk(_):
     return list(WALK[0])
 
 
-OPERATIONS = {"call": call, "multi": multi, "scan": scan, "begin_walk": begin_walk, "end_walk": end_walk}
+OPERATIONS = {operation.__name__: operation for operation in (call, multi, pipeline, each, scan, begin_walk, end_walk)}
 
 for line in sys.stdin:
     operation, argument = json.loads(line)

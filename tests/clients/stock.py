@@ -14,9 +14,11 @@ class Refused(Exception):
 class Library:
     """A client library in a process of its own, which takes a request a line and gives a reply a line, in JSON."""
 
-    def __init__(self, driver, cluster, password=None, backups=False):
+    def __init__(self, driver, cluster, password=None, backups=False, advised=False):
+        """With `advised` it has the settings that docs/clients.md gives, and otherwise its defaults."""
         options = json.dumps({"host": cluster.host, "port": cluster.port, "password": password, "backups": backups,
-                              "ca": cluster.ca_file})
+                              "ca": cluster.ca_file, "advised": advised,
+                              "seeds": [[node["host"], node["port"]] for node in cluster.nodes("write")]})
         self._process = subprocess.Popen(
             ["timeout", "300", *driver, options], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
@@ -42,6 +44,13 @@ class Library:
     def multi(self, commands):
         return self._ask("multi", commands)
 
+    def pipeline(self, commands):
+        return self._ask("pipeline", commands)
+
+    def each(self, commands):
+        """Sends them as a busy program would, overlapping if the library can do that."""
+        return self._ask("each", commands)
+
     def scan(self, pattern):
         return self._ask("scan", pattern)
 
@@ -56,6 +65,7 @@ class Library:
 class RedisCli:
     def __init__(self, cluster, password=None, backups=False):
         self._cluster = cluster
+        self.seed = "backup-1" if backups else "write-1"
         self._login = ["--no-auth-warning", "-a", password] if password else []
         self._login += ["--tls", "--cacert", cluster.ca_file] if cluster.ca_file else []
         self._backups = backups
@@ -70,7 +80,7 @@ class RedisCli:
     def _last_reply(self, commands):
         if self._backups:
             commands = [["READONLY"], *commands]
-        node = self._cluster.node("backup-1" if self._backups else "write-1")
+        node = self._cluster.node(self.seed)
         lines = [" ".join(json.dumps(str(word)) for word in words) for words in commands]
         last = self._run(node, "--json", lines=lines)[-1]
         try:
@@ -80,6 +90,9 @@ class RedisCli:
 
     def call(self, *words):
         return self._last_reply([words])
+
+    def each(self, commands):
+        return [self.call(*words) for words in commands]
 
     def multi(self, commands):
         # The first command takes redis-cli to the slot's owner.

@@ -76,9 +76,8 @@ def test_errors_name_their_cause(cluster, kind, connect):
 
 
 def test_reads_from_backups_see_each_write(cluster, kind, connect):
-    if kind == "redis-py-debian":
-        pytest.skip("redis-py 4.3 can fail inside itself when it reads from replicas")
-    writer, reader = connect(cluster), connect(cluster, backups=True)
+    writer = connect(cluster)
+    reader = connect(cluster, backups=True, **({"advised": True} if kind == "redis-py-debian" else {}))
     reader.call("GET", "connect")
     before = sum(map(commands_processed, cluster.nodes("backup")))
     for number in range(60):

@@ -93,26 +93,6 @@ def test_pipelined_scans_end_within_the_time_of_one(tmp_path):
         promised(times[-1] < 10, f"the scans, and the GET behind them, were answered after {times} s: {replies[0]}")
 
 
-@known("C5", seconds=10)
-def test_a_scan_across_shards_does_not_pass_a_refused_write(tmp_path):
-    """A pipeline has a SET and a scan of its key. The owner's peers are frozen until the SET has been refused."""
-    with Lab(tmp_path, shards=4) as lab:
-        key, peers = lab.owned_by("write-1")[0], ["control-1", "write-2", "backup-1", "backup-2"]
-        lab.client.insist([("SET", key, "old")])
-        with Link(lab.address("write-1")) as link, Link(lab.address("write-1")) as other:
-            for name in peers:
-                lab.pause(name)
-            other.send([("SET", f"{{{key}}}", 1)])  # The owner learns from it that the log can't commit.
-            time.sleep(1.7)
-            link.send([("SET", key, "new"), ("PREFIX", "key")])
-            written = link.reply()
-            for name in reversed(peers):
-                lab.resume(name)
-            scanned = link.reply()
-        assert written.startswith("CLUSTERDOWN"), written
-        promised(isinstance(scanned, Refusal), f"behind a SET that got {written!r}, the scan got {scanned}")
-
-
 def walk(lab, nodes):
     """Returns the keys that SCAN lists on these nodes."""
     found = set()

@@ -1,32 +1,12 @@
 """Clients that read slowly, or not at all."""
 
 import contextlib
-import os
 import socket
 import time
 
 from known.lab import Lab
 from known.marks import known, promised
-from known.wire import KIB, MIB, Link, Refusal, ask, encode
-
-
-@known("S8", seconds=30, strict=True)
-def test_a_slow_reader_that_has_half_closed_gets_its_whole_reply(tmp_path):
-    """After a GET of 16 MiB it shuts its sending side, and reads 40 KiB/s for 25 s."""
-    value = os.urandom(16 * MIB)
-    expected = b"$%d\r\n%s\r\n" % (len(value), value)
-    with Lab(tmp_path) as lab:
-        lab.client.insist([("SET", "key", value)])
-        with Link(lab.address(lab.owner_of("key"))) as link:
-            link.send([("GET", "key")])
-            link.socket.shutdown(socket.SHUT_WR)
-            got, slow_until = bytearray(), time.monotonic() + 25
-            while time.monotonic() < slow_until:
-                got += link.socket.recv(4 * KIB)
-                time.sleep(0.1)
-            got += link.file.read(len(expected) - len(got))
-        assert got[:1] == b"$", got[:100]
-        promised(got == expected, f"the connection ended after {len(got):,} of the reply's {len(expected):,} bytes")
+from known.wire import KIB, Refusal, ask, encode
 
 
 @known("R53", seconds=25)

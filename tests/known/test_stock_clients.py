@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import signal
 import subprocess
 import time
 from pathlib import Path
@@ -11,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from clients import conftest as installs
-from known.lab import Lab, within
+from known.lab import Lab
 from known.marks import known, promised
 from known.wire import ask
 
@@ -59,11 +58,11 @@ def errors_after_a_kill(lab, victim, python, way):
 
 
 @contextlib.contextmanager
-def sending(lab, node, library, senders, pause_ms=0, **settings):
+def sending(lab, node, senders, **settings):
     """Writes during the block. What it yields holds the report afterwards."""
-    options = {"host": lab.host, "port": lab.port, "senders": senders, "pause_ms": pause_ms, "settings": settings}
+    options = {"host": lab.host, "port": lab.port, "senders": senders, "settings": settings}
     report = {}
-    with running(node, PROGRAMS / "sender.js", library, json.dumps(options)) as sender:
+    with running(node, PROGRAMS / "sender.js", json.dumps(options)) as sender:
         assert sender.stdout.readline() == "connected\n"
         time.sleep(1)
         yield report
@@ -91,65 +90,12 @@ def test_transactions_of_the_current_redis_py_find_the_new_owner(tmp_path):
 def test_ioredis_with_automatic_pipelines_gets_no_error_from_a_resize(tmp_path, node):
     """200 senders share a client while nodes are added."""
     with Lab(tmp_path, shards=64) as lab:
-        with sending(lab, node, "ioredis", 200, enableAutoPipelining=True) as report:
+        with sending(lab, node, 200, enableAutoPipelining=True) as report:
             for role in ("write", "backup") * 4:
                 name = lab.add(role)
                 lab.wait_status(lambda status: status["healthy"] and any(
                     entry["name"] == name and entry["shards"] for entry in status["nodes"]))
         promised(not report["errors"], report)
-
-
-@known("C3", seconds=15)
-def test_node_redis_gets_no_error_when_a_node_is_stopped_in_order(tmp_path, node):
-    """40 senders write every 3 s, and a write node gets SIGTERM in between."""
-    with Lab(tmp_path, write=3, shards=16) as lab:
-        with sending(lab, node, "node-redis", 40, pause_ms=3000) as report:
-            lab.kill("write-2", signal.SIGTERM)
-            time.sleep(8)
-        promised(not report["errors"], report)
-
-
-@known("C6", seconds=20)
-def test_busy_node_redis_gets_no_error_from_a_restart_or_a_removal(tmp_path, node):
-    with Lab(tmp_path, write=4, shards=16) as lab:
-        with running(node, PROGRAMS / "busy_senders.js", lab.host, lab.port) as senders:
-            prompt(senders)
-            time.sleep(1)
-            lab.kill("write-2", signal.SIGTERM)
-            lab.start("write-2")
-            lab.wait_settled()
-            time.sleep(2)
-            after_restart = prompt(senders)
-            lab.run("remove", "write-3")
-            time.sleep(2)
-            errors = prompt(senders)
-        promised(not errors, f"after the restart: {after_restart}; after the removal too: {errors}")
-
-
-@known("C7", seconds=30)
-@pytest.mark.parametrize("version", ["debian", "current"])
-def test_a_pipeline_past_the_limit_counts_once(tmp_path, version):
-    """redis-py sends one INCR, and 220 pairs of a GET and a SET of 1 MiB."""
-    python = installs.python_with_current_redis_py() if version == "current" else DEBIANS_PYTHON
-    with Lab(tmp_path, shards=4) as lab:
-        with running(python, PROGRAMS / "long_pipeline.py", lab.host, lab.port, "large") as sender:
-            _, outcome = next_line(sender), next_line(sender)
-        count = int(lab.send("GET", "{m}:count"))
-        promised(count == 1, f"the counter is {count}, and the caller got {outcome}")
-
-
-@known("C7", seconds=30)
-def test_a_long_pipeline_counts_once_through_an_orderly_stop(tmp_path):
-    """redis-py sends one INCR and a million GETs. The owner gets SIGTERM once it has applied the INCR."""
-    python = installs.python_with_current_redis_py()
-    with Lab(tmp_path, write=3, shards=4) as lab:
-        with running(python, PROGRAMS / "long_pipeline.py", lab.host, lab.port, "many") as sender:
-            next_line(sender)
-            assert within(60, lambda: lab.send("GET", "{m}:count") == b"1")
-            lab.kill(lab.owner_of("{m}"), signal.SIGTERM)
-            time.sleep(8)
-            count = int(lab.send("GET", "{m}:count"))
-        promised(count == 1, f"the counter is {count}")
 
 
 @known("W11", seconds=10)

@@ -1,0 +1,115 @@
+"""Stock clients, set up as docs/clients.md says."""
+
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from clients.conftest import DRIVERS
+from clients.stock import Library, RedisCli, Refused
+from support.cluster import Cluster, wait_until
+
+
+class Sender:
+    """Sends round after round, to keys of its own. `send` takes the commands of one, and gives their replies."""
+
+    def __init__(self, name, send, keys=64):
+        self.name, self._send = name, send
+        self.keys = [f"{{{name}{number}}}" for number in range(keys)]
+        self.errors = []
+        self.rounds = 0
+
+    def round(self):
+        raise NotImplementedError
+
+    def run(self, stop):
+        while not stop.wait(0.005):
+            try:
+                self.round()
+                self.rounds += 1
+            except Refused as error:
+                self.errors.append(str(error))
+                time.sleep(0.05)
+
+
+class Counter(Sender):
+    """Until a node is killed, each INCR counts exactly once."""
+
+    exact = True
+
+    def round(self):
+        for count in self._send([["INCR", key] for key in self.keys]):
+            assert count == self.rounds + 1 if self.exact and not self.errors else count > self.rounds, self.name
+
+
+class Reader(Sender):
+    def round(self):
+        assert self._send([["GET", key] for key in self.keys]) == [None] * len(self.keys), self.name
+
+
+def senders_of(cluster, opened):
+    def connect(kind, **options):
+        return opened.enter_context(Library(DRIVERS[kind](), cluster, advised=True, **options))
+
+    only_transactions = connect("redis-py-resp2")
+    return [
+        *(Counter(kind, connect(kind).each) for kind in DRIVERS),
+        *(Reader(f"{kind} on backups", connect(kind, backups=True).each) for kind in DRIVERS if "resp3" not in kind),
+        Counter("pipelines", connect("redis-py-resp2").pipeline),
+        Counter("transactions", lambda commands: [only_transactions.multi([words])[0] for words in commands], 24)]
+
+
+@contextmanager
+def sending(senders):
+    """Yields a function that waits for each sender to get through a whole round, and returns the errors so far."""
+    stop = threading.Event()
+    with ThreadPoolExecutor(len(senders)) as pool:
+        running = [pool.submit(sender.run, stop) for sender in senders]
+
+        def errors():
+            for sender, run, target in [(each, run, each.rounds + 2) for each, run in zip(senders, running)]:
+                wait_until(lambda: sender.rounds >= target or run.done(), what=f"a round of {sender.name}")
+                assert not run.done(), run.result()
+            return {sender.name: sender.errors[:3] for sender in senders if sender.errors}
+
+        try:
+            yield errors
+        finally:
+            stop.set()
+
+
+def test_clients_notice_no_resize_or_orderly_stop_and_outlast_a_kill(tmp_path):
+    with Cluster(tmp_path / "cluster", write=3, backup=3, shards=16) as cluster, ExitStack() as opened:
+        cli = RedisCli(cluster)
+        senders = [*senders_of(cluster, opened), Counter("redis-cli", cli.each, 8)]
+        with sending(senders) as errors:
+            assert not errors()
+            added = cluster.add("write")
+            cluster.wait_settled()
+            assert not errors()
+            cluster.kill("write-2", signal.SIGTERM)
+            assert not errors()
+            cluster.start("write-2")
+            cluster.wait_settled()
+            cluster.run("remove", added)
+            assert not errors()
+
+            first_port = cli.call("CLUSTER", "SLOTS")[0][2][1]
+            victim = next(node["name"] for node in cluster.nodes() if node["port"] == first_port)
+            cli.seed = "write-2" if victim == "write-1" else "write-1"
+            for sender in senders:
+                sender.exact = False
+            cluster.kill(victim)  # It owns slot 0, and so is the first that redis-py asks for a map.
+            errors()
+
+
+@pytest.mark.parametrize("kind", ["redis-py-resp2", "ioredis"])
+def test_a_batch_reads_its_own_write_in_a_transaction_or_from_the_owners(cluster, kind):
+    with Library(DRIVERS[kind](), cluster) as owners, Library(DRIVERS[kind](), cluster, backups=True) as backups:
+        for number in range(40):
+            key = f"{{own:{kind}:{number}}}"
+            commands = [["GET", key], ["SET", key, "new"], ["GET", key]]
+            assert (backups.multi if number % 2 else owners.pipeline)(commands) == [None, "OK", "new"]
