@@ -37,6 +37,7 @@ void Merge::Step(StepSize size, AnswerCallback done) {
   ends_at_ = runtime_.Now() + kLongestStep;
   answers_left_ = inputs_.size() + kMostAnswers;
   step_bytes_ = 0;
+  Charge(given_bytes_, 0);
   done_ = std::move(done);
   Continue();
 }
@@ -99,7 +100,7 @@ void Merge::PopFirst() {
 void Merge::PutBack(Input& input) {
   if (!input.has_row()) {
     input.rows = std::vector<Row>();
-    Charge(input, 0);
+    Charge(input.bytes, 0);
     if (!input.unread) return void(input.step = nullptr);
     if (!input.stuck && !std::exchange(input.listed, true)) idle_.push_back(&input);
   }
@@ -110,7 +111,7 @@ void Merge::PutBack(Input& input) {
 void Merge::Ask(Input& input, uint64_t wish, bool leads) {
   const uint64_t room = kNodeBytes - std::min(node_bytes_, kNodeBytes);
   const uint64_t bytes = runtime_.Chaos("scan.tiny_step") ? kLeastBytes : std::max(std::min(wish, room), kLeastBytes);
-  Charge(input, bytes);
+  Charge(input.bytes, bytes);
   input.asked = true;
   input.led = leads;
   ++asked_;
@@ -120,7 +121,7 @@ void Merge::Ask(Input& input, uint64_t wish, bool leads) {
     if (answer) {
       uint64_t held = 0;
       for (const Row& row : answer->rows) held += StepBytes(row);
-      Charge(input, held);
+      Charge(input.bytes, held);
       input.arrived = std::move(answer->rows);
     } else if (!error_) {
       error_ = std::move(answer.error());
@@ -139,14 +140,15 @@ void Merge::ReadAhead() {
   }
 }
 
-void Merge::Charge(Input& input, uint64_t bytes) {
-  const uint64_t before = std::exchange(input.bytes, bytes);
+void Merge::Charge(uint64_t& charged, uint64_t bytes) {
+  const uint64_t before = std::exchange(charged, bytes);
   bytes_ = bytes_ - before + bytes;
   node_bytes_ = node_bytes_ - before + bytes;
 }
 
 void Merge::EndStep(Result<> outcome) {
   const bool stops = outcome && needed_ > 0 && !heap_.empty();
+  Charge(given_bytes_, step_bytes_);
   if (stops) rows_.push_back(StopAt(heap_.front()->place(), reverse_));
   Result<Answer> answer = outcome.map([this] { return Answer{std::exchange(rows_, {})}; });
   Task deliver = life_.Bind(

@@ -57,7 +57,7 @@ class Merge {
   void PutBack(Input& input);
   void Ask(Input& input, uint64_t wish, bool leads);
   void ReadAhead();
-  void Charge(Input& input, uint64_t bytes);
+  void Charge(uint64_t& charged, uint64_t bytes);
   void EndStep(Result<> outcome);
 
   Runtime& runtime_;
@@ -81,6 +81,7 @@ class Merge {
   size_t answers_left_ = 0;
   std::vector<Row> rows_;
   uint64_t step_bytes_ = 0;
+  uint64_t given_bytes_ = 0;  // Of the step before. They count until the next, as the caller may keep them so long.
   AnswerCallback done_;
 
   Lifetime life_;

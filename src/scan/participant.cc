@@ -152,12 +152,13 @@ class ScanParticipant::Impl {
 
   void On(scan::Check check, Responder<scan::Check> respond) {
     const auto found = cuts_.find(check.attempt);
-    if (found == cuts_.end() || found->second.ticket != check.ticket) return respond(scan::Forgotten());
+    if (found == cuts_.end() || found->second.ticket != check.ticket) return respond(checked_.Find(check.ticket));
     OpenCut& cut = found->second;
     cut.watching = false;
     holds_.End(cut.ticket);
     auto finish = cut.life.Bind([this, check, reply = scan::Check::Reply{cut.written},
                                  respond = std::move(respond)](const Result<>& stands) mutable {
+      if (stands) checked_.Keep(check.ticket, reply);
       Drop(check.attempt);
       respond(stands.map([reply] { return reply; }));
     });
@@ -178,6 +179,7 @@ class ScanParticipant::Impl {
   ScanReader reader_;
   scan::Directory directory_;
   scan::Holds holds_;
+  scan::LastWords<scan::Check::Reply> checked_;
   std::vector<Epoch> serving_;        // By shard. Zero for one that this node does not serve.
   std::map<uint64_t, OpenCut> cuts_;  // By attempt.
   Lifetime life_;

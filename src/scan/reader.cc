@@ -4,17 +4,23 @@
 #include "scan/limits.h"
 
 namespace tercet {
+namespace {
+
+constexpr uint64_t kMostLastWordBytes = 16 * kKiB;
+
+}  // namespace
 
 ScanReader::ScanReader(Runtime& runtime, Peers& peers, ScanSource& source, Callback<uint64_t> on_release)
-    : runtime_(runtime), source_(source) {
+    : runtime_(runtime), peers_(peers), source_(source) {
   peers.Serve<scan::Survey>(life_.Bind([this](const Process&, scan::Survey survey, Responder<scan::Survey> respond) {
     Survey(std::move(survey), std::move(respond));
   }));
   peers.Serve<scan::Pin>(life_.Bind([this](const Process&, scan::Pin pin, Responder<scan::Pin> respond) {
     Pin(std::move(pin), runtime_.Random(), std::move(respond));
   }));
-  peers.Serve<scan::Fetch>(life_.Bind(
-      [this](const Process&, scan::Fetch fetch, Responder<scan::Fetch> respond) { Fetch(fetch, std::move(respond)); }));
+  peers.Serve<scan::Fetch>(life_.Bind([this](const Process& from, scan::Fetch fetch, Responder<scan::Fetch> respond) {
+    Fetch(from.node, fetch, std::move(respond));
+  }));
   peers.On<scan::Release>(
       life_.Bind([this, on_release = std::move(on_release)](const Process&, scan::Release release) mutable {
         pins_.erase(release.attempt);
@@ -85,14 +91,20 @@ void ScanReader::Pin(scan::Pin request, uint64_t ticket, Responder<scan::Pin> re
   scan::FanOut(pins.snapshots.size(), pins.life.Bind(pin_one), pins.life.Bind(std::move(finish)));
 }
 
-void ScanReader::Fetch(scan::Fetch fetch, Responder<scan::Fetch> respond) {
+void ScanReader::Fetch(NodeId asker, scan::Fetch fetch, Responder<scan::Fetch> respond) {
   const auto found = pins_.find(fetch.attempt);
   if (found == pins_.end() || found->second.ticket != fetch.ticket || !found->second.complete) {
-    return respond(scan::Forgotten());
+    return respond(ended_.Find(fetch.ticket + fetch.step));
   }
   Pins& pins = found->second;
-  if (fetch.step != pins.steps) return respond(scan::Forgotten());
-  if (std::exchange(pins.fetching, true)) return;  // A repeat.
+  // A repeat. The first copy's answer may still be in the making, or on its way.
+  if (pins.fetching || fetch.step != pins.steps) {
+    if (!pins.fetching && fetch.step + 1 == pins.steps && peers_.Backlog(asker, Lane::kBulk) < kStepBytes / 2)
+      respond(pins.last);
+    return;
+  }
+  pins.fetching = true;
+  pins.last = {};
   if (!pins.merge) {
     std::vector<scan::Merge::Source> sources;
     for (size_t i = 0; i < pins.snapshots.size(); ++i) {
@@ -104,12 +116,29 @@ void ScanReader::Fetch(scan::Fetch fetch, Responder<scan::Fetch> respond) {
     pins.merge.emplace(runtime_, pins.request.query, std::move(sources), scan::kWidestFanOut, merge_bytes_);
   }
   if (!fetch.size) return FetchAll(pins, Collector({}), std::move(respond));
-  pins.merge->Step(*fetch.size, [this, &pins, respond = std::move(respond)](Result<Answer> answer) mutable {
+  pins.merge->Step(*fetch.size, [this, fetch, respond = std::move(respond)](Result<Answer> answer) mutable {
+    if (!answer) {
+      pins_.erase(fetch.attempt);
+      return respond(Fail(std::move(answer.error())));
+    }
+    scan::Fetch::Reply reply{std::move(answer->rows)};
+    respond(reply);
+    OnStep(fetch, std::move(reply));
+  });
+}
+
+void ScanReader::OnStep(const scan::Fetch& fetch, scan::Fetch::Reply reply) {
+  if (!reply.rows.empty() && reply.rows.back().stops) {
+    Pins& pins = pins_.at(fetch.attempt);
     ++pins.steps;
     pins.fetching = false;
-    if (!answer || answer->rows.empty() || !answer->rows.back().stops) pins_.erase(uint64_t{pins.request.attempt});
-    respond(std::move(answer).map([](Answer&& step) { return scan::Fetch::Reply{std::move(step.rows)}; }));
-  });
+    pins.last = std::move(reply);
+    return;
+  }
+  pins_.erase(fetch.attempt);
+  uint64_t bytes = 0;
+  for (const Row& row : reply.rows) bytes += StepBytes(row);
+  if (bytes <= kMostLastWordBytes) ended_.Keep(fetch.ticket + fetch.step, std::move(reply));
 }
 
 void ScanReader::FetchAll(Pins& pins, Collector rows, Responder<scan::Fetch> respond) {

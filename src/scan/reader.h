@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "peer/peers.h"
+#include "scan/last_words.h"
 #include "scan/merge.h"
 #include "scan/messages.h"
 #include "store/snapshot.h"
@@ -39,18 +40,22 @@ class ScanReader {
     std::vector<std::unique_ptr<Snapshot>> snapshots;  // By piece.
     bool complete = false;
     std::optional<scan::Merge> merge;
-    uint64_t steps = 0;  // That have been answered.
+    uint64_t steps = 0;       // That have been answered.
+    scan::Fetch::Reply last;  // Kept in case it is lost on its way.
     bool fetching = false;
     Lifetime life;
   };
 
   void Survey(scan::Survey survey, Responder<scan::Survey> respond);
-  void Fetch(scan::Fetch fetch, Responder<scan::Fetch> respond);
+  void Fetch(NodeId asker, scan::Fetch fetch, Responder<scan::Fetch> respond);
+  void OnStep(const scan::Fetch& fetch, scan::Fetch::Reply reply);
   void FetchAll(Pins& pins, Collector rows, Responder<scan::Fetch> respond);
 
   Runtime& runtime_;
+  Peers& peers_;
   ScanSource& source_;
   uint64_t merge_bytes_ = 0;
+  scan::LastWords<scan::Fetch::Reply> ended_;
   std::map<uint64_t, Pins> pins_;  // By attempt.
   std::shared_ptr<char> survey_token_ = std::make_shared<char>();
   Lifetime life_;

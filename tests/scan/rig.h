@@ -8,8 +8,7 @@
 #include "scan/scans.h"
 #include "sim/world.h"
 #include "store/batch.h"
-#include "store/paging.h"
-#include "support/model.h"
+#include "support/steps.h"
 
 namespace tercet::test {
 
@@ -55,9 +54,7 @@ class FakeOwner : public ScanHost {
     if (!query.range) return done(nullptr);
     if (auto hook = std::exchange(before_pin, nullptr)) hook();
     if (!shards.contains(shard)) return done(Fail(Code::kMoved, "not here"));
-    Result<Answer> answer = Ask(shards[shard].data, query);
-    if (ReplyBytes(*answer) > kMaxRequestBytes) answer = Fail(ReplyTooLarge());
-    done(std::make_unique<Copy>(std::move(answer), snapshots));
+    done(std::make_unique<Copy>(*this, shards[shard].data, std::move(query)));
   }
 
   Result<LogIndex> Announce(ShardId) override { return 0; }
@@ -87,6 +84,9 @@ class FakeOwner : public ScanHost {
   Task before_pin;
   size_t surveyed_keys = 0;
   Duration held_for{};
+  bool takes_steps = true;  // Otherwise its snapshots give all their rows at once.
+  Duration step_time{};
+  uint64_t read_bytes = 0;
 
  private:
   static constexpr Duration kCommitTime = 300us;
@@ -110,11 +110,31 @@ class FakeOwner : public ScanHost {
 
   class Copy : public Snapshot {
    public:
-    Copy(Result<Answer> answer, std::shared_ptr<char> token) : answer_(std::move(answer)), token_(std::move(token)) {}
-    void Read(AnswerCallback done) override { done(std::move(answer_)); }
+    Copy(FakeOwner& owner, const Model& data, Query query)
+        : owner_(owner), query_(std::move(query)), token_(owner.snapshots) {
+      for (auto at = data.lower_bound(query_.range->start); at != data.end() && query_.range->Contains(at->first); ++at)
+        rows_.Add(at->first, at->second);
+    }
+
+    void Read(AnswerCallback done) override { done(rows_.Ask(query_)); }
+
+    void Step(StepSize size, AnswerCallback done) override {
+      if (!owner_.takes_steps) return Read(std::move(done));
+      query_.step = size;
+      Answer answer = rows_.Ask(query_).value();
+      owner_.read_bytes += ReplyBytes(answer);
+      if (!answer.rows.empty() && answer.rows.back().stops) {
+        query_.range = RangeFrom(*query_.range, answer.rows.back().key, query_.reverse);
+        query_.limit -= answer.rows.size() - 1;
+      }
+      if (owner_.step_time == Duration::zero()) return done(std::move(answer));
+      owner_.runtime.After(owner_.step_time, [done = std::move(done), answer]() mutable { done(answer); });
+    }
 
    private:
-    Result<Answer> answer_;
+    FakeOwner& owner_;
+    Query query_;
+    Searchable rows_;
     std::shared_ptr<char> token_;
   };
 

@@ -147,6 +147,7 @@ TEST(Scan, SurveysWhenTheTagsHoldFewerRowsOrLargerOnesThanExpected) {
   for (uint64_t meter = 10; meter < 100; ++meter) put(KeyOf(meter, 0), "alone");
   for (uint64_t reg = 0; reg < 40; ++reg) put(KeyOf(100, reg), "small");
   for (uint64_t reg = 0; reg < 40; ++reg) put(KeyOf(101, reg), std::string(2 * kMiB, 'x'));
+  for (FakeOwner& owner : cluster.owners) owner.takes_steps = false;  // So that a piece can be too large.
   cluster.List();
   for (const uint64_t meter : {0, 10, 100}) {
     const Query page{.range = KeyRange{KeyOf(meter, 0)}, .limit = 40};
