@@ -53,7 +53,8 @@ struct ShardReport {
   uint64_t reads = 0;
   bool copying_tail =
       false;  // The proposal waits for records that are on their way, so it needs time and no successor.
-  std::optional<CopyGaps> gaps;  // Release 0.2.0 leaves it out.
+  std::optional<CopyGaps> gaps;        // Release 0.2.0 leaves it out.
+  std::vector<NodeId> former_holders;  // Their files are still needed, until the holders' are copied and verified.
 };
 
 struct HotTag {

@@ -66,6 +66,8 @@ void ShardSteward::Describe(ShardReport& report) const {
   report.files_copied = FilesCopied();
   report.whole_holders.clear();
   for (const Process& holder : publisher_.WholeHolders()) report.whole_holders.push_back(holder.node);
+  report.former_holders = publisher_.committed().sources;
+  for (const Process& holder : placement_.Holders()) std::erase(report.former_holders, holder.node);
   if (report.gaps) report.gaps->files = publisher_.FileGaps();
   report.deep_bytes = deep_bytes_;
   if (const uint64_t bytes = publisher_.UnfindableBytes(); bytes > 0) {

@@ -40,6 +40,30 @@ class Removal : public Script {
   }
 };
 
+TEST_F(Removal, ADownNodeIsNotForgottenBeforeTheOtherCopiesAreVerified) {
+  cluster.shape().settings.copy_bytes_per_second = 4 * kMiB;
+  for (const char* name : {"merge-1", "backup-1"}) Start(name);
+  const std::string spare = cluster.Add(Role::kBackup);
+  const std::string value = Noise(100'000);
+  for (int key = 0; key < 200; ++key) Put(std::to_string(key), value);
+  HandOver();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  cluster.Stop(spare);
+  world.RunFor(5s);
+  for (const char* name : {"merge-1", "backup-1"}) {
+    sim::Drive& drive = cluster.host(name).drive();
+    std::vector<std::string> values;
+    for (const auto& [path, content] : drive.Save().files) {
+      if (path.ends_with(".data") && content.size() >= value.size()) values.push_back(path);
+    }
+    ASSERT_TRUE(drive.Damage(values.at(values.size() / 2), 50'000));
+  }
+  EXPECT_THAT(Refusal(spare, 1min), HasSubstr("keep its disk"));
+  Start(spare);
+  EXPECT_TRUE(Succeeded(cluster.Remove(spare)));
+  for (int key = 0; key < 200; ++key) ASSERT_EQ(Read(std::to_string(key)), Values{value});
+}
+
 TEST_F(Removal, ADownNodeWithTheOnlyFilesIsNotForgottenAndDrainsWhenItReturns) {
   LeaveTheOnlyFilesOnADownBackup();
   EXPECT_THAT(Refusal("backup-1", 2min), HasSubstr("keep its disk"));

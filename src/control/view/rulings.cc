@@ -25,6 +25,7 @@ bool Names(const ShardRecord& record, NodeId node) {
 bool CopiedWithout(const Outlook& outlook, ShardId id, NodeId node, const Rest& rest) {
   const Shard& shard = outlook.shards.all()[id];
   if (!outlook.shards.Serves(id) || Names(shard.record, node) || !shard.serving()->log_copied) return false;
+  if (Contains(shard.serving()->former_holders, node)) return false;
   const auto apart = [&](const Copies& copies, const std::vector<Process>& keepers) {
     return outlook.fleet.least_zones() > 1 && SpanTwoZones(keepers) ? copies.InTwoZones() : copies.OnTwoMachines();
   };
@@ -55,8 +56,8 @@ std::string StillNeeded(const Outlook& outlook, const NodeInfo& node) {
     stuck = stuck || !StuckOn(outlook, id).empty();
   }
   if (exposed == 0) return "";
-  return fmt::format("{} {}, and {} shards are not yet on two other machines: keep its disk{}", node.name,
-                     outlook.fleet.Of(node.process.node).alive() ? "can't work" : "is down", exposed,
+  return fmt::format("{} {}, and {} shards are not yet copied and verified on two other machines: keep its disk{}",
+                     node.name, outlook.fleet.Of(node.process.node).alive() ? "can't work" : "is down", exposed,
                      stuck
                          ? ". If `tercet status` goes on listing stuck shards, start it again, or see what is lost by "
                            "`tercet salvage --dry-run`"
