@@ -15,5 +15,5 @@
 **Not chosen.** Keys of the bench's own, such as `{bench00000042}`, would also be safe beside meters that begin to write during the run. But they would void every saved `--state` file, and each
 command in the manual that reads what the bench wrote.
 
-**What is left.** A real counter named `count:{m00001234}`, in a cluster with no real register among the bench's meters, can't be told from the bench's own. A model that tried to break the fix showed that `--ops=incr` changes it.
-`test_the_bench_changes_no_real_counter`, in `tests/known/test_tools.py`, is expected to fail.
+**The counters.** A model that tried to break that fix showed that `--ops=incr` still changed a real counter named `count:{m00001234}`. A number can't say who wrote it, so no guard could tell. The bench's
+counters are now named `bench-count:{m00001234}`, which `test_a_real_counter_is_left_alone` holds. A `--state` file of 0.2.0 still opens, and its counters start as unknown.

@@ -151,6 +151,13 @@ def test_real_data_is_left_alone(port, flags, meters):
     assert store.data == readings
 
 
+def test_a_real_counter_is_left_alone(port):
+    with ToyStore(port) as store:
+        store.data[b"count:{m00000007}"] = b"4711"
+        assert bench(port, "--meters=20", "--ops=set,incr")["ok"]
+    assert store.data[b"count:{m00000007}"] == b"4711" and int(store.data[b"bench-count:{m00000007}"]) > 0
+
+
 def test_the_data_of_any_other_run_is_overwritten(port):
     with ToyStore(port):
         for seed, mix in enumerate(["state", "history", "large", "state"]):

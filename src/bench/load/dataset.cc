@@ -85,7 +85,7 @@ Name Dataset::Tag(Meter meter) const { return TagOf(Number(meter)); }
 Name Dataset::Prefix(Meter meter) const { return Tag(meter).Add(":reg:"); }
 Name Dataset::NameOf(Key key) const { return Prefix(key.meter).AddDigits(key.index, 2); }
 Name Dataset::AbsentName(Key key) const { return NameOf(key).Add("x"); }
-Name Dataset::CounterName(Meter meter) const { return Name().Add("count:").Add(Tag(meter).view()); }
+Name Dataset::CounterName(Meter meter) const { return Name().Add("bench-count:").Add(Tag(meter).view()); }
 
 uint64_t Dataset::Draw(Key key, Version version) const {
   const std::array<uint32_t, 3> words = {Number(key.meter), key.index, version};

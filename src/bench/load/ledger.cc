@@ -56,6 +56,7 @@ struct Ledger::Stored {
   std::vector<Bytes> counters;
   std::vector<Bytes> states;
   Stamp clock = 0;
+  bool own_counters = false;  // Release 0.2.0 counted under other names.
 };
 
 Ledger::Ledger(const DataShape& shape)
@@ -70,7 +71,7 @@ Ledger::Ledger(const DataShape& shape)
 }
 
 Result<> Ledger::Save(const std::string& path) const {
-  Stored stored{dataset_.shape(), preloaded_, {}, ViewOf(counters_), ViewOf(states_), clock_};
+  Stored stored{dataset_.shape(), preloaded_, {}, ViewOf(counters_), ViewOf(states_), clock_, true};
   for (const auto& [place, doubts] : doubts_) stored.doubts.push_back({place, doubts});
   std::string content = Encode(stored);
   content.insert(0, fmt::format("{}{:016x}", kMagic, Hash(content)));
@@ -88,6 +89,7 @@ Result<std::unique_ptr<Ledger>> Ledger::Load(const std::string& path) {
   if (!stored) return damaged;
   auto ledger = std::make_unique<Ledger>(stored->shape);
   if (!Fill(ledger->counters_, stored->counters) || !Fill(ledger->states_, stored->states)) return damaged;
+  if (!stored->own_counters) std::ranges::fill(ledger->counters_, Counter{});
   ledger->preloaded_ = stored->preloaded;
   ledger->clock_ = stored->clock;
   for (auto& [place, doubts] : stored->doubts) ledger->doubts_[place] = std::move(doubts);
