@@ -79,7 +79,7 @@ install_on() {
 
 start_on() {
   case ${role_of[$1]} in
-    control) on_host "$1" control --shards "${words[0]}" --expected-nodes $all_nodes "${words[@]:1}" ;;
+    control) on_host "$1" control --shards "${words[0]}" --expected-nodes $all_nodes --insecure "${words[@]:1}" ;;
     load) if [[ $1 == "${loads[0]}" ]]; then on_host "$1" watch-status; fi ;;
     *) on_host "$1" "${role_of[$1]}" "${nodes_of[$1]}" "${words[@]:1}" ;;
   esac

@@ -10,11 +10,9 @@
 
 **Causes.** Units of time ignored their case. A file's values gave way only to a flag of the same name. Some flags are checked only when the command runs.
 
-**Fix.** A time that ends in `M` is refused, with the two units that might be meant. A flag can name a rival, whose presence on the command line voids the file's value.
+**Fix.** A time that ends in `M` is refused, with the two units that might be meant. A flag can name a rival, whose presence on the command line voids the file's value. An error that no retry can cure has the code `kUsage`, wherever it is
+found, and that gives the exit code 2. A missing file, a port in use or a network that is not up yet still give 1, so that the unit tries again.
 
-**Tests.** The test of `ParseDuration`, and `CommandLineTest.AFlagWinsOverItsRivalInTheFile`.
+**Tests.** The test of `ParseDuration`, `CommandLineTest.AFlagWinsOverItsRivalInTheFile` and `test_a_mistake_in_flags_exits_with_the_code_that_the_units_do_not_restart`.
 
 **Cost.** A settings file that says `10M` for minutes must be corrected.
-
-**Still open:** the third. It was not attempted. Each such mistake is named in its message.
-`test_a_mistake_in_a_flag_exits_with_the_code_that_the_units_do_not_restart`, in `tests/known/test_tools.py`, is expected to fail.

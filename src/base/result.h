@@ -21,6 +21,7 @@ enum class Code : uint8_t {
   kNoSpace,      // The disk is full.
   kIo,           // Any other failure of a disk or socket.
   kWouldBlock,   // A read limited to memory needs the disk. Repeat it on a worker.
+  kUsage,        // A command's flags are wrong, whatever the state of the world. Never sent to a peer.
 };
 
 struct Error {

@@ -114,7 +114,7 @@ Value DerivedTime(Duration& into) {
 Result<> CompleteOptions(BenchFlags& flags) {
   bench::Options& options = flags.options;
   if (flags.verify_only && (options.state_path.empty() || flags.no_read_back)) {
-    return Fail(Code::kInvalid, "--verify-only reads back what an earlier run wrote; give that run's --state FILE");
+    return Fail(Code::kUsage, "--verify-only reads back what an earlier run wrote; give that run's --state FILE");
   }
   const auto cluster = flags.cluster.Resolved();
   if (!cluster) return Fail(cluster.error());
@@ -173,7 +173,7 @@ Result<bench::Probes> FindServers(BenchFlags& flags) {
     }
   }
   if (flags.options.seeds.empty()) {
-    return Fail(Code::kInvalid, "say where to send the load: --connect HOST:PORT, or --dir DIR for a local cluster");
+    return Fail(Code::kUsage, "say where to send the load: --connect HOST:PORT, or --dir DIR for a local cluster");
   }
   if (dir.empty() && flags.cluster.controllers.empty()) return probes;
   return flags.cluster.Resolved().and_then(AdminSession::Open).map([&](AdminSession opened) {

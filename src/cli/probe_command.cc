@@ -35,11 +35,11 @@ std::vector<Address> Seeds(const ProbeFlags& flags) {
 Result<> RunProbe(const ProbeFlags& flags) {
   const std::string& dir = flags.cluster.dir;
   if (dir.empty() && flags.connect.empty()) {
-    return Fail(Code::kInvalid, "say which cluster: --connect HOST:PORT, or --dir DIR for a local one");
+    return Fail(Code::kUsage, "say which cluster: --connect HOST:PORT, or --dir DIR for a local one");
   }
   probe::Options options = flags.options;
   if (options.name.find_first_of("{}:") != std::string::npos) {
-    return Fail(Code::kInvalid, "--name becomes part of each key, so it can't hold '{', '}' or ':'");
+    return Fail(Code::kUsage, "--name becomes part of each key, so it can't hold '{', '}' or ':'");
   }
   const auto cluster = flags.cluster.Resolved();
   if (!cluster) return Fail(cluster.error());

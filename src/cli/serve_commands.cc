@@ -1,6 +1,6 @@
 // The commands that run a server process: `node` and `control`.
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <memory>
@@ -35,6 +35,7 @@ struct ControlFlags {
   PosixRuntime::Options runtime;
   std::vector<std::string> etcd;
   std::string advertise;
+  bool insecure = false;
 };
 
 std::vector<Flag> WithServerFlags(std::vector<Flag> flags, PosixRuntime::Options& into) {
@@ -55,7 +56,7 @@ Result<std::unique_ptr<PosixRuntime>> RuntimeAt(const Address& listen, PosixRunt
 
 Result<> CheckCredentials(const NodeOptions& node) {
   if (!node.read_only_password.empty() && (node.password.empty() || node.password == node.read_only_password)) {
-    return Fail(Code::kInvalid, "--read-only-password-file needs a --password-file with a different password");
+    return Fail(Code::kUsage, "--read-only-password-file needs a --password-file with a different password");
   }
   return RequireBeyondLoopback(node.listen, node.secret, "--secret-file").and_then([&]() -> Result<> {
     if (node.role == Role::kMerge) return {};
@@ -112,12 +113,33 @@ Result<> RunNode(NodeFlags flags) {
   });
 }
 
+// See ControllerOptions::exposure.
+std::string ExposureOf(const ControlFlags& flags, const std::vector<control::HttpClient::Server>& etcd) {
+  constexpr size_t kLeastSecretBytes = 16;
+  std::vector<std::string> gaps;
+  if (!IsLoopback(flags.controller.listen.host)) {
+    if (!flags.runtime.tls) gaps.emplace_back("it has no TLS (--tls-cert-file)");
+    if (flags.controller.secret.size() < kLeastSecretBytes) gaps.emplace_back("its secret is short enough to guess");
+  }
+  if (std::ranges::any_of(etcd, [](const auto& member) { return !member.tls && !IsLoopback(member.address.host); })) {
+    gaps.emplace_back("etcd is reached in the clear, so anyone could write to it");
+  }
+  if (gaps.empty() || flags.insecure) return "";
+  return fmt::format(
+      "a new cluster would be open to its network: {}. Follow \"Deploy\" in the runbook, or restart the "
+      "controllers with --insecure",
+      fmt::join(gaps, "; "));
+}
+
 Result<> RunController(ControlFlags flags) {
   const Address listen = flags.controller.listen;
   if (auto safe = RequireBeyondLoopback(listen, flags.controller.secret, "--secret-file"); !safe) return safe;
-  const auto secure = [](const std::string& url) { return url.starts_with("https://"); };
-  if (flags.runtime.etcd_tls && !std::ranges::all_of(flags.etcd, secure)) {
-    return Fail(Code::kInvalid, "the --etcd-*-file flags would go unused: start every URL of --etcd with https://");
+  const auto etcd = ParseEtcdUrls(flags.etcd);
+  if (!etcd) return Fail(etcd.error());
+  flags.controller.exposure = ExposureOf(flags, *etcd);
+  const bool etcd_in_the_clear = !std::ranges::all_of(*etcd, &control::HttpClient::Server::tls);
+  if (flags.runtime.etcd_tls && etcd_in_the_clear) {
+    return Fail(Code::kUsage, "the --etcd-*-file flags would go unused: start every URL of --etcd with https://");
   }
   if (!flags.advertise.empty()) {
     const auto advertise = AdvertisedAddress(listen, flags.advertise, {});
@@ -131,7 +153,7 @@ Result<> RunController(ControlFlags flags) {
   PosixRuntime& runtime = **created;
   auto registry = ConnectEtcd(runtime, flags.etcd);
   if (!registry) return Fail(registry.error());
-  if (flags.runtime.tls && !std::ranges::all_of(flags.etcd, secure))
+  if (flags.runtime.tls && etcd_in_the_clear)
     runtime.Log(Severity::kWarning, "the cluster uses TLS, but etcd is reached in the clear: give --etcd https URLs");
   const auto controller = Controller::Start(runtime, std::move(*registry), std::move(flags.controller));
   if (!controller) return Fail(controller.error());
@@ -187,7 +209,7 @@ Command ControlCommand() {
       .flags = WithTlsFlags(
           WithServerFlags(
               {
-                  {"--etcd", TextList(flags->etcd, "URL"), "The etcd members, such as http://10.0.0.5:2379.",
+                  {"--etcd", TextList(flags->etcd, "URL"), "The etcd members, such as https://10.0.0.5:2379.",
                    kRequired},
                   {"--listen", Endpoint(controller.listen), "Its one port, for nodes, admin commands and HTTP.",
                    kRequired},
@@ -199,6 +221,8 @@ Command ControlCommand() {
                   {"--expected-nodes", Count(controller.expected_nodes, 1, 100'000),
                    "In place of `tercet create`: do that once this many blank nodes have reported. For one start "
                    "only."},
+                  {"--insecure", Switch(flags->insecure),
+                   "Allow a new cluster beyond loopback with no TLS, with a short secret or with an open etcd."},
                   {"--secret-file", SecretFile(controller.secret), std::string(kSecretHelp)},
                   SetFlag(controller.settings),
               },

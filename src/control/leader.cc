@@ -6,7 +6,6 @@
 #include <limits>
 #include <utility>
 
-#include "control/nodes/founding.h"
 #include "control/placement/repair.h"
 
 namespace tercet::control {
@@ -77,16 +76,17 @@ void Leader::Advance() {
   if (stage_ == Stage::kActing && !shards_.blank_allowed() && (created_ || AllGaveEpochs())) shards_.AllowBlank();
 }
 
-void Leader::Found(bool ordered) {
+Founding::Step Leader::Found(bool ordered) {
   const Hearing hearing{.remembered = memory_.cluster(),
                         .at_the_door = at_the_door_,
                         .quiet = runtime_.Now() - arrival_at_,
                         .succeeds = succeeds_,
                         .ordered = ordered,
-                        .expected_nodes = options_.expected_nodes};
+                        .expected_nodes = options_.expected_nodes,
+                        .exposure = options_.exposure};
   const Founding founding = DecideFounding(hearing, members_.roster(), fleet_);
   founding_waits_for_ = founding.why;
-  if (founding.step == Founding::Step::kWait) return;
+  if (founding.step == Founding::Step::kWait || founding.step == Founding::Step::kRefuse) return founding.step;
   created_ = founding.step == Founding::Step::kCreate;
   ClusterRecord cluster = memory_.Signed(created_ ? ClusterRecord{runtime_.Random() | 1, options_.shards, true}
                                                   : ClusterRecord{founding.cluster_id, founding.shard_count, false});
@@ -98,6 +98,7 @@ void Leader::Found(bool ordered) {
                            cluster.cluster_id, cluster.shard_count));
   stage_ = Stage::kRecording;
   ledger_.Put(ClusterKey(), EncodeRecord(cluster), life_.Bind([this, cluster] { Listen(cluster, {}); }));
+  return founding.step;
 }
 
 void Leader::Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards) {
@@ -292,14 +293,15 @@ Result<AdminReply> Leader::OnAdmin(const AdminRequest& request) {
 }
 
 // The order counts only at this instant, so none is left over to be carried out after a later loss.
-AdminReply Leader::Create() {
+Result<AdminReply> Leader::Create() {
   if (stage_ == Stage::kFounding) {
-    Found(/*ordered=*/true);
-    return {.text = "waiting: " + (stage_ == Stage::kFounding ? founding_waits_for_ : "etcd has yet to answer")};
+    if (Found(/*ordered=*/true) == Founding::Step::kRefuse) return Fail(Code::kInvalid, founding_waits_for_);
+    return AdminReply{.text =
+                          "waiting: " + (stage_ == Stage::kFounding ? founding_waits_for_ : "etcd has yet to answer")};
   }
-  return {.finished = true,
-          .text = fmt::format("Cluster {:016x} {}, with {} shards.", cluster_.cluster_id,
-                              created_ ? "is created" : "exists already", cluster_.shard_count)};
+  return AdminReply{.finished = true,
+                    .text = fmt::format("Cluster {:016x} {}, with {} shards.", cluster_.cluster_id,
+                                        created_ ? "is created" : "exists already", cluster_.shard_count)};
 }
 
 }  // namespace tercet::control

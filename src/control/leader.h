@@ -6,6 +6,7 @@
 #include "control/controller.h"
 #include "control/desk.h"
 #include "control/membership.h"
+#include "control/nodes/founding.h"
 #include "control/nodes/outreach.h"
 #include "control/shards/balancer.h"
 #include "control/state/cluster_memory.h"
@@ -42,7 +43,7 @@ class Leader {
 
   void Tick();
   void Advance();
-  void Found(bool ordered);
+  Founding::Step Found(bool ordered);
   void Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards);
   void Act();
   bool MayBalance() const;
@@ -57,7 +58,7 @@ class Leader {
   void ListNodes(const std::vector<NodeInfo>& nodes, bool complete);
 
   Outlook Look();
-  AdminReply Create();
+  Result<AdminReply> Create();
 
   Runtime& runtime_;
   const ControllerOptions& options_;

@@ -33,7 +33,7 @@ std::map<std::string, int64_t> TcpNetwork::CertificateExpiries() const {
 
 Result<std::unique_ptr<Listener>> TcpNetwork::Listen(const Address& address, Callback<std::unique_ptr<Stream>> accept) {
   if (tls_ && tls_->options().cert_file.empty()) {
-    return Fail(Code::kInvalid, "listening with TLS needs a certificate and its key; give both files");
+    return Fail(Code::kUsage, "listening with TLS needs a certificate and its key; give both files");
   }
   // Sockets never raise it, but a server must also outlive the reader of its log.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);

@@ -38,7 +38,7 @@ auto BadFile(std::string_view what, const std::string& path, std::string_view cu
 Result<> LoadIdentity(SSL_CTX* context, const TlsOptions& options) {
   if (options.cert_file.empty() && options.key_file.empty()) return {};
   if (options.cert_file.empty() || options.key_file.empty()) {
-    return Fail(Code::kInvalid, "a TLS certificate and its key go together; give both files");
+    return Fail(Code::kUsage, "a TLS certificate and its key go together; give both files");
   }
   if (SSL_CTX_use_certificate_chain_file(context, options.cert_file.c_str()) != 1) {
     return BadFile("certificate", options.cert_file, "give a PEM file with the certificate first and then its chain");

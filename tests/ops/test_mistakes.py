@@ -33,6 +33,26 @@ def test_an_unusable_secret_is_refused(cluster, tmp_path, content, words):
     assert words in tercet("status", *cluster.reach(tmp_path / "secret"), check=False).stderr
 
 
+NODE = "node --role=write --data=data --listen=127.0.0.1:1 --control=127.0.0.1:2"
+CONTROL = "control --data=data --listen=127.0.0.1:1"
+
+
+@pytest.mark.parametrize("command, words", [
+    (f"{CONTROL} --etcd=ftp://127.0.0.1/path", "is not an etcd URL"),
+    (f"{CONTROL} --etcd=http://me:secret@127.0.0.1", "no user name"),
+    (f"{CONTROL} --etcd=http://127.0.0.1:2 --etcd-ca-file=secret", "would go unused"),
+    (f"{NODE} --read-only-password-file=secret", "needs a --password-file"),
+    (f"{NODE} --advertise=0.0.0.0", "not a wildcard"),
+    (f"{NODE} --tls-cert-file=secret", "give both files"),
+    ("status", "say which cluster"),
+    ("local up --dir=data --write=1 --backup=0", "add up to 2 or more"),
+])
+def test_a_mistake_in_flags_exits_with_the_code_that_the_units_do_not_restart(tmp_path, command, words):
+    (tmp_path / "secret").write_text("some words")
+    done = tercet(*command.split(), check=False, cwd=tmp_path, timeout=60)
+    assert words in done.stderr and done.returncode == 2, done.stderr
+
+
 def test_a_port_in_use(cluster, tmp_path):
     assert "the port is in use; stop the process" in node(cluster, tmp_path, cluster.port)
 

@@ -8,7 +8,7 @@ Result<AdminSession> AdminSession::Open(const ClusterAccess& cluster) {
   const PosixRuntime::Options options{
       .source_host = cluster.source_host, .log_from = Severity::kError, .tls = cluster.tls};
   if (cluster.controllers.empty()) {
-    return Fail(Code::kInvalid, "say which cluster: --control HOST:PORT, or --dir DIR for a local one");
+    return Fail(Code::kUsage, "say which cluster: --control HOST:PORT, or --dir DIR for a local one");
   }
   return PosixRuntime::Create(options).map([&](std::unique_ptr<PosixRuntime> runtime) {
     AdminSession session;

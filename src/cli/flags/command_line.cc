@@ -124,7 +124,8 @@ int Run(const Command& command) {
   }
   if (!done) posix::WriteToStderr(fmt::format("tercet: {}\n", done.error().message));
   posix::DrainStderr();
-  return done ? 0 : kExitFailure;
+  if (done) return 0;
+  return done.error().code == Code::kUsage ? kExitUsage : kExitFailure;
 }
 
 }  // namespace

@@ -61,9 +61,9 @@ bool IsWildcard(const std::string& host) {
 
 Result<> RequireBeyondLoopback(const Address& listen, const std::string& credential, std::string_view flag) {
   if (!credential.empty() || IsLoopback(listen.host)) return {};
-  return Fail(Code::kInvalid, fmt::format("{} is not a loopback address, so strangers could reach this process; "
-                                          "give {} FILE, or listen on 127.0.0.1",
-                                          ToString(listen), flag));
+  return Fail(Code::kUsage, fmt::format("{} is not a loopback address, so strangers could reach this process; "
+                                        "give {} FILE, or listen on 127.0.0.1",
+                                        ToString(listen), flag));
 }
 
 Result<Address> AdvertisedAddress(const Address& listen, const std::string& advertise,
@@ -72,8 +72,9 @@ Result<Address> AdvertisedAddress(const Address& listen, const std::string& adve
     const auto colons = std::ranges::count(advertise, ':');
     const bool has_port = colons == 1 || advertise.find("]:") != std::string::npos;
     auto address = ParseAddress(has_port ? advertise : fmt::format("{}:{}", advertise, listen.port));
-    if (address && IsWildcard(address->host)) {
-      return Fail(Code::kInvalid, "--advertise needs an address that other machines can connect to, not a wildcard");
+    if (!address) return Fail(Code::kUsage, "--advertise: " + address.error().message);
+    if (IsWildcard(address->host)) {
+      return Fail(Code::kUsage, "--advertise needs an address that other machines can connect to, not a wildcard");
     }
     return address;
   }

@@ -115,7 +115,7 @@ Result<> Layout::Add(std::string_view role) {
                 .port = take_port(),
                 .zone = NextZone(*this, role)};
   if (role == kEtcd) member.peer_port = take_port();
-  if (next > UINT16_MAX) return Fail(Code::kInvalid, "the cluster's ports would pass 65535; give a lower --port");
+  if (next > UINT16_MAX) return Fail(Code::kUsage, "the cluster's ports would pass 65535; give a lower --port");
   members.push_back(std::move(member));
   return {};
 }

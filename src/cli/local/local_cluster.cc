@@ -56,7 +56,7 @@ Result<Layout> Plan(const std::string& dir, const LocalShape& shape) {
   const uint32_t backup = shape.backup.value_or(LocalShape::kDefaultNodes);
   const uint32_t control = shape.control.value_or(1);
   if (write + backup < 2) {
-    return Fail(Code::kInvalid, "each write goes to two machines, so --write and --backup must add up to 2 or more");
+    return Fail(Code::kUsage, "each write goes to two machines, so --write and --backup must add up to 2 or more");
   }
   layout.first_nodes = write + merge + backup;
   layout.is_new = true;

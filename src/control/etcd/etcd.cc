@@ -224,16 +224,16 @@ Result<HttpClient::Server> ParseUrl(const std::string& url) {
   if (rest.ends_with('/')) rest.remove_suffix(1);
   const bool has_port = rest.find(':') != std::string_view::npos && !rest.ends_with(']');
   const auto address = ParseAddress(has_port ? std::string(rest) : fmt::format("{}:{}", rest, kDefaultPort));
-  if (!address) return Fail(Code::kInvalid, fmt::format("'{}' is not an etcd URL, such as http://127.0.0.1:2379", url));
+  if (!address) return Fail(Code::kUsage, fmt::format("'{}' is not an etcd URL, such as http://127.0.0.1:2379", url));
   return HttpClient::Server{*address, tls};
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Registry>> ConnectEtcd(Runtime& runtime, const std::vector<std::string>& urls) {
+Result<std::vector<HttpClient::Server>> ParseEtcdUrls(const std::vector<std::string>& urls) {
   // Before any message quotes a URL: a comma may have split a password over two of them.
   if (std::ranges::any_of(urls, [](const std::string& url) { return url.find_first_of("@?#") != std::string::npos; })) {
-    return Fail(Code::kInvalid,
+    return Fail(Code::kUsage,
                 "an etcd URL may have no user name, password or query; turn etcd's users and roles off, and let it ask "
                 "for a certificate (--etcd-cert-file)");
   }
@@ -243,8 +243,14 @@ Result<std::unique_ptr<Registry>> ConnectEtcd(Runtime& runtime, const std::vecto
     if (!server) return Fail(server.error());
     servers.push_back(std::move(*server));
   }
-  if (servers.empty()) return Fail(Code::kInvalid, "a controller needs the URL of at least one etcd member");
-  return std::make_unique<Etcd>(runtime, servers);
+  if (servers.empty()) return Fail(Code::kUsage, "a controller needs the URL of at least one etcd member");
+  return servers;
+}
+
+Result<std::unique_ptr<Registry>> ConnectEtcd(Runtime& runtime, const std::vector<std::string>& urls) {
+  return ParseEtcdUrls(urls).map([&runtime](const auto& servers) -> std::unique_ptr<Registry> {
+    return std::make_unique<Etcd>(runtime, servers);
+  });
 }
 
 }  // namespace tercet

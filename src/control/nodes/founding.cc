@@ -43,6 +43,7 @@ Founding DecideFounding(const Hearing& hearing, const Roster& roster, const Flee
   if (!hearing.ordered && hearing.expected_nodes == 0) {
     return {.why = "no cluster is known: start the nodes that have its data, or run `tercet create` for a new one"};
   }
+  if (!hearing.exposure.empty()) return {.step = Founding::Step::kRefuse, .why = hearing.exposure};
   if (!hearing.ordered && arrived < hearing.expected_nodes) {
     return {.why = fmt::format("{} of the {} expected nodes have arrived; `tercet create` goes on without the rest",
                                arrived, hearing.expected_nodes)};

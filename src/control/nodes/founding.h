@@ -12,10 +12,10 @@ namespace tercet::control {
 
 // What a leader does with an etcd that holds no cluster.
 struct Founding {
-  enum class Step : uint8_t { kWait, kCreate, kRebuild };
+  enum class Step : uint8_t { kWait, kRefuse, kCreate, kRebuild };
 
   Step step = Step::kWait;
-  std::string why;  // For kWait, in plain words.
+  std::string why;  // For kWait and kRefuse, in plain words.
   // For kRebuild: what the controller remembers, or else what most nodes carry.
   uint64_t cluster_id = 0;
   uint32_t shard_count = 0;
@@ -30,6 +30,7 @@ struct Hearing {
   // An operator's two ways to say that the cluster is new.
   bool ordered = false;
   uint32_t expected_nodes = 0;
+  std::string exposure;  // As in ControllerOptions.
 };
 
 // Never creates a cluster unasked, since those who remember one may only be late, nor while anybody does remember one.

@@ -1,0 +1,22 @@
+# R48, R49, R50. The runbook's deployment was open to its network
+
+**Found by** a model reading the project's records.
+
+**How it showed.** The runbook's etcd took writes from anyone, and its cluster ran in the clear. Another page said how to close both, but turning TLS on later takes a stop of the whole cluster, so the
+default decided. Any secret was accepted, though a recorded handshake lets it be guessed offline.
+
+**Fix.**
+
+- The runbook's own steps, and the packaged settings, give TLS everywhere and an etcd that checks certificates.
+- A controller that listens beyond loopback without TLS or with a secret of under 16 bytes, or that reaches etcd beyond loopback in the clear, creates no cluster unless it has `--insecure`. Only the creation is
+  gated, so running clusters, new nodes and a rebuilt etcd are not affected.
+- A waiver that is read from etcd was already void, since [R11](R11-an-old-etcd-repeated-a-salvage.md).
+
+**Tests.** `tests/ops/test_runbook.py` takes the shell blocks out of the runbook and runs them with the real package, on three machines made of namespaces. It checks that strangers are refused, and that
+a cluster in the clear is created only with the flag and then runs on without it.
+
+**Cost.** A script that creates a cluster in the clear on several machines needs `--insecure` on its controllers.
+
+**Not chosen.** Refusing to start any process in the clear would have stopped existing clusters at the upgrade. Refusing only blank folders would have broken their next disk replacement.
+
+**What is left.** One secret still gives every right, and changing it still takes a stop (R50). Separate rights and two secrets at once would be new features. Whoever may write to etcd can still stop shards.

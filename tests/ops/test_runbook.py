@@ -1,0 +1,113 @@
+"""The runbook's procedures, as they are written, with the Debian package on three machines."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from ops.machines import Machines, blocks
+from support.cluster import TERCET, wait_until
+from support.needs import need
+
+KEYS = 200
+REDIS = "REDISCLI_AUTH=$(cat password) redis-cli --tls --cacert ca.pem -c -h $ip -p 6380"
+
+
+def steps(heading):
+    return blocks("runbook.md", heading)
+
+
+@pytest.fixture(scope="module")
+def package(tmp_path_factory):
+    need(os.geteuid() == 0, "root, to install a package in namespaces")
+    folder = tmp_path_factory.mktemp("package")
+    subprocess.run(["cpack", "-B", folder], cwd=Path(TERCET).parent, check=True, capture_output=True)
+    made, = folder.glob("tercet_*.deb")
+    return made
+
+
+def deploy(machines, package, edit=lambda script: script, settings=""):
+    """All but the last step, which creates the cluster. `settings` is a script for sed."""
+    credentials, etcd, install, start, helpers, _ = map(edit, steps("Deploy"))
+    desk = machines[0].home / "desk"
+    machines[0].run(f"mkdir {desk}; cd {desk}\n{credentials}")
+    for n, machine in enumerate(machines, 1):
+        shutil.copytree(desk / f"db{n}", machine.home, dirs_exist_ok=True)
+        shutil.copy(package, machine.home)
+        machine.remember(f"ip={machine.address}\n{helpers}")
+        machine.run(etcd.replace("ip=10.0.0.1\n", "") + install)
+        machine.run(f"sed -i 's/^shards = .*/shards = 8/; {settings}' /etc/tercet/tercet.toml\n{start}")
+    wait_until(lambda: machines[0].run("t status", check=False).count(" up ") == 9, what="every node")
+
+
+@pytest.fixture(scope="module")
+def machines(package, tmp_path_factory):
+    with Machines(tmp_path_factory.mktemp("runbook"), 3) as machines:
+        deploy(machines, package)
+        assert machines[0].run(steps("Deploy")[-1]).endswith("OK\n")
+        machines[0].run(f"settle 6380; for n in $(seq {KEYS}); do echo SET key$n value$n; done | {REDIS}")
+        yield machines
+
+
+def expect_all_well(machines):
+    machines[1].run("settle 6380")
+    replies = machines[1].run(f"for n in $(seq {KEYS}); do echo GET key$n; done | {REDIS}").splitlines()
+    assert [line for line in replies if not line.startswith("->")] == [f"value{n + 1}" for n in range(KEYS)]
+
+
+def test_the_deployment_is_closed_to_strangers(machines):
+    def answers(*flags):
+        return '"header"' in machines[1].run(f"curl -s -d '{{\"key\": \"AA==\"}}' {' '.join(flags)}", check=False)
+
+    etcd = "10.0.0.1:2379/v3/kv/range"
+    assert answers("--cacert ca.pem --cert cert.pem --key key.pem", f"https://{etcd}")
+    assert not answers("--cacert ca.pem", f"https://{etcd}")
+    assert not answers(f"http://{etcd}")
+    assert "TLS" in machines[1].run("REDISCLI_AUTH=$(cat password) redis-cli -h 10.0.0.1 -p 6380 PING", check=False)
+    assert "NOAUTH" in machines[1].run("redis-cli --tls --cacert ca.pem -h 10.0.0.1 -p 6380 GET key1", check=False)
+
+
+def test_nodes_are_added_and_removed(machines):
+    add, remove = steps("Add or remove a node")
+    machines[0].run(add + "settle 6381; settle 6481; settle 6581\n" + remove)
+    status = machines[0].run("t status")
+    assert "db1-write-6381" in status and "db1-backup-6581" not in status
+    expect_all_well(machines)
+
+
+@pytest.mark.parametrize("heading", ["Restart or upgrade", "Replace a disk", "Salvage"])
+def test_a_procedure_loses_no_key(machines, heading):
+    procedure, = steps(heading)
+    machines[0].run(procedure)
+    expect_all_well(machines)
+
+
+def test_one_etcd_member_is_replaced_and_then_all(machines):
+    one, every = steps("Replace an etcd member")
+    machines[0].run(one)
+    expect_all_well(machines)
+    for script in ("systemctl stop etcd", every, "systemctl start etcd"):
+        for machine in machines:
+            machine.run(script)
+    wait_until(lambda: any("rebuilding cluster" in m.run("cat /var/log/tercet-control*") for m in machines))
+    expect_all_well(machines)
+
+
+def test_a_cluster_in_the_clear_is_created_only_on_the_operators_word(package, tmp_path):
+    def in_the_clear(script):
+        return script.replace("https:", "http:").replace("for side in ETCD ETCD_PEER", "for side in")
+
+    def restart_controllers(edit):
+        for machine in machines:
+            machine.run(f"sed -i '{edit}' /etc/tercet/tercet.toml; systemctl restart tercet-control@7380")
+
+    with Machines(tmp_path, 3) as machines:
+        deploy(machines, package, in_the_clear, "/^tls_/d; s/https:/http:/g")
+        refusal = machines[0].run("! t create")
+        assert "no TLS" in refusal and "etcd is reached in the clear" in refusal and "--insecure" in refusal
+        restart_controllers("1i insecure = true")
+        machines[0].run("t create; settle 6380")
+        restart_controllers("1d")
+        machines[0].run("settle 6380")
