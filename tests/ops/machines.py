@@ -1,4 +1,4 @@
-"""Debian machines on a network of their own, made of namespaces, on which the manual's commands run as they are written.
+"""Debian machines made of namespaces, on a network of their own, where the manual's commands run as written.
 
 Each sees this machine's files through an overlay. programs/ has the stand-ins for sudo, apt-get and systemctl.
 """
