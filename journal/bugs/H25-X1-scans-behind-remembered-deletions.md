@@ -1,21 +1,32 @@
-# H25, X1. A scan never gets past many remembered deletions
-
-**Still open.** No fix has been tried.
+# H25, X1. A scan never got past many remembered deletions
 
 **Found by** a model testing the deep levels (H25), and one testing the core (X1).
 
 **How it showed** in 0.2.0. With 8 million keys deleted by `DELIFNEWER` and a `request_timeout` of 150 ms, all 15 tries
 of `PREFIX {q} LIMIT 1` got `-OVERLOADED` from an idle cluster. With default settings and 40 million, every `RANGE` and
-`SCAN` that needed the shard was refused for three minutes of trying. Twelve million took 0.74 s, so about 25 million in
-a row are enough, for as long as `keep_versions_for`.
+`SCAN` that needed the shard was refused for three minutes of trying, and would have been for as long as `keep_versions_for`.
 
-**Cause.** A holder's search has no bound on tombstones (`src/store/search.cc`). The owner gives up at its deadline, and
-notes a dead range only at a live row or the end (`src/top/range_snapshot.cc`), so the next try begins afresh. Nothing
-cancels a search that nobody awaits.
+**Cause.** A holder's search had no bound on tombstones. The owner gave up at its deadline, and noted a dead range only at
+a live row or the end, so the next try began afresh. Hedges and repeated surveys started more copies, and nothing ended them.
 
-**A way to fix it.** Cut deep pages short as the top's are, note the dead range after each page, and drop abandoned
-searches.
+**Fix.** A [step](S4-one-big-scan-gets-a-node-failed-over.md) passes at most 32,768 entries, and the dead range is noted after each. A scan that runs out of
+time stops at the end of its step. `SCAN` returns its cursor after eight steps, a survey gives up, and the directory goes on from the mark.
 
-**Test.** `test_a_scan_of_one_tag_gets_past_many_remembered_deletions_in_the_end` and
-`test_a_scan_across_tags_gets_past_many_remembered_deletions_in_the_end`, in `tests/known/test_scans.py`. They are
-expected to fail.
+Reading the dead ranges as the only record of progress showed three more ways to lose it:
+
+| What | Now |
+|---|---|
+| A write to a live key *before* the run cut off all that the scan could note, so one busy key kept the bug alive. | A scan keeps the first 1,024 keys written in its range, and forgets those that it has passed. |
+| Eight short runs anywhere in the shard pushed the long one out. | Runs that took several steps have eight places of their own. |
+| Many scans at once each took every step, so together they got no further than one slowed scan. | A scan waits while another takes the same step, and then skips what that one noted. |
+
+The skip is the delicate part. A dead range is true now, but the scan reads an older position. A key that was live then and is not now has been deleted since,
+so each scan keeps the bounds of the deletions after its pin, and skips only outside them.
+
+**Tests.** `Steps.ScansThatRunOutOfTimeStillPassAnyRunOfDeletions`, `ScansThatMeetOneRunOfDeletionsPassItOnce`,
+`AScanDoesNotSkipAKeyThatWasDeletedAfterItsPin`, `AReadThatMayStopShortSaysWhereToGoOn` and `Scans.WalksGoOnWhereAReadStoppedShort`. Both first cases pass on real processes.
+
+**Cost.** Each write is compared with up to 16 dead ranges, not 8. A scan of one tag now has the same time limit as one across shards. Not measured.
+
+**What is left.** Dead ranges are in memory, so a new owner pays again. A page that spans more than eight runs, which together take longer than a scan may, needs a smaller `LIMIT`;
+the error says so. A write into a dead range gives up the part behind it.

@@ -1,17 +1,38 @@
-# S4. One big scan gets a healthy node failed over
-
-**Still open.** No fix has been tried.
+# S4. One big scan got a healthy node failed over
 
 **Found by** a model testing what one client can do to a node.
 
 **How it showed** in 0.2.0. One `PREFIX {` returned 2.5 million small keys of 50 tags, a legal reply of 52 MiB. Another
-client's `PING` waited 1.4 s, and one or two nodes were found down. On busy cores the scan ends in `-CLUSTERDOWN`
-instead, with every node up. Pages of 10,000 rows do no harm.
+client's `PING` waited 1.4 s, and one or two nodes were found down. On busy cores the scan ended in `-CLUSTERDOWN`
+instead, with every node up.
 
-**Cause.** `src/scan/page.cc` sorts all rows on the event loop, on each owner and again on the node that gathers them.
-Encoding and decoding take one turn each too, and heartbeats share that loop.
+**Cause.** Every layer handled a scan's rows as one vector. Each owner sorted, encoded and freed them in one turn of the
+loop, and the gathering node decoded, sorted and encoded them again. Heartbeats share that loop. A row is over 100 bytes
+in memory whatever its key, so the 52 MiB were also 260 MB at each layer.
 
-**A way to fix it.** Merge the sorted pieces in bounded steps or on a worker, and build the reply likewise. Or limit a
-reply's rows, with the error that says to page.
+**Fix.** One rule now covers this, [S5](S5-a-scan-over-large-deep-values.md), [S10](S10-a-page-that-outgrows-a-peer-frame.md)
+and [H25](H25-X1-scans-behind-remembered-deletions.md): a range is read in steps, and each step says where the next begins.
 
-**Test.** `test_one_big_scan_gets_no_node_found_down`, in `tests/known/test_large_requests.py`. It is expected to fail.
+- A search stops at 1 MiB or 32,768 entries, and ends its answer with a row that `stops` (`store/steps.h`). The mark is a
+  row, and not a field of the answer, so that every message and callback that carries rows carries it too.
+- `scan::Merge` merges sources that are read in steps into one that is. It runs on each owner and on the gathering node, and
+  replaces the sort. It is pulled, so when a scan ends nobody has to be told to stop.
+- The reply is encoded as the steps arrive, into rows that each stand for thousands. The last turn handles a few hundred buffers.
+- A survey gives up at 32,768 keys. It used to keep every key of a page with no `LIMIT`, and merge them again in each round.
+- A scan that runs out of time while its steps are being answered gets `-OVERLOADED` and advice, not `-CLUSTERDOWN`.
+
+Failure detection is unchanged, so a loop that is really stuck still fails over.
+
+**Tests.** `ScanSteps.*`, `Directions/Steps.*` and `tests/ops/test_large_scans.py`. In the first case, on real processes, the scan is now
+served whole and the longest `PING` took 0.01 to 0.04 s. Clusters with owners, holders or both of 0.2.0 were checked once against a map, in both directions.
+
+**Cost.** A long scan takes a round trip for each MiB, and a large first value one more. A page within one step takes the same messages
+as before. Speed was not measured. Pins live twice as long if their coordinator dies. `Query`, `Row`, `Survey` and `Fetch` gain fields that 0.2.0 ignores; it then answers
+whole, as the new code allows.
+
+**Tried and dropped.**
+
+- A limit on a reply's rows would have been ten lines, but replies of up to 64 MiB are promised.
+- Skipping the survey for pages with no `LIMIT`. A scripted test of a hold depends on its round trip, and the survey also refuses an oversized reply before any value is read.
+- Answering a repeated step with "forgotten", as a repeated fetch always was. With a quarter of all messages lost, one seed then finished no
+  scan at all. Owners now keep the last step, and their latest checks, and answer a repeat again; that seed finishes 18.

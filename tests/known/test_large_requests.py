@@ -27,43 +27,6 @@ def compare_and_set(keys):
     return [("SET", key, "new", "IFEQ", "old") for key in keys]
 
 
-@known("S4", seconds=25)
-def test_one_big_scan_gets_no_node_found_down(tmp_path):
-    """One PREFIX returns 2.5 million small keys, in a reply of 52 MiB."""
-    tags, each = 50, 50_000
-    with Lab(tmp_path, shards=16) as lab:
-        lab.client.insist(mset((b"{%02d}%05d" % (tag, key) for key in range(each)), b"v") for tag in range(tags))
-        lab.wait_settled()
-        node, before = lab.address("write-1"), lab.times_found_down()
-        for _ in range(3):
-            with bystander(node) as waits, Link(node) as link:
-                rows, reply = 0, link.call("PREFIX", "{")
-                while reply and not isinstance(reply, Refusal):
-                    rows += len(reply) // 2
-                    reply = link.call("PREFIX", "{", "LIMIT", 10_000, "AFTER", reply[-2])
-                time.sleep(1)
-            downs = lab.times_found_down() - before
-            promised(downs == 0 and (rows == tags * each or too_much(reply)),
-                     f"a PING waited {max(waits):.2f} s, found down {downs} times; {rows} rows, then {reply!r}")
-
-
-@known("S5", seconds=40)
-def test_one_scan_over_large_deep_values_stays_within_the_memory_formula(tmp_path):
-    """PREFIX across 40 tags asks for 15 values of 4 MiB."""
-    value = b"v" * (4 * MIB)
-    with Lab(tmp_path, SOON_DEEP, shards=64) as lab:
-        lab.client.insist(("SET", f"{{{tag:02}}}{key:02}", value) for tag in range(40) for key in range(15))
-        lab.await_hand_offs()
-        with memory_watch(lab) as memory, Link(lab.address(lab.owner_of("{00}"))) as link:
-            assert link.call("PREFIX", "nothing") == []  # The first scan across shards starts the directory.
-            time.sleep(3)
-            reply = link.call("PREFIX", "{", "LIMIT", 15)
-            time.sleep(3)
-        memory.promised_at_most(BUDGETS + 4 * LARGEST_REPLY)
-        right = reply == [word for key in range(15) for word in (b"{00}%02d" % key, value)]
-        assert right, f"the reply was {reply!r:.200}"
-
-
 @known("S6", seconds=45)
 def test_a_run_of_conditional_writes_over_large_deep_values_stays_within_the_memory_formula(tmp_path):
     """A pipeline of 12 kB has 200 SET IFEQ on values of 16 MiB."""
@@ -114,27 +77,6 @@ def test_pipelined_gets_of_large_deep_values_get_no_clusterdown(tmp_path):
                 if errors:
                     break
         promised(not errors and not memory.killed, f"of 400 GETs: {dict(errors)}; {memory}")
-
-
-@known("S10", seconds=40)
-def test_a_legal_page_of_versioned_keys_is_served_or_told_to_page(tmp_path):
-    """One tag's PREFIX has 2.45 million deep keys with long versions, and is just within 64 MiB."""
-    count, batch = 2_450_000, 50_000
-    patient = {"suspect_after": "10s", "request_timeout": "10s"}  # So that neither a stall nor a timeout is the cause.
-    with Lab(tmp_path, SOON_DEEP | patient, backup=1) as lab:
-        line = b"SET {m}%07d v IFNEWER 1700000000000000000\r\n"
-        with Link(lab.address(lab.owner_of("{m}"))) as link:
-            for first in range(0, count, batch):
-                link.socket.sendall(b"".join(line % key for key in range(first, first + batch)))
-                taken = link.file.read(5 * batch) == b"+OK\r\n" * batch
-                assert taken, "some writes were refused"
-        lab.await_hand_offs()
-        reply = None
-        with memory_watch(lab) as memory, Link(lab.address(lab.owner_of("{m}"))) as link:
-            reply = link.call("PREFIX", "{m}")
-        served = isinstance(reply, list) and len(reply) == 2 * count
-        told_to_page = isinstance(reply, Refusal) and "page with AFTER" in reply
-        promised(served or told_to_page, f"on an idle cluster, it got {reply or 'no reply'!r:.200}; {memory}")
 
 
 def evict_deep_files(folder):

@@ -134,8 +134,14 @@ Answer MemoryBackend::Evaluate(std::optional<ShardId> shard, const Query& query)
     answer.rows.push_back(found == rows_.end() ? Row{} : found->second);
   }
   if (query.range) {
+    size_t entries = 0;
     for (const auto& [key, row] : rows_) {
-      if (row.live && query.range->Contains(key) && in_shard(key)) answer.rows.emplace_back(row).key = key;
+      if (!query.range->Contains(key)) continue;
+      if (query.step && ++entries > step_entries) {
+        answer.rows.push_back({.key = key, .stops = true});
+        break;
+      }
+      if (row.live && in_shard(key)) answer.rows.emplace_back(row).key = key;
     }
     if (query.reverse) std::ranges::reverse(answer.rows);
     answer.rows.resize(std::min<size_t>(answer.rows.size(), query.limit));

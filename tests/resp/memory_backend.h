@@ -43,6 +43,7 @@ class MemoryBackend final : public Backend {
   std::optional<Error> read_error;
   ReadMode last_mode;
   bool hold_reads = false;
+  size_t step_entries = SIZE_MAX;  // After so many keys, of any shard, a range stops short if it may.
   std::vector<Task> held_reads;
   // Such as "write", "update keys_only" or "read backup".
   std::vector<std::string> calls;

@@ -87,6 +87,14 @@ TEST_F(Scans, ScanAndDbsizeCoverThisNodesShardsOnce) {
   EXPECT_EQ(Call("DBSIZE"), fmt::format(":{}", keys.size()));
 }
 
+TEST_F(Scans, WalksGoOnWhereAReadStoppedShort) {
+  const std::multiset<std::string> keys = Fill(100);
+  backend.step_entries = 3;
+  EXPECT_LE(client.Ask("SCAN 0 COUNT 1000").items.at(1).items.size(), 3U);
+  for (const char* options : {"COUNT 1", "COUNT 3", "COUNT 1000"}) EXPECT_EQ(ScanAll(options), keys);
+  EXPECT_EQ(Call("DBSIZE"), ":100");
+}
+
 TEST_F(Scans, ScanFilters) {
   Fill(300);
   EXPECT_THAT(ScanAll("MATCH key[12]7 COUNT 3"), ElementsAre("key17", "key27"));

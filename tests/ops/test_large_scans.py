@@ -1,0 +1,70 @@
+"""Scans of very many keys, or of large values, are served in bounded memory and disturb nothing."""
+
+import socket
+
+import pytest
+import redis
+
+from support.cluster import Cluster, wait_until
+
+MIB = 1 << 20
+TAGS, EACH = 25, 50_000
+
+
+def bulk(word):
+    return b"$%d\r\n%s\r\n" % (len(word), word)
+
+
+def pairs(tag):
+    return b"".join(b"$9\r\n{%02d}%05d\r\n$1\r\nv\r\n" % (tag, key) for key in range(EACH))
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """No timeout is near, so that the speed of the machine does not matter."""
+    settings = {"memtable_bytes": 32 * MIB, "cache_bytes": 16 * MIB, "hand_off_after": "1s", "request_timeout": "10s"}
+    with Cluster(tmp_path / "cluster", settings, shards=8, write=1, merge=1) as started:
+        started.wait_healthy()
+        yield started
+
+
+def address_of(cluster):
+    node = redis.RedisCluster(cluster.host, cluster.port).get_node_from_key("any")
+    return node.host, node.port
+
+
+def assert_within_formula(cluster, reply_bytes):
+    for node in cluster.nodes("write") + cluster.nodes("merge") + cluster.nodes("backup"):
+        assert cluster.resident_bytes(node["name"], peak=True) <= (32 + 16 + 96) * MIB + 4 * reply_bytes, node["name"]
+
+
+def test_more_than_a_million_keys_are_counted_and_scanned_at_once(cluster):
+    parts = [pairs(tag) for tag in range(TAGS)]
+    expected = b"*%d\r\n%s" % (2 * TAGS * EACH, b"".join(parts))
+    with socket.create_connection(address_of(cluster), 60) as link:
+        replies = link.makefile("rb")
+        for part in parts:
+            link.sendall(b"*%d\r\n%s%s" % (1 + 2 * EACH, bulk(b"MSET"), part))
+            assert replies.readline() == b"+OK\r\n"
+        link.sendall(b"DBSIZE\r\n")
+        assert replies.readline() == b":%d\r\n" % (TAGS * EACH)
+        link.sendall(b"PREFIX {\r\n")
+        head = replies.readline()
+        assert head.startswith(b"*")
+        right = head + replies.read(len(expected) - len(head)) == expected
+        assert right
+    assert_within_formula(cluster, len(expected))
+
+
+def test_a_page_of_large_deep_values_reads_no_other_tags(cluster):
+    client, value = redis.Redis(*address_of(cluster)), b"v" * (4 * MIB)
+    for tag in range(24):
+        for key in range(4):
+            client.set(f"{{{tag:02}}}{key}", value)
+    cluster.wait_status(lambda status: status["deep_bytes"] and status["debt_bytes"] < MIB)
+    assert client.execute_command("PREFIX", "nothing") == []
+    wait_until(lambda: cluster.metrics("write-1").get('tercet_events_total{event="scan.shard_listed"}') == 8)
+    right = client.execute_command("PREFIX", "{", "LIMIT", 4) == [
+        word for key in range(4) for word in (b"{00}%d" % key, value)]
+    assert right
+    assert_within_formula(cluster, 4 * len(value))
