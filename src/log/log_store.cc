@@ -16,6 +16,9 @@ constexpr LogIndex kNoEnd = std::numeric_limits<LogIndex>::max();
 constexpr uint64_t kRecordOverhead = 128;
 constexpr uint64_t kReadBytes = 1 * kMiB;
 constexpr size_t kReadRecords = 1024;
+constexpr uint64_t kMostReadingBytes = 64 * kMiB;
+constexpr uint64_t kLeastReadBytes = 64 * kKiB;  // So the budget bounds the number of reads too.
+constexpr Duration kLongestWaitToRead = 4s;
 constexpr uint64_t kMoveBytes = 256 * kKiB;
 
 // A node that skipped such a record would claim never to have had it.
@@ -31,6 +34,7 @@ LogStore::LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId,
     : runtime_(runtime),
       on_change_(std::move(on_change)),
       debt_limit_bytes_(settings.debt_limit_bytes),
+      reading_(runtime, kMostReadingBytes, {Code::kOverloaded}),
       wal_(runtime, settings.log_segment_bytes, [this] { AnnounceSynced(); }),
       scrubber_(runtime, wal_, settings.scrub_every),
       ticker_(runtime, 1s, [this] { EmptySparseSegments(); }) {}
@@ -155,12 +159,17 @@ void LogStore::Read(ShardId shard, const Extent& wanted, Callback<std::vector<Re
   for (LogIndex index = wanted.first; index <= wanted.last && places.size() < kReadRecords; ++index) {
     const Location* location = Find(shard, wanted.epoch, index);
     if (location == nullptr || !wal_.Synced(*location)) break;
+    if (bytes + location->bytes > kReadBytes && !places.empty()) break;
     bytes += location->bytes;
-    if (bytes > kReadBytes && !places.empty()) break;
     places.push_back({shard, wanted.epoch, index, *location});
   }
   if (places.empty()) return runtime_.Post(life_.Bind([done = std::move(done)]() mutable { done({}); }));
-  ReadPlaces(std::move(places), std::move(done));
+  auto read = [this, places = std::move(places), done = std::move(done)](Result<ByteBudget::Grant> grant) mutable {
+    if (!grant) return done({});
+    ReadPlaces(std::move(places), [grant = std::move(*grant), done = std::move(done)](
+                                      std::vector<Record> records) mutable { done(std::move(records)); });
+  };
+  reading_.Reserve(std::max(bytes, kLeastReadBytes), runtime_.Now() + kLongestWaitToRead, std::move(read));
 }
 
 bool LogStore::StillAt(const Place& place) const {

@@ -13,6 +13,7 @@
 #include "log/log_scrubber.h"
 #include "log/series.h"
 #include "log/wal.h"
+#include "runtime/byte_budget.h"
 
 namespace tercet {
 
@@ -130,6 +131,7 @@ class LogStore {
   Runtime& runtime_;
   Callback<ShardId, bool> on_change_;
   const uint64_t debt_limit_bytes_;
+  ByteBudget reading_;
   Wal wal_;
   LogScrubber scrubber_;
   ByShard<Shard> shards_;

@@ -278,13 +278,17 @@ void ShardLog::OnSeal(const Seal& seal, const Identity& identity, Responder<Seal
                   .never_opened = unopened_.contains(seal.epoch),
                   .finished = Contains(identity.finished, seal.member)};
   if (follower_ && follower_->epoch() == seal.epoch) reply.commit = follower_->commit();
-  context_.store.wal().AfterSync(
-      life_.Bind([this, seal, reply = std::move(reply), respond = std::move(respond)]() mutable {
-        reply.memory = context_.store.memory(shard_);
-        reply.holding = context_.store.Holding(shard_, seal.epoch);
-        if (seal.salvage) reply.extents = context_.store.Extents(shard_);
-        respond(std::move(reply));
-      }));
+  auto answer = [this, seal, reply = std::move(reply), respond = std::move(respond)]() mutable {
+    reply.memory = context_.store.memory(shard_);
+    reply.holding = context_.store.Holding(shard_, seal.epoch);
+    if (seal.salvage) reply.extents = context_.store.Extents(shard_);
+    respond(std::move(reply));
+  };
+  // A repeat awaits the same sync as the first: that covers the promise, and all that was taken before it.
+  const SealId id{seal.proposal.epoch, seal.epoch, seal.member};
+  if (!unsynced_seals_.insert_or_assign(id, std::move(answer)).second)
+    return context_.runtime.Count("log.seals_merged");
+  context_.store.wal().AfterSync(life_.Bind([this, id] { unsynced_seals_.extract(id).mapped()(); }));
 }
 
 void ShardLog::OnStoreChanged(bool damage) {

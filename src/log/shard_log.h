@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
+#include <tuple>
 
 #include "log/candidate.h"
 #include "log/feed.h"
@@ -86,6 +88,9 @@ class ShardLog {
   std::optional<ShardReport> Report() const;
 
  private:
+  // The proposal, the epoch that it asks about, and the member.
+  using SealId = std::tuple<Epoch, Epoch, Incarnation>;
+
   void Promise(Epoch epoch);
   std::unique_ptr<Leader> StopLeading(uint64_t superseded_by);
   void Stand(const ShardEntry& entry, const Proposal& proposal);
@@ -116,6 +121,7 @@ class ShardLog {
   bool waiver_would_open_ = false;          // By those answers, only an operator's word is lacking.
   std::optional<ShardReport> ended_;        // Why it no longer leads or stands, until the map moves on.
   Instant fed_;                             // When it last lacked no record.
+  std::map<SealId, Task> unsynced_seals_;   // Each answers the latest repeat of its seal.
   Lifetime life_;
 };
 

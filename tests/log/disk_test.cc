@@ -225,6 +225,38 @@ TEST_F(LogDisk, ALackOfDescriptorsIsNoDamageAndOnlyDelaysTheNextSegment) {
   EXPECT_EQ(world.counter("log.damaged_record") + world.counter("log.scrub_found_damage"), 0U);
 }
 
+TEST_F(LogDisk, SealsThatAreRepeatedBehindAHungSyncWaitAsOneAndAreAnsweredAfterIt) {
+  const Placement first = Change("abc", {});
+  ASSERT_TRUE(Write('a', "one"));
+  host('a').Kill();
+  host('c').drive().faults().hung = true;
+  const Placement second = Propose("bc", first);
+  world.RunFor(20s);
+  EXPECT_GT(world.counter("log.seals_merged"), 30U);
+  host('c').drive().faults().hung = false;
+  Settle();
+  Activate(second);
+  EXPECT_TRUE(Write('b', "two"));
+}
+
+TEST_F(LogDisk, ReadsOfTheLogDoNotPileUpBehindAHungDisk) {
+  const Placement first = Change("ab", {});
+  ASSERT_TRUE(Write('a', "one"));
+  host('b').StallPool(Pool::kRead, true);
+  int given_up = 0;
+  int read = 0;
+  for (int i = 0; i < 5000; ++i) {
+    node('b').logs.store().Read(0, {first.epoch, 1, 3},
+                                [&](const std::vector<Record>& records) { ++(records.empty() ? given_up : read); });
+  }
+  world.RunFor(5s);
+  EXPECT_GE(given_up, 5000 - 1024);
+  host('b').StallPool(Pool::kRead, false);
+  Settle();
+  EXPECT_EQ(given_up + read, 5000);
+  EXPECT_GT(read, 0);
+}
+
 TEST_F(LogDisk, ASegmentThatIsRemovedUnderAnIdleNodeIsFetchedAgain) {
   const Placement first = Change("ab", {});
   ASSERT_TRUE(Write('a', "one"));
