@@ -207,6 +207,12 @@ void Leader::Tick() {
 
 bool Leader::HasEarlierLog(const Peer& peer) const { return peer.ack.complete && peer.held >= opening_.index(); }
 
+bool Leader::Carries(LogIndex index) const {
+  return std::ranges::any_of(peers_, [&](const Peer& peer) {
+    return peer.votes && context_.outbox.detours().Carries(peer.process.node, shard_, epoch_, index);
+  });
+}
+
 bool Leader::copied() const {
   return serving() &&
          std::ranges::all_of(peers_, [this](const Peer& peer) { return !peer.votes || HasEarlierLog(peer); });

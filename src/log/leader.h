@@ -61,6 +61,8 @@ class Leader {
   void RestoreUncommitted();
   void Tick();
 
+  // Whether this record is a large one, and a working link is still carrying it to a member.
+  bool Carries(LogIndex index) const;
   bool copied() const;
   // Fills in what it knows of its followers.
   void Describe(ShardReport& report) const;

@@ -4,7 +4,6 @@ namespace tercet {
 namespace {
 
 constexpr size_t kFrameBytes = 1 * kMiB;
-constexpr size_t kMostBacklogBytes = 48 * kMiB;
 constexpr size_t kLeastSharedBytes = 1 * kKiB;
 // What may wait leaves at the slow beat, or once there is this much. On a quiet link it does not wait at all.
 constexpr size_t kCompanyBytes = 256 * kKiB;
@@ -17,6 +16,7 @@ constexpr Duration kLongestHurry = 256ms;
 Outbox::Outbox(Runtime& runtime, Peers& peers)
     : runtime_(runtime),
       peers_(peers),
+      detours_(runtime, peers),
       flush_(runtime, [this] { FlushUpTo(hurried_ ? Haste::kSpare : Haste::kNow); }) {}
 
 Outbox::Queue& Outbox::To(NodeId node) {
@@ -26,6 +26,21 @@ Outbox::Queue& Outbox::To(NodeId node) {
 }
 
 void Outbox::Send(Queue& queue, const Append& append, const Record* record, Haste haste) {
+  if (record != nullptr && record->kind() == RecordKind::kOpen) return Gather(queue, append, record, haste);
+  const bool large = record != nullptr && (record->bytes().size() > kFrameBytes || runtime_.Chaos("log.detour"));
+  const LogIndex under_way = detours_.FirstUnderWay(queue.to_, append.shard, append.epoch);
+  if (!large && under_way == 0) return Gather(queue, append, record, haste);
+  if (record == nullptr && append.commit < under_way) {
+    // It need not tell of the large record, so reads are confirmed meanwhile.
+    Append earlier = append;
+    earlier.last = under_way - 1;
+    return Gather(queue, earlier, nullptr, haste);
+  }
+  if (under_way == 0) Flush(queue);
+  detours_.Send(queue.to_, append, record, large);
+}
+
+void Outbox::Gather(Queue& queue, const Append& append, const Record* record, Haste haste) {
   if (record == nullptr || record->kind() == RecordKind::kOpen) {
     queue.frame_.appends.push_back(append);
     Note(queue, haste);
@@ -108,7 +123,7 @@ void Outbox::Flush(Queue& queue) {
   if (!queue.run_.empty()) frame.records.push_back(Bytes::Copy(queue.run_));
   queue.run_.clear();
   queue.record_bytes_ = 0;
-  if (peers_.Backlog(queue.to_) > kMostBacklogBytes || runtime_.Chaos("log.drop_appends")) {
+  if (peers_.Backlog(queue.to_) > kMostLogBacklogForPeer || runtime_.Chaos("log.drop_appends")) {
     runtime_.Count("log.appends_dropped", frame.appends.size() + frame.records.size());
     frame = {.acks = std::move(frame.acks), .helds = std::move(frame.helds)};
   }

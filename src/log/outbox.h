@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "log/detours.h"
 #include "log/messages.h"
 #include "peer/peers.h"
 #include "runtime/schedule.h"
@@ -14,7 +15,8 @@ inline constexpr Duration kFlushBeat = 4ms;
 // Gathers the log traffic of all shards into one frame for each peer.
 //
 // What a commit or a read waits for leaves in this turn of the loop. The rest may wait for company, since a frame costs
-// its receiver a wake-up, and a member a sync too. Any urgent message takes it along, so order is kept.
+// its receiver a wake-up, and a member a sync too. Any urgent message takes it along, so order is kept. A record
+// that is larger than a frame takes a detour.
 class Outbox {
  public:
   enum class Haste : uint8_t {
@@ -48,14 +50,17 @@ class Outbox {
   // a spare member.
   void Hurry();
   bool hurried() const { return hurried_; }
+  const Detours& detours() const { return detours_; }
 
  private:
+  void Gather(Queue& queue, const Append& append, const Record* record, Haste haste);
   void Note(Queue& queue, Haste haste);
   void FlushUpTo(Haste haste);
   void Flush(Queue& queue);
 
   Runtime& runtime_;
   Peers& peers_;
+  Detours detours_;
   std::map<NodeId, Queue> queues_;
   std::vector<Queue*> waiting_;
   bool hurried_ = false;
