@@ -11,21 +11,11 @@ constexpr size_t kBatchPieces = 48;
 constexpr Duration kLongestGathering = 300us;
 // Enough for a footer, a root, a filter, an index, a block and a value.
 constexpr int kMostRounds = 6;
-// A search keeps its pieces until it ends, so the rest wait before their first read. These fill every worker's batch.
-constexpr size_t kMostBegun = 1024;
 
 }  // namespace
 
 void ColdReads::Resume(Misses misses, Attempt attempt, Task done) {
-  line_.push_back({std::move(misses), std::move(attempt), std::move(done)});
-  BeginMore();
-}
-
-void ColdReads::BeginMore() {
-  for (; !line_.empty() && begun_ < kMostBegun; line_.pop_front()) {
-    ++begun_;
-    Enqueue(std::move(line_.front()));
-  }
+  Enqueue({std::move(misses), std::move(attempt), std::move(done)});
 }
 
 void ColdReads::Enqueue(Search search) {
@@ -40,7 +30,7 @@ void ColdReads::Enqueue(Search search) {
       [misses = std::move(search.misses), attempt = std::move(search.attempt)]() mutable {
         attempt({.blocking = true, .misses = &misses});
       },
-      life_.Bind([this, done = std::move(search.done)]() mutable { Finish(std::move(done)); }));
+      life_.Bind(std::move(search.done)));
 }
 
 void ColdReads::SendIfDue() {
@@ -66,15 +56,9 @@ void ColdReads::Send() {
         for (size_t i = 0; i < batch.size(); ++i) {
           Search& search = batch[i];
           search.misses = std::move((*fetching)[i]);
-          search.attempt({.misses = &search.misses}) ? Finish(std::move(search.done)) : Enqueue(std::move(search));
+          search.attempt({.misses = &search.misses}) ? search.done() : Enqueue(std::move(search));
         }
       }));
-}
-
-void ColdReads::Finish(Task done) {
-  --begun_;
-  BeginMore();
-  done();
 }
 
 }  // namespace tercet::deep

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <vector>
 
@@ -21,8 +20,8 @@ class ColdReads {
   explicit ColdReads(Runtime& runtime) : runtime_(runtime), send_(runtime, [this] { SendIfDue(); }) {}
 
   // For a search that has just failed on the loop with these misses. `done` runs once `attempt` has succeeded.
+  // The search keeps its pieces until then, so the caller reserves room for them first.
   void Resume(Misses misses, Attempt attempt, Task done);
-  size_t waiting() const { return line_.size() + begun_; }
 
  private:
   struct Search {
@@ -33,15 +32,11 @@ class ColdReads {
   };
   using Batch = std::vector<Search>;
 
-  void BeginMore();
   void Enqueue(Search search);
   void SendIfDue();
   void Send();
-  void Finish(Task done);
 
   Runtime& runtime_;
-  std::deque<Search> line_;  // Those that have not begun.
-  size_t begun_ = 0;
   Batch next_;
   size_t next_pieces_ = 0;
   size_t batches_out_ = 0;

@@ -27,7 +27,7 @@ class Holder::Impl {
         merges_(runtime, settings_, [this](ShardId shard) { MirrorOf(shard).OnMergeEnded(); }),
         intake_(Refresher()),
         remote_(runtime, peers, map, settings.request_timeout),
-        reads_(runtime, peers, remote_,
+        reads_(runtime, peers, remote_, settings.request_timeout,
                {[this](const deep::DeepQuery& query) { return FindTree(query); }, Refresher()}),
         saved_(runtime, Refresher()),
         parts_{runtime,  settings_,          peers, map, store, puller_, merges_, intake_, remote_, saved_,

@@ -159,12 +159,18 @@ struct DeepQuery {
   LogIndex oldest = 0;
   LogIndex newest = 0;
   std::optional<Descent> descent;  // After a salvage: a tree of any other history must not answer.
+  uint64_t id = 0;                 // The same each time that a process asks for one read.
 };
+
+inline uint64_t KeyBytes(const Query& query) {
+  return query.range ? query.range->start.size() + query.range->end.size() : query.keys.bytes();
+}
 
 struct DeepAnswer {
   Answer answer;
   std::optional<Error> error;
   bool ask_alone = false;  // It did not fit in this reply.
+  bool under_way = false;  // The reply to an earlier message will answer the query with this `id`.
 };
 
 // Reader to holder: the queries of one turn of the loop.

@@ -5,6 +5,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "peer/frame.h"
+#include "store/paging.h"
+#include "store/room.h"
+
 namespace tercet::deep {
 namespace {
 
@@ -20,11 +24,14 @@ constexpr uint64_t kBatchKeyBytes = 256 * kKiB;
 constexpr size_t kBatchWork = DeepQueries::kMaxQueries;
 constexpr size_t kRangeWork = 8;
 
-uint64_t KeyBytes(const Query& query) {
-  return query.range ? query.range->start.size() + query.range->end.size() : query.keys.bytes();
-}
-
 }  // namespace
+
+Duration TimeToRead(const Query& query) {
+  constexpr Duration kForEachByte = 10ns;
+  constexpr Duration kForEachKey = 5us;
+  if (!IsLarge(query)) return {};
+  return kForEachByte * MostAnswerBytes(query) + kForEachKey * query.keys.size();
+}
 
 RemoteReader::RemoteReader(Runtime& runtime, Peers& peers, const ClusterMap& map, Duration timeout)
     : runtime_(runtime), peers_(peers), map_(map), timeout_(timeout), flush_(runtime, [this] {
@@ -41,7 +48,9 @@ void RemoteReader::Read(DeepQuery query, AnswerCallback done) {
   auto read = std::make_shared<Pending>();
   read->query = std::move(query);
   read->done = std::move(done);
-  read->deadline = runtime_.Now() + timeout_;
+  read->query.id = ++last_id_;
+  read->began = runtime_.Now();
+  read->alone = IsLarge(read->query.query);
   Dispatch(std::move(read));
 }
 
@@ -58,7 +67,7 @@ void RemoteReader::Dispatch(std::shared_ptr<Pending> read) {
   }
   const Instant now = runtime_.Now();
   const auto sending = [this](NodeId node) { return peers_.LongReplyArriving(node); };
-  if (now >= read->deadline && std::ranges::none_of(read->overdue, sending)) {
+  if (now >= read->began + timeout_ && std::ranges::none_of(read->overdue, sending)) {
     runtime_.Count("deep.reads_unanswered");
     Finish(*read, Fail(WhyUnanswered(*read)));
     return;
@@ -92,7 +101,8 @@ bool RemoteReader::Answering(NodeId node, Duration within) const {
 
 Error RemoteReader::WhyUnanswered(const Pending& read) const {
   const ShardId shard = read.query.shard;
-  if (read.met_overload || std::ranges::any_of(read.overdue, [this](NodeId node) { return !peers_.Suspected(node); }))
+  const auto busy = [&](NodeId node) { return peers_.InTouchSince(node, read.began); };
+  if (read.met_overload || std::ranges::any_of(read.overdue, busy))
     return {Code::kOverloaded, fmt::format("the nodes with the files of shard {} can't keep up with reads", shard)};
   return {Code::kUnavailable, fmt::format("no node with the files of shard {} answers", shard)};
 }
@@ -154,17 +164,34 @@ void RemoteReader::Send(NodeId node, std::vector<Attempt> attempts) {
   message.queries.reserve(sent->size());
   for (const Attempt& attempt : *sent) message.queries.push_back(std::move(attempt.read->query));
   peers_.Call(node, message, timeout_, life_.Bind([this, node, sent](Result<std::vector<DeepAnswer>> answers) {
-    const std::vector<Attempt> asked = std::exchange(*sent, {});
-    if (answers) answered_at_[node] = runtime_.Now();
-    if (!answers || answers->size() != asked.size()) {
-      const bool late = !answers && answers.error().code == Code::kTimeout && !peers_.Suspected(node);
-      answers = std::vector<DeepAnswer>(asked.size(), {.error = Error{late ? Code::kOverloaded : Code::kUnavailable}});
-    }
-    for (size_t i = 0; i < asked.size(); ++i) OnAnswer(node, asked[i], std::move((*answers)[i]));
+    OnReply(node, std::exchange(*sent, {}), std::move(answers));
   }));
   for (size_t i = 0; i < sent->size(); ++i) (*sent)[i].read->query = std::move(message.queries[i]);
-  if (!runtime_.Chaos("deep.hedge_at_once")) return HedgeAfter(kHedgeAfter, node, runtime_.Now(), std::move(sent));
-  runtime_.After(0ms, life_.Bind([this, node, sent] { Hedge(node, *sent); }));
+  if (runtime_.Chaos("deep.hedge_at_once")) {
+    return runtime_.After(0ms, life_.Bind([this, node, sent] { Hedge(node, *sent); }));
+  }
+  const Duration reading = std::min(TimeToRead(sent->front().read->query.query), timeout_ / 2);
+  HedgeAfter(kHedgeAfter + reading, node, runtime_.Now() + reading, std::move(sent));
+}
+
+void RemoteReader::OnReply(NodeId node, const std::vector<Attempt>& asked, Result<std::vector<DeepAnswer>> answers) {
+  if (answers) answered_at_[node] = runtime_.Now();
+  const bool whole = answers && answers->size() == asked.size();
+  const Error failure = answers ? Error{Code::kUnavailable} : answers.error();
+  for (size_t i = 0; i < asked.size(); ++i) {
+    DeepAnswer answer;
+    if (whole) {
+      answer = std::move((*answers)[i]);
+    } else if (failure.code == Code::kInvalid && failure.message == peer::kReplyTooLarge) {
+      answer = {.error = ReplyTooLarge(), .ask_alone = asked.size() > 1};
+    } else {
+      const Instant began = asked[i].read->began;
+      const bool late =
+          failure.code == Code::kTimeout && runtime_.Now() >= began + timeout_ && peers_.InTouchSince(node, began);
+      answer.error = Error{late || failure.code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable};
+    }
+    OnAnswer(node, asked[i], std::move(answer));
+  }
 }
 
 void RemoteReader::HedgeAfter(Duration wait, NodeId node, Instant sent_at,
@@ -193,7 +220,10 @@ void RemoteReader::OnAnswer(NodeId node, const Attempt& attempt, DeepAnswer answ
   Pending& read = *attempt.read;
   if (!read.done) return;
   std::erase(read.overdue, node);
-  if (answer.ask_alone) {
+  if (answer.under_way) {
+    read.overdue.push_back(node);
+    read.overdue_since = runtime_.Now();
+  } else if (answer.ask_alone) {
     read.alone = true;
   } else if (answer.error && (answer.error->code == Code::kStale || answer.error->code == Code::kInvalid)) {
     Finish(read, Fail(std::move(*answer.error)));

@@ -19,6 +19,9 @@ struct ReadRoute {
   std::optional<LogIndex> empty_at;  // The `covered` of a committed manifest that has no runs.
 };
 
+// About how much longer than a small read this one takes a holder that is sound and idle.
+Duration TimeToRead(const Query& query);
+
 // Reads deep levels that are on other nodes. The queries of one turn of the loop travel in one message for each node.
 // A query that is refused, or not answered soon, goes to the next node too, and the first answer wins.
 class RemoteReader {
@@ -33,7 +36,7 @@ class RemoteReader {
   struct Pending {
     DeepQuery query;
     AnswerCallback done;  // Null once answered.
-    Instant deadline;
+    Instant began;
     uint32_t attempt = 0;  // Only the latest attempt starts another.
     bool alone = false;
     bool met_overload = false;
@@ -59,6 +62,7 @@ class RemoteReader {
   std::optional<NodeId> Choose(const Pending& read, const ReadRoute& route, Instant now) const;
   void WaitForNextRound(std::shared_ptr<Pending> read);
   void Send(NodeId node, std::vector<Attempt> attempts);
+  void OnReply(NodeId node, const std::vector<Attempt>& asked, Result<std::vector<DeepAnswer>> answers);
   void HedgeAfter(Duration wait, NodeId node, Instant sent_at, std::shared_ptr<std::vector<Attempt>> attempts);
   void Hedge(NodeId node, const std::vector<Attempt>& attempts);
   void OnAnswer(NodeId node, const Attempt& attempt, DeepAnswer answer);
@@ -74,6 +78,7 @@ class RemoteReader {
   std::map<NodeId, Batch> unsent_;
   std::vector<std::shared_ptr<Pending>> next_round_;
   size_t pending_count_ = 0;
+  uint64_t last_id_ = 0;
   Deferred flush_;
   Lifetime life_;
 };

@@ -52,6 +52,10 @@ void Contact::Tick(bool late) {
 
 bool Contact::obsolete() const { return unused_ticks_ > local_.Ticks(kForgetAfter) && live_.empty() && bulk_.empty(); }
 
+bool Contact::InTouchSince(Instant since) const {
+  return !suspected_ && suspicion_changed_at_ < since && live_.HeardSince(since + (local_.runtime.Now() - since) / 2);
+}
+
 void Contact::OnLinked(const Link& link) {
   const Process remote = link.remote();
   const auto last = std::exchange(remote_, remote);
@@ -90,7 +94,9 @@ void Contact::Review() {
     live_.KeepLinked(std::nullopt);
   }
   const bool suspected = broken_ || (watched_ && silent_ticks_ > kTicksToSuspect);
-  if (std::exchange(suspected_, suspected) != suspected) on_suspicion_(suspected);
+  if (std::exchange(suspected_, suspected) == suspected) return;
+  suspicion_changed_at_ = local_.runtime.Now();
+  on_suspicion_(suspected);
 }
 
 }  // namespace tercet::peer

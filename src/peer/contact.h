@@ -25,6 +25,7 @@ class Contact final : public Route::Observer {
   void Tick(bool late);
 
   bool suspected() const { return suspected_; }
+  bool InTouchSince(Instant since) const;
   // Whether nobody has had a use for the node for so long that it can be forgotten.
   bool obsolete() const;
 
@@ -43,6 +44,7 @@ class Contact final : public Route::Observer {
   bool watched_ = false;
   bool broken_ = false;
   bool suspected_ = false;
+  Instant suspicion_changed_at_ = Instant::min();
   int64_t silent_ticks_ = 0;
   int64_t unused_ticks_ = 0;
   std::string logged_cause_;

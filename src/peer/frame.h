@@ -13,6 +13,9 @@ inline constexpr size_t kMaxBodyBytes = kMaxRequestBytes + 8 * kMiB;
 // What may wait for one peer on one lane: room for a few of the largest frames.
 inline constexpr size_t kMaxBacklogBytes = 4 * kMaxBodyBytes;
 
+// The message of the error that takes the place of a reply past kMaxBodyBytes.
+inline constexpr const char* kReplyTooLarge = "the reply is too large";
+
 enum class Kind : uint8_t {
   kMessage,
   kRequest,

@@ -12,7 +12,7 @@ constexpr Duration kLongestChaosDelay = 50ms;
 
 std::pair<FrameHeader, Bytes> ReplyFrame(CallId call, const Result<Bytes>& reply) {
   const bool good = reply && reply->size() <= kMaxBodyBytes;
-  Bytes body = good ? *reply : Bytes(Encode(reply ? Error{Code::kInvalid, "the reply is too large"} : reply.error()));
+  Bytes body = good ? *reply : Bytes(Encode(reply ? Error{Code::kInvalid, kReplyTooLarge} : reply.error()));
   const FrameHeader header = HeaderFor(good ? Kind::kReply : Kind::kFailure, {}, call, {&body, 1});
   return {header, std::move(body)};
 }

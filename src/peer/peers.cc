@@ -160,6 +160,11 @@ bool Peers::Suspected(NodeId node) const {
   return found != impl_->contacts_.end() && found->second.suspected();
 }
 
+bool Peers::InTouchSince(NodeId node, Instant since) const {
+  const auto found = impl_->contacts_.find(node);
+  return found != impl_->contacts_.end() && found->second.InTouchSince(since);
+}
+
 void Peers::OnSuspicion(Callback<NodeId, bool> listener) { impl_->listeners_.push_back(std::move(listener)); }
 
 void Peers::OnFirstRelease(Task listener) {

@@ -65,6 +65,9 @@ class Route final : public Link::Owner {
   // Of all links, as a reply goes back on the one that asked.
   size_t backlog() const;
   bool long_reply_arriving() const { return std::ranges::any_of(links_, &Link::long_reply_arriving); }
+  bool HeardSince(Instant time) const {
+    return std::ranges::any_of(links_, [time](const auto& link) { return link->heard_at() >= time; });
+  }
 
  private:
   struct Waiting {

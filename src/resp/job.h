@@ -63,7 +63,7 @@ class Job {
     kRunning,
     kAnswered,    // Final once the slot's earlier reads are.
     kTurnedBack,  // The same, for a read that the fence has answered.
-    kParked,      // Its answer came early and found no room. It is read again when its turn comes.
+    kParked,      // Its answer found no room. It is read again when there is some, or its turn comes.
   };
 
   Pipeline* pipeline_ = nullptr;  // Null once the pipeline has let go of it.
@@ -72,6 +72,9 @@ class Job {
   bool leads_ = false;  // It was started after all earlier reads of its slot had ended.
   std::optional<LogIndex> position_;
   Job* next_in_lane_ = nullptr;
+  uint64_t room_ = 0;        // For the values of its query.
+  size_t needed_bytes_ = 0;  // While it is parked.
+  size_t reserved_bytes_ = 0;
   size_t charged_request_bytes_ = 0;
   size_t charged_reply_bytes_ = 0;
 };

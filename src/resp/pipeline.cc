@@ -5,12 +5,14 @@
 #include <utility>
 
 #include "base/slot.h"
+#include "store/room.h"
 
 namespace tercet::resp {
 namespace {
 
 constexpr size_t kSmallestRing = 4;
 constexpr uint32_t kOutagesPerRedirect = 3;
+constexpr uint64_t kFirstRangeRoom = 64 * kKiB;
 
 void WriteOks(Stream* output, size_t count) {
   constexpr std::string_view kOk = "+OK\r\n";
@@ -131,15 +133,47 @@ void Pipeline::Advance(Stream* output) {
   // A backup takes no write that could pass another, and is there for the reads.
   if (empty() && context_.options.role == Role::kBackup) fence_.Clear();
   if (empty() || (output != nullptr && output->queued_bytes() >= kMaxQueuedOutputBytes)) return;
+  if (parked_ > 0) RestartParked(output != nullptr);
   Job* due = At(head_).job.get();
   if (due == nullptr) return;
   const bool barrier = due->kind == Job::Kind::kBarrier && due->state_ == Job::State::kWaiting;
   if (const Error* outage = barrier ? fence_.LostWrite() : nullptr) {
     context_.runtime.Count("resp.read_fenced");
     OnAnswer(*due, Fail(*outage));
-  } else if (barrier || due->state_ == Job::State::kParked) {
+  } else if (barrier) {
     StartRead(*due, true);
   }
+}
+
+// In order, and only as many as the connection has room to hold. The one whose turn has come always goes.
+void Pipeline::RestartParked(bool awaited) {
+  for (uint64_t i = head_, left = parked_; i < tail_ && left > 0; ++i) {
+    Job* job = At(i).job.get();
+    if (job == nullptr || job->state_ != Job::State::kParked) continue;
+    if (awaited && i != head_ && !HasRoomFor(job->needed_bytes_)) return;
+    --left;
+    --parked_;
+    if (awaited) {
+      reserved_bytes_ += job->reserved_bytes_ = job->needed_bytes_;
+      StartRead(*job, i == head_);
+    } else {
+      job->position_.reset();
+      EndRead(*job);
+      context_.wake(session_);
+    }
+  }
+}
+
+bool Pipeline::HasRoomFor(size_t bytes) const {
+  return reply_bytes_ + reserved_bytes_ + bytes <= kMaxHeldReplyBytes &&
+         context_.reply_bytes + bytes <= kNodeReplyBytes;
+}
+
+void Pipeline::Park(Job& job, size_t needed_bytes) {
+  job.reply.Clear();
+  job.state_ = Job::State::kParked;
+  job.needed_bytes_ = needed_bytes;
+  ++parked_;
 }
 
 void Pipeline::Shrink() {
@@ -276,7 +310,11 @@ void Pipeline::StartRead(Job& job, bool leads) {
   const std::optional<ShardId> shard =
       job.kind == Job::Kind::kRead ? ShardOf(job.slot, context_.topology.shard_count()) : job.shard();
   if (shard) {
-    context_.backend.Read(*shard, job.MakeQuery(), job.read_mode, std::move(done));
+    Query query = job.MakeQuery();
+    if (job.kind == Job::Kind::kRead && job.room_ == 0)
+      job.room_ = query.range ? kFirstRangeRoom : FirstRoom(query.keys.size());
+    query.room = job.room_;
+    context_.backend.Read(*shard, std::move(query), job.read_mode, std::move(done));
   } else {
     context_.backend.Gather(job.MakeQuery(), std::move(done));
   }
@@ -316,6 +354,12 @@ std::vector<Mutation> Pipeline::Decide(Job& job, std::span<const Row> rows) {
 void Pipeline::OnAnswer(Job& job, const Result<Answer>& answer) {
   context_.wake(session_);
   __builtin_prefetch(&At(job.sequence_));
+  reserved_bytes_ -= std::exchange(job.reserved_bytes_, 0);
+  if (const uint64_t room = answer ? NextRoom(job.room_, answer->rows) : 0; room != 0) {
+    context_.runtime.Count("resp.read_lacked_room");
+    job.room_ = room;
+    return Park(job, room);
+  }
   job.position_ = answer ? std::optional(answer->position) : std::nullopt;
   std::vector<Mutation> none;
   Job::Outcome outcome = Job::Outcome::kDone;
@@ -334,18 +378,19 @@ void Pipeline::OnAnswer(Job& job, const Result<Answer>& answer) {
 
   const size_t size = job.reply.size();
   if (job.sequence_ != static_cast<uint32_t>(head_) &&
-      (reply_bytes_ + size > kMaxHeldReplyBytes || context_.reply_bytes + size > kNodeReplyBytes ||
-       context_.runtime.Chaos("resp.park_read"))) {
+      (!HasRoomFor(size) || context_.runtime.Chaos("resp.park_read"))) {
     context_.runtime.Count("resp.read_parked");
-    job.reply.Clear();
-    job.state_ = Job::State::kParked;
-    return;
+    return Park(job, size);
   }
   if (!context_.ReplyFits(size)) {
     context_.runtime.Count("resp.reply_refused");
     job.Refuse(kRepliesFull);
   }
   ChargeReply(job);
+  EndRead(job);
+}
+
+void Pipeline::EndRead(Job& job) {
   job.state_ = Job::State::kAnswered;
   if (job.kind == Job::Kind::kRead) {
     stirred_.push_back(job.slot);

@@ -92,6 +92,12 @@ class Pipeline {
   // The reply to a command of one slot that has failed.
   std::string Refuse(Slot slot, bool write, const Error& error);
   void StartRead(Job& job, bool leads);
+  void EndRead(Job& job);
+  // For a reply that is ahead of its turn.
+  bool HasRoomFor(size_t bytes) const;
+  void Park(Job& job, size_t needed_bytes);
+  // With no client that awaits them, they end unread.
+  void RestartParked(bool awaited);
   // Returns whether it has gone to the backend.
   bool StartWrite(Job& job);
   std::vector<Mutation> Decide(Job& job, std::span<const Row> rows);
@@ -118,6 +124,8 @@ class Pipeline {
   size_t jobs_ = 0;
   size_t request_bytes_ = 0;
   size_t reply_bytes_ = 0;
+  size_t reserved_bytes_ = 0;  // For the replies of reads that were parked, and are running again.
+  size_t parked_ = 0;
 };
 
 }  // namespace tercet::resp

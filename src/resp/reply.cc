@@ -69,7 +69,8 @@ void Reply::Encoded(const Bytes& item) {
   shared_bytes_ += item.size();
 }
 
-void Reply::Clear() { *this = Reply(protocol_); }
+// Assigning an empty reply would keep the memory of the text.
+void Reply::Clear() { std::ignore = std::exchange(*this, Reply(protocol_)); }
 
 template <class Copied, class Shared>
 void Reply::ForEachPart(Copied copied, Shared shared) const {

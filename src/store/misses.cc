@@ -25,8 +25,10 @@ bool Misses::Supply(const LocalFile& file, uint64_t offset, std::span<char> into
 
 bool Misses::Note(const LocalFile& file, uint64_t offset, size_t bytes, size_t ahead) {
   if (Find(file, offset, bytes) != nullptr) return true;
-  if (pieces_.size() == kMostPieces) return false;
-  pieces_.push_back({file.shared_from_this(), offset, std::min(bytes + ahead, file.bytes() - offset)});
+  const size_t size = std::min(bytes + ahead, file.bytes() - offset);
+  if (pieces_.size() == kMostPieces || size > room_) return false;
+  room_ -= size;
+  pieces_.push_back({file.shared_from_this(), offset, size});
   return true;
 }
 

@@ -12,6 +12,9 @@ namespace tercet {
 // and the search is then repeated. It belongs to one thread at a time.
 class Misses {
  public:
+  // Its pieces never take more than this.
+  explicit Misses(uint64_t most_bytes = UINT64_MAX) : room_(most_bytes) {}
+
   // Fills `into` if a piece that has been fetched covers it.
   bool Supply(const LocalFile& file, uint64_t offset, std::span<char> into) const;
   // Returns false if it has no room for another piece. Up to `ahead` more bytes are fetched with it.
@@ -34,6 +37,7 @@ class Misses {
 
   std::vector<Piece> pieces_;
   size_t fetched_ = 0;
+  uint64_t room_;
 };
 
 }  // namespace tercet

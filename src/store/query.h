@@ -52,6 +52,9 @@ struct Query {
   // A range's answer may stop short, at about this size or after a bounded amount of work, with a row that `stops`.
   std::optional<StepSize> step;
   bool bundles = false;  // A long range's answer may have rows that are `bundled`.
+  // Unless zero, the most bytes that its values may take. Those of keys that don't fit are `withheld`, and a range
+  // fails with kNoSpace. Release 0.2.0 ignores it. See store/room.h.
+  uint64_t room = 0;
 
   bool WantsValue(size_t key) const { return !keys_only && (key >= spares_value.size() || spares_value[key] == 0); }
 };
@@ -67,6 +70,7 @@ struct Row {
   // Unless zero, it stands for so many live rows, whose keys and values are in `value` as bulk strings of RESP. A reply
   // of millions of rows is then a few hundred buffers, which cost nothing to pass on, send or free.
   uint32_t bundled = 0;
+  bool withheld = false;  // It has all but `value`, for which the query had no room.
 
   bool DueAt(UnixMs time) const { return !live && version && forget_at <= time; }
   // Makes it the row as of `time`. Returns whether that changed it.

@@ -1,6 +1,7 @@
 #include "store/key_search.h"
 #include "store/merged_cursor.h"
 #include "store/range_source.h"
+#include "store/room.h"
 #include "store/rows.h"
 #include "store/steps.h"
 
@@ -11,6 +12,10 @@ constexpr size_t kUsualRows = 64;  // About one meter.
 // A step passes about this many entries, in a few milliseconds. A long key counts as several.
 constexpr uint64_t kMostStepEntries = 32768;
 constexpr size_t kKeyBytesPerEntry = 512;
+
+uint64_t ValueBytesOf(std::string_view state) {
+  return ParseState(state).map([](const State& parsed) { return parsed.size; }).value_or(0);
+}
 
 class Searcher {
  public:
@@ -69,10 +74,7 @@ class Searcher {
     step_entries_ += 1 + source.key().size() / kKeyBytesPerEntry;
     if (step_entries_ > kMostStepEntries) return false;
     if (!wanted) return true;
-    const uint64_t value_bytes =
-        query_.keys_only ? 0
-                         : ParseState(source.state()).map([](const State& state) { return state.size; }).value_or(0);
-    step_bytes_ += StepBytes(source.key(), value_bytes);
+    step_bytes_ += StepBytes(source.key(), query_.keys_only ? 0 : ValueBytesOf(source.state()));
     if (step_bytes_ <= query_.step->bytes) return true;
     const bool reverse = query_.reverse;
     return query_.step->leads &&
@@ -139,11 +141,16 @@ class Searcher {
 
   // A range's row has its key already.
   Result<> Fill(Row& row, std::string_view state, const LocalRun* run, bool with_value) {
-    if (auto filled = FillRow(row, state, run, !with_value, allowance_, values_); !filled && !allowance_.GoesOn())
-      return filled;
-    if (row.live) answer_bytes_ += query_.range ? ReplyBytes(row) : row.value.size();
+    const uint64_t value_bytes = with_value ? ValueBytesOf(state) : 0;
+    const uint64_t bytes = query_.range && !IsTombstone(state) ? ReplyBytes(row.key, value_bytes) : value_bytes;
+    answer_bytes_ += bytes;
     if (answer_bytes_ > kMaxRequestBytes) return Fail(ReplyTooLarge());
-    return {};
+    const bool fits = bytes <= room_;
+    if (!fits && query_.range) return Fail(Code::kNoSpace, "the range needs more room");
+    room_ -= fits ? bytes : 0;
+    auto filled = FillRow(row, state, run, !with_value || !fits, allowance_, values_);
+    row.withheld = !fits && row.live;
+    return filled || allowance_.GoesOn() ? Result<>() : filled;
   }
 
   const std::span<const Entry> newest_;
@@ -153,6 +160,7 @@ class Searcher {
   Allowance allowance_;
   Slab values_;
   Found found_;
+  uint64_t room_ = RoomOf(query_);  // What is left of it.
   uint64_t answer_bytes_ = 0;
   uint64_t step_entries_ = 0;
   uint64_t step_bytes_ = 0;

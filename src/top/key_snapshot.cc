@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "store/paging.h"
+#include "store/room.h"
 #include "top/snapshots.h"
 
 namespace tercet {
@@ -28,7 +29,6 @@ class RowSnapshot final : public Snapshot {
 };
 
 struct KeyRead {
-  Runtime& runtime;
   LowerLevels lower;
   Query query;
   std::vector<Entry> hits;  // Sorted and distinct.
@@ -36,12 +36,8 @@ struct KeyRead {
 };
 
 Result<Answer> Finish(const KeyRead& read, Found found) {
-  uint64_t bytes = 0;
-  for (Row& row : found.rows) {
-    bytes += row.value.size();
-    row.AgeTo(read.lower.time);
-  }
-  if (bytes > kMaxRequestBytes) return Fail(ReplyTooLarge());
+  for (Row& row : found.rows) row.AgeTo(read.lower.time);
+  if (ValueBytes(found.rows) > kMaxRequestBytes) return Fail(ReplyTooLarge());
   return Answer{std::move(found.rows), read.lower.position, read.lower.time};
 }
 
@@ -52,6 +48,7 @@ void AskDeep(const std::shared_ptr<KeyRead>& read, const DeepReader& deep_reader
   if (asked == 0 || !lower.needs_deep()) return done(Finish(*read, std::move(found)));
 
   Query rest{.keys_only = read->query.keys_only};
+  if (read->query.room != 0) rest.room = std::max<uint64_t>(RoomLeft(read->query, found.rows), 1);
   rest.keys.Reserve(asked, read->query.keys.bytes());
   for (size_t i = 0; i < found.rows.size(); ++i) {
     if (found.decided[i]) continue;
@@ -78,8 +75,8 @@ class KeySnapshot final : public Snapshot {
 
   void Read(AnswerCallback done) override {
     // The DeepReader leaves the shared state, since a worker may be the last to hold that.
-    SearchSoon(
-        read_->runtime, [read = read_](Io io) { return Search(read->hits, *read->lower.runs, read->query, true, io); },
+    read_->lower.searches->Run(
+        [read = read_](Io io) { return Search(read->hits, *read->lower.runs, read->query, true, io); },
         [read = read_, deep = std::move(read_->lower.deep), done = std::move(done)](Result<Found> found) mutable {
           if (!found) return done(Fail(found.error()));
           // Waiting for the deep levels must not keep memtables and files alive.
@@ -103,9 +100,9 @@ std::optional<Entry> FindNewest(std::span<Memtable* const> memtables, std::strin
 
 }  // namespace
 
-std::unique_ptr<Snapshot> PinKeys(Runtime& runtime, std::span<Memtable* const> memtables, LowerLevels lower,
+std::unique_ptr<Snapshot> PinKeys(Runtime& /*runtime*/, std::span<Memtable* const> memtables, LowerLevels lower,
                                   Query query) {
-  KeyRead read{runtime, std::move(lower), std::move(query)};
+  KeyRead read{std::move(lower), std::move(query)};
   if (read.query.keys.size() > 1) {
     for (Memtable* memtable : memtables) {
       for (const std::string_view key : read.query.keys) memtable->Prefetch(Hash(key));

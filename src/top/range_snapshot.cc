@@ -256,8 +256,7 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
     }
     // Tombstones matter only while the deep levels have rows left for them to hide.
     const bool keep_tombstones = top_shows_tombstones_ = !query_.one_per_tag && !deep_.ended();
-    SearchSoon(
-        runtime_,
+    lower_.searches->Run(
         [pinned = pinned_, query = top_.NextQuery(query_, needed_, SizeFor(top_)), keep_tombstones](Io io) {
           return pinned->Find(query, keep_tombstones, io);
         },

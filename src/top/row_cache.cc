@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/hash.h"
+#include "store/room.h"
 
 namespace tercet {
 namespace {
@@ -65,6 +66,7 @@ void RowCache::Find(Era era, const Query& query, Found& found) {
     }
   }
   Slab values;
+  uint64_t room = RoomLeft(query, found.rows);
   for (const Probe& probe : probes_) {
     // A row written again in this loop may have taken the cell, or the place.
     if (probe.cell == nullptr || Age(*probe.cell) > ring_bytes_) continue;
@@ -72,6 +74,9 @@ void RowCache::Find(Era era, const Query& query, Found& found) {
     const auto header = LoadRaw<Header>(at);
     const std::string_view key(at + sizeof(Header), header.key_bytes);
     if (header.era != era || key != query.keys[probe.key]) continue;
+    const uint64_t bytes = query.WantsValue(probe.key) ? header.value_bytes : 0;
+    if (bytes > room) continue;
+    room -= bytes;
     Row& row = found.rows[probe.key];
     row.live = header.live;
     row.size = header.value_bytes;
@@ -99,7 +104,7 @@ void RowCache::Add(Era era, const Query& query, const Found& found) {
 }
 
 void RowCache::Write(Era era, uint64_t hash, std::string_view key, const Row& row) {
-  if (key.size() + row.value.size() > kMostRowBytes) return;
+  if (row.withheld || key.size() + row.value.size() > kMostRowBytes) return;
   const size_t bytes = sizeof(Header) + key.size() + row.value.size();
   if (const uint64_t room = ring_bytes_ - head_ % ring_bytes_; room < bytes) head_ += room;
   char* const at = ring_.get() + head_ % ring_bytes_;

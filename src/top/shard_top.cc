@@ -87,9 +87,11 @@ void ShardTop::Forget(LogIndex covered) {
   std::erase_if(runs, [drop_upto](const auto& run) { return run->info().upto <= drop_upto; });
   SetRuns(std::move(runs));
   while (!frozen_.empty() && frozen_.back().upto <= drop_upto) {
+    if (to_flush_) {
+      forgotten_ = std::exchange(to_flush_, nullptr);
+      forgotten_bytes_ = frozen_.back().memtable->bytes();
+    }
     frozen_.pop_back();
-    flushing_ = false;
-    flush_life_.Reset();
   }
   if (drop_all) {
     ReplaceActive();
@@ -113,10 +115,11 @@ std::unique_ptr<Snapshot> ShardTop::Pin(Query query, DeepReader deep) {
   const bool across_tags = query.range && !EntryIndex::GroupOf(*query.range);
   if (query.range && !dead_) dead_ = std::make_shared<DeadRanges>();
   if (across_tags && !gaps_) gaps_ = std::make_shared<DeepGaps>();
-  auto snapshot = pin(context_.runtime, {memtables.data(), memtables.size()},
-                      {runs_, std::move(deep), floor_, applied_, time(), context_.rows, era_,
-                       across_tags ? gaps_ : nullptr, query.range ? dead_ : nullptr, context_.settings.request_timeout},
-                      std::move(query));
+  auto snapshot =
+      pin(context_.runtime, {memtables.data(), memtables.size()},
+          {runs_, std::move(deep), floor_, applied_, time(), context_.rows, era_, across_tags ? gaps_ : nullptr,
+           query.range ? dead_ : nullptr, context_.settings.request_timeout, &context_.searches},
+          std::move(query));
   CountMemory();  // Reads build indexes.
   return snapshot;
 }
@@ -226,16 +229,25 @@ void ShardTop::StartFlush() {
   WriteOptions options = Options(for_offer);
   options.time = oldest.time;
   flushing_ = true;
+  to_flush_ = oldest.memtable->Sorted();
   context_.runtime.Compute(
       Pool::kFlush,
-      [store = context_.store, options, entries = oldest.memtable->Sorted(), after = oldest.after, upto = oldest.upto] {
+      [store = context_.store, options, weak = std::weak_ptr(to_flush_), after = oldest.after,
+       upto = oldest.upto]() -> Result<std::shared_ptr<const Run>> {
+        const auto entries = weak.lock();
+        if (!entries) return Fail(Code::kStale, "the memtable is no longer needed");
         return WriteRun(*store, options, entries->Get(), after, upto);
       },
-      flush_life_.Bind([this](Result<std::shared_ptr<const Run>> run) { OnFlushed(std::move(run)); }));
+      life_.Bind([this](Result<std::shared_ptr<const Run>> run) { OnFlushed(std::move(run)); }));
 }
 
 void ShardTop::OnFlushed(Result<std::shared_ptr<const Run>> run) {
   flushing_ = false;
+  if (!std::exchange(to_flush_, nullptr)) {
+    forgotten_.reset();
+    CountMemory();
+    return Advance();
+  }
   if (!run) return BackOff("flush", run.error());
   context_.runtime.Count("top.flushed_bytes", DiskBytes((*run)->info()));
   failing_ = false;
@@ -248,7 +260,7 @@ void ShardTop::OnFlushed(Result<std::shared_ptr<const Run>> run) {
 }
 
 void ShardTop::CountMemory() {
-  uint64_t bytes = active_->bytes();
+  uint64_t bytes = active_->bytes() + (forgotten_.expired() ? 0 : forgotten_bytes_);
   for (const Frozen& frozen : frozen_) bytes += frozen.memtable->bytes();
   if (bytes != memory_bytes_) context_.budget.ChangeMemory(std::exchange(memory_bytes_, bytes), bytes);
 }

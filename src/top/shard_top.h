@@ -10,6 +10,7 @@
 #include "top/memtable.h"
 #include "top/recent_versions.h"
 #include "top/row_cache.h"
+#include "top/searches.h"
 #include "top/small_merge.h"
 #include "top/top.h"
 
@@ -22,6 +23,7 @@ struct TopContext {
   TopBudget& budget;
   RecentVersions& versions;  // Only owners use it.
   std::shared_ptr<RowCache> rows;
+  TopSearches& searches;
 };
 
 // Invariant: the runs, the frozen memtables and the active one tile the log, in that order, from floor() or earlier to
@@ -110,8 +112,11 @@ class ShardTop final : public Top, private TopBudget::Member {
   std::optional<Instant> active_writes_;  // When the first arrived.
   std::deque<Frozen> frozen_;             // Newest first. Bounded by the budget.
   uint64_t memory_bytes_ = 0;
-  bool flushing_ = false;  // The oldest frozen memtable.
-  Lifetime flush_life_;
+  // A flush is with the workers. There is one at most, even if its memtable has been forgotten and the disk hangs.
+  bool flushing_ = false;
+  std::shared_ptr<SortedEntries> to_flush_;  // Of the oldest frozen memtable. The worker holds it only while it writes.
+  std::weak_ptr<SortedEntries> forgotten_;   // The same, once it is not needed.
+  uint64_t forgotten_bytes_ = 0;
 
   std::shared_ptr<const Runs> runs_ = std::make_shared<Runs>();
   std::optional<Ceiling> ceiling_;         // Of the runs and the deep levels. Made when it is needed.

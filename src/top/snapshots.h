@@ -10,6 +10,7 @@
 #include "top/deep_gaps.h"
 #include "top/memtable.h"
 #include "top/row_cache.h"
+#include "top/searches.h"
 
 namespace tercet {
 
@@ -28,6 +29,7 @@ struct LowerLevels {
   std::shared_ptr<DeepGaps> gaps;  // Of this era. Null for a read that stays inside one tag.
   std::shared_ptr<DeadRanges> dead;
   Duration request_timeout{};
+  TopSearches* searches = nullptr;
 
   // At floor 0 the top holds the whole log.
   bool needs_deep() const { return floor > 0; }
@@ -38,16 +40,5 @@ std::unique_ptr<Snapshot> PinKeys(Runtime& runtime, std::span<Memtable* const> m
                                   Query query);
 std::unique_ptr<Snapshot> PinRange(Runtime& runtime, std::span<Memtable* const> memtables, LowerLevels lower,
                                    Query query);
-
-// Runs `search(Io)` on the loop, and again on a worker if it would block there.
-template <class Searcher, class Done>
-void SearchSoon(Runtime& runtime, Searcher search, Done done) {
-  if (!runtime.Chaos("top.read_on_worker")) {
-    Result<Found> found = search(Io::kMemoryOnly);
-    if (found || found.error().code != Code::kWouldBlock) return done(std::move(found));
-  }
-  runtime.Compute(
-      Pool::kRead, [search = std::move(search)] { return search(Io::kBlocking); }, std::move(done));
-}
 
 }  // namespace tercet

@@ -13,13 +13,16 @@ class Tops::Impl {
         saved(runtime, *scratch, settings.memtable_bytes / 4),
         budget(runtime, settings, cache_bytes / 8, std::move(on_room)),
         versions(cache_bytes / 8),
+        searches(runtime, settings.request_timeout),
         context{runtime, settings, std::move(scratch),
-                budget,  versions, std::make_shared<RowCache>(cache_bytes / 4 * 3)} {}
+                budget,  versions, std::make_shared<RowCache>(cache_bytes / 4 * 3),
+                searches} {}
 
   const Settings settings;
   SavedTops saved;
   TopBudget budget;
   RecentVersions versions;
+  TopSearches searches;
   const TopContext context;
 };
 

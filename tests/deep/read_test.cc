@@ -1,4 +1,5 @@
 #include "deep/rig.h"
+#include "store/room.h"
 
 namespace tercet::deep {
 namespace {
@@ -133,6 +134,71 @@ TEST_F(Reads, AFloodOfLargeAnswersDoesNotPileUpOnTheLink) {
       10s));
   EXPECT_LE(most, 44 * kMiB);
   EXPECT_GT(rig_.world.counter("deep.replies_refused"), 0U);
+}
+
+// Each search keeps what it has fetched until it ends, which for a few dozen keys is hundreds of kilobytes.
+TEST_F(Reads, FewOfALongLineOfColdSearchesBeginAndTheRestAreDroppedWhenNobodyAwaitsThem) {
+  rig_.Kill("b1");
+  rig_.host("m1").StallPool(Pool::kRead, true);
+  rig_.world.ForceChaos("deep.read_on_worker", true);
+  Query query;
+  for (int i = 0; i < 32; ++i) query.keys.Add(Rig::Key(i));
+  std::map<Code, int> errors;
+  for (int i = 0; i < 1000; ++i) {
+    reader_(query, 0, UINT64_MAX, [&](const Result<Answer>& answer) { ++errors[answer.error().code]; });
+  }
+  rig_.world.RunFor(3 * rig_.settings.request_timeout);
+  EXPECT_EQ(errors, (std::map<Code, int>{{Code::kOverloaded, 1000}}));
+  rig_.host("m1").StallPool(Pool::kRead, false);
+  rig_.world.RunFor(1s);
+  EXPECT_LE(rig_.world.counter("deep.blocking_reads"), 100U);
+  EXPECT_EQ(GetEach(0, 10), 10);
+}
+
+TEST_F(Reads, ASlowReadIsRunOnceOnEachHolder) {
+  rig_.world.ForceChaos("deep.read_on_worker", true);
+  for (const char* name : {"m1", "b1"}) {
+    rig_.host(name).StallPool(Pool::kRead, true);
+    rig_.world.After(1s, [this, name] { rig_.host(name).StallPool(Pool::kRead, false); });
+  }
+  EXPECT_EQ(GetEach(0, 1), 1);
+  EXPECT_EQ(rig_.world.counter("deep.blocking_reads"), 2U);
+}
+
+TEST_F(Reads, ValuesPastTheRoomAreWithheldWithTheirSizes) {
+  const Query query{.keys = {Rig::Key(0), Rig::Key(1), "absent"}, .room = 150};
+  const std::vector<Row> rows = rig_.Await(reader_, query, 0, UINT64_MAX).value().rows;
+  EXPECT_EQ(std::ranges::count(rows, true, &Row::withheld), 1);
+  EXPECT_EQ(rows[0].value.size() + rows[1].value.size(), 100U);
+  EXPECT_EQ(ValueBytes(rows), 200U);
+}
+
+TEST_F(Reads, AHolderThatRefusesAWholeMessageAsOverloadedIsNotCalledAbsent) {
+  for (const char* name : {"m1", "b1"}) {
+    rig_.StartPuppet(name).peers->Serve<DeepQueries>(
+        [](const Process&, const DeepQueries&, auto respond) { respond(Fail(Code::kOverloaded, "busy")); });
+  }
+  EXPECT_EQ(Get(0, UINT64_MAX).error().code, Code::kOverloaded);
+}
+
+TEST_F(Reads, ThoseThatAPartitionStopsAreNotCalledOverloadedAsItEnds) {
+  rig_.node("w1").peers->Watch({NodeIdOf("m1"), NodeIdOf("b1")});
+  for (const char* name : {"m1", "b1"}) rig_.world.SlowHost(rig_.host(name), {.delay = 30ms});
+  std::map<Code, int> errors;
+  for (const Duration cut : {1300ms, 1500ms, 1700ms, 1900ms}) {
+    rig_.world.RunFor(3s);
+    rig_.world.Isolate(rig_.host("w1"));
+    rig_.world.After(cut, [this] { rig_.world.Isolate(rig_.host("w1"), false); });
+    for (int i = 0; i < 300; ++i) {
+      reader_({.keys = {Rig::Key(i)}}, 0, UINT64_MAX, [&](const Result<Answer>& answer) {
+        if (!answer) ++errors[answer.error().code];
+      });
+      rig_.world.RunFor(3ms);
+    }
+  }
+  rig_.world.RunFor(3s);
+  EXPECT_GT(errors[Code::kUnavailable], 0);
+  EXPECT_EQ(errors[Code::kOverloaded], 0);
 }
 
 }  // namespace

@@ -303,6 +303,24 @@ TEST(Top, AGapThatALaterScanFoundHidesNoKeyFromAnEarlierOne) {
   EXPECT_THAT(answers, ElementsAre(ElementsAre(), ElementsAre("a = 1:1")));
 }
 
+TEST(Top, MemtablesThatAreForgottenBehindAHungDiskLeaveNoFlushesWaiting) {
+  Node node(1);
+  Shard shard(node, 0, false);
+  node.host.StallPool(Pool::kFlush, true);
+  for (int round = 0; round < 50; ++round) {
+    shard.Write({{"key", node.Noise(20 * kKiB)}});
+    shard.top->Forget(shard.top->applied());
+  }
+  const std::string last = node.Noise(20 * kKiB);
+  shard.Write({{"key", last}});
+  node.host.StallPool(Pool::kFlush, false);
+  uint64_t most = 0;
+  node.world.RunUntil([&] { return (most = std::max(most, node.store->total_bytes())) > 30 * kKiB; }, 1s);
+  EXPECT_LE(most, 30 * kKiB);
+  EXPECT_EQ(shard.top->runs()->size(), 1U);
+  EXPECT_TRUE(shard.Read({.keys = {"key"}}).value().rows.at(0).value.view() == last);
+}
+
 TEST(Top, OnlyTheFinalAnswerCountsTowardTheSizeLimit) {
   Node node(1, {});
   Shard shard(node, 0, false);

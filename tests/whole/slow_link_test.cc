@@ -1,5 +1,6 @@
 // Whatever keeps moving is waited for, however long it takes.
 
+#include "base/slot.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -38,6 +39,34 @@ TEST_F(SlowTransfers, ARecordThatOnlyItsOwnerHasIsFetchedOnceAfterARestart) {
   world.HealAll();
   EXPECT_TRUE(Read("k") == Values{value});
   EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
+// The record takes 10 s, and the rate is that of each connection.
+TEST_F(SlowTransfers, ALargeWriteHoldsUpNoOtherShardAndNoRead) {
+  const std::string owner = cluster.OwnerOf("k");
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) {
+    ASSERT_TRUE(name == owner || Succeeded(cluster.Remove(name)));
+  }
+  const std::string other = cluster.TagIn(1 - ShardOf(SlotOf("k"), 2));
+  Put("{k}old", "v");
+  HandOver();
+  SlowEveryLink();
+  const uint64_t proposals = world.counter("control.proposed");
+  const uint64_t fetches = world.counter("log.tail_fetched");
+  const std::string value = Noise(10 * kRate);
+  Client writer(cluster);
+  Begin(writer, Set("k", value), owner);
+  for (int i = 0; i < 60; ++i) {
+    const Instant began = world.Now();
+    ASSERT_EQ(client.Run(Set(other, std::to_string(i)), owner).error, "");
+    ASSERT_EQ(client.Run(Get("{k}old"), owner).found, Values{"v"});
+    EXPECT_LT(world.Now() - began, 100ms);
+    world.RunFor(200ms);
+  }
+  EXPECT_TRUE(Read("k") == Values{value});
+  EXPECT_EQ(world.counter("write.uncertain"), 0U);
+  EXPECT_EQ(world.counter("log.tail_fetched"), fetches);
+  EXPECT_EQ(world.counter("control.proposed"), proposals);
 }
 
 TEST_F(SlowTransfers, DeepFilesReachANewBackupThoughEachChunkTakesLongerThanItsTimeout) {

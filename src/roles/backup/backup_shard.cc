@@ -26,7 +26,7 @@ BackupShard::BackupShard(NodeContext& node, ShardId shard, ShardLog& log, Tops& 
       tops_(tops),
       holder_(holder),
       descent_(DescentOf(log)),
-      reads_(node.runtime, *this, node.early_answer_bytes),
+      reads_(node.runtime, *this, node.reads),
       asking_readers_(node.runtime,
                       [this](Query query, Instant deadline, AnswerCallback done) {
                         reads_.Add({std::move(query), deadline}, std::move(done));

@@ -53,6 +53,7 @@ class BackupShard final : ReadQueue::Host {
   void AskForConfirmation() override;
   bool Fetch(const ReadQueue::Read& read, AnswerCallback done) override;
   Error Excuse(std::optional<Error> /*last*/) override { return Moved(); }
+  bool AwaitsLateAttempts() const override { return false; }
 
   NodeContext& node_;
   const ShardId shard_;

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "base/prefetch.h"
+#include "store/room.h"
 
 namespace tercet {
 namespace {
@@ -20,9 +21,13 @@ ReadBatcher::ReadBatcher(Runtime& runtime, Reader reader)
     : runtime_(runtime), reader_(std::move(reader)), flush_(runtime, [this] { FlushUnlessBusy(); }) {}
 
 void ReadBatcher::Read(Query query, Instant deadline, AnswerCallback done) {
-  if (query.range || query.keys.size() > kBatchKeys / 2 || !query.spares_value.empty())
+  if (query.range || query.keys.size() > kBatchKeys / 2 || !query.spares_value.empty() || query.room > kSmallRoom)
     return reader_(std::move(query), deadline, std::move(done));
   Batch& batch = open_[query.keys_only ? 1 : 0];
+  if (batch.wanted_room + query.room > kSmallRoom) Send(std::exchange(batch, {}));
+  batch.wanted_room += query.room;
+  // Reads that need less than they have asked for leave it to the others.
+  batch.query.room = query.room != 0 && (batch.members.empty() || batch.query.room != 0) ? kSmallRoom : 0;
   if (batch.members.size() == 1) {
     batch.query.keys.Reserve(kBatchKeys, kBatchKeys * kUsualKeyBytes);
     batch.members.reserve(kBatchKeys);
@@ -98,7 +103,7 @@ void ReadBatcher::ReadApart(Batch& batch) {
   runtime_.Count("read.batch_split");
   size_t next = 0;
   for (Member& member : batch.members) {
-    Query query{.keys_only = batch.query.keys_only};
+    Query query{.keys_only = batch.query.keys_only, .room = batch.query.room};
     while (query.keys.size() < member.keys) query.keys.Add(batch.query.keys[next++]);
     reader_(std::move(query), batch.deadline, std::move(member.done));
   }

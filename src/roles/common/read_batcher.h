@@ -20,7 +20,7 @@ class ReadBatcher {
 
   ReadBatcher(Runtime& runtime, Reader reader);
 
-  // Ranges and long lists of keys are passed on at once.
+  // Ranges, large values and long lists of keys are passed on at once.
   void Read(Query query, Instant deadline, AnswerCallback done);
   // Passes on the reads that wait. Call it before destroying this, unless the node is ending.
   void Flush();
@@ -34,6 +34,7 @@ class ReadBatcher {
     Query query;
     std::vector<Member> members;
     Instant deadline = Instant::max();
+    uint64_t wanted_room = 0;
   };
 
   void FlushUnlessBusy();

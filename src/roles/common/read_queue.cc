@@ -1,6 +1,7 @@
 #include "roles/common/read_queue.h"
 
 #include "store/paging.h"
+#include "store/room.h"
 
 namespace tercet {
 namespace {
@@ -8,11 +9,15 @@ namespace {
 constexpr Duration kRetry = 5ms;
 // Past this, a node's reads wait for their confirmation first.
 constexpr uint64_t kMostEarlyBytes = 8 * kMiB;
+constexpr uint64_t kLargeReadBytes = 64 * kMiB;
 
 }  // namespace
 
-ReadQueue::ReadQueue(Runtime& runtime, Host& host, uint64_t& early_bytes)
-    : runtime_(runtime), host_(host), early_bytes_(early_bytes), ask_(runtime, [this] {
+ReadMemory::ReadMemory(Runtime& runtime)
+    : large(runtime, kLargeReadBytes, {Code::kOverloaded, "too many large reads are under way on this node"}) {}
+
+ReadQueue::ReadQueue(Runtime& runtime, Host& host, ReadMemory& memory)
+    : runtime_(runtime), host_(host), memory_(memory), ask_(runtime, [this] {
         if (awaits_confirmation()) host_.AskForConfirmation();
       }) {}
 
@@ -55,16 +60,39 @@ void ReadQueue::Step(Entries::iterator read) {
   Entry& entry = read->second;
   const bool confirmed = entry.position.has_value();
   if (confirmed && entry.early) return Finish(read, std::move(*entry.early));
-  if (confirmed && entry.fetching) return;
+  if (entry.reserving || (confirmed && entry.fetching && host_.AwaitsLateAttempts())) return;
   if (runtime_.Now() > entry.deadline) return Finish(read, Fail(host_.Excuse(std::move(entry.error))));
   if (entry.fetching || entry.early) return;
-  if (!confirmed && (!entry.may_be_early || early_bytes_ >= kMostEarlyBytes)) return;
+  const bool large = IsLarge(entry.query);
+  if (!confirmed && (large || !entry.may_be_early || memory_.early_bytes >= kMostEarlyBytes)) return;
+  if (!large) return Fetch(read, {});
+  entry.reserving = true;
+  memory_.large.Reserve(MostAnswerBytes(entry.query), entry.deadline,
+                        epoch_.Bind([this, number = read->first](Result<ByteBudget::Grant> grant) {
+                          OnReserved(number, std::move(grant));
+                        }));
+}
+
+void ReadQueue::OnReserved(uint64_t number, Result<ByteBudget::Grant> grant) {
+  const auto read = reads_.find(number);
+  if (read == reads_.end()) return;
+  read->second.reserving = false;
+  grant ? Fetch(read, std::move(*grant)) : Finish(read, Fail(host_.Excuse(std::move(grant.error()))));
+}
+
+// The grant lasts as long as the attempt, which may be longer than the read.
+void ReadQueue::Fetch(Entries::iterator read, ByteBudget::Grant grant) {
+  Entry& entry = read->second;
   entry.fetching = true;
-  auto done =
+  auto fetched =
       epoch_.Bind([this, number = read->first](Result<Answer> answer) { OnFetched(number, std::move(answer)); });
+  auto done = [fetched = std::move(fetched), grant = std::move(grant)](Result<Answer> answer) mutable {
+    const ByteBudget::Grant ending = std::move(grant);
+    fetched(std::move(answer));
+  };
   if (host_.Fetch(entry, std::move(done))) return;
   entry.fetching = false;
-  if (confirmed) AdvanceSoon();
+  if (entry.position) AdvanceSoon();
 }
 
 void ReadQueue::OnFetched(uint64_t number, Result<Answer> answer) {
@@ -78,10 +106,10 @@ void ReadQueue::OnFetched(uint64_t number, Result<Answer> answer) {
     return AdvanceSoon();
   }
   if (entry.position) return Finish(read, std::move(answer));
-  entry.may_be_early = answer && early_bytes_ < kMostEarlyBytes && !runtime_.Chaos("read.drop_early_answer");
+  entry.may_be_early = answer && memory_.early_bytes < kMostEarlyBytes && !runtime_.Chaos("read.drop_early_answer");
   if (!entry.may_be_early) return;
   entry.early_bytes = ReplyBytes(*answer);
-  early_bytes_ += entry.early_bytes;
+  memory_.early_bytes += entry.early_bytes;
   entry.early = std::move(*answer);
 }
 
@@ -100,7 +128,7 @@ void ReadQueue::Restart() {
     if (entry.early) runtime_.Count("read.answer_outlived_epoch");
     Uncharge(entry);
     entry.early.reset();
-    entry.fetching = false;
+    entry.reserving = entry.fetching = false;
     if (entry.needs_confirmation) AwaitConfirmation(number, entry);
   }
   if (!reads_.empty()) AdvanceSoon();

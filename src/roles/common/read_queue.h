@@ -3,10 +3,18 @@
 #include <map>
 #include <optional>
 
-#include "runtime/schedule.h"
+#include "runtime/byte_budget.h"
 #include "store/query.h"
 
 namespace tercet {
+
+// What all the reads of a node hold, before they have become replies.
+struct ReadMemory {
+  explicit ReadMemory(Runtime& runtime);
+
+  ByteBudget large;          // For the answers of large reads, from before they are read.
+  uint64_t early_bytes = 0;  // Of the answers that wait for a confirmation.
+};
 
 // One shard's reads, on its owner or a backup. This is the only place where a read waits, is tried again, is charged
 // or is cancelled.
@@ -32,10 +40,11 @@ class ReadQueue {
     virtual bool Fetch(const Read& read, AnswerCallback done) = 0;
     // The error for a read whose time is up. `last` is that of its last attempt, if one has failed.
     virtual Error Excuse(std::optional<Error> last) = 0;
+    // Whether a read whose time is up waits for the attempt that is under way. No other node could answer it.
+    virtual bool AwaitsLateAttempts() const = 0;
   };
 
-  // `early_bytes` counts, for the whole node, the answers that wait for a confirmation.
-  ReadQueue(Runtime& runtime, Host& host, uint64_t& early_bytes);
+  ReadQueue(Runtime& runtime, Host& host, ReadMemory& memory);
 
   void Add(Read read, AnswerCallback done);
 
@@ -55,6 +64,7 @@ class ReadQueue {
   struct Entry : Read {
     AnswerCallback done;
     bool needs_confirmation = false;
+    bool reserving = false;
     bool fetching = false;
     bool may_be_early = true;
     std::optional<Answer> early;  // It came before the confirmation.
@@ -64,15 +74,17 @@ class ReadQueue {
   using Entries = std::map<uint64_t, Entry>;
 
   void AwaitConfirmation(uint64_t number, Entry& entry);
-  void Uncharge(Entry& entry) { early_bytes_ -= std::exchange(entry.early_bytes, 0); }
+  void Uncharge(Entry& entry) { memory_.early_bytes -= std::exchange(entry.early_bytes, 0); }
   void Step(Entries::iterator read);
+  void OnReserved(uint64_t number, Result<ByteBudget::Grant> grant);
+  void Fetch(Entries::iterator read, ByteBudget::Grant grant);
   void OnFetched(uint64_t number, Result<Answer> answer);
   void AdvanceSoon();
   void Finish(Entries::iterator read, Result<Answer> answer);
 
   Runtime& runtime_;
   Host& host_;
-  uint64_t& early_bytes_;
+  ReadMemory& memory_;
   Entries reads_;
   uint64_t newest_ = 0;
   uint64_t newest_unconfirmed_ = 0;

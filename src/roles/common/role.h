@@ -10,6 +10,7 @@
 #include "log/identity.h"
 #include "log/logs.h"
 #include "resp/backend.h"
+#include "roles/common/read_queue.h"
 #include "store/file_store.h"
 
 namespace tercet {
@@ -27,8 +28,8 @@ struct NodeContext {
   bool disk_full = false;          // Only the space that is reserved for draining is left.
   bool no_room_for_files = false;  // The same goes for the nodes that would hold what is written.
   bool leaving = false;
-  bool closing = false;             // It is about to stop, whether or not it has handed its shards over.
-  uint64_t early_answer_bytes = 0;  // Of reads that have their answer and wait for a confirmation.
+  bool closing = false;  // It is about to stop, whether or not it has handed its shards over.
+  ReadMemory reads{runtime};
 
   const ClusterMap& map() const { return control.map(); }
 };

@@ -166,15 +166,25 @@ void Batches::Tick() {
   const Duration timeout = context_.node.settings.request_timeout;
   uint64_t number = settled_;
   for (Batch& batch : in_log_) {
+    ++number;
+    // A large record waits for as long as it moves, and then has the usual time.
+    if (const Leader* leader = log_.serving(); leader != nullptr && leader->Carries(batch.record.index()))
+      batch.moved_at = now;
+    if (batch.moved_at && now - *batch.moved_at < timeout) continue;
     if (now - batch.opened < timeout) break;
     stalled_ = true;
     if (now - batch.opened <= 2 * timeout) break;
-    given_up_ = ++number;
+    given_up_ = std::max(given_up_, number);
     GiveUp(batch);
   }
   for (; !orphans_.empty() && now - orphans_.front().opened > 2 * timeout; orphans_.pop_front())
     GiveUp(orphans_.front());
   if (!waiting_.empty()) waiting_.Expire(now, {Code::kUnavailable, "the slot's log is not committing"});
+}
+
+Error Batches::WhyStalled() const {
+  if (in_log_.empty() || !in_log_.front().moved_at || in_log_.front().tickets.empty()) return Down();
+  return {Code::kOverloaded, "a large write to this shard is still crossing a slow link"};
 }
 
 void Batches::WhenCommitted(Instant deadline, Callback<Result<>> done) {

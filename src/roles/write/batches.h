@@ -60,6 +60,8 @@ class Batches {
   bool in_doubt() const { return given_up_ > settled_; }
   // Whether the log has stopped committing, so that further writes would only become uncertain too.
   bool stalled() const { return stalled_; }
+  // For a request that has waited in vain for the log to commit.
+  Error WhyStalled() const;
 
   uint64_t uncommitted_bytes() const { return uncommitted_bytes_; }
   uint64_t writes() const { return writes_; }
@@ -71,7 +73,8 @@ class Batches {
     std::string_view entries;  // In the record.
     Instant opened;
     std::vector<Ticket> tickets;
-    uint64_t index_end = 0;  // Set once all its entries are in the index.
+    uint64_t index_end = 0;           // Set once all its entries are in the index.
+    std::optional<Instant> moved_at;  // When its record, a large one, was last seen on its way.
   };
 
   void Open();

@@ -37,6 +37,15 @@ std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_
   return Error{Code::kOverloaded, "this write node is at its debt limit; see `tercet status` for the bottleneck"};
 }
 
+void Budget::Handle(uint64_t value_bytes) {
+  turn_bytes_ += value_bytes;
+  // The count starts again only after a turn that it has ended, so small values cost no timer.
+  if (turn_is_long() && turn_bytes_ - value_bytes < kMostTurnBytes) {
+    node_.runtime.Count("write.turns_ended");
+    node_.runtime.After({}, life_.Bind([this] { turn_bytes_ = 0; }));
+  }
+}
+
 void Budget::SetDebt(uint64_t debt_bytes, uint64_t log_bytes) {
   debt_bytes_ = debt_bytes;
   admission_.Update(node_.runtime.Now(), debt_bytes, log_bytes);

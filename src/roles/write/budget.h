@@ -31,6 +31,11 @@ class Budget {
   // They have committed, or their epoch has ended.
   void Settle(uint64_t bytes) { uncommitted_bytes_ -= bytes; }
 
+  // Counts the values that deciding writes has copied or compared. Once the turn of the loop is long, writes wait for a
+  // later one, so that heartbeats don't.
+  void Handle(uint64_t value_bytes);
+  bool turn_is_long() const { return turn_bytes_ >= kMostTurnBytes; }
+
   // For a write that is not admitted: why it must be refused, or nothing if it may wait on.
   std::optional<Error> Refusal(std::optional<Instant> deadline, bool only_deletes);
 
@@ -48,11 +53,13 @@ class Budget {
  private:
   static constexpr uint64_t kMostWaitingBytes = 64 * kMiB;
   static constexpr uint64_t kMostUncommittedBytes = 24 * kMiB;
+  static constexpr uint64_t kMostTurnBytes = 16 * kMiB;
 
   const NodeContext& node_;
   Admission admission_;
   uint64_t waiting_bytes_ = 0;
   uint64_t uncommitted_bytes_ = 0;
+  uint64_t turn_bytes_ = 0;
   uint64_t debt_bytes_ = 0;
   int64_t deletes_room_ = 1;
   bool saturated_ = false;
@@ -60,6 +67,7 @@ class Budget {
   // Between these, writes are being refused for debt.
   Instant shedding_since_;
   Instant shedding_until_;
+  Lifetime life_;
 };
 
 }  // namespace tercet

@@ -18,7 +18,7 @@ OwnedShard::OwnedShard(WriteContext& context, ShardId shard)
       shard_(shard),
       log_(context.logs.Of(shard)),
       batches_(context, shard),
-      read_queue_(context.node.runtime, *this, context.node.early_answer_bytes),
+      read_queue_(context.node.runtime, *this, context.node.reads),
       readers_(context.node.runtime,
                [this](Query query, Instant deadline, AnswerCallback done) {
                  read_queue_.Add({std::move(query), deadline}, std::move(done));
@@ -48,6 +48,7 @@ void OwnedShard::OnCommitted(const Record& record) {
 
 void OwnedShard::BeginServing(const Leader& leader) {
   context_.scans.OnServing(shard_, leader.epoch());
+  serving_since_ = context_.node.runtime.Now();
   if (!top_) {
     top_ = std::make_unique<FedTop>(context_.node.runtime, context_.tops, shard_, log_, clock_,
                                     context_.stewards.Reader(shard_), [this] { OfferTop(); });
@@ -114,6 +115,7 @@ void OwnedShard::OnSealing() {
 void OwnedShard::OnMapChanged() {
   if (!elsewhere()) return;
   queue_.RefuseAll(Moved());
+  queue_.ForgetStall();
   readers_.Flush();
   lookups_.Flush();
   read_queue_.FailAll(Moved());
@@ -191,7 +193,13 @@ bool OwnedShard::FetchFromBackup(Leader& leader, const ReadQueue::Read& read, An
 
 Error OwnedShard::Excuse(std::optional<Error> last) {
   if (last) return std::move(*last);
-  return replaying_ && queue_.ready() ? StillReplaying() : Down();
+  if (!queue_.ready() || batches_.in_doubt()) return batches_.WhyStalled();
+  if (replaying_) return StillReplaying();
+  const Instant arrived = context_.node.runtime.Now() - context_.node.settings.request_timeout;
+  const auto in_touch = [&](const Process& member) { return context_.node.peers.InTouchSince(member.node, arrived); };
+  const Leader& leader = *log_.serving();
+  if (serving_since_ > arrived || std::ranges::none_of(leader.placement().members, in_touch)) return Down();
+  return {Code::kOverloaded, "this node or its links can't keep up with reads"};
 }
 
 void OwnedShard::Pin(Query query, SnapshotCallback done) {

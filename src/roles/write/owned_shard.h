@@ -61,6 +61,7 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
   bool Fetch(const ReadQueue::Read& read, AnswerCallback done) override;
   bool FetchFromBackup(Leader& leader, const ReadQueue::Read& read, AnswerCallback done);
   Error Excuse(std::optional<Error> last) override;
+  bool AwaitsLateAttempts() const override { return true; }
 
   WriteContext& context_;
   const ShardId shard_;
@@ -75,6 +76,7 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
   std::unique_ptr<Steward> steward_;  // While it serves.
 
   LogIndex commit_ = 0;
+  Instant serving_since_;
   UnixMs next_forgetting_ = kNever;  // The time after which merges can drop the versions that some deep run remembers.
   bool replaying_ = false;
   uint64_t reads_ = 0;

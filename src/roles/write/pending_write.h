@@ -31,6 +31,7 @@ struct PendingWrite {
   uint64_t key_hash = 0;             // Of that key.
   std::unique_ptr<Change> change;    // Decides what goes into `batch`.
   std::shared_ptr<Lookup> lookup;    // Resetting it cancels it.
+  uint64_t room = 0;                 // For the values of its next lookup, once one has been made.
 
   bool only_deletes() const { return change && change->only_deletes; }
 
@@ -57,7 +58,11 @@ struct PendingWrite {
     batch.clear();
     if_newer.reset();
     change.reset();
+    ForgetLookup();
+  }
+  void ForgetLookup() {
     lookup.reset();
+    room = 0;
   }
 };
 

@@ -1,10 +1,12 @@
 #include "roles/write/write_queue.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "base/hash.h"
 #include "store/paging.h"
+#include "store/room.h"
 #include "store/run.h"
 
 namespace tercet {
@@ -74,8 +76,7 @@ void WriteQueue::Arrived(PendingWrite& write) {
 
 bool WriteQueue::Advance() {
   if (ready()) {
-    down_ = false;
-    unready_since_.reset();
+    ForgetStall();
     if (!due_.empty()) AdvanceLanes();
     AdvanceArrivals();
   } else {
@@ -90,13 +91,18 @@ bool WriteQueue::Advance() {
   return !arrivals_.empty() || !due_.empty();
 }
 
+void WriteQueue::ForgetStall() {
+  down_ = false;
+  unready_since_.reset();
+}
+
 void WriteQueue::AwaitService() {
   if (arrivals_.empty()) return;
   const Instant now = context_.node.runtime.Now();
   // Time spent waiting for the debt says nothing of whether the shard is down.
   if (!unready_since_) unready_since_ = now;
   down_ |= std::max(*arrivals_.front().deadline, *unready_since_ + context_.node.settings.request_timeout) < now;
-  if (down_) RefuseAll(Down());
+  if (down_) RefuseAll(batches_.WhyStalled());
 }
 
 void WriteQueue::AdvanceLanes() {
@@ -118,7 +124,7 @@ void WriteQueue::AdvanceLane(LaneId id) {
 }
 
 void WriteQueue::AdvanceArrivals() {
-  while (!arrivals_.empty()) {
+  while (!arrivals_.empty() && !context_.budget.turn_is_long()) {
     PendingWrite& write = arrivals_.front();
     const LaneId id = LaneOf(write);
     if (!lanes_.contains(id)) {
@@ -148,6 +154,7 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
     RefuseFirst(writes, *refusal);
     return Step::kGone;
   }
+  if (context_.budget.turn_is_long()) return Step::kWaitsForBudget;
   if (!FindRows(write)) {
     LookUp(write);
     return Step::kWaitsForRows;
@@ -181,6 +188,7 @@ bool WriteQueue::FindRows(const PendingWrite& write) {
       rows_.push_back(std::move(*row));
     }
     row_bytes_ += rows_.back().value.size();
+    context_.budget.Handle(rows_.back().value.size());
   }
   return true;
 }
@@ -221,7 +229,10 @@ void WriteQueue::LookUp(PendingWrite& write) {
   context_.node.runtime.Count("write.lookups");
   write.lookup = std::make_shared<Lookup>();
   write.lookup->rows.resize(write.key_count());
-  source_.LookUp(write.MakeQuery(), [this, &write, lookup = std::weak_ptr(write.lookup)](Result<Answer> answer) {
+  if (write.room == 0) write.room = FirstRoom(write.key_count());
+  Query query = write.MakeQuery();
+  query.room = write.room;
+  source_.LookUp(std::move(query), [this, &write, lookup = std::weak_ptr(write.lookup)](Result<Answer> answer) {
     if (!lookup.expired()) OnLookedUp(write, std::move(answer));
   });
 }
@@ -239,6 +250,12 @@ void WriteQueue::OnLookedUp(PendingWrite& write, Result<Answer> answer) {
     return;
   }
   clock_.Observe(answer->time);
+  // It asks for large values only when it is first in its lane, so a pipeline reads them one at a time.
+  if (const uint64_t room = NextRoom(write.room, answer->rows); room != 0) {
+    context_.node.runtime.Count("write.lookup_lacked_room");
+    write.room = room;
+    return write.lookup.reset();
+  }
   for (size_t i = 0; write.lookup && i < answer->rows.size(); ++i) {
     if (!write.lookup->rows[i]) Keep(write, i, std::move(answer->rows[i]));
   }
@@ -246,8 +263,8 @@ void WriteQueue::OnLookedUp(PendingWrite& write, Result<Answer> answer) {
 
 void WriteQueue::OnCommitting() {
   // A stall ends here, and no write need be waiting to notice that.
-  down_ = false;
-  unready_since_.reset();
+  ForgetStall();
+  std::map<std::pair<std::string_view, bool>, Row> expanded;  // Many writes may wait for one large value.
   for (auto& [id, lane] : lanes_) {
     for (PendingWrite& write : lane) {
       for (size_t i = 0; write.lookup && i < write.key_count(); ++i) {
@@ -255,18 +272,23 @@ void WriteQueue::OnCommitting() {
         const auto written = batches_.Find(write.key(i), write.hash(i));
         if (!written || !written->commits_next) continue;
         context_.node.runtime.Count("write.lookup_overtaken");
-        Keep(write, i, RowOf(written->state, !write.need(i).value).value());
+        const bool keys_only = !write.need(i).value;
+        const auto [row, fresh] = expanded.try_emplace({write.key(i), keys_only});
+        if (fresh) row->second = RowOf(written->state, keys_only).value();
+        Keep(write, i, row->second);
       }
     }
   }
 }
 
-// Values count as waiting. With no room for them, a write that is not first in its lane asks again when it is.
+// Values count as waiting. With no room for them, a write that can't go on at once asks again when it can.
 void WriteQueue::Keep(PendingWrite& write, size_t key, Row row) {
   const auto lane = lanes_.find(LaneOf(write));
   const bool follows = lane != lanes_.end() && &lane->second.front() != &write;
-  if (follows && !row.value.empty() &&
+  if ((follows || !context_.budget.Admits(write.only_deletes())) && !row.value.empty() &&
       (!context_.budget.accepting() || context_.node.runtime.Chaos("write.drop_early_rows"))) {
+    due_.push_back(LaneOf(write));
+    context_.on_progress(shard_);
     return write.lookup.reset();
   }
   write.waiting_bytes += row.value.size();
@@ -278,7 +300,7 @@ void WriteQueue::CancelLookups() {
   if (lanes_.empty()) return;
   due_.clear();
   for (auto& [id, lane] : std::exchange(lanes_, {})) {
-    for (PendingWrite& write : lane) write.lookup.reset();
+    for (PendingWrite& write : lane) write.ForgetLookup();
     arrivals_.splice(arrivals_.begin(), lane);
   }
   context_.on_progress(shard_);

@@ -41,6 +41,8 @@ class WriteQueue {
   // Forgets what was looked up, since another owner may write before this one serves again.
   void CancelLookups();
   void RefuseAll(const Error& error);
+  // Later writes wait their full time again.
+  void ForgetStall();
   bool ready() const { return log_.serving() != nullptr && !batches_.stalled() && context_.node.clock.ready(); }
 
  private:
