@@ -1,6 +1,4 @@
-# S7. Pages that wait for a slow reader are charged to no budget
-
-**Still open.** No fix has been tried.
+# S7. Pages that waited for a slow reader were charged to no budget
 
 **Found by** a model testing what one client can do to a node.
 
@@ -8,11 +6,16 @@
 grew to 3.5 to 4 GiB, where replies may take 512 MiB, and stalled for 1 s. With the default `suspect_after`, 1,000 such
 pages got it found down.
 
-**Cause.** A read that is parked clears its reply, which keeps the buffer, while only its size is charged
-(`src/resp/reply.cc`). Besides, up to 1,024 reads of a connection fetch their rows at once, uncharged.
+**Cause.** Up to 1,024 reads of a connection fetched their rows at once, and a reply was charged only when it was whole. One that found no room was
+cleared to be read again, but clearing kept its buffer.
 
-**A way to fix it.** Free the buffer, charge capacity, and limit a connection's reads under way by bytes. `MGET` has the
-same path.
+**Fix.** Clearing a reply frees it. A range has *room*, as a read of keys has (`store/room.h`): 64 KiB at first. One that outgrows it drops its rows at the end of
+its [step](S4-one-big-scan-gets-a-node-failed-over.md) and says how much to try next, which is what its `LIMIT` suggests, or else eight times as much. The connection then reserves that
+from its 32 MiB, and the node from its budget for large reads, before it is read again. The read whose turn has come always goes.
 
-**Test.** `test_pages_that_wait_for_a_slow_reader_stay_within_the_limit_on_replies`, in
-`tests/known/test_large_requests.py`. It is expected to fail.
+**Test.** `Steps.AReadKeepsToItsRoomAndSaysHowMuchToTryNext`. In the first case, on real processes, all 700 pages are now served, the owner peaks
+at 113 MiB, and the longest `PING` took 0.19 s on a busy machine.
+
+**Cost.** A page of one tag over 64 KiB reads its first 64 KiB twice. With no useful `LIMIT` it may start up to four times more, and in all read about twice its size. Not measured.
+
+**Not tried.** Keeping the snapshot between tries would save that, but a slow client would then pin memtables and files for as long as it liked.

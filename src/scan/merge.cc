@@ -132,7 +132,7 @@ void Merge::Ask(Input& input, uint64_t wish, bool leads) {
 
 // While the first source is awaited, the others are read too.
 void Merge::ReadAhead() {
-  while (!idle_.empty() && asked_ < width_) {
+  while (!idle_.empty() && asked_ < width_ && runtime_.Now() <= ends_at_) {
     Input& input = *idle_.front();
     idle_.pop_front();
     input.listed = false;

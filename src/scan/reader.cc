@@ -6,6 +6,9 @@
 namespace tercet {
 namespace {
 
+// The parts of a survey share this, so that its work is bounded however many shards it asks.
+constexpr size_t kSurveyBytes = 2 * kMiB;
+constexpr size_t kLeastPartBytes = 4 * kKiB;
 constexpr uint64_t kMostLastWordBytes = 16 * kKiB;
 
 }  // namespace
@@ -37,13 +40,16 @@ void ScanReader::Survey(scan::Survey survey, Responder<scan::Survey> respond) {
   auto read = [this, survey = std::move(survey), reply](size_t i, scan::Done done) {
     const auto& [shard, after] = survey.parts[i];
     auto range = after ? RangePast(survey.range, *after, survey.reverse) : survey.range;
-    if (!range) return done({});
+    if (!range || reply->stopped) return done({});
+    const StepSize size{
+        static_cast<uint32_t>(std::clamp<size_t>(kSurveyBytes / survey.parts.size(), kLeastPartBytes, kStepBytes)),
+        true};
     source_.Read(shard,
                  {.range = std::move(range),
                   .limit = survey.limit,
                   .reverse = survey.reverse,
                   .keys_only = true,
-                  .step = survey.may_stop ? std::optional(StepSize{kStepBytes, true}) : std::nullopt},
+                  .step = survey.may_stop ? std::optional(size) : std::nullopt},
                  [reply, i, done = std::move(done)](Result<Answer> answer) mutable {
                    if (!answer) return done(Fail(answer.error()));
                    reply->stopped |= TakeStop(answer->rows).has_value();

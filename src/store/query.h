@@ -52,8 +52,9 @@ struct Query {
   // A range's answer may stop short, at about this size or after a bounded amount of work, with a row that `stops`.
   std::optional<StepSize> step;
   bool bundles = false;  // A long range's answer may have rows that are `bundled`.
-  // Unless zero, the most bytes that its values may take. Those of keys that don't fit are `withheld`, and a range
-  // fails with kNoSpace. Release 0.2.0 ignores it. See store/room.h.
+  // Unless zero, the most bytes that its values may take. Those of keys that don't fit are `withheld`, and a search of
+  // a range fails with kNoSpace. A top answers it with one `withheld` row, whose `size` is the room to try next.
+  // Release 0.2.0 ignores it. See store/room.h.
   uint64_t room = 0;
 
   bool WantsValue(size_t key) const { return !keys_only && (key >= spares_value.size() || spares_value[key] == 0); }

@@ -9,8 +9,9 @@ namespace tercet {
 namespace {
 
 constexpr size_t kUsualRows = 64;  // About one meter.
-// A step passes about this many entries, in a few milliseconds. A long key counts as several.
-constexpr uint64_t kMostStepEntries = 32768;
+// A step passes at most this many entries, in a few milliseconds, and a small one fewer. A long key counts as several.
+constexpr uint32_t kMostStepEntries = 32768;
+constexpr uint32_t kLeastStepEntries = 4 * Found::kMarkedGap;
 constexpr size_t kKeyBytesPerEntry = 512;
 
 uint64_t ValueBytesOf(std::string_view state) {
@@ -72,7 +73,7 @@ class Searcher {
   // Counts the entry toward the step. A value's size is known before it is read.
   bool FitsStep(const RangeSource& source, bool wanted) {
     step_entries_ += 1 + source.key().size() / kKeyBytesPerEntry;
-    if (step_entries_ > kMostStepEntries) return false;
+    if (step_entries_ > std::clamp(query_.step->bytes / 2, kLeastStepEntries, kMostStepEntries)) return false;
     if (!wanted) return true;
     step_bytes_ += StepBytes(source.key(), query_.keys_only ? 0 : ValueBytesOf(source.state()));
     if (step_bytes_ <= query_.step->bytes) return true;

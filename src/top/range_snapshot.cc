@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "store/room.h"
 #include "store/steps.h"
 #include "top/pinned_top.h"
 #include "top/snapshots.h"
@@ -14,6 +15,8 @@ constexpr uint32_t kMostPageRows = 16384;
 constexpr uint32_t kPageShrink = 8;
 constexpr int kStepsPerShortRead = 8;      // For a query that lets its answer stop short.
 constexpr Duration kLookAgainAfter = 5ms;  // At a step that another scan is taking.
+// A read that lacks room asks for this many times as much, or for what its limit suggests if that is within the square.
+constexpr uint64_t kRoomGrowth = 8;
 constexpr uint32_t kTinyStepBytes = 1 * kKiB;
 
 // The rows of the top or of the deep levels, a page at a time.
@@ -110,7 +113,9 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
 
   void Read(AnswerCallback done) {
     whole_.emplace(Whole{Collector(query_), runtime_.Now() + kTimeoutsPerScan * lower_.request_timeout});
-    Step(query_.step.value_or(StepSize{kStepBytes, true}), std::move(done));
+    const uint64_t room = RoomOf(query_);
+    const StepSize size{static_cast<uint32_t>(std::min<uint64_t>(room, kStepBytes)), room > kMaxValueBytes};
+    Step(query_.step.value_or(size), std::move(done));
   }
 
   void Step(StepSize size, AnswerCallback done) {
@@ -136,16 +141,22 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
 
   void BeginStep() {
     step_bytes_ = 0;
+    deferred_ = false;
     if (digging_) SkipWhatOthersPassed();
     const Pages* next = Next();
     step_start_ = next != nullptr ? next->place().key : "";
     if (next == nullptr || !digging_) return;
     if (!lower_.dead->UnderWay(step_start_, query_.reverse)) return void(watch_->digging_at = step_start_);
     runtime_.Count("top.scan_waited_for_another");
+    deferred_ = true;
+    Pause(kLookAgainAfter, [this] { EndStep(Next()->place()); });
+  }
+
+  void Pause(Duration duration, Task then) {
     waiting_ = true;
-    runtime_.After(kLookAgainAfter, [self = shared_from_this()] {
+    runtime_.After(duration, [self = shared_from_this(), then = std::move(then)]() mutable {
       self->waiting_ = false;
-      self->EndStep(self->Next()->place());
+      then();
       self->Continue();
     });
   }
@@ -298,11 +309,27 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
     std::vector<Row> rows = std::exchange(rows_, {});
     if (whole_) {
       if (const Result<> added = whole_->rows.Add(std::move(rows), !stop); !added) return Finish(Fail(added.error()));
-      if (stop && !MayStopShort()) return runtime_.Now() < whole_->deadline ? BeginStep() : Finish(Fail(ScanTooLong()));
+      if (stop && !MayStopShort()) return GoOn(stop->key != step_start_ || deferred_);
       rows = whole_->rows.Take();
     }
     if (stop) rows.push_back(std::move(*stop));
     Finish(Answer{std::move(rows), lower_.position});
+  }
+
+  // With a whole read. A step that has not `moved` met a row too large for it.
+  void GoOn(bool moved) {
+    if (const uint64_t room = RoomOf(query_);
+        room < kMaxRequestBytes && (whole_->rows.bytes() >= room || (!moved && !size_.leads))) {
+      return Finish(Answer{{Row{.size = RoomToTry(), .withheld = true}}, lower_.position});
+    }
+    if (runtime_.Now() >= whole_->deadline) return Finish(Fail(ScanTooLong()));
+    Pause({}, [this] { BeginStep(); });
+  }
+
+  uint64_t RoomToTry() const {
+    const Collector& rows = whole_->rows;
+    const uint64_t guess = rows.count() == 0 ? UINT64_MAX : rows.bytes() * query_.limit / rows.count();
+    return guess / (kRoomGrowth * kRoomGrowth) < query_.room ? guess + guess / 8 : kRoomGrowth * query_.room;
   }
 
   bool MayStopShort() {
@@ -332,6 +359,7 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
   // The step under way.
   StepSize size_;
   std::string step_start_;
+  bool deferred_ = false;  // To another scan.
   std::vector<Row> rows_;
   uint64_t step_bytes_ = 0;
   AnswerCallback done_;

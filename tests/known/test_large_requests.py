@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from known.lab import Lab
 from known.marks import known, promised
-from known.watch import bystander, meanwhile, memory_watch
-from known.wire import MIB, Link, Refusal, mset
+from known.watch import meanwhile, memory_watch
+from known.wire import MIB, Link, Refusal
 
 SOON_DEEP = {"hand_off_after": "1s"}
 # The first three terms of the formula in docs/memory.md, with the default settings.
@@ -39,25 +39,6 @@ def test_a_run_of_conditional_writes_over_large_deep_values_stays_within_the_mem
             time.sleep(1)
         memory.promised_at_most(BUDGETS + 4 * LARGEST_REPLY)
         promised(all(reply is None or too_much(reply) for reply in replies), replies)
-
-
-@known("S7", seconds=20)
-def test_pages_that_wait_for_a_slow_reader_stay_within_the_limit_on_replies(tmp_path):
-    """One client asks for 700 pages of 3 MB, and waits 5 s before it reads."""
-    rows, pages = 3000, 700
-    # With the default, the stall gets the node found down before the pages are built.
-    with Lab(tmp_path, {"suspect_after": "10s"}) as lab:
-        lab.client.insist([mset((f"{{m}}{key:04}" for key in range(rows)), b"v" * 1000)])
-        node, replies = lab.address(lab.owner_of("{m}")), Counter()
-        with memory_watch(lab) as memory, bystander(node) as waits, Link(node) as link:
-            link.send([("PREFIX", "{m}", "LIMIT", rows)] * pages)
-            time.sleep(5)
-            for _ in range(pages):
-                reply = link.reply()
-                replies["refused" if too_much(reply) else reply if isinstance(reply, Refusal) else len(reply) // 2] += 1
-        memory.promised_at_most(BUDGETS + 512 * MIB)
-        promised(max(waits) < 0.6 and {*replies} <= {rows, "refused"},
-                 f"a PING waited {max(waits):.2f} s; the pages were {dict(replies)}")
 
 
 @known("S9", seconds=20)

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "store/room.h"
 #include "top/rig.h"
 
 namespace tercet::test {
@@ -117,6 +118,24 @@ TEST_P(Steps, ALongAnswerIsReadInSmallPiecesAndKeptInFew) {
   EXPECT_TRUE(Describe(Unbundled(answer)) == Expected(query));
   EXPECT_LT(answer.rows.size(), 100U);
   EXPECT_LT(most_bytes, 2 * kMiB + kKiB);
+}
+
+TEST_P(Steps, AReadKeepsToItsRoomAndSaysHowMuchToTryNext) {
+  Shard::Changes changes;
+  for (uint64_t i = 0; i < 3000; ++i) changes.emplace_back(Key(i), std::string(i == 2500 ? 5 * kMiB : 1000, 'v'));
+  FillDeep(changes);
+  for (const auto& [limit, tries] : {std::pair{10U, 1}, {2000U, 2}, {UINT32_MAX, 4}}) {
+    Query query = Page(limit);
+    query.room = 64 * kKiB;
+    for (int tried = 1; query.room != 0; ++tried) {
+      most_bytes = 0;
+      const Answer answer = Await(Begin(*Pin(query))).value();
+      ASSERT_LE(most_bytes, query.room);
+      query.room = NextRoom(query.room, answer.rows);
+      ASSERT_EQ(query.room == 0, tried == tries);
+      EXPECT_TRUE(query.room != 0 || Describe(answer) == Expected(query));
+    }
+  }
 }
 
 TEST_P(Steps, ScansThatRunOutOfTimeStillPassAnyRunOfDeletions) {
