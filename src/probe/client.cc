@@ -51,7 +51,7 @@ check::Operation Client::Insist(const Request& request, Duration limit, const st
 }
 
 Reply Client::Call(const std::string& node, const Command& command) {
-  return Await<Reply>(stage_, [&](auto done) { LinkTo(node).connection.SendFollowingAsk(command, done); });
+  return Await<Reply>(stage_, [&](auto done) { LinkTo(node).connection->SendFollowingAsk(command, done); });
 }
 
 std::vector<std::string> Client::Lookup(std::string_view key) {
@@ -61,10 +61,18 @@ std::vector<std::string> Client::Lookup(std::string_view key) {
 }
 
 Client::Link& Client::LinkTo(const std::string& node) {
-  Link& link = links_.try_emplace(node, stage_, runtime_, node, reads_).first->second;
-  if (link.fenced && link.connection.open() && link.connection.idle()) link.connection.Close();
-  if (!link.connection.open()) {
+  Link& link = links_[node];
+  if (link.fenced && link.connection->open() && link.connection->idle()) {
+    if (link.refused_key && !(link.watch && link.watch->open())) {
+      link.watch.emplace(stage_, std::move(link.connection), *link.refused_key);
+    } else {
+      link.connection->Close();
+    }
+  }
+  if (!link.connection) link.connection = std::make_unique<Connection>(stage_, runtime_, node, reads_);
+  if (!link.connection->open()) {
     link.fenced = false;
+    link.refused_key.reset();
     link.number = stage_.NextNumber();
     link.opened_ns = now_ns();
   }
@@ -98,14 +106,14 @@ void Client::Launch(Flight flight, const std::string& node) {
   flight.first_error.reset();
   flight.node = node;
   const std::vector<Command>& commands = flight.request.commands;
-  if (std::exchange(flight.asking, false)) link.connection.Send({"ASKING"}, [](const Reply&) {});
+  if (flight.asks > 0) link.connection->SendAsking(flight.asks);
   for (size_t i = 0; i + 1 < commands.size(); ++i) {
-    link.connection.Send(commands[i], [this, sequence](Reply reply) {
+    link.connection->Send(commands[i], [this, sequence](Reply reply) {
       std::optional<Reply>& first_error = flights_.at(sequence).first_error;
       if (reply.type == Reply::Type::kError && !first_error) first_error = std::move(reply);
     });
   }
-  link.connection.Send(commands.back(), [this, sequence](const Reply& reply) { Land(sequence, reply); });
+  link.connection->Send(commands.back(), [this, sequence](const Reply& reply) { Land(sequence, reply); });
   flights_.emplace(sequence, std::move(flight));
 }
 
@@ -114,11 +122,18 @@ void Client::Land(uint64_t sequence, const Reply& last_reply) {
   const Reply reply = flight.first_error.value_or(last_reply);
   if (reply.error_code() == "ASK") {
     runtime_.Count("client.ASK");
-    flight.asking = true;
+    ++flight.asks;
     const std::string node = flight.node;
     return Launch(std::move(flight), node);
   }
-  if (reply.error_code() == "CLUSTERDOWN") links_.at(flight.node).fenced = true;
+  flight.asks = 0;
+  Link& link = links_.at(flight.node);
+  const bool down = reply.error_code() == "CLUSTERDOWN";
+  link.fenced |= down;
+  if (!flight.request.is_read()) {
+    if (down) link.refused_key = flight.request.routing_key();
+    if (link.watch) link.watch->OnWrite(flight.request.routing_key(), reply.type != Reply::Type::kError);
+  }
   const std::optional<Address> moved_to = MovedTo(reply);
   const bool redirect = moved_to && flight.redirects_left-- > 0;
   Request answered = redirect ? flight.request : std::move(flight.request);
@@ -155,8 +170,8 @@ void Client::RefreshSlots() {
   next_refresh_ = stage_.Now() + kRetryPause;
   std::string node = stage_.AnyServer();
   // One whose connection has failed is likely to be silent again.
-  if (links_.contains(node) && !links_.at(node).connection.open()) node = stage_.AnyServer();
-  LinkTo(node).connection.Send({"CLUSTER", "SLOTS"}, [this](const Reply& reply) { slots_.Take(reply); });
+  if (links_.contains(node) && !links_.at(node).connection->open()) node = stage_.AnyServer();
+  LinkTo(node).connection->Send({"CLUSTER", "SLOTS"}, [this](const Reply& reply) { slots_.Take(reply); });
 }
 
 }  // namespace tercet::probe

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "probe/connection.h"
+#include "probe/fence_watch.h"
 #include "probe/request.h"
 #include "probe/slot_map.h"
 #include "probe/stage.h"
@@ -39,13 +40,12 @@ class Client {
 
  private:
   struct Link {
-    Link(Stage& stage, Runtime& runtime, const std::string& node, check::Source reads)
-        : connection(stage, runtime, node, reads) {}
-
-    Connection connection;
+    std::unique_ptr<Connection> connection;
     uint64_t number = 0;
     int64_t opened_ns = 0;
     bool fenced = false;  // It has had a CLUSTERDOWN, after which only a new connection gets through.
+    std::optional<std::string> refused_key;  // Of a write that got it.
+    std::optional<FenceWatch> watch;
   };
   struct Flight {
     Request request;
@@ -53,7 +53,7 @@ class Client {
     int redirects_left = 0;
     std::optional<Reply> first_error;
     std::string node;
-    bool asking = false;
+    int asks = 0;  // In a row, just now.
   };
 
   int64_t now_ns() { return stage_.Now().count(); }

@@ -6,6 +6,7 @@ namespace tercet::probe {
 namespace {
 
 constexpr Duration kPatience = 5s;
+constexpr int kMostAsks = 4;
 
 std::vector<Command> Greeting(const std::string& password, check::Source reads) {
   std::vector<Command> commands;
@@ -41,12 +42,17 @@ void Connection::Send(const Command& command, Callback<Reply> done) {
   }
 }
 
-void Connection::SendFollowingAsk(const Command& command, Callback<Reply> done) {
-  Send(command, [this, command, done = std::move(done)](Reply reply) mutable {
+void Connection::SendFollowingAsk(const Command& command, Callback<Reply> done, int asks) {
+  Send(command, [this, command, asks, done = std::move(done)](Reply reply) mutable {
     if (reply.error_code() != "ASK") return done(std::move(reply));
-    Send({"ASKING"}, [](const Reply&) {});
-    SendFollowingAsk(command, std::move(done));
+    SendAsking(asks + 1);
+    SendFollowingAsk(command, std::move(done), asks + 1);
   });
+}
+
+void Connection::SendAsking(int asks) {
+  if (asks > kMostAsks) stage_.Misfit(node_ + " keeps answering one request with ASK");
+  Send({"ASKING"}, [](const Reply&) {});
 }
 
 size_t Connection::OnInput(const Bytes& input) {

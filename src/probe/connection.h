@@ -22,7 +22,9 @@ class Connection : private StreamHandler {
 
   void Send(const Command& command, Callback<Reply> done);
   // The same for a command that stands alone. It is repeated behind ASKING if the node asks for that.
-  void SendFollowingAsk(const Command& command, Callback<Reply> done);
+  void SendFollowingAsk(const Command& command, Callback<Reply> done, int asks = 0);
+  // Sends the ASKING for a request that has now had this many ASKs. Too many are a misfit.
+  void SendAsking(int asks);
   // Requires: idle(). The next command opens another connection.
   void Close() { stream_.reset(); }
   bool idle() const { return waiting_.empty(); }

@@ -7,6 +7,7 @@
 #include "probe/canaries.h"
 #include "probe/read_back.h"
 #include "probe/real_stage.h"
+#include "probe/relay.h"
 #include "probe/traffic.h"
 #include "probe/walker.h"
 
@@ -78,7 +79,8 @@ class Session {
     if (!all_served()) return Fail(Code::kUnavailable, "some shards take no reads or writes; see 'tercet status'");
 
     Traffic traffic(stage_, runtime_, requests_, options_.rate);
-    const Walker walker(stage_, runtime_, stem());
+    const Relay relay(stage_, runtime_, requests_.space());
+    Walker walker(stage_, runtime_, stem());
     const Duration start = stage_.Now();
     const auto count = [&] {
       const Traffic::Tally& tally = traffic.tally();
@@ -100,6 +102,9 @@ class Session {
     }
     traffic.Drain();
     count();
+    // With no read-back, the cluster need not be there at the end.
+    if (options_.read_back || walker.whole_walks() == 0) walker.Finish();
+    totals_["whole_walks"] = walker.whole_walks();
     walks_ = walker.verdict();
     return {};
   }

@@ -25,6 +25,7 @@ class RequestSource {
 
   Request NextRead();
   Request NextWrite();
+  const KeySpace& space() const { return space_; }
   const std::vector<std::string>& tags() const { return tags_; }
   std::string AnyKey() { return Key(random_.Pick(tags_)); }
   std::string NewValue();

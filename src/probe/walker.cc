@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kKeys = 48;
 // After these a node is taken to be gone, and the walk to have failed.
 constexpr int kMostFailures = 30;
+constexpr Duration kLongestLastWalk = 60s;
+constexpr Duration kLastWalkPause = 20ms;
 
 }  // namespace
 
@@ -21,6 +23,12 @@ Walker::Walker(Stage& stage, Runtime& runtime, const std::string& stem)
       random_(runtime.Random()),
       writer_(stage, runtime, check::Source::kOwner, 0) {
   Later([this] { WriteNextKey(); });
+}
+
+void Walker::Finish() {
+  finishing_ = true;
+  if (stage_.RunUntil([this] { return finished_ || !verdict_; }, kLongestLastWalk)) return;
+  verdict_ = Fail(Code::kUnavailable, "no walk with SCAN came to its end: " + obstacle_);
 }
 
 void Walker::Later(Task step) {
@@ -41,12 +49,18 @@ void Walker::WriteNextKey() {
 }
 
 void Walker::Begin() {
-  longest_pause_ = random_.OneOf<Duration>({50ms, 300ms, 1s});
+  last_ = finishing_;
+  longest_pause_ = last_ ? kLastWalkPause : random_.OneOf<Duration>({50ms, 300ms, 1s});
+  if (written_.empty()) {
+    tried_ = 0;
+    return Later([this] { WriteNextKey(); });
+  }
   failures_ = 0;
   unseen_ = written_;
   LinkTo(stage_.AnyServer()).Send({"CLUSTER", "SLOTS"}, [this](const Reply& reply) {
     SlotMap slots(stage_);
     slots.Take(reply);
+    if (slots.empty()) obstacle_ = "no node gave a slot map";
     nodes_ = slots.Nodes(random_.Below(3) == 0 ? check::Source::kBackup : check::Source::kOwner);
     cursors_.clear();
     for (const std::string& node : nodes_) cursors_[node] = "0";
@@ -56,6 +70,7 @@ void Walker::Begin() {
 
 // Mostly the nodes take their turns one after another, and sometimes together.
 void Walker::AskForPage() {
+  if (finishing_ && (!last_ || failures_ > 0)) return Begin();
   const auto place = static_cast<ptrdiff_t>(random_.Below(4) == 0 ? random_.Below(cursors_.size()) : 0);
   const auto& [node, cursor] = *std::next(cursors_.begin(), place);
   const std::string pattern = prefix_.substr(0, prefix_.find_first_of("*?[\\")) + "*";
@@ -65,6 +80,7 @@ void Walker::AskForPage() {
 
 void Walker::TakePage(const std::string& node, const Reply& page) {
   if (page.type == Reply::Type::kError) {
+    obstacle_ = node + " said " + page.text;
     return Later([this] { ++failures_ < kMostFailures ? AskForPage() : Begin(); });
   }
   if (page.items.size() != 2) stage_.Misfit("SCAN got the reply " + page.ToString());
@@ -83,7 +99,8 @@ void Walker::End() {
         Fail(Code::kCorrupt, fmt::format("a walk over {} with SCAN missed {} of {} keys, such as {}",
                                          fmt::join(nodes_, ", "), unseen_.size(), written_.size(), *unseen_.begin()));
   }
-  Later([this] { Begin(); });
+  finished_ = last_;
+  if (!finished_) Later([this] { Begin(); });
 }
 
 }  // namespace tercet::probe

@@ -19,6 +19,8 @@ class Walker {
   Walker(Stage& stage, Runtime& runtime, const std::string& stem);
 
   uint64_t whole_walks() const { return whole_walks_; }
+  // Gives up the walk under way, and waits for a last one, a quick one. The verdict fails unless that is whole.
+  void Finish();
   // Fails once a walk has missed a key.
   const Result<>& verdict() const { return verdict_; }
 
@@ -41,6 +43,9 @@ class Walker {
   std::set<std::string> written_;
   uint64_t whole_walks_ = 0;
   Result<> verdict_;
+  bool finishing_ = false;
+  bool finished_ = false;
+  std::string obstacle_ = "no key could be written";
 
   // Of the walk under way.
   std::vector<std::string> nodes_;
@@ -48,6 +53,7 @@ class Walker {
   std::set<std::string> unseen_;
   Duration longest_pause_{};
   int failures_ = 0;
+  bool last_ = false;  // It began after Finish.
 
   Lifetime life_;
 };

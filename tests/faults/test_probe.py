@@ -27,8 +27,8 @@ def test_a_rollback_of_every_disk_is_caught(tmp_path):
         shutil.rmtree(cluster.dir)
         (tmp_path / "image").rename(cluster.dir)
         cluster.up()
-        # If a walk ends after the rollback, the probe sees the loss itself.
-        assert probe.end() == 0 or "with SCAN missed" in probe.stderr(), probe.stderr()
+        # The probe's last walk sees the loss itself.
+        assert probe.end() == 1 and "with SCAN missed" in probe.stderr(), probe.stderr()
         assert probe.totals()["read_back"]
     verdict = tercet("check", tmp_path / "history", check=False)
     assert verdict.returncode == 1 and "breaks a promise" in verdict.stderr

@@ -92,7 +92,7 @@ RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
     trouble = {"not healthy after creation", created.error().message};
   } else {
     Workload workload(cluster);
-    const Walks walks(cluster);
+    Walks walks(cluster);
     // So that the faults have something to lose.
     cluster.world().SetChaos(chaos && strike_at_creation);
     const Result<> written = strike_at_creation ? Result<>() : workload.AwaitWrites();
@@ -102,6 +102,7 @@ RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
     cluster.world().SetChaos(false);
     nemesis.Heal();
     trouble = DemandRecovery(cluster, nemesis, workload);
+    if (!trouble) walks.Finish();
     if (!written) trouble = {"before any fault, " + written.error().message};
     if (!nemesis.unprovoked_halt().empty()) trouble = {nemesis.unprovoked_halt()};
     if (!walks.verdict()) trouble = {"wrong answer: " + walks.verdict().error().message};
