@@ -60,6 +60,7 @@ enum class Access : uint8_t { kNone, kReadOnly, kFull };
 struct Client {
   uint64_t id = 0;
   Address address;
+  Instant connected;
   Access access = Access::kNone;
   Protocol protocol = Protocol::kResp2;
   ReadMode read_mode;
@@ -70,6 +71,10 @@ struct Client {
 
   // That library fails the commands that it has for a node, sent or not, once a map lacks the node.
   bool is_node_redis() const { return library.starts_with("node-redis"); }
+  // These two never repeat a command that has had its reply.
+  bool repeats_pipelines() const { return !is_node_redis() && !library.starts_with("ioredis"); }
+  // This one reads every reply before it repeats any command, and never answers an ASK that it got in a pipeline.
+  bool is_redis_py() const { return library.starts_with("redis-py"); }
 };
 
 }  // namespace tercet::resp

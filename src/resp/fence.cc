@@ -15,7 +15,10 @@ constexpr Duration kOutageOverAfter = 10s;
 
 bool Fence::Obstructs(Instant now, const std::function<bool(Slot)>& serves) const {
   if (!slots_) return false;
-  const auto ignored = [now](const auto& entry) { return now - entry.second.since > kLongestAsk; };
+  if (slots_->all_writes) return true;
+  const auto ignored = [now](const auto& entry) {
+    return entry.second.owed > 0 && now - entry.second.since > kLongestAsk;
+  };
   if (std::ranges::any_of(slots_->asked, ignored)) return true;
   const auto down = now - slots_->outage_at > kOutageOverAfter ? slots_->down : slots_->down & slots_->reads;
   if (down.none()) return false;
@@ -58,7 +61,11 @@ void Fence::ForgetRedirects() {
 
 void Fence::OnAsk(Slot slot, bool write, Instant now) {
   Raise(slot, write);
-  ++slots_->asked.try_emplace(slot, Asked{now}).first->second.open;
+  Asked& asked = slots_->asked[slot];
+  ++asked.open;
+  if (asked.owed > 0) return;
+  asked.since = now;
+  asked.owed = asked.open + asked.overtaken;
 }
 
 bool Fence::Redeem(Slot slot) {
@@ -68,6 +75,7 @@ bool Fence::Redeem(Slot slot) {
   Asked& asked = found->second;
   const bool passes = asked.overtaken == 0;
   --(passes ? asked.open : asked.overtaken);
+  if (asked.owed > 0) --asked.owed;
   if (asked.open + asked.overtaken > 0) return passes;
   slots_->asked.erase(found);
   if (passes) slots_->writes[slot] = slots_->reads[slot] = false;

@@ -24,7 +24,9 @@ namespace tercet::resp {
 // CLUSTERDOWN to the caller, so the later command would come first.
 class Fence {
  public:
-  bool Holds(Slot slot, bool write) const { return slots_ && (write ? slots_->writes : slots_->reads)[slot]; }
+  bool Holds(Slot slot, bool write) const {
+    return slots_ && (write ? slots_->all_writes || slots_->writes[slot] : slots_->reads[slot]);
+  }
   // Why the slot could not be served, unless it had only moved.
   const Error* Outage(Slot slot) const { return slots_ && slots_->down[slot] ? &slots_->outage : nullptr; }
   // Why a write was refused in an outage, if one was. What spans slots must not pass that.
@@ -44,16 +46,20 @@ class Fence {
   void OnAsk(Slot slot, bool write, Instant now);
   // Whether a command that follows ASKING passes.
   bool Redeem(Slot slot);
+  // From now on, a write to any slot passes only behind ASKING. Requires, and keeps up: Obstructs.
+  void HoldAllWrites() { slots_->all_writes = true; }
   void Clear() { slots_.reset(); }
 
  private:
   struct Asked {
     Instant since;
+    uint32_t owed = 0;  // Those that had been given by then, and have not returned.
     uint32_t open = 0;
     uint32_t overtaken = 0;  // They were given before the latest refusal, and so prove nothing about it.
   };
   struct Slots {
     std::bitset<kSlotCount> writes, reads, down;
+    bool all_writes = false;
     Error outage;  // The latest.
     Instant outage_at;
     std::map<Slot, Asked> asked;

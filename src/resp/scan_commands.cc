@@ -213,13 +213,16 @@ class Walk : public Job {
 class ScanJob final : public Walk {
  public:
   ScanJob(const Client& client, Context& context, uint64_t cursor, std::string_view pattern)
-      : Walk(client, context, RangeOfPrefix(GlobPrefix(pattern))), cursor_(cursor), pattern_(pattern) {}
+      : Walk(client, context, RangeOfPrefix(GlobPrefix(pattern))),
+        cursor_(cursor),
+        pattern_(pattern),
+        connected_(client.connected) {}
 
   size_t request_bytes() const override { return sizeof(ScanJob) + 3 * pattern_.size(); }
 
  private:
   bool Covers(ShardId shard, Instant began, const Context& context) const override {
-    return context.whereabouts.Lists(shard, began);
+    return context.whereabouts.Lists(shard, began, connected_);
   }
 
   bool Pauses() const override { return true; }
@@ -239,6 +242,7 @@ class ScanJob final : public Walk {
 
   uint64_t cursor_;
   std::string pattern_;
+  Instant connected_;
   std::vector<std::string> keys_;
   uint64_t steps_ = 0;
 };

@@ -26,7 +26,6 @@ constexpr Duration kLongestMapTurn = 100ms;
 
 // A read this short has most likely emptied the socket.
 constexpr size_t kShortReadBytes = 2 * kKiB;
-constexpr int kTicksBetweenCommands = 4;
 
 }  // namespace
 
@@ -34,8 +33,10 @@ Session::Session(Context& context, SessionId id, std::unique_ptr<Stream> stream)
     : context_(context),
       id_(id),
       stream_(std::move(stream)),
-      client_{
-          .id = ++context.connections_received, .address = stream_->remote(), .access = InitialAccess(context.options)},
+      client_{.id = ++context.connections_received,
+              .address = stream_->remote(),
+              .connected = context.runtime.Now(),
+              .access = InitialAccess(context.options)},
       pipeline_(context, id),
       dispatcher_(context, client_, pipeline_),
       trusted_at_(context.runtime.Now()),
@@ -48,10 +49,12 @@ Session::Session(Context& context, SessionId id, std::unique_ptr<Stream> stream)
 size_t Session::OnInput(const Bytes& input) {
   ++inputs_;
   if (answered_all()) dropping_ = false;
-  const bool waited = std::exchange(backlog_, false) || input_.bytes() > 0 || input.size() > kShortReadBytes;
-  if (!waited && pipeline_.empty()) pipeline_.fence().ForgetRedirects();
+  const bool left_over = std::exchange(backlog_, false) || input_.bytes() > 0;
+  // redis-py cuts a pipeline into pieces of 6 kB, between two commands.
+  const bool piece = left_over || input.size() > kShortReadBytes;
+  if (!piece && pipeline_.empty()) pipeline_.fence().ForgetRedirects();
   const size_t consumed = Consume(input.view());
-  in_pieces_ |= consumed < input.size();
+  if (piece || consumed < input.size()) closer_.OnPiece();
   return consumed;
 }
 
@@ -70,12 +73,13 @@ size_t Session::Consume(std::string_view input) {
       Drop(context_.words.args);
     } else if (parsed.kind == Parsed::Kind::kCommand) {
       const Args args = context_.words.args;
+      if (parsed.size == input.size() && ShowsAllRead(args)) pipeline_.fence().Clear();
       write_waiting_ = !WaitsForMap(args) && !WaitsForHeavy(args) && !dispatcher_.Dispatch(args);
       if (write_waiting_ || yielded_) {
         Pause(true);
         break;
       }
-      closing_ = client_.quit;
+      closing_ = client_.quit || last_command_;
       if (stranger && client_.access != Access::kNone) stream_->Trust();
     } else if (parsed.kind == Parsed::Kind::kIncomplete) {
       const size_t abandoned = AwaitRest(parsed.size);
@@ -95,6 +99,10 @@ size_t Session::Consume(std::string_view input) {
   input_.Set(context_.request_bytes, input.size() - consumed);
   if (paused_) stream_->PauseInput(!ReadsAhead());
   return consumed;
+}
+
+bool Session::ShowsAllRead(Args args) const {
+  return Is(args[0], "asking") && client_.is_redis_py() && pipeline_.empty();
 }
 
 void Session::Refuse(std::string_view error) { dropping_ ? Drop({}) : dispatcher_.Refuse(error); }
@@ -261,17 +269,20 @@ void Session::WatchOutput(bool wrote) {
   }
 }
 
-// Not while a pipeline is arriving: redis-py repeats all of one of which it misses a reply. Input that comes in pieces
-// may stop between two commands by chance, so that must be seen more than once, if a write could be repeated.
 void Session::CloseIfFencedForGood() {
-  const bool in_pieces = std::exchange(in_pieces_, false) && pipeline_.has_written();
+  if (closing_) return;
+  Fence& fence = pipeline_.fence();
   const auto serves = [this](Slot slot) { return context_.topology.Elsewhere(slot) || context_.backend.Serves(slot); };
-  const bool due = !closing_ && !paused_ && !dropping_ && input_.bytes() == 0 &&
-                   pipeline_.fence().Obstructs(context_.runtime.Now(), serves);
-  ticks_fenced_ = due ? ticks_fenced_ + 1 : 0;
-  if (ticks_fenced_ < (in_pieces ? kTicksBetweenCommands : 1)) return;
-  context_.runtime.Count("resp.closed_to_lift_fence");
-  closing_ = true;
+  const FenceCloser::Step step = closer_.Tick({.obstructed = fence.Obstructs(context_.runtime.Now(), serves),
+                                               .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
+                                               .writes = pipeline_.has_written() || !pipeline_.empty()});
+  if (step == FenceCloser::Step::kWait) return;
+  if (step == FenceCloser::Step::kHoldAllWrites) {
+    context_.runtime.Count("resp.all_writes_fenced");
+    return fence.HoldAllWrites();
+  }
+  if (!std::exchange(last_command_, true)) context_.runtime.Count("resp.closed_to_lift_fence");
+  closing_ = step == FenceCloser::Step::kClose;
   context_.wake(id_);
 }
 

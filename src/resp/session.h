@@ -4,6 +4,7 @@
 
 #include "resp/context.h"
 #include "resp/dispatcher.h"
+#include "resp/fence_closer.h"
 #include "resp/parser.h"
 #include "resp/pipeline.h"
 
@@ -17,8 +18,7 @@ class Session final : public StreamHandler {
 
   Pipeline& pipeline() { return pipeline_; }
   bool waits_for_backend() const { return write_waiting_; }
-  bool idle() const { return answered_all() && !(stream_ && backlog_); }
-  // Whether its client has had a write applied, and is still sending a pipeline or reading the replies to one.
+  bool idle() const { return answered_all() && !(stream_ && (backlog_ || input_.bytes() > 0)); }
   bool midway() const;
   const Client& client() const { return client_; }
   bool finished() const { return !stream_ && pipeline_.empty(); }
@@ -38,6 +38,8 @@ class Session final : public StreamHandler {
     return pipeline_.empty() && (!stream_ || (dropped_ == 0 && stream_->queued_bytes() == 0));
   }
   size_t Consume(std::string_view input);
+  // Whether a command that came alone proves that the client has read every refusal.
+  bool ShowsAllRead(Args args) const;
   void Refuse(std::string_view error);
   void Drop(Args args);
   // Returns whether it wrote anything.
@@ -90,9 +92,8 @@ class Session final : public StreamHandler {
   bool dropping_ = false;
   uint64_t dropped_ = 0;  // Those that have yet to get their error.
 
-  // For closing a connection that is fenced.
-  bool in_pieces_ = false;  // Since the last tick, some input has been left over.
-  int ticks_fenced_ = 0;
+  FenceCloser closer_{client_};
+  bool last_command_ = false;  // The next one is.
 
   // For the timeouts.
   Instant trusted_at_;

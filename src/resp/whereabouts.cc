@@ -32,6 +32,8 @@ void Whereabouts::Observe(Instant now) {
     seen.moved_at = role_ == Role::kWrite && Stayed(before, seen) ? before.moved_at : now;
     // A shard that is found again after it was forgotten has waited somewhere unknown.
     if (!before.address && before.moved_at) seen.moved_at = now;
+    seen.own = Own(map_.shards[shard]);
+    seen.own_until = before.own ? now : before.own_until;
     before = std::move(seen);
   }
   const auto up = [this](NodeId id) { return map_.Find(id) != nullptr && map_.Find(id)->up; };
@@ -39,12 +41,16 @@ void Whereabouts::Observe(Instant now) {
       map_.shards, [&up](const ShardEntry& entry) { return std::ranges::any_of(entry.readers, up); });
 }
 
-bool Whereabouts::Lists(ShardId shard, Instant walk_began) const {
+bool Whereabouts::Lists(ShardId shard, Instant walk_began, Instant connected) const {
   const ShardEntry& entry = map_.shards[shard];
   const Seen& seen = shards_[shard];
   const bool elsewhere = seen.address && (role_ == Role::kWrite || every_shard_read_);
   if (!elsewhere || map_.control == ControlState::kDown) return true;
   if (seen.moved_at && walk_began - *seen.moved_at < longest_walk_) return true;
+  return Own(entry) || (seen.own_until && *seen.own_until >= connected);
+}
+
+bool Whereabouts::Own(const ShardEntry& entry) const {
   // Another node's map may already show the proposal as active. The controllers' `longest_walk` may be the longer one.
   return (entry.active && entry.active->Serves(self_)) || (entry.proposal && entry.proposal->next.Serves(self_)) ||
          Contains(entry.former_nodes, self_);

@@ -12,6 +12,9 @@ namespace tercet::resp {
 // each next one from a newer map, so a node can't tell which others it will ask. There is one rule: a node leaves a
 // shard to another only if it has itself seen the shard stay there, at one address and up, since `longest_walk` before
 // the walk began here. Whatever it has not seen counts as a move, so nothing rests on what etcd or a disk remembers.
+//
+// A client that is never redirected keeps its list of nodes for as long as its connections. So for each connection a
+// node also goes on listing every shard that has been its own meanwhile.
 class Whereabouts {
  public:
   Whereabouts(const ClusterMap& map, NodeId self, Role role, Duration longest_walk)
@@ -19,7 +22,7 @@ class Whereabouts {
 
   // Takes note of the map as it is now. Call it before Lists, and about once a second.
   void Observe(Instant now);
-  bool Lists(ShardId shard, Instant walk_began) const;
+  bool Lists(ShardId shard, Instant walk_began, Instant connected) const;
 
  private:
   struct Seen {
@@ -27,9 +30,13 @@ class Whereabouts {
     Process owner;
     std::optional<Address> address;  // Empty unless the owner is up.
     std::optional<Instant> moved_at;
+    bool own = false;
+    std::optional<Instant> own_until;
   };
 
   Seen Look(const ShardEntry& entry) const;
+  // Whether the shard is this node's, is about to be, or lately was.
+  bool Own(const ShardEntry& entry) const;
   static bool Stayed(const Seen& before, const Seen& now);
 
   const ClusterMap& map_;

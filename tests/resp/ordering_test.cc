@@ -127,6 +127,46 @@ TEST_F(Ordering, TheFenceLiftsWithTheLastCommandThatReturnsBehindAsking) {
   EXPECT_EQ(client.Call("INCR k"), ":5");
 }
 
+TEST_F(Ordering, AClientThatAnswersEveryAskKeepsItsConnectionThoughOneIsAlwaysOpen) {
+  BeRefused();
+  EXPECT_EQ(client.Call("INCR k"), kAsk);
+  for (int i = 1; i <= 100; ++i) {
+    world.RunFor(100ms);
+    ASSERT_THAT(client.Pipeline({"INCR k", "ASKING", "INCR k"}), ElementsAre(kAsk, "+OK", fmt::format(":{}", i)));
+  }
+}
+
+TEST_F(Ordering, RedisPyLiftsTheFenceWithOneAskingThoughItLeavesOthersUnanswered) {
+  client.Call("CLIENT SETINFO LIB-NAME redis-py");
+  BeRefused();
+  EXPECT_THAT(client.Pipeline({"SET k 2", "SET k 3"}), Each(kAsk));
+  EXPECT_EQ(client.Call("SET k 2"), kAsk);
+  for (const char* line : {"ASKING", "SET k 2", "SET k 3"}) EXPECT_EQ(client.Call(line), "+OK");
+  world.RunFor(1min);
+  EXPECT_EQ(client.Call("GET k"), "3");
+}
+
+TEST_F(Ordering, AConnectionIsNotClosedSoonAfterAWriteOfAPipelineThatComesInWholeCommands) {
+  for (const Code code : {Code::kMoved, Code::kUnavailable}) {
+    TestClient& busy = Connect();
+    backend.Hold(SlotOf("k"));
+    busy.Send("SET k 1");
+    world.RunFor(100ms);
+    backend.FailWaiting(SlotOf("k"), {code, "no owner"});
+    busy.Next();
+    busy.Call("SET k 2");
+    const Strings piece = {"SET", "other", std::string(60'000, 'v')};
+    Instant applied = world.Now();
+    int pieces = 0;
+    for (std::string reply; reply != "closed"; world.RunFor(50ms)) {
+      ASSERT_LT(++pieces, 200);
+      reply = busy.CallWords(piece);
+      if (reply == "+OK") applied = world.Now();
+    }
+    EXPECT_GT(world.Now() - applied, 1900ms);
+  }
+}
+
 TEST_F(Ordering, AskingProvesNothingAboutALaterRefusal) {
   BeRefused();
   EXPECT_THAT(client.Pipeline({"ASKING", "SET k 2", "SET k 3"}), ElementsAre("+OK", kAsk, kAsk));
@@ -209,6 +249,21 @@ TEST_F(Ordering, ANodeThatHearsNoControllerSendsAStuckClientToFetchTheMap) {
   map.control = ControlState::kDown;
   for (int i = 0; i < 2; ++i) EXPECT_EQ(client.Call("GET k"), kDown);
   EXPECT_EQ(client.Call("GET k"), "-MOVED 7629 write-1:6380");
+}
+
+TEST_F(Ordering, AClientThatAlwaysStandsInsideACommandIsNotRefusedForEver) {
+  for (const auto& [library, limit] : {std::pair{"node-redis", 2s}, {"unknown", 32s}}) {
+    TestClient& busy = Connect();
+    busy.CallWords({"CLIENT", "SETINFO", "LIB-NAME", library});
+    backend.Hold(SlotOf("k"));
+    busy.SendRaw("SET k 1\r\nSET k");
+    world.RunFor(100ms);
+    backend.FailWaiting(SlotOf("k"), {Code::kUnavailable, "no owner"});
+    for (const Instant began = world.Now(); busy.Next().text != "closed"; world.RunFor(100ms)) {
+      ASSERT_LT(world.Now() - began, limit) << library;
+      busy.SendRaw(" 2\r\nSET k");
+    }
+  }
 }
 
 TEST_F(Ordering, AClientThatNeverLetsUpIsNotRefusedForEver) {

@@ -29,7 +29,7 @@ class Walks : public Script {
 
   // Returns the next cursor.
   std::string Step(const std::string& node, const std::string& cursor) {
-    const Reply page = client.Call(node, {"SCAN", cursor, "COUNT", "5"});
+    const Reply page = walker->Call(node, {"SCAN", cursor, "COUNT", "5"});
     if (page.items.size() != 2) {
       ADD_FAILURE() << node << " said " << page.ToString();
       return "0";
@@ -68,6 +68,7 @@ class Walks : public Script {
 
   Keys stored;
   Keys seen;
+  Client* walker = &client;
 };
 
 TEST_F(Walks, WithNoMovesEachKeyComesFromOneNode) {
@@ -184,9 +185,36 @@ TEST_F(Walks, KeysStopRepeatingOnceNoWalkCanNeedIt) {
   Walk(cluster.Nodes(Role::kWrite));
   EXPECT_GT(seen.size(), stored.size());
   seen.clear();
-  world.RunFor(kLongestWalk);
+  world.RunFor(kLongestWalk + 10s);
+  Client later(cluster);
+  walker = &later;
   Walk(cluster.Nodes(Role::kWrite));
   EXPECT_EQ(seen, stored);
+}
+
+// Nothing redirects a client that only walks, so it never fetches its list of nodes again.
+TEST_F(Walks, AClientThatStaysConnectedKeepsItsListForLongerThanLongestWalk) {
+  const std::vector<std::string> nodes = cluster.Nodes(Role::kWrite);
+  Walk(nodes);
+  seen.clear();
+  Join(Role::kWrite);
+  world.RunFor(3 * kLongestWalk);
+  Walk(nodes);
+  EXPECT_EQ(Missed(), 0);
+}
+
+TEST_F(Walks, AnotherNodeTakesTheAddressOfOneThatWasStillToBeWalked) {
+  Walk({"write-1", "write-2"});
+  const Address address = cluster.AddressOf("write-3");
+  ASSERT_TRUE(Succeeded(cluster.Remove("write-3")));
+  cluster.host("write-3").drive().Wipe();
+  cluster.edit_flags = [](NodeOptions& options) { options.name = "successor"; };
+  Start("write-3");
+  world.RunFor(20s);
+  ASSERT_EQ(cluster.node("write-3")->map().nodes.at(NodeIdOf("successor")).address, address);
+  client.Call("write-3", {"PING"});  // Finds that the old connection is dead.
+  Walk({"write-3"});
+  EXPECT_EQ(Missed(), 0);
 }
 
 }  // namespace
