@@ -16,7 +16,6 @@
 #include "posix/posix_runtime.h"
 #include "posix/terminate_signal.h"
 #include "roles/node.h"
-#include "runtime/schedule.h"
 
 namespace tercet::cli {
 namespace {
@@ -97,14 +96,11 @@ Result<> RunNode(NodeFlags flags) {
   if (!created) return Fail(created.error());
   PosixRuntime& runtime = **created;
   std::unique_ptr<Node> node;
-  std::optional<Ticker> leaving;
+  bool leaving = false;
   // A long recovery or a slow worker must not hold the exit past the promised 5 s. A node may end at any moment.
   posix::LimitLifeAfterSignal(Node::kLongestLeave + 500ms);
   runtime.OnTerminate([&] {
-    if (leaving) return runtime.Stop();  // Asked twice: don't wait for the hand-over.
-    leaving.emplace(runtime, 100ms, [&node] {
-      if (node->stays_for_pipeline()) posix::ExtendLife(2s);
-    });
+    if (std::exchange(leaving, true)) return runtime.Stop();  // Asked twice: don't wait for the hand-over.
     node->Leave([&runtime] { runtime.Stop(); });
   });
   return Node::Start(runtime, std::move(flags.node)).and_then([&](std::unique_ptr<Node> started) {

@@ -20,16 +20,14 @@ int Doorbell() {
   return kFd;
 }
 
-void SetAlarm(int64_t us) {
-  const itimerval timer{.it_value = {us / 1'000'000, us % 1'000'000}};
-  setitimer(ITIMER_REAL, &timer, nullptr);
-}
-
 void OnSignal(int /*number*/) {
   const int saved = errno;
   ++signals_received;
   eventfd_write(Doorbell(), 1);
-  if (const int64_t us = life_left_us.exchange(0); us > 0) SetAlarm(us);
+  if (const int64_t us = life_left_us.exchange(0); us > 0) {
+    const itimerval timer{.it_value = {us / 1'000'000, us % 1'000'000}};
+    setitimer(ITIMER_REAL, &timer, nullptr);
+  }
   errno = saved;
 }
 
@@ -56,13 +54,6 @@ void LimitLifeAfterSignal(Duration limit) {
   action.sa_handler = [](int /*number*/) { _exit(0); };
   sigaction(SIGALRM, &action, nullptr);
   life_left_us = limit / 1us;
-}
-
-void ExtendLife(Duration least) {
-  itimerval timer{};
-  getitimer(ITIMER_REAL, &timer);
-  const Duration left = 1s * timer.it_value.tv_sec + 1us * timer.it_value.tv_usec;
-  if (left > 0s && left < least) SetAlarm(least / 1us);
 }
 
 }  // namespace tercet::posix

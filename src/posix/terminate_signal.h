@@ -25,7 +25,5 @@ class TerminateSignal final : public EventLoop::Watcher {
 // Ends the process with status 0 this long after the first signal that a TerminateSignal gets, whatever its threads are
 // doing then. It takes SIGALRM.
 void LimitLifeAfterSignal(Duration limit);
-// After that signal: puts the end off, if it is nearer than this.
-void ExtendLife(Duration least);
 
 }  // namespace tercet::posix

@@ -122,10 +122,6 @@ bool RespServer::idle() const {
   return !impl_->Any([](const Session& session) { return !session.idle(); });
 }
 
-bool RespServer::has_client_midway() const {
-  return impl_->Any([](const Session& session) { return session.midway(); });
-}
-
 bool RespServer::has_fragile_client() const {
   return impl_->Any([](const Session& session) { return session.client().is_node_redis(); });
 }

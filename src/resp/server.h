@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -20,6 +21,8 @@ class RespServer {
     std::string read_only_password;
     bool tls = false;  // Whether the cluster's ports speak it.
     Duration longest_walk = Settings().longest_walk;
+    // Whether most of the nodes that this one works with are silent.
+    std::function<bool()> alone = [] { return false; };
   };
 
   RespServer(Runtime& runtime, const ClusterMap& map, Backend& backend, const Options& options);
@@ -29,11 +32,8 @@ class RespServer {
   size_t connections() const;
   // How many have been received so far.
   uint64_t commands() const;
-  // Whether every command received so far has been answered.
+  // Whether every command received so far has been answered, and none is half here.
   bool idle() const;
-  // Whether a client that has had a write applied is in the middle of a pipeline. If its connection ended now, its
-  // library might send the whole of that again.
-  bool has_client_midway() const;
   // Whether a client is connected that fails its commands if it finds the node gone, and so is worth waiting for.
   bool has_fragile_client() const;
 

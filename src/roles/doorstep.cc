@@ -36,7 +36,6 @@ class Doorstep final : public Node {
     life_.Reset();
     runtime_.Post(std::move(done));
   }
-  bool stays_for_pipeline() const override { return node_ && node_->stays_for_pipeline(); }
   const ClusterMap& map() const override { return node_ ? node_->map() : no_map_; }
   NodeReport Report() override { return node_ ? node_->Report() : NodeReport{}; }
 

@@ -43,20 +43,12 @@ std::vector<NodeId> Neighbourhood::Nodes() const {
   return nodes;
 }
 
-bool Neighbourhood::Any(const std::function<bool(const Placement&)>& test) const {
-  bool found = false;
-  for (const ShardId shard : shards_) {
-    ForEachPlacement(map_.shards[shard], [&](const Placement& placement) { found |= test(placement); });
-  }
-  return found;
-}
-
 bool Neighbourhood::Votes() const {
-  return Any([this](const Placement& placement) { return Names(placement.members, self_); });
-}
-
-bool Neighbourhood::Owns() const {
-  return Any([this](const Placement& placement) { return placement.owner().node == self_; });
+  bool votes = false;
+  for (const ShardId shard : shards_) {
+    ForEachPlacement(map_.shards[shard], [&](const Placement& placement) { votes |= Names(placement.members, self_); });
+  }
+  return votes;
 }
 
 }  // namespace tercet

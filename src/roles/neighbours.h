@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <set>
 #include <vector>
 
@@ -19,12 +18,8 @@ class Neighbourhood {
   std::vector<NodeId> Nodes() const;
   // Whether it is a member of any log.
   bool Votes() const;
-  // Whether it owns any shard, or is about to.
-  bool Owns() const;
 
  private:
-  bool Any(const std::function<bool(const Placement&)>& test) const;
-
   const ClusterMap& map_;
   NodeId self_;
   std::set<ShardId> shards_;

@@ -32,8 +32,6 @@ constexpr Duration kLastWritesTake = 500ms;
 constexpr Duration kLeaveTick = 20ms;
 // A node that has no shard left stays until clients have sent it nothing for this long.
 constexpr Duration kLeaveLinger = 500ms;
-// A pipeline may seem to have ended for a few ticks, between two pieces of it.
-constexpr Duration kPipelineGap = 100ms;
 constexpr Duration kLongestFinish = 300ms;
 
 Result<Identity> IdentityFor(Runtime& runtime, const NodeOptions& options) {
@@ -119,7 +117,7 @@ class RunningNode final : public Node, ControlLink::Host {
       clients_ = std::make_unique<RespServer>(
           runtime_, map(), *backend,
           RespServer::Options{peers_.self().node, options_.role, options_.password, options_.read_only_password,
-                              options_.tls, options_.settings.longest_walk});
+                              options_.tls, options_.settings.longest_walk, [this] { return MissesMostNeighbours(); }});
     }
     MeasureSpace();
     runtime_.Post(life_.Bind(
@@ -137,15 +135,11 @@ class RunningNode final : public Node, ControlLink::Host {
           const uint64_t commands = clients_ ? clients_->commands() : 0;
           if (std::exchange(seen, commands) != commands || neighbourhood_.Votes()) needed = now;
           context_.closing = now - began > kLongestLeave - kLastWritesTake;
-          if (clients_ && clients_->has_client_midway() && !neighbourhood_.Owns()) stays_until_ = now + kPipelineGap;
           const bool free =
               now - needed > kLeaveLinger && (!clients_ || (clients_->idle() && !clients_->has_fragile_client()));
-          const bool due = stays_for_pipeline() ? now - began > kLongestStay : free || now - began > kLongestLeave;
-          if (done && due) Finish(std::exchange(done, nullptr));
+          if (done && (free || now - began > kLongestLeave)) Finish(std::exchange(done, nullptr));
         });
   }
-
-  bool stays_for_pipeline() const override { return stays_until_ && runtime_.Now() < *stays_until_; }
 
   const ClusterMap& map() const override { return control_.map(); }
 
@@ -277,6 +271,11 @@ class RunningNode final : public Node, ControlLink::Host {
 
   std::vector<NodeId> Neighbours() override { return neighbourhood_.Nodes(); }
 
+  bool MissesMostNeighbours() {
+    const std::vector<NodeId> nodes = Neighbours();
+    return 2 * std::ranges::count_if(nodes, [this](NodeId node) { return peers_.Suspected(node); }) > std::ssize(nodes);
+  }
+
   void MeasureSpace() {
     runtime_.Compute(
         Pool::kRead, [&disk = runtime_.disk()] { return disk.Space(); },
@@ -340,7 +339,6 @@ class RunningNode final : public Node, ControlLink::Host {
   Ticker set_aside_ticker_{runtime_, 2s, [this] { CountSetAside(); }};
   Ticker neighbour_ticker_{runtime_, 1s, [this] { checkup_.SetNeighbours(Neighbours()); }};
   std::unique_ptr<Ticker> leave_ticker_;
-  std::optional<Instant> stays_until_;
   Task on_finished_;
   Lifetime life_;
 };

@@ -33,17 +33,13 @@ struct NodeOptions {
 class Node {
  public:
   static constexpr Duration kLongestLeave = 4s;
-  static constexpr Duration kLongestStay = 60s;
 
   // Opens the runtime's data folder, listens, and starts reporting to the controllers.
   static Result<std::unique_ptr<Node>> Start(Runtime& runtime, NodeOptions options);
   virtual ~Node() = default;
 
   // Hands over what it owns, for a planned restart. `done` runs when the process can exit, or at kLongestLeave.
-  // While it stays for a pipeline, the limit is kLongestStay.
   virtual void Leave(Task done) = 0;
-  // Whether it is leaving and owns nothing, but a client that has written through it is in the middle of a pipeline.
-  virtual bool stays_for_pipeline() const = 0;
 
   virtual const ClusterMap& map() const = 0;
   virtual NodeReport Report() = 0;

@@ -1,10 +1,7 @@
 """When redis-py sends the writes of a pipeline again."""
 
 import json
-import signal
-import socket
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -48,22 +45,3 @@ def test_a_shard_that_refuses_makes_no_write_to_another_count_twice(tmp_path):
         for python, served in zip(pythons, keys_with("OK")[:2], strict=True):
             assert "CLUSTERDOWN" in count_in_a_pipeline(python, cluster, "defaults", served, stuck)["error"]
             assert RedisCli(cluster).call("GET", served) == "1"
-
-
-def test_a_stopped_node_outlives_its_limit_for_a_writer_that_has_yet_to_read(tmp_path):
-    """redis-py would send the whole pipeline again if it missed one reply."""
-    value = b"v" * 1_000_000
-    expected = b"+OK\r\n" + b"$%d\r\n%s\r\n" % (len(value), value) * 20
-    with Cluster(tmp_path / "cluster", write=3, shards=1) as cluster, ThreadPoolExecutor(1) as pool:
-        host, port, *_ = RedisCli(cluster).call("CLUSTER", "SLOTS")[0][2]
-        with socket.create_connection((host, port), timeout=30) as link:
-            link.sendall(b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$%d\r\n%s\r\n" % (len(value), value) + b"GET k\r\n" * 20)
-            link.shutdown(socket.SHUT_WR)
-            replies = link.makefile("rb")
-            got = replies.read(len(expected) // 10)
-            owner = next(node["name"] for node in cluster.nodes() if node["port"] == port)
-            stopped = pool.submit(cluster.kill, owner, signal.SIGTERM)
-            time.sleep(6)
-            got += replies.read()
-        stopped.result()
-    assert len(got) == len(expected) and got == expected

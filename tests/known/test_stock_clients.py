@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -10,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from clients import conftest as installs
-from known.lab import Lab
+from known.lab import Lab, within
 from known.marks import known, promised
 from known.wire import ask
 
@@ -96,6 +97,20 @@ def test_ioredis_with_automatic_pipelines_gets_no_error_from_a_resize(tmp_path, 
                 lab.wait_status(lambda status: status["healthy"] and any(
                     entry["name"] == name and entry["shards"] for entry in status["nodes"]))
         promised(not report["errors"], report)
+
+
+@known("W9a", seconds=30)
+def test_a_long_pipeline_counts_once_through_an_orderly_stop(tmp_path):
+    """redis-py sends one INCR and a million GETs. The owner gets SIGTERM once it has applied the INCR."""
+    python = installs.python_with_current_redis_py()
+    with Lab(tmp_path, write=3, shards=4) as lab:
+        with running(python, PROGRAMS / "long_pipeline.py", lab.host, lab.port) as sender:
+            next_line(sender)
+            assert within(60, lambda: lab.send("GET", "{m}:count") == b"1")
+            lab.kill(lab.owner_of("{m}"), signal.SIGTERM)
+            time.sleep(8)
+            count = int(lab.send("GET", "{m}:count"))
+        promised(count == 1, f"the counter is {count}")
 
 
 @known("W11", seconds=10)

@@ -58,49 +58,15 @@ class PlainClient final : public StreamHandler {
   bool ended = false;
 };
 
-class LeavingAPipeline : public Script {
- protected:
-  // The client leaves megabytes of replies unread, and the owner is told to stop.
-  void Stop(const std::string& first) {
-    Put("k", Noise(64 * kKiB));
-    owner = cluster.OwnerOf("k");
-    std::string commands = first + "\r\n";
-    for (int i = 0; i < 64; ++i) commands += "GET k\r\n";
-    reader.emplace(cluster, commands + "PING\r\n");
-    reader->stream->PauseInput(true);
-    world.RunFor(500ms);
-    cluster.Stop(owner);
-  }
-  bool EndsWithin(Duration limit) {
-    return world.RunUntil([this] { return !cluster.host(owner).running(); }, limit);
-  }
-
-  std::string owner;
-  std::optional<PlainClient> reader;
-};
-
-TEST_F(LeavingAPipeline, ANodeStaysUntilAClientThatHasWrittenHasAllItsReplies) {
-  Stop("INCR {k}n");
-  EXPECT_FALSE(EndsWithin(8s));
-  reader->stream->PauseInput(false);
-  EXPECT_TRUE(EndsWithin(1s));
-  EXPECT_TRUE(reader->ended);
-}
-
-TEST_F(LeavingAPipeline, ANodeGivesUpAClientThatTakesNothing) {
-  Stop("INCR {k}n");
-  EXPECT_TRUE(EndsWithin(12s));
-}
-
-TEST_F(LeavingAPipeline, ANodeDoesNotStayForAClientThatHasOnlyRead) {
-  Stop("GET {k}n");
-  EXPECT_TRUE(EndsWithin(4500ms));
-}
-
-TEST_F(LeavingAPipeline, ANodeThatStillOwnsShardsDoesNotStay) {
-  cluster.host("control-1").Kill();
-  Stop("INCR {k}n");
-  EXPECT_TRUE(EndsWithin(4500ms));
+TEST_F(Leaving, ANodeWaitsForTheRestOfAPipelineThatTricklesIn) {
+  const std::string owner = cluster.OwnerOf("k");
+  PlainClient slow(cluster, "INCR k\r\nPI");
+  world.RunFor(100ms);
+  cluster.Stop(owner);
+  world.RunFor(3s);
+  slow.stream->Write("NG\r\n");
+  EXPECT_TRUE(world.RunUntil([&] { return !cluster.host(owner).running(); }, 700ms));
+  EXPECT_TRUE(slow.ended);
 }
 
 TEST_F(Leaving, ANodeUsesAllItsTimeForARestingClientOfNodeRedis) {
