@@ -1,16 +1,19 @@
-# R31. Pipelined scans each wait their own 6 s
-
-**Still open.** No fix has been tried.
+# R31. Pipelined scans each waited their own 6 s
 
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. While some shards had no owner, a client pipelined five scans across shards and a `GET` of a
 sound slot. The scans failed after 6, 12, 18, 24 and 30 s, and the `GET` was answered after 30 s.
 
-**Cause.** Each such scan is a barrier in its pipeline (`src/resp/pipeline.cc`), and its deadline starts only when it
-runs (`src/scan/gathering.cc`).
+**Cause.** Each such scan is a barrier in its pipeline. The next is not even parsed until it ends, and so starts a deadline of its own.
 
-**A way to fix it.** Fail the scans that waited behind a failed one, while its obstacle stands. `SCAN` and `DBSIZE` are
-barriers too.
+**Fix.** A connection remembers that a scan got `-CLUSTERDOWN`, and gives that error at once to those that waited behind it (`resp/scan_outages.h`). It keeps
+three kinds apart, by whether they need all owners, another owner or only this node, so a `DBSIZE` behind a failed `RANGE` is still answered. It forgets
+when the client has caught up, or after 500 ms, so a client that tries again gets a real try.
 
-**Test.** `test_pipelined_scans_end_within_the_time_of_one`, in `tests/known/test_scans.py`. It is expected to fail.
+**Test.** `Scans.ThoseThatWaitedBehindAFailedOneDoNotWaitAgain`. The first case passes on real processes.
+
+**Cost.** A scan that had waited may be refused though the outage ended in the last half second. Scans that get `-OVERLOADED` still take their turns, since the next may be a small one.
+
+**Considered and dropped.** Failing fast for the whole node after one scan had given up. That would also refuse clients that had not waited at all, and under a steady
+stream of scans it needs a second rule to find out that the outage is over.

@@ -6,6 +6,7 @@
 
 #include "resp/backend.h"
 #include "resp/bounds.h"
+#include "resp/census.h"
 #include "resp/cursor_table.h"
 #include "resp/parser.h"
 #include "resp/reply.h"
@@ -35,6 +36,7 @@ struct Context {
   // fill the turn of the loop, and then the queues, that the node's heartbeats must pass through.
   Turnstile maps{runtime, 1 * kMiB};
   Turnstile heavy_commands{runtime, 1};  // Those of very many keys.
+  Census census{};
   size_t connections = 0;
   uint64_t connections_received = 0;
   uint64_t commands_received = 0;

@@ -33,6 +33,8 @@ class Job {
   virtual Query MakeQuery() const { return {}; }
   // For a barrier: the shard to read, or none for a range across all of them.
   virtual std::optional<ShardId> shard() const { return std::nullopt; }
+  // For a barrier that shares its work with others: takes `done`, and answers it with no rows.
+  virtual bool Await(AnswerCallback& /*done*/) { return false; }
   // Fills in `reply` and `changes`. Only a barrier may ask to read again, with a new query.
   virtual Outcome Run(std::span<const Row> /*rows*/, std::vector<Mutation>& /*changes*/) { return Outcome::kDone; }
   // Takes the place of Run when a barrier's read has failed.

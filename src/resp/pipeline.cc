@@ -29,6 +29,11 @@ void WriteOks(Stream* output, size_t count) {
   }
 }
 
+ScanOutages::Needs NeedsOf(const Job& barrier) {
+  if (!barrier.shard()) return ScanOutages::Needs::kAllOwners;
+  return barrier.read_mode.through_owner ? ScanOutages::Needs::kOtherOwners : ScanOutages::Needs::kThisNode;
+}
+
 }  // namespace
 
 Pipeline::~Pipeline() {
@@ -135,14 +140,21 @@ void Pipeline::Advance(Stream* output) {
   if (empty() || (output != nullptr && output->queued_bytes() >= kMaxQueuedOutputBytes)) return;
   if (parked_ > 0) RestartParked(output != nullptr);
   Job* due = At(head_).job.get();
-  if (due == nullptr) return;
-  const bool barrier = due->kind == Job::Kind::kBarrier && due->state_ == Job::State::kWaiting;
-  if (const Error* outage = barrier ? fence_.LostWrite() : nullptr) {
-    context_.runtime.Count("resp.read_fenced");
-    OnAnswer(*due, Fail(*outage));
-  } else if (barrier) {
-    StartRead(*due, true);
+  if (due != nullptr && due->kind == Job::Kind::kBarrier && due->state_ == Job::State::kWaiting) {
+    StartBarrier(*due, output != nullptr);
   }
+}
+
+void Pipeline::StartBarrier(Job& job, bool awaited) {
+  if (!awaited) {
+    EndRead(job);
+    return context_.wake(session_);
+  }
+  const Error* outage = fence_.LostWrite();
+  if (outage == nullptr && scan_outages_) outage = scan_outages_->Find(NeedsOf(job), context_.runtime.Now());
+  if (outage == nullptr) return StartRead(job, true);
+  context_.runtime.Count("resp.read_fenced");
+  OnAnswer(job, Fail(*outage));
 }
 
 // In order, and only as many as the connection has room to hold. The one whose turn has come always goes.
@@ -307,6 +319,7 @@ void Pipeline::StartRead(Job& job, bool leads) {
   AnswerCallback done = [held = At(job.sequence_).job](const Result<Answer>& answer) {
     if (held->pipeline_ != nullptr) held->pipeline_->OnAnswer(*held, answer);
   };
+  if (job.Await(done)) return;
   const std::optional<ShardId> shard =
       job.kind == Job::Kind::kRead ? ShardOf(job.slot, context_.topology.shard_count()) : job.shard();
   if (shard) {
@@ -369,6 +382,10 @@ void Pipeline::OnAnswer(Job& job, const Result<Answer>& answer) {
   } else if (job.kind == Job::Kind::kRead) {
     job.Refuse(Refuse(job.slot, false, answer.error()));
   } else {
+    if (job.state_ == Job::State::kRunning) {
+      if (!scan_outages_) scan_outages_ = std::make_unique<ScanOutages>();
+      scan_outages_->OnFailed(NeedsOf(job), answer.error(), context_.runtime.Now());
+    }
     outcome = job.Recover(answer.error(), context_.topology);
   }
   if (outcome == Job::Outcome::kReadAgain) {

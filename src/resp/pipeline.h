@@ -8,6 +8,7 @@
 #include "resp/context.h"
 #include "resp/fence.h"
 #include "resp/job.h"
+#include "resp/scan_outages.h"
 
 namespace tercet::resp {
 
@@ -36,6 +37,11 @@ class Pipeline {
   // Whether any of its writes has succeeded.
   bool has_written() const { return has_written_; }
   Fence& fence() { return fence_; }
+  // The client has sent nothing more that could have waited behind the commands so far.
+  void OnCaughtUp() {
+    fence_.ForgetRedirects();
+    scan_outages_.reset();
+  }
 
   // Submits a write whose reply is OK, with no job and no copy. Returns false if it has to wait, and so needs a job.
   [[nodiscard]] bool TryWrite(Slot slot, std::span<const Mutation> mutations);
@@ -91,6 +97,7 @@ class Pipeline {
   bool TurnsBack(Job& job);
   // The reply to a command of one slot that has failed.
   std::string Refuse(Slot slot, bool write, const Error& error);
+  void StartBarrier(Job& job, bool awaited);
   void StartRead(Job& job, bool leads);
   void EndRead(Job& job);
   // For a reply that is ahead of its turn.
@@ -119,6 +126,7 @@ class Pipeline {
   bool barrier_ = false;       // The last command is one.
   bool has_written_ = false;
   Fence fence_;
+  std::unique_ptr<ScanOutages> scan_outages_;
   uint32_t outages_in_a_row_ = 0;
 
   size_t jobs_ = 0;

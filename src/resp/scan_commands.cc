@@ -157,9 +157,10 @@ class Walk : public Job {
 
   // Never MOVED: a client would take its cursor to the other node, and miss the rest of this one.
   Outcome Recover(const Error& error, const Topology& topology) override {
-    if (error.code != Code::kMoved) return Job::Recover(error, topology);
-    if (!std::exchange(read_mode.through_owner, true)) return Outcome::kReadAgain;
-    return Job::Recover({Code::kUnavailable, error.message}, topology);
+    const bool moved = error.code == Code::kMoved;
+    if (moved && !std::exchange(read_mode.through_owner, true)) return Outcome::kReadAgain;
+    GiveUp(moved ? Error{Code::kUnavailable, error.message} : error, topology);
+    return Outcome::kDone;
   }
 
  protected:
@@ -170,6 +171,7 @@ class Walk : public Job {
   virtual bool Pauses() const = 0;
   // Fills in the reply. `rest` is where the walk stopped, unless it reached the end.
   virtual void Finish(std::optional<CursorTable::Place> rest, Context& context) = 0;
+  virtual void GiveUp(const Error& error, const Topology& topology) { Job::Recover(error, topology); }
 
  private:
   uint32_t page() const { return static_cast<uint32_t>(std::min(wanted_, kMaxPageKeys)); }
@@ -248,9 +250,28 @@ class ScanJob final : public Walk {
 };
 
 // No count of keys is kept, since plain writes don't look at what they replace. DBSIZE has to walk.
-class CountJob final : public Walk {
+class Count final : public Walk {
  public:
-  CountJob(const Client& client, Context& context) : Walk(client, context, {}) {}
+  explicit Count(Context& context) : Walk({}, context, {}), keys_(context.topology.shard_count()) {
+    Begin({.began = context.runtime.Now()}, UINT64_MAX);
+  }
+
+  // It is no connection's job, so it reads by itself, a page in each turn of the loop.
+  static void Drive(std::shared_ptr<Count> count, Context& context, Census::Done done) {
+    context.runtime.After({}, context.census.life().Bind([count, &context, done = std::move(done)]() mutable {
+      if (count->total_) return done(*count->total_);
+      Query query = count->MakeQuery();
+      // A shard that has left and come back is begun again.
+      if (query.range->start.empty()) count->keys_[*count->shard()] = 0;
+      context.backend.Read(
+          *count->shard(), std::move(query), count->read_mode,
+          context.census.life().Bind([count, &context, done = std::move(done)](const Result<Answer>& page) mutable {
+            std::vector<Mutation> none;
+            page ? count->Run(page->rows, none) : count->Recover(page.error(), context.topology);
+            Drive(count, context, std::move(done));
+          }));
+    }));
+  }
 
  private:
   bool Covers(ShardId shard, Instant /*began*/, const Context& context) const override {
@@ -259,15 +280,41 @@ class CountJob final : public Walk {
   bool Pauses() const override { return false; }
 
   bool Visit(const std::string& /*key*/) override {
-    ++count_;
+    ++keys_[*shard()];
     return true;
   }
 
-  void Finish(std::optional<CursorTable::Place> /*rest*/, Context& /*context*/) override {
-    reply.Integer(static_cast<int64_t>(count_));
+  void Finish(std::optional<CursorTable::Place> /*rest*/, Context& context) override {
+    uint64_t total = 0;
+    for (ShardId shard = 0; shard < keys_.size(); ++shard) total += context.topology.Holds(shard) ? keys_[shard] : 0;
+    total_ = total;
+  }
+  void GiveUp(const Error& error, const Topology& /*topology*/) override { total_ = Fail(error); }
+
+  std::vector<uint64_t> keys_;  // By shard.
+  std::optional<Result<uint64_t>> total_;
+};
+
+class SizeJob final : public Job {
+ public:
+  SizeJob(Protocol protocol, Context& context) : Job(protocol), context_(context) { kind = Kind::kBarrier; }
+
+  std::optional<ShardId> shard() const override { return 0; }  // It needs this node's shards, and no others.
+
+  bool Await(AnswerCallback& done) override {
+    context_.census.Ask(
+        [&context = context_](Census::Done counted) {
+          Count::Drive(std::make_shared<Count>(context), context, std::move(counted));
+        },
+        [this, done = std::move(done)](const Result<uint64_t>& keys) mutable {
+          if (keys) reply.Integer(static_cast<int64_t>(*keys));
+          done(keys.map([](uint64_t) { return Answer(); }));
+        });
+    return true;
   }
 
-  uint64_t count_ = 0;
+ private:
+  Context& context_;
 };
 
 std::shared_ptr<Job> MakeCursorScan(Args args, const Client& client, Context& context) {
@@ -302,9 +349,7 @@ std::shared_ptr<Job> MakeCursorScan(Args args, const Client& client, Context& co
 std::shared_ptr<Job> MakeScan(Verb verb, Args args, const Client& client, Context& context) {
   if (verb == Verb::kScan) return MakeCursorScan(args, client, context);
   if (verb != Verb::kDbsize) return MakeRange(verb, args, client, context);
-  auto job = std::make_shared<CountJob>(client, context);
-  job->Begin({.began = context.runtime.Now()}, UINT64_MAX);
-  return job;
+  return std::make_shared<SizeJob>(client.protocol, context);
 }
 
 }  // namespace tercet::resp

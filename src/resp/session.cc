@@ -52,7 +52,7 @@ size_t Session::OnInput(const Bytes& input) {
   const bool left_over = std::exchange(backlog_, false) || input_.bytes() > 0;
   // redis-py cuts a pipeline into pieces of 6 kB, between two commands.
   const bool piece = left_over || input.size() > kShortReadBytes;
-  if (!piece && pipeline_.empty()) pipeline_.fence().ForgetRedirects();
+  if (!piece && pipeline_.empty()) pipeline_.OnCaughtUp();
   const size_t consumed = Consume(input.view());
   if (piece || consumed < input.size()) closer_.OnPiece();
   return consumed;

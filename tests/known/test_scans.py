@@ -1,26 +1,10 @@
-"""Scans and walks that meet an obstacle."""
+"""Walks that meet an obstacle."""
 
 import time
 
 from known.lab import Lab
 from known.marks import known, promised
-from known.wire import Link, names, refusals
-
-
-@known("R31", seconds=35, strict=True)
-def test_pipelined_scans_end_within_the_time_of_one(tmp_path):
-    """The controller and a write node are dead. The other gets five scans across shards and a GET, in one pipeline."""
-    with Lab(tmp_path) as lab:
-        key = lab.owned_by("write-1")[0]
-        assert lab.send("SET", key, "1") == "OK"
-        lab.kill_together(["control-1", "write-2"])
-        time.sleep(1)
-        with Link(lab.address("write-1")) as link:
-            began = time.monotonic()
-            link.send([*(("PREFIX", f"meter{number}", "LIMIT", 10) for number in range(5)), ("GET", key)])
-            replies, times = zip(*((link.reply(), round(time.monotonic() - began, 1)) for _ in range(6)))
-        assert len(refusals(replies)) == 5 and replies[-1] == b"1", replies
-        promised(times[-1] < 10, f"the scans, and the GET behind them, were answered after {times} s: {replies[0]}")
+from known.wire import Link, names
 
 
 def walk(lab, nodes):

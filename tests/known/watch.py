@@ -4,11 +4,10 @@ import contextlib
 import os
 import signal
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from known.marks import promised
-from known.wire import GIB, MIB, Link
+from known.wire import GIB, MIB
 
 
 @contextlib.contextmanager
@@ -28,21 +27,6 @@ def meanwhile(work, subjects=(None,), every=0.02):
             ended.set()
     for job in jobs:
         job.result()
-
-
-@contextlib.contextmanager
-def bystander(address):
-    """Another client, connected beforehand, sends PING every 10 ms. Yields the list of its waits."""
-    waits = [0.0]
-
-    def ping(link):
-        began = time.monotonic()
-        with contextlib.suppress(OSError):
-            link.call("PING")
-        waits.append(time.monotonic() - began)
-
-    with Link(address) as link, meanwhile(ping, [link], 0.01):
-        yield waits
 
 
 class Peaks:

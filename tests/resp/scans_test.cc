@@ -95,6 +95,56 @@ TEST_F(Scans, WalksGoOnWhereAReadStoppedShort) {
   EXPECT_EQ(Call("DBSIZE"), ":100");
 }
 
+TEST_F(Scans, ThoseThatWaitedBehindAFailedOneDoNotWaitAgain) {
+  backend.Put("k", "v");
+  backend.hold_reads = true;
+  for (const char* line : {"PREFIX a", "RANGE a b", "GET k", "PREFIX b", "DBSIZE"}) client.Send(line);
+  world.RunFor(6s);
+  backend.read_error = Error{Code::kUnavailable, "shard 3 has no owner"};
+  backend.AnswerHeldRead(0);
+  backend.read_error.reset();
+  backend.hold_reads = false;
+  const auto down = StartsWith("-CLUSTERDOWN");
+  EXPECT_THAT(client.Next(5), ElementsAre(down, down, "v", down, ":1"));
+  EXPECT_EQ(Call("PREFIX k"), "[k v]");
+}
+
+TEST_F(Scans, ClientsThatAskForTheSizeTogetherShareACountThatSeesTheirWrites) {
+  Fill(100);
+  backend.hold_reads = true;
+  client.Send("DBSIZE");
+  world.RunFor(10ms);
+  backend.hold_reads = false;
+  backend.AnswerHeldRead(0);
+  backend.hold_reads = true;
+  world.RunFor(10ms);
+  backend.Put("b", "in the shard that has been counted");
+  std::vector<TestClient*> others;
+  while (others.size() < 20) others.emplace_back(&Connect())->Send("DBSIZE");
+  world.RunFor(100ms);
+  ASSERT_EQ(backend.held_reads.size(), 1U);
+  backend.hold_reads = false;
+  backend.calls.clear();
+  backend.AnswerHeldRead(0);
+  EXPECT_EQ(client.Next().text, ":100");
+  for (TestClient* other : others) EXPECT_EQ(other->Next().text, ":101");
+  EXPECT_EQ(backend.calls.size(), 2U + 4U);
+}
+
+TEST_F(Scans, AShardThatLeavesDuringACountIsNotInIt) {
+  std::multiset<std::string> keys = Fill(100);
+  backend.hold_reads = true;
+  client.Send("DBSIZE");
+  world.RunFor(10ms);
+  backend.AnswerHeldRead(0);
+  world.RunFor(10ms);
+  SetOwner(0, "write-2");
+  backend.hold_reads = false;
+  backend.AnswerHeldRead(0);
+  std::erase_if(keys, [](const std::string& key) { return ShardOf(SlotOf(key), 4) == 0; });
+  EXPECT_EQ(client.Next().text, fmt::format(":{}", keys.size()));
+}
+
 TEST_F(Scans, ScanFilters) {
   Fill(300);
   EXPECT_THAT(ScanAll("MATCH key[12]7 COUNT 3"), ElementsAre("key17", "key27"));
