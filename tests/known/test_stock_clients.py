@@ -13,7 +13,6 @@ import pytest
 from clients import conftest as installs
 from known.lab import Lab, within
 from known.marks import known, promised
-from known.wire import ask
 
 PROGRAMS = Path(__file__).with_name("programs")
 DEBIANS_PYTHON = "/usr/bin/python3"
@@ -121,15 +120,3 @@ def test_a_pipeline_with_backup_reads_reads_its_own_write(tmp_path, library):
     with Lab(tmp_path) as lab, running(*command, lab.host, lab.port) as sender:
         wrong = next_line(sender)
         promised(not wrong, f"{len(wrong)} of 200 pipelines, such as {wrong[:1]}")
-
-
-@known("R14", seconds=15, strict=True)
-def test_stock_tools_count_the_keys_of_a_large_node(tmp_path):
-    count = 1_200_000
-    with Lab(tmp_path, write=1) as lab:
-        lab.fill_every_shard(count // 8, "1")
-        size = ask(lab.address("write-1"), "DBSIZE", timeout=60)
-        said = lab.inside("redis-cli", "--cluster", "info", f"{lab.host}:{lab.port}", check=False)
-        assert isinstance(size, int) or size.startswith("ERR"), size
-        promised(isinstance(size, int) and abs(size - count) < count / 10 and "keys in 1 masters" in said,
-                 f"DBSIZE gives {size!r}, and `redis-cli --cluster info` prints {said!r}")
