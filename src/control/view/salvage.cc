@@ -1,6 +1,6 @@
 #include "control/view/salvage.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -14,6 +14,31 @@ SalvageCost CostOf(const Outlook& outlook, const Shard& shard) {
   if (!shard.record.active && !outlook.shards.blank_allowed()) return SalvageCost::kMayLoseWrites;
   if (shard.waiting_for().empty()) return SalvageCost::kWouldNotHelp;
   return shard.needs() == Waiver::kSilence ? SalvageCost::kLosesNothing : SalvageCost::kMayLoseWrites;
+}
+
+// A later owner's salvage lists a lost file of values with a size of zero, which these would look for for ever.
+std::vector<std::string> HoldersToUpgrade(const Outlook& outlook, const Shard& shard) {
+  const auto runs_release_2 = [&](const Process& process) {
+    const Node* node = outlook.roster.Find(process.node);
+    return node != nullptr && outlook.fleet.Runs(process) && node->record.build.release == "0.2.0";
+  };
+  std::vector<std::string> names;
+  if (!shard.record.active || shard.record.proposal || runs_release_2(shard.record.active->owner())) return names;
+  for (const Process& holder : shard.record.active->Holders()) {
+    if (runs_release_2(holder)) names.push_back(outlook.roster.NameOf(holder.node));
+  }
+  return names;
+}
+
+StuckShard Describe(const Outlook& outlook, ShardId id, std::string cause) {
+  const Shard& shard = outlook.shards.all()[id];
+  StuckShard stuck{id, std::move(cause), CostOf(outlook, shard)};
+  const std::vector<std::string> outdated = HoldersToUpgrade(outlook, shard);
+  if (stuck.cost != SalvageCost::kMayLoseWrites || outdated.empty()) return stuck;
+  stuck.cause +=
+      fmt::format(". Before a salvage can free it, upgrade {} from release 0.2.0", fmt::join(outdated, " and "));
+  stuck.cost = SalvageCost::kWouldNotHelp;
+  return stuck;
 }
 
 std::string AtStake(const Shard& shard) {
@@ -52,7 +77,7 @@ std::vector<StuckShard> StuckShards(const Outlook& outlook) {
   std::vector<StuckShard> stuck;
   for (ShardId id = 0; id < outlook.shards.all().size(); ++id) {
     std::string cause = StuckOn(outlook, id);
-    if (!cause.empty()) stuck.push_back({id, std::move(cause), CostOf(outlook, outlook.shards.all()[id])});
+    if (!cause.empty()) stuck.push_back(Describe(outlook, id, std::move(cause)));
   }
   std::ranges::stable_sort(stuck, {}, &StuckShard::cost);
   return stuck;
