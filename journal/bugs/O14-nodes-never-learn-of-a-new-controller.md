@@ -7,7 +7,7 @@ led, but no node ever reached it. When a write node was killed, its slots got er
 
 **Cause.** Nodes read `control` only at their start, and knew only that list and one hint.
 
-**Fix.** A leader sends an `Introduction` to each listed node that does not report. A node whose last report went unanswered then reports over that same link, so it needs no address, and a
+**Fix.** A leader sends an `Introduction` to each listed node that does not report. A node that has had no answer for 4 s ([O23](O23-a-trial-restore-harms-the-original.md) says why not sooner) then reports over that same link, so it needs no address, and a
 controller that listens on a wildcard works too. The introduction names the process that etcd lists, and any other ignores it. That keeps the controller of a cold copy from recruiting the original's nodes.
 
 **Test.** `ChangeOfControllers.RunningNodesFollowOneThatTheyWereNeverToldOf`. The case on real processes passes.

@@ -1,7 +1,5 @@
 # O23. A trial restore of a cold copy leaves the original stuck
 
-**Still open.** No fix has been tried.
-
 **Found by** a model testing the operator's tools.
 
 **How it showed** in 0.2.0. A copy of a stopped cluster, etcd included, was started at other ports beside the original:
@@ -10,12 +8,24 @@ original's 8 shards waited for `salvage --accept-loss`, with no disk lost. Even 
 sent its clients to the original: 998 of 2,000 reads returned the original's newer values, so writes should land there
 too. If the copy's controller starts last, both clusters work.
 
-**Cause.** The copy's etcd and maps list the original's addresses, and a link checks only the secret, the cluster's id
-and the name. Not traced: while a node of the original is away its twin gets the links, and its seals are remembered.
-The original must then fence a proposal that nobody in it can vouch for.
+**Cause.** The copy's etcd lists the original's addresses, and its leader put them into the map for nodes that it had never heard. A link checks only the secret, the cluster's id and the name. So the copy's
+owners sealed the original's nodes, which remembered proposals whose members only the copy's disks could vouch for.
 
-**A way to fix it.** Accept a seal only from a process that the receiver's own map has, and let a controller use a node
-only after that process has checked in with it.
+**Fix.** The map has a node's address only once that node has reported to this leader, or a node that reports hears it. The original's nodes do neither, so no node or client of the copy learns where they are. A slot whose owner has no address gets `CLUSTERDOWN`.
 
-**Test.** `test_a_trial_restore_of_a_cold_copy_does_not_harm_the_original`, in `tests/known/test_control_plane.py`. It
-is expected to fail.
+A copy of a *running* cluster also lists the original's present processes, so its leader's [introductions](O14-nodes-never-learn-of-a-new-controller.md) took every node at the original's next election. A node now follows one only after 4 s with no answer, and goes back to its own
+controllers when another leader calls.
+
+**Tests.** `Copy.*`, in the simulator, in place of a test on real processes that took a minute.
+
+**What failed.** The first version changed nothing. A node reports as heard every neighbour that it does not suspect, and for a moment it suspects none of a new map's, so the copy's nodes vouched for all the addresses themselves. A neighbour with no address no longer counts as heard.
+
+| Not chosen | Why |
+|---|---|
+| Taking a seal only from a process in the receiver's map | A node that has lost the controller could then seal no restarted owner's epoch, and clients would still be sent to the original. |
+| A new cluster id for a copy | Nothing tells a copy from a cluster that has moved. |
+
+**Cost.** After a change of leader, a node that nobody hears is listed for clients with no address, where it had a dead one. Following a controller that no node was told of takes 4 s longer.
+
+**What is left.** For the 2 s of the copied lease, the copy's controller points its nodes to the original's leader. That refuses them as twins, unless the original's node of that name is down just then. If the original has no leader for over 4 s, a copy of the
+running cluster leads its nodes until one is back. Controllers of 0.2.0 behave as before.

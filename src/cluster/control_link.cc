@@ -37,11 +37,7 @@ class ControlLink::Impl {
     options_.self.process = peers.self();
     map_.cluster_id = options_.cluster_id;
     peers_.SetCluster(options_.cluster_id);
-    peers_.SetDirectory([this](NodeId id) -> std::optional<Address> {
-      const NodeInfo* node = map_.Find(id);
-      if (node == nullptr || node->address.port == 0) return std::nullopt;
-      return node->address;
-    });
+    peers_.SetDirectory([this](NodeId id) { return AddressOf(id); });
     peers_.On<MapUpdate>(life_.Bind([this](const Process&, const MapUpdate& update) { OnUpdate(update); }));
     peers_.OnSuspicion(life_.Bind([this](NodeId node, bool) {
       if (std::ranges::binary_search(watched_, node)) reporter_.Hurry();
@@ -57,6 +53,12 @@ class ControlLink::Impl {
   void ReportSoon() { reporter_.ReportSoon(); }
 
  private:
+  std::optional<Address> AddressOf(NodeId id) const {
+    const NodeInfo* node = map_.Find(id);
+    if (node == nullptr || node->address.port == 0) return std::nullopt;
+    return node->address;
+  }
+
   CheckIn Compose(const CheckInReply& last) {
     if (!last.machine.empty() && last.machine != options_.self.machine && map_.shards.empty()) MoveTo(last.machine);
     if (std::exchange(map_.control, reporter_.control()) != reporter_.control()) ++map_.version;
@@ -72,7 +74,11 @@ class ControlLink::Impl {
                      .version = options_.version};
     check_in.report.suspects.clear();
     for (const NodeId node : watched_) {
-      (peers_.Suspected(node) ? check_in.report.suspects : check_in.hears).push_back(node);
+      if (peers_.Suspected(node)) {
+        check_in.report.suspects.push_back(node);
+      } else if (AddressOf(node)) {
+        check_in.hears.push_back(node);  // One with no address may only be too new to be suspected.
+      }
     }
     if (last.wants_epochs) check_in.epochs = host_.KnownEpochs();
     if (last.wants_epochs) check_in.traces = host_.Traces();

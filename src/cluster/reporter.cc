@@ -38,8 +38,11 @@ Reporter::Reporter(Runtime& runtime, Peers& peers, std::vector<Address> controll
   ReportSoon();
 }
 
+// The caller may lead a copy of the running cluster, so the node's own controllers come first. Until they have had time
+// for an election, and whenever one may be back, it only hastens the search among them.
 void Reporter::OnIntroduction(NodeId leader) {
-  if (!missed_ || introduced_ == leader) return;
+  if (introduced_ == leader || (!missed_ && !introduced_)) return;
+  if (!Leaderless()) return OnMiss({});
   runtime_.Count("link.introduced");
   introduced_ = leader;
   settled_ = sequence_;

@@ -141,6 +141,8 @@ void Membership::Refresh(const Node& node) {
 NodeInfo Membership::InfoOf(const Node& node) const {
   NodeInfo info = node.info();
   info.up = detector_.Of(node.id()).health != Detector::Health::kDown && !node.record.placeholder;
+  // This etcd may be a copy, and the address that of another cluster's node with the same name, id and secret.
+  if (!detector_.Of(node.id()).located) info.address = {};
   info.ailment = assessor_.examiner().Of(node.id()).current();
   return info;
 }

@@ -1,16 +1,13 @@
 """Faults of the leading controller and of etcd."""
 
-import json
-import os
 import shutil
 import signal
-import subprocess
 import time
 
-from known.lab import TINY, Lab, within
+from known.lab import Lab
 from known.marks import known, promised
-from known.wire import names, tally
-from support.cluster import Cluster, wait_until
+from known.wire import tally
+from support.cluster import wait_until
 from support.held_syncs import HeldSyncs
 
 
@@ -69,52 +66,3 @@ def test_a_running_container_outlasts_the_loss_of_etcd(tmp_path):
         time.sleep(10)
         stopped = {name: lab.log(name).splitlines()[-1] for name in processes if processes[name].poll() is not None}
         promised(not stopped, f"these nodes had no fault, and stopped: {stopped}")
-
-
-def cold_copy(lab, copy):
-    """Stops the cluster, copies its folder, moves the copy to other ports, and starts the original again."""
-    lab.stop()
-    subprocess.run(["cp", "-a", "--sparse=always", lab.dir, copy.dir], check=True)
-    layout = json.loads((copy.dir / "cluster.json").read_text())
-    for member in layout["members"]:
-        member["port"] += copy.port - lab.port
-        member["peer_port"] += copy.port - lab.port if member["peer_port"] else 0
-    (copy.dir / "cluster.json").write_text(json.dumps(layout | {"port": copy.port}))
-    lab.up().wait_settled()
-
-
-@known("O23", seconds=65)
-def test_a_trial_restore_of_a_cold_copy_does_not_harm_the_original(tmp_path):
-    """A cold copy is started at other addresses, beside the running original, and stopped again. Its controller and two
-    write nodes start before its other nodes, while the original restarts those two in turn."""
-    keys = names("meter-", 2000)
-    with Lab(tmp_path, TINY | {"log_segment_bytes": "1MiB"}, write=4, merge=1, backup=1) as lab:
-        def write(word):
-            lab.client.insist((("SET", key, word + os.urandom(100)) for key in keys), batch=len(keys))
-
-        def read():
-            return tally(reply and reply[:3] for reply in lab.client.many([("GET", key) for key in keys[:400]]))
-
-        write(b"old")
-        copy = Cluster(tmp_path / "copy")
-        try:
-            cold_copy(lab, copy)
-            write(b"new")
-            copy.start("etcd-1")
-            time.sleep(4)  # The copied lease of the original's leader runs out.
-            for name in ("control-1", "write-3", "write-4"):
-                copy.start(name)
-            for name in ("write-3", "write-4"):
-                lab.kill(name, signal.SIGTERM)
-                time.sleep(2)
-                lab.start(name)
-            time.sleep(10)
-            for name in ("write-1", "write-2", "write-3", "write-4", "merge-1", "backup-1", "control-1"):
-                copy.start(name)
-            time.sleep(5)
-        finally:
-            copy.down()
-        within(25, lambda: read() == {b"new": 400})
-        found = read()
-        promised(found == {b"new": 400}, f"25 s after the copy has gone, the original's keys hold {found}\n"
-                                         f"{lab.summary()}")

@@ -72,10 +72,12 @@ void Detector::OnReport(NodeId node, const std::vector<NodeId>& hears, const std
   subject.reported_at = subject.heard_at = now;
   subject.failed = subject.lost = false;
   subject.hears = hears;
+  Locate(subject);
   for (const NodeId id : hears) {
     Subject* other = Find(id);
     if (other == nullptr) continue;
     other->vouched_at = now;
+    Locate(*other);
     if (other->witnesses[0] != node) other->witnesses = {node, other->witnesses[0]};
   }
   for (const NodeId id : suspects) {
@@ -83,6 +85,10 @@ void Detector::OnReport(NodeId node, const std::vector<NodeId>& hears, const std
   }
   DropStaleAccusations(subject);
   Judge(subject);
+}
+
+void Detector::Locate(Subject& subject) {
+  if (!std::exchange(subject.finding.located, true)) changed_(subject.process.node);
 }
 
 void Detector::Accuse(Subject& accuser, Subject& accused) {

@@ -30,6 +30,7 @@ class Detector {
     Health health = Health::kSilent;
     Instant since;                    // When it last went down, came back or restarted.
     bool seen = false;                // It has reported in this term.
+    bool located = false;             // It has, or a node that has reported has heard it.
     Instant shaky_until;              // It has gone down more than once of late.
     std::vector<NodeId> unreachable;  // Sorted.
   };
@@ -102,6 +103,7 @@ class Detector {
   static constexpr Instant kNever = Instant(-24h);
 
   Subject* Find(NodeId node);
+  void Locate(Subject& subject);
   void Accuse(Subject& accuser, Subject& accused);
   void DropStaleAccusations(Subject& accuser, bool all = false);
   void SetBroken(Subject& one, NodeId other, bool broken);

@@ -12,7 +12,6 @@
 namespace tercet::whole {
 namespace {
 
-constexpr const char* kSecret = "the secret of a simulated cluster";
 constexpr Duration kPollInterval = 250ms;
 // A status may be this old.
 constexpr Duration kStatusAge = 1s;

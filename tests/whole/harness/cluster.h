@@ -16,6 +16,8 @@
 
 namespace tercet::whole {
 
+inline constexpr const char* kSecret = "the secret of a simulated cluster";
+
 // Small enough that a few hundred kilobytes pass through every level of the tree within seconds.
 Settings TinySettings();
 
