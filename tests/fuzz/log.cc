@@ -1,4 +1,5 @@
-// Input: a mode, and then either a segment file, or records that are given right checksums and put in a chunk.
+// Input: a mode, and then a segment file, or records that are given right checksums and put in a chunk. Or else the
+// list of segments, as a file or as content that is given a right checksum, beside a sound segment.
 
 #include <limits>
 
@@ -7,14 +8,16 @@
 #include "fuzz/targets.h"
 #include "log/segment_list.h"
 #include "log/succession.h"
+#include "runtime/small_file.h"
 #include "sim/world.h"
 
 namespace tercet::fuzz {
 namespace {
 
-enum Mode : uint8_t { kWholeFile, kRecords };
+enum Mode : uint8_t { kWholeFile, kRecords, kListFile, kListContent, kModes };
 
 constexpr SegmentId kSegment = 1;
+constexpr const char* kListPath = "node/segments";
 // The index in memory has a place for each record of a gap, and only an owner can number a record.
 constexpr LogIndex kIndexes = 1024;
 
@@ -50,22 +53,51 @@ void Use(sim::World& world, LogStore& store, ShardId shard, const Extent& extent
   TERCET_CHECK(count == extent.last - extent.first + 1);
 }
 
+std::string SoundRecords() {
+  const Placement placement{{2, 1}, {Process{NodeId{1}}, Process{NodeId{2}}}};
+  const Lineage lineage{{{{1, 1}, 1, {NodeId{1}}}, {placement.epoch, 3, {NodeId{2}}}}};
+  std::string records;
+  const auto add = [&](RecordKind kind, Epoch epoch, LogIndex index, const std::string& body) {
+    records += Record::Finish(Record::Draft(body), 0, kind, epoch, index).bytes().view();
+  };
+  add(RecordKind::kWrites, {1, 1}, 2, "old");
+  add(RecordKind::kOpen, placement.epoch, 3, Encode(Opening{placement, lineage, 2}));
+  add(RecordKind::kActive, placement.epoch, 4, "");
+  add(RecordKind::kInstall, placement.epoch, 5, Encode(Checkpoint{1, Bytes::Copy("manifest")}));
+  add(RecordKind::kMemory, {}, 0, Encode(ShardMemory{placement, 1, {placement}}));
+  return records;
+}
+
+Result<> Put(Disk& disk, const std::string& path, std::string_view content) {
+  return disk.Open(path, OpenMode::kWrite).and_then([&](const std::unique_ptr<File>& file) {
+    return file->Write(0, content);
+  });
+}
+
+Result<> LayOut(Disk& disk, Mode mode, std::string_view input) {
+  const std::string segment =
+      mode == kWholeFile ? std::string(input) : ChunkOf(mode == kRecords ? input : SoundRecords());
+  return disk.MakeFolder(kLogFolder)
+      .and_then([&] { return Put(disk, SegmentPath(kSegment), segment); })
+      .and_then([&] { return disk.MakeFolder("node"); })
+      .and_then([&] {
+        if (mode == kListFile) return Put(disk, kListPath, input);
+        return mode == kListContent ? WriteSmallFile(disk, "node", "segments", 2, input) : SaveSegmentList(disk, {});
+      });
+}
+
 bool Run(std::string_view input) {
-  const std::string content = TakeByte(input) % 2 == kWholeFile ? std::string(input) : ChunkOf(input);
+  const auto mode = static_cast<Mode>(TakeByte(input) % kModes);
   sim::World world(1);
   Runtime& runtime = world.AddHost("node").Boot();
-  TERCET_CHECK(runtime.disk()
-                   .MakeFolder(kLogFolder)
-                   .and_then([&] { return runtime.disk().Open(SegmentPath(kSegment), OpenMode::kWrite); })
-                   .and_then([&](const std::unique_ptr<File>& file) { return file->Write(0, content); })
-                   .and_then([&] { return runtime.disk().MakeFolder("node"); })
-                   .and_then([&] { return SaveSegmentList(runtime.disk(), {}); })
-                   .has_value());
+  TERCET_CHECK(LayOut(runtime.disk(), mode, input).has_value());
+  const bool listed = LoadSegmentList(runtime.disk()).has_value();
 
   LogStore store(runtime, Settings{.log_segment_bytes = 256 * kKiB},
                  [](ShardId, bool damage) { TERCET_CHECK(!damage); });
   const auto damaged = store.Recover();
   if (!damaged) return false;
+  TERCET_CHECK(listed || *damaged);
   // Time enough to move the records out of a damaged segment.
   world.RunFor(1500ms);
   for (const ShardId shard : store.Shards()) {
@@ -78,18 +110,16 @@ bool Run(std::string_view input) {
 }
 
 Seeds MakeSeeds() {
-  const Placement placement{{2, 1}, {Process{NodeId{1}}, Process{NodeId{2}}}};
-  const Lineage lineage{{{{1, 1}, 1, {NodeId{1}}}, {placement.epoch, 3, {NodeId{2}}}}};
-  std::string records;
-  const auto add = [&](RecordKind kind, Epoch epoch, LogIndex index, const std::string& body) {
-    records += Record::Finish(Record::Draft(body), 0, kind, epoch, index).bytes().view();
-  };
-  add(RecordKind::kWrites, {1, 1}, 2, "old");
-  add(RecordKind::kOpen, placement.epoch, 3, Encode(Opening{placement, lineage, 2}));
-  add(RecordKind::kActive, placement.epoch, 4, "");
-  add(RecordKind::kInstall, placement.epoch, 5, Encode(Checkpoint{1, Bytes::Copy("manifest")}));
-  add(RecordKind::kMemory, {}, 0, Encode(ShardMemory{placement, 1, {placement}}));
-  return {char{kWholeFile} + ChunkOf(records), char{kRecords} + records};
+  const std::string records = SoundRecords();
+  const std::string segment = ChunkOf(records);
+  sim::World world(1);
+  sim::Host& host = world.AddHost("node");
+  Disk& disk = host.Boot().disk();
+  const SegmentList list{{{kSegment, static_cast<uint32_t>(segment.size())}}, {kSegment + 1}};
+  TERCET_CHECK(disk.MakeFolder("node").and_then([&] { return SaveSegmentList(disk, list); }).has_value());
+  return {char{kWholeFile} + segment, char{kRecords} + records,
+          char{kListFile} + host.drive().Save().files.at(kListPath),
+          char{kListContent} + std::string(ReadSmallFile(disk, "node", "segments", 2).value().view())};
 }
 
 }  // namespace
