@@ -9,6 +9,9 @@
  * Two faults may also strike together, which is more than the copies cover: one disk is emptied, and another loses its
  * last record, whether or not it notices. Then the shard may stop for good, but must not go on without that record.
  *
+ * So may the owner and another member both return on images that lack their last record. A bystander, which is the
+ * controller or a holder, then knows how far the log had committed.
+ *
  * An owner that stays may guess its opening and send it before the seals are answered. If they bear the guess out, it
  * activates the epoch itself, and etcd may never hear of that.
  *
@@ -25,16 +28,20 @@
 #define IMAGE 4
 #define TWO_DISKS 8
 #define FORGET 16
+#define TWO_IMAGES 32
 
 #if defined(NO_UNBROKEN_RECORD) || defined(NO_BOTH_FOR_GUESS)  /* these would otherwise be found only late */
 #define FIRST 2
 #define FAULTS FORGET
 #endif
+#ifdef NO_BYSTANDER
+#define FAULTS TWO_IMAGES
+#endif
 #ifndef FIRST
 #define FIRST 0  /* how many members epoch 1 has; 0 is either */
 #endif
 #ifndef FAULTS
-#define FAULTS 31
+#define FAULTS 63
 #endif
 #define MAY_STRIKE(fault) (!faulted && (FAULTS & (fault)) != 0)
 
@@ -50,6 +57,7 @@ mtype = { unproposed, sealing, opened, serving };
 
 typedef Replies {  /* what a candidate has heard from the members of one earlier epoch */
   byte answered, vouching, fresh;
+  byte unopened;  /* fresh, and without the open record */
   byte furthest, second
 }
 
@@ -77,6 +85,7 @@ Epoch epoch[EPOCHS];
 Node node[NODES];
 byte etcdActive = 1, etcdProposal = 1;
 bool faulted, diskLost, forgot;
+byte knownCommit;  /* in epoch 1, as a bystander knows */
 
 byte shown[INDEXES];  /* the maker of each record that any client has seen */
 byte latestShown;
@@ -192,6 +201,7 @@ inline seal(e, old, n) {
     HEARD(e, old).answered = HEARD(e, old).answered | BIT(n);
     HEARD(e, old).vouching = HEARD(e, old).vouching | (epoch[old].vouchers & BIT(n));
     HEARD(e, old).fresh = HEARD(e, old).fresh | (epoch[old].original & BIT(n));
+    HEARD(e, old).unopened = HEARD(e, old).unopened | (end == 0 -> epoch[old].original & BIT(n) : 0);
     if
     :: end > HEARD(e, old).furthest -> HEARD(e, old).second = HEARD(e, old).furthest; HEARD(e, old).furthest = end
     :: else -> HEARD(e, old).second = (end > HEARD(e, old).second -> end : HEARD(e, old).second)
@@ -230,12 +240,19 @@ inline seal(e, old, n) {
 #define NEVER_COMMITTED(e) (HEARD(e, PARENT(e)).vouching == epoch[PARENT(e)].members)
 #endif
 
-#define ALL_FENCED(e) (FENCED(e, PARENT(e)) && (!IN(epoch[e].known, 2) || FENCED(e, 2)))
+#define ABANDONED(e) (PARENT(e) == 1 && COUNT(HEARD(e, 2).unopened) + 1 >= COUNT(epoch[2].members))
+#define ALL_FENCED(e) (FENCED(e, PARENT(e)) && (!IN(epoch[e].known, 2) || FENCED(e, 2) || ABANDONED(e)))
+
+#ifdef NO_BYSTANDER
+#define FALLS_SHORT(e) false
+#else
+#define FALLS_SHORT(e) (PARENT(e) == 1 && HEARD(e, 1).furthest < knownCommit)
+#endif
 
 inline endSealing(e) {  /* the replies are forgotten, so that equal states are seen to be equal */
   epoch[e].phase = opened;
   for (i : 1 .. 2) {
-    HEARD(e, i).answered = 0; HEARD(e, i).vouching = 0; HEARD(e, i).fresh = 0;
+    HEARD(e, i).answered = 0; HEARD(e, i).vouching = 0; HEARD(e, i).fresh = 0; HEARD(e, i).unopened = 0;
     HEARD(e, i).furthest = 0; HEARD(e, i).second = 0
   }
   epoch[e].known = 0;
@@ -264,7 +281,8 @@ inline confirm(e) {
 
 inline decide(e) {
   atomic {
-    epoch[e].phase == sealing && epoch[e].guessed == 0 && LEADS(e) && ALL_FENCED(e) && HEARD(e, PARENT(e)).furthest > 0 ->
+    epoch[e].phase == sealing && epoch[e].guessed == 0 && LEADS(e) && ALL_FENCED(e) && HEARD(e, PARENT(e)).furthest > 0 &&
+    !FALLS_SHORT(e) ->
     if
     :: epoch[e].last = HEARD(e, PARENT(e)).furthest
     :: !diskLost && NEVER_COMMITTED(e) && HEARD(e, PARENT(e)).second > 0 ->  /* a broken tail is left out; after a restart, on an operator's word */
@@ -372,6 +390,15 @@ inline damageTail(n, wiped) {
   }
 }
 
+inline rollBackBoth() {
+  atomic {
+    MAY_STRIKE(TWO_IMAGES) && etcdProposal == 1 && epoch[1].last > 2 -> reboot(0); reboot(1);
+    diskLost = true;
+    knownCommit = epoch[1].commit;
+    for (i : 0 .. 1) { node[i].synced[1] = node[i].synced[1] & ~BIT(epoch[1].last) }
+  }
+}
+
 inline forget() {
   atomic {
     MAY_STRIKE(FORGET) && etcdActive == 2 && etcdProposal == 2 ->
@@ -421,6 +448,7 @@ end_:
   FOR_MEMBERS(read, 1) FOR_MEMBERS(read, 2)
   FOR_NODES(restart) FOR_NODES(wipe) FOR_NODES(rollBack)
   :: damageTail(0, 1) :: damageTail(2, 3)
+  :: rollBackBoth()
   :: forget()
   od
 }

@@ -27,5 +27,7 @@ A stop takes two more small syncs, for at most 300 ms. The two new fields mean "
 
 A record that is on two disks, of which one is gone, can't be shown to be on the other by anything but that disk. So the choice is between an operator and a guess.
 
-**What is left.** A plain salvage here still loses the write. It says so beforehand, but a remembered position could make it refuse in most such cases.
-Release 0.1.0 noted no orderly stop, so at the upgrade its logs count as whole unless their last write is torn.
+**The second step.** A plain salvage here still lost the write, and logs of release 0.1.0 counted as stopped in order. [D8](D8-an-old-image-and-a-lost-disk.md) describes the remembered position that now makes such a salvage refuse.
+The exception for 0.1.0 is gone, since an image of one of its running nodes looks just like a stopped one (`FirstRelease.ItsLogsStandInForALostDiskOnlyOnTheOperatorsWord`). So a disk that is lost during that upgrade takes a plain salvage.
+
+**What is left.** If the blanked write is younger than the owner's last report and reached no other backup, it was known only to two disks, of which one is gone and the other denies it. The shard refuses, and a plain salvage, which says what it assumes, loses that write.

@@ -11,5 +11,31 @@ All 200 keys read old, and status said `Healthy`.
 
 **Test.** `LastCopyOfAWrite.StopsTheShardIfItsNodeReturnsOnAnEarlierImage`.
 
-**What is left.** If *both* members that hold a record return on old images, every member vouches, and the shard goes on without it. That is a restore of the cluster from a copy,
-and only a position that the controllers remember could refuse it.
+## Both holders on old images
+
+That fix left three ways to lose writes with no refusal: both members that hold a record return on images, so that every member vouches; a plain salvage goes on over one image; or the image is of a running node of 0.1.0.
+In each, someone else usually knew better, and nobody asked.
+
+**Fix.** One value, `Reached`: an epoch that has served, and how far it had committed. No opening may fall short of it (`FallsShort`), with or without a plain salvage.
+
+- Owners put their commit position into each report. The leader keeps the furthest, sends it with each proposal, and stores it in the shard's record whenever it writes that, or finds the owner down.
+- A new owner asks the old epoch's holders (`log/bystanders`), unless the members that never restarted settle the matter. A backup answers with the last commit that it was sent, and any holder with its manifest's epoch and `covered`.
+- Holders also tell a new leader the epoch of their manifests, which covers one that an old etcd does not name.
+
+It is compared by epoch first. What an earlier epoch reached says nothing against a later one, so a salvage needs no step that takes it back.
+
+**Tests.** `BothOnImages*` has one test for each party that may know, and for each kind of plain salvage. The four that rest on the leader were seen to fail with the report's position left out. In `models/epoch.pml`, `TWO_IMAGES` passes
+in 6 and 22 million states for two and three members, and `NO_BYSTANDER` gives this bug. The tests `OldImages.*` relied on a plain salvage that dropped known writes, so they now keep those who know out of reach.
+
+**Cost.** A varint in each shard's report, and one more write to etcd for a shard that can't fail over. After a restart of all members, one round trip, or a second if a holder is dead and not yet known to be. A restore of nodes beside a newer etcd
+now needs `--accept-loss` even within one epoch. The fields are at the ends of their structs, and owners of 0.2.0 ignore them. Speed was not measured.
+
+| Not chosen | Why |
+|---|---|
+| Sealing the other backups, whose replies have a commit position already | They would remember the proposal and tell of others, which widens what must be fenced. Merge nodes know no commit. |
+| Waiting for holders that are down | One dead merge node would then stop a shard after any restart. |
+| Writing positions to etcd all the time | 16,384 shards would write hundreds of keys a second, and an idle control plane writes none today. It would help only if the controllers stop with the nodes, and every holder is an image too. |
+| Noticing a copied folder by its inodes | A snapshot of the block device keeps them. |
+
+**What is left, and why.** Take a write that is on two disks, and that no report, backup or hand-off has told of, or whose witnesses have all gone back or are down. Once both disks are images from before it, every byte that can be read is as in a run in which
+the power failed before the write was sent. That run must serve with no operator, so no rule can refuse the one and not the other. A holder that was down and returns with a later manifest comes too late, and nothing reports that yet.

@@ -12,7 +12,7 @@
 - An owner has at most 512 changes under way (`Window`).
 - While a shard can only wait for a member that is down, restarts of another back off like any other repeated fault.
 
-**Test.** `Fencing.ProposalsDoNotPileUpWhileAShardWaits`. The last two parts have no test of their own.
+**Tests.** One for each part: `Fencing.ProposalsDoNotPileUpWhileAShardWaits`, `ManyShards.FailOverInWavesOfBoundedSize` and `Fencing.RestartsBackOffWhileAShardWaitsForAMemberThatIsDown`.
 
 **What failed.** The first part alone. On a machine with twice as many busy threads as cores, memory stayed at 1.3 GiB, but the controller still made 83,000 proposals and a third of the shards were down 20 s later.
 A cluster of 16,384 shards did not even finish its creation there.

@@ -41,6 +41,15 @@ enum class Assurance : uint8_t {
   kUnbroken,  // This leader proposed the active epoch, so it knows of every successor that a controller has activated.
 };
 
+// An epoch has served, and had committed its log up to `index`. The log never goes on from less, unless an operator
+// accepts the loss.
+struct Reached {
+  Epoch epoch;
+  LogIndex index = 0;
+
+  friend auto operator<=>(const Reached&, const Reached&) = default;
+};
+
 // An epoch that a controller has recorded but not yet made active. Its owner carries it out.
 struct Proposal {
   Placement next;
@@ -50,6 +59,7 @@ struct Proposal {
   // party of the active epoch, so nobody else could tell the owner to seal it.
   std::optional<Placement> unsettled;
   Assurance assurance = Assurance::kNone;
+  Reached reached;  // The furthest that the controllers have heard of. It may rise while the proposal stands.
 
   friend bool operator==(const Proposal&, const Proposal&) = default;
 };

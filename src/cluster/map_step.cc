@@ -58,6 +58,7 @@ class StepWriter {
       shard.waiver = entry.proposal->waiver;
       shard.unsettled = entry.proposal->unsettled;
       shard.assurance = entry.proposal->assurance;
+      shard.reached = entry.proposal->reached;
     }
     step_.shards.push_back(std::move(shard));
   }
@@ -116,8 +117,8 @@ ShardEntry Resolve(const MapStep& step, const MapStep::Shard& shard) {
     for (const uint32_t i : shard.readers) entry.readers.push_back(entry.active->backups[i].node);
   }
   if (shard.next)
-    entry.proposal =
-        Proposal{Resolve(step, *shard.next), shard.await_owner, shard.waiver, shard.unsettled, shard.assurance};
+    entry.proposal = Proposal{
+        Resolve(step, *shard.next), shard.await_owner, shard.waiver, shard.unsettled, shard.assurance, shard.reached};
   return entry;
 }
 

@@ -28,6 +28,7 @@ struct MapStep {
     std::vector<NodeId> former_nodes;
     std::optional<Placement> unsettled;
     Assurance assurance = Assurance::kNone;
+    Reached reached;
   };
 
   std::optional<MapVersion> base;  // Empty: the step is a whole map.

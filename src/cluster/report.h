@@ -55,6 +55,7 @@ struct ShardReport {
       false;  // The proposal waits for records that are on their way, so it needs time and no successor.
   std::optional<CopyGaps> gaps;        // Release 0.2.0 leaves it out.
   std::vector<NodeId> former_holders;  // Their files are still needed, until the holders' are copied and verified.
+  LogIndex commit = 0;                 // While it serves.
 };
 
 struct HotTag {

@@ -175,14 +175,28 @@ void Candidate::Decide() {
   if (salvages()) {
     opening = DecideSalvage();
   } else if (from == epochs_.end()) {
-    opening = Begin(proposal_.next);
-  } else if (Fenced() && !AwaitsUsefulAnswer(from->second) && context_.runtime.Now() >= not_before_) {
-    opening = Continue(from->second, proposal_.next, proposal_.waiver == Waiver::kSilence);
+    if (bystanders_.reached() == Reached{}) opening = Begin(proposal_.next);
+  } else if (!AwaitsBystanders() && Fenced() && !AwaitsUsefulAnswer(from->second) &&
+             context_.runtime.Now() >= not_before_) {
+    opening = Successor(proposal_.waiver == Waiver::kSilence);
   }
   if (!opening) return;
   opening->salvaged = salvages();
   decided_ = true;
   hooks_.on_decided(std::move(*opening));
+}
+
+std::optional<Opening> Candidate::Successor(bool disks_are_true) const {
+  const auto from = parent();
+  if (from == epochs_.end()) return std::nullopt;
+  std::optional<Opening> opening = Continue(from->second, proposal_.next, disks_are_true);
+  if (opening && FallsShort(from->second, *opening, bystanders_.reached())) return std::nullopt;
+  return opening;
+}
+
+bool Candidate::AwaitsBystanders() {
+  const SealedEpoch& sealed = parent()->second;
+  return IsFencedIfDisksAreTrue(sealed) && !IsBeyondDoubt(sealed) && bystanders_.Ask(sealed.placement);
 }
 
 bool Candidate::Fenced() const {
@@ -191,11 +205,12 @@ bool Candidate::Fenced() const {
 }
 
 bool Candidate::OnlySilenceIsInTheWay() const {
-  const auto from = parent();
-  return std::all_of(
-             from, epochs_.cend(),
-             [](const auto& entry) { return IsFenced(entry.second) || IsFencedIfDisksAreTrue(entry.second); }) &&
-         Continue(from->second, proposal_.next);
+  return std::all_of(parent(), epochs_.cend(),
+                     [](const auto& entry) {
+                       return IsFenced(entry.second) || IsFencedIfDisksAreTrue(entry.second) ||
+                              IsUnopenedIfDisksAreTrue(entry.second);
+                     }) &&
+         Successor();
 }
 
 // An operator gives up what is gone, not what is slow.
@@ -234,38 +249,45 @@ std::optional<Opening> Candidate::DecideSalvage() {
   return Salvage(parent, *recalled_, proposal_.next);
 }
 
-std::optional<Opening> Candidate::OpeningIfDisksAreTrue() const {
-  return parent() != epochs_.end() ? Continue(parent()->second, proposal_.next, true) : std::nullopt;
+std::optional<Opening> Candidate::OpeningIfDisksAreTrue() const { return Successor(true); }
+
+std::string Candidate::NamesOf(const std::vector<NodeId>& nodes) const {
+  std::vector<std::string> names;
+  for (const NodeId id : nodes) {
+    const NodeInfo* node = context_.map.Find(id);
+    names.push_back(node != nullptr ? node->name : "a node that is no longer listed");
+  }
+  return fmt::to_string(fmt::join(names, " and "));
 }
 
 void Candidate::Describe(ShardReport& report) const {
   if (decided_ || context_.runtime.Now() - began_ < kStuckAfter) return;
   const auto unfenced =
       std::find_if(parent(), epochs_.cend(), [](const auto& entry) { return !IsFenced(entry.second); });
-  std::vector<std::string> silent;
-  for (const NodeId id : unfenced != epochs_.end() ? Silent(unfenced->second) : std::vector<NodeId>()) {
-    const NodeInfo* node = context_.map.Find(id);
-    silent.push_back(node != nullptr ? node->name : "a node that is no longer listed");
-  }
-  if (silent.empty() && unfenced != epochs_.end() && OnlySilenceIsInTheWay()) {
-    report.needs = Waiver::kSilence;
+  const bool fenced = unfenced == epochs_.end();
+  if (!fenced && OnlySilenceIsInTheWay()) report.needs = Waiver::kSilence;
+  const bool harmless = report.needs == Waiver::kSilence;
+  const std::string lost = fenced ? "" : NamesOf(MembersWithLostDisks(unfenced->second));
+  if (!fenced && !Silent(unfenced->second).empty()) {
+    report.waiting_for = fmt::format(
+        "{} to come back{}", NamesOf(Silent(unfenced->second)),
+        harmless
+            ? ". If it is gone for good, a salvage loses nothing unless another node runs on an old image of its disk"
+            : ", as the latest writes may be known only there");
+  } else if (harmless) {
+    report.waiting_for = fmt::format(
+        "a member's lost disk ({}), since another has restarted and can't prove that it kept all that the two shared. "
+        "If the disk is gone for good, a salvage loses nothing unless another node runs on an old image of its disk, "
+        "or has lost its last write",
+        lost);
+  } else if (parent() != epochs_.end() && Continue(parent()->second, proposal_.next) && !Successor()) {
     report.waiting_for =
-        "a member's lost disk, since another has restarted and can't prove that it kept all that the two shared. If "
-        "the "
-        "disk is gone for good, a salvage loses nothing unless another node runs on an old image of its disk, or has "
-        "lost its last write";
-    return;
+        "a disk with the end of its log: it is known to have committed more than its members now have, as if they ran "
+        "on old images";
+  } else {
+    report.waiting_for = "a disk with the end of its log: too many of its members have lost theirs" +
+                         (lost.empty() ? "" : " (" + lost + ")");
   }
-  if (silent.empty()) {
-    report.waiting_for = "a disk with the end of its log: too many of its members have lost theirs";
-    return;
-  }
-  if (OnlySilenceIsInTheWay()) report.needs = Waiver::kSilence;
-  report.waiting_for = fmt::format(
-      "{} to come back{}", fmt::join(silent, " and "),
-      report.needs == Waiver::kSilence
-          ? ". If it is gone for good, a salvage loses nothing unless another node runs on an old image of its disk"
-          : ", as the latest writes may be known only there");
 }
 
 }  // namespace tercet

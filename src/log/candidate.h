@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/report.h"
+#include "log/bystanders.h"
 #include "log/context.h"
 #include "log/succession.h"
 
@@ -48,12 +49,15 @@ class Candidate {
   void TellOfAbandoned();
   void Decide();
   bool salvages() const { return proposal_.waiver == Waiver::kLoss; }
+  std::optional<Opening> Successor(bool disks_are_true = false) const;
+  bool AwaitsBystanders();
   bool Fenced() const;
   bool OnlySilenceIsInTheWay() const;
   bool AllThatAreUpAnswered() const;
   const SealedEpoch& LatestWithLog() const;
   std::optional<Opening> DecideSalvage();
   bool AwaitsUsefulAnswer(const SealedEpoch& parent) const;
+  std::string NamesOf(const std::vector<NodeId>& nodes) const;
   // The latest activated epoch, and all that follow it.
   std::map<Epoch, SealedEpoch>::const_iterator parent() const;
 
@@ -71,6 +75,7 @@ class Candidate {
   Instant recall_at_;
   std::optional<Checkpoint> recalled_;
   Lifetime recall_;
+  Bystanders bystanders_{context_, shard_, [this] { Decide(); }};
   uint64_t outbid_by_ = 0;
   bool decided_ = false;
   Lifetime life_;

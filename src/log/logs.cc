@@ -23,7 +23,13 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
              }),
       fetcher_(peers, store_, map),
       context_{runtime, peers, map, store_, outbox_, hedge_, fetcher_},
-      roll_call_(peers, map, context_.epochs_stamp, [this](const Process& owner) { return RollOf(owner); }),
+      roll_call_(
+          peers, context_.epochs_stamp, [this](const Process& owner) { return RollOf(owner); },
+          [this] { return MembersLed(); }),
+      lookout_(context_,
+               [this](NodeId from, const ShardEpoch& successor) {
+                 if (ShardLog* log = shards_.Find(successor.shard)) log->OnKeeperPromised(from, successor.epoch);
+               }),
       ticker_(runtime, kTick, [this] { Tick(); }),
       leftover_ticker_(runtime, kLeftoverTick, [this] { OfferLeftovers(); }) {
   store_.OnSynced([this](std::span<const LogStore::Place> synced) { OnSynced(synced); });
@@ -153,12 +159,35 @@ RollCall::Roll Logs::RollOf(const Process& owner) const {
   return roll;
 }
 
+std::set<NodeId> Logs::MembersLed() const {
+  const Process& self = context_.peers.self();
+  std::set<NodeId> members;
+  for (const ShardId shard : shards_.ids()) {
+    const Follower* own = shards_.Find(shard)->follower();
+    if (own == nullptr || own->sealed() || own->placement().owner() != self) continue;
+    for (const Process& member : own->placement().members) members.insert(member.node);
+  }
+  members.erase(self.node);
+  return members;
+}
+
 std::vector<ShardReport> Logs::Reports() const {
   std::vector<ShardReport> reports;
   for (const ShardId shard : shards_.ids()) {
-    if (auto report = shards_.Find(shard)->Report()) reports.push_back(std::move(*report));
+    std::optional<ShardReport> report = shards_.Find(shard)->Report();
+    if (!report) continue;
+    if (const Leader* leader = shards_.Find(shard)->serving()) report->commit = leader->commit();
+    reports.push_back(std::move(*report));
   }
   return reports;
+}
+
+Reached Logs::ReachedIn(ShardId shard) const {
+  ShardLog* log = shards_.Find(shard);
+  const Follower* follower = log != nullptr ? log->follower() : nullptr;
+  if (follower != nullptr && follower->commit() != 0) return {follower->epoch(), follower->commit()};
+  const std::optional<Placement>& active = store_.memory(shard).active;
+  return active ? Reached{active->epoch} : Reached{};
 }
 
 std::vector<KnownEpoch> Logs::KnownEpochs() const {

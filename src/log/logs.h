@@ -5,6 +5,7 @@
 
 #include "base/settings.h"
 #include "log/identity.h"
+#include "log/lookout.h"
 #include "log/roll_call.h"
 #include "log/shard_log.h"
 
@@ -41,6 +42,8 @@ class Logs {
   void AskOwner(ShardId shard, Callback<Result<Standing>> done);
 
   std::vector<ShardReport> Reports() const;
+  // The furthest commit that this node has heard of, or remembers.
+  Reached ReachedIn(ShardId shard) const;
   std::vector<KnownEpoch> KnownEpochs() const;
   // Every proposal that has sealed this node, and is later than the active epoch that it knows.
   std::vector<KnownEpoch> KnownProposals() const;
@@ -56,6 +59,7 @@ class Logs {
   void Tick();
   void OfferLeftovers();
   RollCall::Roll RollOf(const Process& owner) const;
+  std::set<NodeId> MembersLed() const;
 
   const Identity& identity_;
   LogListener& listener_;
@@ -65,6 +69,7 @@ class Logs {
   Fetcher fetcher_;
   LogContext context_;
   RollCall roll_call_;
+  Lookout lookout_;
   ByShard<ShardLog> shards_;
   std::set<ShardId> restless_;  // Those that get every tick.
   Ticker ticker_;

@@ -3,6 +3,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/cluster_map.h"
 #include "log/log_store.h"
 
 namespace tercet {
@@ -76,6 +77,13 @@ struct Seal {
   Placement proposal;
   bool salvage = false;
   std::vector<Epoch> abandoned;  // Proposals that are proven never to become active, which the receiver may forget.
+};
+
+// To a holder of the shard's files. See Bystanders.
+struct AskReached {
+  static constexpr std::string_view kName = "log.reached";
+  using Reply = Reached;
+  ShardId shard = 0;
 };
 
 struct FetchRecords {

@@ -26,8 +26,9 @@ struct RollCall::Call {
   }
 };
 
-RollCall::RollCall(Peers& peers, const ClusterMap& map, const uint64_t& stamp, Function<Roll(const Process&)> roll_of)
-    : peers_(peers), map_(map) {
+RollCall::RollCall(Peers& peers, const uint64_t& stamp, Function<Roll(const Process&)> roll_of,
+                   Function<std::set<NodeId>()> led)
+    : peers_(peers), stamp_(stamp), led_(std::move(led)) {
   peers.Serve<CallRoll>(life_.Bind(
       [&stamp, roll_of = std::move(roll_of)](const Process& from, CallRoll call, Responder<CallRoll> respond) mutable {
         respond(CallRoll::Reply{stamp, call.stamp == stamp ? std::nullopt : std::optional(roll_of(from))});
@@ -35,14 +36,9 @@ RollCall::RollCall(Peers& peers, const ClusterMap& map, const uint64_t& stamp, F
 }
 
 void RollCall::FindMembers() {
-  if (std::exchange(map_version_, map_.version) == map_.version) return;
+  if (std::exchange(found_at_, stamp_) == stamp_) return;
   std::map<NodeId, Heard> members;
-  for (const ShardEntry& entry : map_.shards) {
-    if (!entry.active || entry.active->owner() != peers_.self()) continue;
-    for (const Process& member : entry.active->members) {
-      if (member != peers_.self()) members.try_emplace(member.node, members_[member.node]);
-    }
-  }
+  for (const NodeId node : led_()) members.emplace(node, members_[node]);
   members_ = std::move(members);
 }
 

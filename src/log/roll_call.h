@@ -3,9 +3,9 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
-#include "cluster/cluster_map.h"
 #include "cluster/shard_epoch.h"
 #include "peer/peers.h"
 
@@ -28,8 +28,10 @@ class RollCall {
  public:
   using Roll = std::vector<ShardEpoch>;
 
-  // `stamp` is as in the reply, and `roll_of` lists the epochs of an owner.
-  RollCall(Peers& peers, const ClusterMap& map, const uint64_t& stamp, Function<Roll(const Process&)> roll_of);
+  // `stamp` is as in the reply, and `roll_of` lists the epochs of an owner. `led` gives the other members of the
+  // epochs that this node leads, which may be later than its map's.
+  RollCall(Peers& peers, const uint64_t& stamp, Function<Roll(const Process&)> roll_of,
+           Function<std::set<NodeId>()> led);
 
   // Succeeds once, for each of `epochs`, another member has said after this call that it stands. They are of distinct
   // shards, and this node leads them. Fails with kUnavailable if the members that answer in time leave one out.
@@ -45,9 +47,10 @@ class RollCall {
   void FindMembers();
 
   Peers& peers_;
-  const ClusterMap& map_;
-  std::map<NodeId, Heard> members_;  // Of the logs that the map gives to this node.
-  std::optional<uint64_t> map_version_;
+  const uint64_t& stamp_;
+  Function<std::set<NodeId>()> led_;
+  std::map<NodeId, Heard> members_;
+  std::optional<uint64_t> found_at_;  // The stamp that `members_` belongs to.
   Lifetime life_;
 };
 

@@ -73,18 +73,29 @@ bool OneOfTwoMachinesSays(const SealedEpoch& sealed, bool SealReply::*claim, Ass
   });
 }
 
+bool KnowsItsLog(const SealReply& reply) { return reply.fresh || reply.finished; }
+
 // A disk that is an old image, or has forgotten its last write, vouches like any other. So each two members that may
 // have committed a record must both vouch, or one of them must know that its log is whole.
 bool HasEveryCommit(const SealedEpoch& sealed) {
   const std::vector<Process>& members = sealed.placement.members;
   const auto vouches = [&](const Process& member) { return Says(sealed, member, &SealReply::vouches); };
-  const auto knows = [&](const Process& member) {
-    return Says(sealed, member, &SealReply::fresh) || Says(sealed, member, &SealReply::finished);
-  };
+  const auto knows = [&](const Process& member) { return Says(sealed, member, KnowsItsLog); };
   return std::ranges::all_of(members, vouches) || std::ranges::count_if(members, knows) + 1 >= std::ssize(members);
 }
 
 bool NeverOpened(const SealedEpoch& sealed) { return Says(sealed, sealed.placement.owner(), &SealReply::never_opened); }
+
+// A proposal becomes active only once two members have its open record. One that never did has no successor to find, so
+// this needs no second machine's word.
+template <class Claim>
+bool AllButOneLackOpening(const SealedEpoch& sealed, const Claim& believed) {
+  const auto lacks_it = [&](const SealReply& reply) { return reply.holding.end == 0 && std::invoke(believed, reply); };
+  const std::vector<Process>& members = sealed.placement.members;
+  const auto lacking =
+      std::ranges::count_if(members, [&](const Process& each) { return Says(sealed, each, lacks_it); });
+  return !sealed.activated && lacking > 0 && lacking + 1 >= std::ssize(members);
+}
 
 bool OtherMembersSay(const SealedEpoch& sealed, NodeId but, bool SealReply::*claim) {
   return std::ranges::all_of(sealed.placement.members, [&](const Process& member) {
@@ -128,6 +139,14 @@ std::vector<NodeId> Silent(const SealedEpoch& sealed) {
   return silent;
 }
 
+std::vector<NodeId> MembersWithLostDisks(const SealedEpoch& sealed) {
+  std::vector<NodeId> lost;
+  for (const Process& member : sealed.placement.members) {
+    if (Says(sealed, member, std::not_fn(&SealReply::vouches))) lost.push_back(member.node);
+  }
+  return lost;
+}
+
 // A restarted party may be running on an old image of its disk and can't tell, so its word counts only when nobody is
 // left who could contradict it. One machine is enough only where the witness is on one of the two as well, since there
 // a single fault would otherwise stop the shard.
@@ -143,6 +162,17 @@ bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed) {
   return TwoMachinesSay(sealed, &SealReply::vouches) || OneOfTwoMachinesSays(sealed, &SealReply::vouches, needed);
 }
 
+bool IsBeyondDoubt(const SealedEpoch& sealed) {
+  const std::vector<Process>& members = sealed.placement.members;
+  const auto fresh = [&](const Process& member) { return Says(sealed, member, &SealReply::fresh); };
+  return fresh(members.front()) || std::ranges::count_if(members, fresh) + 1 >= std::ssize(members);
+}
+
+// What an earlier epoch reached is in the parent's lineage, or else a salvage has given it up.
+bool FallsShort(const SealedEpoch& parent, const Opening& opening, const Reached& reached) {
+  return Reached{parent.placement.epoch, opening.index() - 1} < reached;
+}
+
 bool IsCertainToBeFound(const SealedEpoch& sealed) {
   // An empty disk may have forgotten a later proposal, which sealed only that member.
   const auto vouches = [&](const Process& member) { return Says(sealed, member, &SealReply::vouches); };
@@ -151,7 +181,7 @@ bool IsCertainToBeFound(const SealedEpoch& sealed) {
 
 bool IsAbandoned(const SealedEpoch& sealed, const SealedEpoch* only_parent) {
   if (sealed.activated) return false;
-  if (NeverOpened(sealed)) return true;
+  if (NeverOpened(sealed) || AllButOneLackOpening(sealed, KnowsItsLog)) return true;
   if (std::ranges::any_of(sealed.replies, [](const auto& reply) { return reply.second.holding.end != 0; }))
     return false;
   // Its members may have run on folders that are gone. But it can't have opened without fencing its parent.
@@ -161,6 +191,8 @@ bool IsAbandoned(const SealedEpoch& sealed, const SealedEpoch* only_parent) {
   return IsFenced(sealed) ||
          (Silent(sealed).empty() && only_parent != nullptr && TwoMachinesSay(*only_parent, never_sealed));
 }
+
+bool IsUnopenedIfDisksAreTrue(const SealedEpoch& sealed) { return AllButOneLackOpening(sealed, &SealReply::vouches); }
 
 std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed) {
   for (const auto& [node, reply] : sealed.replies) {

@@ -26,6 +26,9 @@ std::vector<Process> PartiesTo(const Placement& placement);
 // The parties that have not answered.
 std::vector<NodeId> Silent(const SealedEpoch& sealed);
 
+// The members that have answered, and do not vouch.
+std::vector<NodeId> MembersWithLostDisks(const SealedEpoch& sealed);
+
 // Whether nothing more can commit in the epoch, and all that did, and every proposal that followed it, is among the
 // replies.
 bool IsFenced(const SealedEpoch& sealed);
@@ -34,6 +37,12 @@ bool IsFenced(const SealedEpoch& sealed);
 // operator can know that.
 bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed);
 
+// Whether the members that have never restarted have every commit between them. No old image can then shorten the log.
+bool IsBeyondDoubt(const SealedEpoch& sealed);
+
+// Whether going on from `parent` with `opening` would leave out what is known to have committed.
+bool FallsShort(const SealedEpoch& parent, const Opening& opening, const Reached& reached);
+
 // Whether every later proposal will learn of this one from a party that it has sealed, whatever the controller assures
 // it of. Only then may its owner activate it alone.
 bool IsCertainToBeFound(const SealedEpoch& sealed);
@@ -41,6 +50,9 @@ bool IsCertainToBeFound(const SealedEpoch& sealed);
 // Whether the proposal `sealed` is proven never to become active. It then needs no fence, and nobody need remember it.
 // `only_parent` is the only epoch that it can have gone on from, if that is known.
 bool IsAbandoned(const SealedEpoch& sealed, const SealedEpoch* only_parent);
+
+// Whether the proposal never became active, provided that the disks are true: no two members can have its open record.
+bool IsUnopenedIfDisksAreTrue(const SealedEpoch& sealed);
 
 // The party, if any, whose log can't be read to its end, and has its damage beyond the end of every other reply.
 std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed);

@@ -60,6 +60,15 @@ TEST_F(EpochChange, AWokenOwnerAcknowledgesNothingAndConfirmsNoRead) {
   EXPECT_EQ(PhaseAt('a'), ShardPhase::kSealed);
 }
 
+TEST_F(EpochChange, ARollCallReachesMembersThatNoControllerHasRecorded) {
+  const Placement second = Propose("ade", Change("abc", {}));
+  ASSERT_EQ(PhaseAt('a'), ShardPhase::kServing);
+  std::optional<bool> confirmed;
+  node('a').logs.Confirm({{0, second.epoch}}, 1s, [&](const Result<>& result) { confirmed = result.has_value(); });
+  Settle();
+  EXPECT_EQ(confirmed, true);
+}
+
 TEST_F(EpochChange, AnUnsealedMemberAloneCannotKeepTheOldEpochAlive) {
   const Placement first = Change("abc", {});
   world.Isolate(host('c'));

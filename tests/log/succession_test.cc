@@ -43,6 +43,24 @@ TEST_F(Succession, RestartedMembersCountOnlyOnceAllHaveAnsweredAndVouch) {
   EXPECT_TRUE(IsFencedIfDisksAreTrue(sealed));
   sealed.replies[NodeIdOf("b")].vouches = false;
   EXPECT_FALSE(IsFencedIfDisksAreTrue(sealed));
+  EXPECT_FALSE(IsFenced(sealed));
+  Answer("a", 5);
+  EXPECT_FALSE(IsFenced(sealed));
+}
+
+TEST_F(Succession, AProposalOfTwoIsAbandonedOnOneMembersWordThatItLacksTheOpenRecord) {
+  sealed.activated = false;
+  SealReply& reply = Answer("b", 0);
+  EXPECT_FALSE(IsAbandoned(sealed, nullptr) || IsUnopenedIfDisksAreTrue(sealed));
+  sealed.placement.members.pop_back();
+  EXPECT_TRUE(IsAbandoned(sealed, nullptr));
+  reply.fresh = false;
+  EXPECT_FALSE(IsAbandoned(sealed, nullptr));
+  EXPECT_TRUE(IsUnopenedIfDisksAreTrue(sealed));
+  reply.vouches = false;
+  EXPECT_FALSE(IsUnopenedIfDisksAreTrue(sealed));
+  Answer("b", 1);
+  EXPECT_FALSE(IsAbandoned(sealed, nullptr) || IsUnopenedIfDisksAreTrue(sealed));
 }
 
 TEST_F(Succession, BesideALostDiskEachOtherMemberMustKnowThatItsLogIsWhole) {

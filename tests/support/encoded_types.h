@@ -17,6 +17,7 @@
 #include "deep/saved_manifests.h"
 #include "deep/scrub_rounds.h"
 #include "log/identity.h"
+#include "log/lookout.h"
 #include "log/messages.h"
 #include "log/roll_call.h"
 #include "roles/common/messages.h"
@@ -35,7 +36,7 @@ using EncodedTypes = std::tuple<
     // Messages.
     Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, Echo, PingFor, LinkTrial,
     control::AdminRequest, control::AskBuild, control::OutOfReach, Introduction, AskAllegiance,
-    LogFrame, Seal, FetchRecords, AskStanding, CallRoll,
+    LogFrame, Seal, FetchRecords, AskStanding, AskReached, AskSuccessors, CallRoll,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
     deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,
     scan::ReadShard, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Fetch, scan::Release,

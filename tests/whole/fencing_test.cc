@@ -62,6 +62,32 @@ TEST_F(Fencing, ProposalsDoNotPileUpWhileAShardWaits) {
   ExpectAll("saved");
 }
 
+TEST_F(Fencing, RestartsBackOffWhileAShardWaitsForAMemberThatIsDown) {
+  constexpr uint64_t kRestarts = 60;
+  CutAllPower();
+  for (const char* name : {"write-1", "write-2", "merge-1", "merge-2"}) Start(name);
+  world.RunFor(10s);
+  const uint64_t before = world.counter("control.proposed");
+  for (uint64_t i = 0; i < kRestarts; ++i) {
+    Start("write-2");
+    world.RunFor(150ms);
+  }
+  EXPECT_LT(world.counter("control.proposed") - before, kRestarts * cluster.shape().shards / 4);
+}
+
+TEST_F(Fencing, AProposalWithNoWitnessThatNeverOpenedCostsNoAcceptedLoss) {
+  PutAll("saved");
+  CutAllPower();
+  for (const char* name : {"control-1", "write-1", "backup-1"}) Start(name);
+  world.RunFor(3s);
+  cluster.Retire("write-1");
+  Start("control-1");
+  StartAll();
+  world.RunFor(10s);
+  ASSERT_THAT(cluster.Salvage().value(), testing::Not(testing::HasSubstr("--accept-loss")));
+  ExpectAll("saved");
+}
+
 TEST_F(Fencing, AStallThatHasEndedDoesNotMakeALaterMoveRefuseWrites) {
   const std::string owner = cluster.OwnerOf("k");
   const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
@@ -80,6 +106,29 @@ TEST_F(Fencing, AStallThatHasEndedDoesNotMakeALaterMoveRefuseWrites) {
   std::string error;
   while (error.empty()) error = client.Run(Set("k", "moving"), owner).error;
   EXPECT_EQ(error, "MOVED");
+}
+
+class ManyShards : public Fencing {
+ protected:
+  ManyShards() : Fencing({.shards = 1024, .merges = 1, .backups = 2}) {}
+};
+
+TEST_F(ManyShards, FailOverInWavesOfBoundedSize) {
+  cluster.host("write-1").Kill();
+  const std::vector<ShardEntry>& entries = cluster.node("write-2")->map().shards;
+  ptrdiff_t most_at_once = 0;
+  // Slow syncs keep the first changes open while the leader reviews the rest.
+  cluster.host("write-2").StallPool(Pool::kLog, true);
+  for (int i = 0; i < 15; ++i) {
+    world.RunFor(100ms);
+    most_at_once =
+        std::max(most_at_once,
+                 std::ranges::count_if(entries, [](const ShardEntry& entry) { return entry.proposal.has_value(); }));
+  }
+  EXPECT_EQ(most_at_once, 512);
+  cluster.host("write-2").StallPool(Pool::kLog, false);
+  world.RunFor(3s);
+  EXPECT_EQ(cluster.Status()->at("shards").at("serving"), 1024);
 }
 
 // Each machine runs one node of each role: write-1, merge-1 and backup-1 are on the first.

@@ -5,7 +5,8 @@
 namespace tercet::whole {
 namespace {
 
-// The owner acknowledges writes, and the other two members then return on images from before them.
+// The owner acknowledges writes, and the other two members then return on images from before them. Nobody who knows
+// better can be asked, so a plain salvage drops the writes.
 class OldImages : public SalvageScript {
  protected:
   OldImages() : SalvageScript({.shards = 1, .merges = 1}) {}
@@ -22,6 +23,7 @@ class OldImages : public SalvageScript {
     std::erase(backups, members[2]);
     voteless = backups.at(0);
     for (const std::string& name : others) images[name] = cluster.host(name).drive().Save();
+    cluster.host("control-1").Kill();
     for (int i = 0; i < 30; ++i) Put("{k}a", dropped);
   }
 
@@ -29,9 +31,13 @@ class OldImages : public SalvageScript {
     CutPowerOf(others);
     world.Isolate(cluster.host(owner));
     for (const std::string& name : others) cluster.host(name).drive().Restore(images.at(name));
+    for (const std::string& name : others) Cut(voteless, name);
+    Start("control-1");
     StartAll(others);
     world.RunFor(10s);
     SalvageOnceStuck();
+    world.RunFor(2s);
+    for (const std::string& name : others) world.Heal(cluster.host(voteless), cluster.host(name));
     ASSERT_EQ(client.Insist(Set("{k}b", "new"), 10s, others[0]).error, "");
     ASSERT_EQ(world.counter("log.salvaged"), 0) << "the salvage was to waive only the owner's silence";
   }
@@ -201,31 +207,42 @@ TEST_F(OneShard, AnOldEtcdDoesNotRepeatASalvage) {
   EXPECT_EQ(Read("k"), Values{"since"});
 }
 
-TEST_F(OneShard, NodesThatASalvageGaveUpDoNotGoOnWithoutItWhileEtcdKnowsOfIt) {
+// The parameter says whether the salvage began from an empty etcd.
+class NodesThatASalvageGaveUp : public OneShard, public testing::WithParamInterface<bool> {};
+
+TEST_P(NodesThatASalvageGaveUp, DoNotGoOnWithoutItWhileEtcdKnowsOfIt) {
   Put("k", "old");
+  if (GetParam()) LoseEtcdAndTheNodes();
   const auto [successors, image] = SalvageOnNewNodes();
   Put("k", "since");
   CutPowerOf(successors);
   RollBackEtcd(image);
   StartAll(first_nodes);
   world.RunFor(30s);
-  EXPECT_EQ(client.Insist(Get("k"), 1s, "write-1").error, "CLUSTERDOWN");
+  EXPECT_EQ(Client(cluster).Insist(Get("k"), 1s, "write-1").error, "CLUSTERDOWN");
   StartAll(successors);
   EXPECT_EQ(Read("k"), Values{"since"});
 }
 
-TEST_F(OneShard, NorDoTheyIfItBeganFromAnEmptyEtcd) {
+INSTANTIATE_TEST_SUITE_P(EmptyEtcd, NodesThatASalvageGaveUp, testing::Bool());
+
+TEST_F(OneShard, MembersThatWereOnlyCutOffStopOnceTheyReachAHolderThatKnowsOfTheSalvage) {
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
   Put("k", "old");
-  LoseEtcdAndTheNodes();
-  const auto [successors, image] = SalvageOnNewNodes();
-  Put("k", "since");
+  const std::vector<std::string> successors = {cluster.Add(Role::kWrite), cluster.Add(Role::kWrite),
+                                               cluster.Add(Role::kBackup)};
   CutPowerOf(successors);
-  RollBackEtcd(image);
-  StartAll(first_nodes);
-  world.RunFor(30s);
+  for (const std::string& member : members) {
+    for (const std::string& other : successors) Cut(member, other);
+    for (const char* other : {"control-1", "merge-1"}) Cut(member, other);
+  }
   StartAll(successors);
-  world.RunFor(10s);
-  EXPECT_EQ(Read("k"), Values{"since"});
+  SalvageOnceStuck();
+  ASSERT_EQ(client.Insist(Set("k", "reloaded"), 30s, successors[0]).error, "");
+  world.Heal(cluster.host(members[0]), cluster.host("merge-1"));
+  world.RunFor(3s);
+  EXPECT_NE(Client(cluster).Run(Set("k", "doomed"), members[0]).error, "");
+  EXPECT_NE(Client(cluster).Run(Get("k"), members[0]).found, Values{"old"});
 }
 
 TEST_F(OneShard, ASalvageIsCalledOffIfAnotherNodeGoesDown) {

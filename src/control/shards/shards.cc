@@ -69,6 +69,7 @@ void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
   for (const ShardRecord& record : records) {
     Shard& shard = shards_[record.shard];
     shard.record = record;
+    shard.reached = record.reached;
     for (const NodeId node : record.former_nodes) shard.left_at[node] = runtime_.Now();
     if (!record.active && !record.proposal) continue;
     const Placement& latest = record.proposal ? record.proposal->next : *record.active;
@@ -106,6 +107,7 @@ ShardEntry Shards::EntryOf(ShardId id) const {
   ShardEntry entry{
       .active = shard.record.active, .proposal = shard.record.proposal, .former_nodes = shard.record.former_nodes};
   if (Lapsed(shard)) entry.proposal.reset();
+  if (entry.proposal) entry.proposal->reached = shard.record.reached;
   if (!entry.active) return entry;
   for (const Process& backup : entry.active->backups) {
     if (Contains(shard.readers, backup) && fleet_.Runs(backup)) entry.readers.push_back(backup.node);
@@ -172,6 +174,7 @@ bool Shards::Adopt(const KnownEpoch& known) {
 void Shards::NoteTrace(const KnownEpoch& trace) {
   if (trace.shard >= shards_.size()) return;
   Shard& shard = shards_[trace.shard];
+  if (trace.placement.members.empty()) shard.reached = std::max(shard.reached, Reached{trace.placement.epoch});
   if (!LeapsOver(trace.placement.epoch, shard.highest_epoch)) return;
   if (shard.unsettled && shard.unsettled->epoch >= trace.placement.epoch) return;
   runtime_.Count("control.salvage_traced");
@@ -235,6 +238,9 @@ void Shards::Review(ShardId id) {
   } else {
     ReviewActive(id, shard);
   }
+  // The members may return on old images, and only after this leader has gone.
+  const bool halted = !shard.record.active || !fleet_.Runs(shard.record.active->owner());
+  if (halted && !shard.storing && shard.record.reached < shard.reached) Store(id);
 }
 
 void Shards::ReviewWaiver(ShardId id, Shard& shard) {
@@ -408,8 +414,10 @@ void Shards::Propose(ShardId id, Placement next) {
   shard.proposed_at = now;
   shard.needs_epoch = false;
   shard.of_proposal.reset();
-  shard.highest_epoch = shard.waiver == Waiver::kNone ? shard.highest_epoch + 1
-                                                      : SalvageEpochNumber(shard.highest_epoch, runtime_.WallClock());
+  shard.highest_epoch =
+      shard.waiver == Waiver::kNone
+          ? shard.highest_epoch + 1
+          : SalvageEpochNumber(std::max(shard.highest_epoch, shard.reached.epoch.number), runtime_.WallClock());
   next.epoch = {shard.highest_epoch, runtime_.Random()};
   TERCET_CHECK(!shard.storing && fleet_.MayPropose(next));
   TERCET_CHECK(!record.active || record.active->epoch < next.epoch);
@@ -442,6 +450,7 @@ void Shards::Activate(ShardId id) {
 void Shards::Store(ShardId id) {
   Shard& shard = shards_[id];
   shard.storing = true;
+  shard.record.reached = shard.reached;
   shard.repaired_for = 0;
   ledger_.Put(ShardKey(id), EncodeRecord(shard.record), life_.Bind([this, id] {
     Shard& stored = shards_[id];

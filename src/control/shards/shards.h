@@ -41,7 +41,7 @@ class Shards {
   // Takes a node's word for an active epoch, if that is later than etcd's. Returns whether it did.
   bool Adopt(const KnownEpoch& known);
   // If the epoch is a salvage's leap beyond all that is known, the known history may have been given up. The shard then
-  // waits for that epoch's nodes, or for another salvage.
+  // waits for that epoch's nodes, or for another salvage. A holder's trace also shows that the epoch has served.
   void NoteTrace(const KnownEpoch& trace);
   // Takes a map's word for the shard's former nodes, which etcd may have lost.
   void AdoptFormerNodes(ShardId id, const std::vector<NodeId>& nodes);

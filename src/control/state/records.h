@@ -46,6 +46,7 @@ struct ShardRecord {
   std::optional<Placement> active;
   std::optional<Proposal> proposal;
   std::vector<NodeId> former_nodes;  // As in ShardEntry.
+  Reached reached;                   // When the record was last written.
 };
 
 struct Records {

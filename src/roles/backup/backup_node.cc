@@ -29,7 +29,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
         scan_reader_(node.runtime, node.peers, *this),
         outcomes_(node.runtime),
         ticker_(node.runtime, kTick, [this] { Tick(); }) {
-    ServeRecalls(node.peers, holder_);
+    ServeRecalls(node.peers, holder_, logs_);
     node.peers.Serve<ReadForOwner>([this](const Process&, ReadForOwner read, Responder<ReadForOwner> respond) {
       if (BackupShard* backup = Find(read.shard))
         return backup->ReadAt(read.position, std::move(read.query), std::move(respond));

@@ -106,7 +106,11 @@ Manifest ManifestOf(const Checkpoint& checkpoint) {
   return manifest;
 }
 
-void ServeRecalls(Peers& peers, const Holder& holder) {
+void ServeRecalls(Peers& peers, const Holder& holder, const Logs& logs) {
+  peers.Serve<AskReached>([&holder, &logs](const Process&, const AskReached& ask, Responder<AskReached> respond) {
+    const std::optional<Manifest> last = holder.LastManifest(ask.shard);
+    respond(std::max(logs.ReachedIn(ask.shard), last ? Reached{holder.EpochOf(ask.shard), last->covered} : Reached{}));
+  });
   peers.Serve<RecallManifest>([&holder](const Process&, const RecallManifest& ask, Responder<RecallManifest> respond) {
     respond(ask.whole ? holder.LastWholeManifest(ask.shard) : holder.LastManifest(ask.shard));
   });

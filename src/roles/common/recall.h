@@ -1,7 +1,7 @@
 #pragma once
 
 #include "deep/holder.h"
-#include "log/record.h"
+#include "log/logs.h"
 
 // A salvage's side of the deep levels. It may find no log, or only an old part, and then starts from the last manifest
 // that the holders remember. That is settled before its epoch opens, so no node ever sees the shard half salvaged.
@@ -17,7 +17,8 @@ struct RecallManifest {
 
 Manifest ManifestOf(const Checkpoint& checkpoint);
 
-void ServeRecalls(Peers& peers, const Holder& holder);
+// Answers RecallManifest and AskReached.
+void ServeRecalls(Peers& peers, const Holder& holder, const Logs& logs);
 
 // Asks every merge node and backup that is up. Gives `logged`, or a later manifest if one remembers it, less what none
 // of them has. An operator gives up what is gone and not what is slow, so if one fails to answer, `done` never runs.

@@ -11,7 +11,7 @@ class MergeNode final : public RoleService, LogListener {
   MergeNode(NodeContext& node, std::shared_ptr<FileStore> durable)
       : holder_(node.runtime, node.settings, node.peers, node.map(), std::move(durable), [](ShardId) {}),
         logs_(node.runtime, node.settings, node.peers, node.map(), node.identity, *this) {
-    ServeRecalls(node.peers, holder_);
+    ServeRecalls(node.peers, holder_, logs_);
   }
 
   Logs& logs() override { return logs_; }

@@ -282,6 +282,7 @@ std::string Nemesis::WipeDisk() {
     if (cluster_.MachineOf(name) != cluster_.MachineOf(node)) continue;
     cluster_.host(name).CutPower();
     cluster_.host(name).drive().Wipe();
+    taken_disks_.insert(name);
   }
   return "the machine of " + node;
 }

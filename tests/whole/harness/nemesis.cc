@@ -1,5 +1,7 @@
 #include "whole/harness/nemesis.h"
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
@@ -12,13 +14,28 @@ constexpr Duration kSupervisionInterval = 50ms;
 constexpr Duration kStatusLag = 3s;
 constexpr Duration kGoneForGoodAfter = 20s;
 
+// Whether status means one of `names`. It may know only a node's id, or that the node was removed.
+bool IsAmong(const std::string& told, const std::set<std::string>& names) {
+  return std::ranges::any_of(names, [&](const std::string& name) {
+    return told == name || told == fmt::format("unknown-{:016x}", static_cast<uint64_t>(NodeIdOf(name))) ||
+           told == "a node that is no longer listed";
+  });
+}
+
+// The same for a list such as "write-1 and backup-2".
+bool AllAmong(const std::string& told, const std::set<std::string>& names) {
+  constexpr std::string_view kAnd = " and ";
+  const size_t end = told.find(kAnd);
+  return IsAmong(told.substr(0, end), names) &&
+         (end == std::string::npos || AllAmong(told.substr(end + kAnd.size()), names));
+}
+
 // Whether status lists some node as down, and each such node is gone for good.
 bool OnlyTheGoneAreDown(const nlohmann::json& nodes, const std::set<std::string>& gone) {
   bool any = false;
   for (const nlohmann::json& node : nodes) {
     if (node.at("reporting").get<bool>()) continue;
-    const auto name = node.at("name").get<std::string>();
-    if (!gone.contains(name) && !name.starts_with("unknown-")) return false;
+    if (!IsAmong(node.at("name"), gone)) return false;
     any = true;
   }
   return any;
@@ -66,6 +83,20 @@ void Nemesis::Heal() {
   world_.After(kGoneForGoodAfter, life_.Bind([this] { SalvageWithoutLoss(); }));
 }
 
+// Status is not believed: each disk that it gives as the cause must be one that a fault has taken.
+bool Nemesis::NeedsOnlyTheOperatorsWord(const std::string& cause, bool only_the_gone_are_down) const {
+  const auto says = [&cause](const std::string& words) { return cause.find(words) != std::string::npos; };
+  // A shard that was never created looks the same as one that only a lost machine knew.
+  if (says("know nothing of it")) return only_the_gone_are_down;
+  const bool harmless = says("a salvage loses nothing");
+  if (says("a damaged record")) return harmless && loss_is_final_;
+  if (says(" to come back")) return harmless && AllAmong(cause.substr(0, cause.find(" to come back")), removed_);
+  const size_t names_at = cause.find('(') + 1;
+  if (names_at == 0 || !AllAmong(cause.substr(names_at, cause.find(')') - names_at), taken_disks_)) return false;
+  // A leader that has yet to notice may name two processes of a destroyed zone, in an epoch that so took no write.
+  return harmless || (zone_destroyed_ && world_.counter("control.placed_at_mercy_of_one_zone") != 0);
+}
+
 // A shard that has lost a machine for good, or its log's last record, while another of its nodes restarted needs an
 // operator's word that the restart was on the true disk. It was, as only one disk is lost at a time, so the checker
 // still allows no loss.
@@ -77,19 +108,7 @@ void Nemesis::SalvageWithoutLoss() {
     const nlohmann::json& stuck = status.at("stuck_shards");
     const bool only_the_gone_are_down = OnlyTheGoneAreDown(status.at("nodes"), removed_);
     const auto needs_only_the_word = [&](const nlohmann::json& shard) {
-      const auto cause = shard.at("waiting_for").get<std::string>();
-      const auto says = [&cause](const std::string& words) { return cause.find(words) != std::string::npos; };
-      if (loss_is_final_ && says("a damaged record") && says("a salvage loses nothing")) return true;
-      if (says("a member's lost disk")) return true;
-      // A leader that has yet to notice may name two processes of a destroyed zone, in an epoch that so took no write.
-      const bool named_the_destroyed = zone_destroyed_ && world_.counter("control.placed_at_mercy_of_one_zone") != 0;
-      if (named_the_destroyed && says("too many of its members have lost theirs")) return true;
-      return std::ranges::any_of(removed_, [&](const std::string& gone) {
-        const bool awaited = says(gone + " to come back") || says("unknown-") || says("no longer listed");
-        // A shard that was never created looks the same as one that only a lost machine knew.
-        const bool never_created = only_the_gone_are_down && says("know nothing of it");
-        return (awaited && says("a salvage loses nothing")) || never_created;
-      });
+      return NeedsOnlyTheOperatorsWord(shard.at("waiting_for"), only_the_gone_are_down);
     };
     if (stuck.empty() || !std::all_of(stuck.begin(), stuck.end(), needs_only_the_word)) return;
     world_.Log("the operator salvages");
@@ -143,11 +162,15 @@ void Nemesis::KeepDown(const std::string& name, Duration length) {
 
 std::string Nemesis::TakeLoss(bool noticeable) {
   if (!lost_disk_.empty()) return "";
-  any_loss_ = true;
-  lost_disk_ = AnyNode();
+  BeginLoss(AnyNode(), noticeable);
+  return lost_disk_;
+}
+
+void Nemesis::BeginLoss(const std::string& node, bool noticeable) {
+  lost_disk_ = node;
   lost_at_ = world_.Now();
   loss_is_final_ = !noticeable;
-  return lost_disk_;
+  taken_disks_.insert(node);
 }
 
 void Nemesis::Strike() {
@@ -189,7 +212,7 @@ void Nemesis::Revive(const std::string& name) {
   restart_at_.erase(name);
   world_.Log(name + " starts");
   if (!cluster_.Start(name)) ++struck_["fault.start_failed"];
-  if (!any_loss_ && world_.counter("log.damaged_at_start") != 0 && unprovoked_halt_.empty())
+  if (taken_disks_.empty() && world_.counter("log.damaged_at_start") != 0 && unprovoked_halt_.empty())
     unprovoked_halt_ = name + " took a sound log for a damaged one";
 }
 

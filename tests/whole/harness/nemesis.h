@@ -114,6 +114,7 @@ class Nemesis {
   void KeepDown(const std::string& name, Duration length);
   // Uses up the one loss that is allowed, on a node that it returns. Empty if none is allowed now.
   std::string TakeLoss(bool noticeable);
+  void BeginLoss(const std::string& node, bool noticeable);
 
   void Strike();
   void KeepStriking();
@@ -123,6 +124,7 @@ class Nemesis {
   void OnStatus(const nlohmann::json& status);
   void ContinueRemoval();
   void RepeatRemovals();
+  bool NeedsOnlyTheOperatorsWord(const std::string& cause, bool only_the_gone_are_down) const;
   void SalvageWithoutLoss();
 
   Cluster& cluster_;
@@ -144,8 +146,8 @@ class Nemesis {
   std::string wrong_clock_;  // The one machine whose clock may be far off.
   sim::Host* twin_ = nullptr;
   std::set<std::string> twinned_;
-  std::string lost_disk_;  // Whose loss the cluster has yet to make good.
-  bool any_loss_ = false;
+  std::string lost_disk_;              // Whose loss the cluster has yet to make good.
+  std::set<std::string> taken_disks_;  // Whose data a fault has ever emptied, put back, damaged or doubled.
   bool loss_is_final_ = false;
   Instant lost_at_;
   bool hasty_ = false;  // The operator destroys a disk or a zone the moment that status allows.

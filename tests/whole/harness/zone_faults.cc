@@ -42,7 +42,9 @@ void Nemesis::WipeZone(const std::vector<std::string>& names) {
   zone_destroyed_ = true;
   for (const std::string& name : names) {
     cluster_.host(name).CutPower();
-    if (!Contains(cluster_.controllers(), name)) cluster_.host(name).drive().Wipe();
+    if (Contains(cluster_.controllers(), name)) continue;
+    cluster_.host(name).drive().Wipe();
+    taken_disks_.insert(name);
   }
 }
 
@@ -57,8 +59,7 @@ std::string Nemesis::DestroyZoneIfAllowed(const nlohmann::json& status) {
                         [&](const auto& node) { return node.at("name") == name && node.at("zone") == zone; });
   });
   if (names.empty()) return "";
-  lost_disk_.clear();
-  TakeLoss(true);
+  BeginLoss(names.front(), true);
   WipeZone(names);
   return zone;
 }

@@ -1,0 +1,119 @@
+// Both members that hold a write return on images from before it. Whoever else knows of the write stops the shard.
+
+#include "whole/harness/salvage_script.h"
+
+namespace tercet::whole {
+namespace {
+
+Shape OneShard(uint32_t backups, Duration hand_off_after) {
+  Shape shape{.shards = 1, .writes = 2, .merges = 1, .backups = backups};
+  shape.settings.hand_off_after = hand_off_after;
+  return shape;
+}
+
+class BothOnImages : public SalvageScript {
+ protected:
+  explicit BothOnImages(const Shape& shape = OneShard(1, 60s)) : SalvageScript(shape) {}
+
+  void SetUp() override {
+    SalvageScript::SetUp();
+    Put("k", "old");
+    world.RunFor(1s);
+    members = Names(cluster.PlacementOf("k").members);
+    ASSERT_EQ(members.size(), 3U);
+    for (const std::string& name : members) images[name] = cluster.host(name).drive().Save();
+  }
+  void Overwrite() { ASSERT_EQ(client.Run(Set("k", "new"), members[0]).error, ""); }
+  void Restore() {
+    CutPowerOf(members);
+    for (const auto& [name, image] : images) cluster.host(name).drive().Restore(image);
+  }
+  void ExpectRefusal() {
+    world.RunFor(10s);
+    ASSERT_TRUE(Succeeded(cluster.Salvage()));
+    world.RunFor(10s);
+    EXPECT_NE(client.Insist(Get("k"), 2s).error, "");
+    EXPECT_EQ(cluster.Status()->at("stuck_shards").at(0).at("may_lose_writes"), true);
+    EXPECT_TRUE(EveryAnswerRight(cluster));
+  }
+
+  std::vector<std::string> members;
+  std::map<std::string, sim::DiskImage> images;
+};
+
+TEST_F(BothOnImages, StopTheShardThatTheLeaderHeardGoFurther) {
+  Overwrite();
+  world.RunFor(600ms);
+  Restore();
+  StartAll(members);
+  ExpectRefusal();
+  EXPECT_THAT(Stuck(), testing::HasSubstr("old images"));
+  SalvageOnceStuck();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  CutPowerOf(members);
+  StartAll(members);
+  EXPECT_EQ(Read("k"), Values{"old"});
+}
+
+TEST_F(BothOnImages, StopItUnderALaterLeaderToo) {
+  Overwrite();
+  world.RunFor(600ms);
+  Restore();
+  world.RunFor(5s);
+  Start("control-1");
+  StartAll(members);
+  ExpectRefusal();
+}
+
+TEST_F(BothOnImages, AreNotBelievedByAPlainSalvageWithoutTheThird) {
+  Overwrite();
+  world.RunFor(600ms);
+  Restore();
+  StartAll({members[1], members[2]});
+  ExpectRefusal();
+}
+
+TEST_F(BothOnImages, AreNotBelievedByAPlainSalvageBesideALostDisk) {
+  Overwrite();
+  world.RunFor(600ms);
+  Restore();
+  Wipe(members[0]);
+  StartAll(members);
+  ExpectRefusal();
+}
+
+class BothOnImagesWithAVotelessBackup : public BothOnImages {
+ protected:
+  BothOnImagesWithAVotelessBackup() : BothOnImages(OneShard(2, 60s)) {}
+};
+
+TEST_F(BothOnImagesWithAVotelessBackup, StopTheShardThatItFollowedFurther) {
+  cluster.host("control-1").Kill();
+  Overwrite();
+  world.RunFor(200ms);
+  Restore();
+  Start("control-1");
+  StartAll(members);
+  ExpectRefusal();
+}
+
+class BothOnImagesAfterAHandOff : public BothOnImages {
+ protected:
+  BothOnImagesAfterAHandOff() : BothOnImages(OneShard(1, 1s)) {}
+};
+
+TEST_F(BothOnImagesAfterAHandOff, StopTheShardWhoseFilesGoFurtherAndASalvageKeepsThose) {
+  cluster.host("control-1").Kill();
+  Overwrite();
+  HandOver();
+  Restore();
+  cluster.host("merge-1").CutPower();
+  Start("control-1");
+  StartAll(cluster.Nodes());
+  ExpectRefusal();
+  SalvageOnceStuck();
+  EXPECT_EQ(Read("k"), Values{"new"});
+}
+
+}  // namespace
+}  // namespace tercet::whole
