@@ -143,8 +143,12 @@ class Holder::Impl {
       const std::optional<Placement>& active = map.shards[shard].active;
       if (!active || !deep::HasHolderNode(*active, parts_.peers.self().node)) continue;
       const deep::Mirror* mirror = Find(shard);
-      progress.shards_left += mirror == nullptr || !mirror->verified() ? 1 : 0;
-      progress.shards_stuck += mirror != nullptr && mirror->stuck() ? 1 : 0;
+      if (mirror != nullptr && mirror->verified()) {
+        progress.sound.push_back(shard);
+      } else {
+        ++progress.shards_left;
+      }
+      progress.shards_stuck += mirror == nullptr || mirror->stuck() ? 1 : 0;
     }
     return progress;
   }

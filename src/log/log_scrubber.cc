@@ -33,23 +33,21 @@ LogScrubber::LogScrubber(Runtime& runtime, Wal& wal, Duration every)
       ticker_(runtime, every, [this] { Start(); }),
       look_ticker_(runtime, 1s, [this] { LookForMissing(); }) {}
 
-// A file that someone has removed shows in the folder, which is cheap to read.
+// A file that someone has removed or emptied shows without a read of its content.
 void LogScrubber::LookForMissing() {
   if (std::exchange(looking_, true)) return;
   const auto find = [&disk = runtime_.disk(), expected = wal_.SyncedEnds()] {
     std::vector<SegmentId> missing;
-    const auto names = disk.List(kLogFolder);
-    if (!names && names.error().code != Code::kNotFound) return missing;
     for (const auto& [segment, end] : expected) {
-      const std::string path = SegmentPath(segment);
-      if (end != 0 && !(names && std::ranges::binary_search(*names, path.substr(path.find('/') + 1))))
-        missing.push_back(segment);
+      const auto size =
+          disk.Open(SegmentPath(segment), OpenMode::kRead).and_then([](const auto& file) { return file->Size(); });
+      if (end != 0 && (size ? *size < end : size.error().code == Code::kNotFound)) missing.push_back(segment);
     }
     return missing;
   };
   runtime_.Compute(Pool::kCopy, find, life_.Bind([this](const std::vector<SegmentId>& missing) {
     looking_ = false;
-    for (const SegmentId segment : missing) Condemn(segment, "is missing");
+    for (const SegmentId segment : missing) Condemn(segment, "is missing or cut short");
   }));
 }
 

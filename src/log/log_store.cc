@@ -166,8 +166,14 @@ void LogStore::Read(ShardId shard, const Extent& wanted, Callback<std::vector<Re
   if (places.empty()) return runtime_.Post(life_.Bind([done = std::move(done)]() mutable { done({}); }));
   auto read = [this, places = std::move(places), done = std::move(done)](Result<ByteBudget::Grant> grant) mutable {
     if (!grant) return done({});
-    ReadPlaces(std::move(places), [grant = std::move(*grant), done = std::move(done)](
-                                      std::vector<Record> records) mutable { done(std::move(records)); });
+    ReadPlaces(std::move(places), [grant = std::move(*grant), done = std::move(done)](Wal::Reading reading) mutable {
+      std::vector<Record> records;
+      for (std::optional<Record>& record : reading) {
+        if (!record) break;
+        records.push_back(std::move(*record));
+      }
+      done(std::move(records));
+    });
   };
   reading_.Reserve(std::max(bytes, kLeastReadBytes), runtime_.Now() + kLongestWaitToRead, std::move(read));
 }
@@ -177,30 +183,31 @@ bool LogStore::StillAt(const Place& place) const {
   return location != nullptr && *location == place.location;
 }
 
-void LogStore::ReadPlaces(std::vector<Place> places, Callback<std::vector<Record>> done) {
+void LogStore::ReadPlaces(std::vector<Place> places, Callback<Wal::Reading> done) {
   std::vector<Location> locations;
   locations.reserve(places.size());
   for (const Place& place : places) locations.push_back(place.location);
-  wal_.Read(std::move(locations), [this, places = std::move(places),
-                                   done = std::move(done)](Wal::Reading reading) mutable {
-    std::vector<Record>& records = reading.records;
-    // A segment may have been reused during the read, and then holds other records.
-    size_t good = 0;
-    while (good < records.size() && records[good].shard() == places[good].shard &&
-           records[good].epoch() == places[good].epoch && records[good].index() == places[good].index) {
-      ++good;
-    }
-    records.erase(records.begin() + static_cast<ptrdiff_t>(good), records.end());
-    if (good < places.size() && !reading.hindered && StillAt(places[good]) &&
-        unreadable_.insert(places[good].location).second) {
-      const Place& bad = places[good];
+  auto judge = [this, places = std::move(places), done = std::move(done)](Wal::Reading reading) mutable {
+    std::set<ShardId> harmed;
+    for (size_t i = 0; i < reading.size(); ++i) {
+      const Place& place = places[i];
+      std::optional<Record>& record = reading[i];
+      // A segment may have been reused during the read, and then holds other records.
+      if (record && record->shard() == place.shard && record->epoch() == place.epoch && record->index() == place.index)
+        continue;
+      record.reset();
+      if (!StillAt(place) || !unreadable_.insert(place.location).second) continue;
       runtime_.Count("log.damaged_record");
-      ReportDamage(runtime_, "a record in " + SegmentPath(bad.location.segment) + " is damaged; fetching another copy");
-      wal_.Condemn(bad.location.segment);
-      on_change_(bad.shard, true);
+      if (wal_.Condemn(place.location.segment)) {
+        ReportDamage(runtime_,
+                     "a record in " + SegmentPath(place.location.segment) + " is damaged; fetching another copy");
+      }
+      harmed.insert(place.shard);
     }
-    done(std::move(records));
-  });
+    for (const ShardId shard : harmed) on_change_(shard, true);
+    done(std::move(reading));
+  };
+  wal_.Read(std::move(locations), std::move(judge));
 }
 
 const ShardMemory& LogStore::memory(ShardId shard) const { return Get(shard).memory; }
@@ -390,16 +397,17 @@ void LogStore::Move(std::deque<Place> rest) {
   for (uint64_t bytes = 0; !rest.empty() && bytes < kMoveBytes; rest.pop_front()) {
     if (StillAt(rest.front())) bytes += places.emplace_back(rest.front()).location.bytes;
   }
-  ReadPlaces(places, [this, places, rest = std::move(rest)](const std::vector<Record>& records) mutable {
-    std::vector<Location> copies;
-    copies.reserve(records.size());
-    for (const Record& record : records) copies.push_back(wal_.Append(record.bytes().view()));
-    wal_.AfterSync([this, places, rest = std::move(rest), copies = std::move(copies)]() mutable {
+  ReadPlaces(places, [this, places, rest = std::move(rest)](const Wal::Reading& reading) mutable {
+    std::vector<std::pair<Place, Location>> copies;
+    for (size_t i = 0; i < reading.size(); ++i) {
+      if (const std::optional<Record>& record = reading[i])
+        copies.emplace_back(places[i], wal_.Append(record->bytes().view()));
+    }
+    if (copies.empty()) return Move(std::move(rest));
+    wal_.AfterSync([this, rest = std::move(rest), copies = std::move(copies)]() mutable {
       runtime_.Count("log.records_moved", copies.size());
-      for (size_t i = 0; i < copies.size(); ++i) {
-        const Place& place = places[i];
-        wal_.Release(StillAt(place) ? shards_.Get(place.shard).series.at(place.epoch).Put(place.index, copies[i])
-                                    : copies[i]);
+      for (const auto& [place, copy] : copies) {
+        wal_.Release(StillAt(place) ? shards_.Get(place.shard).series.at(place.epoch).Put(place.index, copy) : copy);
       }
       Move(std::move(rest));
     });

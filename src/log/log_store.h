@@ -124,7 +124,7 @@ class LogStore {
   void AnnounceSynced();
   void EmptySparseSegments();
 
-  void ReadPlaces(std::vector<Place> places, Callback<std::vector<Record>> done);
+  void ReadPlaces(std::vector<Place> places, Callback<Wal::Reading> done);
   bool StillAt(const Place& place) const;
   void Move(std::deque<Place> rest);
 

@@ -46,6 +46,9 @@ struct Wal::Writer {
     if (segment != chunk.segment()) {
       if (auto begun = Begin(disk, chunk.segment(), reused); !begun) return Fail(begun.error());
     }
+    // A write would hide the loss behind a hole.
+    if (file->Size().value_or(size) < chunk.offset())
+      return Fail(Code::kIo, SegmentPath(segment) + " has been cut short");
     if (auto written = file->Write(chunk.offset(), chunk.Finish()); !written) return Fail(written.error());
     if (chunk.end_offset() >= size && blank_until > chunk.end_offset()) Blank(chunk.end_offset(), blank_until);
     // Whatever the cause, a failed sync must not be taken for a full disk and tried again.
@@ -351,7 +354,7 @@ void Wal::Remove(SegmentId id, bool set_aside) {
 
 void Wal::Read(std::vector<Location> locations, Callback<Reading> done) {
   auto read = [&disk = runtime_.disk(), locations = std::move(locations), last_old = last_of_version_1_] {
-    std::vector<Record> records;
+    Reading records;
     Result<std::unique_ptr<File>> file;
     SegmentId open = 0;
     auto ahead = locations.begin();
@@ -361,12 +364,14 @@ void Wal::Read(std::vector<Location> locations, Callback<Reading> done) {
         file = disk.Open(SegmentPath(open), OpenMode::kRead);
       for (; file && ahead != locations.end() && ahead->segment == open && ahead - at < kReadsInFlight; ++ahead)
         (*file)->Prefetch(ahead->offset, ahead->bytes);
-      if (!file) return Reading{std::move(records), file.error().code == Code::kOverloaded};
-      auto record = ReadRecord(**file, location, open <= last_old ? v1::kVersion : kLogFormatVersion);
-      if (!record) break;
-      records.push_back(std::move(*record));
+      if (!file && file.error().code == Code::kOverloaded) break;
+      std::optional<Record>& entry = records.emplace_back();
+      if (!file) continue;
+      if (auto record = ReadRecord(**file, location, open <= last_old ? v1::kVersion : kLogFormatVersion)) {
+        entry = std::move(*record);
+      }
     }
-    return Reading{std::move(records)};
+    return records;
   };
   runtime_.Compute(Pool::kRead, std::move(read), life_.Bind(std::move(done)));
 }
@@ -409,8 +414,10 @@ std::set<SegmentId> Wal::SparseSegments(uint64_t ample_bytes) const {
   std::set<SegmentId> sparse;
   uint64_t moved_bytes = 0;
   for (const auto& [id, segment] : segments_) {
-    if (id >= (writing_ ? spare_ : open_)->segment() || moved_bytes >= kMostMovedBytes) break;
-    if (segment.unwanted() || (wasteful && segment.live_bytes < sparse_bytes)) {
+    if (id >= (writing_ ? spare_ : open_)->segment()) break;
+    const bool worth_moving = segment.unwanted() || (wasteful && segment.live_bytes < sparse_bytes);
+    // Until a damaged one has been read through, the records that it has lost still count as copies.
+    if (segment.damaged || (worth_moving && moved_bytes < kMostMovedBytes)) {
       sparse.insert(id);
       moved_bytes += segment.live_bytes;
     }

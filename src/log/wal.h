@@ -48,11 +48,8 @@ class Wal {
   // The record is no longer needed. Its space is reused only after all that has been appended so far is synced.
   void Release(Location location);
 
-  struct Reading {
-    std::vector<Record> records;
-    bool hindered = false;  // The next record was not tried, for lack of a descriptor.
-  };
-  // Gives the records at `locations`, up to the first that can't be read.
+  // An entry for each location, which is empty if its record can't be read. It ends early for lack of a descriptor.
+  using Reading = std::vector<std::optional<Record>>;
   void Read(std::vector<Location> locations, Callback<Reading> done);
 
   // The segment is damaged: nothing more goes into it, and it is worth emptying. Left on the disk, it would stop the

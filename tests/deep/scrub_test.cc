@@ -154,6 +154,14 @@ TEST_F(Scrubbing, ALackOfDescriptorsNeitherCondemnsNorVerifies) {
   EXPECT_EQ(Repairs("b1"), 1U);
 }
 
+TEST_F(Scrubbing, OnlyAHolderOfAShardSaysThatItsCopyIsSound) {
+  rig_.Start("b2");
+  for (const char* name : {"b1", "b2"}) Verify(name, 7);
+  rig_.world.RunFor(5s);
+  EXPECT_EQ(Verify("b1", 7).sound, std::vector{kShard});
+  EXPECT_EQ(Verify("b2", 7).sound, std::vector<ShardId>());
+}
+
 TEST_F(Scrubbing, AFormerHolderGoesOnlyAfterTheOthersAreVerified) {
   rig_.Place({"m1"}, {"b1", "b2"});
   ASSERT_TRUE(rig_.Settle());

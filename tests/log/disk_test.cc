@@ -257,6 +257,35 @@ TEST_F(LogDisk, ReadsOfTheLogDoNotPileUpBehindAHungDisk) {
   EXPECT_GT(read, 0);
 }
 
+TEST_F(LogDisk, ASegmentThatIsEmptiedUnderAnIdleNodeIsFetchedAgain) {
+  const Placement first = Change("ab", {});
+  ASSERT_TRUE(Write('a', "one"));
+  ASSERT_TRUE(host('b').drive().Open(SegmentPath(1), OpenMode::kWrite).value()->Truncate(0));
+  world.RunFor(5s);
+  host('b').CutPower();
+  Boot('b');
+  EXPECT_EQ(node('b').logs.store().Holding(0, first.epoch).end, 3U);
+}
+
+TEST_F(LogDisk, ANodeAcknowledgesNothingMoreOnASegmentThatWasEmptied) {
+  Change("ab", {});
+  ASSERT_TRUE(Write('a', "one"));
+  ASSERT_TRUE(host('b').drive().Open(SegmentPath(1), OpenMode::kWrite).value()->Truncate(0));
+  EXPECT_FALSE(Write('a', "two"));
+  EXPECT_FALSE(host('b').running());
+}
+
+TEST_F(LogDisk, AllThatARemovedSegmentHeldIsMissedAtOnce) {
+  const Placement first = Change("ab", {});
+  for (int n = 0; n < 50; ++n) ASSERT_TRUE(Write('a', "value"));
+  ASSERT_TRUE(host('b').drive().Remove(SegmentPath(1)));
+  world.RunFor(5s);
+  EXPECT_GE(world.counter("log.damaged_record"), 50U);
+  host('b').CutPower();
+  Boot('b');
+  EXPECT_EQ(node('b').logs.store().Holding(0, first.epoch).end, 52U);
+}
+
 TEST_F(LogDisk, ASegmentThatIsRemovedUnderAnIdleNodeIsFetchedAgain) {
   const Placement first = Change("ab", {});
   ASSERT_TRUE(Write('a', "one"));

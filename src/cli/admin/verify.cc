@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "base/text.h"
@@ -41,9 +42,10 @@ Result<std::vector<Candidate>> HoldersBut(const nlohmann::ordered_json& status, 
   return holders;
 }
 
-// Returns how many shards the holder has left.
-Result<uint32_t> Ask(AdminSession& session, Candidate& holder, uint64_t id) {
+// Returns how many shards the holder has left, and adds those that it has verified to `sound`.
+Result<uint32_t> Ask(AdminSession& session, Candidate& holder, uint64_t id, std::set<ShardId>& sound) {
   const auto progress = session.Verify(holder.address, id);
+  if (progress) sound.insert(progress->sound.begin(), progress->sound.end());
   const Instant now = std::chrono::steady_clock::now();
   if (progress && progress->shards_stuck == 0) holder.hopeful_at = now;
   holder.verified = progress && progress->shards_left == 0;
@@ -57,20 +59,34 @@ Result<uint32_t> Ask(AdminSession& session, Candidate& holder, uint64_t id) {
 }  // namespace
 
 Result<> VerifyHolders(AdminSession& session, const std::string& spared) {
-  auto holders = session.Status().and_then([&](const auto& status) { return HoldersBut(status, spared); });
+  const auto status = session.Status();
+  if (!status) return Fail(status.error());
+  const auto shards = status->value("/shards/total"_json_pointer, size_t{0});
+  auto holders = HoldersBut(*status, spared);
   if (!holders) return Fail(holders.error());
   std::random_device random;
   const uint64_t id = std::uniform_int_distribution<uint64_t>()(random);
+  Instant busy_at = std::chrono::steady_clock::now();
   // Those that have finished are asked again too, as they may have restarted or lost a file meanwhile.
   for (Instant shown = std::chrono::steady_clock::now();; std::this_thread::sleep_for(kAskEvery)) {
     uint64_t shards_left = 0;
+    std::set<ShardId> sound;
     for (Candidate& holder : *holders) {
-      const auto left = Ask(session, holder, id);
+      const auto left = Ask(session, holder, id, sound);
       if (!left) return Fail(left.error());
       shards_left += *left;
     }
-    if (std::ranges::all_of(*holders, &Candidate::verified)) break;
-    if (const Instant now = std::chrono::steady_clock::now(); now - shown >= kShowEvery) {
+    const Instant now = std::chrono::steady_clock::now();
+    if (!std::ranges::all_of(*holders, &Candidate::verified)) {
+      busy_at = now;
+    } else if (sound.size() == shards) {
+      break;
+    } else if (now - busy_at > kPatience) {
+      return Fail(Code::kUnavailable, fmt::format("{} shards have no copy on any of the nodes that were verified, so "
+                                                  "keep every disk: see `tercet status`",
+                                                  shards - sound.size()));
+    }
+    if (now - shown >= kShowEvery) {
       fmt::print("{} copies of shards are still to be verified\n", shards_left);
       shown = now;
     }
