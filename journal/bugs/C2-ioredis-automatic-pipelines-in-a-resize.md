@@ -1,7 +1,5 @@
 # C2. ioredis with `enableAutoPipelining` fails writes during a resize
 
-**Still open.** No fix has been tried.
-
 **Found by** a model testing stock clients.
 
 **How it showed** in 0.2.0. 200 senders shared one client while nodes were added. In each run, 150 to 400 writes failed
@@ -10,7 +8,10 @@ with "All keys in the pipeline should belong to the same slots allocation group"
 **Cause.** ioredis groups commands by their slots' nodes when it queues them, and checks the groups again when it sends.
 A new map in between splits a group. Those writes are never sent.
 
-**A way to fix it.** No cure in the server is known, since any move of some of a node's slots can split a group.
+**Why the server can do nothing.** The error is raised in `Pipeline.exec`, before a byte is sent. A group is the set of slots with the same list of nodes, and giving a new
+node some of an old one's slots has to split such a set. Only a map in which no two slots share a list would be safe, and that would end all pipelining.
 
-**Test.** `test_ioredis_with_automatic_pipelines_gets_no_error_from_a_resize`, in `tests/known/test_stock_clients.py`.
-It is expected to fail.
+**Settings that work.** Leave the option off, which is its default. Commands that are sent without waiting still share the connection. **With the option on it is still open.**
+
+**Tests.** `test_clients_notice_no_resize_or_orderly_stop_and_outlast_a_kill` has it off. `test_ioredis_with_automatic_pipelines_gets_no_error_from_a_resize`, in
+`tests/known/test_stock_clients.py`, is expected to fail.

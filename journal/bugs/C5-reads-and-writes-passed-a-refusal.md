@@ -15,8 +15,10 @@ redis-py now raises an error for the first pipeline, and nothing is deleted.
 
 **Cost.** A connection whose write was refused can't read that slot until the log commits again, though a new connection can.
 
-**What is left.** A scan across shards passes a fence: it has no slot to be redirected by, and refusing it would give errors in planned moves. A read that reaches a backup after
-its `-MOVED` for a write has left is answered.
+**Scans.** A scan across shards passed every fence, so `SET k new`, `PREFIX k` could get `-CLUSTERDOWN` and the old value. Now `PREFIX`, `RANGE`, `SCAN` and `DBSIZE` get the same error
+behind a write that an outage refused, until the connection ends (`Ordering.NoScanPassesAWriteThatAnOutageRefused`).
 
-`test_a_scan_across_shards_does_not_pass_a_refused_write`, in `tests/known/test_scans.py`, shows the first of those, and
-is expected to fail.
+**What we set aside.** Such a scan is still answered behind `-MOVED`, and truly: that write has not been applied. Redirecting the scan would have a library repeat it after the
+later writes of the pipeline, which is the same fault the other way round. An error would break planned moves, and `-ASK` is not followed by the clients of one node that send `SCAN`. Nor would a library
+gain: redis-py sends a pipeline's scan to the owner of its first argument, and so keeps no order between it and other slots anyway.
+A read that reaches a backup after its `-MOVED` for a write has left is answered too; that is [W11](W11-a-split-pipeline-misses-its-own-write.md).

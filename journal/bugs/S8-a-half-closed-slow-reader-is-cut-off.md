@@ -1,17 +1,18 @@
 # S8. A slow reader that has half-closed loses the end of its reply
 
-**Still open.** No fix has been tried.
-
 **Found by** a model testing what one client can do to a node.
 
 **How it showed** in 0.2.0. A client sent a `GET` of 16 MiB, shut its sending side, and read steadily at 40 KiB/s. The
 connection ended after 4.6 MB. Without the half-close the reply arrives whole.
 
-**Cause.** `src/resp/session.cc` measures progress by the node's own queue, which moves only when the kernel has drained
-about a third of a send buffer of 4 MiB. So a slow reader passes for one that has been stuck for 10 s.
+**Cause.** A connection that was ending had 10 s to make progress, which was measured by the node's own queue. That moves only when the kernel has drained
+about a third of a send buffer of 4 MiB, so a slow reader passed for one that was stuck.
 
-**A way to fix it.** Count the bytes that the client has acknowledged (`SIOCOUTQ`). The same measure ends slow readers
-after `QUIT`, when memory is short, and in long pipelines.
+**Fix.** That limit is gone. A connection that is ending holds no more than an open one, so the same rule now covers both: it is closed only if it has stalled while memory is short.
+Progress counts what the client's machine has acknowledged (`SIOCOUTQ`).
 
-**Test.** `test_a_slow_reader_that_has_half_closed_gets_its_whole_reply`, in `tests/known/test_slow_readers.py`. It is
-expected to fail.
+**Tests.** `Bounds.AConnectionThatIsEndingWaitsForItsClientToRead`, which ends with `QUIT`, as the simulator has no half-close. The case above passes. The simulator has no send buffer, so no test tells the two measures of progress apart.
+
+**Cost.** A client that has half-closed and never reads keeps its connection, as one that has not does. One system call a second for each connection whose output has backed up.
+
+**What we set aside.** Changing only the measure. A receiver opens its window in large steps too, so a slower reader would still have been cut off.

@@ -12,7 +12,8 @@ anything itself. It failed only when a walk ended between the restart and the pr
 **Fix.** The probe reads everything back, and reports the walk last.
 
 **Test.** The same test. It accepts no error from the probe but that one, now demands that the read-back ran, and still
-demands that `tercet check` finds the loss. It meets the walk's verdict only now and then. Nobody but its author has checked this change.
+demands that `tercet check` finds the loss. A second model read the change, found the test as strict as the old one, and asked that the probe's exit code be pinned to 1.
+It is: the probe now ends with a walk of its own, which meets the loss every time.
 
 **Cost.** None to the store.
 

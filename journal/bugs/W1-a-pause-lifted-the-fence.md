@@ -30,8 +30,8 @@ for up to 1 s, or 4 s if its input comes in pieces. A client of one's own making
   write, while the first was still with the caller.
 - *`-ASK` for commands that were already waiting behind a `-MOVED`.* They would come home before the first, which is on its way round. They get the same `-MOVED`.
 
-**What is left.** A library that keeps sending while it repeats can put its repeat behind a newer write; it has then sent them in that order. A close can still
-meet a pipeline of redis-py that has stalled exactly between two commands, and that is then repeated whole, as after any lost connection.
+**What is left.** A library that keeps sending while it repeats can put its repeat behind a newer write; it has then sent them in that order. The close
+had faults of its own: [W12](W12-a-fence-was-closed-inside-a-pipeline.md), [C8](C8-a-busy-slot-got-its-connection-closed.md) and [C9](C9-a-full-link-was-refused-for-good.md).
 
 **A second bug came out.** `ThinLink.*` then failed in one of its eight seeds, and 24 of 80 did, against 2 before. The old fence had kept refusing a flooded
 node's writes for 0.7 s after its shards had come back, and that rest let the controller name the slow link. With the writes served, the node was taken for dead first. Two rounds of late pings

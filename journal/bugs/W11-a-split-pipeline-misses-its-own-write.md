@@ -10,5 +10,8 @@ have reached any node yet. ioredis sends all to the backup, and then repeats eac
 **What changed.** A backup now [redirects a read that waits behind a refused write](C5-reads-and-writes-passed-a-refusal.md), which does not stop that repeat. `docs/clients.md` says to use a
 client that reads from the owners, or `MULTI`, for a pipeline that mixes reads and writes.
 
-**Test.** `test_a_pipeline_with_backup_reads_reads_its_own_write`, in `tests/known/test_stock_clients.py`. It is
-expected to fail.
+**A second look.** For redis-py the backup gets `GET k`, `GET k` and nothing else, which are the same bytes as from a program that reads twice. To answer the second with the new value it would have to
+wait for a write that may never come, and to answer the first with the old one it would have to hold that write back. Only listing no backups would do, and that ends backup reads.
+
+**Tests.** `test_a_batch_reads_its_own_write_in_a_transaction_or_from_the_owners` holds both pieces of advice, for both libraries. `test_a_pipeline_with_backup_reads_reads_its_own_write`, in
+`tests/known/test_stock_clients.py`, is expected to fail.

@@ -26,8 +26,12 @@ every shard until the map has been still for that long. Time was not measured.
 **What we set aside.** Recording addresses and times in etcd, which is one more memory to lose. Starting a cursor again at each change, which never ends in a large cluster. Listing everything everywhere always, which is whole
 in every case but multiplies each walk of a quiet cluster too.
 
-**What is left.** `SCAN 0` that reaches a node more than `longest_walk` after the client fetched its list looks like a new walk. And if a node leaves after the last page of all the others, and the client
-then skips it, no node is asked anything more. Only listing everything always would cover those.
+**A client that only walks.** Nothing redirects it, so it keeps its list of nodes for as long as it runs, and a day after a node had joined each of its walks missed that node's keys. Such a client keeps its
+connections too. So a node now goes on listing, to each connection, every shard that was its own at some time during it (`Walks.AClientThatStaysConnectedKeepsItsListForLongerThanLongestWalk`). Those
+connections get such keys twice or more until they end.
+
+**What is left.** `SCAN 0` on a new connection, more than `longest_walk` after the client fetched its list, is the same bytes as a new walk's. Answering it with more, or with an error, would do so for every walk. And if a node leaves after the last page of all the others, and the client
+then skips it, no node is asked anything more. Only listing everything always would cover those, which gives up that a quiet cluster lists each key once.
 
 `test_a_walk_is_whole_though_it_reaches_a_node_later_than_longest_walk` and
 `test_a_walk_is_whole_though_its_last_node_leaves_before_its_turn`, in `tests/known/test_scans.py`, show those two, and

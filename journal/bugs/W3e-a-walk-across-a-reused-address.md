@@ -8,4 +8,4 @@
 
 **Fix.** [One rule for all walks](W3a-a-walk-missed-keys.md), with its cost. The new process lists every shard that is past its first epoch.
 
-**Test.** `Walks.EveryProcessRestartsOnAnEmptyEtcd` has such processes; `ShardElsewhere.IsListedByAWalkThatAnotherProcessBegan`.
+**Test.** `Walks.AnotherNodeTakesTheAddressOfOneThatWasStillToBeWalked`; `ShardElsewhere.IsListedByAWalkThatAnotherProcessBegan`.

@@ -12,4 +12,11 @@ in the other. Refusing every write that equals one of a closed connection would 
 
 **What helps.** With the same option, a transaction or a pipeline of one node's own client raises the error instead. `IFNEWER` makes a repeat harmless. `docs/clients.md` says so.
 
-**Test.** `test_a_lost_reply_makes_no_write_count_twice_with_retries_off` passes for those two, and is expected to fail for a plain pipeline.
+**Closes of the node's own.** Those that it can avoid are gone ([C7](C7-redis-py-repeats-a-pipeline-that-the-node-ended.md), [W12](W12-a-fence-was-closed-inside-a-pipeline.md)). A pipeline that is still
+under way 4 s after its node got SIGTERM loses its connection, as in a crash.
+
+**Tried, and taken out again.** A node that owned nothing more stayed, for up to 60 s, while a client that had written was in the middle of a pipeline. One `INCR` before a million `GET`s then counted
+once. But it broke the promise that a node exits within 5 s, and let any client hold a restart up. The replies can't be left to the kernel either: a million `-MOVED`s are about 28 MB.
+
+**Tests.** `test_a_lost_reply_makes_no_write_count_twice_with_retries_off` passes for the two ways above, and is expected to fail for a plain pipeline. So is
+`test_a_long_pipeline_counts_once_through_an_orderly_stop`, in `tests/known/test_stock_clients.py`.

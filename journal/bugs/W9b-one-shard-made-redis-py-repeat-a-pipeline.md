@@ -14,7 +14,8 @@ every third refusal in a row with `-MOVED`, to the owner that it knows. That is 
 drops a connection on such a reply, and would send its other writes again.
 
 **Tests.** `test_a_shard_that_refuses_makes_no_write_to_another_count_twice`, with both versions of redis-py; `Ordering.ANodeThatHearsNoControllerSendsAStuckClientToFetchTheMap`.
-The libraries' reaction to that `-MOVED` was read in their code, and not run against a cut-off owner.
+The libraries' reaction to that `-MOVED` was read in their code, and not run against a cut-off owner. When it was, most did not leave:
+[C10](C10-clients-never-left-a-cut-off-owner.md) has what a node does now.
 
 **Cost.** Libraries no longer ride out an outage that outlasts `request_timeout`; the program gets the error. redis-py fetches the map after five `-MOVED`, or ten in 4.3.4, so it
 leaves a cut-off owner only after ten or twenty failed calls.

@@ -8,8 +8,8 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
-from clients.conftest import DRIVERS
-from clients.stock import Library, RedisCli, Refused
+from clients.conftest import DRIVERS, python_with_current_redis_py
+from clients.stock import HERE, Library, RedisCli, Refused
 from support.cluster import Cluster, wait_until
 
 
@@ -55,9 +55,11 @@ def senders_of(cluster, opened):
         return opened.enter_context(Library(DRIVERS[kind](), cluster, advised=True, **options))
 
     only_transactions = connect("redis-py-resp2")
+    tasks = opened.enter_context(Library([python_with_current_redis_py(), HERE / "async_driver.py"], cluster))
     return [
         *(Counter(kind, connect(kind).each) for kind in DRIVERS),
         *(Reader(f"{kind} on backups", connect(kind, backups=True).each) for kind in DRIVERS if "resp3" not in kind),
+        Counter("asyncio", tasks.each),
         Counter("pipelines", connect("redis-py-resp2").pipeline),
         Counter("transactions", lambda commands: [only_transactions.multi([words])[0] for words in commands], 24)]
 

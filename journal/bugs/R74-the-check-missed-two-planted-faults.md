@@ -1,0 +1,29 @@
+# R74. `tercet check` missed two planted faults
+
+**Found by** a model reading the project's records.
+
+**How it showed.** Before 0.1.0, runs of 70 s passed with a scan that ignored conflicts, and with a backup that trusted its proof for 2.5 s.
+
+**Cause.** As far as we can tell, the histories held no wrong answer: the checker reports both when they do. A backup must be polled in the half second in which it is too old. A scan goes wrong only if one
+owner's cut is held up after the round trip has been measured, and two writes fall between the cuts, one after the other.
+
+**Fix.** The probe runs a relay beside its random requests (`probe/relay`): writes to eight slots in turn, constant scans of them, and constant local reads. Both faults were planted again:
+
+| Run | Scan ignores conflicts | Proof lasts 2.5 s |
+|---|---|---|
+| `Relayed.*`, two new scripts in the simulator | Caught | Caught |
+| 200 seeds | 4 caught it | 3 caught it |
+| 200 seeds with a first form of the relay | 10 | 10 |
+| Real processes, with the relay | **Missed** in six runs of slow links, stutter and brief cuts | Caught in all three runs of `test_node_is_cut_off` for a backup |
+
+The one report from real processes that we read rested on the random requests, so those runs may not need the relay.
+
+**Cost.** About 170 more requests a second from each probe. The relay doubled the time of a seed, so seeds run without it.
+
+**What failed.** A link that is steadily slow showed nothing, as the hold grows with the round trip. Nor did brief cuts of a fast one, which stall a scan's first message and not its cut. The script needs both.
+
+**What is left.** No test of real processes catches the scan. Across keys, the checker still misses what only an absent key shows, if several deletes could explain it. We did not try the faults that only scripts catch (R75), or run the five
+older tests against 0.1.0 (R84).
+
+**Three more gaps of the probe** were closed with this. It ends with a walk that must be whole, as does each seed. It follows four `-ASK`s for a request, and no more. And it keeps a connection that got `-CLUSTERDOWN`, to see that the node closes it
+(`probe/fence_watch`).

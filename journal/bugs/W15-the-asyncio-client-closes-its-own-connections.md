@@ -1,0 +1,13 @@
+# W15. redis-py's asyncio client counts twice in a resize
+
+**Found by** a model testing the clients. **Open with default settings:** the fault is the library's.
+
+**How it showed.** Eighty tasks shared one client, and sent one `INCR` at a time while three write nodes were added. With no fault and no error, 535 to 843 counted twice. Release 0.2.0 does the same.
+
+**Cause.** At every fifth `-MOVED` the client closes all its connections, also those on which other tasks await replies. They take that for a lost connection, and send again.
+
+**Why the server can do nothing.** A resize has to redirect, and the repeat is a new write to the node, as in [W9a](W9a-a-pipeline-repeated-with-retries-off.md).
+
+**Settings that work.** `reinitialize_steps=0`, which `docs/clients.md` now gives for this client.
+
+**Tests.** `test_clients_notice_no_resize_or_orderly_stop_and_outlast_a_kill` runs it so. `test_the_asyncio_client_counts_once_through_a_resize`, in `tests/known/test_stock_clients.py`, has the default, and is expected to fail.

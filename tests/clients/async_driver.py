@@ -1,0 +1,24 @@
+"""Runs redis-py's asyncio client for stock.Library, as docs/clients.md advises. It knows only `each`.
+
+Usage: async_driver.py OPTIONS
+"""
+
+import asyncio
+import json
+import sys
+
+from redis.asyncio.cluster import RedisCluster
+
+OPTIONS = json.loads(sys.argv[1])
+
+
+async def main():
+    db = await RedisCluster(OPTIONS["host"], OPTIONS["port"], reinitialize_steps=0)
+    for line in sys.stdin:
+        _, commands = json.loads(line)
+        replies = await asyncio.gather(*(db.execute_command(*words) for words in commands), return_exceptions=True)
+        errors = [repr(reply) for reply in replies if isinstance(reply, Exception)]
+        print(json.dumps({"error": errors[0]} if errors else {"reply": replies}), flush=True)
+
+
+asyncio.run(main())
