@@ -9,6 +9,6 @@
 **Fix.** The close is made after the next whole command. For ioredis and node-redis, which repeat nothing that has had its reply, that is due at once. Others get 30 s, for the sake of
 [W12](W12-a-fence-was-closed-inside-a-pipeline.md). redis-py needs no limit, as it stops sending at the end of each pipeline.
 
-**Test.** `Ordering.AClientThatAlwaysStandsInsideACommandIsNotRefusedForEver`.
+**Test.** `Ordering.AClientThatAlwaysStandsInsideACommandIsNotRefusedForEver`. The case above passes.
 
 **Cost.** None that we know of. Nothing else was tried.

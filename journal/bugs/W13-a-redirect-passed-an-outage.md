@@ -13,4 +13,4 @@ not given behind a refusal whose pipeline may still be arriving.
 
 **Cost.** A connection that met an outage learns of the new owner up to 1 s later, or 4 s if its input comes in pieces.
 
-**What is left.** For that third refusal, which only clients with no name get, a pause of 250 ms is taken for the end of a pipeline.
+**What is left.** For that third refusal, a pause of 250 ms is taken for the end of a pipeline.

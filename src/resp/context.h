@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,8 @@ struct Context {
   Turnstile maps{runtime, 1 * kMiB};
   Turnstile heavy_commands{runtime, 1};  // Those of very many keys.
   Census census{};
+  bool cut_off = false;                 // It hears no controller and few neighbours, so it may have been replaced.
+  std::optional<Instant> sent_away_at;  // When it last told a client to go elsewhere for that reason.
   size_t connections = 0;
   uint64_t connections_received = 0;
   uint64_t commands_received = 0;
@@ -73,6 +76,8 @@ struct Client {
 
   // That library fails the commands that it has for a node, sent or not, once a map lacks the node.
   bool is_node_redis() const { return library.starts_with("node-redis"); }
+  // A library acts only on MOVED, and hands CLUSTERDOWN to a program that can't make it fetch the map.
+  bool is_library() const { return !library.empty(); }
   // These two never repeat a command that has had its reply.
   bool repeats_pipelines() const { return !is_node_redis() && !library.starts_with("ioredis"); }
   // This one reads every reply before it repeats any command, and never answers an ASK that it got in a pipeline.

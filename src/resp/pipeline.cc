@@ -286,6 +286,8 @@ bool Pipeline::TurnsBack(Job& job) {
   const std::optional<std::string> ask = context_.topology.Ask(job.slot);
   if (outage != nullptr) {
     job.Refuse(Refuse(job.slot, write, Error(*outage)));
+  } else if (ask && sends_away()) {
+    job.Refuse(Refuse(job.slot, write, {Code::kUnavailable, "this node is cut off"}));
   } else if (const std::string* redirect = fence_.Redirect(job.slot); ask && redirect != nullptr) {
     fence_.OnFailed(job.slot, write, {Code::kMoved}, context_.runtime.Now());
     job.Refuse(*redirect);
@@ -301,11 +303,20 @@ bool Pipeline::TurnsBack(Job& job) {
 }
 
 std::string Pipeline::Refuse(Slot slot, bool write, const Error& error) {
+  const bool away = error.code == Code::kUnavailable && sends_away() && fence_.Outage(slot) == nullptr;
+  if (const std::optional<std::string> detour = away ? context_.topology.Detour(slot) : std::nullopt) {
+    context_.runtime.Count("resp.sent_away");
+    context_.sent_away_at = context_.runtime.Now();
+    fence_.OnFailed(slot, write, {Code::kMoved}, context_.runtime.Now());
+    fence_.KeepRedirect(slot, *detour);
+    return *detour;
+  }
+  const bool would_overtake = midway_ && fence_.Holds(slot, write);
   fence_.OnFailed(slot, write, error, context_.runtime.Now());
   // A node that is cut off may have lost the slot long ago, and only MOVED makes libraries fetch the map again. Some
   // also drop the connection, so it is kept for one on which nothing succeeds or waits.
-  const bool redirects = error.code == Code::kUnavailable && tail_ - head_ == 1 && context_.topology.MayBeStale() &&
-                         ++outages_in_a_row_ % kOutagesPerRedirect == 0;
+  const bool redirects = error.code == Code::kUnavailable && tail_ - head_ == 1 && !would_overtake &&
+                         context_.topology.MayBeStale() && ++outages_in_a_row_ % kOutagesPerRedirect == 0;
   std::string reply = context_.topology.Refusal(redirects ? Error{Code::kMoved} : error, slot);
   if (error.code == Code::kMoved) fence_.KeepRedirect(slot, reply);
   return reply;

@@ -21,7 +21,8 @@ namespace tercet::resp {
 // The backend's callbacks only take note and wake the session. Whatever follows from them happens in Advance.
 class Pipeline {
  public:
-  Pipeline(Context& context, SessionId session) : context_(context), session_(session) {}
+  Pipeline(Context& context, SessionId session, const Client& client)
+      : context_(context), session_(session), client_(client) {}
   Pipeline(const Pipeline&) = delete;
   Pipeline& operator=(const Pipeline&) = delete;
   ~Pipeline();
@@ -36,12 +37,16 @@ class Pipeline {
   uint64_t replies_given() const { return head_; }
   // Whether any of its writes has succeeded.
   bool has_written() const { return has_written_; }
+  // Whether its client is sent to another node for what this one can't serve.
+  bool sends_away() const { return context_.cut_off && client_.is_library(); }
   Fence& fence() { return fence_; }
   // The client has sent nothing more that could have waited behind the commands so far.
   void OnCaughtUp() {
     fence_.ForgetRedirects();
     scan_outages_.reset();
   }
+  // Says whether the next commands may have been sent together with earlier ones.
+  void set_midway(bool midway) { midway_ = midway; }
 
   // Submits a write whose reply is OK, with no job and no copy. Returns false if it has to wait, and so needs a job.
   [[nodiscard]] bool TryWrite(Slot slot, std::span<const Mutation> mutations);
@@ -113,6 +118,7 @@ class Pipeline {
 
   Context& context_;
   const SessionId session_;
+  const Client& client_;
 
   // Commands [head_, tail_), in a ring whose size is a power of two. Tickets carry the low bits of their numbers.
   std::vector<Entry> ring_;
@@ -125,6 +131,7 @@ class Pipeline {
   std::vector<Slot> stirred_;  // Lanes in which something has ended.
   bool barrier_ = false;       // The last command is one.
   bool has_written_ = false;
+  bool midway_ = false;
   Fence fence_;
   std::unique_ptr<ScanOutages> scan_outages_;
   uint32_t outages_in_a_row_ = 0;

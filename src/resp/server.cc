@@ -93,6 +93,8 @@ class RespServer::Impl final : public WriteListener {
 
   void Tick() {
     context_.whereabouts.Observe(context_.runtime.Now());
+    context_.cut_off =
+        context_.options.role == Role::kWrite && context_.topology.MayBeStale() && context_.options.alone();
     for (const Seat& seat : seats_) {
       if (seat.session) seat.session->Tick();
     }

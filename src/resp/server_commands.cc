@@ -75,11 +75,20 @@ void Config(Args args, const Context& context, Reply& reply) {
   }
 }
 
+// A client that has just been sent away would be sent back by this node's map.
+bool HidesMap(Args args, const Client& client, const Context& context) {
+  constexpr Duration kHiddenFor = 5s;
+  return context.cut_off && client.is_library() && Is(args[1], "slots") && context.sent_away_at &&
+         context.runtime.Now() - *context.sent_away_at < kHiddenFor;
+}
+
 }  // namespace
 
 Reply RunServerCommand(Verb verb, Args args, const Client& client, Context& context) {
   Reply reply(client.protocol);
-  if (verb == Verb::kCluster) {
+  if (verb == Verb::kCluster && HidesMap(args, client, context)) {
+    reply.Error(context.topology.Refusal({Code::kUnavailable, "this node is cut off, so ask another for the map"}, 0));
+  } else if (verb == Verb::kCluster) {
     context.topology.Describe(args, client.is_node_redis(), reply);
   } else if (verb == Verb::kCommand) {
     DescribeCommands(args, reply);

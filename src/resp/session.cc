@@ -26,6 +26,8 @@ constexpr Duration kLongestMapTurn = 100ms;
 
 // A read this short has most likely emptied the socket.
 constexpr size_t kShortReadBytes = 2 * kKiB;
+// Threads of one program take turns between the pieces of their pipelines, for less than this.
+constexpr Duration kPauseBetweenPipelines = 250ms;
 
 }  // namespace
 
@@ -37,7 +39,7 @@ Session::Session(Context& context, SessionId id, std::unique_ptr<Stream> stream)
               .address = stream_->remote(),
               .connected = context.runtime.Now(),
               .access = InitialAccess(context.options)},
-      pipeline_(context, id),
+      pipeline_(context, id, client_),
       dispatcher_(context, client_, pipeline_),
       trusted_at_(context.runtime.Now()),
       progress_at_(trusted_at_) {
@@ -53,6 +55,9 @@ size_t Session::OnInput(const Bytes& input) {
   // redis-py cuts a pipeline into pieces of 6 kB, between two commands.
   const bool piece = left_over || input.size() > kShortReadBytes;
   if (!piece && pipeline_.empty()) pipeline_.OnCaughtUp();
+  const Instant now = context_.runtime.Now();
+  pipeline_.set_midway(left_over || now < next_piece_by_);
+  next_piece_by_ = piece ? now + kPauseBetweenPipelines : now;
   const size_t consumed = Consume(input.view());
   if (piece || consumed < input.size()) closer_.OnPiece();
   return consumed;
@@ -272,10 +277,13 @@ void Session::WatchOutput(bool wrote) {
 void Session::CloseIfFencedForGood() {
   if (closing_) return;
   Fence& fence = pipeline_.fence();
-  const auto serves = [this](Slot slot) { return context_.topology.Elsewhere(slot) || context_.backend.Serves(slot); };
-  const FenceCloser::Step step = closer_.Tick({.obstructed = fence.Obstructs(context_.runtime.Now(), serves),
-                                               .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
-                                               .writes = pipeline_.has_written() || !pipeline_.empty()});
+  const auto serves = [this](Slot slot) {
+    return pipeline_.sends_away() || context_.topology.Elsewhere(slot) || context_.backend.Serves(slot);
+  };
+  const FenceCloser::Step step =
+      closer_.Tick({.obstructed = fence.Obstructs(context_.runtime.Now(), serves),
+                    .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
+                    .writes = !pipeline_.sends_away() && (pipeline_.has_written() || !pipeline_.empty())});
   if (step == FenceCloser::Step::kWait) return;
   if (step == FenceCloser::Step::kHoldAllWrites) {
     context_.runtime.Count("resp.all_writes_fenced");
@@ -284,11 +292,6 @@ void Session::CloseIfFencedForGood() {
   if (!std::exchange(last_command_, true)) context_.runtime.Count("resp.closed_to_lift_fence");
   closing_ = step == FenceCloser::Step::kClose;
   context_.wake(id_);
-}
-
-bool Session::midway() const {
-  return stream_ && pipeline_.has_written() && context_.runtime.Now() - progress_at_ < kStuckTimeout &&
-         (backlog_ || input_.bytes() > 0 || dropped_ > 0 || stream_->queued_bytes() > 0);
 }
 
 void Session::Tick() {

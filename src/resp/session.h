@@ -19,7 +19,6 @@ class Session final : public StreamHandler {
   Pipeline& pipeline() { return pipeline_; }
   bool waits_for_backend() const { return write_waiting_; }
   bool idle() const { return answered_all() && !(stream_ && (backlog_ || input_.bytes() > 0)); }
-  bool midway() const;
   const Client& client() const { return client_; }
   bool finished() const { return !stream_ && pipeline_.empty(); }
 
@@ -94,6 +93,7 @@ class Session final : public StreamHandler {
 
   FenceCloser closer_{client_};
   bool last_command_ = false;  // The next one is.
+  Instant next_piece_by_;      // Input that comes before this may belong to the same pipeline as the last.
 
   // For the timeouts.
   Instant trusted_at_;

@@ -42,6 +42,8 @@ std::string ClientId(NodeId node) {
                      Checksum(RawBytes(node), 2));
 }
 
+std::string Moved(Slot slot, const Address& to) { return fmt::format("MOVED {} {}:{}", slot, to.host, to.port); }
+
 const NodeInfo* OwnerOf(const ClusterMap& map, ShardId shard) {
   const std::optional<Placement>& active = map.shards[shard].active;
   return active ? map.Find(active->owner().node) : nullptr;
@@ -304,7 +306,7 @@ std::string Topology::Refusal(const Error& error, Slot slot) const {
   switch (error.code) {
     case Code::kMoved:
       if (const NodeInfo* owner = map_.shards.empty() ? nullptr : OwnerOf(map_, ShardOf(slot, shard_count()))) {
-        return fmt::format("MOVED {} {}:{}", slot, owner->address.host, owner->address.port);
+        return Moved(slot, owner->address);
       }
       return Refusal({Code::kUnavailable, fmt::format("slot {} has no owner", slot)}, slot);
     case Code::kUnavailable:
@@ -326,6 +328,15 @@ std::optional<std::string> Topology::Ask(Slot slot) const {
   const NodeInfo* self = map_.Find(self_);
   if (self == nullptr || self->role != Role::kWrite || map_.shards.empty() || Elsewhere(slot)) return std::nullopt;
   return fmt::format("ASK {} {}:{}", slot, self->address.host, self->address.port);
+}
+
+std::optional<std::string> Topology::Detour(Slot slot) const {
+  std::vector<const Address*> others;
+  for (const auto& [id, node] : map_.nodes) {
+    if (id != self_ && node.role == Role::kWrite && node.up) others.push_back(&node.address);
+  }
+  if (others.empty()) return std::nullopt;
+  return Moved(slot, *others[slot % others.size()]);
 }
 
 bool Topology::Elsewhere(Slot slot) const {

@@ -112,6 +112,18 @@ def test_a_long_pipeline_counts_once_through_an_orderly_stop(tmp_path):
         promised(count == 1, f"the counter is {count}")
 
 
+@known("W15", seconds=15)
+def test_the_asyncio_client_counts_once_through_a_resize(tmp_path):
+    python = installs.python_with_current_redis_py()
+    with Lab(tmp_path, shards=16) as lab, running(python, PROGRAMS / "tasks.py", lab.host, lab.port) as sender:
+        next_line(sender)
+        for _ in range(2):
+            lab.add("write")
+            lab.wait_settled()
+        twice = int(sender.communicate()[0])
+        promised(not twice, f"{twice} writes counted twice")
+
+
 @known("W11", seconds=10)
 @pytest.mark.parametrize("library", ["redis-py", "ioredis"])
 def test_a_pipeline_with_backup_reads_reads_its_own_write(tmp_path, library):

@@ -251,6 +251,13 @@ TEST_F(Ordering, ANodeThatHearsNoControllerSendsAStuckClientToFetchTheMap) {
   EXPECT_EQ(client.Call("GET k"), "-MOVED 7629 write-1:6380");
 }
 
+TEST_F(Ordering, ANodeThatHearsNoControllerRedirectsNoLaterPieceOfARefusedPipeline) {
+  BeRefused({Code::kUnavailable, "no owner"});
+  backend.Hold(SlotOf("k"));
+  map.control = ControlState::kDown;
+  for (int piece = 0; piece < 20; ++piece) EXPECT_EQ(client.CallWords({"SET", "k", std::string(6000, 'v')}), kDown);
+}
+
 TEST_F(Ordering, AClientThatAlwaysStandsInsideACommandIsNotRefusedForEver) {
   for (const auto& [library, limit] : {std::pair{"node-redis", 2s}, {"unknown", 32s}}) {
     TestClient& busy = Connect();
@@ -283,6 +290,43 @@ TEST_F(Ordering, ARefusalThatNobodyRetriesFencesNothing) {
   SendAll({"SET k 1", "GET k", "SET k 2"});
   backend.FailWaiting(SlotOf("k"), {Code::kOverloaded, "debt"});
   EXPECT_THAT(client.Next(3), ElementsAre("-OVERLOADED debt", "nil", "+OK"));
+}
+
+class CutOff : public testing::Test, public Harness {
+ protected:
+  CutOff() : Harness({.alone = [] { return true; }}) {
+    library.Call("CLIENT SETINFO LIB-NAME ioredis");
+    backend.read_error = Error{Code::kUnavailable, "no owner"};
+  }
+  void LoseControllers() {
+    map.control = ControlState::kDown;
+    world.RunFor(1100ms);
+  }
+
+  static constexpr const char* kDown = "-CLUSTERDOWN\tno owner";
+  TestClient& library = Connect();
+};
+
+TEST_F(CutOff, ALibraryIsSentToAnotherNodeForItsCommandsAndForTheMap) {
+  LoseControllers();
+  EXPECT_THAT(library.Call("CLUSTER SLOTS"), testing::StartsWith("[["));
+  EXPECT_THAT(library.Pipeline({"GET k", "SET k 1", "GET k"}), Each("-MOVED 7629 write-2:6380"));
+  EXPECT_EQ(library.Call("SET k 1"), "-MOVED 7629 write-2:6380");
+  EXPECT_THAT(library.Call("CLUSTER SLOTS"), testing::StartsWith("-CLUSTERDOWN"));
+  TestClient& plain = Connect();
+  EXPECT_EQ(plain.Call("GET k"), kDown);
+  EXPECT_THAT(plain.Call("CLUSTER SLOTS"), testing::StartsWith("[["));
+}
+
+TEST_F(CutOff, AConnectionThatHasMetTheOutageIsClosedAndNotRedirected) {
+  backend.Hold(SlotOf("k"));
+  library.Send("SET k 1");
+  world.RunFor(100ms);
+  backend.FailWaiting(SlotOf("k"), {Code::kUnavailable, "no owner"});
+  backend.Hold(SlotOf("k"));
+  EXPECT_EQ(library.Next().text, kDown);
+  LoseControllers();
+  EXPECT_EQ(library.Next().text, "closed");
 }
 
 Strings RandomCommands(uint64_t seed) {
