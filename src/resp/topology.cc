@@ -305,7 +305,8 @@ void Topology::Describe(Args args, bool list_self, Reply& reply) {
 std::string Topology::Refusal(const Error& error, Slot slot) const {
   switch (error.code) {
     case Code::kMoved:
-      if (const NodeInfo* owner = map_.shards.empty() ? nullptr : OwnerOf(map_, ShardOf(slot, shard_count()))) {
+      if (const NodeInfo* owner = map_.shards.empty() ? nullptr : OwnerOf(map_, ShardOf(slot, shard_count()));
+          owner != nullptr && owner->address.port != 0) {
         return Moved(slot, owner->address);
       }
       return Refusal({Code::kUnavailable, fmt::format("slot {} has no owner", slot)}, slot);

@@ -57,7 +57,7 @@ TEST_F(Copy, OfAStoppedClusterNeverReachesTheOriginalsNodes) {
   StartIts("write-4");
   world.RunFor(10s);
   for (ShardId shard = 0; shard < cluster.shape().shards; ++shard)
-    EXPECT_EQ(client.Insist(Get(cluster.TagIn(shard)), 100ms, door).found, Values{});
+    EXPECT_EQ(client.Insist(Get(cluster.TagIn(shard)), 100ms, door).error, "CLUSTERDOWN");
 
   for (const char* name : {"write-3", "write-4"}) {
     cluster.Stop(name);
