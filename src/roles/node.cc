@@ -196,8 +196,6 @@ class RunningNode final : public Node, ControlLink::Host {
 
   Result<> RecoverLog() {
     return role_->logs().Recover().map([this](bool damaged) {
-      // That release kept no record of its stops, and an upgrade from it begins with one.
-      if (role_->logs().store().wal().left_whole_by_first_release()) identity_.finished = identity_.incarnations;
       if (!damaged) return;
       runtime_.Count("log.damaged_at_start");
       ReportDamage(runtime_, "the log is damaged; this node will copy what it needs from others");
@@ -226,10 +224,10 @@ class RunningNode final : public Node, ControlLink::Host {
 
   std::vector<KnownEpoch> Traces() override {
     std::vector<KnownEpoch> traces = role_->logs().KnownProposals();
+    std::erase_if(traces, [](const KnownEpoch& trace) { return !LeapsOver(trace.placement.epoch, 0); });
     if (const Holder* holder = role_->holder()) {
       for (const ShardId shard : holder->ShardsKept()) traces.push_back({shard, {holder->EpochOf(shard)}});
     }
-    std::erase_if(traces, [](const KnownEpoch& trace) { return !LeapsOver(trace.placement.epoch, 0); });
     return traces;
   }
 

@@ -155,6 +155,15 @@ TEST_P(FirstRelease, ItsNodesRebuildABlankControlPlane) {
   ExpectEveryValueRight();
 }
 
+// That release noted no orderly stop, so any of its folders may be an image of a node that went on running.
+TEST_P(FirstRelease, ItsLogsStandInForALostDiskOnlyOnTheOperatorsWord) {
+  cluster_.host("write-1").drive().Wipe();
+  StartAll();
+  ASSERT_FALSE(cluster_.AwaitHealthy(20s));
+  EXPECT_THAT(cluster_.Salvage().value(), HasSubstr("a member's lost disk"));
+  ExpectEveryValueRight();
+}
+
 TEST_P(FirstRelease, ANodeChangesNothingUntilANewControllerLetsItIn) {
   ASSERT_TRUE(Succeeded(cluster_.Start("write-1")));
   world_.RunFor(10s);
