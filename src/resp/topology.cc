@@ -334,7 +334,7 @@ std::optional<std::string> Topology::Ask(Slot slot) const {
 std::optional<std::string> Topology::Detour(Slot slot) const {
   std::vector<const Address*> others;
   for (const auto& [id, node] : map_.nodes) {
-    if (id != self_ && node.role == Role::kWrite && node.up) others.push_back(&node.address);
+    if (id != self_ && node.role == Role::kWrite && node.up && node.address.port != 0) others.push_back(&node.address);
   }
   if (others.empty()) return std::nullopt;
   return Moved(slot, *others[slot % others.size()]);
