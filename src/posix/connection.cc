@@ -1,6 +1,8 @@
 #include "posix/connection.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -42,6 +44,14 @@ class Connection::Handle final : public Stream {
     int in_kernel = 0;
     if (ioctl(self_->socket_.get(), SIOCOUTQ, &in_kernel) != 0) in_kernel = 0;
     return queued_bytes() + static_cast<size_t>(in_kernel);
+  }
+  size_t bytes_in_window() const override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    // Linux tells the window from 5.4 on.
+    const bool known = getsockopt(self_->socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+                       size >= offsetof(tcp_info, tcpi_snd_wnd) + sizeof(info.tcpi_snd_wnd);
+    return std::min<size_t>(undelivered_bytes(), known ? info.tcpi_snd_wnd : SIZE_MAX);
   }
   size_t queued_bytes() const override {
     return self_->output_.size() + (self_->transport_ ? self_->transport_->held_output() : 0);

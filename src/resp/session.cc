@@ -21,7 +21,7 @@ constexpr size_t kErrorBytesAtOnce = 256 * kKiB;
 constexpr Duration kDeliveryTick = 10ms;
 
 constexpr size_t kLargeMapBytes = 16 * kKiB;
-// A client that is far away, or does not read, holds up the others' maps no longer than this.
+// A client that is far away holds up the others' maps no longer than this.
 constexpr Duration kLongestMapTurn = 100ms;
 
 // A read this short has most likely emptied the socket.
@@ -178,7 +178,12 @@ void Session::EnterWithMap(size_t bytes) {
 
 void Session::WatchMap(Instant until) {
   context_.runtime.After(1ms, life_.Bind([this, until] {
-    if (stream_ && (paused_ || !stream_->delivered()) && context_.runtime.Now() < until) return WatchMap(until);
+    const bool unwritten = stream_ && paused_ && stream_->delivered();
+    const size_t left = unwritten ? map_bytes_ : std::min(map_bytes_, stream_ ? stream_->bytes_in_window() : 0);
+    if (left > 0 && context_.runtime.Now() < until) {
+      context_.maps.Leave(std::exchange(map_bytes_, left) - left);
+      return WatchMap(until);
+    }
     context_.maps.Leave(std::exchange(map_bytes_, 0));
   }));
 }

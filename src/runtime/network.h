@@ -54,6 +54,8 @@ class Stream {
   // What was written, and the other machine has not acknowledged. It costs a system call.
   virtual size_t undelivered_bytes() const = 0;
   bool delivered() const { return undelivered_bytes() == 0; }
+  // As much of that as the other end's window lets onto the wire, which is none if it has stopped reading.
+  virtual size_t bytes_in_window() const = 0;
   // While paused the socket is not read. On resuming, the unconsumed input is offered again.
   virtual void PauseInput(bool paused) = 0;
   // Says that the handler can't go on before the unconsumed input is `bytes` long, so that one buffer can take it.

@@ -25,6 +25,9 @@ class Socket::Handle final : public Stream {
   void WriteShared(Bytes bytes) override { socket_->Write(bytes.view()); }
   size_t queued_bytes() const override { return socket_->queued_.size() - socket_->queued_sent_; }
   size_t undelivered_bytes() const override { return queued_bytes() + socket_->Unacknowledged(); }
+  size_t bytes_in_window() const override {
+    return socket_->Unacknowledged() + std::min(queued_bytes(), socket_->window_);
+  }
   void PauseInput(bool paused) override {
     if (std::exchange(socket_->input_paused_, paused) && !paused) OfferAgain();
   }

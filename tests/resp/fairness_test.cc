@@ -61,6 +61,22 @@ TEST_F(MapStorm, HoldsUpNoOtherClientAndEveryAskerGetsItsRepliesInOrder) {
   }
 }
 
+// The map is larger than any window.
+TEST_F(MapStorm, ClientsThatDoNotReadTheirMapGiveTheirPlacesUpAtOnce) {
+  harness.world.HealAll();
+  harness.map.shards.resize(8192);
+  for (ShardId shard = 0; shard < 8192; ++shard) harness.SetOwner(shard, shard % 2 == 0 ? "write-1" : "write-2");
+  map = bystander.Ask("CLUSTER SLOTS").raw;
+  for (TestClient* asker : askers) {
+    asker->StopReading(true);
+    asker->Send("CLUSTER SLOTS");
+  }
+  harness.world.RunFor(1ms);
+  const Instant began = harness.world.Now();
+  EXPECT_EQ(bystander.Ask("CLUSTER SLOTS").raw, map);
+  EXPECT_LT(harness.world.Now() - began, 300ms);
+}
+
 TEST_F(MapStorm, IsNotStoppedByClientsThatLeaveOrDoNotRead) {
   for (TestClient* asker : askers) {
     asker->StopReading(true);
