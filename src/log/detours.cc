@@ -26,7 +26,7 @@ void Detours::Send(NodeId to, const Append& append, const Record* record, bool l
   }
   peers_.SendParts(to, Lane::kBulk, TypeOf<LogFrame>(), EncodeSharing(frame));
   if (record == nullptr || !large) return;
-  runtime_.Count("log.detours");
+  runtime_.Count(kDetourEvent);
   const Key key{to, append.shard, append.epoch, record->index()};
   under_way_.insert(key);
   // A request for no records queues behind this one, and every release answers it at once.

@@ -11,6 +11,9 @@ namespace tercet {
 // Past this many unsent bytes on a lane, records are dropped, and the peer fetches them later.
 inline constexpr size_t kMostLogBacklogForPeer = 48 * kMiB;
 
+// Counted for each large record that is sent to a peer.
+inline constexpr const char* kDetourEvent = "log.detours";
+
 // Sends large records on the bulk lane, where other shards' records and the heartbeats don't wait for them.
 //
 // A follower that sees a gap fetches what it lacks. So until such a record has arrived, all that would tell the

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/messages.h"
+#include "log/detours.h"
 #include "runtime/damage.h"
 
 namespace tercet {
@@ -122,7 +123,9 @@ void Checkup::ProbeDisk() {
 // counts as that long, even if it has failed: a link that is flooded breaks, and must not pass for a prompt one.
 void Checkup::PingPeers() {
   std::ranges::sort(round_trips_);
-  link_.Add(round_trips_.empty() ? Duration() : round_trips_[(round_trips_.size() - 1) / 2]);
+  const Duration median = round_trips_.empty() ? Duration() : round_trips_[(round_trips_.size() - 1) / 2];
+  if (Recurred(kDetourEvent, detours_)) bursts_.OnLargeRecord(runtime_.Now());
+  if (!bursts_.Excuses(median, kBeat, runtime_.Now())) link_.Add(median);
   pings_.Reset();
   const std::vector<NodeId> chosen = ChoosePeers();
   round_trips_.assign(chosen.size(), kBeat);

@@ -9,6 +9,7 @@
 #include "cluster/report.h"
 #include "cluster/trial.h"
 #include "peer/peers.h"
+#include "roles/burst_allowance.h"
 #include "runtime/schedule.h"
 
 namespace tercet {
@@ -59,6 +60,9 @@ class Checkup {
   Duration lateness_{};
   int64_t loop_samples_ = 0;
   std::vector<Duration> round_trips_;
+
+  BurstAllowance bursts_;
+  uint64_t detours_ = 0;  // As of the last beat.
 
   uint64_t trial_bytes_ = 0;  // For the pings of one beat.
   Instant trial_until_;

@@ -69,6 +69,30 @@ TEST_F(SlowTransfers, ALargeWriteHoldsUpNoOtherShardAndNoRead) {
   EXPECT_EQ(world.counter("control.proposed"), proposals);
 }
 
+// The delay stands for the queue that the record builds in the network.
+TEST_F(SlowTransfers, ALargeWriteDoesNotMakeItsOwnerSlowButALinkThatStaysSlowDoes) {
+  cluster.Add(Role::kWrite);
+  cluster.Add(Role::kBackup);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  const std::string writer = cluster.OwnerOf("k");
+  world.SlowHost(cluster.host(writer), {.delay = 40ms});
+  Begin(client, Set("k", Noise(2 * kMiB)), writer);
+  world.RunFor(15s);
+  EXPECT_EQ(world.counter("control.ailment.slow-link"), 0U);
+  world.RunFor(25s);
+  EXPECT_GT(world.counter("control.ailment.slow-link"), 0U);
+}
+
+// Its version is kept until a deadline that counts from before the commit.
+TEST_F(SlowTransfers, ADeletionIsNotAcknowledgedLateForTravellingWithALargeValue) {
+  const std::string owner = cluster.OwnerOf("k");
+  SlowEveryLink();
+  client.Call(owner, {"MULTI"});
+  client.Call(owner, {"SET", "k", Noise(10 * kRate)});
+  client.Call(owner, {"DELIFNEWER", "{k}gone", "5"});
+  EXPECT_THAT(client.Call(owner, {"EXEC"}).ToString(), testing::HasSubstr("no second machine confirmed it in time"));
+}
+
 TEST_F(SlowTransfers, DeepFilesReachANewBackupThoughEachChunkTakesLongerThanItsTimeout) {
   const std::string value = Noise(2 * kMiB);
   Put("k", value);

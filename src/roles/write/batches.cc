@@ -36,6 +36,7 @@ void Batches::Account(Ticket ticket, size_t bytes) {
 }
 
 void Batches::Stamp(UnixMs time) {
+  timed_ = true;
   if (time <= stamped_) return;
   if (draft_.empty()) Open();
   stamp_ = stamped_ = time;
@@ -60,6 +61,7 @@ void Batches::Flush() {
   leader->AppendWrites(std::exchange(draft_, {}), pack);
   in_log_.push_back({leader->newest(), {}, opened_, std::exchange(tickets_, {})});
   Batch& batch = in_log_.back();
+  batch.timed = std::exchange(timed_, false);
   batch.entries = batch.record.batch().substr(batch.record.batch().size() - bytes);
   context_.pacer.OnAppended();
 }
@@ -168,8 +170,8 @@ void Batches::Tick() {
   for (Batch& batch : in_log_) {
     ++number;
     // A large record waits for as long as it moves, and then has the usual time.
-    if (const Leader* leader = log_.serving(); leader != nullptr && leader->Carries(batch.record.index()))
-      batch.moved_at = now;
+    const Leader* leader = batch.timed ? nullptr : log_.serving();
+    if (leader != nullptr && leader->Carries(batch.record.index())) batch.moved_at = now;
     if (batch.moved_at && now - *batch.moved_at < timeout) continue;
     if (now - batch.opened < timeout) break;
     stalled_ = true;

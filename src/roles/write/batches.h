@@ -75,6 +75,8 @@ class Batches {
     std::vector<Ticket> tickets;
     uint64_t index_end = 0;           // Set once all its entries are in the index.
     std::optional<Instant> moved_at;  // When its record, a large one, was last seen on its way.
+    // It may hold a deletion, whose version is kept for its full time only if it is acknowledged within the usual time.
+    bool timed = false;
   };
 
   void Open();
@@ -109,6 +111,7 @@ class Batches {
   TailIndex::Place indexed_{.batch = 1};
   WaitList waiting_;
   bool stalled_ = false;
+  bool timed_ = false;  // The open batch.
   bool asking_ = false;
 
   uint64_t uncommitted_bytes_ = 0;
