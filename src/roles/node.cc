@@ -275,9 +275,11 @@ class RunningNode final : public Node, ControlLink::Host {
   }
 
   void MeasureSpace() {
+    if (std::exchange(measuring_, true)) return;
     runtime_.Compute(
         Pool::kRead, [&disk = runtime_.disk()] { return disk.Space(); },
         life_.Bind([this](const Result<DiskSpace>& space) {
+          measuring_ = false;
           if (!space) return;
           space_ = *space;
           context_.disk_full =
@@ -286,10 +288,12 @@ class RunningNode final : public Node, ControlLink::Host {
   }
 
   void CountSetAside() {
+    if (std::exchange(counting_, true)) return;
     runtime_.Compute(
         Pool::kCopy,
         [&disk = runtime_.disk()] { return disk.List(kSetAsideFolder).value_or(std::vector<std::string>()).size(); },
         life_.Bind([this, no_shard = holdings_.shards == 0](size_t files) {
+          counting_ = false;
           set_aside_files_ = files;
           counted_with_no_shard_ = no_shard;
         }));
@@ -332,6 +336,9 @@ class RunningNode final : public Node, ControlLink::Host {
   DiskSpace space_;
   Holdings holdings_;
   Ticker space_ticker_;
+  // One of each at a time, so that they do not pile up behind a disk that hangs.
+  bool measuring_ = false;
+  bool counting_ = false;
   size_t set_aside_files_ = 0;
   bool counted_with_no_shard_ = identity_.cluster_id == 0;  // A new node has never had one.
   Ticker set_aside_ticker_{runtime_, 2s, [this] { CountSetAside(); }};
