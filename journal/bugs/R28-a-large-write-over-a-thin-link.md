@@ -1,7 +1,5 @@
 # R28. One large write over a thin link costs its owner its shards
 
-**Still open.** No fix has been tried.
-
 **Found by** a model reading the project's records, and then shown on real processes.
 
 **How it showed** in 0.2.0. An owner that could send 40 Mbit/s was given one value of 15 MiB. That write got
@@ -11,8 +9,19 @@
 **Cause.** Every shard's records and the pings share one ordered lane, so all wait behind the value, and the late pings
 count as severe (`src/control/nodes/examiner.cc`).
 
-**A way to fix it.** Send large records in pieces that others can pass, and let a write wait while its record makes
-progress.
+**Fix.** A record over 1 MiB goes on the bulk lane, which is a connection of its own (`src/log/detours.cc`). Every release takes log frames on either lane.
 
-**Test.** `test_a_large_write_over_a_thin_link_costs_its_owner_only_time`, in `tests/known/test_links.py`. It is
-expected to fail.
+- A follower that sees a gap fetches the record, which would send it twice, and on the live lane. So until it has arrived, the shard's later records follow it there. Confirmations
+  of reads stay on the live lane, and leave the large record out of their position. An empty fetch behind the record tells when it has arrived.
+- The write waits for as long as its record moves. Other writes to that one shard keep their deadlines, and are refused with `-OVERLOADED` in place of `-CLUSTERDOWN`.
+  A batch that holds a versioned deletion gets no extra time, since the version's life allows only twice `request_timeout` for the commit.
+- The node leaves out up to 30 s of late pings after a large record (`src/roles/burst_allowance.h`).
+
+**What failed.** The other lane alone passed in the simulator, where each connection has its own rate, and failed on real processes. Three full connections kept the
+kernel's queue so long that pings on the live lane took 163 ms, and the node was named `slow-link` all the same. Sending the record in pieces would not have emptied that queue either,
+and 0.2.0 could not have read them.
+
+**Test.** `SlowTransfers.ALargeWriteHoldsUpNoOtherShardAndNoRead`, `ADeletionIsNotAcknowledgedLateForTravellingWithALargeValue` and `ALargeWriteDoesNotMakeItsOwnerSlowButALinkThatStaysSlowDoes`.
+
+**Cost.** Large records share their lane with file copies. On a node that writes such records, a link that is slow but not flooded is named up to 30 s later. A follower
+that has missed a large record still fetches it on the live lane. Speed was not measured.

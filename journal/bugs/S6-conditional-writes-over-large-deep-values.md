@@ -1,7 +1,5 @@
 # S6. Conditional writes over large deep values take gigabytes on every holder
 
-**Still open.** No fix has been tried.
-
 **Found by** a model testing what one client can do to a node.
 
 **How it showed** in 0.2.0. A pipeline of 12 kB, with 200 `SET IFEQ` on deep values of 16 MiB, took 1 to 2.3 GiB on each
@@ -11,8 +9,26 @@ concerns values in the top.
 **Cause.** The owner starts all of a pipeline's lookups at once (`src/roles/write/write_queue.cc`), and holders have no
 budget for reads under way (S5).
 
-**A way to fix it.** Bound the lookups under way, and give holders the budget of S5. `SET GET` and counters share this
-path.
+**Fix.** This is the design that the other bugs of unbounded reads share. Nobody knows the size of an answer before its keys are found, so nothing can
+be reserved for it. But a table holds each value's size beside its key.
 
-**Test.** `test_a_run_of_conditional_writes_over_large_deep_values_stays_within_the_memory_formula`, in
-`tests/known/test_large_requests.py`. It is expected to fail.
+- A query names its *room* (`src/store/room.h`): 8 KiB for each key at first, and 256 KiB for a batch. A search leaves values that don't fit unread, and
+  marks their rows as withheld. The asker then knows exactly what it needs, and asks again.
+- A conditional write asks again only when it is first in its lane. So a pipeline finds all its small values in one round trip, and reads large ones one at a time.
+- `ByteBudget` is a line of reservations with deadlines. An owner or backup reserves a large room from 64 MiB, and so does the holder.
+- Each read has an id, and a holder does not begin one that is under way. Before, a slow read was run again every 200 ms.
+
+Two more places had no bound, and were found by reading. A pipeline that compares one *uncommitted* value of 16 MiB copied it once for each write, all in one turn of the loop;
+deciding now pauses after 16 MiB. And a commit copied its value once for each write that waited for that key; they now share one copy.
+
+**What was considered.** Reserving the worst case, 16 MiB for a key, would leave room for four reads at a time. Growing a reservation during the search
+needs a lock, and deadlocks when all searches are half done. Small rooms are not reserved on the asker at all, since the reads of one
+unreachable shard would then use up the budget and starve every other shard.
+
+**Test.** `LargeReads.APipelineOfConditionalWritesReadsEachValueOnceAndOneAtATime`, `ManyConnectionsShareOneBudgetAndAreRefusedInTime` and
+`WritesThatEachCompareOneUncommittedValueAreSpreadOverTurns`; `Reads.ASlowReadIsRunOnceOnEachHolder`; `Budgets.*`. On real processes,
+`test_requests_at_the_limits_over_deep_values` in `tests/ops/test_memory.py`.
+
+**Cost.** A value over 256 KiB, or one of a batch whose values pass that, takes a second round trip. The effect on throughput was not measured. Many connections that
+all need large values can now get `-OVERLOADED`, where they used to exhaust the memory. Queries, rows and answers have new last fields, which 0.2.0 ignores: a holder of that
+release is as unbounded as before.

@@ -1,5 +1,7 @@
 """A node's memory stays within the formula of docs/memory.md."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 import redis
 
@@ -43,3 +45,36 @@ def test_memtables_of_tiny_writes(tmp_path, distinct_keys):
             connection.send_packed_command([b"*%d\r\n$4\r\nMSET\r\n" % (1 + 2 * keys_at_once), pairs])
             assert connection.read_response() == b"OK"
         assert_within_formula(cluster, settings, len(pairs))
+
+
+def test_requests_at_the_limits_over_deep_values(tmp_path):
+    """Their replies are tiny or come one at a time, but together they read gigabytes."""
+    settings = {"memtable_bytes": 32 * MIB, "cache_bytes": 16 * MIB, "hand_off_after": "1s"}
+    value, large = b"v" * (16 * MIB - 100), [f"{{a}}large{number}" for number in range(8)]
+    small = [f"{{a}}{number}" for number in range(65536)]
+    with Cluster(tmp_path / "cluster", settings, shards=2) as cluster:
+        node = redis.RedisCluster(cluster.host, cluster.port).get_node_from_key("{a}")
+        owner = redis.Redis(node.host, node.port)
+        for key in large:
+            owner.set(key, value)
+        for first in range(0, len(small), 4096):
+            owner.mset({key: b"v" * 1000 for key in small[first:first + 4096]})
+        cluster.wait_status(lambda status: status["deep_bytes"] > 0 and status["debt_bytes"] < MIB // 4)
+
+        def compare(keys, transaction=False):
+            """A machine that is busy with other work may refuse some as overload."""
+            pipeline = owner.pipeline(transaction=transaction)
+            for key in keys:
+                pipeline.execute_command("SET", key, "new", "IFEQ", "old")
+            try:
+                assert not any(pipeline.execute())
+            except redis.ResponseError as error:
+                assert "OVERLOADED" in str(error)
+
+        compare(large * 12)
+        with ThreadPoolExecutor(32) as clients:
+            list(clients.map(compare, [large[:2]] * 32))
+            list(clients.map(lambda keys: compare(keys, transaction=True), [large[:4]] * 8 + [small] * 2))
+        assert owner.exists(*large) == len(large)
+        assert owner.delete(*large) == len(large)
+        assert_within_formula(cluster, settings, 64 * MIB)

@@ -23,6 +23,19 @@ class Owner : public Script {
   std::string standby;
 };
 
+TEST_F(Owner, AStallThatEndedInAFailoverDoesNotMakeTheShardsReturnRefuseWrites) {
+  CutFromCluster(owner);
+  for (int i = 0; i < 3; ++i) ASSERT_NE(client.Run(Set("k", "stalled"), owner).error, "");
+  world.HealAll();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  ASSERT_NE(cluster.OwnerOf("k"), owner);
+  cluster.Stop(standby);
+  const Instant until = world.Now() + 30s;
+  std::string error = "MOVED";
+  while (error == "MOVED" && world.Now() < until) error = client.Run(Set("k", "back"), owner).error;
+  EXPECT_EQ(error, "");
+}
+
 TEST_F(Owner, WritesInFlightAtAPlannedMoveAllSucceed) {
   for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 3ms;
   std::map<std::string, size_t> errors;
