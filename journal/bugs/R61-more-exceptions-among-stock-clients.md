@@ -4,7 +4,7 @@
 
 | What showed | Cause | Now |
 |---|---|---|
-| redis-py 4.3.4 could fail inside itself when it read from backups | After `-MOVED` it patches one slot's list of nodes, and keeps an index into the old, longer one | With `reinitialize_steps=1` it fetches the whole map instead. The test that was skipped runs |
+| redis-py 4.3.4 could fail inside itself when it read from backups | After `-MOVED` it patches one slot's list of nodes, and keeps an index into the old, longer one | With `reinitialize_steps=1` it fetches the whole map instead. Without that, our test of a resize ends in an `IndexError`. The test that was skipped runs |
 | ioredis refuses a `pipeline()` whose keys have different backups | It compares whole lists of nodes, before it sends. A primary's shards do have different backups, and listing others would send reads to nodes that lack them | The manual says to keep one to a `{tag}` |
 | node-redis looks for a new owner only after 5 s | Its default | The manual's example has the setting; see [C3](C3-node-redis-in-an-orderly-stop.md) |
 | `redis-cli -c` drops a redirected transaction | It repeats only the command that was redirected | As before: an error, with nothing applied. Redirecting at the first queued command would have it run that outside the transaction |
