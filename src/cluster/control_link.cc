@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/enactment.h"
 #include "cluster/map_step.h"
 #include "cluster/reporter.h"
 
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kFoundersKeptFor = 1min;
 // One that is dropped is sent again, like one that is lost.
 constexpr size_t kMostHeldUpdates = 64;
+constexpr Duration kLongestTellingGap = 10s;
 
 template <class T>
 void SortUnique(std::vector<T>& items) {
@@ -39,6 +41,7 @@ class ControlLink::Impl {
     peers_.SetCluster(options_.cluster_id);
     peers_.SetDirectory([this](NodeId id) { return AddressOf(id); });
     peers_.On<MapUpdate>(life_.Bind([this](const Process&, const MapUpdate& update) { OnUpdate(update); }));
+    peers_.On<Enactment>(life_.Bind([this](const Process&, const Enactment& enactment) { OnEnactment(enactment); }));
     peers_.OnSuspicion(life_.Bind([this](NodeId node, bool) {
       if (std::ranges::binary_search(watched_, node)) reporter_.Hurry();
     }));
@@ -72,6 +75,7 @@ class ControlLink::Impl {
                      .kernel = options_.kernel,
                      .build = options_.build,
                      .version = options_.version};
+    StandInForLeader(check_in.report.shards);
     check_in.report.suspects.clear();
     for (const NodeId node : watched_) {
       if (peers_.Suspected(node)) {
@@ -85,6 +89,33 @@ class ControlLink::Impl {
     if (last.wants_epochs && last.rebuilding) check_in.founders = options_.founders;
     if (last.wants_map && !map_.shards.empty()) check_in.map = Bytes(Encode(MakeWholeStep(map_, version_)));
     return check_in;
+  }
+
+  // A move that the last leader began has stopped the old owner, so the new one must not wait for the next leader.
+  void StandInForLeader(const std::vector<ShardReport>& reports) {
+    if (!reporter_.Leaderless()) return enacted_.clear();
+    const Instant now = runtime_.Now();
+    for (KnownEpoch& ready : ReadyToEnact(map_, reports)) {
+      enacted_.push_back(std::move(ready));
+      enacted_at_ = tell_at_ = now;
+    }
+    if (enacted_.empty() || now < tell_at_) return;
+    tell_at_ = now + std::min<Duration>(now - enacted_at_, kLongestTellingGap);
+    Enactment enactment{options_.self, enacted_};
+    enactment.owner.up = true;
+    for (const auto& [id, node] : map_.nodes) peers_.Send(id, enactment);
+  }
+
+  void OnEnactment(const Enactment& enactment) {
+    if (!reporter_.Leaderless()) return;
+    std::vector<ShardId> changed = Enact(enactment, map_);
+    if (changed.empty()) return;
+    runtime_.Count("link.enacted", changed.size());
+    // No leader's steps follow from this map, so the next one sends its own whole.
+    version_ = {.term = runtime_.Random() | 1};
+    SortUnique(changed);
+    host_.OnMapChanged(changed);
+    WatchNeighbours();
   }
 
   void MoveTo(const std::string& machine) {
@@ -203,6 +234,9 @@ class ControlLink::Impl {
   ClusterMap map_;
   MapVersion version_;
   std::vector<MapUpdate> held_updates_;  // While the host stores its first contact.
+  std::vector<KnownEpoch> enacted_;      // By this node, since a leader last answered.
+  Instant enacted_at_;
+  Instant tell_at_;
   bool missed_update_ = false;
   bool forgetting_founders_ = false;
   std::vector<NodeId> watched_;  // Sorted.

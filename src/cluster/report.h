@@ -56,6 +56,7 @@ struct ShardReport {
   std::optional<CopyGaps> gaps;        // Release 0.2.0 leaves it out.
   std::vector<NodeId> former_holders;  // Their files are still needed, until the holders' are copied and verified.
   LogIndex commit = 0;                 // While it serves.
+  bool needs_no_record = false;  // It has opened, and any later epoch would find it even if etcd never heard of it.
 };
 
 struct HotTag {

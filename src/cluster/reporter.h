@@ -26,6 +26,8 @@ class Reporter {
   // Of the leader that answered last.
   uint64_t term() const { return last_reply_.term; }
   bool rebuilding() const { return last_reply_.rebuilding; }
+  // Whether no leader has answered for longer than an election takes.
+  bool Leaderless();
   ControlState control() { return Leaderless() ? ControlState::kDown : last_reply_.control; }
 
   void ReportSoon() { soon_.Request(); }
@@ -38,7 +40,6 @@ class Reporter {
   void OnAnswer(uint64_t sequence, Result<CheckInReply> reply);
   void OnMiss(const Redirect& redirect);
   void OnIntroduction(NodeId leader);
-  bool Leaderless();
   std::string Target() const;
 
   Runtime& runtime_;

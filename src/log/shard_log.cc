@@ -352,6 +352,7 @@ std::optional<ShardReport> ShardLog::Report() const {
   if (!leader_) return std::nullopt;
   ShardReport report{shard_, leader_->epoch(), ShardPhase::kSealing, leader_->epoch().number};
   if (leader_->opened()) report.phase = leader_->serving() ? ShardPhase::kServing : ShardPhase::kOpened;
+  report.needs_no_record = leader_->opened() && may_activate_alone_;
   if (context_.runtime.Now() - fed_ > kStarvedAfter)
     report.waiting_for = "a node that holds part of its log to come back";
   if (waiver_would_open_ && !leader_->opened()) {

@@ -11,25 +11,6 @@ from support.cluster import wait_until
 from support.held_syncs import HeldSyncs
 
 
-@known("H4", seconds=30)
-def test_shards_serve_when_the_leader_dies_in_a_planned_move(tmp_path, monkeypatch):
-    """The only controller dies just after it has proposed to give shards to a new write node. No node fails.
-
-    Syncs are held for that moment, so that the move can't end first."""
-    syncs = HeldSyncs(tmp_path, monkeypatch)
-    with Lab(tmp_path) as lab:
-        lab.write_to_every_shard()
-        syncs.hold_only(lab.nodes("write") + lab.nodes("backup"))
-        proposed = lab.events("control-1", "control.proposed")
-        lab.add("write")
-        wait_until(lambda: lab.events("control-1", "control.proposed") > proposed, what="a proposal")
-        time.sleep(0.3)
-        lab.kill("control-1")
-        syncs.hold_only([])
-        refused = lab.refused_writes(20)
-        promised(not refused, f"20 s after the controller died, with every node up, writes get {tally(refused)}")
-
-
 def container(lab, host_name, boot_id):
     """A launcher that gives a process its own host name, on the kernel with this boot id."""
     (lab.dir / boot_id).write_text(boot_id)

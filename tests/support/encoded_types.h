@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "cluster/cluster_clock.h"
+#include "cluster/enactment.h"
 #include "cluster/map_step.h"
 #include "cluster/trial.h"
 #include "cluster/verify.h"
@@ -35,7 +36,7 @@ using EncodedTypes = std::tuple<
     control::ClusterRecord, control::NodeRecord, control::ShardRecord, control::Election::Claim,
     // Messages.
     Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, Echo, PingFor, LinkTrial,
-    control::AdminRequest, control::AskBuild, control::OutOfReach, Introduction, AskAllegiance,
+    control::AdminRequest, control::AskBuild, control::OutOfReach, Introduction, Enactment, AskAllegiance,
     LogFrame, Seal, FetchRecords, AskStanding, AskReached, AskSuccessors, CallRoll,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
     deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,

@@ -70,6 +70,30 @@ TEST_P(MidMove, APowerCutLosesNothingAndTheMoveEnds) {
   EXPECT_GT(cluster.node(taker)->Report().shards_kept, 0);
 }
 
+class MidMoveWithNoController : public MidMove {};
+
+TEST_P(MidMoveWithNoController, EveryShardServesAndOthersRedirect) {
+  const auto [role, change, step, victim] = GetParam();
+  Workload workload(cluster);
+  world.RunFor(3s);
+  const std::string taker = change == Change::kJoin ? cluster.Add(role) : "";
+  if (change == Change::kDrain) cluster.admin().Remove(cluster.Nodes(role).front(), [](const auto& /*removal*/) {});
+  ASSERT_TRUE(RunUntil(step, role, taker));
+  cluster.host("control-1").CutPower();
+  world.RunFor(8s);
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+    for (const std::string& node : cluster.Nodes(Role::kWrite)) {
+      if (cluster.node(node)->map().shards.empty()) continue;
+      const std::string key = cluster.TagIn(shard);
+      EXPECT_EQ(client.Insist(Set(key, "v"), 1s, node).error, node == cluster.OwnerOf(key) ? "" : "MOVED")
+          << shard << " at " << node;
+    }
+  }
+  world.RunFor(5s);
+  Start("control-1");
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
 std::string NameOf(const testing::TestParamInfo<Case>& info) {
   const auto word = [](auto value, std::vector<const char*> words) { return words.at(static_cast<size_t>(value)); };
   const auto [role, change, step, victim] = info.param;
@@ -84,6 +108,12 @@ INSTANTIATE_TEST_SUITE_P(Each, MidMove,
                                           testing::Values(Step::kProposed, Step::kOpened, Step::kActivated,
                                                           Step::kCopying),
                                           testing::Values(Victim::kGiver, Victim::kTaker, Victim::kController)),
+                         NameOf);
+INSTANTIATE_TEST_SUITE_P(Each, MidMoveWithNoController,
+                         testing::Combine(testing::Values(Role::kWrite, Role::kBackup),
+                                          testing::Values(Change::kJoin, Change::kDrain),
+                                          testing::Values(Step::kOpened, Step::kActivated),
+                                          testing::Values(Victim::kController)),
                          NameOf);
 
 }  // namespace

@@ -1,0 +1,43 @@
+#include "cluster/enactment.h"
+
+#include <algorithm>
+
+namespace tercet {
+
+std::vector<KnownEpoch> ReadyToEnact(const ClusterMap& map, const std::vector<ShardReport>& reports) {
+  std::vector<KnownEpoch> ready;
+  for (const ShardReport& report : reports) {
+    if (!report.needs_no_record) continue;
+    const ShardEntry& entry = map.shards.at(report.shard);
+    const std::optional<Proposal>& proposal = entry.proposal;
+    if (entry.active && proposal && proposal->next.epoch == report.epoch && proposal->waiver == Waiver::kNone) {
+      ready.push_back({report.shard, proposal->next});
+    }
+  }
+  return ready;
+}
+
+std::vector<ShardId> Enact(const Enactment& enactment, ClusterMap& map) {
+  std::vector<ShardId> changed;
+  for (const auto& [shard, next] : enactment.epochs) {
+    if (shard >= map.shards.size() || !next.WellFormed()) continue;
+    ShardEntry& entry = map.shards[shard];
+    if (!entry.active || entry.active->epoch >= next.epoch) continue;
+    std::vector<Process> servers = entry.active->backups;
+    servers.push_back(entry.active->owner());
+    for (const Process& server : servers) {
+      if (!Contains(entry.former_nodes, server.node)) entry.former_nodes.push_back(server.node);
+    }
+    std::erase_if(entry.former_nodes, [&placement = next](NodeId node) { return placement.Serves(node); });
+    std::erase_if(entry.readers, [&placement = next](NodeId node) { return !Names(placement.backups, node); });
+    if (entry.proposal && entry.proposal->next.epoch <= next.epoch) entry.proposal.reset();
+    entry.active = next;
+    changed.push_back(shard);
+  }
+  if (changed.empty()) return changed;
+  map.nodes.insert_or_assign(enactment.owner.process.node, enactment.owner);
+  ++map.version;
+  return changed;
+}
+
+}  // namespace tercet
