@@ -6,9 +6,6 @@ import time
 
 from known.lab import Lab
 from known.marks import known, promised
-from known.wire import tally
-from support.cluster import wait_until
-from support.held_syncs import HeldSyncs
 
 
 def container(lab, host_name, boot_id):
