@@ -16,5 +16,4 @@ other three, which had their needs, to pass.
 
 **Cost.** `.ci/run` now needs root, `/dev/net/tun` and `micromamba`.
 
-**What is left.** Two skips do not depend on the machine, and stay: backup reads through redis-py 4.3, which can fail
-inside itself (R61), and one C++ test under UBSan, which the release build runs.
+**What is left.** One skip does not depend on the machine, and stays: a C++ test under UBSan, which the release build runs.

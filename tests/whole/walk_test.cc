@@ -185,7 +185,7 @@ TEST_F(Walks, KeysStopRepeatingOnceNoWalkCanNeedIt) {
   Walk(cluster.Nodes(Role::kWrite));
   EXPECT_GT(seen.size(), stored.size());
   seen.clear();
-  world.RunFor(kLongestWalk + 10s);
+  world.RunFor(kLongestWalk);
   Client later(cluster);
   walker = &later;
   Walk(cluster.Nodes(Role::kWrite));
