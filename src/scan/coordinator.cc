@@ -30,10 +30,10 @@ class ScanCoordinator::Impl {
     const auto place = scans_.emplace(scans_.end());
     place->emplace(shared_, std::move(query), [this, place, done = std::move(done)](Result<Answer> answer) mutable {
       scans_.erase(place);
-      StartMore();
+      StartMore(true);
       done(std::move(answer));
     });
-    StartMore();
+    StartMore(false);
   }
 
   void ReadThroughOwner(scan::ReadShard read, AnswerCallback done) {
@@ -60,10 +60,10 @@ class ScanCoordinator::Impl {
                        Lane::kBulk);
   }
 
-  void StartMore() {
+  void StartMore(bool waited) {
     auto scan = scans_.begin();
     for (size_t i = 0; i < kMostRunning && scan != scans_.end(); ++i, ++scan) {
-      if (!(*scan)->started()) (*scan)->Start();
+      if (!(*scan)->started()) (*scan)->Start(waited);
     }
   }
 

@@ -73,9 +73,10 @@ Gathering::Gathering(Coordination& shared, Query query, AnswerCallback done)
   }));
 }
 
-void Gathering::Start() {
+void Gathering::Start(bool waited) {
   started_ = true;
-  last_error_ = {Code::kTimeout, "the owners were too slow"};
+  // One that has spent its time behind others is overloaded, unless those were held up.
+  if (!waited || shared_.obstacle) last_error_ = {Code::kTimeout, "the owners were too slow"};
   shared_.runtime.Post(life_.Bind([this] { Begin(); }));
 }
 
@@ -119,11 +120,15 @@ Result<NodeId> Gathering::SourceOf(ShardId shard) {
 template <class M>
 void Gathering::Ask(NodeId node, M request, Lane lane, Duration patience, std::shared_ptr<Responder<M>> done) {
   if (!*done) return;
-  shared_.peers.Call(node, request, shared_.settings.request_timeout,
-                     attempt_life_.Bind([done](Result<typename M::Reply> reply) {
-                       if (*done) std::exchange(*done, nullptr)(std::move(reply));
-                     }),
-                     lane);
+  shared_.peers.Call(
+      node, request, shared_.settings.request_timeout,
+      attempt_life_.Bind([this, node, lane, done](Result<typename M::Reply> reply) {
+        // The node has just answered on the live lane. If it is gone now, the next attempt finds out.
+        if (lane == Lane::kBulk && !reply && reply.error().code == Code::kTimeout && !shared_.peers.Suspected(node))
+          reply = Fail(Code::kOverloaded, "a node's reads were too slow");
+        if (*done) std::exchange(*done, nullptr)(std::move(reply));
+      }),
+      lane);
   shared_.runtime.After(patience, attempt_life_.Bind([=, this, request = std::move(request)]() mutable {
     if (*done) shared_.runtime.Count("scan.question_repeated");
     Ask(node, std::move(request), lane, 2 * patience, done);
@@ -205,7 +210,12 @@ void Gathering::AskSurvey() {
     PartyOf(sources_, *source).shards.push_back(shard);
   }
   AskAll(
-      sources_, Lane::kBulk, [this](const Party& source) { return reach_->Request(source.shards); },
+      sources_, Lane::kBulk,
+      [this](const Party& source) {
+        Survey survey = reach_->Request(source.shards);
+        survey.id = shared_.runtime.Random() | 1;
+        return survey;
+      },
       [this](const Party& source, Survey::Reply reply) {
         survey_stopped_ |= reply.stopped;
         return reach_->Add(source.shards, std::move(reply));

@@ -51,7 +51,7 @@ class Gathering {
   Gathering(Coordination& shared, Query query, AnswerCallback done);
 
   // The deadline runs from construction, started or not.
-  void Start();
+  void Start(bool waited);
   bool started() const { return started_; }
 
  private:

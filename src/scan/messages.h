@@ -55,6 +55,7 @@ struct Survey {
   uint32_t limit = 0;  // For each part.
   std::vector<Part> parts;
   bool may_stop = false;
+  uint64_t id = 0;  // Unless zero, a repeat is dropped while the first copy is at work.
 };
 
 // One read of a scan: a tag's share of the range, or all of the range in one shard.

@@ -32,8 +32,13 @@ ScanReader::ScanReader(Runtime& runtime, Peers& peers, ScanSource& source, Callb
 }
 
 void ScanReader::Survey(scan::Survey survey, Responder<scan::Survey> respond) {
-  // Each survey holds a copy of the token, so one that its host drops is counted out too.
-  if (static_cast<size_t>(survey_token_.use_count()) > scan::kMostUnderWay) return respond(scan::TooManyScans());
+  // Each survey holds its id, so one that its host drops is counted out too.
+  std::erase_if(surveys_, [](const auto& id) { return id.expired(); });
+  if (survey.id != 0 && std::ranges::any_of(surveys_, [&survey](const auto& id) { return *id.lock() == survey.id; }))
+    return;
+  if (surveys_.size() >= scan::kMostUnderWay) return respond(scan::TooManyScans());
+  const auto id = std::make_shared<uint64_t>(survey.id);
+  surveys_.push_back(id);
   const size_t count = survey.parts.size();
   auto reply = std::make_shared<scan::Survey::Reply>();
   reply->parts.resize(count);
@@ -57,10 +62,9 @@ void ScanReader::Survey(scan::Survey survey, Responder<scan::Survey> respond) {
                    done({});
                  });
   };
-  scan::FanOut(count, life_.Bind(std::move(read)),
-               [reply, token = survey_token_, respond = std::move(respond)](Result<> result) mutable {
-                 respond(result.map([&reply] { return std::move(*reply); }));
-               });
+  scan::FanOut(count, life_.Bind(std::move(read)), [reply, id, respond = std::move(respond)](Result<> result) mutable {
+    respond(result.map([&reply] { return std::move(*reply); }));
+  });
 }
 
 void ScanReader::Pin(scan::Pin request, uint64_t ticket, Responder<scan::Pin> respond) {

@@ -56,8 +56,8 @@ class ScanReader {
   ScanSource& source_;
   uint64_t merge_bytes_ = 0;
   scan::LastWords<scan::Fetch::Reply> ended_;
-  std::map<uint64_t, Pins> pins_;  // By attempt.
-  std::shared_ptr<char> survey_token_ = std::make_shared<char>();
+  std::map<uint64_t, Pins> pins_;                 // By attempt.
+  std::vector<std::weak_ptr<uint64_t>> surveys_;  // The ids of those under way.
   Lifetime life_;
 };
 
