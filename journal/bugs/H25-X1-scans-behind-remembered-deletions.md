@@ -23,7 +23,16 @@ Reading the dead ranges as the only record of progress showed three more ways to
 The skip is the delicate part. A dead range is true now, but the scan reads an older position. A key that was live then and is not now has been deleted since,
 so each scan keeps the bounds of the deletions after its pin, and skips only outside them.
 
+The first version passed both cases and then failed a harder trial: ten clients scanning past 6 million deletions in 32 shards, with a `request_timeout` of 100 ms, on a busy machine.
+
+| What happened | Now |
+|---|---|
+| All three holders were found down. Each tries a range on its loop first, and hundreds of steps arrived together, each too long for it. | After eight such tries in a turn, ranges go straight to the workers. Repeats of a survey under way are dropped. |
+| Five rounds of tries got no answer. All ten took the first step of each shard, and those queued past the timeout. | A dead range remembers that it is unfinished, so even a first step is shared. The second round was answered. |
+| The error was `-CLUSTERDOWN`. | A survey or fetch that times out at a node that has just answered is an overload. |
+
 **Tests.** `Steps.ScansThatRunOutOfTimeStillPassAnyRunOfDeletions`, `ScansThatMeetOneRunOfDeletionsPassItOnce`,
+`ScansThatTryAgainTogetherShareTheirFirstStep`, `Reads.AHolderTriesFewLongRangesInOneTurnOfItsLoop`,
 `AScanDoesNotSkipAKeyThatWasDeletedAfterItsPin`, `AReadThatMayStopShortSaysWhereToGoOn` and `Scans.WalksGoOnWhereAReadStoppedShort`. Both first cases pass on real processes.
 
 **Cost.** Each write is compared with up to 16 dead ranges, not 8. A scan of one tag now has the same time limit as one across shards. Not measured.

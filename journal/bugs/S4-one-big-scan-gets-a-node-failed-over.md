@@ -30,6 +30,9 @@ served whole and the longest `PING` took 0.01 to 0.04 s. Clusters with owners, h
 as before. Speed was not measured. Pins live twice as long if their coordinator dies. `Query`, `Row`, `Survey` and `Fetch` gain fields that 0.2.0 ignores; it then answers
 whole, as the new code allows.
 
+**What is left.** Large scans share the loop evenly, so many at once can all run out of time: one scan of 2.5 million keys took 3.4 s on a busy machine, and thirty together all got
+`-OVERLOADED` after 6 s. No node was found down, and the owner peaked at 220 MiB. A holder keeps a replaced tree for at most 2 s, so a hand-off during a longer scan makes it start again.
+
 **Tried and dropped.**
 
 - A limit on a reply's rows would have been ten lines, but replies of up to 64 MiB are promised.

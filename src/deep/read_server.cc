@@ -20,6 +20,9 @@ constexpr uint64_t kQueryBudget = 80 * kMiB;  // The largest message leaves room
 constexpr uint64_t kSmallBudget = 48 * kMiB;
 constexpr uint64_t kLargeBudget = 64 * kMiB;
 constexpr Duration kAskOthersAfter = 100ms;
+// A range proves too long for the loop only after up to a millisecond there. Past this many, the turn's others go
+// straight to the workers.
+constexpr size_t kMostLongRanges = 8;
 
 bool NeedsDisk(const Result<Answer>& answer) { return !answer && answer.error().code == Code::kWouldBlock; }
 bool IsDiskFault(const Error& error) { return error.code == Code::kCorrupt || error.code == Code::kIo; }
@@ -133,10 +136,11 @@ void ReadServer::Run(const std::shared_ptr<Request>& request) {
   if (!Reserve(request, cold)) return;
   request->cold = cold.size();
   for (ColdSearch& search : cold) {
-    auto attempt = [request, i = search.index, tree = std::move(search.tree)](Io io) {
+    auto attempt = [this, request, i = search.index, tree = std::move(search.tree)](Io io) {
       request->answers[i].ask_alone = request->full();
       if (request->answers[i].ask_alone) return true;
-      Result<Answer> result = tree->Read(request->queries[i].query, io);
+      const Query& query = request->queries[i].query;
+      Result<Answer> result = io.blocking ? tree->Read(query, io) : TryOnLoop(*tree, query, io);
       if (NeedsDisk(result)) return false;
       request->Set(i, std::move(result));
       return true;
@@ -160,8 +164,8 @@ std::vector<ReadServer::ColdSearch> ReadServer::ReadFromMemory(Request& request)
       continue;
     }
     Misses misses(PieceBytes(query));
-    Result<Answer> answer =
-        runtime_.Chaos("deep.read_on_worker") ? Fail(Code::kWouldBlock, {}) : (*tree)->Read(query, {.misses = &misses});
+    Result<Answer> answer = runtime_.Chaos("deep.read_on_worker") ? Fail(Code::kWouldBlock, {})
+                                                                  : TryOnLoop(**tree, query, {.misses = &misses});
     if (NeedsDisk(answer)) {
       cold.push_back({i, std::move(*tree), std::move(misses)});
     } else {
@@ -169,6 +173,16 @@ std::vector<ReadServer::ColdSearch> ReadServer::ReadFromMemory(Request& request)
     }
   }
   return cold;
+}
+
+Result<Answer> ReadServer::TryOnLoop(const Tree& tree, const Query& query, Io io) {
+  if (query.range && long_ranges_ >= kMostLongRanges) return Fail(Code::kWouldBlock, {});
+  Result<Answer> answer = tree.Read(query, io);
+  if (query.range && NeedsDisk(answer) && io.misses->pending() == 0) {
+    runtime_.Count("deep.long_ranges_tried");
+    if (long_ranges_++ == 0) runtime_.After({}, life_.Bind([this] { long_ranges_ = 0; }));
+  }
+  return answer;
 }
 
 bool ReadServer::Reserve(const std::shared_ptr<Request>& request, const std::vector<ColdSearch>& cold) {

@@ -42,6 +42,7 @@ class ReadServer {
   void Run(const std::shared_ptr<Request>& request);
   // Returns the searches that memory can't finish.
   std::vector<ColdSearch> ReadFromMemory(Request& request);
+  Result<Answer> TryOnLoop(const Tree& tree, const Query& query, Io io);
   // Returns whether the request may go on now. If not, it is run again or refused.
   bool Reserve(const std::shared_ptr<Request>& request, const std::vector<ColdSearch>& cold);
   void Conclude(const std::shared_ptr<Request>& request);
@@ -59,6 +60,7 @@ class ReadServer {
   ByteBudget small_;
   ByteBudget large_;
   std::set<ReadId> under_way_;
+  size_t long_ranges_ = 0;  // That have been tried in this turn of the loop.
   ColdReads cold_;
   Lifetime life_;
 };

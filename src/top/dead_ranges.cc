@@ -47,8 +47,8 @@ std::shared_ptr<DeadRanges::Watch> DeadRanges::BeginWatch(const KeyRange& range,
   return watch;
 }
 
-void DeadRanges::Learn(const KeyRange& range, const Watch& watch, bool took_steps) {
-  Dead learned{Overlap(range, watch.range), watch.reverse, took_steps};
+void DeadRanges::Learn(const KeyRange& range, const Watch& watch, Run run) {
+  Dead learned{Overlap(range, watch.range), watch.reverse, run != Run::kInOneStep, run == Run::kUnfinished};
   for (const std::string& key : watch.written) {
     if (learned.range.Contains(key)) CutAt(learned.range, key, watch.reverse);
   }
@@ -76,6 +76,12 @@ std::optional<KeyRange> DeadRanges::Ahead(const KeyRange& unread, const Watch& w
     if (!watch.deleted || IsEmpty(Overlap(gap, *watch.deleted))) return gap;
   }
   return std::nullopt;
+}
+
+bool DeadRanges::UnfinishedAt(std::string_view bound, bool reverse) const {
+  return std::ranges::any_of(dead_, [bound, reverse](const Dead& dead) {
+    return dead.unfinished && dead.reverse == reverse && ScanPlace::Of(dead.range, !reverse).key == bound;
+  });
 }
 
 bool DeadRanges::UnderWay(std::string_view bound, bool reverse) const {

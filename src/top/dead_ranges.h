@@ -28,15 +28,19 @@ class DeadRanges {
     void Pass(const std::string& key);
   };
 
+  // How a scan has passed a run of tombstones.
+  enum class Run : uint8_t { kInOneStep, kInSteps, kUnfinished };
+
   // Starts to watch the range of a scan, for as long as the result is held.
   std::shared_ptr<Watch> BeginWatch(const KeyRange& range, bool reverse);
-  // Notes that `range` had no live key when `watch` began. One that `took_steps` is not pushed out by those that did
-  // not.
-  void Learn(const KeyRange& range, const Watch& watch, bool took_steps);
+  // Notes that `range` had no live key when `watch` began. One that took steps is not pushed out by the others.
+  void Learn(const KeyRange& range, const Watch& watch, Run run);
   // What is left of `range` without the dead ranges, in the order of the keys.
   std::vector<KeyRange> Rest(const KeyRange& range);
   // A range that holds the start of `unread`, in the direction of the scan, and had no live key when `watch` began.
   std::optional<KeyRange> Ahead(const KeyRange& unread, const Watch& watch) const;
+  // Whether a long dead range ends at this bound only because a step did.
+  bool UnfinishedAt(std::string_view bound, bool reverse) const;
   // Whether a scan is digging at this bound.
   bool UnderWay(std::string_view bound, bool reverse) const;
 
@@ -47,6 +51,7 @@ class DeadRanges {
     KeyRange range;
     bool reverse = false;  // A write that lands in it cuts off the end that a scan in this direction comes to last.
     bool took_steps = false;
+    bool unfinished = false;
   };
 
   std::vector<Dead> dead_;  // Disjoint, the oldest first.

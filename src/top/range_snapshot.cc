@@ -109,6 +109,8 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
         stretches_(lower_.dead->Rest(*query_.range)) {
     if (!query_.reverse) std::ranges::reverse(stretches_);
     NextStretch();
+    const Pages* next = Next();
+    digging_ = next != nullptr && passed_many() && lower_.dead->UnfinishedAt(next->place().key, query_.reverse);
   }
 
   void Read(AnswerCallback done) {
@@ -225,7 +227,9 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
       gap = RangeFrom(gap, std::move(bound), !query_.reverse);
     }
     runtime_.Count("top.dead_range_noted");
-    lower_.dead->Learn(gap, *watch_, digging_ && rows_.empty());
+    using Run = DeadRanges::Run;
+    const Run run = next && !next->is_row ? Run::kUnfinished : digging_ ? Run::kInSteps : Run::kInOneStep;
+    lower_.dead->Learn(gap, *watch_, rows_.empty() ? run : Run::kInOneStep);
   }
 
   // The top has nothing more, as is usual, so the page need not be copied.

@@ -46,6 +46,21 @@ TEST_F(Reads, AReplacedTreeAnswersForAMomentAndThenTheReadIsStale) {
   EXPECT_EQ(Get(10, 15).error().code, Code::kStale);
 }
 
+TEST_F(Reads, AHolderTriesFewLongRangesInOneTurnOfItsLoop) {
+  ASSERT_TRUE(rig_.HandOff(rig_.Values(1000, 3000, 8)));
+  const Query query{.range = KeyRange{}, .keys_only = true, .step = StepSize{kMiB, true}};
+  ASSERT_TRUE(rig_.Await(reader_, query, rig_.committed().covered, UINT64_MAX));
+  const uint64_t before = rig_.world.counter("deep.long_ranges_tried");
+  size_t rows = 0;
+  for (int i = 0; i < 30; ++i) {
+    reader_(query, rig_.committed().covered, UINT64_MAX,
+            [&rows](Result<Answer> page) { rows += page.value().rows.size(); });
+  }
+  ASSERT_TRUE(rig_.world.RunUntil([&] { return rig_.world.counter("deep.long_ranges_tried") > before; }, 1s));
+  EXPECT_LE(rig_.world.counter("deep.long_ranges_tried") - before, 8U);
+  EXPECT_TRUE(rig_.world.RunUntil([&rows] { return rows == 30 * 4000U; }, 10s));
+}
+
 TEST_F(Reads, NoHolderAnswersFromATreeThatIsTooOld) { EXPECT_EQ(Get(11, 20).error().code, Code::kUnavailable); }
 
 TEST_F(Reads, AFrozenMergeNodeDelaysOneReadAndIsThenAvoided) {

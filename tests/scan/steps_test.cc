@@ -86,6 +86,21 @@ TEST(ScanSteps, OwnersStopReadingWhenTheScanHasRunOutOfTime) {
   EXPECT_FALSE(cluster.AnyPins());
 }
 
+TEST(ScanSteps, ScansThatRunOutOfTimeOnSlowReadsAreNotCalledAnOutage) {
+  Cluster cluster(1, 4);
+  Fill(cluster, 4, 10, 1);
+  cluster.List();
+  for (FakeOwner& owner : cluster.owners) owner.step_time = 2s;
+  int overloaded = 0;
+  for (int i = 0; i < 30; ++i) {
+    cluster.owners[0].coordinator.Gather(kEverything, [&overloaded](const Result<Answer>& answer) {
+      overloaded += !answer && answer.error().code == Code::kOverloaded ? 1 : 0;
+    });
+  }
+  cluster.world.RunFor(10s);
+  EXPECT_EQ(overloaded, 30);
+}
+
 TEST(ScanSteps, ANodeThatKnowsNoStepsGetsAllRowsAtOnce) {
   Cluster cluster(1, 1, 2);
   const Model model = Fill(cluster, 3, 1000, 1000);

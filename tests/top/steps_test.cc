@@ -174,6 +174,16 @@ TEST_P(Steps, ScansThatMeetOneRunOfDeletionsPassItOnce) {
   EXPECT_LT(searches, 40);
 }
 
+TEST_P(Steps, ScansThatTryAgainTogetherShareTheirFirstStep) {
+  FillWithDeletions();
+  Query query = Page(1);
+  query.range = RangePast({}, Key(0), GetParam());
+  ASSERT_TRUE(Await(Begin(*Pin(query), StepSize{kStepBytes, true})));
+  for (int i = 0; i < 10; ++i) Begin(*Pin(query), StepSize{kStepBytes, true});
+  node.world.RunFor(1s);
+  EXPECT_EQ(searches, 2);
+}
+
 TEST_P(Steps, AScanDoesNotSkipAKeyThatWasDeletedAfterItsPin) {
   FillWithDeletions();
   shard.Write({{Key(kDeleted / 2), "middle"}});
