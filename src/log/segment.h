@@ -64,7 +64,6 @@ struct SegmentScan {
   uint32_t end = 0;           // Of the last good chunk.
   uint32_t previous_end = 0;  // As its chunks state it.
   bool damaged = false;       // It has a fault that a torn write can't explain.
-  bool torn = false;          // Only for version 1: a last chunk was begun, and is not whole.
   bool reusable = false;      // If a write over its old sectors is torn, none of them will look damaged.
 };
 

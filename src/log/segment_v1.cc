@@ -71,7 +71,6 @@ std::optional<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, 
   const auto last = LoadRaw<ChunkHeader>(rest.data());
   if (!BelongsAt(last, segment, end) || SoundChunkAt(end, rest)) return scan;
   if (!scan) scan = {.version = kVersion};
-  scan->torn = true;
   scan->damaged |= !LacksASector(last, rest);
   return scan;
 }

@@ -146,7 +146,6 @@ Result<bool> Wal::Recover(bool used, RecordSink on_record) {
     segments_[id].damaged = scan->damaged || (listed->ends.contains(id) && scan->end < listed->ends.at(id));
     segments_[id].reusable = scan->reusable;
     if (scan->version == v1::kVersion) last_of_version_1_ = id;
-    left_whole_by_first_release_ = scan->version == v1::kVersion && !scan->torn;
     if (last != 0 && last == id - 1 && segments_[last].end < scan->previous_end) segments_[last].damaged = true;
     last = id;
   }

@@ -29,8 +29,6 @@ class Wal {
   // and its bytes last only for the call.
   // Returns whether records that had been synced may be missing. `used` says that an earlier process had a log here.
   Result<bool> Recover(bool used, RecordSink on_record);
-  // Whether Recover found a log that release 0.1.0 wrote last, with no torn write at its end.
-  bool left_whole_by_first_release() const { return left_whole_by_first_release_; }
   // Syncs nothing more. `done` runs once the list of segments has the log's exact end, if that can be saved.
   void Close(Task done);
 
@@ -111,7 +109,6 @@ class Wal {
   bool beat_set_ = false;
   bool writing_ = false;
   bool full_ = false;
-  bool left_whole_by_first_release_ = false;
   bool closed_ = false;
   Task on_closed_;
   bool retiring_ = false;

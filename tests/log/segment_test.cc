@@ -197,9 +197,7 @@ TEST_F(LogEnd, ABadLastChunkOfVersionOneIsDamageUnlessASectorOfItIsMissing) {
     }
     EXPECT_FALSE(FindsDamageAfter(image, [last](std::string& file) { file.resize(last + 1024); }));
     EXPECT_FALSE(FindsDamageAfter(image, [last](std::string& file) { file.replace(last + 512, 512, 512, '\0'); }));
-    EXPECT_FALSE(store->wal().left_whole_by_first_release());
     EXPECT_FALSE(FindsDamageAfter(image, [](std::string&) {}));
-    EXPECT_TRUE(store->wal().left_whole_by_first_release());
   }
 }
 
