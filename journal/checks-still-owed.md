@@ -8,20 +8,15 @@ had been given as times of day, and ran nothing. A deadline should count from th
 ## Changed tests
 
 Models that did not write them read the changed tests of the log, the client protocol, status, zones and drains, without
-running them. These points are open, and the first two make seeds less strict:
+running them. These points are open, and the first makes seeds less strict:
 
-- The simulator's operator salvages whenever status names a member's lost disk, without checking that one was lost.
 - It sets `least_zones` to 1 on any refusal that names that setting, so a false refusal goes unseen.
-- The window and back-off of epoch changes (H1) have no test in the project that fails without them.
-- `Succession.RestartedMembersCountOnly...` lost one `!IsFenced` assertion.
 - `fleet_run.cc` believes status about missing deep files, and does not look at the disks.
-- The log's fuzz target does not reach a damaged list of segments.
 
 ## Leads
 
 These come from reading, and none has been tried.
 
-- An image of a running 0.1.0 node may pass for one that stopped in order, so D8 probably remains at that upgrade.
 - A segment that is moved out of `log/` keeps its link, and may take writes for about a second (X11).
 - A power cut with full disks may tear the lists of segments, which now counts as damage (X2).
 - On two machines, a death just after a change of leader may need an accepted loss.

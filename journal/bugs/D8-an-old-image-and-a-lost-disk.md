@@ -24,7 +24,7 @@ In each, someone else usually knew better, and nobody asked.
 
 It is compared by epoch first. What an earlier epoch reached says nothing against a later one, so a salvage needs no step that takes it back.
 
-**Tests.** `BothOnImages*` has one test for each party that may know, and for each kind of plain salvage. The four that rest on the leader were seen to fail with the report's position left out. In `models/epoch.pml`, `TWO_IMAGES` passes
+**Tests.** `BothOnImages*` has one test for each party that may know, and for each kind of plain salvage. Each was seen to fail with its party's word left out. In `models/epoch.pml`, `TWO_IMAGES` passes
 in 6 and 22 million states for two and three members, and `NO_BYSTANDER` gives this bug. The tests `OldImages.*` relied on a plain salvage that dropped known writes, so they now keep those who know out of reach.
 
 **Cost.** A varint in each shard's report, and one more write to etcd for a shard that can't fail over. After a restart of all members, one round trip, or a second if a holder is dead and not yet known to be. A restore of nodes beside a newer etcd
@@ -39,3 +39,4 @@ now needs `--accept-loss` even within one epoch. The fields are at the ends of t
 
 **What is left, and why.** Take a write that is on two disks, and that no report, backup or hand-off has told of, or whose witnesses have all gone back or are down. Once both disks are images from before it, every byte that can be read is as in a run in which
 the power failed before the write was sent. That run must serve with no operator, so no rule can refuse the one and not the other. A holder that was down and returns with a later manifest comes too late, and nothing reports that yet.
+`test_a_write_outlasts_old_images_that_nobody_can_contradict`, in `tests/known`, is expected to fail.

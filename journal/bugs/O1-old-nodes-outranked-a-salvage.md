@@ -30,4 +30,4 @@ acknowledging writes even when they could reach a merge node that knew of the sa
 That costs one message to each such holder while the control plane is down. The test is `OneShard.MembersThatWereOnlyCutOffStopOnceTheyReachAHolderThatKnowsOfTheSalvage`.
 
 **What is left, and why.** Two members that reach nobody who knows see just what they would see with the controllers and merge nodes down, and then they are promised to go on. Only a lease could stop them, and it would end that promise.
-So the runbook says to switch them off, and the seeds never leave an old owner running together with another member.
+So the runbook says to switch them off, and the seeds never leave an old owner running together with another member. `test_members_that_are_cut_off_take_no_write_after_a_salvage`, in `tests/known`, is expected to fail.
