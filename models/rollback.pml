@@ -3,7 +3,8 @@
  *
  * It leaves out the records, which epoch.pml covers, and so has room for three proposals after the first epoch. At any
  * time etcd may go back to the first. A step that never happens stands for a partition. One node may restart and find
- * that its memory of who sealed it makes no sense.
+ * that its memory of who sealed it makes no sense. An epoch whose witness can't vouch is one on two machines, which
+ * epoch.pml covers.
  *
  * Each -DNO_... flag takes one rule out, and must produce a counterexample.
  */

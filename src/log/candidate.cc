@@ -157,7 +157,7 @@ bool Candidate::AwaitsUsefulAnswer(const SealedEpoch& parent) const {
     return !parent.replies.contains(member.node) && node != nullptr && node->up &&
            !context_.peers.Suspected(member.node);
   };
-  if (!IsCertainToBeFound(parent) && std::ranges::any_of(parent.placement.members, awaited)) return true;
+  if (parent.placement.OnTwoMachines() && std::ranges::any_of(parent.placement.members, awaited)) return true;
   const Process& owner = parent.placement.owner();
   const bool alive = owner == context_.peers.self() || (proposal_.await_owner && !context_.peers.Suspected(owner.node));
   return alive && !parent.replies.contains(owner.node);

@@ -62,10 +62,17 @@ bool TwoMachinesSay(const SealedEpoch& sealed, const Claim& claim) {
   return std::ranges::any_of(saying, [&](const Process& party) { return party.machine != saying.front().machine; });
 }
 
+// A witness that can't vouch is as good as none.
+bool LacksThirdMachine(const SealedEpoch& sealed) {
+  const Process* witness = sealed.placement.witness();
+  return sealed.placement.OnTwoMachines() ||
+         (witness != nullptr && Says(sealed, *witness, std::not_fn(&SealReply::vouches)));
+}
+
 // Of only two machines, all the parties on one. They have every committed record, but a proposal may have sealed only
 // the other machine, so the controller must rule that out.
 bool OneOfTwoMachinesSays(const SealedEpoch& sealed, bool SealReply::*claim, Assurance needed) {
-  if (!sealed.placement.OnTwoMachines() || sealed.assurance < needed) return false;
+  if (!LacksThirdMachine(sealed) || sealed.assurance < needed) return false;
   return std::ranges::any_of(sealed.placement.members, [&](const Process& member) {
     return std::ranges::all_of(PartiesTo(sealed.placement), [&](const Process& party) {
       return party.machine != member.machine || Says(sealed, party, claim);
@@ -152,7 +159,7 @@ std::vector<NodeId> MembersWithLostDisks(const SealedEpoch& sealed) {
 // a single fault would otherwise stop the shard.
 bool IsFenced(const SealedEpoch& sealed) {
   return NeverOpened(sealed) || TwoMachinesSay(sealed, &SealReply::fresh) ||
-         (sealed.placement.witness() != nullptr &&
+         (sealed.placement.witness() != nullptr && sealed.placement.OnTwoMachines() &&
           OneOfTwoMachinesSays(sealed, &SealReply::fresh, Assurance::kUnbroken)) ||
          (Silent(sealed).empty() && IsFencedIfDisksAreTrue(sealed) && HasEveryCommit(sealed));
 }
@@ -174,9 +181,10 @@ bool FallsShort(const SealedEpoch& parent, const Opening& opening, const Reached
 }
 
 bool IsCertainToBeFound(const SealedEpoch& sealed) {
-  // An empty disk may have forgotten a later proposal, which sealed only that member.
+  // An empty disk may have forgotten a later proposal, which sealed only that member. And a witness may lose its disk,
+  // after which only the controller's assurance speaks for the proposals that it knew.
   const auto vouches = [&](const Process& member) { return Says(sealed, member, &SealReply::vouches); };
-  return !sealed.placement.OnTwoMachines() || std::ranges::all_of(sealed.placement.members, vouches);
+  return sealed.placement.members.size() != 2 || std::ranges::all_of(sealed.placement.members, vouches);
 }
 
 bool IsAbandoned(const SealedEpoch& sealed, const SealedEpoch* only_parent) {

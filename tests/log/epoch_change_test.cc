@@ -86,11 +86,14 @@ TEST_F(EpochChange, ATailOnOneMachineIsCopiedBeforeItIsShown) {
   ASSERT_FALSE(Write('a', "tail"));
   ASSERT_EQ(CopiesOf(first.epoch, 3), 1U);
   world.Isolate(host('c'));
-  Propose("ac", first);
-  EXPECT_EQ(node('a').shown, Texts{});
+  const Placement second = Propose("ac", first);
+  EXPECT_EQ(PhaseAt('a'), ShardPhase::kSealing);
   world.HealAll();
-  ASSERT_TRUE(world.RunUntil([&] { return node('a').log().serving() != nullptr; }, 5s));
+  ASSERT_TRUE(world.RunUntil([&] { return PhaseAt('a') == ShardPhase::kOpened; }, 5s));
   EXPECT_EQ(CopiesOf(first.epoch, 3), 2U);
+  EXPECT_EQ(node('a').shown, Texts{});
+  Activate(second);
+  EXPECT_EQ(node('a').shown, Texts{"tail"});
 }
 
 TEST_F(EpochChange, AnOwnerThatStaysDoesNotServeOnNewMembersBeforeTheOldAreSealed) {

@@ -84,6 +84,25 @@ TEST_F(Succession, OnlyAnEpochOfTwoMembersHasAWitness) {
   EXPECT_TRUE(IsFenced(sealed));
 }
 
+TEST_F(Succession, AWitnessThatCannotVouchCountsAsNone) {
+  sealed.placement.members.pop_back();
+  sealed.placement.mergers = {{NodeIdOf("w"), Incarnation{1}, MachineIdOf("w")}};
+  Answer("a", 5);
+  Answer("w", 0);
+  EXPECT_FALSE(IsCertainToBeFound(sealed));
+  sealed.replies[NodeIdOf("w")] = {};
+  sealed.assurance = Assurance::kAllHeard;
+  EXPECT_FALSE(IsFencedIfDisksAreTrue(sealed));
+  sealed.assurance = Assurance::kUnbroken;
+  EXPECT_TRUE(IsFencedIfDisksAreTrue(sealed));
+  EXPECT_FALSE(IsFenced(sealed));
+  sealed.replies[NodeIdOf("b")] = {};
+  sealed.assurance = Assurance::kNone;
+  EXPECT_FALSE(IsFenced(sealed));
+  sealed.assurance = Assurance::kAllHeard;
+  EXPECT_TRUE(IsFenced(sealed));
+}
+
 TEST_F(Succession, ADiskThatDoesNotVouchMayGiveTheEndButIsNoSecondCopy) {
   Answer("a", 9).vouches = false;
   Answer("b", 7);

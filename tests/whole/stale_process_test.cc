@@ -41,6 +41,25 @@ class StaleMerger : public StaleProcess {
 
 TEST_F(StaleMerger, IsNoWitness) { ExpectOneMoreLossToBeCovered(cluster.MergerOf("k")); }
 
+TEST_F(StaleMerger, ThatWasOnlyUnheardIsStillAWitness) {
+  Put("k", "v");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  const uint64_t activated = world.counter("control.activated");
+  Cut(cluster.MergerOf("k"), "control-1");
+  Start("control-1");
+  cluster.Stop(members[1]);
+  ASSERT_TRUE(world.RunUntil([&] { return !cluster.host(members[1]).running(); }, 20s));
+  Start("control-1");
+  Start(members[1]);
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("control.activated") > activated; }, 10s));
+  world.RunFor(100ms);
+  cluster.Retire(members[1]);
+  Start("control-1");
+  world.HealAll();
+  cluster.Add(Role::kWrite);
+  EXPECT_EQ(Read("k"), Values{"v"}) << Stuck();
+}
+
 class StaleBackup : public StaleProcess {
  protected:
   StaleBackup() : StaleProcess({.shards = 1, .writes = 2, .merges = 1, .backups = 1}) {}

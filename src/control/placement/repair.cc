@@ -109,9 +109,6 @@ std::optional<Placement> WithHeardParties(const Fleet& fleet, ShardId shard, Pla
   const bool thinned = std::erase_if(wanted.members, unheard) > 0;
   std::optional<Placement> next = thinned ? Staff(fleet, shard, wanted, owner) : std::move(wanted);
   if (!next || std::ranges::any_of(next->members, unheard)) return std::nullopt;
-  if (const Process* witness = next->witness(); witness != nullptr && unheard(*witness)) {
-    next->mergers.front().incarnation = {};
-  }
   return next;
 }
 

@@ -19,11 +19,12 @@ struct RepairNeeds {
 // needs none. Empty if no placement is possible.
 std::optional<Placement> Repair(const Fleet& fleet, ShardId shard, const RepairNeeds& needs = {});
 
-// `wanted`, changed so that every party to it is a process that the leader has heard. Empty if no such log is possible.
+// `wanted`, changed so that every member of it is a process that the leader has heard. Empty if no such log is
+// possible.
 //
 // An etcd that has gone backward lists processes that are long dead, and whose disks may have been replaced since. Such
-// a party could never vouch, so the epoch would begin with its one loss already spent. A merger is not replaced for
-// this, which would copy its files, but only loses its place as the witness.
+// a member could never vouch, so the epoch would begin with its one loss already spent. A witness stays: it usually
+// can vouch, and one that can't counts as none.
 std::optional<Placement> WithHeardParties(const Fleet& fleet, ShardId shard, Placement wanted);
 
 // Why no shard can be placed, in plain words. Empty if they can.

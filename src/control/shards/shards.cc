@@ -343,10 +343,12 @@ bool Shards::AwaitsParty(const Shard& shard) const {
 
 Assurance Shards::AssuranceFor(const Shard& shard) const {
   const ShardRecord& record = shard.record;
+  // A witness on a third machine may turn out to have lost its disk.
+  const auto of_two = [](const Placement& placement) { return placement.members.size() == 2; };
   const bool matters =
       record.active &&
-      (record.active->OnTwoMachines() ||
-       (record.proposal && (record.proposal->next.OnTwoMachines() || record.proposal->assurance != Assurance::kNone)));
+      (of_two(*record.active) ||
+       (record.proposal && (of_two(record.proposal->next) || record.proposal->assurance != Assurance::kNone)));
   if (!matters) return Assurance::kNone;
   if (record.active->epoch == shard.own_active) return Assurance::kUnbroken;
   return blank_allowed_ ? Assurance::kAllHeard : Assurance::kNone;
