@@ -7,7 +7,7 @@
 **Cause.** redis-py never answers an `-ASK` that it gets in a pipeline, so each such connection was closed. The node took input that ended between two commands for the end of a pipeline. But
 the library cuts a pipeline into pieces of 6 kB, always between two commands.
 
-**Fix.** A lone `ASKING` from a client that calls itself redis-py lifts the whole fence, since that library reads every reply before it repeats anything. So it is not closed while it is busy. For any client, a long read
+**Fix.** A lone `ASKING` from a client that calls itself redis-py lifts the whole fence, since that library reads every reply before it repeats anything. So it is not closed for an unanswered `-ASK`, nor while it is busy. For any client, a long read
 counts as a piece too. If pieces keep coming, the node first takes writes only one by one, behind `-ASK`, and closes 2 s later, when no pipeline of ordinary length can have an applied write (`resp/fence_closer`).
 
 **Tests.** `Ordering.RedisPyLiftsTheFenceWithOneAskingThoughItLeavesOthersUnanswered` and `AConnectionIsNotClosedSoonAfterAWriteOfAPipelineThatComesInWholeCommands`. The case above passes.

@@ -13,12 +13,16 @@ constexpr Duration kOutageOverAfter = 10s;
 
 }  // namespace
 
+bool Fence::Asked::Ignored(Instant now) const { return owed > 0 && now - since > kLongestAsk; }
+
+void Fence::ForgetIgnoredAsks(Instant now) {
+  if (slots_) std::erase_if(slots_->asked, [now](const auto& entry) { return entry.second.Ignored(now); });
+}
+
 bool Fence::Obstructs(Instant now, const std::function<bool(Slot)>& serves) const {
   if (!slots_) return false;
   if (slots_->all_writes) return true;
-  const auto ignored = [now](const auto& entry) {
-    return entry.second.owed > 0 && now - entry.second.since > kLongestAsk;
-  };
+  const auto ignored = [now](const auto& entry) { return entry.second.Ignored(now); };
   if (std::ranges::any_of(slots_->asked, ignored)) return true;
   const auto down = now - slots_->outage_at > kOutageOverAfter ? slots_->down : slots_->down & slots_->reads;
   if (down.none()) return false;

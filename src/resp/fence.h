@@ -44,6 +44,8 @@ class Fence {
   void ForgetRedirects();
   // Takes note of a command that the fence held, and that is answered with ASK.
   void OnAsk(Slot slot, bool write, Instant now);
+  // Stops waiting for the ASKs that have gone unanswered. Their slots stay fenced.
+  void ForgetIgnoredAsks(Instant now);
   // Whether a command that follows ASKING passes.
   bool Redeem(Slot slot);
   // From now on, a write to any slot passes only behind ASKING. Requires, and keeps up: Obstructs.
@@ -56,6 +58,8 @@ class Fence {
     uint32_t owed = 0;  // Those that had been given by then, and have not returned.
     uint32_t open = 0;
     uint32_t overtaken = 0;  // They were given before the latest refusal, and so prove nothing about it.
+
+    bool Ignored(Instant now) const;
   };
   struct Slots {
     std::bitset<kSlotCount> writes, reads, down;

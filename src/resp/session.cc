@@ -282,6 +282,8 @@ void Session::WatchOutput(bool wrote) {
 void Session::CloseIfFencedForGood() {
   if (closing_) return;
   Fence& fence = pipeline_.fence();
+  // Its pool sends ASKING on any connection, so this one gets its turn.
+  if (client_.is_redis_py()) fence.ForgetIgnoredAsks(context_.runtime.Now());
   const auto serves = [this](Slot slot) {
     return pipeline_.sends_away() || context_.topology.Elsewhere(slot) || context_.backend.Serves(slot);
   };

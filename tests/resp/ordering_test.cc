@@ -140,6 +140,7 @@ TEST_F(Ordering, RedisPyLiftsTheFenceWithOneAskingThoughItLeavesOthersUnanswered
   client.Call("CLIENT SETINFO LIB-NAME redis-py");
   BeRefused();
   EXPECT_THAT(client.Pipeline({"SET k 2", "SET k 3"}), Each(kAsk));
+  world.RunFor(1min);
   EXPECT_EQ(client.Call("SET k 2"), kAsk);
   for (const char* line : {"ASKING", "SET k 2", "SET k 3"}) EXPECT_EQ(client.Call(line), "+OK");
   world.RunFor(1min);
