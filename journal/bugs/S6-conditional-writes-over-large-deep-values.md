@@ -29,6 +29,10 @@ unreachable shard would then use up the budget and starve every other shard.
 `WritesThatEachCompareOneUncommittedValueAreSpreadOverTurns`; `Reads.ASlowReadIsRunOnceOnEachHolder`; `Budgets.*`. On real processes,
 `test_requests_at_the_limits_over_deep_values` in `tests/ops/test_memory.py`.
 
+With 32 MiB of memtables, 200 connections that each compared two values of 16 MiB, or eight that each fetched 64 MiB in one `MGET`, took no holder past 254 MiB, and the
+owner to 525 MiB. No node was found down. One thing remains: 16 connections that kept sending `EXISTS` of 65,536 deep keys, on a machine that was overloaded already, made a `PING` wait 0.3 s, and the
+owner's shard was moved in order. The likely cause is that its loop counted as slow, since a node's load is measured in requests and not in keys.
+
 **Cost.** A value over 256 KiB, or one of a batch whose values pass that, takes a second round trip. The effect on throughput was not measured. Many connections that
 all need large values can now get `-OVERLOADED`, where they used to exhaust the memory. Queries, rows and answers have new last fields, which 0.2.0 ignores: a holder of that
 release is as unbounded as before.

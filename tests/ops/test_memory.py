@@ -52,7 +52,7 @@ def test_requests_at_the_limits_over_deep_values(tmp_path):
     settings = {"memtable_bytes": 32 * MIB, "cache_bytes": 16 * MIB, "hand_off_after": "1s"}
     value, large = b"v" * (16 * MIB - 100), [f"{{a}}large{number}" for number in range(8)]
     small = [f"{{a}}{number}" for number in range(65536)]
-    with Cluster(tmp_path / "cluster", settings, shards=2) as cluster:
+    with Cluster(tmp_path / "cluster", settings, shards=2, write=1) as cluster:  # So that no shard moves.
         node = redis.RedisCluster(cluster.host, cluster.port).get_node_from_key("{a}")
         owner = redis.Redis(node.host, node.port)
         for key in large:
