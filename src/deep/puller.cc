@@ -28,6 +28,13 @@ Puller::Puller(Runtime& runtime, const Settings& settings, Peers& peers, std::sh
     for (const auto& [key, transfer] : transfers_) {
       if (suspected && transfer->source() == node) transfer->Stop();
     }
+    if (suspected) return;
+    // A file's next turn may be hours away, and until then it would pass for one that nobody can give.
+    for (auto& [shard, queue] : queues_) {
+      for (auto& [id, entry] : queue.entries) {
+        if (Contains(entry.want.sources, node) && std::exchange(entry.failures, 0) > 0) untold_.insert(shard);
+      }
+    }
   }));
 }
 

@@ -85,8 +85,31 @@ TEST_F(Planning, APlacementThatBreaksARuleAborts) {
 
 class AnyConditions : public Planning {
  protected:
+  // Only some of the present holders are whole, no other becomes so, and none is released.
+  void RepairWhileNoCopyEnds() {
+    for (ShardId shard = 0; shard < fleet->shard_count(); ++shard) {
+      if (!fleet->placement(shard)) continue;
+      std::vector<Process> whole = fleet->placement(shard)->Holders();
+      whole.resize(std::min<size_t>(whole.size(), shard % 3));
+      std::vector<NodeId> keepers;
+      for (int changes = 0;; ++changes) {
+        ASSERT_LT(changes, 10) << "shard " << shard << Describe();
+        Fleet::Files files{whole, fleet->placement(shard)->Holders(), keepers};
+        std::erase_if(*files.whole, [&](const Process& holder) { return !Contains(files.holders, holder); });
+        std::erase_if(files.unreleased, [&](NodeId node) { return Names(files.holders, node); });
+        for (const Process& holder : files.holders) keepers.push_back(holder.node);
+        fleet->NoteFiles(shard, std::move(files));
+        const auto next = Repair(*fleet, shard);
+        if (!next || next == fleet->placement(shard)) break;
+        ExpectLawful(*next);
+        fleet->Assign(shard, *next);
+      }
+      fleet->NoteFiles(shard, {});
+    }
+  }
+
   // `scale` multiplies the shards, and the most nodes and machines.
-  void Try(unsigned seed, size_t scale, unsigned zones) {
+  void Try(unsigned seed, size_t scale, unsigned zones, bool slow_copies = false) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     Reset(8 * scale, random() % 4);
@@ -119,6 +142,7 @@ class AnyConditions : public Planning {
       }
       std::vector<double> weights(step % 4 == 3 ? fleet->shard_count() : 0);
       for (double& weight : weights) weight = std::exp2(random() % 5) / 6;
+      if (slow_copies) RepairWhileNoCopyEnds();
       Settle(weights);
       for (ShardId shard = 0; shard < fleet->shard_count(); ++shard) {
         if (const auto placement = Repair(*fleet, shard)) ExpectLawful(*placement);
@@ -131,6 +155,10 @@ class AnyConditions : public Planning {
     EXPECT_EQ(Repair(*fleet, 0).has_value(), WhyUnplaceable(*fleet).empty());
   }
 };
+
+TEST_F(AnyConditions, GiveAnchorsThatComeToRest) {
+  for (unsigned seed = 0; seed < 3000 && !HasFailure(); ++seed) Try(seed, 1, seed % 4, true);
+}
 
 TEST_F(AnyConditions, GiveLawfulPlacementsThatComeToRest) {
   for (unsigned seed = 0; seed < 3000 && !HasFailure(); ++seed) Try(seed, 1, seed % 2 * (seed % 5));

@@ -1,3 +1,5 @@
+#include "base/units.h"
+#include "control/placement/rest.h"
 #include "control/planning.h"
 
 namespace tercet::control {
@@ -111,6 +113,75 @@ TEST_F(Zones, AMergeNodeStandsInForBackupsThatAreAllInOneZone) {
   }
   LayOutAndRefine();
   for (ShardId shard = 0; shard < 16; ++shard) EXPECT_EQ(CountZones(fleet->placement(shard)->Holders()), 2);
+}
+
+// One shard, whose merger in zone 1 has a backup by its side and one in zone 2.
+class SecondZone : public Zones {
+ protected:
+  SecondZone() {
+    Reset(1);
+    for (const unsigned zone : {1, 2}) Add(Role::kWrite, zone, zone);
+    merger = Add(Role::kMerge, 3, 1);
+    near = Add(Role::kBackup, 4, 1);
+    far = Add(Role::kBackup, 5, 2);
+    LayOutAndRefine();
+    fleet->NoteShardBytes(kGiB);
+    Add(Role::kBackup, 6, 1);
+    successor = Add(Role::kBackup, 7, 2);
+  }
+  void SetRoom(NodeId node, uint64_t bytes) {
+    Change(node, [bytes](Condition& condition) { condition.room_bytes = bytes; });
+  }
+  bool Holds(NodeId node) const { return Names(fleet->placement(0)->Holders(), node); }
+  Result<> MayRemove(NodeId node) const {
+    return CheckRemoval(*fleet, {.process = fleet->Of(node).process, .role = fleet->Of(node).role});
+  }
+
+  NodeId merger{}, near{}, far{}, successor{};
+};
+
+TEST_F(SecondZone, ItsLastHolderDrainsOnlyIntoANodeOfThatZone) {
+  SetRoom(successor, kMiB);
+  Change(far, [](Condition& condition) { condition.draining = true; });
+  Settle();
+  EXPECT_TRUE(Holds(far));
+  SetRoom(successor, 100 * kGiB);
+  Settle();
+  EXPECT_FALSE(Holds(far));
+  EXPECT_TRUE(Holds(successor));
+}
+
+TEST_F(SecondZone, ADrainingHolderReturnsWhenItsSuccessorFillsUp) {
+  Change(far, [](Condition& condition) { condition.draining = true; });
+  Settle();
+  ASSERT_FALSE(Holds(far));
+  Change(successor, [](Condition& condition) { condition.disk_full = true; });
+  Settle();
+  EXPECT_TRUE(Holds(far));
+}
+
+TEST_F(SecondZone, ACrampedBackupIsBetterThanWaitingForADeadOne) {
+  SetRoom(successor, kMiB);
+  Change(far, [](Condition& condition) { condition.presence = Presence::kGone; });
+  Settle();
+  EXPECT_FALSE(Holds(far));
+  EXPECT_TRUE(Holds(successor));
+}
+
+TEST_F(SecondZone, ItsLackOfRoomKeepsOnlyItsOwnNodesFromLeaving) {
+  SetRoom(successor, kMiB);
+  EXPECT_FALSE(MayRemove(far));
+  SetRoom(far, kMiB);
+  EXPECT_TRUE(MayRemove(near));
+}
+
+TEST_F(Zones, RoomOnOneMachineCountsForOneCopy) {
+  Build(2, all_roles, 4);
+  fleet->NoteShardBytes(kGiB);
+  const NodeId small = Add(Role::kBackup, 2);
+  Change(small, [](Condition& condition) { condition.room_bytes = 2 * kGiB; });
+  Change(nodes[4], [](Condition& merger) { merger.draining = true; });
+  EXPECT_FALSE(CheckRemoval(*fleet, {.process = fleet->Of(nodes[5]).process, .role = Role::kBackup}));
 }
 
 TEST_F(Zones, NoLogIsPlacedInTheLastZoneAlone) {

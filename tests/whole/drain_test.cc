@@ -8,7 +8,8 @@ using testing::HasSubstr;
 // One shard with 800 KiB of deep files, on merge-1 and backup-1.
 class Drain : public Script {
  protected:
-  Drain() : Script({.shards = 1, .writes = 2, .merges = 1, .backups = 1}) {}
+  explicit Drain(const Settings& settings = TinySettings())
+      : Script({.shards = 1, .writes = 2, .merges = 1, .backups = 1, .settings = settings}) {}
 
   void SetUp() override {
     Script::SetUp();
@@ -47,6 +48,39 @@ TEST_F(Drain, ABackupTakesItsWorkBackWhenItsSuccessorDies) {
   ExpectDebtToDrain();
   EXPECT_THAT(cluster.Status().value().at("troubles").dump(), HasSubstr("drain-suspended"));
 }
+
+class ReplacedHolders : public Drain, public testing::WithParamInterface<std::vector<std::string>> {
+ protected:
+  ReplacedHolders() : Drain(WithOneBackup()) {}
+
+  static Settings WithOneBackup() {
+    Settings settings = TinySettings();
+    settings.backup_copies = 1;
+    return settings;
+  }
+};
+
+// The parameter names the processes that then start: holders that return, and perhaps a new leader.
+TEST_P(ReplacedHolders, OneThatReturnsIsListedUntilASuccessorIsWhole) {
+  for (const char* name : {"merge-1", "backup-1"}) cluster.host(name).CutPower();
+  AddSlow(Role::kMerge);
+  AddSlow(Role::kBackup);
+  world.RunFor(70s);
+  ASSERT_THAT(Names(cluster.PlacementOf("k0").Holders()), testing::ElementsAre("merge-2", "backup-2"));
+  ASSERT_THAT(Stuck(), HasSubstr("deep files"));
+  for (const std::string& name : GetParam()) Start(name);
+  world.RunFor(8s);
+  EXPECT_EQ(Stuck(), "");
+  ExpectDebtToDrain();
+  Start(cluster.OwnerOf("k0"));
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(client.Insist(Get("k" + std::to_string(i)), 5s).error, "");
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy(30min)));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Each, ReplacedHolders,
+    testing::ValuesIn(std::vector<std::vector<std::string>>{
+        {"merge-1"}, {"backup-1"}, {"merge-1", "backup-1"}, {"control-1", "merge-1", "backup-1"}}));
 
 TEST_F(Drain, NoneBeginsIntoADiskThatIsTooSmall) {
   const std::string small = cluster.Add(Role::kMerge);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cluster/copies.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -77,6 +78,34 @@ TEST_P(ThreeZones, OneCanBeLostAfterEveryWriteNodeOfAnotherAndOneOfItsOwn) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, ThreeZones, testing::Values("zone-1", "zone-2", "zone-3"));
+
+class RoleInOneZone : public Zoned, public testing::WithParamInterface<const char*> {
+ protected:
+  RoleInOneZone() : Zoned({.writes = 4, .merges = 4, .backups = 3, .zones = 3}) {}
+};
+
+TEST_P(RoleInOneZone, ExposesEveryShard) {
+  ASSERT_TRUE(Succeeded(cluster.Remove(fmt::format("{}-2", GetParam()))));
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_EQ(Exposed(), 0);
+  ASSERT_TRUE(Succeeded(cluster.Remove(fmt::format("{}-3", GetParam()))));
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_EQ(Exposed(), cluster.shape().shards);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, RoleInOneZone, testing::Values("write", "merge"));
+
+class ThirdZoneWithoutHolders : public Zoned {
+ protected:
+  ThirdZoneWithoutHolders() : Zoned({.writes = 3, .merges = 2, .backups = 3, .zones = 3}) {}
+};
+
+TEST_F(ThirdZoneWithoutHolders, EveryShardIsExposedSinceHandOffsWouldWaitForALostZone) {
+  EXPECT_EQ(Exposed(), 0);
+  ASSERT_TRUE(Succeeded(cluster.Remove("backup-1")));
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_EQ(Exposed(), cluster.shape().shards);
+}
 
 class GivenZones : public Zoned {
  protected:
@@ -184,6 +213,63 @@ TEST_F(TwoZones, TheLastNodeOfOneIsRemovedOnlyIfThatIsAllowed) {
   AllowOneZone();
   EXPECT_TRUE(Succeeded(cluster.Remove("backup-2")));
   EXPECT_EQ(Read("k"), Values{"v"});
+}
+
+// Some shards have their merger in one zone, and both backups in the other.
+class TwoZonesWithBackupsToSpare : public Zoned {
+ protected:
+  explicit TwoZonesWithBackupsToSpare(uint32_t merges = 2)
+      : Zoned({.shards = 16, .writes = 4, .merges = merges, .backups = 4, .zones = 2}) {}
+
+  void WriteToEveryShard() {
+    for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) Put(cluster.TagIn(shard), Noise(20'000));
+    HandOver();
+  }
+  // To that many times the size of all the deep files.
+  void LimitDisk(const std::string& name, double times) {
+    const auto bytes = static_cast<uint64_t>(times * 20'000 * cluster.shape().shards);
+    cluster.host(name).drive().faults().capacity_bytes = bytes;
+    world.RunFor(5s);
+  }
+  void ExpectBothZonesThroughoutTheRemovalOf(const std::string& name) {
+    const auto ask = [&](auto done) { cluster.admin().Remove(name, done); };
+    const Instant deadline = world.Now() + 60s;
+    for (; !cluster.Await<AdminClient::Removal>(ask).value().finished; world.RunFor(10ms)) {
+      ASSERT_LT(world.Now(), deadline);
+      for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+        ASSERT_TRUE(SpanTwoZones(cluster.PlacementOf(cluster.TagIn(shard)).Holders())) << "shard " << shard;
+      }
+    }
+    EXPECT_EQ(cluster.Status().value()["shards"]["single_zone"], 0);
+  }
+};
+
+TEST_F(TwoZonesWithBackupsToSpare, HandOffsOutlastTheDeathOfAMergeNode) {
+  WriteToEveryShard();
+  cluster.host("merge-2").CutPower();
+  world.RunFor(5s);
+  WriteToEveryShard();
+  const nlohmann::json status = cluster.Status().value();
+  EXPECT_LT(status["debt_bytes"], 20'000);
+  EXPECT_EQ(status["shards"]["single_zone"], 0);
+}
+
+TEST_F(TwoZonesWithBackupsToSpare, TheFilesStayInBothWhileAMergeNodeIsRemoved) {
+  WriteToEveryShard();
+  ExpectBothZonesThroughoutTheRemovalOf("merge-2");
+}
+
+class SecondZoneOfBackups : public TwoZonesWithBackupsToSpare {
+ protected:
+  SecondZoneOfBackups() : TwoZonesWithBackupsToSpare(1) {}
+};
+
+TEST_F(SecondZoneOfBackups, OneIsRemovedOnlyIfTheOtherHasRoomForEveryShard) {
+  WriteToEveryShard();
+  LimitDisk("backup-4", 1.4);
+  EXPECT_THAT(Succeeded(cluster.Remove("backup-2")).message(), testing::HasSubstr("no room in a second zone"));
+  LimitDisk("backup-4", 100);
+  ExpectBothZonesThroughoutTheRemovalOf("backup-2");
 }
 
 class ZoneOfOneMachine : public Zoned {

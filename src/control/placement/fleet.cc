@@ -17,10 +17,6 @@ constexpr double kAmple = 8;
 // Of a node's room. The rest is for merges, and for shards that are larger than the mean.
 constexpr double kMostFill = 0.8;
 
-uint64_t ZoneKey(const Process& process) {
-  return process.zone != ZoneId{} ? static_cast<uint64_t>(process.zone) : ~static_cast<uint64_t>(process.machine);
-}
-
 Duty FileDutyOf(Role role) { return role == Role::kMerge ? Duty::kMerger : Duty::kBackup; }
 
 uint32_t CountOf(const Worker::Tally& counts, NodeId node) {
@@ -96,17 +92,23 @@ void Fleet::NoteShardBytes(uint64_t bytes) {
   if (mattered || cramped()) ++version_;
 }
 
-bool Fleet::NoteWhole(ShardId shard, std::optional<std::vector<Process>> whole) {
+bool Fleet::NoteFiles(ShardId shard, Files files) {
   Shard& state = shards_[shard];
-  if (state.whole == whole) return false;
-  state.whole = std::move(whole);
+  if (state.files == files) return false;
+  std::erase_if(state.once_whole,
+                [&files](NodeId node) { return !Names(files.holders, node) && !Contains(files.unreleased, node); });
+  for (const Process& holder : files.whole.value_or(std::vector<Process>())) {
+    if (!WasWhole(shard, holder.node)) state.once_whole.push_back(holder.node);
+  }
+  state.files = std::move(files);
   const auto drains = [this](NodeId node) { return Of(node).draining; };
-  return std::ranges::any_of(state.former_holders, drains) ||
-         (state.placement && std::ranges::any_of(state.placement->Holders(), drains, &Process::node));
+  if (!state.files.unreleased.empty() || std::ranges::any_of(state.former_holders, drains)) return true;
+  return state.placement && (state.placement->backups.size() > backup_copies_ ||
+                             std::ranges::any_of(state.placement->Holders(), drains, &Process::node));
 }
 
 bool Fleet::IsWhole(ShardId shard, const Process& holder) const {
-  const auto& whole = shards_[shard].whole;
+  const auto& whole = shards_[shard].files.whole;
   return !whole || Contains(*whole, holder);
 }
 
@@ -231,6 +233,10 @@ bool CanCommit(const Fleet& fleet, const Placement& placement) {
     return fleet.Runs(placement.members[i]) && fleet.Of(placement.members[i].node).syncs() ? 1 : 0;
   };
   return votes(0) != 0 && HeldTwice(placement.members, votes) != 0;
+}
+
+uint64_t ZoneKey(const Process& process) {
+  return process.zone != ZoneId{} ? static_cast<uint64_t>(process.zone) : ~static_cast<uint64_t>(process.machine);
 }
 
 bool InZoneOf(const std::vector<Process>& processes, const Process& process) {

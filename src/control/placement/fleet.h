@@ -98,9 +98,16 @@ class Fleet {
   // Takes the mean size of a shard's deep files. Merges make that swing, so only its peaks are followed closely.
   void NoteShardBytes(uint64_t bytes);
 
-  // Takes the holders that are known to have all of a shard's files, or nothing if it has no files. Returns whether
-  // that is news on which a drain may depend.
-  bool NoteWhole(ShardId shard, std::optional<std::vector<Process>> whole);
+  // What a shard's owner says of its files.
+  struct Files {
+    std::optional<std::vector<Process>> whole;  // The holders that are known to have them all. Unset if there are none.
+    std::vector<Process> holders;
+    std::vector<NodeId> unreleased;  // Former holders that must keep theirs.
+
+    friend bool operator==(const Files&, const Files&) = default;
+  };
+  // Returns whether that is news on which the choice of holders may depend.
+  bool NoteFiles(ShardId shard, Files files);
 
   size_t backup_copies() const { return backup_copies_; }
   size_t least_zones() const { return least_zones_; }
@@ -136,14 +143,18 @@ class Fleet {
   // Whether the node was lately dropped as a holder of the shard, and so may still have its files.
   bool OnceHeld(ShardId shard, NodeId node) const { return Contains(shards_[shard].former_holders, node); }
   const std::vector<NodeId>& former_holders(ShardId shard) const { return shards_[shard].former_holders; }
-  bool HasFiles(ShardId shard) const { return shards_[shard].whole.has_value(); }
+  const std::vector<NodeId>& unreleased(ShardId shard) const { return shards_[shard].files.unreleased; }
+  bool HasFiles(ShardId shard) const { return shards_[shard].files.whole.has_value(); }
   bool IsWhole(ShardId shard, const Process& holder) const;
+  // Whether this leader has known the node to be whole, and it has not been released since.
+  bool WasWhole(ShardId shard, NodeId node) const { return Contains(shards_[shard].once_whole, node); }
 
  private:
   struct Shard {
     std::optional<Placement> placement;
     std::vector<NodeId> former_holders;  // The latest last.
-    std::optional<std::vector<Process>> whole;
+    Files files;
+    std::vector<NodeId> once_whole;
   };
 
   void Count(ShardId shard, const Placement& placement, bool add);
@@ -172,6 +183,8 @@ class Fleet {
 // Whether its owner and enough of its other members run and can sync.
 bool CanCommit(const Fleet& fleet, const Placement& placement);
 bool OnMachine(const std::vector<Process>& processes, MachineId machine);
+// The same for all processes of one zone, named or not.
+uint64_t ZoneKey(const Process& process);
 bool InZoneOf(const std::vector<Process>& processes, const Process& process);
 size_t CountZones(const std::vector<Process>& processes);
 // Whether the loss of one named zone could stop the shard or take its files, of which `holders` have all.

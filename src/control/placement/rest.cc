@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <string_view>
 
 #include "cluster/copies.h"
@@ -13,16 +14,30 @@ bool IsOnlySecondZone(const Fleet& fleet, const Process& process, const std::vec
   return fleet.least_zones() > 1 && !SpanTwoZones(others) && !InZoneOf(others, process);
 }
 
-// For two copies of every shard, and in place of a merge node for one on the other merge nodes.
-bool HasRoom(const Fleet& fleet, const Rest& rest, Role role) {
+// How many copies of shards the holders have room for, if each machine or zone counts for one copy of each at most.
+template <class Domain>
+size_t RoomApart(const Fleet& fleet, const std::vector<Process>& holders, Domain domain) {
+  std::map<uint64_t, size_t> room;
+  for (const Process& holder : holders) room[domain(holder)] += fleet.RoomInShards(fleet.Of(holder.node));
   size_t places = 0;
-  size_t merger_places = 0;
-  for (const Process& holder : rest.holders) {
-    const Worker& node = fleet.Of(holder.node);
-    places += fleet.RoomInShards(node);
-    if (node.role == Role::kMerge) merger_places += fleet.RoomInShards(node);
-  }
-  return places >= 2 * fleet.shard_count() && (role != Role::kMerge || merger_places >= fleet.shard_count());
+  for (const auto& [key, shards] : room) places += std::min(shards, fleet.shard_count());
+  return places;
+}
+
+uint64_t MachineKey(const Process& process) { return static_cast<uint64_t>(process.machine); }
+
+// For every shard on two machines, and in place of a merge node for every shard on the other merge nodes.
+bool HasRoom(const Fleet& fleet, Rest& rest, Role role) {
+  return RoomApart(fleet, rest.holders, MachineKey) >= 2 * fleet.shard_count() &&
+         (role != Role::kMerge || RoomApart(fleet, rest.of_role[role], MachineKey) >= fleet.shard_count());
+}
+
+// Whether the holders can't keep every shard in two zones, and the zone of `process` is one that lacks the room.
+bool NeedsItsRoom(const Fleet& fleet, const Process& process, const std::vector<Process>& holders) {
+  if (fleet.least_zones() < 2 || RoomApart(fleet, holders, ZoneKey) >= 2 * fleet.shard_count()) return false;
+  std::vector<Process> beside = holders;
+  std::erase_if(beside, [&process](const Process& other) { return !SameZone(other, process); });
+  return RoomApart(fleet, beside, ZoneKey) < fleet.shard_count() && beside.size() < holders.size();
 }
 
 }  // namespace
@@ -31,7 +46,7 @@ Rest::Rest(const Fleet& fleet, NodeId removed) {
   for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
     for (const Worker* other : fleet.Alive(role)) {
       if (other->id() == removed || other->draining || !other->syncs()) continue;
-      ++count[role];
+      of_role[role].push_back(other->process);
       if (role != Role::kMerge) members.push_back(other->process);
       if (role != Role::kWrite) holders.push_back(other->process);
     }
@@ -44,9 +59,9 @@ Result<> CheckRemoval(const Fleet& fleet, const NodeInfo& node) {
   const auto refuse = [&](std::string_view why, std::string_view cure) {
     return Fail(Code::kInvalid, fmt::format("can't remove {}: {}. Start {} first", node.name, why, cure));
   };
-  if (role == Role::kWrite && rest.count[role] == 0)
+  if (role == Role::kWrite && rest.of_role[role].empty())
     return refuse("no write node would be up and able to work", "another write node");
-  if (role == Role::kMerge && rest.count[role] == 0)
+  if (role == Role::kMerge && rest.of_role[role].empty())
     return refuse("no merge node would be up and able to work", "another merge node");
   if (role != Role::kMerge && !SpanTwoMachines(rest.members)) {
     return refuse("writes could no longer reach two machines", "a write node or a backup on another machine");
@@ -59,15 +74,18 @@ Result<> CheckRemoval(const Fleet& fleet, const NodeInfo& node) {
                   role == Role::kMerge ? "another merge node" : "another backup");
   }
   const auto confines = [&](std::string_view what, std::string_view cure) {
-    return Fail(Code::kInvalid, fmt::format("can't remove {}: {} would be in one zone only. Start {} in another zone "
-                                            "first, or restart the controllers with --set least_zones=1",
+    return Fail(Code::kInvalid, fmt::format("can't remove {}: {} would be in one zone only. Start {} first, or restart "
+                                            "the controllers with --set least_zones=1",
                                             node.name, what, cure));
   };
   if (role != Role::kMerge && IsOnlySecondZone(fleet, node.process, rest.members)) {
-    return confines("new writes", "a write node or a backup");
+    return confines("new writes", "a write node or a backup in another zone");
   }
   if (role != Role::kWrite && IsOnlySecondZone(fleet, node.process, rest.holders)) {
-    return confines("the deep files", "a backup or a merge node");
+    return confines("the deep files", "a backup or a merge node in another zone");
+  }
+  if (role != Role::kWrite && NeedsItsRoom(fleet, node.process, rest.holders)) {
+    return confines("deep files that have no room in a second zone", "another backup in its zone");
   }
   return {};
 }

@@ -14,7 +14,7 @@ namespace tercet::control {
 struct Rest {
   Rest(const Fleet& fleet, NodeId removed);
 
-  std::map<Role, size_t> count;
+  std::map<Role, std::vector<Process>> of_role;
   std::vector<Process> members;  // Those that could keep a log.
   std::vector<Process> holders;
 };

@@ -31,13 +31,9 @@ class Staffing {
       : fleet_(fleet), shard_(shard), old_(old), owner_(owner), next_{.epoch = old.epoch, .members = {owner.process}} {}
 
   std::optional<Placement> Run() && {
+    ChooseHolders();
     anchor_ = FindAnchor();
-    KeepBackups();
-    ChooseMerger();
-    ReplaceBackups();
-    AddBackups();
-    KeepAnchoringBackup();
-    SecureSecondCopy();
+    if (anchor_ != nullptr) ChooseHolders();
     ChooseMembers();
     if (next_.members.size() < 2) return std::nullopt;
     return std::move(next_);
@@ -58,36 +54,73 @@ class Staffing {
     return node.role == role && node.presence <= worst && !node.draining;
   }
 
-  // Debt drains, and a new owner reads, only from a tree that is whole and follows the manifest. So until a holder that
-  // stays has one, a draining holder remains as the anchor, or returns. A backup is best, as it takes nobody's place.
-  const Worker* FindAnchor() const {
-    const Worker* anchor = nullptr;
-    std::tuple<bool, bool, bool> best;
-    const auto weigh = [&](const Worker& node, bool listed) {
-      const std::tuple rank(listed, fleet_.IsWhole(shard_, node.process), node.role == Role::kBackup);
-      if (!node.draining || node.role == Role::kWrite || (anchor != nullptr && rank <= best)) return;
-      anchor = &node;
-      best = rank;
-    };
-    const auto works = [this](const Worker& node) {
-      return node.presence <= Presence::kAway && node.syncs() && owner_.Reaches(node.id());
-    };
-    for (const Process& holder : old_.Holders()) {
-      const Worker& node = Of(holder);
-      if (!works(node)) continue;
-      if (!node.draining && fleet_.IsWhole(shard_, holder)) return nullptr;
-      weigh(node, true);
-    }
-    for (const NodeId id : fleet_.former_holders(shard_)) {
-      if (fleet_.Of(id).presence == Presence::kUp && works(fleet_.Of(id))) weigh(fleet_.Of(id), false);
-    }
-    return anchor != nullptr && fleet_.HasFiles(shard_) ? anchor : nullptr;
+  void ChooseHolders() {
+    next_.mergers.clear();
+    next_.backups.clear();
+    KeepBackups();
+    ChooseMerger();
+    ReplaceBackups();
+    AddBackups();
+    if (anchor_ != nullptr && anchor_->role == Role::kBackup) AddSpareBackup(*anchor_);
+    SecureSecondCopy();
   }
 
-  void KeepAnchoringBackup() {
-    if (anchor_ == nullptr || anchor_->role != Role::kBackup) return;
-    std::erase_if(next_.backups, [this](const Process& other) { return other.machine == anchor_->process.machine; });
-    next_.backups.push_back(anchor_->process);
+  bool Works(const Worker& node) const {
+    return node.role != Role::kWrite && node.presence <= Presence::kAway && node.syncs() && owner_.Reaches(node.id());
+  }
+
+  bool HasWholeTree(const Process& holder) const {
+    return Works(Of(holder)) && std::ranges::any_of(old_.Holders(), [&](const Process& listed) {
+             return listed.node == holder.node && fleet_.IsWhole(shard_, listed);
+           });
+  }
+
+  // The nodes that work and may have the shard's files, but have no lasting place. Those that had one come first.
+  std::vector<const Worker*> LeftOut() const {
+    std::vector<const Worker*> nodes;
+    const auto add = [&](const Worker& node, bool eligible) {
+      if (eligible && Works(node) && (node.draining || !Names(next_.Holders(), node.id()))) nodes.push_back(&node);
+    };
+    for (const Process& holder : old_.Holders()) add(Of(holder), true);
+    for (const NodeId id : fleet_.unreleased(shard_)) add(fleet_.Of(id), fleet_.Of(id).presence == Presence::kUp);
+    for (const NodeId id : fleet_.former_holders(shard_)) {
+      add(fleet_.Of(id), fleet_.Of(id).presence == Presence::kUp && fleet_.Of(id).draining);
+    }
+    return nodes;
+  }
+
+  bool WasWhole(const Process& holder) const { return fleet_.WasWhole(shard_, holder.node); }
+
+  // One that would take another's place needs the better claim, or the two would take turns.
+  bool MayAnchor(const Worker& node) const {
+    if (HasWholeTree(node.process)) return true;
+    const bool merges = node.role == Role::kMerge;
+    if (!merges && !node.draining && !Connected(node)) return false;
+    const std::vector<Process>& places = merges ? next_.mergers : next_.backups;
+    const auto rival = merges ? places.begin() : std::ranges::find(places, node.process.machine, &Process::machine);
+    if (rival == places.end()) return true;
+    return WasWhole(*rival) ? node.draining && WasWhole(node.process) : node.draining || WasWhole(node.process);
+  }
+
+  // Debt drains, and a new owner reads, only from a tree that is whole and follows the manifest. So until a holder that
+  // stays has one, a node that was left out remains as the anchor, or returns. A backup is best, as it takes nobody's
+  // place.
+  const Worker* FindAnchor() const {
+    const auto suffices = [this](const Process& holder) { return !Of(holder).draining && HasWholeTree(holder); };
+    if (!fleet_.HasFiles(shard_) || std::ranges::any_of(next_.Holders(), suffices)) return nullptr;
+    std::vector<const Worker*> nodes = LeftOut();
+    std::erase_if(nodes, [this](const Worker* node) { return !MayAnchor(*node); });
+    const auto best = std::ranges::max_element(nodes, {}, [&](const Worker* node) {
+      return std::tuple(HasWholeTree(node->process), WasWhole(node->process), Names(old_.Holders(), node->id()),
+                        node->role == Role::kBackup);
+    });
+    return best == nodes.end() ? nullptr : *best;
+  }
+
+  // Beyond `backup_copies`, if need be. It comes last, so the next choice keeps it only if it is needed again.
+  void AddSpareBackup(const Worker& node) {
+    std::erase_if(next_.backups, [&node](const Process& other) { return other.machine == node.process.machine; });
+    next_.backups.push_back(node.process);
   }
 
   bool Takes(const Worker& node, Duty duty) const {
@@ -128,7 +161,8 @@ class Staffing {
       if (!KeepsFiles(node, Role::kMerge, Presence::kAway)) continue;
       if (kept == nullptr || Defects(node) < Defects(*kept)) kept = &node;
     }
-    if (anchor_ != nullptr && anchor_->role == Role::kMerge) kept = anchor_;
+    const bool anchors = anchor_ != nullptr && anchor_->role == Role::kMerge;
+    if (anchors && (kept == nullptr || Defects(*anchor_) <= Defects(*kept))) kept = anchor_;
     if (kept == nullptr || Defects(*kept) > 0) {
       const Worker* other = Find(Role::kMerge, Duty::kMerger, [&](const Worker& node) {
         const int crowding = std::min(Crowding(next_, {}, node.process), kOneMachine);
@@ -201,6 +235,41 @@ class Staffing {
     return stand_in != nullptr;
   }
 
+  // Gives a backup's place to one in another zone than the merger's. Returns whether it could.
+  bool BringInDistantBackup() {
+    const auto placed = [this](const Worker& node) { return node.shards(Duty::kBackup).contains(shard_); };
+    const Worker* distant = Find(Role::kBackup, Duty::kBackup, [&](const Worker& node) {
+      const bool allowed = node.available() && Seconds(node, Apart::kZones) &&
+                           !OnMachine(next_.backups, node.process.machine) &&
+                           (placed(node) || fleet_.HasSpace(node) || InstallsNeedAnotherZone());
+      return Allow(allowed, placed(node) ? 0 : 1);
+    });
+    if (distant == nullptr || next_.backups.empty()) return false;
+    const auto anchors = [this](const Process& backup) { return &Of(backup) == anchor_; };
+    const auto spare = std::ranges::min_element(next_.backups, {}, [&](const Process& backup) {
+      return std::tuple(anchors(backup), Works(Of(backup)), HasWholeTree(backup), placed(Of(backup)));
+    });
+    if (!anchors(*spare)) next_.backups.erase(spare);
+    next_.backups.insert(next_.backups.begin(), distant->process);
+    return true;
+  }
+
+  // An owner releases a former holder once the listed ones are whole. So the last that works in a second zone stays
+  // listed, or returns, however long it has been draining. Returns whether there is one.
+  bool KeepDrainingHolder() {
+    if (fleet_.least_zones() < 2) return false;
+    const std::vector<Process>& near = next_.mergers.empty() ? next_.backups : next_.mergers;
+    for (const Worker* node : LeftOut()) {
+      if (!node->draining || !Connected(*node) || InZoneOf(near, node->process)) continue;
+      if (node->role == Role::kMerge && next_.mergers.empty()) continue;
+      node->role == Role::kMerge ? next_.mergers.push_back(node->process) : AddSpareBackup(*node);
+      return true;
+    }
+    return false;
+  }
+
+  bool InstallsNeedAnotherZone() const { return fleet_.NeedsZoneBesides(next_.mergers.front(), Duty::kBackup); }
+
   // Keeps a holder of another zone listed though it can't sync, so that no file is installed in one zone alone. It
   // takes no other's place. Returns whether there is one.
   bool KeepDistantHolder() {
@@ -216,9 +285,15 @@ class Staffing {
   }
 
   void SecureSecondCopy() {
-    if (next_.mergers.empty() || HasSecondCopy() || (fleet_.zone_count() > 1 && FindSecondCopy(Apart::kZones))) return;
+    if (next_.mergers.empty()) {
+      if (!SpanTwoZones(next_.backups)) KeepDrainingHolder();
+      return;
+    }
+    if (HasSecondCopy()) return;
+    if (fleet_.zone_count() > 1 && (FindSecondCopy(Apart::kZones) || BringInDistantBackup() || KeepDrainingHolder()))
+      return;
     if (!FindSecondCopy(Apart::kMachines)) return;
-    if (fleet_.NeedsZoneBesides(next_.mergers.front(), Duty::kBackup) && KeepDistantHolder()) return;
+    if (InstallsNeedAnotherZone() && KeepDistantHolder()) return;
     // No holder in another zone can sync, and while one is listed every install waits for it.
     std::erase_if(next_.backups, [this](const Process& backup) { return !SameZone(backup, next_.mergers.front()); });
   }

@@ -31,14 +31,14 @@ bool Lapsed(const Shard& shard) {
                       (proposal->assurance != Assurance::kNone && proposal->next.epoch != shard.own_proposal));
 }
 
-// As Fleet::NoteWhole takes them.
-std::optional<std::vector<Process>> WithFiles(const Holdings& holdings) {
-  if (!holdings.has_files()) return std::nullopt;
-  const Holding& files = holdings.files();
-  std::vector<Process> holders = files.keepers;
-  std::erase_if(holders,
+// Of a shard that serves.
+Fleet::Files FilesOf(const Shard& shard) {
+  if (!shard.holdings.has_files()) return {};
+  const Holding& files = shard.holdings.files();
+  std::vector<Process> whole = files.keepers;
+  std::erase_if(whole,
                 [&](const Process& each) { return !Contains(files.whole, each) && !Contains(files.trailing, each); });
-  return holders;
+  return {std::move(whole), files.keepers, shard.serving()->former_holders};
 }
 
 // Stands for the members of an epoch of which only the number is known. It never answers.
@@ -77,7 +77,7 @@ void Shards::Open(uint32_t count, const std::vector<ShardRecord>& records) {
     if (record.proposal)
       shard.unsettled = record.proposal->waiver != Waiver::kNone ? latest : record.proposal->unsettled;
     fleet_.Assign(record.shard, latest);
-    if (record.active) fleet_.NoteWhole(record.shard, std::vector<Process>());
+    if (record.active) fleet_.NoteFiles(record.shard, {.whole = std::vector<Process>()});
   }
 }
 
@@ -140,7 +140,7 @@ bool Shards::OnReport(const Process& from, const ShardReport& report) {
   const Shard::Heard heard = shards_[report.shard].Hear(from, report, runtime_.Now());
   if (heard.news) Request(report.shard);
   Shard& shard = shards_[report.shard];
-  if (shard.serving() != nullptr && fleet_.NoteWhole(report.shard, WithFiles(shard.holdings))) {
+  if (shard.serving() != nullptr && fleet_.NoteFiles(report.shard, FilesOf(shard))) {
     shard.repaired_for = 0;
     Request(report.shard);
   }

@@ -4,10 +4,20 @@
 #include <set>
 
 #include "cluster/copies.h"
+#include "control/placement/rest.h"
 #include "control/view/copy_count.h"
 
 namespace tercet::control {
 namespace {
+
+// Whether the loss of one zone could leave no write node to own shards, or no way to hand their writes over.
+bool LeansOnOneZone(const Fleet& fleet) {
+  Rest nodes(fleet, NodeId{});
+  if (!SpanTwoZones(nodes.of_role[Role::kWrite]) || !SpanTwoZones(nodes.of_role[Role::kMerge])) return true;
+  return CountZones(nodes.holders) == 2 && std::ranges::any_of(nodes.holders, [&fleet](const Process& holder) {
+           return fleet.NeedsZoneBesides(holder, Duty::kBackup);
+         });
+}
 
 class Tallier {
  public:
@@ -20,6 +30,7 @@ class Tallier {
     std::set<ZoneId> zones;
     for (const auto& [id, node] : outlook.roster.nodes()) zones.insert(node.info().process.zone);
     tally_.zones = zones.size() - zones.count(ZoneId{});
+    leans_on_one_zone_ = tally_.zones > 0 && LeansOnOneZone(fleet_);
   }
 
   ShardTally Run() && {
@@ -50,7 +61,7 @@ class Tallier {
     if (tally_.zones == 0) return;
     const bool in_one_zone = !copies.log.InTwoZones() || !copies.files.InTwoZones();
     if (in_one_zone) ++tally_.single_zone;
-    if (in_one_zone || OneZoneCouldStop(record)) ++tally_.zone_exposed;
+    if (in_one_zone || leans_on_one_zone_ || OneZoneCouldStop(record)) ++tally_.zone_exposed;
   }
 
   bool OneZoneCouldStop(const ShardRecord& record) const {
@@ -101,6 +112,7 @@ class Tallier {
   const Outlook& outlook_;
   const Fleet& fleet_;
   size_t backups_possible_ = 0;
+  bool leans_on_one_zone_ = false;
   ShardTally tally_;
 };
 
