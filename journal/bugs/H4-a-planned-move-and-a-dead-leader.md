@@ -10,6 +10,8 @@
 included. So the heir serves, the old owner redirects, and no role needed a special case. To everyone this is the same as a leader that activated the epoch and an etcd that then forgot it, and `models/epoch.pml` already let any owner activate alone on that condition.
 An amended map gets a version of its own, so the next leader sends a whole one.
 
+A proposal that never reached its heir stays in the other nodes' maps, and they used to hold that shard's writes for a change that would not come. With no leader they now redirect to the active owner. Nine of 30 seeds of the test below showed that.
+
 **Test.** `MidMoveWithNoController`, for joins and drains. The case on real processes passes.
 
 **Cost.** One message, and one field of a report. A node of 0.2.0 ignores the message, and goes on refusing those shards until a leader is back.

@@ -10,7 +10,7 @@ default decided. Any secret was accepted, though a recorded handshake lets it be
 - The runbook's own steps, and the packaged settings, give TLS everywhere and an etcd that checks certificates.
 - A controller that listens beyond loopback without TLS or with a secret of under 16 bytes, or that reaches etcd beyond loopback in the clear, creates no cluster unless it has `--insecure`. Only the creation is
   gated, so running clusters, new nodes and a rebuilt etcd are not affected.
-- A waiver that is read from etcd was already void, since [R11](R11-an-old-etcd-repeated-a-salvage.md).
+- A waiver that is read from etcd was already void, since [R11](R11-an-old-etcd-repeated-a-salvage.md). A tester then found [another way](O35-edits-in-etcd-started-shards-empty.md) for etcd alone to give up data.
 
 **Tests.** `tests/ops/test_runbook.py` takes the shell blocks out of the runbook and runs them with the real package, on three machines made of namespaces. It checks that strangers are refused, and that
 a cluster in the clear is created only with the flag and then runs on without it.

@@ -73,7 +73,12 @@ void Leader::Advance() {
     const bool all = cluster_.knows_all_nodes && std::ranges::all_of(members_.roster().nodes(), accounted_for);
     if (all || runtime_.Now() - stage_since_ > kListenFor) Act();
   }
-  if (stage_ == Stage::kActing && !shards_.blank_allowed() && (created_ || AllGaveEpochs())) shards_.AllowBlank();
+  if (stage_ != Stage::kActing) return;
+  if (!shards_.all_heard() && (created_ || AllGaveEpochs())) shards_.NoteAllHeard(!cluster_.has_served);
+  const auto served = [](const Shard& shard) { return shard.serving() != nullptr && shard.serving()->log_copied; };
+  if (cluster_.has_served || !std::ranges::all_of(shards_.all(), served)) return;
+  cluster_.has_served = true;
+  ledger_.Put(ClusterKey(), EncodeRecord(cluster_));
 }
 
 Founding::Step Leader::Found(bool ordered) {
@@ -103,6 +108,7 @@ Founding::Step Leader::Found(bool ordered) {
 
 void Leader::Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards) {
   cluster_ = cluster;
+  cluster_.has_served |= memory_.cluster() && memory_.cluster()->has_served;
   upgrader_.Open();
   stage_ = Stage::kListening;
   stage_since_ = runtime_.Now();

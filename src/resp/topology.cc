@@ -61,6 +61,9 @@ void Extend(std::vector<SlotRange>& ranges, SlotRange range) {
 // One range for each shard that has an owner, even one that is down: clients refuse a map with holes.
 std::vector<SlotRange> ShardRanges(const ClusterMap& map) {
   std::vector<SlotRange> ranges;
+  // While the cluster is being created, a part of it would lead a walk past the nodes whose shards open next.
+  const auto opening = [](const ShardEntry& entry) { return !entry.active && entry.proposal; };
+  if (std::ranges::any_of(map.shards, opening)) return ranges;
   const size_t count = map.shards.size();
   for (ShardId shard = 0; shard < count; ++shard) {
     const NodeInfo* owner = OwnerOf(map, shard);

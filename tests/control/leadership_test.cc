@@ -105,6 +105,26 @@ TEST_F(Leadership, LeaderCutOffFromSomeNodesMakesWayOnce) {
   EXPECT_EQ(rig.world.counter("control.elected"), 2);
 }
 
+TEST(Challenge, GoesToTheFollowerThatReachesTheMost) {
+  for (const unsigned step : {1, 2}) {
+    Rig rig({.write = 3, .controllers = 3});
+    ASSERT_TRUE(rig.AwaitHealthy());
+    rig.world.RunFor(6s);
+    const unsigned old = rig.Leader().value();
+    rig.world.Partition(*rig["write-1"].host, rig.controller(old));
+    rig.world.Partition(*rig["write-3"].host, rig.controller((old + step) % 3));
+    rig.world.RunFor(8s);
+    EXPECT_EQ(rig.Leader(), (old + 2 * step) % 3);
+  }
+}
+
+TEST_F(Leadership, ANodeThatAdvertisesAControllersAddressChangesNoLeader) {
+  rig.Add("write-4").info.address = rig.addresses().front();
+  rig.Start("write-4");
+  rig.world.RunFor(60s);
+  EXPECT_EQ(rig.world.counter("control.elected"), 1);
+}
+
 TEST_F(Leadership, LeaderThatCanOpenNoConnectionMakesWay) {
   const unsigned old = rig.Leader().value();
   rig.world.BlockDials(rig.controller(old));

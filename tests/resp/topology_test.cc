@@ -37,6 +37,11 @@ TEST_F(Topologies, AdjacentRangesMergeAndFollowTheMap) {
                                    ":8192 :16383 write-1 backup-1"));
 }
 
+TEST_F(Topologies, NoSlotIsListedUntilEveryShardOfANewClusterIsOpen) {
+  map.shards[1] = {.proposal = Proposal{map.shards[0].active.value_or(Placement{})}};
+  EXPECT_THAT(Slots(), ElementsAre());
+}
+
 TEST_F(Topologies, AllRangesOfAPrimaryListEquallyManyReplicas) {
   SetReaders(3, {"backup-2"});
   EXPECT_EQ(Slots().back(), ":12288 :16383 write-1 backup-2 backup-2");

@@ -38,6 +38,24 @@ TEST(LateCreation, GoesOnWhenOnlyEtcdKnewThatTheShardWasActive) {
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
 }
 
+class EditedEtcd : public Script {};
+
+TEST_F(EditedEtcd, ThatListsNoNodeAndNoShardStartsNoShardEmpty) {
+  Put("k", "v");
+  world.RunFor(3s);
+  auto image = cluster.etcd().Snapshot();
+  std::erase_if(image.keys, [](const auto& entry) { return !entry.first.ends_with("/cluster"); });
+  const std::vector<std::string> old = cluster.Nodes();
+  LoseEtcdAndAllPower(cluster);
+  cluster.etcd().RollBack(image);
+  Start("control-1");
+  for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) cluster.Add(role);
+  world.RunFor(30s);
+  EXPECT_EQ(cluster.Status().value()["shards"]["serving"], 0);
+  for (const std::string& name : old) Start(name);
+  EXPECT_EQ(Read("k"), Values{"v"});
+}
+
 TEST(LateCreation, NewNodesDoNotCreateASecondClusterBeforeListedOnesReport) {
   Cluster cluster(1, {.writes = 2, .merges = 1, .backups = 0});
   cluster.host("merge-1").Pause(true);

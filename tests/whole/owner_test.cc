@@ -116,7 +116,8 @@ TEST_F(Owner, AnAnswerFromBeforeAChangeOfEpochIsReadAgain) {
   const uint64_t repeated = world.counter("read.answer_outlived_epoch");
   for (const std::string& member : {standby, std::string("backup-1")}) Start(member);
   ASSERT_TRUE(world.RunUntil([&] { return read->has_value(); }, 1min));
-  ASSERT_NE(cluster.PlacementOf("k").epoch, epoch);
+  // An owner that stays serves before the map has its new epoch.
+  EXPECT_TRUE(world.RunUntil([&] { return cluster.PlacementOf("k").epoch != epoch; }, 200ms));
   EXPECT_EQ(read->value().found, Values{"old"});
   EXPECT_EQ(world.counter("read.answer_outlived_epoch"), repeated + 1);
 }

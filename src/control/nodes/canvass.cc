@@ -75,17 +75,24 @@ void Canvass::List() {
 void Canvass::Ask(NodeId id, Voter& voter) {
   voter.asking = true;
   voter.asked_at = runtime_.Now();
-  peers_.Call(peers_.Alias(voter.address, kOwnLink), AskAllegiance{}, kAnswerTimeout,
-              spell_.Bind([this, id](const Result<Allegiance>& answer) {
-                Voter& asked = voters_.at(id);
-                asked.asking = false;
-                asked.tried = true;
-                asked.answer.reset();
-                // A node of release 0.2.0 answers that it does not know the question.
-                if (!answer && answer.error().code == Code::kInvalid) asked.answer = Allegiance{id};
-                if (answer && answer->node == id) asked.answer = *answer;
-                if (asked.answer && asked.answer->led && asked.plea == Plea::kUnanswered) asked.pleads_until = {};
-              }));
+  const NodeId link = peers_.Alias(voter.address, kOwnLink);
+  peers_.Call(link, AskAllegiance{}, kAnswerTimeout, spell_.Bind([this, id, link](const Result<Allegiance>& answer) {
+    if (answer || answer.error().code != Code::kInvalid) return OnAnswer(id, answer);
+    // It does not know the question. That may be the node, on release 0.2.0, or any other process.
+    peers_.Call(link, Probe{}, kAnswerTimeout, spell_.Bind([this, id](const Result<Process>& found) {
+      OnAnswer(id, found.map([](const Process& process) { return Allegiance{process.node}; }));
+    }));
+  }));
+}
+
+void Canvass::OnAnswer(NodeId id, const Result<Allegiance>& answer) {
+  Voter& voter = voters_.at(id);
+  voter.asking = false;
+  voter.tried = true;
+  voter.answer.reset();
+  if (!answer || answer->node != id) return;
+  voter.answer = *answer;
+  if (answer->led && voter.plea == Plea::kUnanswered) voter.pleads_until = {};
 }
 
 size_t Canvass::reached() const {

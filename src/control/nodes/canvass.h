@@ -49,6 +49,7 @@ class Canvass {
   void Tick();
   void List();
   void Ask(NodeId id, Voter& voter);
+  void OnAnswer(NodeId id, const Result<Allegiance>& answer);
 
   Runtime& runtime_;
   Peers& peers_;

@@ -87,9 +87,10 @@ void Shards::Start() {
   Tick();
 }
 
-void Shards::AllowBlank() {
-  blank_allowed_ = true;
-  if (std::ranges::none_of(shards_, Unplaced)) return Tick();
+void Shards::NoteAllHeard(bool cluster_is_new) {
+  all_heard_ = true;
+  blank_allowed_ = cluster_is_new;
+  if (!cluster_is_new || std::ranges::none_of(shards_, Unplaced)) return Tick();
   LayOut(fleet_);
   Refine();
 }
@@ -351,7 +352,7 @@ Assurance Shards::AssuranceFor(const Shard& shard) const {
        (record.proposal && (of_two(record.proposal->next) || record.proposal->assurance != Assurance::kNone)));
   if (!matters) return Assurance::kNone;
   if (record.active->epoch == shard.own_active) return Assurance::kUnbroken;
-  return blank_allowed_ ? Assurance::kAllHeard : Assurance::kNone;
+  return all_heard_ ? Assurance::kAllHeard : Assurance::kNone;
 }
 
 // The proposal was made without some of them, and has had to wait for them all the same. They have the log and the top.

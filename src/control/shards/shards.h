@@ -26,8 +26,9 @@ class Shards {
   void Open(uint32_t count, const std::vector<ShardRecord>& records);
   // Nothing is proposed or activated before this.
   void Start();
-  // Lets shards with no known active epoch start empty. Requires: no node can know of one.
-  void AllowBlank();
+  // Every node has told of the epochs that it knows. In a cluster that is new, the other shards may then start empty.
+  void NoteAllHeard(bool cluster_is_new);
+  bool all_heard() const { return all_heard_; }
   bool blank_allowed() const { return blank_allowed_; }
 
   const std::vector<Shard>& all() const { return shards_; }
@@ -86,6 +87,7 @@ class Shards {
   Window window_;
   std::vector<Shard> shards_;
   bool started_ = false;
+  bool all_heard_ = false;
   bool blank_allowed_ = false;
   bool refining_ = false;  // The first placements are still drafts.
   // For each shard with a waiver, the processes that ran when it was given.

@@ -57,7 +57,8 @@ void ClusterMemory::AskEtcd(bool everything) {
 void ClusterMemory::Judge(const Records& records) {
   Result<> verdict = FindsFalseStart(records) ? Result<>() : Check(records);
   // Until it has left release 0.1.0, that program must still be able to read this folder.
-  if (verdict && HoldsActiveCluster(records) && records.cluster->version != 0) Remember(*records.cluster);
+  const bool used = HoldsActiveCluster(records) || (records.cluster && records.cluster->has_served);
+  if (verdict && used && records.cluster->version != 0) Remember(*records.cluster);
   if (!verdict && (verdict_ || verdict_.error().message != verdict.error().message)) {
     runtime_.Count("control.foreign_etcd");
     runtime_.Log(Severity::kError, verdict.error().message);
@@ -98,7 +99,7 @@ ClusterRecord ClusterMemory::Signed(ClusterRecord cluster) const {
 }
 
 void ClusterMemory::Remember(const ClusterRecord& cluster) {
-  if (cluster_) return;
+  if (cluster_ && (cluster_->cluster_id != cluster.cluster_id || cluster_->has_served || !cluster.has_served)) return;
   cluster_ = cluster;
   runtime_.Compute(
       Pool::kLog,

@@ -29,7 +29,7 @@ class ClusterMemory {
   Result<> Check(const Records& records) const;
   // The record with a short hash of its id and this controller's secret.
   ClusterRecord Signed(ClusterRecord cluster) const;
-  // Stores it in the background, the first time. It never changes its mind.
+  // Stores it in the background, the first time and when it comes to have served. It never changes its mind.
   void Remember(const ClusterRecord& cluster);
 
  private:

@@ -127,7 +127,9 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
   if (following_) {
     redirect_ = {.why = fmt::format("the controller at {} leads", ToString(claim.address))};
     if (claim.address.port != 0 && !IsWildcard(claim.address)) redirect_.leader = claim.address;
-    if (challenge == nullptr && hooks_.audience() > 0) Stake(ChallengeKey(), 0, [](int64_t, int64_t) {});
+    if (hooks_.audience() > ClaimAt(challenge).audience) {
+      Stake(ChallengeKey(), challenge != nullptr ? challenge->revision : 0, [](int64_t, int64_t) {});
+    }
     return;
   }
   redirect_.leader.reset();

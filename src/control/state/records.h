@@ -27,6 +27,8 @@ struct ClusterRecord {
   bool knows_all_nodes = true;
   uint64_t secret_check = 0;  // See ClusterMemory::Signed. Zero: unknown.
   Version version = 0;        // Zero in the record as release 0.1.0 left it.
+  // Every shard has served, so none may ever be started empty. Controllers keep this in their folders too.
+  bool has_served = false;
 };
 
 struct NodeRecord {
