@@ -9,15 +9,15 @@ the copy had reached it, which took 110 s at the test's cap and would take hours
 The false verdict had a cause of its own. A holder calls a file unfindable once each source has failed twice, and it forgot those failures only when the file's next turn came, behind all the other files.
 
 **Fix.** Placement first chooses the holders as it would anyway. If none that stays is whole, it chooses again around an anchor, which may now be any node that works and still keeps the files. The owner's report names those,
-so a new leader knows them too. The leader also remembers who has been whole and not been released since, and prefers such a node. That covers, with no case of its own, a whole holder that placement is about to drop for
+so a new leader knows them too. The leader also remembers who has been whole and not been released since, and prefers such a node. A new leader that finds nobody whole supposes it of them all. That covers, with no case of its own, a whole holder that placement is about to drop for
 any other reason, as in [O31](O31-a-dead-merge-node-stopped-hand-offs-in-two-zones.md). A holder forgets a file's failures when one of its sources is heard from again.
 
-**What failed first.** A test was written that draws random conditions, lets no copy end, and demands that placement come to rest. It found six ways for two nodes to take turns as the anchor for ever, within 30,000 seeds. Three had one root:
-the anchor took another node's place, and that node then became a candidate. So a node that would displace another now needs the better claim.
+**What failed first.** A test was written that draws random conditions, lets no copy end, and demands that placement come to rest. It found eight ways for two nodes to take turns as the anchor for ever, within 30,000 seeds. Most had one root:
+the anchor took another node's place, and that node then became a candidate. So a node that would displace another now needs the better claim, and one with a broken link to the other holders is not brought back.
 
-**Tests.** `ReplacedHolders.OneThatReturnsIsListedUntilASuccessorIsWhole`, for either holder, both, and both under a new leader. `AnyConditions.GiveAnchorsThatComeToRest`.
+**Tests.** `ReturningHolders.OneIsListedUntilASuccessorIsWhole`, for either holder, both, and either under a new leader. `ReplacedHolders.TheirFilesAreNotCalledLostOnceTheyAreBack`. `AnyConditions.GiveAnchorsThatComeToRest`.
 
 **Cost.** Up to two more epochs for such a shard, and one backup beyond `backup_copies` for a while. A merge node that returns takes its shard back, so what its successor had copied is wasted. Not measured.
 
-**What remains.** A leader that took over after the holders were replaced does not know which of them were whole. It brings back a backup, which displaces nobody, but not a merge node. If only the merge node returns then, the shard waits for the copy as before,
-and status counts it as serving.
+**What remains.** The leader can't tell that a former holder has returned on an empty disk. If it takes such a backup for the anchor while a former merge node has the files, the shard waits for the copy as before,
+and status counts it as serving. That takes three faults, and comes from reading.

@@ -97,6 +97,7 @@ class AnyConditions : public Planning {
         Fleet::Files files{whole, fleet->placement(shard)->Holders(), keepers};
         std::erase_if(*files.whole, [&](const Process& holder) { return !Contains(files.holders, holder); });
         std::erase_if(files.unreleased, [&](NodeId node) { return Names(files.holders, node); });
+        files.none_whole = files.whole->empty() && changes > 0;
         for (const Process& holder : files.holders) keepers.push_back(holder.node);
         fleet->NoteFiles(shard, std::move(files));
         const auto next = Repair(*fleet, shard);

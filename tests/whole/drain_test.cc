@@ -49,7 +49,8 @@ TEST_F(Drain, ABackupTakesItsWorkBackWhenItsSuccessorDies) {
   EXPECT_THAT(cluster.Status().value().at("troubles").dump(), HasSubstr("drain-suspended"));
 }
 
-class ReplacedHolders : public Drain, public testing::WithParamInterface<std::vector<std::string>> {
+// Both holders are down, and blank ones have taken their places.
+class ReplacedHolders : public Drain {
  protected:
   ReplacedHolders() : Drain(WithOneBackup()) {}
 
@@ -58,16 +59,28 @@ class ReplacedHolders : public Drain, public testing::WithParamInterface<std::ve
     settings.backup_copies = 1;
     return settings;
   }
+  void SetUp() override {
+    Drain::SetUp();
+    for (const char* name : {"merge-1", "backup-1"}) cluster.host(name).CutPower();
+    AddSlow(Role::kMerge);
+    AddSlow(Role::kBackup);
+    world.RunFor(70s);
+    ASSERT_THAT(Names(cluster.PlacementOf("k0").Holders()), testing::ElementsAre("merge-2", "backup-2"));
+    ASSERT_THAT(Stuck(), HasSubstr("deep files"));
+  }
 };
 
-// The parameter names the processes that then start: holders that return, and perhaps a new leader.
-TEST_P(ReplacedHolders, OneThatReturnsIsListedUntilASuccessorIsWhole) {
-  for (const char* name : {"merge-1", "backup-1"}) cluster.host(name).CutPower();
-  AddSlow(Role::kMerge);
-  AddSlow(Role::kBackup);
-  world.RunFor(70s);
-  ASSERT_THAT(Names(cluster.PlacementOf("k0").Holders()), testing::ElementsAre("merge-2", "backup-2"));
-  ASSERT_THAT(Stuck(), HasSubstr("deep files"));
+TEST_F(ReplacedHolders, TheirFilesAreNotCalledLostOnceTheyAreBack) {
+  cluster.host("control-1").Pause(true);
+  for (const char* name : {"merge-1", "backup-1"}) Start(name);
+  world.RunFor(8s);
+  EXPECT_EQ(cluster.node(cluster.OwnerOf("k0"))->Report().shards.at(0).waiting_for, "");
+}
+
+// The parameter names the processes that start: holders, and perhaps a new leader.
+class ReturningHolders : public ReplacedHolders, public testing::WithParamInterface<std::vector<std::string>> {};
+
+TEST_P(ReturningHolders, OneIsListedUntilASuccessorIsWhole) {
   for (const std::string& name : GetParam()) Start(name);
   world.RunFor(8s);
   EXPECT_EQ(Stuck(), "");
@@ -78,9 +91,9 @@ TEST_P(ReplacedHolders, OneThatReturnsIsListedUntilASuccessorIsWhole) {
 }
 
 INSTANTIATE_TEST_SUITE_P(
-    Each, ReplacedHolders,
+    Each, ReturningHolders,
     testing::ValuesIn(std::vector<std::vector<std::string>>{
-        {"merge-1"}, {"backup-1"}, {"merge-1", "backup-1"}, {"control-1", "merge-1", "backup-1"}}));
+        {"merge-1"}, {"backup-1"}, {"merge-1", "backup-1"}, {"control-1", "merge-1"}, {"control-1", "backup-1"}}));
 
 TEST_F(Drain, NoneBeginsIntoADiskThatIsTooSmall) {
   const std::string small = cluster.Add(Role::kMerge);

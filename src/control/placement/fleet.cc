@@ -100,6 +100,8 @@ bool Fleet::NoteFiles(ShardId shard, Files files) {
   for (const Process& holder : files.whole.value_or(std::vector<Process>())) {
     if (!WasWhole(shard, holder.node)) state.once_whole.push_back(holder.node);
   }
+  // A new leader never saw who was, but somebody must have been.
+  if (files.none_whole && state.once_whole.empty()) state.once_whole = files.unreleased;
   state.files = std::move(files);
   const auto drains = [this](NodeId node) { return Of(node).draining; };
   if (!state.files.unreleased.empty() || std::ranges::any_of(state.former_holders, drains)) return true;

@@ -103,6 +103,7 @@ class Fleet {
     std::optional<std::vector<Process>> whole;  // The holders that are known to have them all. Unset if there are none.
     std::vector<Process> holders;
     std::vector<NodeId> unreleased;  // Former holders that must keep theirs.
+    bool none_whole = false;         // Not just for want of an answer.
 
     friend bool operator==(const Files&, const Files&) = default;
   };
@@ -146,7 +147,7 @@ class Fleet {
   const std::vector<NodeId>& unreleased(ShardId shard) const { return shards_[shard].files.unreleased; }
   bool HasFiles(ShardId shard) const { return shards_[shard].files.whole.has_value(); }
   bool IsWhole(ShardId shard, const Process& holder) const;
-  // Whether this leader has known the node to be whole, and it has not been released since.
+  // Whether the node has been whole, as far as this leader can tell, and has not been released since.
   bool WasWhole(ShardId shard, NodeId node) const { return Contains(shards_[shard].once_whole, node); }
 
  private:

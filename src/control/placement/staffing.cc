@@ -95,7 +95,9 @@ class Staffing {
   bool MayAnchor(const Worker& node) const {
     if (HasWholeTree(node.process)) return true;
     const bool merges = node.role == Role::kMerge;
-    if (!merges && !node.draining && !Connected(node)) return false;
+    const auto reaches = [&node](const Process& backup) { return node.Reaches(backup.node); };
+    const bool linked = merges ? std::ranges::all_of(next_.backups, reaches) : Connected(node);
+    if (!linked && !(node.draining && Names(old_.Holders(), node.id()))) return false;
     const std::vector<Process>& places = merges ? next_.mergers : next_.backups;
     const auto rival = merges ? places.begin() : std::ranges::find(places, node.process.machine, &Process::machine);
     if (rival == places.end()) return true;

@@ -45,7 +45,8 @@ void Holdings::Take(const Placement& active, const ShardReport& report, Instant 
   has_files_ = report.deep_bytes > 0;
   overstates_files_ = !report.gaps;
   CopyGaps gaps = report.gaps ? *report.gaps : GapsOfRelease2(active, report);
-  if (now - epoch_heard_at_ >= kRollCall) {
+  roll_called_ = now - epoch_heard_at_ >= kRollCall;
+  if (roll_called_) {
     log_ = files_ = {};
   } else if (!has_files_) {
     gaps.files = {};

@@ -22,6 +22,8 @@ class Holdings {
   const Holding& log() const { return log_; }
   const Holding& files() const { return files_; }
   bool has_files() const { return has_files_; }
+  // The owner has had time to hear from every keeper that works.
+  bool roll_called() const { return roll_called_; }
   // An owner of release 0.2.0 calls a holder whole however far it has fallen behind since its epoch began.
   bool overstates_files() const { return overstates_files_; }
 
@@ -29,6 +31,7 @@ class Holdings {
   Holding log_;
   Holding files_;
   bool has_files_ = false;
+  bool roll_called_ = false;
   bool overstates_files_ = false;
   Epoch epoch_;
   Instant epoch_heard_at_;

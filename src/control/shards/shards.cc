@@ -38,7 +38,8 @@ Fleet::Files FilesOf(const Shard& shard) {
   std::vector<Process> whole = files.keepers;
   std::erase_if(whole,
                 [&](const Process& each) { return !Contains(files.whole, each) && !Contains(files.trailing, each); });
-  return {std::move(whole), files.keepers, shard.serving()->former_holders};
+  const bool none_whole = whole.empty() && shard.holdings.roll_called();
+  return {std::move(whole), files.keepers, shard.serving()->former_holders, none_whole};
 }
 
 // Stands for the members of an epoch of which only the number is known. It never answers.
