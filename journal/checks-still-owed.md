@@ -8,10 +8,7 @@ had been given as times of day, and ran nothing. A deadline should count from th
 ## Changed tests
 
 Models that did not write them read the changed tests of the log, the client protocol, status, zones and drains, without
-running them. These points are open, and the first makes seeds less strict:
-
-- It sets `least_zones` to 1 on any refusal that names that setting, so a false refusal goes unseen.
-- `fleet_run.cc` believes status about missing deep files, and does not look at the disks.
+running them. The points that they raised have been dealt with.
 
 ## Leads
 
@@ -23,5 +20,5 @@ These come from reading, and none has been tried.
 - Shards that only wait might fill the window of epoch changes.
 - Status may give a stale all-clear if an owner is paused while a holder is wiped, or if owners run 0.2.0.
 - A drain has not met a successor that keeps pausing or fills its disk, or the removal of a 0.2.0 node.
-- `HasRoom` ignores which machine or zone has the room, and the zone check of `remove` counts only live nodes.
+- The zone check of `remove` counts only live nodes.
 - `verify --without` lists the holders once, and the removal of a dead node may not wait for verification.

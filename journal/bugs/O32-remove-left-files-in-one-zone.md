@@ -13,6 +13,8 @@ It did, since it took no backup of the other zone (O31), and dropped a draining 
 **Considered and dropped.** The first idea was a guard in the owner: release no former holder that is the last of a second zone. But a former holder gets no new files, so what was written during the drain would still have been in one zone.
 And owners don't know `least_zones`, so a removal that the operator has allowed would never have ended.
 
-**Tests.** `TwoZonesWithBackupsToSpare.TheFilesStayInBothWhileAMergeNodeIsRemoved` looks at every placement every 10 ms of the drain. `SecondZone.ItsLastHolderDrainsOnlyIntoANodeOfThatZone`, `SecondZone.ADrainingHolderReturnsWhenItsSuccessorFillsUp`.
+**Tests.** `TwoZonesWithBackupsToSpare.TheFilesStayInBothWhileAMergeNodeIsRemoved` looks at every placement every 20 ms of the drain, and at the disks when it has ended. Every seed with zones now ends with such a removal; with the old placement, 18 of 600 short seeds with no fault fail there. A first version looked only at the disks afterwards, and caught nothing in 300 seeds. `SecondZone.ItsLastHolderDrainsOnlyIntoANodeOfThatZone`, `SecondZone.ADrainingHolderReturnsWhenItsSuccessorFillsUp`.
+
+The seeds' operator used to set `least_zones=1` on any refusal that named it, so a false one went unseen. It now does so only if the simulator knows the node to be the last of a second zone. Any other such refusal must end with the faults.
 
 **Cost.** Such a `remove` ends later, as it waits for the backup's copy too. Not measured. It keeps two zones and not three: a third is restored by the balancer, perhaps after `remove` has ended.

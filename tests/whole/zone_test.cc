@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "cluster/copies.h"
+#include "whole/harness/disks.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -232,14 +232,8 @@ class TwoZonesWithBackupsToSpare : public Zoned {
     world.RunFor(5s);
   }
   void ExpectBothZonesThroughoutTheRemovalOf(const std::string& name) {
-    const auto ask = [&](auto done) { cluster.admin().Remove(name, done); };
-    const Instant deadline = world.Now() + 60s;
-    for (; !cluster.Await<AdminClient::Removal>(ask).value().finished; world.RunFor(10ms)) {
-      ASSERT_LT(world.Now(), deadline);
-      for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
-        ASSERT_TRUE(SpanTwoZones(cluster.PlacementOf(cluster.TagIn(shard)).Holders())) << "shard " << shard;
-      }
-    }
+    EXPECT_TRUE(Succeeded(AuditRemoval(cluster, name, 60s)));
+    EXPECT_FALSE(Contains(cluster.Nodes(), name));
     EXPECT_EQ(cluster.Status().value()["shards"]["single_zone"], 0);
   }
 };

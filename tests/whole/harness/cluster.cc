@@ -125,6 +125,7 @@ Result<> Cluster::Start(const std::string& name) {
   const auto own = [&member](auto process) { member.host->Own(std::move(process)); };
   Result<> started;
   if (member.role) {
+    member.places.push_back(shape_.zones == 0 ? member.machine : ZoneOf(name));
     started = programs[name].start_node(runtime, OptionsOf(name, AddressOf(name))).map([&](std::shared_ptr<Node> node) {
       member.node = node;
       own(std::move(node));

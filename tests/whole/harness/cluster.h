@@ -57,6 +57,8 @@ class Cluster {
   const std::string& MachineOf(const std::string& name) const { return members_.at(name).machine; }
   // As zone-1, zone-2 and so on.
   std::string ZoneOf(const std::string& name) const;
+  // The zone that a node was given at each of its starts, or else its machine.
+  const std::vector<std::string>& PlacesOf(const std::string& name) const { return members_.at(name).places; }
   // Its nodes, and then its controllers.
   std::vector<std::string> InZone(const std::string& zone) const;
   Address AddressOf(const std::string& name) const;
@@ -127,6 +129,7 @@ class Cluster {
     std::weak_ptr<Node> node;
     bool retired = false;
     uint16_t port = 6380;
+    std::vector<std::string> places;
   };
 
   std::string Enroll(std::optional<Role> role);

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "base/codec.h"
+#include "cluster/copies.h"
 #include "deep/files.h"
 #include "deep/saved_manifests.h"
 #include "runtime/small_file.h"
@@ -35,6 +37,16 @@ std::vector<std::set<FileId>> FilesInOnePlace(Cluster& cluster, PlaceOf place_of
     }
   }
   return lone;
+}
+
+// How many shards have one of `files` listed still.
+size_t CountListing(Cluster& cluster, const std::vector<std::set<FileId>>& files) {
+  size_t shards = 0;
+  for (ShardId shard = 0; shard < files.size(); ++shard) {
+    const std::set<FileId> listed = ListedFiles(cluster, shard);
+    shards += std::ranges::any_of(files[shard], [&](FileId file) { return listed.contains(file); }) ? 1 : 0;
+  }
+  return shards;
 }
 
 }  // namespace
@@ -71,6 +83,56 @@ std::vector<std::string> NodesWith(Cluster& cluster, ShardId shard, FileId file)
   return nodes;
 }
 
+bool HasFileOutOfReach(Cluster& cluster, ShardId shard) {
+  std::set<FileId> within;
+  std::set<FileId> beyond;
+  for (const std::string& node : cluster.Nodes()) {
+    (cluster.host(node).running() ? within : beyond).merge(FilesOnDisk(cluster, node, shard));
+  }
+  return !std::ranges::includes(within, beyond);
+}
+
+bool IsLastOfSecondZone(Cluster& cluster, const std::string& node) {
+  return std::ranges::any_of(std::array{Role::kWrite, Role::kMerge}, [&](Role role) {
+    if (node.starts_with(role == Role::kWrite ? "merge" : "write")) return false;
+    std::set<std::string> zones;
+    for (const Role keeper : {role, Role::kBackup}) {
+      for (const std::string& other : cluster.Nodes(keeper)) {
+        if (other != node) zones.insert(cluster.PlacesOf(other).back());
+      }
+    }
+    // A node that is gone may never have reported from its last zone.
+    const auto elsewhere = [&zones](const std::string& zone) { return !zones.contains(zone); };
+    return zones.size() == 1 && std::ranges::any_of(cluster.PlacesOf(node), elsewhere);
+  });
+}
+
+Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit) {
+  const auto zone_of = [&cluster](const std::string& name) { return cluster.PlacesOf(name).back(); };
+  std::set<std::string> zones;
+  for (const std::string& holder : RunningHolders(cluster)) zones.insert(zone_of(holder));
+  if (zones.size() < 2) return {};
+  const auto ask = [&](auto done) { cluster.admin().Remove(node, done); };
+  for (const Instant deadline = cluster.world().Now() + limit;; cluster.world().RunFor(20ms)) {
+    const auto removal = cluster.Await<AdminClient::Removal>(ask);
+    if (!removal && removal.error().code == Code::kInvalid) {
+      const bool of_zones = removal.error().message.find("least_zones") != std::string::npos;
+      return of_zones && !IsLastOfSecondZone(cluster, node) ? Result<>(Fail(removal.error())) : Result<>();
+    }
+    if (removal && removal->finished) break;
+    if (cluster.world().Now() > deadline) return Fail(Code::kTimeout, "the removal of " + node + " never ends");
+    for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+      if (SpanTwoZones(cluster.PlacementOf(cluster.TagIn(shard)).Holders())) continue;
+      return Fail(Code::kInvalid, fmt::format("shard {} has its holders in one zone while {} drains", shard, node));
+    }
+  }
+  cluster.Retire(node);
+  const auto lone = FilesInOnePlace(cluster, zone_of);
+  cluster.world().RunFor(kSaveLag);
+  if (CountListing(cluster, lone) == 0) return {};
+  return Fail(Code::kInvalid, "the removal of " + node + " left files in one zone");
+}
+
 Result<> AuditStatus(Cluster& cluster) {
   const auto status = cluster.Status();
   if (!status) return Fail(status.error());
@@ -84,11 +146,7 @@ Result<> AuditStatus(Cluster& cluster) {
   }
   cluster.world().RunFor(kSaveLag);
   for (const auto& [count, files] : lone) {
-    size_t shards = 0;
-    for (ShardId shard = 0; shard < files.size(); ++shard) {
-      const std::set<FileId> listed = ListedFiles(cluster, shard);
-      shards += std::ranges::any_of(files[shard], [&](FileId file) { return listed.contains(file); }) ? 1 : 0;
-    }
+    const size_t shards = CountListing(cluster, files);
     if (status->at("shards").at(count) >= shards) continue;
     return Fail(Code::kInvalid, fmt::format("the disks show {} shards as {}, and status has {}", shards, count,
                                             status->at("shards").dump()));

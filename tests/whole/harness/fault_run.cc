@@ -68,6 +68,11 @@ std::optional<Trouble> DemandRecovery(Cluster& cluster, Nemesis& nemesis, Worklo
   if (const Result<> read = ReadBack(cluster, workload.requests().tags()); !read) {
     return Trouble{"healthy, but " + read.error().message};
   }
+  if (cluster.shape().zones < 2 || cluster.shape().settings.least_zones < 2 || nemesis.damaged()) return std::nullopt;
+  const std::vector<std::string> holders = cluster.Nodes(cluster.world().random().OneOf({Role::kMerge, Role::kBackup}));
+  if (holders.empty()) return std::nullopt;
+  const Result<> audit = AuditRemoval(cluster, cluster.world().random().Pick(holders), kRecoveryLimit);
+  if (!audit) return Trouble{"healthy, but " + audit.error().message};
   return std::nullopt;
 }
 

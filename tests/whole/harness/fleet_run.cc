@@ -8,6 +8,7 @@
 #include <set>
 
 #include "roles/neighbours.h"
+#include "whole/harness/disks.h"
 #include "whole/harness/workload.h"
 
 namespace tercet::whole {
@@ -202,7 +203,8 @@ class FleetRun {
     }
     for (const nlohmann::json& entry : stuck) {
       const bool lacks_files = entry.at("waiting_for").get<std::string>().find("deep files") != std::string::npos;
-      if (const auto shard = entry.at("shard").get<ShardId>(); lacks_files && files_past_cover.contains(shard))
+      const auto shard = entry.at("shard").get<ShardId>();
+      if (lacks_files && files_past_cover.contains(shard) && HasFileOutOfReach(cluster_, shard))
         past_cover.insert(shard);
     }
     if (status->at("shards").at("serving") != options_.shards - past_cover.size()) {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "whole/harness/disks.h"
 
 namespace tercet::whole {
 namespace {
@@ -250,7 +251,11 @@ void Nemesis::ContinueRemoval() {
   cluster_.admin().Remove(name, life_.Bind([this, name](const Result<AdminClient::Removal>& removal) {
     asking_removal_ = false;
     removal_progress_ = name + ": " + (removal ? removal->progress : removal.error().message);
-    if (removal_progress_.find("least_zones") != std::string::npos) return AllowOneZone();
+    // A refusal that only a fault explains must end with that fault.
+    if (removal_progress_.find("least_zones") != std::string::npos) {
+      if (IsLastOfSecondZone(cluster_, name)) AllowOneZone();
+      return;
+    }
     if (removal ? !removal->finished : removal.error().code != Code::kInvalid) return;
     // A dead node's removal is refused until the others have made good its copies.
     if (!removal && removed_.contains(name) && removal.error().message.find("no node") == std::string::npos) return;
