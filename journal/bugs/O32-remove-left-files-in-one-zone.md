@@ -10,6 +10,9 @@ It did, since it took no backup of the other zone (O31), and dropped a draining 
 
 **Fix.** Placement takes that backup. If it can find no successor in a second zone, the draining holder stays listed, or returns if its successor fails. A listed node is never released, and `remove` does not end while a placement names it.
 
+A seed then met a machine of which only one node had restarted with a zone. Such a merge node can share a zone with every other holder though those span two, so the drain could have been allowed and never have ended.
+The refusal now asks the question for each remaining node (`Zones.NoDrainBeginsThatAHalfRenamedMachineWouldKeepFromEnding`).
+
 **Considered and dropped.** The first idea was a guard in the owner: release no former holder that is the last of a second zone. But a former holder gets no new files, so what was written during the drain would still have been in one zone.
 And owners don't know `least_zones`, so a removal that the operator has allowed would never have ended.
 

@@ -175,6 +175,20 @@ TEST_F(SecondZone, ItsLackOfRoomKeepsOnlyItsOwnNodesFromLeaving) {
   EXPECT_TRUE(MayRemove(near));
 }
 
+TEST_F(Zones, NoDrainBeginsThatAHalfRenamedMachineWouldKeepFromEnding) {
+  Reset(1);
+  for (const unsigned zone : {1, 2}) Add(Role::kWrite, zone, zone);
+  Add(Role::kMerge, 3, 0);
+  Add(Role::kMerge, 3, 1);
+  Add(Role::kBackup, 4, 1);
+  const Process last = fleet->Of(Add(Role::kBackup, 5, 2)).process;
+  EXPECT_FALSE(CheckRemoval(*fleet, {.process = last, .role = Role::kBackup}));
+  // Whichever merge node comes first.
+  Change(nodes[2], [](Condition& merger) { merger.process.zone = ZoneId{1}; });
+  Change(nodes[3], [](Condition& merger) { merger.process.zone = ZoneId{}; });
+  EXPECT_FALSE(CheckRemoval(*fleet, {.process = last, .role = Role::kBackup}));
+}
+
 TEST_F(Zones, RoomOnOneMachineCountsForOneCopy) {
   Build(2, all_roles, 4);
   fleet->NoteShardBytes(kGiB);

@@ -10,8 +10,12 @@
 namespace tercet::control {
 namespace {
 
+// For any one of the others. They may differ in that while a machine's nodes are being given a new zone.
 bool IsOnlySecondZone(const Fleet& fleet, const Process& process, const std::vector<Process>& others) {
-  return fleet.least_zones() > 1 && !SpanTwoZones(others) && !InZoneOf(others, process);
+  return fleet.least_zones() > 1 && std::ranges::any_of(others, [&](const Process& one) {
+           const auto beside = [&one](const Process& other) { return SameZone(one, other); };
+           return !beside(process) && std::ranges::all_of(others, beside);
+         });
 }
 
 // How many copies of shards the holders have room for, if each machine or zone counts for one copy of each at most.

@@ -39,6 +39,15 @@ std::vector<std::set<FileId>> FilesInOnePlace(Cluster& cluster, PlaceOf place_of
   return lone;
 }
 
+// Whether only some nodes of a machine have restarted with its new zone, so that it has no true one.
+bool HalfRenamed(Cluster& cluster) {
+  std::map<std::string, std::string> zones;
+  return std::ranges::any_of(cluster.Nodes(), [&](const std::string& node) {
+    const std::string& zone = cluster.PlacesOf(node).back();
+    return zones.try_emplace(cluster.MachineOf(node), zone).first->second != zone;
+  });
+}
+
 // How many shards have one of `files` listed still.
 size_t CountListing(Cluster& cluster, const std::vector<std::set<FileId>>& files) {
   size_t shards = 0;
@@ -93,6 +102,7 @@ bool HasFileOutOfReach(Cluster& cluster, ShardId shard) {
 }
 
 bool IsLastOfSecondZone(Cluster& cluster, const std::string& node) {
+  if (HalfRenamed(cluster)) return true;
   return std::ranges::any_of(std::array{Role::kWrite, Role::kMerge}, [&](Role role) {
     if (node.starts_with(role == Role::kWrite ? "merge" : "write")) return false;
     std::set<std::string> zones;
@@ -111,7 +121,7 @@ Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit)
   const auto zone_of = [&cluster](const std::string& name) { return cluster.PlacesOf(name).back(); };
   std::set<std::string> zones;
   for (const std::string& holder : RunningHolders(cluster)) zones.insert(zone_of(holder));
-  if (zones.size() < 2) return {};
+  if (zones.size() < 2 || HalfRenamed(cluster)) return {};
   const auto ask = [&](auto done) { cluster.admin().Remove(node, done); };
   for (const Instant deadline = cluster.world().Now() + limit;; cluster.world().RunFor(20ms)) {
     const auto removal = cluster.Await<AdminClient::Removal>(ask);

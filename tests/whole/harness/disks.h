@@ -23,7 +23,8 @@ std::vector<std::string> NodesWith(Cluster& cluster, ShardId shard, FileId file)
 bool HasFileOutOfReach(Cluster& cluster, ShardId shard);
 
 // Whether the other nodes that could keep the log, or those that could keep files, are all in one zone, and this one
-// could too and has been in another. Nodes that are down count, and retired ones don't.
+// could too and has been in another. Nodes that are down count, and retired ones don't. It may be so whenever
+// a machine's nodes disagree on its zone.
 bool IsLastOfSecondZone(Cluster& cluster, const std::string& node);
 
 // Removes a node of a healthy cluster whose holders span two zones, unless that is refused with reason. Each shard's
