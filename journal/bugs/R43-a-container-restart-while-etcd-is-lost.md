@@ -1,17 +1,17 @@
-# R43. A container's restart while etcd is lost stops its host's other nodes
-
-**Still open.** No fix has been tried.
+# R43. A container's restart while etcd was lost stopped its host's other nodes
 
 **Found by** a model reading the project's records, and then shown on real processes.
 
-**How it showed** in 0.2.0. Each host ran three containers. etcd lost its data, and one container restarted and reported
-first. The two others of its host exited with "it shares a kernel with merge-1".
+**How it showed.** Each host ran three containers. etcd lost its data, and one container restarted and reported first. The two others of its host exited with "it shares a kernel with merge-1".
 
-**Cause.** `CorrectMachine` (`src/control/nodes/machines.cc`) takes any listed node of the kernel as the model, and
-refuses those that were placed under another name for the machine.
+**Cause.** Only etcd knew which name the host counted under. The restarted node offered its own host name, the leader took it as the model, and nodes that are placed can't change their machine.
 
-**A way to fix it.** Keep the machine and the boot id in the data folder, or hold new processes back until a rebuild has
-heard the running ones.
+**Fix.** A node's identity records its machine and the boot id. On the same boot it starts as that machine again, so it agrees with the others whatever etcd knows.
 
-**Test.** `test_a_running_container_outlasts_the_loss_of_etcd`, in `tests/known/test_control_plane.py`. It is expected
-to fail.
+**Test.** `Containers.GoOnRunningWhenOneRestartsWhileEtcdIsLost`. The case on real processes passes.
+
+**Cost.** Two fields at the end of `node/identity`. A host that is renamed keeps its old name as a machine until it reboots.
+
+**Not chosen.** Holding new processes back until the running ones are heard has no end after a stop of the whole cluster, when every process is new.
+
+**What is left.** A container on an empty folder that reports before its host's others, in the seconds in which etcd is rebuilt, still makes them restart.

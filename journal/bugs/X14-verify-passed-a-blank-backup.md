@@ -9,6 +9,8 @@ command never ended.
 
 **Fix.** Each holder lists the shards of which it has a verified copy, and the command succeeds only when they cover the cluster. A shard with no word from its owner counts as stuck, which fails the command after 10 s.
 
-**Test.** `Scrubbing.OnlyAHolderOfAShardSaysThatItsCopyIsSound` holds the holder's side. The tester's two cases on real processes pass.
+The next tester showed that a backup which only the operator could reach passed with 3% of the data, by its own last manifest. The command now also fails if status has one of its holders down at the end.
+
+**Test.** `Scrubbing.OnlyAHolderOfAShardSaysThatItsCopyIsSound` holds the holder's side, and `test_verify_does_not_pass_a_holder_that_is_cut_off` the last part. The tester's two cases on real processes pass.
 
 **Cost.** None. **What is left.** A holder whose disk is too small for its copy keeps the command waiting, with its progress shown.

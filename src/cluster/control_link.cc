@@ -124,6 +124,7 @@ class ControlLink::Impl {
     peers_.SetMachine(MachineIdOf(machine));
     options_.self.process = peers_.self();
     options_.self.machine = machine;
+    host_.OnMachine(machine);
   }
 
   void OnDismissed(const CheckInReply& reply) {

@@ -28,6 +28,8 @@ class ControlLink {
     virtual void OnJoined(uint64_t cluster_id, uint32_t shard_count, Task stored) = 0;
     // Options::founders has changed, and is to be stored.
     virtual void OnFounders(const std::vector<NodeInfo>& /*founders*/) {}
+    // The leader has corrected the node's machine, which is to be stored.
+    virtual void OnMachine(const std::string& /*machine*/) {}
     // The cluster's version has risen, and is to be stored.
     virtual void OnVersion(Version /*version*/) {}
     // `changed` lists the shards whose entries changed. It may be empty when only nodes did.

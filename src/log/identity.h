@@ -26,6 +26,9 @@ struct Identity {
   // Those of `incarnations` that stopped in order, and left the exact end of their log on record. No image from their
   // lifetime has this, and no last write of theirs can pass for a torn one.
   std::vector<Incarnation> finished;
+  // The machine that it counted as on that boot of that host. etcd may forget it, and the host's other nodes keep it.
+  uint64_t kernel = 0;
+  std::string machine;
 };
 
 // A missing or damaged file gives an empty identity.

@@ -71,7 +71,7 @@ Result<Context> Load(const TlsOptions& options) {
   if (auto loaded = LoadIdentity(raw, options); !loaded) return Fail(loaded.error());
   if (options.ca_file.empty()) {
     if (options.require_client_cert) {
-      return Fail(Code::kInvalid, "client certificates need a TLS CA file, or any public certificate would pass");
+      return Fail(Code::kUsage, "client certificates need a TLS CA file, or any public certificate would pass");
     }
     SSL_CTX_set_default_verify_paths(raw);
   } else if (SSL_CTX_load_verify_file(raw, options.ca_file.c_str()) != 1) {

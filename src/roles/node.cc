@@ -253,6 +253,11 @@ class RunningNode final : public Node, ControlLink::Host {
   }
 
   // A folder that misses this still shuts an older program out, only later: its controllers do.
+  void OnMachine(const std::string& machine) override {
+    identity_.machine = machine;
+    StoreIdentity([](const Result<>&) {});
+  }
+
   void OnVersion(Version version) override {
     identity_.version = version;
     StoreIdentity([](const Result<>&) {});
@@ -358,6 +363,9 @@ Result<std::unique_ptr<Node>> Node::Start(Runtime& runtime, NodeOptions options)
   if (!options.build.versions.Has(identity->version)) {
     return Fail(Code::kInvalid, Unspoken("the data folder", identity->version, options.build));
   }
+  if (options.kernel != 0 && options.kernel == identity->kernel) options.machine = identity->machine;
+  identity->kernel = options.kernel;
+  identity->machine = options.machine;
   auto node = std::make_unique<RunningNode>(runtime, std::move(options), std::move(*identity));
   if (auto opened = node->Open(); !opened) return Fail(opened.error());
   return node;

@@ -142,8 +142,9 @@ def test_a_saved_state_finds_a_later_loss(port, tmp_path):
 
 @pytest.mark.parametrize("flags", [(), ("--no-preload",)])
 @pytest.mark.parametrize("meters", [range(500, 1000), [997]], ids=["half", "one"])
-def test_real_data_is_left_alone(port, flags, meters):
-    readings = {b"{m%08d}:reg:07" % meter: b"230.4 V at 1799156765" for meter in meters}
+@pytest.mark.parametrize("value", [b"230.4 V at 1799156765", b"230.4 230.4 ", b"0" * 64], ids=["any", "twice", "zeros"])
+def test_real_data_is_left_alone(port, flags, meters, value):
+    readings = {b"{m%08d}:reg:07" % meter: value for meter in meters}
     with ToyStore(port) as store:
         store.data.update(readings)
         done = tercet("bench", f"--connect=127.0.0.1:{port}", "--meters=1000", "--duration=1s", *flags, check=False)

@@ -10,6 +10,7 @@ import redis
 
 from faults.rig import DEADLINE, Rig
 from support.cluster import Cluster, wait_until
+from support.isolated import IsolatedCluster
 
 
 def damage(files):
@@ -87,6 +88,14 @@ def test_verify_repairs_the_other_copies_before_a_disk_is_replaced(tmp_path):
         assert "no node named merge-9" in cluster.run("verify", "--without", "merge-9", check=False).stderr
         assert "is sound" in cluster.run("verify", "--without", "merge-1").stdout
         assert cluster.metrics("backup-1")["tercet_node_damaged_files_total"] > 0
+
+
+def test_verify_does_not_pass_a_holder_that_is_cut_off(tmp_path):
+    with IsolatedCluster(tmp_path / "cluster", write=2, merge=1, backup=2, shards=2) as cluster:
+        cluster.cut(["backup-2"], cluster.others("backup-2"))
+        cluster.wait_status(lambda status: any(node["state"] == "down" for node in status["nodes"]), what="the cut")
+        done = cluster.run("verify", "--without", "merge-1", check=False)
+        assert done.returncode == 1 and "backup-2 is out of touch" in done.stderr
 
 
 def move_to_small_disk(cluster, name):

@@ -139,6 +139,18 @@ TEST_F(Containers, StayOneMachineThroughTheLossOfEtcd) {
   ExpectOneMachineForEachHost();
 }
 
+TEST_F(Containers, GoOnRunningWhenOneRestartsWhileEtcdIsLost) {
+  const auto before = MachinesOf('1');
+  cluster.etcd().RollBack({});
+  for (const char* name : {"write-1", "backup-1"}) Cut(name, "control-1");
+  for (const char* name : {"control-1", "merge-1"}) Start(name);
+  world.RunFor(5s);
+  world.HealAll();
+  ExpectEveryKey();
+  for (const std::string& name : cluster.Nodes()) EXPECT_EQ(cluster.host(name).halt_reason(), "") << name;
+  EXPECT_EQ(MachinesOf('1'), before);
+}
+
 TEST_F(Containers, ADiskThatMovesToANewHostIsOnANewMachine) {
   cluster.edit_flags = [](NodeOptions& options) {
     options.machine = "third";

@@ -1,6 +1,7 @@
 #include "bench/load/dataset.h"
 
 #include <algorithm>
+#include <bitset>
 #include <cstring>
 
 #include "base/hash.h"
@@ -148,7 +149,12 @@ std::optional<Version> Dataset::VersionOf(Key key, std::string_view value, std::
 
 bool Dataset::LooksGenerated(std::string_view value) {
   const std::string_view piece = value.substr(0, 2 * kPieceBytes);
-  return piece.size() >= 2 * kVersionChars && piece.ends_with(piece.substr(0, piece.size() / 2));
+  // A run of zeros or a short pattern repeats itself too.
+  constexpr size_t kLeastDistinctChars = 5;
+  std::bitset<256> seen;
+  for (const char c : piece) seen.set(static_cast<unsigned char>(c));
+  return piece.size() >= static_cast<size_t>(kLeastSmallBytes) && seen.count() >= kLeastDistinctChars &&
+         piece.ends_with(piece.substr(0, piece.size() / 2));
 }
 
 }  // namespace tercet::bench

@@ -42,6 +42,18 @@ Result<std::vector<Candidate>> HoldersBut(const nlohmann::ordered_json& status, 
   return holders;
 }
 
+// One that is cut off from the cluster has verified an old manifest.
+Result<> AllInTouch(const nlohmann::ordered_json& status, const std::vector<Candidate>& holders) {
+  for (const auto& node : status.value("nodes", nlohmann::ordered_json::array())) {
+    const std::string name = node.value("name", "");
+    if (node.value("state", "") == "down" && std::ranges::count(holders, name, &Candidate::name) > 0) {
+      return Fail(Code::kUnavailable,
+                  name + " is out of touch with the cluster, so its files may be old: keep every disk");
+    }
+  }
+  return {};
+}
+
 // Returns how many shards the holder has left, and adds those that it has verified to `sound`.
 Result<uint32_t> Ask(AdminSession& session, Candidate& holder, uint64_t id, std::set<ShardId>& sound) {
   const auto progress = session.Verify(holder.address, id);
@@ -91,6 +103,8 @@ Result<> VerifyHolders(AdminSession& session, const std::string& spared) {
       shown = now;
     }
   }
+  if (auto current = session.Status().and_then([&](const auto& now) { return AllInTouch(now, *holders); }); !current)
+    return current;
   fmt::print("Every deep file is sound on every merge node and backup{}.\n",
              spared.empty() ? "" : " other than " + Printable(spared));
   return {};
