@@ -3,6 +3,7 @@
 **Found by** a model that listed the manual's promises, and a model that tried them on real processes.
 
 In each the program does what is meant and the sentence was wrong, so only the sentence changed. None cost anything, and none has a test of its own.
+[Contradictions in the manual](../contradictions-in-the-manual.md) has the outcome of every K entry.
 
 | Id | The sentence said | What is so | Page |
 |---|---|---|---|

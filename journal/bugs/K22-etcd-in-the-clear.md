@@ -10,4 +10,4 @@
 
 **Test.** `Tls.EtcdMayBePlainInAClusterWithTls` holds the behaviour. The warning has none.
 
-**Cost.** None. That the runbook's own etcd is open to its network is R48, which is still open.
+**Cost.** None. A new cluster is now [refused](R48-R49-R50-a-deployment-open-to-its-network.md) such an etcd beyond loopback, unless its controller has `--insecure`.
