@@ -154,10 +154,12 @@ bool Candidate::AwaitsUsefulAnswer(const SealedEpoch& parent) const {
   if (HolderOfBrokenTail(parent) && !Silent(parent).empty()) return true;
   const auto awaited = [&](const Process& member) {
     const NodeInfo* node = context_.map.Find(member.node);
-    return !parent.replies.contains(member.node) && node != nullptr && node->up &&
+    // One that is being replaced may be the very cause of the change.
+    const bool worth_it = parent.placement.OnTwoMachines() || Contains(proposal_.next.members, member);
+    return worth_it && !parent.replies.contains(member.node) && node != nullptr && node->up &&
            !context_.peers.Suspected(member.node);
   };
-  if (parent.placement.OnTwoMachines() && std::ranges::any_of(parent.placement.members, awaited)) return true;
+  if (!IsCertainToBeFound(parent) && std::ranges::any_of(parent.placement.members, awaited)) return true;
   const Process& owner = parent.placement.owner();
   const bool alive = owner == context_.peers.self() || (proposal_.await_owner && !context_.peers.Suspected(owner.node));
   return alive && !parent.replies.contains(owner.node);

@@ -79,8 +79,9 @@ Placement LogTest::Change(std::string_view members, const std::optional<Placemen
   ShardLog& log = node(members.front()).log(shard);
   const bool stays = active && log.serving() != nullptr && log.serving()->epoch() == active->epoch;
   Placement next = Propose(members, active, Waiver::kNone, shard);
-  // Of two members, the owner goes on alone only if the other's answer came before the witness's.
-  const bool alone = stays && (active->members.size() > 2 || log.serving() != nullptr);
+  // Of two members, the owner goes on alone only with the other's answer, which it awaits if that one stays too.
+  const bool alone =
+      stays && (active->members.size() > 2 || Contains(next.members, active->members[1]) || log.serving() != nullptr);
   EXPECT_EQ(log.Report().value().phase, alone ? ShardPhase::kServing : ShardPhase::kOpened);
   Activate(next, shard);
   EXPECT_NE(node(members.front()).log(shard).serving(), nullptr);

@@ -139,6 +139,15 @@ TEST_F(Rollback, AFormerMemberThatAForgottenProposalSealedEndsAnEarlierEpoch) {
   EXPECT_EQ(node('a').log().Report()->highest_epoch, 3U);
 }
 
+TEST_F(Rollback, AnOwnerOfTwoMembersGoesOnAloneThoughTheWitnessAnswersFirst) {
+  const Placement first = Change("ab", {});
+  host('b').Pause(true);
+  Propose("abc", first);
+  host('b').Pause(false);
+  Settle();
+  EXPECT_EQ(PhaseAt('a'), ShardPhase::kServing);
+}
+
 TEST_F(Rollback, AWitnessForgetsProposalsOnceALaterEpochServes) {
   const Placement second = Change("ac", Change("ab", {}));
   ASSERT_EQ(node('w').logs.store().memory(0).proposals.size(), 1U);
