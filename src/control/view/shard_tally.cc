@@ -13,7 +13,9 @@ namespace {
 // Whether the loss of one zone could leave no write node to own shards, or no way to hand their writes over.
 bool LeansOnOneZone(const Fleet& fleet) {
   Rest nodes(fleet, NodeId{});
-  if (!SpanTwoZones(nodes.of_role[Role::kWrite]) || !SpanTwoZones(nodes.of_role[Role::kMerge])) return true;
+  // The death of a lone merge node stops hand-offs wherever it lies, so that is no matter of zones.
+  const std::vector<Process>& mergers = nodes.of_role[Role::kMerge];
+  if (!SpanTwoZones(nodes.of_role[Role::kWrite]) || (mergers.size() != 1 && !SpanTwoZones(mergers))) return true;
   return CountZones(nodes.holders) == 2 && std::ranges::any_of(nodes.holders, [&fleet](const Process& holder) {
            return fleet.NeedsZoneBesides(holder, Duty::kBackup);
          });
