@@ -1,17 +1,16 @@
-# H22. Large values pass `merge_bytes_per_second`
-
-**Still open.** No fix has been tried.
+# H22. Large values passed `merge_bytes_per_second`
 
 **Found by** a model testing the deep levels.
 
 **How it showed** in 0.2.0. With a cap of 1 MiB/s and values of 1 MiB, merges wrote 62 MiB in 10 s, which was all that
 they had to move. With values of 8 KiB they wrote 9 MiB.
 
-**Cause.** A step is charged its planned size, a twentieth of the cap (`src/deep/merge_pool.cc`), but always ends a
-whole entry. So a value above that size passes the cap by their ratio.
+**Cause.** A step was charged its planned size, a twentieth of the cap (`src/deep/merge_pool.cc`), but always ends with a
+whole entry. So a value above that size passed the cap by their ratio.
 
-**A way to fix it.** Have a step return the bytes that it worked, and book those. The merge debt and the gearing of
-hand-offs are off in the same way.
+**Fix.** A merge tells by how much each step overran, and the pool books that too, so the next step of any merge waits for it.
+The overrun also counts as progress, by which hand-offs are let in, and comes off the merge's estimate of what is left.
 
-**Test.** `test_merges_keep_to_their_cap_whatever_the_size_of_the_values`, in `tests/known/test_upkeep.py`. It is
-expected to fail.
+**Test.** `MergeCap.HoldsForValuesThatAreLargerThanAStep`.
+
+**Cost.** With a cap set, large values merge as slowly as it says. One value is still moved in one piece, so the cap holds on average.

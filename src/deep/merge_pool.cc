@@ -115,6 +115,7 @@ void MergePool::Step(const std::shared_ptr<Job>& job, uint64_t bytes) {
         return CheckRoom(disk, segment, 0).and_then([&] { return held->Step(bytes); });
       },
       life_.Bind([this, job](Result<std::shared_ptr<const Run>> output) {
+        if (output) ChargeOverrun(*job);
         if (output && !*output) {
           ChangeSteps(-1);
           ready_.push_back(job);
@@ -124,6 +125,14 @@ void MergePool::Step(const std::shared_ptr<Job>& job, uint64_t bytes) {
         if (job->done) std::exchange(job->done, {})(std::move(output));
         End(job);
       }));
+}
+
+// The steps that follow wait for it, whichever merge they belong to.
+void MergePool::ChargeOverrun(Job& job) {
+  const uint64_t bytes = job.merge->overrun();
+  progress_bytes_ += bytes;
+  job.bytes_left -= std::min(job.bytes_left, bytes);
+  if (const uint64_t rate = settings_.merge_bytes_per_second) limiter_.Book(runtime_.Now(), bytes, rate);
 }
 
 // Destroying a merge may remove files, so a worker does it.

@@ -59,6 +59,7 @@ class MergePool {
   void Schedule();
   bool StartMostUrgent();
   void Step(const std::shared_ptr<Job>& job, uint64_t bytes);
+  void ChargeOverrun(Job& job);
   void End(const std::shared_ptr<Job>& job);
   void ChangeSteps(int change);
 

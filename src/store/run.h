@@ -64,6 +64,8 @@ class RunMerge {
 
   // Works through about `input_bytes`. Returns the output when it is complete, and null before.
   virtual Result<std::shared_ptr<const Run>> Step(uint64_t input_bytes) = 0;
+  // By how much the last step passed its `input_bytes`. A step ends with a whole entry, however large.
+  virtual uint64_t overrun() const = 0;
 };
 
 class Misses;

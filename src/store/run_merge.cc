@@ -43,6 +43,8 @@ class MergeWork {
     return output;
   }
 
+  uint64_t worked() const { return worked_; }
+
  private:
   // A table that counts the bytes of the entries that it leaves behind, shadowed ones too.
   struct Input : TableStream {
@@ -144,9 +146,12 @@ class Merge final : public RunMerge {
     if (Ended()) return outcome_;
     if (!work_) work_ = std::make_unique<MergeWork>(LocalStore::Of(*store_), inputs_, options_);
     outcome_ = work_->Step(input_bytes);
+    overrun_ = std::max(work_->worked(), input_bytes) - input_bytes;
     if (Ended()) work_.reset();
     return outcome_;
   }
+
+  uint64_t overrun() const override { return overrun_; }
 
  private:
   bool Ended() const { return !outcome_ || *outcome_ != nullptr; }
@@ -156,6 +161,7 @@ class Merge final : public RunMerge {
   Options options_;
   std::unique_ptr<MergeWork> work_;
   Result<std::shared_ptr<const Run>> outcome_;
+  uint64_t overrun_ = 0;
 };
 
 }  // namespace
