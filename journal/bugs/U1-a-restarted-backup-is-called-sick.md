@@ -1,6 +1,4 @@
-# U1. A backup that restarts under load is called sick, and its files move
-
-**Still open.** No fix has been tried.
+# U1. A backup that restarted under load was called sick, and its files moved
 
 **Found by** a model testing a cluster of 4,096 shards under the rollout mix.
 
@@ -8,10 +6,18 @@
 `trailing-log`, even with no lag left, and went from 2,730 shards to 1,638. The others copied those files, and later it
 copied them back. It depends on timing: it showed twice on busy cores, and not on calmer ones.
 
-**Cause.** `src/control/nodes/symptoms.cc` counts a start's replay as staleness, and the examiner cuts on a latch that
-outlasts it by 6 s. It was also seen with no long replay, so the cause may be wider.
+**Cause.** A backup's lag is the time since its slowest shard was last caught up. It rises by a second every second, whether the
+backup is racing through a log or falling behind. Files were cut on 3 s of that, and on a latch that outlasts it by 6 s. A pause or
+a partition leaves the same backlog as a restart.
 
-**A way to fix it.** Leave out shards that have not caught up since the start, and cut only on present lag.
+**Fix.** A backup also reports how many committed records it has yet to apply. It sheds files only if it lags now, and that number
+is not 2% under its peak of the previous 10 s (`src/control/nodes/backlog.h`). Nothing is cut for lag in the first 20 s after a start or a return, while it
+is still learning of its shards' logs. In that time a lagging backup is allowed the same delay as an owner that replays.
 
-**Test.** `test_a_backup_that_is_restarted_under_load_keeps_its_files`, in `tests/known/test_surge.py`. It is expected
-to fail.
+**Rejected.** Leaving out shards that have not caught up since the start: a backup that is too slow ever to catch up would never be
+relieved. Comparing two samples of the backlog: hand-offs let even a hopeless backup skip ahead now and then.
+
+**Test.** The five tests of `LaggingBackup`. Three of them check that a backup that does not gain still sheds its files.
+
+**Cost.** A backup that can't keep up sheds files after about 12 s of lag, where it took 5 s. It answers no reads from stale shards meanwhile, as before.
+`NodeLoad` has a new last field. A backup of 0.2.0 leaves it out, and counts as gaining nothing.

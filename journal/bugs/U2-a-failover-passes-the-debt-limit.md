@@ -10,7 +10,9 @@ until merging resumed. Nothing was lost.
 
 **Cause.** `src/roles/write/admission.cc` holds debt at 75%, which leaves no room for the share that a failover adds.
 
-**A way to fix it.** Hold it lower when there are few write nodes.
+**A way to fix it.** Hold it lower when there are few write nodes: under half with two, and under two thirds with three. That
+gives up another promise, that writers notice nothing up to 70% of the limit, and a second death passes the limit all the same.
+Refusing the failover would keep both, but would stop reads of the dead node's shards.
 
 **Test.** `test_debt_stays_within_its_limit_when_a_write_node_dies`, in `tests/known/test_surge.py`. It is expected to
 fail.

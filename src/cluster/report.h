@@ -98,6 +98,7 @@ struct NodeLoad {
   std::vector<HotTag> hot_tags;
   Vitals vitals;
   uint64_t set_aside_files = 0;  // They may be the only copy of what a salvage gave up.
+  uint64_t backup_backlog = 0;   // Committed records that it has yet to apply.
 };
 
 // Merge and backup nodes.

@@ -110,6 +110,96 @@ TEST_F(Examination, ASlowBackupLosesItsVotesAtOnceAndItsFilesOnlyIfItIsWeak) {
   EXPECT_EQ(rig.StatusOf("backup-1")["shards"], 0);
 }
 
+class LaggingBackup : public Examination {
+ protected:
+  // Has backup-1 report the backlog of each second, and returns how many pass before its share of files is cut.
+  int SecondsUntilCut(int seconds, const std::function<int(int)>& backlog) {
+    NodeLoad& load = rig["backup-1"].node->base.load;
+    for (int second = 0; second < seconds; ++second) {
+      load.backup_backlog = std::max(backlog(second), 0);
+      load.backup_lag_ms = load.backup_backlog > 0 ? load.backup_lag_ms + 1000 : 0;
+      rig.world.RunFor(1s);
+      if (rig.world.counter("control.share_cut") > 0) return second;
+    }
+    return seconds;
+  }
+};
+
+TEST_F(LaggingBackup, KeepsItsFilesWhileItWorksOffTheLogThatARestartLeft) {
+  rig.world.RunFor(30s);
+  rig.Kill("backup-1");
+  rig.world.RunFor(10s);
+  rig.Start("backup-1");
+  // It learns of its shards' logs one by one, and then needs a minute.
+  EXPECT_EQ(SecondsUntilCut(90, [](int second) { return std::min(5000 * (second + 1), 75'000 - 1000 * second); }), 90);
+}
+
+TEST_F(LaggingBackup, KeepsItsFilesOnceItHasCaughtUp) {
+  rig.world.RunFor(30s);
+  EXPECT_EQ(SecondsUntilCut(30, [](int second) { return second < 9 ? 1000 : 0; }), 30);
+}
+
+TEST_F(LaggingBackup, ShedsFilesIfItFallsFurtherBehind) {
+  rig.world.RunFor(30s);
+  EXPECT_LE(SecondsUntilCut(30, [](int second) { return 1000 * (second + 1); }), 13);
+  EXPECT_EQ(rig.StatusOf("backup-1")["ailment"], "trailing-log");
+}
+
+TEST_F(LaggingBackup, ShedsFilesIfOnlyHandOffsShortenItsBacklog) {
+  rig.world.RunFor(30s);
+  EXPECT_LE(SecondsUntilCut(30, [](int second) { return 1000 * (second % 7 + 1); }), 15);
+}
+
+TEST_F(LaggingBackup, ShedsFilesIfItGainsNothingAfterARestart) {
+  rig.Kill("backup-1");
+  rig.world.RunFor(1s);
+  rig.Start("backup-1");
+  EXPECT_LE(SecondsUntilCut(40, [](int) { return 1000; }), 22);
+}
+
+// A thin link breaks towards one peer or another, and now and then towards all.
+class BadLink : public Examination, public testing::WithParamInterface<std::string> {
+ protected:
+  void ExpectThatOneBrokenLinkMovesNoOwner() {
+    const Process other = rig[GetParam()].info.process;
+    const auto held = std::ranges::find_if(rig.stage.served, [&](auto& each) { return each.second.HasHolder(other); });
+    ASSERT_NE(held, rig.stage.served.end());
+    const Process owner = held->second.owner();
+    const std::string name =
+        std::ranges::find(rig.seats(), owner, [](const auto& seat) { return seat.second.info.process; })->first;
+
+    rig.world.Partition(*rig[GetParam()].host, *rig[name].host);
+    EXPECT_FALSE(rig.Await([&] { return rig.Owned(name) < 16; }, 5s));
+    EXPECT_THAT(rig.StatusOf(name)["unreachable"], testing::ElementsAre(GetParam()));
+    const auto relies = [&](const Placement& placement) {
+      return placement.owner() == owner && (placement.HasMember(other) || Contains(placement.mergers, other));
+    };
+    EXPECT_EQ(rig.Count(relies), 0);
+  }
+};
+
+TEST_P(BadLink, OfANodeThatIsSlowCostsNoOwnerItsShards) {
+  VitalsOf(GetParam()).link_delay_us = 15'000;
+  rig.world.RunFor(3s);
+  ExpectThatOneBrokenLinkMovesNoOwner();
+}
+
+TEST_P(BadLink, OfANodeThatHasShownNothingButALateAnswerCostsNoOwnerItsShards) {
+  rig.world.SlowHost(*rig[GetParam()].host, {40ms});
+  ExpectThatOneBrokenLinkMovesNoOwner();
+}
+
+TEST_P(BadLink, OfANodeThatWasJustDownCostsNoOwnerItsShards) {
+  rig.world.Isolate(*rig[GetParam()].host);
+  rig.world.RunFor(1200ms);
+  rig.world.HealAll();
+  rig.world.RunFor(5s);
+  ExpectThatOneBrokenLinkMovesNoOwner();
+}
+
+INSTANTIATE_TEST_SUITE_P(, BadLink, testing::Values("backup-1", "merge-1"),
+                         [](const auto& each) { return each.param.substr(0, each.param.find('-')); });
+
 TEST_F(Examination, TheBottleneckIsSteadyWhileASymptomComesAndGoes) {
   for (const char* name : {"write-1", "write-2", "write-3", "write-4"}) VitalsOf(name).loop_delay_us = 4000;
   std::set<std::string> lines;

@@ -1,27 +1,10 @@
 """The manual's bounds, under the rollout mix."""
 
-import signal
 import time
 
 from known.lab import FLEET, Lab, within
 from known.marks import known, promised
 from known.wire import MIB
-
-
-@known("U1", seconds=90)
-def test_a_backup_that_is_restarted_under_load_keeps_its_files(tmp_path):
-    """A backup gets SIGTERM and is back in 10 s, with a log to replay. This shows more often on busy cores."""
-    with Lab(tmp_path, **FLEET) as lab, lab.surge("80k"):
-        time.sleep(30)
-        before = lab.entries()["backup-1"]["shards"]
-        lab.kill("backup-1", signal.SIGTERM)
-        time.sleep(10)
-        lab.start("backup-1")
-        for _ in range(35):
-            time.sleep(1)
-            now = lab.entries()["backup-1"]
-            promised(now["shards"] >= before * 0.99, f"backup-1 went from {before} shards to {now['shards']}, named "
-                                                     f"{now['ailment']!r} with a lag of {now['backup_lag_ms']} ms")
 
 
 @known("U2", seconds=30)

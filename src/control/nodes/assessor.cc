@@ -31,6 +31,9 @@ void Assessor::Tick() {
 Condition Assessor::Assess(const Node& node) const {
   const Detector::Finding& finding = detector_.Of(node.id());
   const Diagnosis& diagnosis = examiner_.Of(node.id());
+  const auto at_fault = [&](NodeId other) {
+    return roster_.Find(other) == nullptr || Suspicion(other) > Suspicion(node.id());
+  };
   return {.process = node.info().process,
           .role = node.info().role,
           .presence = PresenceOf(node),
@@ -44,7 +47,15 @@ Condition Assessor::Assess(const Node& node) const {
           .capacity = diagnosis.capacity,
           .file_capacity = diagnosis.file_capacity,
           .room_bytes = diagnosis.room_bytes,
-          .unreachable = finding.unreachable};
+          .unreachable = finding.unreachable,
+          .blameless = !finding.unreachable.empty() && std::ranges::all_of(finding.unreachable, at_fault)};
+}
+
+int Assessor::Suspicion(NodeId node) const {
+  const Detector::Finding& finding = detector_.Of(node);
+  if (examiner_.Of(node).current() != Ailment::kNone) return 3;
+  if (runtime_.Now() < finding.in_question_until) return 2;
+  return runtime_.Now() < finding.tardy_until ? 1 : 0;
 }
 
 Presence Assessor::PresenceOf(const Node& node) const {

@@ -25,6 +25,8 @@ class Assessor {
 
  private:
   Presence PresenceOf(const Node& node) const;
+  // How much speaks for this end of a broken link being the cause.
+  int Suspicion(NodeId node) const;
 
   Runtime& runtime_;
   const Roster& roster_;

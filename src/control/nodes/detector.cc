@@ -14,6 +14,9 @@ constexpr Duration kSilentAfter = 2 * kReportInterval + 200ms;
 constexpr Duration kLostAfter = 2s;
 constexpr Duration kAccusationLife = kReportInterval + 200ms;
 constexpr Duration kProbeGap = 80ms;
+// The first sign of a flooded link. It need last only until the node's vitals show the same.
+constexpr Duration kTardyAfter = 50ms;
+constexpr Duration kTardyFor = 5s;
 // When thousands are out of touch, the leader is new or overloaded, and dialling them all would keep it from hearing
 // any.
 constexpr size_t kUnaccusedProbedPerTick = 32;
@@ -29,6 +32,10 @@ constexpr Duration kMendedAfter = 3s;
 constexpr Duration kLateTick = 400ms;
 constexpr Duration kFallsForgottenAfter = 60s;
 constexpr Duration kLongestProbation = 8s;
+// A link that can't carry its node's share is flooded again within this time of the node's return.
+constexpr Duration kRelapseWithin = 20s;
+// Links mend one by one, so at the end of a single outage a node may be found up and down by turns.
+constexpr Duration kOutageEndsAfter = 1500ms;
 
 }  // namespace
 
@@ -48,6 +55,8 @@ void Detector::Track(const Process& process) {
   subject.inquiry.late_rounds = subject.inquiry.late = 0;
   subject.tracked_at = subject.finding.since = runtime_.Now();
   DropStaleAccusations(subject, true);
+  subject.finding.outages = 0;
+  subject.finding.in_question_until = {};
 }
 
 void Detector::Forget(NodeId node) {
@@ -99,7 +108,10 @@ void Detector::Accuse(Subject& accuser, Subject& accused) {
   accusation.repeated_at = now;
   if (accusation.broken) return;
 
-  if (!accusation.contradicted_at && accused.heard_at > accusation.since) accusation.contradicted_at = accused.heard_at;
+  if (!accusation.contradicted_at && accused.heard_at > accusation.since) {
+    accusation.contradicted_at = accused.heard_at;
+    SendProbe(accuser);  // The fault may be at either end.
+  }
   const bool settled_in = now - std::max(accuser.finding.since, accused.finding.since) > kRedialTime;
   if (settled_in && accusation.contradicted_at && accused.heard_at - *accusation.contradicted_at >= kBrokenAfter) {
     runtime_.Count("control.link_broken");
@@ -157,6 +169,7 @@ void Detector::SendProbe(Subject& subject) {
               life_.Bind([this, process = subject.process, sent = now](const Result<Process>& answer) {
                 Subject* probed = Find(process.node);
                 if (probed == nullptr) return;
+                TimeProbe(*probed);
                 probed->probing = false;
                 if (answer && *answer == probed->process) {
                   probed->heard_at = runtime_.Now();
@@ -166,6 +179,11 @@ void Detector::SendProbe(Subject& subject) {
                 }
                 Judge(*probed);
               }));
+}
+
+void Detector::TimeProbe(Subject& subject) {
+  const Instant now = runtime_.Now();
+  if (subject.probing && now - subject.probed_at > kTardyAfter) subject.finding.tardy_until = now + kTardyFor;
 }
 
 void Detector::Tick() {
@@ -199,7 +217,7 @@ void Detector::Inquire() {
     if (subject.finding.health == Health::kDown || now - inquiry.late_at > kSilentAfter) inquiry.late_rounds = 0;
     const bool fresh = inquiry.late_rounds == 0;
     const bool wanted = !fresh || (subject.finding.health == Health::kSilent && Vouched(subject));
-    if (wanted && subject.witnesses[1] && inquiry.open == 0 && now - inquiry.asked_at >= kReportInterval) {
+    if (wanted && inquiry.open == 0 && now - inquiry.asked_at >= kReportInterval) {
       due.emplace_back(fresh, inquiry.asked_at, id);
     }
   }
@@ -208,9 +226,26 @@ void Detector::Inquire() {
   for (const auto& [fresh, asked_at, id] : due) AskWitnesses(subjects_.at(id));
 }
 
+// Neighbours have a link to it already. Where too few of them are up, any node on another machine will do.
+std::vector<NodeId> Detector::WitnessesFor(const Subject& subject) const {
+  std::vector<NodeId> chosen;
+  for (const std::optional<NodeId>& witness : subject.witnesses) {
+    const auto found = witness ? subjects_.find(*witness) : subjects_.end();
+    if (found != subjects_.end() && found->second.finding.health == Health::kUp) chosen.push_back(found->first);
+  }
+  for (const auto& [id, other] : subjects_) {
+    if (chosen.size() == subject.witnesses.size()) break;
+    const bool fit = other.finding.health == Health::kUp && other.process.machine != subject.process.machine;
+    if (fit && !Contains(chosen, id)) chosen.push_back(id);
+  }
+  return chosen;
+}
+
 void Detector::AskWitnesses(Subject& subject) {
-  runtime_.Count("control.witnesses_asked");
   subject.inquiry.asked_at = runtime_.Now();
+  const std::vector<NodeId> witnesses = WitnessesFor(subject);
+  if (witnesses.size() < subject.witnesses.size()) return;
+  runtime_.Count("control.witnesses_asked");
   subject.inquiry.late = 0;
   const auto done = [this, process = subject.process](const Result<bool>& prompt) {
     Subject* pinged = Find(process.node);
@@ -221,15 +256,15 @@ void Detector::AskWitnesses(Subject& subject) {
     inquiry.late_rounds = inquiry.late == pinged->witnesses.size() ? inquiry.late_rounds + 1 : 0;
     if (inquiry.late_rounds > 0) inquiry.late_at = runtime_.Now();
   };
-  for (const std::optional<NodeId>& witness : subject.witnesses) {
-    if (!witness) continue;
+  for (const NodeId witness : witnesses) {
     ++subject.inquiry.open;
-    peers_.Call(*witness, PingFor{subject.process.node}, 2 * kReportInterval, life_.Bind(done));
+    peers_.Call(witness, PingFor{subject.process.node}, 2 * kReportInterval, life_.Bind(done));
   }
 }
 
 void Detector::Judge(Subject& subject) {
   const Instant now = runtime_.Now();
+  TimeProbe(subject);
   const bool forsaken =
       now - std::max(subject.heard_at, subject.tracked_at) > kLostAfter && now >= hold_until_ && !Vouched(subject);
   subject.lost = subject.lost || (subject.failed && (Accused(subject) || forsaken));
@@ -248,12 +283,16 @@ void Detector::Judge(Subject& subject) {
   Health health = subject.failed || !Reports(subject) ? Health::kSilent : Health::kUp;
   if (subject.lost || subject.cut_off) health = Health::kDown;
   Finding& finding = subject.finding;
+  if (health == Health::kDown || unreachable.size() > 1) finding.in_question_until = now + kFallsForgottenAfter;
   if (health == finding.health && unreachable == finding.unreachable) return;
-  if ((health == Health::kDown) != (finding.health == Health::kDown)) finding.since = now;
   if (health == Health::kDown && finding.health != Health::kDown) {
     runtime_.Count(subject.lost ? "control.node_down" : "control.node_cut_off");
     NoteFall(subject);
+    const Duration up_for = now - finding.since;
+    if (up_for >= kRelapseWithin) finding.outages = 0;
+    if (up_for >= kOutageEndsAfter || finding.outages == 0) ++finding.outages;
   }
+  if ((health == Health::kDown) != (finding.health == Health::kDown)) finding.since = now;
   if (health != Health::kDown && finding.health == Health::kDown && subject.falls > 1) {
     finding.shaky_until = now + std::min<Duration>(1s * (subject.falls - 1), kLongestProbation);
   }

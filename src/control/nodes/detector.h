@@ -33,6 +33,10 @@ class Detector {
     bool located = false;             // It has, or a node that has reported has heard it.
     Instant shaky_until;              // It has gone down more than once of late.
     std::vector<NodeId> unreachable;  // Sorted.
+    // How often this process has gone down in a row, each time soon after it came back.
+    unsigned outages = 0;
+    Instant in_question_until;  // This process has lately been down, or had broken links to two others.
+    Instant tardy_until;        // It has just been slow to answer a probe.
   };
 
   // `changed` runs when a node's finding has, and must not call back.
@@ -109,8 +113,10 @@ class Detector {
   void SetBroken(Subject& one, NodeId other, bool broken);
   bool Reports(const Subject& subject) const;
   void SendProbe(Subject& subject);
+  void TimeProbe(Subject& subject);
   void ProbeUnaccused(Subject& subject);
   void Inquire();
+  std::vector<NodeId> WitnessesFor(const Subject& subject) const;
   void AskWitnesses(Subject& subject);
   void Judge(Subject& subject);
   void NoteFall(Subject& subject);

@@ -39,6 +39,8 @@ constexpr double kLinkBytesPerByte = 3;
 constexpr Duration kLongestTrial = 10min;
 // By then the queue on a relieved link has drained, and a node that is still silent is simply down.
 constexpr Duration kLongestFlood = 30s;
+// For a node that is back to dial its peers, take two new readings of its link, and report them.
+constexpr Duration kOutageEcho = 3s;
 
 struct DelayKind {
   Ailment ailment;
@@ -120,11 +122,29 @@ Examiner::Chart& Examiner::ChartOf(const Node& node) {
   return chart;
 }
 
-Examiner::Patient Examiner::Admit(const Node& node) {
-  Vitals vitals = node.report.load.vitals;
+bool Examiner::InOutage(NodeId node) const {
+  const Detector::Finding& finding = detector_.Of(node);
+  return finding.health == Detector::Health::kDown ||
+         (finding.outages > 0 && runtime_.Now() - finding.since < kOutageEcho);
+}
+
+bool Examiner::NewlyBack(NodeId node) const { return runtime_.Now() - detector_.Of(node).since < kFileGrace; }
+
+// Pings that one outage lost say nothing of the link that has come back. A link that fails again as soon as it is used
+// is prompt only between its outages, so those are what it is judged by.
+uint64_t Examiner::LinkDelayOf(const Node& node, const Chart& chart) const {
   // What the node would say, if its reports got through.
-  if (detector_.Choked(node.id())) vitals.link_delay_us = kReportInterval / 1us;
+  if (detector_.Choked(node.id())) return kReportInterval / 1us;
+  if (!InOutage(node.id())) return node.report.load.vitals.link_delay_us;
+  return detector_.Of(node.id()).outages > 1 || chart.diagnosis.ailment == Ailment::kSlowLink
+             ? chart.outage_link_delay_us
+             : 0;
+}
+
+Examiner::Patient Examiner::Admit(const Node& node) {
   Patient patient{&node, &ChartOf(node)};
+  Vitals vitals = node.report.load.vitals;
+  vitals.link_delay_us = LinkDelayOf(node, *patient.chart);
   for (size_t i = 0; i < kDelays; ++i) patient.delays_us[i] = static_cast<double>(vitals.*kDelayKinds[i].us);
   return patient;
 }
@@ -132,15 +152,19 @@ Examiner::Patient Examiner::Admit(const Node& node) {
 void Examiner::OnReport(NodeId node, const NodeReport& report) {
   const Instant now = runtime_.Now();
   Chart& chart = ChartOf(*roster_.Find(node));
-  const bool replaying = std::ranges::any_of(report.shards, &ShardReport::replaying);
+  const bool replaying = std::ranges::any_of(report.shards, &ShardReport::replaying) ||
+                         (Shows(report, Symptom::kStaleBackup) && NewlyBack(node));
   chart.replaying_since = replaying ? chart.replaying_since.value_or(now) : std::optional<Instant>();
   // The vitals remember a long replay for a little while.
   if (replaying) chart.replaying_until = now + std::min(now - *chart.replaying_since, 2 * kReportLife);
-  // A slow owner's word says little of others.
-  if (chart.slow_since) return;
+  const bool in_outage = InOutage(node);
+  chart.outage_link_delay_us = in_outage ? std::max(chart.outage_link_delay_us, report.load.vitals.link_delay_us) : 0;
+  // The word of an owner that is slow, or was cut off, says little of others.
+  if (chart.slow_since || in_outage) return;
   for (const ShardReport& shard : report.shards) {
     for (const NodeId id : shard.lagging) {
-      if (const Node* member = roster_.Find(id)) ChartOf(*member).trailing_until = now + kReportLife;
+      const Node* member = roster_.Find(id);
+      if (member != nullptr && !InOutage(id)) ChartOf(*member).trailing_until = now + kReportLife;
     }
   }
 }
@@ -154,6 +178,7 @@ void Examiner::Tick() {
     if (!reports && !detector_.Choked(id)) {
       Chart& chart = ChartOf(node);
       chart.diagnosis.news = false;
+      chart.duties.Hold(ticked_at_);
       if (ticked_at_ - chart.examined_at > kLongestFlood) chart.diagnosis.explains_silence = false;
       continue;
     }
@@ -298,6 +323,14 @@ void Examiner::RationFiles(const Patient& patient, const Norm& norm) {
   Diagnosis& diagnosis = chart.diagnosis;
   const bool merges = patient.node->info().role == Role::kMerge;
   const bool behind = Behind(diagnosis.symptoms);
+  const bool lags = Shows(patient.node->report, Symptom::kStaleBackup);
+  if (lags) {
+    chart.backlog.Note(now, patient.node->report.load.backup_backlog);
+  } else if (!behind) {
+    chart.backlog = {};
+  }
+  // Moving files would be more work than what is left, and they would only come back.
+  const bool catching_up = !merges && behind && (!lags || !chart.backlog.stuck() || NewlyBack(patient.node->id()));
   // A distant backup that keeps up is a good one.
   const bool weak = chart.slow_since && now - *chart.slow_since > kFileGrace &&
                     (merges || diagnosis.ailment == Ailment::kSlowCpu || diagnosis.ailment == Ailment::kSlowDisk);
@@ -305,7 +338,7 @@ void Examiner::RationFiles(const Patient& patient, const Norm& norm) {
     chart.files.Cut(now, true);
   } else if (!behind && !weak) {
     chart.files.Climb(now);
-  } else if (now - norm.files_tight_at < kFilePace.step) {
+  } else if (catching_up || now - norm.files_tight_at < kFilePace.step) {
     // The last moves must have had time to tell. A newcomer has room only until its share reaches it.
     chart.files.Hold(now);
   } else {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "control/nodes/backlog.h"
 #include "control/nodes/detector.h"
 #include "control/nodes/ration.h"
 #include "control/nodes/roster.h"
@@ -60,6 +61,7 @@ class Examiner {
     Diagnosis diagnosis;
     Ration duties;
     Ration files;
+    Backlog backlog;
     Instant examined_at;
     Instant usual_at;  // When it last did not stand out.
     std::optional<Instant> slow_since;
@@ -70,6 +72,7 @@ class Examiner {
     Instant trailing_until;
     Instant probation_until;
     Instant replaying_until;
+    uint64_t outage_link_delay_us = 0;  // The most that it reported in its last outage.
   };
   struct Patient {
     const Node* node;
@@ -93,6 +96,11 @@ class Examiner {
   };
 
   Chart& ChartOf(const Node& node);
+  // Whether the node is down, or so lately back that its reports still tell of that time.
+  bool InOutage(NodeId node) const;
+  // Whether it came back so lately that it must be expected to have a log to work off.
+  bool NewlyBack(NodeId node) const;
+  uint64_t LinkDelayOf(const Node& node, const Chart& chart) const;
   Patient Admit(const Node& node);
   void CheckAbility(const Patient& patient);
   void Survey(const std::vector<Patient>& patients, Duration elapsed, Norm& norm);

@@ -18,6 +18,8 @@ constexpr uint64_t kBackupLagMs = 2000;
 // The latency that writes aim for. A commit waits for several turns of a loop, and for a round trip and a sync or two.
 constexpr uint64_t kSlowCommitUs = 25'000;
 
+}  // namespace
+
 bool Shows(const NodeReport& report, Symptom symptom) {
   const NodeLoad& load = report.load;
   switch (symptom) {
@@ -40,8 +42,6 @@ bool Shows(const NodeReport& report, Symptom symptom) {
   }
   return false;
 }
-
-}  // namespace
 
 void Symptoms::Note(const NodeReport& report, Duration elapsed) {
   for (size_t i = 0; i < latches_.size(); ++i) {

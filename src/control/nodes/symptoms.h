@@ -20,6 +20,8 @@ enum class Symptom : uint8_t {
   kSlowRoundTrips,
 };
 
+bool Shows(const NodeReport& report, Symptom symptom);
+
 // The symptoms that last. A node at its limit shows one in spells, and the gaps between them do not end it.
 class Symptoms {
  public:

@@ -42,6 +42,7 @@ struct Condition {
   // only by a tenth or more.
   uint64_t room_bytes = 0;
   std::vector<NodeId> unreachable;  // Nodes that are up, to which its link is broken.
+  bool blameless = false;           // There are such nodes, and the fault seems to be theirs.
 
   friend bool operator==(const Condition&, const Condition&) = default;
 };

@@ -33,7 +33,7 @@ class Repairer {
     if (!old_.members.empty()) {
       const Worker& owner = fleet_.Of(old_.owner().node);
       if (owner.role == Role::kWrite && owner.staying() && owner.quick()) Consider(&owner);
-      if (best_ && owner.unreachable.empty()) return std::move(best_);
+      if (best_ && (owner.unreachable.empty() || CanStay(owner, *best_))) return std::move(best_);
       Consider(Standby(fit));
       if (!best_ || std::get<0>(best_cost_) > 0) Consider(FindOwner(fit));
       // A slow owner is better than none, and one that is leaving or full still answers reads.
@@ -49,6 +49,12 @@ class Repairer {
  private:
   // In order: broken links, missing members, new holders, a new owner, new members.
   using Cost = std::tuple<int, int, int, bool, int>;
+
+  // An owner does not pay for another node's bad link, as long as the shard loses no vote and no merger by it.
+  bool CanStay(const Worker& owner, const Placement& next) const {
+    return owner.blameless && BrokenLinks(owner, next.members) + BrokenLinks(owner, next.mergers) == 0 &&
+           BrokenLinks(owner, needs_.to_seal) <= 1 && next.members.size() >= old_.members.size();
+  }
 
   template <class Test>
   const Worker* Standby(Test test) const {

@@ -47,6 +47,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
     report.load.top_bytes = tops_.bytes();
     shards_.ForEach([&](ShardId, const BackupShard& shard) {
       report.load.backup_lag_ms = std::max(report.load.backup_lag_ms, static_cast<uint64_t>(shard.lag() / 1ms));
+      report.load.backup_backlog += shard.backlog();
     });
     std::set<ShardId> kept;
     for (const auto& shards : {logs_.ShardsKept(), holder_.ShardsKept()}) kept.insert(shards.begin(), shards.end());

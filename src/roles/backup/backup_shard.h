@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 
@@ -36,6 +37,8 @@ class BackupShard final : ReadQueue::Host {
   uint64_t TakeWriteCount() { return top_->TakeWriteCount(); }
   // For how long it has been unable to apply all that it knows to be committed.
   Duration lag() const { return behind_ ? node_.runtime.Now() - caught_up_ : Duration(); }
+  // How many such records there are.
+  uint64_t backlog() const { return std::max(log_.follower()->commit(), top_->applied()) - top_->applied(); }
 
  private:
   struct Proof {

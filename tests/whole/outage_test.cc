@@ -1,0 +1,88 @@
+// What the controller makes of a node whose link has failed and come back.
+
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+class LinkOutage : public Script {
+ protected:
+  explicit LinkOutage(uint32_t shards = 8) : Script({.shards = shards, .writes = 4, .merges = 2, .backups = 3}) {}
+
+  uint64_t TimesNamedSlow() const { return world.counter("control.ailment.slow-link"); }
+};
+
+TEST_F(LinkOutage, ThatHasHealedCostsNobodyAShare) {
+  Workload workload(cluster);
+  for (const std::string name : {"write-1", "backup-1", "merge-1", "write-1"}) {
+    SCOPED_TRACE(name);
+    CutFromCluster(name);
+    world.RunFor(6s);
+    world.HealAll();
+    world.RunFor(6s);
+    ASSERT_EQ(world.counter("control.share_cut"), 0);
+  }
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
+TEST_F(LinkOutage, OfAnOwnerIsNotBlamedOnItsMembers) {
+  Workload workload(cluster);
+  for (const std::string name : {"write-1", "write-2"}) {
+    SCOPED_TRACE(name);
+    world.RunFor(2s);
+    for (const std::string& other : cluster.Nodes()) {
+      if (other != name) world.PartitionOneWay(cluster.host(other), cluster.host(name));
+    }
+    world.PartitionOneWay(cluster.host("control-1"), cluster.host(name));
+    world.RunFor(6s);
+    world.HealAll();
+    world.RunFor(6s);
+    ASSERT_EQ(world.counter("control.share_cut"), 0);
+  }
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
+// The node reaches the controller throughout, so its link is prompt again by the time that it counts as up.
+TEST_F(LinkOutage, ThatComesBackWithTheLoadIsNamed) {
+  for (int outage = 0; outage < 2; ++outage) {
+    EXPECT_EQ(TimesNamedSlow(), 0);
+    for (const std::string& other : cluster.Nodes()) {
+      if (other != "write-1") Cut("write-1", other);
+    }
+    world.RunFor(4s);
+    world.HealAll();
+    world.RunFor(7s);
+  }
+  EXPECT_EQ(TimesNamedSlow(), 1);
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
+TEST_F(LinkOutage, DoesNotHideThatTheLinkIsStillSlow) {
+  CutFromCluster("write-1");
+  world.RunFor(6s);
+  world.HealAll();
+  world.SlowHost(cluster.host("write-1"), {40ms});
+  world.RunFor(6s);
+  EXPECT_EQ(TimesNamedSlow(), 1);
+}
+
+class LoneNeighbour : public LinkOutage {
+ protected:
+  LoneNeighbour() : LinkOutage(1) {}
+};
+
+// A standby's only neighbour is the owner.
+TEST_F(LoneNeighbour, IsEnoughToHaveASlowLinkNamedWhenNoReportGetsThrough) {
+  const std::string standby = Names(cluster.PlacementOf("key").members).at(1);
+  ASSERT_THAT(standby, testing::StartsWith("write"));
+  for (int delay = 20; delay <= 300; delay += 140) {
+    world.SlowHost(cluster.host(standby), {1ms * delay});
+    world.RunFor(200ms);
+  }
+  Cut(standby, "control-1");
+  world.RunFor(6s);
+  EXPECT_EQ(TimesNamedSlow(), 1);
+}
+
+}  // namespace
+}  // namespace tercet::whole
