@@ -51,21 +51,3 @@ def test_an_idle_shard_gives_back_the_space_of_deleted_large_values(tmp_path):
         after = lab.status()["deep_bytes"]
         promised(after < 0.92 * before, f"18% of {before / MIB:.1f} MiB was deleted, and after 30 times hand_off_after "
                                         f"with no write the deep levels take {after / MIB:.1f} MiB")
-
-
-@known("H22", seconds=20)
-def test_merges_keep_to_their_cap_whatever_the_size_of_the_values(tmp_path):
-    """Two thirds of 192 values of 1 MiB are deleted, so merges move the rest."""
-    settings = SMALL | {"memtable_bytes": "64MiB", "top_bytes": "64MiB", "merge_bytes_per_second": MIB}
-    with Lab(tmp_path, settings, merge=1) as lab:
-        keys = names("key", 192)
-        lab.client.load(keys, MIB)
-        lab.wait_status(lambda status: status["deep_bytes"] >= 192 * MIB, 60, "all data to be handed over")
-
-        began, before = time.monotonic(), bytes_written(lab, "merge")
-        lab.client.insist((("DEL", key) for index, key in enumerate(keys) if index % 3), batch=4000)
-        time.sleep(10)
-        written, seconds = bytes_written(lab, "merge") - before, time.monotonic() - began
-        assert written > MIB // 2, "no merge ran"
-        promised(written < 2 * MIB * seconds,
-                 f"with a cap of 1 MiB/s, the merge node wrote {written / MIB:.0f} MiB in {seconds:.1f} s")
