@@ -11,7 +11,8 @@
 
 **Tests.** `CutOff.*` in `tests/resp/ordering_test.cc`. In one run of the case above, the last failure of redis-py, node-redis and ioredis came 1.7, 1.8 and 3.2 s after the failover.
 
-**Cost.** If nobody else serves the slot either, such a library goes to and fro, and reports too many redirects in place of the cause.
+**Cost.** If nobody else serves the slot either, a read goes to and fro, and reports too many redirects in place of the cause. The first form of this fix
+caused [W16](W16-a-detour-let-an-older-write-win.md) and [C12](C12-two-cut-off-nodes-sent-a-client-to-and-fro.md).
 
 **What is left.** redis-py 4.3.4 gives no name, so its pipelines stay. A node that is cut off together with half of its neighbours or more has only the `-MOVED` for every third refusal.
 

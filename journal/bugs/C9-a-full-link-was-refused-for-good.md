@@ -7,7 +7,7 @@
 **Cause.** The node closed a fenced connection only if it found it between two commands, once a second. A full link nearly always stands inside one.
 
 **Fix.** The close is made after the next whole command. For ioredis and node-redis, which repeat nothing that has had its reply, that is due at once. Others get 30 s, for the sake of
-[W12](W12-a-fence-was-closed-inside-a-pipeline.md). redis-py needs no limit, as it stops sending at the end of each pipeline.
+[W12](W12-a-fence-was-closed-inside-a-pipeline.md). redis-py needs no limit, as it stops sending at the end of each pipeline, but see [C11](C11-redis-py-was-refused-for-good-after-an-outage.md).
 
 **Test.** `Ordering.AClientThatAlwaysStandsInsideACommandIsNotRefusedForEver`. The case above passes.
 

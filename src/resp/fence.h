@@ -44,6 +44,7 @@ class Fence {
   void ForgetRedirects();
   // Takes note of a command that the fence held, and that is answered with ASK.
   void OnAsk(Slot slot, bool write, Instant now);
+  bool has_open_asks() const { return slots_ && !slots_->asked.empty(); }
   // Stops waiting for the ASKs that have gone unanswered. Their slots stay fenced.
   void ForgetIgnoredAsks(Instant now);
   // Whether a command that follows ASKING passes.

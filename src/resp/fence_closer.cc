@@ -22,14 +22,15 @@ FenceCloser::Step FenceCloser::Tick(const State& state) {
   if (!state.obstructed) return Step::kWait;
   if (state.between_commands && !in_pieces) return Step::kClose;
   if (!client_.repeats_pipelines()) return Step::kCloseAfterNextCommand;
-  if (ticks_held_ == 0 && (ticks_between_commands_ >= kTicksBetweenCommands || ticks_obstructed_ >= kMostTicksUnheld)) {
+  const bool rests = ticks_between_commands_ >= kTicksBetweenCommands;
+  if (ticks_held_ == 0 && (rests || ticks_obstructed_ >= kMostTicksUnheld)) {
     ticks_held_ = 1;
     return Step::kHoldAllWrites;
   }
-  // Its ASKING will lift the fence.
-  if (client_.is_redis_py()) return Step::kWait;
-  if (state.between_commands && ticks_held_ > kTicksHeld) return Step::kClose;
-  return ticks_obstructed_ >= kMostTicks ? Step::kCloseAfterNextCommand : Step::kWait;
+  // At the end of its pipeline, its ASKING will lift the fence.
+  if (client_.is_redis_py() && state.asked) return Step::kWait;
+  if (rests && ticks_held_ > kTicksHeld) return Step::kClose;
+  return ticks_obstructed_ >= kMostTicks && !client_.is_redis_py() ? Step::kCloseAfterNextCommand : Step::kWait;
 }
 
 }  // namespace tercet::resp

@@ -17,6 +17,7 @@ class FenceCloser {
     bool obstructed = false;
     bool between_commands = false;  // All of the input has been taken.
     bool writes = false;            // A write has been applied, or may be under way.
+    bool asked = false;             // It has lately been given an ASK that it has not answered.
   };
 
   explicit FenceCloser(const Client& client) : client_(client) {}

@@ -303,15 +303,17 @@ bool Pipeline::TurnsBack(Job& job) {
 }
 
 std::string Pipeline::Refuse(Slot slot, bool write, const Error& error) {
-  const bool away = error.code == Code::kUnavailable && sends_away() && fence_.Outage(slot) == nullptr;
-  if (const std::optional<std::string> detour = away ? context_.topology.Detour(slot) : std::nullopt) {
+  const bool held = fence_.Holds(slot, write);
+  // A detour may fail, and a library then goes on to its next command. So none is given behind another refusal.
+  const bool away = error.code == Code::kUnavailable && sends_away() && !held;
+  if (const auto detour = away ? context_.topology.Detour(slot, context_.runtime.Random()) : std::nullopt) {
     context_.runtime.Count("resp.sent_away");
     context_.sent_away_at = context_.runtime.Now();
     fence_.OnFailed(slot, write, {Code::kMoved}, context_.runtime.Now());
     fence_.KeepRedirect(slot, *detour);
     return *detour;
   }
-  const bool would_overtake = midway_ && fence_.Holds(slot, write);
+  const bool would_overtake = midway_ && held;
   fence_.OnFailed(slot, write, error, context_.runtime.Now());
   // A node that is cut off may have lost the slot long ago, and only MOVED makes libraries fetch the map again. Some
   // also drop the connection, so it is kept for one on which nothing succeeds or waits.

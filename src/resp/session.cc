@@ -282,6 +282,7 @@ void Session::WatchOutput(bool wrote) {
 void Session::CloseIfFencedForGood() {
   if (closing_) return;
   Fence& fence = pipeline_.fence();
+  const bool asked = fence.has_open_asks();
   // Its pool sends ASKING on any connection, so this one gets its turn.
   if (client_.is_redis_py()) fence.ForgetIgnoredAsks(context_.runtime.Now());
   const auto serves = [this](Slot slot) {
@@ -290,7 +291,8 @@ void Session::CloseIfFencedForGood() {
   const FenceCloser::Step step =
       closer_.Tick({.obstructed = fence.Obstructs(context_.runtime.Now(), serves),
                     .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
-                    .writes = !pipeline_.sends_away() && (pipeline_.has_written() || !pipeline_.empty())});
+                    .writes = !pipeline_.sends_away() && (pipeline_.has_written() || !pipeline_.empty()),
+                    .asked = asked});
   if (step == FenceCloser::Step::kWait) return;
   if (step == FenceCloser::Step::kHoldAllWrites) {
     context_.runtime.Count("resp.all_writes_fenced");

@@ -334,13 +334,13 @@ std::optional<std::string> Topology::Ask(Slot slot) const {
   return fmt::format("ASK {} {}:{}", slot, self->address.host, self->address.port);
 }
 
-std::optional<std::string> Topology::Detour(Slot slot) const {
+std::optional<std::string> Topology::Detour(Slot slot, uint64_t random) const {
   std::vector<const Address*> others;
   for (const auto& [id, node] : map_.nodes) {
     if (id != self_ && node.role == Role::kWrite && node.up && node.address.port != 0) others.push_back(&node.address);
   }
   if (others.empty()) return std::nullopt;
-  return Moved(slot, *others[slot % others.size()]);
+  return Moved(slot, *others[random % others.size()]);
 }
 
 bool Topology::Elsewhere(Slot slot) const {

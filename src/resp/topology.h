@@ -27,7 +27,8 @@ class Topology {
   // The error reply that has a command sent to this node again, unless the slot is another node's.
   std::optional<std::string> Ask(Slot slot) const;
   // The error reply that has a command sent to some other write node, which may know better, if there is one.
-  std::optional<std::string> Detour(Slot slot) const;
+  // Any one of them may be cut off too, so `random` picks it.
+  std::optional<std::string> Detour(Slot slot, uint64_t random) const;
   // Whether the slot is another node's, with no change of owner under way.
   bool Elsewhere(Slot slot) const;
   // Whether another node may have been given this one's shards without its knowledge.

@@ -124,6 +124,28 @@ def test_the_asyncio_client_counts_once_through_a_resize(tmp_path):
         promised(not twice, f"{twice} writes counted twice")
 
 
+@known("W17", seconds=25)
+def test_a_redirected_pipeline_of_redis_py_keeps_its_order_through_an_outage(tmp_path):
+    """The client's map is stale, and the new owner is cut off for a while."""
+    python = installs.python_with_current_redis_py()
+    with Lab(tmp_path, shards=64) as lab:
+        with running(python, PROGRAMS / "redirected_pipeline.py", lab.host, lab.port) as sender:
+            next_line(sender)
+            owner = lab.add("write")
+            lab.wait_settled()
+            assert within(30, lambda: len(lab.owned_by(owner)) > 8)
+            tags = lab.owned_by(owner)
+            lab.cut(["control-1", owner], lab.others("control-1", owner, "etcd-1"))
+            lab.cut(["control-1"], [owner])
+            print(*tags, file=sender.stdin, flush=True)
+            time.sleep(8)
+            lab.mend()
+            next_line(sender)
+            lab.write_to_every_shard()
+            old = prompt(sender)
+        promised(not old, f"{old} keys hold their older value")
+
+
 @known("W11", seconds=10)
 @pytest.mark.parametrize("library", ["redis-py", "ioredis"])
 def test_a_pipeline_with_backup_reads_reads_its_own_write(tmp_path, library):

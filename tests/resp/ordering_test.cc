@@ -168,6 +168,33 @@ TEST_F(Ordering, AConnectionIsNotClosedSoonAfterAWriteOfAPipelineThatComesInWhol
   }
 }
 
+class RedisPyAfterAnOutage : public Ordering {
+ protected:
+  RedisPyAfterAnOutage() {
+    client.Call("CLIENT SETINFO LIB-NAME redis-py");
+    client.Call("SET other 1");
+    BeRefused({Code::kUnavailable, "no owner"});
+  }
+  // Sends long writes until the connection is closed or the time is up, and returns the last reply.
+  std::string KeepWriting(const std::string& key, Duration time) {
+    std::string reply;
+    for (const Instant end = world.Now() + time; reply != "closed" && world.Now() < end; world.RunFor(200ms)) {
+      reply = client.CallWords({"SET", key, std::string(3000, 'v')});
+    }
+    return reply;
+  }
+};
+
+TEST_F(RedisPyAfterAnOutage, ItIsClosedIfNothingThatItSendsCanBeAnsweredWithAsk) {
+  EXPECT_EQ(KeepWriting("k", 2500ms), kDown);
+  EXPECT_EQ(KeepWriting("k", 2500ms), "closed");
+}
+
+TEST_F(RedisPyAfterAnOutage, ItIsNotClosedWhileItsPipelineIsAnsweredWithAsk) {
+  EXPECT_THAT(KeepWriting("other", 1min), testing::StartsWith("-ASK"));
+  for (const char* line : {"ASKING", "SET k 2"}) EXPECT_EQ(client.Call(line), "+OK");
+}
+
 TEST_F(Ordering, AskingProvesNothingAboutALaterRefusal) {
   BeRefused();
   EXPECT_THAT(client.Pipeline({"ASKING", "SET k 2", "SET k 3"}), ElementsAre("+OK", kAsk, kAsk));
@@ -305,18 +332,51 @@ class CutOff : public testing::Test, public Harness {
   }
 
   static constexpr const char* kDown = "-CLUSTERDOWN\tno owner";
+  static constexpr const char* kAway = "-MOVED 7629 write-2:6380";
   TestClient& library = Connect();
 };
 
 TEST_F(CutOff, ALibraryIsSentToAnotherNodeForItsCommandsAndForTheMap) {
   LoseControllers();
   EXPECT_THAT(library.Call("CLUSTER SLOTS"), testing::StartsWith("[["));
-  EXPECT_THAT(library.Pipeline({"GET k", "SET k 1", "GET k"}), Each("-MOVED 7629 write-2:6380"));
-  EXPECT_EQ(library.Call("SET k 1"), "-MOVED 7629 write-2:6380");
+  EXPECT_THAT(library.Pipeline({"GET k", "GET k"}), Each(kAway));
+  world.RunFor(2s);
   EXPECT_THAT(library.Call("CLUSTER SLOTS"), testing::StartsWith("-CLUSTERDOWN"));
   TestClient& plain = Connect();
   EXPECT_EQ(plain.Call("GET k"), kDown);
   EXPECT_THAT(plain.Call("CLUSTER SLOTS"), testing::StartsWith("[["));
+}
+
+TEST_F(CutOff, NoCommandIsSentAwayThatCouldOvertakeOneThatWas) {
+  LoseControllers();
+  backend.Hold(SlotOf("k"));
+  for (const char* line : {"SET k old", "SET k new", "GET k"}) library.Send(line);
+  world.RunFor(100ms);
+  backend.FailWaiting(SlotOf("k"), {Code::kUnavailable, "no owner"});
+  EXPECT_THAT(library.Next(3), ElementsAre(kAway, kDown, kDown));
+  EXPECT_EQ(library.Next().text, "closed");
+}
+
+TEST_F(CutOff, AWriteThatIsSentBackLearnsOfTheOutage) {
+  LoseControllers();
+  backend.Hold(SlotOf("k"));
+  library.Send("SET k 1");
+  world.RunFor(100ms);
+  backend.FailWaiting(SlotOf("k"), {Code::kUnavailable, "no owner"});
+  EXPECT_EQ(library.Next().text, kAway);
+  EXPECT_THAT(library.Call("SET k 1"), testing::StartsWith("-CLUSTERDOWN"));
+}
+
+TEST_F(CutOff, AReaderThatHasMetTheOutageIsSentAwayToo) {
+  EXPECT_EQ(library.Call("GET k"), kDown);
+  LoseControllers();
+  EXPECT_EQ(library.Call("GET k"), kAway);
+}
+
+TEST_F(CutOff, ASlotIsNotAlwaysSentToTheSameNode) {
+  map.nodes[NodeIdOf("write-3")] = {{NodeIdOf("write-3")}, "write-3", "write-3", Role::kWrite, {"write-3", 6380}, true};
+  LoseControllers();
+  EXPECT_THAT(library.Pipeline(Strings(40, "GET k")), testing::IsSupersetOf({kAway, "-MOVED 7629 write-3:6380"}));
 }
 
 TEST_F(CutOff, AConnectionThatHasMetTheOutageIsClosedAndNotRedirected) {

@@ -1,0 +1,17 @@
+# W17. redis-py goes on past a repeat that failed, and an older write can win
+
+**Still open.**
+
+**Found by** a model testing the fixes of the clients' bugs, as a lead beside [W16](W16-a-detour-let-an-older-write-win.md).
+
+**How it shows.** A pipeline sets keys to `old` and then `new`, by a stale map, so each command gets `-MOVED`. The new owner is cut off for some seconds. Some `old`s fail, and their `new`s succeed. A caller that repeats what failed ends with `old`. Release 0.2.0 does the same.
+
+**Cause.** redis-py repeats redirected commands one at a time, and goes on after one fails. The owner sees single commands, each sent after the refusal of the last was read, just as from a program that has dealt with the error. Its fence holds
+the later ones back, but only until it closes the connection.
+
+**What we considered.** No fix was built. Closing later only moves the moment, as the repeats of one pipeline can wait out `request_timeout` for each slot, and it keeps every other program refused for as long. A bare `-CLUSTERDOWN` would bring
+back [W9b](W9b-one-shard-made-redis-py-repeat-a-pipeline.md).
+
+**What a user can do.** The results show it: after any error, check that no later write to the key has succeeded. `IFNEWER` or a transaction avoids it.
+
+**Test.** `test_a_redirected_pipeline_of_redis_py_keeps_its_order_through_an_outage` in `tests/known`, expected to fail.
