@@ -11,6 +11,6 @@ handler for an `ASKING` that is lost.
 
 **Test.** `Ordering.AClientThatAnswersEveryAskKeepsItsConnectionThoughOneIsAlwaysOpen`. The case above passes.
 
-**Cost.** Such a slot pays a second round trip for each command, until the client lets up for one.
+**Cost.** Such a slot pays a second round trip for each command, until the client lets up for one. That led to [C13](C13-a-busy-slot-stayed-fenced-and-ioredis-crashed.md).
 
 **What we set aside.** Starting the time again at each `ASKING`. A client that answers only every other `-ASK` would then stay fenced for good.

@@ -72,12 +72,33 @@ void Fence::OnAsk(Slot slot, bool write, Instant now) {
   asked.owed = asked.open + asked.overtaken;
 }
 
+bool Fence::AwaitsRepeats(Slot slot) const {
+  if (!slots_) return false;
+  const auto found = slots_->asked.find(slot);
+  return found != slots_->asked.end() && found->second.overtaken == 0;
+}
+
+std::vector<Slot> Fence::TakeBusySlots() {
+  std::vector<Slot> busy;
+  if (!slots_) return busy;
+  for (auto& [slot, asked] : slots_->asked) {
+    if (std::exchange(asked.busy, false)) busy.push_back(slot);
+  }
+  return busy;
+}
+
+void Fence::RestartAsks(Instant now) {
+  if (!slots_) return;
+  for (auto& [slot, asked] : slots_->asked) asked.since = now;
+}
+
 bool Fence::Redeem(Slot slot) {
   if (!slots_) return false;
   const auto found = slots_->asked.find(slot);
   if (found == slots_->asked.end()) return false;
   Asked& asked = found->second;
   const bool passes = asked.overtaken == 0;
+  asked.busy = passes;
   --(passes ? asked.open : asked.overtaken);
   if (asked.owed > 0) --asked.owed;
   if (asked.open + asked.overtaken > 0) return passes;

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -45,6 +46,12 @@ class Fence {
   // Takes note of a command that the fence held, and that is answered with ASK.
   void OnAsk(Slot slot, bool write, Instant now);
   bool has_open_asks() const { return slots_ && !slots_->asked.empty(); }
+  // Whether ASKs are out whose commands will pass when they return.
+  bool AwaitsRepeats(Slot slot) const;
+  // The slots for which some of those have returned since the last call, and others are still out.
+  std::vector<Slot> TakeBusySlots();
+  // The client can't be blamed for the time until now.
+  void RestartAsks(Instant now);
   // Stops waiting for the ASKs that have gone unanswered. Their slots stay fenced.
   void ForgetIgnoredAsks(Instant now);
   // Whether a command that follows ASKING passes.
@@ -59,6 +66,7 @@ class Fence {
     uint32_t owed = 0;  // Those that had been given by then, and have not returned.
     uint32_t open = 0;
     uint32_t overtaken = 0;  // They were given before the latest refusal, and so prove nothing about it.
+    bool busy = false;
 
     bool Ignored(Instant now) const;
   };

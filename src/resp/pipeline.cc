@@ -41,7 +41,7 @@ Pipeline::~Pipeline() {
 }
 
 Pipeline::Entry* Pipeline::PushPlainWrite(Slot slot) {
-  if (fence_.Holds(slot, true)) return nullptr;
+  if (fence_.Holds(slot, true) || behind_repeats_.contains(slot)) return nullptr;
   if (jobs_in_lanes_ > 0) {
     const auto lane = lanes_.find(slot);
     if (lane != lanes_.end() && lane->second.first != nullptr) return nullptr;
@@ -75,17 +75,41 @@ void Pipeline::Add(std::shared_ptr<Job> job) {
     barrier_ = !entry.done;
     return context_.wake(session_);
   }
+  if (const auto waiting = behind_repeats_.find(added.slot); waiting != behind_repeats_.end() && !added.asking) {
+    waiting->second.push_back(&added);
+    return context_.wake(session_);
+  }
   if (added.kind != Job::Kind::kRead && jobs_in_lanes_ == 0) {
     entry.needs_lane = StartWrite(added);
     return;
   }
+  AddToLane(added);
+}
+
+void Pipeline::AddToLane(Job& job) {
   PutWritesInLanes();
   ++jobs_in_lanes_;
-  Lane& lane = lanes_[added.slot];
-  (lane.first == nullptr ? lane.first : lane.last->next_in_lane_) = &added;
-  lane.last = &added;
-  if (lane.first_waiting == nullptr) lane.first_waiting = &added;
-  AdvanceLane(added.slot);
+  Lane& lane = lanes_[job.slot];
+  (lane.first == nullptr ? lane.first : lane.last->next_in_lane_) = &job;
+  lane.last = &job;
+  if (lane.first_waiting == nullptr) lane.first_waiting = &job;
+  AdvanceLane(job.slot);
+}
+
+void Pipeline::LetRepeatsCatchUp() {
+  const bool in_vain = std::ranges::any_of(behind_repeats_, [](const auto& entry) { return !entry.second.empty(); });
+  EndCatchingUp(true);
+  if (in_vain) return fence_.RestartAsks(context_.runtime.Now());
+  for (const Slot slot : fence_.TakeBusySlots()) behind_repeats_.try_emplace(slot);
+}
+
+void Pipeline::EndCatchingUp(bool all) {
+  for (auto next = behind_repeats_.begin(); next != behind_repeats_.end();) {
+    const auto slot = next++;
+    if (!all && fence_.AwaitsRepeats(slot->first)) continue;
+    for (Job* job : slot->second) AddToLane(*job);
+    behind_repeats_.erase(slot);
+  }
 }
 
 void Pipeline::PutWritesInLanes() {
@@ -131,9 +155,12 @@ void Pipeline::OnWritten(Ticket ticket, const Error* error) {
 }
 
 void Pipeline::Advance(Stream* output) {
-  // Reads that are answered at once add to the list.
-  for (size_t next = 0; next < stirred_.size();) AdvanceLane(stirred_[next++]);
-  stirred_.clear();
+  do {
+    // Reads that are answered at once add to the list.
+    for (size_t next = 0; next < stirred_.size();) AdvanceLane(stirred_[next++]);
+    stirred_.clear();
+    if (!behind_repeats_.empty()) EndCatchingUp(output == nullptr || !has_room());
+  } while (!stirred_.empty());
   WriteReplies(output);
   // A backup takes no write that could pass another, and is there for the reads.
   if (empty() && context_.options.role == Role::kBackup) fence_.Clear();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -45,6 +46,10 @@ class Pipeline {
     fence_.ForgetRedirects();
     scan_outages_.reset();
   }
+  // A slot with a new command in every round trip always has an ASK open, and would stay fenced. So from this call to
+  // the next at most, its new commands wait here for the repeats to pass them. All such slots begin together, since an
+  // ASK that stood behind a waiting command would add a round trip to the wait.
+  void LetRepeatsCatchUp();
   // Says whether the next commands may have been sent together with earlier ones.
   void set_midway(bool midway) { midway_ = midway; }
 
@@ -96,6 +101,9 @@ class Pipeline {
   void ChargeReply(Job& job);
 
   void PutWritesInLanes();
+  void AddToLane(Job& job);
+  // Ends the wait of the slots whose repeats are in, or of all.
+  void EndCatchingUp(bool all);
   void AdvanceLane(Slot slot);
   void SettleReads(Lane& lane);
   // Answers the command, if it may not pass the fence.
@@ -133,6 +141,7 @@ class Pipeline {
   bool has_written_ = false;
   bool midway_ = false;
   Fence fence_;
+  std::map<Slot, std::vector<Job*>> behind_repeats_;  // They are in no lane yet.
   std::unique_ptr<ScanOutages> scan_outages_;
   uint32_t outages_in_a_row_ = 0;
 

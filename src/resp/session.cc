@@ -306,6 +306,7 @@ void Session::CloseIfFencedForGood() {
 void Session::Tick() {
   if (!stream_) return;
   if (!paused_) pipeline_.fence().ForgetRedirects();
+  if (!client_.repeats_pipelines()) pipeline_.LetRepeatsCatchUp();
   CloseIfFencedForGood();
   const Instant now = context_.runtime.Now();
   if (client_.access != Access::kNone) trusted_at_ = now;

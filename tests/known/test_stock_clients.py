@@ -146,6 +146,18 @@ def test_a_redirected_pipeline_of_redis_py_keeps_its_order_through_an_outage(tmp
         promised(not old, f"{old} keys hold their older value")
 
 
+@known("W18", seconds=15)
+def test_a_pipeline_keeps_its_order_while_another_thread_fetches_the_map(tmp_path):
+    python = installs.python_with_current_redis_py()
+    with Lab(tmp_path, shards=16) as lab, running(python, PROGRAMS / "shared_client.py", lab.host, lab.port) as sender:
+        next_line(sender)
+        owner = lab.add("write")
+        assert within(30, lambda: lab.owned_by(owner))
+        lab.wait_settled()
+        print(lab.owned_by(owner)[0], lab.owned_by("write-1")[0], file=sender.stdin, flush=True)
+        promised(next_line(sender) == "new", "the older write won")
+
+
 @known("W11", seconds=10)
 @pytest.mark.parametrize("library", ["redis-py", "ioredis"])
 def test_a_pipeline_with_backup_reads_reads_its_own_write(tmp_path, library):

@@ -136,6 +136,49 @@ TEST_F(Ordering, AClientThatAnswersEveryAskKeepsItsConnectionThoughOneIsAlwaysOp
   }
 }
 
+// ioredis has had an ASK open, and has answered others, for over a second.
+class BusySlot : public Ordering {
+ protected:
+  BusySlot() {
+    client.Call("CLIENT SETINFO LIB-NAME ioredis");
+    BeRefused();
+    EXPECT_THAT(client.Pipeline({"SET k 1", "SET k 2"}), Each(kAsk));
+    EXPECT_THAT(client.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
+    world.RunFor(950ms);
+  }
+};
+
+TEST_F(BusySlot, NewCommandsWaitForTheRepeatsAndTheFenceLifts) {
+  SendAll({"GET k", "INCR k", "SET other 1", "ASKING", "SET k 2", "INCR k"});
+  EXPECT_THAT(client.Next(6), ElementsAre("2", ":3", "+OK", "+OK", "+OK", ":4"));
+  EXPECT_THAT(client.Pipeline({"SET k 5", "GET k"}), ElementsAre("+OK", "5"));
+}
+
+TEST_F(BusySlot, AClientThatWaitsForItsRepliesFirstGetsAskAndKeepsItsConnection) {
+  EXPECT_EQ(client.Call("INCR k"), kAsk);
+  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 2", "ASKING", "INCR k"}), ElementsAre("+OK", "+OK", "+OK", ":3"));
+}
+
+TEST_F(BusySlot, AClientThatStopsAnsweringIsClosed) {
+  for (int i = 0; i < 30; ++i) SendAll({"INCR k"});
+  EXPECT_EQ(world.counter("resp.closed_to_lift_fence"), 1);
+  EXPECT_EQ(backend.Get("k"), "1");
+}
+
+TEST_F(BusySlot, NothingWaitsForRepeatsThatCanNotBeRead) {
+  SendAll({"INCR k", "DBSIZE"});
+  EXPECT_EQ(client.replies_waiting(), 2);
+  EXPECT_EQ(client.Next().text, kAsk);
+}
+
+TEST_F(BusySlot, WhatWaitedIsNotAppliedOnceTheClientIsGone) {
+  SendAll({"INCR k"});
+  client.Close();
+  world.RunFor(2s);
+  EXPECT_TRUE(server->idle());
+  EXPECT_EQ(backend.Get("k"), "1");
+}
+
 TEST_F(Ordering, RedisPyLiftsTheFenceWithOneAskingThoughItLeavesOthersUnanswered) {
   client.Call("CLIENT SETINFO LIB-NAME redis-py");
   BeRefused();
