@@ -12,6 +12,8 @@ An amended map gets a version of its own, so the next leader sends a whole one.
 
 A proposal that never reached its heir stays in the other nodes' maps, and they used to hold that shard's writes for a change that would not come. With no leader they now redirect to the active owner. Nine of 30 seeds of the test below showed that.
 
+The next tester cut the leader from the old owner just before it died, so that only the heir got the activation, and it had nothing to enact. An owner now also announces the epochs that it got in the last seconds with a leader.
+
 **Test.** `MidMoveWithNoController`, for joins and drains. The case on real processes passes.
 
 **Cost.** One message, and one field of a report. A node of 0.2.0 ignores the message, and goes on refusing those shards until a leader is back.

@@ -21,4 +21,6 @@ if that lasts for 6 s without a gap, every attempt fails.
 
 **Ways to fix it.** Have the controller leave gaps between planned moves, or don't count the time of planned moves against a scan.
 
+**Test.** `test_scans_are_answered_while_a_restarted_node_takes_back_many_shards`, in `tests/known/test_scans.py`. It is expected to fail on busy cores.
+
 **Meanwhile,** send the scan again. It changes nothing, and no answer was cut short.

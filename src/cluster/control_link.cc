@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "cluster/enactment.h"
@@ -17,6 +18,8 @@ constexpr Duration kFoundersKeptFor = 1min;
 // One that is dropped is sent again, like one that is lost.
 constexpr size_t kMostHeldUpdates = 64;
 constexpr Duration kLongestTellingGap = 10s;
+// Outlasts the time in which a node finds that it has no leader.
+constexpr Duration kOwnNewsLife = 8s;
 
 template <class T>
 void SortUnique(std::vector<T>& items) {
@@ -74,7 +77,8 @@ class ControlLink::Impl {
                      .report = host_.Report(),
                      .kernel = options_.kernel,
                      .build = options_.build,
-                     .version = options_.version};
+                     .version = options_.version,
+                     .hears_only_addressed = true};
     StandInForLeader(check_in.report.shards);
     check_in.report.suspects.clear();
     for (const NodeId node : watched_) {
@@ -92,18 +96,34 @@ class ControlLink::Impl {
   }
 
   // A move that the last leader began has stopped the old owner, so the new one must not wait for the next leader.
+  // And the others may have missed that leader's last steps.
   void StandInForLeader(const std::vector<ShardReport>& reports) {
-    if (!reporter_.Leaderless()) return enacted_.clear();
     const Instant now = runtime_.Now();
-    for (KnownEpoch& ready : ReadyToEnact(map_, reports)) {
-      enacted_.push_back(std::move(ready));
-      enacted_at_ = tell_at_ = now;
+    if (!reporter_.Leaderless()) {
+      telling_since_.reset();
+      if (now - own_news_at_ > kOwnNewsLife) own_news_.clear();
+      return;
     }
-    if (enacted_.empty() || now < tell_at_) return;
-    tell_at_ = now + std::min<Duration>(now - enacted_at_, kLongestTellingGap);
-    Enactment enactment{options_.self, enacted_};
+    for (KnownEpoch& ready : ReadyToEnact(map_, reports)) {
+      own_news_[ready.shard] = std::move(ready.placement);
+      telling_since_.reset();
+    }
+    if (!telling_since_) telling_since_ = tell_at_ = now;
+    if (own_news_.empty() || now < tell_at_) return;
+    tell_at_ = now + std::min<Duration>(now - *telling_since_, kLongestTellingGap);
+    Enactment enactment{options_.self};
     enactment.owner.up = true;
+    for (const auto& [shard, placement] : own_news_) enactment.epochs.push_back({shard, placement});
     for (const auto& [id, node] : map_.nodes) peers_.Send(id, enactment);
+  }
+
+  void NoteOwnNews(const std::vector<ShardId>& changed) {
+    for (const ShardId shard : changed) {
+      const std::optional<Placement>& active = map_.shards[shard].active;
+      if (!active || active->owner() != peers_.self()) continue;
+      own_news_[shard] = *active;
+      own_news_at_ = runtime_.Now();
+    }
   }
 
   void OnEnactment(const Enactment& enactment) {
@@ -154,6 +174,7 @@ class ControlLink::Impl {
     ForgetFoundersInTime();
     ForgetRemovedFounders();
     SortUnique(changed);
+    NoteOwnNews(changed);
     host_.OnMapChanged(changed);
     WatchNeighbours();
   }
@@ -234,9 +255,10 @@ class ControlLink::Impl {
   Host& host_;
   ClusterMap map_;
   MapVersion version_;
-  std::vector<MapUpdate> held_updates_;  // While the host stores its first contact.
-  std::vector<KnownEpoch> enacted_;      // By this node, since a leader last answered.
-  Instant enacted_at_;
+  std::vector<MapUpdate> held_updates_;    // While the host stores its first contact.
+  std::map<ShardId, Placement> own_news_;  // This node's epochs that others may not have heard of.
+  Instant own_news_at_;
+  std::optional<Instant> telling_since_;
   Instant tell_at_;
   bool missed_update_ = false;
   bool forgetting_founders_ = false;

@@ -85,6 +85,7 @@ struct CheckIn {
   bool removed = false;            // A leader has told this process that it is removed, which etcd may have forgotten.
   std::vector<KnownEpoch> traces;  // With the epochs. See ControlLink::Host::Traces.
   bool lost_leader = false;        // Its last report got no answer from a leader.
+  bool hears_only_addressed = false;  // Release 0.2.0 also lists in `hears` the nodes that it can't dial.
 };
 
 struct Admittance {

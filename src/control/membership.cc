@@ -40,9 +40,11 @@ std::optional<CheckInReply> Membership::Admit(const CheckIn& check_in) {
 
 void Membership::OnReport(Node& node, const CheckIn& check_in) {
   const bool leaves = check_in.report.leaving && !node.report.leaving;
+  if (!node.reported()) node.came_with_map = check_in.map_version.term != 0;
   node.Take(check_in, runtime_.Now());
   addresses_.OnReport(node);
   detector_.OnReport(node.id(), check_in.hears, check_in.report.suspects);
+  if (check_in.hears_only_addressed || node.came_with_map) detector_.Locate(check_in.hears);
   assessor_.OnReport(node.id(), check_in.report);
   if (const uint64_t rate = examiner().Of(node.id()).trial_bytes_per_second) peers_.Send(node.id(), LinkTrial{rate});
   if (leaves) Refresh(node);

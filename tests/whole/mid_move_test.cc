@@ -70,6 +70,7 @@ TEST_P(MidMove, APowerCutLosesNothingAndTheMoveEnds) {
   EXPECT_GT(cluster.node(taker)->Report().shards_kept, 0);
 }
 
+// With kGiver, the old nodes lose the controller a moment before a new one does.
 class MidMoveWithNoController : public MidMove {};
 
 TEST_P(MidMoveWithNoController, EveryShardServesAndOthersRedirect) {
@@ -79,7 +80,14 @@ TEST_P(MidMoveWithNoController, EveryShardServesAndOthersRedirect) {
   const std::string taker = change == Change::kJoin ? cluster.Add(role) : "";
   if (change == Change::kDrain) cluster.admin().Remove(cluster.Nodes(role).front(), [](const auto& /*removal*/) {});
   ASSERT_TRUE(RunUntil(step, role, taker));
+  if (victim == Victim::kGiver) {
+    for (const std::string& name : cluster.Nodes()) {
+      if (name != taker) Cut(name, "control-1");
+    }
+    world.RunFor(200ms);
+  }
   cluster.host("control-1").CutPower();
+  world.HealAll();
   world.RunFor(8s);
   for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
     for (const std::string& node : cluster.Nodes(Role::kWrite)) {
@@ -113,7 +121,7 @@ INSTANTIATE_TEST_SUITE_P(Each, MidMoveWithNoController,
                          testing::Combine(testing::Values(Role::kWrite, Role::kBackup),
                                           testing::Values(Change::kJoin, Change::kDrain),
                                           testing::Values(Step::kOpened, Step::kActivated),
-                                          testing::Values(Victim::kController)),
+                                          testing::Values(Victim::kGiver, Victim::kController)),
                          NameOf);
 
 }  // namespace

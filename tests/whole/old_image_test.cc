@@ -65,6 +65,17 @@ TEST_F(BothOnImages, StopItUnderALaterLeaderToo) {
   ExpectRefusal();
 }
 
+TEST_F(BothOnImages, StopItUnderALaterLeaderThoughNoNodeWasLeftToSayThatTheyDied) {
+  Overwrite();
+  world.RunFor(600ms);
+  cluster.host("merge-1").CutPower();
+  Restore();
+  world.RunFor(5s);
+  Start("control-1");
+  StartAll(cluster.Nodes());
+  ExpectRefusal();
+}
+
 TEST_F(BothOnImages, AreNotBelievedByAPlainSalvageWithoutTheThird) {
   Overwrite();
   world.RunFor(600ms);

@@ -86,7 +86,6 @@ void Detector::OnReport(NodeId node, const std::vector<NodeId>& hears, const std
     Subject* other = Find(id);
     if (other == nullptr) continue;
     other->vouched_at = now;
-    Locate(*other);
     if (other->witnesses[0] != node) other->witnesses = {node, other->witnesses[0]};
   }
   for (const NodeId id : suspects) {
@@ -94,6 +93,12 @@ void Detector::OnReport(NodeId node, const std::vector<NodeId>& hears, const std
   }
   DropStaleAccusations(subject);
   Judge(subject);
+}
+
+void Detector::Locate(const std::vector<NodeId>& heard) {
+  for (const NodeId id : heard) {
+    if (Subject* subject = Find(id)) Locate(*subject);
+  }
 }
 
 void Detector::Locate(Subject& subject) {

@@ -48,6 +48,8 @@ class Detector {
 
   void OnReport(NodeId node, const std::vector<NodeId>& hears, const std::vector<NodeId>& suspects);
   void OnLinkBroken(NodeId node);
+  // A node that reports has reached these at their addresses.
+  void Locate(const std::vector<NodeId>& heard);
   // To be called about ten times a second.
   void Tick();
 

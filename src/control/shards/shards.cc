@@ -241,7 +241,10 @@ void Shards::Review(ShardId id) {
     ReviewActive(id, shard);
   }
   // The members may return on old images, and only after this leader has gone.
-  const bool halted = !shard.record.active || !fleet_.Runs(shard.record.active->owner());
+  // If every node has gone, none is found down, so the silence of all members must do.
+  const auto reports = [this](const Process& member) { return fleet_.Of(member.node).presence == Presence::kUp; };
+  const std::optional<Placement>& active = shard.record.active;
+  const bool halted = !active || !fleet_.Runs(active->owner()) || std::ranges::none_of(active->members, reports);
   if (halted && !shard.storing && shard.record.reached < shard.reached) Store(id);
 }
 
