@@ -1,18 +1,30 @@
-# H14. A merge disk that debt has filled is never freed by deleting keys
-
-**Still open.** No fix has been tried.
+# H14. A merge disk that debt had filled was never freed by deleting keys
 
 **Found by** a model testing the deep levels.
 
 **How it showed** in 0.2.0. 400 MB were written while the only merge node, with 256 MiB, was stopped. It was started,
 and most keys were deleted. After 40 s writes were still refused, and nothing had merged. A plain burst did it too.
-Enlarging the disk cures it.
 
-**Cause.** Hand-offs and merges stop at the same mark (`src/deep/files.cc`), and hand-offs are admitted without room
-(`src/deep/merger.cc`). Half-pulled offers fill the reserve, and the deletions wait behind them.
+**Cause.** Every offer was admitted, and all were pulled side by side until the disk was at its last tenth. None was whole, so none
+could be installed, merged or dropped. The deletions waited on the write nodes, behind those offers.
 
-**A way to fix it.** Book room for a whole offer, and leave some for merges. Let an owner remake a waiting offer with
-later deletions.
+**Fix.** The design is in [docs/deep.md](../../docs/deep.md#room-on-the-disk). Booking alone would have passed the case as it was found, with its
+eight shards. Each further part is for a way in which the same disk could still stick:
 
-**Test.** `test_deleting_keys_frees_a_merge_disk_that_debt_has_filled`, in `tests/known/test_full_disks.py`. It is
-expected to fail.
+| Part | Without it |
+|---|---|
+| A holder books room for a whole set of files, or pulls none (`deep/disk_room`). Backups do so too | Half-pulled sets block each other |
+| A hand-off leaves room for a merge, and one with deletions leaves less | The last hand-off takes the merge's room; or, with one margin for all, the deletions can't get in |
+| The owner makes a refused offer again with later deletions (`Top::ShrinkOffer`) | One shard's offer may be larger than the disk, and its deletions are behind it |
+| Reclaims fit the room that is free here and on a second holder | A slice of 256 MiB fails for ever on a smaller disk |
+| A holder whose files wait for room reports a full disk | An empty disk that can't take its one offer is judged by its free space, and status names no disk |
+| A holder with no room for the next tree gives up the last | The files that merges have replaced stay until the new ones are there, which need their room |
+
+**Test.** `BacklogOfDebt.*` has one shard, values in tables, and a small backup, which all fail without the fix, and many shards, which in the simulator passes without it. Also `SpareBackup.OneThatHasNoRoomForTheNextTreeGivesUpTheLast` and
+`MergePolicy.AReclaimFitsTheRoomThatIsLeft`.
+
+**Cost.** Five fields at the ends of three messages; a holder of 0.2.0 ignores them and behaves as before. A hand-off is refused earlier than the disk
+would have refused it. A holder that gave up its last whole tree has none to offer a salvage until it is whole again. Speed was not measured.
+
+**What is left.** Deletions reach the holders only with the writes before them. So if a shard's backlog is larger than the room that is free, deleting only older
+keys of that shard is not enough: some of the backlog must be deleted too, or keys of other shards, or room be added.

@@ -1,17 +1,14 @@
-# H21. An idle shard keeps the space of deleted large values
-
-**Still open.** No fix has been tried.
+# H21. An idle shard kept the space of deleted large values
 
 **Found by** a model testing the deep levels.
 
 **How it showed** in 0.2.0. Of 92 MiB of 4,000-byte values, 18% were deleted. After 30 times `hand_off_after` the deep
-levels still took 91.9 MiB, where the manual says that a tenth is enough. With the same values kept in tables, the space
-was back in seconds.
+levels still took 91.9 MiB, where the manual says that a tenth is enough.
 
-**Cause.** The idle merge only turns hidden values into dead ones. In `src/deep/merge_policy.cc`, a reclaim then needs
-25% even when the shard is idle, and stops at 18%.
+**Cause.** The idle merge only turns hidden values into dead ones. A reclaim then needed 25% even when the shard was idle, and stopped at 18%.
 
-**A way to fix it.** When a shard is idle or its disk is full, reclaim from a tenth, and down to well under that.
+**Fix.** When the shard is idle, or a holder's disk is full, a reclaim begins at 8% and goes down to 2%. A full disk also no longer waits for the shard to be idle before it merges away a tenth.
 
-**Test.** `test_an_idle_shard_gives_back_the_space_of_deleted_large_values`, in `tests/known/test_upkeep.py`. It is
-expected to fail.
+**Test.** `MergePolicy.ATenthOfDeadValuesIsReclaimedWhenAShardIsIdleOrADiskIsFull`.
+
+**Cost.** A shard that falls idle may write all its values again to free 8% of them, once, on every holder. Busy shards merge as before. Not measured.

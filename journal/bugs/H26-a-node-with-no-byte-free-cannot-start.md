@@ -1,17 +1,24 @@
-# H26. A node with no byte free can't start
-
-**Still open.** No fix has been tried.
+# H26. A node with no byte free could not start
 
 **Found by** a model testing the log and the control plane.
 
 **How it showed** in 0.2.0. After a power cut, one of two backups had a completely full disk, and exited because it
 could not write `node/identity.new`. Half the shards waited for it.
 
-**Cause.** A start must write a new file, and a seal needs a write to the log. The reserve is only a threshold, which
-other programs can use up.
+**Cause.** A start must write a new file, and a seal needs a write to the log. The room kept for them was only a threshold, which other programs do not know of.
 
-**A way to fix it.** Hold some of the reserve as a real file, and give that and the spare files up when a start or a
-seal meets a full disk.
+**Fix.** Each node holds real room: 16 files in `reserve/` (`runtime/reserve`). They are files, and not one that is cut shorter, so that each also gives back an inode.
+The identity and the list of segments borrow one and put it back. The log uses them up, and takes most of each piece's room at once, before whatever filled the disk gets it.
 
-**Test.** `test_shards_serve_after_a_power_cut_though_a_member_has_no_byte_free`, in `tests/known/test_full_disks.py`.
-It is expected to fail.
+The log can't tell a seal from the clients' writes in the same chunk, and those would use the whole reserve in the second before the cluster knows. So a process
+may draw only half of what it has found. A node that fills up under load and then loses power still has 8 pieces, then 4, then 2.
+
+**A second bug.** On a full disk, the list of segments was written over in place. From about 80 segments on it is longer than a sector, so a power cut could tear it. That counts as damage, and
+on every member at once it would have taken an accepted loss. The list is now always replaced whole, and the overwriting is gone.
+
+**Test.** `OneOfEachRole.NodesWithNoByteFreeStartAndServeReadsAfterEachPowerCut`; `SegmentList.APowerCutWithAFullDiskLeavesTheOldListOrTheNew`.
+
+**Cost.** Up to 16 MiB of each disk, and 17 syncs in the background at a first start. Release 0.2.0 ignores the folder.
+
+**What is left.** The fifth start in a row with no byte free has nothing left for seals. A folder of an older release has no reserve until it has once run with room.
+On a file system that keeps removed files in snapshots, the reserve frees nothing.

@@ -131,6 +131,8 @@ struct NodeReport {
   uint32_t shards_kept = 0;
   std::vector<NodeId> suspects;  // Peers that it needs and can't hear.
   bool leaving = false;          // Asked to stop, and expected back: move its ownership, and none of its files.
+  // From a holder whose disk is full: the shards whose files it has, though their placements leave it out. Sorted.
+  std::vector<ShardId> files_left;
 };
 
 }  // namespace tercet

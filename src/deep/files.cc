@@ -12,9 +12,17 @@ std::vector<FileInfo> FilesOf(const Manifest& manifest) {
   return files;
 }
 
-uint64_t BytesOf(const Manifest& manifest) {
+uint64_t BytesOf(const std::vector<FileInfo>& files) {
   uint64_t bytes = 0;
-  for (const FileInfo& file : FilesOf(manifest)) bytes += file.bytes;
+  for (const FileInfo& file : files) bytes += file.bytes;
+  return bytes;
+}
+
+uint64_t BytesOf(const Manifest& manifest) { return BytesOf(FilesOf(manifest)); }
+
+uint64_t TableBytesOf(const Manifest& manifest) {
+  uint64_t bytes = 0;
+  for (const RunInfo& run : manifest.runs) bytes += run.table.bytes;
   return bytes;
 }
 
@@ -27,12 +35,9 @@ bool AllSound(const FileStore& store, ShardId shard, const std::vector<FileInfo>
   return std::ranges::all_of(files, [&](const FileInfo& file) { return FindSound(store, shard, file) != nullptr; });
 }
 
-Result<> CheckRoom(Disk& disk, uint64_t log_segment_bytes, uint64_t bytes) {
-  const auto space = disk.Space();
-  if (!space) return Fail(space.error());
-  const uint64_t reserve = std::min(4 * log_segment_bytes, space->total_bytes / 10);
-  if (space->free_bytes < reserve + bytes) return Fail(Code::kNoSpace, "the disk is too full for more deep files");
-  return {};
+std::vector<FileInfo> Lacking(const FileStore& store, ShardId shard, std::vector<FileInfo> files) {
+  std::erase_if(files, [&](const FileInfo& file) { return FindSound(store, shard, file) != nullptr; });
+  return files;
 }
 
 }  // namespace tercet::deep

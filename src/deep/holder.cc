@@ -4,6 +4,7 @@
 #include "cluster/verify.h"
 #include "deep/doubts.h"
 #include "deep/file_server.h"
+#include "deep/files.h"
 #include "deep/mirror.h"
 #include "deep/read_server.h"
 #include "deep/scrub_rounds.h"
@@ -23,14 +24,16 @@ class Holder::Impl {
                    return copy_rate_.bytes_per_second();
                  }),
         file_server_(runtime, peers, store, copy_rate_, scrubber_),
-        puller_(runtime, settings_, peers, store, copy_rate_, Refresher()),
-        merges_(runtime, settings_, [this](ShardId shard) { MirrorOf(shard).OnMergeEnded(); }),
+        room_(
+            runtime, settings_, store, [this] { return CountHoldings(); }, Refresher()),
+        puller_(runtime, settings_, peers, store, copy_rate_, room_, Refresher()),
+        merges_(runtime, settings_, room_, [this](ShardId shard) { MirrorOf(shard).OnMergeEnded(); }),
         intake_(Refresher()),
         remote_(runtime, peers, map, settings.request_timeout),
         reads_(runtime, peers, remote_, settings.request_timeout,
                {[this](const deep::DeepQuery& query) { return FindTree(query); }, Refresher()}),
         saved_(runtime, Refresher()),
-        parts_{runtime,  settings_,          peers, map, store, puller_, merges_, intake_, remote_, saved_,
+        parts_{runtime,  settings_,          peers, map, store, room_, puller_, merges_, intake_, remote_, saved_,
                auditor_, std::move(on_tree), {}},
         doubts_(runtime, *store, scrubber_, [this](ShardId shard) { return ManifestOf(shard); }),
         rounds_(runtime, store, settings.scrub_every,
@@ -44,6 +47,7 @@ class Holder::Impl {
   const deep::Mirror* Find(ShardId shard) const { return mirrors_.Find(shard); }
 
   deep::ReadServer& reads() { return reads_; }
+  deep::DiskRoom& room() { return room_; }
   deep::CopyRate& copy_rate() { return copy_rate_; }
 
   DeepLoad Load() const {
@@ -107,8 +111,20 @@ class Holder::Impl {
     return mirror->trees().Find(query);
   }
 
+  // A merge of all of a shard's runs writes its table whole.
+  deep::Holdings CountHoldings() const {
+    deep::Holdings held;
+    mirrors_.ForEach([&held](ShardId, deep::Mirror& mirror) {
+      held.shards += mirror.kept() ? 1 : 0;
+      if (const Manifest* manifest = mirror.manifest())
+        held.working_bytes = std::max(held.working_bytes, deep::TableBytesOf(*manifest));
+    });
+    return held;
+  }
+
   void Tick() {
     copy_rate_.Adjust();
+    room_.Tick();
     puller_.Tick();
     merges_.Tick();
     const std::set<ShardId> restless = std::exchange(parts_.restless, {});
@@ -160,6 +176,7 @@ class Holder::Impl {
   deep::Scrubber scrubber_;  // For files in doubt.
   deep::Scrubber auditor_;
   deep::FileServer file_server_;
+  deep::DiskRoom room_;
   deep::Puller puller_;
   deep::MergePool merges_;
   deep::Intake intake_;
@@ -212,6 +229,9 @@ DeepReader Holder::Reader(ShardId shard, const Descent& descent) {
 void Holder::SetLiveLatency(Duration latency) { impl_->copy_rate().SetLatency(latency); }
 
 DeepLoad Holder::load() const { return impl_->Load(); }
+
+const deep::DiskRoom& Holder::room() const { return impl_->room(); }
+deep::DiskRoom& Holder::room() { return impl_->room(); }
 
 std::vector<ShardId> Holder::ShardsKept() const { return impl_->ShardsKept(); }
 

@@ -6,6 +6,7 @@
 #include "base/settings.h"
 #include "cluster/cluster_map.h"
 #include "cluster/report.h"
+#include "deep/disk_room.h"
 #include "deep/manifest.h"
 #include "peer/peers.h"
 #include "store/run.h"
@@ -36,6 +37,8 @@ class Holder {
   void SetLiveLatency(Duration latency);
 
   DeepLoad load() const;
+  const deep::DiskRoom& room() const;
+  deep::DiskRoom& room();
   std::vector<ShardId> ShardsKept() const;
   // The epoch that published its latest manifest of the shard.
   Epoch EpochOf(ShardId shard) const;

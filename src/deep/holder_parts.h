@@ -21,6 +21,7 @@ struct HolderParts {
   Peers& peers;
   const ClusterMap& map;
   std::shared_ptr<FileStore> store;
+  DiskRoom& room;
   Puller& puller;
   MergePool& merges;
   Intake& intake;

@@ -16,8 +16,13 @@ constexpr double kSteadyGarbage = 0.25;  // Of a whole node.
 constexpr double kStrainFromGarbage = 0.5;
 constexpr double kMaxGarbage = 1.5;  // Of one shard, and of a whole node.
 constexpr double kMaxIdleGarbage = 0.1;
-constexpr double kMaxDeadValues = 0.25;
-constexpr double kDeadValuesAfterReclaim = 0.18;
+// A reclaim begins at the first share of dead values, and goes down to the second.
+struct DeadShares {
+  double most = 0;
+  double left = 0;
+};
+constexpr DeadShares kBusyDeadShares{0.25, 0.18};
+constexpr DeadShares kFrugalDeadShares{0.08, 0.02};
 // A merge of all runs is worth it once they hide this much of the live data, and this much for each byte of the tables
 // that it would write.
 constexpr double kLeastHidden = 0.05;
@@ -47,6 +52,8 @@ uint64_t DeadBytes(const RunInfo& run) {
   return bytes;
 }
 
+DeadShares DeadSharesOf(const ShardShape& shape) { return shape.frugal() ? kFrugalDeadShares : kBusyDeadShares; }
+
 bool Joinable(const ValueFileUse& use) { return use.file.bytes < kSliceBytes / 4; }
 
 size_t JoinableFiles(std::span<const RunInfo> runs) {
@@ -56,19 +63,20 @@ size_t JoinableFiles(std::span<const RunInfo> runs) {
 }
 
 // Chooses at most a slice of the value files to move. Requires: the plan's work is its tables.
-void ChooseReclaim(std::span<const RunInfo> inputs, bool too_many_files, MergePlan& plan) {
+void ChooseReclaim(const ShardShape& shape, bool too_many_files, MergePlan& plan) {
   std::vector<ValueFileUse> uses;
   uint64_t live = 0;
   uint64_t dead = 0;
-  for (const RunInfo& run : inputs) {
+  for (const RunInfo& run : shape.runs.subspan(plan.first, plan.count)) {
     uses.insert(uses.end(), run.values.begin(), run.values.end());
     live += run.LiveBytes();
     dead += DeadBytes(run);
   }
   const uint64_t tables = plan.work_bytes;
-  const uint64_t most_work = tables + std::max(std::clamp(4 * tables, kSliceBytes, kLargestSliceBytes), tables);
+  const uint64_t slice = std::max(std::clamp(4 * tables, kSliceBytes, kLargestSliceBytes), tables);
+  const uint64_t most_work = std::min(tables + slice, shape.room_bytes / 2);
   const auto take = [&](const ValueFileUse& use) {
-    if (!plan.reclaim.empty() && plan.work_bytes + use.live_bytes > most_work) return;
+    if (plan.work_bytes + use.live_bytes > (plan.reclaim.empty() ? shape.room_bytes : most_work)) return;
     if (!plan.reclaim.insert(use.file.id).second) return;
     plan.work_bytes += use.live_bytes;
     dead -= DeadBytes(use);
@@ -77,10 +85,9 @@ void ChooseReclaim(std::span<const RunInfo> inputs, bool too_many_files, MergePl
   // The deadest first, since they free the most for each byte moved.
   const auto dead_share = [](const ValueFileUse& use) { return Ratio(DeadBytes(use), use.file.bytes); };
   std::ranges::stable_sort(uses, std::greater{}, dead_share);
+  const double left = DeadSharesOf(shape).left;
   for (const ValueFileUse& use : uses) {
-    if (dead_share(use) >= 0.5 ||
-        (dead_share(use) > kDeadValuesAfterReclaim / 2 && Ratio(dead, live) > kDeadValuesAfterReclaim))
-      take(use);
+    if (dead_share(use) >= 0.5 || (dead_share(use) > left / 2 && Ratio(dead, live) > left)) take(use);
   }
 
   const auto is_small = [](const ValueFileUse& use) { return use.file.bytes < kSmallValueFileBytes; };
@@ -94,9 +101,8 @@ void ChooseReclaim(std::span<const RunInfo> inputs, bool too_many_files, MergePl
 MergePlan Plan(const ShardShape& shape, size_t first, size_t count, double urgency, bool join = false) {
   MergePlan plan{.first = first, .count = count, .includes_oldest = first + count == shape.runs.size()};
   plan.urgency = std::max(urgency, Ratio(shape.runs.size(), kSlowAtRuns));
-  const auto inputs = shape.runs.subspan(first, count);
-  for (const RunInfo& run : inputs) plan.work_bytes += run.table.bytes;
-  ChooseReclaim(inputs, join, plan);
+  for (const RunInfo& run : shape.runs.subspan(first, count)) plan.work_bytes += run.table.bytes;
+  ChooseReclaim(shape, join, plan);
   return plan;
 }
 
@@ -138,8 +144,8 @@ Outcome OutcomeOf(const ShardShape& shape) {
 }
 
 bool WorthSettling(const ShardShape& shape, double garbage) {
+  if (shape.frugal() && shape.runs.size() > 1 && garbage >= kMaxIdleGarbage) return true;
   if (shape.idle < shape.settle_after) return false;
-  if (shape.runs.size() > 1 && garbage >= kMaxIdleGarbage) return true;
   uint64_t table_bytes = 0;
   uint64_t tombstones = 0;
   for (const RunInfo& run : shape.runs) {
@@ -200,7 +206,8 @@ std::optional<MergePlan> PlanReclaim(const ShardShape& shape) {
     const uint64_t bytes = DeadBytes(shape.runs[i]);
     const double dead = Ratio(bytes, shape.runs[i].LiveBytes());
     const uint64_t least = shape.idle < shape.settle_after ? kLeastGarbageBytes : 4 * kKiB;
-    if (shape.free[i] && dead > kMaxDeadValues && bytes >= least) return Plan(shape, i, 1, std::min(dead, 1.0));
+    if (!shape.free[i] || dead <= DeadSharesOf(shape).most || bytes < least) continue;
+    if (MergePlan plan = Plan(shape, i, 1, std::min(dead, 1.0)); !plan.reclaim.empty()) return plan;
   }
   return std::nullopt;
 }
@@ -211,7 +218,9 @@ std::optional<MergePlan> PlanJoin(const ShardShape& shape) {
     return JoinableFiles({&run, 1});
   });
   const auto index = static_cast<size_t>(fullest - shape.runs.begin());
-  return shape.free[index] ? std::optional(Plan(shape, index, 1, 0, true)) : std::nullopt;
+  if (!shape.free[index]) return std::nullopt;
+  MergePlan plan = Plan(shape, index, 1, 0, true);
+  return plan.reclaim.size() > 1 ? std::optional(std::move(plan)) : std::nullopt;
 }
 
 }  // namespace

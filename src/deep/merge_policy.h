@@ -17,12 +17,17 @@ inline constexpr size_t kSlowAtRuns = 24;
 inline constexpr size_t kStopAtRuns = 40;
 
 struct ShardShape {
-  std::span<const RunInfo> runs;  // All of the manifest's, newest first.
-  std::vector<bool> free;         // For each: its files are here, and no other merge has it.
-  std::vector<double> shadowed;   // For each: the share of its LiveBytes whose keys are in newer runs too.
-  Duration idle{0};               // Since the last hand-off.
-  Duration settle_after{0};       // The idle time after which less garbage is worth a merge.
-  UnixMs time = 0;                // The manifest's.
+  std::span<const RunInfo> runs;     // All of the manifest's, newest first.
+  std::vector<bool> free;            // For each: its files are here, and no other merge has it.
+  std::vector<double> shadowed;      // For each: the share of its LiveBytes whose keys are in newer runs too.
+  Duration idle{0};                  // Since the last hand-off.
+  Duration settle_after{0};          // The idle time after which less garbage is worth a merge.
+  UnixMs time = 0;                   // The manifest's.
+  uint64_t room_bytes = UINT64_MAX;  // What a merge's output can count on, here and on a second holder.
+  bool cramped = false;              // A holder's disk is full.
+
+  // Whether less garbage is worth a merge.
+  bool frugal() const { return cramped || idle >= settle_after; }
 };
 
 struct MergePlan {

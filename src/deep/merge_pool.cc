@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "deep/files.h"
+#include "runtime/reserve.h"
 
 namespace tercet::deep {
 namespace {
@@ -19,9 +19,10 @@ uint64_t CostOf(const MergePool::Job& job, uint64_t step_bytes) {
 
 }  // namespace
 
-MergePool::MergePool(Runtime& runtime, const Settings& settings, Callback<ShardId> on_end)
+MergePool::MergePool(Runtime& runtime, const Settings& settings, const DiskRoom& room, Callback<ShardId> on_end)
     : runtime_(runtime),
       settings_(settings),
+      room_(room),
       threads_(std::max<size_t>(settings.merge_threads, 1)),
       on_end_(std::move(on_end)),
       steps_changed_(runtime.Now()),
@@ -85,11 +86,14 @@ bool MergePool::StartMostUrgent() {
   const auto with_oldest =
       static_cast<size_t>(std::ranges::count_if(jobs_, [](const auto& job) { return job->includes_oldest; }));
   const bool has_room = HasRoom(bulk());
+  // Merges that might not all fit go one by one, or else each could be what makes the others fail.
+  uint64_t disk_left = jobs_.empty() ? UINT64_MAX : room_.free_bytes();
+  for (const auto& job : jobs_) disk_left -= std::min(disk_left, job->bytes_left);
   Client* chosen = nullptr;
   const MergePlan* best = nullptr;
   for (const auto& [shard, client] : clients_) {
     const auto plan = std::ranges::find_if(client->plans(), [&](const MergePlan& candidate) {
-      if (candidate.can_wait && has_room) return false;
+      if ((candidate.can_wait && has_room) || candidate.work_bytes > disk_left) return false;
       return (candidate.includes_oldest ? with_oldest : jobs_.size() - with_oldest) < threads_;
     });
     if (plan == client->plans().end() || (best != nullptr && plan->urgency <= best->urgency)) continue;
@@ -112,7 +116,7 @@ void MergePool::Step(const std::shared_ptr<Job>& job, uint64_t bytes) {
       Pool::kMerge,
       [&disk = runtime_.disk(), segment = settings_.log_segment_bytes, merge = job->merge, bytes]() mutable {
         const auto held = std::move(merge);  // So that End drops the last reference.
-        return CheckRoom(disk, segment, 0).and_then([&] { return held->Step(bytes); });
+        return CheckRoom(disk, Claimant::kDeepFile, segment, 0).and_then([&] { return held->Step(bytes); });
       },
       life_.Bind([this, job](Result<std::shared_ptr<const Run>> output) {
         if (output) ChargeOverrun(*job);

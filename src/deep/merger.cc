@@ -75,6 +75,13 @@ void Merger::Reconcile() {
     ReportDamage(parts_.runtime, "the output of a merge is damaged; merging again");
     return true;
   });
+  // Later deletions may make for a smaller output, if this one does not keep its inputs from them.
+  proposer_.Withdraw([this, refused = proposer_.merges_refused()](const Edit& edit) {
+    if (edit.IsHandOff() || !refused) return false;
+    parts_.runtime.Count("deep.merges_out_of_space");
+    no_merge_before_ = parts_.runtime.Now() + kPauseAfterFailure;
+    return true;
+  });
   running_.remove_if([this](const Running& running) {
     if (!Settled(committed_, running.edit)) return false;
     running.job->done = nullptr;
@@ -88,21 +95,26 @@ void Merger::Reconcile() {
 void Merger::Tick() {
   proposer_.Advance();
   if (offer_ && !admitted_ && runs_here_ > kSlowAtRuns && Spaced()) on_change_();
+  if (proposer_.merges_refused()) on_change_();
   if (parts_.runtime.Now() >= replan_at_) Replan();
 }
 
 void Merger::AdvanceHandOff() {
   if (offer_ && offer_->upto <= committed_.covered) DropOffer();
   if (!offer_) return;
+  proposer_.Withdraw([this](const Edit& edit) { return edit.IsHandOff() && edit.output != offer_; });
+  std::vector<FileInfo> files = offer_->Files();
+  const uint64_t lacking = BytesOf(Lacking(*parts_.store, shard_, files));
+  DiskRoom& room = parts_.room;
+  lacks_room_ = !room.Book(shard_, DiskRoom::Use::kHandOff, lacking, room.MarginFor(NeedOf(committed_, *offer_)));
+  if (lacks_room_) return;
   if (!admitted_) {
     if (!Spaced() || !parts_.intake.Ask(shard_, offer_->LiveBytes())) return;
     if (holding_back()) parts_.runtime.Count("deep.hand_offs_slowed");
     admitted_ = true;
     admitted_at_ = parts_.runtime.Now();
   }
-  proposer_.Withdraw([this](const Edit& edit) { return edit.IsHandOff() && edit.output != offer_; });
-  std::vector<FileInfo> files = offer_->Files();
-  if (proposer_.hand_off() == nullptr && AllSound(*parts_.store, shard_, files)) {
+  if (proposer_.hand_off() == nullptr && lacking == 0) {
     proposer_.Add({.output = offer_, .new_files = std::move(files)});
   }
 }
@@ -110,12 +122,20 @@ void Merger::AdvanceHandOff() {
 void Merger::DropOffer() {
   offer_.reset();
   parts_.intake.Withdraw(shard_);
+  parts_.room.Book(shard_, DiskRoom::Use::kHandOff, 0, 0);
+}
+
+bool Merger::Cramped() const {
+  return std::ranges::any_of(proposer_.placement().Holders(), [this](const Process& holder) {
+    const NodeInfo* node = parts_.map.Find(holder.node);
+    return node != nullptr && node->up && node->ailment == Ailment::kFullDisk;
+  });
 }
 
 bool Merger::Spaced() const { return parts_.runtime.Now() - admitted_at_ >= HandOffSpacing(runs_here_); }
 
 bool Merger::holding_back() const {
-  if (!offer_) return false;
+  if (!offer_ || lacks_room_) return false;
   if (!admitted_) return runs_here_ > kSlowAtRuns || parts_.runtime.Now() - offered_at_ > kLongWait;
   // The owner is heard, and yet its files don't get here. Another merge node may do better.
   const auto unfindable = [this](const FileInfo& file) { return parts_.puller.Unfindable(shard_, file.id); };
@@ -124,15 +144,15 @@ bool Merger::holding_back() const {
 }
 
 void Merger::AddWantsTo(std::map<FileId, Puller::Want>& wants) const {
-  if (!offer_ || !admitted_) return;
-  for (const FileInfo& file : offer_->Files()) {
-    if (!FindSound(*parts_.store, shard_, file)) wants[file.id] = {file, {proposer_.placement().owner().node}, true};
+  if (!offer_ || !admitted_ || lacks_room_) return;
+  for (const FileInfo& file : Lacking(*parts_.store, shard_, offer_->Files())) {
+    wants[file.id] = {file, {proposer_.placement().owner().node}, true};
   }
 }
 
 void Merger::AddFilesTo(std::set<FileId>& files) const {
   proposer_.AddFilesTo(files);
-  if (!offer_) return;
+  if (!offer_ || lacks_room_) return;
   for (const FileInfo& file : offer_->Files()) files.insert(file.id);
 }
 
@@ -147,6 +167,8 @@ void Merger::Replan() {
   // At random times, or else the shards that were published together would all be planned in one turn of the loop.
   replan_at_ = now + kReplanEvery / 2 + Duration(parts_.runtime.Random() % (kReplanEvery / 2).count());
   ShardShape shape{committed_.runs, {}, {}, now - admitted_at_, 2 * parts_.settings.hand_off_after, committed_.time};
+  shape.room_bytes = std::min(parts_.room.free_bytes(), proposer_.second_room_bytes());
+  shape.cramped = Cramped();
   runs_here_ = 0;
   const bool whole = trees_.sound() && trees_.newest()->mark.version == committed_.version;
   if (whole) shadows_.Follow(trees_.newest()->runs);

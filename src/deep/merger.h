@@ -32,6 +32,7 @@ class Merger final : private MergePool::Client {
   void AddFilesTo(std::set<FileId>& files) const;
   uint64_t debt_bytes() const;
   bool holding_back() const;
+  bool lacks_room() const { return offer_ && lacks_room_; }  // For the offer.
   // Whether it may have a message to repeat.
   bool restless() const { return offer_ || !proposer_.idle(); }
 
@@ -49,6 +50,7 @@ class Merger final : private MergePool::Client {
   void AdvanceHandOff();
   void DropOffer();
   bool Spaced() const;
+  bool Cramped() const;
   bool Replaced() const;
   bool InUse(FileId table) const;
 
@@ -61,6 +63,7 @@ class Merger final : private MergePool::Client {
   Shadows shadows_;
   std::optional<RunInfo> offer_;
   bool admitted_ = false;  // The offer's files are being pulled, or are here.
+  bool lacks_room_ = false;
   Instant offered_at_;
   Instant admitted_at_;
   size_t runs_here_ = 0;

@@ -35,7 +35,7 @@ struct TreeMark {
   friend bool operator==(const TreeMark&, const TreeMark&) = default;
 };
 
-// Holder to steward, after each Publish and whenever `whole`, `stuck` or `unverified` changes.
+// Holder to steward, after each Publish and whenever `whole` or a flag changes.
 struct HolderState {
   static constexpr std::string_view kName = "deep.holder_state";
   using Reply = bool;
@@ -47,6 +47,7 @@ struct HolderState {
   uint64_t missing_bytes = 0;
   bool stuck = false;       // Every source has failed to give one of the manifest's files.
   bool unverified = false;  // It has yet to make sure of its copy, so no former holder may go. See audit.h.
+  bool lacks_room = false;  // For the hand-off that is on offer.
 };
 
 // Steward to first merger.
@@ -57,6 +58,12 @@ struct Offer {
   RunInfo run;
 };
 
+// What the merge that follows a hand-off will ask of a disk.
+struct MergeNeed {
+  uint64_t table_bytes = 0;  // Of all the shard's runs, and the hand-off.
+  double deleted = 0;        // The share of their keys that it may drop. Zero unless the hand-off has deletions.
+};
+
 // First merger to the other holders: keep exactly these files besides the manifest's.
 struct Stage {
   static constexpr std::string_view kName = "deep.stage";
@@ -65,6 +72,12 @@ struct Stage {
   uint64_t sequence = 0;
   uint64_t version = 0;  // A file that is no longer listed may go once this committed manifest has been seen.
   std::vector<FileInfo> files;
+  std::vector<FileId> hand_off_files;  // Those of `files` that are not the output of merges.
+  MergeNeed hand_off_need;
+};
+
+struct FreeRoom {
+  uint64_t free_bytes = 0;
 };
 
 // Holder to first merger, after each Stage and whenever `synced` grows.
@@ -74,7 +87,9 @@ struct Staged {
   Epoch epoch;
   uint64_t sequence = 0;
   std::vector<FileId> synced;
-  bool stale = false;  // The holder knows of a later epoch, and stages nothing for this one.
+  bool stale = false;           // The holder knows of a later epoch, and stages nothing for this one.
+  bool refuses_merges = false;  // It has no room for their output.
+  std::optional<FreeRoom> room;
 };
 
 // A change to the list of runs.

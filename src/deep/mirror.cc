@@ -6,6 +6,7 @@
 
 #include "deep/abridge.h"
 #include "deep/files.h"
+#include "deep/install_check.h"
 
 namespace tercet::deep {
 namespace {
@@ -252,17 +253,57 @@ std::vector<FileInfo> Mirror::NextMissing() {
 
 void Mirror::Pull(const std::vector<FileInfo>& missing) {
   std::map<FileId, Puller::Want> wants;
-  if (duties_) {
-    if (merger_) merger_->AddWantsTo(wants);
-    for (const FileInfo& file : staging_.files()) {
-      if (!FindSound(*parts_.store, shard_, file)) wants[file.id] = {file, {duties_->mergers.front().node}, true};
-    }
-    for (const FileInfo& file : missing) {
-      const bool live = caught_up_ || wants.contains(file.id);
-      wants[file.id] = {file, SourcesOf(file, live), live};
-    }
-  }
+  if (merger_) merger_->AddWantsTo(wants);
+  WantStaged(wants);
+  WantMissing(duties_ ? missing : std::vector<FileInfo>(), wants);
   parts_.puller.Set(shard_, std::move(wants), whole_holders_);
+}
+
+void Mirror::WantStaged(std::map<FileId, Puller::Want>& wants) {
+  std::vector<FileInfo> handed_off;
+  std::vector<FileInfo> merged;
+  for (const FileInfo& file : Lacking(*parts_.store, shard_, staging_.files())) {
+    (staging_.InHandOff(file.id) ? handed_off : merged).push_back(file);
+  }
+  refuses_merges_ = !Book(DiskRoom::Use::kMerged, merged, 0);
+  refuses_hand_off_ = merger_
+                          ? merger_->lacks_room()
+                          : !Book(DiskRoom::Use::kHandOff, handed_off, parts_.room.MarginFor(staging_.hand_off_need()));
+  if (refuses_merges_) merged.clear();
+  if (!refuses_hand_off_) merged.insert(merged.end(), handed_off.begin(), handed_off.end());
+  for (const FileInfo& file : merged) wants[file.id] = {file, {duties_->mergers.front().node}, true};
+}
+
+void Mirror::WantMissing(std::vector<FileInfo> missing, std::map<FileId, Puller::Want>& wants) {
+  std::erase_if(missing, [&](const FileInfo& file) {
+    const auto wanted = wants.find(file.id);
+    if (wanted != wants.end()) wanted->second.sources = SourcesOf(file, true);
+    return wanted != wants.end();
+  });
+  // A merge node that stands in for a backup is needed for new files. Its disk was not sized for the old ones.
+  const bool stands_in = duties_ && !merger_ && Contains(duties_->mergers, parts_.peers.self());
+  const bool repairs = trees_.newest() != nullptr && trees_.newest()->mark.version == manifest_.version;
+  const uint64_t leave = repairs ? 0 : stands_in ? parts_.room.MarginForOptional() : parts_.room.MarginForMissing();
+  if (!Book(DiskRoom::Use::kMissing, missing, leave, stands_in)) return GiveUpStaleTree();
+  for (const FileInfo& file : missing) wants[file.id] = {file, SourcesOf(file, caught_up_), caught_up_};
+}
+
+bool Mirror::Book(DiskRoom::Use use, const std::vector<FileInfo>& files, uint64_t leave, bool optional) {
+  if (parts_.room.Book(shard_, use, BytesOf(files), leave, optional)) return true;
+  for (const FileInfo& file : files) parts_.store->StopReceiving(shard_, file.id);
+  return false;
+}
+
+// The last whole tree stays until the next is whole, and so keeps what merges have long replaced. On a full disk the
+// next would never be.
+void Mirror::GiveUpStaleTree() {
+  const Tree* tree = trees_.newest();
+  if (tree == nullptr || whole_holders_ < 2 || !parts_.room.starved()) return;
+  if (std::ranges::all_of(tree->runs, [this](const auto& run) { return HasRun(manifest_, run->info().table.id); }))
+    return;
+  parts_.runtime.Count("deep.stale_trees_given_up");
+  trees_.Clear();
+  Save();
 }
 
 // The first merger has every new file first. Old files are spread over the backups, to spare the merge nodes.
@@ -287,6 +328,8 @@ void Mirror::ReportStaged() {
   for (const FileInfo& file : staging_.files()) {
     if (FindSound(*parts_.store, shard_, file)) staged.synced.push_back(file.id);
   }
+  staged.refuses_merges = refuses_merges_;
+  staged.room = {parts_.room.free_bytes()};
   const bool changed = std::exchange(staged_reported_, staged.synced.size()) != staged.synced.size();
   if (std::exchange(staged_asked_, false) || changed) parts_.peers.Send(duties_->mergers.front().node, staged);
 }
@@ -296,6 +339,7 @@ void Mirror::ReportState(const std::vector<FileInfo>& missing) {
   if (trees_.sound()) state.whole = trees_.newest()->mark;
   state.missing_bytes = shortfall_.bytes();
   state.unverified = audit_.pending();
+  state.lacks_room = refuses_hand_off_;
   state.stuck = stuck_ =
       std::ranges::any_of(missing, [this](const FileInfo& file) { return parts_.puller.Unfindable(shard_, file.id); });
   reporter_.Update(duties_->owner().node, state, std::exchange(state_asked_, false));

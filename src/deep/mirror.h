@@ -59,6 +59,10 @@ class Mirror {
   void Reconcile();
   std::vector<FileInfo> NextMissing();
   void Pull(const std::vector<FileInfo>& missing);
+  void WantStaged(std::map<FileId, Puller::Want>& wants);
+  void WantMissing(std::vector<FileInfo> missing, std::map<FileId, Puller::Want>& wants);
+  bool Book(DiskRoom::Use use, const std::vector<FileInfo>& files, uint64_t leave, bool optional = false);
+  void GiveUpStaleTree();
   std::vector<NodeId> SourcesOf(const FileInfo& file, bool live) const;
   void ReportStaged();
   void ReportState(const std::vector<FileInfo>& missing);
@@ -80,6 +84,8 @@ class Mirror {
   bool stuck_ = false;
   Audit audit_;
   Staging staging_;
+  bool refuses_hand_off_ = false;  // For lack of room.
+  bool refuses_merges_ = false;
   Remnants remnants_;
   std::optional<Merger> merger_;
   // Staged in the last epoch and likely to be staged again. Keeping them a moment only saves a copy.

@@ -9,6 +9,7 @@ namespace tercet::deep {
 namespace {
 
 constexpr Duration kInstallTimeout = 1s;
+constexpr Duration kRoomStaleAfter = 5s;
 
 }  // namespace
 
@@ -81,6 +82,9 @@ void Proposer::OnStaged(const Process& from, const Staged& staged) {
   if (staged.sequence == sequence_) {
     target->heard_sequence = sequence_;
     target->has_all = has_all;
+    target->refuses_merges = staged.refuses_merges;
+    if (staged.room) target->room_bytes = staged.room->free_bytes;
+    target->room_told_at = parts_.runtime.Now();
   }
   Advance();
 }
@@ -96,6 +100,22 @@ const RunInfo* Proposer::hand_off() const {
     if (job.edit.IsHandOff() && job.edit.output) return &*job.edit.output;
   }
   return nullptr;
+}
+
+uint64_t Proposer::second_room_bytes() const {
+  std::optional<uint64_t> most;
+  for (const Target& target : targets_) {
+    if (!target.room_bytes || parts_.runtime.Now() - target.room_told_at > kRoomStaleAfter) continue;
+    most = std::max(most, target.room_bytes);
+  }
+  return most.value_or(UINT64_MAX);
+}
+
+bool Proposer::merges_refused() const {
+  const auto refuses = [this](const Target& each) { return each.refuses_merges && each.heard_sequence == sequence_; };
+  return std::ranges::any_of(targets_, refuses) && std::ranges::all_of(targets_, [&](const Target& target) {
+           return refuses(target) || parts_.peers.Suspected(target.process.node);
+         });
 }
 
 bool Proposer::HasInput(FileId table) const {
@@ -122,6 +142,10 @@ void Proposer::SendStages() {
     Stage stage{shard_, placement_.epoch, sequence_, committed_.version, {}};
     for (const Job& job : jobs_) {
       stage.files.insert(stage.files.end(), job.edit.new_files.begin(), job.edit.new_files.end());
+    }
+    if (const RunInfo* run = hand_off()) {
+      stage.hand_off_need = NeedOf(committed_, *run);
+      for (const FileInfo& file : run->Files()) stage.hand_off_files.push_back(file.id);
     }
     parts_.peers.Send(target.process.node, stage);
   }

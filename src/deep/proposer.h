@@ -35,6 +35,10 @@ class Proposer {
   // It has no edit, and every holder knows that.
   bool idle() const;
   const RunInfo* hand_off() const;
+  // The most room that another holder has lately told of, or no limit if none has.
+  uint64_t second_room_bytes() const;
+  // Whether no other holder that is heard has room for the output of the merges.
+  bool merges_refused() const;
   bool HasInput(FileId table) const;
   void AddFilesTo(std::set<FileId>& files) const;
 
@@ -53,6 +57,9 @@ class Proposer {
     uint64_t heard_sequence = 0;
     bool has_all = false;
     bool stale = false;
+    bool refuses_merges = false;
+    std::optional<uint64_t> room_bytes;
+    Instant room_told_at;
     Resend resend;
   };
 

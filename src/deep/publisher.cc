@@ -97,6 +97,14 @@ std::vector<Process> Publisher::WholeHolders() const {
   return whole;
 }
 
+bool Publisher::HandOffLacksRoom() const {
+  const auto lacks_room = [](const Target& target) { return target.state && target.state->lacks_room; };
+  if (std::ranges::none_of(targets_, lacks_room)) return false;
+  return lacks_room(targets_.front()) || std::all_of(targets_.begin() + 1, targets_.end(), [&](const Target& target) {
+           return lacks_room(target) || peers_.Suspected(target.process.node);
+         });
+}
+
 Gaps Publisher::FileGaps() const {
   Gaps gaps;
   for (const Target& target : targets_) {

@@ -38,6 +38,8 @@ class Publisher {
   LogIndex readable() const { return readable_; }
   // How much a holder lacks that no source gives it, or 0 if a holder that is up has every file or all are getting on.
   uint64_t UnfindableBytes() const;
+  // Whether the first merger has no room for the hand-off, or none of the other holders that are heard has.
+  bool HandOffLacksRoom() const;
   ReadRoute Route() const;
 
  private:

@@ -20,8 +20,8 @@ constexpr Duration kLongestPause = 1s;
 }  // namespace
 
 Puller::Puller(Runtime& runtime, const Settings& settings, Peers& peers, std::shared_ptr<FileStore> store,
-               CopyRate& rate, Callback<ShardId> on_change)
-    : parts_{runtime, peers, std::move(store), settings.log_segment_bytes, rate},
+               CopyRate& rate, DiskRoom& room, Callback<ShardId> on_change)
+    : parts_{runtime, peers, std::move(store), settings.log_segment_bytes, rate, room},
       on_change_(std::move(on_change)),
       pump_(runtime, [this] { Pump(); }) {
   peers.OnSuspicion(life_.Bind([this](NodeId node, bool suspected) {

@@ -24,7 +24,7 @@ class Puller {
 
   // `on_change` runs soon after a transfer for the shard has ended, in any way.
   Puller(Runtime& runtime, const Settings& settings, Peers& peers, std::shared_ptr<FileStore> store, CopyRate& rate,
-         Callback<ShardId> on_change);
+         DiskRoom& room, Callback<ShardId> on_change);
 
   // Replaces what the shard wants. History goes first for the shards with the fewest `whole_holders`.
   void Set(ShardId shard, std::map<FileId, Want> wants, uint32_t whole_holders);

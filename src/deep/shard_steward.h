@@ -30,6 +30,7 @@ class ShardSteward final : public Steward {
   void Offer(std::shared_ptr<const Run> run) override;
   void SkipTo(LogIndex upto, UnixMs time) override;
   LogIndex readable() const override;
+  bool offer_lacks_room() const override { return offer_ && publisher_.HandOffLacksRoom(); }
   void Describe(ShardReport& report) const override;
 
   const Epoch& epoch() const { return placement_.epoch; }

@@ -20,6 +20,8 @@ class Staging {
     sequence_ = stage.sequence;
     for (const FileInfo& file : files_) dropped_[file.id] = stage.version;
     files_ = stage.files;
+    hand_off_ = {stage.hand_off_files.begin(), stage.hand_off_files.end()};
+    hand_off_need_ = stage.hand_off_need;
     for (const FileInfo& file : files_) dropped_.erase(file.id);
   }
 
@@ -29,6 +31,8 @@ class Staging {
 
   uint64_t sequence() const { return sequence_; }
   const std::vector<FileInfo>& files() const { return files_; }
+  bool InHandOff(FileId file) const { return hand_off_.contains(file); }
+  const MergeNeed& hand_off_need() const { return hand_off_need_; }
 
   void AddFilesTo(std::set<FileId>& files) const {
     for (const FileInfo& file : files_) files.insert(file.id);
@@ -38,6 +42,8 @@ class Staging {
  private:
   uint64_t sequence_ = 0;
   std::vector<FileInfo> files_;
+  std::set<FileId> hand_off_;
+  MergeNeed hand_off_need_;
   std::map<FileId, uint64_t> dropped_;  // No longer staged, and kept until this manifest version is seen.
 };
 

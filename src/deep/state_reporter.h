@@ -1,5 +1,7 @@
 #pragma once
 
+#include <tuple>
+
 #include "deep/messages.h"
 #include "deep/pacing.h"
 #include "peer/peers.h"
@@ -13,8 +15,8 @@ class StateReporter {
 
   // Reports `state` if it matters to the steward, or if the steward has `asked` by publishing.
   void Update(NodeId owner, const HolderState& state, bool asked) {
-    if (!asked && state.whole == state_.whole && state.stuck == state_.stuck && state.unverified == state_.unverified)
-      return;
+    const auto news = [](const HolderState& of) { return std::tie(of.whole, of.stuck, of.unverified, of.lacks_room); };
+    if (!asked && news(state) == news(state_)) return;
     const uint64_t sequence = state_.sequence + 1;
     state_ = state;
     state_.sequence = sequence;

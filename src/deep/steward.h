@@ -28,6 +28,8 @@ class Steward {
   // The `covered` of the newest committed manifest that a holder in this epoch is known to hold whole, or 0. Until that
   // passes a run, the owner keeps the run in its top.
   virtual LogIndex readable() const = 0;
+  // Whether the offer waits because the holders' disks have no room for it.
+  virtual bool offer_lacks_room() const = 0;
   // Fills in files_copied, whole_holders and deep_bytes, and waiting_for if no holder can find a file.
   virtual void Describe(ShardReport& report) const = 0;
 };

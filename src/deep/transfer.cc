@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "deep/files.h"
+#include "runtime/reserve.h"
 
 namespace tercet::deep {
 namespace {
@@ -32,8 +32,8 @@ Transfer::Transfer(TransferParts& parts, ShardId shard, FileInfo file, NodeId so
        file]() -> Result<std::unique_ptr<IncomingFile>> {
         auto incoming = store->Receive(shard, file);
         if (!incoming) return incoming;
-        const auto room = CheckRoom(disk, segment, file.bytes - std::min(file.bytes, (*incoming)->received_bytes()));
-        if (!room) return Fail(room.error());
+        const uint64_t rest = file.bytes - std::min(file.bytes, (*incoming)->received_bytes());
+        if (auto room = CheckRoom(disk, Claimant::kDeepFile, segment, rest); !room) return Fail(room.error());
         return incoming;
       },
       life_.Bind([this](Result<std::unique_ptr<IncomingFile>> incoming) {
@@ -124,7 +124,7 @@ void Transfer::WriteChunks() {
       [&disk = parts_.runtime.disk(), segment = parts_.log_segment_bytes, bytes = end - written_, incoming = incoming_,
        chunks = std::move(chunks)]() mutable -> Result<> {
         const auto file = std::move(incoming);  // So that the file is free before the loop hears of it.
-        if (auto room = CheckRoom(disk, segment, bytes); !room) return room;
+        if (auto room = CheckRoom(disk, Claimant::kDeepFile, segment, bytes); !room) return room;
         for (const Bytes& chunk : chunks) {
           if (auto appended = file->Append(chunk.view()); !appended) return appended;
         }
@@ -167,6 +167,7 @@ void Transfer::End(Outcome outcome) {
 
 Transfer::Outcome Transfer::OutcomeOfDisk(const Error& error) {
   parts_.runtime.Count(error.code == Code::kNoSpace ? "deep.pulls_out_of_space" : "deep.pulls_disk_failed");
+  if (error.code == Code::kNoSpace) parts_.room.Revoke(shard_);
   return Outcome::kDiskFailed;
 }
 

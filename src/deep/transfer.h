@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "deep/disk_room.h"
 #include "deep/messages.h"
 #include "deep/pacing.h"
 #include "peer/peers.h"
@@ -18,6 +19,7 @@ struct TransferParts {
   std::shared_ptr<FileStore> store;
   uint64_t log_segment_bytes;
   CopyRate& rate;
+  DiskRoom& room;
   RateLimiter history;
   uint64_t history_bytes = 0;  // Total received.
 };

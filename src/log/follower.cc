@@ -1,5 +1,7 @@
 #include "log/follower.h"
 
+#include "cluster/copies.h"
+
 namespace tercet {
 namespace {
 
@@ -31,8 +33,8 @@ void Follower::OnAppend(const Append& append, const Record* record) {
   const bool gap =
       append.last > last_ + (record != nullptr ? 1 : 0) || (record != nullptr && record->kind() == RecordKind::kOpen);
   if (record != nullptr && votes_) {
-    if (owns_ ||
-        (context_.store.wal().backlog_bytes() < kMostBacklogBytes && !context_.runtime.Chaos("log.shed_record"))) {
+    if (owns_ || (context_.store.wal().backlog_bytes() < kMostBacklogBytes && !StandsAside() &&
+                  !context_.runtime.Chaos("log.shed_record"))) {
       context_.store.Add(*record);
       if (record->index() == stored_ + 1) ++stored_;
     } else {
@@ -58,7 +60,7 @@ void Follower::OnAppend(const Append& append, const Record* record) {
 
 void Follower::OnSynced(Epoch epoch, LogIndex index) {
   const bool next = epoch == epoch_ && index == held_ + 1 && whole_ >= held_ && stored_ == last_;
-  if (!next || !votes_ || sealed()) return Advance();
+  if (!next || !votes_ || sealed() || spent()) return Advance();
   whole_ = held_ = index;
   send_held_({shard_, epoch.number, epoch.nonce, index});
 }
@@ -72,12 +74,24 @@ void Follower::OnStoreChanged(bool damage) {
 }
 
 void Follower::Tick() {
+  if (spent() || told_spent_) ack_.Request();
   if (!questions_.idle()) {
     // The question or its answer may have been lost, so it is asked anew.
     questions_.Wait([] {});
     ack_.Request();
   }
   if (whole_ < held_ || (held_ < last_ && stored_ != last_)) Advance();
+}
+
+// A log that has used the disk's last byte could never record that it may be trimmed.
+bool Follower::StandsAside() const {
+  if (owns_ || commit_ == 0 || !context_.store.wal().nearly_full()) return false;
+  const std::vector<Process>& members = placement().members;
+  return std::ranges::any_of(members, [&](const Process& other) {
+    const NodeInfo* node = context_.map.Find(other.node);
+    return other != context_.peers.self() && AreTwoCopies(placement().owner(), other, members) && node != nullptr &&
+           node->up && !Disables(node->ailment) && node->process == other;
+  });
 }
 
 void Follower::Advance() {
@@ -93,7 +107,7 @@ void Follower::Advance() {
   held_ = held;
   if (held_ >= last_) stored_ = last_;
 
-  if (context_.store.wal().backlog_bytes() > kCalmBacklogBytes) return;
+  if (context_.store.wal().backlog_bytes() > kCalmBacklogBytes || StandsAside()) return;
   if (held_ < last_ && !fetching_tail_) {
     if (const auto gap = Gap(std::max(held_, trimmed), last_)) FetchTail(*gap);
   }
@@ -149,7 +163,9 @@ void Follower::Backfill(const Extent& gap) {
 void Follower::OnFetched(const std::vector<Record>& records) {
   starved_ = records.empty();
   if (sealed() || records.empty()) return;
-  for (const Record& record : records) context_.store.Add(record);
+  for (const Record& record : records) {
+    if (!StandsAside()) context_.store.Add(record);
+  }
   Advance();
 }
 
@@ -172,8 +188,9 @@ void Follower::SetReadable(bool readable) {
 void Follower::SendAck() {
   if (sealed()) return send_(Ack{.shard = shard_, .epoch = epoch(), .sealed_by = sealed_by_});
   questions_.Begin();
+  told_spent_ = spent();
   send_(Ack{shard_, epoch(), votes_ ? held_ : 0, commit_, round_, questions_.begun(), 0, votes_ && whole_ >= held_,
-            readable_, fetching()});
+            readable_, fetching(), told_spent_});
 }
 
 }  // namespace tercet

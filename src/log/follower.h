@@ -49,6 +49,9 @@ class Follower {
 
  private:
   void SendAck();
+  // Whether it stores no records for now, because its disk is nearly out of room and the log can do without it.
+  bool StandsAside() const;
+  bool spent() const { return votes_ && !owns_ && context_.store.wal().room().spent; }
   void Advance();
   // The first records in (after, last] that are not here.
   std::optional<Extent> Gap(LogIndex after, LogIndex last) const;
@@ -61,6 +64,7 @@ class Follower {
   const bool votes_;
   const bool owns_;
   bool readable_ = false;
+  bool told_spent_ = false;
   bool fetching_tail_ = false;
   bool backfilling_ = false;
   bool starved_ = false;

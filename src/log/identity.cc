@@ -1,6 +1,7 @@
 #include "log/identity.h"
 
 #include "base/codec.h"
+#include "runtime/reserve.h"
 #include "runtime/small_file.h"
 
 namespace tercet {
@@ -23,8 +24,10 @@ Result<Identity> LoadIdentity(Disk& disk) {
 }
 
 Result<> SaveIdentity(Disk& disk, const Identity& identity) {
-  return disk.MakeFolder(kFolder).and_then(
-      [&] { return WriteSmallFile(disk, kFolder, kFile, kVersion, Encode(identity)); });
+  return BorrowingRoom(disk, [&] {
+    return disk.MakeFolder(kFolder).and_then(
+        [&] { return WriteSmallFile(disk, kFolder, kFile, kVersion, Encode(identity)); });
+  });
 }
 
 }  // namespace tercet

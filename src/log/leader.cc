@@ -9,6 +9,7 @@
 namespace tercet {
 namespace {
 
+constexpr Duration kSpentIsToldEvery = 1s;  // At least.
 constexpr Duration kLaggingAfter = 3s;
 // Followers that are silent, or only slow to become complete or readable, are asked on every so many ticks.
 constexpr uint64_t kSlowTicks = 8;
@@ -133,6 +134,11 @@ void Leader::OnAck(const Process& from, const Ack& ack) {
   peer.ack.complete = ack.complete;
   peer.ack.readable = ack.readable;
   peer.ack.fetching = ack.fetching;
+  peer.ack.spent = ack.spent;
+  const auto has_room = [this](size_t i) -> LogIndex { return peers_[i].ack.spent ? 0 : 1; };
+  if (ack.spent && HeldTwice(placement().members, has_room) == 0) {
+    context_.members_spent_until = context_.runtime.Now() + kSpentIsToldEvery;
+  }
 
   if (peer.votes) {
     AdvanceCommit();

@@ -32,6 +32,7 @@ struct Ack {
   bool complete = false;   // It holds the log of earlier epochs too.
   bool readable = false;   // A backup that can answer reads.
   bool fetching = false;   // Records that it needs for its next acknowledgement are on their way.
+  bool spent = false;      // Its disk has next to nothing left but the reserve.
 };
 
 // The usual acknowledgement, from a member that holds all the log: it has synced one more record.

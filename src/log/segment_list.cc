@@ -1,7 +1,6 @@
 #include "log/segment_list.h"
 
-#include <utility>
-
+#include "runtime/reserve.h"
 #include "runtime/small_file.h"
 
 namespace tercet {
@@ -44,15 +43,8 @@ Result<SegmentList> LoadSegmentList(Disk& disk) {
   return list;
 }
 
-Result<> SaveSegmentList(Disk& disk, SegmentList list) {
-  const auto lacks_room = [](const Result<>& saved) { return !saved && saved.error().code == Code::kNoSpace; };
-  Result<> saved = WriteSmallFile(disk, kFolder, kFile, kVersion, ContentOf(list));
-  while (lacks_room(saved)) {
-    saved = OverwriteSmallFile(disk, kFolder, kFile, kVersion, ContentOf(list));
-    if (list.spares.empty() && list.ends.empty()) break;
-    if (std::exchange(list.spares, {}).empty()) list.ends.erase(list.ends.begin());
-  }
-  return saved;
+Result<> SaveSegmentList(Disk& disk, const SegmentList& list) {
+  return BorrowingRoom(disk, [&] { return WriteSmallFile(disk, kFolder, kFile, kVersion, ContentOf(list)); });
 }
 
 }  // namespace tercet

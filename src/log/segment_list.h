@@ -19,7 +19,7 @@ struct SegmentList {
 
 // Both block. Fails with kInvalid for a later format, with kNotFound, or else because the list can't be read.
 Result<SegmentList> LoadSegmentList(Disk& disk);
-// Segments are freed only once they are off the list, so on a full disk it goes over the old one, as much as fits.
-Result<> SaveSegmentList(Disk& disk, SegmentList list);
+// Segments are freed only once they are off the list, so on a full disk it borrows from the reserve.
+Result<> SaveSegmentList(Disk& disk, const SegmentList& list);
 
 }  // namespace tercet

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "log/segment_v1.h"
+#include "runtime/reserve.h"
 #include "runtime/set_aside.h"
 
 namespace tercet {
@@ -43,12 +44,25 @@ bool ReadBlockByBlock(File& file, std::span<char> content) {
 struct Wal::Writer {
   // Returns how many names the file has. After kNoSpace or kOverloaded the call may be repeated.
   Result<uint64_t> Write(Disk& disk, Chunk& chunk, SegmentId reused, uint64_t blank_until) {
+    for (uint64_t drawn = 0;;) {
+      auto links = TryWrite(disk, chunk, reused, blank_until, drawn);
+      if (links || links.error().code != Code::kNoSpace) return links;
+      const auto piece = reserve.Draw(disk);
+      if (!piece) return links;
+      drawn = *piece;
+      drew = true;
+    }
+  }
+
+  Result<uint64_t> TryWrite(Disk& disk, Chunk& chunk, SegmentId reused, uint64_t blank_until, uint64_t drawn) {
     if (segment != chunk.segment()) {
       if (auto begun = Begin(disk, chunk.segment(), reused); !begun) return Fail(begun.error());
     }
     // A write would hide the loss behind a hole.
     if (file->Size().value_or(size) < chunk.offset())
       return Fail(Code::kIo, SegmentPath(segment) + " has been cut short");
+    // Whatever has filled the disk would soon have the rest of the piece too. A little is left for small files.
+    if (drawn > 0) std::ignore = file->Allocate(chunk.offset() + drawn / 4 * 3 / kDiskBlockBytes * kDiskBlockBytes);
     if (auto written = file->Write(chunk.offset(), chunk.Finish()); !written) return Fail(written.error());
     if (chunk.end_offset() >= size && blank_until > chunk.end_offset()) Blank(chunk.end_offset(), blank_until);
     // Whatever the cause, a failed sync must not be taken for a full disk and tried again.
@@ -100,6 +114,8 @@ struct Wal::Writer {
   SegmentId last_reused = 0;
   uint64_t size = 0;  // At least.
   std::unique_ptr<File> file;
+  ReserveShare reserve;
+  bool drew = false;  // The loop looks at this between writes.
 };
 
 Wal::Wal(Runtime& runtime, uint64_t segment_bytes, Task on_sync)
@@ -143,6 +159,7 @@ Result<bool> Wal::Recover(bool used, RecordSink on_record) {
     const auto scan = RecoverSegment(id, buffer, count);
     if (!scan) return Fail(scan.error());
     segments_[id].end = scan->end;
+    segments_[id].old_bytes = buffer.size();
     segments_[id].damaged = scan->damaged || (listed->ends.contains(id) && scan->end < listed->ends.at(id));
     segments_[id].reusable = scan->reusable;
     if (scan->version == v1::kVersion) last_of_version_1_ = id;
@@ -175,7 +192,7 @@ Result<SegmentScan> Wal::RecoverSegment(SegmentId id, std::string& content, Reco
 }
 
 void Wal::StartChunk(SegmentId segment, uint32_t offset) {
-  if (offset >= segment_bytes_ || (offset > 0 && (segments_.at(segment).unwanted() || segments_.at(segment).linked))) {
+  if (offset >= segment_bytes_ || (offset > 0 && (segments_.at(segment).unwanted() || segments_.at(segment).closed))) {
     previous_end_ = offset;
     ++segment;
     offset = 0;
@@ -187,6 +204,7 @@ void Wal::StartChunk(SegmentId segment, uint32_t offset) {
 Location Wal::Append(std::string_view record) {
   RequestFlush();
   segments_.rbegin()->second.live_bytes += record.size();
+  room_.spendable_bytes -= std::min<uint64_t>(room_.spendable_bytes, record.size());
   return open_->Add(record);
 }
 
@@ -224,6 +242,7 @@ void Wal::Flush() {
   if (spare_->offset() == 0 && !free_.empty()) {
     reused = free_.front();
     free_.pop_front();
+    segments_.at(spare_->segment()).old_bytes = segment_bytes_;
   }
   Write(reused);
 }
@@ -235,7 +254,7 @@ void Wal::Write(SegmentId reused) {
                  : spare_->size() <= kSmallChunkBytes ? std::min(small_syncs_ + 1, 2 * kSyncsBeforeBlanking)
                                                       : small_syncs_ / 2;
   const uint64_t blank_until =
-      small_syncs_ < kSyncsBeforeBlanking
+      small_syncs_ < kSyncsBeforeBlanking || room_.tight
           ? 0
           : std::min(spare_->end_offset() + kBlankBytes, segment_bytes_ / kDiskBlockBytes * kDiskBlockBytes);
   runtime_.Compute(
@@ -248,6 +267,10 @@ void Wal::Write(SegmentId reused) {
 
 void Wal::OnWritten(const Result<uint64_t>& links, SegmentId reused, Instant began) {
   full_ = !links && links.error().code == Code::kNoSpace;
+  if (std::exchange(writer_->drew, false)) {
+    runtime_.Count("log.drew_on_reserve");
+    SetRoom({.tight = true, .spendable_bytes = 0, .spent = true});
+  }
   if (full_ || (!links && links.error().code == Code::kOverloaded)) {
     runtime_.Count(full_ ? "log.disk_full" : "log.open_put_off");
     runtime_.After(kRetryAfter, life_.Bind([this, reused] { Write(reused); }));
@@ -261,7 +284,7 @@ void Wal::OnWritten(const Result<uint64_t>& links, SegmentId reused, Instant beg
   sync_latency_ += (runtime_.Now() - began - sync_latency_) / 16;
   writing_ = false;
   if (*links > 1) {
-    segments_.at(spare_->segment()).linked = true;
+    segments_.at(spare_->segment()).closed = true;
     StopUsingUnwanted();
   }
   if (spare_->offset() == 0 || closed_) retire_.Request();
@@ -323,12 +346,22 @@ void Wal::SaveList(SegmentList kept, std::vector<SegmentId> empty) {
 
 void Wal::Free(const std::vector<SegmentId>& segments) {
   for (const SegmentId id : segments) {
-    if (const Segment segment = segments_.extract(id).mapped(); segment.unwanted() || !segment.reusable) {
+    if (const Segment segment = segments_.extract(id).mapped();
+        segment.unwanted() || !segment.reusable || room_.tight) {
       Remove(id, segment.set_aside);
     } else {
       free_.push_back(id);
     }
   }
+}
+
+void Wal::SetRoom(const Room& room) {
+  room_ = room;
+  if (!room.tight || closed_) return;
+  for (const SegmentId id : std::exchange(free_, {})) Remove(id);
+  Segment& head = segments_.at(open_->segment());
+  if (!head.sparse() || head.file_bytes() < segment_bytes_ / 16 || std::exchange(head.closed, true)) return;
+  StopUsingUnwanted();
 }
 
 void Wal::RemoveSurplus() {
@@ -405,6 +438,7 @@ SegmentEnds Wal::SyncedEnds() const {
 
 std::set<SegmentId> Wal::SparseSegments(uint64_t ample_bytes) const {
   constexpr uint64_t kMostMovedBytes = 16 * kMiB;
+  constexpr uint64_t kFewBytes = 64 * kKiB;
   uint64_t live_bytes = 0;
   for (const auto& [id, segment] : segments_) live_bytes += segment.live_bytes;
   // Shards are handed over in turn, so in steady state half of the log is dead, and that is no reason to copy.
@@ -414,7 +448,9 @@ std::set<SegmentId> Wal::SparseSegments(uint64_t ample_bytes) const {
   uint64_t moved_bytes = 0;
   for (const auto& [id, segment] : segments_) {
     if (id >= (writing_ ? spare_ : open_)->segment()) break;
-    const bool worth_moving = segment.unwanted() || (wasteful && segment.live_bytes < sparse_bytes);
+    const bool thin = (wasteful && segment.live_bytes < sparse_bytes) || (room_.tight && segment.sparse());
+    const bool fits = moved_bytes + segment.live_bytes <= std::max(room_.spendable_bytes / 2, kFewBytes);
+    const bool worth_moving = segment.unwanted() || (thin && fits);
     // Until a damaged one has been read through, the records that it has lost still count as copies.
     if (segment.damaged || (worth_moving && moved_bytes < kMostMovedBytes)) {
       sparse.insert(id);
@@ -426,7 +462,7 @@ std::set<SegmentId> Wal::SparseSegments(uint64_t ample_bytes) const {
 
 uint64_t Wal::disk_bytes() const {
   uint64_t bytes = free_.size() * segment_bytes_;
-  for (const auto& [id, segment] : segments_) bytes += segment.end;
+  for (const auto& [id, segment] : segments_) bytes += segment.file_bytes();
   return bytes;
 }
 

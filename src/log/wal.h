@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <memory>
@@ -61,6 +62,16 @@ class Wal {
   // `ample_bytes` there is always one, unless a third of the log is live.
   std::set<SegmentId> SparseSegments(uint64_t ample_bytes) const;
 
+  struct Room {
+    bool tight = false;  // The log keeps no spares, and empties every sparse segment.
+    uint64_t spendable_bytes = UINT64_MAX;
+    bool spent = false;  // Next to nothing is left but the reserve.
+  };
+  void SetRoom(const Room& room);
+  const Room& room() const { return room_; }
+  // Whether appends have used up what was spendable. The rest is for the records that free the log.
+  bool nearly_full() const { return room_.spendable_bytes == 0; }
+
   uint64_t disk_bytes() const;
   uint64_t backlog_bytes() const { return open_->size() + (writing_ ? spare_->size() : 0); }
   bool full() const { return full_; }
@@ -73,8 +84,11 @@ class Wal {
     bool damaged = false;
     bool reusable = true;
     bool set_aside = false;
-    bool linked = false;  // Its file has a second name, under which it must not change.
+    bool closed = false;     // Its file has a second name, under which it must not change, or is mostly dead.
+    uint64_t old_bytes = 0;  // The size of its file before this process wrote to it.
 
+    uint64_t file_bytes() const { return std::max<uint64_t>(end, old_bytes); }
+    bool sparse() const { return live_bytes < file_bytes() / 8; }
     bool unwanted() const { return damaged || set_aside; }
   };
   struct Writer;
@@ -98,6 +112,7 @@ class Wal {
   std::map<SegmentId, Segment> segments_;
   std::deque<SegmentId> free_;  // Files that wait to be reused.
   std::shared_ptr<Writer> writer_;
+  Room room_;
 
   std::shared_ptr<Chunk> open_ = std::make_shared<Chunk>();
   std::shared_ptr<Chunk> spare_ = std::make_shared<Chunk>();  // While `writing_`, the chunk on its way to the disk.

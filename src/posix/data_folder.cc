@@ -84,6 +84,12 @@ class PosixFile final : public File {
     return {};
   }
 
+  Result<> Allocate(uint64_t size) override {
+    const int error = posix_fallocate(fd_.get(), 0, static_cast<off_t>(size));
+    if (error != 0) return Fail(SystemError(error, "can't take room for", path_));
+    return {};
+  }
+
   Result<> Sync() override {
     if (fdatasync(fd_.get()) != 0) return SystemFailure("can't sync", path_);
     return {};

@@ -1,6 +1,7 @@
 #include "roles/checkup.h"
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <utility>
 
@@ -35,6 +36,16 @@ Result<> WriteAndSync(Disk& disk) {
 }
 
 }  // namespace
+
+Result<> CheckDirectWrites(Disk& disk) {
+  alignas(kDiskBlockBytes) static constexpr std::array<char, kDiskBlockBytes> kBlock{};
+  const Result<> written = disk.MakeFolder("node")
+                               .and_then([&] { return disk.Open(kProbeFile, OpenMode::kDirect); })
+                               .and_then([](const auto& file) {
+                                 return file->Write(0, {kBlock.data(), kBlock.size()});
+                               });
+  return written || written.error().code == Code::kNoSpace ? Result<>() : written;
+}
 
 uint64_t Checkup::Readings::lasting_us() const {
   auto sorted = delays_;

@@ -14,6 +14,9 @@
 
 namespace tercet {
 
+// Blocks. Fails if the disk can't be written in the way that the log writes it. A lack of room is no such failure.
+Result<> CheckDirectWrites(Disk& disk);
+
 // Measures a node's vitals with probes of a fixed size, so that a node with no duties can be compared with a busy one.
 // The controllers do the comparing.
 class Checkup {

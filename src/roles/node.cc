@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <optional>
 #include <set>
 
 #include "cluster/role_name.h"
@@ -26,7 +27,6 @@ namespace {
 
 constexpr size_t kRememberedIncarnations = 1024;
 constexpr size_t kMaxEarlyClients = 4096;
-constexpr Duration kSpaceTick = 500ms;
 // A write in flight when the node stops gets no answer, and its client may send it again. So none begins this late.
 constexpr Duration kLastWritesTake = 500ms;
 constexpr Duration kLeaveTick = 20ms;
@@ -96,8 +96,7 @@ class RunningNode final : public Node, ControlLink::Host {
                  identity_,
                  MakeBlockCache(options_.settings.cache_bytes - RowCacheBytes(options_)),
                  RowCacheBytes(options_)},
-        http_(runtime, [this](std::string_view path) { return Page(path); }),
-        space_ticker_(runtime, kSpaceTick, [this] { MeasureSpace(); }) {}
+        http_(runtime, [this](std::string_view path) { return Page(path); }) {}
 
   Result<> Open() {
     FrontDoor::Routes routes{Peers::IsPeerGreeting,
@@ -119,7 +118,7 @@ class RunningNode final : public Node, ControlLink::Host {
           RespServer::Options{peers_.self().node, options_.role, options_.password, options_.read_only_password,
                               options_.tls, options_.settings.longest_walk, [this] { return MissesMostNeighbours(); }});
     }
-    MeasureSpace();
+    room_watch_.emplace(context_, *role_);
     runtime_.Post(life_.Bind(
         [this] { runtime_.After(options_.settings.request_timeout, life_.Bind([this] { AdmitEarlyClients(); })); }));
     return RecoverLog().and_then([this] { return RecordIncarnation(); });
@@ -150,19 +149,14 @@ class RunningNode final : public Node, ControlLink::Host {
     report.leaving = context_.leaving;
     report.load.log_bytes = role_->logs().store().wal().disk_bytes();
     report.load.set_aside_files = set_aside_files_;
-    report.load.disk_total_bytes = space_.total_bytes;
-    report.load.disk_free_bytes = space_.free_bytes;
-    report.load.disk_full = context_.disk_full;
+    room_watch_->Complete(report);
     if (report.shards_kept > 0) counted_with_no_shard_ = false;
     report.load.vitals = checkup_.vitals();
-    holdings_ = {report.deep.deep_bytes, report.shards_kept};
+    keeps_no_shard_ = report.shards_kept == 0;
     // A node may be erased once it keeps nothing, so it says so only when it has counted what its last shard set aside.
     if (report.shards_kept == 0 && !counted_with_no_shard_) {
       report.shards_kept = 1;
       CountSetAside();
-    }
-    if (options_.role != Role::kWrite && space_.total_bytes > 0) {
-      report.deep.room_bytes = std::max<uint64_t>(RoomForFiles(space_, options_.settings, holdings_), 1);
     }
     return report;
   }
@@ -267,6 +261,7 @@ class RunningNode final : public Node, ControlLink::Host {
     neighbourhood_.OnMapChanged(changed);
     clock_.OnMapChanged();
     context_.no_room_for_files = NoRoomForFiles(map());
+    context_.no_room_for_log = NoRoomForLog(map(), peers_.self().machine);
     role_->logs().OnMapChanged(changed);
     role_->OnMapChanged(changed);
     AdmitEarlyClients();
@@ -279,25 +274,12 @@ class RunningNode final : public Node, ControlLink::Host {
     return 2 * std::ranges::count_if(nodes, [this](NodeId node) { return peers_.Suspected(node); }) > std::ssize(nodes);
   }
 
-  void MeasureSpace() {
-    if (std::exchange(measuring_, true)) return;
-    runtime_.Compute(
-        Pool::kRead, [&disk = runtime_.disk()] { return disk.Space(); },
-        life_.Bind([this](const Result<DiskSpace>& space) {
-          measuring_ = false;
-          if (!space) return;
-          space_ = *space;
-          context_.disk_full =
-              IsFull(space_, options_.role, options_.settings, holdings_) || role_->logs().store().wal().full();
-        }));
-  }
-
   void CountSetAside() {
     if (std::exchange(counting_, true)) return;
     runtime_.Compute(
         Pool::kCopy,
         [&disk = runtime_.disk()] { return disk.List(kSetAsideFolder).value_or(std::vector<std::string>()).size(); },
-        life_.Bind([this, no_shard = holdings_.shards == 0](size_t files) {
+        life_.Bind([this, no_shard = keeps_no_shard_](size_t files) {
           counting_ = false;
           set_aside_files_ = files;
           counted_with_no_shard_ = no_shard;
@@ -312,12 +294,12 @@ class RunningNode final : public Node, ControlLink::Host {
     if (map().shards.empty()) return {.status = 503, .body = "no controller has answered yet\n"};
     const NodeInfo* self = map().Find(peers_.self().node);
     const Ailment judged = self != nullptr ? self->ailment : Ailment::kNone;
-    const Ailment own = context_.disk_full ? Ailment::kFullDisk : DiskAilment(checkup_.vitals());
+    const Ailment own = context_.disk.full ? Ailment::kFullDisk : DiskAilment(checkup_.vitals());
     if (const Ailment worst = std::max(own, judged); Disables(worst)) {
       return {.status = 503, .body = fmt::format("{}\n", TextOf(worst).cause)};
     }
-    if (options_.role == Role::kWrite && context_.no_room_for_files) {
-      return {.status = 503, .body = NoRoom().message + "\n"};
+    if (options_.role == Role::kWrite && context_.out_of_room()) {
+      return {.status = 503, .body = (context_.no_room_for_files ? NoRoom() : NoRoomToLog()).message + "\n"};
     }
     return {.body =
                 judged == Ailment::kNone ? "ok\n" : fmt::format("ok, with fewer duties: {}\n", TextOf(judged).cause)};
@@ -338,12 +320,9 @@ class RunningNode final : public Node, ControlLink::Host {
   std::vector<std::unique_ptr<Stream>> early_clients_;
   HttpServer http_;
   std::unique_ptr<FrontDoor> door_;
-  DiskSpace space_;
-  Holdings holdings_;
-  Ticker space_ticker_;
-  // One of each at a time, so that they do not pile up behind a disk that hangs.
-  bool measuring_ = false;
-  bool counting_ = false;
+  std::optional<RoomWatch> room_watch_;
+  bool keeps_no_shard_ = true;
+  bool counting_ = false;  // One count at a time, so that they do not pile up behind a disk that hangs.
   size_t set_aside_files_ = 0;
   bool counted_with_no_shard_ = identity_.cluster_id == 0;  // A new node has never had one.
   Ticker set_aside_ticker_{runtime_, 2s, [this] { CountSetAside(); }};
@@ -366,6 +345,7 @@ Result<std::unique_ptr<Node>> Node::Start(Runtime& runtime, NodeOptions options)
   if (options.kernel != 0 && options.kernel == identity->kernel) options.machine = identity->machine;
   identity->kernel = options.kernel;
   identity->machine = options.machine;
+  if (auto usable = CheckDirectWrites(runtime.disk()); !usable) return Fail(usable.error());
   auto node = std::make_unique<RunningNode>(runtime, std::move(options), std::move(*identity));
   if (auto opened = node->Open(); !opened) return Fail(opened.error());
   return node;

@@ -35,6 +35,8 @@ class File {
   virtual Result<> WriteBack(uint64_t end) = 0;
   // Requires: the file has at least `size` bytes.
   virtual Result<> Truncate(uint64_t size) = 0;
+  // Takes room for the file to have `size` bytes. What it gains reads as zeros.
+  virtual Result<> Allocate(uint64_t size) = 0;
   // After a failure the file's unsynced content is unknown for good: never sync it again.
   virtual Result<> Sync() = 0;
   virtual Result<uint64_t> Size() = 0;

@@ -12,11 +12,6 @@ namespace tercet {
 Result<> WriteSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version,
                         std::string_view content);
 
-// For a disk with no room for a second copy. It is not atomic, and keeps the file's size: `content` is padded with
-// zeros, and fails with kNoSpace if it is too long.
-Result<> OverwriteSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version,
-                            std::string content);
-
 // Fails with kNotFound, with kCorrupt, or with kInvalid if the file has a later version.
 Result<Bytes> ReadSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version);
 

@@ -34,7 +34,13 @@ auto Full() { return Fail(Code::kNoSpace, "no space left on the disk"); }
 class Drive::Handle final : public File {
  public:
   Handle(Drive& drive, std::shared_ptr<Inode> inode, OpenMode mode)
-      : drive_(drive), inode_(std::move(inode)), mode_(mode) {}
+      : drive_(drive), inode_(std::move(inode)), mode_(mode) {
+    ++inode_->handles;
+  }
+  ~Handle() override {
+    --inode_->handles;
+    drive_.Recount(*inode_);
+  }
 
   Result<> Read(uint64_t offset, std::span<char> into) override {
     if (Misaligned(offset, {into.data(), into.size()})) return Fail(Code::kIo, "misaligned direct read");
@@ -75,8 +81,15 @@ class Drive::Handle final : public File {
 
   Result<> Truncate(uint64_t bytes) override {
     if (drive_.Strikes(drive_.faults_.write_fails_one_in)) return Fail(Code::kIo, "simulated write error");
-    if (inode_->linked) drive_.used_bytes_ -= size() - bytes;
     inode_->content.Truncate(bytes);
+    drive_.Recount(*inode_);
+    return {};
+  }
+
+  Result<> Allocate(uint64_t bytes) override {
+    if (bytes <= size()) return {};
+    if (bytes - size() > drive_.FreeBytes()) return Full();
+    Put(size(), std::string(bytes - size(), '\0'));
     return {};
   }
 
@@ -93,7 +106,7 @@ class Drive::Handle final : public File {
   Result<> ReachDevice() {
     if (!drive_.Strikes(drive_.faults_.sync_fails_one_in)) return {};
     inode_->content.FailSync();
-    return Fail(Code::kIo, "simulated sync error");
+    return drive_.SyncFailure();
   }
 
   bool Misaligned(uint64_t offset, std::string_view buffer) const {
@@ -108,9 +121,8 @@ class Drive::Handle final : public File {
   }
 
   void Put(uint64_t offset, std::string_view bytes) {
-    const uint64_t before = size();
     inode_->content.Write(offset, bytes);
-    if (inode_->linked) drive_.used_bytes_ += size() - before;
+    drive_.Recount(*inode_);
   }
 
   Drive& drive_;
@@ -120,6 +132,7 @@ class Drive::Handle final : public File {
 
 Result<std::unique_ptr<File>> Drive::Open(const std::string& path, OpenMode mode) {
   if (faults_.open_fails) return Fail(Code::kOverloaded, "too many open files");
+  if (faults_.no_direct_writes && mode == OpenMode::kDirect) return Fail(Code::kIo, "there is no direct I/O");
   const std::string name = Normalize(path);
   if (faults_.unopenable == name && !name.empty()) return Fail(Code::kIo, "simulated open error");
   auto found = names_.find(name);
@@ -161,14 +174,17 @@ Result<> Drive::Rename(const std::string& from, const std::string& to) {
 }
 
 Result<> Drive::MakeFolder(const std::string& path) {
-  for (std::string name = Normalize(path); !name.empty(); name = FolderOf(name)) folders_.insert(name);
+  for (std::string name = Normalize(path); !name.empty(); name = FolderOf(name)) {
+    if (!HasFolder(name) && (FreeBytes() == 0 || faults_.no_inodes)) return Full();
+    folders_.insert(name);
+  }
   return {};
 }
 
 Result<> Drive::SyncFolder(const std::string& path) {
   const std::string folder = Normalize(path);
   if (!HasFolder(folder)) return Missing(path);
-  if (Strikes(faults_.sync_fails_one_in)) return Fail(Code::kIo, "simulated sync error");
+  if (Strikes(faults_.sync_fails_one_in)) return SyncFailure();
   const auto inside = [&folder](const std::string& name) { return !name.empty() && FolderOf(name) == folder; };
   // A file that moved between folders takes all its changes along, or it would end up with two names.
   std::set<const Inode*> touched;
@@ -233,7 +249,9 @@ void Drive::LosePower() {
     inode->ShowDamage();
     inode->content.LosePower(random_);
     // One file can come back under two names; from here on they are two files.
-    if (inode.use_count() > 1) inode = std::make_shared<Inode>(*inode);
+    if (inode.use_count() == 1) continue;
+    inode = std::make_shared<Inode>(*inode);
+    inode->handles = inode->counted_bytes = 0;
   }
   ShowDurableNames();
 }
@@ -261,9 +279,19 @@ std::shared_ptr<const Content> Drive::Link(const std::string& path) {
 
 uint64_t Drive::FreeBytes() const { return faults_.capacity_bytes - std::min(faults_.capacity_bytes, used_bytes_); }
 
+void Drive::Recount(Inode& inode) {
+  const uint64_t bytes = inode.linked || inode.handles > 0 ? inode.content.bytes().size() : 0;
+  used_bytes_ += bytes - std::exchange(inode.counted_bytes, bytes);
+}
+
+// A file system that places its blocks late, or lies on a thin volume, may find only now that it is full.
+Result<> Drive::SyncFailure() {
+  return faults_.failed_sync_says_full || FreeBytes() == 0 ? Full() : Fail(Code::kIo, "simulated sync error");
+}
+
 void Drive::Unlink(Names::iterator name) {
   name->second->linked = false;
-  used_bytes_ -= name->second->content.bytes().size();
+  Recount(*name->second);
   names_.erase(name);
 }
 
@@ -279,7 +307,7 @@ void Drive::ShowDurableNames() {
   names_ = durable_names_;
   for (const auto& [name, inode] : names_) {
     inode->linked = true;
-    used_bytes_ += inode->content.bytes().size();
+    Recount(*inode);
   }
 }
 

@@ -28,10 +28,12 @@ struct DiskFaults {
   bool read_only = false;  // Every change and sync fails.
   bool open_fails = false;  // As when the process has no descriptor left.
   uint64_t sync_fails_one_in = 0;
-  uint64_t write_fails_one_in = 0;  // A failed write may have written a part.
+  bool failed_sync_says_full = false;  // As on a thin volume. It does on a full disk too.
+  uint64_t write_fails_one_in = 0;     // A failed write may have written a part.
   uint64_t read_fails_one_in = 0;
   uint64_t remove_fails_one_in = 0;
-  bool no_inodes = false;        // No file can be made, however many bytes are free.
+  bool no_inodes = false;  // No file can be made, however many bytes are free.
+  bool no_direct_writes = false;
   std::string unopenable;        // The path of a file that gives an error whenever it is opened.
   uint64_t uncached_one_in = 4;  // How often ReadCached says kWouldBlock.
 };
@@ -79,6 +81,8 @@ class Drive final : public Disk {
     uint64_t outside_links = 0;
     uint64_t written_back = 0;
     std::optional<uint64_t> hidden_damage;
+    uint64_t handles = 0;
+    uint64_t counted_bytes = 0;  // Its part of used_bytes().
 
     void ShowDamage();
   };
@@ -93,6 +97,9 @@ class Drive final : public Disk {
   bool Strikes(uint64_t one_in) { return one_in != 0 && random_.OneIn(one_in); }
   bool HasFolder(const std::string& path) const { return path.empty() || folders_.contains(path); }
   uint64_t FreeBytes() const;
+  // A file takes room for as long as it has a name or is open.
+  void Recount(Inode& inode);
+  Result<> SyncFailure();
   void Unlink(Names::iterator name);
   void MakeDurable(const NameChange& change);
   void ShowDurableNames();

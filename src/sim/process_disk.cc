@@ -34,6 +34,9 @@ class ProcessDisk::Handle final : public File {
   Result<> Truncate(uint64_t size) override {
     return disk_.Guard(Access::kChange, [&] { return file_->Truncate(size); });
   }
+  Result<> Allocate(uint64_t size) override {
+    return disk_.Guard(Access::kChange, [&] { return file_->Allocate(size); });
+  }
   Result<> Sync() override {
     return disk_.Guard(Access::kSync, [&] { return file_->Sync(); });
   }

@@ -15,6 +15,10 @@ constexpr uint64_t kSpareChunkShare = 8;
 
 }  // namespace
 
+uint64_t MemtableLimit(const Settings& settings) {
+  return std::min(settings.memtable_bytes / 4, kLargestMemtableBytes);
+}
+
 TopBudget::TopBudget(Runtime& runtime, const Settings& settings, uint64_t most_filter_bytes, Task on_room)
     : settings_(settings),
       most_filter_bytes_(most_filter_bytes),
@@ -26,8 +30,6 @@ void TopBudget::Leave(Member* member) {
   std::erase(members_, member);
   std::erase(merge_queue_, member);
 }
-
-uint64_t TopBudget::memtable_limit() const { return std::min(settings_.memtable_bytes / 4, kLargestMemtableBytes); }
 
 void TopBudget::ChangeMemory(uint64_t from, uint64_t to) {
   memory_bytes_ += to - from;

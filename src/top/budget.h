@@ -8,6 +8,7 @@
 #include "runtime/schedule.h"
 #include "store/file_store.h"
 #include "top/arena.h"
+#include "top/top.h"
 
 namespace tercet {
 
@@ -51,8 +52,7 @@ class TopBudget {
   bool has_room() const { return memory_bytes_ <= settings_.memtable_bytes; }
   bool has_room_for_filters() const { return filter_bytes_ < most_filter_bytes_; }
   uint64_t bytes() const { return memory_bytes_ + disk_bytes_; }
-  // The size at which a memtable is flushed even though the node has room.
-  uint64_t memtable_limit() const;
+  uint64_t memtable_limit() const { return MemtableLimit(settings_); }
   const std::shared_ptr<ChunkPool>& chunks() const { return chunks_; }
 
  private:

@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/check.h"
+#include "runtime/reserve.h"
 #include "top/snapshots.h"
 
 namespace tercet {
@@ -182,7 +183,7 @@ void ShardTop::Advance() {
   if (offer_wanted() && active_after_ < next_offer_upto_) Freeze();
   if (!flushing_ && !frozen_.empty()) StartFlush();
   if (merge_) return;
-  if (offer_flushed() && runs_->size() == 1 && !MostlyDead(runs_->front()->info())) SetOffer(runs_->front());
+  if (offer_flushed() && runs_->size() == 1 && !HasWaste(runs_->front()->info(), waste_)) SetOffer(runs_->front());
   if (offer_flushed() || !TierToMerge().empty()) context_.budget.RequestMerge(this);
 }
 
@@ -191,6 +192,11 @@ void ShardTop::BackOff(std::string_view what, const Error& error) {
   if (!std::exchange(failing_, true)) {
     context_.runtime.Log(Severity::kWarning,
                          fmt::format("shard {}: a {} failed and will be retried: {}", shard_, what, error.message));
+  }
+  // Only a hand-off makes room, and that of a run as it is needs none.
+  if (error.code == Code::kNoSpace && on_offer_ && !offer_ && !merge_ && !runs_->empty()) {
+    context_.runtime.Count("top.offered_unmerged");
+    SetOffer(runs_->back());
   }
   if (std::exchange(backing_off_, true)) return;
   context_.runtime.After(kRetryAfter, life_.Bind([this] {
@@ -232,10 +238,14 @@ void ShardTop::StartFlush() {
   to_flush_ = oldest.memtable->Sorted();
   context_.runtime.Compute(
       Pool::kFlush,
-      [store = context_.store, options, weak = std::weak_ptr(to_flush_), after = oldest.after,
+      [&disk = context_.runtime.disk(), segment = context_.settings.log_segment_bytes, store = context_.store, options,
+       weak = std::weak_ptr(to_flush_), after = oldest.after,
        upto = oldest.upto]() -> Result<std::shared_ptr<const Run>> {
         const auto entries = weak.lock();
         if (!entries) return Fail(Code::kStale, "the memtable is no longer needed");
+        uint64_t bytes = 0;
+        for (const auto& [key, state] : entries->Get()) bytes += key.size() + state.size();
+        if (auto room = CheckRoom(disk, Claimant::kTopFile, segment, bytes); !room) return Fail(room.error());
         return WriteRun(*store, options, entries->Get(), after, upto);
       },
       life_.Bind([this](Result<std::shared_ptr<const Run>> run) { OnFlushed(std::move(run)); }));
@@ -291,7 +301,7 @@ Runs ShardTop::TierToMerge() const {
 
 Runs ShardTop::RunsToOffer() const {
   const RunInfo& oldest = runs_->back()->info();
-  return oldest.upto >= next_offer_upto_ && MostlyDead(oldest) ? Runs{runs_->back()} : *runs_;
+  return oldest.upto >= next_offer_upto_ && HasWaste(oldest, waste_) ? Runs{runs_->back()} : *runs_;
 }
 
 bool ShardTop::StartMerge() {
@@ -300,7 +310,8 @@ bool ShardTop::StartMerge() {
   Runs inputs = for_offer ? RunsToOffer() : TierToMerge();
   if (inputs.empty()) return false;
   merge_ = std::make_unique<SmallMerge>(
-      context_.runtime, context_.store, std::move(inputs), Options(for_offer),
+      context_.runtime, context_.store, std::move(inputs),
+      SmallMerge::Options{Options(for_offer), waste_, context_.settings.log_segment_bytes},
       [this, for_offer](Result<std::shared_ptr<const Run>> output) { OnMerged(std::move(output), for_offer); });
   return true;
 }
@@ -319,7 +330,7 @@ void ShardTop::OnMerged(Result<std::shared_ptr<const Run>> output, bool for_offe
   SetRuns(std::move(runs));
 
   // Only a merge finds out which values were overwritten. A second one, of its output alone, leaves them behind.
-  if (for_offer && (inputs.size() == 1 || !MostlyDead((*output)->info()))) SetOffer(*output);
+  if (for_offer && (inputs.size() == 1 || !HasWaste((*output)->info(), waste_))) SetOffer(*output);
   Advance();
 }
 
@@ -334,6 +345,22 @@ uint64_t ShardTop::offerable_bytes() const { return on_offer_ && !offer_ && !off
 // The memtable is flushed early only if it is most of the top.
 void ShardTop::HandOver() { WantOffer(flushable_bytes() > bytes() / 2 ? applied_ : active_after_); }
 
+void ShardTop::ShrinkOffer() {
+  const Instant now = context_.runtime.Now();
+  const Duration patience = context_.settings.hand_off_after;
+  if (!offer_ || merge_ || now - offered_at_ < patience) return;
+  if (active_writes_ && now - *active_writes_ >= patience / 2) Flush();
+  if (flushing_) return;
+  const auto deletes = [](const auto& run) { return run->info().tombstones > 0; };
+  if (std::none_of(runs_->begin(), runs_->end() - 1, deletes) && !HasWaste(offer_->info(), Waste::kTenth)) return;
+  context_.runtime.Count("top.offer_shrunk");
+  offer_ = nullptr;
+  waste_ = Waste::kTenth;
+  next_offer_upto_ = flushed_upto();
+  wanted_upto_ = std::max(wanted_upto_, next_offer_upto_);
+  Advance();
+}
+
 void ShardTop::WantOffer(LogIndex upto) {
   if (!on_offer_) return;
   wanted_upto_ = std::max(wanted_upto_, upto);
@@ -343,6 +370,8 @@ void ShardTop::WantOffer(LogIndex upto) {
 
 void ShardTop::SetOffer(std::shared_ptr<const Run> run) {
   offer_ = std::move(run);
+  offered_at_ = context_.runtime.Now();
+  waste_ = Waste::kHalf;
   context_.runtime.Post(life_.Bind([this] {
     if (offer_) on_offer_();
   }));

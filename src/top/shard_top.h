@@ -48,6 +48,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   std::shared_ptr<const Run> offer() const override { return offer_; }
   void ExpectReads() override { active_->PrepareToRead(); }
   void HandOverSoon() override { WantOffer(applied_); }
+  void ShrinkOffer() override;
   bool empty() const override { return last_write_ <= floor_; }
   uint64_t bytes() const override { return memory_bytes_ + disk_bytes_; }
   bool damaged() const override;
@@ -129,8 +130,10 @@ class ShardTop final : public Top, private TopBudget::Member {
   bool failing_ = false;
 
   std::shared_ptr<const Run> offer_;  // The oldest run, when set.
-  LogIndex wanted_upto_ = 0;          // Offers follow one another until the floor reaches this.
-  LogIndex next_offer_upto_ = 0;      // Fixed while an offer is made, so that new wishes cannot put it off for ever.
+  Instant offered_at_;
+  Waste waste_ = Waste::kHalf;    // That the next offer may have.
+  LogIndex wanted_upto_ = 0;      // Offers follow one another until the floor reaches this.
+  LogIndex next_offer_upto_ = 0;  // Fixed while an offer is made, so that new wishes cannot put it off for ever.
   std::optional<Instant> unoffered_since_;  // When the first write after `wanted_upto_` arrived.
   bool watching_age_ = false;
   Lifetime life_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "runtime/reserve.h"
+
 namespace tercet {
 namespace {
 
@@ -11,11 +13,16 @@ constexpr size_t kLeastTierRuns = 4;
 // Copying a value file this small costs less than shipping, syncing and tracking it as a file of its own.
 constexpr uint64_t kTinyValueFileBytes = 256 * kKiB;
 
-std::set<FileId> FilesToReclaim(const Runs& inputs) {
+bool Exceeds(uint64_t live_bytes, uint64_t bytes, Waste waste) {
+  return bytes - live_bytes > bytes / (waste == Waste::kHalf ? 2 : 10);
+}
+
+std::set<FileId> FilesToReclaim(const Runs& inputs, Waste waste) {
   std::set<FileId> files;
   for (const auto& run : inputs) {
     for (const ValueFileUse& use : run->info().values) {
-      if (use.file.bytes < kTinyValueFileBytes || use.live_bytes < use.file.bytes / 2) files.insert(use.file.id);
+      if (use.file.bytes < kTinyValueFileBytes || Exceeds(use.live_bytes, use.file.bytes, waste))
+        files.insert(use.file.id);
     }
   }
   return files;
@@ -29,9 +36,8 @@ uint64_t DiskBytes(const RunInfo& run) {
   return bytes;
 }
 
-bool MostlyDead(const RunInfo& run) {
-  const uint64_t dead = DiskBytes(run) - run.LiveBytes();
-  return dead > kTinyValueFileBytes && dead > run.LiveBytes();
+bool HasWaste(const RunInfo& run, Waste waste) {
+  return DiskBytes(run) - run.LiveBytes() > kTinyValueFileBytes && Exceeds(run.LiveBytes(), DiskBytes(run), waste);
 }
 
 Runs PickTier(std::span<const std::shared_ptr<const Run>> runs) {
@@ -48,10 +54,13 @@ Runs PickTier(std::span<const std::shared_ptr<const Run>> runs) {
   return {};
 }
 
-SmallMerge::SmallMerge(Runtime& runtime, std::shared_ptr<FileStore> store, Runs inputs, WriteOptions options, Done done)
+SmallMerge::SmallMerge(Runtime& runtime, std::shared_ptr<FileStore> store, Runs inputs, const Options& options,
+                       Done done)
     : runtime_(runtime),
+      log_segment_bytes_(options.log_segment_bytes),
       inputs_(std::move(inputs)),
-      merge_(RunMerge::Start(std::move(store), inputs_, {.write = options, .reclaim = FilesToReclaim(inputs_)})),
+      merge_(RunMerge::Start(std::move(store), inputs_,
+                             {.write = options.write, .reclaim = FilesToReclaim(inputs_, options.waste)})),
       done_(std::move(done)) {
   Step();
 }
@@ -59,7 +68,10 @@ SmallMerge::SmallMerge(Runtime& runtime, std::shared_ptr<FileStore> store, Runs 
 void SmallMerge::Step() {
   const uint64_t bytes = runtime_.Chaos("top.short_merge_step") ? kChaosStepBytes : kStepBytes;
   runtime_.Compute(
-      Pool::kFlush, [merge = merge_, bytes] { return merge->Step(bytes); },
+      Pool::kFlush,
+      [&disk = runtime_.disk(), segment = log_segment_bytes_, merge = merge_, bytes] {
+        return CheckRoom(disk, Claimant::kTopFile, segment, 0).and_then([&] { return merge->Step(bytes); });
+      },
       life_.Bind([this](Result<std::shared_ptr<const Run>> output) {
         if (output && !*output) return Step();
         std::exchange(done_, nullptr)(std::move(output));

@@ -60,17 +60,24 @@ class Top {
   virtual void Inherit(Runs runs) = 0;
 
   // The run that is ready to be handed over, or null. It has after <= floor() < upto, and stays the same until Forget
-  // passes its end. Newer runs are merged among themselves meanwhile, so that reads touch a bounded number.
+  // passes its end, or ShrinkOffer is called. Newer runs are merged among themselves meanwhile, so that reads touch a
+  // bounded number.
   virtual std::shared_ptr<const Run> offer() const = 0;
   // Makes an offer of all that is applied as soon as it can, whatever its size and age.
   // If the records above the floor hold no writes, the run is empty.
   virtual void HandOverSoon() = 0;
+  // The offer is too large for the holders' disks. If keys have been deleted since, it is soon replaced by one that has
+  // those deletions, and not what they delete.
+  virtual void ShrinkOffer() = 0;
 
   virtual bool empty() const = 0;      // No write or stamp lies in (floor, applied].
   virtual uint64_t bytes() const = 0;  // In memory and on disk.
   // One of its files is damaged. Reads that touch it fail; the caller replaces the top and replays the log.
   virtual bool damaged() const = 0;
 };
+
+// The size at which a memtable is flushed even though the node has room.
+uint64_t MemtableLimit(const Settings& settings);
 
 // A node's tops, and the budgets that they share: it decides which to flush, merge and offer. It outlives them.
 class Tops {

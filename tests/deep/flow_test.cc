@@ -198,7 +198,14 @@ TEST(Flow, AFullDiskKeepsRoomForTheLogAndRecovers) {
   drive.faults().capacity_bytes = 3 * kMiB;
   ASSERT_TRUE(rig.AwaitHandOff());
 
-  ASSERT_TRUE(rig.HandOff(rig.Values(0, 1400, 1000)));
+  // This one would fit, and leave no room to merge it.
+  rig.Offer(rig.Values(0, 1400, 1000));
+  EXPECT_FALSE(rig.AwaitHandOff(5s));
+  rig.host("m1").StallPool(Pool::kMerge, true);
+  drive.faults().capacity_bytes = kGiB;
+  ASSERT_TRUE(rig.AwaitHandOff());
+  drive.faults().capacity_bytes = 3 * kMiB;
+  rig.host("m1").StallPool(Pool::kMerge, false);
   uint64_t most_used = 0;
   rig.world.RunUntil(
       [&] {

@@ -162,6 +162,28 @@ TEST(MergePolicy, ReclaimsTheDeadestValueFilesAndLeavesTheRest) {
   EXPECT_EQ(plans[0].reclaim, (std::set<FileId>{{1, 10}, {1, 40}}));
 }
 
+TEST(MergePolicy, ATenthOfDeadValuesIsReclaimedWhenAShardIsIdleOrADiskIsFull) {
+  std::vector runs{RunOf(kMiB)};
+  for (uint64_t i = 0; i < 10; ++i) runs[0].values.push_back({{{1, i}, 10 * kMiB}, 9 * kMiB});
+  ShardShape shape = ShapeOf(runs);
+  EXPECT_TRUE(PlanMerges(shape).empty());
+  EXPECT_GE(PlanMerges(ShapeOf(runs, 60s)).at(0).reclaim.size(), 9U);
+  shape.cramped = true;
+  EXPECT_GE(PlanMerges(shape).at(0).reclaim.size(), 9U);
+}
+
+TEST(MergePolicy, AReclaimFitsTheRoomThatIsLeft) {
+  std::vector runs{RunOf(kMiB)};
+  for (uint64_t i = 0; i < 10; ++i) runs[0].values.push_back({{{1, i}, 30 * kMiB}, 10 * kMiB});
+  ShardShape shape = ShapeOf(runs);
+  for (const uint64_t room : {12 * kMiB, 50 * kMiB}) {
+    shape.room_bytes = room;
+    EXPECT_LE(PlanMerges(shape).at(0).work_bytes, room);
+  }
+  shape.room_bytes = 5 * kMiB;
+  EXPECT_TRUE(PlanMerges(shape).empty());
+}
+
 TEST(MergePolicy, AShardAtItsLimitAlwaysHasAMerge) {
   std::vector<RunInfo> runs;
   for (size_t i = 0; i < kStopAtRuns; ++i) runs.push_back(RunOf(kMiB << (2 * (i % 5))));

@@ -17,7 +17,6 @@ from support.isolated import IsolatedCluster
 # Data reaches the deep levels within a second, and is then read from there.
 SMALL = {"memtable_bytes": "1MiB", "top_bytes": "2MiB", "cache_bytes": "256KiB", "log_segment_bytes": "4MiB",
          "hand_off_after": "1s"}
-TINY = SMALL | {"memtable_bytes": "512KiB", "top_bytes": "1MiB", "cache_bytes": "1MiB"}
 # As docs/sizing.md recommends.
 FLEET = {"write": 3, "merge": 2, "backup": 3, "shards": 4096}
 _CLONE_NEWNET = 0x40000000

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "log/log_store.h"
+#include "runtime/reserve.h"
 #include "sim/world.h"
 
 namespace tercet {
@@ -212,6 +213,7 @@ TEST_F(LogEnd, AListOfSegmentsThatIsDamagedOrMissingIsDamage) {
 }
 
 TEST_F(LogEnd, AFullDiskFreesSegmentsAndKeepsItsList) {
+  ASSERT_TRUE(FillReserve(host.drive(), kSegmentBytes));
   for (LogIndex index = 1; index <= 20; ++index) Sync(WriteAt(index, 60 * kKiB));
   world.RunFor(1100ms);
   host.drive().faults().capacity_bytes = host.drive().used_bytes() + kDiskBlockBytes;

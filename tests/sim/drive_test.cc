@@ -85,6 +85,17 @@ TEST(SimDrive, FullDiskRefusesUntilThereIsRoom) {
   EXPECT_EQ(drive.Space()->free_bytes, 7);
 }
 
+TEST(SimDrive, ARemovedFileTakesRoomUntilItIsClosed) {
+  Drive drive(1);
+  drive.faults().capacity_bytes = 8;
+  auto file = Put(drive, "a", "12345678");
+  ASSERT_TRUE(drive.Remove("a"));
+  EXPECT_EQ(drive.MakeFolder("b").error().code, Code::kNoSpace);
+  file.reset();
+  EXPECT_EQ(drive.Space()->free_bytes, 8);
+  EXPECT_TRUE(drive.MakeFolder("b"));
+}
+
 TEST(SimDrive, ImagesUndoDamageAndWiping) {
   Drive drive(1);
   ASSERT_TRUE(drive.MakeFolder("a/b"));

@@ -157,7 +157,8 @@ TEST_F(OneShard, ANodeThatASalvageOnlySealedDoesNotLiftTheOldHistory) {
   cluster.host(spare).CutPower();
   world.RunFor(6s);
   std::ignore = cluster.Salvage({.accept_loss = true});
-  Put("k", "reloaded");
+  // Most nodes are dead, and the client might ask only those for the map.
+  ASSERT_EQ(client.Insist(Set("k", "reloaded"), 30s, successors.front()).error, "");
   HandOver();
   CutPowerOf(successors);
   RollBackEtcd({});

@@ -277,9 +277,12 @@ TEST_P(FullCluster, RefusesGrowthAndDeletesItsWayOut) {
   const auto key = [&](ShardId i) { return cluster.TagIn(i % 4) + std::to_string(i); };
   ShardId written = 0;
   probe::Reply reply;
-  for (; written < 20'000; ++written, world.RunFor(10ms)) {
+  // The first refusals may pass, as a backup's log and tops go.
+  for (Instant taken = world.Now(); written < 20'000 && world.Now() - taken < 8s; world.RunFor(10ms)) {
     reply = client.Call(cluster.OwnerOf(key(written)), {"SET", key(written), Noise(8 * kKiB)});
-    if (reply.text.starts_with("OVERLOADED")) break;
+    if (reply.text.starts_with("OVERLOADED")) continue;
+    taken = world.Now();
+    ++written;
   }
   EXPECT_THAT(reply.text, HasSubstr("full; delete keys"));
   world.RunFor(5s);

@@ -260,7 +260,7 @@ class SecondZoneOfBackups : public TwoZonesWithBackupsToSpare {
 
 TEST_F(SecondZoneOfBackups, OneIsRemovedOnlyIfTheOtherHasRoomForEveryShard) {
   WriteToEveryShard();
-  LimitDisk("backup-4", 1.4);
+  LimitDisk("backup-4", 1.8);  // The reserve takes a part.
   EXPECT_THAT(Succeeded(cluster.Remove("backup-2")).message(), testing::HasSubstr("no room in a second zone"));
   LimitDisk("backup-4", 100);
   ExpectBothZonesThroughoutTheRemovalOf("backup-2");

@@ -48,7 +48,8 @@ Condition Assessor::Assess(const Node& node) const {
           .file_capacity = diagnosis.file_capacity,
           .room_bytes = diagnosis.room_bytes,
           .unreachable = finding.unreachable,
-          .blameless = !finding.unreachable.empty() && std::ranges::all_of(finding.unreachable, at_fault)};
+          .blameless = !finding.unreachable.empty() && std::ranges::all_of(finding.unreachable, at_fault),
+          .files_left = node.report.files_left};
 }
 
 int Assessor::Suspicion(NodeId node) const {

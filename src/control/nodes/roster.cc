@@ -33,7 +33,11 @@ void Node::Take(const CheckIn& check_in, Instant now) {
   sequence = check_in.sequence;
   cluster_id = check_in.cluster_id;
   shard_count = check_in.shard_count;
-  report = {.load = from.load, .deep = from.deep, .shards_kept = from.shards_kept, .leaving = from.leaving};
+  report = {.load = from.load,
+            .deep = from.deep,
+            .shards_kept = from.shards_kept,
+            .leaving = from.leaving,
+            .files_left = from.files_left};
   writes.Note(from.load.writes, now);
   write_bytes.Note(from.load.write_bytes, now);
   reads.Note(from.load.reads, now);

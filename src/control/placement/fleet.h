@@ -43,6 +43,7 @@ struct Condition {
   uint64_t room_bytes = 0;
   std::vector<NodeId> unreachable;  // Nodes that are up, to which its link is broken.
   bool blameless = false;           // There are such nodes, and the fault seems to be theirs.
+  std::vector<ShardId> files_left;  // See NodeReport.
 
   friend bool operator==(const Condition&, const Condition&) = default;
 };

@@ -132,8 +132,9 @@ class Staffing {
   // For a place that must be filled. A full disk is freed only by merging deletions, so one that was away with the
   // shard's files is better than none.
   bool TakesInNeed(const Worker& node) const {
-    return node.available() || (node.presence == Presence::kUp && !node.draining && !node.leaving && !node.stalled &&
-                                fleet_.OnceHeld(shard_, node.id()));
+    if (node.available()) return true;
+    return node.presence == Presence::kUp && !node.draining && !node.leaving && !node.stalled &&
+           (fleet_.OnceHeld(shard_, node.id()) || std::ranges::binary_search(node.files_left, shard_));
   }
 
   void KeepBackups() {

@@ -51,6 +51,13 @@ bool Settles(Epoch adopted, const Placement& unsettled) {
          (unsettled.HasMember(kUnknownMember) && !LeapsOver(unsettled.epoch, adopted.number));
 }
 
+// A full or sick disk keeps the placement from committing, and another node could take its vote.
+bool Rescuable(const Fleet& fleet, ShardId shard, const Placement& placement) {
+  if (CanCommit(fleet, placement)) return false;
+  const std::optional<Placement> next = Repair(fleet, shard, {});
+  return next && CanCommit(fleet, *next);
+}
+
 bool Unplaced(const Shard& shard) { return !shard.record.active && !shard.record.proposal; }
 
 }  // namespace
@@ -267,7 +274,7 @@ void Shards::ReviewProposal(ShardId id, Shard& shard) {
     return;
   }
   const Placement& proposed = shard.record.proposal->next;
-  const bool maimed = Maimed(proposed);
+  const bool maimed = Maimed(proposed) || Rescuable(fleet_, id, proposed);
   if (AwaitsParty(shard) && shard.BackingOff(runtime_.Now())) return;
   const bool knows_more = !shard.waiting_for().empty() && AssuranceFor(shard) > shard.record.proposal->assurance;
   const bool failed =
@@ -309,7 +316,7 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
   const bool inherited = Serves(id) && active->OnTwoMachines() && active->epoch != shard.own_active &&
                          std::ranges::all_of(active->members, up);
   const bool due = maimed || failed || inherited;
-  if (!maimed && shard.BackingOff(runtime_.Now())) return;
+  if (!maimed && shard.BackingOff(runtime_.Now()) && !Rescuable(fleet_, id, *active)) return;
   // A new epoch gets to serve before it is improved on.
   const bool starting = !shard.of_active || Says(shard.of_active, ShardPhase::kOpened);
   if (!due && starting && runtime_.Now() - shard.changed_at < kReportLife) return;

@@ -107,6 +107,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
     });
     if (writes >= kStreamingWritesPerTick) node_.runtime.ExpectStream(2 * kTick);
     holder_.SetLiveLatency(logs_.store().wal().sync_latency());
+    holder_.room().SetLogBytes(logs_.store().wal().disk_bytes());
   }
 
   NodeContext& node_;

@@ -139,6 +139,8 @@ void BackupShard::Tick() {
   OnTreeChanged();
   // With no tree under it, or none in sight, what the deep levels already cover is only a burden.
   if (!whole() || tops_.bytes() > node_.settings.debt_limit_bytes * 2) top_->top().Forget(follower.covered());
+  // The tops are only a cache, and may have the very room that the hand-offs which would end them wait for.
+  if (tops_.bytes() > node_.disk.free_bytes / 8 && holder_.room().starved()) top_->top().Forget(follower.commit());
   top_->Tick();
   log_.Pump();
   reads_.Advance();

@@ -15,6 +15,13 @@
 
 namespace tercet {
 
+// What was left of the node's disk a moment ago.
+struct DiskLeft {
+  bool full = false;   // Only the room that is kept for draining.
+  bool spent = false;  // Hardly any of that.
+  uint64_t free_bytes = UINT64_MAX;
+};
+
 // What every role is given by its node.
 struct NodeContext {
   Runtime& runtime;
@@ -24,14 +31,17 @@ struct NodeContext {
   const ClusterClock& clock;
   const Identity& identity;
   std::shared_ptr<BlockCache> cache;
-  uint64_t row_cache_bytes = 0;    // What `cache` leaves of the setting.
-  bool disk_full = false;          // Only the space that is reserved for draining is left.
-  bool no_room_for_files = false;  // The same goes for the nodes that would hold what is written.
+  uint64_t row_cache_bytes = 0;  // What `cache` leaves of the setting.
+  DiskLeft disk;
+  bool no_room_for_files = false;  // The disks of the nodes that would hold what is written are full.
+  bool no_room_for_log = false;    // Those of the nodes that would log it are.
+  bool members_spent = false;      // See Logs::members_spent.
   bool leaving = false;
   bool closing = false;  // It is about to stop, whether or not it has handed its shards over.
   ReadMemory reads{runtime};
 
   const ClusterMap& map() const { return control.map(); }
+  bool out_of_room() const { return disk.full || no_room_for_files || no_room_for_log || members_spent; }
 };
 
 class Holder;
@@ -59,6 +69,9 @@ inline Error NoMap() { return {Code::kUnavailable, "this node has not heard from
 inline Error NoRoom() {
   return {Code::kNoSpace,
           "the disks for the deep files are full; delete keys, or add the nodes that `tercet status` names"};
+}
+inline Error NoRoomToLog() {
+  return {Code::kNoSpace, "every disk that could keep the log's second copy is full; see `tercet status`"};
 }
 inline Error Down() {
   return {Code::kUnavailable, "the slot has no owner that can reach a second machine; see `tercet status`"};

@@ -7,6 +7,8 @@ namespace {
 
 // Deletes may pass the debt limit by one part in this many.
 constexpr uint64_t kDeletesShare = 16;
+// The last of the disk is for the records that trim the log.
+constexpr uint64_t kDebtOnSpentDisk = 256 * kKiB;
 // Once debt has made one write wait in vain, others are refused this many times sooner. If all waited in full, the
 // queues would fill, and the rest of the overload would pile up in sockets, with no answer. The wait shrinks
 // gradually, since refusing most of the queue in one turn would hold up reads.
@@ -19,9 +21,13 @@ constexpr Duration kThrottlingLasts = 1s;
 std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_deletes) {
   if (node_.closing)
     return Error{Code::kUnavailable, "this write node is stopping, and could not hand its shards over"};
-  if (node_.disk_full && !only_deletes)
+  if (only_deletes && node_.disk.spent && deletes_room_ <= 0)
+    return Error{Code::kNoSpace, "this write node's disk is too full even for deletions; free some space"};
+  if (node_.disk.full && !only_deletes)
     return Error{Code::kNoSpace, "this write node's disk is full; delete keys, free some space or add write nodes"};
   if (node_.no_room_for_files && !only_deletes) return NoRoom();
+  if (only_deletes ? node_.members_spent && deletes_room_ <= 0 : node_.no_room_for_log || node_.members_spent)
+    return NoRoomToLog();
   if (!deadline) return std::nullopt;
   const Instant now = node_.runtime.Now();
   if (admission_.open()) {
@@ -50,7 +56,8 @@ void Budget::SetDebt(uint64_t debt_bytes, uint64_t log_bytes) {
   debt_bytes_ = debt_bytes;
   admission_.Update(node_.runtime.Now(), debt_bytes, log_bytes);
   const uint64_t limit = node_.settings.debt_limit_bytes;
-  deletes_room_ = static_cast<int64_t>(limit + limit / kDeletesShare) - static_cast<int64_t>(debt_bytes);
+  const uint64_t most = node_.disk.spent || node_.members_spent ? kDebtOnSpentDisk : limit + limit / kDeletesShare;
+  deletes_room_ = static_cast<int64_t>(most) - static_cast<int64_t>(debt_bytes);
 }
 
 }  // namespace tercet

@@ -21,7 +21,7 @@ class Budget {
   // Whether a write may enter the log now. Deleting is how users make room, so it goes on a little past the limits.
   bool Admits(bool only_deletes = false) const {
     if (uncommitted_bytes_ >= kMostUncommittedBytes || saturated_ || node_.closing) return false;
-    return (admission_.open() && !node_.disk_full && !node_.no_room_for_files) || (only_deletes && deletes_room_ > 0);
+    return (admission_.open() && !node_.out_of_room()) || (only_deletes && deletes_room_ > 0);
   }
   void Take(uint64_t bytes) {
     admission_.Take(bytes);

@@ -8,7 +8,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kBackupTimeout = 100ms;
-// A log that holds no writes is trimmed when it is this long.
+// A log that holds no writes is trimmed when it is this long, besides its last install.
 constexpr uint64_t kIdleLogBytes = 128 * kKiB;
 
 }  // namespace
@@ -39,6 +39,7 @@ void OwnedShard::OnCommitted(const Record& record) {
     case RecordKind::kInstall: {
       const Manifest manifest = ManifestOf(Decode<Checkpoint>(record.body()).value());
       OnManifest(manifest);
+      install_bytes_ = record.bytes().size();
       return steward_->OnCommitted(manifest);
     }
     default:
@@ -133,8 +134,10 @@ void OwnedShard::Tick() {
   const Leader* leader = log_.serving();
   if (leader == nullptr || replaying_) return;
   if (next_forgetting_ != kNever && top_->top().time() < next_forgetting_) StampIfPast(next_forgetting_);
+  if (steward_->offer_lacks_room()) top_->top().ShrinkOffer();
   if (!top_->top().empty()) return;
-  if (leader->covered() < leader->opening().index() || context_.logs.store().bytes(shard_) > kIdleLogBytes) {
+  if (leader->covered() < leader->opening().index() ||
+      context_.logs.store().bytes(shard_) > kIdleLogBytes + install_bytes_) {
     steward_->SkipTo(top_->applied(), top_->top().time());
   }
 }
@@ -210,6 +213,10 @@ void OwnedShard::Pin(Query query, SnapshotCallback done) {
 void OwnedShard::TrimLogSoon() {
   if (!top_ || replaying_ || top_->top().offer()) return;
   if (context_.logs.store().bytes(shard_) > top_->top().bytes() * 5 / 4) top_->top().HandOverSoon();
+}
+
+void OwnedShard::HandOverSoon() {
+  if (top_ && !top_->top().empty() && !top_->top().offer()) top_->top().HandOverSoon();
 }
 
 void OwnedShard::Describe(ShardReport& report) {

@@ -45,6 +45,8 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
   uint64_t log_bytes() const { return top_ ? context_.logs.store().bytes(shard_) : 0; }
   // Hands the top over early if the log is much the larger of the two.
   void TrimLogSoon();
+  // Hands it over early in any case, unless a hand-off is under way.
+  void HandOverSoon();
   void Describe(ShardReport& report);
 
  private:
@@ -78,6 +80,7 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
   LogIndex commit_ = 0;
   Instant serving_since_;
   UnixMs next_forgetting_ = kNever;  // The time after which merges can drop the versions that some deep run remembers.
+  uint64_t install_bytes_ = 0;       // Of the last install, which stays in the log.
   bool replaying_ = false;
   uint64_t reads_ = 0;
   Lifetime life_;

@@ -14,6 +14,7 @@ constexpr Duration kPeriod = 1s;
 // Writes are decided in groups that are large enough to overlap their waits for memory, and still in the CPU's cache.
 constexpr uint32_t kArrivalsPerAdvance = 256;
 constexpr uint64_t kMostLogBacklogBytes = 32 * kMiB;
+constexpr uint64_t kLeastDebtToHurry = 256 * kKiB;
 
 // Hand-offs must begin well before writers are slowed.
 Settings TopSettings(Settings settings) {
@@ -179,6 +180,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     return false;
   }
   void OnCommitted(ShardId shard, const Record& record) override {
+    node_.members_spent = logs_.members_spent();
     Of(shard).OnCommitted(record);
     if (!waiting_.empty()) advance_.Request();
   }
@@ -273,16 +275,19 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
   void Tick() {
+    node_.members_spent = logs_.members_spent();
     shards_.ForEachInTurn([this](ShardId, OwnedShard& shard) {
       shard.Tick();
       if (shard.batches().in_doubt() && !Contains(in_doubt_, &shard)) in_doubt_.push_back(&shard);
     });
     MeasureDebt();
+    const uint64_t debt = budget_.debt_bytes();
+    // Only a hand-off frees a disk of tops and log, whose sizes the settings may allow and the disk not.
+    const bool cramped = debt > kLeastDebtToHurry && (node_.out_of_room() || debt > node_.disk.free_bytes / 4);
     // Overwrites keep a top small while its log grows, and only a hand-off trims the log.
-    if (budget_.debt_bytes() > top_settings_.top_bytes + top_settings_.top_bytes / 2) {
-      const uint64_t mean = budget_.debt_bytes() / shards_.ids().size();
-      shards_.ForEach([mean](ShardId, OwnedShard& shard) {
-        if (shard.debt_bytes() >= mean) shard.TrimLogSoon();
+    if (cramped || debt > top_settings_.top_bytes + top_settings_.top_bytes / 2) {
+      shards_.ForEach([cramped, mean = debt / shards_.ids().size()](ShardId, OwnedShard& shard) {
+        if (shard.debt_bytes() >= mean) cramped ? shard.HandOverSoon() : shard.TrimLogSoon();
       });
     }
   }

@@ -39,6 +39,7 @@ std::span<const Nemesis::Fault> Nemesis::Faults() {
       {"stutter", &Nemesis::Stutter},
       {"thin-link", &Nemesis::LimitUplink},
       {"full-disk", &Nemesis::FillDisk},
+      {"stingy", &Nemesis::RefuseDiskCalls},
       {"bad-disk", &Nemesis::FailDisk},
       {"wipe", &Nemesis::WipeDisk},
       {"hasty", &Nemesis::AwaitAllClear},
@@ -256,10 +257,34 @@ std::string Nemesis::LimitUplink() {
 std::string Nemesis::FillDisk() {
   std::string node = AnyNode();
   sim::Drive& drive = cluster_.host(node).drive();
-  drive.faults().capacity_bytes = drive.used_bytes() + random_.Below(64 * kKiB);
+  if (random_.OneIn(4)) {
+    drive.faults().no_inodes = true;
+  } else {
+    drive.faults().capacity_bytes = drive.used_bytes() + (random_.OneIn(2) ? 0 : random_.Below(256 * kKiB));
+  }
   unsound_disks_.insert(node);
-  Later([&drive] { drive.faults().capacity_bytes = sim::DiskFaults().capacity_bytes; });
+  auto make_room = [&drive] {
+    drive.faults().capacity_bytes = sim::DiskFaults().capacity_bytes;
+    drive.faults().no_inodes = false;
+  };
+  random_.OneIn(2) ? Later(make_room) : AfterJudgement(make_room);
   return node;
+}
+
+std::string Nemesis::RefuseDiskCalls() {
+  const std::string node = AnyNode();
+  sim::DiskFaults& faults = cluster_.host(node).drive().faults();
+  unsound_disks_.insert(node);
+  Later([&faults] {
+    faults.open_fails = false;
+    faults.remove_fails_one_in = 0;
+  });
+  if (random_.OneIn(2)) {
+    faults.open_fails = true;
+    return node + " opens";
+  }
+  faults.remove_fails_one_in = random_.OneOf<uint64_t>({1, 3});
+  return node + " removals";
 }
 
 std::string Nemesis::FailDisk() {
@@ -268,6 +293,7 @@ std::string Nemesis::FailDisk() {
   sim::DiskFaults& faults = cluster_.host(node).drive().faults();
   uint64_t* odds = random_.OneOf({&faults.sync_fails_one_in, &faults.write_fails_one_in, &faults.read_fails_one_in});
   *odds = random_.OneOf<uint64_t>({1, 5, 20});
+  faults.failed_sync_says_full = random_.OneIn(2);
   unsound_disks_.insert(node);
   Later([odds] { *odds = 0; });
   return node + (odds == &faults.sync_fails_one_in    ? " syncs"

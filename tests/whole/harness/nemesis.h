@@ -69,6 +69,7 @@ class Nemesis {
   std::string Stutter();
   std::string LimitUplink();
   std::string FillDisk();
+  std::string RefuseDiskCalls();
   std::string FailDisk();
   std::string WipeDisk();
   std::string AwaitAllClear();

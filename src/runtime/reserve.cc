@@ -1,0 +1,93 @@
+#include "runtime/reserve.h"
+
+#include <algorithm>
+#include <string>
+#include <tuple>
+
+namespace tercet {
+namespace {
+
+constexpr const char* kFolder = "reserve";
+constexpr int kPieces = 16;
+constexpr uint64_t kLeastPieceBytes = 16 * kKiB;
+constexpr uint64_t kLargestPieceBytes = kMiB;
+
+struct Piece {
+  std::string path;
+  uint64_t bytes = 0;
+};
+
+std::string PathOf(const std::string& name) { return std::string(kFolder) + "/" + name; }
+
+std::vector<std::string> Pieces(Disk& disk) { return disk.List(kFolder).value_or(std::vector<std::string>()); }
+
+// Removes the last piece, if there are more than `kept`.
+std::optional<Piece> GiveUp(Disk& disk, size_t kept) {
+  std::vector<std::string> names = Pieces(disk);
+  for (; names.size() > kept; names.pop_back()) {
+    const std::string path = PathOf(names.back());
+    const auto bytes = disk.Open(path, OpenMode::kRead).and_then([](const auto& file) { return file->Size(); });
+    if (disk.Remove(path)) return Piece{path, bytes.value_or(0)};
+  }
+  return std::nullopt;
+}
+
+// The disk may have less to give than it got.
+void PutBack(Disk& disk, const Piece& piece) {
+  const auto file = disk.Open(piece.path, OpenMode::kWrite);
+  if (!file) return;
+  uint64_t bytes = piece.bytes;
+  while (bytes >= kDiskBlockBytes && !(*file)->Allocate(bytes)) bytes -= std::max<uint64_t>(bytes / 8, kDiskBlockBytes);
+  std::ignore = (*file)->Sync().and_then([&] { return disk.SyncFolder(kFolder); });
+}
+
+}  // namespace
+
+uint64_t RoomForLog(const DiskSpace& space, uint64_t log_segment_bytes) {
+  return std::min(4 * log_segment_bytes, space.total_bytes / 10);
+}
+
+Result<> CheckRoom(Disk& disk, Claimant claimant, uint64_t log_segment_bytes, uint64_t bytes) {
+  const auto space = disk.Space();
+  if (!space) return Fail(space.error());
+  const uint64_t kept = RoomForLog(*space, log_segment_bytes) / (claimant == Claimant::kTopFile ? 2 : 1);
+  if (space->free_bytes < kept + bytes) return Fail(Code::kNoSpace, "the disk is too full for more files");
+  return {};
+}
+
+Result<> FillReserve(Disk& disk, uint64_t log_segment_bytes) {
+  const auto space = disk.MakeFolder(kFolder).and_then([&] { return disk.Space(); });
+  if (!space) return Fail(space.error());
+  const uint64_t share = RoomForLog(*space, log_segment_bytes) / 2 / kPieces / kDiskBlockBytes * kDiskBlockBytes;
+  const uint64_t bytes = std::clamp(share, kLeastPieceBytes, kLargestPieceBytes);
+  for (int piece = 0; piece < kPieces; ++piece) {
+    if (auto room = CheckRoom(disk, Claimant::kTopFile, log_segment_bytes, bytes); !room) return room;
+    const auto file = disk.Open(PathOf({static_cast<char>('a' + piece)}), OpenMode::kWrite);
+    if (!file) return Fail(file.error());
+    if ((*file)->Size().value_or(0) >= bytes) continue;
+    if (auto made = (*file)->Allocate(bytes).and_then([&] { return (*file)->Sync(); }); !made) return made;
+  }
+  return disk.SyncFolder(kFolder);
+}
+
+Result<> BorrowingRoom(Disk& disk, const Function<Result<>() const>& save) {
+  std::vector<Piece> borrowed;
+  Result<> saved = save();
+  // One piece may be too small, or somebody else may be quicker to use its room.
+  while (!saved && saved.error().code == Code::kNoSpace && borrowed.size() < 2) {
+    auto piece = GiveUp(disk, 0);
+    if (!piece) break;
+    borrowed.push_back(std::move(*piece));
+    saved = save();
+  }
+  for (; !borrowed.empty(); borrowed.pop_back()) PutBack(disk, borrowed.back());
+  return saved;
+}
+
+std::optional<uint64_t> ReserveShare::Draw(Disk& disk) {
+  kept_pieces_ = std::max(kept_pieces_, Pieces(disk).size() / 2);
+  const auto piece = GiveUp(disk, kept_pieces_);
+  return piece ? std::optional(piece->bytes) : std::nullopt;
+}
+
+}  // namespace tercet

@@ -1,0 +1,293 @@
+#include <cstring>
+
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t kValueBytes = 8 * kKiB;
+
+// Clusters in which no other node can take the work of a full one.
+class SmallDisks : public Script {
+ protected:
+  explicit SmallDisks(const Shape& shape) : Script(shape) {}
+
+  static Shape OneOfEach(uint32_t shards) {
+    Shape shape{.shards = shards, .writes = 1, .merges = 1, .backups = 1};
+    shape.settings.debt_limit_bytes = 256 * kMiB;
+    shape.settings.memtable_bytes = 2 * kMiB;
+    return shape;
+  }
+
+  sim::Drive& DriveOf(const std::string& node) { return cluster.host(node).drive(); }
+  void Limit(const std::string& node, uint64_t bytes) { DriveOf(node).faults().capacity_bytes = bytes; }
+  // As another program would, which takes every byte.
+  void Fill(const std::string& node) { Limit(node, DriveOf(node).used_bytes()); }
+
+  std::string Key(size_t number) const { return cluster.TagIn(number % cluster_shards_) + std::to_string(number); }
+  std::string TryWrite(const std::string& key, size_t bytes) {
+    return client.Call(cluster.OwnerOf(key), {"SET", key, Noise(bytes)}).text;
+  }
+  // Returns how many keys were written before the first refusal.
+  size_t WriteUntilRefused(size_t most, size_t distinct = SIZE_MAX) {
+    for (size_t count = 0; count < most; ++count) {
+      const std::string reply = TryWrite(Key(count % distinct), kValueBytes);
+      if (reply == "OK") continue;
+      EXPECT_THAT(reply, HasSubstr("full"));
+      return count;
+    }
+    return most;
+  }
+  size_t WriteUntilFullForGood() {
+    size_t written = 0;
+    for (Instant taken = world.Now(); world.Now() - taken < 10s; world.RunFor(10ms)) {
+      if (TryWrite(Key(written), kValueBytes) != "OK") continue;
+      taken = world.Now();
+      ++written;
+    }
+    return written;
+  }
+  // Keeps one key in four of each shard.
+  bool Kept(size_t number) const { return number / cluster_shards_ % 4 == 0; }
+  void DeleteMost(size_t count) {
+    for (size_t i = 0; i < count; ++i) {
+      if (Kept(i)) continue;
+      ASSERT_EQ(client.Insist(Del({Key(i)})).error, "");
+    }
+  }
+  void ExpectOnlyKept(size_t count) {
+    for (size_t i = 0; i < count; i += 7) ASSERT_EQ(Read(Key(i)).at(0).has_value(), Kept(i)) << i;
+  }
+  testing::AssertionResult TakesWritesWithin(Duration limit) {
+    const Instant deadline = world.Now() + limit;
+    for (size_t shard = 0; shard < cluster_shards_; ++shard) {
+      for (std::string reply; (reply = TryWrite(Key(shard) + "probe", 10)) != "OK"; world.RunFor(200ms)) {
+        if (world.Now() > deadline) return testing::AssertionFailure() << reply << "\n" << cluster.Status()->dump();
+      }
+    }
+    return testing::AssertionSuccess();
+  }
+  uint64_t Debt() { return cluster.node("write-1")->Report().load.debt_bytes; }
+  bool Full(const std::string& node) { return cluster.node(node)->Report().load.disk_full; }
+
+ private:
+  const size_t cluster_shards_ = cluster.shape().shards;
+};
+
+struct Backlog {
+  const char* name;
+  const char* small_disk;
+  uint32_t shards;
+  bool in_tables = false;
+};
+
+class BacklogOfDebt : public SmallDisks, public testing::WithParamInterface<Backlog> {
+ protected:
+  static Shape ShapeOf(const Backlog& backlog) {
+    Shape shape = OneOfEach(backlog.shards);
+    if (backlog.in_tables) shape.settings.large_value_bytes = kMiB;
+    return shape;
+  }
+  BacklogOfDebt() : SmallDisks(ShapeOf(GetParam())) {}
+};
+
+TEST_P(BacklogOfDebt, ThatIsLargerThanAHoldersDiskIsDeletedAway) {
+  const std::string small = GetParam().small_disk;
+  cluster.host(small).Kill();
+  Limit(small, 16 * kMiB);
+  if (small == "backup-1") {
+    // It would else fill up with the log.
+    cluster.Add(Role::kWrite);
+    ASSERT_TRUE(TakesWritesWithin(30s));
+    world.RunFor(10s);
+  }
+  constexpr size_t kKeys = 24 * kMiB / kValueBytes;
+  ASSERT_EQ(WriteUntilRefused(kKeys), kKeys);
+  Start(small);
+  ASSERT_TRUE(world.RunUntil([&] { return Full(small); }, 20s));
+  world.RunFor(3s);
+  EXPECT_THAT(cluster.Status().value().at("troubles").dump(), HasSubstr("full-disk"));
+
+  DeleteMost(kKeys);
+  world.RunFor(30s);
+  EXPECT_TRUE(TakesWritesWithin(30s));
+  EXPECT_LT(Debt(), kMiB);
+  ExpectOnlyKept(kKeys);
+}
+
+INSTANTIATE_TEST_SUITE_P(, BacklogOfDebt,
+                         testing::Values(Backlog{"ManyShards", "merge-1", 8}, Backlog{"OneShard", "merge-1", 1},
+                                         Backlog{"Tables", "merge-1", 2, true}, Backlog{"Backup", "backup-1", 4}),
+                         [](const auto& each) { return std::string(each.param.name); });
+
+class FilledByItsOwnLog : public SmallDisks, public testing::WithParamInterface<const char*> {
+ protected:
+  static Shape Patient() {
+    Shape shape = OneOfEach(2);
+    shape.settings.hand_off_after = 20s;
+    shape.settings.top_bytes = 64 * kMiB;
+    shape.settings.memtable_bytes = 16 * kMiB;
+    shape.settings.log_segment_bytes = 2 * kMiB;
+    shape.settings.large_value_bytes = kMiB;
+    return shape;
+  }
+  FilledByItsOwnLog() : SmallDisks(Patient()) {}
+
+  void FillAndRecover(size_t distinct_keys, uint64_t disk_bytes) {
+    Limit(GetParam(), disk_bytes);
+    cluster.host("merge-1").Kill();
+    constexpr size_t kMost = 4000;
+    const size_t written = WriteUntilRefused(kMost, distinct_keys);
+    ASSERT_LT(written, kMost);
+    world.RunFor(5s);
+    Start("merge-1");
+    EXPECT_TRUE(world.RunUntil([&] { return Debt() < kMiB; }, 60s)) << Debt();
+    EXPECT_TRUE(TakesWritesWithin(30s));
+    EXPECT_TRUE(Read(Key((written - 1) % distinct_keys)).at(0).has_value());
+  }
+};
+
+TEST_P(FilledByItsOwnLog, OfNewKeysANodeHandsOverAndRecovers) { FillAndRecover(SIZE_MAX, 24 * kMiB); }
+TEST_P(FilledByItsOwnLog, OfOverwritesANodeGivesUpItsSpareSegments) { FillAndRecover(8, 12 * kMiB); }
+
+INSTANTIATE_TEST_SUITE_P(, FilledByItsOwnLog, testing::Values("write-1", "backup-1"), [](const auto& each) {
+  return std::string(each.param).substr(0, std::strlen(each.param) - 2);
+});
+
+class OneOfEachRole : public SmallDisks {
+ protected:
+  OneOfEachRole() : SmallDisks(OneOfEach(4)) {}
+
+  void FillUnderWrites(const std::string& node) {
+    for (size_t i = 0; i < 40; ++i) {
+      Fill(node);
+      TryWrite(Key(i), 3 * kValueBytes);
+    }
+  }
+};
+
+TEST_F(OneOfEachRole, AFullSecondMemberLeavesReadsServedAndWritesRefusedClearly) {
+  Put(Key(100), "before");
+  FillUnderWrites("backup-1");
+  world.RunFor(10s);
+  for (size_t shard = 0; shard < 4; ++shard) EXPECT_THAT(TryWrite(Key(shard), 10), HasSubstr("full"));
+  EXPECT_EQ(Read(Key(100)), Values{"before"});
+}
+
+TEST_F(OneOfEachRole, ASecondMemberThatCanSyncNothingLosesItsVoteAsSoonAsAnotherHasRoom) {
+  for (const std::string& path : DriveOf("backup-1").Files()) {
+    if (!path.starts_with("reserve/")) continue;
+    ASSERT_TRUE(DriveOf("backup-1").Remove(path));
+  }
+  FillUnderWrites("backup-1");
+  world.RunFor(70s);
+  cluster.Add(Role::kBackup);
+  EXPECT_TRUE(TakesWritesWithin(5s));
+}
+
+TEST_F(OneOfEachRole, NodesWithNoByteFreeStartAndServeReadsAfterEachPowerCut) {
+  Put(Key(100), "before");
+  world.RunFor(1s);
+  for (int round = 0; round < 2; ++round) {
+    for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
+    for (const std::string& name : cluster.Nodes()) {
+      Fill(name);
+      Start(name);
+    }
+    ASSERT_EQ(Read(Key(100)), Values{"before"});
+  }
+  for (const std::string& name : cluster.Nodes()) DriveOf(name).faults() = {};
+  EXPECT_TRUE(TakesWritesWithin(20s));
+  EXPECT_EQ(DriveOf("write-1").List("reserve").value().size(), 16U);
+}
+
+TEST_F(OneOfEachRole, AFullMergeNodeGetsItsShardsBackFromANewLeader) {
+  Limit("merge-1", 12 * kMiB);
+  const size_t written = WriteUntilFullForGood();
+  cluster.host("merge-1").Kill();
+  world.RunFor(4s);
+  cluster.host("control-1").Kill();
+  Start("merge-1");
+  world.RunFor(2s);
+  Start("control-1");
+  world.RunFor(10s);
+
+  DeleteMost(written);
+  EXPECT_TRUE(TakesWritesWithin(30s));
+  ExpectOnlyKept(written);
+}
+
+TEST_F(OneOfEachRole, ANodeWithoutDirectWritesDoesNotStart) {
+  for (const std::string& name : cluster.Nodes()) {
+    cluster.host(name).Kill();
+    DriveOf(name).faults().no_direct_writes = true;
+    EXPECT_THAT(Succeeded(cluster.Start(name)).message(), HasSubstr("direct"));
+  }
+}
+
+class OneShardOfTables : public SmallDisks {
+ protected:
+  static Shape InTables() {
+    Shape shape = OneOfEach(1);
+    shape.settings.large_value_bytes = kMiB;
+    return shape;
+  }
+  OneShardOfTables() : SmallDisks(InTables()) {}
+};
+
+TEST_F(OneShardOfTables, AFullDiskHasKeptRoomToWriteTheTableOnceMore) {
+  Limit("merge-1", 16 * kMiB);
+  const size_t written = WriteUntilFullForGood();
+  for (size_t i = 0; i < written; i += 3) ASSERT_EQ(client.Insist(Del({Key(i)})).error, "");
+  EXPECT_TRUE(TakesWritesWithin(30s));
+}
+
+class TwoMergeNodes : public SmallDisks {
+ protected:
+  TwoMergeNodes() : SmallDisks({.shards = 4, .writes = 2, .merges = 2, .backups = 1}) {}
+};
+
+TEST_F(TwoMergeNodes, StandingInForTheOnlyBackupFillsNeitherDisk) {
+  for (const std::string& name : cluster.Nodes(Role::kMerge)) Limit(name, 12 * kMiB);
+  for (size_t i = 0; i < 10 * kMiB / kValueBytes; ++i, world.RunFor(5ms)) Put(Key(i), Noise(kValueBytes));
+  HandOver();
+  cluster.host("backup-1").Kill();
+  EXPECT_FALSE(world.RunUntil([&] { return Full("merge-1") || Full("merge-2"); }, 30s));
+  EXPECT_TRUE(TakesWritesWithin(1s));
+}
+
+class SpareBackup : public SmallDisks {
+ protected:
+  SpareBackup() : SmallDisks({.shards = 1, .writes = 2, .merges = 1, .backups = 2}) {}
+};
+
+TEST_F(SpareBackup, OneThatHasNoRoomForTheNextTreeGivesUpTheLast) {
+  constexpr size_t kKeys = 6 * kMiB / kValueBytes;
+  for (size_t i = 0; i < kKeys; ++i, world.RunFor(5ms)) Put(Key(i), Noise(kValueBytes));
+  HandOver();
+  cluster.host("backup-2").Kill();
+  for (size_t i = 0; i < kKeys; ++i, world.RunFor(2ms)) Put(Key(i), Noise(kValueBytes));
+  HandOver();
+  Limit("backup-2", 12 * kMiB);
+  Start("backup-2");
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_GT(world.counter("deep.stale_trees_given_up"), 0U);
+}
+
+TEST_F(SpareBackup, AStandbyWhoseDiskTheLogFillsRecovers) {
+  const std::string standby = cluster.NameOf(cluster.PlacementOf(Key(0)).members.at(1));
+  Limit(standby, 4 * kMiB);
+  cluster.host("merge-1").Kill();
+  cluster.host("control-1").Kill();
+  for (size_t i = 0; i < 8 * kMiB / kValueBytes; ++i) Put(Key(i), Noise(kValueBytes));
+  EXPECT_EQ(world.counter("log.disk_full"), 0U);
+  Start("control-1");
+  Start("merge-1");
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_FALSE(Full(standby));
+}
+
+}  // namespace
+}  // namespace tercet::whole
