@@ -125,7 +125,8 @@ bool RespServer::idle() const {
 }
 
 bool RespServer::has_fragile_client() const {
-  return impl_->Any([](const Session& session) { return session.client().is_node_redis(); });
+  return impl_->Any(
+      [](const Session& session) { return session.inside_command() || session.client().is_node_redis(); });
 }
 
 }  // namespace tercet

@@ -32,9 +32,10 @@ class RespServer {
   size_t connections() const;
   // How many have been received so far.
   uint64_t commands() const;
-  // Whether every command received so far has been answered, and none is half here.
+  // Whether every command received so far has been answered.
   bool idle() const;
-  // Whether a client is connected that fails its commands if it finds the node gone, and so is worth waiting for.
+  // Whether a client is worth waiting for: it is in the middle of a command, or fails its commands if it finds the
+  // node gone.
   bool has_fragile_client() const;
 
  private:

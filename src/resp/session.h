@@ -18,7 +18,8 @@ class Session final : public StreamHandler {
 
   Pipeline& pipeline() { return pipeline_; }
   bool waits_for_backend() const { return write_waiting_; }
-  bool idle() const { return answered_all() && !(stream_ && (backlog_ || input_.bytes() > 0)); }
+  bool idle() const { return answered_all() && !(stream_ && backlog_); }
+  bool inside_command() const { return stream_ && input_.bytes() > 0; }
   const Client& client() const { return client_; }
   bool finished() const { return !stream_ && pipeline_.empty(); }
 
