@@ -1,24 +1,47 @@
 # Checks that the fixes of 0.3.0 have not had
 
-Each group of fixes should be attacked on a real cluster by a model that did not write it. That happened for clocks,
-founding and TLS, and for the first salvage fixes. It has **not** happened for status and zones, the scrub and `verify`,
-the log's fencing, pipelines and walks, drains, or O27, O28 and O30. Their testers began after the deadlines that they
-had been given as times of day, and ran nothing. A deadline should count from the tester's own start.
+Each group of fixes should be attacked on a real cluster by a model that did not write it. Such testers found a new bug in every group that they were given, mostly a regression, so the groups below probably have some too.
+
+| Fixes | Attacked |
+|---|---|
+| Full disks (H9, H10, H14, H20, H21, H26, H27, R18, R33, R34, R45) | No |
+| Sick nodes (U1, R21, R27, R29, R41, H22) | No |
+| Holders and zones (O31 to O34, X17) | No |
+| What testers' finds led to last (C11 to C13, W16, S11 and later, D11, H29 to H31, O36, W3h, R43) | No |
+| Hung disks and overload (H12, H17, R16, R31, R53, R57, X16) | No |
+| O3, O4, O27, O29, O30, H19, R60, R62, R5, D3, D6, Y1 to Y3, W8, W14, C4, C5, C7, S1's floods, the alert rules | Only by reading |
+
+A tester's deadline should count from its own start. Seven that were given times of day once began after them, and ran nothing.
 
 ## Changed tests
 
-Models that did not write them read the changed tests of the log, the client protocol, status, zones and drains, without
-running them. The points that they raised have been dealt with.
+Nobody else has read these changes:
+
+- `FullCluster.RefusesGrowthAndDeletesItsWayOut` writes until refusals have lasted 8 s, as a backup now recovers from the first. `Flow.AFullDiskKeepsRoomForTheLogAndRecovers` asserted a hand-off that leaves no room to merge.
+- `SecondZoneOfBackups.OneIsRemovedOnlyIf...` has a disk of 1.8 times the files for 1.4, which now counts as full. `LogEnd.AFullDiskFreesSegmentsAndKeepsItsList` makes the reserve first.
+- `OneShard.ANodeThatASalvageOnlySealed...` starts its write at a live node. The simulator's client asks one random server for the map after each timeout, so with most nodes dead it can fail by chance. That is not mended.
+- `CutOff.ALibraryIsSentToAnotherNode...` demanded W16, and now uses reads.
+
+A second reader called these weaker, and they are not mended:
+
+- The successor of the test of 1,024 cold searches forces reads onto a worker, and does not check that every search ends.
+- `Scan.SurveysWhenTheTagsHoldFewerRows...` runs only with owners that take no steps.
+- `Walks.KeysStopRepeating...` walks on a new connection, since keys now go on repeating for an old one.
+- `Owner.AnAnswerFromBefore...` gives the map 200 ms to show the new epoch. It raced the map in 7 of 30 seeds.
+- `test_advice.py` has no outage, repeats no key in a pipeline during a change, and holds the asyncio client to exact counts only while a node is added.
 
 ## Leads
 
-These come from reading, and none has been tried.
+None of these has been tried.
 
-- A segment that is moved out of `log/` keeps its link, and may take writes for about a second (X11).
-- A power cut with full disks may tear the lists of segments, which now counts as damage (X2).
-- On two machines, a death just after a change of leader may need an accepted loss.
-- Shards that only wait might fill the window of epoch changes.
-- Status may give a stale all-clear if an owner is paused while a holder is wiped, or if owners run 0.2.0.
-- A drain has not met a successor that keeps pausing or fills its disk, or the removal of a 0.2.0 node.
-- The zone check of `remove` counts only live nodes.
-- `verify --without` lists the holders once, and the removal of a dead node may not wait for verification.
+- A restart syncs a log segment again after its sync failed, and checks the log through the page cache.
+- `log/` on a disk of its own that is not mounted may let a node vouch wrongly.
+- `Bystanders::Ask` counts any error but a timeout as an answer, and ignores a holder that stalls for over 1 s.
+- With owners of 0.2.0, a thousand shards and a busy disk, status once never returned to `Healthy` during an upgrade. Starved cores were not ruled out.
+- `remove` twice returned with `single_copy` above 0, probably during a later move for balance.
+- A former backup that returns on an empty disk may be preferred to a whole former merge node (X17).
+- `-OVERLOADED` raises no fence, so repeating what failed may reorder a pipeline's writes.
+- ioredis sends again the tail of a burst that a fence's close has cut. `sends_away()` turns off the guard against closing inside a pipeline.
+- Scans of one tag take a round trip for each step, and were 7 to 10 times slower than in 0.2.0 with holders 5 to 8 ms away.
+- Sustained `EXISTS` of 65,536 keys from 16 connections once got a shard moved.
+- `SCAN` cursors across an upgrade, and the freshness of `READONLY LOCAL` behind large records.

@@ -6,57 +6,22 @@ manual (K). The other letters say only where a tester was looking. The README's
 
 ## Open
 
-Lost data and wrong answers were fixed first. For most of these there was then no time, and nothing was tried.
+Each page says what was tried, or that nothing was.
 
 | Id | Page |
 |---|---|
 | C1 | [redis-py keeps dialling a dead node](C1-redis-py-keeps-dialling-a-dead-node.md) |
 | C2 | [ioredis with `enableAutoPipelining` fails writes during a resize](C2-ioredis-automatic-pipelines-in-a-resize.md) |
-| C3 | [A resting node-redis client gets errors when a node is stopped in order](C3-node-redis-in-an-orderly-stop.md) |
-| C6 | [Busy node-redis clients get errors from an orderly stop and from `remove`](C6-node-redis-drops-commands-to-a-leaving-node.md) |
-| C7 | [When the node itself ends a connection, redis-py applies an answered write again](C7-redis-py-repeats-a-pipeline-that-the-node-ended.md) |
-| H4 | [A planned move stops its shard when the leader dies](H4-a-planned-move-and-a-dead-leader.md) |
-| H5 | [A leader that is cut from some nodes keeps its lease](H5-a-cut-off-leader-keeps-its-lease.md) |
-| H9 | [A second log member with a full disk stalls its shards](H9-a-full-second-member-stalls-its-shards.md) |
-| H10 | [Spare log segments keep a full disk full](H10-spare-segments-keep-a-disk-full.md) |
-| H12 | [Memory grows without bound behind a hung disk](H12-memory-grows-behind-a-hung-disk.md) |
-| H14 | [A merge disk that debt has filled is never freed by deleting keys](H14-deleting-never-frees-a-full-merge-disk.md) |
-| H17 | [A read at a backup whose disk hangs is never answered](H17-a-read-on-a-hung-disk-is-never-answered.md) |
-| H20 | [An idle shard with a long manifest logs it again for ever](H20-an-idle-shard-logs-its-manifest-for-ever.md) |
-| H21 | [An idle shard keeps the space of deleted large values](H21-deleted-large-values-keep-their-space.md) |
-| H22 | [Large values pass `merge_bytes_per_second`](H22-large-values-pass-the-merge-cap.md) |
-| H25, X1 | [A scan never gets past many remembered deletions](H25-X1-scans-behind-remembered-deletions.md) |
-| H26 | [A node with no byte free can't start](H26-a-node-with-no-byte-free-cannot-start.md) |
-| H27 | [A write node that its own debt has filled can't hand over](H27-a-write-node-filled-by-its-own-debt.md) |
-| H28 | [With two members to a log, an old etcd and one lost machine can need an accepted loss](H28-an-old-etcd-and-a-lost-machine.md) |
-| O14 | [A change of controllers leaves the cluster with no failover](O14-nodes-never-learn-of-a-new-controller.md) |
-| O23 | [A trial restore of a cold copy leaves the original stuck](O23-a-trial-restore-harms-the-original.md) |
-| O29 | [With holders on 0.2.0, no salvage frees a shard that lost a large value](O29-a-salvage-beside-holders-of-0.2.0.md) |
+| K13 | [With thousands of shards, scans are refused after an orderly restart](K13-scans-are-refused-while-many-shards-move.md) |
 | R2, R7 | [Copies can share a host or a rack that nobody has named](R2-R7-hosts-and-racks-that-nobody-names.md) |
-| R14 | [Stock tools can't count a node's keys](R14-stock-tools-cannot-count-keys.md) |
-| R16 | [The end of a partition gives `-OVERLOADED`](R16-a-partition-is-called-overload.md) |
-| R18 | [A full cluster can't delete its way out after a change of leader](R18-a-full-cluster-after-a-change-of-leader.md) |
-| R27 | [A backup's thin link costs sound write nodes their shards](R27-a-backups-thin-link-is-blamed-on-owners.md) |
-| R28 | [One large write over a thin link costs its owner its shards](R28-a-large-write-over-a-thin-link.md) |
-| R30 | [Cutting off the leaders' zone stops shards for 6 to 7 s](R30-cutting-off-the-leaders-zone.md) |
-| R31 | [Pipelined scans each wait their own 6 s](R31-pipelined-scans-wait-in-turn.md) |
-| R41 | [A healed partition passes for a slow link](R41-a-healed-partition-passes-for-a-slow-link.md) |
-| R43 | [A container's restart while etcd is lost stops its host's other nodes](R43-a-container-restart-while-etcd-is-lost.md) |
-| R45 | [A node without direct I/O joins, and then stops](R45-a-node-without-direct-io-joins.md) |
-| R53 | [Clients that stall on their slot map hold up the others](R53-stalled-clients-hold-up-slot-maps.md) |
-| R57 | [Cold reads take a holder far past the formula for memory](R57-cold-reads-pass-the-memory-formula.md) |
-| S4 | [One big scan gets a healthy node failed over](S4-one-big-scan-gets-a-node-failed-over.md) |
-| S5 | [One scan over large deep values takes gigabytes on every holder](S5-a-scan-over-large-deep-values.md) |
-| S6 | [Conditional writes over large deep values take gigabytes on every holder](S6-conditional-writes-over-large-deep-values.md) |
-| S7 | [Pages that wait for a slow reader are charged to no budget](S7-pages-for-a-slow-reader-have-no-budget.md) |
-| S8 | [A slow reader that has half-closed loses the end of its reply](S8-a-half-closed-slow-reader-is-cut-off.md) |
-| S9 | [Pipelined reads of large values get a false `-CLUSTERDOWN`](S9-large-reads-get-a-false-clusterdown.md) |
-| S10 | [A legal page of millions of deep keys is asked for again and again](S10-a-page-that-outgrows-a-peer-frame.md) |
-| U1 | [A backup that restarts under load is called sick, and its files move](U1-a-restarted-backup-is-called-sick.md) |
+| R17, R24, R26, R36 | [Two faults together stop a shard that has lost nothing](R17-R24-R26-R36-two-faults-that-need-an-operator.md) |
 | U2 | [A failover takes a write node's debt past its limit](U2-a-failover-passes-the-debt-limit.md) |
 | U3 | [With thousands of shards, a merge node passes the formula for memory](U3-many-shards-pass-the-memory-formula.md) |
 | W9a | [A pipeline of redis-py sends a write again with retries off](W9a-a-pipeline-repeated-with-retries-off.md) |
 | W11 | [With backup reads, a pipeline does not read its own write](W11-a-split-pipeline-misses-its-own-write.md) |
+| W15 | [redis-py's asyncio client counts twice in a resize](W15-the-asyncio-client-closes-its-own-connections.md) |
+| W17 | [redis-py goes on past a repeat that failed, and an older write can win](W17-redis-py-goes-on-past-a-failed-repeat.md) |
+| W18 | [Threads that share a redis-py client split a pipeline, and an older write wins](W18-threads-split-a-pipeline-of-redis-py.md) |
 
 ## Fixed in part
 
@@ -64,18 +29,22 @@ The case that first showed each of these no longer does, or only a part of it. I
 
 | Id | Page |
 |---|---|
-| C5 | [Reads and writes passed each other behind a refusal](C5-reads-and-writes-passed-a-refusal.md) |
+| C13 | [A busy slot stayed fenced after a resize, and a later kill crashed a program that used ioredis](C13-a-busy-slot-stayed-fenced-and-ioredis-crashed.md) |
 | D7 | [A blanked last write and a lost disk brought an old value back](D7-a-blanked-last-write.md) |
 | D8 | [An old image and a lost disk brought old values back](D8-an-old-image-and-a-lost-disk.md) |
 | D10 | [With one of two zones cut off, writes were acknowledged in one zone](D10-writes-acknowledged-in-one-zone.md) |
 | H2 | [An orderly stop and one lost disk needed `--accept-loss`](H2-an-orderly-stop-and-a-lost-disk.md) |
+| H9 | [A second log member with a full disk stalled its shards](H9-a-full-second-member-stalls-its-shards.md) |
 | O1 | [Nodes that returned after a salvage undid every write made since](O1-old-nodes-outranked-a-salvage.md) |
-| O24 | [Three slips in reading flags](O24-slips-in-reading-flags.md) |
 | R3 | [A node accepted memory as a disk if another device lay in between](R3-volatile-storage-behind-another-device.md) |
-| R6 | [`tercet bench` destroyed real values that its sample missed](R6-the-bench-overwrote-real-values.md) |
 | R25 | [On two machines, one death took an accepted loss](R25-two-machines-and-one-death.md) |
+| R29 | [A node whose link flapped came back with a clean record](R29-a-flapping-link-kept-a-clean-record.md) |
+| R48, R49, R50 | [The runbook's deployment was open to its network](R48-R49-R50-a-deployment-open-to-its-network.md) |
+| R52 | [Status needs no password, and is built on the leader's loop](R52-status-needs-no-password.md) |
+| R61 | ["Stock clients work unchanged" had more exceptions](R61-more-exceptions-among-stock-clients.md) |
 | R67 | [Seeds waited longer after a lost disk than status asked for](R67-seeds-waited-longer-than-status-asked.md) |
 | R72 | [The model of the epoch change left out the hard cases of two members](R72-the-model-left-out-two-members.md) |
+| R74 | [`tercet check` missed two planted faults](R74-the-check-missed-two-planted-faults.md) |
 | W3a | [A long walk with `SCAN` missed keys](W3a-a-walk-missed-keys.md) |
 | W3g | [`scanIterator` of node-redis missed keys with no fault](W3g-scan-iterator-after-a-removal.md) |
 
@@ -86,26 +55,12 @@ that it was only worked out from the code. Other fixes may have changed some of 
 
 | Id | Open | Evidence |
 |---|---|---|
-| R17 | After a stop of the whole cluster, one machine that never returns stops its shards until a salvage. | Seen |
-| R21 | A write node with a flooded link and under two neighbours is judged only by its own late reports. | Reasoned |
 | R23 | On starved cores, running nodes are found down again and again. | Seen, not traced |
-| R24 | A destroyed zone, a partition and the owner's restart together need `--accept-loss`, though nothing was lost. | Simulator |
-| R26 | A second member that dies in the 2 s before the first is replaced stops the shard. | Simulator |
-| R29 | A node with a thin link that is found down before it is named slow comes back with a clean record, and flaps. | Seen |
 | R32 | A start reads its whole log, and one damaged block makes a shard replay all its debt: 11 to 19 s for 2 GB. | Seen |
-| R33 | Past about 5 million keys in a shard, a merge needs more room than is kept for it. | Reasoned |
-| R34 | While the only backup is away, merge nodes copy one another's files, which can fill their disks. | The copy was seen |
 | R35 | With etcd or the controllers down there is no failover. etcd stops if a node fills a disk that it shares. | Seen |
-| R36 | Damage to the only copy of a record that was never acknowledged can stop a shard until a salvage. | Simulator |
 | R38 | A node whose address works from the controller and not from clients keeps its slots. | Reasoned |
-| R39 | If an owner replaces both other members with no controller left, scans across shards fail until one is back. | Reasoned |
 | R40 | The only node of a role is never judged slow. | Reasoned |
 | R47 | Some failures were never explained: two seeds, one rolling upgrade, one rolling restart, and a cluster of 200 machines that did not settle. | Once each |
-| R48 | The runbook's etcd is open to its network, and whoever writes to it changes placements. | Reasoned |
-| R49 | TLS is off by default, and without it anyone on the path can read or take over a link. | Reasoned |
-| R50 | One secret gives every right, and changing it takes a stop of the whole cluster. | Reasoned |
-| R52 | Status needs no password, and is built on the leader's loop. | Seen; misuse is reasoned |
-| R61 | Stock clients have [more exceptions](../../docs/clients.md) to "works unchanged". | Seen |
 | R63 | The `Bottleneck` line took six forms in 200 s under steady load. | Seen |
 
 | Id | Tests or claims that are weaker than they should be |
@@ -113,14 +68,11 @@ that it was only worked out from the code. Other fixes may have changed some of 
 | R55 | The packaged units have never run under systemd. |
 | R58 | This code has met 13 machines, and a backup's largest catch-up was 20 GB. |
 | R64 | etcd 3.6 has never been run, nor an upgrade of more than about 100 MiB. |
-| R65 | The simulator's operator salvages to get some seeds through, so a seed that passes may have needed one. |
 | R68 | No test of `make test` on real processes asserts how long a recovery takes. |
 | R69 | No test of real processes cuts the power, so only the simulator tests the log's syncs. |
 | R71 | The bound of 6 s for naming a thin link is tested on a few seeds only. |
 | R73 | `test_slow_links.py` got other timing after it met R28. |
-| R74 | `tercet check` missed two planted faults, and across keys can miss what only an absent key shows. |
 | R75 | Random seeds missed five fences that were taken out. Only scripts hold those. |
-| R76 | The simulator's disk is kinder than a real one. Scripts can now fail more of its calls, but random seeds do not. |
 | R77 | The test of memory meets no fault, and that of overload allows twice the debt limit. |
 | R78 to R83 | Six tests were eased or dropped, mostly after failures: a leader's death among 4,000 nodes, the rolling upgrade, the rolling restart, creation under chaos, scans under writes, and the ceiling on connections. |
 | R84 | Five older tests were never shown to fail without their fixes. |
@@ -128,11 +80,10 @@ that it was only worked out from the code. Other fixes may have changed some of 
 | Id | Settled otherwise |
 |---|---|
 | R19, H23, R37, R56 | [Not reproduced](R19-R37-R56-the-speed-work-that-was-set-aside.md). |
-| R46, K13 | Not reproduced: a slow read that loses its tree, and scans that are refused during a resize. |
+| R46 | Not reproduced in 0.2.0: a slow read that loses its tree. |
 | R66 | The same loss as [D5](D5-a-replaced-disk-had-the-only-sound-copy.md). |
 | R70 | Fixed with R60: the read-back again demands reads from backups that are draining. |
-| K1, K2, K3, K6, K7, K8, K10, K14 | The same as W1, D8, D2, W4b, W2, W3a, D9 and C1 to C3, in that order. |
-| K5, K11 | What R17 and R24, and what R7 and D10, mean for two promises. |
+| K1 to K24 | [One table](../contradictions-in-the-manual.md) says how each was settled. |
 | R1, R51, R54, R59 | Missing features: snapshots, `CLIENT LIST`, encryption on disk, and changing the number of shards. |
 | R12 | As designed: a plain `SET` clears a version, and a deleted key's version ends after `keep_versions_for`. |
 
@@ -142,7 +93,16 @@ Many of these pages end with a narrower case that is left.
 
 | Id | Page |
 |---|---|
+| C3 | [A resting node-redis client gets errors when a node is stopped in order](C3-node-redis-in-an-orderly-stop.md) |
 | C4 | [`EXEC x` left the transaction open](C4-a-refused-exec.md) |
+| C5 | [Reads and writes passed each other behind a refusal](C5-reads-and-writes-passed-a-refusal.md) |
+| C6 | [Busy node-redis clients get errors from an orderly stop and from `remove`](C6-node-redis-drops-commands-to-a-leaving-node.md) |
+| C7 | [When the node itself ends a connection, redis-py applies an answered write again](C7-redis-py-repeats-a-pipeline-that-the-node-ended.md) |
+| C8 | [A busy slot that came back got its connection closed](C8-a-busy-slot-got-its-connection-closed.md) |
+| C9 | [After an outage, a client that filled its link was refused for good](C9-a-full-link-was-refused-for-good.md) |
+| C10 | [Stock clients never left an owner that was cut off and replaced](C10-clients-never-left-a-cut-off-owner.md) |
+| C11 | [After one outage, redis-py got `-CLUSTERDOWN` for good](C11-redis-py-was-refused-for-good-after-an-outage.md) |
+| C12 | [Two write nodes that were cut off sent a client to and fro for good](C12-two-cut-off-nodes-sent-a-client-to-and-fro.md) |
 | D1 | [No shard counted as `zone_exposed` while its log still lay in one zone](D1-no-shard-exposed-while-its-log-lay-in-one-zone.md) |
 | D2 | [Status was `Healthy` while a holder was down, so replacing disks in turn lost everything](D2-healthy-with-a-holder-down.md) |
 | D3 | [The scrub of deep files read the page cache, and not the disk](D3-the-scrub-read-the-page-cache.md) |
@@ -150,18 +110,35 @@ Many of these pages end with a narrower case that is left.
 | D5 | [Replacing a disk by the runbook could give up the only sound copy](D5-a-replaced-disk-had-the-only-sound-copy.md) |
 | D6 | [Failed syncs of incoming files were told to nobody](D6-disk-errors-were-told-to-nobody.md) |
 | D9 | [After a plain salvage over an old image, the last copy was deleted](D9-a-plain-salvage-left-no-mark.md) |
+| D11 | [When every node died at once, old images lost writes with no refusal](D11-no-node-left-to-say-that-the-owner-died.md) |
 | H1 | [Abandoned epoch proposals piled up until the cluster collapsed](H1-abandoned-proposals-piled-up.md) |
 | H3 | [One start on unmounted folders blocked shards for good](H3-a-start-on-unmounted-folders.md) |
+| H4 | [A planned move stopped its shard when the leader died](H4-a-planned-move-and-a-dead-leader.md) |
+| H5 | [A leader that was cut from some nodes kept its lease](H5-a-cut-off-leader-keeps-its-lease.md) |
 | H6 | [With a dead name server, no broken link came back](H6-a-dead-name-server.md) |
 | H7 | [An etcd that took 1.2 s stopped the control plane](H7-a-slow-etcd.md) |
 | H8 | [An unread stderr froze the process](H8-an-unread-stderr.md) |
+| H10 | [Spare log segments kept a full disk full](H10-spare-segments-keep-a-disk-full.md) |
 | H11 | [An old stall made a later move refuse writes](H11-an-old-stall-refused-later-writes.md) |
+| H12 | [Memory grows without bound behind a hung disk](H12-memory-grows-behind-a-hung-disk.md) |
 | H13 | [Replacing all of a shard's holders stopped its writes and its reads](H13-draining-holders-left-too-early.md) |
+| H14 | [A merge disk that debt had filled was never freed by deleting keys](H14-deleting-never-frees-a-full-merge-disk.md) |
 | H15 | [A merge node that could take no file kept its shards for ever](H15-a-merge-node-that-could-take-no-file.md) |
 | H16 | [A passing read error marked a sound file damaged for good](H16-a-passing-error-condemned-a-file.md) |
+| H17 | [A read at a backup whose disk hangs is never answered](H17-a-read-on-a-hung-disk-is-never-answered.md) |
 | H18 | [A salvage could not free a shard whose table was cut short on every holder](H18-a-salvage-could-not-free-a-short-table.md) |
 | H19 | [A sick backup blocked `remove` for good](H19-a-sick-backup-blocked-remove.md) |
+| H20 | [An idle shard with a long manifest logged it again for ever](H20-an-idle-shard-logs-its-manifest-for-ever.md) |
+| H21 | [An idle shard kept the space of deleted large values](H21-deleted-large-values-keep-their-space.md) |
+| H22 | [Large values passed `merge_bytes_per_second`](H22-large-values-pass-the-merge-cap.md) |
 | H24 | [A deep file that could not be opened was never repaired](H24-a-file-that-could-not-be-opened.md) |
+| H25, X1 | [A scan never got past many remembered deletions](H25-X1-scans-behind-remembered-deletions.md) |
+| H26 | [A node with no byte free could not start](H26-a-node-with-no-byte-free-cannot-start.md) |
+| H27 | [A write node that its own debt had filled could not hand over](H27-a-write-node-filled-by-its-own-debt.md) |
+| H28 | [With two members to a log, an old etcd and one lost machine can need an accepted loss](H28-an-old-etcd-and-a-lost-machine.md) |
+| H29 | [A follower that was no better kept the challenge from one that reached every node](H29-a-poor-challenger-kept-the-key.md) |
+| H30 | [One wrong `--advertise` changed the leader every 7 s](H30-a-wrong-address-changed-the-leader-for-ever.md) |
+| H31 | [With two members, a planned change and a dead controller stopped shards](H31-two-members-and-a-quick-witness.md) |
 | K4 | [`remove` drained a node into a disk that had no room](K4-a-drain-into-a-full-disk.md) |
 | K9, K15, K16, K17, K18, K19, K20, K21, K23, K24 | [Sentences that the program contradicted](K-sentences-that-said-too-much.md) |
 | K12 | [`single_copy` was 0 when it mattered most](K12-single-copy-fell-to-zero.md) |
@@ -178,6 +155,7 @@ Many of these pages end with a narrower case that is left.
 | O11 | [A node that was off through a salvage under 0.1.0 deleted the only copy after the upgrade](O11-a-salvage-of-the-first-release-left-no-mark.md) |
 | O12 | [Folders of 0.1.0 could not rebuild a blank control plane](O12-old-folders-could-not-rebuild-etcd.md) |
 | O13 | [A plain salvage that gave nothing up brought old values back](O13-two-members-waived-in-turn.md) |
+| O14 | [A change of controllers left the cluster with no failover](O14-nodes-never-learn-of-a-new-controller.md) |
 | O15 | [Beside a newer etcd, a salvage dropped a log that three running nodes had](O15-a-salvage-beside-a-newer-etcd-dropped-the-log.md) |
 | O16 | [After an old etcd, `remove` let go a node that had joined again](O16-an-old-removal-spoke-for-a-later-process.md) |
 | O17 | [A salvage took a slow holder for an empty one](O17-a-salvage-took-a-slow-holder-for-an-empty-one.md) |
@@ -186,32 +164,68 @@ Many of these pages end with a narrower case that is left.
 | O20 | [A renewal whose chain had expired replaced good certificates](O20-a-renewal-under-an-expired-authority.md) |
 | O21 | [Removed nodes rejoined when etcd was rebuilt, so erasing them lost writes](O21-removed-nodes-rejoined-a-rebuilt-etcd.md) |
 | O22 | [An old etcd halted a running node whose name had had another role](O22-an-old-etcd-halted-a-node-with-a-reused-name.md) |
+| O23 | [A trial restore of a cold copy leaves the original stuck](O23-a-trial-restore-harms-the-original.md) |
+| O24 | [Three slips in reading flags](O24-slips-in-reading-flags.md) |
 | O25 | [`TercetFileDamaged` missed damage that a start found after an hour away](O25-an-alert-missed-damage-found-at-a-start.md) |
 | O26 | [With many shards, a salvage dropped hand-offs that a holder had had for seconds](O26-saved-manifests-lagged-with-many-shards.md) |
 | O27 | [After two salvages in a row, a later one dropped a log that a running member had](O27-salvages-ran-ahead-of-the-clock.md) |
 | O28 | [Once etcd was lost, the history that a salvage gave up could fork or win](O28-a-forgotten-salvage-lost-to-the-old-history.md) |
+| O29 | [With holders on 0.2.0, no salvage frees a shard that lost a large value](O29-a-salvage-beside-holders-of-0.2.0.md) |
 | O30 | [After one salvage under a clock past 2109, a returning holder deleted the only copy](O30-a-salvage-under-a-clock-past-2109.md) |
+| O31 | [In two zones, the death of one merge node stopped hand-offs for good](O31-a-dead-merge-node-stopped-hand-offs-in-two-zones.md) |
+| O32 | [`remove` of a zone's merge node left files in one zone, and reported success](O32-remove-left-files-in-one-zone.md) |
+| O33 | [`remove` ignored which zone had the room](O33-remove-ignored-which-zone-had-the-room.md) |
+| O34 | [`zone_exposed` was 0 while all write nodes were in one zone](O34-zone-exposed-missed-a-role-in-one-zone.md) |
+| O35 | [Edits in etcd started shards empty](O35-edits-in-etcd-started-shards-empty.md) |
+| O36 | [A copy whose nodes ran 0.2.0 still reached the original](O36-a-copy-with-nodes-of-0.2.0.md) |
 | R4 | [One lost value brought hundreds of other keys' old values back](R4-one-lost-value-brought-old-values-back.md) |
 | R5 | [A changed byte in a log of 0.1.0 passed for a torn write](R5-a-changed-byte-in-an-old-log.md) |
+| R6 | [`tercet bench` destroyed real values that its sample missed](R6-the-bench-overwrote-real-values.md) |
 | R8 | [A new node on a rebooted host counted as a second machine beside that host's nodes that were down](R8-a-new-node-on-a-rebooted-host.md) |
 | R9 | [A copy of the deep files that was made with hard links changed afterwards](R9-deep-files-with-a-second-link.md) |
 | R9 | [A copy of the log made with hard links changed afterwards](R9-hard-links-to-log-segments.md) |
 | R10 | [A wrong answer that only the work that was set aside had fixed](R10-the-fix-that-was-set-aside.md) |
 | R11 | [An old etcd repeated a salvage, and dropped later writes](R11-an-old-etcd-repeated-a-salvage.md) |
 | R13 | [A version was shown past its deadline while the owner was slow](R13-a-version-shown-past-its-deadline.md) |
+| R14 | [Stock tools could not count a node's keys](R14-stock-tools-cannot-count-keys.md) |
 | R15 | [A removed node came back as `unknown-ID`](R15-a-removed-node-came-back-as-unknown.md) |
+| R16 | [The end of a partition gives `-OVERLOADED`](R16-a-partition-is-called-overload.md) |
+| R18 | [A full cluster could not delete its way out after a change of leader](R18-a-full-cluster-after-a-change-of-leader.md) |
 | R20 | [A node that had joined a forgotten opening kept its records for good](R20-a-member-of-a-forgotten-opening.md) |
+| R21 | [A flooded node with one neighbour had no witnesses](R21-a-flooded-node-with-one-neighbour.md) |
 | R22 | [A disk that failed one write in five was never named](R22-a-disk-that-failed-some-writes.md) |
+| R27 | [A backup's thin link cost sound write nodes their shards](R27-a-backups-thin-link-is-blamed-on-owners.md) |
+| R28 | [One large write over a thin link costs its owner its shards](R28-a-large-write-over-a-thin-link.md) |
+| R30 | [Cutting off the leaders' zone stopped shards for 6 to 7 s](R30-cutting-off-the-leaders-zone.md) |
+| R31 | [Pipelined scans each waited their own 6 s](R31-pipelined-scans-wait-in-turn.md) |
+| R33 | [A full disk had no room to merge a large table](R33-a-full-disk-had-no-room-for-a-table.md) |
+| R34 | [Merge nodes filled their disks by standing in for a backup](R34-standing-in-filled-merge-disks.md) |
+| R39 | [A roll call asked members that the owner had replaced](R39-a-roll-call-asked-the-old-members.md) |
+| R41 | [A healed partition passed for a slow link](R41-a-healed-partition-passes-for-a-slow-link.md) |
 | R42 | [A torn first chunk of 0.1.0 counted as damage](R42-a-torn-first-chunk-of-an-old-log.md) |
+| R43 | [A container's restart while etcd was lost stopped its host's other nodes](R43-a-container-restart-while-etcd-is-lost.md) |
 | R44 | [A hung disk hung a controller that had a new folder](R44-a-controller-synced-on-its-loop.md) |
+| R45 | [A node without direct I/O joined, and then stopped](R45-a-node-without-direct-io-joins.md) |
+| R53 | [Clients that stall on their slot map hold up the others](R53-stalled-clients-hold-up-slot-maps.md) |
+| R57 | [Cold reads take a holder far past the formula for memory](R57-cold-reads-pass-the-memory-formula.md) |
 | R60 | [A refused removal was carried out after etcd went back](R60-a-refused-removal-was-carried-out.md) |
 | R62 | [An orderly stop that could not hand over cut its writes off](R62-a-stop-cut-its-writes-off.md) |
+| R65 | [The simulator's operator salvaged on status's word alone](R65-the-simulated-operator-believed-status.md) |
+| R76 | [The simulator's disk was kinder than a real one](R76-the-simulated-disk-was-too-kind.md) |
 | R85 | [Tests skipped themselves, and the run still passed](R85-tests-skipped-themselves.md) |
 | R86 | [A node that was removed in a cluster's first minute came back by name](R86-a-removed-founder-came-back.md) |
 | S1 | [A stranger who kept asking to renegotiate TLS froze the node](S1-tls-records-with-no-data.md) |
 | S2 | [A burst of TLS handshakes got a healthy node found down](S2-a-burst-of-handshakes.md) |
 | S3 | [A stranger could book all the turns for big commands](S3-strangers-booked-the-big-turns.md) |
+| S4 | [One big scan got a healthy node failed over](S4-one-big-scan-gets-a-node-failed-over.md) |
+| S5 | [One scan over large deep values took gigabytes on every holder](S5-a-scan-over-large-deep-values.md) |
+| S6 | [Conditional writes over large deep values take gigabytes on every holder](S6-conditional-writes-over-large-deep-values.md) |
+| S7 | [Pages that waited for a slow reader were charged to no budget](S7-pages-for-a-slow-reader-have-no-budget.md) |
+| S8 | [A slow reader that has half-closed loses the end of its reply](S8-a-half-closed-slow-reader-is-cut-off.md) |
+| S9 | [Pipelined reads of large values get a false `-CLUSTERDOWN`](S9-large-reads-get-a-false-clusterdown.md) |
+| S10 | [A legal page of millions of deep keys was asked for again and again](S10-a-page-that-outgrows-a-peer-frame.md) |
 | T1 | [A walk that missed keys cut the probe short](T1-a-missed-walk-cut-the-probe-short.md) |
+| U1 | [A backup that restarted under load was called sick, and its files moved](U1-a-restarted-backup-is-called-sick.md) |
 | W1 | [A pause lifted the fence, and an older pipelined write won](W1-a-pause-lifted-the-fence.md) |
 | W2 | [`READONLY LOCAL` went backward after `SCAN`](W2-a-local-read-went-backward-after-scan.md) |
 | W3b | [A walk over the backups missed a restarting one's keys](W3b-a-walk-missed-a-restarting-backup.md) |
@@ -219,6 +233,7 @@ Many of these pages end with a narrower case that is left.
 | W3d | [A walk missed keys when etcd was rebuilt](W3d-a-walk-across-a-rebuilt-etcd.md) |
 | W3e | [A walk missed keys when a removed node's address was used again](W3e-a-walk-across-a-reused-address.md) |
 | W3f | [`scanIterator` of node-redis missed keys after a kill](W3f-scan-iterator-after-a-kill.md) |
+| W3h | [A walk over a half-created cluster missed keys](W3h-a-walk-over-a-half-created-cluster.md) |
 | W4a | [A minority of wrong clocks brought deleted keys back](W4a-a-minority-of-clocks-decided.md) |
 | W4b | [A short jump of most clocks brought deleted keys back](W4b-a-jump-of-most-clocks.md) |
 | W5 | [A version was forgotten early, by the time that its deletion took](W5-a-slow-commit-shortened-the-time.md) |
@@ -227,6 +242,10 @@ Many of these pages end with a narrower case that is left.
 | W8 | [`READONLY LOCAL` was stale after a pause that stopped the boot clock](W8-a-pause-that-stopped-the-boot-clock.md) |
 | W9b | [One shard's `-CLUSTERDOWN` made redis-py repeat a whole pipeline](W9b-one-shard-made-redis-py-repeat-a-pipeline.md) |
 | W10 | [A transaction was refused or not by where its data lay](W10-a-transaction-refused-by-where-its-data-lay.md) |
+| W12 | [A fenced connection was closed inside a pipeline, and redis-py counted twice](W12-a-fence-was-closed-inside-a-pipeline.md) |
+| W13 | [`-MOVED` behind `-CLUSTERDOWN` let an older write win](W13-a-redirect-passed-an-outage.md) |
+| W14 | [A command whose `-ASK` had become void returned behind a later one](W14-a-void-ask-returned-behind-a-later-one.md) |
+| W16 | [A cut-off node's detour let a pipeline's older write win](W16-a-detour-let-an-older-write-win.md) |
 | X2 | [A damaged list of segments hid a lost segment](X2-a-damaged-list-of-segments.md) |
 | X3 | [After a plain salvage, a returning owner served dropped values over newer ones](X3-a-returning-owner-served-its-old-top.md) |
 | X4 | [Keys deleted under two late clocks of seven forgot their versions](X4-deadlines-set-by-late-clocks.md) |
@@ -238,6 +257,12 @@ Many of these pages end with a narrower case that is left.
 | X10 | [A disk whose reads hung, while its syncs worked, kept every duty](X10-a-disk-whose-reads-hung.md) |
 | X11 | [Writes were acknowledged on a log file that had been removed](X11-syncs-of-a-removed-segment.md) |
 | X12 | [A write node that could not flush, or a backup that could take no file, kept its duties](X12-a-node-whose-folder-was-removed.md) |
+| X13 | [`remove` of a stopped node let the only sound copy go](X13-remove-of-a-stopped-node-did-not-wait-for-verifying.md) |
+| X14 | [`verify --without` passed while the spared node had the only copy](X14-verify-passed-a-blank-backup.md) |
+| X15 | [A lost log segment was fetched again at one record a second, under `Healthy`](X15-a-lost-segment-came-back-a-record-a-second.md) |
+| X16 | [A stall that ended in a failover made the shard's return refuse writes](X16-a-stall-that-ended-in-a-failover.md) |
+| X17 | [Holders that were replaced while briefly down were not brought back, and their shard could not be read](X17-whole-former-holders-were-not-brought-back.md) |
+| X18 | [Backups answered `MOVED slot :0`](X18-a-redirection-to-no-address.md) |
 | Y1 | [A file whose sync had failed was synced again after a restart, and counted as a copy](Y1-a-failed-sync-was-retried-after-a-restart.md) |
 | Y2 | [A node that restarted often never scrubbed its lowest shards](Y2-restarts-put-the-scrub-off.md) |
 | Y3 | [A backup with no files counted as a copy](Y3-an-empty-backup-counted-as-a-copy.md) |
