@@ -20,6 +20,9 @@ eight shards. Each further part is for a way in which the same disk could still 
 | A holder whose files wait for room reports a full disk | An empty disk that can't take its one offer is judged by its free space, and status names no disk |
 | A holder with no room for the next tree gives up the last | The files that merges have replaced stay until the new ones are there, which need their room |
 
+The first version reckoned that each tombstone frees one entry. But an offer that is made again keeps the tombstones of keys that it has dropped, so the share came out near 1, the hand-off left no room, and its merge never fitted. The test
+had passed on its one seed, and failed on 17 of 24 others. Tombstones now count only against the entries that are already deep, and all 24 pass.
+
 **Test.** `BacklogOfDebt.*` has one shard, values in tables, and a small backup, which all fail without the fix, and many shards, which in the simulator passes without it. Also `SpareBackup.OneThatHasNoRoomForTheNextTreeGivesUpTheLast` and
 `MergePolicy.AReclaimFitsTheRoomThatIsLeft`.
 

@@ -29,16 +29,18 @@ uint64_t RoomForFiles(const DiskSpace& space, const Settings& settings, const Ho
   return Less(usable, std::max(std::min(usable / 5, to_drain), at_least));
 }
 
+// The offer's own entries outlive its deletions, which may also be for keys that never left the owner.
 MergeNeed NeedOf(const Manifest& manifest, const RunInfo& offer) {
-  uint64_t entries = offer.entries - offer.tombstones;
+  uint64_t entries = 0;
   uint64_t tombstones = offer.tombstones;
   for (const RunInfo& run : manifest.runs) {
     entries += run.entries - run.tombstones;
     tombstones += run.tombstones;
   }
   MergeNeed need{TableBytesOf(manifest) + offer.table.bytes};
-  if (offer.tombstones > 0) {
-    need.deleted = std::min(1.0, static_cast<double>(tombstones) / static_cast<double>(std::max<uint64_t>(entries, 1)));
+  if (offer.tombstones > 0 && entries > 0) {
+    const uint64_t all = entries + offer.entries - offer.tombstones;
+    need.deleted = static_cast<double>(std::min(tombstones, entries)) / static_cast<double>(all);
   }
   return need;
 }

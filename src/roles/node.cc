@@ -178,14 +178,21 @@ class RunningNode final : public Node, ControlLink::Host {
   // See Identity::finished. A disk that is too slow for this costs only that.
   void Finish(Task done) {
     on_finished_ = std::move(done);
-    const auto exit = [this] {
-      if (on_finished_) runtime_.Post(std::exchange(on_finished_, nullptr));
-    };
-    runtime_.After(kLongestFinish, life_.Bind(exit));
-    role_->logs().store().wal().Close([this, exit] {
+    runtime_.After(kLongestFinish, life_.Bind([this] { Exit(); }));
+    role_->logs().store().wal().Close([this] {
       identity_.finished.push_back(peers_.self().incarnation);
-      StoreIdentity([exit](const Result<>&) { exit(); });
+      StoreIdentity([this](const Result<>&) { ExitOnceIdle(); });
     });
+  }
+
+  // A command may have come while the log was being closed.
+  void ExitOnceIdle() {
+    if (!clients_ || clients_->idle()) return Exit();
+    runtime_.After(kLeaveTick, life_.Bind([this] { ExitOnceIdle(); }));
+  }
+
+  void Exit() {
+    if (on_finished_) runtime_.Post(std::exchange(on_finished_, nullptr));
   }
 
   Result<> RecoverLog() {
