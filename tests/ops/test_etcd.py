@@ -42,7 +42,7 @@ def test_certificates_for_an_etcd_without_tls_are_refused(cluster, tmp_path):
     etcd, listen = (f"{cluster.host}:{cluster.port + offset}" for offset in (91, 92))
     done = tercet("control", "--etcd", f"http://{etcd}", "--etcd-ca-file", cluster.ca_file, "--listen", listen,
                   "--data", tmp_path, check=False, timeout=10)
-    assert done.returncode == 1 and "https://" in done.stderr
+    assert done.returncode == 2 and "https://" in done.stderr
 
 
 @pytest.mark.parametrize("given", [["ca"], ["cert", "key"]], ids="+".join)
