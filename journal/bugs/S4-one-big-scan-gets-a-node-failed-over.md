@@ -31,7 +31,7 @@ as before. Speed was not measured. Pins live twice as long if their coordinator 
 whole, as the new code allows.
 
 **What is left.** Large scans share the loop evenly, so many at once can all run out of time: one scan of 2.5 million keys took 3.4 s on a busy machine, and thirty together all got
-`-OVERLOADED` after 6 s. No node was found down, and the owner peaked at 220 MiB. A holder keeps a replaced tree for at most 2 s, so a hand-off during a longer scan makes it start again.
+`-OVERLOADED` after 6 s. No node was found down, and the owner peaked at 220 MiB. The steps caused two new bugs, [S13](S13-a-hand-off-took-a-long-scans-snapshot.md) and [S14](S14-a-small-page-refused-during-an-upgrade.md).
 
 **Tried and dropped.**
 

@@ -7,6 +7,7 @@
 #include "deep/abridge.h"
 #include "deep/files.h"
 #include "deep/install_check.h"
+#include "store/steps.h"
 
 namespace tercet::deep {
 namespace {
@@ -170,7 +171,7 @@ void Mirror::Verify() {
 void Mirror::Tick() {
   if (!kept()) return;
   const Instant now = parts_.runtime.Now();
-  if (trees_.Expire(now)) Refresh();
+  if (trees_.Expire(now, kTimeoutsPerScan * parts_.settings.request_timeout)) Refresh();
   if (!lingering_.empty() && now >= linger_until_) {
     lingering_.clear();
     Refresh();

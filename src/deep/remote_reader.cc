@@ -24,6 +24,8 @@ constexpr uint64_t kBatchKeyBytes = 256 * kKiB;
 constexpr size_t kBatchWork = DeepQueries::kMaxQueries;
 constexpr size_t kRangeWork = 8;
 
+Error MovedPast() { return {Code::kStale, "the deep levels have moved past this read"}; }
+
 }  // namespace
 
 Duration TimeToRead(const Query& query) {
@@ -62,7 +64,7 @@ void RemoteReader::Dispatch(std::shared_ptr<Pending> read) {
     return;
   }
   if (route.empty_at && *route.empty_at > query.newest) {
-    Finish(*read, Fail(Code::kStale, "the deep levels have moved past this read"));
+    Finish(*read, Fail(MovedPast()));
     return;
   }
   const Instant now = runtime_.Now();
@@ -74,6 +76,8 @@ void RemoteReader::Dispatch(std::shared_ptr<Pending> read) {
   }
   const uint32_t number = ++read->attempt;
   const std::optional<NodeId> node = Choose(*read, route, now);
+  if (!node && !read->moved_on.empty() && read->overdue.empty() && !read->met_overload)
+    return Finish(*read, Fail(MovedPast()));
   if (!node) {
     WaitForNextRound(std::move(read));
     return;
@@ -120,6 +124,7 @@ std::optional<NodeId> RemoteReader::Choose(const Pending& read, const ReadRoute&
   const auto consider = [&](NodeId node, int penalty) {
     if (best && best_penalty <= penalty) return;
     if (node == peers_.self().node || Contains(read.overdue, node) || Contains(read.refused, node)) return;
+    if (Contains(read.moved_on, node)) return;
     if (const auto slow = slow_until_.find(node); slow != slow_until_.end() && slow->second > now) {
       if (queued) return;
       penalty += kSlow;
@@ -216,6 +221,15 @@ void RemoteReader::Hedge(NodeId node, const std::vector<Attempt>& attempts) {
   }
 }
 
+// Only the holders that a scan has asked keep its tree.
+bool RemoteReader::AnotherMayKeepTree(const Pending& read, NodeId asked) {
+  const auto may = [&](NodeId node) {
+    return node != asked && node != peers_.self().node && !Contains(read.moved_on, node) && !peers_.Suspected(node);
+  };
+  const ReadRoute& route = routes_[read.query.shard];
+  return read.query.query.step && (std::ranges::any_of(route.whole, may) || std::ranges::any_of(route.others, may));
+}
+
 void RemoteReader::OnAnswer(NodeId node, const Attempt& attempt, DeepAnswer answer) {
   Pending& read = *attempt.read;
   if (!read.done) return;
@@ -225,6 +239,8 @@ void RemoteReader::OnAnswer(NodeId node, const Attempt& attempt, DeepAnswer answ
     read.overdue_since = runtime_.Now();
   } else if (answer.ask_alone) {
     read.alone = true;
+  } else if (answer.error && answer.error->code == Code::kStale && AnotherMayKeepTree(read, node)) {
+    read.moved_on.push_back(node);
   } else if (answer.error && (answer.error->code == Code::kStale || answer.error->code == Code::kInvalid)) {
     Finish(read, Fail(std::move(*answer.error)));
   } else if (answer.error || (!read.query.query.range && answer.answer.rows.size() != read.query.query.keys.size())) {

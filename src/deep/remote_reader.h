@@ -40,9 +40,10 @@ class RemoteReader {
     uint32_t attempt = 0;  // Only the latest attempt starts another.
     bool alone = false;
     bool met_overload = false;
-    std::vector<NodeId> overdue;  // Asked, and silent so far.
-    Instant overdue_since;        // For the last of them.
-    std::vector<NodeId> refused;  // In this round.
+    std::vector<NodeId> overdue;   // Asked, and silent so far.
+    Instant overdue_since;         // For the last of them.
+    std::vector<NodeId> refused;   // In this round.
+    std::vector<NodeId> moved_on;  // They have only later trees.
   };
   struct Attempt {
     std::shared_ptr<Pending> read;
@@ -65,6 +66,7 @@ class RemoteReader {
   void OnReply(NodeId node, const std::vector<Attempt>& asked, Result<std::vector<DeepAnswer>> answers);
   void HedgeAfter(Duration wait, NodeId node, Instant sent_at, std::shared_ptr<std::vector<Attempt>> attempts);
   void Hedge(NodeId node, const std::vector<Attempt>& attempts);
+  bool AnotherMayKeepTree(const Pending& read, NodeId asked);
   void OnAnswer(NodeId node, const Attempt& attempt, DeepAnswer answer);
   void Finish(Pending& read, Result<Answer> result);
 

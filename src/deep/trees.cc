@@ -5,7 +5,7 @@
 namespace tercet::deep {
 namespace {
 
-constexpr Duration kKeepReplacedFor = 2s;  // Longer than a request may wait.
+constexpr Duration kKeepReplacedFor = 2s;  // Longer than a read of keys may wait.
 // A tree that keeps a merge's inputs on the disk goes sooner, unless it is being read.
 constexpr Duration kKeepUnreadFor = 200ms;
 constexpr size_t kMaxReplaced = 32;
@@ -40,7 +40,8 @@ void Trees::Adopt(const Manifest& manifest, Instant now) {
     tree->runs.push_back(std::move(*run));
   }
   // Trees with the same `covered` give the same answers, so the inputs of a merge can go at once.
-  if (sound_ && newest_->mark.covered != manifest.covered) replaced_.push_front({newest_, now, now});
+  if (sound_ && newest_->mark.covered != manifest.covered)
+    replaced_.push_front({newest_, now, now, std::exchange(scanned_, false)});
   if (replaced_.size() > kMaxReplaced) replaced_.pop_back();
   newest_ = std::move(tree);
   sound_ = true;
@@ -58,12 +59,14 @@ std::shared_ptr<const Run> Trees::Held(const RunInfo& info) const {
   return found == newest_->runs.end() ? nullptr : *found;
 }
 
-bool Trees::Expire(Instant now) {
+bool Trees::Expire(Instant now, Duration longest_scan) {
   for (Replaced& old : replaced_) {
     if (std::exchange(old.read, false)) old.read_at = now;
   }
   const auto in_newest = [this](const auto& run) { return Contains(newest_->runs, run); };
   return std::erase_if(replaced_, [&](const Replaced& old) {
+           // A scan that needs it began before it was replaced, and may leave it unread while other pieces go first.
+           if (old.scanned && now - old.since < longest_scan) return false;
            return now - old.since >= kKeepReplacedFor ||
                   (now - old.read_at >= kKeepUnreadFor && !std::ranges::all_of(old.tree->runs, in_newest));
          }) > 0;
@@ -71,7 +74,7 @@ bool Trees::Expire(Instant now) {
 
 void Trees::Clear() {
   newest_ = nullptr;
-  sound_ = false;
+  sound_ = scanned_ = false;
   replaced_.clear();
 }
 
@@ -82,10 +85,15 @@ Result<std::shared_ptr<const Tree>> Trees::Find(const DeepQuery& query) const {
   };
   if (!newest_ || !descends(*newest_))
     return Fail(Code::kUnavailable, "this node does not have all of the shard's files");
-  if (sound_ && fits(*newest_)) return newest_;
+  const bool scans = query.query.step.has_value();
+  if (sound_ && fits(*newest_)) {
+    scanned_ |= scans;
+    return newest_;
+  }
   for (const Replaced& old : replaced_) {
     if (!fits(*old.tree)) continue;
     old.read = true;
+    old.scanned |= scans;
     return old.tree;
   }
   if (newest_->mark.covered > query.newest) return Fail(Code::kStale, "the deep levels have moved past this read");

@@ -31,8 +31,8 @@ class Trees {
   void Adopt(const Manifest& manifest, Instant now);
   // Stops reading from trees in which a file has been marked damaged. Nothing else looks, since that costs each file.
   void DropDamaged();
-  // Returns whether any replaced tree went.
-  bool Expire(Instant now);
+  // Returns whether any replaced tree went. One that a scan has read stays for as long as a scan may take.
+  bool Expire(Instant now, Duration longest_scan);
   void Clear();
 
   const Tree* newest() const { return newest_.get(); }
@@ -49,6 +49,7 @@ class Trees {
     std::shared_ptr<const Tree> tree;
     Instant since;
     Instant read_at;
+    mutable bool scanned = false;
     mutable bool read = false;  // Since the last Expire.
   };
 
@@ -56,6 +57,7 @@ class Trees {
   ShardId shard_;
   std::shared_ptr<const Tree> newest_;
   bool sound_ = false;
+  mutable bool scanned_ = false;   // The newest tree, or one before it with the same `covered`.
   uint64_t damages_seen_ = 0;      // The store's, when the trees were last looked at.
   std::deque<Replaced> replaced_;  // Newest first, and one for each `covered`.
 };

@@ -37,6 +37,8 @@ Duration Doubled(Duration duration, uint32_t times) { return duration * (1 << st
 
 Duration RoundOf(size_t owners) { return kRoundPerOwner * static_cast<int64_t>(owners); }
 
+bool IsTooLong(const Error& error) { return error.message == ScanTooLong().message; }
+
 Party& PartyOf(std::vector<Party>& parties, NodeId node) {
   const auto at = std::ranges::lower_bound(parties, node, {}, &Party::node);
   return at != parties.end() && at->node == node ? *at : *parties.insert(at, {node});
@@ -66,9 +68,13 @@ Gathering::Gathering(Coordination& shared, Query query, AnswerCallback done)
   const Duration deadline = kTimeoutsPerScan * shared_.settings.request_timeout;
   shared_.runtime.After(deadline, life_.Bind([this, deadline] {
     shared_.runtime.Count("scan.gave_up");
-    if (last_error_.message == ScanTooLong().message) return Finish(Fail(last_error_));
+    if (IsTooLong(last_error_)) {
+      if (setback_) last_error_.message = "the scan ran out of time after it had to start again: " + *setback_;
+      return Finish(Fail(last_error_));
+    }
+    const bool served = last_error_.code == Code::kOverloaded || last_error_.code == Code::kStale;
     Finish(Fail(
-        last_error_.code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
+        served ? Code::kOverloaded : Code::kUnavailable,
         fmt::format("the scan got no snapshot of all shards in {:g} s: {}", Seconds(deadline), last_error_.message)));
   }));
 }
@@ -213,6 +219,7 @@ void Gathering::AskSurvey() {
       sources_, Lane::kBulk,
       [this](const Party& source) {
         Survey survey = reach_->Request(source.shards);
+        survey.may_stop = !must_narrow_;
         survey.id = shared_.runtime.Random() | 1;
         return survey;
       },
@@ -225,7 +232,7 @@ void Gathering::AskSurvey() {
 
 void Gathering::OnSurveyed() {
   reach_->EndRound();
-  survey_stopped_ |= reach_->key_count() > kMostSurveyedKeys && !reach_->open_shards().empty();
+  survey_stopped_ |= !must_narrow_ && reach_->key_count() > kMostSurveyedKeys && !reach_->open_shards().empty();
   // Narrowing only spares writes. The whole range is cut instead, and the fetch passes what is in the way.
   if (survey_stopped_) {
     shared_.runtime.Count("scan.survey_stopped");
@@ -388,11 +395,14 @@ void Gathering::Retry(Error why) {
   // Release 0.2.0 reads each piece whole, and one can be too large when the page is not, unless a survey has narrowed
   // it.
   if (why.code == Code::kInvalid) {
-    if (must_survey_ || sizing_ == Sizing::kSurveyed) return Finish(Fail(std::move(why)));
+    if (must_narrow_ || sizing_ == Sizing::kSurveyed) return Finish(Fail(std::move(why)));
+    must_narrow_ = true;
+    survey_stopped_ = false;
     SurveyNextTime();
   }
   EndAttempt();
   if (why.code == Code::kUnavailable || why.code == Code::kTimeout) shared_.obstacle = why.message;
+  if (IsTooLong(last_error_) && !written_ && why.code != Code::kInvalid) setback_ = why.message;
   last_error_ = std::move(why);
   if (std::exchange(written_, false)) {
     shared_.runtime.Count("scan.conflict");

@@ -95,6 +95,7 @@ class Gathering {
   bool started_ = false;
   bool on_backups_;
   Error last_error_{Code::kOverloaded, "it waited behind other scans"};
+  std::optional<std::string> setback_;  // What last undid an attempt that had fetched some of its steps.
   uint32_t failures_ = 0;
   uint32_t conflicts_ = 0;
 
@@ -103,6 +104,7 @@ class Gathering {
   std::optional<std::vector<std::string>> first_tags_;
   bool must_survey_ = false;
   bool survey_stopped_ = false;
+  bool must_narrow_ = false;  // A piece was too large, so no survey may give up.
   uint64_t spare_rows_ = 0;
   std::optional<Reach> reach_;
   Sizing sizing_ = Sizing::kNone;

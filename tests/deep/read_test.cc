@@ -1,5 +1,6 @@
 #include "deep/rig.h"
 #include "store/room.h"
+#include "store/steps.h"
 
 namespace tercet::deep {
 namespace {
@@ -44,6 +45,29 @@ TEST_F(Reads, AReplacedTreeAnswersForAMomentAndThenTheReadIsStale) {
   EXPECT_FALSE(Get(10, 25)->rows[0].live);
   rig_.world.RunFor(3s);
   EXPECT_EQ(Get(10, 15).error().code, Code::kStale);
+}
+
+TEST_F(Reads, ATreeThatAScanHasReadStaysForAsLongAsAScanMayTake) {
+  const Query step{.range = KeyRange{}, .step = StepSize{kKiB, true}};
+  ASSERT_TRUE(rig_.Await(reader_, step, 10, 15));
+  ASSERT_TRUE(rig_.HandOff(Rig::Deletions(0, 1)));
+  rig_.world.RunFor(kTimeoutsPerScan * rig_.settings.request_timeout - 500ms);
+  const auto later = rig_.Await(reader_, step, 10, 15);
+  ASSERT_TRUE(later);
+  EXPECT_EQ(later->rows.at(0).key, Rig::Key(0));
+  rig_.world.RunFor(1s);
+  EXPECT_EQ(rig_.Await(reader_, step, 10, 15).error().code, Code::kStale);
+}
+
+TEST_F(Reads, AScanWaitsForTheHolderThatKeptItsTree) {
+  const Query step{.range = KeyRange{}, .step = StepSize{kKiB, true}};
+  ASSERT_TRUE(rig_.Await(reader_, step, 10, 15));
+  ASSERT_TRUE(rig_.HandOff(Rig::Deletions(0, 1)));
+  rig_.world.RunFor(3s);
+  rig_.host("m1").Pause(true);
+  rig_.world.After(100ms, [this] { rig_.host("m1").Pause(false); });
+  EXPECT_TRUE(rig_.Await(reader_, step, 10, 15));
+  EXPECT_GE(rig_.world.counter("deep.reads_hedged"), 1U);
 }
 
 TEST_F(Reads, AHolderTriesFewLongRangesInOneTurnOfItsLoop) {

@@ -87,6 +87,7 @@ class FakeOwner : public ScanHost {
   bool takes_steps = true;  // Otherwise its snapshots give all their rows at once.
   Duration step_time{};
   uint64_t read_bytes = 0;
+  std::optional<Error> next_step_fails;
 
  private:
   static constexpr Duration kCommitTime = 300us;
@@ -120,6 +121,7 @@ class FakeOwner : public ScanHost {
 
     void Step(StepSize size, AnswerCallback done) override {
       if (!owner_.takes_steps) return Read(std::move(done));
+      if (auto error = std::exchange(owner_.next_step_fails, std::nullopt)) return done(Fail(*error));
       query_.step = size;
       Answer answer = rows_.Ask(query_).value();
       owner_.read_bytes += ReplyBytes(answer);

@@ -86,6 +86,31 @@ TEST(ScanSteps, OwnersStopReadingWhenTheScanHasRunOutOfTime) {
   EXPECT_FALSE(cluster.AnyPins());
 }
 
+TEST(ScanSteps, AScanThatLostItsSnapshotAndRanOutOfTimeSaysSo) {
+  Cluster cluster(1, 4);
+  Fill(cluster, 4, 1000, 500);
+  cluster.List();
+  cluster.world.ForceChaos("scan.tiny_step", true);
+  for (FakeOwner& owner : cluster.owners) owner.step_time = 10ms;
+  cluster.world.After(2s, [&cluster] { cluster.OwnerOf("{00000}").next_step_fails = {Code::kStale, "moved past"}; });
+  const Result<Answer> answer = cluster.Scan(kEverything);
+  ASSERT_FALSE(answer);
+  EXPECT_EQ(answer.error().code, Code::kOverloaded);
+  EXPECT_THAT(answer.error().message, testing::HasSubstr("moved past"));
+}
+
+TEST(ScanSteps, ALongPageIsServedBeforeTooLargeAPieceOfAnOwnerThatTakesNone) {
+  Cluster cluster(1, 8);
+  const Model model = Fill(cluster, 1, 50000, 1);
+  for (int i = 0; i < 5; ++i) cluster.DataOf("{z}")[fmt::format("{{z}}{}", i)] = std::string(14 * kMiB, 'x');
+  for (FakeOwner& owner : cluster.owners) owner.takes_steps = false;
+  cluster.List();
+  const Query page{.range = KeyRange{}, .limit = 45000};
+  const Result<Answer> answer = cluster.Scan(page);
+  ASSERT_TRUE(answer) << answer.error().message;
+  EXPECT_TRUE(Describe(*answer) == Describe(Ask(model, page)));
+}
+
 TEST(ScanSteps, ScansThatRunOutOfTimeOnSlowReadsAreNotCalledAnOutage) {
   Cluster cluster(1, 4);
   Fill(cluster, 4, 10, 1);

@@ -135,14 +135,19 @@ void FedTop::Pin(LogIndex position, Query query, Instant deadline, SnapshotCallb
 }
 
 void FedTop::Read(LogIndex position, Query query, Instant deadline, AnswerCallback done) {
-  Pin(position, std::move(query), deadline, [done = std::move(done)](Result<std::unique_ptr<Snapshot>> pinned) mutable {
-    if (!pinned) return done(Fail(pinned.error()));
-    (*pinned)->Read([done = std::move(done)](Result<Answer> answer) mutable {
-      if (answer || answer.error().code == Code::kInvalid) return done(std::move(answer));
-      done(Fail(answer.error().code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
-                "the slot's data can't be read now: " + answer.error().message));
-    });
-  });
+  const bool scans = query.range.has_value();
+  Pin(position, std::move(query), deadline,
+      [&runtime = runtime_, scans, deadline, done = std::move(done)](Result<std::unique_ptr<Snapshot>> pinned) mutable {
+        if (!pinned) return done(Fail(pinned.error()));
+        (*pinned)->Read([&runtime, scans, deadline, done = std::move(done)](Result<Answer> answer) mutable {
+          if (answer || answer.error().code == Code::kInvalid) return done(std::move(answer));
+          // While there is time, a read that is unavailable is tried again.
+          if (scans && answer.error().code == Code::kStale && runtime.Now() >= deadline)
+            return done(Fail(Code::kOverloaded, "the scan outlasted its snapshot: try again, or set a smaller LIMIT"));
+          done(Fail(answer.error().code == Code::kOverloaded ? Code::kOverloaded : Code::kUnavailable,
+                    "the slot's data can't be read now: " + answer.error().message));
+        });
+      });
 }
 
 void FedTop::Tick() {
