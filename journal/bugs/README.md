@@ -15,6 +15,7 @@ Each page says what was tried, or that nothing was.
 | K13 | [With thousands of shards, scans are refused after an orderly restart](K13-scans-are-refused-while-many-shards-move.md) |
 | R2, R7 | [Copies can share a host or a rack that nobody has named](R2-R7-hosts-and-racks-that-nobody-names.md) |
 | R17, R24, R26, R36 | [Two faults together stop a shard that has lost nothing](R17-R24-R26-R36-two-faults-that-need-an-operator.md) |
+| S11 | [Large reads of one shard use up their node's memory for reads](S11-one-shard-uses-up-the-memory-for-reads.md) |
 | U2 | [A failover takes a write node's debt past its limit](U2-a-failover-passes-the-debt-limit.md) |
 | U3 | [With thousands of shards, a merge node passes the formula for memory](U3-many-shards-pass-the-memory-formula.md) |
 | W9a | [A pipeline of redis-py sends a write again with retries off](W9a-a-pipeline-repeated-with-retries-off.md) |
@@ -103,6 +104,7 @@ Many of these pages end with a narrower case that is left.
 | C10 | [Stock clients never left an owner that was cut off and replaced](C10-clients-never-left-a-cut-off-owner.md) |
 | C11 | [After one outage, redis-py got `-CLUSTERDOWN` for good](C11-redis-py-was-refused-for-good-after-an-outage.md) |
 | C12 | [Two write nodes that were cut off sent a client to and fro for good](C12-two-cut-off-nodes-sent-a-client-to-and-fro.md) |
+| C14 | [A node that stopped in order cut off a command that came as it closed its log](C14-a-node-exited-under-a-late-command.md) |
 | D1 | [No shard counted as `zone_exposed` while its log still lay in one zone](D1-no-shard-exposed-while-its-log-lay-in-one-zone.md) |
 | D2 | [Status was `Healthy` while a holder was down, so replacing disks in turn lost everything](D2-healthy-with-a-holder-down.md) |
 | D3 | [The scrub of deep files read the page cache, and not the disk](D3-the-scrub-read-the-page-cache.md) |
@@ -224,6 +226,8 @@ Many of these pages end with a narrower case that is left.
 | S8 | [A slow reader that has half-closed loses the end of its reply](S8-a-half-closed-slow-reader-is-cut-off.md) |
 | S9 | [Pipelined reads of large values get a false `-CLUSTERDOWN`](S9-large-reads-get-a-false-clusterdown.md) |
 | S10 | [A legal page of millions of deep keys was asked for again and again](S10-a-page-that-outgrows-a-peer-frame.md) |
+| S13 | [A hand-off took a long scan's snapshot away](S13-a-hand-off-took-a-long-scans-snapshot.md) |
+| S14 | [During an upgrade, a small page was refused as larger than 64 MiB](S14-a-small-page-refused-during-an-upgrade.md) |
 | T1 | [A walk that missed keys cut the probe short](T1-a-missed-walk-cut-the-probe-short.md) |
 | U1 | [A backup that restarted under load was called sick, and its files moved](U1-a-restarted-backup-is-called-sick.md) |
 | W1 | [A pause lifted the fence, and an older pipelined write won](W1-a-pause-lifted-the-fence.md) |
