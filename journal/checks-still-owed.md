@@ -5,11 +5,9 @@ Each group of fixes should be attacked on a real cluster by a model that did not
 | Fixes | Attacked |
 |---|---|
 | Full disks (H9, H10, H14, H20, H21, H26, H27, R18, R33, R34, R45) | No |
-| Sick nodes (U1, R21, R27, R29, R41, H22) | No |
-| Holders and zones (O31 to O34, X17) | No |
-| What testers' finds led to last (C11 to C13, W16, S11 and later, D11, H29 to H31, O36, W3h, R43) | No |
+| What testers' finds led to last (C11 to C14, W16, S13, S14, D11, D12, H29 to H31, O36, O37, W3h, R43) | No |
 | Hung disks and overload (H12, H17, R16, R31, R53, R57, X16) | No |
-| O3, O4, O27, O29, O30, H19, R60, R62, R5, D3, D6, Y1 to Y3, W8, W14, C4, C5, C7, S1's floods, the alert rules | Only by reading |
+| O33, O34, R21, R41, H22, O3, O4, O27, O29, O30, H19, R60, R62, R5, D3, D6, Y1 to Y3, W8, W14, C4, C5, C7, S1's floods, the alert rules | Only by reading |
 
 A tester's deadline should count from its own start. Seven that were given times of day once began after them, and ran nothing.
 
@@ -20,7 +18,6 @@ Nobody else has read these changes:
 - `FullCluster.RefusesGrowthAndDeletesItsWayOut` writes until refusals have lasted 8 s, as a backup now recovers from the first. `Flow.AFullDiskKeepsRoomForTheLogAndRecovers` asserted a hand-off that leaves no room to merge.
 - `SecondZoneOfBackups.OneIsRemovedOnlyIf...` has a disk of 1.8 times the files for 1.4, which now counts as full. `LogEnd.AFullDiskFreesSegmentsAndKeepsItsList` makes the reserve first.
 - `OneShard.ANodeThatASalvageOnlySealed...` starts its write at a live node. The simulator's client asks one random server for the map after each timeout, so with most nodes dead it can fail by chance. That is not mended.
-- `CutOff.ALibraryIsSentToAnotherNode...` demanded W16, and now uses reads.
 
 A second reader called these weaker, and they are not mended:
 
@@ -28,6 +25,7 @@ A second reader called these weaker, and they are not mended:
 - `Scan.SurveysWhenTheTagsHoldFewerRows...` runs only with owners that take no steps.
 - `Walks.KeysStopRepeating...` walks on a new connection, since keys now go on repeating for an old one.
 - `Owner.AnAnswerFromBefore...` gives the map 200 ms to show the new epoch. It raced the map in 7 of 30 seeds.
+- `CutOff.ALibraryIsSentToAnotherNode...` no longer checks that `CLUSTER SLOTS` is refused right after `-MOVED`.
 - `test_advice.py` has no outage, repeats no key in a pipeline during a change, and holds the asyncio client to exact counts only while a node is added.
 
 ## Seeds that fail
@@ -53,4 +51,5 @@ None of these has been tried.
 - ioredis sends again the tail of a burst that a fence's close has cut. `sends_away()` turns off the guard against closing inside a pipeline.
 - Scans of one tag take a round trip for each step, and were 7 to 10 times slower than in 0.2.0 with holders 5 to 8 ms away.
 - Sustained `EXISTS` of 65,536 keys from 16 connections once got a shard moved.
+- A backup on a thin link lost and regained its files three times in 70 s, as in 0.2.0. One that flaps and lags may never shed them.
 - `SCAN` cursors across an upgrade, and the freshness of `READONLY LOCAL` behind large records.

@@ -15,6 +15,19 @@ benchmarks/compare.py --dir D --scale 0.2 --stores tercet --cases rollout --seco
 
 Speed is the same within the runs' spread. The largest process is about 27 MiB larger in every run, which was not traced.
 That commit has the fixes of status, salvage, the log's fence, the scrub, the clock and the client protocol, and not those of draining.
-They were measured only together. The runs are short, and have no fault, move or TLS, so they don't show what verifying a copy or fencing an epoch costs.
+
+Commit a7fd9ac also has the bounds on requests and the fixes of full disks. It took turns with 0.2.0 in the same way, on another such guest:
+
+| Figure | 0.2.0, three runs | a7fd9ac, three runs |
+|---|---|---|
+| Thousand writes per core-second | 176, 189, 188 | 179, 184, 186 |
+| Thousand writes a second | 1,207, 1,164, 1,242 | 1,129, 1,133, 1,239 |
+| Write p99, ms | 30, 61, 29 | 70, 69, 27 |
+| `RANGE` p99, ms | 79, 61, 71 | 60, 64, 60 |
+| Largest process, MiB | 417, 415, 413 | 439, 441, 433 |
+
+The cost of a write is again within the spread. The median rate is 6% lower and the median p99 twice as high, but the runs overlap, and three can't tell that from noise.
+
+The fixes were measured only together. The runs are short, and have no fault, move or TLS, so they don't show what verifying a copy or fencing an epoch costs.
 
 **Availability** is where the fixes cost most. Each bug's page in [bugs/](bugs/) gives its own, and the changelog lists what an operator must do.

@@ -113,6 +113,7 @@ Many of these pages end with a narrower case that is left.
 | D6 | [Failed syncs of incoming files were told to nobody](D6-disk-errors-were-told-to-nobody.md) |
 | D9 | [After a plain salvage over an old image, the last copy was deleted](D9-a-plain-salvage-left-no-mark.md) |
 | D11 | [When every node died at once, old images lost writes with no refusal](D11-no-node-left-to-say-that-the-owner-died.md) |
+| D12 | [A blameless owner stayed, though its shards lost their second zone by it](D12-a-blameless-owner-gave-up-a-zone.md) |
 | H1 | [Abandoned epoch proposals piled up until the cluster collapsed](H1-abandoned-proposals-piled-up.md) |
 | H3 | [One start on unmounted folders blocked shards for good](H3-a-start-on-unmounted-folders.md) |
 | H4 | [A planned move stopped its shard when the leader died](H4-a-planned-move-and-a-dead-leader.md) |
@@ -180,6 +181,7 @@ Many of these pages end with a narrower case that is left.
 | O34 | [`zone_exposed` was 0 while all write nodes were in one zone](O34-zone-exposed-missed-a-role-in-one-zone.md) |
 | O35 | [Edits in etcd started shards empty](O35-edits-in-etcd-started-shards-empty.md) |
 | O36 | [A copy whose nodes ran 0.2.0 still reached the original](O36-a-copy-with-nodes-of-0.2.0.md) |
+| O37 | [`remove` let the logs' last member in a second zone go](O37-remove-left-the-logs-in-one-zone.md) |
 | R4 | [One lost value brought hundreds of other keys' old values back](R4-one-lost-value-brought-old-values-back.md) |
 | R5 | [A changed byte in a log of 0.1.0 passed for a torn write](R5-a-changed-byte-in-an-old-log.md) |
 | R6 | [`tercet bench` destroyed real values that its sample missed](R6-the-bench-overwrote-real-values.md) |

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "whole/harness/disks.h"
+#include "cluster/copies.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -264,6 +265,38 @@ TEST_F(SecondZoneOfBackups, OneIsRemovedOnlyIfTheOtherHasRoomForEveryShard) {
   EXPECT_THAT(Succeeded(cluster.Remove("backup-2")).message(), testing::HasSubstr("no room in a second zone"));
   LimitDisk("backup-4", 100);
   ExpectBothZonesThroughoutTheRemovalOf("backup-2");
+}
+
+class SecondZoneOfTwoMembers : public Zoned {
+ protected:
+  SecondZoneOfTwoMembers() : Zoned({.shards = 8, .writes = 3, .merges = 2, .backups = 2, .zones = 2}) {}
+};
+
+TEST_F(SecondZoneOfTwoMembers, OneIsNotRemovedWhileTheOtherIsOutOfTouch) {
+  Cut("backup-2", "control-1");
+  world.RunFor(5s);
+  EXPECT_FALSE(cluster.Remove("write-2", 20s).has_value());
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+    EXPECT_TRUE(SpanTwoZones(cluster.PlacementOf(cluster.TagIn(shard)).members)) << shard;
+  }
+  world.HealAll();
+  EXPECT_TRUE(Succeeded(cluster.Remove("write-2")));
+}
+
+class OneHolderInTheSecondZone : public Zoned {
+ protected:
+  OneHolderInTheSecondZone() : Zoned({.shards = 8, .writes = 4, .merges = 1, .backups = 2, .zones = 2}) {}
+};
+
+TEST_F(OneHolderInTheSecondZone, AnOwnerThatCannotReachItMovesThoughItIsNotToBlame) {
+  cluster.host("backup-2").Pause(true);
+  world.RunFor(2s);
+  cluster.host("backup-2").Pause(false);
+  world.RunFor(5s);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  Cut("backup-2", "write-1");
+  world.RunFor(10s);
+  EXPECT_EQ(cluster.Status().value()["shards"]["single_zone"], 0);
 }
 
 class ZoneOfOneMachine : public Zoned {

@@ -50,8 +50,15 @@ class Repairer {
   // In order: broken links, missing members, new holders, a new owner, new members.
   using Cost = std::tuple<int, int, int, bool, int>;
 
-  // An owner does not pay for another node's bad link, as long as the shard loses no vote and no merger by it.
+  // An owner does not pay for another node's bad link, as long as the shard loses no vote, no merger, no second
+  // holder and no second zone by it.
   bool CanStay(const Worker& owner, const Placement& next) const {
+    std::vector<Process> holders = next.Holders();
+    std::erase_if(holders, [&owner](const Process& holder) { return !owner.Reaches(holder.node); });
+    if (!SpanTwoMachines(holders) || (SpanTwoZones(old_.Holders()) && !SpanTwoZones(holders)) ||
+        (SpanTwoZones(old_.members) && !SpanTwoZones(next.members))) {
+      return false;
+    }
     return owner.blameless && BrokenLinks(owner, next.members) + BrokenLinks(owner, next.mergers) == 0 &&
            BrokenLinks(owner, needs_.to_seal) <= 1 && next.members.size() >= old_.members.size();
   }

@@ -364,6 +364,10 @@ class Staffing {
       apart_ = apart;
       FillMembers([](const Worker& node) { return node.quick(); });
       FillMembers([](const Worker&) { return true; });
+      if (apart == Apart::kZones && next_.members.size() == 1 && fleet_.least_zones() > 1) {
+        // A draining member stays until another of a second zone can take its place.
+        KeepMember([this](const Worker& node) { return node.draining && node.syncs() && owner_.Reaches(node.id()); });
+      }
       if (next_.members.size() > 1) continue;
       if (apart == Apart::kZones && !fleet_.NeedsZoneBesides(owner_.process, Duty::kMember)) continue;
       AddAnyMember();
