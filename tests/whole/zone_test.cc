@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
-#include "whole/harness/disks.h"
 #include "cluster/copies.h"
+#include "whole/harness/disks.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
