@@ -4,7 +4,7 @@ Each group of fixes should be attacked on a real cluster by a model that did not
 
 | Fixes | Attacked |
 |---|---|
-| Full disks (H9, H10, H14, H20, H21, H26, H27, R18, R33, R34, R45) | No |
+| Full disks other than H9, H14 and H26 (H10, H20, H21, H27, R18, R33, R34, R45) | No |
 | What testers' finds led to last (C11 to C14, W16, S13, S14, D11, D12, H29 to H31, O36, O37, W3h, R43) | No |
 | Hung disks and overload (H12, H17, R16, R31, R53, R57, X16) | No |
 | O33, O34, R21, R41, H22, O3, O4, O27, O29, O30, H19, R60, R62, R5, D3, D6, Y1 to Y3, W8, W14, C4, C5, C7, S1's floods, the alert rules | Only by reading |
@@ -13,14 +13,11 @@ A tester's deadline should count from its own start. Seven that were given times
 
 ## Changed tests
 
-Nobody else has read these changes:
-
-- `FullCluster.RefusesGrowthAndDeletesItsWayOut` writes until refusals have lasted 8 s, as a backup now recovers from the first. `Flow.AFullDiskKeepsRoomForTheLogAndRecovers` asserted a hand-off that leaves no room to merge.
-- `SecondZoneOfBackups.OneIsRemovedOnlyIf...` has a disk of 1.8 times the files for 1.4, which now counts as full. `LogEnd.AFullDiskFreesSegmentsAndKeepsItsList` makes the reserve first.
-- `OneShard.ANodeThatASalvageOnlySealed...` starts its write at a live node. The simulator's client asks one random server for the map after each timeout, so with most nodes dead it can fail by chance. That is not mended.
-
 A second reader called these weaker, and they are not mended:
 
+- `LogEnd.AFullDiskFreesSegmentsAndKeepsItsList` makes the reserve first, so a full folder of 0.2.0 is not covered.
+- `FullCluster.RefusesGrowthAndDeletesItsWayOut` tolerates early refusals of under 8 s. `SecondZoneOfBackups.OneIsRemovedOnlyIf...` has a disk of 1.8 times the files for 1.4, which now counts as full.
+- `OneShard.ANodeThatASalvageOnlySealed...` starts its write at a live node. The simulator's client asks one random server for the map after each timeout, so with most nodes dead it can fail by chance.
 - The successor of the test of 1,024 cold searches forces reads onto a worker, and does not check that every search ends.
 - `Scan.SurveysWhenTheTagsHoldFewerRows...` runs only with owners that take no steps.
 - `Walks.KeysStopRepeating...` walks on a new connection, since keys now go on repeating for an old one.
@@ -52,4 +49,6 @@ None of these has been tried.
 - Scans of one tag take a round trip for each step, and were 7 to 10 times slower than in 0.2.0 with holders 5 to 8 ms away.
 - Sustained `EXISTS` of 65,536 keys from 16 connections once got a shard moved.
 - A backup on a thin link lost and regained its files three times in 70 s, as in 0.2.0. One that flaps and lags may never shed them.
+- A backup with a disk of 1 GiB stopped writes for 3.4 s with 468 MiB free, probably as its tops count before any hand-off. With the only backup full, status says that no shard serves while reads are answered.
+- One shard's spent members may stop an owner's other shards, and merges' outputs pass a stand-in's limit of room (R34).
 - `SCAN` cursors across an upgrade, and the freshness of `READONLY LOCAL` behind large records.

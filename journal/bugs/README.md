@@ -12,6 +12,7 @@ Each page says what was tried, or that nothing was.
 |---|---|
 | C1 | [redis-py keeps dialling a dead node](C1-redis-py-keeps-dialling-a-dead-node.md) |
 | C2 | [ioredis with `enableAutoPipelining` fails writes during a resize](C2-ioredis-automatic-pipelines-in-a-resize.md) |
+| H32 | [A backup that dropped its tops does not answer for idle shards again](H32-a-backup-that-dropped-its-tops.md) |
 | K13 | [With thousands of shards, scans are refused after an orderly restart](K13-scans-are-refused-while-many-shards-move.md) |
 | R2, R7 | [Copies can share a host or a rack that nobody has named](R2-R7-hosts-and-racks-that-nobody-names.md) |
 | R17, R24, R26, R36 | [Two faults together stop a shard that has lost nothing](R17-R24-R26-R36-two-faults-that-need-an-operator.md) |
