@@ -11,4 +11,6 @@ conditional write on that value then wait up to 1.5 s, and about one in five get
 
 **Ways to fix it.** Cap one shard's share, and let other shards' reads pass those that wait for it. Let a range ask for the size of the row that stopped it.
 
+[A patch](../patches/spare-room-for-large-reads.patch) keeps spare room for other shards. It has had neither the full checks nor a tester, and is not applied.
+
 **Test.** `test_long_scans_of_one_shard_starve_no_other`, in `tests/known/test_scans.py`. It is expected to fail.
