@@ -25,15 +25,6 @@ A second reader called these weaker, and they are not mended:
 - `CutOff.ALibraryIsSentToAnotherNode...` no longer checks that `CLUSTER SLOTS` is refused right after `-MOVED`.
 - `test_advice.py` has no outage, repeats no key in a pipeline during a change, and holds the asyncio client to exact counts only while a node is added.
 
-## Seeds that fail
-
-Two of 3,001 new seeds failed at abc8880, with no wrong answer, and neither was traced to its end.
-
-| Seed | Verdict | Its log |
-|---|---|---|
-| 53000417 | Healthy, but no backup is listed for a shard | The only backup drains, and its removal is refused for its files in `set-aside/` |
-| 53002107 | A removal is refused for the sake of zones, though a node of that zone runs | Probably a merge node that is still without duties after its disk hung twice |
-
 ## Leads
 
 None of these has been tried.

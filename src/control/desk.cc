@@ -70,17 +70,19 @@ Result<AdminReply> Desk::Remove(const std::string& name) {
     drained_at.reset();
     return AdminReply{.text = std::move(why)};
   };
+  // A drain that has begun goes on when it can, so it must not be reported as refused.
+  const auto refuse = [&](const std::string& why, const std::string& state) -> Result<AdminReply> {
+    if (node->record.draining) return wait(state + ": " + why);
+    return Fail(Code::kInvalid, why);
+  };
   if (!dead && node->report.load.set_aside_files > 0) {
-    return Fail(Code::kInvalid,
-                fmt::format("can't remove {} yet: the {} files in its folder set-aside/ may be the only copy of what a "
-                            "salvage gave up. Move them elsewhere or delete them, and run this again",
-                            name, node->report.load.set_aside_files));
+    return refuse(fmt::format("can't remove {} yet: the {} files in its folder set-aside/ may be the only copy of what "
+                              "a salvage gave up. Move them elsewhere or delete them",
+                              name, node->report.load.set_aside_files),
+                  "the drain can't end");
   }
-  if (const Result<> allowed = CheckRemoval(outlook.fleet, node->info()); !allowed) {
-    // A drain that has begun goes on when it can, so it must not be reported as refused.
-    if (!node->record.draining) return Fail(allowed.error());
-    return wait("the drain is suspended: " + allowed.error().message);
-  }
+  if (const Result<> allowed = CheckRemoval(outlook.fleet, node->info()); !allowed)
+    return refuse(allowed.error().message, "the drain is suspended");
   members_.Drain(id);
   if (std::string progress = mute ? StillNeeded(outlook, node->info()) : DrainProgress(outlook, *node);
       !progress.empty())

@@ -1,3 +1,4 @@
+#include "whole/harness/disks.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -37,6 +38,17 @@ class Removal : public Script {
     Start("merge-1");
     cluster.Add(Role::kBackup);
     world.RunFor(3s);
+  }
+  void GiveUpTheFilesOfADownMergeNode() {
+    Put("k", "deep");
+    HandOver();
+    cluster.host("merge-1").CutPower();
+    Wipe("backup-1");
+    Start("backup-1");
+    cluster.Add(Role::kMerge);
+    world.RunFor(1min);
+    ASSERT_TRUE(Succeeded(cluster.Salvage({.accept_loss = true})));
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   }
 };
 
@@ -256,18 +268,31 @@ TEST_F(Removal, AnOldEtcdDoesNotHaltANodeWhoseNameHadAnotherRole) {
 }
 
 TEST_F(Removal, ANodeWithFilesSetAsideIsNotLetGo) {
-  Put("k", "deep");
-  HandOver();
-  cluster.host("merge-1").CutPower();
-  Wipe("backup-1");
-  Start("backup-1");
-  cluster.Add(Role::kMerge);
-  world.RunFor(1min);
-  ASSERT_TRUE(Succeeded(cluster.Salvage({.accept_loss = true})));
-  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  GiveUpTheFilesOfADownMergeNode();
   Start("merge-1");
   world.RunFor(100ms);
   EXPECT_THAT(Refusal("merge-1", 30s), HasSubstr("set-aside/"));
+}
+
+TEST_F(Removal, FilesSetAsideMakeItRefusedOnlyIfTheDrainHasNotBegun) {
+  GiveUpTheFilesOfADownMergeNode();
+  Start("merge-1");
+  world.RunFor(10s);
+  EXPECT_THAT(Ask("merge-1").error().message, HasSubstr("set-aside/"));
+  EXPECT_THAT(cluster.Status().value().dump(), Not(HasSubstr("draining")));
+}
+
+TEST_F(Removal, ADrainThatMeetsFilesSetAsideWaitsUntilTheyAreGone) {
+  GiveUpTheFilesOfADownMergeNode();
+  Start("merge-1");
+  world.RunFor(100ms);
+  ASSERT_FALSE(Ask("merge-1").value().finished);
+  world.RunFor(10s);
+  const auto waiting = Ask("merge-1");
+  ASSERT_TRUE(Succeeded(waiting));
+  EXPECT_THAT(waiting->progress, HasSubstr("set-aside/"));
+  DeleteSetAside(cluster, "merge-1");
+  EXPECT_TRUE(Succeeded(cluster.Remove("merge-1")));
 }
 
 TEST_F(Removal, TheLastMergeNodeStaysIfTheOtherDiesDuringItsDrain) {

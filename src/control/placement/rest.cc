@@ -60,8 +60,10 @@ Rest::Rest(const Fleet& fleet, NodeId removed) {
 Result<> CheckRemoval(const Fleet& fleet, const NodeInfo& node) {
   Rest rest(fleet, node.process.node);
   const Role role = node.role;
-  const auto refuse = [&](std::string_view why, std::string_view cure) {
-    return Fail(Code::kInvalid, fmt::format("can't remove {}: {}. Start {} first", node.name, why, cure));
+  const auto refuse = [&](std::string_view why, std::string_view cure, std::string_view otherwise = "") {
+    return Fail(Code::kInvalid, fmt::format("can't remove {}: {}. Start {} first{}. Nodes that `tercet status` shows "
+                                            "as down, draining, full or failing do not count",
+                                            node.name, why, cure, otherwise));
   };
   if (role == Role::kWrite && rest.of_role[role].empty())
     return refuse("no write node would be up and able to work", "another write node");
@@ -78,9 +80,8 @@ Result<> CheckRemoval(const Fleet& fleet, const NodeInfo& node) {
                   role == Role::kMerge ? "another merge node" : "another backup");
   }
   const auto confines = [&](std::string_view what, std::string_view cure) {
-    return Fail(Code::kInvalid, fmt::format("can't remove {}: {} would be in one zone only. Start {} first, or restart "
-                                            "the controllers with --set least_zones=1",
-                                            node.name, what, cure));
+    return refuse(fmt::format("{} would be in one zone only", what), cure,
+                  ", or restart the controllers with --set least_zones=1");
   };
   if (role != Role::kMerge && IsOnlySecondZone(fleet, node.process, rest.members)) {
     return confines("new writes", "a write node or a backup in another zone");

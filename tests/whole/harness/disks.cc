@@ -9,6 +9,7 @@
 #include "cluster/copies.h"
 #include "deep/files.h"
 #include "deep/saved_manifests.h"
+#include "runtime/set_aside.h"
 #include "runtime/small_file.h"
 #include "store/file_name.h"
 
@@ -46,6 +47,15 @@ bool HalfRenamed(Cluster& cluster) {
     const std::string& zone = cluster.PlacesOf(node).back();
     return zones.try_emplace(cluster.MachineOf(node), zone).first->second != zone;
   });
+}
+
+// A node whose disk has hung again and again gets no duties for up to a minute after that has ended.
+bool NamesAFailingHolder(Cluster& cluster) {
+  const auto status = cluster.Status();
+  return status && std::ranges::any_of(status->at("nodes"), [](const nlohmann::json& node) {
+           return node.at("role") != "write" &&
+                  (node.at("ailment") == "hung-disk" || node.at("ailment") == "failing-disk");
+         });
 }
 
 // How many shards have one of `files` listed still.
@@ -101,6 +111,13 @@ bool HasFileOutOfReach(Cluster& cluster, ShardId shard) {
   return !std::ranges::includes(within, beyond);
 }
 
+void DeleteSetAside(Cluster& cluster, const std::string& node) {
+  sim::Drive& drive = cluster.host(node).drive();
+  for (const std::string& path : drive.Files()) {
+    if (path.starts_with(kSetAsideFolder)) std::ignore = drive.Remove(path);
+  }
+}
+
 bool IsLastOfSecondZone(Cluster& cluster, const std::string& node) {
   if (HalfRenamed(cluster)) return true;
   return std::ranges::any_of(std::array{Role::kWrite, Role::kMerge}, [&](Role role) {
@@ -124,10 +141,13 @@ Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit)
   if (zones.size() < 2 || HalfRenamed(cluster)) return {};
   const auto ask = [&](auto done) { cluster.admin().Remove(node, done); };
   for (const Instant deadline = cluster.world().Now() + limit;; cluster.world().RunFor(20ms)) {
+    const bool on_probation = NamesAFailingHolder(cluster);
     const auto removal = cluster.Await<AdminClient::Removal>(ask);
     if (!removal && removal.error().code == Code::kInvalid) {
       const bool of_zones = removal.error().message.find("least_zones") != std::string::npos;
-      return of_zones && !IsLastOfSecondZone(cluster, node) ? Result<>(Fail(removal.error())) : Result<>();
+      if (!of_zones || IsLastOfSecondZone(cluster, node)) return {};
+      if (cluster.world().Now() > deadline || !on_probation) return Fail(removal.error());
+      continue;
     }
     if (removal && removal->finished) break;
     if (cluster.world().Now() > deadline) return Fail(Code::kTimeout, "the removal of " + node + " never ends");

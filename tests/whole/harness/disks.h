@@ -22,13 +22,17 @@ std::vector<std::string> NodesWith(Cluster& cluster, ShardId shard, FileId file)
 // Whether some deep file of the shard is only on the disks of nodes that do not run.
 bool HasFileOutOfReach(Cluster& cluster, ShardId shard);
 
+// What an operator does with the files that a salvage made a node keep.
+void DeleteSetAside(Cluster& cluster, const std::string& node);
+
 // Whether the other nodes that could keep the log, or those that could keep files, are all in one zone, and this one
 // could too and has been in another. Nodes that are down count, and retired ones don't. It may be so whenever
 // a machine's nodes disagree on its zone.
 bool IsLastOfSecondZone(Cluster& cluster, const std::string& node);
 
-// Removes a node of a healthy cluster whose holders span two zones, unless that is refused with reason. Each shard's
-// holders must span two throughout, and so must the disks that have its files when `remove` returns.
+// Removes a node of a healthy cluster whose holders span two zones, unless that is refused with reason. A holder that
+// status names as hung or failing is a reason only until `limit`. Each shard's holders must span two zones throughout,
+// and so must the disks that have its files when `remove` returns.
 Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit);
 
 // Holds status to the disks: as many shards as have a file on one running machine only, or in one zone only, must be
