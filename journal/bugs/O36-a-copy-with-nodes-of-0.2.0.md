@@ -8,6 +8,6 @@
 
 **Fix.** Such a node's word locates others only if it came with a map from an earlier leader, and so had real addresses.
 
-**Test.** None in the project, which has no build of 0.2.0. The tester's case on real processes passes.
+**Test.** `StoredAddress.*` sends a leader the reports of both releases, and one of its cases fails without the fix. The tester's case on real processes passes.
 
 **Cost.** One field of a report.
