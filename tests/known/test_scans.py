@@ -2,11 +2,10 @@
 
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from known.lab import Lab
 from known.marks import known, promised
-from known.wire import Link, ask, mset, names, refusals, tally
+from known.wire import Link, ask, names, refusals, tally
 
 
 def walk(lab, nodes):
@@ -58,30 +57,3 @@ def test_scans_are_answered_while_a_restarted_node_takes_back_many_shards(tmp_pa
         while time.monotonic() - began < 25:
             replies.append(ask(lab.address("write-1"), "PREFIX", "{m0000", "LIMIT", 10, timeout=10))
         promised(not refusals(replies), f"scans across shards got {tally(refusals(replies))}")
-
-
-@known("S11", seconds=45)
-def test_long_scans_of_one_shard_starve_no_other(tmp_path):
-    """Four clients each read a tag of 2 million keys whole. Another reads 500 small keys of another shard."""
-    with Lab(tmp_path, {"hand_off_after": "3s"}, shards=4) as lab:
-        lab.wait_settled()
-        long, short = (f"{{{key}}}" for key in lab.owned_by("write-1")[:2])
-        few = names(short, 500)
-        lab.client.insist([mset(few, "v")])
-        lab.client.insist(mset((f"{long}{n:07}" for n in range(first, first + 4000)), "v")
-                          for first in range(0, 2_000_000, 4000))
-        owner, end = lab.address("write-1"), time.monotonic() + 12
-
-        def scan():
-            while time.monotonic() < end:
-                with Link(owner) as link:
-                    link.send([("PREFIX", long)])
-                    time.sleep(2)
-
-        with ThreadPoolExecutor(4) as scanners:
-            for _ in range(4):
-                scanners.submit(scan)
-            replies = []
-            while time.monotonic() < end:
-                replies.append(ask(owner, "MGET", *few))
-        promised(not refusals(replies), f"reads of another shard got {tally(refusals(replies))}")

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cctype>
 #include <map>
 
 #include "sim/world.h"
@@ -60,6 +61,53 @@ TEST_F(Budgets, WorkThatWaitsInVainIsRefusedAndMakesWay) {
   world_.RunFor(60ms);
   EXPECT_EQ(refused_, "b");
   EXPECT_EQ(granted_, "ac");
+}
+
+class SpareBytes : public Budgets {
+ protected:
+  // The user is the letter, in either case.
+  void AskAs(char name, uint64_t bytes) {
+    auto done = [this, name](Result<ByteBudget::Grant> grant) {
+      ASSERT_TRUE(grant);
+      granted_ += name;
+      grants_[name] = std::move(*grant);
+    };
+    shared_.Reserve(bytes, runtime_.Now() + 1h, done, &users_[std::tolower(name)]);
+  }
+
+  std::map<int, char> users_;
+  ByteBudget shared_{runtime_, 100, {Code::kOverloaded, "full"}, 40};
+};
+
+TEST_F(SpareBytes, GoToOthersThanTheUserThatHoldsTheBudget) {
+  AskAs('a', 100);
+  AskAs('A', 1);
+  AskAs('b', 30);
+  EXPECT_EQ(granted_, "ab");
+}
+
+TEST_F(SpareBytes, AreNotAllTakenByOneUserAndAreUsedAgain) {
+  AskAs('a', 100);
+  AskAs('A', 100);
+  AskAs('b', 20);
+  AskAs('B', 20);
+  AskAs('c', 12);
+  AskAs('d', 7);
+  AskAs('e', 6);
+  EXPECT_EQ(granted_, "abce");
+  End('c');
+  EXPECT_EQ(granted_, "abced");
+  End('d');
+  End('b');
+  EXPECT_EQ(granted_, "abcedB");
+}
+
+TEST_F(SpareBytes, DelayNobodyInLine) {
+  AskAs('a', 60);
+  AskAs('b', 100);
+  AskAs('c', 10);
+  End('a');
+  EXPECT_EQ(granted_, "acb");
 }
 
 }  // namespace

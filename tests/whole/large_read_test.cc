@@ -8,8 +8,8 @@ namespace {
 constexpr int kKeys = 6;
 constexpr size_t kValueBytes = 2 * kMiB;
 
-Shape WithRoomInMemory() {
-  Shape shape{.shards = 1, .merges = 1, .backups = 1};
+Shape WithRoomInMemory(uint32_t shards) {
+  Shape shape{.shards = shards, .merges = 1, .backups = 1};
   shape.settings.memtable_bytes = shape.settings.top_bytes = 64 * kMiB;
   shape.settings.debt_limit_bytes = 256 * kMiB;
   return shape;
@@ -17,7 +17,7 @@ Shape WithRoomInMemory() {
 
 class LargeReads : public Script {
  protected:
-  LargeReads() : Script(WithRoomInMemory()) {}
+  explicit LargeReads(uint32_t shards = 1) : Script(WithRoomInMemory(shards)) {}
 
   static std::string Key(int number) { return "{k}" + std::to_string(number % kKeys); }
   static std::string Value(int number) { return std::string(kValueBytes, static_cast<char>('a' + number % kKeys)); }
@@ -130,6 +130,33 @@ TEST_F(LargeReads, AnOwnerWhoseDiskHangsRefusesReadsOfItsTopInTime) {
   Pipeline(1, 1, [](int i) { return Command{"GET", Key(i)}; });
   ASSERT_TRUE(AwaitReplies(2 * cluster.shape().settings.request_timeout));
   EXPECT_EQ(replies, (Tally{{"-OVERLOADED", 1}}));
+}
+
+class LargeReadsOfOneShard : public LargeReads {
+ protected:
+  static constexpr uint32_t kShards = 4;
+
+  LargeReadsOfOneShard() : LargeReads(kShards) {}
+};
+
+TEST_F(LargeReadsOfOneShard, StarveNoOtherShardOfItsOwner) {
+  FillDeepLevels();
+  StallReads(holders, true);
+  Pipeline(100, 1, [](int i) { return Command{"GET", Key(i)}; });
+  world.RunFor(100ms);
+  const std::string owner = cluster.OwnerOf("k");
+  int others = 0;
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    const std::string tag = cluster.TagIn(shard);
+    if (cluster.OwnerOf(tag) != owner || shard == ShardOf(SlotOf("k"), kShards)) continue;
+    ++others;
+    Command get(1000, tag);
+    get.front() = "MGET";
+    const Instant began = world.Now();
+    EXPECT_EQ(client.Call(owner, get).error_code(), "");
+    EXPECT_LT(world.Now() - began, 100ms);
+  }
+  EXPECT_GT(others, 0);
 }
 
 }  // namespace

@@ -10,11 +10,14 @@ constexpr Duration kRetry = 5ms;
 // Past this, a node's reads wait for their confirmation first.
 constexpr uint64_t kMostEarlyBytes = 8 * kMiB;
 constexpr uint64_t kLargeReadBytes = 64 * kMiB;
+// For other shards, while some hold all of that. It lets the largest value pass.
+constexpr uint64_t kSpareReadBytes = 32 * kMiB;
 
 }  // namespace
 
 ReadMemory::ReadMemory(Runtime& runtime)
-    : large(runtime, kLargeReadBytes, {Code::kOverloaded, "too many large reads are under way on this node"}) {}
+    : large(runtime, kLargeReadBytes, {Code::kOverloaded, "too many large reads are under way on this node"},
+            kSpareReadBytes) {}
 
 ReadQueue::ReadQueue(Runtime& runtime, Host& host, ReadMemory& memory)
     : runtime_(runtime), host_(host), memory_(memory), ask_(runtime, [this] {
@@ -70,7 +73,8 @@ void ReadQueue::Step(Entries::iterator read) {
   memory_.large.Reserve(MostAnswerBytes(entry.query), entry.deadline,
                         epoch_.Bind([this, number = read->first](Result<ByteBudget::Grant> grant) {
                           OnReserved(number, std::move(grant));
-                        }));
+                        }),
+                        this);
 }
 
 void ReadQueue::OnReserved(uint64_t number, Result<ByteBudget::Grant> grant) {
