@@ -11,6 +11,6 @@
 **Test.** `OldImages.AnOwnerThatRanThroughoutDoesNotServeItsOldTop`.
 
 **What failed.** At first the check ran only when the owner began to serve. By then the feed has applied the new epoch's first records, so every change of epoch looked like a fork and rebuilt the top: 155 rebuilds in 20 seeds, against 1.
-No answer was wrong, and only `Backup.ALongRebuildReplaysNoLog` noticed.
+No answer was wrong, and only `LongRebuild.ReplaysNoLog` noticed.
 
 **Cost.** None beyond W6's.

@@ -175,7 +175,27 @@ TEST_F(Reads, AFloodOfLargeAnswersDoesNotPileUpOnTheLink) {
   EXPECT_GT(rig_.world.counter("deep.replies_refused"), 0U);
 }
 
-// Each search keeps what it has fetched until it ends, which for a few dozen keys is hundreds of kilobytes.
+// Each search keeps what it has fetched until it ends, and one that has begun has asked for a piece.
+TEST_F(Reads, FewOfALongLineOfColdSearchesHoldPiecesAndEveryOneEnds) {
+  constexpr int kSearches = 20'000;
+  ASSERT_TRUE(rig_.HandOff(rig_.Values(0, kSearches)));
+  ASSERT_TRUE(rig_.Settle());
+  rig_.Kill("b1");
+  const uint64_t before = rig_.world.counter("deep.cold_pieces");
+  uint64_t asked_for = 0;
+  rig_.host("m1").StallPool(Pool::kRead, true);
+  rig_.world.After(200ms, [&] {
+    asked_for = rig_.world.counter("deep.cold_pieces") - before;
+    rig_.host("m1").StallPool(Pool::kRead, false);
+  });
+  EXPECT_EQ(GetEach(0, kSearches), kSearches);
+  EXPECT_GT(asked_for, 0U);
+  EXPECT_LE(asked_for, 1024U);
+  EXPECT_GT(rig_.world.counter("deep.reads_put_off"), 0U);
+  EXPECT_EQ(rig_.world.counter("deep.blocking_reads"), 0U);
+}
+
+// A search of a few dozen keys keeps hundreds of kilobytes.
 TEST_F(Reads, FewOfALongLineOfColdSearchesBeginAndTheRestAreDroppedWhenNobodyAwaitsThem) {
   rig_.Kill("b1");
   rig_.host("m1").StallPool(Pool::kRead, true);

@@ -138,8 +138,8 @@ TEST(Scan, PagesThroughEverythingWithoutSearchingEveryShard) {
   }
 }
 
-TEST(Scan, SurveysWhenTheTagsHoldFewerRowsOrLargerOnesThanExpected) {
-  Cluster cluster(1, 8);
+// Pages through tags of 20 rows, of one row, and of small rows that 80 MiB follow.
+void PageThroughUnequalTags(Cluster& cluster) {
   Model model = Load(cluster, 10, 20);
   const auto put = [&](const std::string& key, std::string value) {
     model[key] = cluster.DataOf(key)[key] = std::move(value);
@@ -147,12 +147,24 @@ TEST(Scan, SurveysWhenTheTagsHoldFewerRowsOrLargerOnesThanExpected) {
   for (uint64_t meter = 10; meter < 100; ++meter) put(KeyOf(meter, 0), "alone");
   for (uint64_t reg = 0; reg < 40; ++reg) put(KeyOf(100, reg), "small");
   for (uint64_t reg = 0; reg < 40; ++reg) put(KeyOf(101, reg), std::string(2 * kMiB, 'x'));
-  for (FakeOwner& owner : cluster.owners) owner.takes_steps = false;  // So that a piece can be too large.
   cluster.List();
   for (const uint64_t meter : {0, 10, 100}) {
     const Query page{.range = KeyRange{KeyOf(meter, 0)}, .limit = 40};
     EXPECT_EQ(Describe(cluster.Scan(page).value()), Describe(Ask(model, page)));
   }
+}
+
+TEST(Scan, SurveysWhenTheTagsHoldFewerRowsThanExpectedAndStepsAroundLargerOnes) {
+  Cluster cluster(1, 8);
+  PageThroughUnequalTags(cluster);
+  EXPECT_EQ(cluster.world.counter("scan.widened"), 1U);
+  EXPECT_EQ(cluster.world.counter("scan.retried"), 0U);
+}
+
+TEST(Scan, SurveysWhenTheTagsHoldFewerRowsOrLargerOnesThanExpected) {
+  Cluster cluster(1, 8);
+  for (FakeOwner& owner : cluster.owners) owner.takes_steps = false;  // So that a piece can be too large.
+  PageThroughUnequalTags(cluster);
   EXPECT_EQ(cluster.world.counter("scan.widened"), 1U);
   EXPECT_EQ(cluster.world.counter("scan.retried"), 1U);
 }

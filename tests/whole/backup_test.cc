@@ -79,20 +79,35 @@ TEST_F(Backup, ARebuildInASurgeEndsAndDelaysNoWrite) {
 }
 
 // Old log is read record by record, which on a busy disk is slower than it is written.
-TEST_F(Backup, ALongRebuildReplaysNoLog) {
-  StoreHistory();
-  Surge(1s);
-  Wipe("backup-1");
-  // Or the new epoch's first records would go into the dead link, and have to be fetched.
+class LongRebuild : public Backup {
+ protected:
+  void SetUp() override {
+    Backup::SetUp();
+    StoreHistory();
+    Surge(1s);
+    Wipe("backup-1");
+  }
+
+  // Returns how many records were replayed.
+  uint64_t Rebuild() {
+    Start("backup-1");
+    const uint64_t replayed = world.counter("log.records_replayed");
+    Surge(1s);
+    for (int second = 0; second < 30 && !Listed(); ++second) Surge(1s);
+    EXPECT_EQ(Client(cluster, Source::kBackup).Run(Prefix("hot"), "backup-1").keys.size(), 64U);
+    const uint64_t records = world.counter("log.records_replayed") - replayed;
+    EXPECT_TRUE(EveryAnswerRight(cluster));
+    return records;
+  }
+};
+
+TEST_F(LongRebuild, ReplaysNoLog) {
   world.ResetConnections(cluster.host(cluster.OwnerOf("k")), cluster.host("backup-1"));
-  Start("backup-1");
-  const uint64_t replayed = world.counter("log.records_replayed");
-  Surge(1s);
-  for (int second = 0; second < 30 && !Listed(); ++second) Surge(1s);
-  EXPECT_EQ(Client(cluster, Source::kBackup).Run(Prefix("hot"), "backup-1").keys.size(), 64U);
-  EXPECT_EQ(world.counter("log.records_replayed"), replayed);
-  EXPECT_TRUE(EveryAnswerRight(cluster));
+  EXPECT_EQ(Rebuild(), 0U);
 }
+
+// The new epoch's first records go into the dead link, and have to be fetched. The surge makes hundreds a second.
+TEST_F(LongRebuild, ReplaysOnlyWhatADeadLinkHasSwallowed) { EXPECT_LT(Rebuild(), 50U); }
 
 TEST_F(Backup, AShortRebuildDoesNotWaitForAHandOff) {
   Put("k", "deep");

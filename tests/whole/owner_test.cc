@@ -1,5 +1,7 @@
 // Changes of owner, as clients see them.
 
+#include <set>
+
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -115,11 +117,18 @@ TEST_F(Owner, AnAnswerFromBeforeAChangeOfEpochIsReadAgain) {
   world.RunFor(10ms);
   const uint64_t repeated = world.counter("read.answer_outlived_epoch");
   for (const std::string& member : {standby, std::string("backup-1")}) Start(member);
-  ASSERT_TRUE(world.RunUntil([&] { return read->has_value(); }, 1min));
-  // An owner that stays serves before the map has its new epoch.
-  EXPECT_TRUE(world.RunUntil([&] { return cluster.PlacementOf("k").epoch != epoch; }, 200ms));
+  // The owner is asked, since one that stays serves before the map has its new epoch. Each member may bring one.
+  std::set<Epoch> later;
+  const auto answered = [&] {
+    for (const ShardReport& report : cluster.node(owner)->Report().shards) {
+      if (report.phase == ShardPhase::kServing && report.epoch > epoch) later.insert(report.epoch);
+    }
+    return read->has_value();
+  };
+  ASSERT_TRUE(world.RunUntil(answered, 1min));
+  ASSERT_FALSE(later.empty());
   EXPECT_EQ(read->value().found, Values{"old"});
-  EXPECT_EQ(world.counter("read.answer_outlived_epoch"), repeated + 1);
+  EXPECT_EQ(world.counter("read.answer_outlived_epoch"), repeated + later.size());
 }
 
 TEST_F(Owner, ACrowdOfReadsDoesNotWaitForAFrozenStandby) {

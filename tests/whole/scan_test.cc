@@ -17,10 +17,11 @@ class Scans : public Script {
 
 TEST_F(Scans, OneEndsThoughWritesIntoItsRangeNeverPause) {
   Put("k0", "v");
-  world.SlowLink(cluster.host("write-1"), cluster.host("backup-1"), {3ms});
-  // One alone may fall between two flushes.
+  // One such round trip lies between a cut and its check. No batch waits that long, so every cut meets a commit.
+  world.SlowLink(cluster.host("write-1"), cluster.host("backup-1"), {7ms});
   int writes = 0;
   for (int scans = 0; scans < 5; ++scans) {
+    const uint64_t put_off = world.counter("scan.commit_put_off");
     std::shared_ptr<std::optional<check::Operation>> scan;
     for (int i = 0; i < 10'000 && !(scan && *scan); ++i, ++writes, world.RunFor(20us)) {
       client.Submit(Set("k" + std::to_string(i % 500), std::to_string(writes)), [](const check::Operation&) {});
@@ -28,8 +29,8 @@ TEST_F(Scans, OneEndsThoughWritesIntoItsRangeNeverPause) {
     }
     ASSERT_TRUE(scan->has_value());
     EXPECT_EQ(scan->value().error, "");
+    EXPECT_GT(world.counter("scan.commit_put_off"), put_off);
   }
-  EXPECT_GT(world.counter("scan.commit_put_off"), 0);
 }
 
 TEST_F(Scans, AFullQueueIsCalledAnOverloadOnlyWhileScansGetThrough) {

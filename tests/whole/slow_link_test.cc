@@ -69,6 +69,28 @@ TEST_F(SlowTransfers, ALargeWriteHoldsUpNoOtherShardAndNoRead) {
   EXPECT_EQ(world.counter("control.proposed"), proposals);
 }
 
+// The record takes 10 s to the backup. The owner's small messages pass it, and must not vouch for the copy without it.
+TEST_F(SlowTransfers, ALocalReadIsNotStaleBehindALargeRecord) {
+  const std::string owner = cluster.OwnerOf("k");
+  Put("k", "old");
+  Client reader(cluster, check::Source::kLocal);
+  ASSERT_EQ(reader.Run(Get("k"), "backup-1").found, Values{"old"});
+  world.SlowLink(cluster.host(owner), cluster.host("backup-1"), {.bytes_per_second = kRate});
+  Put("{k}large", Noise(10 * kRate));
+  Put("k", "new");
+  const Instant written = world.Now();
+  int refused = 0;
+  for (; world.Now() < written + 15s; world.RunFor(50ms)) {
+    const bool may_be_old = world.Now() < written + 2s;
+    const check::Operation read = reader.Run(Get("k"), "backup-1");
+    refused += read.error == "MOVED" ? 1 : 0;
+    if (read.error == "MOVED" || may_be_old) continue;
+    ASSERT_EQ(read.found, Values{"new"});
+  }
+  EXPECT_GT(refused, 0);
+  EXPECT_EQ(reader.Run(Get("k"), "backup-1").found, Values{"new"});
+}
+
 // The delay stands for the queue that the record builds in the network.
 TEST_F(SlowTransfers, ALargeWriteDoesNotMakeItsOwnerSlowButALinkThatStaysSlowDoes) {
   cluster.Add(Role::kWrite);

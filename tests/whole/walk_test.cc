@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
 #include "whole/harness/script.h"
 
@@ -181,11 +182,22 @@ TEST_F(Walks, BackupsListTheShardsOfThoseThatTheClientWasNotToldOf) {
 }
 
 TEST_F(Walks, KeysStopRepeatingOnceNoWalkCanNeedIt) {
+  std::map<std::string, std::string> first_owners;
+  for (const std::string& key : stored) first_owners[key] = cluster.OwnerOf(key);
   Join(Role::kWrite);
   Walk(cluster.Nodes(Role::kWrite));
   EXPECT_GT(seen.size(), stored.size());
   seen.clear();
   world.RunFor(kLongestWalk);
+
+  // A connection from before the move may serve a list without the new node. It gets the keys that left, and no others.
+  for (const std::string& node : cluster.Nodes(Role::kWrite)) {
+    Keys expected = stored;
+    std::erase_if(expected, [&](const auto& key) { return first_owners[key] != node && cluster.OwnerOf(key) != node; });
+    Walk({node});
+    EXPECT_EQ(std::exchange(seen, {}), expected) << node;
+  }
+
   Client later(cluster);
   walker = &later;
   Walk(cluster.Nodes(Role::kWrite));
