@@ -79,6 +79,34 @@ TEST_F(Leaving, ANodeUsesAllItsTimeForARestingClientOfNodeRedis) {
   EXPECT_FALSE(cluster.host(owner).running());
 }
 
+// Stops the owner of "k" on a slow disk. Returns how long it took to exit, and whether a client was answered that sent
+// it a scan after `send_after`. The scan needs the new owner, and a slow link makes it outlast any sync.
+std::pair<Duration, bool> StopWithALateScan(Duration send_after) {
+  Cluster cluster(1);
+  sim::World& world = cluster.world();
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  const std::string owner = cluster.OwnerOf("k");
+  PlainClient late(cluster, "");
+  cluster.host(owner).drive().faults().delay = 5ms;
+  const Instant began = world.Now();
+  const auto exited = [&] { return !cluster.host(owner).running(); };
+  cluster.Stop(owner);
+  if (!world.RunUntil(exited, send_after)) {
+    world.SlowLink(cluster.host(owner), cluster.host(cluster.OwnerOf("k")), {.delay = 10ms});
+    late.stream->Write("PREFIX k\r\nPING\r\n");
+    EXPECT_TRUE(world.RunUntil(exited, 400ms));
+  }
+  const Duration took = world.Now() - began;
+  world.RunFor(10ms);
+  return {took, late.ended};
+}
+
+// Both runs are the same until the scan, so the first shows when the second is in its last sync.
+TEST(LeavingLate, ACommandThatComesWhileTheLogIsBeingClosedIsAnswered) {
+  const Duration undisturbed = StopWithALateScan(5s).first;
+  EXPECT_TRUE(StopWithALateScan(undisturbed - 3ms).second);
+}
+
 class RollingRestart : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(RollingRestart, GivesOnlyRedirectsOnABusyMachine) {
