@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "resp/backend.h"
@@ -78,8 +80,18 @@ struct Client {
   bool is_node_redis() const { return library.starts_with("node-redis"); }
   // A library acts only on MOVED, and hands CLUSTERDOWN to a program that can't make it fetch the map.
   bool is_library() const { return !library.empty(); }
+  bool is_ioredis() const { return library.starts_with("ioredis"); }
+  // From 6.1 on it repeats each redirected command by itself. Before, it sent the whole pipeline to the owner.
+  bool splits_redirected_pipelines() const {
+    if (!is_ioredis()) return false;
+    const std::string_view version = library_version;
+    const auto number_at = [version](size_t at) {
+      return ParseUnsigned(version.substr(at, version.find('.', at) - at)).value_or(0);
+    };
+    return std::pair(number_at(0), number_at(version.find('.') + 1)) >= std::pair<uint64_t, uint64_t>(6, 1);
+  }
   // These two never repeat a command that has had its reply.
-  bool repeats_pipelines() const { return !is_node_redis() && !library.starts_with("ioredis"); }
+  bool repeats_pipelines() const { return !is_node_redis() && !is_ioredis(); }
   // This one reads every reply before it repeats any command, and never answers an ASK that it got in a pipeline.
   bool is_redis_py() const { return library.starts_with("redis-py"); }
 };

@@ -117,6 +117,23 @@ bool Dispatcher::HasMap() {
   return false;
 }
 
+// After MOVED the library would send the read to a backup again, while the write is still on its way to the owner.
+bool Dispatcher::KeepsOrderOnBackup(const Command& command, Args args) {
+  if (context_.options.role != Role::kBackup) return true;
+  redirected_.Forget(pipeline_.replies_given());
+  const bool write = command.group == Group::kWrite;
+  if (write && !client_.splits_redirected_pipelines()) return true;
+  for (size_t i = 1; i < command.KeysEnd(args.size()); i += static_cast<size_t>(command.key_step)) {
+    if (write) {
+      redirected_.Add(args[i], pipeline_.commands_taken());
+    } else if (redirected_.Holds(args[i])) {
+      Refuse("ERR a backup would miss the write before this read: begin the pipeline with a write, or use MULTI");
+      return false;
+    }
+  }
+  return true;
+}
+
 bool Dispatcher::TryPlainWrite(const Command& command, Args args, Slot slot) {
   if (command.verb == Verb::kSet && args.size() == 3) {
     const Mutation mutation{args[1], args[2]};
@@ -134,7 +151,7 @@ bool Dispatcher::TryPlainWrite(const Command& command, Args args, Slot slot) {
 
 void Dispatcher::RunOnKeys(const Command& command, Args args) {
   const std::optional<Slot> slot = CheckKeys(command, args);
-  if (!slot || TryPlainWrite(command, args, *slot)) return;
+  if (!slot || !KeepsOrderOnBackup(command, args) || TryPlainWrite(command, args, *slot)) return;
   if (command.verb == Verb::kGet) return Submit(std::make_shared<GetJob>(client_.protocol, args[1]), *slot);
   auto job = std::make_shared<KeyJob>(client_.protocol, false);
   if (const auto error = job->transaction().Add(command, args)) return Refuse(*error);

@@ -8,6 +8,7 @@
 #include "resp/context.h"
 #include "resp/key_job.h"
 #include "resp/pipeline.h"
+#include "resp/redirected_writes.h"
 
 namespace tercet::resp {
 
@@ -41,6 +42,7 @@ class Dispatcher {
   bool CountKeys(size_t keys);
   std::optional<Slot> CheckKeys(const Command& command, Args args);
   bool HasMap();
+  bool KeepsOrderOnBackup(const Command& command, Args args);
   bool TryPlainWrite(const Command& command, Args args, Slot slot);
   void SpoilTransaction();
   void RunScan(Verb verb, Args args);
@@ -56,6 +58,7 @@ class Dispatcher {
   Client& client_;
   Pipeline& pipeline_;
   std::unique_ptr<Multi> multi_;
+  RedirectedWrites redirected_;
   bool after_barrier_ = false;  // The last command was one.
   bool asking_ = false;         // ASKING came before this command or transaction.
 };

@@ -58,6 +58,7 @@ class Fence {
   bool Redeem(Slot slot);
   // From now on, a write to any slot passes only behind ASKING. Requires, and keeps up: Obstructs.
   void HoldAllWrites() { slots_->all_writes = true; }
+  bool holds_all_writes() const { return slots_ && slots_->all_writes; }
   void Clear() { slots_.reset(); }
 
  private:

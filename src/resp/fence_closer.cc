@@ -11,6 +11,8 @@ constexpr int kTicksHeld = 2;
 // For a client that fills its link, and so is never seen between two commands.
 constexpr int kMostTicksUnheld = 15;
 constexpr int kMostTicks = 30;
+// A client that has not come to rest by then is not sending one burst, but a stream.
+constexpr int kMostTicksForRest = 4;
 
 }  // namespace
 
@@ -20,6 +22,8 @@ FenceCloser::Step FenceCloser::Tick(const State& state) {
   ticks_between_commands_ = state.obstructed && state.between_commands ? ticks_between_commands_ + 1 : 0;
   ticks_held_ = state.obstructed && ticks_held_ > 0 ? ticks_held_ + 1 : 0;
   if (!state.obstructed) return Step::kWait;
+  // It sends whatever a close cuts off to nodes that it picks at random, so those commands lose their order.
+  if (client_.is_ioredis() && ticks_obstructed_ < kMostTicksForRest) return Step::kCloseAtRest;
   if (state.between_commands && !in_pieces) return Step::kClose;
   if (!client_.repeats_pipelines()) return Step::kCloseAfterNextCommand;
   const bool rests = ticks_between_commands_ >= kTicksBetweenCommands;
@@ -27,10 +31,10 @@ FenceCloser::Step FenceCloser::Tick(const State& state) {
     ticks_held_ = 1;
     return Step::kHoldAllWrites;
   }
-  // At the end of its pipeline, its ASKING will lift the fence.
-  if (client_.is_redis_py() && state.asked) return Step::kWait;
+  // At the end of its pipeline it either lifts the fence with ASKING, or falls silent for want of its last reply.
+  if (client_.is_redis_py()) return Step::kWait;
   if (rests && ticks_held_ > kTicksHeld) return Step::kClose;
-  return ticks_obstructed_ >= kMostTicks && !client_.is_redis_py() ? Step::kCloseAfterNextCommand : Step::kWait;
+  return ticks_obstructed_ >= kMostTicks ? Step::kCloseAfterNextCommand : Step::kWait;
 }
 
 }  // namespace tercet::resp

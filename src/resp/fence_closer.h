@@ -11,13 +11,12 @@ namespace tercet::resp {
 // writes are first taken only one by one, until any pipeline that has had a write applied is long over.
 class FenceCloser {
  public:
-  enum class Step : uint8_t { kWait, kHoldAllWrites, kClose, kCloseAfterNextCommand };
+  enum class Step : uint8_t { kWait, kHoldAllWrites, kClose, kCloseAtRest, kCloseAfterNextCommand };
 
   struct State {
     bool obstructed = false;
     bool between_commands = false;  // All of the input has been taken.
     bool writes = false;            // A write has been applied, or may be under way.
-    bool asked = false;             // It has lately been given an ASK that it has not answered.
   };
 
   explicit FenceCloser(const Client& client) : client_(client) {}

@@ -154,14 +154,14 @@ void Pipeline::OnWritten(Ticket ticket, const Error* error) {
   }
 }
 
-void Pipeline::Advance(Stream* output) {
+void Pipeline::Advance(Stream* output, bool keep_last) {
   do {
     // Reads that are answered at once add to the list.
     for (size_t next = 0; next < stirred_.size();) AdvanceLane(stirred_[next++]);
     stirred_.clear();
     if (!behind_repeats_.empty()) EndCatchingUp(output == nullptr || !has_room());
   } while (!stirred_.empty());
-  WriteReplies(output);
+  WriteReplies(output, keep_last && !empty() && has_room() ? tail_ - 1 : tail_);
   // A backup takes no write that could pass another, and is there for the reads.
   if (empty() && context_.options.role == Role::kBackup) fence_.Clear();
   if (empty() || (output != nullptr && output->queued_bytes() >= kMaxQueuedOutputBytes)) return;
@@ -456,9 +456,9 @@ void Pipeline::EndRead(Job& job) {
   }
 }
 
-void Pipeline::WriteReplies(Stream* output) {
+void Pipeline::WriteReplies(Stream* output, uint64_t end) {
   size_t oks = 0;
-  for (; !empty() && At(head_).done; ++head_) {
+  for (; head_ < end && At(head_).done; ++head_) {
     Entry& entry = At(head_);
     if (!entry.job && entry.reply == PlainReply::kOk) {
       ++oks;

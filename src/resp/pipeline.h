@@ -35,6 +35,7 @@ class Pipeline {
                        request_bytes_ < kMaxHeldRequestBytes && reply_bytes_ < kMaxHeldReplyBytes &&
                        context_.request_bytes < kNodeRequestBytes && context_.reply_bytes < kNodeReplyBytes);
   }
+  uint64_t commands_taken() const { return tail_; }
   uint64_t replies_given() const { return head_; }
   // Whether any of its writes has succeeded.
   bool has_written() const { return has_written_; }
@@ -66,7 +67,8 @@ class Pipeline {
   void OnTooOld(Ticket ticket) { At(static_cast<uint32_t>(ticket)).reply = PlainReply::kNull; }
 
   // Starts what can start, and writes the replies that are due to `output`, which is null once the client is gone.
-  void Advance(Stream* output);
+  // With `keep_last`, the newest reply waits for another command, unless there is no room for one.
+  void Advance(Stream* output, bool keep_last);
   void Shrink();
 
  private:
@@ -122,7 +124,8 @@ class Pipeline {
   bool StartWrite(Job& job);
   std::vector<Mutation> Decide(Job& job, std::span<const Row> rows);
   void OnAnswer(Job& job, const Result<Answer>& answer);
-  void WriteReplies(Stream* output);
+  // Of the commands before `end`.
+  void WriteReplies(Stream* output, uint64_t end);
 
   Context& context_;
   const SessionId session_;

@@ -28,6 +28,8 @@ constexpr Duration kLongestMapTurn = 100ms;
 constexpr size_t kShortReadBytes = 2 * kKiB;
 // Threads of one program take turns between the pieces of their pipelines, for less than this.
 constexpr Duration kPauseBetweenPipelines = 250ms;
+// Longer than the gaps in a burst of Node.js, which has one thread, and shorter than a program waits after an error.
+constexpr Duration kRest = 20ms;
 
 }  // namespace
 
@@ -57,7 +59,8 @@ size_t Session::OnInput(const Bytes& input) {
   if (!piece && pipeline_.empty()) pipeline_.OnCaughtUp();
   const Instant now = context_.runtime.Now();
   pipeline_.set_midway(left_over || now < next_piece_by_);
-  next_piece_by_ = piece ? now + kPauseBetweenPipelines : now;
+  // ioredis writes each command of a burst by itself, so a short read is no sign of its end.
+  if (piece || !client_.is_ioredis()) next_piece_by_ = piece ? now + kPauseBetweenPipelines : now;
   const size_t consumed = Consume(input.view());
   if (piece || consumed < input.size()) closer_.OnPiece();
   return consumed;
@@ -259,7 +262,7 @@ void Session::CloseOnceDelivered() {
 
 void Session::Step() {
   const uint64_t given = pipeline_.replies_given();
-  pipeline_.Advance(stream_.get());
+  pipeline_.Advance(stream_.get(), AwaitsEndOfPipeline());
   if (!stream_) return;
   const bool wrote = AnswerDropped() || pipeline_.replies_given() != given;
   if (closing_ && answered_all()) return CloseOnceDelivered();
@@ -279,27 +282,43 @@ void Session::WatchOutput(bool wrote) {
   }
 }
 
+bool Session::AwaitsEndOfPipeline() {
+  const Fence& fence = pipeline_.fence();
+  return fence.holds_all_writes() && !fence.has_open_asks() && client_.is_redis_py() && stream_ && !closing_ &&
+         !dropping_;
+}
+
 void Session::CloseIfFencedForGood() {
   if (closing_) return;
   Fence& fence = pipeline_.fence();
-  const bool asked = fence.has_open_asks();
   // Its pool sends ASKING on any connection, so this one gets its turn.
   if (client_.is_redis_py()) fence.ForgetIgnoredAsks(context_.runtime.Now());
   const auto serves = [this](Slot slot) {
     return pipeline_.sends_away() || context_.topology.Elsewhere(slot) || context_.backend.Serves(slot);
   };
-  const FenceCloser::Step step =
-      closer_.Tick({.obstructed = fence.Obstructs(context_.runtime.Now(), serves),
-                    .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
-                    .writes = !pipeline_.sends_away() && (pipeline_.has_written() || !pipeline_.empty()),
-                    .asked = asked});
+  const FenceCloser::Step step = closer_.Tick({.obstructed = fence.Obstructs(context_.runtime.Now(), serves),
+                                               .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
+                                               .writes = pipeline_.has_written() || !pipeline_.empty()});
   if (step == FenceCloser::Step::kWait) return;
   if (step == FenceCloser::Step::kHoldAllWrites) {
     context_.runtime.Count("resp.all_writes_fenced");
     return fence.HoldAllWrites();
   }
+  if (step != FenceCloser::Step::kCloseAtRest) return CloseToLiftFence(step == FenceCloser::Step::kClose);
+  if (!std::exchange(awaits_rest_, true)) WatchForRest();
+}
+
+void Session::WatchForRest() {
+  context_.runtime.After(kRest, life_.Bind([this, seen = inputs_ + pipeline_.replies_given()] {
+    if (!stream_ || closing_) return;
+    const bool rests = seen == inputs_ + pipeline_.replies_given() && idle() && !inside_command();
+    rests ? CloseToLiftFence(true) : WatchForRest();
+  }));
+}
+
+void Session::CloseToLiftFence(bool at_once) {
   if (!std::exchange(last_command_, true)) context_.runtime.Count("resp.closed_to_lift_fence");
-  closing_ = step == FenceCloser::Step::kClose;
+  closing_ = at_once;
   context_.wake(id_);
 }
 

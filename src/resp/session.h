@@ -65,7 +65,12 @@ class Session final : public StreamHandler {
   void Close();
   void CloseOnceDelivered();
   void WatchOutput(bool wrote);
+  // Whether the newest reply is kept back, so that the client falls silent at the end of its pipeline and only there.
+  bool AwaitsEndOfPipeline();
   void CloseIfFencedForGood();
+  // Closes once nothing has come or gone for a moment, and nothing is under way.
+  void WatchForRest();
+  void CloseToLiftFence(bool at_once);
 
   Context& context_;
   const SessionId id_;
@@ -93,6 +98,7 @@ class Session final : public StreamHandler {
   uint64_t dropped_ = 0;  // Those that have yet to get their error.
 
   FenceCloser closer_{client_};
+  bool awaits_rest_ = false;
   bool last_command_ = false;  // The next one is.
   Instant next_piece_by_;      // Input that comes before this may belong to the same pipeline as the last.
 

@@ -233,6 +233,68 @@ TEST_F(RedisPyAfterAnOutage, ItIsClosedIfNothingThatItSendsCanBeAnsweredWithAsk)
   EXPECT_EQ(KeepWriting("k", 2500ms), "closed");
 }
 
+// Sends a piece every 200 ms without reading, as a slow redis-py does. Returns the replies, and what follows them.
+Strings SendSlowPipeline(sim::World& world, TestClient& client, size_t pieces) {
+  for (size_t piece = 0; piece < pieces; ++piece) {
+    client.SendRaw(EncodeCommand({"SET", "k", std::string(6000, 'v')}));
+    world.RunFor(200ms);
+  }
+  return client.Next(pieces + 1);
+}
+
+TEST_F(RedisPyAfterAnOutage, ItIsClosedOnlyAtTheEndOfAPipelineHoweverLongThatIs) {
+  Strings expected(300, kDown);
+  expected.emplace_back("closed");
+  EXPECT_EQ(SendSlowPipeline(world, client, 300), expected);
+}
+
+TEST_F(RedisPyAfterAnOutage, NoReplyIsKeptBackThatTheNextCommandWaitsFor) {
+  for (int piece = 0; piece < 50; ++piece) SendAll({"SET k " + std::string(3000, 'v'), "DBSIZE"});
+  EXPECT_EQ(client.replies_waiting(), 100);
+}
+
+class IoredisAfterAnOutage : public Ordering {
+ protected:
+  IoredisAfterAnOutage() {
+    client.Call("CLIENT SETINFO LIB-NAME ioredis");
+    BeRefused({Code::kUnavailable, "no owner"});
+  }
+  // Sends a write each millisecond without reading.
+  void SendBurst(size_t writes) {
+    for (size_t i = 0; i < writes; ++i) {
+      client.Send("SET k 2");
+      world.RunFor(1ms);
+    }
+  }
+};
+
+TEST_F(IoredisAfterAnOutage, ItIsClosedAtTheEndOfABurstAndNotInside) {
+  SendBurst(2500);
+  world.RunFor(100ms);
+  EXPECT_EQ(world.counter("resp.closed_to_lift_fence"), 1);
+  EXPECT_THAT(client.Next(2500), Each(kDown));
+  EXPECT_EQ(client.Next().text, "closed");
+}
+
+TEST_F(IoredisAfterAnOutage, ItIsNotRefusedForEverIfItNeverRests) {
+  SendBurst(4000);
+  EXPECT_EQ(world.counter("resp.closed_to_lift_fence"), 1);
+}
+
+TEST_F(IoredisAfterAnOutage, ANodeThatHearsNoControllerRedirectsNoShortPieceOfALongBurst) {
+  backend.Hold(SlotOf("k"));
+  map.control = ControlState::kDown;
+  client.Send("SET k " + std::string(3000, 'v'));
+  SendBurst(200);
+  EXPECT_THAT(client.Next(201), Each(kDown));
+  Strings later;
+  for (int i = 0; i < 3; ++i) {
+    world.RunFor(300ms);
+    later.push_back(client.Call("SET k 3"));
+  }
+  EXPECT_THAT(later, testing::Contains(kMoved));
+}
+
 TEST_F(RedisPyAfterAnOutage, ItIsNotClosedWhileItsPipelineIsAnsweredWithAsk) {
   EXPECT_THAT(KeepWriting("other", 1min), testing::StartsWith("-ASK"));
   for (const char* line : {"ASKING", "SET k 2"}) EXPECT_EQ(client.Call(line), "+OK");
@@ -314,6 +376,33 @@ TEST(BackupOrdering, AReadThatWaitsBehindARefusedWriteFollowsItToTheOwner) {
   EXPECT_EQ(client.Call("GET k"), "nil");
 }
 
+// Gives a backup's replies to a pipeline from this version of ioredis, and then to a read that follows them.
+Strings MixedPipelineOnABackup(const std::string& version) {
+  Harness harness({.role = Role::kBackup});
+  TestClient& client = harness.Connect();
+  client.Pipeline({"CLIENT SETINFO LIB-VER " + version, "CLIENT SETINFO LIB-NAME ioredis", "READONLY"});
+  harness.backend.Hold(SlotOf("k"));
+  client.SendRaw("GET k\r\nMSET {k}1 1 k new\r\nGET {k}2\r\nMGET {k}2 k\r\n");
+  harness.world.RunFor(100ms);
+  harness.backend.FailWaiting(SlotOf("k"), {Code::kMoved});
+  Strings replies = client.Next(4);
+  replies.push_back(client.Call("GET k"));
+  for (std::string& reply : replies) reply = reply.substr(0, reply.find(' '));
+  return replies;
+}
+
+TEST(BackupOrdering, AReadThatIoredisWouldRepeatAheadOfItsKeysWriteGetsAnError) {
+  for (const char* version : {"6.1.0", "6.10.2", "10.0.0"}) {
+    EXPECT_THAT(MixedPipelineOnABackup(version), ElementsAre("nil", "-MOVED", "-MOVED", "-ERR", "nil")) << version;
+  }
+}
+
+TEST(BackupOrdering, AnIoredisThatRepeatsTheWholePipelineIsOnlyRedirected) {
+  for (const char* version : {"5.11.1", "6.0.0", "unknown"}) {
+    EXPECT_THAT(MixedPipelineOnABackup(version), ElementsAre("nil", "-MOVED", "-MOVED", "-MOVED", "nil")) << version;
+  }
+}
+
 TEST_F(Ordering, ANodeThatHearsNoControllerSendsAStuckClientToFetchTheMap) {
   backend.read_error = Error{Code::kUnavailable, "no owner"};
   for (int i = 0; i < 6; ++i) EXPECT_EQ(client.Call("GET k"), kDown);
@@ -383,6 +472,7 @@ TEST_F(CutOff, ALibraryIsSentToAnotherNodeForItsCommandsAndForTheMap) {
   LoseControllers();
   EXPECT_THAT(library.Call("CLUSTER SLOTS"), testing::StartsWith("[["));
   EXPECT_THAT(library.Pipeline({"GET k", "GET k"}), Each(kAway));
+  EXPECT_THAT(library.Call("CLUSTER SLOTS"), testing::StartsWith("-CLUSTERDOWN"));
   world.RunFor(2s);
   EXPECT_THAT(library.Call("CLUSTER SLOTS"), testing::StartsWith("-CLUSTERDOWN"));
   TestClient& plain = Connect();
@@ -408,6 +498,20 @@ TEST_F(CutOff, AWriteThatIsSentBackLearnsOfTheOutage) {
   backend.FailWaiting(SlotOf("k"), {Code::kUnavailable, "no owner"});
   EXPECT_EQ(library.Next().text, kAway);
   EXPECT_THAT(library.Call("SET k 1"), testing::StartsWith("-CLUSTERDOWN"));
+}
+
+TEST_F(CutOff, RedisPyIsNotClosedInsideAPipelineThatHasHadAWriteApplied) {
+  library.Call("CLIENT SETINFO LIB-NAME redis-py");
+  EXPECT_EQ(library.Call("INCR n"), ":1");
+  LoseControllers();
+  backend.Hold(SlotOf("k"));
+  library.Send("SET k 1");
+  world.RunFor(100ms);
+  backend.FailWaiting(SlotOf("k"), {Code::kUnavailable, "no owner"});
+  EXPECT_EQ(library.Next().text, kAway);
+  const Strings replies = SendSlowPipeline(world, library, 100);
+  EXPECT_THAT(replies[99], testing::StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(replies[100], "closed");
 }
 
 TEST_F(CutOff, AReaderThatHasMetTheOutageIsSentAwayToo) {
