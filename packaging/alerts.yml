@@ -8,7 +8,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} shards take no reads or writes."
+          summary: "{{ $value }} shards refuse reads, writes or both."
           action: "Run tercet status, which says what each waits for."
 
       - alert: TercetNoLeader

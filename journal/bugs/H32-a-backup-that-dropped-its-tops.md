@@ -1,13 +1,14 @@
-# H32. A backup that dropped its tops does not answer for idle shards again
+# H32. A backup that dropped its tops did not answer for idle shards again
 
-**Still open.** No fix has been tried.
+**Found by** a model that tried to break the fixes of full disks, which [caused it](H27-a-write-node-filled-by-its-own-debt.md).
 
-**Found by** a model that tried to break the fixes of full disks, which caused it.
+**How it showed.** Another program took most of the only backup's disk for 6 s, while hand-offs were due. Status returned to `Healthy`, but 20 s later the backup still redirected reads of 6 of 8 shards, and `CLUSTER SLOTS` listed no backup. Nothing was lost, and no answer was wrong.
 
-**How it shows.** Another program took most of the only backup's disk for 6 s, while hand-offs were due. Status returned to `Healthy`, but 20 s later the backup still redirected reads of 6 of 8 shards, and `CLUSTER SLOTS` listed no backup. Nothing is lost, and no answer is wrong.
+**Cause.** A starved backup forgot all its tops up to the commit position, and could answer again only once its files covered that position. In an idle shard the last record is an install, which lies above what the deep levels cover, and no further hand-off comes. The same wait had no end while no merge node ran.
 
-**Cause,** from reading. A starved backup forgets its tops up to the commit (`BackupShard::Tick`). In an idle shard the last record is an install, which lies above what the deep levels cover, and no further hand-off comes.
+**Fix** (`BackupShard::YieldRoom`). It leaves empty tops alone, and forgets the others only up to their last write, which some hand-off must cover. Once its disk is not full and no file waits for room, it replays what is still uncovered, as a new backup does that has skipped the log.
+Neither half would do alone. Without the replay, reads wait for a merge node. With only the replay, a disk that stays nearly full would never serve its idle shards.
 
-**Ways to fix it.** Skip empty tops and forget only up to the last write, or replay the log once there is room.
+**Test.** `StarvedBackup.AnswersForIdleShardsThroughoutAndForAllOnceTheHandOffsArrive` and `AnswersAgainOnceItHasRoomThoughNoHandOffComes`. The first case, on real processes, passes too.
 
-**Test.** `test_a_backup_answers_reads_again_once_its_disk_has_room`, in `tests/known/test_full_disks.py`. It is expected to fail.
+**Cost.** A backup may replay a log, starve again and drop the tops once more, at most every 2 s. Not measured.

@@ -57,6 +57,7 @@ struct ShardReport {
   std::vector<NodeId> former_holders;  // Their files are still needed, until the holders' are copied and verified.
   LogIndex commit = 0;                 // While it serves.
   bool needs_no_record = false;  // It has opened, and any later epoch would find it even if etcd never heard of it.
+  bool stalled = false;          // It serves, and its oldest write is overdue.
 };
 
 struct HotTag {

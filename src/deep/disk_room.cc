@@ -137,4 +137,8 @@ bool DiskRoom::starved() const {
          });
 }
 
+bool DiskRoom::idle() const {
+  return bookings_.empty() && std::ranges::all_of(waiters_, [](const auto& entry) { return entry.second.optional; });
+}
+
 }  // namespace tercet::deep

@@ -58,6 +58,8 @@ class DiskRoom {
   uint64_t free_bytes() const;
   // Whether files have waited for room for a while, and none are on their way.
   bool starved() const;
+  // Whether no files that it needs wait for room, or are on their way.
+  bool idle() const;
   const Holdings& holdings() const { return holdings_; }
 
  private:

@@ -19,8 +19,6 @@ struct LogContext {
   Hedge& hedge;
   Fetcher& fetcher;
   uint64_t unapplied_bytes = 0;  // Records that feeds keep in memory.
-  // Until then, a log that this node leads commits only by using up a member's reserve.
-  Instant members_spent_until;
   Slicer slicer{runtime};
   uint64_t epochs_stamp = runtime.Random() | 1;  // Changes whenever the node may have joined or left an epoch.
 };

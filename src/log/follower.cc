@@ -8,6 +8,7 @@ namespace {
 // Past this, a slow disk makes a member drop records, which it fetches when it has caught up.
 constexpr uint64_t kMostBacklogBytes = 64 * kMiB;
 constexpr uint64_t kCalmBacklogBytes = 8 * kMiB;
+constexpr Duration kNeededAfter = 800ms;  // Before the owner gives up on a write.
 
 }  // namespace
 
@@ -73,7 +74,18 @@ void Follower::OnStoreChanged(bool damage) {
   Advance();
 }
 
+// The map may be old: the member that it calls sound may be dead, or stand aside too.
+void Follower::NoteIfNeeded() {
+  const bool moved = std::exchange(commit_at_tick_, commit_) != commit_;
+  if (moved && commit_ > held_) needed_ = false;
+  if (moved || commit_ >= last_ || !StandsAside()) return stuck_since_.reset();
+  const Instant now = context_.runtime.Now();
+  if (!stuck_since_) stuck_since_ = now;
+  needed_ = now - *stuck_since_ >= kNeededAfter;
+}
+
 void Follower::Tick() {
+  NoteIfNeeded();
   if (spent() || told_spent_) ack_.Request();
   if (!questions_.idle()) {
     // The question or its answer may have been lost, so it is asked anew.
@@ -85,7 +97,7 @@ void Follower::Tick() {
 
 // A log that has used the disk's last byte could never record that it may be trimmed.
 bool Follower::StandsAside() const {
-  if (owns_ || commit_ == 0 || !context_.store.wal().nearly_full()) return false;
+  if (owns_ || needed_ || commit_ == 0 || !context_.store.wal().nearly_full()) return false;
   const std::vector<Process>& members = placement().members;
   return std::ranges::any_of(members, [&](const Process& other) {
     const NodeInfo* node = context_.map.Find(other.node);
@@ -185,12 +197,17 @@ void Follower::SetReadable(bool readable) {
   if (std::exchange(readable_, readable) != readable) ack_.Request();
 }
 
+void Follower::AskForHandOff(uint64_t most_debt_bytes) {
+  most_debt_bytes_ = most_debt_bytes;
+  ack_.Request();
+}
+
 void Follower::SendAck() {
   if (sealed()) return send_(Ack{.shard = shard_, .epoch = epoch(), .sealed_by = sealed_by_});
   questions_.Begin();
   told_spent_ = spent();
   send_(Ack{shard_, epoch(), votes_ ? held_ : 0, commit_, round_, questions_.begun(), 0, votes_ && whole_ >= held_,
-            readable_, fetching(), told_spent_});
+            readable_, fetching(), told_spent_, std::exchange(most_debt_bytes_, 0)});
 }
 
 }  // namespace tercet

@@ -46,11 +46,14 @@ class Follower {
   // the epoch ends first.
   void Freshen(Task task);
   void SetReadable(bool readable);
+  // See Ack. It is said once, and may be lost.
+  void AskForHandOff(uint64_t most_debt_bytes);
 
  private:
   void SendAck();
   // Whether it stores no records for now, because its disk is nearly out of room and the log can do without it.
   bool StandsAside() const;
+  void NoteIfNeeded();
   bool spent() const { return votes_ && !owns_ && context_.store.wal().room().spent; }
   void Advance();
   // The first records in (after, last] that are not here.
@@ -84,6 +87,10 @@ class Follower {
   Callback<const Ack&> send_;
   Fetcher::Place backfill_place_;
   Rounds questions_;
+  uint64_t most_debt_bytes_ = 0;
+  bool needed_ = false;  // The log has failed to commit without it.
+  LogIndex commit_at_tick_ = 0;
+  std::optional<Instant> stuck_since_;
 
   Deferred ack_;
   Lifetime life_;

@@ -137,8 +137,9 @@ void Leader::OnAck(const Process& from, const Ack& ack) {
   peer.ack.spent = ack.spent;
   const auto has_room = [this](size_t i) -> LogIndex { return peers_[i].ack.spent ? 0 : 1; };
   if (ack.spent && HeldTwice(placement().members, has_room) == 0) {
-    context_.members_spent_until = context_.runtime.Now() + kSpentIsToldEvery;
+    members_spent_until_ = context_.runtime.Now() + kSpentIsToldEvery;
   }
+  if (ack.most_debt_bytes != 0) most_debt_bytes_ = std::min(most_debt_bytes_, ack.most_debt_bytes);
 
   if (peer.votes) {
     AdvanceCommit();

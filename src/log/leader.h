@@ -64,6 +64,10 @@ class Leader {
   // Whether this record is a large one, and a working link is still carrying it to a member.
   bool Carries(LogIndex index) const;
   bool copied() const;
+  // Whether it commits only by using up a member's reserve.
+  bool members_spent() const { return context_.runtime.Now() < members_spent_until_; }
+  // The debt above which a backup has asked for a hand-off since the last call.
+  uint64_t TakeMostDebt() { return std::exchange(most_debt_bytes_, UINT64_MAX); }
   // Fills in what it knows of its followers.
   void Describe(ShardReport& report) const;
   std::vector<NodeId> Readers() const;
@@ -103,6 +107,7 @@ class Leader {
   LogIndex on_two_ = 0;
   LogIndex commit_ = 0;
   LogIndex covered_;
+  Instant members_spent_until_;
   Checkpoint checkpoint_;
   Ring<Record> uncommitted_;
 
@@ -111,6 +116,7 @@ class Leader {
   Rounds confirmations_;
   uint64_t ticks_ = 0;
   LogIndex last_at_tick_ = 0;
+  uint64_t most_debt_bytes_ = UINT64_MAX;
 
   Deferred round_;
   Deferred announce_;

@@ -48,8 +48,6 @@ class Logs {
   // Every proposal that has sealed this node, and is later than the active epoch that it knows.
   std::vector<KnownEpoch> KnownProposals() const;
   std::vector<ShardId> ShardsKept() const;
-  // Whether a log that it leads has no second member with room. This is known one write after it comes true.
-  bool members_spent() const { return context_.runtime.Now() < context_.members_spent_until; }
   LogStore& store() { return store_; }
   // As RollCall::Confirm.
   void Confirm(const std::vector<ShardEpoch>& epochs, Duration timeout, Callback<Result<>> done);

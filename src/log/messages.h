@@ -33,6 +33,8 @@ struct Ack {
   bool readable = false;   // A backup that can answer reads.
   bool fetching = false;   // Records that it needs for its next acknowledgement are on their way.
   bool spent = false;      // Its disk has next to nothing left but the reserve.
+  // Unless it is zero: a backup that is short of room wants a hand-off now, if the shard's debt is above this.
+  uint64_t most_debt_bytes = 0;
 };
 
 // The usual acknowledgement, from a member that holds all the log: it has synced one more record.

@@ -49,7 +49,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   void ExpectReads() override { active_->PrepareToRead(); }
   void HandOverSoon() override { WantOffer(applied_); }
   void ShrinkOffer() override;
-  bool empty() const override { return last_write_ <= floor_; }
+  LogIndex last_write() const override { return last_write_; }
   uint64_t bytes() const override { return memory_bytes_ + disk_bytes_; }
   bool damaged() const override;
 

@@ -70,7 +70,9 @@ class Top {
   // those deletions, and not what they delete.
   virtual void ShrinkOffer() = 0;
 
-  virtual bool empty() const = 0;      // No write or stamp lies in (floor, applied].
+  // No write or stamp lies after it, up to applied().
+  virtual LogIndex last_write() const = 0;
+  bool empty() const { return last_write() <= floor(); }
   virtual uint64_t bytes() const = 0;  // In memory and on disk.
   // One of its files is damaged. Reads that touch it fail; the caller replaces the top and replays the log.
   virtual bool damaged() const = 0;

@@ -13,7 +13,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations:
-              summary: 3 shards take no reads or writes.
+              summary: 3 shards refuse reads, writes or both.
               action: Run tercet status, which says what each waits for.
 
   - interval: 1m

@@ -96,6 +96,37 @@ TEST_F(Debt, AWriteAdmittedAtTheEndOfItsWaitIsNotTakenForAnOutage) {
   }
 }
 
+class InheritedDebt : public Script {
+ protected:
+  static constexpr uint64_t kLimit = 1 * kMiB;
+
+  static Shape TwoOwners() {
+    Shape shape{.shards = 2, .writes = 2, .merges = 1, .backups = 1};
+    shape.settings.debt_limit_bytes = kLimit;
+    return shape;
+  }
+  InheritedDebt() : Script(TwoOwners()) {}
+
+  std::string Key(ShardId shard, int number) const { return cluster.TagIn(shard) + std::to_string(number); }
+  uint64_t Debt() { return cluster.node("write-2")->Report().load.debt_bytes; }
+};
+
+TEST_F(InheritedDebt, PastTheLimitLeavesDeletionsTheirShareAndNoMore) {
+  cluster.host("merge-1").StallPool(Pool::kCopy, true);
+  for (const ShardId shard : {0, 1}) {
+    for (int i = 0; client.Run(Set(Key(shard, i), Noise(8 * kKiB))).error.empty(); ++i) ASSERT_LT(i, 1000);
+  }
+  cluster.host("write-1").Kill();
+  world.RunFor(5s);
+  const uint64_t inherited = Debt();
+  ASSERT_GT(inherited, kLimit + kLimit / 16);
+
+  for (const ShardId shard : {0, 1}) EXPECT_EQ(client.Run(Del({Key(shard, 0)}), "write-2").number, 1);
+  EXPECT_EQ(client.Run(Set(Key(0, 0), "v"), "write-2").error, "OVERLOADED");
+  for (int i = 1; client.Run(Del({Key(0, i)}), "write-2").error.empty() && i < 10'000; ++i) world.RunFor(1ms);
+  EXPECT_LE(Debt(), inherited + kLimit / 8);
+}
+
 // A burst of 32 times the limit meets slow disks and a merge node that takes nothing.
 class Burst : public Script {
  protected:

@@ -174,6 +174,9 @@ TEST_F(OneOfEachRole, AFullSecondMemberLeavesReadsServedAndWritesRefusedClearly)
   world.RunFor(10s);
   for (size_t shard = 0; shard < 4; ++shard) EXPECT_THAT(TryWrite(Key(shard), 10), HasSubstr("full"));
   EXPECT_EQ(Read(Key(100)), Values{"before"});
+  const nlohmann::json status = cluster.Status().value();
+  EXPECT_EQ(status["shards"]["reads_only"], 4);
+  EXPECT_EQ(status["healthy"], false);
 }
 
 TEST_F(OneOfEachRole, ASecondMemberThatCanSyncNothingLosesItsVoteAsSoonAsAnotherHasRoom) {
@@ -183,6 +186,7 @@ TEST_F(OneOfEachRole, ASecondMemberThatCanSyncNothingLosesItsVoteAsSoonAsAnother
   }
   FillUnderWrites("backup-1");
   world.RunFor(70s);
+  EXPECT_LT(cluster.Status().value()["shards"]["reads_only"], 4);  // Some logs have stalled.
   cluster.Add(Role::kBackup);
   EXPECT_TRUE(TakesWritesWithin(5s));
 }
@@ -225,6 +229,95 @@ TEST_F(OneOfEachRole, ANodeWithoutDirectWritesDoesNotStart) {
     DriveOf(name).faults().no_direct_writes = true;
     EXPECT_THAT(Succeeded(cluster.Start(name)).message(), HasSubstr("direct"));
   }
+}
+
+// The backup has had to drop its tops, since the hand-offs of the odd shards found no room. The even ones are idle.
+class StarvedBackup : public SmallDisks {
+ protected:
+  StarvedBackup() : SmallDisks(OneOfEach(4)) {}
+
+  void SetUp() override {
+    SmallDisks::SetUp();
+    for (size_t shard = 0; shard < 4; ++shard) Put(Key(shard), "old");
+    HandOver();
+    cluster.host("merge-1").StallPool(Pool::kCopy, true);
+    for (size_t i = 0; i < 8 * kMiB / kValueBytes; ++i) Put(Key(5 + 2 * i), Noise(kValueBytes));
+    Put(Key(1), "new");
+    Limit("backup-1", DriveOf("backup-1").used_bytes() - 6 * kMiB);
+    cluster.host("merge-1").StallPool(Pool::kCopy, false);
+    ASSERT_TRUE(world.RunUntil([this] { return ReadFromBackup(1) == "MOVED"; }, 10s));
+  }
+  std::string ReadFromBackup(size_t shard) {
+    const check::Operation read = reader_.Run(Get(Key(shard)), "backup-1");
+    return read.error.empty() ? read.found.at(0).value_or("") : read.error;
+  }
+  void ExpectEveryShardToBeRead() {
+    for (size_t shard = 0; shard < 4; ++shard) EXPECT_EQ(ReadFromBackup(shard), shard == 1 ? "new" : "old") << shard;
+  }
+
+ private:
+  Client reader_{cluster, check::Source::kBackup};
+};
+
+TEST_F(StarvedBackup, AnswersForIdleShardsThroughoutAndForAllOnceTheHandOffsArrive) {
+  world.RunFor(500ms);
+  EXPECT_EQ(ReadFromBackup(0), "old");
+  DriveOf("backup-1").faults() = {};
+  HandOver();
+  ExpectEveryShardToBeRead();
+}
+
+TEST_F(StarvedBackup, AnswersAgainOnceItHasRoomThoughNoHandOffComes) {
+  cluster.host("merge-1").Kill();
+  world.RunFor(3s);
+  DriveOf("backup-1").faults() = {};
+  world.RunFor(10s);
+  ExpectEveryShardToBeRead();
+}
+
+class PatientOwners : public SmallDisks {
+ protected:
+  static Shape Patient() {
+    Shape shape = OneOfEach(4);
+    shape.writes = 2;
+    shape.settings.hand_off_after = 60s;
+    shape.settings.top_bytes = 64 * kMiB;
+    return shape;
+  }
+  PatientOwners() : SmallDisks(Patient()) {}
+};
+
+TEST_F(PatientOwners, HandOverBeforeTheirLogsAndTopsFillABackup) {
+  Limit("backup-1", 32 * kMiB);
+  for (size_t i = 0; i < 18 * kMiB / kValueBytes; ++i, world.RunFor(10ms)) {
+    ASSERT_EQ(TryWrite(Key(i % (9 * kMiB / kValueBytes)), kValueBytes), "OK") << i;
+  }
+}
+
+class ManyMembers : public SmallDisks {
+ protected:
+  ManyMembers() : SmallDisks({.shards = 16, .writes = 4, .merges = 1, .backups = 2}) {}
+};
+
+TEST_F(ManyMembers, ThoseOfOneShardThatHaveNoRoomStopNoOtherShardOfItsOwner) {
+  const std::vector<std::string> members = Names(cluster.PlacementOf(Key(0)).members);
+  size_t other = 1;
+  while (cluster.OwnerOf(Key(other)) != members[0] || Names(cluster.PlacementOf(Key(other)).members) == members) {
+    ASSERT_LT(++other, 16U);
+  }
+  for (const size_t number : {0, 16}) Put(Key(number), "before");
+  cluster.host("control-1").Kill();
+  for (const std::string& name : {members.at(1), members.at(2)}) {
+    ASSERT_TRUE(DriveOf(name).Open("ballast", OpenMode::kWrite).value()->Allocate(8 * kMiB));
+    Limit(name, DriveOf(name).used_bytes() + 128 * kKiB);
+  }
+  world.RunFor(1s);
+  // Each of the two takes the other for sound, and would leave this record to it.
+  EXPECT_EQ(client.Run(Del({Key(16)})).number, 1);
+  cluster.host("merge-1").Kill();
+  for (size_t i = 0; i < 64; ++i) ASSERT_EQ(TryWrite(Key(other + 16 * i), kValueBytes), "OK");
+  EXPECT_THAT(TryWrite(Key(0), 10), HasSubstr("full"));
+  EXPECT_EQ(client.Run(Del({Key(0)})).number, 1);
 }
 
 class OneShardOfTables : public SmallDisks {

@@ -277,14 +277,24 @@ TEST_P(FullCluster, RefusesGrowthAndDeletesItsWayOut) {
   const auto key = [&](ShardId i) { return cluster.TagIn(i % 4) + std::to_string(i); };
   ShardId written = 0;
   probe::Reply reply;
-  // The first refusals may pass, as a backup's log and tops go.
-  for (Instant taken = world.Now(); written < 20'000 && world.Now() - taken < 8s; world.RunFor(10ms)) {
-    reply = client.Call(cluster.OwnerOf(key(written)), {"SET", key(written), Noise(8 * kKiB)});
-    if (reply.text.starts_with("OVERLOADED")) continue;
-    taken = world.Now();
-    ++written;
+  const auto write_until_refused = [&] {
+    for (; written < 20'000; ++written, world.RunFor(10ms)) {
+      reply = client.Call(cluster.OwnerOf(key(written)), {"SET", key(written), Noise(8 * kKiB)});
+      if (reply.text != "OK") break;
+    }
+    EXPECT_THAT(reply.text, HasSubstr("full; delete keys"));
+  };
+  write_until_refused();
+  // A disk is full with an eighth free, and a fifth of the rest.
+  for (const std::string& name : cluster.Nodes(GetParam()))
+    EXPECT_GT(cluster.host(name).drive().used_bytes(), 24 * kMiB * 2 / 3) << name;
+  // A full backup gives up its log and tops, and that room is used once more.
+  const ShardId at_first_refusal = written;
+  for (ShardId before = 0; GetParam() == Role::kBackup && std::exchange(before, written) != written;) {
+    world.RunFor(8s);
+    write_until_refused();
   }
-  EXPECT_THAT(reply.text, HasSubstr("full; delete keys"));
+  EXPECT_LE(written, at_first_refusal + at_first_refusal / 4);
   world.RunFor(5s);
   EXPECT_EQ(cluster.Status().value().at("add_role"), RoleName(GetParam()));
 

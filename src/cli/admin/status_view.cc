@@ -90,7 +90,8 @@ std::string Headline(const Json& status) {
   std::string text =
       fmt::format("{}: {} of {} shards serve, {} fully copied", status.at("healthy") == true ? serving : "NOT HEALTHY",
                   Word(shards.at("serving")), Word(shards.at("total")), Word(shards.at("fully_copied")));
-  for (const auto& [field, words] : {std::pair("single_copy", "down to one copy"),
+  for (const auto& [field, words] : {std::pair("reads_only", "take only reads and deletions"),
+                                     {"single_copy", "down to one copy"},
                                      {"single_zone", "in one zone only"},
                                      {"zone_exposed", "at the mercy of one zone"},
                                      {"moving", "moving"},

@@ -230,9 +230,11 @@ size_t Fleet::RoomInShards(const Worker& node) const {
   return std::min<size_t>(room / shard_bytes_, shards_.size());
 }
 
-bool CanCommit(const Fleet& fleet, const Placement& placement) {
+bool CanCommit(const Fleet& fleet, const Placement& placement, bool on_full_disks) {
   const auto votes = [&](size_t i) -> LogIndex {
-    return fleet.Runs(placement.members[i]) && fleet.Of(placement.members[i].node).syncs() ? 1 : 0;
+    if (!fleet.Runs(placement.members[i])) return 0;
+    const Worker& node = fleet.Of(placement.members[i].node);
+    return (on_full_disks ? !node.stalled : node.syncs()) ? 1 : 0;
   };
   return votes(0) != 0 && HeldTwice(placement.members, votes) != 0;
 }

@@ -184,7 +184,8 @@ class Fleet {
 };
 
 // Whether its owner and enough of its other members run and can sync.
-bool CanCommit(const Fleet& fleet, const Placement& placement);
+// A disk that counts as full still commits deletions, and confirms reads.
+bool CanCommit(const Fleet& fleet, const Placement& placement, bool on_full_disks = false);
 bool OnMachine(const std::vector<Process>& processes, MachineId machine);
 // The same for all processes of one zone, named or not.
 uint64_t ZoneKey(const Process& process);

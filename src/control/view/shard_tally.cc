@@ -44,7 +44,10 @@ class Tallier {
       const CopyCount copies = CountCopies(outlook_, id);
       CountRisks(shard.record, copies);
       if (outlook_.shards.Serves(id)) CountCatchingUp(shard, copies);
-      if (!TakesRequests(id)) continue;
+      if (!TakesRequests(id)) {
+        if (TakesRequests(id, /*on_full_disks=*/true) && !shard.serving()->stalled) ++tally_.reads_only;
+        continue;
+      }
       ++tally_.serving;
       if (FullyCopied(shard, copies)) ++tally_.fully_copied;
     }
@@ -52,9 +55,9 @@ class Tallier {
   }
 
  private:
-  bool TakesRequests(ShardId id) const {
+  bool TakesRequests(ShardId id, bool on_full_disks = false) const {
     const Shard& shard = outlook_.shards.all()[id];
-    return outlook_.shards.Serves(id) && CanCommit(fleet_, *shard.record.active) &&
+    return outlook_.shards.Serves(id) && CanCommit(fleet_, *shard.record.active, on_full_disks) &&
            shard.serving()->waiting_for.empty() && !FilesOutOfReach(outlook_, id);
   }
 

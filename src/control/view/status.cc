@@ -59,6 +59,7 @@ class Summary {
                    {"shards",
                     {{"total", outlook_.shard_count},
                      {"serving", tally_.serving},
+                     {"reads_only", tally_.reads_only},
                      {"fully_copied", tally_.fully_copied},
                      {"single_copy", tally_.single_copy},
                      {"single_zone", tally_.single_zone},
@@ -211,7 +212,9 @@ std::string RenderStatus(const Outlook& outlook, Format format) {
   const ShardTally tally = TallyShards(outlook);
   if (format == Format::kHealth) {
     const size_t idle = outlook.acting ? outlook.shard_count - tally.serving : 0;
-    return (idle > 0 ? fmt::format("{} of {} shards do not serve.\n", idle, outlook.shard_count) : "") +
+    const std::string but =
+        tally.reads_only > 0 ? fmt::format(", though {} take reads and deletions", tally.reads_only) : "";
+    return (idle > 0 ? fmt::format("{} of {} shards do not serve{}.\n", idle, outlook.shard_count, but) : "") +
            RenderHealth(ListTroubles(outlook));
   }
   const std::vector<NodeRow> rows = ListNodes(outlook, tally);

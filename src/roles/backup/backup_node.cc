@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kTick = 50ms;
 // About the rate at which an owner's pacer sees a stream.
 constexpr uint64_t kStreamingWritesPerTick = 3200;
+constexpr uint64_t kLeastTopToHurry = 64 * kKiB;
 
 class BackupNode final : public RoleService, public Backend, LogListener, ScanSource {
  public:
@@ -101,8 +102,11 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
 
   void Tick() {
     uint64_t writes = 0;
-    shards_.ForEachInTurn([&writes](ShardId, BackupShard& shard) {
+    // The owners' settings know nothing of this disk, which holds each write as log, as top and at last as a file.
+    const uint64_t room = node_.disk.free_bytes / 8;
+    shards_.ForEachInTurn([&](ShardId, BackupShard& shard) {
       shard.Tick();
+      if (tops_.bytes() > room) shard.LimitTop(std::max(room / shards_.ids().size(), kLeastTopToHurry));
       writes += shard.TakeWriteCount();
     });
     if (writes >= kStreamingWritesPerTick) node_.runtime.ExpectStream(2 * kTick);

@@ -52,7 +52,25 @@ void BackupShard::ReplayIfStillSkipped() {
   skipped_ = false;
   if (std::max(*covered, follower.covered()) >= top_->top().floor()) return;
   node_.runtime.Count("backup.skipped_log_replayed");
+  Redirect();
   StartTop();
+}
+
+// The tops are only a cache, and may have the very room that the hand-offs which would end them wait for. No hand-off
+// need ever cover the records after the last write, so the floor stays below those.
+void BackupShard::YieldRoom() {
+  Top& top = top_->top();
+  if (!top.empty() && tops_.bytes() > node_.disk.free_bytes / 8 && holder_.room().starved()) {
+    top.Forget(top.last_write());
+    yielded_ = true;
+  } else if (yielded_ && !node_.disk.full && holder_.room().idle()) {
+    yielded_ = false;
+    skipped_ = !whole();
+  }
+}
+
+void BackupShard::LimitTop(uint64_t bytes) {
+  if (top_->top().bytes() > bytes) log_.follower()->AskForHandOff(bytes);
 }
 
 bool BackupShard::whole() {
@@ -139,8 +157,7 @@ void BackupShard::Tick() {
   OnTreeChanged();
   // With no tree under it, or none in sight, what the deep levels already cover is only a burden.
   if (!whole() || tops_.bytes() > node_.settings.debt_limit_bytes * 2) top_->top().Forget(follower.covered());
-  // The tops are only a cache, and may have the very room that the hand-offs which would end them wait for.
-  if (tops_.bytes() > node_.disk.free_bytes / 8 && holder_.room().starved()) top_->top().Forget(follower.commit());
+  YieldRoom();
   top_->Tick();
   log_.Pump();
   reads_.Advance();

@@ -31,6 +31,8 @@ class BackupShard final : ReadQueue::Host {
   // Drops from the top what the deep files now cover.
   void OnTreeChanged();
   void Tick();
+  // Asks the owner for a hand-off, if the top is larger than `bytes`.
+  void LimitTop(uint64_t bytes);
   // Call it before destroying this object, unless the node is ending.
   void Redirect();
 
@@ -51,6 +53,7 @@ class BackupShard final : ReadQueue::Host {
   void ReadAsLogged(Query query, const ReadMode& mode, AnswerCallback done);
   void StartTop();
   void ReplayIfStillSkipped();
+  void YieldRoom();
   std::optional<LogIndex> Covered() const { return holder_.Covered(shard_, descent_); }
   bool whole();
   void AskForConfirmation() override;
@@ -73,7 +76,8 @@ class BackupShard final : ReadQueue::Host {
   bool readable_ = false;
   bool behind_ = false;  // At the last tick.
   Instant caught_up_;
-  bool skipped_;  // Its top lacks the log from before it joined, and it has answered nothing.
+  bool skipped_;          // Its top lacks some of the log, which it replays unless hand-offs have covered that.
+  bool yielded_ = false;  // Its top has dropped writes that its files don't cover yet.
   std::optional<Proof> proof_;
   Instant last_asked_;
   std::shared_ptr<BackupShard*> self_ = std::make_shared<BackupShard*>(this);

@@ -35,13 +35,14 @@ struct NodeContext {
   DiskLeft disk;
   bool no_room_for_files = false;  // The disks of the nodes that would hold what is written are full.
   bool no_room_for_log = false;    // Those of the nodes that would log it are.
-  bool members_spent = false;      // See Logs::members_spent.
+  bool members_spent = false;      // Those of some shard are. See Leader::members_spent.
   bool leaving = false;
   bool closing = false;  // It is about to stop, whether or not it has handed its shards over.
   ReadMemory reads{runtime};
 
   const ClusterMap& map() const { return control.map(); }
-  bool out_of_room() const { return disk.full || no_room_for_files || no_room_for_log || members_spent; }
+  bool no_shard_has_room() const { return disk.full || no_room_for_files || no_room_for_log; }
+  bool out_of_room() const { return no_shard_has_room() || members_spent; }
 };
 
 class Holder;

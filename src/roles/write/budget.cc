@@ -18,7 +18,7 @@ constexpr Duration kThrottlingLasts = 1s;
 
 }  // namespace
 
-std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_deletes) {
+std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_deletes, bool members_spent) {
   if (node_.closing)
     return Error{Code::kUnavailable, "this write node is stopping, and could not hand its shards over"};
   if (only_deletes && node_.disk.spent && deletes_room_ <= 0)
@@ -26,7 +26,7 @@ std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_
   if (node_.disk.full && !only_deletes)
     return Error{Code::kNoSpace, "this write node's disk is full; delete keys, free some space or add write nodes"};
   if (node_.no_room_for_files && !only_deletes) return NoRoom();
-  if (only_deletes ? node_.members_spent && deletes_room_ <= 0 : node_.no_room_for_log || node_.members_spent)
+  if (only_deletes ? members_spent && members_lack_room() : node_.no_room_for_log || members_spent)
     return NoRoomToLog();
   if (!deadline) return std::nullopt;
   const Instant now = node_.runtime.Now();
@@ -52,12 +52,15 @@ void Budget::Handle(uint64_t value_bytes) {
   }
 }
 
-void Budget::SetDebt(uint64_t debt_bytes, uint64_t log_bytes) {
-  debt_bytes_ = debt_bytes;
-  admission_.Update(node_.runtime.Now(), debt_bytes, log_bytes);
+void Budget::SetDebt(const Debt& debt) {
+  debt_bytes_ = debt.bytes;
+  admission_.Update(node_.runtime.Now(), debt.bytes, debt.log_bytes);
   const uint64_t limit = node_.settings.debt_limit_bytes;
-  const uint64_t most = node_.disk.spent || node_.members_spent ? kDebtOnSpentDisk : limit + limit / kDeletesShare;
-  deletes_room_ = static_cast<int64_t>(most) - static_cast<int64_t>(debt_bytes);
+  // A failover must not use up the deletions' share, or full disks could never be emptied.
+  inherited_bytes_ = std::min(inherited_bytes_, std::max(debt.bytes, limit) - limit);
+  const uint64_t most = node_.disk.spent ? kDebtOnSpentDisk : limit + inherited_bytes_ + limit / kDeletesShare;
+  deletes_room_ = static_cast<int64_t>(most) - static_cast<int64_t>(debt.bytes);
+  members_room_ = static_cast<int64_t>(kDebtOnSpentDisk) - static_cast<int64_t>(debt.spent_bytes);
 }
 
 }  // namespace tercet

@@ -19,15 +19,19 @@ class Budget {
   void EndWait(uint64_t bytes) { waiting_bytes_ -= bytes; }
 
   // Whether a write may enter the log now. Deleting is how users make room, so it goes on a little past the limits.
-  bool Admits(bool only_deletes = false) const {
+  // `members_spent` is of its shard's leader.
+  bool Admits(bool only_deletes = false, bool members_spent = false) const {
     if (uncommitted_bytes_ >= kMostUncommittedBytes || saturated_ || node_.closing) return false;
-    return (admission_.open() && !node_.out_of_room()) || (only_deletes && deletes_room_ > 0);
+    if (members_spent && (!only_deletes || members_lack_room())) return false;
+    return (admission_.open() && !node_.no_shard_has_room()) || (only_deletes && deletes_room_ > 0);
   }
   void Take(uint64_t bytes) {
     admission_.Take(bytes);
     deletes_room_ -= static_cast<int64_t>(bytes);
     uncommitted_bytes_ += bytes;
   }
+  // Besides Take, for a shard whose members are spent.
+  void TakeFromMembers(uint64_t bytes) { members_room_ -= static_cast<int64_t>(bytes); }
   // They have committed, or their epoch has ended.
   void Settle(uint64_t bytes) { uncommitted_bytes_ -= bytes; }
 
@@ -37,15 +41,23 @@ class Budget {
   bool turn_is_long() const { return turn_bytes_ >= kMostTurnBytes; }
 
   // For a write that is not admitted: why it must be refused, or nothing if it may wait on.
-  std::optional<Error> Refusal(std::optional<Instant> deadline, bool only_deletes);
+  std::optional<Error> Refusal(std::optional<Instant> deadline, bool only_deletes, bool members_spent);
 
-  // `debt_bytes` includes uncommitted writes. `log_bytes` is the size of the logs of the shards that it is for.
-  void SetDebt(uint64_t debt_bytes, uint64_t log_bytes);
+  struct Debt {
+    uint64_t bytes = 0;        // With uncommitted writes.
+    uint64_t log_bytes = 0;    // The size of the logs of the shards that it is for.
+    uint64_t spent_bytes = 0;  // The part of the shards whose members are spent.
+  };
+  void SetDebt(const Debt& debt);
+  // The debt has grown by that much from writes that an earlier owner admitted.
+  void Inherit(uint64_t bytes) { inherited_bytes_ += bytes; }
   // Whether the memtables or the log's disk are behind.
   void SetSaturated(bool saturated) { saturated_ = saturated; }
   // Whether the debt is so high that SetDebt should be called after every flush.
   bool pressed() const { return admission_.measuring(); }
 
+  // Whether the shards whose members are spent have too much debt to take even deletions.
+  bool members_lack_room() const { return members_room_ <= 0; }
   uint64_t debt_bytes() const { return debt_bytes_; }
   // Whether a write has lately waited because of the debt.
   bool throttling() const { return node_.runtime.Now() < throttled_until_; }
@@ -61,7 +73,9 @@ class Budget {
   uint64_t uncommitted_bytes_ = 0;
   uint64_t turn_bytes_ = 0;
   uint64_t debt_bytes_ = 0;
+  uint64_t inherited_bytes_ = 0;  // As far as they lie past the limit.
   int64_t deletes_room_ = 1;
+  int64_t members_room_ = 1;
   bool saturated_ = false;
   Instant throttled_until_;
   // Between these, writes are being refused for debt.

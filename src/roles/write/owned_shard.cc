@@ -53,6 +53,7 @@ void OwnedShard::BeginServing(const Leader& leader) {
   if (!top_) {
     top_ = std::make_unique<FedTop>(context_.node.runtime, context_.tops, shard_, log_, clock_,
                                     context_.stewards.Reader(shard_), [this] { OfferTop(); });
+    inherited_bytes_ = 0;
   }
   Manifest opening = ManifestOf(leader.opening().checkpoint);
   OnManifest(opening);
@@ -131,8 +132,9 @@ void OwnedShard::Tick() {
   if (!top_) return;
   top_->Tick();
   replaying_ = top_->applied() < commit_ && (replaying_ || context_.tops.has_room());
-  const Leader* leader = log_.serving();
+  Leader* leader = log_.serving();
   if (leader == nullptr || replaying_) return;
+  if (debt_bytes() > leader->TakeMostDebt()) HandOverSoon();
   if (next_forgetting_ != kNever && top_->top().time() < next_forgetting_) StampIfPast(next_forgetting_);
   if (steward_->offer_lacks_room()) top_->top().ShrinkOffer();
   if (!top_->top().empty()) return;
@@ -210,6 +212,13 @@ void OwnedShard::Pin(Query query, SnapshotCallback done) {
   top_->Pin(commit_, std::move(query), context_.Deadline(), std::move(done));
 }
 
+uint64_t OwnedShard::TakeInheritedBytes() {
+  if (!inherited_bytes_) return 0;
+  const uint64_t gained = std::max(debt_bytes(), *inherited_bytes_) - *inherited_bytes_;
+  inherited_bytes_ = replaying_ ? std::optional(*inherited_bytes_ + gained) : std::nullopt;
+  return gained;
+}
+
 void OwnedShard::TrimLogSoon() {
   if (!top_ || replaying_ || top_->top().offer()) return;
   if (context_.logs.store().bytes(shard_) > top_->top().bytes() * 5 / 4) top_->top().HandOverSoon();
@@ -221,6 +230,7 @@ void OwnedShard::HandOverSoon() {
 
 void OwnedShard::Describe(ShardReport& report) {
   report.replaying = replaying_;
+  report.stalled = batches_.stalled();
   report.debt_bytes = debt_bytes();
   report.writes = batches_.writes();
   report.write_bytes = batches_.write_bytes();

@@ -43,6 +43,8 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
     return top_ ? std::max(top_->top().bytes() + batches_.uncommitted_bytes(), log_bytes()) : 0;
   }
   uint64_t log_bytes() const { return top_ ? context_.logs.store().bytes(shard_) : 0; }
+  // What the debt has gained since the last call from the log of earlier owners.
+  uint64_t TakeInheritedBytes();
   // Hands the top over early if the log is much the larger of the two.
   void TrimLogSoon();
   // Hands it over early in any case, unless a hand-off is under way.
@@ -82,6 +84,7 @@ class OwnedShard final : ReadQueue::Host, WriteQueue::Source {
   UnixMs next_forgetting_ = kNever;  // The time after which merges can drop the versions that some deep run remembers.
   uint64_t install_bytes_ = 0;       // Of the last install, which stays in the log.
   bool replaying_ = false;
+  std::optional<uint64_t> inherited_bytes_;  // The most debt since the top was made, until it has been replayed.
   uint64_t reads_ = 0;
   Lifetime life_;
 };

@@ -180,7 +180,6 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     return false;
   }
   void OnCommitted(ShardId shard, const Record& record) override {
-    node_.members_spent = logs_.members_spent();
     Of(shard).OnCommitted(record);
     if (!waiting_.empty()) advance_.Request();
   }
@@ -230,13 +229,18 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
   void MeasureDebt() {
-    uint64_t debt_bytes = 0;
-    uint64_t log_bytes = 0;
+    Budget::Debt debt;
+    node_.members_spent = false;
     for (const ShardId id : shards_.ids()) {
-      debt_bytes += shards_.Find(id)->debt_bytes();
-      log_bytes += shards_.Find(id)->log_bytes();
+      OwnedShard& shard = *shards_.Find(id);
+      debt.bytes += shard.debt_bytes();
+      debt.log_bytes += shard.log_bytes();
+      budget_.Inherit(shard.TakeInheritedBytes());
+      if (!shard.queue().members_spent()) continue;
+      node_.members_spent = true;
+      debt.spent_bytes += shard.debt_bytes();
     }
-    budget_.SetDebt(debt_bytes, log_bytes);
+    budget_.SetDebt(debt);
     MeasureBacklog();
   }
 
@@ -263,7 +267,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
   void AdvanceQueues() {
-    if (!budget_.Admits()) MeasureDebt();
+    if (!budget_.Admits(false, node_.members_spent)) MeasureDebt();
     AdvanceWaiting();
     if (accepting() && std::exchange(was_full_, false)) outcomes_.listener().OnAccepting();
     if ((waiting_.empty() && !was_full_) || std::exchange(queue_timer_set_, true)) return;
@@ -275,15 +279,19 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
   void Tick() {
-    node_.members_spent = logs_.members_spent();
     shards_.ForEachInTurn([this](ShardId, OwnedShard& shard) {
       shard.Tick();
       if (shard.batches().in_doubt() && !Contains(in_doubt_, &shard)) in_doubt_.push_back(&shard);
     });
     MeasureDebt();
     const uint64_t debt = budget_.debt_bytes();
+    if (budget_.members_lack_room()) {
+      shards_.ForEach([](ShardId, OwnedShard& shard) {
+        if (shard.queue().members_spent()) shard.HandOverSoon();
+      });
+    }
     // Only a hand-off frees a disk of tops and log, whose sizes the settings may allow and the disk not.
-    const bool cramped = debt > kLeastDebtToHurry && (node_.out_of_room() || debt > node_.disk.free_bytes / 4);
+    const bool cramped = debt > kLeastDebtToHurry && (node_.no_shard_has_room() || debt > node_.disk.free_bytes / 4);
     // Overwrites keep a top small while its log grows, and only a hand-off trims the log.
     if (cramped || debt > top_settings_.top_bytes + top_settings_.top_bytes / 2) {
       shards_.ForEach([cramped, mean = debt / shards_.ids().size()](ShardId, OwnedShard& shard) {

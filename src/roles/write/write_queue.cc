@@ -33,7 +33,8 @@ void WriteQueue::Write(Slot slot, std::span<const Mutation> mutations, Ticket ti
   const auto encode = [&](std::string& batch) {
     for (const Mutation& mutation : mutations) Encode(batch, mutation);
   };
-  if (arrivals_.empty() && ready() && context_.budget.Admits() && !lanes_.contains(LaneOf(slot, ticket))) {
+  if (arrivals_.empty() && ready() && context_.budget.Admits(false, members_spent()) &&
+      !lanes_.contains(LaneOf(slot, ticket))) {
     return batches_.Add(ticket, encode);
   }
   PendingWrite& write = Arrive(slot, ticket);
@@ -148,8 +149,9 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
     error.code == Code::kUnavailable ? RefuseLane(writes, error) : RefuseFirst(writes, error);
     return Step::kGone;
   }
-  if (!context_.budget.Admits(write.only_deletes())) {
-    const auto refusal = context_.budget.Refusal(write.deadline, write.only_deletes());
+  const bool spent = members_spent();
+  if (!context_.budget.Admits(write.only_deletes(), spent)) {
+    const auto refusal = context_.budget.Refusal(write.deadline, write.only_deletes(), spent);
     if (!refusal) return Step::kWaitsForBudget;
     RefuseFirst(writes, *refusal);
     return Step::kGone;
@@ -165,6 +167,7 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
     return Step::kGone;
   }
   DecideAndAppend(write);
+  if (spent) context_.budget.TakeFromMembers(write.batch.size());
   DropFirst(writes);
   return Step::kGone;
 }
@@ -285,7 +288,7 @@ void WriteQueue::OnCommitting() {
 void WriteQueue::Keep(PendingWrite& write, size_t key, Row row) {
   const auto lane = lanes_.find(LaneOf(write));
   const bool follows = lane != lanes_.end() && &lane->second.front() != &write;
-  if ((follows || !context_.budget.Admits(write.only_deletes())) && !row.value.empty() &&
+  if ((follows || !context_.budget.Admits(write.only_deletes(), members_spent())) && !row.value.empty() &&
       (!context_.budget.accepting() || context_.node.runtime.Chaos("write.drop_early_rows"))) {
     due_.push_back(LaneOf(write));
     context_.on_progress(shard_);

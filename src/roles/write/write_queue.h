@@ -43,6 +43,8 @@ class WriteQueue {
   void RefuseAll(const Error& error);
   // Later writes wait their full time again.
   void ForgetStall();
+  // This is known one write after it comes true.
+  bool members_spent() const { return log_.serving() != nullptr && log_.serving()->members_spent(); }
   bool ready() const { return log_.serving() != nullptr && !batches_.stalled() && context_.node.clock.ready(); }
 
  private:
