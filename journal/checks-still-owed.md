@@ -18,10 +18,6 @@ A second reader called these weaker, and they are not mended:
 - `LogEnd.AFullDiskFreesSegmentsAndKeepsItsList` makes the reserve first, so a full folder of 0.2.0 is not covered.
 - `FullCluster.RefusesGrowthAndDeletesItsWayOut` tolerates early refusals of under 8 s. `SecondZoneOfBackups.OneIsRemovedOnlyIf...` has a disk of 1.8 times the files for 1.4, which now counts as full.
 - `OneShard.ANodeThatASalvageOnlySealed...` starts its write at a live node. The simulator's client asks one random server for the map after each timeout, so with most nodes dead it can fail by chance.
-- The successor of the test of 1,024 cold searches forces reads onto a worker, and does not check that every search ends.
-- `Scan.SurveysWhenTheTagsHoldFewerRows...` runs only with owners that take no steps.
-- `Walks.KeysStopRepeating...` walks on a new connection, since keys now go on repeating for an old one.
-- `Owner.AnAnswerFromBefore...` gives the map 200 ms to show the new epoch. It raced the map in 7 of 30 seeds.
 - `CutOff.ALibraryIsSentToAnotherNode...` no longer checks that `CLUSTER SLOTS` is refused right after `-MOVED`.
 - `test_advice.py` has no outage, repeats no key in a pipeline during a change, and holds the asyncio client to exact counts only while a node is added.
 
@@ -42,4 +38,3 @@ None of these has been tried.
 - A backup on a thin link lost and regained its files three times in 70 s, as in 0.2.0. One that flaps and lags may never shed them.
 - A backup with a disk of 1 GiB stopped writes for 3.4 s with 468 MiB free, probably as its tops count before any hand-off. With the only backup full, status says that no shard serves while reads are answered.
 - One shard's spent members may stop an owner's other shards, and merges' outputs pass a stand-in's limit of room (R34).
-- `SCAN` cursors across an upgrade, and the freshness of `READONLY LOCAL` behind large records.

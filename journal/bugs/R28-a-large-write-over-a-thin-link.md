@@ -25,3 +25,6 @@ and 0.2.0 could not have read them.
 
 **Cost.** Large records share their lane with file copies. On a node that writes such records, a link that is slow but not flooded is named up to 30 s later. A follower
 that has missed a large record still fetches it on the live lane. Speed was not measured.
+
+**Local reads.** The owner's small messages now pass a large record, but they carry its commit position, and a backup's `READONLY LOCAL` read waits until it has applied that far (`SlowTransfers.ALocalReadIsNotStaleBehindALargeRecord`).
+On real processes, a backup that could receive 16 Mbit/s was sent values of 1 to 8 MiB for 40 s. It redirected 12 reads, and the oldest of its 1,346 answers was 1.59 s stale.

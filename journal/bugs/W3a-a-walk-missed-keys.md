@@ -30,9 +30,32 @@ in every case but multiplies each walk of a quiet cluster too.
 connections too. So a node now goes on listing, to each connection, every shard that was its own at some time during it (`Walks.AClientThatStaysConnectedKeepsItsListForLongerThanLongestWalk`). Those
 connections get such keys twice or more until they end.
 
-**What is left.** `SCAN 0` on a new connection, more than `longest_walk` after the client fetched its list, is the same bytes as a new walk's. Answering it with more, or with an error, would do so for every walk. And if a node leaves after the last page of all the others, and the client
-then skips it, no node is asked anything more. Only listing everything always would cover those, which gives up that a quiet cluster lists each key once.
+**Across an upgrade.** A cursor of 0.2.0 is a forgotten one to 0.3.0, which starts again and lists every shard. One of 0.3.0 has its shard where 0.2.0 looks for it, and the node has by then listed every earlier shard that was its own or lately
+had been, which is all that 0.2.0 would have. On real processes, 288 walks over write nodes or backups kept their cursors while every process was upgraded, rolled back and upgraded again. None missed a key or got an error.
 
-`test_a_walk_is_whole_though_it_reaches_a_node_later_than_longest_walk` and
-`test_a_walk_is_whole_though_its_last_node_leaves_before_its_turn`, in `tests/known/test_scans.py`, show those two, and
-are expected to fail.
+## What is left
+
+**Still open,** and no server can close it. A client fetches its list, a node joins, and more than `longest_walk` later the client walks the old nodes on new connections. It misses the keys that the new node took.
+
+Take a cluster in which shard S moved from node 1 to the new node 3, and nothing has moved for `longest_walk` since. There are two runs.
+
+| | Run A | Run B |
+|---|---|---|
+| Before the move | Program P fetches the list {1, 2} | The same |
+| Now | Program Q, on the same machine, fetches {1, 2, 3} | The same |
+| Then | P connects to 1 and 2, walks them, and ends | Q connects to 1 and 2, and walks them |
+| Last | | Q walks 3 |
+
+Up to the last row every node gets the same bytes at the same times from the same machine: `SCAN 0` names no list, and a stock client sends nothing that ties one connection to another. So whatever the nodes remember or tell each other, they
+give the same replies in both runs. Those replies can be of three kinds.
+
+- They lack S's keys and end normally. Then run A has missed keys.
+- They have S's keys. Node 3 must list them too, as it owns them, and a client may ask only the owner for one tag. Then run B gets keys twice, however long the cluster has been quiet.
+- They have an error. Then no walk of a cluster that has ever grown can end.
+
+So "whole, however old the list" and "each key once in a quiet cluster" can't both hold. Both are promised for a list that is younger than `longest_walk`, and that setting, of up to a year, is where one gives way to the other.
+The same two runs, on connections from before the move, show why those must go on repeating keys.
+
+Remembering which machines have fetched a list lately would tell the runs apart only where Q is missing, so a walk would be whole until a second program ran beside it. It was not built.
+
+`test_a_walk_is_whole_though_it_reaches_a_node_later_than_longest_walk`, in `tests/known/test_scans.py`, is run A without Q, and is expected to fail. [W3g](W3g-scan-iterator-after-a-removal.md#what-is-left) has the other case that is left.

@@ -10,6 +10,18 @@
 
 **Test.** `Walks.TheClientPassesOverANodeThatHasLeft`, `ShardElsewhere.IsListedByAWalkThatHadPassedItHoweverLongThatTakes`.
 
-**What is left.** No node is asked anything after the last page of the last but one, so none can make up for a node that the client then skips. By its code, node-redis picks the next node as it
-takes that page, and raises an error if the node leaves later. So its map must have dropped the node before the one that gave the page had heard of the move. In a planned move it now gets its map from the leaving node,
-which [still lists itself](C6-node-redis-drops-commands-to-a-leaving-node.md). `test_a_walk_is_whole_though_its_last_node_leaves_before_its_turn` skips the node outright, and is expected to fail.
+A node whose own map was late could still end the walk too soon. That is [W3i](W3i-a-node-with-an-old-map-ended-a-walk.md), and is fixed. In a planned move node-redis gets its map from the leaving node,
+which [still lists itself](C6-node-redis-drops-commands-to-a-leaving-node.md).
+
+## What is left
+
+**Still open,** and no server can close it. A client walks nodes 1 and 2 of a quiet cluster. In run A, node 3 then leaves and the client passes it over. In run B it stays, and is walked.
+
+The runs are the same until node 2 has sent its last page, so nodes 1 and 2 have given the same replies in both. In run A no node is asked anything after that. So A is whole, or has an error, only if B has got node 3's keys from another node too, or has
+an error. That would hold for every walk of every quiet cluster, which is promised each key once. Keeping node 3 in the maps until all walks have ended is no way out either: no node knows that a walk is under way between two nodes' turns, and a dead
+node that stays listed makes clients wait to connect to it.
+
+By its code, node-redis picks the next node as it takes the last page, and raises an error if that node leaves later. So it misses keys only if all of this happens between node 2's last read of node 3 and the client's taking the page:
+node 3 loses its last shard, and the client fetches a map from another node and takes that in first. A client that keeps its list, as redis-py does, gets an error from the node that has gone.
+
+`test_a_walk_is_whole_though_its_last_node_leaves_before_its_turn`, in `tests/known/test_scans.py`, is run A, and is expected to fail.

@@ -21,6 +21,8 @@ class CursorTable {
     std::string from;              // The first key not yet seen.
     std::optional<Instant> began;  // Empty for a walk that takes in every shard, in their order.
     std::vector<bool> done;        // By shard. Only with `began`.
+    // With nothing left to list: since when an owner to which the walk leaves shards has not answered.
+    std::optional<Instant> in_doubt_since;
   };
 
   // `seed` keeps another process's cursors from being taken for ours.

@@ -16,6 +16,10 @@ namespace {
 // COUNT is a hint. Longer pages would hold up the event loop.
 constexpr uint64_t kMaxPageKeys = 10'000;
 constexpr uint64_t kMaxMatchSteps = 16'000'000;
+// For a witness. Well under the timeouts of clients, which get an empty page instead.
+constexpr Duration kWitnessPatience = 1s;
+// By then a node has heard from a controller, or knows that it hears none and lists every shard.
+constexpr Duration kLongestStaleMap = 5s;
 
 std::shared_ptr<Job> Refused(const Client& client, std::string_view error) {
   auto job = std::make_shared<Job>(client.protocol);
@@ -138,7 +142,20 @@ class Walk : public Job {
             .step = StepSize{2 * kStepBytes, true}};
   }
 
+  // Any read shows that a witness's owner still serves.
+  bool Await(AnswerCallback& done) override {
+    if (witnesses_.empty()) return false;
+    const auto first = [waiting = std::make_shared<AnswerCallback>(std::move(done))](Result<Answer> answer) {
+      if (*waiting) std::exchange(*waiting, nullptr)(std::move(answer));
+    };
+    context_.runtime.After(kWitnessPatience, [first] { first(Fail(Code::kTimeout, "an owner is silent")); });
+    context_.backend.Read(witnesses_.back(), {.range = KeyRange{"", Successor("")}, .limit = 1, .keys_only = true},
+                          {.through_owner = true}, first);
+    return true;
+  }
+
   Outcome Run(std::span<const Row> rows, std::vector<Mutation>& /*changes*/) override {
+    if (!witnesses_.empty()) return AfterWitness(true);
     const Row* stop = !rows.empty() && rows.back().stops ? &rows.back() : nullptr;
     if (stop != nullptr) rows = rows.first(rows.size() - 1);
     const bool full = rows.size() == page();
@@ -157,6 +174,7 @@ class Walk : public Job {
 
   // Never MOVED: a client would take its cursor to the other node, and miss the rest of this one.
   Outcome Recover(const Error& error, const Topology& topology) override {
+    if (!witnesses_.empty()) return AfterWitness(false);
     const bool moved = error.code == Code::kMoved;
     if (moved && !std::exchange(read_mode.through_owner, true)) return Outcome::kReadAgain;
     GiveUp(moved ? Error{Code::kUnavailable, error.message} : error, topology);
@@ -165,6 +183,10 @@ class Walk : public Job {
 
  protected:
   virtual bool Covers(ShardId shard, Instant began, const Context& context) const = 0;
+  // The shards whose owners must answer before the walk may end.
+  virtual std::vector<ShardId> Witnesses(const CursorTable::Place& /*place*/, const Context& /*context*/) const {
+    return {};
+  }
   // Returns whether to go on.
   virtual bool Visit(const std::string& key) = 0;
   // Whether it ends where a read has stopped short, and leaves the rest to another command.
@@ -200,8 +222,29 @@ class Walk : public Job {
     if (!bounds_.end.empty() && place_.from >= bounds_.end) EndShard();
     const Topology& topology = context_.topology;
     const bool more = SeekShard();
-    if (more) read_mode.through_owner = !topology.Holds(place_.shard);
-    if (more && wanted_ > 0) return Outcome::kReadAgain;
+    if (!more) {
+      witnesses_ = Witnesses(place_, context_);
+      return witnesses_.empty() ? End(false) : Outcome::kReadAgain;
+    }
+    witnesses_.clear();
+    place_.in_doubt_since.reset();
+    read_mode.through_owner = !topology.Holds(place_.shard);
+    return wanted_ > 0 ? Outcome::kReadAgain : End(true);
+  }
+
+  Outcome AfterWitness(bool answered) {
+    if (SeekShard()) return Continue();
+    const Instant now = context_.runtime.Now();
+    if (!answered) {
+      place_.in_doubt_since = place_.in_doubt_since.value_or(now);
+      place_.shard %= place_.done.size();
+      if (now - *place_.in_doubt_since < kLongestStaleMap) return End(true);
+    }
+    witnesses_.pop_back();
+    return witnesses_.empty() ? End(false) : Outcome::kReadAgain;
+  }
+
+  Outcome End(bool more) {
     Finish(more ? std::optional(place_) : std::nullopt, context_);
     return Outcome::kDone;
   }
@@ -210,6 +253,7 @@ class Walk : public Job {
   KeyRange bounds_;
   CursorTable::Place place_;
   uint64_t wanted_ = 0;
+  std::vector<ShardId> witnesses_;  // Those still to be read, the last first.
 };
 
 class ScanJob final : public Walk {
@@ -225,6 +269,10 @@ class ScanJob final : public Walk {
  private:
   bool Covers(ShardId shard, Instant began, const Context& context) const override {
     return context.whereabouts.Lists(shard, began, connected_);
+  }
+
+  std::vector<ShardId> Witnesses(const CursorTable::Place& place, const Context& context) const override {
+    return context.whereabouts.Witnesses(place.done);
   }
 
   bool Pauses() const override { return true; }

@@ -1,6 +1,7 @@
 #include "resp/whereabouts.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace tercet::resp {
@@ -48,6 +49,15 @@ bool Whereabouts::Lists(ShardId shard, Instant walk_began, Instant connected) co
   if (!elsewhere || map_.control == ControlState::kDown) return true;
   if (seen.moved_at && walk_began - *seen.moved_at < longest_walk_) return true;
   return Own(entry) || (seen.own_until && *seen.own_until >= connected);
+}
+
+std::vector<ShardId> Whereabouts::Witnesses(const std::vector<bool>& done) const {
+  std::vector<ShardId> witnesses;
+  std::set<NodeId> owners;
+  for (ShardId shard = 0; role_ == Role::kWrite && shard < done.size(); ++shard) {
+    if (!done[shard] && owners.insert(shards_[shard].owner.node).second) witnesses.push_back(shard);
+  }
+  return witnesses;
 }
 
 bool Whereabouts::Own(const ShardEntry& entry) const {

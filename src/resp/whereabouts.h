@@ -23,6 +23,9 @@ class Whereabouts {
   // Takes note of the map as it is now. Call it before Lists, and about once a second.
   void Observe(Instant now);
   bool Lists(ShardId shard, Instant walk_began, Instant connected) const;
+  // For a walk that lists no more: one shard of each owner to which it leaves those that are not `done`. This node's
+  // map may be older than the client's, which may have dropped such an owner, so each must show that it still serves.
+  std::vector<ShardId> Witnesses(const std::vector<bool>& done) const;
 
  private:
   struct Seen {

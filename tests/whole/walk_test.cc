@@ -155,6 +155,29 @@ TEST_F(Walks, TheClientPassesOverANodeThatHasLeft) {
   EXPECT_EQ(Missed(), 0);
 }
 
+// The last page comes from a node that has yet to hear of the failover, or to find that it hears no controller.
+TEST_F(Walks, TheClientsMapIsNewerThanThatOfTheLastNode) {
+  Walk({"write-1"});
+  std::string last = "0";
+  for (std::string next = Step("write-2", last); next != "0"; next = Step("write-2", last)) last = next;
+  Cut("write-2", "control-1");
+  cluster.host("write-3").Kill();
+  const auto owns = [](const ShardEntry& entry) { return entry.active->owner().node == NodeIdOf("write-3"); };
+  ASSERT_TRUE(world.RunUntil([&] { return std::ranges::none_of(cluster.node("write-1")->map().shards, owns); }, 3s));
+  world.After(1500ms, [this] { world.HealAll(); });
+  Walk({"write-2"}, last);
+  EXPECT_EQ(Missed(), 0);
+}
+
+TEST_F(Walks, ABrokenLinkBetweenTwoOwnersDoesNotFailAWalkOfShardsThatHaveStayed) {
+  Cut("write-1", "write-3");
+  world.RunFor(2 * kLongestWalk);
+  Client later(cluster);
+  walker = &later;
+  Walk(cluster.Nodes(Role::kWrite));
+  EXPECT_EQ(seen, stored);
+}
+
 TEST_F(Walks, EveryProcessRestartsOnAnEmptyEtcd) {
   Walk({"write-1"});
   Join(Role::kWrite);
