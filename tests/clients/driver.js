@@ -30,6 +30,7 @@ async function ioredis({ host, port, password, backups, ca }) {
     call: ([name, ...args]) => client[name.toLowerCase()]?.(...args) ?? client.call(name, ...args),
     multi: batch('multi'),
     pipeline: batch('pipeline'),
+    outcomes: batch('pipeline'),
     pages: async function* (match, count) {
       for (const node of client.nodes('master')) {
         for (let cursor, page; cursor !== '0'; yield page) {

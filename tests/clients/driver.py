@@ -54,11 +54,15 @@ def multi(commands):
     return pipeline(commands, target.pipeline(transaction=True))
 
 
-def pipeline(commands, batch=None):
+def pipeline(commands, batch=None, raise_on_error=True):
     batch = client().pipeline() if batch is None else batch
     for words in commands:
         batch.execute_command(*words)
-    return batch.execute()
+    return batch.execute(raise_on_error)
+
+
+def outcomes(commands):
+    return [str(reply) if isinstance(reply, Exception) else reply for reply in pipeline(commands, raise_on_error=False)]
 
 
 def each(commands):
@@ -81,7 +85,8 @@ def end_walk(_):
     return list(WALK[0])
 
 
-OPERATIONS = {operation.__name__: operation for operation in (call, multi, pipeline, each, scan, begin_walk, end_walk)}
+OPERATIONS = {operation.__name__: operation
+              for operation in (call, multi, pipeline, outcomes, each, scan, begin_walk, end_walk)}
 
 for line in sys.stdin:
     operation, argument = json.loads(line)

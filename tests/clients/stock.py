@@ -47,6 +47,10 @@ class Library:
     def pipeline(self, commands):
         return self._ask("pipeline", commands)
 
+    def outcomes(self, commands):
+        """A pipeline whose errors stand among its replies, as their texts."""
+        return self._ask("outcomes", commands)
+
     def each(self, commands):
         """Sends them as a busy program would, overlapping if the library can do that."""
         return self._ask("each", commands)

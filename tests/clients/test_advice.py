@@ -1,5 +1,6 @@
 """Stock clients, set up as docs/clients.md says."""
 
+import random
 import signal
 import threading
 import time
@@ -42,21 +43,72 @@ class Counter(Sender):
             assert count == self.rounds + 1 if self.exact and not self.errors else count > self.rounds, self.name
 
 
+class CounterWithNoRepeats(Counter):
+    """Its library never sends a write again, so none may count twice, whatever fails."""
+
+    sent = 0
+
+    def round(self):
+        self.sent += 1
+        for count in self._send([["INCR", key] for key in self.keys]):
+            assert self.rounds < count <= self.sent, self.name
+
+
+class Overwriter(Sender):
+    """Sets each key twice in one pipeline. After errors it repeats only the last write of a key, if that has failed."""
+
+    padding = ""
+    refusals = frozenset()  # The first word of each.
+
+    def round(self):
+        old, new = (f"{age} {self.rounds} {self.padding}" for age in ("old", "new"))
+        left = [["SET", key, value] for value in (old, new) for key in self.keys]
+        while left:
+            replies = self._send(left)
+            failures = [reply for reply in replies if reply != "OK"]
+            self.errors += failures[:1]
+            self.refusals |= {failure.split()[0] for failure in failures}
+            last = {words[1]: (words, reply) for words, reply in zip(left, replies)}
+            left = [words for words, reply in last.values() if reply != "OK"]
+            time.sleep(0.05 if left else 0)
+        values = self._send([["GET", key] for key in self.keys])
+        assert old not in values and (self.errors or set(values) == {new}), self.name
+
+
+def overwriters(connect, keys):
+    """ioredis takes only keys of the same nodes in a pipeline, so it gets one for each key."""
+    ioredis = connect("ioredis")
+
+    def by_key(commands):
+        groups = {words[1]: [each for each in commands if each[1] == words[1]] for words in commands}
+        replies = {key: iter(ioredis.outcomes(group)) for key, group in groups.items()}
+        return [next(replies[words[1]]) for words in commands]
+
+    return [Overwriter("overwrites of ioredis", by_key, keys),
+            Overwriter("overwrites of redis-py", connect("redis-py-resp2").outcomes, keys)]
+
+
 class Reader(Sender):
     def round(self):
         assert self._send([["GET", key] for key in self.keys]) == [None] * len(self.keys), self.name
 
 
-def senders_of(cluster, opened):
-    def connect(kind, **options):
-        return opened.enter_context(Library(DRIVERS[kind](), cluster, advised=True, **options))
+def connector(cluster, opened):
+    return lambda kind, **options: opened.enter_context(Library(DRIVERS[kind](), cluster, advised=True, **options))
 
+
+def senders_of(cluster, opened):
+    connect = connector(cluster, opened)
     only_transactions = connect("redis-py-resp2")
-    tasks = opened.enter_context(Library([python_with_current_redis_py(), HERE / "async_driver.py"], cluster))
+    tasks, tasks_with_no_retries = (
+        opened.enter_context(Library([python_with_current_redis_py(), HERE / "async_driver.py", retries], cluster))
+        for retries in ("on", "off"))
     return [
         *(Counter(kind, connect(kind).each) for kind in DRIVERS),
         *(Reader(f"{kind} on backups", connect(kind, backups=True).each) for kind in DRIVERS if "resp3" not in kind),
         Counter("asyncio", tasks.each),
+        CounterWithNoRepeats("asyncio with no retries", tasks_with_no_retries.each),
+        *overwriters(connect, 24),
         Counter("pipelines", connect("redis-py-resp2").pipeline),
         Counter("transactions", lambda commands: [only_transactions.multi([words])[0] for words in commands], 24)]
 
@@ -90,7 +142,8 @@ def test_clients_notice_no_resize_or_orderly_stop_and_outlast_a_kill(tmp_path):
             cluster.wait_settled()
             assert not errors()
             # On finding one pooled connection closed, this client closes others that its tasks have just taken.
-            next(sender for sender in senders if sender.name == "asyncio").exact = False
+            for sender in senders:
+                sender.exact = not sender.name.startswith("asyncio")
             cluster.kill("write-2", signal.SIGTERM)
             assert not errors()
             cluster.start("write-2")
@@ -105,6 +158,33 @@ def test_clients_notice_no_resize_or_orderly_stop_and_outlast_a_kill(tmp_path):
                 sender.exact = False
             cluster.kill(victim)  # It owns slot 0, and so is the first that redis-py asks for a map.
             errors()
+
+
+def test_the_last_write_of_a_pipeline_wins_through_an_outage_and_an_overload(tmp_path):
+    settings = {"debt_limit_bytes": "4MiB", "request_timeout": "500ms"}
+    with Cluster(tmp_path / "cluster", settings, write=1, shards=4) as cluster, ExitStack() as opened:
+        senders = overwriters(connector(cluster, opened), 4)
+        for sender in senders:
+            sender.exact, sender.padding = False, random.randbytes(8000).hex()
+        merges, backups = ([node["name"] for node in cluster.nodes(role)] for role in ("merge", "backup"))
+        with sending(senders) as rounds:
+            for paused, word in ((merges + backups, "CLUSTERDOWN"), (merges, "OVERLOADED")):
+                rounds()
+                for name in paused:
+                    cluster.pause(name)
+                wait_until(lambda: all(word in sender.refusals for sender in senders), what=f"-{word} for each client")
+                for name in paused:
+                    cluster.resume(name)
+            rounds()
+
+
+def test_ioredis_gets_an_error_for_a_read_that_would_miss_its_pipelines_write(cluster):
+    with Library(DRIVERS["ioredis"](), cluster, backups=True) as backups:
+        for key in (f"{{missed:{number}}}" for number in range(20)):
+            assert backups.pipeline([["SET", key, "old"], ["GET", key]]) == ["OK", "old"]
+            *replies, own = backups.pipeline([["GET", key], ["SET", key, "new"], ["GET", key + "other"], ["GET", key]])
+            assert replies == ["old", "OK", None]
+            assert own == "new" or own.startswith("ERR a backup would miss"), own  # The map may list no backup.
 
 
 @pytest.mark.parametrize("kind", ["redis-py-resp2", "ioredis"])

@@ -98,6 +98,35 @@ def test_ioredis_with_automatic_pipelines_gets_no_error_from_a_resize(tmp_path, 
         promised(not report["errors"], report)
 
 
+@known("C13", seconds=15)
+def test_ioredis_outlasts_a_node_that_dies_just_after_an_ask(tmp_path, node):
+    """Slots leave the node and return, so that it answers -ASK."""
+    with Lab(tmp_path, shards=16) as lab:
+        with running(node, PROGRAMS / "asked.js", *lab.address("write-1"), lab.node("write-1")["pid"]) as sender:
+            assert not prompt(sender)
+            added = lab.add("write")
+            assert within(30, lambda: len(lab.owned_by(added)) >= 5)
+            lab.wait_settled()
+            assert not prompt(sender)
+            lab.run("remove", added)
+            print(file=sender.stdin, flush=True)
+            asked = sender.stdout.readline()
+        promised(asked, "the program has ended")
+        assert json.loads(asked), "it met no -ASK"
+
+
+@known("W20", seconds=15)
+def test_a_burst_of_ioredis_keeps_its_order_after_a_connection_has_ended(tmp_path, node):
+    """The connection ends while the client is idle, here by an orderly restart."""
+    with Lab(tmp_path, write=3, shards=16) as lab, running(node, PROGRAMS / "burst.js", lab.host, lab.port) as sender:
+        assert not prompt(sender)
+        lab.kill("write-2", signal.SIGTERM)
+        lab.start("write-2")
+        lab.wait_settled()
+        old = prompt(sender)
+        promised(not old, f"{old} keys hold their older value")
+
+
 @known("W9a", seconds=30)
 def test_a_long_pipeline_counts_once_through_an_orderly_stop(tmp_path):
     """redis-py sends one INCR and a million GETs. The owner gets SIGTERM once it has applied the INCR."""
@@ -159,10 +188,8 @@ def test_a_pipeline_keeps_its_order_while_another_thread_fetches_the_map(tmp_pat
 
 
 @known("W11", seconds=10)
-@pytest.mark.parametrize("library", ["redis-py", "ioredis"])
-def test_a_pipeline_with_backup_reads_reads_its_own_write(tmp_path, library):
-    command = ([installs.python_with_current_redis_py(), PROGRAMS / "mixed_pipelines.py"] if library == "redis-py" else
-               [installs.node(), PROGRAMS / "mixed_pipelines.js"])
-    with Lab(tmp_path) as lab, running(*command, lab.host, lab.port) as sender:
+def test_a_pipeline_of_redis_py_with_backup_reads_reads_its_own_write(tmp_path):
+    python = installs.python_with_current_redis_py()
+    with Lab(tmp_path) as lab, running(python, PROGRAMS / "mixed_pipelines.py", lab.host, lab.port) as sender:
         wrong = next_line(sender)
         promised(not wrong, f"{len(wrong)} of 200 pipelines, such as {wrong[:1]}")
