@@ -11,6 +11,7 @@ own options in order to open one. 7.4.0 counts failures toward `reinitialize_ste
 
 **Why the server can do nothing.** In both cases the client speaks only to the dead node about the map. The order of `CLUSTER SLOTS` decides which node is
 fatal to 4.3.4, but some node has to be first.
+A live node could make 7.4 fetch the map only by failing five tries of one transaction, and the library gives up after four.
 
 **Settings that work.** `reinitialize_steps=1` for 7.4. For 4.3.4, a fixed list of seeds that each have a client already, so that the copy is never made.
 `docs/clients.md` gives both. **With default settings it is still open.**

@@ -12,6 +12,6 @@ stopped between two commands on two ticks running, as the hold does. One tick ca
 
 **Tests.** `RedisPyAfterAnOutage.*`. The case above passes.
 
-**Cost.** Such a program is refused for about 4 s after the outage. W12's guess now applies to redis-py too, if a pipeline that has had a write applied goes on for 2 s with refused slots alone, and stalls twice between commands.
+**Cost.** Such a program is refused for about 4 s after the outage. That timer could cut a slow pipeline, so [W21](W21-a-cut-off-node-closed-inside-a-pipeline.md) replaced it.
 
 **What we set aside.** Simply treating redis-py as a client with no name. A long pipeline that is getting `-ASK` could then be cut, and counted twice.

@@ -14,6 +14,7 @@ which repeat a command as soon as they read its `-ASK`, and those replies stand 
 
 **Cost.** The connection's replies stall once, for one round trip. Speed was not measured; a plain write makes one more look-up in a map that is nearly always empty.
 
-**What is left.** The missing handler is the library's, so a connection that is lost in the 2 s of `-ASK`s still ends such a program; docs/clients.md says so. Other libraries, and a connection with over 1,024 commands under way, keep a busy slot's fence until they let up.
+**What is left.** The missing handler is the library's, so a connection that is lost in the 2 s of `-ASK`s still ends such a program; docs/clients.md says so.
+`test_ioredis_outlasts_a_node_that_dies_just_after_an_ask`, in `tests/known`, shows it. A node can't do without `-ASK`: the other way to end a fence is a close, after which ioredis reorders writes ([W20](W20-ioredis-scatters-a-burst.md)). Other libraries, and a connection with over 1,024 commands under way, keep a busy slot's fence until they let up.
 
 **What we set aside.** Letting each slot's commands wait from its first `-ASK` on. One slot's `-ASK` would stand behind another's waiting command, and each such link would add a round trip.

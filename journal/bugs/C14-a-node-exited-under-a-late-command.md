@@ -8,6 +8,6 @@
 
 **Fix.** It looks again after them, and exits only when idle or at its deadline.
 
-**Test.** `Rolling.ForthAndBackAndForthGivesOnlyRedirectsOnABusyMachine` showed it, by chance. No test aims at that moment.
+**Test.** `Rolling.ForthAndBackAndForthGivesOnlyRedirectsOnABusyMachine` showed it, by chance. `LeavingLate.ACommandThatComesWhileTheLogIsBeingClosedIsAnswered` aims at that moment, which it learns from a first run of the same seed.
 
 **Cost.** None. **What is left.** A command that is on the wire at the very exit is still cut off, as with any server.

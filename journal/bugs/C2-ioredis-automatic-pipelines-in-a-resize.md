@@ -10,6 +10,7 @@ A new map in between splits a group. Those writes are never sent.
 
 **Why the server can do nothing.** The error is raised in `Pipeline.exec`, before a byte is sent. A group is the set of slots with the same list of nodes, and giving a new
 node some of an old one's slots has to split such a set. Only a map in which no two slots share a list would be safe, and that would end all pipelining.
+A list for each shard, which never splits, is not enough: on `-MOVED` the library changes the list of the whole range, by which it queues, but the group of that one slot, by which it checks.
 
 **Settings that work.** Leave the option off, which is its default. Commands that are sent without waiting still share the connection. **With the option on it is still open.**
 

@@ -1,17 +1,29 @@
 # W11. With backup reads, a pipeline does not read its own write
 
-**Found by** a model testing the clients. **Open:** the server can't fix it.
+**Fixed in part.** ioredis gets an error in place of the old value. For redis-py it is **still open**, and no node can fix it.
+
+**Found by** a model testing the clients.
 
 **How it showed.** With backup reads on, `GET k`, `SET k new`, `GET k` in one pipeline returned the old value twice, in 196 of 200 runs of redis-py and in all of ioredis.
 
-**Cause.** redis-py sends the reads to a backup and the write to the owner, at once. Nothing in a read says that a write on another connection is meant to come first, and the write may not
-have reached any node yet. ioredis sends all to the backup, and then repeats each redirected command by itself, the reads to a backup again.
+**Cause.** redis-py sends the reads to backups and the write to the owner, at once. ioredis sends a pipeline to one node, which its first command picks. From version 6.1 on it repeats each redirected command by itself, the reads
+to a backup again. Versions 5.11 and 6.0, by their code, send the whole pipeline to the owner, which is right.
 
-**What changed.** A backup now [redirects a read that waits behind a refused write](C5-reads-and-writes-passed-a-refusal.md), which does not stop that repeat. `docs/clients.md` says to use a
-client that reads from the owners, or `MULTI`, for a pipeline that mixes reads and writes.
+**Fix, for ioredis.** A backup notes the keys of such a client's writes until their `-MOVED` has left. A read of one of them gets an `-ERR` that says what to do: begin with a write, or use `MULTI`. Reads of other keys are served as before,
+so pipelines that were right stay so.
 
-**A second look.** For redis-py the backup gets `GET k`, `GET k` and nothing else, which are the same bytes as from a program that reads twice. To answer the second with the new value it would have to
-wait for a write that may never come, and to answer the first with the old one it would have to hold that write back. Only listing no backups would do, and that ends backup reads.
+**Cost.** Another caller's read of that key gets the error too, if it shares the connection and comes in that moment.
 
-**Tests.** `test_a_batch_reads_its_own_write_in_a_transaction_or_from_the_owners` holds both pieces of advice, for both libraries. `test_a_pipeline_with_backup_reads_reads_its_own_write`, in
-`tests/known/test_stock_clients.py`, is expected to fail.
+**What is left for ioredis.** A read that arrives after the `-MOVED` has left, in a later piece of a long pipeline, is answered. It is the same as a read by another caller that came too early to see the write.
+
+**Why no node can fix it for redis-py.** Take the pipeline above, and a program that sends `GET k`, `GET k` in one thread while another sends `SET k new`, delayed on its way. The backups and the owner get the same bytes in both. Now let that
+delay have no end: the backup has then seen a plain pair of reads, which it must answer. So it must answer them in the first run too, before it can know of any write. The owner knows from `READONLY` that the client reads from backups, but sees a lone `SET`.
+
+**What we set aside.**
+
+- *Listing no backups to these libraries,* or refusing their writes after `READONLY`. That ends backup reads for programs that never mix them with writes in a pipeline.
+- *`-ASK` to the owner for the read.* ioredis would return the new value, but the owner's death would then end the program ([C13](C13-a-busy-slot-stayed-fenced-and-ioredis-crashed.md)).
+- *`-MOVED` that names a slot which is listed with no backup.* It would go to the owner too, but ioredis would refuse pipelines that mix that slot with its neighbours, even with backup reads off.
+
+**Tests.** `BackupOrdering.*` and `test_ioredis_gets_an_error_for_a_read_that_would_miss_its_pipelines_write`. `test_a_batch_reads_its_own_write_in_a_transaction_or_from_the_owners` holds the advice for both libraries.
+`test_a_pipeline_of_redis_py_with_backup_reads_reads_its_own_write`, in `tests/known`, is expected to fail.

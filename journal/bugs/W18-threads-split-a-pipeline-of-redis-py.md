@@ -8,8 +8,9 @@
 
 **Cause.** redis-py looks up each command's node with no lock, and another thread's `-MOVED` replaces the map in between. `new` goes to the present owner, which applies it. `old` goes to the former one, and is repeated afterwards.
 
-**Why no node can fix it.** The owner receives `new` and then `old`, the second only after it has answered the first. A program that meant that order sends the same bytes. It is a sibling of the split that backup reads cause (W11).
+**Why no node can fix it.** The owner receives `new` and then `old`, the second only after it has answered the first. The former owner gets `old` alone. Now take two threads that each send one of the writes, the first by the stale map. Both nodes get the same bytes at the same times,
+and there `old` is a plain redirected write, which has to succeed. Refusing it would fail an ordinary write to a busy key in every resize. It is a sibling of the split that backup reads cause (W11).
 
-**What a user can do.** Give each thread a client, or use a transaction or `IFNEWER`. docs/clients.md says so.
+**What a user can do.** Give each thread a client, or use a transaction or `IFNEWER`. docs/clients.md says so, and `test_advice.py` takes a client with one thread through a resize.
 
 **Test.** `test_a_pipeline_keeps_its_order_while_another_thread_fetches_the_map` in `tests/known`, expected to fail.

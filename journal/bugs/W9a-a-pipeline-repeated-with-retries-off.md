@@ -10,6 +10,10 @@
 connection, and counts once more on purpose. The node sees the same in both cases, even TCP's acknowledgement if the timeout was the client's own, and must apply the second write in one and not
 in the other. Refusing every write that equals one of a closed connection would refuse ordinary counters, and after a failover the new owner has not seen that connection at all.
 
+Nor does the library's name help. Run one: the owner applies the `INCR` and dies before it replies, and the library sends it to the new owner. Run two: the owner dies just after its reply has left, and the program sends a second `INCR`.
+Every node that lives on has the same log and gets the same bytes, and the counter must end at 1 in one run and at 2 in the other. `-UNCERTAIN` would be true in both, but a node would have to give it for every write of redis-py
+that equals one which may have lost its reply, and so to the first use of each busy counter after every failover. It would also need each command's words in the log, which holds only their results.
+
 **What helps.** With the same option, a transaction or a pipeline of one node's own client raises the error instead. `IFNEWER` makes a repeat harmless. `docs/clients.md` says so.
 
 **Closes of the node's own.** Those that it can avoid are gone ([C7](C7-redis-py-repeats-a-pipeline-that-the-node-ended.md), [W12](W12-a-fence-was-closed-inside-a-pipeline.md)). A pipeline that is still
