@@ -18,8 +18,6 @@ A second reader called these weaker, and they are not mended:
 - `LogEnd.AFullDiskFreesSegmentsAndKeepsItsList` makes the reserve first, so a full folder of 0.2.0 is not covered.
 - `FullCluster.RefusesGrowthAndDeletesItsWayOut` tolerates early refusals of under 8 s. `SecondZoneOfBackups.OneIsRemovedOnlyIf...` has a disk of 1.8 times the files for 1.4, which now counts as full.
 - `OneShard.ANodeThatASalvageOnlySealed...` starts its write at a live node. The simulator's client asks one random server for the map after each timeout, so with most nodes dead it can fail by chance.
-- `CutOff.ALibraryIsSentToAnotherNode...` no longer checks that `CLUSTER SLOTS` is refused right after `-MOVED`.
-- `test_advice.py` has no outage, repeats no key in a pipeline during a change, and holds the asyncio client to exact counts only while a node is added.
 
 ## Leads
 
@@ -31,8 +29,6 @@ None of these has been tried.
 - With owners of 0.2.0, a thousand shards and a busy disk, status once never returned to `Healthy` during an upgrade. Starved cores were not ruled out.
 - `remove` twice returned with `single_copy` above 0, probably during a later move for balance.
 - A former backup that returns on an empty disk may be preferred to a whole former merge node (X17).
-- `-OVERLOADED` raises no fence, so repeating what failed may reorder a pipeline's writes.
-- ioredis sends again the tail of a burst that a fence's close has cut. `sends_away()` turns off the guard against closing inside a pipeline.
 - Scans of one tag take a round trip for each step, and were 7 to 10 times slower than in 0.2.0 with holders 5 to 8 ms away.
 - Sustained `EXISTS` of 65,536 keys from 16 connections once got a shard moved.
 - A backup on a thin link lost and regained its files three times in 70 s, as in 0.2.0. One that flaps and lags may never shed them.
