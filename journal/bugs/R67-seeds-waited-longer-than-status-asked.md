@@ -14,4 +14,9 @@ empty had no shards yet, so it counted none as exposed, and the operator destroy
 
 **Test.** The seeds, and `LogInOneZone.ALeaderThatFoundEtcdEmptyCallsNoShardSafe`.
 
-**Cost.** 3 simulated seconds for each seed. Damage is still the last loss of its run, and no seed loses more than the copies cover.
+**A loss after damage.** The fault `rot` flips bits in one holder's deep files. The operator verifies every holder, as `tercet verify` does, and destroys a disk as soon as that has passed and status allows. In 100 seeds
+of 20 s that had only a few other faults, 108 verifications passed and 83 disks or zones were destroyed. Nothing was lost, there or in 1,500 ordinary seeds.
+
+**Cost.** 3 simulated seconds for each seed.
+
+**What is left.** Damage to a log is still the last loss of its run, as no command verifies a log. Only `salvage_sweep_test.cc` loses more than the copies cover.

@@ -5,8 +5,8 @@
         cluster.await_service()
 
 Leaving the block heals every fault and demands: that no process died by itself, that the cluster becomes healthy with
-every node up, that both loads read everything back, and that the probe's history passes `tercet check`. A failed test
-leaves the history, the loads' output and the logs in its tmp_path.
+every node up, that both loads read everything back and got only errors that a fault explains, and that the probe's
+history passes `tercet check`. A failed test leaves the history, the loads' output and the logs in its tmp_path.
 """
 
 import json
@@ -30,6 +30,8 @@ HEAVY_LOAD = ("--mix=large", "--meters=20", "--rate=300")
 NODE_ROLES = ("write", "merge", "backup")
 # Only says when to stop waiting for something that should take a second or two.
 DEADLINE = 90
+ERRORS_OF_FAULTS = {"MOVED", "CLUSTERDOWN", "UNCERTAIN", "OVERLOADED",
+                    "LOST", "TIMEOUT", "BARRIER", "BACKLOG", "NOTSENT"}  # These are the loads' own words, not replies.
 
 
 def entry(status, name):
@@ -88,6 +90,7 @@ class Rig(IsolatedCluster):
         assert probed["acknowledged_writes"] > 0 and probed["answered_reads"] > 0
         assert probed["read_back_from_backups"] or not self.nodes("backup")
         self.errors |= {*probed["errors"], *benched["total"]["errors"]}
+        assert self.errors <= ERRORS_OF_FAULTS, self.errors
 
     def kill(self, name, how=signal.SIGKILL):
         self._killed.add(self.node(name)["pid"])

@@ -20,6 +20,24 @@ def test_cluster_serves_without_one_node(tmp_path, victim, fault):
         cluster.await_merges("merge-2")
         cluster.heal()
         cluster.await_useful(victim)
+    assert "OVERLOADED" not in cluster.errors
+
+
+def test_every_shard_serves_within_five_seconds_of_the_loss_of_an_owner(tmp_path):
+    """The goal is 1 s, and the probe reports once a second. A busy machine may spoil some trials, but hardly all."""
+    def trial(fault):
+        cluster.heal()
+        cluster.await_useful("write-1")
+        began = time.monotonic()
+        fault(cluster, "write-1")
+        cluster.await_service()
+        took.append(time.monotonic() - began)
+        return took[-1] < 5
+
+    with Rig(tmp_path) as cluster:
+        for fault in ("kill", "freeze"):
+            took = []
+            assert any(trial(FAULTS[fault]) for _ in range(5)), f"after a {fault}: {took}"
 
 
 def test_nodes_restart_at_once_one_after_another(tmp_path):

@@ -13,6 +13,10 @@ namespace tercet::whole {
 namespace {
 
 constexpr Duration kRecoveryLimit = 90s;
+constexpr Duration kServiceLimit = 10s;
+// Chaos drops messages on links that stay up, and after a few such losses a fetch of the log waits 16 s for its reply.
+constexpr Duration kServiceLimitAfterChaos = kServiceLimit + 16s;
+constexpr int kLulls = 3;
 // A node refuses these and carries on, so no client sees them. The network alters no byte, so their sender is at fault.
 constexpr std::array kSignsOfABug = {
     "deep.install_not_merger",    "deep.install_inputs_apart",      "deep.install_too_few_copies",
@@ -26,13 +30,31 @@ std::vector<std::string> DrawFaults(sim::Random& random) {
   std::vector<std::string> faults = Nemesis::FaultNames();
   std::erase_if(faults, [&](const std::string&) { return !random.OneIn(one_in); });
   if (random.OneIn(2)) faults.emplace_back("chaos");
+  if (random.OneIn(4)) faults.emplace_back("lulls");
   return faults;
 }
 
-// Chaos drops messages, so it is a fault, and progress is demanded only once it has ended.
+// Every shard must take a write and a read soon, without waiting for the cluster to become healthy.
+Result<> AwaitService(Cluster& cluster, Duration limit) {
+  Client client(cluster);
+  const Instant began = cluster.world().Now();
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+    const std::string key = fmt::format("{}served:{}", cluster.TagIn(shard), cluster.NextNumber());
+    for (const Request& request : {Set(key, "v"), Get(key)}) {
+      const std::string error = client.Insist(request, began + limit - cluster.world().Now()).error;
+      if (error.empty() && cluster.world().Now() <= began + limit) continue;
+      return Fail(Code::kTimeout, fmt::format("shard {} does not serve in time ({})", shard, error));
+    }
+  }
+  return {};
+}
+
+// Chaos may drop a quarter of all messages, and nodes behind such links are rightly called sick. So that one site is
+// given up if health does not come. Even with it, every shard must serve.
 Result<> AwaitCreation(Cluster& cluster) {
   if (cluster.AwaitHealthy()) return {};
-  cluster.world().SetChaos(false);
+  if (Result<> served = AwaitService(cluster, 5min); !served) return served;
+  cluster.world().ForceChaos("peer.drop", false);
   return cluster.AwaitHealthy();
 }
 
@@ -91,6 +113,7 @@ RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
   Cluster cluster(seed, shape);
   cluster.world().Log(result.details);
   const bool chaos = std::erase(faults, "chaos") != 0;
+  const int lulls = std::erase(faults, "lulls") != 0 ? kLulls : 0;
   cluster.world().SetChaos(chaos);
   std::optional<Trouble> trouble;
   if (const Result<> created = strike_at_creation ? Result<>() : AwaitCreation(cluster); !created) {
@@ -103,11 +126,26 @@ RunResult RunWithFaults(uint64_t seed, const RunOptions& options) {
     const Result<> written = strike_at_creation ? Result<>() : workload.AwaitWrites();
     cluster.world().SetChaos(chaos);
     Nemesis nemesis(cluster, faults, pace, workload.hosts());
-    cluster.world().RunFor(stretch * options.length);
+    const Duration spell = stretch * options.length / (lulls + 1);
+    cluster.world().RunFor(spell);
+    const Duration service_limit = chaos ? kServiceLimitAfterChaos : kServiceLimit;
+    Result<> served;
+    for (int lull = 0; lull < lulls && served; ++lull) {
+      if (!nemesis.took_a_disk()) {
+        cluster.world().SetChaos(false);
+        nemesis.Lull();
+        served = AwaitService(cluster, service_limit);
+        nemesis.Resume();
+        cluster.world().SetChaos(chaos);
+      }
+      cluster.world().RunFor(spell);
+    }
     cluster.world().SetChaos(false);
     nemesis.Heal();
+    if (served && !nemesis.took_a_disk()) served = AwaitService(cluster, service_limit);
     trouble = DemandRecovery(cluster, nemesis, workload);
     if (!trouble) walks.Finish();
+    if (!served) trouble = {"with no fault in force, " + served.error().message};
     if (!written) trouble = {"before any fault, " + written.error().message};
     if (!nemesis.unprovoked_halt().empty()) trouble = {nemesis.unprovoked_halt()};
     if (!walks.verdict()) trouble = {"wrong answer: " + walks.verdict().error().message};

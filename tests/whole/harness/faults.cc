@@ -60,6 +60,7 @@ std::span<const Nemesis::Fault> Nemesis::Faults() {
       {"split-forget", &Nemesis::SplitAndForget},
       {"blank-nodes", &Nemesis::StartBlankNodesOnEmptyEtcd},
       {"ambush", &Nemesis::Ambush},
+      {"rot", &Nemesis::RotDeepFiles},
   });
   return kFaults;
 }

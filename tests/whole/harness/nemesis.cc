@@ -58,13 +58,19 @@ Nemesis::Nemesis(Cluster& cluster, std::vector<std::string> faults, Pace pace, s
       pace_(pace),
       bystanders_(std::move(bystanders)),
       etcd_image_(cluster.etcd().Snapshot()) {
-  if (!faults_.empty()) world_.After(random_.Between(0s, pace_.gap), fault_life_.Bind([this] { KeepStriking(); }));
+  Resume();
   Supervise();
 }
 
-void Nemesis::Heal() {
+void Nemesis::Resume() {
+  lull_ = false;
+  if (!faults_.empty()) world_.After(random_.Between(0s, pace_.gap), fault_life_.Bind([this] { KeepStriking(); }));
+}
+
+void Nemesis::Lull() {
   world_.Log("all faults end");
-  healed_ = true;
+  lull_ = true;
+  splitting_ = false;
   fault_life_.Reset();
   world_.HealAll();
   if (twin_ != nullptr) twin_->CutPower();
@@ -79,6 +85,10 @@ void Nemesis::Heal() {
     cluster_.etcd().Isolate(name, false);
     if (!host.running()) Revive(name);
   }
+}
+
+void Nemesis::Heal() {
+  Lull();
   leaving_.insert(removed_.begin(), removed_.end());
   RepeatRemovals();
   world_.After(kGoneForGoodAfter, life_.Bind([this] { SalvageWithoutLoss(); }));
@@ -195,7 +205,7 @@ void Nemesis::KeepStriking() {
 void Nemesis::Supervise() {
   for (const std::string& name : Processes()) {
     if (cluster_.host(name).running()) continue;
-    const Instant due = restart_at_.try_emplace(name, world_.Now() + (healed_ ? 0s : AnyLength())).first->second;
+    const Instant due = restart_at_.try_emplace(name, world_.Now() + (lull_ ? 0s : AnyLength())).first->second;
     if (world_.Now() >= due) Revive(name);
   }
   if (twin_ != nullptr && twin_->running()) lost_at_ = world_.Now();
@@ -218,7 +228,7 @@ void Nemesis::Revive(const std::string& name) {
 }
 
 void Nemesis::WatchHealth() {
-  if (healed_ || loss_is_final_ || (lost_disk_.empty() && !hasty_)) return;
+  if (lull_ || loss_is_final_ || (lost_disk_.empty() && !hasty_)) return;
   // As the runbook asks, the operator goes by status once it can know of the last loss: when the nodes are back, or
   // their silence has had time to show.
   const auto joined = [this](const std::string& name) {
@@ -229,7 +239,7 @@ void Nemesis::WatchHealth() {
   if (std::exchange(asking_status_, true)) return;
   cluster_.admin().Status(life_.Bind([this, lost_at = lost_at_](const Result<std::string>& text) {
     asking_status_ = false;
-    if (text && !healed_ && lost_at == lost_at_) OnStatus(nlohmann::json::parse(*text));
+    if (text && !lull_ && lost_at == lost_at_) OnStatus(nlohmann::json::parse(*text));
   }));
 }
 

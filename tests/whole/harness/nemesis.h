@@ -15,7 +15,8 @@ namespace tercet::whole {
 // Strikes a cluster with random faults, each of which ends by itself, and restarts processes as systemd would.
 //
 // It stays within what the copies cover. Any number of processes may be killed, paused, cut off or lose power, but
-// only one disk may lose data until status is healthy again. Damage that can lie unnoticed is the last loss of a run.
+// only one disk may lose data until status is healthy again. Damage that can lie unnoticed is the last loss of a run,
+// unless it is in deep files and the operator's verification has passed.
 class Nemesis {
  public:
   static std::vector<std::string> FaultNames();
@@ -28,10 +29,15 @@ class Nemesis {
   // Draws from `faults`. Partitions may also cut off `bystanders`.
   Nemesis(Cluster& cluster, std::vector<std::string> faults, Pace pace, std::vector<sim::Host*> bystanders);
 
+  // Ends all faults and restarts every process, and strikes no more until Resume.
+  void Lull();
+  void Resume();
   // Ends all faults and strikes no more. Removals that have begun go on.
   void Heal();
   bool removing() const { return !leaving_.empty(); }
   const std::string& removal_progress() const { return removal_progress_; }
+  // After that a shard may need a salvage.
+  bool took_a_disk() const { return !taken_disks_.empty(); }
   // Whether some damage may lie unnoticed.
   bool damaged() const { return loss_is_final_; }
   // Set if a process halted or found damage though its disk was sound, or started and overlooked damage.
@@ -98,6 +104,8 @@ class Nemesis {
   std::string StartBlankNodesOnEmptyEtcd();
   std::string RemoveDeadNode();
   std::string DamageEndOfLog();
+  std::string RotDeepFiles();
+  void Verify(uint64_t id);
   std::string Ambush();
   // Runs `task` just after the counter rises, or else at the deadline.
   void WhenCounted(std::string_view counter, Instant deadline, Task task);
@@ -135,7 +143,7 @@ class Nemesis {
   const Pace pace_;
   const std::vector<sim::Host*> bystanders_;
   Counters struck_;
-  bool healed_ = false;
+  bool lull_ = false;
   bool splitting_ = false;
   bool rezoned_ = false;
   bool zone_destroyed_ = false;

@@ -127,6 +127,53 @@ std::string Nemesis::DamageEndOfLog() {
   return node + ": " + harm;
 }
 
+// Bits flip in one holder's files. The operator verifies every holder, and then replaces a disk as soon as status
+// allows.
+std::string Nemesis::RotDeepFiles() {
+  const std::vector<std::string> holders = cluster_.Nodes(random_.OneOf({Role::kMerge, Role::kBackup}));
+  if (holders.empty() || !lost_disk_.empty()) return "";
+  const std::string& node = random_.Pick(holders);
+  sim::Drive& drive = cluster_.host(node).drive();
+  const uint64_t one_in = random_.OneOf<uint64_t>({1, 3, 10});
+  std::string told;
+  for (const std::string& path : drive.Files()) {
+    if (path.starts_with("deep/") && random_.OneIn(one_in) && drive.Damage(path)) told += " " + path;
+  }
+  if (told.empty()) return "";
+  BeginLoss(node, false);
+  unsound_disks_.insert(node);
+  Verify(cluster_.NextNumber());
+  return node + told;
+}
+
+// As `tercet verify` does.
+void Nemesis::Verify(uint64_t id) {
+  struct Round {
+    size_t open = 0;
+    bool passed = true;
+    std::set<ShardId> sound;
+  };
+  const auto round = std::make_shared<Round>();
+  const auto done = [this, id, round](const Result<VerifyProgress>& progress) {
+    round->passed &= progress && progress->shards_left == 0;
+    if (progress) round->sound.insert(progress->sound.begin(), progress->sound.end());
+    if (--round->open > 0) return;
+    if (!round->passed || round->sound.size() < cluster_.shape().shards) {
+      return world_.After(250ms, fault_life_.Bind([this, id] { Verify(id); }));
+    }
+    world_.Log("every holder is verified");
+    ++struck_["fault.rot_verified"];
+    loss_is_final_ = false;
+    hasty_ = true;
+  };
+  for (const Role role : {Role::kMerge, Role::kBackup}) {
+    for (const std::string& name : cluster_.Nodes(role)) {
+      ++round->open;
+      cluster_.admin().Verify(cluster_.AddressOf(name), id, fault_life_.Bind(done));
+    }
+  }
+}
+
 // Lies in wait for a step of a move or a recovery, and strikes within a round trip of it.
 std::string Nemesis::Ambush() {
   const char* step =
