@@ -22,8 +22,7 @@ The one report from real processes that we read rested on the random requests, s
 
 **What failed.** A link that is steadily slow showed nothing, as the hold grows with the round trip. Nor did brief cuts of a fast one, which stall a scan's first message and not its cut. The script needs both.
 
-**What is left.** No test of real processes catches the scan. Across keys, the checker still misses what only an absent key shows, if several deletes could explain it. We did not try the faults that only scripts catch (R75), or run the five
-older tests against 0.1.0 (R84).
+**What is left.** No test of real processes catches the scan. Across keys, the checker still misses what only an absent key shows, if several deletes could explain it.
 
 **Three more gaps of the probe** were closed with this. It ends with a walk that must be whole, as does each seed. It follows four `-ASK`s for a request, and no more. And it keeps a connection that got `-CLUSTERDOWN`, to see that the node closes it
 (`probe/fence_watch`). Of 200 seeds, 78 failed with a node that ignores `ASKING`, and 2 with one that never closes a fenced connection.

@@ -48,6 +48,26 @@ TEST(Codec, RefusesACutInsideAFieldAndAFieldOfAnotherType) {
   EXPECT_FALSE(Decode<Sample>(Bytes(Encode(std::string("no number")))));
 }
 
+// Protobuf has no mark for the end of a message, so what carries one has a length or a checksum.
+template <class T>
+size_t CutsThatDecode(const T& whole) {
+  const std::string encoded = Encode(whole);
+  size_t cuts = 0;
+  for (size_t size = 0; size < encoded.size(); ++size) {
+    const auto decoded = Decode<T>(Bytes(encoded.substr(0, size)));
+    if (!decoded) continue;
+    ++cuts;
+    EXPECT_EQ(Encode(*decoded), encoded.substr(0, size));
+  }
+  return cuts;
+}
+
+TEST(Codec, OnlyACutBetweenFieldsDecodesAndGivesTheFieldsBeforeIt) {
+  EXPECT_EQ(CutsThatDecode(Filled()), 6U);  // Each of the two names is a field.
+  const std::vector<std::string> items{"a", "", std::string(300, 'x'), "b"};
+  EXPECT_EQ(CutsThatDecode(Decode<Strings>(Bytes(Encode(items))).value()), items.size());
+}
+
 TEST(Codec, AStructCanGainFields) {
   struct Old {
     uint32_t a = 0;

@@ -2,6 +2,8 @@
 
 import os
 import subprocess
+import time
+from hashlib import sha256
 
 from faults.rig import DEADLINE, Rig
 from support.cluster import wait_until
@@ -15,6 +17,7 @@ def test_a_record_that_takes_many_seconds_to_fetch_gets_through_after_a_crash(tm
         noise = os.urandom(15 << 20)
         (tmp_path / "value").write_bytes(noise)
         cluster.limit("write-2", "40mbit")
+        began = time.monotonic()
         with (tmp_path / "value").open("rb") as value:
             writer = subprocess.Popen([*cluster.enter, *direct, "-x", "SET", key], stdin=value,
                                       stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -29,6 +32,7 @@ def test_a_record_that_takes_many_seconds_to_fetch_gets_through_after_a_crash(tm
             return any(noise[-100:] in segment or noise[-200:-100] in segment for segment in segments)
 
         wait_until(logged, DEADLINE, "the owner to log the record, long before the others have it")
+        time.sleep(max(0, began + 1 - time.monotonic()))  # Long enough for a full link to get its owner suspected.
         members = ["write-1", "write-2", "backup-1"]
         cluster.kill_together(members)
         writer.wait()
@@ -38,4 +42,5 @@ def test_a_record_that_takes_many_seconds_to_fetch_gets_through_after_a_crash(tm
         wait_until(lambda: cluster.ask("write-1", "SET", f"{{{key}}}after", "v", check=False) == "OK", DEADLINE,
                    "the shard to serve")
         cluster.limit("write-2", "100gbit")
-        assert cluster.ask("write-1", "STRLEN", key) == str(15 << 20)
+        read = subprocess.run([*cluster.enter, *direct, "-c", "--raw", "GET", key], capture_output=True, check=True)
+        assert sha256(read.stdout).hexdigest() == sha256(noise + b"\n").hexdigest(), read.stdout[:100]

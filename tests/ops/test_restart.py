@@ -1,9 +1,12 @@
 """Restarts of one process at a time, as in an upgrade."""
 
 import ctypes
+import os
+import re
 import signal
 import socket
 import struct
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import pytest
@@ -14,11 +17,23 @@ from support.cluster import Cluster, wait_until
 COPIED = "tercet_node_copied_bytes_total"
 GREETING = b"\xf7TERCET\n"
 FUTURE = 99
+IN_MOVED_TO, IN_CREATE = 0x80, 0x100
 
 
 def deep_files(cluster, name):
-    """The name of each by its id. A file that is fetched again gets another name."""
-    return {path.name.split(".")[0]: path.name for path in Path(cluster.node(name)["data_dir"]).glob("deep/*.data")}
+    """Their ids."""
+    return {path.name.split(".")[0] for path in Path(cluster.node(name)["data_dir"]).glob("deep/*.data")}
+
+
+@contextmanager
+def arrivals(cluster, name):
+    """Afterwards what it yields holds the id of each deep file that was made or fetched, even if it has gone again."""
+    libc, ids = ctypes.CDLL(None), set()
+    with open(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC), "rb", buffering=0) as watch:
+        folder = Path(cluster.node(name)["data_dir"]) / "deep"
+        assert libc.inotify_add_watch(watch.fileno(), bytes(folder), IN_CREATE | IN_MOVED_TO) >= 0
+        yield ids
+        ids |= {found.decode() for found in re.findall(rb"\0([\w-]+)\.\w+\.data\0", watch.readall() or b"")}
 
 
 def holdings(status):
@@ -26,7 +41,7 @@ def holdings(status):
 
 
 @pytest.mark.parametrize("shape", [{}, {"write": 3, "merge": 3, "backup": 4, "control": 3}], ids=["small", "spares"])
-def test_restarting_every_process_in_turn_gives_only_redirects_and_copies_nothing(tmp_path, shape):
+def test_restarting_every_process_in_turn_gives_only_redirects_and_copies_nothing_twice(tmp_path, shape):
     with Cluster(tmp_path / "cluster", SMALL, shards=16, **shape) as cluster:
         holders = [node["name"] for node in cluster.nodes("merge") + cluster.nodes("backup")]
         with load(cluster) as report:
@@ -35,13 +50,14 @@ def test_restarting_every_process_in_turn_gives_only_redirects_and_copies_nothin
             for name in [node["name"] for node in cluster.nodes() if node["role"] != "etcd"]:
                 cluster.kill(name, signal.SIGTERM)
                 before = deep_files(cluster, name)
-                cluster.start(name)
-                status = cluster.wait_settled()
+                with arrivals(cluster, name) if name in holders else nullcontext(set()) as arrived:
+                    cluster.start(name)
+                    status = cluster.wait_settled()
+                assert not arrived & before, name
                 if cluster.node(name)["role"] == "backup":
-                    # It fetches the files that were made while it was away, and none that it had.
+                    # It fetches the files that were made while it was away.
                     copied[name] = metric(cluster, name, COPIED)
-                    after = deep_files(cluster, name)
-                    assert {before[each] == after[each] for each in before.keys() & after.keys()} == {True}
+                    assert before & deep_files(cluster, name)
                 assert {each: metric(cluster, each, COPIED) for each in holders} == copied, name
                 assert holdings(status) == held, name
         assert report["ok"], report["wrong_examples"] or report["failure"]

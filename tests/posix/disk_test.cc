@@ -74,6 +74,18 @@ TEST_F(DataFolder, KeepsFilesAndFolders) {
   EXPECT_GE(disk_.Space()->total_bytes, disk_.Space()->free_bytes);
 }
 
+// The codec can't see a cut between two fields.
+TEST_F(DataFolder, ASmallFileThatIsCutAnywhereIsCorrupt) {
+  ASSERT_TRUE(disk_.MakeFolder("a"));
+  ASSERT_TRUE(WriteSmallFile(disk_, "a", "small", 1, "some fields"));
+  const auto file = disk_.Open("a/small", OpenMode::kWrite).value();
+  for (uint64_t size = file->Size().value(); size > 0; --size) {
+    ASSERT_TRUE(file->Truncate(size - 1));
+    const Result<Bytes> read = ReadSmallFile(disk_, "a", "small", 1);
+    EXPECT_TRUE(!read && read.error().code == Code::kCorrupt) << size;
+  }
+}
+
 TEST_F(DataFolder, ErrorsHaveTheCodesThatCallersActOn) {
   EXPECT_EQ(disk_.Open("absent", OpenMode::kRead).error().code, Code::kNotFound);
   EXPECT_EQ(disk_.Remove("absent").error().code, Code::kNotFound);

@@ -3,6 +3,7 @@
 #include "upgrade/next_release.h"
 #include "whole/harness/busy_machine.h"
 #include "whole/harness/nemesis.h"
+#include "whole/harness/pause_meter.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -79,6 +80,32 @@ TEST_P(Rolling, ForthAndBackAndForthGivesOnlyRedirectsOnABusyMachine) {
 
   cluster_.programs["merge-1"] = kThis;
   EXPECT_THAT(cluster_.Start("merge-1").error().message, HasSubstr("no way back"));
+}
+
+// Each node in turn dies or is cut off, with ever more of the others upgraded, and returns as the new release.
+TEST_P(Rolling, AFaultInTheMiddlePausesNoShardForOverASecond) {
+  ASSERT_TRUE(Succeeded(cluster_.AwaitHealthy()));
+  const PauseMeter meter(cluster_);
+  Workload workload(cluster_, 3, 100ms);
+  for (const std::string& name : Shuffled()) {
+    sim::Host& host = cluster_.host(name);
+    if (!Contains(cluster_.controllers(), name)) {
+      world_.random().OneIn(2) ? host.Kill() : world_.Isolate(host);
+      world_.RunFor(1500ms);
+      world_.HealAll();
+    }
+    cluster_.programs[name] = kNext;
+    ASSERT_TRUE(Succeeded(cluster_.Start(name)));
+    ASSERT_TRUE(Succeeded(cluster_.AwaitHealthy()));
+    for (const Canaries::Pauses& pauses : meter.LongestPauses()) {
+      ASSERT_LE(std::max(pauses.writes, pauses.reads) / 1ms, 1000) << "after " << name;
+    }
+  }
+  for (const check::Operation& operation : cluster_.history()) {
+    ASSERT_THAT(operation.error, testing::AnyOf("", "MOVED", "NOTSENT", "UNCERTAIN"))
+        << check::FormatOperation(operation);
+  }
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster_, workload));
 }
 
 TEST_P(Rolling, EveryAnswerIsRightUnderFaults) {

@@ -14,6 +14,8 @@ def restart(cluster, name, program):
     cluster.kill(name, signal.SIGTERM)
     cluster.run("local", "start", name, program=program)
     cluster.wait_healthy()
+    release, = (series.split('"')[1] for series in cluster.metrics(name) if series.startswith("tercet_build_info"))
+    assert release.endswith("-next") == (program == NEXT)
 
 
 def stored(cluster, pattern, text):
@@ -40,6 +42,7 @@ def test_forth_and_back_and_forth_gives_only_redirects(tmp_path):
 
             for name in names:
                 restart(cluster, name, TERCET)
+            # Status may be a second old. Each process has already given its release itself.
             old = {first["nodes"][0]["release"]}
             cluster.wait_status(lambda status: {node["release"] for node in status["nodes"]} == old, timeout=10)
 

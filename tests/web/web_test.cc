@@ -78,6 +78,20 @@ TEST_F(Web, ClientsGetHalfOfTheDescriptorsAndNeverShutOutAPeer) {
   EXPECT_FALSE(Send("PING\r\n", 3).closed);
 }
 
+TEST_F(Web, ClientsHaveACeilingHoweverManyDescriptorsThereAre) {
+  dynamic_cast<sim::ProcessNetwork&>(runtime_.network()).SetDescriptorLimit(1 << 20);
+  const auto door = Open(3, [this](auto stream) { clients_.emplace_back(std::move(stream)); });
+  while (visitors_.size() < 32'768) {
+    for (int i = 0; i < 1024; ++i)
+      visitors_.emplace_back(runtime_.network().Connect({"host", 3})).stream->Write("*1\r\n");
+    world_.RunFor(50ms);
+  }
+  ASSERT_EQ(clients_.size(), 32'768);
+  EXPECT_EQ(Send("PING\r\n", 3).input, "-ERR max number of clients reached\r\n");
+  clients_.pop_front();
+  EXPECT_FALSE(Send("PING\r\n", 3).closed);
+}
+
 TEST_F(Web, NoHttpRequestReachesRedis) {
   const std::string rest = " HTTP/1.1\r\nContent-Length: 9\r\n\r\nSET a b\r\n";
   for (const std::string start : {"POST /", "PUT /x", "OPTIONS *", "BREW /", "POST http://host/", "CONNECT host:1"}) {
