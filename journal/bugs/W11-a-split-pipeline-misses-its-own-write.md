@@ -7,7 +7,7 @@
 **How it showed.** With backup reads on, `GET k`, `SET k new`, `GET k` in one pipeline returned the old value twice, in 196 of 200 runs of redis-py and in all of ioredis.
 
 **Cause.** redis-py sends the reads to backups and the write to the owner, at once. ioredis sends a pipeline to one node, which its first command picks. From version 6.1 on it repeats each redirected command by itself, the reads
-to a backup again. Versions 5.11 and 6.0, by their code, send the whole pipeline to the owner, which is right.
+to a backup again. Versions 5.11 and 6.0 send the whole pipeline to the owner, and were right in all of 200 runs.
 
 **Fix, for ioredis.** A backup notes the keys of such a client's writes until their `-MOVED` has left. A read of one of them gets an `-ERR` that says what to do: begin with a write, or use `MULTI`. Reads of other keys are served as before,
 so pipelines that were right stay so.

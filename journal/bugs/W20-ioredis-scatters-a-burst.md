@@ -21,6 +21,10 @@ that library's pipeline.
 **Why no node can fix the third.** Node A gets `old` and node B gets `new`, and each answers `-MOVED`. The owner then gets `new` and `old`, on one connection. A program that issued `new` first, with the library's dice the same,
 sends each node the same bytes and needs the opposite result.
 
+**node-redis loses a burst's order too,** if a slot moves twice while the burst is under way. With bursts of 12 MB on a busy machine, under pauses and orderly restarts, up to 886 of a burst's 6,000 keys ended as `old`. In the traces, the slot
+had left and returned. The library put each redirected command at the end of the same connection's queue, so the node's change from `-MOVED` to `-ASK` fell between `new` and the repeat of `old`. It would have to fall on the first repeat, and nothing marks that.
+The manual has always said that repeats can reorder writes that were issued together.
+
 **What we tried, and what we set aside.**
 
 - *A rest of 20 ms.* On a busy machine the sender was kept from a core for longer, and 724 of 1,000 writes passed their refused forerunners.
