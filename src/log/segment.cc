@@ -123,6 +123,7 @@ Result<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, RecordS
     const auto locate = [&](size_t at) { return OffsetAfter(offset, at); };
     scan.damaged |=
         !PassRecords(segment, Bytes(PayloadOf(rest, offset, header->bytes)), sizeof(ChunkHeader), locate, on_record);
+    scan.last_chunk = static_cast<uint32_t>(offset);
     offset += PaddedToBlock(SizeOf(*header));
     scan.end = static_cast<uint32_t>(offset);
     scan.previous_end = header->previous_end;

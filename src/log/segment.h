@@ -47,6 +47,8 @@ class Chunk {
   SegmentId segment() const { return segment_; }
   uint32_t offset() const { return offset_; }
   uint32_t end_offset() const;
+  // Requires: it is finished.
+  std::string_view first_sector() const { return {buffer_.get(), kDiskSectorBytes}; }
 
  private:
   void Reserve(size_t bytes);
@@ -61,7 +63,8 @@ class Chunk {
 
 struct SegmentScan {
   uint32_t version = kLogFormatVersion;
-  uint32_t end = 0;           // Of the last good chunk.
+  uint32_t last_chunk = 0;    // Where the last good chunk starts.
+  uint32_t end = 0;           // Of that chunk.
   uint32_t previous_end = 0;  // As its chunks state it.
   bool damaged = false;       // It has a fault that a torn write can't explain.
   bool reusable = false;      // If a write over its old sectors is torn, none of them will look damaged.

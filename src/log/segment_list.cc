@@ -10,13 +10,18 @@ constexpr const char* kFolder = "node";
 constexpr const char* kFile = "segments";
 constexpr uint32_t kVersion = 2;
 constexpr int kReadTries = 3;
+constexpr int kMarkShift = 32;
 
 // Varints: a count, the segments, their ends and the spares. Zeros may follow. Version 1 lacks the ends and spares.
+// A mark is the upper half of its end, which release 0.2.0 ignores.
 std::string ContentOf(const SegmentList& list) {
   std::string content;
   PutVarint(content, list.ends.size());
   for (const auto& [id, end] : list.ends) PutVarint(content, id);
-  for (const auto& [id, end] : list.ends) PutVarint(content, end);
+  for (const auto& [id, end] : list.ends) {
+    const uint64_t mark = list.marks.contains(id) ? list.marks.at(id) : 0;
+    PutVarint(content, mark << kMarkShift | end);
+  }
   for (const SegmentId id : list.spares) PutVarint(content, id);
   return content;
 }
@@ -37,7 +42,9 @@ Result<SegmentList> LoadSegmentList(Disk& disk) {
   if (!GetVarint(rest, count)) return list;
   while (ends.size() < count && GetVarint(rest, value)) ends[static_cast<SegmentId>(value)] = 0;
   for (auto& [id, end] : ends) {
-    if (GetVarint(rest, value)) end = static_cast<uint32_t>(value);
+    if (!GetVarint(rest, value)) break;
+    end = static_cast<uint32_t>(value);
+    if (const auto mark = static_cast<uint32_t>(value >> kMarkShift); mark != 0) list.marks[id] = mark;
   }
   while (GetVarint(rest, value) && value != 0) list.spares.insert(static_cast<SegmentId>(value));
   return list;

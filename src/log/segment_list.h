@@ -15,6 +15,9 @@ using SegmentEnds = std::map<SegmentId, uint32_t>;
 struct SegmentList {
   SegmentEnds ends;
   std::set<SegmentId> spares;  // Files that only wait to be reused, which a start need not read.
+  // For those in `ends`, the checksum of the first sector. It tells a file from another of the same name, as when the
+  // log has a disk of its own that was once not mounted. Release 0.2.0 keeps none.
+  std::map<SegmentId, uint32_t> marks;
 };
 
 // Both block. Fails with kInvalid for a later format, with kNotFound, or else because the list can't be read.

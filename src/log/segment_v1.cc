@@ -61,6 +61,7 @@ std::optional<SegmentScan> ScanSegment(SegmentId segment, const Bytes& content, 
     const auto locate = [&](size_t at) { return offset + at; };
     scan->damaged |=
         !PassRecords(segment, content.Slice(offset, header->bytes), sizeof(ChunkHeader), locate, on_record);
+    scan->last_chunk = static_cast<uint32_t>(offset);
     offset += PaddedToBlock(header->bytes);
     scan->end = static_cast<uint32_t>(offset);
     scan->previous_end = header->previous_end;

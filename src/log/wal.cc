@@ -156,11 +156,14 @@ Result<bool> Wal::Recover(bool used, RecordSink on_record) {
       free_.push_back(id);
       continue;
     }
-    const auto scan = RecoverSegment(id, buffer, count);
+    const uint32_t listed_end = listed->ends.contains(id) ? listed->ends.at(id) : 0;
+    const auto scan = RecoverSegment(id, listed_end, buffer, count);
     if (!scan) return Fail(scan.error());
     segments_[id].end = scan->end;
     segments_[id].old_bytes = buffer.size();
-    segments_[id].damaged = scan->damaged || (listed->ends.contains(id) && scan->end < listed->ends.at(id));
+    segments_[id].mark = Checksum(std::string_view(buffer).substr(0, kDiskSectorBytes));
+    const bool another = listed->marks.contains(id) && listed->marks.at(id) != segments_[id].mark;
+    segments_[id].damaged = scan->damaged || scan->end < listed_end || another;
     segments_[id].reusable = scan->reusable;
     if (scan->version == v1::kVersion) last_of_version_1_ = id;
     if (last != 0 && last == id - 1 && segments_[last].end < scan->previous_end) segments_[last].damaged = true;
@@ -178,17 +181,26 @@ Result<bool> Wal::Recover(bool used, RecordSink on_record) {
          std::ranges::any_of(segments_, [](const auto& segment) { return segment.second.damaged; });
 }
 
-Result<SegmentScan> Wal::RecoverSegment(SegmentId id, std::string& content, RecordSink& on_record) {
+Result<SegmentScan> Wal::RecoverSegment(SegmentId id, uint32_t listed_end, std::string& content,
+                                        RecordSink& on_record) {
   const auto file = runtime_.disk().Open(SegmentPath(id), OpenMode::kWrite);
   if (!file) return Fail(file.error());
   // The last process may have died between a write and its sync, and all that is found here will count as synced.
   const auto size = (*file)->Sync().and_then([&] { return (*file)->Size(); });
   if (!size) return Fail(size.error());
   content.resize(*size);
+  (*file)->DropCache();
   const bool whole = (*file)->Read(0, content) || ReadBlockByBlock(**file, content);
   auto scan = ScanSegment(id, Bytes(nullptr, content), on_record);
-  if (scan) scan->damaged |= !whole;
-  return scan;
+  if (!scan) return scan;
+  scan->damaged |= !whole;
+  if (scan->end <= listed_end) return scan;
+  // Or that sync failed. The chunk may then be readable and yet never reach the disk, unless it is written again.
+  const std::string_view chunk = std::string_view(content).substr(scan->last_chunk, scan->end - scan->last_chunk);
+  const auto rewrite = [&] {
+    return (*file)->Write(scan->last_chunk, chunk).and_then([&] { return (*file)->Sync(); });
+  };
+  return BorrowingRoom(runtime_.disk(), rewrite).map([&] { return *scan; });
 }
 
 void Wal::StartChunk(SegmentId segment, uint32_t offset) {
@@ -287,6 +299,7 @@ void Wal::OnWritten(const Result<uint64_t>& links, SegmentId reused, Instant beg
     segments_.at(spare_->segment()).closed = true;
     StopUsingUnwanted();
   }
+  if (spare_->offset() == 0) segments_.at(spare_->segment()).mark = Checksum(spare_->first_sector());
   if (spare_->offset() == 0 || closed_) retire_.Request();
   synced_ = Location{spare_->segment(), spare_->end_offset(), 0};
   std::vector<Task> tasks = std::exchange(after_writing_, {});
@@ -317,6 +330,7 @@ void Wal::RetireEmptySegments() {
   listed_ = synced_;
   std::vector<SegmentId> empty;
   for (const auto& [id, segment] : segments_) {
+    kept.marks[id] = segment.mark;
     if (segment.live_bytes != 0 || id == open_->segment() || closed_) continue;
     empty.push_back(id);
     kept.ends.erase(id);

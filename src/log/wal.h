@@ -81,6 +81,7 @@ class Wal {
   struct Segment {
     uint64_t live_bytes = 0;
     uint32_t end = 0;
+    uint32_t mark = 0;  // See SegmentList.
     bool damaged = false;
     bool reusable = true;
     bool set_aside = false;
@@ -93,7 +94,7 @@ class Wal {
   };
   struct Writer;
 
-  Result<SegmentScan> RecoverSegment(SegmentId id, std::string& content, RecordSink& on_record);
+  Result<SegmentScan> RecoverSegment(SegmentId id, uint32_t listed_end, std::string& content, RecordSink& on_record);
   void StartChunk(SegmentId segment, uint32_t offset);
   void RequestFlush();
   void Flush();

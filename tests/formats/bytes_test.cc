@@ -91,7 +91,7 @@ TEST_F(GoldenBytes, Log) {
     chunk.Add(record.bytes().view());
   }
   ASSERT_TRUE(runtime_.disk().MakeFolder("node"));
-  ASSERT_TRUE(SaveSegmentList(runtime_.disk(), {{{1, 4096}, {2, 8192}}, {3}}));
+  ASSERT_TRUE(SaveSegmentList(runtime_.disk(), {{{1, 4096}, {2, 8192}}, {3}, {{2, 0xabcdef}}}));
   ExpectGolden("log.txt", Dump(SegmentPath(2), chunk.Finish()) + DumpDisk());
 }
 

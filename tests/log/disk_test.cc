@@ -181,6 +181,58 @@ TEST_F(LogDisk, AFailedSyncHaltsTheNodeWithoutAnAcknowledgement) {
   EXPECT_NE(host('b').halt_reason().find("check its disk"), std::string::npos);
 }
 
+TEST_F(LogDisk, ARestartDoesNotTakeAWriteWhoseSyncFailedForSynced) {
+  std::optional<Placement> active;
+  // A power cut may keep such a write by chance.
+  for (int round = 0; round < 8; ++round) {
+    active = Change("ab", active);
+    host('b').drive().faults().sync_fails_one_in = 1;
+    ASSERT_FALSE(Write('a', "one"));
+    host('b').drive().faults() = {};
+    Boot('b');
+    const Epoch written = active->epoch;
+    const LogIndex index = node('a').log().serving()->last();
+    active = Propose("ab", active);
+    Activate(*active);
+    ASSERT_EQ(node('a').shown.back(), "one");
+    host('b').CutPower();
+    Boot('b');
+    ASSERT_EQ(CopiesOf(written, index), 2U) << round;
+    active = Propose("ab", active);
+    Activate(*active);
+  }
+}
+
+TEST_F(LogDisk, AStartReadsTheDiskAndNotTheKernelsCache) {
+  Change("abc", {});
+  const uint64_t offset = BytesOnDisk(node('b'));
+  for (const char letter : {'x', 'y'}) ASSERT_TRUE(Write('a', std::string(1000, letter)));
+  host('b').drive().DamageBehindCache(SegmentPath(1), offset + 500);
+  Boot('b');
+  EXPECT_EQ(node('b').identity.incarnations.size(), 1U);
+}
+
+TEST_F(LogDisk, ALogFolderThatIsMountedLateDoesNotPassForTheOneThatItHides) {
+  const Placement first = Change("abc", {});
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(Write('a', "old"));
+  host('b').Kill();
+  const std::string mounted = host('b').drive().Save().files.at(SegmentPath(1));
+  ASSERT_TRUE(host('b').drive().Remove(SegmentPath(1)));
+  Boot('b');
+  Change("abc", first);
+  ASSERT_TRUE(Write('a', "new"));
+  world.RunFor(2s);
+  const Incarnation unmounted = node('b').peers.self().incarnation;
+
+  host('b').Kill();
+  sim::DiskImage image = host('b').drive().Save();
+  std::erase_if(image.files, [](const auto& file) { return file.first.starts_with(kLogFolder); });
+  image.files[SegmentPath(1)] = mounted;
+  host('b').drive().Restore(image);
+  Boot('b');
+  EXPECT_FALSE(Contains(node('b').identity.incarnations, unmounted));
+}
+
 TEST_F(LogDisk, AFullDiskHoldsWritesUntilThereIsRoom) {
   Change("ab", {});
   host('b').drive().faults().capacity_bytes = 1;
