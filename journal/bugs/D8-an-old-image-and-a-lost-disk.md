@@ -27,7 +27,7 @@ It is compared by epoch first. What an earlier epoch reached says nothing agains
 **Tests.** `BothOnImages*` has one test for each party that may know, and for each kind of plain salvage. Each was seen to fail with its party's word left out. In `models/epoch.pml`, `TWO_IMAGES` passes
 in 6 and 22 million states for two and three members, and `NO_BYSTANDER` gives this bug. The tests `OldImages.*` relied on a plain salvage that dropped known writes, so they now keep those who know out of reach.
 
-**Cost.** A varint in each shard's report, and one more write to etcd for a shard that can't fail over. After a restart of all members, one round trip, or a second if a holder is dead and not yet known to be. A restore of nodes beside a newer etcd
+**Cost.** A varint in each shard's report, and one more write to etcd for a shard that can't fail over. After a restart of all members, one round trip, or until a dead holder is [found down](X22-a-slow-holder-was-not-waited-for.md). A restore of nodes beside a newer etcd
 now needs `--accept-loss` even within one epoch. The fields are at the ends of their structs, and owners of 0.2.0 ignore them. Speed was not measured.
 
 | Not chosen | Why |
@@ -37,6 +37,19 @@ now needs `--accept-loss` even within one epoch. The fields are at the ends of t
 | Writing positions to etcd all the time | 16,384 shards would write hundreds of keys a second, and an idle control plane writes none today. It would help only if the controllers stop with the nodes, and every holder is an image too. |
 | Noticing a copied folder by its inodes | A snapshot of the block device keeps them. |
 
-**What is left, and why.** Take a write that is on two disks, and that no report, backup or hand-off has told of, or whose witnesses have all gone back or are down. Once both disks are images from before it, every byte that can be read is as in a run in which
-the power failed before the write was sent. That run must serve with no operator, so no rule can refuse the one and not the other. A holder that was down and returns with a later manifest comes too late, and nothing reports that yet.
-`test_a_write_outlasts_old_images_that_nobody_can_contradict`, in `tests/known`, is expected to fail.
+## What is left, and why no fix is possible
+
+Take two runs. In both, the controllers are down, and the members' block devices are saved at some instant.
+
+1. The members lose their power at that instant, and later start again.
+2. They run on, and two of them acknowledge a write. They lose their power before any hand-off, and start again on the saved devices.
+
+From the start on, every process has the same bytes on its disk and in its memory, and gets the same messages. The clocks agree too, since the outage of the first run may last as long. So the cluster does the same in both. In the first it must serve, with no operator:
+that is the promise that a write outlasts a power loss of every machine. So it serves in the second, without the write.
+
+The argument fails only if something that does not go back hears of each write before it is acknowledged. That is a third copy, or a controller on the path of every write, which ends the promise that writes go on while the control plane is down. Any such witness can be restored along with the others.
+
+All else only narrows the case, by asking more of those who happen to know. The cluster asks all that are up. To wait for those that are down, or to distrust a folder whose files were born anew, would stop shards that have lost nothing, and leave the two runs above as they are.
+A holder that was down and returns with a later manifest comes too late.
+
+`test_a_write_outlasts_old_images_that_nobody_can_contradict`, in `tests/known`, is expected to fail. It copies files, since it has no block device to save.

@@ -3,31 +3,30 @@
 namespace tercet {
 namespace {
 
-// A holder that the controller takes for up may be dead, and that alone must not stop the shard.
-constexpr Duration kLongestWait = 1s;
+constexpr Duration kAskAgainAfter = 1s;
 
 }  // namespace
 
-bool Bystanders::Ask(const Placement& placement) {
-  const Instant now = context_.runtime.Now();
-  if (!wait_until_) wait_until_ = now + kLongestWait;
-  bool awaited = false;
+std::vector<NodeId> Bystanders::Awaited(const Placement& placement) const {
+  std::vector<NodeId> awaited;
   for (const Process& holder : placement.Holders()) {
     const NodeInfo* info = context_.map.Find(holder.node);
-    if (info == nullptr || !info->up || answered_.contains(holder.node)) continue;
-    awaited = true;
-    if (!asking_.insert(holder.node).second) continue;
-    context_.peers.Call(holder.node, AskReached{shard_}, kLongestWait,
-                        life_.Bind([this, node = holder.node](const Result<Reached>& reply) {
-                          asking_.erase(node);
-                          // Any other error comes from release 0.2.0, which does not know the question.
-                          if (!reply && reply.error().code == Code::kTimeout) return;
-                          answered_.insert(node);
-                          reached_ = std::max(reached_, reply.value_or(Reached{}));
-                          on_answer_();
-                        }));
+    if (info != nullptr && info->up && !answered_.contains(holder.node)) awaited.push_back(holder.node);
   }
-  return awaited && now < *wait_until_;
+  return awaited;
+}
+
+void Bystanders::Ask(NodeId holder) {
+  if (!asking_.insert(holder).second) return;
+  context_.peers.Call(holder, AskReached{shard_}, kAskAgainAfter,
+                      life_.Bind([this, holder](const Result<Reached>& reply) {
+                        asking_.erase(holder);
+                        // That error comes from release 0.2.0, which does not know the question.
+                        if (!reply && reply.error().code != Code::kInvalid) return;
+                        answered_.insert(holder);
+                        reached_ = std::max(reached_, reply.value_or(Reached{}));
+                        on_answer_();
+                      }));
 }
 
 Reached Bystanders::reached() const {

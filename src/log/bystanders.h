@@ -15,8 +15,10 @@ class Bystanders {
   Bystanders(LogContext& context, ShardId shard, Task on_answer)
       : context_(context), shard_(shard), on_answer_(std::move(on_answer)) {}
 
-  // Asks those that are up and have not answered. Returns whether any is still worth waiting for.
-  bool Ask(const Placement& placement);
+  // The holders that are up and have not answered.
+  std::vector<NodeId> Awaited(const Placement& placement) const;
+  // Does nothing while the last question to that holder is under way.
+  void Ask(NodeId holder);
   // The furthest that they or the controller know of.
   Reached reached() const;
 
@@ -24,7 +26,6 @@ class Bystanders {
   LogContext& context_;
   const ShardId shard_;
   Task on_answer_;
-  std::optional<Instant> wait_until_;
   std::set<NodeId> asking_;
   std::set<NodeId> answered_;
   Reached reached_;

@@ -196,9 +196,21 @@ std::optional<Opening> Candidate::Successor(bool disks_are_true) const {
   return opening;
 }
 
-bool Candidate::AwaitsBystanders() {
+std::vector<NodeId> Candidate::AwaitedBystanders() const {
+  if (parent() == epochs_.end()) return {};
   const SealedEpoch& sealed = parent()->second;
-  return IsFencedIfDisksAreTrue(sealed) && !IsBeyondDoubt(sealed) && bystanders_.Ask(sealed.placement);
+  if (!IsFencedIfDisksAreTrue(sealed) || IsBeyondDoubt(sealed)) return {};
+  return bystanders_.Awaited(sealed.placement);
+}
+
+// An operator's word gives up a holder that is out of reach, and not one that is slow.
+bool Candidate::AwaitsBystanders() {
+  bool awaits = false;
+  for (const NodeId holder : AwaitedBystanders()) {
+    bystanders_.Ask(holder);
+    awaits |= proposal_.waiver == Waiver::kNone || !context_.peers.Suspected(holder);
+  }
+  return awaits;
 }
 
 bool Candidate::Fenced() const {
@@ -282,6 +294,12 @@ void Candidate::Describe(ShardReport& report) const {
         "If the disk is gone for good, a salvage loses nothing unless another node runs on an old image of its disk, "
         "or has lost its last write",
         lost);
+  } else if (fenced && !AwaitedBystanders().empty() && Successor()) {
+    report.needs = Waiver::kSilence;
+    report.waiting_for = fmt::format(
+        "{} to answer, as it may know of later writes than the restarted members have. If it stays out of reach, a "
+        "salvage loses nothing unless another node runs on an old image of its disk",
+        NamesOf(AwaitedBystanders()));
   } else if (parent() != epochs_.end() && Continue(parent()->second, proposal_.next) && !Successor()) {
     report.waiting_for =
         "a disk with the end of its log: it is known to have committed more than its members now have, as if they ran "

@@ -50,6 +50,7 @@ class Candidate {
   void Decide();
   bool salvages() const { return proposal_.waiver == Waiver::kLoss; }
   std::optional<Opening> Successor(bool disks_are_true = false) const;
+  std::vector<NodeId> AwaitedBystanders() const;
   bool AwaitsBystanders();
   bool Fenced() const;
   bool OnlySilenceIsInTheWay() const;

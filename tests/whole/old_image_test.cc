@@ -108,6 +108,32 @@ TEST_F(BothOnImagesWithAVotelessBackup, StopTheShardThatItFollowedFurther) {
   ExpectRefusal();
 }
 
+TEST_F(BothOnImagesWithAVotelessBackup, WaitForItWhileItIsUpAndOutOfTheirReach) {
+  const std::string bystander = Contains<std::string>(members, "backup-1") ? "backup-2" : "backup-1";
+  cluster.host("control-1").Kill();
+  Overwrite();
+  world.RunFor(200ms);
+  Restore();
+  for (const std::string& name : members) Cut(name, bystander);
+  Start("control-1");
+  StartAll(members);
+  world.RunFor(10s);
+  EXPECT_NE(client.Insist(Get("k"), 2s).error, "");
+  EXPECT_THAT(Stuck(), testing::HasSubstr(bystander + " to answer"));
+  world.HealAll();
+  ExpectRefusal();
+}
+
+TEST_F(BothOnImagesWithAVotelessBackup, TrueDisksGoOnWithoutItOnTheOperatorsWord) {
+  const std::string bystander = Contains<std::string>(members, "backup-1") ? "backup-2" : "backup-1";
+  Overwrite();
+  CutPowerOf(members);
+  for (const std::string& name : members) Cut(name, bystander);
+  StartAll(members);
+  SalvageOnceStuck({});
+  EXPECT_EQ(Read("k"), Values{"new"});
+}
+
 class BothOnImagesAfterAHandOff : public BothOnImages {
  protected:
   BothOnImagesAfterAHandOff() : BothOnImages(OneShard(1, 1s)) {}
