@@ -18,4 +18,7 @@ Telling a zone's loss from its nodes' dying one by one, by their timing, was dro
 
 **Cost.** Availability. A cluster of two zones takes no write while one is lost, where half its shards did. No format changed.
 
-**Still open.** Files can still be installed in one zone if a shard's only holder elsewhere is a dead merge node and another merge node stands in at home. `single_zone` counts that.
+**The second step.** Files were still installed in one zone if a shard's only holder elsewhere was a dead merge node, and another merge node could stand in at home. A placement has room for two merge nodes, and the stand-in took the dead one's place.
+Now the dead one keeps it, unless a backup of its zone can be listed instead. It also stays listed while no second machine works at home. `TwoZonesWithoutBackups.NoFileIsInstalledWhileTheMergeNodesOfOneAreDown` failed before this, with four hand-offs installed.
+
+That costs a copy. In a cluster with no backup at home, the older files then have one working holder until the other zone returns, or until the operator sets `least_zones=1`. Listing three merge nodes would keep both, but nodes of 0.2.0 refuse such a placement.

@@ -202,6 +202,27 @@ TEST_F(TwoZones, WhileTheHoldersOfOneAreDownWritesStayInTheLog) {
   EXPECT_GT(HandOffs(), 0);
 }
 
+class TwoZonesWithoutBackups : public Zoned {
+ protected:
+  TwoZonesWithoutBackups() : Zoned({.writes = 2, .merges = 4, .backups = 0, .zones = 2}) {}
+};
+
+TEST_F(TwoZonesWithoutBackups, NoFileIsInstalledWhileTheMergeNodesOfOneAreDown) {
+  const auto hand_offs = [this] {
+    return cluster.node("merge-1")->Report().deep.hand_offs_installed +
+           cluster.node("merge-3")->Report().deep.hand_offs_installed;
+  };
+  for (const char* name : {"merge-2", "merge-4"}) cluster.host(name).CutPower();
+  world.RunFor(30s);
+  ExpectEveryShardToServe();
+  HandOver();
+  EXPECT_EQ(hand_offs(), 0);
+  Start("merge-4");
+  world.RunFor(10s);
+  EXPECT_GT(hand_offs(), 0);
+  EXPECT_EQ(cluster.Status().value()["shards"]["single_zone"], 0);
+}
+
 TEST_F(TwoZones, TheLastNodeOfOneIsRemovedOnlyIfThatIsAllowed) {
   Put("k", "v");
   HandOver();

@@ -273,14 +273,16 @@ class Staffing {
 
   bool InstallsNeedAnotherZone() const { return fleet_.NeedsZoneBesides(next_.mergers.front(), Duty::kBackup); }
 
-  // Keeps a holder of another zone listed though it can't sync, so that no file is installed in one zone alone. It
-  // takes no other's place. Returns whether there is one.
+  // Keeps a holder of another zone listed though it can't sync, so that no file is installed in one zone alone. A
+  // backup is best, since a merge node takes the place of the stand-in. Returns whether there is one.
   bool KeepDistantHolder() {
     if (SpanTwoZones(next_.Holders())) return true;
-    for (const Process& process : old_.Holders()) {
+    std::vector<Process> holders = old_.Holders();
+    if (next_.mergers.size() > 1) std::ranges::reverse(holders);
+    for (const Process& process : holders) {
       const Worker& node = Of(process);
       if (node.draining || node.role == Role::kWrite || InZoneOf(next_.Holders(), node.process)) continue;
-      if (node.role == Role::kMerge && next_.mergers.size() > 1) continue;
+      if (node.role == Role::kMerge) next_.mergers.resize(1);
       (node.role == Role::kMerge ? next_.mergers : next_.backups).push_back(node.process);
       return true;
     }
@@ -295,8 +297,8 @@ class Staffing {
     if (HasSecondCopy()) return;
     if (fleet_.zone_count() > 1 && (FindSecondCopy(Apart::kZones) || BringInDistantBackup() || KeepDrainingHolder()))
       return;
-    if (!FindSecondCopy(Apart::kMachines)) return;
-    if (InstallsNeedAnotherZone() && KeepDistantHolder()) return;
+    const bool on_two_machines = FindSecondCopy(Apart::kMachines);
+    if ((InstallsNeedAnotherZone() && KeepDistantHolder()) || !on_two_machines) return;
     // No holder in another zone can sync, and while one is listed every install waits for it.
     std::erase_if(next_.backups, [this](const Process& backup) { return !SameZone(backup, next_.mergers.front()); });
   }
