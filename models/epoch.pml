@@ -4,7 +4,8 @@
  * Four nodes. Epoch 1 serves; epochs 2 and 3 are proposed at any time and may overlap. One fault may strike: a restart
  * on an intact disk, an empty one or an old image, or etcd forgetting that epoch 2 became active. A message is a step
  * that can happen at any later time or never, so delay, loss and reordering need no channels. The furthest end that a
- * seal finds may also be unreadable. That may follow a fault that lost no disk, and is the last.
+ * seal finds may also be unreadable. Unless a running owner says that it never committed, that may follow only a fault
+ * that lost no disk, and is the last.
  *
  * Two faults may also strike together, which is more than the copies cover: one disk is emptied, and another loses its
  * last record, whether or not it notices. Then the shard may stop for good, but must not go on without that record.
@@ -12,15 +13,19 @@
  * So may the owner and another member both return on images that lack their last record. A bystander, which is the
  * controller or a holder, then knows how far the log had committed.
  *
+ * A member may also stop in order while another disk is emptied. It then knows that its log is whole.
+ *
  * An owner that stays may guess its opening and send it before the seals are answered. If they bear the guess out, it
  * activates the epoch itself, and etcd may never hear of that.
  *
- * A node stands for a machine, so an epoch of two members is one whose parties are on two machines. One of them is enough
- * while the leader's record is unbroken, which it no longer is once etcd has forgotten. A witness on a third machine is
- * left to rollback.pml.
+ * A node stands for a machine. Where an epoch's parties are on only two, one of them is enough while the leader's record
+ * is unbroken, which it no longer is once etcd has forgotten. The first epoch may instead have two members and a witness
+ * on a third machine. A witness that can't vouch counts as none.
  *
  * A record is named by the epoch that made it and its index. Each -DNO_... flag takes one rule out, and must produce
  * a counterexample; `models/check` runs them all. -DFIRST and -DFAULTS select a part of the search.
+ *
+ * PARTS: FIRST={2,WITNESSED,3},FAULTS={RESTART,WIPE,IMAGE,TWO_DISKS,FORGET,TWO_IMAGES,STOP}
  */
 
 #define RESTART 1
@@ -29,6 +34,9 @@
 #define TWO_DISKS 8
 #define FORGET 16
 #define TWO_IMAGES 32
+#define STOP 64
+
+#define WITNESSED 1  /* two members and a witness */
 
 #if defined(NO_UNBROKEN_RECORD) || defined(NO_BOTH_FOR_GUESS)  /* these would otherwise be found only late */
 #define FIRST 2
@@ -37,11 +45,18 @@
 #ifdef NO_BYSTANDER
 #define FAULTS TWO_IMAGES
 #endif
+#ifdef NO_EXACT_END
+#define FAULTS STOP
+#endif
+#ifdef NO_SECOND_PARTY
+#define FIRST WITNESSED
+#define FAULTS FORGET
+#endif
 #ifndef FIRST
-#define FIRST 0  /* how many members epoch 1 has; 0 is either */
+#define FIRST 0  /* how many members epoch 1 has, or WITNESSED; 0 is any */
 #endif
 #ifndef FAULTS
-#define FAULTS 63
+#define FAULTS 127
 #endif
 #define MAY_STRIKE(fault) (!faulted && (FAULTS & (fault)) != 0)
 
@@ -55,17 +70,20 @@
 
 mtype = { unproposed, sealing, opened, serving };
 
-typedef Replies {  /* what a candidate has heard from the members of one earlier epoch */
+typedef Replies {  /* what a candidate has heard from the parties to one earlier epoch */
   byte answered, vouching, fresh;
-  byte unopened;  /* fresh, and without the open record */
+  byte knowing;   /* members that are fresh, or stopped in order */
+  byte unopened;  /* knowing, and without the open record */
   byte furthest, second
 }
 
 typedef Epoch {
   mtype phase = unproposed;
   byte members, owner;
-  byte original;        /* members that are still the process that the placement names */
-  byte vouchers;        /* members whose disk lists that process */
+  byte parties;         /* the members and the witness */
+  byte original;        /* parties that are still the process that the placement names */
+  byte vouchers;        /* parties whose disk lists that process */
+  byte finished;        /* parties whose disk says that it stopped in order */
   byte maker[INDEXES];  /* the lineage: which epoch's record stands at each index */
   byte open, copyAfter, last, commit, writes;
   byte acked[NODES];    /* as the owner has heard */
@@ -97,9 +115,9 @@ hidden byte i, end;
 #define ACKS(e, at) ((epoch[e].acked[0] >= (at)) + (epoch[e].acked[1] >= (at)) + (epoch[e].acked[2] >= (at)) + (epoch[e].acked[3] >= (at)))
 
 #ifdef NO_SEAL
-#define TAKES_PART(n, e) IN(epoch[e].original, n)
+#define TAKES_PART(n, e) IN(epoch[e].original & epoch[e].members, n)
 #else
-#define TAKES_PART(n, e) (IN(epoch[e].original, n) && node[n].promised <= (e))
+#define TAKES_PART(n, e) (IN(epoch[e].original & epoch[e].members, n) && node[n].promised <= (e))
 #endif
 #define LEADS(e) TAKES_PART(epoch[e].owner, e)
 
@@ -126,6 +144,7 @@ inline propose(who, newOwner) {
     etcdProposal++;
     epoch[etcdProposal].phase = sealing;
     epoch[etcdProposal].members = who;
+    epoch[etcdProposal].parties = who;
     epoch[etcdProposal].original = who;
     epoch[etcdProposal].vouchers = who;
     epoch[etcdProposal].owner = newOwner;
@@ -181,7 +200,7 @@ inline guess(e, old) {
 
 inline seal(e, old, n) {
   atomic {
-    epoch[e].phase == sealing && IN(epoch[e].known, old) && old >= PARENT(e) && IN(epoch[old].members, n) &&
+    epoch[e].phase == sealing && IN(epoch[e].known, old) && old >= PARENT(e) && IN(epoch[old].parties, n) &&
     !IN(HEARD(e, old).answered, n) && node[n].promised <= e && node[n].sealedBy < BIT(e + 1) ->
     node[n].promised = e;
 #ifndef NO_PROPOSAL_MEMORY
@@ -201,7 +220,8 @@ inline seal(e, old, n) {
     HEARD(e, old).answered = HEARD(e, old).answered | BIT(n);
     HEARD(e, old).vouching = HEARD(e, old).vouching | (epoch[old].vouchers & BIT(n));
     HEARD(e, old).fresh = HEARD(e, old).fresh | (epoch[old].original & BIT(n));
-    HEARD(e, old).unopened = HEARD(e, old).unopened | (end == 0 -> epoch[old].original & BIT(n) : 0);
+    HEARD(e, old).knowing = HEARD(e, old).knowing | ((epoch[old].original | epoch[old].finished) & epoch[old].members & BIT(n));
+    HEARD(e, old).unopened = HEARD(e, old).unopened | (end == 0 -> HEARD(e, old).knowing & BIT(n) : 0);
     if
     :: end > HEARD(e, old).furthest -> HEARD(e, old).second = HEARD(e, old).furthest; HEARD(e, old).furthest = end
     :: else -> HEARD(e, old).second = (end > HEARD(e, old).second -> end : HEARD(e, old).second)
@@ -217,27 +237,41 @@ inline seal(e, old, n) {
 #ifdef NO_QUORUM
 #define NEEDED(e, old) 1
 #else
-#define NEEDED(e, old) (COUNT(epoch[old].members) == 2 && UNBROKEN(e) -> 1 : 2)
+#ifdef NO_SECOND_PARTY
+#define NEEDED(e, old) (COUNT(epoch[old].members) == 2 && (UNBROKEN(e) || old == 1) -> 1 : 2)
+#else
+#define NEEDED(e, old) (COUNT(epoch[old].parties) == 2 && UNBROKEN(e) -> 1 : 2)
 #endif
+#endif
+#define VOUCHING_MEMBERS(e, old) (HEARD(e, old).vouching & epoch[old].members)
+#define WITNESS_LOST(e, old) ((HEARD(e, old).answered & ~HEARD(e, old).vouching & ~epoch[old].members) != 0)
 #ifdef NO_DOUBT_OF_RESTARTED
 #define HAS_EVERY_COMMIT(e, old) true
 #else
-#define HAS_EVERY_COMMIT(e, old) (COUNT(HEARD(e, old).vouching) == COUNT(HEARD(e, old).answered) || \
-    COUNT(HEARD(e, old).fresh) + 1 >= COUNT(epoch[old].members))
+#define HAS_EVERY_COMMIT(e, old) (VOUCHING_MEMBERS(e, old) == (HEARD(e, old).answered & epoch[old].members) || \
+    COUNT(HEARD(e, old).knowing) + 1 >= COUNT(epoch[old].members))
 #endif
 #ifdef NO_WAIT_FOR_ALL
 #define ALL_ANSWERED(e, old) true
 #else
-#define ALL_ANSWERED(e, old) (HEARD(e, old).answered == epoch[old].members)
+#define ALL_ANSWERED(e, old) (HEARD(e, old).answered == epoch[old].parties)
 #endif
 #define FENCED(e, old) (COUNT(HEARD(e, old).fresh) >= NEEDED(e, old) || \
-    (ALL_ANSWERED(e, old) && COUNT(HEARD(e, old).vouching) >= NEEDED(e, old) && HAS_EVERY_COMMIT(e, old)) || \
+    (ALL_ANSWERED(e, old) && COUNT(HEARD(e, old).vouching) >= (WITNESS_LOST(e, old) -> 1 : NEEDED(e, old)) && \
+     HAS_EVERY_COMMIT(e, old)) || \
     (IN(HEARD(e, old).fresh, epoch[old].owner) && (epoch[old].phase == sealing || ACKS(old, epoch[old].open) < 2)))
 
 #ifdef NO_WORD_ON_TAIL
 #define NEVER_COMMITTED(e) true
 #else
-#define NEVER_COMMITTED(e) (HEARD(e, PARENT(e)).vouching == epoch[PARENT(e)].members)
+#define NEVER_COMMITTED(e) (VOUCHING_MEMBERS(e, PARENT(e)) == epoch[PARENT(e)].members)
+#endif
+
+#ifdef NO_OWNERS_COMMIT
+#define BEYOND_COMMIT(e) IN(HEARD(e, PARENT(e)).fresh, epoch[PARENT(e)].owner)
+#else
+#define BEYOND_COMMIT(e) (IN(HEARD(e, PARENT(e)).fresh, epoch[PARENT(e)].owner) && epoch[PARENT(e)].commit > 0 && \
+    HEARD(e, PARENT(e)).second >= epoch[PARENT(e)].commit)
 #endif
 
 #define ABANDONED(e) (PARENT(e) == 1 && COUNT(HEARD(e, 2).unopened) + 1 >= COUNT(epoch[2].members))
@@ -253,7 +287,7 @@ inline endSealing(e) {  /* the replies are forgotten, so that equal states are s
   epoch[e].phase = opened;
   for (i : 1 .. 2) {
     HEARD(e, i).answered = 0; HEARD(e, i).vouching = 0; HEARD(e, i).fresh = 0; HEARD(e, i).unopened = 0;
-    HEARD(e, i).furthest = 0; HEARD(e, i).second = 0
+    HEARD(e, i).knowing = 0; HEARD(e, i).furthest = 0; HEARD(e, i).second = 0
   }
   epoch[e].known = 0;
   epoch[e].activated = 0
@@ -268,7 +302,7 @@ inline endSealing(e) {  /* the replies are forgotten, so that equal states are s
 #ifdef NO_BOTH_FOR_GUESS
 #define CERTAIN_TO_BE_FOUND(e) true
 #else
-#define CERTAIN_TO_BE_FOUND(e) (COUNT(HEARD(e, PARENT(e)).vouching) >= 2)
+#define CERTAIN_TO_BE_FOUND(e) (COUNT(VOUCHING_MEMBERS(e, PARENT(e))) >= 2)
 #endif
 
 inline confirm(e) {
@@ -287,6 +321,8 @@ inline decide(e) {
     :: epoch[e].last = HEARD(e, PARENT(e)).furthest
     :: !diskLost && NEVER_COMMITTED(e) && HEARD(e, PARENT(e)).second > 0 ->  /* a broken tail is left out; after a restart, on an operator's word */
        faulted = true;
+       epoch[e].last = HEARD(e, PARENT(e)).second
+    :: BEYOND_COMMIT(e) && HEARD(e, PARENT(e)).second > 0 ->  /* or on the word of an owner that never restarted */
        epoch[e].last = HEARD(e, PARENT(e)).second
     fi;
     for (i : 1 .. epoch[e].last) { epoch[e].maker[i] = epoch[PARENT(e)].maker[i] }
@@ -390,6 +426,18 @@ inline damageTail(n, wiped) {
   }
 }
 
+/* The note is written only once the log's exact end is on record, so no last record can go unnoticed. */
+inline stopInOrder(n, wiped) {
+  atomic {
+    MAY_STRIKE(STOP) -> emptyDisk(wiped);
+    for (i : 1 .. 3) { epoch[i].finished = epoch[i].original & BIT(n) }
+    reboot(n);
+#ifdef NO_EXACT_END
+    node[n].synced[etcdActive] = node[n].synced[etcdActive] & ~BIT(epoch[etcdActive].acked[n])
+#endif
+  }
+}
+
 inline rollBackBoth() {
   atomic {
     MAY_STRIKE(TWO_IMAGES) && etcdProposal == 1 && epoch[1].last > 2 -> reboot(0); reboot(1);
@@ -415,11 +463,12 @@ inline forget() {
 init {
   atomic {
     if
-    :: FIRST != 2 -> epoch[1].members = 7  /* nodes 0, 1 and 2 */
-    :: FIRST != 3 -> epoch[1].members = 3  /* nodes 0 and 1 */
+    :: FIRST == 0 || FIRST == 3 -> epoch[1].members = 7; epoch[1].parties = 7  /* nodes 0, 1 and 2 */
+    :: FIRST == 0 || FIRST == 2 -> epoch[1].members = 3; epoch[1].parties = 3  /* nodes 0 and 1 */
+    :: FIRST == 0 || FIRST == WITNESSED -> epoch[1].members = 3; epoch[1].parties = 7
     fi;
-    epoch[1].original = epoch[1].members;
-    epoch[1].vouchers = epoch[1].members;
+    epoch[1].original = epoch[1].parties;
+    epoch[1].vouchers = epoch[1].parties;
     epoch[1].phase = serving;
     epoch[1].open = 1;
     append(1);
@@ -448,6 +497,7 @@ end_:
   FOR_MEMBERS(read, 1) FOR_MEMBERS(read, 2)
   FOR_NODES(restart) FOR_NODES(wipe) FOR_NODES(rollBack)
   :: damageTail(0, 1) :: damageTail(2, 3)
+  :: stopInOrder(0, 1) :: stopInOrder(1, 2)
   :: rollBackBoth()
   :: forget()
   od

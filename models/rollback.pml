@@ -6,6 +6,9 @@
  * that its memory of who sealed it makes no sense. An epoch whose witness can't vouch is one on two machines, which
  * epoch.pml covers.
  *
+ * An owner's word that it never opened an epoch is a note on its disk, so it outlasts a restart. An old image could have
+ * the note too, which is why a restarted owner is believed only after an orderly stop, or on an operator's word.
+ *
  * Each -DNO_... flag takes one rule out, and must produce a counterexample.
  */
 
@@ -21,6 +24,7 @@ typedef Epoch {
   byte members, owner;
   byte ancestors;         /* a set of epochs; empty until it has sealed them */
   bool opened, chosen;    /* two members have its open record; etcd or its owner has made it active */
+  bool noted;             /* its owner's disk says that it never opened */
   byte activeAt           /* the members that have its active record */
 }
 
@@ -61,6 +65,7 @@ inline propose(who, newOwner) {
     latest++;
     epoch[latest].members = who;
     epoch[latest].owner = newOwner;
+    epoch[latest].noted = true;
     forgetReplies();
     known = BIT(etcdActive);
     activated = BIT(etcdActive)
@@ -80,7 +85,7 @@ inline seal(old, n) {
 #ifdef NO_CARE_FOR_OPENED  /* the owner speaks alone for any epoch that it never activated */
     neverOpened = neverOpened | (n == epoch[old].owner && !IN(activated, old) -> BIT(old) : 0)
 #else
-    neverOpened = neverOpened | (n == epoch[old].owner && !epoch[old].opened -> BIT(old) : 0)
+    neverOpened = neverOpened | (n == epoch[old].owner && epoch[old].noted && !IN(forgetful, n) -> BIT(old) : 0)
 #endif
   }
 }
@@ -94,13 +99,21 @@ inline open() {
   }
 }
 
+inline syncOpened() { atomic { epoch[latest].opened && epoch[latest].noted -> epoch[latest].noted = false } }
+
+#ifdef NO_SYNC_BEFORE_REPORT
+#define REPORTED epoch[latest].opened
+#else
+#define REPORTED (epoch[latest].opened && !epoch[latest].noted)
+#endif
+
 inline choose() {
-  atomic { epoch[latest].opened -> epoch[latest].chosen = true; etcdActive = latest }
+  atomic { REPORTED -> epoch[latest].chosen = true; etcdActive = latest }
 }
 
 /* An owner that stays does not wait for etcd. Here any owner may do so. */
 inline chooseAlone() {
-  atomic { epoch[latest].opened && !epoch[latest].chosen -> epoch[latest].chosen = true }
+  atomic { REPORTED && !epoch[latest].chosen -> epoch[latest].chosen = true }
 }
 
 /* The owner writes the active record first. The promise: an epoch that serves descends from all that have served. */
@@ -138,7 +151,7 @@ end_:
   :: propose(20, 4)  /* only 2 and 4 are left */
   :: propose(9, 0)   /* only 0 and 3 are left */
   :: propose(11, 1)  /* 1 takes over, with 0 and 3 */
-  :: open() :: choose() :: chooseAlone()
+  :: open() :: syncOpened() :: choose() :: chooseAlone()
   FOR_NODES(seal, 1) FOR_NODES(seal, 2) FOR_NODES(seal, 3)
   FOR_NODES(activate, 2) FOR_NODES(activate, 3) FOR_NODES(activate, 4)
   :: etcdActive = 1

@@ -1,14 +1,50 @@
 # R17, R24, R26, R36. Two faults together stop a shard that has lost nothing
 
-**Still open.** Each was looked at again beside the fix of [D8](D8-an-old-image-and-a-lost-disk.md), and no change was built.
+R24 is fixed, and R36 where the owner has not restarted. **Still open:** R17, R26 and the rest of R36, for which any fix would risk a loss.
 
 **Found by** a model reading the project's records.
 
-| Id | How it shows | Why it stays |
-|---|---|---|
-| R17 | After a power cut, one machine never returns. Its shards wait for a plain salvage. | A write may be on that machine and on one other, which is an old image. The position that the controllers remember is half a second old, so it can prove a loss and never that there is none. After an orderly stop the two logs are exact, but a cold copy of them and of etcd would look the same while the third knows a later epoch. |
-| R26 | A second member dies in the 2 s before the first is replaced. | Two of three are gone, and may hold a write that the third lacks. Replacing at once shortens the window and does not close it, and [costs the pace](../pace.md) that keeps a failover from stalling other shards. |
-| R36 | The only copy of a record that was never acknowledged is damaged, and another member has restarted. | That member may be an image that had the record, as in R17. A plain salvage frees the shard. |
-| R24 | A zone is destroyed, an epoch names two of its processes, and its owner restarts. | Only the owner's memory knew that the epoch never opened. On disk it looks like two lost members. A synced note before each opening would close this, at one more sync in every failover. |
+## R24. An epoch that never opened took an accepted loss
 
-**Test.** `test_shards_serve_after_a_power_cut_from_which_one_machine_does_not_return`, in `tests/known`, is expected to fail. The other three have shown only in the simulator, and have no such test.
+**How it showed.** A zone was destroyed, the leader had yet to notice and named two of its processes in a proposal, and that proposal's owner restarted. The shard waited for `salvage --accept-loss`.
+
+**Cause.** Only the owner's memory knew that the epoch never opened. On disk it looked like two lost members.
+
+**Fix.** The owner of a proposal whose other parties all lie in one zone notes on its disk that it has not opened it (`ShardMemory::unopened`). It takes the note back, and syncs that, before it tells anyone that it has.
+A note that is there is proof after an orderly stop. After a crash it could be an old image's, so it takes a plain salvage, which the destroyed zone and the crash need in any case.
+The owner may crash before the note is synced, but then it lacks the open record too. So the rule for members that lack it now counts copies as a commit does, by zone.
+
+The note says "not opened" rather than "opened", so that an owner of 0.2.0, which writes none, proves nothing.
+
+**Tests.** `DestroyedZone.*`, two cases of `Succession`, and `NO_SYNC_BEFORE_REPORT` in `models/rollback.pml`, which passes as built in 184 million states.
+
+**Cost.** One more sync in the epoch changes of such placements, which only clusters of two zones or two machines usually have. Their owner's disk is part of every commit anyway. Not measured. The field is at the end of its struct.
+
+## R36. A damaged record that was never acknowledged
+
+**How it showed.** The only copy of the log's last record was damaged, and another member had restarted. The shard waited for a plain salvage.
+
+**Cause.** A broken tail was left out only if every other member could prove that it never had it. Nobody asked the owner, who alone commits.
+
+**Fix.** An owner that has not restarted says exactly how far it committed, and a broken tail beyond that is left out. It now remembers that position after it has stood for the next epoch, where it used to answer zero. That is the
+usual case, since the only copy of a record is nearly always the owner's. Owners of 0.2.0 answer exactly or with zero, which proves nothing.
+
+**Tests.** `LostTail.ARestartedMemberDoesNotMatter...`, `LostTail.ADamagedRecordThatTheOwnerCommitted...`, and `NO_OWNERS_COMMIT` in `models/epoch.pml`. `LostTail.ARestartedMemberIsBelievedOnlyOnAnOperatorsWord` demanded the wait that is now gone.
+It makes the same demand with the owner as the restarted member.
+
+**Cost.** None.
+
+## Why the rest stays
+
+In each case there is a second run, in which everything that can be reached has the same bytes and gives the same answers, and in which going on loses an acknowledged write. No rule can tell the two apart. The second run is within the promises,
+so the shard must wait in both.
+
+| Id | The harmless run | The run that looks the same |
+|---|---|---|
+| R17 | The power fails, and machine C never returns. A and B restart. | A and C acknowledge one more write just before the power fails, and no report has told of it. A returns on an image from before that write, and C is only late. One disk is lost, which the copies must cover. |
+| R26 | B dies, and A dies before B is replaced. C runs on. | A and B acknowledge one more write that has not reached C. Both are only down. If the survivor is the owner it has every write, but A and B may be cut off, and [go on by themselves](H2-an-orderly-stop-and-a-lost-disk.md#what-is-left-and-why) once etcd has gone back. |
+| R36 | Only B synced the last record, and it is damaged there. The owner restarts. | The owner synced it too, acknowledged it, and returns on an image from before. |
+
+R17 and R36 take a plain salvage, which is the operator's word that no disk is an image. For R26, replacing a dead member at once would shorten the window of 2 s and not close it, and [costs the pace](../pace.md) that keeps a failover from stalling other shards.
+
+**Tests.** In `tests/known`, each has one that is expected to fail: `test_shards_serve_after_a_power_cut_from_which_one_machine_does_not_return`, and two in `test_simulated.py`.

@@ -20,6 +20,8 @@ constexpr uint64_t kMostReadingBytes = 64 * kMiB;
 constexpr uint64_t kLeastReadBytes = 64 * kKiB;  // So the budget bounds the number of reads too.
 constexpr Duration kLongestWaitToRead = 4s;
 constexpr uint64_t kMoveBytes = 256 * kKiB;
+// Each proposal tells the parties to forget the owner's earlier ones, so only the last few notes can be of use.
+constexpr size_t kMostUnopened = 8;
 
 // A node that skipped such a record would claim never to have had it.
 bool Decodes(const Record& record) {
@@ -242,8 +244,22 @@ void LogStore::RememberProposal(ShardId shard, const Placement& proposal, const 
   if (!known || forgotten > 0) SaveMemory(shard);
 }
 
+void LogStore::NoteUnopened(ShardId shard, Epoch proposal) {
+  std::vector<Epoch>& unopened = shards_.Get(shard).memory.unopened;
+  if (unopened.size() >= kMostUnopened) unopened.erase(unopened.begin());
+  unopened.push_back(proposal);
+  SaveMemory(shard);
+}
+
+bool LogStore::NoteOpened(ShardId shard, Epoch proposal) {
+  if (std::erase(shards_.Get(shard).memory.unopened, proposal) == 0) return false;
+  SaveMemory(shard);
+  return true;
+}
+
 void LogStore::Activate(Shard& shard, const Placement& placement) {
   shard.memory.active = placement;
+  std::erase_if(shard.memory.unopened, [&](Epoch proposal) { return proposal <= placement.epoch; });
   std::erase_if(shard.memory.proposals, [&](const Placement& proposal) { return proposal.epoch <= placement.epoch; });
 }
 

@@ -25,6 +25,7 @@ struct ShardMemory {
   std::vector<Placement> proposals;  // All that have sealed this node and are later than `active`.
   Epoch salvaged;                    // As in the last committed checkpoint that it saw.
   std::vector<SegmentId> set_aside;  // They hold records that the shard went on without.
+  std::vector<Epoch> unopened;       // Some of this node's own proposals that it has never taken for opened.
 };
 
 // Consecutive records of one epoch.
@@ -83,6 +84,10 @@ class LogStore {
   LogIndex synced_trim(ShardId shard) const;
   // It takes the place of those that are `abandoned`.
   void RememberProposal(ShardId shard, const Placement& proposal, const std::vector<Epoch>& abandoned = {});
+  // See ShardMemory::unopened. The second returns whether it was noted, in which case nobody may hear that it has
+  // opened before the next sync.
+  void NoteUnopened(ShardId shard, Epoch proposal);
+  bool NoteOpened(ShardId shard, Epoch proposal);
   // `placement` has committed its active record, and a checkpoint that covers `covered`.
   void RememberCommitted(ShardId shard, const Placement& placement, const Lineage& lineage, LogIndex covered);
   // To be called before the two around it. If `salvaged` is news, the records that `lineage` lacks may be the only copy

@@ -35,7 +35,10 @@ void ShardLog::Promise(Epoch epoch) {
 }
 
 std::unique_ptr<Leader> ShardLog::StopLeading(uint64_t superseded_by) {
-  if (leader_->serving()) listener_.OnSealing(shard_);
+  if (leader_->serving()) {
+    listener_.OnSealing(shard_);
+    led_ = {leader_->epoch(), leader_->commit()};
+  }
   context_.outbox.Hurry();
   const bool was_active = leader_->last() > leader_->opening().index();
   ended_ = ShardReport{shard_, leader_->epoch(), was_active ? ShardPhase::kSealed : ShardPhase::kOutbid, superseded_by};
@@ -93,6 +96,7 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
                          }};
   candidate_ = std::make_unique<Candidate>(context_, shard_, entry.active, proposal, std::move(hooks), unopened_);
   unopened_.insert(epoch);
+  if (RestsOnItsOwner(proposal.next)) context_.store.NoteUnopened(shard_, epoch);
   if (!stays || context_.runtime.Chaos("log.no_guess")) return;
   guessed_ = epoch;
   Lead(Guess(old->opening(), old->last(), old->commit(), old->checkpoint(), proposal.next));
@@ -116,10 +120,17 @@ void ShardLog::OnDecided(Opening opening) {
   listener_.OnNews();
 }
 
-// After a right guess the owner does not wait for etcd. Any later proposal seals a party that this one has sealed, and
-// so finds this epoch, as it would one that etcd had forgotten.
 void ShardLog::AdvanceOpening() {
   if (candidate_ || !leader_->opened()) return;
+  if (!context_.store.NoteOpened(shard_, leader_->epoch())) return AnnounceOpening();
+  context_.store.wal().AfterSync(life_.Bind([this, epoch = leader_->epoch()] {
+    if (leader_ && leader_->epoch() == epoch) AnnounceOpening();
+  }));
+}
+
+// After a right guess the owner does not wait for etcd. Any later proposal seals a party that this one has sealed, and
+// so finds this epoch, as it would one that etcd had forgotten.
+void ShardLog::AnnounceOpening() {
   unopened_.erase(leader_->epoch());
   listener_.OnNews();
   if (guessed_ != leader_->epoch() || !may_activate_alone_) return;
@@ -278,6 +289,7 @@ void ShardLog::OnSeal(const Seal& seal, const Identity& identity, Responder<Seal
                   .never_opened = unopened_.contains(seal.epoch),
                   .finished = Contains(identity.finished, seal.member)};
   if (follower_ && follower_->epoch() == seal.epoch) reply.commit = follower_->commit();
+  if (led_.epoch == seal.epoch) reply.commit = led_.index;
   auto answer = [this, seal, reply = std::move(reply), respond = std::move(respond)]() mutable {
     reply.memory = context_.store.memory(shard_);
     reply.holding = context_.store.Holding(shard_, seal.epoch);
@@ -351,8 +363,9 @@ std::optional<ShardReport> ShardLog::Report() const {
   if (ended_) return ended_;
   if (!leader_) return std::nullopt;
   ShardReport report{shard_, leader_->epoch(), ShardPhase::kSealing, leader_->epoch().number};
-  if (leader_->opened()) report.phase = leader_->serving() ? ShardPhase::kServing : ShardPhase::kOpened;
-  report.needs_no_record = leader_->opened() && may_activate_alone_;
+  const bool announced = leader_->opened() && !unopened_.contains(leader_->epoch());
+  if (announced) report.phase = leader_->serving() ? ShardPhase::kServing : ShardPhase::kOpened;
+  report.needs_no_record = announced && may_activate_alone_;
   if (context_.runtime.Now() - fed_ > kStarvedAfter)
     report.waiting_for = "a node that holds part of its log to come back";
   if (waiver_would_open_ && !leader_->opened()) {

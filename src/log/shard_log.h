@@ -97,6 +97,7 @@ class ShardLog {
   void OnDecided(Opening opening);
   void Lead(Opening opening);
   void AdvanceOpening();
+  void AnnounceOpening();
   void Reconsider();
   void OnSecondLook(const Opening& opening);
   void NoteEarlierSalvage(const Opening& opening);
@@ -114,6 +115,7 @@ class ShardLog {
   Epoch last_stood_;                 // No proposal is carried out twice, since that could write an index twice.
   Epoch guessed_;                    // The last that it opened before its seals were answered. See Stand.
   bool may_activate_alone_ = false;  // By the answers to its last seals.
+  Reached led_;                      // The last epoch that it served and no longer does.
   std::set<Epoch> unopened_;         // Its own proposals that it has never reported as opened.
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<Candidate> second_look_;  // Repeats the seals of the leader's epoch, while that can't open.

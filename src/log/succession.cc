@@ -93,15 +93,18 @@ bool HasEveryCommit(const SealedEpoch& sealed) {
 
 bool NeverOpened(const SealedEpoch& sealed) { return Says(sealed, sealed.placement.owner(), &SealReply::never_opened); }
 
-// A proposal becomes active only once two members have its open record. One that never did has no successor to find, so
-// this needs no second machine's word.
+// A proposal becomes active only once its open record has two copies, and its owner has said so. One that never did has
+// no successor to find, so this needs no second machine's word.
 template <class Claim>
-bool AllButOneLackOpening(const SealedEpoch& sealed, const Claim& believed) {
+bool DisksShowUnopened(const SealedEpoch& sealed, const Claim& believed) {
   const auto lacks_it = [&](const SealReply& reply) { return reply.holding.end == 0 && std::invoke(believed, reply); };
+  const auto has_note = [&](const SealReply& reply) {
+    return Contains(reply.memory.unopened, sealed.placement.epoch) && std::invoke(believed, reply);
+  };
   const std::vector<Process>& members = sealed.placement.members;
-  const auto lacking =
-      std::ranges::count_if(members, [&](const Process& each) { return Says(sealed, each, lacks_it); });
-  return !sealed.activated && lacking > 0 && lacking + 1 >= std::ssize(members);
+  const auto may_have_it = [&](size_t i) -> LogIndex { return Says(sealed, members[i], lacks_it) ? 0 : 1; };
+  const bool too_few = members.size() > 1 && HeldTwice(members, may_have_it) == 0;
+  return !sealed.activated && (too_few || Says(sealed, sealed.placement.owner(), has_note));
 }
 
 bool OtherMembersSay(const SealedEpoch& sealed, NodeId but, bool SealReply::*claim) {
@@ -109,6 +112,12 @@ bool OtherMembersSay(const SealedEpoch& sealed, NodeId but, bool SealReply::*cla
     const auto reply = sealed.replies.find(member.node);
     return member.node == but || (reply != sealed.replies.end() && reply->second.*claim);
   });
+}
+
+// Only an owner commits. One that has never restarted says exactly how far, or nothing.
+bool OwnerSaysItsCommit(const SealedEpoch& sealed) {
+  return Says(sealed, sealed.placement.owner(),
+              [](const SealReply& reply) { return reply.fresh && reply.commit != 0; });
 }
 
 std::optional<Opening> ContinueFromFurthest(const SealedEpoch& parent, const Placement& next) {
@@ -136,6 +145,11 @@ std::vector<Process> PartiesTo(const Placement& placement) {
   std::vector<Process> parties = placement.members;
   if (const Process* witness = placement.witness()) parties.push_back(*witness);
   return parties;
+}
+
+bool RestsOnItsOwner(const Placement& placement) {
+  const std::vector<Process> parties = PartiesTo(placement);
+  return SpanTwoZones(parties) && !SpanTwoZones({parties.begin() + 1, parties.end()});
 }
 
 std::vector<NodeId> Silent(const SealedEpoch& sealed) {
@@ -189,7 +203,7 @@ bool IsCertainToBeFound(const SealedEpoch& sealed) {
 
 bool IsAbandoned(const SealedEpoch& sealed, const SealedEpoch* only_parent) {
   if (sealed.activated) return false;
-  if (NeverOpened(sealed) || AllButOneLackOpening(sealed, KnowsItsLog)) return true;
+  if (NeverOpened(sealed) || DisksShowUnopened(sealed, KnowsItsLog)) return true;
   if (std::ranges::any_of(sealed.replies, [](const auto& reply) { return reply.second.holding.end != 0; }))
     return false;
   // Its members may have run on folders that are gone. But it can't have opened without fencing its parent.
@@ -200,7 +214,7 @@ bool IsAbandoned(const SealedEpoch& sealed, const SealedEpoch* only_parent) {
          (Silent(sealed).empty() && only_parent != nullptr && TwoMachinesSay(*only_parent, never_sealed));
 }
 
-bool IsUnopenedIfDisksAreTrue(const SealedEpoch& sealed) { return AllButOneLackOpening(sealed, &SealReply::vouches); }
+bool IsUnopenedIfDisksAreTrue(const SealedEpoch& sealed) { return DisksShowUnopened(sealed, &SealReply::vouches); }
 
 std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed) {
   for (const auto& [node, reply] : sealed.replies) {
@@ -214,7 +228,8 @@ std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed) {
 
 std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next, bool disks_are_true) {
   const auto claim = disks_are_true ? &SealReply::vouches : &SealReply::fresh;
-  if (const auto holder = HolderOfBrokenTail(parent); holder && OtherMembersSay(parent, *holder, claim)) {
+  if (const auto holder = HolderOfBrokenTail(parent);
+      holder && (OwnerSaysItsCommit(parent) || OtherMembersSay(parent, *holder, claim))) {
     // What it knows to be committed or trimmed still stands.
     SealedEpoch rest = parent;
     rest.replies.at(*holder).holding = {};

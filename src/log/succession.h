@@ -23,6 +23,9 @@ struct SealedEpoch {
 // holds no record. It only remembers who sealed it.
 std::vector<Process> PartiesTo(const Placement& placement);
 
+// Whether one fault can take every party but the owner. Only the owner could then show that the epoch never opened.
+bool RestsOnItsOwner(const Placement& placement);
+
 // The parties that have not answered.
 std::vector<NodeId> Silent(const SealedEpoch& sealed);
 
@@ -51,7 +54,8 @@ bool IsCertainToBeFound(const SealedEpoch& sealed);
 // `only_parent` is the only epoch that it can have gone on from, if that is known.
 bool IsAbandoned(const SealedEpoch& sealed, const SealedEpoch* only_parent);
 
-// Whether the proposal never became active, provided that the disks are true: no two members can have its open record.
+// Whether the proposal never became active, provided that the disks are true: no two copies of its open record can
+// exist, or its owner has a note that it never took it for opened.
 bool IsUnopenedIfDisksAreTrue(const SealedEpoch& sealed);
 
 // The party, if any, whose log can't be read to its end, and has its damage beyond the end of every other reply.
@@ -59,8 +63,8 @@ std::optional<NodeId> HolderOfBrokenTail(const SealedEpoch& sealed);
 
 // The opening of `next` after `parent`, which is fenced; nothing if the replies lack its log's start.
 //
-// A broken tail is left out only if every other member says that it never had it, since then it can't have committed.
-// One that has restarted is believed only with an operator's word that it runs on no old image: `disks_are_true`.
+// A broken tail is left out only if the owner says that it never committed it, or every other member that it never had
+// it. One that has restarted is believed only with an operator's word that it runs on no old image: `disks_are_true`.
 std::optional<Opening> Continue(const SealedEpoch& parent, const Placement& next, bool disks_are_true = false);
 
 // What Continue will give, as the owner of `parent` knows before any seal is answered, unless another epoch has come

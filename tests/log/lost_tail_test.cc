@@ -38,15 +38,57 @@ TEST_F(LostTail, ADamagedRecordThatNoOtherMemberHadIsLeftOut) {
   for (const char name : {'a', 'b', 'c'}) EXPECT_EQ(node(name).shown, (Texts{"before", "after"}));
 }
 
-// b could as well be on an image from before it acknowledged the record.
-TEST_F(LostTail, ARestartedMemberIsBelievedOnlyOnAnOperatorsWord) {
+TEST_F(LostTail, ARestartedMemberDoesNotMatterIfTheOwnerKnowsThatTheRecordNeverCommitted) {
   const Placement first = Change("abc", {});
+  ASSERT_TRUE(Write('a', "before"));
   const uint64_t offset = EndOfFile('a');
   WriteOnTheOwnerAlone();
   DamageRecordAt('a', offset);
   Boot('b');
   Propose("abc", first);
   world.HealAll();
+  world.RunFor(10s);
+  ASSERT_EQ(PhaseAt('a'), ShardPhase::kOutbid);
+
+  Change("abc", first);
+  EXPECT_TRUE(Write('a', "after"));
+  EXPECT_EQ(node('b').shown, (Texts{"before", "after"}));
+}
+
+TEST_F(LostTail, ADamagedRecordThatTheOwnerCommittedWithAnOldImageIsNotLeftOut) {
+  const Placement first = Change("abc", {});
+  const uint64_t offset = EndOfFile('a');
+  const sim::DiskImage earlier = host('b').drive().Save();
+  world.Partition(host('a'), host('c'));
+  ASSERT_TRUE(Write('a', text));
+  world.ResetConnections(host('a'), host('c'));
+  DamageRecordAt('a', offset);
+  host('b').Kill();
+  host('b').drive().Restore(earlier);
+  Boot('b');
+  node('a').logs.store().Read(0, {first.epoch, 3, 3}, [](const std::vector<Record>&) {});
+  Settle();
+  ASSERT_GT(world.counter("log.damaged_record"), 0U);
+  const Placement second = Propose("bac", first);
+  world.RunFor(10s);
+  ASSERT_EQ(node('b').log().follower()->epoch(), second.epoch);
+  EXPECT_TRUE(node('b').log().follower()->opening().lineage.Includes(first.epoch, 3));
+}
+
+// The owner could as well be on an image from before it synced and committed the record.
+TEST_F(LostTail, ARestartedMemberIsBelievedOnlyOnAnOperatorsWord) {
+  const Placement first = Change("abc", {});
+  const uint64_t offset = EndOfFile('b');
+  world.Partition(host('a'), host('c'));
+  host('a').StallPool(Pool::kLog, true);
+  ASSERT_FALSE(Write('a', text));
+  host('a').CutPower();
+  host('a').StallPool(Pool::kLog, false);
+  DamageRecordAt('b', offset);
+  world.ResetConnections(host('a'), host('c'));
+  world.HealAll();
+  Boot('a');
+  Propose("abc", first);
   world.RunFor(10s);
   Propose("abc", first);
   world.RunFor(10s);

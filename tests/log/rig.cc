@@ -12,11 +12,12 @@ char NameOf(NodeId node) {
 
 }  // namespace
 
-LogNode::LogNode(Runtime& runtime, const std::string& name, const ClusterMap& map, std::map<NodeId, Address> directory)
+LogNode::LogNode(Runtime& runtime, const std::string& name, const ClusterMap& map, std::map<NodeId, Address> directory,
+                 ZoneId zone)
     : runtime(runtime),
       map(map),
       identity(LoadIdentity(runtime.disk()).value()),
-      peers(runtime, {Process{NodeIdOf(name), Incarnation{runtime.Random()}, MachineIdOf(name)}, "secret"}),
+      peers(runtime, {Process{NodeIdOf(name), Incarnation{runtime.Random()}, MachineIdOf(name), zone}, "secret"}),
       logs(runtime, Settings{.debt_limit_bytes = 4 * kMiB, .log_segment_bytes = 256 * kKiB, .scrub_every = kScrubEvery},
            peers, this->map, identity, *this) {
   peers.SetDirectory([directory = std::move(directory)](NodeId node) { return std::optional(directory.at(node)); });
@@ -47,10 +48,18 @@ LogTest::LogTest() {
 void LogTest::Boot(char name) {
   std::map<NodeId, Address> directory;
   for (const char other : kNames) directory[NodeIdOf(std::string(1, other))] = {std::string(1, other), kPort};
-  const auto node = std::make_shared<LogNode>(host(name).Boot(), std::string(1, name), map, std::move(directory));
+  const auto node =
+      std::make_shared<LogNode>(host(name).Boot(), std::string(1, name), map, std::move(directory), zones_[name]);
   nodes_[name] = node.get();
   processes_[name] = node->peers.self();
   host(name).Own(node);
+}
+
+void LogTest::PutInOneZone(std::string_view names) {
+  for (const char name : names) {
+    zones_[name] = ZoneIdOf(names);
+    Boot(name);
+  }
 }
 
 void LogTest::Tell(char name, ShardId shard, const ShardEntry& entry) {

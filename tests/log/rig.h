@@ -17,7 +17,8 @@ inline constexpr Duration kScrubEvery = 20min;
 // A process with logs and nothing else. Its consumer keeps the text of each write to shard 0.
 class LogNode : public LogListener, public Consumer {
  public:
-  LogNode(Runtime& runtime, const std::string& name, const ClusterMap& map, std::map<NodeId, Address> directory);
+  LogNode(Runtime& runtime, const std::string& name, const ClusterMap& map, std::map<NodeId, Address> directory,
+          ZoneId zone = {});
 
   ShardLog& log(ShardId shard = 0) { return logs.Of(shard); }
 
@@ -60,6 +61,8 @@ class LogTest : public testing::Test {
   sim::Host& host(char name) { return *hosts_.at(name); }
   LogNode& node(char name) { return *nodes_.at(name); }
   void Boot(char name);
+  // Restarts them.
+  void PutInOneZone(std::string_view names);
   void Settle() { world.RunFor(300ms); }
 
   // `members` are names, the owner first. Only the owner hears of it.
@@ -92,6 +95,7 @@ class LogTest : public testing::Test {
   std::map<char, sim::Host*> hosts_;
   std::map<char, LogNode*> nodes_;
   std::map<char, Process> processes_;  // The latest of each, dead or alive.
+  std::map<char, ZoneId> zones_;
   uint64_t epochs_ = 0;
 };
 

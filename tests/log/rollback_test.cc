@@ -86,6 +86,39 @@ TEST_F(Rollback, ARestartedOwnerCannotSayThatItNeverOpenedAnEpoch) {
   EXPECT_EQ(PhaseAt('a'), ShardPhase::kSealing);
 }
 
+class DestroyedZone : public Rollback, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Members, DestroyedZone, testing::Values("ade", "ad"));
+
+TEST_P(DestroyedZone, ARestartedOwnersDiskShowsThatAnEpochWithItNeverOpened) {
+  PutInOneZone("dew");
+  const Placement first = Change("abc", {});
+  ASSERT_TRUE(Write('a', "one"));
+  for (const char name : {'d', 'e', 'w'}) host(name).CutPower();
+  Propose(GetParam(), first);
+  host('a').CutPower();
+  Boot('a');
+  for (const char* name : {"d", "e", "w"}) node('a').map.nodes.at(NodeIdOf(name)).up = false;
+  ChangeOnOperatorsWord("abc", first);
+  EXPECT_TRUE(Write('a', "two"));
+  EXPECT_EQ(node('a').shown, (Texts{"one", "two"}));
+}
+
+// A power cut may keep an unsynced write by chance, hence the rounds.
+TEST_P(DestroyedZone, NoOwnersDiskDeniesAnOpeningThatItHasReported) {
+  PutInOneZone("dew");
+  const Placement active = Change("bc", {});
+  for (int round = 0; round < 8; ++round) {
+    Placement next{.epoch = {100U + round, 1}, .mergers = {node('w').peers.self()}};
+    for (const char name : std::string_view(GetParam())) next.members.push_back(node(name).peers.self());
+    node('a').map.shards[0] = {active, Proposal{next}};
+    node('a').logs.OnMapChanged({0});
+    ASSERT_TRUE(world.RunUntil([&] { return PhaseAt('a') == ShardPhase::kOpened; }, 3s));
+    host('a').CutPower();
+    Boot('a');
+    ASSERT_FALSE(Contains(node('a').logs.store().memory(0).unopened, next.epoch)) << round;
+  }
+}
+
 // Otherwise every scan across shards would fail until the shard's next request.
 TEST_F(Rollback, ARollCallShowsAnIdleOwnerThatAForgottenProposalHasSealedItsMembers) {
   const Placement first = Change("abc", {});

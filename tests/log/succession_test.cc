@@ -63,6 +63,30 @@ TEST_F(Succession, AProposalOfTwoIsAbandonedOnOneMembersWordThatItLacksTheOpenRe
   EXPECT_FALSE(IsAbandoned(sealed, nullptr) || IsUnopenedIfDisksAreTrue(sealed));
 }
 
+TEST_F(Succession, AProposalIsUnopenedIfItsOnlyMemberInASecondZoneLacksTheOpenRecord) {
+  sealed.activated = false;
+  Answer("a", 0).fresh = false;
+  EXPECT_FALSE(IsUnopenedIfDisksAreTrue(sealed));
+  sealed.placement.members[1].zone = sealed.placement.members[2].zone = ZoneId{1};
+  EXPECT_TRUE(IsUnopenedIfDisksAreTrue(sealed));
+  sealed.placement.members[0].zone = ZoneId{1};
+  EXPECT_FALSE(IsUnopenedIfDisksAreTrue(sealed));
+}
+
+TEST_F(Succession, AnOwnersNoteThatItNeverOpenedCountsUnaskedOnlyIfItsLogIsKnownToBeWhole) {
+  sealed.activated = false;
+  SealReply& reply = Answer("a", 1);
+  reply.fresh = false;
+  EXPECT_FALSE(IsUnopenedIfDisksAreTrue(sealed));
+  reply.memory.unopened = {sealed.placement.epoch};
+  EXPECT_TRUE(IsUnopenedIfDisksAreTrue(sealed));
+  EXPECT_FALSE(IsAbandoned(sealed, nullptr));
+  reply.finished = true;
+  EXPECT_TRUE(IsAbandoned(sealed, nullptr));
+  reply.finished = reply.vouches = false;
+  EXPECT_FALSE(IsUnopenedIfDisksAreTrue(sealed));
+}
+
 TEST_F(Succession, BesideALostDiskEachOtherMemberMustKnowThatItsLogIsWhole) {
   Answer("a", 5);
   SealReply& restarted = Answer("b", 5);

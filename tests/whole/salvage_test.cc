@@ -130,7 +130,7 @@ TEST_P(Returning, HoldersSetAsideTheDeepFilesThatWereGivenUp) {
   LoseAndBringBack(Names(cluster.PlacementOf(tag).Holders()));
 }
 
-TEST_F(Salvage, GivesUpOnlyADamagedWriteThatWasNeverAcknowledged) {
+TEST_F(Salvage, IsNeedlessForADamagedWriteThatARunningOwnerNeverAcknowledged) {
   Put(tag, "v");
   const std::vector<std::string> members = Names(cluster.PlacementOf(tag).members);
   sim::Host& owner = cluster.host(members[0]);
@@ -145,6 +145,29 @@ TEST_F(Salvage, GivesUpOnlyADamagedWriteThatWasNeverAcknowledged) {
   Start(members[2]);
   world.RunFor(50ms);
   world.HealAll();
+  world.RunFor(20s);
+  ASSERT_GT(world.counter("log.damaged_record"), 0);
+  EXPECT_EQ(Read(tag), Values{"v"});
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
+TEST_F(Salvage, GivesUpOnlyADamagedWriteThatWasNeverAcknowledged) {
+  Put(tag, "v");
+  const std::vector<std::string> members = Names(cluster.PlacementOf(tag).members);
+  sim::Host& owner = cluster.host(members[0]);
+  sim::Drive& standby = cluster.host(members[1]).drive();
+  const std::string noise = Noise(40);
+  Cut(members[0], members[2]);
+  owner.StallPool(Pool::kLog, true);
+  Begin(client, Set(tag, noise), members[0]);
+  world.RunFor(20ms);
+  world.ResetConnections(owner, cluster.host(members[2]));
+  owner.CutPower();
+  for (const auto& [path, content] : standby.Save().files) {
+    if (const size_t at = content.find(noise); at != std::string::npos) standby.Damage(path, at);
+  }
+  world.HealAll();
+  Start(members[0]);
   world.RunFor(20s);
   ASSERT_THAT(Stuck(), AllOf(HasSubstr("a damaged record"), HasSubstr("a salvage loses nothing")));
 
