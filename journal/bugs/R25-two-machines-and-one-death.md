@@ -10,15 +10,27 @@
 
 **Test.** `TwoMachines.GoOnWhenADeadOneIsReplacedAlsoUnderALaterLeader`.
 
-**Cost, and what is left.** If the leader dies with the machine, every shard waits for `salvage --accept-loss`, where half went on before. An operator is needed then in any case, since no write is taken until a new machine joins.
-It does not happen if the leader runs on the third machine that etcd needs. `test_two_machines_go_on_when_one_dies_with_the_leader_and_is_replaced`, in `tests/known`, is expected to fail.
+## When the leader dies with the machine
 
-The survivor and a new leader see the same in two runs: one in which the other machine has just died, and one in which it went on with a new partner, after which etcd was restored and both went silent. Going on is right in the first and forks the second.
-So a fix needs a third party whose memory can't go back unnoticed. These were only reasoned about, and none was built for lack of time:
+Every shard then waited for `salvage --accept-loss`. The survivor and a new leader see the same in two runs: one in which the other machine has just died, and one in which it went on with a new partner, after which etcd was restored and both went silent.
+Going on is right in the first and forks the second. So a fix needs a third party whose memory can't go back unnoticed.
+
+**Fix.** The leader is such a party, if it runs on neither machine. So a leader that shares a host with nodes makes way for a controller that shares none (`control/handover`), once it has had logs on two machines for 2 s and no shard is changing.
+etcd needs a third machine in any case. Hosts are compared by the addresses that the processes advertise, and by the machines' names. No rule of the epoch change is touched, so a wrong guess costs only an election.
 
 | Idea | Verdict |
 |---|---|
 | Let the witness's machine go on alone, and put the witness away from the leader | It forks: the leader's machine goes on alone, etcd forgets, and the other does the same. |
 | Let a follower that polled etcd all along inherit the assurance | It rests on a clock, and etcd's own election leaves a gap just when a machine dies. |
 | The same, proved by a connection to etcd that has never closed | Sound without a proxy, as a restore restarts etcd. It needs a standing connection to every member. |
-| Have the leader tell a majority of controllers before it activates on one machine's word | Sound with three controllers, and needs no disk. Each restart of one must start new epochs. This is the best. |
+| Have the leader tell a majority of controllers before it activates on one machine's word | It also needs a controller on a third machine, and would outlast that one's restart too. But controllers have no agreed list of each other, so a majority is not defined, and a leader of 0.2.0 tells nobody. |
+| Keep the assurance in the controller's folder | That folder is restored along with etcd. |
+
+These were only reasoned about.
+
+**Test.** `TwoMachinesAndAThirdController.GoOnWhenOneThatHadWonTheElectionDiesAndIsReplaced`, in the simulator. It was not run on real processes.
+
+**Cost.** Such a cluster has one or two more elections after it starts, and each costs its shards an epoch change. The controller that made way does not stand for 10 s. If the third controller answers and can't lead, the others try again after twice as long each time.
+
+**What is left.** The shards still wait for `--accept-loss` if the leader's term ends between a machine's death and its replacement, or in the seconds before: when no controller runs on a third machine, when that one restarts, or when etcd's own election
+outlasts its lease. No process then remembers enough to tell the two runs apart. `test_two_machines_go_on_when_one_dies_with_the_leader_and_is_replaced`, in `tests/known`, has a single controller, and is expected to fail.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/map_step.h"
+#include "control/handover.h"
 #include "control/leader.h"
 #include "control/nodes/canvass.h"
 #include "control/state/election.h"
@@ -46,7 +47,9 @@ class Service : public Controller {
                    .deposed = [this] { Retire(); },
                    .audience = [this] { return Audience(); },
                    .deserted = [this](uint64_t term) { return canvass_.Deserted(term); },
-                   .eligible = [this] { return memory_.verdict(); }}) {
+                   .eligible = [this] { return memory_.verdict(); }}),
+        handover_(runtime, peers_, watch_, options_, leader_,
+                  [this](std::string why, Duration pause) { election_.StepDown(std::move(why), pause); }) {
     // The cluster id is left unset, so that a node of another cluster gets far enough to be told so.
     peers_.SetDirectory([this](NodeId node) { return leader_ ? leader_->AddressOf(node) : std::nullopt; });
     peers_.OnSuspicion([this](NodeId node, bool suspected) {
@@ -223,6 +226,7 @@ class Service : public Controller {
   std::unique_ptr<Ledger> ledger_;
   std::unique_ptr<Leader> leader_;
   Election election_;
+  Handover handover_;
   Lifetime term_;
 };
 

@@ -35,6 +35,9 @@ class Leader {
   std::optional<Address> AddressOf(NodeId node) const;
   // How many nodes are in touch. All, while they are still arriving.
   size_t audience() const;
+  const Roster& roster() const { return members_.roster(); }
+  const Fleet& fleet() const { return fleet_; }
+  const Shards& shards() const { return shards_; }
   bool has_cluster() const { return stage_ != Stage::kFounding; }
   Version version() { return upgrader_.Settled(); }
 

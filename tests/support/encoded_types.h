@@ -10,6 +10,7 @@
 #include "cluster/trial.h"
 #include "cluster/verify.h"
 #include "control/admin_messages.h"
+#include "control/handover.h"
 #include "control/nodes/canvass.h"
 #include "control/nodes/control_watch.h"
 #include "control/state/election.h"
@@ -36,7 +37,8 @@ using EncodedTypes = std::tuple<
     control::ClusterRecord, control::NodeRecord, control::ShardRecord, control::Election::Claim,
     // Messages.
     Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, Echo, PingFor, LinkTrial,
-    control::AdminRequest, control::AskBuild, control::OutOfReach, Introduction, Enactment, AskAllegiance,
+    control::AdminRequest, control::AskBuild, control::AskAddress, control::OutOfReach, Introduction, Enactment,
+    AskAllegiance,
     LogFrame, Seal, FetchRecords, AskStanding, AskReached, AskSuccessors, CallRoll,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
     deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,

@@ -134,8 +134,9 @@ TEST_F(ManyShards, FailOverInWavesOfBoundedSize) {
 // Each machine runs one node of each role: write-1, merge-1 and backup-1 are on the first.
 class SharedMachines : public Fencing {
  protected:
-  explicit SharedMachines(uint32_t count) : Fencing({.shards = 8, .writes = count, .merges = count, .backups = count}) {
-    cluster.edit_flags = [](NodeOptions& options) { options.machine = std::string("db") + options.name.back(); };
+  explicit SharedMachines(uint32_t count, uint32_t controllers = 1, const std::string& host = "db")
+      : Fencing({.shards = 8, .writes = count, .merges = count, .backups = count, .controllers = controllers}) {
+    cluster.edit_flags = [host](NodeOptions& options) { options.machine = host + options.name.back(); };
     StartAll();
   }
 
@@ -174,6 +175,34 @@ TEST_F(TwoMachines, GoOnWhenADeadOneIsReplacedAlsoUnderALaterLeader) {
   Start("control-1");
   world.RunFor(10s);
   for (const std::string& name : On('2')) cluster.Retire(name);
+  AddMachine();
+  ExpectAll("saved");
+}
+
+// The nodes run on the hosts of the first two controllers.
+class TwoMachinesAndAThirdController : public SharedMachines, public testing::WithParamInterface<char> {
+ protected:
+  TwoMachinesAndAThirdController() : SharedMachines(2, 3, "control-") {}
+};
+INSTANTIATE_TEST_SUITE_P(Each, TwoMachinesAndAThirdController, testing::Values('1', '2'));
+
+TEST_P(TwoMachinesAndAThirdController, GoOnWhenOneThatHadWonTheElectionDiesAndIsReplaced) {
+  const std::string winner = std::string("control-") + GetParam();
+  for (const std::string& name : cluster.controllers()) cluster.host(name).Kill();
+  Start(winner);
+  world.RunFor(5s);
+  for (const std::string& name : cluster.controllers()) {
+    if (name != winner) Start(name);
+  }
+  PutAll("saved");
+  world.RunFor(30s);
+  const uint64_t handovers = world.counter("control.handed_over");
+  world.RunFor(30s);
+  EXPECT_EQ(world.counter("control.handed_over"), handovers);
+
+  cluster.host(winner).CutPower();
+  for (const std::string& name : On(GetParam())) cluster.Retire(name);
+  cluster.edit_flags = [](NodeOptions& options) { options.machine = "new"; };
   AddMachine();
   ExpectAll("saved");
 }

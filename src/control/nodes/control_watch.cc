@@ -47,6 +47,14 @@ void ControlWatch::Round() {
       life_.Bind([this](const std::string& member, const Result<>& state) { members_[member].Note(state); }));
 }
 
+std::vector<Address> ControlWatch::Running(const Build& build) const {
+  std::vector<Address> addresses;
+  for (const auto& [name, mention] : mentions_) {
+    if (builds_.contains(name) && builds_.at(name) == build) addresses.push_back(mention.address);
+  }
+  return addresses;
+}
+
 ControlState ControlWatch::state() const {
   const std::vector<Finding> members = FailingEtcdMembers();
   if (std::ranges::any_of(members, [](const Finding& member) { return member.error.code == Code::kNoSpace; })) {

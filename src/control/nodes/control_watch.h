@@ -38,6 +38,8 @@ class ControlWatch {
 
   // The program of each controller that answers, by its address.
   const std::map<std::string, Build>& builds() const { return builds_; }
+  // Those that run this one.
+  std::vector<Address> Running(const Build& build) const;
   // Whether nodes have named the controllers, and each of those has been asked.
   bool surveyed() const { return !mentions_.empty() && controllers_.size() >= mentions_.size(); }
 

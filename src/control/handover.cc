@@ -1,0 +1,72 @@
+#include "control/handover.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace tercet::control {
+namespace {
+
+constexpr Duration kTick = 1s;
+// Doubles each time, since the other controller may answer and yet be unable to lead.
+constexpr Duration kFirstPatience = 2s;
+// Long enough for the second machine's controller to win and make way too.
+constexpr Duration kAbstainFor = 10s;
+
+}  // namespace
+
+Handover::Handover(Runtime& runtime, Peers& peers, const ControlWatch& watch, const ControllerOptions& options,
+                   const std::unique_ptr<Leader>& leader, Callback<std::string, Duration> step_down)
+    : runtime_(runtime),
+      peers_(peers),
+      watch_(watch),
+      address_(options.advertise.value_or(options.listen)),
+      build_(options.build),
+      leader_(leader),
+      step_down_(std::move(step_down)),
+      patience_(kFirstPatience),
+      ticker_(runtime, kTick, [this] { Tick(); }) {
+  peers.Serve<AskAddress>([this](const Process&, AskAddress, Responder<AskAddress> respond) { respond(address_); });
+}
+
+void Handover::Tick() {
+  if (!Exposed()) calm_at_ = runtime_.Now();
+  if (runtime_.Now() - calm_at_ < patience_) return;
+  for (const Address& controller : watch_.Running(build_)) {
+    peers_.Call(peers_.Alias(controller), AskAddress{}, kTick, life_.Bind([this](const Result<Address>& other) {
+      if (other) OnAnswer(*other);
+    }));
+  }
+}
+
+// A successor needs both machines to make the epochs its own, so nothing may be amiss.
+bool Handover::Exposed() const {
+  if (!leader_ || !leader_->shards().all_heard()) return false;
+  const std::vector<Shard>& shards = leader_->shards().all();
+  const auto on_two = [](const Shard& shard) { return shard.record.active && shard.record.active->OnTwoMachines(); };
+  const auto steady = [this](const Shard& shard) {
+    const auto up = [this](const Process& member) { return leader_->fleet().Of(member.node).available(); };
+    return leader_->shards().ReadinessOf(shard.record.shard) != Readiness::kChanging &&
+           std::ranges::all_of(shard.record.active->members, up);
+  };
+  return std::ranges::any_of(shards, on_two) && HasNodes(address_) && std::ranges::all_of(shards, steady);
+}
+
+bool Handover::HasNodes(const Address& controller) const {
+  return std::ranges::any_of(leader_->roster().nodes(), [&](const auto& entry) {
+    const NodeInfo& node = entry.second.info();
+    return node.address.host == controller.host || node.machine == controller.host;
+  });
+}
+
+void Handover::OnAnswer(const Address& other) {
+  if (!Exposed() || HasNodes(other)) return;
+  patience_ *= 2;
+  runtime_.Count("control.handed_over");
+  step_down_(fmt::format("some logs lie on two machines, and the controller at {} would outlive either of them",
+                         ToString(other)),
+             kAbstainFor);
+}
+
+}  // namespace tercet::control
