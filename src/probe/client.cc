@@ -9,6 +9,8 @@ namespace tercet::probe {
 namespace {
 
 constexpr int kMaxRedirects = 5;
+constexpr Duration kSilence = 4s;  // Longer than a node takes to refuse a request.
+constexpr int kServersAskedAfterSilence = 8;
 constexpr Duration kRetryPause = 100ms;
 
 // Every request ends, as a silent connection is given up.
@@ -45,8 +47,12 @@ check::Operation Client::Run(Request request, const std::string& node) {
 
 check::Operation Client::Insist(const Request& request, Duration limit, const std::string& node) {
   for (const Duration deadline = stage_.Now() + limit;; stage_.RunFor(kRetryPause)) {
+    const Duration began = stage_.Now();
     check::Operation outcome = Run(request, node);
     if (outcome.outcome == check::Outcome::kOk || stage_.Now() > deadline) return outcome;
+    // Few tries fit the limit if each meets a silent node, and the one server that each asks may be silent too.
+    if (!node.empty() || stage_.Now() - began < kSilence) continue;
+    for (int i = 0; i < kServersAskedAfterSilence; ++i) AskForSlots(stage_.AnyServer());
   }
 }
 
@@ -171,6 +177,10 @@ void Client::RefreshSlots() {
   std::string node = stage_.AnyServer();
   // One whose connection has failed is likely to be silent again.
   if (links_.contains(node) && !links_.at(node).connection->open()) node = stage_.AnyServer();
+  AskForSlots(node);
+}
+
+void Client::AskForSlots(const std::string& node) {
   LinkTo(node).connection->Send({"CLUSTER", "SLOTS"}, [this](const Reply& reply) { slots_.Take(reply); });
 }
 

@@ -58,6 +58,7 @@ class Client {
 
   int64_t now_ns() { return stage_.Now().count(); }
   Link& LinkTo(const std::string& node);
+  void AskForSlots(const std::string& node);
   std::string Route(const Request& request);
   void Launch(Flight flight, const std::string& node);
   void Land(uint64_t sequence, const Reply& reply);

@@ -157,8 +157,7 @@ TEST_F(OneShard, ANodeThatASalvageOnlySealedDoesNotLiftTheOldHistory) {
   cluster.host(spare).CutPower();
   world.RunFor(6s);
   std::ignore = cluster.Salvage({.accept_loss = true});
-  // Most nodes are dead, and the client might ask only those for the map.
-  ASSERT_EQ(client.Insist(Set("k", "reloaded"), 30s, successors.front()).error, "");
+  Put("k", "reloaded");
   HandOver();
   CutPowerOf(successors);
   RollBackEtcd({});
