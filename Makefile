@@ -52,6 +52,7 @@ test: configure
 
 known-issues: all
 	@$(INSTALL) run test
+	cmake --build $(BUILD) --parallel $(JOBS) --target known_test
 	TERCET=$(TERCET) tests/known/run.py $(KNOWN_JOBS) $(KNOWN_SECONDS)
 
 lint: configure

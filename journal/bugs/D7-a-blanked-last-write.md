@@ -30,4 +30,8 @@ A record that is on two disks, of which one is gone, can't be shown to be on the
 **The second step.** A plain salvage here still lost the write, and logs of release 0.1.0 counted as stopped in order. [D8](D8-an-old-image-and-a-lost-disk.md) describes the remembered position that now makes such a salvage refuse.
 The exception for 0.1.0 is gone, since an image of one of its running nodes looks just like a stopped one (`FirstRelease.ItsLogsStandInForALostDiskOnlyOnTheOperatorsWord`). So a disk that is lost during that upgrade takes a plain salvage.
 
-**What is left.** If the blanked write is younger than the owner's last report and reached no other backup, it was known only to two disks, of which one is gone and the other denies it. The shard refuses, and a plain salvage, which says what it assumes, loses that write.
+**What is left, and why.** If the blanked write is younger than the owner's last report and reached no other backup, it was known only to two disks, of which one is gone and the other denies it. The shard refuses, and a plain salvage, which says what it assumes, loses that write.
+
+No rule can do better. In a second run the power fails a moment sooner, before the write is sent, and every byte that is left is the same. So the salvage either refuses in both, and then a power cut with one lost disk always takes `--accept-loss`, which goes on from the same log
+and loses the same write; or it goes on in both. Only a third synced copy of every write before its acknowledgement would tell them apart, and then any one slow member would stop the shard.
+`test_a_plain_salvage_keeps_a_blanked_write_that_nobody_else_knew`, in `tests/known`, is expected to fail.

@@ -32,21 +32,22 @@ def test_a_write_outlasts_old_images_that_nobody_can_contradict(tmp_path):
 
 @known("O1", seconds=35)
 def test_members_that_are_cut_off_take_no_write_after_a_salvage(tmp_path):
-    """All three members run on, cut off together from every other process, while new nodes are salvaged."""
+    """All nodes run on, cut off together as if the control plane were down, while new nodes are salvaged."""
+    old = [*MEMBERS, "merge-1"]
     with Lab(tmp_path, shards=1, merge=1, backup=1) as lab:
         lab.write_to_every_shard()
         owner = lab.owner_of(lab.keys[0])
-        lab.cut(MEMBERS, ["control-1", "merge-1"])
-        assert within(30, lambda: not any(lab.entries()[name]["reporting"] for name in MEMBERS))
-        for name in MEMBERS:
+        lab.cut(old, ["control-1"])
+        assert within(30, lambda: not any(lab.entries()[name]["reporting"] for name in old))
+        for name in old:
             lab.pause(name)
-        for role in ("write", "write", "backup"):
+        for role in ("write", "write", "merge", "backup"):
             lab.add(role)
         lab.wait_status(lambda status: any("come back" in shard["waiting_for"] for shard in status["stuck_shards"]))
         lab.run("salvage", "--accept-loss")
         lab.wait_status(lambda status: status["shards"]["serving"] == 1)
-        lab.cut(MEMBERS, lab.others(*MEMBERS))
-        for name in MEMBERS:
+        lab.cut(old, lab.others(*old))
+        for name in old:
             lab.resume(name)
         taken = within(5, lambda: ask(lab.address(owner), "SET", lab.keys[0], "doomed") in ("OK", b"OK"))
         promised(not taken, "the owner that the salvage gave up acknowledges a write")

@@ -17,3 +17,8 @@ target_link_libraries(sweep PRIVATE whole_harness tercet_allocator)
 add_executable(tercet_fleet fleet/main.cc)
 set_target_properties(tercet_fleet PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(tercet_fleet PRIVATE whole_harness tercet_allocator)
+
+# The open bugs, which `make known-issues` runs and ctest does not.
+add_executable(known_test ../known/simulated_test.cc)
+set_target_properties(known_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(known_test PRIVATE whole_harness GTest::gmock_main)
