@@ -5,18 +5,18 @@
 **Found by** a model reading the fence, which suspected the first half. Tracing each command showed the second.
 
 **How it showed.** A program set 12,000 keys to `old` and then to `new` without waiting, and awaited all. After an outage of the owner, up to 5,009 keys held `old`, though both their writes had succeeded. In other runs
-`old` got `-CLUSTERDOWN` and `new` succeeded.
+`old` got `-CLUSTERDOWN` and `new` succeeded. Bursts of 100 `INCR`s of a slot that had not been refused counted up to 71 twice.
 
 **Cause.** There were three.
 
 1. The node closed a fenced connection at its next tick, even inside a burst. ioredis sends each unanswered command again, to a node that it picks at random, so they reach the owner in any order, and past the fence.
-   By its code, a write to the closed socket also makes it drop the replies that it has not read, and repeat those commands too.
+   A write to the closed socket also makes it drop the replies that it has not read, and repeat those commands too.
 2. A node with no controller took two short reads for the end of a pipeline, and gave its [third refusal](W13-a-redirect-passed-an-outage.md) as `-MOVED`. On that, ioredis drops the connection itself.
 3. When a connection ends, even an idle one, ioredis forgets the node. Until a `-MOVED` names it again, each command for it goes to a random other node. With three write nodes, one orderly restart left 24 of 500 keys at `old`,
    with no fence involved.
 
 **Fix.** For 4 s the node closes ioredis only when it has nothing under way, and has sent fewer than 25 commands in 250 ms. If it has to close a client that never rests, it leaves it 250 ms to read its replies. A short read no longer ends
-that library's pipeline.
+that library's pipeline. In three runs each, no `INCR` counted twice, and no write of a burst of 1,000 passed a refused one. A burst that outlasted the wait was still cut.
 
 **Why no node can fix the third.** Node A gets `old` and node B gets `new`, and each answers `-MOVED`. The owner then gets `new` and `old`, on one connection. A program that issued `new` first, with the library's dice the same,
 sends each node the same bytes and needs the opposite result.

@@ -28,8 +28,8 @@ constexpr Duration kLongestMapTurn = 100ms;
 constexpr size_t kShortReadBytes = 2 * kKiB;
 // Threads of one program take turns between the pieces of their pipelines, for less than this.
 constexpr Duration kPauseBetweenPipelines = 250ms;
-// Longer than the gaps in a burst of Node.js, which has one thread, and shorter than a program waits after an error.
-constexpr Duration kRest = 20ms;
+// A client that sends fewer commands in such a pause is not in a burst.
+constexpr uint64_t kFewCommands = 25;
 
 }  // namespace
 
@@ -250,10 +250,12 @@ void Session::Close() {
 
 // Input that reaches a closed socket makes the kernel throw away the replies that it still holds.
 void Session::CloseOnceDelivered() {
-  if (input_ended_ || client_.access == Access::kNone || stream_->delivered()) return Close();
+  const Instant now = context_.runtime.Now();
+  if (std::exchange(lingers_, false)) close_after_ = now + kPauseBetweenPipelines;
+  if (input_ended_ || client_.access == Access::kNone || (now >= close_after_ && stream_->delivered())) return Close();
   output_.Clear();
   if (std::exchange(awaits_delivery_, true)) return;
-  const Duration waited = context_.runtime.Now() - progress_at_;
+  const Duration waited = now - progress_at_;
   context_.runtime.After(std::max(kDeliveryTick, waited / 10), life_.Bind([this] {
     awaits_delivery_ = false;
     context_.wake(id_);
@@ -304,16 +306,20 @@ void Session::CloseIfFencedForGood() {
     context_.runtime.Count("resp.all_writes_fenced");
     return fence.HoldAllWrites();
   }
-  if (step != FenceCloser::Step::kCloseAtRest) return CloseToLiftFence(step == FenceCloser::Step::kClose);
-  if (!std::exchange(awaits_rest_, true)) WatchForRest();
+  if (step == FenceCloser::Step::kCloseAtRest) {
+    if (!std::exchange(awaits_rest_, true)) WatchForRest(given_at_tick_);
+    return;
+  }
+  // A write to a closed socket makes ioredis drop the replies that it has not read, and send those commands again.
+  lingers_ = client_.is_ioredis();
+  CloseToLiftFence(step == FenceCloser::Step::kClose);
 }
 
-void Session::WatchForRest() {
-  context_.runtime.After(kRest, life_.Bind([this, seen = inputs_ + pipeline_.replies_given()] {
-    if (!stream_ || closing_) return;
-    const bool rests = seen == inputs_ + pipeline_.replies_given() && idle() && !inside_command();
-    rests ? CloseToLiftFence(true) : WatchForRest();
-  }));
+void Session::WatchForRest(uint64_t given_before) {
+  if (!stream_ || closing_) return;
+  const uint64_t given = pipeline_.replies_given();
+  if (given - given_before < kFewCommands && idle() && !inside_command()) return CloseToLiftFence(true);
+  context_.runtime.After(kPauseBetweenPipelines, life_.Bind([this, given] { WatchForRest(given); }));
 }
 
 void Session::CloseToLiftFence(bool at_once) {
@@ -327,6 +333,7 @@ void Session::Tick() {
   if (!paused_) pipeline_.fence().ForgetRedirects();
   if (!client_.repeats_pipelines()) pipeline_.LetRepeatsCatchUp();
   CloseIfFencedForGood();
+  given_at_tick_ = pipeline_.replies_given();
   const Instant now = context_.runtime.Now();
   if (client_.access != Access::kNone) trusted_at_ = now;
   // The kernel takes megabytes at a time, so the queue alone can stand still for long under a steady reader.

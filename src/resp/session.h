@@ -68,8 +68,8 @@ class Session final : public StreamHandler {
   // Whether the newest reply is kept back, so that the client falls silent at the end of its pipeline and only there.
   bool AwaitsEndOfPipeline();
   void CloseIfFencedForGood();
-  // Closes once nothing has come or gone for a moment, and nothing is under way.
-  void WatchForRest();
+  // Closes once nothing is under way, and only a few replies have been given since the last look.
+  void WatchForRest(uint64_t given_before);
   void CloseToLiftFence(bool at_once);
 
   Context& context_;
@@ -98,9 +98,12 @@ class Session final : public StreamHandler {
   uint64_t dropped_ = 0;  // Those that have yet to get their error.
 
   FenceCloser closer_{client_};
+  uint64_t given_at_tick_ = 0;
   bool awaits_rest_ = false;
   bool last_command_ = false;  // The next one is.
-  Instant next_piece_by_;      // Input that comes before this may belong to the same pipeline as the last.
+  bool lingers_ = false;       // Its client gets time to read the last replies.
+  Instant close_after_;
+  Instant next_piece_by_;  // Input that comes before this may belong to the same pipeline as the last.
 
   // For the timeouts.
   Instant trusted_at_;

@@ -269,16 +269,21 @@ class IoredisAfterAnOutage : public Ordering {
 };
 
 TEST_F(IoredisAfterAnOutage, ItIsClosedAtTheEndOfABurstAndNotInside) {
-  SendBurst(2500);
-  world.RunFor(100ms);
+  SendBurst(1250);
+  world.RunFor(100ms);  // Its process may be kept waiting for a core.
+  SendBurst(1250);
+  world.RunFor(600ms);
   EXPECT_EQ(world.counter("resp.closed_to_lift_fence"), 1);
   EXPECT_THAT(client.Next(2500), Each(kDown));
   EXPECT_EQ(client.Next().text, "closed");
 }
 
-TEST_F(IoredisAfterAnOutage, ItIsNotRefusedForEverIfItNeverRests) {
+TEST_F(IoredisAfterAnOutage, IfItNeverRestsItIsClosedOnceItHasHadTimeToReadItsReplies) {
   SendBurst(4000);
   EXPECT_EQ(world.counter("resp.closed_to_lift_fence"), 1);
+  EXPECT_EQ(server->connections(), 1);
+  SendBurst(300);
+  EXPECT_EQ(server->connections(), 0);
 }
 
 TEST_F(IoredisAfterAnOutage, ANodeThatHearsNoControllerRedirectsNoShortPieceOfALongBurst) {
