@@ -1,11 +1,13 @@
 """Processes that die, freeze or restart."""
 
+import re
 import signal
 import time
 
 import pytest
 
-from faults.rig import Rig
+from faults.rig import DEADLINE, Rig
+from support.cluster import wait_until
 
 NODES = ["write-1", "merge-1", "backup-1"]
 FAULTS = {"kill": Rig.kill, "freeze": Rig.pause, "term": lambda cluster, name: cluster.kill(name, signal.SIGTERM)}
@@ -23,16 +25,18 @@ def test_cluster_serves_without_one_node(tmp_path, victim, fault):
     assert "OVERLOADED" not in cluster.errors
 
 
-def test_every_shard_serves_within_five_seconds_of_the_loss_of_an_owner(tmp_path):
+def test_every_shard_serves_within_three_seconds_of_the_loss_of_an_owner(tmp_path):
     """The goal is 1 s, and the probe reports once a second. A busy machine may spoil some trials, but hardly all."""
     def trial(fault):
         cluster.heal()
-        cluster.await_useful("write-1")
+        wait_until(lambda: re.search(r"myself.* connected \d", cluster.ask("write-1", "CLUSTER", "NODES")), DEADLINE,
+                   "write-1 to own slots")
+        cluster.await_service()
         began = time.monotonic()
         fault(cluster, "write-1")
         cluster.await_service()
         took.append(time.monotonic() - began)
-        return took[-1] < 5
+        return took[-1] < 3
 
     with Rig(tmp_path) as cluster:
         for fault in ("kill", "freeze"):
