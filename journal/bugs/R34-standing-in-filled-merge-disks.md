@@ -10,4 +10,7 @@
 
 **Test.** `TwoMergeNodes.StandingInForTheOnlyBackupFillsNeitherDisk`.
 
+**What the limit does not cover.** Hand-offs and the outputs of merges pass it, and can fill a stand-in: with 10 MiB of keys on two disks of 14 MiB, overwrites were refused after 10 s. That is left so. Those files may be installed only once a second machine has them, and the stand-in is the only one. To refuse them sooner would stop merges, and then writes, with room still free.
+Writes are refused clearly, reads go on, and all is well once a backup is up: `TwoMergeNodes.AStandInThatNewFilesHaveFilledGivesItsRoomBackToABackup`.
+
 **Cost.** On small disks, some old files have one copy until a backup is up, where before they got a second at the price of all writes. With room, the copy is made as before, even if the backup is soon back.

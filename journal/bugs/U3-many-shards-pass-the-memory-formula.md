@@ -1,16 +1,27 @@
-# U3. With thousands of shards, a merge node passes the formula for memory
-
-**Still open.** No fix has been tried.
+# U3. With thousands of shards, a merge node passed the formula for memory
 
 **Found by** a model testing a cluster of 4,096 shards under the rollout mix.
 
 **How it showed** in 0.2.0. At 28,000 writes/s, both merge nodes passed their 352 MiB after 210 s with no fault, and one
-had 388 MiB after eight minutes. The test's margin is thin: 119 MiB against 112.
+had 388 MiB after eight minutes.
 
-**Cause.** Not profiled. Each shard keeps a mirror and a manifest, and each run its open files, root block and sampled
-keys, all outside `cache_bytes`.
+**Cause.** The formula has a fixed allowance, and a node keeps something for each shard and each run. This is jemalloc's profile of a merge node with 4,096 shards, 21,000 runs and a cache of 16 MiB:
 
-**A way to fix it.** Charge those to the cache. Backups hold most of the same.
+| Of 102 MiB on the heap | For |
+|---|---|
+| 39 | The sampled keys by which it estimates garbage: 64 or 256 of each run, though most runs were of 5 KiB |
+| About 23 | Each run's files, root block, and three copies of its description |
+| 16 | The block cache |
+| 14 | Each shard's mirror and merger |
 
-**Test.** `test_a_merge_node_with_many_shards_stays_within_the_memory_formula`, in `tests/known/test_surge.py`. It is
-expected to fail.
+**Fix.** The sample of a run under 64 KiB is no longer kept, but drawn again at each hand-off. It is the same sample, so no estimate changes. What is left is estimated at each report, and past 16 MiB the block cache gives up as much (`roles/bookkeeping.h`). That goes for all three roles.
+
+Smaller samples would have been simpler, but the rule that reclaims a tenth of garbage needs their precision.
+
+With one merge node, 4,096 shards, `cache_bytes=16MiB` and 25,000 writes/s, it may have 112 MiB. After a minute and about 7,500 runs it had 105 MiB before, and 62 MiB after; after three minutes it had 73 to 78 MiB. These are single runs on a busy machine.
+
+**Test.** `Space.AMergerKeepsSampledKeysOnlyOfLargeRunsAndCountsThemAsItsMemory` and `BlockCache.LendsAllButAQuarterOfItsBudgetAndTakesItBack`. No test of the suite runs thousands of shards for the minutes that the sum needs.
+
+**Cost.** Each hand-off reads its shard's small runs again, and such nodes cache fewer blocks. Speed was not measured.
+
+**What is left.** The estimate is by constants from that profile. A cache that is set far below the default has little to give: at 16 MiB and 4,096 shards, the fixed allowance holds about 40,000 runs by that profile, and no more.

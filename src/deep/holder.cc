@@ -68,6 +68,19 @@ class Holder::Impl {
     return load;
   }
 
+  uint64_t MemoryBytes() const {
+    uint64_t bytes = 0;
+    mirrors_.ForEach([&bytes](ShardId, deep::Mirror& mirror) {
+      if (const deep::Merger* merger = mirror.merger()) bytes += merger->sample_bytes();
+      if (mirror.manifest() == nullptr) return;
+      for (const RunInfo& run : mirror.manifest()->runs) {
+        bytes += kMemoryPerRun + run.values.size() * kMemoryPerValueFile +
+                 kCopiesOfRunInfo * run.ceiling.outliers.size() * sizeof(Ceiling::Outlier);
+      }
+    });
+    return bytes;
+  }
+
   Epoch EpochOf(ShardId shard) const { return Find(shard) != nullptr ? Find(shard)->manifest_epoch() : Epoch{}; }
 
   std::vector<ShardId> ShardsKept() const {
@@ -170,6 +183,10 @@ class Holder::Impl {
   }
 
   static constexpr size_t kRememberedVerifications = 64;
+  // From heap profiles, with the allocator's slack. A run is described in the manifest, its saved copy and the tree.
+  static constexpr uint64_t kMemoryPerRun = 2 * kKiB;
+  static constexpr uint64_t kMemoryPerValueFile = 768;
+  static constexpr uint64_t kCopiesOfRunInfo = 3;
 
   Settings settings_;
   deep::CopyRate copy_rate_;
@@ -229,6 +246,8 @@ DeepReader Holder::Reader(ShardId shard, const Descent& descent) {
 void Holder::SetLiveLatency(Duration latency) { impl_->copy_rate().SetLatency(latency); }
 
 DeepLoad Holder::load() const { return impl_->Load(); }
+
+uint64_t Holder::memory_bytes() const { return impl_->MemoryBytes(); }
 
 const deep::DiskRoom& Holder::room() const { return impl_->room(); }
 deep::DiskRoom& Holder::room() { return impl_->room(); }

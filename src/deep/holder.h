@@ -37,6 +37,8 @@ class Holder {
   void SetLiveLatency(Duration latency);
 
   DeepLoad load() const;
+  // About how much it keeps in memory for its runs, outside the block cache.
+  uint64_t memory_bytes() const;
   const deep::DiskRoom& room() const;
   deep::DiskRoom& room();
   std::vector<ShardId> ShardsKept() const;

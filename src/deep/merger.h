@@ -31,6 +31,7 @@ class Merger final : private MergePool::Client {
   void AddWantsTo(std::map<FileId, Puller::Want>& wants) const;
   void AddFilesTo(std::set<FileId>& files) const;
   uint64_t debt_bytes() const;
+  uint64_t sample_bytes() const { return shadows_.memory_bytes(); }
   bool holding_back() const;
   bool lacks_room() const { return offer_ && lacks_room_; }  // For the offer.
   // Whether it may have a message to repeat.

@@ -9,6 +9,7 @@ namespace {
 // others.
 constexpr size_t kKeysOfOldest = 256;
 constexpr size_t kKeysOfOthers = 64;
+constexpr uint64_t kLeastRunToKeepKeys = 64 * kKiB;
 
 Strings NotIn(const Runs& runs, Strings keys) {
   const Query query{.keys = std::move(keys), .keys_only = true};
@@ -42,7 +43,15 @@ void Shadows::Follow(const Runs& runs) {
 double Shadows::ShareOf(const RunInfo& run) const {
   const auto found = samples_.find(run.table.id);
   if (found == samples_.end() || found->second.drawn == 0) return 0;
-  return 1 - static_cast<double>(found->second.visible.size()) / static_cast<double>(found->second.drawn);
+  return 1 - static_cast<double>(found->second.visible) / static_cast<double>(found->second.drawn);
+}
+
+uint64_t Shadows::memory_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [table, sample] : samples_) {
+    if (sample.keys) bytes += sample.keys->bytes() + sample.keys->size() * sizeof(uint32_t);
+  }
+  return bytes;
 }
 
 Shadows::Samples Shadows::Update(const Runs& runs, Samples old) {
@@ -50,14 +59,21 @@ Shadows::Samples Shadows::Update(const Runs& runs, Samples old) {
   for (auto at = runs.begin(); at != runs.end(); ++at) {
     const RunInfo& info = (*at)->info();
     Sample& sample = samples[info.table.id] = std::move(old[info.table.id]);
-    if (sample.checked == 0) {
-      sample.visible = SampleKeys(**at, at + 1 == runs.end() ? kKeysOfOldest : kKeysOfOthers).value_or(Strings());
-      sample.drawn = sample.visible.size();
+    if (sample.checked >= runs.front()->info().upto) continue;
+    Strings keys;
+    if (sample.keys) {
+      keys = *sample.keys;
+    } else {
+      keys = SampleKeys(**at, at + 1 == runs.end() ? kKeysOfOldest : kKeysOfOthers).value_or(Strings());
+      sample = {.drawn = keys.size()};
     }
     const Runs unchecked(runs.begin(), std::find_if(runs.begin(), at, [&](const auto& run) {
                            return run->info().upto <= sample.checked;
                          }));
-    if (!unchecked.empty()) sample.visible = NotIn(unchecked, std::move(sample.visible));
+    if (!unchecked.empty()) keys = NotIn(unchecked, std::move(keys));
+    sample.visible = keys.size();
+    // A copy has no spare capacity.
+    if (info.LiveBytes() >= kLeastRunToKeepKeys) sample.keys = std::make_shared<const Strings>(keys);
     sample.checked = runs.front()->info().upto;
   }
   // The repair of a file that could not be read starts the samples afresh.

@@ -18,7 +18,7 @@ class RoomWatch {
  public:
   RoomWatch(NodeContext& node, RoleService& role);
 
-  // Takes from the report what the node will have to write, and adds what the disk has.
+  // Takes from the report what the node keeps and will have to write, and adds what the disk has.
   void Complete(NodeReport& report);
 
  private:

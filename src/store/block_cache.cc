@@ -36,7 +36,7 @@ uint64_t HashOf(BlockCache::Key key) {
 
 class alignas(64) BlockCache::Stripe {
  public:
-  explicit Stripe(uint64_t budget) : budget_(budget), offers_(budget / kBytesPerOffer + 1) {}
+  explicit Stripe(uint64_t budget) : whole_budget_(budget), budget_(budget), offers_(budget / kBytesPerOffer + 1) {}
 
   template <class Use>
   bool Find(Key key, Use use) {
@@ -58,14 +58,19 @@ class alignas(64) BlockCache::Stripe {
   }
 
   void Insert(Key key, Class kind, Bytes block) {
-    if (Cost(block) > budget_) return;
     const std::lock_guard lock(mutex_);
-    if (items_.Find(key, HashOf(key)) != nullptr) return;
+    if (Cost(block) > budget_ || items_.Find(key, HashOf(key)) != nullptr) return;
     while (!Fits(block)) EvictOne();
     Queue& queue = kind == Class::kData ? data_ : guides_;
     queue.places.push_back({key, ++inserts_});
     queue.bytes += Cost(block);
     items_.Insert(key, HashOf(key), std::move(block));
+  }
+
+  void Lend(uint64_t bytes) {
+    const std::lock_guard lock(mutex_);
+    budget_ = whole_budget_ - std::min(bytes, whole_budget_ / 4 * 3);
+    while (data_.bytes + guides_.bytes > budget_) EvictOne();
   }
 
   uint64_t bytes() {
@@ -101,7 +106,8 @@ class alignas(64) BlockCache::Stripe {
     items_.Erase(oldest);
   }
 
-  const uint64_t budget_;
+  const uint64_t whole_budget_;
+  uint64_t budget_;
   std::mutex mutex_;
   BlockMap items_;
   Queue data_;
@@ -149,6 +155,10 @@ uint64_t BlockCache::bytes() const {
   uint64_t total = 0;
   for (const auto& stripe : stripes_) total += stripe->bytes();
   return total;
+}
+
+void BlockCache::Lend(uint64_t bytes) {
+  for (const auto& stripe : stripes_) stripe->Lend(bytes / stripes_.size());
 }
 
 std::shared_ptr<BlockCache> MakeBlockCache(uint64_t budget_bytes) { return std::make_shared<BlockCache>(budget_bytes); }

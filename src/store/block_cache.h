@@ -42,6 +42,8 @@ class BlockCache {
   // to gain from the cache then seldom pay for an eviction, while a block that is hot soon gets in.
   void Offer(Key key, const Bytes& block);
   uint64_t bytes() const;
+  // Leaves this much of the budget to others from now on, but never its last quarter.
+  void Lend(uint64_t bytes);
 
  private:
   class Stripe;

@@ -40,6 +40,18 @@ TEST_F(Space, AShardThatOnlyGrowsIsNotRewrittenUntilItsKeysAreOverwritten) {
   EXPECT_EQ(rig_.ReadAll(), rig_.contents());
 }
 
+TEST_F(Space, AMergerKeepsSampledKeysOnlyOfLargeRunsAndCountsThemAsItsMemory) {
+  const auto samples = [this] { return rig_.holder("m1").memory_bytes() - rig_.holder("b1").memory_bytes(); };
+  const uint64_t of_large = samples();
+  const uint64_t of_one_run = rig_.holder("b1").memory_bytes();
+  EXPECT_GE(of_large, 256 * Rig::Key(0).size());
+  for (int i = 1; i <= 4; ++i) ASSERT_TRUE(rig_.HandOff(rig_.Values(i * kKeys, 100)));
+  ASSERT_TRUE(rig_.Settle());
+  ASSERT_EQ(rig_.committed().runs.size(), 5U);
+  EXPECT_EQ(samples(), of_large);
+  EXPECT_EQ(rig_.holder("b1").memory_bytes(), 5 * of_one_run);
+}
+
 TEST_F(Space, ARunOfMostlyNewKeysCountsOnlyItsOverwrites) {
   ASSERT_TRUE(rig_.HandOff(rig_.Values(kKeys / 4, 2 * kKeys)));
   ASSERT_TRUE(rig_.Settle());

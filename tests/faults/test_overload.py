@@ -3,13 +3,20 @@
 from faults.rig import DEADLINE, HEAVY_LOAD, HEAVY_SETTINGS, Rig
 
 DEBT_LIMIT = 4 << 20
+MOST_DEBT = DEBT_LIMIT + DEBT_LIMIT // 16  # With the share of deletions.
 SETTINGS = {"debt_limit_bytes": DEBT_LIMIT}
 
 
 def await_refusals(cluster):
+    shards_at_first = {}
+
     def refusing(status):
-        # The writes that are admitted last may take it past the limit.
-        assert all(node["debt_bytes"] < 2 * DEBT_LIMIT for node in status["nodes"])
+        owners = [node for node in status["nodes"] if node["role"] == "write"]
+        assert status["debt_bytes"] <= len(owners) * MOST_DEBT
+        for node in owners:
+            # On a busy machine a shard may fail over, with its debt.
+            if node["shards"] <= shards_at_first.setdefault(node["name"], node["shards"]):
+                assert node["debt_bytes"] <= MOST_DEBT, node
         return status["refused_writes_per_second"] > 0 and status["add_role"] == "merge"
 
     cluster.wait_status(refusing, DEADLINE, "refusals, and the advice to add a merge node")

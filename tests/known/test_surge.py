@@ -2,7 +2,7 @@
 
 import time
 
-from known.lab import FLEET, Lab, within
+from known.lab import Lab, within
 from known.marks import known, promised
 from known.wire import MIB
 
@@ -19,14 +19,3 @@ def test_debt_stays_within_its_limit_when_a_write_node_dies(tmp_path):
         time.sleep(5)
         debt = lab.entries()["write-2"]["debt_bytes"]
         promised(debt <= limit + limit // 16, f"the debt of write-2 is {debt / limit:.0%} of its limit")
-
-
-@known("U3", seconds=75)
-def test_a_merge_node_with_many_shards_stays_within_the_memory_formula(tmp_path):
-    """One merge node has 4,096 shards. The two settings only make it show sooner."""
-    with Lab(tmp_path, {"cache_bytes": "16MiB", "hand_off_after": "8s"}, **FLEET | {"merge": 1}) as lab:
-        with lab.surge("25k"):
-            time.sleep(55)
-        time.sleep(3)
-        resident, allowed = lab.resident_bytes("merge-1") / MIB, 16 + 96
-        promised(resident <= allowed, f"the idle merge node has {resident:.0f} MiB, and may have {allowed}")

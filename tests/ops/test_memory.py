@@ -1,20 +1,25 @@
 """A node's memory stays within the formula of docs/memory.md."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
 
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
+from support.held_syncs import HeldSyncs
 
 MIB = 1 << 20
 WORK_BYTES = 96 * MIB
 COPIES_IN_FLIGHT = 4
+# The backlogs of records: for one slow peer, for the log's disk, and for room in the memtables.
+PEER_BACKLOG, DISK_BACKLOG, MEMTABLE_BACKLOG = 48 * MIB, 64 * MIB, 64 * MIB
 
 
-def assert_within_formula(cluster, settings, bytes_in_flight):
+def assert_within_formula(cluster, settings, bytes_in_flight, backlogs=None):
     for node in cluster.nodes("write") + cluster.nodes("merge") + cluster.nodes("backup"):
         budgets = settings["cache_bytes"] + (0 if node["role"] == "merge" else settings["memtable_bytes"])
+        budgets += (backlogs or {}).get(node["role"], 0)
         peak = cluster.resident_bytes(node["name"], peak=True)
         print(node["name"], peak // MIB)
         assert 0 < peak <= budgets + WORK_BYTES + COPIES_IN_FLIGHT * bytes_in_flight, node["name"]
@@ -30,6 +35,35 @@ def test_writes_and_reads_of_far_more_than_the_budgets(tmp_path, mix, meters, re
                         f"--depth={depth}", "--threads=2", "--duration=3s", f"--state={tmp_path}/keys",
                         "--no-read-back")
         assert_within_formula(cluster, settings, 16 * depth * request_bytes)
+
+
+@pytest.mark.parametrize("fault", ["freeze", "hung-disk"])
+def test_a_backup_that_takes_nothing_costs_only_the_backlogs(tmp_path, monkeypatch, fault):
+    """It misses far more than any node may hold, and then catches up. No controller takes it out of the logs."""
+    settings = {"memtable_bytes": 32 * MIB, "cache_bytes": 16 * MIB, "top_bytes": 32 * MIB}
+    value_bytes, at_once = 256 << 10, 4
+    disks = HeldSyncs(tmp_path, monkeypatch)
+    with Cluster(tmp_path / "cluster", settings, shards=1, write=2, merge=2, backup=1) as cluster:
+        cluster.wait_settled()
+        node = redis.RedisCluster(cluster.host, cluster.port).get_node_from_key("a")
+        owner = redis.Redis(node.host, node.port)
+        cluster.pause("control-1")
+        disks.hold_only([cluster.node("backup-1")]) if fault == "hung-disk" else cluster.pause("backup-1")
+
+        def taken(key):
+            """A machine that is busy with other work may be too slow for some."""
+            try:
+                return owner.mset({f"{{a}}{key}.{part}": os.urandom(value_bytes) for part in range(at_once)})
+            except redis.ResponseError as error:
+                assert any(word in str(error) for word in ("OVERLOADED", "UNCERTAIN", "second machine")), error
+
+        for number in range(400):
+            wait_until(lambda: taken(number % 40), what="a write")
+        disks.hold_only([]) if fault == "hung-disk" else cluster.resume("backup-1")
+        cluster.resume("control-1")
+        cluster.wait_healthy()
+        assert_within_formula(cluster, settings, at_once * value_bytes,
+                              {"write": PEER_BACKLOG, "backup": DISK_BACKLOG + MEMTABLE_BACKLOG})
 
 
 @pytest.mark.parametrize("distinct_keys", [100, 4_000_000])

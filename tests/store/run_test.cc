@@ -184,6 +184,23 @@ TEST(BlockCache, KeepsGuidesAndHotDataThroughAStreamOfData) {
   EXPECT_FALSE(cache.Find({2, 1}));
 }
 
+TEST(BlockCache, LendsAllButAQuarterOfItsBudgetAndTakesItBack) {
+  BlockCache cache(kMiB);
+  auto fill = [&cache, file = uint64_t{0}]() mutable {
+    ++file;
+    for (uint64_t i = 0; i < 600; ++i) cache.Insert({file, i}, BlockCache::Class::kData, Bytes(std::string(3900, 'b')));
+    return static_cast<double>(cache.bytes()) / kMiB;
+  };
+  fill();
+  cache.Lend(kMiB / 2);
+  EXPECT_LE(cache.bytes(), kMiB / 2);
+  EXPECT_NEAR(fill(), 0.5, 0.01);
+  cache.Lend(kGiB);
+  EXPECT_NEAR(fill(), 0.25, 0.01);
+  cache.Lend(0);
+  EXPECT_NEAR(fill(), 1, 0.01);
+}
+
 TEST(BlockCache, ChargesABlockWhatTheAllocatorGivesIt) {
   BlockCache cache(kMiB);
   cache.Insert({1, 0}, BlockCache::Class::kData, Bytes(std::string(4100, 'b')));

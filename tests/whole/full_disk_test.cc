@@ -351,6 +351,21 @@ TEST_F(TwoMergeNodes, StandingInForTheOnlyBackupFillsNeitherDisk) {
   EXPECT_TRUE(TakesWritesWithin(1s));
 }
 
+TEST_F(TwoMergeNodes, AStandInThatNewFilesHaveFilledGivesItsRoomBackToABackup) {
+  constexpr size_t kKeys = 10 * kMiB / kValueBytes;
+  for (const std::string& name : cluster.Nodes(Role::kMerge)) Limit(name, 14 * kMiB);
+  for (size_t i = 0; i < kKeys; ++i, world.RunFor(5ms)) Put(Key(i), Noise(kValueBytes));
+  HandOver();
+  cluster.host("backup-1").Kill();
+  world.RunFor(30s);
+  ASSERT_LT(WriteUntilRefused(3 * kKeys, kKeys), 3 * kKeys);
+  EXPECT_TRUE(Read(Key(kKeys - 1)).at(0).has_value());
+  Start("backup-1");
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_TRUE(TakesWritesWithin(1s));
+  for (const std::string& name : cluster.Nodes(Role::kMerge)) EXPECT_FALSE(Full(name));
+}
+
 class SpareBackup : public SmallDisks {
  protected:
   SpareBackup() : SmallDisks({.shards = 1, .writes = 2, .merges = 1, .backups = 2}) {}
