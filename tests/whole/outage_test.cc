@@ -57,6 +57,27 @@ TEST_F(LinkOutage, ThatComesBackWithTheLoadIsNamed) {
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
 }
 
+// As a thin link does, it breaks towards some nodes and then towards all, as soon as the backup has files to copy.
+TEST_F(LinkOutage, ThatComesBackWithABackupsFilesKeepsThemAwayForLongerEachTime) {
+  for (ShardId shard = 0; shard < 8; ++shard) Put(cluster.TagIn(shard), "v");
+  HandOver();
+  const auto has_files = [this] { return cluster.node("backup-1")->Report().shards_kept > 0; };
+  int times = 0;
+  for (const Instant end = world.Now() + 2min; world.Now() < end; world.RunFor(500ms)) {
+    if (!has_files()) continue;
+    ++times;
+    for (const char* other : {"merge-1", "merge-2", "write-1", "write-2"}) Cut("backup-1", other);
+    world.RunFor(3s);
+    CutFromCluster("backup-1");
+    world.RunFor(3s);
+    world.HealAll();
+    world.RunUntil([&] { return !has_files(); }, 2s);
+  }
+  EXPECT_LE(times, 5);
+  EXPECT_TRUE(world.RunUntil(has_files, 5min));
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
 TEST_F(LinkOutage, DoesNotHideThatTheLinkIsStillSlow) {
   CutFromCluster("write-1");
   world.RunFor(6s);

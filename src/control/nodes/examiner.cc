@@ -334,7 +334,12 @@ void Examiner::RationFiles(const Patient& patient, const Norm& norm) {
   // A distant backup that keeps up is a good one.
   const bool weak = chart.slow_since && now - *chart.slow_since > kFileGrace &&
                     (merges || diagnosis.ailment == Ailment::kSlowCpu || diagnosis.ailment == Ailment::kSlowDisk);
-  if (chart.stalled_since && now - *chart.stalled_since > kFileGrace) {
+  // Its link has cost it every file, and copying them back at once is what would break the link again.
+  const Detector::Finding& finding = detector_.Of(patient.node->id());
+  const bool flaps = !merges && diagnosis.ailment == Ailment::kSlowLink && finding.outages > 1 &&
+                     patient.node->report.shards_kept == 0 &&
+                     (InOutage(patient.node->id()) || !finding.unreachable.empty());
+  if (flaps || (chart.stalled_since && now - *chart.stalled_since > kFileGrace)) {
     chart.files.Cut(now, true);
   } else if (!behind && !weak) {
     chart.files.Climb(now);
