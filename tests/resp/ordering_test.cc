@@ -447,7 +447,18 @@ TEST_F(Ordering, AClientThatNeverLetsUpIsNotRefusedForEver) {
     world.RunFor(1ms);
   }
   EXPECT_EQ(world.counter("resp.closed_to_lift_fence"), 1);
+  world.RunFor(100ms);
+  EXPECT_THAT(client.Next(client.replies_waiting()), Each(kDown));
+  EXPECT_EQ(client.Next().text, "closed");
   EXPECT_EQ(backend.Get("k"), std::nullopt);
+  EXPECT_EQ(Connect().Call("SET k 1"), "+OK");
+}
+
+TEST_F(Ordering, AClientThatRetriesAtOnceLosesOnlyOneTry) {
+  BeRefused();
+  EXPECT_EQ(client.Call("SET k 1"), kAsk);
+  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
+  EXPECT_EQ(client.Call("SET k 2"), "+OK");
 }
 
 TEST_F(Ordering, ARefusalThatNobodyRetriesFencesNothing) {
