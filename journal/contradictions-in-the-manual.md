@@ -19,7 +19,7 @@ A sentence was changed only where the program's behaviour is right. Where the pr
 | K10 | A plain salvage "loses nothing", but lost writes over an old image and kept no copy | Program fixed: it refuses if anyone knows of a later commit, and [nodes set aside](bugs/D9-a-plain-salvage-left-no-mark.md) what it dropped. The rest is K2's | Run |
 | K11 | `zone_exposed` was 0 with no zones named, and writes went on in one zone | Program fixed: [D10](bugs/D10-writes-acknowledged-in-one-zone.md), and status has `zones`. The promise now says that nodes must [name their zones](bugs/R2-R7-hosts-and-racks-that-nobody-names.md) | |
 | K12 | `single_copy` left out logs, and shards that don't serve | Program fixed: [K12](bugs/K12-single-copy-fell-to-zero.md) | Run |
-| K13 | Planned changes give only redirections, but scans may be refused | **Open,** and now reproduced: [K13](bugs/K13-scans-are-refused-while-many-shards-move.md) | Shown |
+| K13 | Planned changes give only redirections, but scans may be refused | Reproduced, and fixed: [K13](bugs/K13-scans-are-refused-while-many-shards-move.md) | Shown |
 | K14 | Any client works "unchanged", but some need settings | Program fixed for node-redis's [errors in a stop](bugs/C3-node-redis-in-an-orderly-stop.md). **Open** with default settings: [C1](bugs/C1-redis-py-keeps-dialling-a-dead-node.md), [C2](bugs/C2-ioredis-automatic-pipelines-in-a-resize.md), [W15](bugs/W15-the-asyncio-client-closes-its-own-connections.md), [R61](bugs/R61-more-exceptions-among-stock-clients.md) | |
 | K15 | A backup answers `SCAN` and `DBSIZE` without `READONLY` | Sentence mended: Redis does the same | Run |
 | K16 | A start keeps the files of the top | Sentence mended | Run |

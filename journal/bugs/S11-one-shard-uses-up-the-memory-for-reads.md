@@ -29,4 +29,4 @@ The long scans still refuse one another: 10 of 17 got `-OVERLOADED`.
 **What remains.** A read of over 24 MiB still waits in the one line, and many slow shards together can use up the spare bytes.
 
 A holder has a line of its own for large reads, which got no spare bytes. Its grants end with the disk's reads, and a range holds one only for a step. Eight connections read 30,000 deep keys or 50 MB at a time
-from two shards, and a cold `GET` of 600 kB in a third took 0.27 s at most. No read waited in a holder's line (`deep.reads_put_off`). That was not tried with a slow disk, which would slow every shard alike.
+from two shards, and a cold `GET` of 600 kB in a third took 0.64 s at most. No read waited in a holder's line (`deep.reads_put_off`). That was not tried with a slow disk, which would slow every shard alike.

@@ -100,6 +100,7 @@ struct NodeLoad {
   Vitals vitals;
   uint64_t set_aside_files = 0;  // They may be the only copy of what a salvage gave up.
   uint64_t backup_backlog = 0;   // Committed records that it has yet to apply.
+  uint64_t client_bytes = 0;     // Of the requests and replies of clients.
 };
 
 // Merge and backup nodes.
@@ -134,6 +135,7 @@ struct NodeReport {
   bool leaving = false;          // Asked to stop, and expected back: move its ownership, and none of its files.
   // From a holder whose disk is full: the shards whose files it has, though their placements leave it out. Sorted.
   std::vector<ShardId> files_left;
+  bool scan_held_up = false;  // A scan across shards has long found no moment in which none changes hands.
 };
 
 }  // namespace tercet

@@ -469,6 +469,7 @@ void Pipeline::WriteReplies(Stream* output, uint64_t end) {
       // Left in the ring, replies stay under its bound.
       if (output->queued_bytes() >= kMaxQueuedOutputBytes) return;
       if (entry.job) {
+        context_.bytes_passed += entry.job->reply.size();
         std::move(entry.job->reply).WriteTo(*output);
       } else {
         output->Write(entry.reply == PlainReply::kQueued ? "+QUEUED\r\n" : NullIn(entry.protocol));

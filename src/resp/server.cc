@@ -41,6 +41,7 @@ class RespServer::Impl final : public WriteListener {
 
   size_t connections() const { return context_.connections; }
   uint64_t commands() const { return context_.commands_received; }
+  uint64_t bytes() const { return context_.bytes_passed; }
 
   bool Any(bool (*test)(const Session&)) const {
     return std::ranges::any_of(seats_, [test](const Seat& seat) { return seat.session && test(*seat.session); });
@@ -119,6 +120,8 @@ void RespServer::Accept(std::unique_ptr<Stream> stream) { impl_->Accept(std::mov
 size_t RespServer::connections() const { return impl_->connections(); }
 
 uint64_t RespServer::commands() const { return impl_->commands(); }
+
+uint64_t RespServer::bytes() const { return impl_->bytes(); }
 
 bool RespServer::idle() const {
   return !impl_->Any([](const Session& session) { return !session.idle(); });

@@ -32,6 +32,8 @@ class RespServer {
   size_t connections() const;
   // How many have been received so far.
   uint64_t commands() const;
+  // Of all requests and replies so far.
+  uint64_t bytes() const;
   // Whether every command received so far has been answered.
   bool idle() const;
   // Whether a client is worth waiting for: it is in the middle of a command, or fails its commands if it finds the

@@ -62,6 +62,7 @@ size_t Session::OnInput(const Bytes& input) {
   // ioredis writes each command of a burst by itself, so a short read is no sign of its end.
   if (piece || !client_.is_ioredis()) next_piece_by_ = piece ? now + kPauseBetweenPipelines : now;
   const size_t consumed = Consume(input.view());
+  context_.bytes_passed += consumed;
   if (piece || consumed < input.size()) closer_.OnPiece();
   return consumed;
 }

@@ -149,6 +149,7 @@ class RunningNode final : public Node, ControlLink::Host {
     report.leaving = context_.leaving;
     report.load.log_bytes = role_->logs().store().wal().disk_bytes();
     report.load.set_aside_files = set_aside_files_;
+    report.load.client_bytes = clients_ ? clients_->bytes() : 0;
     room_watch_->Complete(report);
     if (report.shards_kept > 0) counted_with_no_shard_ = false;
     report.load.vitals = checkup_.vitals();

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <list>
 
 #include "scan/gathering.h"
@@ -39,6 +40,10 @@ class ScanCoordinator::Impl {
   void ReadThroughOwner(scan::ReadShard read, AnswerCallback done) {
     AskOwner(std::move(read), shared_.runtime.Now() + kTimeoutsPerScan * shared_.settings.request_timeout,
              std::move(done));
+  }
+
+  bool held_up() const {
+    return std::ranges::any_of(scans_, [](const auto& scan) { return scan->held_up(); });
   }
 
  private:
@@ -83,5 +88,7 @@ void ScanCoordinator::Gather(Query query, AnswerCallback done) { impl_->Gather(s
 void ScanCoordinator::ReadThroughOwner(ShardId shard, Query query, AnswerCallback done) {
   impl_->ReadThroughOwner({shard, std::move(query)}, std::move(done));
 }
+
+bool ScanCoordinator::held_up() const { return impl_->held_up(); }
 
 }  // namespace tercet

@@ -64,7 +64,11 @@ Result<NodeId> OwnerOf(const ClusterMap& map, ShardId shard) {
 }  // namespace
 
 Gathering::Gathering(Coordination& shared, Query query, AnswerCallback done)
-    : shared_(shared), query_(std::move(query)), done_(std::move(done)), on_backups_(shared.reads_on_backups) {
+    : shared_(shared),
+      query_(std::move(query)),
+      done_(std::move(done)),
+      arrived_at_(shared.runtime.Now()),
+      on_backups_(shared.reads_on_backups) {
   const Duration deadline = kTimeoutsPerScan * shared_.settings.request_timeout;
   shared_.runtime.After(deadline, life_.Bind([this, deadline] {
     shared_.runtime.Count("scan.gave_up");
@@ -84,6 +88,10 @@ void Gathering::Start(bool waited) {
   // One that has spent its time behind others is overloaded, unless those were held up.
   if (!waited || shared_.obstacle) last_error_ = {Code::kTimeout, "the owners were too slow"};
   shared_.runtime.Post(life_.Bind([this] { Begin(); }));
+}
+
+bool Gathering::held_up() const {
+  return met_a_move_ && shared_.runtime.Now() - arrived_at_ > shared_.settings.request_timeout;
 }
 
 Result<> Gathering::FindOwners() {
@@ -403,6 +411,7 @@ void Gathering::Retry(Error why) {
   EndAttempt();
   if (why.code == Code::kUnavailable || why.code == Code::kTimeout) shared_.obstacle = why.message;
   if (IsTooLong(last_error_) && !written_ && why.code != Code::kInvalid) setback_ = why.message;
+  met_a_move_ |= IsChangingHands(why);
   last_error_ = std::move(why);
   if (std::exchange(written_, false)) {
     shared_.runtime.Count("scan.conflict");

@@ -53,6 +53,8 @@ class Gathering {
   // The deadline runs from construction, started or not.
   void Start(bool waited);
   bool started() const { return started_; }
+  // Whether it has met a shard that was changing hands, and a request's time has passed with no snapshot.
+  bool held_up() const;
 
  private:
   using Step = void (Gathering::*)();
@@ -92,7 +94,9 @@ class Gathering {
   Coordination& shared_;
   const Query query_;
   AnswerCallback done_;
+  const Instant arrived_at_;
   bool started_ = false;
+  bool met_a_move_ = false;
   bool on_backups_;
   Error last_error_{Code::kOverloaded, "it waited behind other scans"};
   std::optional<std::string> setback_;  // What last undid an attempt that had fetched some of its steps.

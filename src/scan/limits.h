@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <string>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "base/units.h"
 
@@ -18,5 +20,12 @@ inline Duration KeptFor(Duration wish) { return std::clamp<Duration>(wish, 0s, 3
 
 inline tl::unexpected<Error> TooManyScans() { return Fail(Code::kOverloaded, "a node has too many scans under way"); }
 inline tl::unexpected<Error> Forgotten() { return Fail(Code::kStale, "a node no longer has the scan's snapshot"); }
+
+// Owners of release 0.2.0 say the same.
+inline constexpr const char* kChangingHands = " is changing hands";
+inline tl::unexpected<Error> ChangingHands(ShardId shard) {
+  return Fail(Code::kUnavailable, "shard " + std::to_string(shard) + kChangingHands);
+}
+inline bool IsChangingHands(const Error& error) { return error.message.ends_with(kChangingHands); }
 
 }  // namespace tercet::scan

@@ -22,10 +22,6 @@ struct OpenCut {
   Lifetime life;
 };
 
-tl::unexpected<Error> ChangingHands(ShardId shard) {
-  return Fail(Code::kUnavailable, "shard " + std::to_string(shard) + " is changing hands");
-}
-
 }  // namespace
 
 class ScanParticipant::Impl {
@@ -67,7 +63,7 @@ class ScanParticipant::Impl {
   Result<> CheckServing(const std::vector<ShardId>& shards) const {
     if (!std::ranges::is_sorted(shards)) return Fail(Code::kInvalid, "a scan's shards are out of order");
     for (const ShardId shard : shards) {
-      if (shard >= serving_.size() || serving_[shard] == Epoch{}) return ChangingHands(shard);
+      if (shard >= serving_.size() || serving_[shard] == Epoch{}) return scan::ChangingHands(shard);
     }
     return {};
   }
@@ -165,7 +161,7 @@ class ScanParticipant::Impl {
     if (cut.written) return finish(Result<>());
     // A later epoch, here or elsewhere, may have committed writes that the cut has not seen.
     for (const auto& [shard, epoch] : cut.epochs) {
-      if (serving_[shard] != epoch) return finish(ChangingHands(shard));
+      if (serving_[shard] != epoch) return finish(scan::ChangingHands(shard));
     }
     host_.Confirm(cut.epochs, std::move(finish));
   }

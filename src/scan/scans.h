@@ -56,6 +56,8 @@ class ScanCoordinator {
   void Gather(Query query, AnswerCallback done);
   // Reads one shard at its owner, whichever node that is or becomes. Fails as Gather does.
   void ReadThroughOwner(ShardId shard, Query query, AnswerCallback done);
+  // Whether a scan has long been kept from its snapshot by shards that change hands.
+  bool held_up() const;
 
  private:
   class Impl;

@@ -1,11 +1,10 @@
 """Walks that meet an obstacle."""
 
-import signal
 import time
 
 from known.lab import Lab
 from known.marks import known, promised
-from known.wire import Link, ask, names, refusals, tally
+from known.wire import Link, names
 
 
 def walk(lab, nodes):
@@ -44,16 +43,3 @@ def test_a_walk_is_whole_though_its_last_node_leaves_before_its_turn(tmp_path):
         lab.run("remove", "write-3")
         missed = {*keys} - found
         promised(not missed, f"the walk ended normally, and missed {len(missed)} of 600 keys")
-
-
-@known("K13", seconds=60)
-def test_scans_are_answered_while_a_restarted_node_takes_back_many_shards(tmp_path):
-    with Lab(tmp_path, shards=4096, write=3, backup=3) as lab:
-        lab.spawn("bench", "--meters=4000", "--rate=20k", "--threads=2", "--duration=2m", "--no-read-back")
-        time.sleep(5)
-        lab.kill("write-3", signal.SIGTERM)
-        lab.start("write-3")
-        replies, began = [], time.monotonic()
-        while time.monotonic() - began < 25:
-            replies.append(ask(lab.address("write-1"), "PREFIX", "{m0000", "LIMIT", 10, timeout=10))
-        promised(not refusals(replies), f"scans across shards got {tally(refusals(replies))}")

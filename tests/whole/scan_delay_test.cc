@@ -91,6 +91,23 @@ TEST_F(ScanInResize, NoneIsRefused) {
   EXPECT_GT(world.counter("scan.retried"), 0);
 }
 
+// Each move takes a while, and the next has always begun before it ends.
+TEST_F(ScanInResize, NoneIsRefusedThoughMovesWouldLeaveNoGapForLongerThanAScanMayTake) {
+  for (int i = 0; i < 10; ++i) Put(fmt::format("{{m{}}}", i), "v");
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 20ms;
+  world.ForceChaos("control.long_turn", true);
+  for (int joins = 0; joins < 3; ++joins) {
+    world.After(joins * 3s, [this] { cluster.Add(Role::kWrite); });
+  }
+  for (const Instant end = world.Now() + 15s; world.Now() < end; world.RunFor(100ms)) {
+    const check::Operation scan = client.Run(Prefix("{m"), "write-1");
+    ASSERT_EQ(scan.error, "");
+    ASSERT_EQ(scan.found, Values(10, "v"));
+  }
+  EXPECT_GT(world.counter("control.lull"), 0);
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
 class ScanInEpochChange : public Script {
  protected:
   ScanInEpochChange() : Script({.shards = 1, .writes = 3, .merges = 2, .backups = 1, .settings = {}}) {}

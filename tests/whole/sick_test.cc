@@ -138,6 +138,16 @@ INSTANTIATE_TEST_SUITE_P(, SlowNode,
                                           testing::Values("slow-cpu", "slow-link", "slow-disk")),
                          NameOfCase);
 
+TEST_F(Ward, ANodeTellsOfTheBytesOfRequestsAndRepliesThatChangeNothing) {
+  Put("k", Noise(100 * kKiB));
+  const std::string owner = cluster.OwnerOf("k");
+  const auto bytes = [&] { return cluster.node(owner)->Report().load.client_bytes; };
+  const uint64_t before = bytes();
+  client.Call(owner, {"GET", "k"});
+  client.Call(owner, {"EXISTS", "{k}" + std::string(kKiB, 'x')});
+  EXPECT_EQ((bytes() - before) / kKiB, 101U);
+}
+
 TEST_F(Ward, ThreeNodesThatAreSlowAtOnceAreEachBlamedForTheirOwnFault) {
   Workload workload(cluster);
   Stutter(cluster.host("write-1"), 30ms, 60ms);

@@ -41,6 +41,7 @@ void Node::Take(const CheckIn& check_in, Instant now) {
   writes.Note(from.load.writes, now);
   write_bytes.Note(from.load.write_bytes, now);
   reads.Note(from.load.reads, now);
+  client_bytes.Note(from.load.client_bytes, now);
   refused_writes.Note(from.load.refused_writes, now);
   copied_bytes.Note(from.deep.copied_bytes, now);
   copy_pace.Note(from.deep.missing_bytes > 0, copied_bytes.rate(), now);

@@ -28,7 +28,7 @@ struct Node {
   uint64_t cluster_id = 0;
   uint32_t shard_count = 0;
   NodeReport report;  // The last, without its shards.
-  Meter writes, write_bytes, reads, refused_writes, copied_bytes, hand_off_bytes, merged_bytes;
+  Meter writes, write_bytes, reads, refused_writes, copied_bytes, hand_off_bytes, merged_bytes, client_bytes;
   CopyPace copy_pace;
 
   const NodeInfo& info() const { return record.info; }

@@ -203,8 +203,11 @@ void Shards::OnNodeChanged(NodeId node) {
   }
 }
 
+void Shards::NoteScans(NodeId node, bool held_up) { lull_.Note(node, held_up, runtime_.Now() + kReportLife); }
+
 void Shards::Tick() {
   if (!started_) return;
+  if (lull_.Tick(runtime_.Now())) runtime_.Count("control.lull");
   for (ShardId id = 0; id < shards_.size(); ++id) {
     Shard& shard = shards_[id];
     const bool quiet = !shard.record.proposal && shard.serving() != nullptr && !shard.needs_epoch && !shard.unsettled &&
@@ -334,7 +337,8 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
     shard.mended_at.reset();
   }
   const bool its_turn = haste == Haste::kNow || pace_.Allows(*active, *next, haste, runtime_.Now());
-  if (!its_turn || !window_.Admit(id, next->owner().node, runtime_.Now()))
+  const bool gives_way = haste == Haste::kAtLeisure && lull_.on();
+  if (!its_turn || gives_way || !window_.Admit(id, next->owner().node, runtime_.Now()))
     return runtime_.Count("control.change_put_off");
   if (haste != Haste::kNow) TakeTurn(shard, *next, haste);
   if (unreported) runtime_.Count("control.shard_unreported");

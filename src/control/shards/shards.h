@@ -8,6 +8,7 @@
 
 #include "control/placement/balance.h"
 #include "control/placement/pace.h"
+#include "control/shards/lull.h"
 #include "control/shards/publisher.h"
 #include "control/shards/shard.h"
 #include "control/shards/window.h"
@@ -47,13 +48,15 @@ class Shards {
   // Takes a map's word for the shard's former nodes, which etcd may have lost.
   void AdoptFormerNodes(ShardId id, const std::vector<NodeId>& nodes);
   void OnNodeChanged(NodeId node);
+  // With each of the node's reports: whether it has a scan that changes of placement hold up.
+  void NoteScans(NodeId node, bool held_up);
   // To be called about ten times a second.
   void Tick();
 
   // Proposes the placement that the fleet now has for the shard. Requires: the shard serves.
   void ProposeAssigned(ShardId id);
   // Whether the node must wait for its turn before a change that no fault forces.
-  bool Busy(NodeId node) const { return pace_.Busy(node, Haste::kAtLeisure, runtime_.Now()); }
+  bool Busy(NodeId node) const { return lull_.on() || pace_.Busy(node, Haste::kAtLeisure, runtime_.Now()); }
   // An operator's word. It is never taken from etcd, so it ends with this leader. One that accepts a loss also ends if
   // another node goes down, since that could widen the loss.
   void Salvage(const std::vector<ShardId>& ids);
@@ -85,6 +88,7 @@ class Shards {
   const Duration longest_walk_;
   Pace pace_{fleet_};
   Window window_;
+  Lull lull_;
   std::vector<Shard> shards_;
   bool started_ = false;
   bool all_heard_ = false;
