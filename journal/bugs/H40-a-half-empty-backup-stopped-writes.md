@@ -13,3 +13,6 @@ Counting the tops for less was considered. It would only put the stop off: that 
 **Test.** `PatientOwners.HandOverBeforeTheirLogsAndTopsFillABackup`. The first case, on real processes, passes too.
 
 **Cost.** Smaller hand-offs, down to 64 KiB, while a backup has less than eight times its tops free. Speed was not measured. Owners of 0.2.0 ignore the field.
+
+**Two tests that had been eased** with the fixes of full disks are strict again. `FullCluster.RefusesGrowthAndDeletesItsWayOut` let any refusal pass that ended within 8 s. For merge nodes the first refusal is final again. A full backup rightly takes more once its log and tops have gone, so for both roles the test now demands that two thirds of each disk are used at the first refusal, and that at most a quarter more keys follow.
+`SecondZoneOfBackups.OneIsRemovedOnlyIfTheOtherHasRoomForEveryShard` has a disk of 1.4 times the files again, besides the reserve, and checks that it does not count as full.

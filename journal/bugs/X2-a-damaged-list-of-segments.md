@@ -11,7 +11,7 @@ is written over in place, with as many entries as fit. After any other failure t
 
 `Disks.AnAddedBackupFreesTwoFullOnes` then failed: it had relied on the few bytes that removing the list set free, without which a spare segment can't be renamed. Such a spare is now removed, and a new file takes its room.
 
-**Tests.** `LogEnd.AListOfSegmentsThatIsDamagedOrMissingIsDamage`, `LogEnd.AFullDiskFreesSegmentsAndKeepsItsList`.
+**Tests.** `LogEnd.AListOfSegmentsThatIsDamagedOrMissingIsDamage`, `FullLogDisk.FreesSegmentsAndKeepsItsList`.
 
 **Cost.** A node that an earlier release left with a full disk and no list stops vouching at its upgrade. So does one that loses power
 while it writes a list of several sectors in place.

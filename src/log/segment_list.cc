@@ -51,7 +51,12 @@ Result<SegmentList> LoadSegmentList(Disk& disk) {
 }
 
 Result<> SaveSegmentList(Disk& disk, const SegmentList& list) {
-  return BorrowingRoom(disk, [&] { return WriteSmallFile(disk, kFolder, kFile, kVersion, ContentOf(list)); });
+  Result<> saved = BorrowingRoom(disk, [&] { return WriteSmallFile(disk, kFolder, kFile, kVersion, ContentOf(list)); });
+  for (const SegmentList& form : {list, SegmentList{.ends = list.ends}}) {
+    if (saved || saved.error().code != Code::kNoSpace) break;
+    saved = OverwriteSmallFile(disk, kFolder, kFile, kVersion, ContentOf(form));
+  }
+  return saved;
 }
 
 }  // namespace tercet

@@ -22,7 +22,8 @@ struct SegmentList {
 
 // Both block. Fails with kInvalid for a later format, with kNotFound, or else because the list can't be read.
 Result<SegmentList> LoadSegmentList(Disk& disk);
-// Segments are freed only once they are off the list, so on a full disk it borrows from the reserve.
+// Segments are freed only once they are off the list, so on a full disk it borrows from the reserve. With
+// none, it is written in place if that is safe, if need be without its spares and marks.
 Result<> SaveSegmentList(Disk& disk, const SegmentList& list);
 
 }  // namespace tercet

@@ -32,6 +32,19 @@ Result<> WriteSmallFile(Disk& disk, const std::string& folder, const std::string
       .and_then([&] { return disk.SyncFolder(folder); });
 }
 
+Result<> OverwriteSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version,
+                            std::string content) {
+  constexpr uint64_t kSectorBytes = 512;
+  auto file = disk.Open(folder + "/" + name, OpenMode::kWrite);
+  if (!file) return Fail(file.error());
+  const auto size = (*file)->Size();
+  if (!size) return Fail(size.error());
+  if (*size < sizeof(Header) + content.size() || *size > kSectorBytes || (*file)->Links() != 1U)
+    return Fail(Code::kNoSpace, name + " can't be written in place");
+  content.resize(*size - sizeof(Header));
+  return (*file)->Write(0, WithHeader(version, content)).and_then([&] { return (*file)->Sync(); });
+}
+
 Result<Bytes> ReadSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version) {
   const std::string path = folder + "/" + name;
   auto file = disk.Open(path, OpenMode::kRead);

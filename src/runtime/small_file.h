@@ -12,6 +12,11 @@ namespace tercet {
 Result<> WriteSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version,
                         std::string_view content);
 
+// For a disk with no room for a second file: writes over the old one, and pads `content` with zeros to its length.
+// Only one sector is written atomically, so it fails with kNoSpace if the old file is longer than that, or too short.
+Result<> OverwriteSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version,
+                            std::string content);
+
 // Fails with kNotFound, with kCorrupt, or with kInvalid if the file has a later version.
 Result<Bytes> ReadSmallFile(Disk& disk, const std::string& folder, const std::string& name, uint32_t version);
 

@@ -212,8 +212,13 @@ TEST_F(LogEnd, AListOfSegmentsThatIsDamagedOrMissingIsDamage) {
   EXPECT_TRUE(FindsDamageAfter(image, [](std::string&) {}));
 }
 
-TEST_F(LogEnd, AFullDiskFreesSegmentsAndKeepsItsList) {
-  ASSERT_TRUE(FillReserve(host.drive(), kSegmentBytes));
+// A folder of release 0.2.0 has no reserve until it has had room for one.
+class FullLogDisk : public LogEnd, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, FullLogDisk, testing::Bool(),
+                         [](const auto& each) { return each.param ? "Reserve" : "None"; });
+
+TEST_P(FullLogDisk, FreesSegmentsAndKeepsItsList) {
+  ASSERT_TRUE(!GetParam() || FillReserve(host.drive(), kSegmentBytes));
   for (LogIndex index = 1; index <= 20; ++index) Sync(WriteAt(index, 60 * kKiB));
   world.RunFor(1100ms);
   host.drive().faults().capacity_bytes = host.drive().used_bytes() + kDiskBlockBytes;

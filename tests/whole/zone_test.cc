@@ -247,10 +247,14 @@ class TwoZonesWithBackupsToSpare : public Zoned {
     for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) Put(cluster.TagIn(shard), Noise(20'000));
     HandOver();
   }
-  // To that many times the size of all the deep files.
+  // To that many times the size of all the deep files, besides the reserve.
   void LimitDisk(const std::string& name, double times) {
-    const auto bytes = static_cast<uint64_t>(times * 20'000 * cluster.shape().shards);
-    cluster.host(name).drive().faults().capacity_bytes = bytes;
+    sim::Drive& drive = cluster.host(name).drive();
+    auto bytes = static_cast<uint64_t>(times * 20'000 * cluster.shape().shards);
+    const std::vector<std::string> pieces = drive.List("reserve").value();
+    for (const std::string& piece : pieces)
+      bytes += drive.Open("reserve/" + piece, OpenMode::kRead).value()->Size().value();
+    drive.faults().capacity_bytes = bytes;
     world.RunFor(5s);
   }
   void ExpectBothZonesThroughoutTheRemovalOf(const std::string& name) {
@@ -282,7 +286,8 @@ class SecondZoneOfBackups : public TwoZonesWithBackupsToSpare {
 
 TEST_F(SecondZoneOfBackups, OneIsRemovedOnlyIfTheOtherHasRoomForEveryShard) {
   WriteToEveryShard();
-  LimitDisk("backup-4", 1.8);  // The reserve takes a part.
+  LimitDisk("backup-4", 1.4);
+  ASSERT_FALSE(cluster.node("backup-4")->Report().load.disk_full);
   EXPECT_THAT(Succeeded(cluster.Remove("backup-2")).message(), testing::HasSubstr("no room in a second zone"));
   LimitDisk("backup-4", 100);
   ExpectBothZonesThroughoutTheRemovalOf("backup-2");
