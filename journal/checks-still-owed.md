@@ -15,8 +15,6 @@ A tester's deadline should count from its own start. Seven that were given times
 
 A second reader called these weaker, and they are not mended:
 
-- `LogEnd.AFullDiskFreesSegmentsAndKeepsItsList` makes the reserve first, so a full folder of 0.2.0 is not covered.
-- `FullCluster.RefusesGrowthAndDeletesItsWayOut` tolerates early refusals of under 8 s. `SecondZoneOfBackups.OneIsRemovedOnlyIf...` has a disk of 1.8 times the files for 1.4, which now counts as full.
 - `OneShard.ANodeThatASalvageOnlySealed...` starts its write at a live node. The simulator's client asks one random server for the map after each timeout, so with most nodes dead it can fail by chance.
 
 ## Leads
@@ -30,6 +28,4 @@ None of these has been tried.
 - `remove` twice returned with `single_copy` above 0, probably during a later move for balance.
 - A former backup that returns on an empty disk may be preferred to a whole former merge node (X17).
 - Scans of one tag take a round trip for each step, and were 7 to 10 times slower than in 0.2.0 with holders 5 to 8 ms away.
-- A backup on a thin link lost and regained its files three times in 70 s, as in 0.2.0. One that flaps and lags may never shed them.
-- A backup with a disk of 1 GiB stopped writes for 3.4 s with 468 MiB free, probably as its tops count before any hand-off. With the only backup full, status says that no shard serves while reads are answered.
-- One shard's spent members may stop an owner's other shards, and merges' outputs pass a stand-in's limit of room (R34).
+- A backup whose link holds, but is too thin for its files, never sheds them. That was seen only in the simulator (H44).
