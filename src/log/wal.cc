@@ -24,18 +24,45 @@ constexpr uint64_t kRemovedBytesPerSecond = 64 * kMiB;
 // One shard's records are a small part of a segment, and the kernel's read-ahead would put all the rest before syncs.
 constexpr ptrdiff_t kReadsInFlight = 4;
 
-// One bad sector, or an error that passes, must not cost a whole segment. Returns whether every block was read.
-bool ReadBlockByBlock(File& file, std::span<char> content) {
-  constexpr int kTries = 3;
-  bool whole = true;
-  for (size_t offset = 0; offset < content.size(); offset += kDiskBlockBytes) {
-    const std::span<char> block = content.subspan(offset, std::min(kDiskBlockBytes, content.size() - offset));
-    bool read = false;
-    for (int i = 0; i < kTries && !read; ++i) read = file.Read(offset, block).has_value();
-    if (!read) std::ranges::fill(block, '\0');
-    whole &= read;
+// One bad sector must not cost a whole segment, so it reads as zeros. Returns whether there was none.
+//
+// A block is bad only if it fails again and again while the disk reads another. If the disk reads none, the error may
+// pass, and nothing may be concluded from it.
+Result<bool> ReadBlockByBlock(File& file, std::span<char> content) {
+  constexpr int kFruitlessRounds = 8;
+  const auto block = [&](size_t at) { return content.subspan(at, std::min(kDiskBlockBytes, content.size() - at)); };
+  std::vector<size_t> unread;
+  for (size_t at = 0; at < content.size(); at += kDiskBlockBytes) unread.push_back(at);
+  std::optional<size_t> sound;
+  for (int rounds = 0; !unread.empty() && rounds < kFruitlessRounds; ++rounds) {
+    file.DropCache();
+    std::vector<size_t> failed;
+    Result<> read;
+    for (const size_t at : unread) {
+      read = file.Read(at, block(at));
+      if (read) {
+        sound = at;
+      } else {
+        failed.push_back(at);
+      }
+    }
+    if (!sound) return Fail(read.error());
+    if (failed.size() < unread.size()) {
+      rounds = -1;
+    } else if (auto again = file.Read(*sound, block(*sound)); !again) {
+      return Fail(again.error());
+    }
+    unread = std::move(failed);
   }
-  return whole;
+  for (const size_t at : unread) std::ranges::fill(block(at), '\0');
+  return unread.empty();
+}
+
+Error Unreadable(const Error& error) {
+  return {error.code,
+          error.message +
+              "; nothing was changed, so start the node again once its disk works. If that file stays "
+              "unreadable, move it out of the data folder, and the node will copy what it needs from others"};
 }
 
 }  // namespace
@@ -135,7 +162,9 @@ Result<bool> Wal::Recover(bool used, RecordSink on_record) {
   const auto names = disk.MakeFolder(kLogFolder).and_then([&] { return disk.List(kLogFolder); });
   if (!names) return Fail(names.error());
   auto listed = LoadSegmentList(disk);
-  if (!listed && listed.error().code == Code::kInvalid) return Fail(listed.error());
+  if (!listed && listed.error().code == Code::kIo) return Fail(Unreadable(listed.error()));
+  if (!listed && listed.error().code != Code::kNotFound && listed.error().code != Code::kCorrupt)
+    return Fail(listed.error());
   // The first list comes before anything else. So without one, nothing says what should be here.
   const bool unlisted = !listed && (used || !names->empty());
   if (!listed && !unlisted) {
@@ -190,10 +219,13 @@ Result<SegmentScan> Wal::RecoverSegment(SegmentId id, uint32_t listed_end, std::
   if (!size) return Fail(size.error());
   content.resize(*size);
   (*file)->DropCache();
-  const bool whole = (*file)->Read(0, content) || ReadBlockByBlock(**file, content);
+  const auto whole = (*file)->Read(0, content) ? Result<bool>(true) : ReadBlockByBlock(**file, content);
+  if (!whole) return Fail(Unreadable(whole.error()));
   auto scan = ScanSegment(id, Bytes(nullptr, content), on_record);
   if (!scan) return scan;
-  scan->damaged |= !whole;
+  scan->damaged |= !*whole;
+  // The blocks that were not read may be sound, and the only copy.
+  segments_[id].set_aside = !*whole;
   if (scan->end <= listed_end) return scan;
   // Or that sync failed. The chunk may then be readable and yet never reach the disk, unless it is written again.
   const std::string_view chunk = std::string_view(content).substr(scan->last_chunk, scan->end - scan->last_chunk);

@@ -33,8 +33,8 @@ auto Full() { return Fail(Code::kNoSpace, "no space left on the disk"); }
 
 class Drive::Handle final : public File {
  public:
-  Handle(Drive& drive, std::shared_ptr<Inode> inode, OpenMode mode)
-      : drive_(drive), inode_(std::move(inode)), mode_(mode) {
+  Handle(Drive& drive, std::shared_ptr<Inode> inode, std::string path, OpenMode mode)
+      : drive_(drive), inode_(std::move(inode)), path_(std::move(path)), mode_(mode) {
     ++inode_->handles;
   }
   ~Handle() override {
@@ -46,6 +46,11 @@ class Drive::Handle final : public File {
     if (Misaligned(offset, {into.data(), into.size()})) return Fail(Code::kIo, "misaligned direct read");
     if (into.empty()) return {};
     if (drive_.Strikes(drive_.faults_.read_fails_one_in)) return Fail(Code::kIo, "simulated read error");
+    const DiskFaults& faults = drive_.faults_;
+    if (!faults.unreadable.empty() && path_.starts_with(faults.unreadable) &&
+        offset + into.size() > faults.unreadable_from) {
+      return Fail(Code::kIo, "simulated read error");
+    }
     if (offset > size() || into.size() > size() - offset) return Fail(Code::kCorrupt, "the file is too short");
     std::memcpy(into.data(), inode_->content.bytes().data() + offset, into.size());
     return {};
@@ -127,6 +132,7 @@ class Drive::Handle final : public File {
 
   Drive& drive_;
   std::shared_ptr<Inode> inode_;
+  std::string path_;  // When it was opened.
   OpenMode mode_;
 };
 
@@ -144,7 +150,7 @@ Result<std::unique_ptr<File>> Drive::Open(const std::string& path, OpenMode mode
     unsynced_names_.push_back({"", name, found->second});
   }
   if (mode == OpenMode::kUncached) found->second->ShowDamage();
-  return std::make_unique<Handle>(*this, found->second, mode);
+  return std::make_unique<Handle>(*this, found->second, name, mode);
 }
 
 Result<> Drive::Remove(const std::string& path) {

@@ -35,6 +35,8 @@ struct DiskFaults {
   bool no_inodes = false;  // No file can be made, however many bytes are free.
   bool no_direct_writes = false;
   std::string unopenable;        // The path of a file that gives an error whenever it is opened.
+  std::string unreadable;        // Reads fail in the files whose paths start with this,
+  uint64_t unreadable_from = 0;  // if they reach beyond this offset.
   uint64_t uncached_one_in = 4;  // How often ReadCached says kWouldBlock.
 };
 

@@ -164,6 +164,44 @@ TEST_F(LogDisk, ReadErrorsThatPassCostNoRecordsAtStart) {
   }
 }
 
+class UnreadableAtStart : public LogTest, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Files, UnreadableAtStart, testing::Values("log/", "node/segments"));
+
+TEST_P(UnreadableAtStart, FailTheStartAndCostNothingOnceTheErrorHasPassed) {
+  const Placement first = Change("abc", {});
+  ASSERT_TRUE(Write('a', "one"));
+  host('b').CutPower();
+  const sim::DiskImage before = host('b').drive().Save();
+  host('b').drive().faults().unreadable = GetParam();
+  {
+    LogStore store(host('b').Boot(), Settings{.log_segment_bytes = 256 * kKiB}, [](ShardId, bool) {});
+    ASSERT_FALSE(store.Recover(true));
+    host('b').Kill();
+  }
+  EXPECT_EQ(host('b').drive().Save().files, before.files);
+  host('b').drive().faults() = {};
+  Boot('b');
+  EXPECT_EQ(node('b').identity.incarnations.size(), 2U);
+  EXPECT_EQ(node('b').logs.store().Holding(0, first.epoch).end, 3U);
+}
+
+TEST_F(LogDisk, ASegmentWithBlocksThatStayUnreadableIsDamagedAndIsSetAsideWhole) {
+  const Placement first = Change("abc", {});
+  const uint64_t offset = BytesOnDisk(node('b'));
+  ASSERT_TRUE(Write('a', "one"));
+  host('b').CutPower();
+  sim::Drive& drive = host('b').drive();
+  const std::string segment = drive.Save().files.at(SegmentPath(1));
+  drive.faults().unreadable = SegmentPath(1);
+  drive.faults().unreadable_from = offset;
+  Boot('b');
+  world.RunFor(5s);
+  EXPECT_EQ(node('b').identity.incarnations.size(), 1U);
+  EXPECT_EQ(node('b').logs.store().Holding(0, first.epoch).end, 2U);
+  EXPECT_FALSE(Contains(drive.Files(), SegmentPath(1)));
+  EXPECT_EQ(drive.Save().files["set-aside/log-0000000001.log"], segment);
+}
+
 TEST_F(LogDisk, ATornLastWriteIsNoDamage) {
   Change("abc", {});
   host('b').CrashAtDiskCall(sim::Crash::kCutPower, 2);
