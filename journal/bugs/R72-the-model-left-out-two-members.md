@@ -5,19 +5,19 @@
 **Cause.** `models/epoch.pml` had found a fork when owners began to activate epochs themselves, and had been narrowed to epochs of three members. The fork was real: it is [O13](O13-two-members-waived-in-turn.md)'s.
 
 **Fix.** The narrowing is gone. An epoch of two members may now be guessed from, and etcd may forget its successor. The model has the leader's assurance, and a disk that loses its last record unnoticed.
-`NO_NOTICE_OF_DAMAGE` went, since safety no longer rests on that. Each of the 13 flags that take a rule out gives a counterexample.
+`NO_NOTICE_OF_DAMAGE` went, since safety no longer rests on that. The search of two members and an empty disk showed a fork in the first version of O13's fix.
 
-The search was run in parts, with `-DFIRST` and `-DFAULTS`, each for at most five minutes:
+Later the model gained a witness on a third machine, which may lose its disk, and a member that stops in order. The whole search is too large for one process, so `models/check` runs it in the parts that the model names.
+All 21 parts ended with no error, in under half an hour at six at a time on a busy machine. Each of the 17 flags that take a rule out gives a counterexample.
 
-| The first epoch has | Fault | States | Errors |
+| Millions of states, if the first epoch has | Two members | Two and a witness | Three members |
 |---|---|---|---|
-| Two members | A restart | 40 million | 0 |
-| Two members | An empty disk | 36 million | 0, after it had shown a fork in the first version of the fix |
-| Two members | An old image | 26 million | 0 |
-| Two members | An empty disk and a lost record | 18 million | 0 |
-| Two members | etcd forgets | 10 million | 0 |
-| Three members | An empty disk and a lost record | 94 million | 0 |
-| Three members | etcd forgets | 40 million | 0 |
+| A restart | 43 | 69 | 168 |
+| An empty disk | 40 | 64 | 137 |
+| An old image | 30 | 44 | 128 |
+| An empty disk and a lost record | 20 | 33 | 107 |
+| Two old images | 7 | 11 | 25 |
+| An orderly stop and an empty disk | 25 | 35 | 78 |
+| etcd forgets | 11 | 21 | 46 |
 
-**What is left.** The last two rows were run before that fork's fix, which only narrows when an owner activates alone. With three members, the search of an empty disk did not end in time, and those of a restart
-and an old image were not run. `make models` was not run whole. The model has neither orderly stops nor abandoned proposals, and no witness.
+**What the model still leaves out.** Zones, a witness of any epoch but the first, and the proofs that a proposal is abandoned other than that its members lack the open record. `rollback.pml` has the later witnesses and the owner's proof. The other four models did not change, and were not run again.
