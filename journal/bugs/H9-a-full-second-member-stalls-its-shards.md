@@ -18,6 +18,12 @@ A placement that can't commit is replaced without waiting, as soon as there is o
 **What failed.** At first the owner heard only through the controller. That passed in the simulator, and failed on real processes: in the half second that the news took, a
 client with values of 300 kB used up the member's share of the reserve. Hence the flag in the acknowledgement, a field at its end.
 
-**Still open in part.** If another program takes the last byte, and more than half the reserve is already under way, the only second member is stuck until room is made. Its shards then
-answer no reads, since a write is in doubt; the error names the full disk. Serving them would need an owner that can withdraw its own uncommitted records.
-`tests/known/test_full_disks.py` shows this, and is expected to fail.
+**The second step.** Deletions pass a spent disk while the debt is small, but their own size was not looked at. One `DEL` of 5 MB of keys outgrew the reserve, and the shards then answered no reads. Now a deletion with over 256 KiB of keys is refused while
+the owner's disk, or a member's that the log needs, is spent. `LargeDeletion.*` failed before this on either disk, and the real case passes.
+
+**Still open in part.** If another program takes the last byte while more than half the reserve is already under way, the only second member is stuck until room is made, or another node joins. Its shards then
+answer no reads, since a write is in doubt; the error names the full disk.
+
+The owner can't serve around that write. Its client has had `-UNCERTAIN`, and a read behind it must not pass it, so the write must first commit or be withdrawn. To withdraw it takes a new epoch, whose seal and open record must be synced on the stuck member, behind that very write in its one physical log.
+So the member would have to take a chunk back out of its log, with the records of other shards in it. That was not tried. A larger reserve only moves the limit.
+`test_reads_go_on_though_the_only_second_member_fills_under_a_large_write`, in `tests/known`, is expected to fail.

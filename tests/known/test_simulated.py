@@ -30,6 +30,11 @@ def test_a_plain_salvage_keeps_a_blanked_write_that_nobody_else_knew():
     simulate("APlainSalvageMeetsABlankedWriteThatNobodyElseKnew")
 
 
+@known("H9", seconds=1, strict=True)
+def test_reads_go_on_though_the_only_second_member_fills_under_a_large_write():
+    simulate("TheSecondsDiskFillsUnderAWriteThatIsLargerThanItsReserve")
+
+
 @known("H2", seconds=1, strict=True)
 def test_a_plain_salvage_frees_a_log_of_two_that_lost_the_zone_of_a_member_and_the_witness():
     simulate("TheZoneOfAMemberAndTheWitnessIsDestroyed")

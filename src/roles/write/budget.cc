@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "roles/write/pending_write.h"
+
 namespace tercet {
 namespace {
 
@@ -41,6 +43,15 @@ std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_
   if (*deadline - cut >= now) return std::nullopt;
   shedding_until_ = now + kSheddingLasts;
   return Error{Code::kOverloaded, "this write node is at its debt limit; see `tercet status` for the bottleneck"};
+}
+
+std::optional<Error> Budget::RefusalOfSize(const PendingWrite& deletion, bool members_spent) const {
+  if (!members_spent && !node_.disk.spent) return std::nullopt;
+  uint64_t bytes = 0;
+  for (size_t i = 0; i < deletion.key_count(); ++i) bytes += deletion.key(i).size();
+  if (bytes <= kDebtOnSpentDisk) return std::nullopt;
+  return Error{Code::kNoSpace,
+               "a disk of this shard's log is too full for so large a deletion; delete fewer keys at once"};
 }
 
 void Budget::Handle(uint64_t value_bytes) {

@@ -7,6 +7,8 @@
 
 namespace tercet {
 
+struct PendingWrite;
+
 // All that limits a write node's writes. Each is counted here from its arrival to its commit: first as waiting, if it
 // waits, and then as uncommitted. It is checked and charged at one moment, as it enters its shard's open batch.
 class Budget {
@@ -42,6 +44,9 @@ class Budget {
 
   // For a write that is not admitted: why it must be refused, or nothing if it may wait on.
   std::optional<Error> Refusal(std::optional<Instant> deadline, bool only_deletes, bool members_spent);
+
+  // For a deletion that is admitted: why it must be refused, if it could outgrow a reserve by itself.
+  std::optional<Error> RefusalOfSize(const PendingWrite& deletion, bool members_spent) const;
 
   struct Debt {
     uint64_t bytes = 0;        // With uncommitted writes.

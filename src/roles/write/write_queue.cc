@@ -156,6 +156,12 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
     RefuseFirst(writes, *refusal);
     return Step::kGone;
   }
+  if (write.only_deletes()) {
+    if (const auto refusal = context_.budget.RefusalOfSize(write, spent)) {
+      RefuseFirst(writes, *refusal);
+      return Step::kGone;
+    }
+  }
   if (context_.budget.turn_is_long()) return Step::kWaitsForBudget;
   if (!FindRows(write)) {
     LookUp(write);
