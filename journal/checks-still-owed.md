@@ -15,15 +15,11 @@ A tester's deadline should count from its own start. Seven that were given times
 
 A second reader called these weaker, and they are not mended:
 
-- `OneShard.ANodeThatASalvageOnlySealed...` starts its write at a live node. The simulator's client asks one random server for the map after each timeout, so with most nodes dead it can fail by chance.
 
 ## Leads
 
 None of these has been tried.
 
-- A restart syncs a log segment again after its sync failed, and checks the log through the page cache.
-- `log/` on a disk of its own that is not mounted may let a node vouch wrongly.
-- `Bystanders::Ask` counts any error but a timeout as an answer, and ignores a holder that stalls for over 1 s.
 - With owners of 0.2.0, a thousand shards and a busy disk, status once never returned to `Healthy` during an upgrade. Starved cores were not ruled out.
 - `remove` twice returned with `single_copy` above 0, probably during a later move for balance.
 - A former backup that returns on an empty disk may be preferred to a whole former merge node (X17).
