@@ -26,6 +26,7 @@ Handover::Handover(Runtime& runtime, Peers& peers, const ControlWatch& watch, co
       leader_(leader),
       step_down_(std::move(step_down)),
       patience_(kFirstPatience),
+      calm_at_(runtime.Now()),
       ticker_(runtime, kTick, [this] { Tick(); }) {
   peers.Serve<AskAddress>([this](const Process&, AskAddress, Responder<AskAddress> respond) { respond(address_); });
 }
