@@ -19,10 +19,10 @@ void Fence::ForgetIgnoredAsks(Instant now) {
   if (slots_) std::erase_if(slots_->asked, [now](const auto& entry) { return entry.second.Ignored(now); });
 }
 
-bool Fence::Obstructs(Instant now, const std::function<bool(Slot)>& serves) const {
+bool Fence::Obstructs(Instant now, Instant ask_now, const std::function<bool(Slot)>& serves) const {
   if (!slots_) return false;
   if (slots_->all_writes) return true;
-  const auto ignored = [now](const auto& entry) { return entry.second.Ignored(now); };
+  const auto ignored = [ask_now](const auto& entry) { return entry.second.Ignored(ask_now); };
   if (std::ranges::any_of(slots_->asked, ignored)) return true;
   const auto down = now - slots_->outage_at > kOutageOverAfter ? slots_->down : slots_->down & slots_->reads;
   if (down.none()) return false;
@@ -50,17 +50,18 @@ void Fence::OnFailed(Slot slot, bool write, const Error& error, Instant now) {
   if (found != slots_->asked.end()) found->second.overtaken += std::exchange(found->second.open, 0);
 }
 
-const std::string* Fence::Redirect(Slot slot) const {
+const std::string* Fence::Redirect(Slot slot, uint64_t command) const {
   const auto found = slots_->redirects.find(slot);
-  return found == slots_->redirects.end() ? nullptr : &found->second;
+  return found == slots_->redirects.end() || command >= found->second.end ? nullptr : &found->second.reply;
 }
 
-void Fence::ForgetRedirects() {
+void Fence::EndRedirects(uint64_t answered, uint64_t next) {
   if (!slots_) return;
-  std::erase_if(slots_->redirects, [this](const auto& entry) {
-    const auto found = slots_->asked.find(entry.first);
-    return found == slots_->asked.end() || found->second.overtaken == 0;
-  });
+  for (auto& [slot, kept] : slots_->redirects) {
+    const auto found = slots_->asked.find(slot);
+    if (found == slots_->asked.end() || found->second.overtaken == 0) kept.end = std::min(kept.end, next);
+  }
+  std::erase_if(slots_->redirects, [answered](const auto& entry) { return entry.second.end <= answered; });
 }
 
 void Fence::OnAsk(Slot slot, bool write, Instant now) {

@@ -33,16 +33,20 @@ class Fence {
   // Why a write was refused in an outage, if one was. What spans slots must not pass that.
   const Error* LostWrite() const { return slots_ && (slots_->down & slots_->reads).any() ? &slots_->outage : nullptr; }
   // Whether it keeps the client from a slot that can be served, here or elsewhere, and only a new connection helps.
-  bool Obstructs(Instant now, const std::function<bool(Slot)>& serves) const;
+  // The times of ASKs, and `ask_now`, may be of a clock that stands still while the client can't be blamed.
+  bool Obstructs(Instant now, Instant ask_now, const std::function<bool(Slot)>& serves) const;
 
   // Takes note of a command that has failed. Only an error that clients retry raises the fence.
   void OnFailed(Slot slot, bool write, const Error& error, Instant now);
   // Commands that were waiting when a slot was redirected are best sent the same way, even if the slot is back: a
   // library would bring them home ahead of the first. So are those that were told ASK before it: asked again, they
-  // would return behind later ones. The fence holds whenever these are forgotten.
-  void KeepRedirect(Slot slot, const std::string& reply) { slots_->redirects[slot] = reply; }
-  const std::string* Redirect(Slot slot) const;
-  void ForgetRedirects();
+  // would return behind later ones. No other command gets it, or its pipeline might be sent two ways. The fence holds
+  // whenever these are forgotten.
+  void KeepRedirect(Slot slot, const std::string& reply) { slots_->redirects[slot] = {reply}; }
+  // Commands are numbered from the start of the connection.
+  const std::string* Redirect(Slot slot, uint64_t command) const;
+  // Says that the commands from `next` on have not been waiting, and that those before `answered` have their replies.
+  void EndRedirects(uint64_t answered, uint64_t next);
   // Takes note of a command that the fence held, and that is answered with ASK.
   void OnAsk(Slot slot, bool write, Instant now);
   bool has_open_asks() const { return slots_ && !slots_->asked.empty(); }
@@ -71,13 +75,17 @@ class Fence {
 
     bool Ignored(Instant now) const;
   };
+  struct Kept {
+    std::string reply;
+    uint64_t end = UINT64_MAX;  // The first command that does not get it.
+  };
   struct Slots {
     std::bitset<kSlotCount> writes, reads, down;
     bool all_writes = false;
     Error outage;  // The latest.
     Instant outage_at;
     std::map<Slot, Asked> asked;
-    std::map<Slot, std::string> redirects;
+    std::map<Slot, Kept> redirects;
   };
 
   void Raise(Slot slot, bool write);

@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kSmallestRing = 4;
 constexpr uint32_t kOutagesPerRedirect = 3;
+// The most that the time between two inputs counts against a client that may have been busy.
+constexpr Duration kLongestAwake = 500ms;
 constexpr uint64_t kFirstRangeRoom = 64 * kKiB;
 
 void WriteOks(Stream* output, size_t count) {
@@ -99,8 +101,14 @@ void Pipeline::AddToLane(Job& job) {
 void Pipeline::LetRepeatsCatchUp() {
   const bool in_vain = std::ranges::any_of(behind_repeats_, [](const auto& entry) { return !entry.second.empty(); });
   EndCatchingUp(true);
-  if (in_vain) return fence_.RestartAsks(context_.runtime.Now());
+  if (in_vain) return fence_.RestartAsks(ask_now());
   for (const Slot slot : fence_.TakeBusySlots()) behind_repeats_.try_emplace(slot);
+}
+
+void Pipeline::OnAwake() {
+  if (std::exchange(awake_head_, head_) == head_) return;
+  const Instant now = context_.runtime.Now();
+  awake_ += std::min(now - std::exchange(awake_at_, now), kLongestAwake);
 }
 
 void Pipeline::EndCatchingUp(bool all) {
@@ -179,6 +187,7 @@ void Pipeline::StartBarrier(Job& job, bool awaited) {
   }
   const Error* outage = fence_.LostWrite();
   if (outage == nullptr && scan_outages_) outage = scan_outages_->Find(NeedsOf(job), context_.runtime.Now());
+  if (scan_outages_) scan_outages_->OnStarted(context_.runtime.Now());
   if (outage == nullptr) return StartRead(job, true);
   context_.runtime.Count("resp.read_fenced");
   OnAnswer(job, Fail(*outage));
@@ -311,15 +320,16 @@ bool Pipeline::TurnsBack(Job& job) {
   context_.runtime.Count(write ? "resp.write_fenced" : "resp.read_fenced");
   const Error* outage = fence_.Outage(job.slot);
   const std::optional<std::string> ask = context_.topology.Ask(job.slot);
+  const uint64_t number = head_ + (job.sequence_ - static_cast<uint32_t>(head_));
   if (outage != nullptr) {
     job.Refuse(Refuse(job.slot, write, Error(*outage)));
   } else if (ask && sends_away()) {
     job.Refuse(Refuse(job.slot, write, {Code::kUnavailable, "this node is cut off"}));
-  } else if (const std::string* redirect = fence_.Redirect(job.slot); ask && redirect != nullptr) {
+  } else if (const std::string* redirect = fence_.Redirect(job.slot, number); ask && redirect != nullptr) {
     fence_.OnFailed(job.slot, write, {Code::kMoved}, context_.runtime.Now());
     job.Refuse(*redirect);
   } else if (ask) {
-    fence_.OnAsk(job.slot, write, context_.runtime.Now());
+    fence_.OnAsk(job.slot, write, ask_now());
     job.Refuse(*ask);
   } else {
     job.Refuse(Refuse(job.slot, write, {Code::kMoved}));

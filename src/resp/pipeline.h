@@ -43,10 +43,14 @@ class Pipeline {
   bool sends_away() const { return context_.cut_off && client_.is_library(); }
   Fence& fence() { return fence_; }
   // The client has sent nothing more that could have waited behind the commands so far.
-  void OnCaughtUp() {
-    fence_.ForgetRedirects();
-    scan_outages_.reset();
-  }
+  void OnCaughtUp() { scan_outages_.reset(); }
+  // The next commands were not waiting to be read when those so far were taken.
+  void EndRedirects() { fence_.EndRedirects(head_, tail_); }
+  // The clock by which ASKs go unanswered. A program of Node.js may hold up its only thread for long, and answers
+  // afterwards. So for its libraries, time passes only while they get replies and go on sending.
+  Instant ask_now() const { return client_.repeats_pipelines() ? context_.runtime.Now() : awake_; }
+  // The client has sent something, and no reply is held up on its way.
+  void OnAwake();
   // A slot with a new command in every round trip always has an ASK open, and would stay fenced. So from this call to
   // the next at most, its new commands wait here for the repeats to pass them. All such slots begin together, since an
   // ASK that stood behind a waiting command would add a round trip to the wait.
@@ -147,6 +151,9 @@ class Pipeline {
   std::map<Slot, std::vector<Job*>> behind_repeats_;  // They are in no lane yet.
   std::unique_ptr<ScanOutages> scan_outages_;
   uint32_t outages_in_a_row_ = 0;
+  Instant awake_{};
+  Instant awake_at_{};  // When that last moved on, and how many replies had been given.
+  uint64_t awake_head_ = 0;
 
   size_t jobs_ = 0;
   size_t request_bytes_ = 0;

@@ -14,7 +14,12 @@ class ScanOutages {
  public:
   enum class Needs : uint8_t { kThisNode, kOtherOwners, kAllOwners };
 
+  void OnStarted(Instant now) { started_ = now; }
+  // The time that a scan has spent in failing does not count against what is known of other nodes.
   void OnFailed(Needs needs, const Error& error, Instant now) {
+    for (std::optional<Outage>& outage : outages_) {
+      if (outage && started_ < outage->until) outage->until += now - started_;
+    }
     if (error.code == Code::kUnavailable) outages_[static_cast<size_t>(needs)] = {error, now + kStandsFor};
   }
 
@@ -33,6 +38,7 @@ class ScanOutages {
   };
 
   std::array<std::optional<Outage>, 3> outages_;
+  Instant started_;  // The latest scan.
 };
 
 }  // namespace tercet::resp

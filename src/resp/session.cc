@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/hash.h"
 #include "resp/connection_commands.h"
 
 namespace tercet::resp {
@@ -57,6 +58,8 @@ size_t Session::OnInput(const Bytes& input) {
   // redis-py cuts a pipeline into pieces of 6 kB, between two commands.
   const bool piece = left_over || input.size() > kShortReadBytes;
   if (!piece && pipeline_.empty()) pipeline_.OnCaughtUp();
+  if (!left_over) pipeline_.EndRedirects();
+  if (pipeline_.fence().has_open_asks() && stream_->queued_bytes() == 0) pipeline_.OnAwake();
   const Instant now = context_.runtime.Now();
   pipeline_.set_midway(left_over || now < next_piece_by_);
   // ioredis writes each command of a burst by itself, so a short read is no sign of its end.
@@ -82,7 +85,7 @@ size_t Session::Consume(std::string_view input) {
       Drop(context_.words.args);
     } else if (parsed.kind == Parsed::Kind::kCommand) {
       const Args args = context_.words.args;
-      if (parsed.size == input.size() && ShowsAllRead(args)) pipeline_.fence().Clear();
+      if (parsed.size == input.size() && ShowsAllRead(args, input)) pipeline_.fence().Clear();
       write_waiting_ = !WaitsForMap(args) && !WaitsForHeavy(args) && !dispatcher_.Dispatch(args);
       if (write_waiting_ || yielded_) {
         Pause(true);
@@ -110,8 +113,16 @@ size_t Session::Consume(std::string_view input) {
   return consumed;
 }
 
-bool Session::ShowsAllRead(Args args) const {
-  return Is(args[0], "asking") && client_.is_redis_py() && pipeline_.empty();
+bool Session::ShowsAllRead(Args args, std::string_view command) {
+  if (!client_.is_redis_py() || !pipeline_.empty()) return false;
+  if (Is(args[0], "asking")) {
+    ++context_.askings_of_redis_py;
+    return true;
+  }
+  // Its asyncio client sends ASKING on one connection of its pool, and the command on the next, which may be this one.
+  const Lone last = std::exchange(lone_, {pipeline_.commands_taken(), Hash(command), context_.askings_of_redis_py});
+  return pipeline_.fence().has_open_asks() && last.number + 1 == lone_.number && last.hash == lone_.hash &&
+         last.askings != lone_.askings;
 }
 
 void Session::Refuse(std::string_view error) { dropping_ ? Drop({}) : dispatcher_.Refuse(error); }
@@ -294,14 +305,15 @@ bool Session::AwaitsEndOfPipeline() {
 void Session::CloseIfFencedForGood() {
   if (closing_) return;
   Fence& fence = pipeline_.fence();
-  // Its pool sends ASKING on any connection, so this one gets its turn.
+  // It answers no ASK of a pipeline, and lifts the fence when it repeats the command.
   if (client_.is_redis_py()) fence.ForgetIgnoredAsks(context_.runtime.Now());
   const auto serves = [this](Slot slot) {
     return pipeline_.sends_away() || context_.topology.Elsewhere(slot) || context_.backend.Serves(slot);
   };
-  const FenceCloser::Step step = closer_.Tick({.obstructed = fence.Obstructs(context_.runtime.Now(), serves),
-                                               .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
-                                               .writes = pipeline_.has_written() || !pipeline_.empty()});
+  const FenceCloser::Step step =
+      closer_.Tick({.obstructed = fence.Obstructs(context_.runtime.Now(), pipeline_.ask_now(), serves),
+                    .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
+                    .writes = pipeline_.has_written() || !pipeline_.empty()});
   if (step == FenceCloser::Step::kWait) return;
   if (step == FenceCloser::Step::kHoldAllWrites) {
     context_.runtime.Count("resp.all_writes_fenced");
@@ -331,7 +343,7 @@ void Session::CloseToLiftFence(bool at_once) {
 
 void Session::Tick() {
   if (!stream_) return;
-  if (!paused_) pipeline_.fence().ForgetRedirects();
+  if (!paused_) pipeline_.EndRedirects();
   if (!client_.repeats_pipelines()) pipeline_.LetRepeatsCatchUp();
   CloseIfFencedForGood();
   given_at_tick_ = pipeline_.replies_given();

@@ -39,7 +39,7 @@ class Session final : public StreamHandler {
   }
   size_t Consume(std::string_view input);
   // Whether a command that came alone proves that the client has read every refusal.
-  bool ShowsAllRead(Args args) const;
+  bool ShowsAllRead(Args args, std::string_view command);
   void Refuse(std::string_view error);
   void Drop(Args args);
   // Returns whether it wrote anything.
@@ -96,6 +96,14 @@ class Session final : public StreamHandler {
   // commands are only counted, and each gets an error. Were it cut off, its library would repeat the answered ones too.
   bool dropping_ = false;
   uint64_t dropped_ = 0;  // Those that have yet to get their error.
+
+  // The last command of redis-py that came alone.
+  struct Lone {
+    uint64_t number = 0;
+    uint64_t hash = 0;
+    uint64_t askings = 0;  // How many the node had had.
+  };
+  Lone lone_;
 
   FenceCloser closer_{client_};
   uint64_t given_at_tick_ = 0;

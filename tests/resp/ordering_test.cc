@@ -190,6 +190,63 @@ TEST_F(Ordering, RedisPyLiftsTheFenceWithOneAskingThoughItLeavesOthersUnanswered
   EXPECT_EQ(client.Call("GET k"), "3");
 }
 
+TEST_F(Ordering, RedisPyLiftsTheFenceWithARepeatWhoseAskingCameOnAnotherConnection) {
+  TestClient& other = Connect();
+  for (TestClient* pooled : {&client, &other}) pooled->Call("CLIENT SETINFO LIB-NAME redis-py");
+  BeRefused();
+  for (int piece = 0; piece < 3; ++piece) EXPECT_EQ(client.Call("INCR k"), kAsk);
+  other.Call("ASKING");
+  EXPECT_EQ(client.Call("SET k 2"), kAsk);
+  other.Call("ASKING");
+  EXPECT_EQ(client.Call("SET k 2"), "+OK");
+  EXPECT_EQ(client.Call("INCR k"), ":3");
+}
+
+TEST_F(Ordering, APipelineThatBeginsAfterTheSlotIsBackIsNotSentTwoWays) {
+  BeRefused();
+  EXPECT_EQ(client.CallWords({"SET", "k", std::string(3000, 'v')}), kAsk);
+  EXPECT_EQ(client.Call("SET k new"), kAsk);
+}
+
+TEST_F(Ordering, NorIsOneThatFindsAnotherSlotsCommandUnderWay) {
+  backend.Hold(SlotOf("a"));
+  backend.Hold(SlotOf("k"));
+  SendAll({"SET k 1", "SET a 1"});
+  backend.FailWaiting(SlotOf("k"), {Code::kMoved});
+  EXPECT_EQ(client.Next().text, kMoved);
+  SendAll({"SET k old"});
+  backend.Release(SlotOf("a"));
+  EXPECT_THAT(client.Next(2), ElementsAre("+OK", kAsk));
+  EXPECT_EQ(client.Call("SET k new"), kAsk);
+}
+
+TEST_F(Ordering, AProgramOfNodeJsMayBeBusyForLongBeforeItAnswersAsk) {
+  client.Call("CLIENT SETINFO LIB-NAME ioredis");
+  BeRefused();
+  EXPECT_EQ(client.Call("SET k 1"), kAsk);
+  world.RunFor(1min);
+  EXPECT_EQ(client.Call("SET other 1"), "+OK");
+  world.RunFor(1min);
+  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 1", "INCR k"}), ElementsAre("+OK", "+OK", ":2"));
+}
+
+TEST_F(Ordering, AnAskThatStandsBehindASlowCommandIsNotTakenForIgnored) {
+  client.Call("CLIENT SETINFO LIB-NAME node-redis");
+  BeRefused();
+  backend.Hold(SlotOf("a"));
+  SendAll({"SET a 1", "SET k 1"});
+  for (int i = 0; i < 40; ++i) SendAll({"SET other 1"});
+  backend.Release(SlotOf("a"));
+  EXPECT_EQ(client.Next(42)[1], kAsk);
+  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
+}
+
+TEST_F(Ordering, NodeRedisIsClosedIfItSeldomSendsAndNeverAnswersAsk) {
+  client.Call("CLIENT SETINFO LIB-NAME node-redis");
+  BeRefused();
+  for (int calls = 0; client.Call("SET k 1") != "closed"; world.RunFor(10s)) ASSERT_LT(++calls, 5);
+}
+
 TEST_F(Ordering, AConnectionIsNotClosedSoonAfterAWriteOfAPipelineThatComesInWholeCommands) {
   for (const Code code : {Code::kMoved, Code::kUnavailable}) {
     TestClient& busy = Connect();
@@ -359,6 +416,17 @@ TEST_F(Ordering, NoScanPassesAWriteThatAnOutageRefused) {
   backend.FailWaiting(SlotOf("k"), {Code::kUnavailable, "no owner"});
   EXPECT_THAT(client.Next(5), ElementsAre(kDown, kDown, kDown, kDown, "+OK"));
   EXPECT_EQ(Connect().Call("PREFIX ''"), "[other 2]");
+}
+
+TEST_F(Ordering, ScansOfTwoKindsThatWaitTogetherMeetAnOutageOnceForEachKind) {
+  backend.hold_reads = true;
+  backend.read_error = Error{Code::kUnavailable, "no owner"};
+  SendAll({"RANGE a b", "SCAN 0", "RANGE a b", "SCAN 0"});
+  for (int kind = 0; kind < 2; ++kind) {
+    world.RunFor(6s);
+    backend.AnswerHeldRead(0);
+  }
+  EXPECT_THAT(client.Next(4), Each(kDown));
 }
 
 TEST_F(Ordering, NoWriteIsAcceptedBehindARefusedRead) {

@@ -1,3 +1,4 @@
+#include "base/slot.h"
 #include "whole/harness/busy_machine.h"
 #include "whole/harness/script.h"
 
@@ -16,6 +17,23 @@ TEST_F(Leaving, ANodeRedirectsForAsLongAsAClientKeepsAsking) {
     ASSERT_EQ(client.Run(Set("k", "v"), owner).error, "MOVED") << "request " << request;
   }
   EXPECT_TRUE(world.RunUntil([&] { return !cluster.host(owner).running(); }, 1s));
+}
+
+// redis-py fetches the map after each MOVED, and would ask the same backup until it gave up.
+TEST_F(Leaving, ABackupAnswersForAsLongAsItsMapListsIt) {
+  Put("k", "v");
+  Client reader(cluster, check::Source::kBackup);
+  const auto listed = [&] {
+    const ClusterMap& map = cluster.node("backup-1")->map();
+    return Contains(map.shards[ShardOf(SlotOf("k"), map.shards.size())].readers, NodeIdOf("backup-1"));
+  };
+  ASSERT_TRUE(world.RunUntil(listed, 5s));
+  world.SlowHost(cluster.host("control-1"), {.delay = 100ms});
+  cluster.Stop("backup-1");
+  for (int reads = 0; reader.Run(Get("k"), "backup-1").found == Values{"v"}; world.RunFor(10ms))
+    ASSERT_LT(++reads, 200);
+  EXPECT_FALSE(listed());
+  EXPECT_EQ(cluster.history().back().error, "MOVED");
 }
 
 // Of the manual's 5 s, a busy machine needs some to end the process.

@@ -139,7 +139,7 @@ void BackupShard::OnNewEpoch() {
     StartTop();
   }
   top_->Repair();
-  log_.follower()->SetReadable(readable_);
+  Advertise();
   if (reads_.awaits_confirmation()) AskForConfirmation();
 }
 
@@ -165,9 +165,16 @@ void BackupShard::Tick() {
   const bool caught_up = follower.commit() != 0 && top_->applied() >= follower.commit();
   behind_ = !caught_up && follower.commit() != 0;
   if (!behind_) caught_up_ = now;
-  readable_ = whole() && !node_.leaving && (caught_up || (readable_ && lag() < kMostLag));
-  follower.SetReadable(readable_);
+  // A node that leaves answers for as long as the map lists it, or a client would be sent back to it again and again.
+  const auto listed = [this] {
+    return shard_ < node_.map().shards.size() && Contains(node_.map().shards[shard_].readers, node_.peers.self().node);
+  };
+  const bool gone = node_.leaving && (node_.closing || !listed());
+  readable_ = whole() && !gone && (caught_up || (readable_ && lag() < kMostLag));
+  Advertise();
 }
+
+void BackupShard::Advertise() { log_.follower()->SetReadable(readable_ && !node_.leaving); }
 
 void BackupShard::Redirect() {
   readable_ = false;

@@ -49,6 +49,8 @@ class BackupShard final : ReadQueue::Host {
     LogIndex position = 0;  // Covers all that was acknowledged or read before `asked`.
   };
 
+  // Tells the owner whether clients should be sent here.
+  void Advertise();
   Duration ProofAge() const;
   void ReadAsLogged(Query query, const ReadMode& mode, AnswerCallback done);
   void StartTop();
