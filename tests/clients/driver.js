@@ -13,10 +13,10 @@ async function rest(pages) {
   return keys;
 }
 
-async function ioredis({ host, port, password, backups, ca }) {
+async function ioredis({ host, port, password, backups, ca, timeout }) {
   const { Cluster } = require('ioredis');
   const client = new Cluster([{ host, port }], {
-    redisOptions: { password, tls: ca && { ca: fs.readFileSync(ca) } },
+    redisOptions: { password, tls: ca && { ca: fs.readFileSync(ca) }, socketTimeout: timeout * 1000 || undefined },
     scaleReads: backups ? 'slave' : 'master',
     lazyConnect: true,
   });
@@ -45,10 +45,15 @@ async function ioredis({ host, port, password, backups, ca }) {
   };
 }
 
-async function nodeRedis({ host, port, password, backups, ca, advised }) {
+async function nodeRedis({ host, port, password, backups, ca, advised, timeout }) {
+  const waits = timeout && { socketTimeout: timeout * 1000, reconnectStrategy: 100 };
   const client = require('redis').createCluster({
     rootNodes: [{ socket: { host, port } }],
-    defaults: { password: password ?? undefined, socket: ca ? { tls: true, ca: fs.readFileSync(ca) } : {} },
+    defaults: {
+      password: password ?? undefined,
+      pingInterval: timeout * 500 || undefined,
+      socket: { ...waits, ...(ca && { tls: true, ca: fs.readFileSync(ca) }) },
+    },
     useReplicas: backups,
     topologyRefreshOnReconnectionAttemptStrategy: advised ? 1 : undefined,
   });

@@ -16,13 +16,14 @@ logging.disable()  # 4.3.4 prints a trace for each redirect.
 
 @cache
 def client():
-    extra = {"protocol": PROTOCOL} if CURRENT else {}
+    waits = dict.fromkeys(["socket_timeout", "socket_connect_timeout"], OPTIONS["timeout"])
+    extra = {"protocol": PROTOCOL, **waits} if CURRENT else dict(waits)
     if OPTIONS["advised"]:
         extra["reinitialize_steps"] = 1
     if OPTIONS["advised"] and not CURRENT:
         extra["dynamic_startup_nodes"] = False
         extra["startup_nodes"] = [
-            ClusterNode(host, port, redis_connection=redis.Redis(host, port, password=OPTIONS["password"]))
+            ClusterNode(host, port, redis_connection=redis.Redis(host, port, password=OPTIONS["password"], **waits))
             for host, port in OPTIONS["seeds"]]
     else:
         extra.update(host=OPTIONS["host"], port=OPTIONS["port"])

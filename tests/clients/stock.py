@@ -14,10 +14,13 @@ class Refused(Exception):
 class Library:
     """A client library in a process of its own, which takes a request a line and gives a reply a line, in JSON."""
 
-    def __init__(self, driver, cluster, password=None, backups=False, advised=False):
-        """With `advised` it has the settings that docs/clients.md gives, and otherwise its defaults."""
+    def __init__(self, driver, cluster, password=None, backups=False, advised=False, timeout=None):
+        """With `advised` it has the settings that docs/clients.md gives, and otherwise its defaults.
+
+        `timeout` is for how many seconds it waits for a silent node.
+        """
         options = json.dumps({"host": cluster.host, "port": cluster.port, "password": password, "backups": backups,
-                              "ca": cluster.ca_file, "advised": advised,
+                              "ca": cluster.ca_file, "advised": advised, "timeout": timeout,
                               "seeds": [[node["host"], node["port"]] for node in cluster.nodes("write")]})
         self._process = subprocess.Popen(
             ["timeout", "300", *driver, options], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)

@@ -13,6 +13,8 @@ from clients.conftest import DRIVERS, python_with_current_redis_py
 from clients.stock import HERE, Library, RedisCli, Refused
 from support.cluster import Cluster, wait_until
 
+ASYNC_DRIVER = HERE / "async_driver.py"
+
 
 class Sender:
     """Sends round after round, to keys of its own. `send` takes the commands of one, and gives their replies."""
@@ -23,11 +25,13 @@ class Sender:
         self.exact = True  # No command may fail or count twice.
         self.errors = []
         self.rounds = 0
+        self._stop = None
 
     def round(self):
         raise NotImplementedError
 
     def run(self, stop):
+        self._stop = stop
         while not stop.wait(0.005):
             try:
                 self.round()
@@ -70,9 +74,11 @@ class Overwriter(Sender):
             self.refusals |= {failure.split()[0] for failure in failures}
             last = {words[1]: (words, reply) for words, reply in zip(left, replies)}
             left = [words for words, reply in last.values() if reply != "OK"]
-            time.sleep(0.05 if left else 0)
-        values = self._send([["GET", key] for key in self.keys])
-        assert old not in values and (self.errors or set(values) == {new}), self.name
+            if left and self._stop.wait(0.05):
+                return
+        for value in self._send([["GET", key] for key in self.keys]):
+            assert value == new or not value.startswith(("old", "new")), self.name
+            self.errors += [] if value == new else [value]
 
 
 def overwriters(connect, keys):
@@ -94,23 +100,27 @@ class Reader(Sender):
 
 
 def connector(cluster, opened):
-    return lambda kind, **options: opened.enter_context(Library(DRIVERS[kind](), cluster, advised=True, **options))
+    def connect(kind, retries="on", **options):
+        driver = DRIVERS[kind]() if kind in DRIVERS else [python_with_current_redis_py(), ASYNC_DRIVER, retries]
+        return opened.enter_context(Library(driver, cluster, advised=True, **options))
+
+    return connect
+
+
+def in_transactions(client):
+    return lambda commands: [client.multi([words])[0] for words in commands]
 
 
 def senders_of(cluster, opened):
     connect = connector(cluster, opened)
-    only_transactions = connect("redis-py-resp2")
-    tasks, tasks_with_no_retries = (
-        opened.enter_context(Library([python_with_current_redis_py(), HERE / "async_driver.py", retries], cluster))
-        for retries in ("on", "off"))
     return [
         *(Counter(kind, connect(kind).each) for kind in DRIVERS),
         *(Reader(f"{kind} on backups", connect(kind, backups=True).each) for kind in DRIVERS if "resp3" not in kind),
-        Counter("asyncio", tasks.each),
-        CounterWithNoRepeats("asyncio with no retries", tasks_with_no_retries.each),
+        Counter("asyncio", connect("asyncio").each),
+        CounterWithNoRepeats("asyncio with no retries", connect("asyncio", retries="off").each),
         *overwriters(connect, 24),
         Counter("pipelines", connect("redis-py-resp2").pipeline),
-        Counter("transactions", lambda commands: [only_transactions.multi([words])[0] for words in commands], 24)]
+        Counter("transactions", in_transactions(connect("redis-py-resp2")), 24)]
 
 
 @contextmanager
@@ -160,16 +170,37 @@ def test_clients_notice_no_resize_or_orderly_stop_and_outlast_a_kill(tmp_path):
             errors()
 
 
+def test_clients_with_timeouts_leave_an_owner_that_falls_silent(tmp_path):
+    """A frozen process resets no connection, like a machine that has lost its power."""
+    settings = {"request_timeout": "500ms"}
+    with Cluster(tmp_path / "cluster", settings, write=3, shards=8) as cluster, ExitStack() as opened:
+        connect = connector(cluster, opened)
+        senders = [*(Counter(kind, connect(kind, timeout=2).each, 16) for kind in (*DRIVERS, "asyncio")),
+                   Counter("asyncio transactions", in_transactions(connect("asyncio", timeout=2)), 16)]
+        for sender in senders:
+            sender.exact = False
+        with sending(senders) as rounds:
+            rounds()
+            cluster.pause("write-3")
+            try:
+                rounds()
+            finally:
+                cluster.kill("write-3")
+
+
 def test_the_last_write_of_a_pipeline_wins_through_an_outage_and_an_overload(tmp_path):
     settings = {"debt_limit_bytes": "4MiB", "request_timeout": "500ms"}
     with Cluster(tmp_path / "cluster", settings, write=1, shards=4) as cluster, ExitStack() as opened:
         senders = overwriters(connector(cluster, opened), 4)
         for sender in senders:
-            sender.exact, sender.padding = False, random.randbytes(8000).hex()
+            sender.exact = False
         merges, backups = ([node["name"] for node in cluster.nodes(role)] for role in ("merge", "backup"))
         with sending(senders) as rounds:
-            for paused, word in ((merges + backups, "CLUSTERDOWN"), (merges, "OVERLOADED")):
+            # At the debt limit a write never gets as far as the log, so the values are small until that has stalled.
+            for paused, word, size in ((merges + backups, "CLUSTERDOWN", 10), (merges, "OVERLOADED", 8000)):
                 rounds()
+                for sender in senders:
+                    sender.padding = random.randbytes(size).hex()
                 for name in paused:
                     cluster.pause(name)
                 wait_until(lambda: all(word in sender.refusals for sender in senders), what=f"-{word} for each client")
