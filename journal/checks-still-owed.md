@@ -23,5 +23,6 @@ None of these has been tried.
 - With owners of 0.2.0, a thousand shards and a busy disk, status once never returned to `Healthy` during an upgrade. Starved cores were not ruled out.
 - `remove` twice returned with `single_copy` above 0, probably during a later move for balance.
 - A former backup that returns on an empty disk may be preferred to a whole former merge node (X17).
+- With 4,096 shards, `CLUSTER SLOTS` still lacked slots in 5 of 27 creations, probably between two batches of proposals (W3h). No walk has missed a key by it.
 - Scans of one tag take a round trip for each step, and were 7 to 10 times slower than in 0.2.0 with holders 5 to 8 ms away.
 - A backup whose link holds, but is too thin for its files, never sheds them. That was seen only in the simulator (H44).

@@ -11,9 +11,12 @@ sound slot. The scans failed after 6, 12, 18, 24 and 30 s, and the `GET` was ans
 three kinds apart, by whether they need all owners, another owner or only this node, so a `DBSIZE` behind a failed `RANGE` is still answered. It forgets
 when the client has caught up, or after 500 ms, so a client that tries again gets a real try.
 
-**Test.** `Scans.ThoseThatWaitedBehindAFailedOneDoNotWaitAgain`. The first case passes on real processes.
+A model testing the clients found that scans of two kinds still took 6 s each, as did `SCAN`s on a backup, which first wait 500 ms for its own copy. Each wait outlasted what was known of the other kind. Now the time
+that a scan spends in failing does not count against those 500 ms.
 
-**Cost.** A scan that had waited may be refused though the outage ended in the last half second. Scans that get `-OVERLOADED` still take their turns, since the next may be a small one.
+**Tests.** `Scans.ThoseThatWaitedBehindAFailedOneDoNotWaitAgain` and `Ordering.ScansOfTwoKindsThatWaitTogetherMeetAnOutageOnceForEachKind`. All three cases pass on real processes.
+
+**Cost.** A scan that had waited may be refused though the outage ended while the scans before it were failing. Scans that get `-OVERLOADED` still take their turns, since the next may be a small one.
 
 **Considered and dropped.** Failing fast for the whole node after one scan had given up. That would also refuse clients that had not waited at all, and under a steady
 stream of scans it needs a second rule to find out that the outage is over.
