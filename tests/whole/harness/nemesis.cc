@@ -103,9 +103,7 @@ bool Nemesis::NeedsOnlyTheOperatorsWord(const std::string& cause, bool only_the_
   if (says("a damaged record")) return harmless && loss_is_final_;
   if (says(" to come back")) return harmless && AllAmong(cause.substr(0, cause.find(" to come back")), removed_);
   const size_t names_at = cause.find('(') + 1;
-  if (names_at == 0 || !AllAmong(cause.substr(names_at, cause.find(')') - names_at), taken_disks_)) return false;
-  // A leader that has yet to notice may name two processes of a destroyed zone, in an epoch that so took no write.
-  return harmless || (zone_destroyed_ && world_.counter("control.placed_at_mercy_of_one_zone") != 0);
+  return harmless && names_at != 0 && AllAmong(cause.substr(names_at, cause.find(')') - names_at), taken_disks_);
 }
 
 // A shard that has lost a machine for good, or its log's last record, while another of its nodes restarted needs an

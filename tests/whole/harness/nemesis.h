@@ -146,7 +146,6 @@ class Nemesis {
   bool lull_ = false;
   bool splitting_ = false;
   bool rezoned_ = false;
-  bool zone_destroyed_ = false;
 
   std::map<std::string, Instant> restart_at_;
   std::set<std::string> unsound_disks_;

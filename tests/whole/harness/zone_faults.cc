@@ -39,7 +39,6 @@ std::string Nemesis::DestroyZone() {
 }
 
 void Nemesis::WipeZone(const std::vector<std::string>& names) {
-  zone_destroyed_ = true;
   for (const std::string& name : names) {
     cluster_.host(name).CutPower();
     if (Contains(cluster_.controllers(), name)) continue;
