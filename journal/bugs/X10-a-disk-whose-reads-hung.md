@@ -13,4 +13,6 @@ It counts looks and not time, so a paused process does not blame its disk. The l
 
 **Cost.** Two atomic additions for each blocking read. Not measured.
 
-**What is left.** Reads of the log are not watched. A request whose own read hangs is not answered by this fix; only later ones go elsewhere.
+**Later.** This watch missed all writes. A wider one has replaced it and its test: see [X30](X30-a-hung-write-of-a-table-went-unnoticed.md).
+
+**What is left.** Reads of the log are [not watched](X31-a-new-owner-whose-log-reads-hung.md). A request whose own read hangs is not answered by this fix; only later ones go elsewhere.

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "log/segment_v1.h"
+#include "runtime/damage.h"
 #include "runtime/reserve.h"
 #include "runtime/set_aside.h"
 
@@ -382,6 +383,11 @@ void Wal::SaveList(SegmentList kept, std::vector<SegmentId> empty) {
         retiring_ = saving_ = false;
         if (retire_again_) retire_.Request();
         if (!saved) {
+          // No segment is freed until this works, and it is tried again every second.
+          if (saved.error().code == Code::kIo) {
+            runtime_.Count(kDiskErrorEvent);
+            runtime_.Log(Severity::kWarning, "the disk gives errors: " + saved.error().message);
+          }
           listed_ = {};
           return;
         }

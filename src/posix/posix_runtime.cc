@@ -13,6 +13,7 @@
 #include "posix/scheduling.h"
 #include "posix/tcp_network.h"
 #include "posix/terminate_signal.h"
+#include "runtime/watched_disk.h"
 
 namespace tercet {
 namespace posix {
@@ -35,7 +36,7 @@ class Impl final : public PosixRuntime {
        std::optional<Endpoint> source)
       : log_from_(options.log_from),
         loop_(std::move(loop)),
-        disk_(std::move(disk)),
+        disk_(disk ? Watched(std::move(disk), disk_watch()) : nullptr),
         pools_{{{*loop_, {.name = "tercet-log", .urgent = true}},
                 {*loop_, {"tercet-read", kReadThreads, kWorkerNiceness}},
                 {*loop_, {"tercet-flush", kFlushThreads, kWorkerNiceness}},

@@ -81,7 +81,7 @@ std::string Checkup::DiskError() const {
 
 Duration Checkup::DiskWait() const {
   const Instant now = runtime_.Now();
-  return now - std::min(disk_probed_at_.value_or(now), read_hangs_since_.value_or(now));
+  return std::max(now - disk_probed_at_.value_or(now), work_wait_);
 }
 
 bool Checkup::Recurred(std::string_view event, uint64_t& seen) const {
@@ -90,11 +90,7 @@ bool Checkup::Recurred(std::string_view event, uint64_t& seen) const {
 }
 
 void Checkup::JudgeRealWork() {
-  if (!Recurred(kReadHangsEvent, read_hangs_)) {
-    read_hangs_since_.reset();
-  } else if (!read_hangs_since_) {
-    read_hangs_since_ = runtime_.Now() - kReadHangsAfter;
-  }
+  work_wait_ = runtime_.disk_watch()->Look(kBeat);
   bad_beats_ <<= 1;
   bad_beats_[0] = Recurred(kDiskErrorEvent, work_errors_);
   if ((bad_beats_ << (bad_beats_.size() - kCalmBeats)).none()) bad_beats_.reset();

@@ -77,8 +77,7 @@ class Checkup {
   uint64_t work_errors_ = 0;   // As of the last beat.
   std::bitset<20> bad_beats_;  // Those with such errors. The lowest is the last.
   bool failing_work_ = false;
-  uint64_t read_hangs_ = 0;
-  std::optional<Instant> read_hangs_since_;
+  Duration work_wait_{};
 
   Ticker beat_;
   Lifetime pings_;

@@ -9,9 +9,6 @@ namespace tercet {
 inline constexpr std::string_view kDamageEvent = "disk.damage";
 // A read, write or sync of real work has failed. Checkup names the disk if these keep coming.
 inline constexpr std::string_view kDiskErrorEvent = "disk.errors";
-// Counted several times a second while a read of real work has not returned for kReadHangsAfter.
-inline constexpr std::string_view kReadHangsEvent = "disk.read_hangs";
-inline constexpr Duration kReadHangsAfter = 2s;
 
 // Tells the operator of a damaged file, and of what is done about it. Repairs hide a failing disk from clients, so each
 // is logged, and counted for an alert.

@@ -11,6 +11,7 @@
 #include "base/callback.h"
 #include "base/units.h"
 #include "runtime/disk.h"
+#include "runtime/disk_watch.h"
 #include "runtime/network.h"
 
 namespace tercet {
@@ -53,6 +54,8 @@ class Runtime {
   virtual void Offload(Pool pool, Task work, Task done) = 0;
 
   virtual Disk& disk() = 0;
+  // Sees the calls of disk() that are under way.
+  const std::shared_ptr<DiskWatch>& disk_watch() { return disk_watch_; }
   virtual Network& network() = 0;
 
   virtual void Log(Severity severity, std::string_view text) = 0;
@@ -80,6 +83,7 @@ class Runtime {
 
  private:
   Counters counters_;
+  std::shared_ptr<DiskWatch> disk_watch_ = std::make_shared<DiskWatch>();
 };
 
 }  // namespace tercet

@@ -24,6 +24,7 @@ class Machine final : public Host {
   const std::string& name() const override { return name_; }
   HostId id() const { return id_; }
   Drive& drive() override { return drive_; }
+  DiskWatch& disk_watch() override { return *latest().disk_watch(); }
   const std::vector<std::unique_ptr<Process>>& processes() const { return processes_; }
 
   Runtime& Boot() override {

@@ -46,6 +46,8 @@ class Host {
 
   // The disk, with its faults. Tests may use it whether or not a process runs.
   virtual Drive& drive() = 0;
+  // That of the latest process. Offloaded work runs in one step, so only a script can show it a call that lasts.
+  virtual DiskWatch& disk_watch() = 0;
 };
 
 // What a link adds to the ordinary latency of 20 to 250 microseconds.

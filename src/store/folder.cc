@@ -58,7 +58,6 @@ void Folder::Watch(Runtime& runtime, std::weak_ptr<Folder> folder) {
     const std::shared_ptr<Folder> watched = folder.lock();
     if (!watched) return;
     watched->ReportErrors(runtime);
-    if (watched->read_watch_.Tick() >= kReadHangsAfter / kWatchEvery) runtime.Count(kReadHangsEvent);
     Watch(runtime, folder);
   });
 }

@@ -10,7 +10,6 @@
 #include "store/block_cache.h"
 #include "store/descriptors.h"
 #include "store/file_name.h"
-#include "store/read_watch.h"
 #include "store/spares.h"
 #include "store/write_behind.h"
 
@@ -30,7 +29,7 @@ class Folder {
   // Carries out RemoveLater, Retire and the write-behind on a worker, for as long as anyone else holds `folder`. Call
   // it on the loop.
   static void Sweep(Runtime& runtime, std::shared_ptr<Folder> folder);
-  // Reports the disk's errors and hangs, for as long as the folder lives. It waits for no worker. Call it on the loop.
+  // Reports the disk's errors, for as long as the folder lives. It waits for no worker. Call it on the loop.
   static void Watch(Runtime& runtime, std::weak_ptr<Folder> folder);
 
   Disk& disk() const { return disk_; }
@@ -38,7 +37,6 @@ class Folder {
   bool durable() const { return durable_; }
   BlockCache& cache() const { return *cache_; }
   Descriptors& descriptors() { return descriptors_; }
-  ReadWatch& read_watch() { return read_watch_; }
   Spares& spares() { return spares_; }
   WriteBehind& write_behind() { return write_behind_; }
   std::atomic<uint64_t>& damages() { return damages_; }
@@ -71,7 +69,6 @@ class Folder {
   const uint64_t least_spare_bytes_;
   const Duration reuse_scratch_for_;
   Descriptors descriptors_;
-  ReadWatch read_watch_;
   Spares spares_;
   WriteBehind write_behind_;
   std::atomic<uint64_t> total_bytes_ = 0;

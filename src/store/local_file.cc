@@ -100,7 +100,6 @@ Result<std::shared_ptr<File>> LocalFile::Descriptor() const {
 }
 
 Result<> LocalFile::Read(uint64_t offset, std::span<char> into) const {
-  const ReadWatch::Reading reading(folder_->read_watch());
   return Descriptor().and_then([&](const std::shared_ptr<File>& file) { return Noted(file->Read(offset, into)); });
 }
 
@@ -128,7 +127,6 @@ Result<> LocalFile::HashMore(ContentHash& hash, uint64_t size) const {
 Result<> LocalFile::HashMore(File& from, ContentHash& hash, uint64_t size) const {
   Buffer piece;
   for (; size > 0; size -= piece.size()) {
-    const ReadWatch::Reading reading(folder_->read_watch());
     if (auto read = Noted(from.Read(hash.bytes(), piece.Reset(std::min(size, kPieceBytes)))); !read) return read;
     hash.Add(piece.view());
   }

@@ -49,7 +49,6 @@ void Misses::Fetch(Disk& disk, std::span<Misses> all) {
     }
   }
   if (reads.empty()) return;
-  const ReadWatch::Reading reading(errands.front().piece->file->folder().read_watch());
   disk.ReadTogether(reads);
   for (size_t i = 0; i < reads.size(); ++i) {
     if (!reads[i].done) errands[i].piece->content.reset();

@@ -51,6 +51,7 @@ def await_relieved(cluster, name):
 
 
 @pytest.mark.parametrize("victim, how, cause", [*((victim, "hung", "hung-disk") for victim in VICTIMS),
+                                                ("write-1", "hung-files", "hung-disk"),
                                                 ("merge-1", "read-only", "failing-disk")])
 def test_node_with_a_dead_disk_loses_its_duties(tmp_path, monkeypatch, victim, how, cause):
     disks = HeldSyncs(tmp_path, monkeypatch)

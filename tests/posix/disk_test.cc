@@ -1,6 +1,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -72,6 +73,17 @@ TEST_F(DataFolder, KeepsFilesAndFolders) {
   EXPECT_THAT(*disk_.List("a"), ElementsAre("b", "c", "z"));
   EXPECT_EQ(ReadSmallFile(disk_, "a", "z", 1)->view(), "z");
   EXPECT_GE(disk_.Space()->total_bytes, disk_.Space()->free_bytes);
+}
+
+// Opening a named pipe blocks until its other end is opened.
+TEST_F(DataFolder, ItsWatchSeesACallForAsLongAsItBlocks) {
+  ASSERT_EQ(mkfifo((path_ + "pipe").c_str(), 0600), 0);
+  DiskWatch& watch = *runtime_->disk_watch();
+  std::jthread reader([&] { EXPECT_TRUE(disk_.Open("pipe", OpenMode::kRead)); });
+  EXPECT_TRUE(RunUntil({runtime_.get()}, [&] { return watch.Look(1s) > 3s; }));
+  const auto other_end = disk_.Open("pipe", OpenMode::kWrite);
+  reader.join();
+  EXPECT_EQ(watch.Look(1s), 0s);
 }
 
 // The codec can't see a cut between two fields.

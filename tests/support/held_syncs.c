@@ -1,12 +1,14 @@
 // For LD_PRELOAD. Files in the folder $HELD_SYNCS that are named after a process's id spoil its disk: while PID is
 // there its syncs wait, with PID.slow each takes 150 ms, with PID.read-only its writes fail, and with PID.full
-// it has no room.
+// it has no room. With PID.hung-files its writes of table and value files wait, and with PID.hung-log its reads of
+// the log.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -23,10 +25,22 @@ static int SyncWhenReleased(long call, int fd) {
   return (int)syscall(call, fd);
 }
 
+static int InFolder(int fd, const char* folder) {
+  char link[64], path[4096] = {0};
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  return readlink(link, path, sizeof path - 1) > 0 && strstr(path, folder) != NULL;
+}
+
+ssize_t pread(int fd, void* bytes, size_t count, off_t offset) {
+  while (Marked(".hung-log") && InFolder(fd, "/log/")) usleep(2000);
+  return syscall(SYS_pread64, fd, bytes, count, offset);
+}
+
 int fsync(int fd) { return SyncWhenReleased(SYS_fsync, fd); }
 int fdatasync(int fd) { return SyncWhenReleased(SYS_fdatasync, fd); }
 
 ssize_t pwrite(int fd, const void* bytes, size_t count, off_t offset) {
+  while (Marked(".hung-files") && (InFolder(fd, "/top/") || InFolder(fd, "/deep/"))) usleep(2000);
   const int error = Marked(".read-only") ? EROFS : Marked(".full") ? ENOSPC : 0;
   if (error == 0) return syscall(SYS_pwrite64, fd, bytes, count, offset);
   errno = error;

@@ -9,10 +9,10 @@ class FailingDisk : public Script {
  protected:
   FailingDisk() : Script({.shards = 4, .writes = 2, .merges = 2, .backups = 2}) {}
 
-  bool Named(const std::string& name) {
+  bool Named(const std::string& name, const std::string& ailment = "failing-disk") {
     const nlohmann::json status = cluster.Status().value();
     return std::ranges::any_of(status.at("nodes"), [&](const nlohmann::json& node) {
-      return node.at("name") == name && node.at("ailment") == "failing-disk";
+      return node.at("name") == name && node.at("ailment") == ailment;
     });
   }
 
@@ -60,6 +60,58 @@ TEST_F(FailingDisk, AMomentOfErrorsNamesNobody) {
   faults("merge-1") = {};
   EXPECT_FALSE(IsNamedWithin("merge-1", 15s));
   EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
+TEST_F(FailingDisk, AWriteNodeThatCanNotReplaceItsListOfSegmentsIsNamed) {
+  Workload workload(cluster);
+  faults("write-1").unopenable = "node/segments.new";
+  EXPECT_TRUE(IsNamedWithin("write-1", 15s));
+  faults("write-1") = {};
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
+class HungCall : public FailingDisk {
+ protected:
+  std::unique_ptr<DiskWatch::Call> Begin(const std::string& name, DiskWatch::Kind kind) {
+    return std::make_unique<DiskWatch::Call>(cluster.host(name).disk_watch(), kind);
+  }
+
+  // Each begins before the last has ended.
+  void MakeCalls(const std::string& name, DiskWatch::Kind kind, int count, Duration length) {
+    std::unique_ptr<DiskWatch::Call> last;
+    for (int i = 0; i < count; ++i, world.RunFor(length)) last = Begin(name, kind);
+  }
+};
+
+TEST_F(HungCall, OneReadIsNamedAndAStreamOfShortOnesIsNot) {
+  MakeCalls("write-1", DiskWatch::Kind::kRead, 8, 1500ms);
+  EXPECT_EQ(world.counter("control.share_cut"), 0U);
+  const auto hung = Begin("write-1", DiskWatch::Kind::kRead);
+  MakeCalls("write-1", DiskWatch::Kind::kRead, 15, 300ms);
+  EXPECT_TRUE(Named("write-1", "hung-disk"));
+}
+
+TEST_F(HungCall, OneSyncCostsAMergeNodeItsShardsAndSyncsOfTwelveSecondsDoNot) {
+  MakeCalls("merge-1", DiskWatch::Kind::kOther, 3, 12s);
+  EXPECT_EQ(world.counter("control.share_cut"), 0U);
+  auto hung = Begin("merge-1", DiskWatch::Kind::kOther);
+  world.RunFor(19s);
+  EXPECT_TRUE(Named("merge-1", "hung-disk"));
+  EXPECT_EQ(MergedBy("merge-1"), 0U);
+  hung.reset();
+  world.RunFor(60s);
+  EXPECT_TRUE(Named("merge-1", ""));
+}
+
+TEST_F(HungCall, APausedProcessDoesNotBlameItsDisk) {
+  auto call = Begin("merge-1", DiskWatch::Kind::kRead);
+  cluster.host("merge-1").Pause(true);
+  world.RunFor(20s);
+  cluster.host("merge-1").Pause(false);
+  world.RunFor(1s);
+  call.reset();
+  world.RunFor(5s);
+  EXPECT_EQ(world.counter("control.ailment.hung-disk"), 0U);
 }
 
 }  // namespace
