@@ -10,4 +10,4 @@
 
 **Tests.** `BothOnImagesWithAVotelessBackup.WaitForItWhileItIsUpAndOutOfTheirReach` and `...TrueDisksGoOnWithoutItOnTheOperatorsWord`.
 
-**Cost.** After a restart of its members, a shard waits until a dead holder is found down, where it waited a second. If no write node can reach a holder that the controller can, it waits for the link or for a plain salvage. Not measured.
+**Cost.** After a restart of its members, a shard waits until a dead holder is found down, where it waited a second. If no write node can reach a holder that the controller can, it waits for the link or for a plain salvage. Not measured. This fix also stranded shards that another write node could have opened: see [X24](X24-an-owner-that-could-not-reach-a-holder.md).

@@ -134,6 +134,37 @@ TEST_F(BothOnImagesWithAVotelessBackup, TrueDisksGoOnWithoutItOnTheOperatorsWord
   EXPECT_EQ(Read("k"), Values{"new"});
 }
 
+// Every node restarts with its true disk, and one write node alone reaches one of the holders.
+class RestartBesideBrokenLinks : public SalvageScript {
+ protected:
+  RestartBesideBrokenLinks() : SalvageScript({.shards = 8, .writes = 3, .merges = 2, .backups = 2}) {}
+
+  void ExpectEveryShardToServe(const std::string& holder, Duration broken_before) {
+    for (int i = 0; i < kKeys; ++i) Put(std::to_string(i), "kept");
+    Cut("write-1", holder);
+    Cut("write-2", holder);
+    world.RunFor(broken_before);
+    CutPowerOf(cluster.Nodes());
+    StartAll(cluster.Nodes());
+    world.RunFor(15s);
+    ASSERT_EQ(Stuck(), "");
+    for (int i = 0; i < kKeys; ++i) {
+      EXPECT_EQ(Read(std::to_string(i)), Values{"kept"});
+      Put(std::to_string(i), "new");
+    }
+  }
+
+  static constexpr int kKeys = 40;
+};
+
+TEST_F(RestartBesideBrokenLinks, ShardsGoToTheOwnerThatReachesTheirMerger) { ExpectEveryShardToServe("merge-1", 0s); }
+
+TEST_F(RestartBesideBrokenLinks, ShardsGoToTheOwnerThatReachesTheirMember) { ExpectEveryShardToServe("backup-1", 0s); }
+
+TEST_F(RestartBesideBrokenLinks, ShardsGoToTheOwnerThatReachesTheirVotelessBackup) {
+  ExpectEveryShardToServe("backup-1", 8s);
+}
+
 class BothOnImagesAfterAHandOff : public BothOnImages {
  protected:
   BothOnImagesAfterAHandOff() : BothOnImages(OneShard(1, 1s)) {}

@@ -35,7 +35,9 @@ class Repairer {
       if (owner.role == Role::kWrite && owner.staying() && owner.quick()) Consider(&owner);
       if (best_ && (owner.unreachable.empty() || CanStay(owner, *best_))) return std::move(best_);
       Consider(Standby(fit));
-      if (!best_ || std::get<0>(best_cost_) > 0) Consider(FindOwner(fit));
+      if (!best_ || std::get<1>(best_cost_) > 0) Consider(FindOwner(fit));
+      if (best_ && std::get<0>(best_cost_))
+        Consider(FindOwner([&](const Worker& node) { return fit(node) && CanOpen(node); }));
       // A slow owner is better than none, and one that is leaving or full still answers reads.
       if (!best_ && owner.role == Role::kWrite && owner.staying()) Consider(&owner);
       if (!best_) Consider(FindOwner(&Worker::available));
@@ -47,8 +49,10 @@ class Repairer {
   }
 
  private:
-  // In order: broken links, missing members, new holders, a new owner, new members.
-  using Cost = std::tuple<int, int, int, bool, int>;
+  // In order: an epoch that can't open, broken links, missing members, new holders, a new owner, new members.
+  using Cost = std::tuple<bool, int, int, int, bool, int>;
+
+  bool CanOpen(const Worker& owner) const { return BrokenLinks(owner, needs_.to_hear) == 0; }
 
   // An owner does not pay for another node's bad link, as long as the shard loses no vote, no merger, no second
   // holder and no second zone by it.
@@ -59,7 +63,8 @@ class Repairer {
         (SpanTwoZones(old_.members) && !SpanTwoZones(next.members))) {
       return false;
     }
-    return owner.blameless && BrokenLinks(owner, next.members) + BrokenLinks(owner, next.mergers) == 0 &&
+    return owner.blameless && CanOpen(owner) &&
+           BrokenLinks(owner, next.members) + BrokenLinks(owner, next.mergers) == 0 &&
            BrokenLinks(owner, needs_.to_seal) <= 1 && next.members.size() >= old_.members.size();
   }
 
@@ -93,13 +98,17 @@ class Repairer {
   }
 
   Cost CostOf(const Worker& owner, const Placement& next) const {
-    // Sealing can do without one member.
+    // Sealing can do without one member, unless they are among those to hear.
     int broken = 2 * std::max(BrokenLinks(owner, needs_.to_seal) - 1, 0);
     broken += 2 * BrokenLinks(owner, next.members) + 2 * BrokenLinks(owner, next.mergers);
     broken += BrokenLinks(owner, next.backups);
     const bool new_owner = old_.members.empty() || old_.owner().node != owner.id();
-    return {broken, -static_cast<int>(next.members.size() + next.backups.size()),
-            Newcomers(old_.Holders(), next.Holders()), new_owner, Newcomers(old_.members, next.members)};
+    return {!CanOpen(owner),
+            broken,
+            -static_cast<int>(next.members.size() + next.backups.size()),
+            Newcomers(old_.Holders(), next.Holders()),
+            new_owner,
+            Newcomers(old_.members, next.members)};
   }
 
   const Fleet& fleet_;

@@ -12,6 +12,7 @@ struct RepairNeeds {
   // A new epoch is due whatever the placement, so its owner must be in touch with the controller.
   bool new_epoch = false;
   std::vector<Process> to_seal;    // The active epoch's members, which the owner should be able to reach.
+  std::vector<Process> to_hear;    // The epoch can't open unless its owner reaches all of these.
   std::optional<Placement> start;  // What to change, in place of the fleet's placement.
 };
 

@@ -58,6 +58,13 @@ bool Rescuable(const Fleet& fleet, ShardId shard, const Placement& placement) {
   return next && CanCommit(fleet, *next);
 }
 
+// Too few of its members still run to tell where the log ends, so the next owner must hear from every member and holder
+// that is up. This foresees what IsBeyondDoubt will tell that owner.
+bool InDoubt(const Fleet& fleet, const Placement& placement) {
+  const auto stopped = [&](const Process& member) { return !fleet.Runs(member); };
+  return stopped(placement.owner()) && std::ranges::count_if(placement.members, stopped) > 1;
+}
+
 bool Unplaced(const Shard& shard) { return !shard.record.active && !shard.record.proposal; }
 
 }  // namespace
@@ -382,6 +389,7 @@ std::optional<Placement> Shards::Repaired(ShardId id, bool new_epoch) const {
   const ShardRecord& record = shards_[id].record;
   RepairNeeds needs{.new_epoch = new_epoch};
   if (record.active && record.proposal) needs.to_seal = record.active->members;
+  if (record.active && InDoubt(fleet_, *record.active)) needs.to_hear = Everyone(*record.active);
   if (AllHaveReturned(record)) needs.start = record.active;
   std::optional<Placement> next = Repair(fleet_, id, needs);
   if (!next || (!new_epoch && next == fleet_.placement(id))) return next;

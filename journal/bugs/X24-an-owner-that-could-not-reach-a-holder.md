@@ -1,0 +1,17 @@
+# X24. After a restart, shards waited for a holder that only their proposed owner could not reach
+
+**Found by** a model that tried to break the fix of [X22](X22-a-slow-holder-was-not-waited-for.md), which caused it.
+
+**How it showed.** Two of three write nodes could not reach one merge node, and every node was restarted. 11 of 32 shards still refused writes 40 s later, with "merge-1 to answer", though the third write node reached everything. With a backup in the merge node's place it was 8 of 32. No data was lost, and a plain salvage freed them.
+
+**Cause.** Since X22, an owner whose members have restarted waits for every holder of the last epoch that is up. The controller did not know that. It counted an owner's links to the holders of the *next* placement, so the owner stayed, swapped the holder out of its proposal, and waited for it for ever. An older mistake of the same kind stranded shards whose unreachable backup was a restarted member: the controller assumed that sealing can do without one member, which is untrue when they have restarted.
+
+**Fix.** When the owner and another member of the active epoch have stopped, the controller prefers, before any other cost, an owner that reaches all of that epoch's members and holders. The existing rule that replaces a proposal whose owner is no longer the best does the rest. What an owner waits for has not changed, so X22's safety stands.
+
+The condition is taken from which processes run, and not from the owner's report that it is stuck. That report goes with the proposal that is replaced, so the shard could have swung back to its first owner.
+
+**Tests.** The three `RestartBesideBrokenLinks.*` fail without the fix. The finder's four cases with real processes pass. So did a one-time sweep of 96 simulated restarts: 1 or 16 shards, 3 or 4 write nodes, 2 or 3 backups, links broken early or late, with and without a restart of the controller.
+
+**Cost.** No change of format or message. After such a restart the shards concerned crowd on the write nodes that reach everyone. Not measured.
+
+**Limits.** A shard still waits for the link, or for a plain salvage, if no write node reaches all of them, or if the only one that does is draining, full or too slow to own shards. The controller could ask the holders itself and pass their answers on, but that needs a new exchange and was not tried.
