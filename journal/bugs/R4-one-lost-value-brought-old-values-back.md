@@ -16,6 +16,6 @@
 
 **Test.** `SalvageOfFiles.ALostLargeValueBringsNoOldValueBack`, before and after a merge.
 
-**Cost.** One test of an empty list for each entry that is read or merged. Not measured. After a rollback to 0.2.0, such a shard is stuck again until that run has been merged or the upgrade is repeated.
+**Cost.** One test of an empty list for each entry that is read or merged. Not measured. Release 0.2.0 can't read such a run, so it is [rewritten at once](O42-no-way-back-after-a-lost-value.md).
 
 **What is left.** The log says how many value files went, and not which keys. If a *table* is lost, older values of its keys can still show again: nothing else knows which keys it had, and hiding every older key would lose far more.

@@ -212,6 +212,14 @@ std::optional<MergePlan> PlanReclaim(const ShardShape& shape) {
   return std::nullopt;
 }
 
+// Release 0.2.0 can't read a run that lists a lost file, so the way back to it opens only once that has been rewritten.
+std::optional<MergePlan> PlanMending(const ShardShape& shape) {
+  for (size_t i = 0; i < shape.runs.size(); ++i) {
+    if (shape.free[i] && std::ranges::any_of(shape.runs[i].values, &ValueFileUse::lost)) return Plan(shape, i, 1, 1);
+  }
+  return std::nullopt;
+}
+
 std::optional<MergePlan> PlanJoin(const ShardShape& shape) {
   if (JoinableFiles(shape.runs) <= kMaxValueFiles) return std::nullopt;
   const auto fullest = std::ranges::max_element(shape.runs, {}, [](const RunInfo& run) {
@@ -267,6 +275,7 @@ std::vector<MergePlan> PlanMerges(const ShardShape& shape) {
     if (plan) plans.push_back(std::move(*plan));
     return plan.has_value();
   };
+  add(PlanMending(shape));
   const bool crowded = shape.runs.size() >= kCrowdedRuns;
   // A merge of some runs would be wasted just before one of all, unless the shard can't wait for its turn.
   if (!add(PlanFullMerge(shape)) || crowded) {

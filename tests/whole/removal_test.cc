@@ -303,6 +303,7 @@ TEST_F(Removal, TheLastMergeNodeStaysIfTheOtherDiesDuringItsDrain) {
   cluster.host(other).CutPower();
   world.RunFor(3s);
   EXPECT_THAT(Refusal("merge-1", 30s), HasSubstr("suspended: can't remove merge-1: no merge node"));
+  EXPECT_THAT(Refusal("merge-1", 1s), HasSubstr("full or failing do not count"));
   Start(other);
   EXPECT_TRUE(Succeeded(cluster.Remove("merge-1")));
 }

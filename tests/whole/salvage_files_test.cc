@@ -1,5 +1,6 @@
 // A salvage gives up no more of the deep levels than is gone.
 
+#include "whole/harness/disks.h"
 #include "whole/harness/salvage_script.h"
 
 namespace tercet::whole {
@@ -72,6 +73,18 @@ TEST_F(SalvageOfFiles, ALostLargeValueBringsNoOldValueBack) {
   ASSERT_GT(world.counter("deep.install_accepted"), merges);
   Start(cluster.OwnerOf("{k}"));
   expect_the_rest();
+}
+
+TEST_F(SalvageOfFiles, NoManifestListsALostFileForLong) {
+  ASSERT_EQ(client.Insist(MSet({"{k}small", "{k}large"}, {"kept", value = Noise(5000)})).error, "");
+  HandOver();
+  LoseFilesWith(value);
+  SalvageOnceStuck();
+  world.RunFor(5s);
+  const Manifest manifest = NewestManifest(cluster, 0);
+  ASSERT_EQ(manifest.runs.size(), 1);
+  EXPECT_THAT(manifest.runs[0].values, testing::IsEmpty());
+  EXPECT_EQ(client.Insist(MGet({"{k}small", "{k}large"})).found, (Values{"kept", std::nullopt}));
 }
 
 TEST_F(SalvageOfFiles, NamesTheHoldersThatMustBeUpgradedFirst) {

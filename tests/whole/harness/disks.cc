@@ -50,12 +50,14 @@ bool HalfRenamed(Cluster& cluster) {
 }
 
 // A node whose disk has hung again and again gets no duties for up to a minute after that has ended.
-bool NamesAFailingHolder(Cluster& cluster) {
+std::set<std::string> OnProbation(Cluster& cluster) {
+  std::set<std::string> names;
   const auto status = cluster.Status();
-  return status && std::ranges::any_of(status->at("nodes"), [](const nlohmann::json& node) {
-           return node.at("role") != "write" &&
-                  (node.at("ailment") == "hung-disk" || node.at("ailment") == "failing-disk");
-         });
+  if (!status) return names;
+  for (const auto& node : status->at("nodes")) {
+    if (node.at("ailment") == "hung-disk" || node.at("ailment") == "failing-disk") names.emplace(node.at("name"));
+  }
+  return names;
 }
 
 // How many shards have one of `files` listed still.
@@ -80,7 +82,7 @@ std::set<FileId> FilesOnDisk(Cluster& cluster, const std::string& node, ShardId 
   return files;
 }
 
-std::set<FileId> ListedFiles(Cluster& cluster, ShardId shard) {
+Manifest NewestManifest(Cluster& cluster, ShardId shard) {
   deep::SavedManifest newest;
   for (const std::string& node : RunningHolders(cluster)) {
     sim::Drive copy(0);
@@ -91,8 +93,12 @@ std::set<FileId> ListedFiles(Cluster& cluster, ShardId shard) {
       newest = *saved;
     }
   }
+  return newest.manifest;
+}
+
+std::set<FileId> ListedFiles(Cluster& cluster, ShardId shard) {
   std::set<FileId> files;
-  for (const FileInfo& file : deep::FilesOf(newest.manifest)) files.insert(file.id);
+  for (const FileInfo& file : deep::FilesOf(NewestManifest(cluster, shard))) files.insert(file.id);
   return files;
 }
 
@@ -118,14 +124,14 @@ void DeleteSetAside(Cluster& cluster, const std::string& node) {
   }
 }
 
-bool IsLastOfSecondZone(Cluster& cluster, const std::string& node) {
+bool IsLastOfSecondZone(Cluster& cluster, const std::string& node, const std::set<std::string>& left_out) {
   if (HalfRenamed(cluster)) return true;
   return std::ranges::any_of(std::array{Role::kWrite, Role::kMerge}, [&](Role role) {
     if (node.starts_with(role == Role::kWrite ? "merge" : "write")) return false;
     std::set<std::string> zones;
     for (const Role keeper : {role, Role::kBackup}) {
       for (const std::string& other : cluster.Nodes(keeper)) {
-        if (other != node) zones.insert(cluster.PlacesOf(other).back());
+        if (other != node && !left_out.contains(other)) zones.insert(cluster.PlacesOf(other).back());
       }
     }
     // A node that is gone may never have reported from its last zone.
@@ -141,12 +147,12 @@ Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit)
   if (zones.size() < 2 || HalfRenamed(cluster)) return {};
   const auto ask = [&](auto done) { cluster.admin().Remove(node, done); };
   for (const Instant deadline = cluster.world().Now() + limit;; cluster.world().RunFor(20ms)) {
-    const bool on_probation = NamesAFailingHolder(cluster);
+    const std::set<std::string> unable = OnProbation(cluster);
     const auto removal = cluster.Await<AdminClient::Removal>(ask);
     if (!removal && removal.error().code == Code::kInvalid) {
       const bool of_zones = removal.error().message.find("least_zones") != std::string::npos;
       if (!of_zones || IsLastOfSecondZone(cluster, node)) return {};
-      if (cluster.world().Now() > deadline || !on_probation) return Fail(removal.error());
+      if (cluster.world().Now() > deadline || !IsLastOfSecondZone(cluster, node, unable)) return Fail(removal.error());
       continue;
     }
     if (removal && removal->finished) break;

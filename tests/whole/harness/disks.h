@@ -13,7 +13,8 @@ namespace tercet::whole {
 // The shard's finished deep files on a node's disk.
 std::set<FileId> FilesOnDisk(Cluster& cluster, const std::string& node, ShardId shard);
 
-// The files of the newest manifest of the shard that a running holder has saved.
+// The newest manifest of the shard that a running holder has saved, and its files.
+Manifest NewestManifest(Cluster& cluster, ShardId shard);
 std::set<FileId> ListedFiles(Cluster& cluster, ShardId shard);
 
 // The running nodes that have the file on their disks.
@@ -28,7 +29,7 @@ void DeleteSetAside(Cluster& cluster, const std::string& node);
 // Whether the other nodes that could keep the log, or those that could keep files, are all in one zone, and this one
 // could too and has been in another. Nodes that are down count, and retired ones don't. It may be so whenever
 // a machine's nodes disagree on its zone.
-bool IsLastOfSecondZone(Cluster& cluster, const std::string& node);
+bool IsLastOfSecondZone(Cluster& cluster, const std::string& node, const std::set<std::string>& left_out = {});
 
 // Removes a node of a healthy cluster whose holders span two zones, unless that is refused with reason. A holder that
 // status names as hung or failing is a reason only until `limit`. Each shard's holders must span two zones throughout,
