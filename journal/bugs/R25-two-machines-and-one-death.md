@@ -16,7 +16,7 @@ Every shard then waited for `salvage --accept-loss`. The survivor and a new lead
 Going on is right in the first and forks the second. So a fix needs a third party whose memory can't go back unnoticed.
 
 **Fix.** The leader is such a party, if it runs on neither machine. So a leader that shares a host with nodes makes way for a controller that shares none (`control/handover`), once it has had logs on two machines for 2 s and no shard is changing.
-etcd needs a third machine in any case. Hosts are compared by the addresses that the processes advertise, and by the machines' names. No rule of the epoch change is touched, so a wrong guess costs only an election.
+etcd needs a third machine in any case. Hosts are compared by the addresses that the processes advertise, and by the machines' names. No rule of the epoch change is touched, so no safety rests on it. The successor must [show that it could lead](X25-the-lead-went-to-a-controller-that-could-not-lead.md).
 
 | Idea | Verdict |
 |---|---|
@@ -28,7 +28,7 @@ etcd needs a third machine in any case. Hosts are compared by the addresses that
 
 These were only reasoned about.
 
-**Test.** `TwoMachinesAndAThirdController.GoOnWhenOneThatHadWonTheElectionDiesAndIsReplaced`, in the simulator. It was not run on real processes.
+**Test.** `TwoMachinesAndAThirdController.GoOnWhenOneThatHadWonTheElectionDiesAndIsReplaced`, in the simulator. On real processes a tester saw 10 of 10 such clusters outlive a machine.
 
 **Cost.** Such a cluster has one or two more elections after it starts, and each costs its shards an epoch change. The controller that made way does not stand for 10 s. If the third controller answers and can't lead, the others try again after twice as long each time.
 

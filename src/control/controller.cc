@@ -48,8 +48,7 @@ class Service : public Controller {
                    .audience = [this] { return Audience(); },
                    .deserted = [this](uint64_t term) { return canvass_.Deserted(term); },
                    .eligible = [this] { return memory_.verdict(); }}),
-        handover_(runtime, peers_, watch_, options_, leader_,
-                  [this](std::string why, Duration pause) { election_.StepDown(std::move(why), pause); }) {
+        handover_(runtime, peers_, watch_, options_, leader_, election_) {
     // The cluster id is left unset, so that a node of another cluster gets far enough to be told so.
     peers_.SetDirectory([this](NodeId node) { return leader_ ? leader_->AddressOf(node) : std::nullopt; });
     peers_.OnSuspicion([this](NodeId node, bool suspected) {

@@ -17,25 +17,45 @@ constexpr Duration kAbstainFor = 10s;
 }  // namespace
 
 Handover::Handover(Runtime& runtime, Peers& peers, const ControlWatch& watch, const ControllerOptions& options,
-                   const std::unique_ptr<Leader>& leader, Callback<std::string, Duration> step_down)
+                   const std::unique_ptr<Leader>& leader, Election& election)
     : runtime_(runtime),
       peers_(peers),
       watch_(watch),
       address_(options.advertise.value_or(options.listen)),
       build_(options.build),
       leader_(leader),
-      step_down_(std::move(step_down)),
+      election_(election),
       patience_(kFirstPatience),
       calm_at_(runtime.Now()),
       ticker_(runtime, kTick, [this] { Tick(); }) {
-  peers.Serve<AskAddress>([this](const Process&, AskAddress, Responder<AskAddress> respond) { respond(address_); });
+  peers.Serve<AskAddress>([this](const Process&, AskAddress ask, Responder<AskAddress> respond) {
+    AnswerIfFit(std::move(ask.nodes), std::move(respond));
+  });
+}
+
+// The leader's memory is thrown away when it makes way, so a successor must be known to reach etcd and the nodes.
+void Handover::AnswerIfFit(std::vector<Address> nodes, Responder<AskAddress> respond) {
+  if (!election_.following()) return respond(Fail(Code::kUnavailable, "it does not follow the election"));
+  if (nodes.empty()) return respond(address_);
+  const NodeId next = peers_.Alias(nodes.back());
+  nodes.pop_back();
+  peers_.Call(
+      next, Probe{}, kTick,
+      life_.Bind([this, nodes = std::move(nodes), respond = std::move(respond)](const Result<Process>& answer) mutable {
+        if (!answer) return respond(Fail(Code::kUnavailable, "it can't reach every node"));
+        AnswerIfFit(std::move(nodes), std::move(respond));
+      }));
 }
 
 void Handover::Tick() {
   if (!Exposed()) calm_at_ = runtime_.Now();
   if (runtime_.Now() - calm_at_ < patience_) return;
+  AskAddress ask;
+  for (const auto& [id, node] : leader_->roster().nodes()) {
+    if (leader_->fleet().Of(id).available()) ask.nodes.push_back(node.info().address);
+  }
   for (const Address& controller : watch_.Running(build_)) {
-    peers_.Call(peers_.Alias(controller), AskAddress{}, kTick, life_.Bind([this](const Result<Address>& other) {
+    peers_.Call(peers_.Alias(controller), ask, kTick, life_.Bind([this](const Result<Address>& other) {
       if (other) OnAnswer(*other);
     }));
   }
@@ -65,9 +85,9 @@ void Handover::OnAnswer(const Address& other) {
   if (!Exposed() || HasNodes(other)) return;
   patience_ *= 2;
   runtime_.Count("control.handed_over");
-  step_down_(fmt::format("some logs lie on two machines, and the controller at {} would outlive either of them",
-                         ToString(other)),
-             kAbstainFor);
+  election_.StepDown(fmt::format("some logs lie on two machines, and the controller at {} would outlive either of them",
+                                 ToString(other)),
+                     kAbstainFor);
 }
 
 }  // namespace tercet::control

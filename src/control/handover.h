@@ -1,29 +1,34 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "control/leader.h"
+#include "control/state/election.h"
 
 namespace tercet::control {
 
-// From one controller to another.
+// From the leader to another controller, which answers only if it could lead in its place.
 struct AskAddress {
   static constexpr std::string_view kName = "control.ask_address";
   using Reply = Address;  // The one that it advertises.
+
+  std::vector<Address> nodes;  // It must reach them all.
 };
 
 // Where a log's parties lie on two machines, only the leader's memory lets one of them go on without the other. So a
 // leader that would die with one of them makes way for a controller that runs elsewhere. No safety rests on this.
 class Handover {
  public:
-  // `leader` is null while this controller does not lead. `step_down` is as Election::StepDown.
+  // `leader` is null while this controller does not lead.
   Handover(Runtime& runtime, Peers& peers, const ControlWatch& watch, const ControllerOptions& options,
-           const std::unique_ptr<Leader>& leader, Callback<std::string, Duration> step_down);
+           const std::unique_ptr<Leader>& leader, Election& election);
 
  private:
   void Tick();
   bool Exposed() const;
   bool HasNodes(const Address& controller) const;
+  void AnswerIfFit(std::vector<Address> nodes, Responder<AskAddress> respond);
   void OnAnswer(const Address& other);
 
   Runtime& runtime_;
@@ -32,7 +37,7 @@ class Handover {
   const Address address_;
   const Build build_;
   const std::unique_ptr<Leader>& leader_;
-  Callback<std::string, Duration> step_down_;
+  Election& election_;
   Duration patience_;
   Instant calm_at_;  // When it was last not exposed.
   Ticker ticker_;

@@ -183,17 +183,30 @@ TEST_F(TwoMachines, GoOnWhenADeadOneIsReplacedAlsoUnderALaterLeader) {
 class TwoMachinesAndAThirdController : public SharedMachines, public testing::WithParamInterface<char> {
  protected:
   TwoMachinesAndAThirdController() : SharedMachines(2, 3, "control-") {}
+
+  // Leaves the lead with the controller of one of the two machines, and returns its name.
+  std::string ElectOne() {
+    std::string winner = std::string("control-") + GetParam();
+    for (const std::string& name : cluster.controllers()) cluster.host(name).Kill();
+    Start(winner);
+    world.RunFor(5s);
+    for (const std::string& name : cluster.controllers()) {
+      if (name != winner) Start(name);
+    }
+    return winner;
+  }
+
+  void ExpectNoHandover() {
+    ElectOne();
+    const uint64_t handovers = world.counter("control.handed_over");
+    world.RunFor(1min);
+    EXPECT_EQ(world.counter("control.handed_over"), handovers);
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Each, TwoMachinesAndAThirdController, testing::Values('1', '2'));
 
 TEST_P(TwoMachinesAndAThirdController, GoOnWhenOneThatHadWonTheElectionDiesAndIsReplaced) {
-  const std::string winner = std::string("control-") + GetParam();
-  for (const std::string& name : cluster.controllers()) cluster.host(name).Kill();
-  Start(winner);
-  world.RunFor(5s);
-  for (const std::string& name : cluster.controllers()) {
-    if (name != winner) Start(name);
-  }
+  const std::string winner = ElectOne();
   PutAll("saved");
   world.RunFor(30s);
   const uint64_t handovers = world.counter("control.handed_over");
@@ -205,6 +218,16 @@ TEST_P(TwoMachinesAndAThirdController, GoOnWhenOneThatHadWonTheElectionDiesAndIs
   cluster.edit_flags = [](NodeOptions& options) { options.machine = "new"; };
   AddMachine();
   ExpectAll("saved");
+}
+
+TEST_P(TwoMachinesAndAThirdController, KeepTheirLeaderIfTheThirdCannotReachOneMachine) {
+  for (const std::string& name : On(GetParam())) Cut("control-3", name);
+  ExpectNoHandover();
+}
+
+TEST_P(TwoMachinesAndAThirdController, KeepTheirLeaderIfTheThirdCannotReachEtcd) {
+  cluster.etcd().Isolate("control-3", true);
+  ExpectNoHandover();
 }
 
 TEST_F(TwoMachines, DoNotForkWhenEtcdForgetsThatOneWasReplaced) {
