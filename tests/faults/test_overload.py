@@ -12,7 +12,7 @@ def await_refusals(cluster):
 
     def refusing(status):
         owners = [node for node in status["nodes"] if node["role"] == "write"]
-        assert status["debt_bytes"] <= len(owners) * MOST_DEBT
+        assert all(node["debt_bytes"] < 2 * DEBT_LIMIT for node in owners)
         for node in owners:
             # On a busy machine a shard may fail over, with its debt.
             if node["shards"] <= shards_at_first.setdefault(node["name"], node["shards"]):

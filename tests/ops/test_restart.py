@@ -33,7 +33,7 @@ def arrivals(cluster, name):
         folder = Path(cluster.node(name)["data_dir"]) / "deep"
         assert libc.inotify_add_watch(watch.fileno(), bytes(folder), IN_CREATE | IN_MOVED_TO) >= 0
         yield ids
-        ids |= {found.decode() for found in re.findall(rb"\0([\w-]+)\.\w+\.data\0", watch.readall() or b"")}
+        ids |= {found.decode() for found in re.findall(rb"\0([\w-]+)\.\w+\.data\0", watch.read(1 << 22) or b"")}
 
 
 def holdings(status):
