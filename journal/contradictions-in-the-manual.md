@@ -11,7 +11,7 @@ A sentence was changed only where the program's behaviour is right. Where the pr
 | K2 | An old disk "catches up before it votes", but an image vouches | Program fixed in part. **Open** for two images that nobody can contradict: [D8](bugs/D8-an-old-image-and-a-lost-disk.md) | Run |
 | K3 | `Healthy` did not make the next disk safe to replace | Program fixed: [D2](bugs/D2-healthy-with-a-holder-down.md), and `verify` for [unnoticed damage](bugs/D5-a-replaced-disk-had-the-only-sound-copy.md) | Run |
 | K4 | `remove` ignored room and zones | Program fixed: [K4](bugs/K4-a-drain-into-a-full-disk.md), [O7](bugs/O7-remove-let-all-files-go-into-one-zone.md) | Run, for room |
-| K5 | A second failure "costs only time", but may need a salvage | **Open:** [R17, R24, R26, R36](bugs/R17-R24-R26-R36-two-faults-that-need-an-operator.md) | |
+| K5 | A second failure "costs only time", but may need a salvage | **Open:** [R17, R26 and part of R36](bugs/R17-R24-R26-R36-two-faults-that-need-an-operator.md) | |
 | K6 | A jump of most clocks ended versions early | Program fixed: [W4b](bugs/W4b-a-jump-of-most-clocks.md). Versions may now last longer, and time.md names certificates | Run |
 | K7 | A local read went backward after `SCAN` | Program fixed: [W2](bugs/W2-a-local-read-went-backward-after-scan.md) | Run |
 | K8 | A walk could miss keys with no error | Program fixed in part. **Open** for a node that is reached late on a new connection, or skipped: [W3a](bugs/W3a-a-walk-missed-keys.md) | Run |

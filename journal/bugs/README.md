@@ -12,18 +12,14 @@ Each page says what was tried, or that nothing was.
 |---|---|
 | C1 | [redis-py keeps dialling a dead node](C1-redis-py-keeps-dialling-a-dead-node.md) |
 | C2 | [ioredis with `enableAutoPipelining` fails writes during a resize](C2-ioredis-automatic-pipelines-in-a-resize.md) |
-| H32 | [A backup that dropped its tops does not answer for idle shards again](H32-a-backup-that-dropped-its-tops.md) |
-| K13 | [With thousands of shards, scans are refused after an orderly restart](K13-scans-are-refused-while-many-shards-move.md) |
 | R2, R7 | [Copies can share a host or a rack that nobody has named](R2-R7-hosts-and-racks-that-nobody-names.md) |
-| R17, R24, R26, R36 | [Two faults together stop a shard that has lost nothing](R17-R24-R26-R36-two-faults-that-need-an-operator.md) |
-| S11 | [Large reads of one shard use up their node's memory for reads](S11-one-shard-uses-up-the-memory-for-reads.md) |
-| U2 | [A failover takes a write node's debt past its limit](U2-a-failover-passes-the-debt-limit.md) |
-| U3 | [With thousands of shards, a merge node passes the formula for memory](U3-many-shards-pass-the-memory-formula.md) |
+| R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
+| R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | W9a | [A pipeline of redis-py sends a write again with retries off](W9a-a-pipeline-repeated-with-retries-off.md) |
-| W11 | [With backup reads, a pipeline does not read its own write](W11-a-split-pipeline-misses-its-own-write.md) |
 | W15 | [redis-py's asyncio client counts twice in a resize](W15-the-asyncio-client-closes-its-own-connections.md) |
 | W17 | [redis-py goes on past a repeat that failed, and an older write can win](W17-redis-py-goes-on-past-a-failed-repeat.md) |
 | W18 | [Threads that share a redis-py client split a pipeline, and an older write wins](W18-threads-split-a-pipeline-of-redis-py.md) |
+| X31 | [A new owner whose reads of the log hung kept its shards, and scans failed](X31-a-new-owner-whose-log-reads-hung.md) |
 
 ## Fixed in part
 
@@ -34,21 +30,25 @@ The case that first showed each of these no longer does, or only a part of it. I
 | C13 | [A busy slot stayed fenced after a resize, and a later kill crashed a program that used ioredis](C13-a-busy-slot-stayed-fenced-and-ioredis-crashed.md) |
 | D7 | [A blanked last write and a lost disk brought an old value back](D7-a-blanked-last-write.md) |
 | D8 | [An old image and a lost disk brought old values back](D8-an-old-image-and-a-lost-disk.md) |
-| D10 | [With one of two zones cut off, writes were acknowledged in one zone](D10-writes-acknowledged-in-one-zone.md) |
 | H2 | [An orderly stop and one lost disk needed `--accept-loss`](H2-an-orderly-stop-and-a-lost-disk.md) |
 | H9 | [A second log member with a full disk stalled its shards](H9-a-full-second-member-stalls-its-shards.md) |
 | O1 | [Nodes that returned after a salvage undid every write made since](O1-old-nodes-outranked-a-salvage.md) |
 | R3 | [A node accepted memory as a disk if another device lay in between](R3-volatile-storage-behind-another-device.md) |
+| R17, R24, R26, R36 | [Two faults together stop a shard that has lost nothing](R17-R24-R26-R36-two-faults-that-need-an-operator.md) |
 | R25 | [On two machines, one death took an accepted loss](R25-two-machines-and-one-death.md) |
 | R29 | [A node whose link flapped came back with a clean record](R29-a-flapping-link-kept-a-clean-record.md) |
 | R48, R49, R50 | [The runbook's deployment was open to its network](R48-R49-R50-a-deployment-open-to-its-network.md) |
 | R52 | [Status needs no password, and is built on the leader's loop](R52-status-needs-no-password.md) |
 | R61 | ["Stock clients work unchanged" had more exceptions](R61-more-exceptions-among-stock-clients.md) |
 | R67 | [Seeds waited longer after a lost disk than status asked for](R67-seeds-waited-longer-than-status-asked.md) |
-| R72 | [The model of the epoch change left out the hard cases of two members](R72-the-model-left-out-two-members.md) |
 | R74 | [`tercet check` missed two planted faults](R74-the-check-missed-two-planted-faults.md) |
+| R84 | [Five older tests had never been seen to fail](R84-tests-never-seen-to-fail.md) |
+| U2 | [A failover takes a write node's debt past its limit](U2-a-failover-passes-the-debt-limit.md) |
 | W3a | [A long walk with `SCAN` missed keys](W3a-a-walk-missed-keys.md) |
 | W3g | [`scanIterator` of node-redis missed keys with no fault](W3g-scan-iterator-after-a-removal.md) |
+| W11 | [With backup reads, a pipeline does not read its own write](W11-a-split-pipeline-misses-its-own-write.md) |
+| W20 | [After a connection ends, ioredis scatters a burst, and an older write wins](W20-ioredis-scatters-a-burst.md) |
+| W22 | [A later write passes one that got `-OVERLOADED`](W22-a-write-passes-an-overloaded-one.md) |
 
 ## With no page of their own
 
@@ -70,14 +70,6 @@ that it was only worked out from the code. Other fixes may have changed some of 
 | R55 | The packaged units have never run under systemd. |
 | R58 | This code has met 13 machines, and a backup's largest catch-up was 20 GB. |
 | R64 | etcd 3.6 has never been run, nor an upgrade of more than about 100 MiB. |
-| R68 | No test of `make test` on real processes asserts how long a recovery takes. |
-| R69 | No test of real processes cuts the power, so only the simulator tests the log's syncs. |
-| R71 | The bound of 6 s for naming a thin link is tested on a few seeds only. |
-| R73 | `test_slow_links.py` got other timing after it met R28. |
-| R75 | Random seeds missed five fences that were taken out. Only scripts hold those. |
-| R77 | The test of memory meets no fault, and that of overload allows twice the debt limit. |
-| R78 to R83 | Six tests were eased or dropped, mostly after failures: a leader's death among 4,000 nodes, the rolling upgrade, the rolling restart, creation under chaos, scans under writes, and the ceiling on connections. |
-| R84 | Five older tests were never shown to fail without their fixes. |
 
 | Id | Settled otherwise |
 |---|---|
@@ -106,6 +98,10 @@ Many of these pages end with a narrower case that is left.
 | C11 | [After one outage, redis-py got `-CLUSTERDOWN` for good](C11-redis-py-was-refused-for-good-after-an-outage.md) |
 | C12 | [Two write nodes that were cut off sent a client to and fro for good](C12-two-cut-off-nodes-sent-a-client-to-and-fro.md) |
 | C14 | [A node that stopped in order cut off a command that came as it closed its log](C14-a-node-exited-under-a-late-command.md) |
+| C20 | [After a slot had come back, redis-py's asyncio client failed its calls for good](C20-the-asyncio-client-never-lifted-a-fence.md) |
+| C21 | [A Node.js program that was busy for 2 s lost its connection after a resize](C21-a-busy-program-lost-its-connection.md) |
+| C22 | [A backup that stopped in order failed redis-py's reads](C22-a-leaving-backup-redirected-while-listed.md) |
+| C23 | [Clients that were set up as the manual said could hang, or fail for good](C23-gaps-in-the-advice-for-clients.md) |
 | D1 | [No shard counted as `zone_exposed` while its log still lay in one zone](D1-no-shard-exposed-while-its-log-lay-in-one-zone.md) |
 | D2 | [Status was `Healthy` while a holder was down, so replacing disks in turn lost everything](D2-healthy-with-a-holder-down.md) |
 | D3 | [The scrub of deep files read the page cache, and not the disk](D3-the-scrub-read-the-page-cache.md) |
@@ -113,8 +109,10 @@ Many of these pages end with a narrower case that is left.
 | D5 | [Replacing a disk by the runbook could give up the only sound copy](D5-a-replaced-disk-had-the-only-sound-copy.md) |
 | D6 | [Failed syncs of incoming files were told to nobody](D6-disk-errors-were-told-to-nobody.md) |
 | D9 | [After a plain salvage over an old image, the last copy was deleted](D9-a-plain-salvage-left-no-mark.md) |
+| D10 | [With one of two zones cut off, writes were acknowledged in one zone](D10-writes-acknowledged-in-one-zone.md) |
 | D11 | [When every node died at once, old images lost writes with no refusal](D11-no-node-left-to-say-that-the-owner-died.md) |
 | D12 | [A blameless owner stayed, though its shards lost their second zone by it](D12-a-blameless-owner-gave-up-a-zone.md) |
+| D13 | [A fault of seconds erased the second zone's only copy of the deep files](D13-a-short-fault-erased-a-second-zone.md) |
 | H1 | [Abandoned epoch proposals piled up until the cluster collapsed](H1-abandoned-proposals-piled-up.md) |
 | H3 | [One start on unmounted folders blocked shards for good](H3-a-start-on-unmounted-folders.md) |
 | H4 | [A planned move stopped its shard when the leader died](H4-a-planned-move-and-a-dead-leader.md) |
@@ -143,9 +141,17 @@ Many of these pages end with a narrower case that is left.
 | H29 | [A follower that was no better kept the challenge from one that reached every node](H29-a-poor-challenger-kept-the-key.md) |
 | H30 | [One wrong `--advertise` changed the leader every 7 s](H30-a-wrong-address-changed-the-leader-for-ever.md) |
 | H31 | [With two members, a planned change and a dead controller stopped shards](H31-two-members-and-a-quick-witness.md) |
+| H32 | [A backup that dropped its tops did not answer for idle shards again](H32-a-backup-that-dropped-its-tops.md) |
+| H40 | [A backup with half of its disk free stopped writes](H40-a-half-empty-backup-stopped-writes.md) |
+| H41 | [With a full backup, status said that no shard served while reads were answered](H41-status-said-that-no-shard-served.md) |
+| H42 | [One shard's full members stopped the other shards of its owner](H42-one-shards-spent-members-stopped-the-others.md) |
+| H43 | [Two nearly full members left a log's records to each other](H43-two-members-stood-aside-for-each-other.md) |
+| H44 | [A backup on a thin link lost and regained its files again and again](H44-a-backup-on-a-thin-link-got-its-files-again-and-again.md) |
+| H45 | [A full disk with no reserve could not free its log](H45-a-full-log-with-no-reserve-freed-nothing.md) |
 | K4 | [`remove` drained a node into a disk that had no room](K4-a-drain-into-a-full-disk.md) |
 | K9, K15, K16, K17, K18, K19, K20, K21, K23, K24 | [Sentences that the program contradicted](K-sentences-that-said-too-much.md) |
 | K12 | [`single_copy` was 0 when it mattered most](K12-single-copy-fell-to-zero.md) |
+| K13 | [With thousands of shards, scans were refused after an orderly restart](K13-scans-are-refused-while-many-shards-move.md) |
 | K22 | [The manual said that TLS covers all of a process's connections](K22-etcd-in-the-clear.md) |
 | O2 | [A salvage threw away old keys that a surviving holder had whole](O2-a-salvage-dropped-keys-that-a-holder-had.md) |
 | O3 | [Status said `Healthy` and "fully copied" while no copy of the files was up](O3-healthy-with-no-holder-up.md) |
@@ -183,6 +189,10 @@ Many of these pages end with a narrower case that is left.
 | O35 | [Edits in etcd started shards empty](O35-edits-in-etcd-started-shards-empty.md) |
 | O36 | [A copy whose nodes ran 0.2.0 still reached the original](O36-a-copy-with-nodes-of-0.2.0.md) |
 | O37 | [`remove` let the logs' last member in a second zone go](O37-remove-left-the-logs-in-one-zone.md) |
+| O40 | [`remove` reported a refusal while the node went on draining](O40-a-drain-reported-as-refused.md) |
+| O41 | [A refused removal did not say that a sick node had been left out](O41-a-refusal-hid-a-sick-holder.md) |
+| O42 | [After a salvage had given up large values, going back to 0.2.0 stopped the shard's reads](O42-no-way-back-after-a-lost-value.md) |
+| O43 | [A copy's nodes of 0.2.0 reached the original once its controller had restarted](O43-a-copy-reached-the-original-after-a-restart.md) |
 | R4 | [One lost value brought hundreds of other keys' old values back](R4-one-lost-value-brought-old-values-back.md) |
 | R5 | [A changed byte in a log of 0.1.0 passed for a torn write](R5-a-changed-byte-in-an-old-log.md) |
 | R6 | [`tercet bench` destroyed real values that its sample missed](R6-the-bench-overwrote-real-values.md) |
@@ -216,7 +226,13 @@ Many of these pages end with a narrower case that is left.
 | R60 | [A refused removal was carried out after etcd went back](R60-a-refused-removal-was-carried-out.md) |
 | R62 | [An orderly stop that could not hand over cut its writes off](R62-a-stop-cut-its-writes-off.md) |
 | R65 | [The simulator's operator salvaged on status's word alone](R65-the-simulated-operator-believed-status.md) |
+| R68 | [No test asserted how long a recovery takes](R68-no-test-asserted-a-time.md) |
+| R69 | [No test of real processes checked the syncs](R69-no-real-test-lost-unsynced-writes.md) |
+| R72 | [The model of the epoch change left out the hard cases of two members](R72-the-model-left-out-two-members.md) |
+| R73, R78 to R81, R83 | [Tests that had been eased after a failure](R73-R78-to-R83-tests-that-had-been-eased.md) |
 | R76 | [The simulator's disk was kinder than a real one](R76-the-simulated-disk-was-too-kind.md) |
+| R77 | [The test of memory met no fault, and that of overload allowed twice the debt limit](R77-the-tests-of-memory-and-debt-were-lax.md) |
+| R82 | [A test of scans under writes had been loosened, and others had a new set-up](R82-a-test-of-holds-had-been-loosened.md) |
 | R85 | [Tests skipped themselves, and the run still passed](R85-tests-skipped-themselves.md) |
 | R86 | [A node that was removed in a cluster's first minute came back by name](R86-a-removed-founder-came-back.md) |
 | S1 | [A stranger who kept asking to renegotiate TLS froze the node](S1-tls-records-with-no-data.md) |
@@ -229,10 +245,13 @@ Many of these pages end with a narrower case that is left.
 | S8 | [A slow reader that has half-closed loses the end of its reply](S8-a-half-closed-slow-reader-is-cut-off.md) |
 | S9 | [Pipelined reads of large values get a false `-CLUSTERDOWN`](S9-large-reads-get-a-false-clusterdown.md) |
 | S10 | [A legal page of millions of deep keys was asked for again and again](S10-a-page-that-outgrows-a-peer-frame.md) |
+| S11 | [Large reads of one shard used up their node's memory for reads](S11-one-shard-uses-up-the-memory-for-reads.md) |
 | S13 | [A hand-off took a long scan's snapshot away](S13-a-hand-off-took-a-long-scans-snapshot.md) |
 | S14 | [During an upgrade, a small page was refused as larger than 64 MiB](S14-a-small-page-refused-during-an-upgrade.md) |
+| S20 | [A node with few but large requests was taken to be short of CPU](S20-large-requests-passed-for-a-shortage-of-cpu.md) |
 | T1 | [A walk that missed keys cut the probe short](T1-a-missed-walk-cut-the-probe-short.md) |
 | U1 | [A backup that restarted under load was called sick, and its files moved](U1-a-restarted-backup-is-called-sick.md) |
+| U3 | [With thousands of shards, a merge node passed the formula for memory](U3-many-shards-pass-the-memory-formula.md) |
 | W1 | [A pause lifted the fence, and an older pipelined write won](W1-a-pause-lifted-the-fence.md) |
 | W2 | [`READONLY LOCAL` went backward after `SCAN`](W2-a-local-read-went-backward-after-scan.md) |
 | W3b | [A walk over the backups missed a restarting one's keys](W3b-a-walk-missed-a-restarting-backup.md) |
@@ -241,6 +260,7 @@ Many of these pages end with a narrower case that is left.
 | W3e | [A walk missed keys when a removed node's address was used again](W3e-a-walk-across-a-reused-address.md) |
 | W3f | [`scanIterator` of node-redis missed keys after a kill](W3f-scan-iterator-after-a-kill.md) |
 | W3h | [A walk over a half-created cluster missed keys](W3h-a-walk-over-a-half-created-cluster.md) |
+| W3i | [A node with an older map than the client's ended a walk without a dead node's keys](W3i-a-node-with-an-old-map-ended-a-walk.md) |
 | W4a | [A minority of wrong clocks brought deleted keys back](W4a-a-minority-of-clocks-decided.md) |
 | W4b | [A short jump of most clocks brought deleted keys back](W4b-a-jump-of-most-clocks.md) |
 | W5 | [A version was forgotten early, by the time that its deletion took](W5-a-slow-commit-shortened-the-time.md) |
@@ -253,6 +273,8 @@ Many of these pages end with a narrower case that is left.
 | W13 | [`-MOVED` behind `-CLUSTERDOWN` let an older write win](W13-a-redirect-passed-an-outage.md) |
 | W14 | [A command whose `-ASK` had become void returned behind a later one](W14-a-void-ask-returned-behind-a-later-one.md) |
 | W16 | [A cut-off node's detour let a pipeline's older write win](W16-a-detour-let-an-older-write-win.md) |
+| W21 | [A node that was cut off closed a pipeline of redis-py in the middle, and it counted twice](W21-a-cut-off-node-closed-inside-a-pipeline.md) |
+| W23 | [A kept `-MOVED` went to half of a later pipeline, and an older write won](W23-an-old-redirect-split-a-pipeline.md) |
 | X2 | [A damaged list of segments hid a lost segment](X2-a-damaged-list-of-segments.md) |
 | X3 | [After a plain salvage, a returning owner served dropped values over newer ones](X3-a-returning-owner-served-its-old-top.md) |
 | X4 | [Keys deleted under two late clocks of seven forgot their versions](X4-deadlines-set-by-late-clocks.md) |
@@ -270,6 +292,13 @@ Many of these pages end with a narrower case that is left.
 | X16 | [A stall that ended in a failover made the shard's return refuse writes](X16-a-stall-that-ended-in-a-failover.md) |
 | X17 | [Holders that were replaced while briefly down were not brought back, and their shard could not be read](X17-whole-former-holders-were-not-brought-back.md) |
 | X18 | [Backups answered `MOVED slot :0`](X18-a-redirection-to-no-address.md) |
+| X20 | [A restart took a write whose sync had failed for a copy](X20-a-restart-trusted-a-failed-sync.md) |
+| X21 | [A log folder that was mounted late passed for the one that it hid](X21-a-log-folder-that-was-mounted-late.md) |
+| X22 | [Old images were believed while a holder that knew better was up](X22-a-slow-holder-was-not-waited-for.md) |
+| X23 | [Read errors that passed during a start made a node delete its sound log](X23-read-errors-at-a-start-deleted-the-log.md) |
+| X25 | [Working leaders made way for a controller that could not lead](X25-the-lead-went-to-a-controller-that-could-not-lead.md) |
+| X30 | [A hung write of a table file was never noticed, and writes were refused for good](X30-a-hung-write-of-a-table-went-unnoticed.md) |
+| X32 | [A write node whose renames failed was never named](X32-a-write-node-whose-renames-failed.md) |
 | Y1 | [A file whose sync had failed was synced again after a restart, and counted as a copy](Y1-a-failed-sync-was-retried-after-a-restart.md) |
 | Y2 | [A node that restarted often never scrubbed its lowest shards](Y2-restarts-put-the-scrub-off.md) |
 | Y3 | [A backup with no files counted as a copy](Y3-an-empty-backup-counted-as-a-copy.md) |
