@@ -10,6 +10,9 @@
 
 **Test.** `LinkOutage.ThatComesBackWithABackupsFilesKeepsThemAwayForLongerEachTime`. Without the fix the backup gets files 11 times in two minutes.
 
+**A hole in the first fix.** The test passed on its own seed and failed on 9 of 12 others, which another change of messages brought to light. The share went on climbing while the backup was cut off, so it relapsed from too high a step, and
+then again from a lower one. It now holds during an outage, and 16 of 16 seeds pass.
+
 **Cost.** Once the link is mended, such a backup needs about 90 s for its whole share, and up to ten minutes more after several relapses. A restart ends the wait.
 
 **Not changed.** In the simulator a thin link does not break. There a backup with a quarter of the rate that its files needed stayed `catching-up` for 150 s and kept its shards, which status did not count as fully copied. Only lag in the log cuts a share, and not lag in files.

@@ -22,6 +22,8 @@ struct NodeInfo {
   bool up = false;
   std::string zone;  // Empty: its machine is a zone by itself.
   Ailment ailment = Ailment::kNone;
+  // It is not released from files of which it has the only copy in a second zone. False if it needs to be rid of them.
+  bool keeps_last_copies = false;
 
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };

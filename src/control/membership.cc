@@ -40,11 +40,12 @@ std::optional<CheckInReply> Membership::Admit(const CheckIn& check_in) {
 
 void Membership::OnReport(Node& node, const CheckIn& check_in) {
   const bool leaves = check_in.report.leaving && !node.report.leaving;
-  if (!node.reported()) node.came_with_map = check_in.map_version.term != 0;
+  // By then it has tried each neighbour of the last leader's map, and suspects those that it could not dial.
+  const bool first_since_last_leader = !node.reported() && check_in.map_version.term != 0;
   node.Take(check_in, runtime_.Now());
   addresses_.OnReport(node);
   detector_.OnReport(node.id(), check_in.hears, check_in.report.suspects);
-  if (check_in.hears_only_addressed || node.came_with_map) detector_.Locate(check_in.hears);
+  if (check_in.hears_only_addressed || first_since_last_leader) detector_.Locate(check_in.hears);
   assessor_.OnReport(node.id(), check_in.report);
   if (const uint64_t rate = examiner().Of(node.id()).trial_bytes_per_second) peers_.Send(node.id(), LinkTrial{rate});
   if (leaves) Refresh(node);
@@ -146,6 +147,8 @@ NodeInfo Membership::InfoOf(const Node& node) const {
   // This etcd may be a copy, and the address that of another cluster's node with the same name, id and secret.
   if (!detector_.Of(node.id()).located) info.address = {};
   info.ailment = assessor_.examiner().Of(node.id()).current();
+  const Worker& worker = fleet_.Of(node.id());
+  info.keeps_last_copies = !worker.draining && !worker.outgrown && !node.record.placeholder;
   return info;
 }
 

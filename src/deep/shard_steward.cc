@@ -109,7 +109,9 @@ void ShardSteward::Advance() {
     SkipTo(offer_->info().upto, offer_->info().time);
     return;
   }
-  std::vector<NodeId> sources = WithHolders(FormerHoldersReplaced() ? std::vector<NodeId>{} : latest_.sources);
+  std::vector<NodeId> sources = latest_.sources;
+  if (FormerHoldersReplaced()) std::erase_if(sources, [this](NodeId node) { return !IsSecondZone(node); });
+  sources = WithHolders(std::move(sources));
   if (std::ranges::is_permutation(sources, latest_.sources)) return;
   Manifest next = latest_;
   next.sources = std::move(sources);
@@ -138,6 +140,14 @@ bool ShardSteward::FormerHoldersReplaced() const {
     }
   }
   return NamesEveryHolder() && SpanTwoMachines(sound) && SpanTwoZones(sound) == SpanTwoZones(holders);
+}
+
+// Holders in one zone don't replace a copy in another, however old it has grown.
+bool ShardSteward::IsSecondZone(NodeId former_holder) const {
+  const NodeInfo* info = parts_.map.Find(former_holder);
+  const std::vector<Process> holders = placement_.Holders();
+  return info != nullptr && info->keeps_last_copies && !SpanTwoZones(holders) &&
+         !SameZone(info->process, holders.front());
 }
 
 bool ShardSteward::FilesCopied() const {

@@ -36,7 +36,8 @@ class ShardSteward final : public Steward {
   const Epoch& epoch() const { return placement_.epoch; }
   const Manifest& committed() const { return publisher_.committed(); }
   void Tick() {
-    if (offer_ || !publisher_.settled()) advance_.Request();
+    const bool has_former_holders = latest_.sources.size() > placement_.mergers.size() + placement_.backups.size();
+    if (offer_ || !publisher_.settled() || has_former_holders) advance_.Request();
   }
   void OnHolderState(const Process& from, const HolderState& state);
   Verdict OnInstall(const Process& from, const Install& install);
@@ -55,6 +56,7 @@ class ShardSteward final : public Steward {
   bool FilesCopied() const;
   bool NamesEveryHolder() const;
   bool FormerHoldersReplaced() const;
+  bool IsSecondZone(NodeId former_holder) const;
   std::vector<NodeId> WithHolders(std::vector<NodeId> sources) const;
   void OnKnowledgeChanged();
   // The hook may destroy this object.

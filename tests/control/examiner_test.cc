@@ -98,6 +98,19 @@ TEST_F(Examination, ANodeThatIsLateBecauseItHasAHotShardIsNotBlamed) {
   EXPECT_EQ(rig.world.counter("control.share_cut"), 0);
 }
 
+TEST_F(Examination, ANodeThatIsLateBecauseItsFewRequestsAreLargeIsNotBlamed) {
+  for (int tenth = 0; tenth < 200; ++tenth) {
+    NodeLoad& load = rig["write-1"].node->base.load;
+    ++load.reads;
+    load.client_bytes += kMiB;
+    if (tenth == 20) VitalsOf("write-1").loop_delay_us = 30'000;
+    rig.world.RunFor(100ms);
+  }
+  EXPECT_EQ(rig.world.counter("control.share_cut"), 0);
+  rig.world.RunFor(4s);
+  EXPECT_EQ(rig.Owned("write-1"), 0);
+}
+
 TEST_F(Examination, ASlowBackupLosesItsVotesAtOnceAndItsFilesOnlyIfItIsWeak) {
   const auto files = rig.StatusOf("backup-1")["shards"];
   VitalsOf("backup-1").link_delay_us = 80'000;

@@ -19,6 +19,8 @@ constexpr double kBusyWithRoom = 0.6;
 
 // A disk near its limit is full and not full by turns.
 constexpr Duration kFullProbation = 3s;
+// Another program may have taken the room only for a while.
+constexpr Duration kOutgrownAfter = 1min;
 constexpr Duration kLongestStallProbation = 1min;
 constexpr Duration kReportLife = 2 * kReportInterval;
 
@@ -179,6 +181,7 @@ void Examiner::Tick() {
       Chart& chart = ChartOf(node);
       chart.diagnosis.news = false;
       chart.duties.Hold(ticked_at_);
+      chart.files.Hold(ticked_at_);
       if (ticked_at_ - chart.examined_at > kLongestFlood) chart.diagnosis.explains_silence = false;
       continue;
     }
@@ -231,6 +234,7 @@ void Examiner::Survey(const std::vector<Patient>& patients, Duration elapsed, No
   };
   norm.requests = median([](const Patient& patient) { return RequestsOf(*patient.node); });
   norm.bytes = median([](const Patient& patient) { return BytesOf(*patient.node); });
+  norm.client_bytes = median([](const Patient& patient) { return patient.node->client_bytes.rate(); });
   for (size_t i = 0; i < kDelays; ++i) {
     const auto delay = [i](const Patient& patient) { return patient.delays_us[i]; };
     UpdateUsual(norm.delays_us[i], median(delay), elapsed);
@@ -266,6 +270,8 @@ void Examiner::CheckAbility(const Patient& patient) {
     diagnosis.room_bytes = room;
   }
   diagnosis.disk_full = now < chart.full_until;
+  chart.full_since = diagnosis.disk_full ? chart.full_since.value_or(now) : std::optional<Instant>();
+  diagnosis.outgrown = chart.full_since && now - *chart.full_since > kOutgrownAfter;
   diagnosis.stalled = now < chart.stalled_until || !node.record.address_fault.empty();
   chart.stalled_since = diagnosis.stalled ? chart.stalled_since.value_or(now) : std::optional<Instant>();
 }
@@ -273,7 +279,8 @@ void Examiner::CheckAbility(const Patient& patient) {
 Examiner::Sign Examiner::WorstSign(const Patient& patient, const Norm& norm) {
   const Node& node = *patient.node;
   const double load = std::max({1.0, (RequestsOf(node) + kTriflingRequests) / (norm.requests + kTriflingRequests),
-                                (BytesOf(node) + kTriflingBytes) / (norm.bytes + kTriflingBytes)});
+                                (BytesOf(node) + kTriflingBytes) / (norm.bytes + kTriflingBytes),
+                                (node.client_bytes.rate() + kTriflingBytes) / (norm.client_bytes + kTriflingBytes)});
   const bool replaying = runtime_.Now() < patient.chart->replaying_until;
   Sign worst;
   for (size_t i = 0; i < kDelays; ++i) {
@@ -336,13 +343,13 @@ void Examiner::RationFiles(const Patient& patient, const Norm& norm) {
                     (merges || diagnosis.ailment == Ailment::kSlowCpu || diagnosis.ailment == Ailment::kSlowDisk);
   // Its link has cost it every file, and copying them back at once is what would break the link again.
   const Detector::Finding& finding = detector_.Of(patient.node->id());
+  const bool cut_off = InOutage(patient.node->id()) || !finding.unreachable.empty();
   const bool flaps = !merges && diagnosis.ailment == Ailment::kSlowLink && finding.outages > 1 &&
-                     patient.node->report.shards_kept == 0 &&
-                     (InOutage(patient.node->id()) || !finding.unreachable.empty());
+                     patient.node->report.shards_kept == 0 && cut_off;
   if (flaps || (chart.stalled_since && now - *chart.stalled_since > kFileGrace)) {
     chart.files.Cut(now, true);
   } else if (!behind && !weak) {
-    chart.files.Climb(now);
+    cut_off&& diagnosis.ailment == Ailment::kSlowLink ? chart.files.Hold(now) : chart.files.Climb(now);
   } else if (catching_up || now - norm.files_tight_at < kFilePace.step) {
     // The last moves must have had time to tell. A newcomer has room only until its share reaches it.
     chart.files.Hold(now);

@@ -21,6 +21,7 @@ struct Diagnosis {
   bool explains_silence = false;  // It holds even if the node seems down, as one behind a flooded link does.
   // As in Condition.
   bool disk_full = false;
+  bool outgrown = false;
   bool stalled = false;
   double capacity = 1;
   double file_capacity = 1;
@@ -69,6 +70,7 @@ class Examiner {
     std::optional<Instant> replaying_since;
     Instant stalled_until;
     Instant full_until;
+    std::optional<Instant> full_since;
     Instant trailing_until;
     Instant probation_until;
     Instant replaying_until;
@@ -84,6 +86,7 @@ class Examiner {
     std::array<double, kDelays> delays_us{};
     double requests = 0;
     double bytes = 0;
+    double client_bytes = 0;
     size_t nodes = 0;
     size_t sound = 0;        // Those that show nothing, and have half a share or more.
     Instant files_tight_at;  // When files last moved, or no node had room for more.

@@ -23,7 +23,6 @@ struct Node {
   // From the current process, in this term.
   uint64_t sequence = 0;
   bool gave_epochs = false;
-  bool came_with_map = false;          // From an earlier leader.
   std::optional<uint64_t> drained_at;  // The `sequence` at which it first seemed drained.
   uint64_t cluster_id = 0;
   uint32_t shard_count = 0;
