@@ -49,6 +49,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | W11 | [With backup reads, a pipeline does not read its own write](W11-a-split-pipeline-misses-its-own-write.md) |
 | W20 | [After a connection ends, ioredis scatters a burst, and an older write wins](W20-ioredis-scatters-a-burst.md) |
 | W22 | [A later write passes one that got `-OVERLOADED`](W22-a-write-passes-an-overloaded-one.md) |
+| X24 | [After a restart, shards waited for a holder that only their proposed owner could not reach](X24-an-owner-that-could-not-reach-a-holder.md) |
 
 ## With no page of their own
 
