@@ -302,25 +302,27 @@ bool Session::AwaitsEndOfPipeline() {
          !dropping_;
 }
 
+bool Session::FenceObstructs() {
+  return pipeline_.fence().Obstructs(context_.runtime.Now(), pipeline_.ask_now(), [this](Slot slot) {
+    return pipeline_.sends_away() || context_.topology.Elsewhere(slot) || context_.backend.Serves(slot);
+  });
+}
+
 void Session::CloseIfFencedForGood() {
   if (closing_) return;
   Fence& fence = pipeline_.fence();
   // It answers no ASK of a pipeline, and lifts the fence when it repeats the command.
   if (client_.is_redis_py()) fence.ForgetIgnoredAsks(context_.runtime.Now());
-  const auto serves = [this](Slot slot) {
-    return pipeline_.sends_away() || context_.topology.Elsewhere(slot) || context_.backend.Serves(slot);
-  };
-  const FenceCloser::Step step =
-      closer_.Tick({.obstructed = fence.Obstructs(context_.runtime.Now(), pipeline_.ask_now(), serves),
-                    .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
-                    .writes = pipeline_.has_written() || !pipeline_.empty()});
+  const FenceCloser::Step step = closer_.Tick({.obstructed = FenceObstructs(),
+                                               .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
+                                               .writes = pipeline_.has_written() || !pipeline_.empty()});
   if (step == FenceCloser::Step::kWait) return;
   if (step == FenceCloser::Step::kHoldAllWrites) {
     context_.runtime.Count("resp.all_writes_fenced");
     return fence.HoldAllWrites();
   }
   if (step == FenceCloser::Step::kCloseAtRest) {
-    if (!std::exchange(awaits_rest_, true)) WatchForRest(given_at_tick_);
+    if (!awaits_rest_) WatchForRest(given_at_tick_);
     return;
   }
   // A write to a closed socket makes ioredis drop the replies that it has not read, and send those commands again.
@@ -329,7 +331,8 @@ void Session::CloseIfFencedForGood() {
 }
 
 void Session::WatchForRest(uint64_t given_before) {
-  if (!stream_ || closing_) return;
+  awaits_rest_ = stream_ && !closing_ && FenceObstructs();
+  if (!awaits_rest_) return;
   const uint64_t given = pipeline_.replies_given();
   if (given - given_before < kFewCommands && idle() && !inside_command()) return CloseToLiftFence(true);
   context_.runtime.After(kPauseBetweenPipelines, life_.Bind([this, given] { WatchForRest(given); }));

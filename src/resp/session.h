@@ -69,6 +69,7 @@ class Session final : public StreamHandler {
   bool AwaitsEndOfPipeline();
   void CloseIfFencedForGood();
   // Closes once nothing is under way, and only a few replies have been given since the last look.
+  bool FenceObstructs();
   void WatchForRest(uint64_t given_before);
   void CloseToLiftFence(bool at_once);
 

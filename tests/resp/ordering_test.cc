@@ -230,6 +230,16 @@ TEST_F(Ordering, AProgramOfNodeJsMayBeBusyForLongBeforeItAnswersAsk) {
   EXPECT_THAT(client.Pipeline({"ASKING", "SET k 1", "INCR k"}), ElementsAre("+OK", "+OK", ":2"));
 }
 
+TEST_F(Ordering, IoredisKeepsItsConnectionIfItAnswersEveryAskAfterALongBurst) {
+  client.Call("CLIENT SETINFO LIB-NAME ioredis");
+  BeRefused();
+  for (int i = 0; i < 25; ++i) SendAll(Strings(20, "SET k 1"));
+  EXPECT_THAT(client.Next(500), Each(kAsk));
+  for (int i = 0; i < 500; ++i) ASSERT_THAT(client.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
+  world.RunFor(1min);
+  EXPECT_EQ(client.Call("INCR k"), ":2");
+}
+
 TEST_F(Ordering, AnAskThatStandsBehindASlowCommandIsNotTakenForIgnored) {
   client.Call("CLIENT SETINFO LIB-NAME node-redis");
   BeRefused();
