@@ -4,17 +4,20 @@ Each group of fixes should be attacked on a real cluster by a model that did not
 
 | Fixes | Attacked |
 |---|---|
-| Full disks other than H9, H14 and H26 (H10, H20, H21, H27, R18, R33, R34, R45) | No |
-| What testers' finds led to last (C11 to C14, W16, S13, S14, D11, D12, H29 to H31, O36, O37, W3h, R43) | No |
-| Hung disks and overload (H12, H17, R16, R31, R53, R57, X16) | No |
-| O33, O34, R21, R41, H22, O3, O4, O27, O29, O30, H19, R60, R62, R5, D3, D6, Y1 to Y3, W8, W14, C4, C5, C7, S1's floods, the alert rules | Only by reading |
+| Room, debt and memory (H32, H40 to H45, U2, U3) | No |
+| Reads and scans (S11, S20, W3i, K13) | At most briefly |
+| What testers' finds led to last (D13, X23, X24, X25, X30, X32, O40, O42, O43, W24) | No |
+| O33, O34, R21, R41, H22, O3, O4, O27, O29, O30, H19, R60, R62, R5, D3, D6, Y1 to Y3, W8, W14, C4, C5, C7, S1's floods | Only by reading |
 
-A tester's deadline should count from its own start. Seven that were given times of day once began after them, and ran nothing.
+A tester's deadline should count from its own start. Eight that were given times of day began after them, and ran nothing.
 
 ## Changed tests
 
-A second reader called these weaker, and they are not mended:
+A second reader found these gaps, and they are not mended:
 
+- The merge node's case of `FullCluster.RefusesGrowthAndDeletesItsWayOut` does not write again after the first refusal.
+- No test holds a node with thousands of shards to the formula for memory, since U3's real case was only an expected failure.
+- `test_crashes.py` allows no `-OVERLOADED`, and `test_slow_links.py` no failover in its first second. A starved machine could rightly cause either.
 
 ## Leads
 
@@ -26,3 +29,7 @@ None of these has been tried.
 - With 4,096 shards, `CLUSTER SLOTS` still lacked slots in 5 of 27 creations, probably between two batches of proposals (W3h). No walk has missed a key by it.
 - Scans of one tag take a round trip for each step, and were 7 to 10 times slower than in 0.2.0 with holders 5 to 8 ms away.
 - A backup whose link holds, but is too thin for its files, never sheds them. That was seen only in the simulator (H44).
+- `TercetBackupLag` stays silent while backups are cut from every owner. With owners cut from all holders, status says that all shards serve while reads fail.
+- A log whose reads all fail names no node, and counts as a copy (X32). A saved manifest with a read error at a start is taken for lost (X23).
+- Two runs of the simulator failed when a trial change had shifted its random draws, and neither was traced. In seed 36 a merge node and the backup stayed `catching-up`, and `GivenZones.ARunningClusterMovesIntoThem` left two shards exposed.
+  The change was one read of `node/probe` in each beat of the checkup.

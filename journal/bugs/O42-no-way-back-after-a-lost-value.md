@@ -8,7 +8,7 @@
 
 **Fix.** The merge node rewrites a run that lists a lost file at once, which turns those keys into plain deletions. The runbook says to let the cluster settle before going back.
 
-**Test.** `SalvageOfFiles.NoManifestListsALostFileForLong`.
+**Test.** `SalvageOfFiles.NoManifestListsALostFileForLong`. The tester's case passes on real processes, with the real 0.2.0.
 
 **Cost.** One merge of one table after such a salvage.
 

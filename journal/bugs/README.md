@@ -276,6 +276,7 @@ Many of these pages end with a narrower case that is left.
 | W16 | [A cut-off node's detour let a pipeline's older write win](W16-a-detour-let-an-older-write-win.md) |
 | W21 | [A node that was cut off closed a pipeline of redis-py in the middle, and it counted twice](W21-a-cut-off-node-closed-inside-a-pipeline.md) |
 | W23 | [A kept `-MOVED` went to half of a later pipeline, and an older write won](W23-an-old-redirect-split-a-pipeline.md) |
+| W24 | [A node closed ioredis after its fence had lifted, and the next burst's older writes won](W24-ioredis-was-closed-after-its-fence-had-lifted.md) |
 | X2 | [A damaged list of segments hid a lost segment](X2-a-damaged-list-of-segments.md) |
 | X3 | [After a plain salvage, a returning owner served dropped values over newer ones](X3-a-returning-owner-served-its-old-top.md) |
 | X4 | [Keys deleted under two late clocks of seven forgot their versions](X4-deadlines-set-by-late-clocks.md) |

@@ -9,7 +9,7 @@ waiting for `--accept-loss`. A third controller that reached no node won and los
 
 **Fix.** A controller answers only while it follows the election in etcd, and once it has reached every node that the leader names.
 
-**Tests.** `TwoMachinesAndAThirdController.KeepTheirLeaderIfTheThirdCannotReach*`, in the simulator.
+**Tests.** `TwoMachinesAndAThirdController.KeepTheirLeaderIfTheThirdCannotReach*`, in the simulator. The tester's two cases pass on real processes.
 
 **Cost.** While the lead is exposed, the third controller probes each node once a second.
 
