@@ -53,14 +53,17 @@ The case that first showed each of these no longer does, or only a part of it. I
 
 ## With no page of their own
 
-Nobody worked on these, and none has a test that shows it. "Seen" means in an earlier run on real processes, and "reasoned"
-that it was only worked out from the code. Other fixes may have changed some of them.
+None of these has a test in the project yet. [A patch that is not applied](../checks-still-owed.md#a-fix-that-is-not-applied) has their pages, most of their tests and three fixes.
+"Seen" means on real processes, and "reasoned" that it was only worked out from the code.
 
 | Id | Open | Evidence |
 |---|---|---|
-| R23 | On starved cores, running nodes are found down again and again. | Seen, not traced |
+| O50 | `TercetBackupLag` stays silent while backups are cut off from every owner. | Seen |
+| O51 | Shards whose owner reaches no holder count as serving. | Seen |
+| O52 | A backup whose link is too thin for its files never sheds them. | In the simulator |
+| R23 | On starved cores, running nodes are found down again and again. With 64 busy loops on two cores no shard served. | Seen |
 | R32 | A start reads its whole log, and one damaged block makes a shard replay all its debt: 11 to 19 s for 2 GB. | Seen |
-| R35 | With etcd or the controllers down there is no failover. etcd stops if a node fills a disk that it shares. | Seen |
+| R35 | With etcd or the controllers down there is no failover. | Seen |
 | R38 | A node whose address works from the controller and not from clients keeps its slots. | Reasoned |
 | R40 | The only node of a role is never judged slow. | Reasoned |
 | R47 | Some failures were never explained: two seeds, one rolling upgrade, one rolling restart, and a cluster of 200 machines that did not settle. | Once each |
