@@ -12,6 +12,7 @@ Each page says what was tried, or that nothing was.
 |---|---|
 | C1 | [redis-py keeps dialling a dead node](C1-redis-py-keeps-dialling-a-dead-node.md) |
 | C2 | [ioredis with `enableAutoPipelining` fails writes during a resize](C2-ioredis-automatic-pipelines-in-a-resize.md) |
+| C24 | [After an outage, a redis-py whose calls are large is refused for good](C24-redis-py-with-large-calls-is-refused-for-good.md) |
 | R2, R7 | [Copies can share a host or a rack that nobody has named](R2-R7-hosts-and-racks-that-nobody-names.md) |
 | R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
