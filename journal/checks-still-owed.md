@@ -4,8 +4,8 @@ Each group of fixes should be attacked on a real cluster by a model that did not
 
 | Fixes | Attacked |
 |---|---|
-| Room, debt and memory (H32, H40 to H45, U2, U3) | No |
-| Reads and scans (S11, S20, W3i, K13) | At most briefly |
+| Room, debt and memory (H41 to H45, U2, U3) | No |
+| S11, S20, R31's rest, C20, and K13 with thousands of shards | No, or only by reading |
 | What testers' finds led to last (D13, X23, X24, X25, X30, X32, O40, O42, O43, W24) | No |
 | O33, O34, R21, R41, H22, O3, O4, O27, O29, O30, H19, R60, R62, R5, D3, D6, Y1 to Y3, W8, W14, C4, C5, C7, S1's floods | Only by reading |
 
@@ -37,3 +37,4 @@ None of these has been tried.
 - A log whose reads all fail names no node, and counts as a copy (X32). A saved manifest with a read error at a start is taken for lost (X23).
 - Two runs of the simulator failed when a trial change had shifted its random draws, and neither was traced. In seed 36 a merge node and the backup stayed `catching-up`, and `GivenZones.ARunningClusterMovesIntoThem` left two shards exposed.
   The change was one read of `node/probe` in each beat of the checkup.
+- W11's guard does not note writes inside `MULTI`. An asyncio pool of two may stay fenced after an outage. A `socket_timeout` under 2 s may double writes, through the reply that W21 keeps back.

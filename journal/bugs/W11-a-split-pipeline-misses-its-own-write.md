@@ -27,3 +27,5 @@ delay have no end: the backup has then seen a plain pair of reads, which it must
 
 **Tests.** `BackupOrdering.*` and `test_ioredis_gets_an_error_for_a_read_that_would_miss_its_pipelines_write`. `test_a_batch_reads_its_own_write_in_a_transaction_or_from_the_owners` holds the advice for both libraries.
 `test_a_pipeline_of_redis_py_with_backup_reads_reads_its_own_write`, in `tests/known`, is expected to fail.
+
+**The cost, as a tester measured it.** Eight callers shared one ioredis, and each awaited a pipeline of `GET` and `INCR` of the same key. In two runs 1,317 and 117 of 1,600 pipelines got the error, though none read behind its own write, and their `INCR`s were applied. Release 0.2.0 gave none.
