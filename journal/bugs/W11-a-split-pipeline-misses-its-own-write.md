@@ -29,3 +29,6 @@ delay have no end: the backup has then seen a plain pair of reads, which it must
 `test_a_pipeline_of_redis_py_with_backup_reads_reads_its_own_write`, in `tests/known`, is expected to fail.
 
 **The cost, as a tester measured it.** Eight callers shared one ioredis, and each awaited a pipeline of `GET` and `INCR` of the same key. In two runs 1,317 and 117 of 1,600 pipelines got the error, though none read behind its own write, and their `INCR`s were applied. Release 0.2.0 gave none.
+
+**Transactions need no guard.** A backup does not note the writes inside `MULTI`, since ioredis repeats a pipeline that holds a transaction as a whole, at the owner. With version 6.2, four such mixes of reads, writes and transactions were right in 100 runs each.
+In a fifth, the write and the read both stood outside the transaction. The read got the error, and so the write failed with `-MOVED`.

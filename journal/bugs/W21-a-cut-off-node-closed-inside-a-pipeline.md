@@ -9,11 +9,12 @@
 that can give no `-ASK` fell back on a timer ([C11](C11-redis-py-was-refused-for-good-after-an-outage.md)). To that timer, a slow pipeline looks like a program that sends one large value again and again.
 
 **Fix.** The exception is gone, and so is the timer for this library. Where it has no `-ASK` to answer, the node keeps the newest reply back until another command comes. redis-py reads nothing before it has sent all, so inside a
-pipeline it goes on, and at the end it falls silent. After a whole second of that, it gets the reply and is closed. Nothing is kept back if the connection could take no further command, as behind a scan.
+pipeline it goes on, and at the end it falls silent. After a whole second of that, it gets the reply and is closed.
 
 **Tests.** `CutOff.RedisPyIsNotClosedInsideAPipelineThatHasHadAWriteApplied`, `RedisPyAfterAnOutage.ItIsClosedOnlyAtTheEndOfAPipelineHoweverLongThatIs` and `NoReplyIsKeptBackThatTheNextCommandWaitsFor`. In the case above
 the counter is 1, with 800 and with 2,000 `SET`s, and the refused ones report their error.
 
 **Cost.** One reply of such a connection comes up to 2 s late, so a `socket_timeout` below that ends it instead. A redis-py that sends long pipelines leaves a cut-off node some seconds later. Speed was not measured.
 
-**What is left.** A sender that stalls for a whole second inside a pipeline is still taken to have ended it. Version 4.3.4 gives no name, and keeps the timer: a client with no name may never fall silent.
+**What is left.** The kept reply had faults of its own: [W25](W25-a-kept-reply-made-redis-py-time-out.md), [C24](C24-redis-py-with-large-calls-is-refused-for-good.md) and [C25](C25-a-pool-took-every-ask-elsewhere.md).
+A sender that stalls for a whole second inside a pipeline is still taken to have ended it. Version 4.3.4 gives no name, and keeps the timer: a client with no name may never fall silent.

@@ -144,12 +144,12 @@ void Pipeline::OnWritten(Ticket ticket, const Error* error) {
   const auto sequence = static_cast<uint32_t>(ticket);
   Entry& entry = At(sequence);
   entry.done = true;
+  if (error == nullptr || error->code == Code::kUncertain) ++writes_applied_;
   if (error != nullptr) {
     if (!entry.job) Attach(entry, sequence, std::make_shared<Job>(Protocol::kResp2));
     entry.job->Refuse(Refuse(entry.slot, true, *error));
     ChargeReply(*entry.job);
   } else {
-    has_written_ = true;
     outages_in_a_row_ = 0;
   }
   if (entry.needs_lane) return;
@@ -169,7 +169,7 @@ void Pipeline::Advance(Stream* output, bool keep_last) {
     stirred_.clear();
     if (!behind_repeats_.empty()) EndCatchingUp(output == nullptr || !has_room());
   } while (!stirred_.empty());
-  WriteReplies(output, keep_last && !empty() && has_room() ? tail_ - 1 : tail_);
+  WriteReplies(output, keep_last && !empty() ? tail_ - 1 : tail_);
   // A backup takes no write that could pass another, and is there for the reads.
   if (empty() && context_.options.role == Role::kBackup) fence_.Clear();
   if (empty() || (output != nullptr && output->queued_bytes() >= kMaxQueuedOutputBytes)) return;

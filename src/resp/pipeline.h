@@ -37,8 +37,8 @@ class Pipeline {
   }
   uint64_t commands_taken() const { return tail_; }
   uint64_t replies_given() const { return head_; }
-  // Whether any of its writes has succeeded.
-  bool has_written() const { return has_written_; }
+  // Those that have succeeded, or may have.
+  uint64_t writes_applied() const { return writes_applied_; }
   // Whether its client is sent to another node for what this one can't serve.
   bool sends_away() const { return context_.cut_off && client_.is_library(); }
   Fence& fence() { return fence_; }
@@ -71,7 +71,7 @@ class Pipeline {
   void OnTooOld(Ticket ticket) { At(static_cast<uint32_t>(ticket)).reply = PlainReply::kNull; }
 
   // Starts what can start, and writes the replies that are due to `output`, which is null once the client is gone.
-  // With `keep_last`, the newest reply waits for another command, unless there is no room for one.
+  // With `keep_last`, the newest reply is left out.
   void Advance(Stream* output, bool keep_last);
   void Shrink();
 
@@ -140,12 +140,12 @@ class Pipeline {
   uint64_t head_ = 0;
   uint64_t tail_ = 0;
   uint64_t laned_ = 0;  // Every unfinished write before this one is in its lane.
+  uint64_t writes_applied_ = 0;
 
   boost::unordered_flat_map<Slot, Lane> lanes_;
   size_t jobs_in_lanes_ = 0;
   std::vector<Slot> stirred_;  // Lanes in which something has ended.
   bool barrier_ = false;       // The last command is one.
-  bool has_written_ = false;
   bool midway_ = false;
   Fence fence_;
   std::map<Slot, std::vector<Job*>> behind_repeats_;  // They are in no lane yet.

@@ -61,12 +61,15 @@ size_t Session::OnInput(const Bytes& input) {
   if (!left_over) pipeline_.EndRedirects();
   if (pipeline_.fence().has_open_asks() && stream_->queued_bytes() == 0) pipeline_.OnAwake();
   const Instant now = context_.runtime.Now();
+  input_at_ = now;
   pipeline_.set_midway(left_over || now < next_piece_by_);
   // ioredis writes each command of a burst by itself, so a short read is no sign of its end.
   if (piece || !client_.is_ioredis()) next_piece_by_ = piece ? now + kPauseBetweenPipelines : now;
   const size_t consumed = Consume(input.view());
   context_.bytes_passed += consumed;
   if (piece || consumed < input.size()) closer_.OnPiece();
+  // A reply that was kept back may be what leaves no room for this input.
+  if (paused_ && pipeline_.fence().holds_all_writes()) context_.wake(id_);
   return consumed;
 }
 
@@ -276,7 +279,7 @@ void Session::CloseOnceDelivered() {
 
 void Session::Step() {
   const uint64_t given = pipeline_.replies_given();
-  pipeline_.Advance(stream_.get(), AwaitsEndOfPipeline());
+  pipeline_.Advance(stream_.get(), KeepsNewestReply());
   if (!stream_) return;
   const bool wrote = AnswerDropped() || pipeline_.replies_given() != given;
   if (closing_ && answered_all()) return CloseOnceDelivered();
@@ -296,10 +299,19 @@ void Session::WatchOutput(bool wrote) {
   }
 }
 
-bool Session::AwaitsEndOfPipeline() {
-  const Fence& fence = pipeline_.fence();
-  return fence.holds_all_writes() && !fence.has_open_asks() && client_.is_redis_py() && stream_ && !closing_ &&
-         !dropping_;
+bool Session::KeepsNewestReply() {
+  if (!pipeline_.fence().holds_all_writes() || !client_.is_redis_py() || pipeline_.empty()) return false;
+  if (!stream_ || closing_ || dropping_ || paused_) return false;
+  const Duration left = input_at_ + kPauseBetweenPipelines - context_.runtime.Now();
+  if (left > 0s && !std::exchange(awaits_pause_, true)) {
+    context_.runtime.After(left, life_.Bind([this] {
+      awaits_pause_ = false;
+      context_.wake(id_);
+    }));
+  }
+  return keeper_.Keeps({.commands = pipeline_.commands_taken(),
+                        .writes = pipeline_.writes_applied(),
+                        .pausing = left <= 0s && !backlog_ && !inside_command()});
 }
 
 bool Session::FenceObstructs() {
@@ -315,7 +327,7 @@ void Session::CloseIfFencedForGood() {
   if (client_.is_redis_py()) fence.ForgetIgnoredAsks(context_.runtime.Now());
   const FenceCloser::Step step = closer_.Tick({.obstructed = FenceObstructs(),
                                                .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
-                                               .writes = pipeline_.has_written() || !pipeline_.empty()});
+                                               .writes = pipeline_.writes_applied() > 0 || !pipeline_.empty()});
   if (step == FenceCloser::Step::kWait) return;
   if (step == FenceCloser::Step::kHoldAllWrites) {
     context_.runtime.Count("resp.all_writes_fenced");

@@ -7,6 +7,7 @@
 #include "resp/fence_closer.h"
 #include "resp/parser.h"
 #include "resp/pipeline.h"
+#include "resp/reply_keeper.h"
 
 namespace tercet::resp {
 
@@ -65,11 +66,11 @@ class Session final : public StreamHandler {
   void Close();
   void CloseOnceDelivered();
   void WatchOutput(bool wrote);
-  // Whether the newest reply is kept back, so that the client falls silent at the end of its pipeline and only there.
-  bool AwaitsEndOfPipeline();
+  // If so, Step is called again once the client has paused.
+  bool KeepsNewestReply();
   void CloseIfFencedForGood();
-  // Closes once nothing is under way, and only a few replies have been given since the last look.
   bool FenceObstructs();
+  // Closes once nothing is under way, and only a few replies have been given since the last look.
   void WatchForRest(uint64_t given_before);
   void CloseToLiftFence(bool at_once);
 
@@ -107,6 +108,9 @@ class Session final : public StreamHandler {
   Lone lone_;
 
   FenceCloser closer_{client_};
+  ReplyKeeper keeper_;
+  Instant input_at_;
+  bool awaits_pause_ = false;
   uint64_t given_at_tick_ = 0;
   bool awaits_rest_ = false;
   bool last_command_ = false;  // The next one is.

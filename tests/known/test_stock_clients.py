@@ -127,22 +127,6 @@ def test_a_burst_of_ioredis_keeps_its_order_after_a_connection_has_ended(tmp_pat
         promised(not old, f"{old} keys hold their older value")
 
 
-@known("C24", seconds=45)
-def test_redis_py_with_large_values_is_served_again_after_an_outage(tmp_path):
-    python = installs.python_with_current_redis_py()
-    with Lab(tmp_path, {"hand_off_after": "1s"}, write=1, shards=4) as lab:
-        with running(python, PROGRAMS / "large_writer.py", lab.host, lab.port) as sender:
-            assert within(20, lambda: not prompt(sender))
-            others = [node["name"] for node in lab.nodes("merge") + lab.nodes("backup")]
-            for name in others:
-                lab.pause(name)
-            time.sleep(15)
-            for name in others:
-                lab.resume(name)
-            lab.write_to_every_shard()
-            promised(within(15, lambda: not prompt(sender)), "its connection is still refused")
-
-
 @known("W9a", seconds=30)
 def test_a_long_pipeline_counts_once_through_an_orderly_stop(tmp_path):
     """redis-py sends one INCR and a million GETs. The owner gets SIGTERM once it has applied the INCR."""

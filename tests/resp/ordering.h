@@ -1,0 +1,40 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/slot.h"
+#include "resp/harness.h"
+
+namespace tercet::resp {
+
+class Ordering : public testing::Test, public Harness {
+ protected:
+  void SendAll(const Strings& lines) {
+    for (const std::string& line : lines) client.Send(line);
+    world.RunFor(100ms);
+  }
+
+  // Its write is refused, and the slot can then be served again.
+  void BeRefused(const Error& error = {Code::kMoved}) {
+    backend.Hold(SlotOf("k"));
+    SendAll({"SET k 1"});
+    backend.FailWaiting(SlotOf("k"), error);
+    ASSERT_THAT(client.Next().text, testing::StartsWith("-"));
+  }
+
+  static constexpr const char* kDown = "-CLUSTERDOWN\tno owner";
+  static constexpr const char* kAsk = "-ASK 7629 write-1:6380";
+  static constexpr const char* kMoved = "-MOVED 7629 write-1:6380";
+  TestClient& client = Connect();
+};
+
+// Sends a piece every 200 ms without reading, as a slow redis-py does.
+inline void SendSlowPipeline(sim::World& world, TestClient& client, size_t pieces, const std::string& key = "k") {
+  for (size_t piece = 0; piece < pieces; ++piece) {
+    client.SendRaw(EncodeCommand({"SET", key, std::string(6000, 'v')}));
+    world.RunFor(200ms);
+  }
+}
+
+}  // namespace tercet::resp
