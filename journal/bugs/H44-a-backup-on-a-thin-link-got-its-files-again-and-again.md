@@ -15,4 +15,4 @@ then again from a lower one. It now holds during an outage, and 16 of 16 seeds p
 
 **Cost.** Once the link is mended, such a backup needs about 90 s for its whole share, and up to ten minutes more after several relapses. A restart ends the wait.
 
-**Not changed.** In the simulator a thin link does not break. There a backup with a quarter of the rate that its files needed stayed `catching-up` for 150 s and kept its shards, which status did not count as fully copied. Only lag in the log cuts a share, and not lag in files.
+**Not changed.** In the simulator a thin link does not break. There a backup with a quarter of the rate that its files needed stayed `catching-up` for 150 s and kept its shards, which status did not count as fully copied. Only lag in the log cuts a share, and not lag in files ([O52](O52-a-thin-backup-keeps-its-files.md)).

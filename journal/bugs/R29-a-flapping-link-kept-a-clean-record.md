@@ -22,3 +22,4 @@ find a node up and down by turns meanwhile. An outage now ends only once the nod
 
 **Left as it is.** A restart wipes a node's record on purpose, since that is how most cures are applied. A new leading
 controller starts with no records, so a node that is slow only under load relapses once.
+`KnownInAWard.TheLeaderChangesWhileANodeIsSlowOnlyUnderLoad` shows that, and is expected to fail: within 4 s of the new leader's start, the node has its whole share.

@@ -12,3 +12,6 @@ that R29 and R41 have just settled. The gain would be one spell of slow writes, 
 
 **Test.** The test keeps its bound and its eight seeds. Seeds 24 and 59 showed the case on the code of the day. A change of any message draws the seeds anew, so one of the eight can meet it by chance: its log then
 says `write-1 is down` before it names the link.
+
+`KnownInAWard.ALinkFloodsSoFastThatItPassesForAnOutage` needs no lucky seed, and is expected to fail. It gives the link 50 KiB/s in place of 200. With a quarter or a half of that test's rate, or four times its load, the node
+was found down once or twice, and its link was still not named after 12 s. So the case is the rule for a link that is far too thin.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -98,10 +99,14 @@ struct NodeLoad {
   uint64_t backup_lag_ms = 0;
   std::vector<HotTag> hot_tags;
   Vitals vitals;
-  uint64_t set_aside_files = 0;  // They may be the only copy of what a salvage gave up.
-  uint64_t backup_backlog = 0;   // Committed records that it has yet to apply.
-  uint64_t client_bytes = 0;     // Of the requests and replies of clients.
+  uint64_t set_aside_files = 0;   // They may be the only copy of what a salvage gave up.
+  uint64_t backup_backlog = 0;    // Committed records that it has yet to apply.
+  uint64_t client_bytes = 0;      // Of the requests and replies of clients.
+  uint64_t owner_unheard_ms = 0;  // For how long a backup has been out of touch with the owner of one of its shards.
 };
+
+// How far behind a backup may be. One that does not hear an owner knows of no record that it lacks.
+inline uint64_t StalenessMs(const NodeLoad& load) { return std::max(load.backup_lag_ms, load.owner_unheard_ms); }
 
 // Merge and backup nodes.
 struct DeepLoad {

@@ -52,6 +52,10 @@ void Contact::Tick(bool late) {
 
 bool Contact::obsolete() const { return unused_ticks_ > local_.Ticks(kForgetAfter) && live_.empty() && bulk_.empty(); }
 
+Duration Contact::SuspectedFor() const {
+  return suspected_ ? local_.runtime.Now() - suspicion_changed_at_ : Duration();
+}
+
 bool Contact::InTouchSince(Instant since) const {
   return !suspected_ && suspicion_changed_at_ < since && live_.HeardSince(since + (local_.runtime.Now() - since) / 2);
 }

@@ -160,6 +160,11 @@ bool Peers::Suspected(NodeId node) const {
   return found != impl_->contacts_.end() && found->second.suspected();
 }
 
+Duration Peers::SuspectedFor(NodeId node) const {
+  const auto found = impl_->contacts_.find(node);
+  return found != impl_->contacts_.end() ? found->second.SuspectedFor() : Duration();
+}
+
 bool Peers::InTouchSince(NodeId node, Instant since) const {
   const auto found = impl_->contacts_.find(node);
   return found != impl_->contacts_.end() && found->second.InTouchSince(since);

@@ -118,6 +118,8 @@ class Peers {
   // Whether the link to `node` broke or was refused and has not worked since, or `node` is watched and has been silent
   // for `suspect_after`. Time for which this process was itself paused does not count as silence.
   bool Suspected(NodeId node) const;
+  // Zero if it is not.
+  Duration SuspectedFor(NodeId node) const;
   // Whether `node` has never been suspected from `since` on, and was heard in the later half of that time. A request
   // that it has left unanswered for so long has then met a busy node, and not a broken path.
   bool InTouchSince(NodeId node, Instant since) const;

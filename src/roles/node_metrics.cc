@@ -34,7 +34,7 @@ HttpResponse NodeMetrics(Runtime& runtime, const NodeReport& report, size_t conn
   gauge("tercet_node_merge_debt_bytes", "Bytes that wait for a heavy merge.", deep.merge_debt_bytes);
   gauge("tercet_node_missing_bytes", "Bytes of deep files that it has yet to copy.", deep.missing_bytes);
   gauge("tercet_node_backup_lag_seconds", "How far behind its slowest shard is.",
-        static_cast<double>(load.backup_lag_ms) / 1e3);
+        static_cast<double>(StalenessMs(load)) / 1e3);
   gauge("tercet_node_log_bytes", "Size of the log on disk.", load.log_bytes);
   gauge("tercet_node_top_bytes", "Size of the top levels.", load.top_bytes);
   gauge("tercet_node_deep_bytes", "Size of the deep files.", deep.deep_bytes);

@@ -227,6 +227,25 @@ TEST_F(Examination, TheBottleneckIsSteadyWhileASymptomComesAndGoes) {
   EXPECT_THAT(lines, testing::ElementsAre(HasSubstr("on most write nodes. Add write nodes.")));
 }
 
+TEST_F(Examination, TheBottleneckIsSteadyThroughShortSpellsAndClearsAMinuteAfterTheLast) {
+  std::set<std::string> lines;
+  for (uint64_t second = 0; second < 64; ++second) {
+    uint64_t phase = second;
+    for (const char* name : {"write-1", "write-2", "write-3", "write-4"}) {
+      rig[name].node->base.load.commit_p99_us = 40'000;
+      VitalsOf(name).loop_delay_us = phase % 16 < 4 ? 2000 : 1000;
+      phase += 4;
+    }
+    rig.world.RunFor(1s);
+    if (second >= 20) lines.insert(rig.Status()["bottleneck"].get<std::string>());
+  }
+  EXPECT_THAT(lines, testing::ElementsAre(HasSubstr("on most write nodes. Add write nodes.")));
+
+  for (const auto& [name, seat] : rig.seats()) rig[name].node->base.load.commit_p99_us = 0;
+  rig.world.RunFor(62s);
+  EXPECT_EQ(rig.Status()["bottleneck"], "None: every role keeps up.");
+}
+
 TEST_F(Examination, SlowSyncsAreNoReasonToAddNodes) {
   for (const auto& [name, seat] : rig.seats()) {
     VitalsOf(name).disk_delay_us = 30'000;

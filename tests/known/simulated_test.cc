@@ -32,6 +32,19 @@ class Known : public SalvageScript {
     Promised(Read("k") == Values{"old"}, "the shard waits for " + Stuck());
   }
 
+  // Lets the hosts run for 20 ms at a time, each at its own moments, and stops them for `gap()` in between.
+  void Starve(const std::vector<std::string>& names, const std::function<Duration()>& gap, Duration length) {
+    std::map<std::string, Instant> turns;
+    for (const Instant end = world.Now() + length; world.Now() < end; world.RunFor(20ms)) {
+      for (const std::string& name : names) {
+        const bool runs = world.Now() >= turns.try_emplace(name, world.Now()).first->second;
+        cluster.host(name).Pause(!runs);
+        if (runs) turns[name] = world.Now() + gap();
+      }
+    }
+    for (const std::string& name : names) cluster.host(name).Pause(false);
+  }
+
   std::vector<std::string> members;
 };
 
@@ -106,6 +119,73 @@ TEST_F(KnownInTwoZones, TheZoneOfAMemberAndTheWitnessIsDestroyed) {
   world.RunFor(30s);
   ASSERT_TRUE(Succeeded(cluster.Salvage()));
   PromisedToServe();
+}
+
+TEST_F(Known, AnOwnerDiesWhileNoControllerRuns) {
+  cluster.host("control-1").Kill();
+  cluster.Retire(members[0]);
+  world.RunFor(30s);
+  Promised(client.Run(Get("k"), members[1]).found == Values{"old"}, "nobody has taken the shard over");
+}
+
+TEST_F(Known, ClientsAloneCannotReachAnOwner) {
+  world.Partition(client.host(), cluster.host(members[0]));
+  world.RunFor(30s);
+  Promised(Read("k") == Values{"old"}, "clients are still sent to " + cluster.OwnerOf("k"));
+}
+
+TEST_F(Known, TheOnlyMergeNodeIsShortOfCpu) {
+  Starve(
+      {"merge-1"}, []() -> Duration { return 250ms; }, 30s);
+  Promised(cluster.Status().value().at("degraded") == true, "status names no trouble");
+}
+
+class KnownInAWard : public Known {
+ protected:
+  KnownInAWard() : Known({.shards = 8, .writes = 4, .merges = 2, .backups = 3}) {}
+
+  uint64_t ShardsOf(const std::string& name) {
+    const nlohmann::json nodes = cluster.Status().value().at("nodes");
+    return std::ranges::find_if(nodes, [&](const auto& node) { return node.at("name") == name; })->at("shards");
+  }
+};
+
+TEST_F(KnownInAWard, TheLeaderChangesWhileANodeIsSlowOnlyUnderLoad) {
+  world.SlowHost(cluster.host("write-1"), {40ms});
+  world.RunFor(10s);
+  ASSERT_EQ(ShardsOf("write-1"), 0U);
+  world.HealAll();
+  Start("control-1");
+  ASSERT_TRUE(world.RunUntil([&] { return cluster.Status().has_value(); }, 10s));
+  world.RunFor(4s);
+  Promised(ShardsOf("write-1") < 2, "the node has its whole share at once");
+}
+
+TEST_F(KnownInAWard, EveryNodeIsShortOfCpu) {
+  const auto gap = [this] { return world.random().Between(0ms, world.random().OneIn(30) ? 1200ms : 60ms); };
+  Starve(cluster.Nodes(), gap, 30s);
+  const uint64_t falls = world.counter("control.node_down");
+  Promised(falls <= cluster.Nodes().size(), "running nodes were found down " + std::to_string(falls) + " times");
+}
+
+TEST_F(KnownInAWard, ALinkFloodsSoFastThatItPassesForAnOutage) {
+  world.LimitUplink(cluster.host("write-1"), 50 * kKiB);
+  const Instant began = world.Now();
+  for (ShardId i = 0; world.counter("control.ailment.slow-link") == 0 && world.Now() - began < 6s; ++i) {
+    client.Submit(Set(cluster.TagIn(i % 8) + std::to_string(i % 200), Noise(4 * kKiB)), [](const auto&) {});
+    world.RunFor(4ms);
+  }
+  Promised(world.Now() - began < 6s, "the link is not named within 6 s");
+}
+
+TEST_F(KnownInAWard, ABackupsLinkHoldsButIsTooThinForItsFiles) {
+  for (const std::string& merger : cluster.Nodes(Role::kMerge)) {
+    world.SlowLink(cluster.host("backup-1"), cluster.host(merger), {.bytes_per_second = 4 * kKiB});
+  }
+  for (ShardId i = 0; i < 1200; ++i, world.RunFor(50ms)) Put(cluster.TagIn(i % 8) + std::to_string(i), Noise(4 * kKiB));
+  const nlohmann::json status = cluster.Status().value();
+  Promised(status.at("shards").at("fully_copied") == 8,
+           "it keeps shards that it can't copy: " + status.at("copies").dump());
 }
 
 }  // namespace

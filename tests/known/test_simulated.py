@@ -38,3 +38,38 @@ def test_reads_go_on_though_the_only_second_member_fills_under_a_large_write():
 @known("H2", seconds=1, strict=True)
 def test_a_plain_salvage_frees_a_log_of_two_that_lost_the_zone_of_a_member_and_the_witness():
     simulate("TheZoneOfAMemberAndTheWitnessIsDestroyed")
+
+
+@known("R35", seconds=1, strict=True)
+def test_a_shard_fails_over_though_no_controller_runs():
+    simulate("AnOwnerDiesWhileNoControllerRuns")
+
+
+@known("R38", seconds=1, strict=True)
+def test_an_owner_that_only_clients_cannot_reach_loses_its_shards():
+    simulate("ClientsAloneCannotReachAnOwner")
+
+
+@known("R40", seconds=1, strict=True)
+def test_the_only_merge_node_is_named_when_it_is_short_of_cpu():
+    simulate("TheOnlyMergeNodeIsShortOfCpu")
+
+
+@known("R29", seconds=1, strict=True)
+def test_a_new_leader_gives_a_slow_node_its_share_back_by_steps():
+    simulate("TheLeaderChangesWhileANodeIsSlowOnlyUnderLoad")
+
+
+@known("R23", seconds=1, strict=True)
+def test_nodes_that_are_all_short_of_cpu_are_not_found_down_again_and_again():
+    simulate("EveryNodeIsShortOfCpu")
+
+
+@known("R71", seconds=1, strict=True)
+def test_a_link_that_floods_at_once_is_named_within_six_seconds():
+    simulate("ALinkFloodsSoFastThatItPassesForAnOutage")
+
+
+@known("O52", seconds=3, strict=True)
+def test_a_backup_sheds_the_files_that_its_link_is_too_thin_for():
+    simulate("ABackupsLinkHoldsButIsTooThinForItsFiles")

@@ -10,7 +10,7 @@ constexpr Duration kEvidenceNeeded = 3s;
 constexpr int kFadesSlowerBy = 2;
 
 // Latency comes and goes in longer spells than debt does, and only status goes by it.
-Duration MostEvidence(Symptom symptom) { return symptom >= Symptom::kSlowCommits ? 10s : kEvidenceNeeded; }
+Duration MostEvidence(Symptom symptom) { return symptom >= Symptom::kSlowCommits ? 30s : kEvidenceNeeded; }
 
 constexpr double kMergersSaturated = 0.85;
 // The staleness that backups promise.
@@ -49,6 +49,8 @@ void Symptoms::Note(const NodeReport& report, Duration elapsed) {
     const auto symptom = static_cast<Symptom>(i);
     latch.evidence += Shows(report, symptom) ? elapsed : -elapsed / kFadesSlowerBy;
     latch.evidence = std::clamp(latch.evidence, Duration::zero(), MostEvidence(symptom));
+    // With no more than it took to begin, a symptom at its threshold would end and begin again every few seconds.
+    if (!latch.on && latch.evidence >= kEvidenceNeeded) latch.evidence = MostEvidence(symptom);
     latch.on = latch.evidence >= kEvidenceNeeded || (latch.on && latch.evidence > Duration::zero());
   }
 }

@@ -96,6 +96,14 @@ class Finder {
   }
 
   Bottleneck OfDebt(const Group& in_debt) const {
+    const Group cut_off = Select(Role::kMerge, [&](const Node& merger) {
+      const Worker& worker = outlook_.fleet.Of(merger.id());
+      return std::ranges::any_of(in_debt.nodes, [&](const Node* owner) { return !worker.Reaches(owner->id()); });
+    });
+    if (cut_off) {
+      return {.words = fmt::format("Debt builds up on {}: links to {} are broken. Check the network.", in_debt.Who(),
+                                   cut_off.Who())};
+    }
     if (const Group busy = With(Role::kMerge, Symptom::kMergesBusy)) {
       return Overloaded(busy, "debt builds up, and merging is at its limit");
     }

@@ -59,9 +59,23 @@ CopyCount CountCopies(const Outlook& outlook, ShardId id) {
 
 bool FilesOutOfReach(const Outlook& outlook, ShardId id) {
   const Shard& shard = outlook.shards.all()[id];
+  if (!shard.record.active || !shard.holdings.has_files()) return false;
+  const Worker& owner = outlook.fleet.Of(shard.record.active->owner().node);
   // A holder that has restarted answers reads before an epoch names its new process.
-  const auto up = [&](const Process& holder) { return outlook.fleet.Of(holder.node).alive(); };
-  return shard.record.active && shard.holdings.has_files() && std::ranges::none_of(shard.record.active->Holders(), up);
+  return std::ranges::none_of(shard.record.active->Holders(), [&](const Process& holder) {
+    return outlook.fleet.Of(holder.node).alive() && owner.Reaches(holder.node);
+  });
+}
+
+bool MembersOutOfReach(const Outlook& outlook, ShardId id) {
+  const std::optional<Placement>& active = outlook.shards.all()[id].record.active;
+  if (!active) return false;
+  const Worker& owner = outlook.fleet.Of(active->owner().node);
+  const auto cut_off = [&](const Process& member) { return !owner.Reaches(member.node); };
+  const auto votes = [&](size_t i) -> LogIndex {
+    return outlook.fleet.Runs(active->members[i]) && !cut_off(active->members[i]) ? 1 : 0;
+  };
+  return std::ranges::any_of(active->members, cut_off) && HeldTwice(active->members, votes) == 0;
 }
 
 }  // namespace tercet::control

@@ -30,7 +30,9 @@ bool Present(const Outlook& outlook, const Process& process);
 // A shard that does not serve is counted too, from its owner's last report. With none it has no copy.
 CopyCount CountCopies(const Outlook& outlook, ShardId id);
 
-// Whether it has deep files, and none of the nodes that are to hold them is up.
+// Whether it has deep files, and none of the nodes that are to hold them is up and reached by its owner.
 bool FilesOutOfReach(const Outlook& outlook, ShardId id);
+// Whether broken links leave its owner too few members to commit.
+bool MembersOutOfReach(const Outlook& outlook, ShardId id);
 
 }  // namespace tercet::control

@@ -83,7 +83,7 @@ void AppendRow(const Outlook& outlook, const NodeRow& row, std::string& out) {
   object.Add("debt_limit_bytes", load.debt_limit_bytes);
   object.Add("log_bytes", load.log_bytes);
   object.Add("top_bytes", load.top_bytes);
-  object.Add("backup_lag_ms", load.backup_lag_ms);
+  object.Add("backup_lag_ms", StalenessMs(load));
   object.Add("deep_bytes", deep.deep_bytes);
   object.Add("missing_bytes", deep.missing_bytes);
   object.Add("merge_debt_bytes", deep.merge_debt_bytes);

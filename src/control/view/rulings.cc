@@ -79,7 +79,13 @@ std::string StuckOn(const Outlook& outlook, ShardId id) {
   if (!serves && !outlook.waiting_for.empty()) return outlook.waiting_for;
   if (std::string words = shard.waiting_for(); !words.empty()) return words;
   if (!outlook.acting) return "";
-  if (serves && FilesOutOfReach(outlook, id)) return "a merge node or a backup that has its deep files to come back";
+  if (serves && FilesOutOfReach(outlook, id)) {
+    const auto up = [&](const Process& holder) { return outlook.fleet.Of(holder.node).alive(); };
+    return std::ranges::any_of(record.active->Holders(), up)
+               ? "its owner to reach a merge node or a backup that has its deep files: check the network"
+               : "a merge node or a backup that has its deep files to come back";
+  }
+  if (serves && MembersOutOfReach(outlook, id)) return "its owner to reach the members of its log: check the network";
   if (!record.active && !outlook.shards.blank_allowed() && shard.waiver == Waiver::kNone) {
     return "etcd and the nodes that are up know nothing of it: start the nodes that are down";
   }

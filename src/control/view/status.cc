@@ -102,9 +102,10 @@ class Summary {
     return sum;
   }
 
-  uint64_t Most(Role role, uint64_t NodeLoad::*figure) const {
+  template <class Figure>
+  uint64_t Most(Role role, Figure figure) const {
     uint64_t most = 0;
-    for (const NodeRow& row : rows_) most = std::max(most, row.role() == role ? row.load().*figure : 0);
+    for (const NodeRow& row : rows_) most = std::max(most, row.role() == role ? std::invoke(figure, row.load()) : 0);
     return most;
   }
 
@@ -126,7 +127,7 @@ class Summary {
     status["reads_per_second"] = Sum(std::nullopt, rate(&Node::reads));
     status["commit_p99_us"] = Most(Role::kWrite, &NodeLoad::commit_p99_us);
     status["backup_debt_bytes"] = Sum(Role::kBackup, deep(&DeepLoad::missing_bytes));
-    status["backup_lag_ms"] = Most(Role::kBackup, &NodeLoad::backup_lag_ms);
+    status["backup_lag_ms"] = Most(Role::kBackup, StalenessMs);
   }
 
   Json Controllers() const {

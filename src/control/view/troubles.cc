@@ -56,6 +56,29 @@ Trouble TroubleOf(const Outlook& outlook, const Node& node, const Diagnosis& dia
   return trouble;
 }
 
+// Repair goes around a broken link where it can, so one that a placement still needs is for the operator.
+std::optional<Trouble> CutOff(const Outlook& outlook, const Node& node) {
+  const Worker& worker = outlook.fleet.Of(node.id());
+  if (!worker.alive() || worker.unreachable.empty()) return std::nullopt;
+  const auto trouble = [&](const Process& source, const char* verb, Gravity gravity) {
+    return Trouble{"node", node.info().name, "broken-link", gravity,
+                   fmt::format("{} can't reach {}, which {} some of its shards. Check the network between them.",
+                               node.info().name, outlook.roster.NameOf(source.node), verb)};
+  };
+  for (const Duty duty : {Duty::kMerger, Duty::kMember, Duty::kBackup}) {
+    for (const ShardId shard : worker.shards(duty)) {
+      const Placement& placement = *outlook.fleet.placement(shard);
+      if (!worker.Reaches(placement.owner().node)) {
+        return trouble(placement.owner(), "owns", duty == Duty::kMerger ? Gravity::kBlocking : Gravity::kCovered);
+      }
+      if (HoldsFiles(duty) && !placement.mergers.empty() && !worker.Reaches(placement.mergers.front().node)) {
+        return trouble(placement.mergers.front(), "merges", Gravity::kCovered);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 // A node that is down is no trouble while others of its role make up for it.
 std::optional<Trouble> Shortage(const Outlook& outlook, Role role) {
   std::set<MachineId> listed;
@@ -135,6 +158,7 @@ std::vector<Trouble> ListTroubles(const Outlook& outlook) {
     if (diagnosis.ailment != Ailment::kNone && (diagnosis.explains_silence || !outlook.detector.SeemsDown(id))) {
       troubles.push_back(TroubleOf(outlook, node, diagnosis));
     }
+    if (std::optional<Trouble> trouble = CutOff(outlook, node)) troubles.push_back(std::move(*trouble));
     if (const Result<> allowed = node.record.draining ? CheckRemoval(outlook.fleet, node.info()) : Result<>();
         !allowed) {
       troubles.push_back({"node", node.info().name, "drain-suspended", Gravity::kCovered,

@@ -51,6 +51,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
       report.load.backup_lag_ms = std::max(report.load.backup_lag_ms, static_cast<uint64_t>(shard.lag() / 1ms));
       report.load.backup_backlog += shard.backlog();
     });
+    report.load.owner_unheard_ms = static_cast<uint64_t>(LongestWithoutOwner() / 1ms);
     std::set<ShardId> kept;
     for (const auto& shards : {logs_.ShardsKept(), holder_.ShardsKept()}) kept.insert(shards.begin(), shards.end());
     report.shards_kept = static_cast<uint32_t>(kept.size());
@@ -98,6 +99,16 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
   void OnNews() override {}
 
   BackupShard* Find(ShardId shard) { return shards_.Find(shard); }
+
+  // By the map, since an owner that can't reach this node can't tell it of a new epoch either.
+  Duration LongestWithoutOwner() const {
+    Duration longest{};
+    for (const auto& shard : node_.map().shards) {
+      if (!shard.active || !shard.active->HasBackup(node_.peers.self())) continue;
+      longest = std::max(longest, node_.peers.SuspectedFor(shard.active->owner().node));
+    }
+    return longest;
+  }
 
   Error NotHere() const { return node_.map().shards.empty() ? NoMap() : Moved(); }
 

@@ -1,0 +1,13 @@
+# O52. A backup whose link is too thin for its files never sheds them
+
+**Found by** a model that fixed [H44](H44-a-backup-on-a-thin-link-got-its-files-again-and-again.md). **Still open.** It was seen only in the simulator.
+
+**How it shows.** One of three backups gets 4 KiB/s on each connection to each merge node, under 80 KiB/s of writes. After a minute it still has five shards, of which it lacks 3 MB.
+Status is honest about it: those shards are not fully copied, the `Copying` line stands still, and `TercetCopiesMissing` fires after an hour.
+
+**Cause.** Only lag in the log cuts a backup's share of files (`Examiner::RationFiles`), and the log comes from the owners.
+
+**Why it is not fixed.** No fix was tried. The sign would be that the missing bytes do not shrink. But they also grow while a sound backup is given shards, or while `copy_bytes_per_second` or a busy merge node holds it back,
+and moving files then makes more copying. Telling these apart takes a comparison with other backups that copy from the same nodes.
+
+**Test.** `KnownInAWard.ABackupsLinkHoldsButIsTooThinForItsFiles` is expected to fail.
