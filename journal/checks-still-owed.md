@@ -19,11 +19,6 @@ A second reader found these gaps, and they are not mended:
 - No test holds a node with thousands of shards to the formula for memory, since U3's real case was only an expected failure.
 - `test_crashes.py` allows no `-OVERLOADED`, and `test_slow_links.py` no failover in its first second. A starved machine could rightly cause either.
 
-## A fix that is not applied
-
-[status-of-broken-links.patch](patches/status-of-broken-links.patch), against 7e3c2d8, fixes O50, O51 and R63. It also has pages and expected-to-fail tests for R23, R35, R38, R40, R71, O52 and the rest of R29, and says what was seen of R32 and R47.
-It has not been through the fault suite, the upgrade tests on real processes, or a tester.
-
 ## Leads
 
 None of these has been tried.
@@ -33,7 +28,6 @@ None of these has been tried.
 - A former backup that returns on an empty disk may be preferred to a whole former merge node (X17).
 - With 4,096 shards, `CLUSTER SLOTS` still lacked slots in 5 of 27 creations, probably between two batches of proposals (W3h). No walk has missed a key by it.
 - Scans of one tag take a round trip for each step, and were 7 to 10 times slower than in 0.2.0 with holders 5 to 8 ms away.
-- A backup whose link holds, but is too thin for its files, never sheds them. That was seen only in the simulator (H44).
 - A log whose reads all fail names no node, and counts as a copy (X32). A saved manifest with a read error at a start is taken for lost (X23).
 - Two runs of the simulator failed when a trial change had shifted its random draws, and neither was traced. In seed 36 a merge node and the backup stayed `catching-up`, and `GivenZones.ARunningClusterMovesIntoThem` left two shards exposed.
   The change was one read of `node/probe` in each beat of the checkup.

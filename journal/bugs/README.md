@@ -13,7 +13,11 @@ Each page says what was tried, or that nothing was.
 | C1 | [redis-py keeps dialling a dead node](C1-redis-py-keeps-dialling-a-dead-node.md) |
 | C2 | [ioredis with `enableAutoPipelining` fails writes during a resize](C2-ioredis-automatic-pipelines-in-a-resize.md) |
 | C24 | [After an outage, a redis-py whose calls are large is refused for good](C24-redis-py-with-large-calls-is-refused-for-good.md) |
+| O52 | [A backup whose link is too thin for its files never sheds them](O52-a-thin-backup-keeps-its-files.md) |
 | R2, R7 | [Copies can share a host or a rack that nobody has named](R2-R7-hosts-and-racks-that-nobody-names.md) |
+| R23 | [On starved cores, running nodes are found down again and again](R23-starved-nodes-are-found-down-again-and-again.md) |
+| R32, R47 | [A start in debt, and failures that were never explained](R32-R47-a-slow-start-and-failures-never-explained.md) |
+| R35, R38, R40 | [What the controller can't do, or can't see](R35-R38-R40-what-the-controller-cannot-do.md) |
 | R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | W9a | [A pipeline of redis-py sends a write again with retries off](W9a-a-pipeline-repeated-with-retries-off.md) |
@@ -53,22 +57,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | X24 | [After a restart, shards waited for a holder that only their proposed owner could not reach](X24-an-owner-that-could-not-reach-a-holder.md) |
 
 ## With no page of their own
-
-None of these has a test in the project yet. [A patch that is not applied](../checks-still-owed.md#a-fix-that-is-not-applied) has their pages, most of their tests and three fixes.
-"Seen" means on real processes, and "reasoned" that it was only worked out from the code.
-
-| Id | Open | Evidence |
-|---|---|---|
-| O50 | `TercetBackupLag` stays silent while backups are cut off from every owner. | Seen |
-| O51 | Shards whose owner reaches no holder count as serving. | Seen |
-| O52 | A backup whose link is too thin for its files never sheds them. | In the simulator |
-| R23 | On starved cores, running nodes are found down again and again. With 64 busy loops on two cores no shard served. | Seen |
-| R32 | A start reads its whole log, and one damaged block makes a shard replay all its debt: 11 to 19 s for 2 GB. | Seen |
-| R35 | With etcd or the controllers down there is no failover. | Seen |
-| R38 | A node whose address works from the controller and not from clients keeps its slots. | Reasoned |
-| R40 | The only node of a role is never judged slow. | Reasoned |
-| R47 | Some failures were never explained: two seeds, one rolling upgrade, one rolling restart, and a cluster of 200 machines that did not settle. | Once each |
-| R63 | The `Bottleneck` line took six forms in 200 s under steady load. | Seen |
 
 | Id | Tests or claims that are weaker than they should be |
 |---|---|
@@ -198,6 +186,8 @@ Many of these pages end with a narrower case that is left.
 | O41 | [A refused removal did not say that a sick node had been left out](O41-a-refusal-hid-a-sick-holder.md) |
 | O42 | [After a salvage had given up large values, going back to 0.2.0 stopped the shard's reads](O42-no-way-back-after-a-lost-value.md) |
 | O43 | [A copy's nodes of 0.2.0 reached the original once its controller had restarted](O43-a-copy-reached-the-original-after-a-restart.md) |
+| O50 | [`TercetBackupLag` stayed silent while backups were cut off from every owner](O50-a-backup-that-heard-no-owner-had-no-lag.md) |
+| O51 | [Status said "8 of 8 serve" while no owner could reach a holder](O51-shards-behind-broken-links-counted-as-serving.md) |
 | R4 | [One lost value brought hundreds of other keys' old values back](R4-one-lost-value-brought-old-values-back.md) |
 | R5 | [A changed byte in a log of 0.1.0 passed for a torn write](R5-a-changed-byte-in-an-old-log.md) |
 | R6 | [`tercet bench` destroyed real values that its sample missed](R6-the-bench-overwrote-real-values.md) |
@@ -230,6 +220,7 @@ Many of these pages end with a narrower case that is left.
 | R57 | [Cold reads take a holder far past the formula for memory](R57-cold-reads-pass-the-memory-formula.md) |
 | R60 | [A refused removal was carried out after etcd went back](R60-a-refused-removal-was-carried-out.md) |
 | R62 | [An orderly stop that could not hand over cut its writes off](R62-a-stop-cut-its-writes-off.md) |
+| R63 | [The `Bottleneck` line kept changing under steady load](R63-the-bottleneck-line-kept-changing.md) |
 | R65 | [The simulator's operator salvaged on status's word alone](R65-the-simulated-operator-believed-status.md) |
 | R68 | [No test asserted how long a recovery takes](R68-no-test-asserted-a-time.md) |
 | R69 | [No test of real processes checked the syncs](R69-no-real-test-lost-unsynced-writes.md) |

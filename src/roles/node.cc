@@ -10,6 +10,7 @@
 #include "deep/holder.h"
 #include "resp/server.h"
 #include "roles/backup/backup_node.h"
+#include "roles/bookkeeping.h"
 #include "roles/checkup.h"
 #include "roles/common/shard_clock.h"
 #include "roles/doorstep.h"
@@ -150,6 +151,7 @@ class RunningNode final : public Node, ControlLink::Host {
     report.load.log_bytes = role_->logs().store().wal().disk_bytes();
     report.load.set_aside_files = set_aside_files_;
     report.load.client_bytes = clients_ ? clients_->bytes() : 0;
+    ChargeBookkeeping(context_, *role_, report.shards_kept);
     room_watch_->Complete(report);
     if (report.shards_kept > 0) counted_with_no_shard_ = false;
     report.load.vitals = checkup_.vitals();

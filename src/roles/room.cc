@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "deep/holder.h"
-#include "roles/bookkeeping.h"
 #include "runtime/reserve.h"
 #include "top/top.h"
 
@@ -50,7 +49,6 @@ RoomWatch::RoomWatch(NodeContext& node, RoleService& role)
 }
 
 void RoomWatch::Complete(NodeReport& report) {
-  ChargeBookkeeping(node_, role_, report.shards_kept);
   debt_bytes_ = report.load.debt_bytes;
   top_bytes_ = report.load.top_bytes;
   report.load.disk_total_bytes = space_.total_bytes;

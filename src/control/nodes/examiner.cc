@@ -254,7 +254,7 @@ void Examiner::CheckAbility(const Patient& patient) {
   if (hung || !vitals.disk_error.empty()) {
     chart.duties.Cut(now, true);
     chart.stalled_until = now + std::min(chart.duties.patience() / 4, kLongestStallProbation);
-    hung ? Blame(diagnosis, Ailment::kHungDisk, fmt::format("a sync has waited for {}", Words(wait_us)))
+    hung ? Blame(diagnosis, Ailment::kHungDisk, fmt::format("a call to its disk has waited for {}", Words(wait_us)))
          : Blame(diagnosis, Ailment::kFailingDisk, vitals.disk_error);
   } else if (!node.record.address_fault.empty()) {
     // A dial also times out on a link that is flooded, as a thin one is by its trial.
@@ -349,7 +349,8 @@ void Examiner::RationFiles(const Patient& patient, const Norm& norm) {
   if (flaps || (chart.stalled_since && now - *chart.stalled_since > kFileGrace)) {
     chart.files.Cut(now, true);
   } else if (!behind && !weak) {
-    cut_off&& diagnosis.ailment == Ailment::kSlowLink ? chart.files.Hold(now) : chart.files.Climb(now);
+    const bool link_broken = cut_off && diagnosis.ailment == Ailment::kSlowLink;
+    link_broken ? chart.files.Hold(now) : chart.files.Climb(now);
   } else if (catching_up || now - norm.files_tight_at < kFilePace.step) {
     // The last moves must have had time to tell. A newcomer has room only until its share reaches it.
     chart.files.Hold(now);

@@ -114,8 +114,8 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
 
   void Tick() {
     uint64_t writes = 0;
-    // The owners' settings know nothing of this disk, which holds each write as log, as top and at last as a file.
-    const uint64_t room = node_.disk.free_bytes / 8;
+    // The owners' settings know nothing of this disk.
+    const uint64_t room = RoomForTops(node_);
     shards_.ForEachInTurn([&](ShardId, BackupShard& shard) {
       shard.Tick();
       if (tops_.bytes() > room) shard.LimitTop(std::max(room / shards_.ids().size(), kLeastTopToHurry));

@@ -60,7 +60,7 @@ void BackupShard::ReplayIfStillSkipped() {
 // need ever cover the records after the last write, so the floor stays below those.
 void BackupShard::YieldRoom() {
   Top& top = top_->top();
-  if (!top.empty() && tops_.bytes() > node_.disk.free_bytes / 8 && holder_.room().starved()) {
+  if (!top.empty() && tops_.bytes() > RoomForTops(node_) && holder_.room().starved()) {
     top.Forget(top.last_write());
     yielded_ = true;
   } else if (yielded_ && !node_.disk.full && holder_.room().idle()) {

@@ -12,6 +12,9 @@
 
 namespace tercet {
 
+// The most that a backup's tops should take. Its disk holds each write as log, as top and at last as a file.
+inline uint64_t RoomForTops(const NodeContext& node) { return node.disk.free_bytes / 8; }
+
 // A shard on one of its backups: a top that follows the log, over the deep files that the holder mirrors.
 // It answers only while the two together are a whole tree.
 //
