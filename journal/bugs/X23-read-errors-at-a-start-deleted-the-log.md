@@ -21,4 +21,4 @@ replaced disk, errors on one node were enough. Errors on `node/segments` lost no
 **Not chosen.** Waiting some seconds inside the start. Any limit is too short for some outage, so the start would have to fail after it in any case.
 
 **The same mistake elsewhere.** A running node keeps a record whose read has failed until it has another copy. An unreadable `node/identity`, or a controller's file, already failed the start. The top is only a cache.
-A saved manifest that can't be read is still taken for lost, and is fetched again from the log. That matters only if the log is lost too, or as [a witness against old images](D8-an-old-image-and-a-lost-disk.md). It was not changed.
+A saved manifest had the same fault: [X36](X36-a-saved-manifest-with-a-read-error.md).

@@ -7,7 +7,7 @@ With the writes of deep files hanging on one merge node, debt rose to the limit 
 
 **Cause.** The fix of [X10](X10-a-disk-whose-reads-hung.md) put a watch at three places that read tables. Every other call was unwatched, and a transfer has no deadline while it works.
 
-**Fix.** The real runtime wraps its disk in a decorator (`src/runtime/watched_disk.h`), so every call that may block is counted in one `DiskWatch`, and no caller can forget it. Reads of the log are [left out](X31-a-new-owner-whose-log-reads-hung.md). The three
+**Fix.** The real runtime wraps its disk in a decorator (`src/runtime/watched_disk.h`), so every call that may block is counted in one `DiskWatch`, and no caller can forget it. Reads of the log [came later](X31-a-new-owner-whose-log-reads-hung.md). The three
 special cases and their event are gone. The checkup looks at the watch at each beat, and reports the longest wait as `disk_wait_us`. It still counts looks and not time, so a paused process does not blame its disk.
 
 Reads count from their start. Other calls are excused for 13 s, so they are hung at 15 s: a sync or a removal of a large file takes seconds on a disk that is merely busy, and that may be

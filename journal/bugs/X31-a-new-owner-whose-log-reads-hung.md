@@ -3,16 +3,24 @@
 **Found by** a model testing the core.
 
 **How it showed**, in 0.2.0 too. Reads of one write node's log hung while its syncs worked, and another write node was killed. The first took its shards and never replayed them.
-45 s later every scan across shards got `-CLUSTERDOWN`, and status named no trouble.
+45 s later every scan across shards got `-CLUSTERDOWN`, and status named no trouble. It also showed once with reads that took up to 1.5 s each.
 
-**Cause.** Reads of the log were not watched, and a replay asks its own disk first, with no timeout.
+**Cause.** Reads of the log were not watched, and a replay asked its own disk first, with no timeout.
 
-**Still open.** With these reads shown to the watch of [X30](X30-a-hung-write-of-a-table-went-unnoticed.md), the node had a `hung-disk` after 3 s and lost its duties, and the tester's idle case passed.
-But under load, shards stopped serving in two runs of three. In the run that was examined, two shards had served while the replay hung, and from the moment of the relief took neither reads nor writes for over a minute.
-That is worse than failed scans, so the watch leaves the log's reads out. Asking a source with a `hung-disk` last, which two of those runs did, was not enough.
+**What failed.** Only showing these reads to the watch of [X30](X30-a-hung-write-of-a-table-went-unnoticed.md). The node was relieved, and under load shards then stopped altogether.
+An owner that is relieved may alone have its last, uncommitted records, and the next epoch waits to copy them. Such a tail was left out if its read failed, but a read that hangs never fails.
 
-The cause of the stop was not found. One guess is that the next epoch needs records that only the hung member has, and that it reads from its disk.
+**Fix.** A read of the log is overdue after 2 s. While a node has one:
 
-The first outage also showed once with reads of the log that took up to 1.5 s each.
+- It tells a new epoch that the end of its log may be unreadable. The rule for a damaged tail then applies: records that are known never to have committed are left out.
+- A fetch asks other nodes first, and its own disk last, for up to 16 s, since that may only be slow.
 
-**Test.** `tests/known/test_hung_log.py`, expected to fail.
+The watch now sees reads of the log, and the read of [X35](X35-a-log-whose-reads-all-failed.md) finds the hang within seconds even if nothing replays. Other nodes ask one with a `hung-disk` last.
+
+**What still waits.** If an owner dies in the seconds before its partner is relieved, a shard's last acknowledged write may be only on the dead node and the unreadable log. That shard waits until either is back, and status says so.
+Under load that was about every other run. It takes two faults, and to go on would lose the write. With the dead node started again, and the reads still hanging, every shard served in three runs of four.
+
+**Tests.** `Fence.AnOwnerWhoseReadsHangReplaysFromAnotherMember` and `LostTail.ARecordThatNoOtherMemberHadIsLeftOutIfItsReadHangs` fail without the fix. The test after each has its bound.
+On real processes, under load: `test_node_whose_reads_of_the_log_hang_does_not_keep_the_shards_that_it_takes_over`, and the case `hung-log` of `test_node_with_a_dead_disk_loses_its_duties`. The tester's idle case passes if the kill comes 0.2 s after the last write, and fails so without the fix. With the kill straight after the write, it met the wait above.
+
+**Cost.** A timer for each fetch. A disk whose reads take over 2 s has records fetched from others, and one whose reads take over 16 s replays only what others have. Reads that stay just under 2 s are treated as before.

@@ -14,6 +14,4 @@
 
 **Cost.** None on a sound disk.
 
-**A twin that is not fixed.** A write node whose log reads all gave `EIO` was not named either, once, and its log counted as a copy. Reading a byte of the probe past the page cache at each beat, on a reading thread,
-named such a node in the simulator. But the extra job shifts every simulated run, and two then failed: seed 36 never became healthy after `stall,damage-tail,rot`, with a merge node and the backup still catching up, and
-`GivenZones.ARunningClusterMovesIntoThem` ended with two shards exposed. Neither failure was explained, so that read was left out. They may be bugs that today's seeds miss.
+**A twin.** A log whose reads all failed was not named either: [X35](X35-a-log-whose-reads-all-failed.md).

@@ -1,11 +1,13 @@
 #include "deep/saved_manifests.h"
 
+#include <algorithm>
 #include <charconv>
 #include <string>
 #include <utility>
 
 #include "base/codec.h"
 #include "base/raw.h"
+#include "runtime/bad_parts.h"
 #include "runtime/damage.h"
 #include "runtime/small_file.h"
 
@@ -18,8 +20,10 @@ constexpr Duration kWriteDelay = 1s;
 constexpr Duration kBacklogDelay = 200ms;
 constexpr size_t kFilesPerRound = 32;
 
+std::string PathOf(const std::string& name) { return std::string(kFolder) + "/" + name; }
+
 Result<> Remove(Disk& disk, const std::string& name) {
-  auto removed = disk.Remove(std::string(kFolder) + "/" + name);
+  auto removed = disk.Remove(PathOf(name));
   return !removed && removed.error().code == Code::kNotFound ? Result<>{} : removed;
 }
 
@@ -36,31 +40,61 @@ void ReportUnreadable(Runtime& runtime, const std::string& what, const Error& er
   ReportDamage(runtime, what + " is lost, and will be fetched again: " + error.message);
 }
 
+std::optional<ShardId> ShardOf(const std::string& name) {
+  ShardId shard = 0;
+  std::from_chars(name.data(), name.data() + name.size(), shard);
+  return name == std::to_string(shard) && shard < kSlotCount ? std::optional(shard) : std::nullopt;
+}
+
+using Files = std::map<std::string, Result<Bytes>>;
+
+// A file's own error means that it is damaged. The call fails if the disk does not answer.
+Result<Files> ReadFiles(Disk& disk) {
+  auto names = disk.List(kFolder);
+  if (!names) return names.error().code == Code::kNotFound ? Result<Files>(Files()) : Fail(names.error());
+  std::erase_if(*names, [](const std::string& name) { return name != kBacklog && !ShardOf(name); });
+  Files files;
+  const auto read = [&](const std::string& name) -> Result<> {
+    const Result<Bytes>& file = files[name] = ReadSmallFile(disk, kFolder, name, SavedManifests::kFormatVersion);
+    if (file || file.error().code == Code::kCorrupt || file.error().code == Code::kInvalid) return {};
+    return Fail(file.error());
+  };
+  if (std::ranges::all_of(*names, [&](const std::string& name) { return read(name).has_value(); })) return files;
+  const auto bad = FindBadParts(names->size(), [&](size_t number) {
+    const std::string& name = names->at(number);
+    if (const auto file = disk.Open(PathOf(name), OpenMode::kRead)) (*file)->DropCache();
+    return read(name);
+  });
+  return bad.map([&](const auto&) { return std::move(files); });
+}
+
 }  // namespace
 
 std::map<ShardId, SavedManifest> SavedManifests::Load() {
+  const Result<Files> files = ReadFiles(runtime_.disk());
+  if (!files) {
+    runtime_.Halt(Unreadable(files.error()).message);
+    return {};
+  }
   std::map<ShardId, SavedManifest> loaded;
-  for (const std::string& name : runtime_.disk().List(kFolder).value_or(std::vector<std::string>{})) {
-    ShardId shard = 0;
-    std::from_chars(name.data(), name.data() + name.size(), shard);
-    if (name != std::to_string(shard) || shard >= kSlotCount) continue;
-    if (auto saved = ReadSmallFile(runtime_.disk(), kFolder, name, kFormatVersion).and_then(Parse)) {
-      loaded.emplace(shard, std::move(*saved));
+  for (const auto& [name, file] : *files) {
+    const std::optional<ShardId> shard = ShardOf(name);
+    if (!shard) continue;
+    if (auto saved = file.and_then(Parse)) {
+      loaded.emplace(*shard, std::move(*saved));
     } else {
       ReportUnreadable(runtime_, "the saved manifest of shard " + name, saved.error());
     }
   }
-  LoadBacklog(loaded);
+  if (files->contains(kBacklog)) LoadBacklog(files->at(kBacklog), loaded);
   for (const auto& [shard, saved] : loaded) written_[shard] = std::make_shared<const SavedManifest>(saved);
   return loaded;
 }
 
 // Each entry is a shard and a length, as varints, and a SavedManifest.
-void SavedManifests::LoadBacklog(std::map<ShardId, SavedManifest>& loaded) {
-  const Result<Bytes> file = ReadSmallFile(runtime_.disk(), kFolder, kBacklog, kFormatVersion);
-  if (!file && file.error().code != Code::kNotFound)
-    ReportUnreadable(runtime_, "the backlog of saved manifests", file.error());
-  std::string_view rest = file ? file->view() : std::string_view();
+void SavedManifests::LoadBacklog(const Result<Bytes>& file, std::map<ShardId, SavedManifest>& loaded) {
+  if (!file) return ReportUnreadable(runtime_, "the backlog of saved manifests", file.error());
+  std::string_view rest = file->view();
   const auto age = [](const SavedManifest& saved) { return std::pair(saved.epoch, saved.manifest.version); };
   uint64_t number = 0;
   uint64_t size = 0;

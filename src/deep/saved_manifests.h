@@ -35,7 +35,7 @@ class SavedManifests {
       Runtime& runtime, Callback<ShardId> on_written = [](ShardId) {})
       : runtime_(runtime), on_written_(std::move(on_written)) {}
 
-  // Blocks. Skips damaged files, and halts the process at a format that it does not know.
+  // Blocks. Skips damaged files. Halts the process at a format that it does not know, or if the disk does not answer.
   std::map<ShardId, SavedManifest> Load();
   // An empty `saved` removes the shard's file.
   void Set(ShardId shard, std::optional<SavedManifest> saved);
@@ -53,7 +53,7 @@ class SavedManifests {
     bool writes_backlog = false;  // With both.
   };
 
-  void LoadBacklog(std::map<ShardId, SavedManifest>& loaded);
+  void LoadBacklog(const Result<Bytes>& file, std::map<ShardId, SavedManifest>& loaded);
   void WriteSoon(Duration delay);
   void BeginRound();
   // Blocks. Returns the shards whose change is not on the disk.

@@ -22,7 +22,8 @@ std::vector<Record> ParseReply(const FetchRecords& request, const std::vector<By
 
 }  // namespace
 
-Fetcher::Fetcher(Peers& peers, LogStore& store, const ClusterMap& map) : peers_(peers), store_(store), map_(map) {
+Fetcher::Fetcher(Runtime& runtime, Peers& peers, LogStore& store, const ClusterMap& map)
+    : runtime_(runtime), peers_(peers), store_(store), map_(map) {
   queues_[Purpose::kTail].free_places = 64;
   queues_[Purpose::kReplay].free_places = 3;
   queues_[Purpose::kBackfill].free_places = 1;
@@ -57,23 +58,41 @@ void Fetcher::StartWaiting(Purpose purpose) {
     --queue.free_places;
     std::unique_ptr<Job> job = std::move(queue.waiting.front());
     queue.waiting.pop_front();
-    const FetchRecords request = job->request;
-    store_.Read(request.shard, request.wanted,
-                life_.Bind([this, job = std::move(job)](std::vector<Record> records) mutable {
-                  if (records.empty()) return TryNextSource(std::move(job));
-                  Finish(std::move(job), std::move(records));
-                }));
+    job->asks_own_disk_last = store_.wal().HasOverdueRead();
+    job->asks_own_disk_last ? TryNextSource(std::move(job)) : TryOwnDisk(std::move(job), true);
   }
+}
+
+// The disk may only be slow, so one that misses its first turn gets a longer one if no other node has the records.
+void Fetcher::TryOwnDisk(std::unique_ptr<Job> job, bool first) {
+  const FetchRecords request = job->request;
+  const auto waiting = std::make_shared<std::unique_ptr<Job>>(std::move(job));
+  runtime_.After(first ? kReadOverdueAfter : kLongestTimeout, life_.Bind([this, waiting, first] {
+    if (!*waiting) return;
+    runtime_.Count("log.own_read_overdue");
+    (*waiting)->asks_own_disk_last = first;
+    TryNextSource(std::move(*waiting));
+  }));
+  store_.Read(request.shard, request.wanted, life_.Bind([this, waiting](std::vector<Record> records) {
+    if (!*waiting) return;
+    if (records.empty()) return TryNextSource(std::move(*waiting));
+    Finish(std::move(*waiting), std::move(records));
+  }));
 }
 
 void Fetcher::TryNextSource(std::unique_ptr<Job> job) {
   std::erase(job->sources, peers_.self().node);
-  // Asking a node that is frozen would hold the job up, and so would a flooded link, over which no call times out.
+  // Asking a node that is frozen would hold the job up, and so would a flooded link, over which no call times out,
+  // or a disk that hangs.
   const auto source = std::ranges::min_element(job->sources, {}, [this](NodeId id) {
     const NodeInfo* node = map_.Find(id);
-    return std::pair(peers_.Suspected(id), node != nullptr && node->ailment == Ailment::kSlowLink);
+    const Ailment ailment = node != nullptr ? node->ailment : Ailment::kNone;
+    return std::pair(peers_.Suspected(id), ailment == Ailment::kSlowLink || ailment == Ailment::kHungDisk);
   });
-  if (source == job->sources.end()) return Finish(std::move(job), {});
+  if (source == job->sources.end()) {
+    if (std::exchange(job->asks_own_disk_last, false)) return TryOwnDisk(std::move(job), false);
+    return Finish(std::move(job), {});
+  }
   const NodeId node = *source;
   job->sources.erase(source);
   const FetchRecords request = job->request;

@@ -25,7 +25,7 @@ class Fetcher {
   using Place = std::shared_ptr<void>;
   using Done = Callback<std::vector<Record>, Place>;
 
-  Fetcher(Peers& peers, LogStore& store, const ClusterMap& map);
+  Fetcher(Runtime& runtime, Peers& peers, LogStore& store, const ClusterMap& map);
 
   // Gives consecutive records from the start of `wanted`, or none if neither this node nor any of `sources` did.
   void Fetch(ShardId shard, const Extent& wanted, const std::vector<NodeId>& sources, Purpose purpose, Done done);
@@ -36,6 +36,7 @@ class Fetcher {
     std::deque<NodeId> sources;
     Purpose purpose = Purpose::kTail;
     Done done;
+    bool asks_own_disk_last = false;
   };
   struct Queue {
     size_t free_places = 0;
@@ -43,9 +44,11 @@ class Fetcher {
   };
 
   void StartWaiting(Purpose purpose);
+  void TryOwnDisk(std::unique_ptr<Job> job, bool first);
   void TryNextSource(std::unique_ptr<Job> job);
   void Finish(std::unique_ptr<Job> job, std::vector<Record> records);
 
+  Runtime& runtime_;
   Peers& peers_;
   LogStore& store_;
   const ClusterMap& map_;

@@ -24,6 +24,34 @@ std::optional<uint32_t> VerifySome(Disk& disk, SegmentId segment, uint32_t offse
   return next;
 }
 
+std::vector<SegmentId> FindMissing(Disk& disk, const SegmentEnds& expected) {
+  std::vector<SegmentId> missing;
+  for (const auto& [segment, end] : expected) {
+    const auto size =
+        disk.Open(SegmentPath(segment), OpenMode::kRead).and_then([](const auto& file) { return file->Size(); });
+    if (end != 0 && (size ? *size < end : size.error().code == Code::kNotFound)) missing.push_back(segment);
+  }
+  return missing;
+}
+
+// Fails only if the disk gives neither end of any segment. A bad block is damage, which must not cost a node its
+// duties.
+Result<> ReadAnyBlock(Disk& disk, const SegmentEnds& segments) {
+  Result<> outcome;
+  for (const auto& [segment, end] : segments) {
+    if (end == 0) continue;
+    for (const uint32_t offset : {0U, end - 1}) {
+      char byte = 0;
+      const Result<> read = disk.Open(SegmentPath(segment), OpenMode::kUncached).and_then([&](const auto& file) {
+        return file->Read(offset, {&byte, 1});
+      });
+      if (read) return {};
+      if (read.error().code == Code::kIo) outcome = read;
+    }
+  }
+  return outcome;
+}
+
 }  // namespace
 
 // A start reads the whole log, so the first scrub is due only a period later.
@@ -31,23 +59,20 @@ LogScrubber::LogScrubber(Runtime& runtime, Wal& wal, Duration every)
     : runtime_(runtime),
       wal_(wal),
       ticker_(runtime, every, [this] { Start(); }),
-      look_ticker_(runtime, 1s, [this] { LookForMissing(); }) {}
+      look_ticker_(runtime, 1s, [this] { Look(); }) {}
 
-// A file that someone has removed or emptied shows without a read of its content.
-void LogScrubber::LookForMissing() {
+void LogScrubber::Look() {
   if (std::exchange(looking_, true)) return;
-  const auto find = [&disk = runtime_.disk(), expected = wal_.SyncedEnds()] {
-    std::vector<SegmentId> missing;
-    for (const auto& [segment, end] : expected) {
-      const auto size =
-          disk.Open(SegmentPath(segment), OpenMode::kRead).and_then([](const auto& file) { return file->Size(); });
-      if (end != 0 && (size ? *size < end : size.error().code == Code::kNotFound)) missing.push_back(segment);
-    }
-    return missing;
+  const auto look = [&disk = runtime_.disk(), segments = wal_.SyncedEnds()] {
+    return Findings{FindMissing(disk, segments), ReadAnyBlock(disk, segments)};
   };
-  runtime_.Compute(Pool::kCopy, find, life_.Bind([this](const std::vector<SegmentId>& missing) {
+  runtime_.Compute(Pool::kCopy, look, life_.Bind([this](const Findings& found) {
     looking_ = false;
-    for (const SegmentId segment : missing) Condemn(segment, "is missing or cut short");
+    for (const SegmentId segment : found.missing) Condemn(segment, "is missing or cut short");
+    const bool was_readable = std::exchange(readable_, found.read.has_value());
+    if (readable_) return;
+    runtime_.Count(kDiskErrorEvent);
+    if (was_readable) runtime_.Log(Severity::kWarning, "the disk gives errors: " + found.read.error().message);
   }));
 }
 

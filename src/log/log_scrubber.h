@@ -6,12 +6,19 @@ namespace tercet {
 
 // Reads the whole log now and then, and condemns the segments that are damaged. Nothing else reads a quiet node's log
 // before its next start, when the damage would cost it its word on every shard.
+//
+// Every second it also looks for what shows at a glance: a file that is gone, and a disk whose reads fail or hang.
 class LogScrubber {
  public:
   LogScrubber(Runtime& runtime, Wal& wal, Duration every);
 
  private:
-  void LookForMissing();
+  struct Findings {
+    std::vector<SegmentId> missing;
+    Result<> read;
+  };
+
+  void Look();
   void Condemn(SegmentId segment, std::string_view fault);
   void Start();
   void Step(uint32_t offset);
@@ -20,6 +27,7 @@ class LogScrubber {
   Wal& wal_;
   SegmentEnds left_;
   bool looking_ = false;
+  bool readable_ = true;  // At the last look.
   Ticker ticker_;
   Ticker look_ticker_;
   Lifetime life_;

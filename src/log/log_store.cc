@@ -357,6 +357,7 @@ EpochHolding LogStore::Holding(ShardId id, Epoch epoch) const {
   }
   if (end < start) return EpochHolding{.activated = holding.activated};
   holding.end = end;
+  if (wal_.HasOverdueRead()) holding.damaged = end;
   holding.activated |= end > start;
   for (const auto& [index, record] : series.landmarks) {
     if (index > end || record.kind() != RecordKind::kInstall) continue;

@@ -42,7 +42,7 @@ struct EpochHolding {
   std::optional<Opening> opening;  // Absent once it is trimmed.
   LogIndex checkpoint_index = 0;   // Of the last checkpoint up to `end`; zero if there is none.
   Checkpoint checkpoint;
-  LogIndex damaged = 0;  // The last record up to `end` whose read has failed; zero if there is none.
+  LogIndex damaged = 0;  // The last record up to `end` whose read has failed, or may hang; zero if there is none.
 };
 
 // The records that a node holds, by shard, epoch and index. Nothing is overwritten: a record goes only when a committed

@@ -21,7 +21,7 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
                const Leader* leader = Of(exchange.shard).serving();
                return leader != nullptr && leader->Awaits(exchange);
              }),
-      fetcher_(peers, store_, map),
+      fetcher_(runtime, peers, store_, map),
       context_{runtime, peers, map, store_, outbox_, hedge_, fetcher_},
       roll_call_(
           peers, context_.epochs_stamp, [this](const Process& owner) { return RollOf(owner); },

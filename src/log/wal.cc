@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "log/segment_v1.h"
+#include "runtime/bad_parts.h"
 #include "runtime/damage.h"
 #include "runtime/reserve.h"
 #include "runtime/set_aside.h"
@@ -26,44 +27,22 @@ constexpr uint64_t kRemovedBytesPerSecond = 64 * kMiB;
 constexpr ptrdiff_t kReadsInFlight = 4;
 
 // One bad sector must not cost a whole segment, so it reads as zeros. Returns whether there was none.
-//
-// A block is bad only if it fails again and again while the disk reads another. If the disk reads none, the error may
-// pass, and nothing may be concluded from it.
 Result<bool> ReadBlockByBlock(File& file, std::span<char> content) {
-  constexpr int kFruitlessRounds = 8;
-  const auto block = [&](size_t at) { return content.subspan(at, std::min(kDiskBlockBytes, content.size() - at)); };
-  std::vector<size_t> unread;
-  for (size_t at = 0; at < content.size(); at += kDiskBlockBytes) unread.push_back(at);
-  std::optional<size_t> sound;
-  for (int rounds = 0; !unread.empty() && rounds < kFruitlessRounds; ++rounds) {
-    file.DropCache();
-    std::vector<size_t> failed;
-    Result<> read;
-    for (const size_t at : unread) {
-      read = file.Read(at, block(at));
-      if (read) {
-        sound = at;
-      } else {
-        failed.push_back(at);
-      }
-    }
-    if (!sound) return Fail(read.error());
-    if (failed.size() < unread.size()) {
-      rounds = -1;
-    } else if (auto again = file.Read(*sound, block(*sound)); !again) {
-      return Fail(again.error());
-    }
-    unread = std::move(failed);
-  }
-  for (const size_t at : unread) std::ranges::fill(block(at), '\0');
-  return unread.empty();
-}
-
-Error Unreadable(const Error& error) {
-  return {error.code,
-          error.message +
-              "; nothing was changed, so start the node again once its disk works. If that file stays "
-              "unreadable, move it out of the data folder, and the node will copy what it needs from others"};
+  const auto block = [&](size_t number) {
+    const std::span<char> rest = content.subspan(number * kDiskBlockBytes);
+    return rest.first(std::min(kDiskBlockBytes, rest.size()));
+  };
+  const size_t blocks = PaddedToBlock(content.size()) / kDiskBlockBytes;
+  size_t calls = 0;
+  const auto bad = FindBadParts(blocks, [&](size_t number) {
+    // The first pass has nothing to gain from a drop for each block, which would undo the kernel's read-ahead.
+    if (number == 0 || calls >= blocks) file.DropCache();
+    ++calls;
+    return file.Read(number * kDiskBlockBytes, block(number));
+  });
+  if (!bad) return Fail(bad.error());
+  for (const size_t number : *bad) std::ranges::fill(block(number), '\0');
+  return bad->empty();
 }
 
 }  // namespace
@@ -457,7 +436,11 @@ void Wal::Read(std::vector<Location> locations, Callback<Reading> done) {
     }
     return records;
   };
-  runtime_.Compute(Pool::kRead, std::move(read), life_.Bind(std::move(done)));
+  auto end = [this, began = reads_.insert(runtime_.Now()), done = std::move(done)](Reading reading) mutable {
+    reads_.erase(began);
+    done(std::move(reading));
+  };
+  runtime_.Compute(Pool::kRead, std::move(read), life_.Bind(std::move(end)));
 }
 
 bool Wal::Condemn(SegmentId id) {

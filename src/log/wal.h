@@ -15,6 +15,8 @@ namespace tercet {
 
 // Whatever may wait for company, on a link or in the log, goes at multiples of this on the clock.
 inline constexpr Duration kSlowBeat = 16ms;
+// A read of the log that takes longer may never end, so others are asked for its records.
+inline constexpr Duration kReadOverdueAfter = 2s;
 
 // A node's one physical log, shared by all its shards.
 //
@@ -50,6 +52,7 @@ class Wal {
   // An entry for each location, which is empty if its record can't be read. It ends early for lack of a descriptor.
   using Reading = std::vector<std::optional<Record>>;
   void Read(std::vector<Location> locations, Callback<Reading> done);
+  bool HasOverdueRead() const { return !reads_.empty() && runtime_.Now() - *reads_.begin() >= kReadOverdueAfter; }
 
   // The segment is damaged: nothing more goes into it, and it is worth emptying. Left on the disk, it would stop the
   // node from vouching at its next start. Returns whether that is news.
@@ -136,6 +139,7 @@ class Wal {
   Instant written_at_;
   uint32_t small_syncs_ = 0;
   Duration sync_latency_{};
+  std::multiset<Instant> reads_;  // When each that is under way began.
 
   Deferred flush_;
   Deferred retire_;

@@ -57,8 +57,6 @@ class WatchedDisk final : public Disk {
       : disk_(std::move(disk)), watch_(std::move(watch)) {}
 
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
-    // An owner whose replay hangs still takes writes, and its shards can stop altogether if it is then relieved.
-    if (OnlyReads(mode) && path.starts_with("log/")) return disk_->Open(path, mode);
     auto file = As(OnlyReads(mode) ? kRead : kOther)->Open(path, mode);
     if (!file) return file;
     return std::make_unique<WatchedFile>(std::move(*file), watch_);

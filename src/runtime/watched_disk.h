@@ -7,8 +7,7 @@
 
 namespace tercet {
 
-// A disk that shows `watch` every call that may block, those of its files too. Reads of the log are left out, and
-// must not go to ReadTogether.
+// A disk that shows `watch` every call that may block, those of its files too.
 std::unique_ptr<Disk> Watched(std::unique_ptr<Disk> disk, std::shared_ptr<DiskWatch> watch);
 
 }  // namespace tercet

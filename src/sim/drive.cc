@@ -52,6 +52,8 @@ class Drive::Handle final : public File {
       return Fail(Code::kIo, "simulated read error");
     }
     if (offset > size() || into.size() > size() - offset) return Fail(Code::kCorrupt, "the file is too short");
+    const std::optional<uint64_t> hidden = inode_->hidden_damage;
+    if (mode_ == OpenMode::kUncached && hidden >= offset && hidden < offset + into.size()) inode_->ShowDamage();
     std::memcpy(into.data(), inode_->content.bytes().data() + offset, into.size());
     return {};
   }
@@ -149,7 +151,6 @@ Result<std::unique_ptr<File>> Drive::Open(const std::string& path, OpenMode mode
     found = names_.emplace(name, std::make_shared<Inode>()).first;
     unsynced_names_.push_back({"", name, found->second});
   }
-  if (mode == OpenMode::kUncached) found->second->ShowDamage();
   return std::make_unique<Handle>(*this, found->second, name, mode);
 }
 

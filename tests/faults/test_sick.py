@@ -1,6 +1,7 @@
 """Nodes that are alive but slow or unable to work, and what status says of them and of the control plane."""
 
 import os
+import signal
 import sys
 
 import pytest
@@ -52,6 +53,8 @@ def await_relieved(cluster, name):
 
 @pytest.mark.parametrize("victim, how, cause", [*((victim, "hung", "hung-disk") for victim in VICTIMS),
                                                 ("write-1", "hung-files", "hung-disk"),
+                                                ("write-1", "hung-log", "hung-disk"),
+                                                ("write-1", "unreadable-log", "failing-disk"),
                                                 ("merge-1", "read-only", "failing-disk")])
 def test_node_with_a_dead_disk_loses_its_duties(tmp_path, monkeypatch, victim, how, cause):
     disks = HeldSyncs(tmp_path, monkeypatch)
@@ -63,6 +66,17 @@ def test_node_with_a_dead_disk_loses_its_duties(tmp_path, monkeypatch, victim, h
             assert not cluster.run("status").stdout.startswith("Healthy")
             assert "cluster_ailing_nodes:0" not in cluster.ask("write-2", "CLUSTER", "INFO")
         cluster.await_node(victim, lambda node: node["capacity"] > 0, "to get duties again")
+
+
+def test_node_whose_reads_of_the_log_hang_does_not_keep_the_shards_that_it_takes_over(tmp_path, monkeypatch):
+    """After a kill, the last acknowledged write of a shard might be on that node alone, and rightly be waited for."""
+    disks = HeldSyncs(tmp_path, monkeypatch)
+    with Rig(tmp_path, {"hand_off_after": "1m"}, write=3) as cluster:
+        with disks.spoiled(cluster.node("write-2"), "hung-log"):
+            cluster.kill("write-1", signal.SIGTERM)
+            await_trouble(cluster, "node", "hung-disk", "write-2")
+            await_relieved(cluster, "write-2")
+            assert "CLUSTERDOWN" not in cluster.ask("write-3", "RANGE", "k1", "k2", "LIMIT", 5)
 
 
 @pytest.mark.parametrize("victim", ["write-1", "backup-1"])

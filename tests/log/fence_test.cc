@@ -185,6 +185,29 @@ TEST_F(Fence, ARecordWhoseReadFailedIsKeptAndTheShardStopsSayingThatItWaits) {
   EXPECT_EQ(node('d').log().Report()->waiting_for, "");
 }
 
+TEST_F(Fence, AnOwnerWhoseReadsHangReplaysFromAnotherMember) {
+  const Placement first = Change("abc", {});
+  ASSERT_TRUE(Write('a', "one"));
+  Boot('b');
+  host('b').StallPool(Pool::kRead, true);
+  Change("bac", first);
+  world.RunFor(3s);
+  EXPECT_EQ(node('b').shown, Texts{"one"});
+}
+
+TEST_F(Fence, AnOwnerWhoseReadsAreSlowReplaysWhatNoOtherNodeCanGive) {
+  const Placement first = Change("ab", {});
+  ASSERT_TRUE(Write('a', "one"));
+  Boot('b');
+  host('b').StallPool(Pool::kRead, true);
+  Change("ba", first);
+  host('a').CutPower();
+  host('b').drive().faults().delay = 5s;
+  host('b').StallPool(Pool::kRead, false);
+  world.RunFor(12s);
+  EXPECT_EQ(node('b').shown, Texts{"one"});
+}
+
 TEST_F(Fence, ARecordThatFailsItsChecksumIsNotStored) {
   const Placement first = Change("abc", {});
   std::string bytes(Record::Finish(Record::Draft("one"), 0, RecordKind::kWrites, first.epoch, 3).bytes().view());

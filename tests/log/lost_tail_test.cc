@@ -38,6 +38,43 @@ TEST_F(LostTail, ADamagedRecordThatNoOtherMemberHadIsLeftOut) {
   for (const char name : {'a', 'b', 'c'}) EXPECT_EQ(node(name).shown, (Texts{"before", "after"}));
 }
 
+TEST_F(LostTail, ARecordThatNoOtherMemberHadIsLeftOutIfItsReadHangs) {
+  const Placement first = Change("abc", {});
+  ASSERT_TRUE(Write('a', "before"));
+  WriteOnTheOwnerAlone();
+  host('a').StallPool(Pool::kRead, true);
+  Propose("abc", first);
+  world.HealAll();
+  world.RunFor(10s);
+  ASSERT_EQ(PhaseAt('a'), ShardPhase::kOutbid);
+
+  Change("bcd", first);
+  EXPECT_TRUE(Write('b', "after"));
+  EXPECT_EQ(node('b').shown, (Texts{"before", "after"}));
+}
+
+TEST_F(LostTail, ARecordThatASilentMemberMayHaveIsWaitedForIfItsReadHangs) {
+  const Placement first = Change("abc", {});
+  world.Partition(host('a'), host('c'));
+  node('a').log().serving()->AppendWrites(Record::Draft(text));
+  ASSERT_TRUE(world.RunUntil([&] { return !node('a').shown.empty(); }, 1s));
+  host('a').CutPower();
+  world.ResetConnections(host('c'), host('a'));
+  world.HealAll();
+  host('b').StallPool(Pool::kRead, true);
+  Propose("cb", first);
+  world.RunFor(10s);
+  ASSERT_LT(node('b').log().follower()->commit(), 3U);
+  const Placement third = Propose("cb", first);
+  world.RunFor(30s);
+  ASSERT_EQ(PhaseAt('c'), ShardPhase::kSealing);
+
+  host('b').StallPool(Pool::kRead, false);
+  world.RunFor(10s);
+  Activate(third);
+  EXPECT_EQ(node('c').shown, Texts{text});
+}
+
 TEST_F(LostTail, ARestartedMemberDoesNotMatterIfTheOwnerKnowsThatTheRecordNeverCommitted) {
   const Placement first = Change("abc", {});
   ASSERT_TRUE(Write('a', "before"));

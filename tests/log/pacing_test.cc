@@ -104,7 +104,7 @@ TEST(Fetcher, ReplaysOfLowShardsGoFirstAndEachHoldsItsPlace) {
   Peers peers(runtime, {Process{NodeIdOf("a"), Incarnation{1}, MachineIdOf("a")}, "secret"});
   LogStore store(runtime, Settings{}, [](ShardId, bool) {});
   const ClusterMap map;
-  Fetcher fetcher(peers, store, map);
+  Fetcher fetcher(runtime, peers, store, map);
   std::vector<ShardId> served;
   std::deque<Fetcher::Place> places;
   for (const ShardId shard : {9, 8, 7, 6, 4, 5}) {
@@ -126,7 +126,7 @@ TEST(Fetcher, ShardsWhoseLogNobodyHasDoNotKeepHigherOnesFromReplaying) {
   Peers peers(runtime, {Process{NodeIdOf("a"), Incarnation{1}, MachineIdOf("a")}, "secret"});
   LogStore store(runtime, Settings{}, [](ShardId, bool) {});
   const ClusterMap map;
-  Fetcher fetcher(peers, store, map);
+  Fetcher fetcher(runtime, peers, store, map);
   std::map<ShardId, size_t> turns;
   std::deque<std::pair<ShardId, Fetcher::Place>> running;
   const auto fetch = [&](ShardId shard) {

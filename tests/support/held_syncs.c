@@ -1,7 +1,7 @@
 // For LD_PRELOAD. Files in the folder $HELD_SYNCS that are named after a process's id spoil its disk: while PID is
 // there its syncs wait, with PID.slow each takes 150 ms, with PID.read-only its writes fail, and with PID.full
 // it has no room. With PID.hung-files its writes of table and value files wait, and with PID.hung-log its reads of
-// the log.
+// the log. With PID.unreadable-log those fail.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -33,6 +33,10 @@ static int InFolder(int fd, const char* folder) {
 
 ssize_t pread(int fd, void* bytes, size_t count, off_t offset) {
   while (Marked(".hung-log") && InFolder(fd, "/log/")) usleep(2000);
+  if (Marked(".unreadable-log") && InFolder(fd, "/log/")) {
+    errno = EIO;
+    return -1;
+  }
   return syscall(SYS_pread64, fd, bytes, count, offset);
 }
 

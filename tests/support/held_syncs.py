@@ -26,7 +26,7 @@ class HeldSyncs:
 
     @contextlib.contextmanager
     def spoiled(self, node, how):
-        """`how` is "hung", "hung-files", "hung-log", "slow", "read-only" or "full"."""
+        """`how` is "hung", "hung-files", "hung-log", "unreadable-log", "slow", "read-only" or "full"."""
         mark = self._holds / (str(node["pid"]) if how == "hung" else f"{node['pid']}.{how}")
         mark.touch()
         try:

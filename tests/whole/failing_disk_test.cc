@@ -70,6 +70,69 @@ TEST_F(FailingDisk, AWriteNodeThatCanNotReplaceItsListOfSegmentsIsNamed) {
   EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
 }
 
+TEST_F(FailingDisk, AWriteNodeThatCanReadNoneOfItsLogIsNamedAndKeepsNoCopy) {
+  Put("k", "v");
+  faults("write-1").unreadable = "log/";
+  ASSERT_TRUE(IsNamedWithin("write-1", 15s));
+  Workload workload(cluster);
+  world.RunFor(5s);
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+    EXPECT_THAT(Names(cluster.PlacementOf(cluster.TagIn(shard)).members), testing::Not(testing::Contains("write-1")));
+  }
+  EXPECT_TRUE(Named("write-1"));
+  faults("write-1") = {};
+  EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
+}
+
+TEST_F(FailingDisk, ALogWithBadBlocksNamesNobody) {
+  Put("k", "v");
+  faults("write-1").unreadable = "log/";
+  faults("write-1").unreadable_from = kDiskBlockBytes;
+  EXPECT_FALSE(IsNamedWithin("write-1", 15s));
+}
+
+class UnreadableManifests : public FailingDisk {
+ protected:
+  void SetUp() override {
+    FailingDisk::SetUp();
+    for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) Put(cluster.TagIn(shard), "v");
+    HandOver();
+    host.CutPower();
+    saved = host.drive().List("manifests").value();
+    ASSERT_GT(saved.size(), 1U);
+  }
+
+  sim::Host& host = cluster.host("merge-1");
+  std::vector<std::string> saved;
+};
+
+TEST_F(UnreadableManifests, StopAStartAndAreKeptIfTheDiskReadsNoneOfThem) {
+  faults("merge-1").unreadable = "manifests/";
+  std::ignore = cluster.Start("merge-1");
+  EXPECT_FALSE(host.running());
+  EXPECT_THAT(host.halt_reason(), testing::HasSubstr("start the node again once its disk works"));
+  faults("merge-1") = {};
+  Start("merge-1");
+  EXPECT_EQ(world.counter("deep.saved_manifests_damaged"), 0U);
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
+TEST_F(UnreadableManifests, AreReadAgainIfTheErrorsComeAndGo) {
+  for (int start = 0; start < 30; ++start) {
+    faults("merge-1").read_fails_one_in = 8;
+    std::ignore = cluster.Start("merge-1");
+    host.Kill();
+  }
+  EXPECT_EQ(world.counter("deep.saved_manifests_damaged"), 0U);
+}
+
+TEST_F(UnreadableManifests, AreDamageIfTheDiskReadsAnother) {
+  faults("merge-1").unreadable = "manifests/" + saved.back();
+  Start("merge-1");
+  EXPECT_EQ(world.counter("deep.saved_manifests_damaged"), 1U);
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
 class HungCall : public FailingDisk {
  protected:
   std::unique_ptr<DiskWatch::Call> Begin(const std::string& name, DiskWatch::Kind kind) {
