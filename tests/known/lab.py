@@ -4,13 +4,12 @@ import contextlib
 import ctypes
 import itertools
 import os
-import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from known.wire import MIB, Client, Refusal, ask, mset, refusals, slot_of
+from known.wire import Client, Refusal, ask, mset, refusals, slot_of
 from support.cluster import TERCET, Cluster
 from support.isolated import IsolatedCluster
 
@@ -44,37 +43,15 @@ def _join_network(descriptor):
 
 
 class Lab(IsolatedCluster):
-    """From its making to the end of its `with` block, the test and what it starts are in the cluster's network.
+    """From its making to the end of its `with` block, the test and what it starts are in the cluster's network."""
 
-    `disks` gives some nodes a small disk, such as {"merge-1": "256m"}.
-    """
-
-    def __init__(self, tmp_path, settings=None, shards=8, disks=None, **shape):
+    def __init__(self, tmp_path, settings=None, shards=8, **shape):
         super().__init__(tmp_path / "cluster", settings, shards=shards, **shape)
         self.keys = _spread_keys(shards)
         self.client = Client((self.host, self.port))
-        self._disks_to_mount = dict(disks or {})
         self._outside = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
         with open(f"/proc/{self._keeper.pid}/ns/net") as inside:
             _join_network(inside.fileno())
-
-    def up(self):
-        super().up()
-        if self._disks_to_mount:
-            self.wait_settled()
-            self.kill_together(self.others("etcd-1"))  # A node that went alone would lose its place in the logs.
-            while self._disks_to_mount:
-                self._move_to_small_disk(*self._disks_to_mount.popitem())
-            super().up()
-        return self
-
-    def _move_to_small_disk(self, name, size):
-        folder, aside = self.data(name), self.dir / "aside"
-        folder.rename(aside)
-        folder.mkdir()
-        self.inside("mount", "-t", "tmpfs", "-o", f"size={size}", "small-disk", folder)
-        self.inside("cp", "--archive", f"{aside}/.", folder)
-        shutil.rmtree(aside)
 
     def down(self):
         try:
@@ -163,20 +140,6 @@ class Lab(IsolatedCluster):
         """Stores `count` keys, a multiple of 1,000, under each of `keys` as a tag."""
         self.client.insist(mset((f"{{{tag}}}{number:09}" for number in range(first, first + 1000)), value)
                            for tag in self.keys for first in range(0, count, 1000))
-
-    def await_hand_offs(self):
-        """Returns the status, once the write nodes keep next to nothing and no file has been made for 3 s."""
-        last, since = None, 0
-
-        def quiet(status):
-            nonlocal last, since
-            now = [status["deep_bytes"], *(node["merges_installed"] for node in status["nodes"])]
-            busy = status["debt_bytes"] > MIB or status["merge_debt_bytes"] or not status["healthy"]
-            if now != last or busy or not status["deep_bytes"]:
-                last, since = now, time.monotonic()
-            return time.monotonic() - since > 3
-
-        return self.wait_status(quiet, 90, "all data to reach the deep levels")
 
     @contextlib.contextmanager
     def surge(self, rate):
