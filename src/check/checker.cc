@@ -26,6 +26,7 @@ Verdict Check(const History& history, const Options& options) {
   verdict.uncertain_writes = std::ranges::count(timeline.steps, false, &Step::happened);
   TraceSources(history, timeline, findings);
   if (verdict.ok()) CheckPrecedence(timeline, findings);
+  if (verdict.ok()) CheckUntracedReads(timeline, findings);
   if (!verdict.ok()) return verdict;
   for (KeyId key = 0; key < timeline.keys.size() && findings.room() != 0; ++key) {
     if (!SearchOrder(timeline, key, options, findings)) verdict.undecided_keys.emplace_back(timeline.keys[key]);

@@ -140,6 +140,26 @@ Op GetVersion(int64_t start, const Value& found) {
   return {start, start + 1, {.kind = Kind::kReadVersion, .keys = {"k"}, .found = {found}}};
 }
 
+// Two keys take turns, and one is set before the other is deleted. Each absence has several deletions to explain it.
+TEST(Checker, AScanMustNotMissKeysThatWereNeverAbsentTogether) {
+  History history = {MSet(0, 1, {"{t}a"}, "1")};
+  for (int64_t turn = 0; turn < 4; ++turn) {
+    history.push_back(MSet(10 * turn + 10, 10 * turn + 11, {turn % 2 == 0 ? "{t}b" : "{t}a"}, "1"));
+    history.push_back(MSet(10 * turn + 12, 10 * turn + 13, {turn % 2 == 0 ? "{t}a" : "{t}b"}, kAbsent));
+  }
+  history.push_back(Scan(5, 50, {"{t}a"}));
+  ExpectRight(history);
+  history.back() = Scan(1, 50, {});
+  ExpectRight(history);
+  history.back() = Scan(5, 50, {});
+  ExpectBreach(Breach::kNotAtomic, history);
+  history.back() = MGet(5, 50, {"{t}a", "{t}b"}, {kAbsent, kAbsent});
+  ExpectBreach(Breach::kNotAtomic, history);
+  // The deletion may then have come first.
+  history[3].end_ns = history[4].start_ns;
+  ExpectRight(history);
+}
+
 TEST(Checker, AVersionOutlivesADeletionAndACorrection) {
   const Op first = Newer(0, "a", 5, true);
   for (const Op& change : {Del(2, 3, 1), SetIf(2, 3, Kind::kSetIfEqual, "b", true), Newer(2, kAbsent, 6, true)}) {

@@ -122,6 +122,41 @@ TEST(RandomHistory, OnOneKeyTheVerdictIsThatOfTryingEveryOrder) {
   EXPECT_GT(wrong, 2000);
 }
 
+// Writes of one value and deletions follow each other, so only their times tell what a long read can have seen.
+TEST(RandomHistory, OfOneReadOverRepeatedValuesTheVerdictIsThatOfTryingEveryOrder) {
+  const std::vector<std::string> keys = {"{t}a", "{t}b", "{t}c"};
+  size_t wrong = 0;
+  for (uint64_t seed = 0; seed < 20000; ++seed) {
+    sim::Random random(seed);
+    const auto any_value = [&random] { return random.OneIn(2) ? Value() : "v"; };
+    History history;
+    for (int64_t at = 0; at < 140; at += 10) {
+      history.push_back({.kind = Kind::kWrite, .keys = {random.Pick(keys)}, .values = {any_value()}});
+      history.back().start_ns = history.back().end_ns = at;
+    }
+    history.push_back({.keys = keys, .found = {any_value(), any_value(), any_value()}});
+    history.back().start_ns = static_cast<int64_t>(random.Below(70));
+    history.back().end_ns = static_cast<int64_t>(random.Between(70, 140));
+    const bool fits = SomeOrderFits(history, Model(), 0, false);
+    wrong += fits ? 0 : 1;
+    ASSERT_EQ(Check(history).ok(), fits) << "seed " << seed;
+  }
+  EXPECT_GT(wrong, 2000);
+}
+
+TEST(RandomHistory, AcrossKeysNoHistoryThatSomeOrderFitsIsReported) {
+  for (uint64_t seed = 0; seed < 10000; ++seed) {
+    sim::Random random(seed);
+    History history = RightHistory({9, 1, 2, 5, 4}, random);
+    for (Operation& operation : history) operation.connection = 0;
+    Operation& a = random.Pick(history);
+    Operation& b = random.Pick(history);
+    std::swap(a.start_ns, b.start_ns);
+    std::swap(a.end_ns, b.end_ns);
+    ASSERT_TRUE(Check(history).ok() || !SomeOrderFits(history, Model(), 0, false)) << "seed " << seed;
+  }
+}
+
 TEST(RandomHistory, OneStaleReadIsFoundAmongHalfAMillionOperations) {
   sim::Random random(1);
   History history = RightHistory({500'000, 1000, 10, 1000, 1000}, random);
