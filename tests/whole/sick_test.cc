@@ -298,13 +298,13 @@ TEST_P(FullCluster, RefusesGrowthAndDeletesItsWayOut) {
   // A disk is full with an eighth free, and a fifth of the rest.
   for (const std::string& name : cluster.Nodes(GetParam()))
     EXPECT_GT(cluster.host(name).drive().used_bytes(), 24 * kMiB * 2 / 3) << name;
-  // A full backup gives up its log and tops, and that room is used once more.
+  // A full backup gives up its log and tops, and that room is used once more. A merge node has none to give.
   const ShardId at_first_refusal = written;
-  for (ShardId before = 0; GetParam() == Role::kBackup && std::exchange(before, written) != written;) {
+  for (ShardId before = 0; std::exchange(before, written) != written;) {
     world.RunFor(8s);
     write_until_refused();
   }
-  EXPECT_LE(written, at_first_refusal + at_first_refusal / 4);
+  EXPECT_LE(written, at_first_refusal + at_first_refusal / (GetParam() == Role::kBackup ? 4 : 16));
   world.RunFor(5s);
   EXPECT_EQ(cluster.Status().value().at("add_role"), RoleName(GetParam()));
 

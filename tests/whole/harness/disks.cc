@@ -60,6 +60,21 @@ std::set<std::string> OnProbation(Cluster& cluster) {
   return names;
 }
 
+// Whether the other nodes have no merge node, or only one machine for the files or, if this one keeps it, for the log.
+bool IsNeededHolder(Cluster& cluster, const std::string& node, const std::set<std::string>& left_out) {
+  const auto machines_of = [&](std::initializer_list<Role> roles) {
+    std::set<std::string> machines;
+    for (const Role role : roles) {
+      for (const std::string& other : cluster.Nodes(role)) {
+        if (other != node && !left_out.contains(other)) machines.insert(cluster.MachineOf(other));
+      }
+    }
+    return machines.size();
+  };
+  if (machines_of({Role::kMerge, Role::kBackup}) < 2) return true;
+  return node.starts_with("merge") ? machines_of({Role::kMerge}) == 0 : machines_of({Role::kWrite, Role::kBackup}) < 2;
+}
+
 // How many shards have one of `files` listed still.
 size_t CountListing(Cluster& cluster, const std::vector<std::set<FileId>>& files) {
   size_t shards = 0;
@@ -150,9 +165,12 @@ Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit)
     const std::set<std::string> unable = OnProbation(cluster);
     const auto removal = cluster.Await<AdminClient::Removal>(ask);
     if (!removal && removal.error().code == Code::kInvalid) {
-      const bool of_zones = removal.error().message.find("least_zones") != std::string::npos;
-      if (!of_zones || IsLastOfSecondZone(cluster, node)) return {};
-      if (cluster.world().Now() > deadline || !IsLastOfSecondZone(cluster, node, unable)) return Fail(removal.error());
+      const auto says = [&](std::string_view words) {
+        return removal.error().message.find(words) != std::string::npos;
+      };
+      const auto is_needed = says("least_zones") ? IsLastOfSecondZone : IsNeededHolder;
+      if (says(kSetAsideFolder) || is_needed(cluster, node, {})) return {};
+      if (cluster.world().Now() > deadline || !is_needed(cluster, node, unable)) return Fail(removal.error());
       continue;
     }
     if (removal && removal->finished) break;

@@ -31,9 +31,9 @@ void DeleteSetAside(Cluster& cluster, const std::string& node);
 // a machine's nodes disagree on its zone.
 bool IsLastOfSecondZone(Cluster& cluster, const std::string& node, const std::set<std::string>& left_out = {});
 
-// Removes a node of a healthy cluster whose holders span two zones, unless that is refused with reason. A holder that
-// status names as hung or failing is a reason only until `limit`. Each shard's holders must span two zones throughout,
-// and so must the disks that have its files when `remove` returns.
+// Removes a node of a healthy cluster whose holders span two zones, unless that is refused for a reason that the
+// simulator sees too. A node that status names as hung or failing is a reason only until `limit`. Each shard's holders
+// must span two zones throughout, and so must the disks that have its files when `remove` returns.
 Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit);
 
 // Holds status to the disks: as many shards as have a file on one running machine only, or in one zone only, must be
