@@ -74,5 +74,43 @@ TEST_F(LastCopyOfAWrite, StopsTheShardIfItsNodeReturnsOnAnEarlierImage) {
   ExpectRefusal("a member's lost disk");
 }
 
+// No command verifies a log, so the operator lets one `scrub_every` pass before a disk is replaced.
+class ScrubbedLog : public Script, public testing::WithParamInterface<size_t> {
+ protected:
+  static Shape TwoMembers() {
+    Shape shape{.shards = 1, .writes = 1, .merges = 1, .backups = 1};
+    shape.settings.hand_off_after = 1h;
+    shape.settings.scrub_every = 20s;
+    return shape;
+  }
+  ScrubbedLog() : Script(TwoMembers()) {}
+
+  void ReplaceDisk(const std::string& name) {
+    Wipe(name);
+    Start(name);
+    world.RunFor(3s);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
+};
+
+TEST_P(ScrubbedLog, IsEnoughWhenTheOtherMembersDiskIsReplaced) {
+  const std::string value = Noise(40);
+  Put("k", value);
+  Put("later", "v");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  sim::Drive& drive = cluster.host(members.at(GetParam())).drive();
+  const std::string path = "log/" + drive.List("log")->back();
+  ASSERT_TRUE(drive.Damage(path, drive.Save().files.at(path).find(value)));
+
+  world.RunFor(cluster.shape().settings.scrub_every + 5s);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  // The second copy can then have come only from the first.
+  ReplaceDisk(members.at(1 - GetParam()));
+  ReplaceDisk(members.at(GetParam()));
+  EXPECT_EQ(Read("k"), Values{value});
+}
+
+INSTANTIATE_TEST_SUITE_P(OwnerAndBackup, ScrubbedLog, testing::Values(0, 1));
+
 }  // namespace
 }  // namespace tercet::whole

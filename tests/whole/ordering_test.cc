@@ -10,7 +10,8 @@ class UnheardRefusal : public Script {
 };
 
 // The owner stalls, and then finds in one turn of its loop that a lookup has failed and that the connection has sent
-// another write to the slot. A woken process takes its backlog in one turn only some of the time, hence the rounds.
+// more writes to the slot. They are so many that it works through its queues before it has read them all. A woken
+// process takes its backlog in one turn only some of the time, hence the rounds.
 TEST_F(UnheardRefusal, NoWriteIsAcceptedBehindItInTheSameTurn) {
   Put("{t}cold", "1");
   HandOver();
@@ -25,12 +26,13 @@ TEST_F(UnheardRefusal, NoWriteIsAcceptedBehindItInTheSameTurn) {
     ASSERT_FALSE(*first);
     cluster.host(owner).Pause(true);
     world.RunFor(500ms);
-    const auto second = Begin(pipeline, Set("{t}other", "v"), owner);
+    std::vector<std::shared_ptr<std::optional<check::Operation>>> later(300);
+    for (auto& write : later) write = Begin(pipeline, Set("{t}other", "v"), owner);
     world.RunFor(10ms);
     cluster.host(owner).Pause(false);
-    ASSERT_TRUE(world.RunUntil([&] { return *first && *second; }, 5s));
+    ASSERT_TRUE(world.RunUntil([&] { return *first && *later.back(); }, 5s));
     EXPECT_EQ((*first)->error, "CLUSTERDOWN");
-    EXPECT_EQ((*second)->error, "CLUSTERDOWN") << "round " << round;
+    for (const auto& write : later) ASSERT_EQ(write->value().error, "CLUSTERDOWN") << "round " << round;
   }
   EXPECT_EQ(client.Run(Set("{t}other", "v"), owner).error, "");
 }

@@ -248,6 +248,24 @@ TEST_F(Salvage, TheOneMemberThatIsLeftGivesAllItHas) {
   EXPECT_EQ(Read(tag), Values{"only in the log"});
 }
 
+TEST_F(Salvage, AnOwnerThatStaysForgetsTheRowsThatItHadCachedOfLostFiles) {
+  Put(tag + "old", "handed over");
+  HandOver();
+  const std::string owner = cluster.OwnerOf(tag);
+  ASSERT_EQ(Read(tag + "old"), Values{"handed over"});
+  Lose(cluster.PlacementOf(tag).Holders());
+  ASSERT_EQ(client.Insist(Get(tag + "old"), 1s).found, Values{"handed over"});
+  // A hand-off, or an empty top, would end the cached rows too.
+  cluster.host(owner).StallPool(Pool::kFlush, true);
+  Put(tag + "new", "written since");
+
+  ASSERT_TRUE(Succeeded(cluster.Salvage({.accept_loss = true})));
+  world.RunFor(2s);
+  ASSERT_EQ(cluster.OwnerOf(tag), owner);
+  EXPECT_EQ(Read(tag + "old"), Values{std::nullopt});
+  EXPECT_EQ(client.Insist(Prefix(tag)).found, Values{"written since"});
+}
+
 TEST_F(Salvage, LostDeepFilesRefuseAndThenTheRestGoesOn) {
   const std::vector<Process> holders = cluster.PlacementOf(tag).Holders();
   const std::string spared = TagSparedBy(holders);
