@@ -72,7 +72,7 @@ added or tightened, and the removal was repeated.
 | A proof's age | `Backup.ALocalReadIsNeverTwoSecondsStale` |
 | A proof is later than `READONLY LOCAL` | `Backup.ALocalReadShowsNothingFromBeforeItsConnectionAskedForIt` |
 | A rebuilt top shows nothing older than the last \* | `Backup.ALocalReadDoesNotGoBackwardWhenTheTopIsRebuilt` |
-| A top is rebuilt after a salvage \* | `Salvage.ALostLogRefusesAndThenGoesOnFromTheDeepFiles` |
+| A top is rebuilt after a salvage \* | `Salvage.AnOwnerThatStaysForgetsTheRowsThatItHadCachedOfLostFiles` |
 | A down node is forgotten only when all is copied | `Removal.ADownNodeWithTheOnlyFilesIsNotForgottenAndDrainsWhenItReturns` |
 | A removal does not stand in for its answer | `Removal.AnEpochChangeStillWaitsForADeadMember` |
 
@@ -80,7 +80,7 @@ One removal is still not caught: **a folder that is given another name forgets i
 processes are drawn at random, so another node's folder never lists the one that a placement names.
 
 The window of `Outcomes::UnheardRefusal` lies inside one turn of the loop, and 150 seeds missed it. Its script pauses the owner
-until a failed lookup and the next write are both waiting.
+until a failed lookup and many more writes are all waiting.
 
 The 150 seeds also missed the four other removals that they were tried on: a proposal carried out twice, both fences of
 scans, and the top after a salvage.

@@ -19,4 +19,4 @@ status counts none as exposed (R7).
 
 **What changed.** Status has `zones`, so a program can tell "none is exposed" from "no zone is known". The promise about zones is for clusters in which it is not 0.
 
-**Test.** None: the simulator's racks exist only through the same flag. **Cost.** None.
+**Tests.** Two in `tests/known/test_simulated.py` are expected to fail. Each destroys nodes that would share a host or a rack, after status has counted no shard as exposed, and finds keys lost. **Cost.** None.

@@ -11,6 +11,6 @@ in a container its path is the host's, and following it further can lead back to
 
 **Still open.** A disk or hypervisor that lies about syncs answers exactly as an honest one until the power goes, so no program on the machine can tell.
 
-**Test.** `BlockDevices.*`, on folders that look like sysfs. No real loop device was tried.
+**Test.** `BlockDevices.*`, on folders that look like sysfs. No real loop device was tried. A test in `tests/known/test_simulated.py` cuts the power of disks that have lied, and is expected to fail.
 
 **Cost.** None.

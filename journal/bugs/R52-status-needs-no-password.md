@@ -6,4 +6,4 @@
 
 **What changed.** Since [S1](S1-tls-records-with-no-data.md), connections with no password, HTTP included, share 4 ms of each turn, so those who fetch status wait and nodes' reports do not. A flood of such requests against thousands of nodes was not tried.
 
-**What is left.** Whoever reaches a port still sees names, addresses and figures, unless `--tls-require-client-cert` is on. A password for HTTP would be a new feature.
+**What is left.** Whoever reaches a port still sees names, addresses and figures, unless `--tls-require-client-cert` is on. A password for HTTP would be a new feature. A test in `tests/known/test_access.py` asks with no password, and is expected to fail.

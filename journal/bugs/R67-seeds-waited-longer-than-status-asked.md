@@ -19,4 +19,6 @@ of 20 s that had only a few other faults, 108 verifications passed and 83 disks 
 
 **Cost.** 3 simulated seconds for each seed.
 
-**What is left.** Damage to a log is still the last loss of its run, as no command verifies a log. Only `salvage_sweep_test.cc` loses more than the copies cover.
+**A loss after damage to a log.** `ScrubbedLog.*` damages a record on either of two members, lets one `scrub_every` pass, and replaces the other's disk and then this one. Both cases fail if the wait is left out, though status is healthy.
+
+**What is left.** In seeds, damage to a log is still the last loss of its run, as no command verifies a log. Only `salvage_sweep_test.cc` loses more than the copies cover.

@@ -14,6 +14,7 @@ owner's cut is held up after the round trip has been measured, and two writes fa
 | `Relayed.*`, two new scripts in the simulator | Caught | Caught |
 | 200 seeds | 4 caught it | 3 caught it |
 | 200 seeds with a first form of the relay | 10 | 10 |
+| `tests/faults/test_scans.py` | Caught, with dozens of torn scans in each run | Not run |
 | Real processes, with the relay | **Missed** in six runs of slow links, stutter and brief cuts | Caught in all three runs of `test_node_is_cut_off` for a backup |
 
 The one report from real processes that we read rested on the random requests, so those runs may not need the relay.
@@ -22,7 +23,12 @@ The one report from real processes that we read rested on the random requests, s
 
 **What failed.** A link that is steadily slow showed nothing, as the hold grows with the round trip. Nor did brief cuts of a fast one, which stall a scan's first message and not its cut. The script needs both.
 
-**What is left.** No test of real processes catches the scan. Across keys, the checker still misses what only an absent key shows, if several deletes could explain it.
+**On real processes,** the relay rests for 50 ms after a scan of about 1 ms, so a cut link seldom finds one between its steps. `test_scans.py` scans on four connections with no rest, and drops what the gatherer sends to one owner for 150 ms. It goes on until five such cuts have each caused a conflict.
+
+**Absent keys.** The checker followed a read only to a write that was sure to be its source, and left the others to the search of each key. So a scan could miss a row that moved between two keys, if each was deleted several times meanwhile. It now demands one instant at which all such keys can have had
+the values that were read (`CheckUntracedReads`). `Checker.AScanMustNotMissKeysThatWereNeverAbsentTogether` and `RandomHistory.OfOneReadOverRepeatedValues...` fail without that.
+
+**What is left.** That instant is judged by times alone, and for one operation at a time. Two reads that each fit, but need opposite orders of overlapping deletions, still pass. An exact check across keys is NP-complete.
 
 **Three more gaps of the probe** were closed with this. It ends with a walk that must be whole, as does each seed. It follows four `-ASK`s for a request, and no more. And it keeps a connection that got `-CLUSTERDOWN`, to see that the node closes it
 (`probe/fence_watch`). Of 200 seeds, 78 failed with a node that ignores `ASKING`, and 2 with one that never closes a fenced connection.

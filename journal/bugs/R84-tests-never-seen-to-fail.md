@@ -11,6 +11,9 @@
 | A deletion and a correction keep the key's version | Both `Versions.ALateMessage...` | The late write was applied |
 | A key on which the checker gives up fails the history | `Checker.AKeyOnWhichTheSearchGivesUpDoesNotPass` | The history passed |
 | A run needs an acknowledged write | `Harness.ALoadWithNoAcknowledgedWriteProvesNothing` | The run passed |
+| The server asserts its placements and edits | `Planning.APlacementThatBreaksARuleAborts`, `InstallCheck.ApplyingAnEditThatWasNotAcceptedAborts` | Nothing aborted |
+| It refuses outputs and manifests that make no sense | `InstallCheck.RefusesAnOutputThatMakesNoSense`, `InstallCheck.AManifestIsWellFormedOnly...` | Both were accepted |
+| A crash in a drain lands before the drain ends (here the crash was put off by 15 s) | `test_crash_while_a_node_drains[merge-heir-copy]` | "the drain has ended already" |
 
-**Not shown.** The last two rows are parts of one fix, which also added assertions to the server and mended the test of a crash in a drain. Those were not tried. The fifth fix was of a race in a fixture of
+**Not shown.** The last five rows are parts of one fix. Its other assertions, in the merger, the steward and the top, have no test of their own. The fifth fix was of a race in a fixture of
 `test_page.py`, which now waits for every node to be up. It changed no product code, so no build makes it fail.

@@ -20,8 +20,11 @@ Smaller samples would have been simpler, but the rule that reclaims a tenth of g
 
 With one merge node, 4,096 shards, `cache_bytes=16MiB` and 25,000 writes/s, it may have 112 MiB. After a minute and about 7,500 runs it had 105 MiB before, and 62 MiB after; after three minutes it had 73 to 78 MiB. These are single runs on a busy machine.
 
-**Test.** `Space.AMergerKeepsSampledKeysOnlyOfLargeRunsAndCountsThemAsItsMemory` and `BlockCache.LendsAllButAQuarterOfItsBudgetAndTakesItBack`. No test of the suite runs thousands of shards for the minutes that the sum needs.
+**Test.** `Space.AMergerKeepsSampledKeysOnlyOfLargeRunsAndCountsThemAsItsMemory` and `BlockCache.LendsAllButAQuarterOfItsBudgetAndTakesItBack`. `make test` runs no thousands of shards: a merge node of 0.2.0 took 40 s to reach 101 MiB, where today's had 60.
 
 **Cost.** Each hand-off reads its shard's small runs again, and such nodes cache fewer blocks. Speed was not measured.
 
 **What is left.** The estimate is by constants from that profile. A cache that is set far below the default has little to give: at 16 MiB and 4,096 shards, the fixed allowance holds about 40,000 runs by that profile, and no more.
+
+A backup passes the formula far sooner, as its shards alone take 32 MiB more than their allowance. With 4,096 shards, a cache of 4 MiB and memtables of 16 MiB, it held 145 MiB after 45 s of the rollout mix at 10,000 a second, with the load over and no lag. The formula gives 122 MiB.
+That is still open, and a test in `tests/known/test_surge.py` is expected to fail.

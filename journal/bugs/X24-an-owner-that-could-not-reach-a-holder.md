@@ -14,4 +14,4 @@ The condition is taken from which processes run, and not from the owner's report
 
 **Cost.** No change of format or message. After such a restart the shards concerned crowd on the write nodes that reach everyone. Not measured.
 
-**Limits.** A shard still waits for the link, or for a plain salvage, if no write node reaches all of them, or if the only one that does is draining, full or too slow to own shards. The controller could ask the holders itself and pass their answers on, but that needs a new exchange and was not tried.
+**Limits.** A shard still waits for the link, or for a plain salvage, if no write node reaches all of them, or if the only one that does is draining, full or too slow to own shards. The controller could ask the holders itself and pass their answers on, but that needs a new exchange and was not tried. A test in `tests/known/test_simulated.py` shows the first case, and is expected to fail.

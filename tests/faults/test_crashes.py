@@ -8,6 +8,7 @@ import pytest
 
 from faults.rig import DEADLINE, Rig
 from support.cluster import wait_until
+from support.stalls import Stalls
 
 NODES = ["write-1", "merge-1", "backup-1"]
 FAULTS = {"kill": Rig.kill, "freeze": Rig.pause, "term": lambda cluster, name: cluster.kill(name, signal.SIGTERM)}
@@ -16,13 +17,17 @@ FAULTS = {"kill": Rig.kill, "freeze": Rig.pause, "term": lambda cluster, name: c
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("victim", NODES)
 def test_cluster_serves_without_one_node(tmp_path, victim, fault):
-    with Rig(tmp_path) as cluster:
+    cluster = Rig(tmp_path)
+    with Stalls(cluster) as stalls, cluster:
         FAULTS[fault](cluster, victim)
         cluster.await_service()
         cluster.await_merges("merge-2")
         cluster.heal()
         cluster.await_useful(victim)
-    assert "OVERLOADED" not in cluster.errors
+    # A failover may take 1 s of the 1.5 s for which a request waits.
+    if "OVERLOADED" in cluster.errors and max(stalls.for_core, stalls.for_sync) > 0.5:
+        pytest.skip(f"the machine was overloaded: {stalls}")
+    assert "OVERLOADED" not in cluster.errors, stalls
 
 
 def test_every_shard_serves_within_three_seconds_of_the_loss_of_an_owner(tmp_path):

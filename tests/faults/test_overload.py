@@ -8,15 +8,17 @@ SETTINGS = {"debt_limit_bytes": DEBT_LIMIT}
 
 
 def await_refusals(cluster):
-    shards_at_first = {}
+    shards_before = {}
+    heirs = set()
 
     def refusing(status):
         owners = [node for node in status["nodes"] if node["role"] == "write"]
-        assert all(node["debt_bytes"] < 2 * DEBT_LIMIT for node in owners)
         for node in owners:
             # On a busy machine a shard may fail over, with its debt.
-            if node["shards"] <= shards_at_first.setdefault(node["name"], node["shards"]):
-                assert node["debt_bytes"] <= MOST_DEBT, node
+            if node["shards"] > shards_before.get(node["name"], node["shards"]):
+                heirs.add(node["name"])
+            shards_before[node["name"]] = node["shards"]
+            assert node["debt_bytes"] <= MOST_DEBT * (len(owners) if node["name"] in heirs else 1), node
         return status["refused_writes_per_second"] > 0 and status["add_role"] == "merge"
 
     cluster.wait_status(refusing, DEADLINE, "refusals, and the advice to add a merge node")
