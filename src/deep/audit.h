@@ -33,15 +33,20 @@ class Audit {
     former_ = std::move(former);
   }
 
+  // Requires: it is pending. An install may name the `uncommitted` files at any moment, on the word that they are here.
   // `whole` says that no file of the manifest is missing or marked.
-  void Advance(const Manifest& manifest, bool whole) {
-    if (!pending_) return;
+  void Advance(const Manifest& manifest, const std::vector<FileInfo>& uncommitted, bool whole) {
     if (!job_) {
       std::vector<FileInfo> files = FilesOf(manifest);
+      files.insert(files.end(), uncommitted.begin(), uncommitted.end());
       std::erase_if(files, [this](const FileInfo& file) { return !FindSound(store_, shard_, file); });
       job_ = scrubber_.Check(shard_, files, [this] { on_read_(); });
     }
-    if (!whole || !job_->files.empty()) return;
+    const auto marked = [this](const FileInfo& file) {
+      const auto stored = store_.Find(shard_, file.id);
+      return stored && stored->damaged();
+    };
+    if (!whole || !job_->files.empty() || std::ranges::any_of(uncommitted, marked)) return;
     pending_ = false;
     job_.reset();
   }

@@ -10,7 +10,6 @@ namespace tercet::deep {
 namespace {
 
 constexpr Duration kMeasureEvery = 500ms;
-constexpr Duration kStarvedAfter = 2s;
 constexpr Duration kAskAgainAfter = 1s;  // Margins change too.
 constexpr DiskSpace kUnmeasured{1024 * kGiB, 1024 * kGiB};
 
@@ -131,9 +130,9 @@ uint64_t DiskRoom::FreeFor(Use use) const {
 
 uint64_t DiskRoom::free_bytes() const { return FreeFor(Use::kMerged); }
 
-bool DiskRoom::starved() const {
-  return bookings_.empty() && std::ranges::any_of(waiters_, [now = runtime_.Now()](const auto& entry) {
-           return !entry.second.optional && now - entry.second.since >= kStarvedAfter;
+bool DiskRoom::starved(Duration at_least) const {
+  return bookings_.empty() && std::ranges::any_of(waiters_, [at_least, now = runtime_.Now()](const auto& entry) {
+           return !entry.second.optional && now - entry.second.since >= at_least;
          });
 }
 

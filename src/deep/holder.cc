@@ -233,7 +233,8 @@ std::optional<Manifest> Holder::LastManifest(ShardId shard) const {
 }
 
 std::optional<Manifest> Holder::LastWholeManifest(ShardId shard) const {
-  return Covered(shard) ? std::optional(impl_->Find(shard)->trees().newest()->Outline()) : std::nullopt;
+  const deep::Mirror* mirror = impl_->Find(shard);
+  return mirror != nullptr ? mirror->trees().LastWhole() : std::nullopt;
 }
 
 DeepReader Holder::Reader(ShardId shard, const Descent& descent) {

@@ -150,10 +150,10 @@ void Merger::AddWantsTo(std::map<FileId, Puller::Want>& wants) const {
   }
 }
 
-void Merger::AddFilesTo(std::set<FileId>& files) const {
+void Merger::AddFilesTo(std::vector<FileInfo>& files) const {
   proposer_.AddFilesTo(files);
   if (!offer_ || lacks_room_) return;
-  for (const FileInfo& file : offer_->Files()) files.insert(file.id);
+  std::ranges::copy(offer_->Files(), std::back_inserter(files));
 }
 
 uint64_t Merger::debt_bytes() const {

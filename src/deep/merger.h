@@ -29,7 +29,7 @@ class Merger final : private MergePool::Client {
   void Tick();
 
   void AddWantsTo(std::map<FileId, Puller::Want>& wants) const;
-  void AddFilesTo(std::set<FileId>& files) const;
+  void AddFilesTo(std::vector<FileInfo>& files) const;
   uint64_t debt_bytes() const;
   uint64_t sample_bytes() const { return shadows_.memory_bytes(); }
   bool holding_back() const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/copies.h"
 #include "deep/abridge.h"
 #include "deep/files.h"
 #include "deep/install_check.h"
@@ -46,11 +47,7 @@ void Mirror::Restore(std::optional<SavedManifest> saved) {
   highest_epoch_ = manifest_epoch_ = saved->epoch;
   manifest_ = std::move(saved->manifest);
   has_manifest_ = true;
-  if (NextMissing().empty()) {
-    trees_.Adopt(manifest_, parts_.runtime.Now());
-  } else if (saved->whole && AllSound(*parts_.store, shard_, FilesOf(*saved->whole))) {
-    trees_.Adopt(*saved->whole, parts_.runtime.Now());
-  }
+  trees_.Restore(NextMissing().empty() ? manifest_ : saved->whole.value_or(manifest_), parts_.runtime.Now());
   parts_.remote.SetRoute(shard_, {.others = manifest_.sources});
   Refresh();
 }
@@ -98,7 +95,7 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
   if (!manifest.descent().Includes(manifest_.version)) merger_.reset();
   if (manifest.version > manifest_.version + 1) caught_up_ = false;
   lingering_.clear();
-  AddUncommittedFilesTo(lingering_);
+  for (const FileInfo& file : UncommittedFiles()) lingering_.insert(file.id);
   linger_until_ = parts_.runtime.Now() + kLingerFor;
   staging_ = {};
   staged_asked_ = false;
@@ -122,7 +119,7 @@ void Mirror::NoteSalvage(const Descent& descent) {
   remnants_.Note(manifest_);
   sweeper_.Doubt();
   if (descent.Includes(manifest_.version) && manifest_.version < descent.since) remnants_.Forget(manifest_);
-  if (trees_.newest() != nullptr && !descent.Includes(trees_.newest()->mark.version)) trees_.Clear();
+  if (const auto whole = trees_.whole_version(); whole && !descent.Includes(*whole)) trees_.Clear();
   shortfall_.Reset();
 }
 
@@ -139,8 +136,7 @@ void Mirror::Save() {
   if (remnants_.pending()) return;
   if (!has_manifest_) return parts_.saved.Set(shard_, std::nullopt);
   SavedManifest saved{manifest_epoch_, manifest_};
-  const Tree* tree = trees_.newest();
-  if (tree != nullptr && tree->mark.version != manifest_.version) saved.whole = tree->Outline();
+  if (trees_.whole_version() != manifest_.version) saved.whole = trees_.LastWhole();
   parts_.saved.Set(shard_, std::move(saved));
 }
 
@@ -239,7 +235,7 @@ void Mirror::Reconcile() {
   if (merger_) merger_->Reconcile();
   Pull(missing);
   if (duties_) {
-    audit_.Advance(manifest_, missing.empty());
+    if (audit_.pending()) audit_.Advance(manifest_, UncommittedFiles(), missing.empty());
     ReportStaged();
     ReportState(missing);
   }
@@ -298,13 +294,20 @@ bool Mirror::Book(DiskRoom::Use use, const std::vector<FileInfo>& files, uint64_
 // The last whole tree stays until the next is whole, and so keeps what merges have long replaced. On a full disk the
 // next would never be.
 void Mirror::GiveUpStaleTree() {
-  const Tree* tree = trees_.newest();
-  if (tree == nullptr || whole_holders_ < 2 || !parts_.room.starved()) return;
-  if (std::ranges::all_of(tree->runs, [this](const auto& run) { return HasRun(manifest_, run->info().table.id); }))
+  if (whole_holders_ < 2 || !parts_.room.starved()) return;
+  if (!OthersAreWholeInTwoZones() && !parts_.room.starved(kOutgrownAfter)) return;
+  const std::optional<Manifest> last = trees_.LastWhole();
+  if (!last || std::ranges::all_of(last->runs, [this](const RunInfo& run) { return HasRun(manifest_, run.table.id); }))
     return;
   parts_.runtime.Count("deep.stale_trees_given_up");
   trees_.Clear();
   Save();
+}
+
+bool Mirror::OthersAreWholeInTwoZones() const {
+  std::vector<Process> others = duties_->Holders();
+  std::erase(others, parts_.peers.self());
+  return SpanTwoZones(others) && whole_holders_ >= others.size();
 }
 
 // The first merger has every new file first. Old files are spread over the backups, to spare the merge nodes.
@@ -352,15 +355,17 @@ void Mirror::DeleteUnneeded() {
   trees_.AddRunsTo(needs.runs);
   // A salvage may have to start from what is saved. But remnants must have gone before anything new is.
   if (has_manifest_ && !remnants_.pending()) parts_.saved.AddRunsTo(shard_, needs.runs);
-  AddUncommittedFilesTo(needs.files);
+  for (const FileInfo& file : UncommittedFiles()) needs.files.insert(file.id);
   parts_.puller.AddFilesTo(shard_, needs.files);
   sweeper_.Sweep(std::move(needs));
   restored_ = false;
 }
 
-void Mirror::AddUncommittedFilesTo(std::set<FileId>& files) const {
+std::vector<FileInfo> Mirror::UncommittedFiles() const {
+  std::vector<FileInfo> files;
   staging_.AddFilesTo(files);
   if (merger_) merger_->AddFilesTo(files);
+  return files;
 }
 
 }  // namespace tercet::deep

@@ -63,11 +63,12 @@ class Mirror {
   void WantMissing(std::vector<FileInfo> missing, std::map<FileId, Puller::Want>& wants);
   bool Book(DiskRoom::Use use, const std::vector<FileInfo>& files, uint64_t leave, bool optional = false);
   void GiveUpStaleTree();
+  bool OthersAreWholeInTwoZones() const;
   std::vector<NodeId> SourcesOf(const FileInfo& file, bool live) const;
   void ReportStaged();
   void ReportState(const std::vector<FileInfo>& missing);
   void DeleteUnneeded();
-  void AddUncommittedFilesTo(std::set<FileId>& files) const;
+  std::vector<FileInfo> UncommittedFiles() const;
 
   HolderParts& parts_;
   ShardId shard_;

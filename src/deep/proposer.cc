@@ -122,10 +122,8 @@ bool Proposer::HasInput(FileId table) const {
   return std::ranges::any_of(jobs_, [table](const Job& job) { return Contains(job.edit.inputs, table); });
 }
 
-void Proposer::AddFilesTo(std::set<FileId>& files) const {
-  for (const Job& job : jobs_) {
-    for (const FileInfo& file : job.edit.new_files) files.insert(file.id);
-  }
+void Proposer::AddFilesTo(std::vector<FileInfo>& files) const {
+  for (const Job& job : jobs_) std::ranges::copy(job.edit.new_files, std::back_inserter(files));
 }
 
 uint64_t Proposer::NextStage() {

@@ -40,7 +40,7 @@ class Proposer {
   // Whether no other holder that is heard has room for the output of the merges.
   bool merges_refused() const;
   bool HasInput(FileId table) const;
-  void AddFilesTo(std::set<FileId>& files) const;
+  void AddFilesTo(std::vector<FileInfo>& files) const;
 
  private:
   struct Job {

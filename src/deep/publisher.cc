@@ -97,6 +97,15 @@ std::vector<Process> Publisher::WholeHolders() const {
   return whole;
 }
 
+std::vector<Process> Publisher::HeardHoldersOf(uint64_t version) const {
+  std::vector<Process> heard;
+  for (const Target& target : targets_) {
+    if (target.Holds(std::max(version, first_version_)) && !peers_.Suspected(target.process.node))
+      heard.push_back(target.process);
+  }
+  return heard;
+}
+
 bool Publisher::HandOffLacksRoom() const {
   const auto lacks_room = [](const Target& target) { return target.state && target.state->lacks_room; };
   if (std::ranges::none_of(targets_, lacks_room)) return false;

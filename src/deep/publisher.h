@@ -30,6 +30,8 @@ class Publisher {
   // The holders with an undamaged tree of this epoch. Every file of a later manifest was staged on two of this epoch's
   // holders, so once all are whole no former holder is needed.
   std::vector<Process> WholeHolders() const;
+  // Those of them that are heard now, and whose tree is of `version` or later.
+  std::vector<Process> HeardHoldersOf(uint64_t version) const;
   // The holders that are not known to have every file of the committed manifest.
   Gaps FileGaps() const;
   // Whether every holder has made sure of its copy since a node last became a former holder.

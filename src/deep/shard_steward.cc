@@ -87,15 +87,22 @@ Verdict ShardSteward::OnInstall(const Process& from, const Install& install) {
   return verdict;
 }
 
+// The holders that replaced the node may have lost their files since, so it goes only on what they have now.
 bool ShardSteward::OnAskRelease(const Process& from, const AskRelease& ask) {
-  const Manifest& committed = publisher_.committed();
-  if (Contains(WithHolders(committed.sources), from.node)) return false;
-  if (!ask.restarted) return true;
+  if (Contains(WithHolders(publisher_.committed().sources), from.node) || Contains(latest_.sources, from.node))
+    return false;
+  if (publisher_.UnfindableBytes() > 0) {
+    Manifest next = latest_;
+    next.sources.push_back(from.node);
+    Append(std::move(next));
+    return false;
+  }
+  if (!ask.restarted) return SpanTwoMachines(publisher_.HeardHoldersOf(0));
   // This epoch may have ended unknown to us, and the node's last process may have been a holder in the next. A commit
   // from now on proves that there was no next epoch while that process ran.
   const auto found = probations_.find(from.node);
   if (found != probations_.end() && found->second.incarnation == from.incarnation) {
-    return committed.version >= found->second.version;
+    return SpanTwoMachines(publisher_.HeardHoldersOf(found->second.version));
   }
   probations_[from.node] = {from.incarnation, latest_.version + 1};
   Append(latest_);

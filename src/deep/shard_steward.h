@@ -45,7 +45,7 @@ class ShardSteward final : public Steward {
   bool OnAskRelease(const Process& from, const AskRelease& ask);
 
  private:
-  // A restarted node is released only after a commit that follows its first request.
+  // A restarted node is released only once the holders have a commit that follows its first request.
   struct Probation {
     Incarnation incarnation{};
     uint64_t version = 0;

@@ -18,11 +18,11 @@ class Staging {
   void Apply(const Stage& stage) {
     if (stage.sequence <= sequence_) return;
     sequence_ = stage.sequence;
-    for (const FileInfo& file : files_) dropped_[file.id] = stage.version;
+    for (const FileInfo& file : files_) dropped_[file] = stage.version;
     files_ = stage.files;
     hand_off_ = {stage.hand_off_files.begin(), stage.hand_off_files.end()};
     hand_off_need_ = stage.hand_off_need;
-    for (const FileInfo& file : files_) dropped_.erase(file.id);
+    for (const FileInfo& file : files_) dropped_.erase(file);
   }
 
   void OnCommitted(uint64_t version) {
@@ -34,9 +34,9 @@ class Staging {
   bool InHandOff(FileId file) const { return hand_off_.contains(file); }
   const MergeNeed& hand_off_need() const { return hand_off_need_; }
 
-  void AddFilesTo(std::set<FileId>& files) const {
-    for (const FileInfo& file : files_) files.insert(file.id);
-    for (const auto& [id, version] : dropped_) files.insert(id);
+  void AddFilesTo(std::vector<FileInfo>& files) const {
+    files.insert(files.end(), files_.begin(), files_.end());
+    for (const auto& [file, version] : dropped_) files.push_back(file);
   }
 
  private:
@@ -44,7 +44,7 @@ class Staging {
   std::vector<FileInfo> files_;
   std::set<FileId> hand_off_;
   MergeNeed hand_off_need_;
-  std::map<FileId, uint64_t> dropped_;  // No longer staged, and kept until this manifest version is seen.
+  std::map<FileInfo, uint64_t> dropped_;  // No longer staged, and kept until this manifest version is seen.
 };
 
 }  // namespace tercet::deep

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "deep/files.h"
+
 namespace tercet::deep {
 namespace {
 
@@ -44,7 +46,23 @@ void Trees::Adopt(const Manifest& manifest, Instant now) {
     replaced_.push_front({newest_, now, now, std::exchange(scanned_, false)});
   if (replaced_.size() > kMaxReplaced) replaced_.pop_back();
   newest_ = std::move(tree);
+  unopened_.reset();
   sound_ = true;
+}
+
+void Trees::Restore(const Manifest& manifest, Instant now) {
+  const std::vector<FileInfo> files = FilesOf(manifest);
+  if (!std::ranges::all_of(files, [this](const FileInfo& file) { return store_.Find(shard_, file.id) != nullptr; }))
+    return;
+  unopened_ = manifest;
+  if (AllSound(store_, shard_, files)) Adopt(manifest, now);
+}
+
+std::optional<Manifest> Trees::LastWhole() const { return newest_ ? newest_->Outline() : unopened_; }
+
+std::optional<uint64_t> Trees::whole_version() const {
+  if (newest_) return newest_->mark.version;
+  return unopened_ ? std::optional(unopened_->version) : std::nullopt;
 }
 
 void Trees::DropDamaged() {
@@ -74,6 +92,7 @@ bool Trees::Expire(Instant now, Duration longest_scan) {
 
 void Trees::Clear() {
   newest_ = nullptr;
+  unopened_.reset();
   sound_ = scanned_ = false;
   replaced_.clear();
 }
@@ -105,6 +124,9 @@ void Trees::AddRunsTo(std::vector<const RunInfo*>& runs) const {
     for (const auto& run : tree.runs) runs.push_back(&run->info());
   };
   if (newest_) add(*newest_);
+  if (unopened_) {
+    for (const RunInfo& run : unopened_->runs) runs.push_back(&run);
+  }
   for (const Replaced& old : replaced_) add(*old.tree);
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "deep/messages.h"
@@ -29,6 +30,9 @@ class Trees {
 
   // Makes `manifest` the newest tree, or renews that tree after a repair. Requires: all its files are here and sound.
   void Adopt(const Manifest& manifest, Instant now);
+  // Takes over an earlier process's tree, if all its files are here. One that can't be opened is not read, but keeps
+  // its files like any other, since the errors may pass.
+  void Restore(const Manifest& manifest, Instant now);
   // Stops reading from trees in which a file has been marked damaged. Nothing else looks, since that costs each file.
   void DropDamaged();
   // Returns whether any replaced tree went. One that a scan has read stays for as long as a scan may take.
@@ -36,6 +40,9 @@ class Trees {
   void Clear();
 
   const Tree* newest() const { return newest_.get(); }
+  // Of the newest tree, open or not.
+  std::optional<Manifest> LastWhole() const;
+  std::optional<uint64_t> whole_version() const;
   bool has_replaced() const { return !replaced_.empty(); }
   bool sound() const { return sound_; }  // There is a newest tree, and it is not damaged.
   // The newest undamaged tree that the query allows. Fails with kStale if all are later, else with kUnavailable.
@@ -56,6 +63,7 @@ class Trees {
   FileStore& store_;
   ShardId shard_;
   std::shared_ptr<const Tree> newest_;
+  std::optional<Manifest> unopened_;  // In place of `newest_`.
   bool sound_ = false;
   mutable bool scanned_ = false;   // The newest tree, or one before it with the same `covered`.
   uint64_t damages_seen_ = 0;      // The store's, when the trees were last looked at.

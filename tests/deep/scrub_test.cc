@@ -71,6 +71,27 @@ TEST_F(Scrubbing, FindsFilesAndManifestsThatWereRemovedWhileOpen) {
   ExpectAllDataOn("b1");
 }
 
+TEST_F(Scrubbing, AVerificationReadsFilesWhoseInstallHasYetToCommit) {
+  uint64_t verification = 0;
+  for (const std::string name : {"b1", "m1"}) {
+    const auto before = rig_.FilesOnDisk(name);
+    rig_.HoldCommits(true);
+    rig_.Offer(rig_.Values(1000, 10));
+    ASSERT_TRUE(rig_.world.RunUntil([this] { return !rig_.uncommitted().empty(); }, 10s));
+    for (const auto& [id, path] : rig_.FilesOnDisk(name)) {
+      if (!before.contains(id)) drive(name).DamageBehindCache(path, 100);
+    }
+    const uint64_t found = rig_.world.counter("deep.scrub_found_damage");
+    ++verification;
+    for (int i = 0; i < 50 && Verify(name, verification).sound.empty(); ++i) rig_.world.RunFor(100ms);
+    EXPECT_GT(rig_.world.counter("deep.scrub_found_damage"), found) << name;
+    rig_.HoldCommits(false);
+    ASSERT_TRUE(rig_.AwaitHandOff() && rig_.Settle());
+    EXPECT_THAT(Verify(name, verification).sound, testing::ElementsAre(kShard));
+  }
+  ExpectAllDataOn("b1");
+}
+
 TEST_F(Scrubbing, FindsAFileThatHasGrown) {
   ScrubBackupEvery(10s);
   const auto file = drive("b1").Open(Path("b1"), OpenMode::kWrite).value();

@@ -22,7 +22,26 @@ class LastCopyInASecondZone : public Script {
   std::set<FileId> Files() { return FilesOnDisk(cluster, "backup-2", 0); }
   bool Placed() { return Contains(Names(cluster.PlacementOf("k").backups), std::string("backup-2")); }
   bool LosesAFileWithin(Duration time) {
-    return world.RunUntil([this] { return !std::ranges::includes(Files(), files); }, time);
+    for (const Instant end = world.Now() + time; world.Now() < end; world.RunFor(100ms)) {
+      if (!std::ranges::includes(Files(), files)) return true;
+    }
+    return false;
+  }
+  void WriteSixMiB() {
+    for (int i = 0; i < 768; ++i, world.RunFor(2ms)) Put("k" + std::to_string(i), Noise(8 * kKiB));
+    HandOver();
+  }
+  // Leaves it dead, with files that merges have since replaced.
+  void LeaveItBehind() {
+    WriteSixMiB();
+    world.RunFor(10s);
+    cluster.host("backup-2").Kill();
+    files = Files();
+    WriteSixMiB();
+    ASSERT_FALSE(std::ranges::includes(ListedFiles(cluster, 0), files));
+  }
+  void StallCopying(bool stalled) {
+    for (const char* source : {"merge-1", "backup-1"}) cluster.host(source).StallPool(Pool::kCopy, stalled);
   }
   void FillItsDisk() { drive().faults().capacity_bytes = drive().used_bytes(); }
   sim::Drive& drive() { return cluster.host("backup-2").drive(); }
@@ -48,6 +67,34 @@ TEST_F(LastCopyInASecondZone, OutlastsADiskThatIsFullForAWhile) {
   drive().faults().capacity_bytes = capacity;
   EXPECT_FALSE(LosesAFileWithin(2min));
   EXPECT_TRUE(Placed());
+}
+
+TEST_F(LastCopyInASecondZone, GivesWayToTheNextTreeOnlyAfterAMinuteWithoutRoom) {
+  LeaveItBehind();
+  StallCopying(true);
+  Start("backup-2");
+  world.RunFor(2s);
+  ASSERT_TRUE(Placed());
+  FillItsDisk();
+  StallCopying(false);
+  EXPECT_FALSE(LosesAFileWithin(50s));
+  EXPECT_TRUE(LosesAFileWithin(30s));
+}
+
+TEST_F(LastCopyInASecondZone, OutlastsAFileThatFailsToOpenAtAStart) {
+  LeaveItBehind();
+  for (const auto& [path, content] : drive().Save().files) {
+    if (path.starts_with("deep/") && content.size() >= 20'000) drive().faults().unopenable = path;
+  }
+  StallCopying(true);
+  Start("backup-2");
+  drive().faults().unopenable.clear();
+  EXPECT_FALSE(LosesAFileWithin(10s));
+  Start("backup-2");
+  EXPECT_FALSE(LosesAFileWithin(10s));
+  StallCopying(false);
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_TRUE(LosesAFileWithin(10s));
 }
 
 TEST_F(LastCopyInASecondZone, GoesIfItsDiskStaysFull) {

@@ -90,7 +90,7 @@ std::string Headline(const Json& status) {
   std::string text =
       fmt::format("{}: {} of {} shards serve, {} fully copied", status.at("healthy") == true ? serving : "NOT HEALTHY",
                   Word(shards.at("serving")), Word(shards.at("total")), Word(shards.at("fully_copied")));
-  for (const auto& [field, words] : {std::pair("reads_only", "take only reads and deletions"),
+  for (const auto& [field, words] : {std::pair("reads_only", "take only reads, and deletions while there is room"),
                                      {"single_copy", "down to one copy"},
                                      {"single_zone", "in one zone only"},
                                      {"zone_exposed", "at the mercy of one zone"},

@@ -19,8 +19,6 @@ constexpr double kBusyWithRoom = 0.6;
 
 // A disk near its limit is full and not full by turns.
 constexpr Duration kFullProbation = 3s;
-// Another program may have taken the room only for a while.
-constexpr Duration kOutgrownAfter = 1min;
 constexpr Duration kLongestStallProbation = 1min;
 constexpr Duration kReportLife = 2 * kReportInterval;
 

@@ -8,7 +8,7 @@ namespace tercet::control {
 
 struct ShardTally {
   size_t serving = 0;       // They take writes, and can read all their keys.
-  size_t reads_only = 0;    // They would, but for members' full disks, and take reads and deletions.
+  size_t reads_only = 0;    // They would, but for members' full disks, and take reads.
   size_t fully_copied = 0;  // They serve, on two machines at least and with all the copies that the live ones allow.
   size_t moving = 0;        // Between epochs, or with an owner that is replaying.
   size_t single_copy = 0;   // The log or the files are not known to be on two machines.

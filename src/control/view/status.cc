@@ -213,8 +213,7 @@ std::string RenderStatus(const Outlook& outlook, Format format) {
   const ShardTally tally = TallyShards(outlook);
   if (format == Format::kHealth) {
     const size_t idle = outlook.acting ? outlook.shard_count - tally.serving : 0;
-    const std::string but =
-        tally.reads_only > 0 ? fmt::format(", though {} take reads and deletions", tally.reads_only) : "";
+    const std::string but = tally.reads_only > 0 ? fmt::format(", though {} take reads", tally.reads_only) : "";
     return (idle > 0 ? fmt::format("{} of {} shards do not serve{}.\n", idle, outlook.shard_count, but) : "") +
            RenderHealth(ListTroubles(outlook));
   }
