@@ -9,7 +9,13 @@ namespace {
 // The parameter says whether backup-1 was cut off, and not killed.
 class FormerHolder : public Script, public testing::WithParamInterface<bool> {
  protected:
-  FormerHolder() : Script({.shards = 1, .writes = 3, .merges = 1, .backups = 1}) {}
+  FormerHolder() : Script(OneBackupCopy()) {}
+
+  static Shape OneBackupCopy() {
+    Shape shape{.shards = 1, .writes = 3, .merges = 1, .backups = 1};
+    shape.settings.backup_copies = 1;
+    return shape;
+  }
 
   void SetUp() override {
     Script::SetUp();
@@ -50,7 +56,7 @@ TEST_P(FormerHolder, GivesAStuckShardItsFilesBack) {
 
 TEST_P(FormerHolder, KeepsItsFilesWhileItsSuccessorsAreDown) {
   WipeHolders();
-  world.RunFor(2s);
+  if (GetParam()) world.RunFor(600ms);  // Until the owner misses them. Only a node that has restarted is asked to wait.
   Return();
   world.RunFor(5s);
   StartHolders();
