@@ -24,7 +24,6 @@ Each page says what was tried, or that nothing was.
 | W15 | [redis-py's asyncio client counts twice in a resize](W15-the-asyncio-client-closes-its-own-connections.md) |
 | W17 | [redis-py goes on past a repeat that failed, and an older write can win](W17-redis-py-goes-on-past-a-failed-repeat.md) |
 | W18 | [Threads that share a redis-py client split a pipeline, and an older write wins](W18-threads-split-a-pipeline-of-redis-py.md) |
-| X31 | [A new owner whose reads of the log hung kept its shards, and scans failed](X31-a-new-owner-whose-log-reads-hung.md) |
 
 ## Fixed in part
 
@@ -49,6 +48,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | R74 | [`tercet check` missed two planted faults](R74-the-check-missed-two-planted-faults.md) |
 | R84 | [Five older tests had never been seen to fail](R84-tests-never-seen-to-fail.md) |
 | U2 | [A failover takes a write node's debt past its limit](U2-a-failover-passes-the-debt-limit.md) |
+| U3 | [With thousands of shards, a merge node passed the formula for memory](U3-many-shards-pass-the-memory-formula.md) |
 | W3a | [A long walk with `SCAN` missed keys](W3a-a-walk-missed-keys.md) |
 | W3g | [`scanIterator` of node-redis missed keys with no fault](W3g-scan-iterator-after-a-removal.md) |
 | W11 | [With backup reads, a pipeline does not read its own write](W11-a-split-pipeline-misses-its-own-write.md) |
@@ -106,6 +106,8 @@ Many of these pages end with a narrower case that is left.
 | D11 | [When every node died at once, old images lost writes with no refusal](D11-no-node-left-to-say-that-the-owner-died.md) |
 | D12 | [A blameless owner stayed, though its shards lost their second zone by it](D12-a-blameless-owner-gave-up-a-zone.md) |
 | D13 | [A fault of seconds erased the second zone's only copy of the deep files](D13-a-short-fault-erased-a-second-zone.md) |
+| D20 | [A disk that was full for 5 s erased the second zone's only tree, if its holder was catching up](D20-a-full-disk-erased-a-stale-last-tree.md) |
+| D21 | [Errors that passed during a start made a holder delete its last whole tree](D21-errors-at-a-start-cost-a-holder-its-tree.md) |
 | H1 | [Abandoned epoch proposals piled up until the cluster collapsed](H1-abandoned-proposals-piled-up.md) |
 | H3 | [One start on unmounted folders blocked shards for good](H3-a-start-on-unmounted-folders.md) |
 | H4 | [A planned move stopped its shard when the leader died](H4-a-planned-move-and-a-dead-leader.md) |
@@ -141,6 +143,7 @@ Many of these pages end with a narrower case that is left.
 | H43 | [Two nearly full members left a log's records to each other](H43-two-members-stood-aside-for-each-other.md) |
 | H44 | [A backup on a thin link lost and regained its files again and again](H44-a-backup-on-a-thin-link-got-its-files-again-and-again.md) |
 | H45 | [A full disk with no reserve could not free its log](H45-a-full-log-with-no-reserve-freed-nothing.md) |
+| H50 | [Status said that shards took deletions while every one was refused](H50-status-promised-deletions.md) |
 | K4 | [`remove` drained a node into a disk that had no room](K4-a-drain-into-a-full-disk.md) |
 | K9, K15, K16, K17, K18, K19, K20, K21, K23, K24 | [Sentences that the program contradicted](K-sentences-that-said-too-much.md) |
 | K12 | [`single_copy` was 0 when it mattered most](K12-single-copy-fell-to-zero.md) |
@@ -188,6 +191,7 @@ Many of these pages end with a narrower case that is left.
 | O43 | [A copy's nodes of 0.2.0 reached the original once its controller had restarted](O43-a-copy-reached-the-original-after-a-restart.md) |
 | O50 | [`TercetBackupLag` stayed silent while backups were cut off from every owner](O50-a-backup-that-heard-no-owner-had-no-lag.md) |
 | O51 | [Status said "8 of 8 serve" while no owner could reach a holder](O51-shards-behind-broken-links-counted-as-serving.md) |
+| O60 | [A former holder that returned deleted the only copy of the files that its shard was stuck on](O60-a-former-holder-deleted-the-last-copy.md) |
 | R4 | [One lost value brought hundreds of other keys' old values back](R4-one-lost-value-brought-old-values-back.md) |
 | R5 | [A changed byte in a log of 0.1.0 passed for a torn write](R5-a-changed-byte-in-an-old-log.md) |
 | R6 | [`tercet bench` destroyed real values that its sample missed](R6-the-bench-overwrote-real-values.md) |
@@ -246,8 +250,8 @@ Many of these pages end with a narrower case that is left.
 | S14 | [During an upgrade, a small page was refused as larger than 64 MiB](S14-a-small-page-refused-during-an-upgrade.md) |
 | S20 | [A node with few but large requests was taken to be short of CPU](S20-large-requests-passed-for-a-shortage-of-cpu.md) |
 | T1 | [A walk that missed keys cut the probe short](T1-a-missed-walk-cut-the-probe-short.md) |
+| T2 | [`verify` passed over a damaged file whose install had yet to commit](T2-verify-passed-over-staged-files.md) |
 | U1 | [A backup that restarted under load was called sick, and its files moved](U1-a-restarted-backup-is-called-sick.md) |
-| U3 | [With thousands of shards, a merge node passed the formula for memory](U3-many-shards-pass-the-memory-formula.md) |
 | W1 | [A pause lifted the fence, and an older pipelined write won](W1-a-pause-lifted-the-fence.md) |
 | W2 | [`READONLY LOCAL` went backward after `SCAN`](W2-a-local-read-went-backward-after-scan.md) |
 | W3b | [A walk over the backups missed a restarting one's keys](W3b-a-walk-missed-a-restarting-backup.md) |
@@ -295,7 +299,10 @@ Many of these pages end with a narrower case that is left.
 | X23 | [Read errors that passed during a start made a node delete its sound log](X23-read-errors-at-a-start-deleted-the-log.md) |
 | X25 | [Working leaders made way for a controller that could not lead](X25-the-lead-went-to-a-controller-that-could-not-lead.md) |
 | X30 | [A hung write of a table file was never noticed, and writes were refused for good](X30-a-hung-write-of-a-table-went-unnoticed.md) |
+| X31 | [A new owner whose reads of the log hung kept its shards, and scans failed](X31-a-new-owner-whose-log-reads-hung.md) |
 | X32 | [A write node whose renames failed was never named](X32-a-write-node-whose-renames-failed.md) |
+| X35 | [A log whose reads all failed named no node, and counted as a copy](X35-a-log-whose-reads-all-failed.md) |
+| X36 | [A saved manifest with a read error at a start was taken for lost](X36-a-saved-manifest-with-a-read-error.md) |
 | Y1 | [A file whose sync had failed was synced again after a restart, and counted as a copy](Y1-a-failed-sync-was-retried-after-a-restart.md) |
 | Y2 | [A node that restarted often never scrubbed its lowest shards](Y2-restarts-put-the-scrub-off.md) |
 | Y3 | [A backup with no files counted as a copy](Y3-an-empty-backup-counted-as-a-copy.md) |
