@@ -31,7 +31,7 @@ The manual has always said that repeats can reorder writes that were issued toge
 - *Never closing.* `ASKING` can't fall inside a burst of Node.js, so one `-ASK` could lift the fence. But the command that carries it has to be refused, and the next could have been sent before that refusal was read, which the fence promises to prevent.
 - *A malformed reply before the close,* on which ioredis fails its commands rather than repeat them. By its code, those that the program issues in reaction are scattered all the same.
 
-**What a user can do.** Put commands whose order matters in a `pipeline()` or `multi()`, or await each. With 600 senders of two-write pipelines and two kills, none of 28,417 ended as `old`.
+**What a user can do.** Put commands whose order matters in a `pipeline()` or `multi()`, or await each. With 600 senders of two-write pipelines and two kills, none of 28,417 ended as `old`. But those failovers were quick: see [W30](W30-ioredis-scatters-a-pipeline-in-a-failover.md).
 
 **Tests.** `IoredisAfterAnOutage.*`. `test_advice.py` takes such pipelines through a resize, a stop, a kill, an outage and an overload. `test_a_burst_of_ioredis_keeps_its_order_after_a_connection_has_ended`, in `tests/known`, is expected to fail.
 

@@ -14,6 +14,7 @@
 #include "resp/parser.h"
 #include "resp/reply.h"
 #include "resp/server.h"
+#include "resp/silent_owners.h"
 #include "resp/topology.h"
 #include "resp/turnstile.h"
 #include "resp/whereabouts.h"
@@ -40,6 +41,8 @@ struct Context {
   Turnstile maps{runtime, 1 * kMiB};
   Turnstile heavy_commands{runtime, 1};  // Those of very many keys.
   Census census{};
+  // The command may then take as long again, and clients are told to allow four times the timeout.
+  SilentOwners silent_owners{options.suspected, 2 * options.request_timeout};
   bool cut_off = false;                 // It hears no controller and few neighbours, so it may have been replaced.
   std::optional<Instant> sent_away_at;  // When it last told a client to go elsewhere for that reason.
   size_t connections = 0;

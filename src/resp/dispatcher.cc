@@ -10,6 +10,11 @@
 #include "resp/server_commands.h"
 
 namespace tercet::resp {
+namespace {
+
+bool IsOnKeys(const Command& command) { return command.group == Group::kWrite || command.group == Group::kRead; }
+
+}  // namespace
 
 bool Dispatcher::Dispatch(Args args) {
   // The owners may have answered a barrier, so a backup's own copy may be older than what that showed.
@@ -31,11 +36,11 @@ bool Dispatcher::Dispatch(Args args) {
     RunTransactionCommand(command->verb);
   } else if (multi_ && command->verb != Verb::kQuit && command->verb != Verb::kReset) {
     Queue(*command, args);
-  } else if (command->group == Group::kWrite || command->group == Group::kRead) {
+  } else if (IsOnKeys(*command)) {
     if (command->group == Group::kWrite && !context_.backend.accepting()) return false;
     RunOnKeys(*command, args);
   } else if (command->group == Group::kScan) {
-    if (HasMap()) RunScan(command->verb, args);
+    RunScan(command->verb, args);
   } else if (command->group == Group::kServer) {
     pipeline_.AddReply(RunServerCommand(command->verb, args, client_, context_));
   } else {
@@ -48,6 +53,10 @@ bool Dispatcher::Dispatch(Args args) {
 }
 
 void Dispatcher::RunScan(Verb verb, Args args) {
+  // A walk over no shards would end before it reads.
+  if (const Result<> mapped = context_.topology.RequireMap(); !mapped && verb == Verb::kScan) {
+    return SendError(context_.topology.Refusal(mapped.error(), 0));
+  }
   std::shared_ptr<Job> job = MakeScan(verb, args, client_, context_);
   after_barrier_ = job->kind == Job::Kind::kBarrier;
   job->asking = asking_;
@@ -85,6 +94,12 @@ void Dispatcher::Reject(const Command& command, std::string_view error) {
 
 size_t Dispatcher::Weight(Args args) const { return multi_ && Is(args[0], "exec") ? multi_->keys : args.size(); }
 
+std::optional<Slot> Dispatcher::SlotToRun(Args args) const {
+  const Command* command = multi_ || client_.access == Access::kNone ? nullptr : FindCommand(args[0]);
+  if (command == nullptr || !command->Takes(args.size()) || !IsOnKeys(*command)) return std::nullopt;
+  return SlotOf(args[1]);
+}
+
 bool Dispatcher::CountKeys(size_t keys) {
   if (multi_) keys = multi_->keys += keys;
   if (keys > kMaxKeys) Refuse(kTooManyKeys);
@@ -108,13 +123,6 @@ std::optional<Slot> Dispatcher::CheckKeys(const Command& command, Args args) {
     slot = own;
   }
   return slot;
-}
-
-// Without a map a read has no shard to go to. Writes name only a slot, and wait in the backend.
-bool Dispatcher::HasMap() {
-  if (context_.topology.shard_count() > 0) return true;
-  SendError(context_.topology.Refusal({Code::kUnavailable, "this node has not yet heard from a controller"}, 0));
-  return false;
 }
 
 // After MOVED the library would send the read to a backup again, while the write is still on its way to the owner.
@@ -163,11 +171,11 @@ void Dispatcher::Submit(std::shared_ptr<Job> job, Slot slot) {
   job->slot = slot;
   job->asking = asking_;
   job->read_mode = client_.read_mode;
-  if (job->kind != Job::Kind::kRead || HasMap()) pipeline_.Add(std::move(job));
+  pipeline_.Add(std::move(job));
 }
 
 void Dispatcher::Queue(const Command& command, Args args) {
-  const bool on_keys = command.group == Group::kWrite || command.group == Group::kRead;
+  const bool on_keys = IsOnKeys(command);
   if (!on_keys && command.verb != Verb::kPing && command.verb != Verb::kEcho) {
     return Refuse(fmt::format("ERR the '{}' command is not supported inside MULTI", command.name));
   }

@@ -27,6 +27,8 @@ class Dispatcher {
 
   // About how many keys the command would work on.
   size_t Weight(Args args) const;
+  // The slot of a command that would be run on keys at once, and not be queued.
+  std::optional<Slot> SlotToRun(Args args) const;
   size_t queued_bytes() const { return multi_ ? multi_->charge.bytes() : 0; }
 
  private:
@@ -41,7 +43,6 @@ class Dispatcher {
   // These refuse the command if they return false, or nothing.
   bool CountKeys(size_t keys);
   std::optional<Slot> CheckKeys(const Command& command, Args args);
-  bool HasMap();
   bool KeepsOrderOnBackup(const Command& command, Args args);
   bool TryPlainWrite(const Command& command, Args args, Slot slot);
   void SpoilTransaction();

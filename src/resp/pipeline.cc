@@ -366,6 +366,7 @@ void Pipeline::StartRead(Job& job, bool leads) {
   job.leads_ = leads;
   job.reply.Clear();
   ChargeReply(job);
+  if (const Result<> mapped = context_.topology.RequireMap(); !mapped) return OnAnswer(job, Fail(mapped.error()));
   AnswerCallback done = [held = At(job.sequence_).job](const Result<Answer>& answer) {
     if (held->pipeline_ != nullptr) held->pipeline_->OnAnswer(*held, answer);
   };

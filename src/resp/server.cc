@@ -94,6 +94,7 @@ class RespServer::Impl final : public WriteListener {
 
   void Tick() {
     context_.whereabouts.Observe(context_.runtime.Now());
+    context_.silent_owners.ForgetHeard();
     context_.cut_off =
         context_.options.role == Role::kWrite && context_.topology.MayBeStale() && context_.options.alone();
     for (const Seat& seat : seats_) {

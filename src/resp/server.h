@@ -23,6 +23,9 @@ class RespServer {
     Duration longest_walk = Settings().longest_walk;
     // Whether most of the nodes that this one works with are silent.
     std::function<bool()> alone = [] { return false; };
+    // Whether this node has lost touch with another.
+    std::function<bool(NodeId)> suspected = [](NodeId) { return false; };
+    Duration request_timeout = Settings().request_timeout;
   };
 
   RespServer(Runtime& runtime, const ClusterMap& map, Backend& backend, const Options& options);

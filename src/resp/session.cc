@@ -21,6 +21,8 @@ constexpr std::string_view kNotReading =
 constexpr size_t kErrorBytesAtOnce = 256 * kKiB;
 constexpr Duration kDeliveryTick = 10ms;
 
+constexpr Duration kHeirTick = 10ms;
+
 constexpr size_t kLargeMapBytes = 16 * kKiB;
 // A client that is far away holds up the others' maps no longer than this.
 constexpr Duration kLongestMapTurn = 100ms;
@@ -89,7 +91,7 @@ size_t Session::Consume(std::string_view input) {
     } else if (parsed.kind == Parsed::Kind::kCommand) {
       const Args args = context_.words.args;
       if (parsed.size == input.size() && ShowsAllRead(args, input)) pipeline_.fence().Clear();
-      write_waiting_ = !WaitsForMap(args) && !WaitsForHeavy(args) && !dispatcher_.Dispatch(args);
+      write_waiting_ = !WaitsForHeir(args) && !WaitsForMap(args) && !WaitsForHeavy(args) && !dispatcher_.Dispatch(args);
       if (write_waiting_ || yielded_) {
         Pause(true);
         break;
@@ -144,9 +146,9 @@ bool Session::AnswerDropped() {
   return dropped_ != before;
 }
 
-void Session::Yield() {
+void Session::Yield(Duration time) {
   yielded_ = true;
-  context_.runtime.After({}, life_.Bind([this] {
+  context_.runtime.After(time, life_.Bind([this] {
     yielded_ = false;
     context_.wake(id_);
   }));
@@ -185,6 +187,17 @@ bool Session::WaitsForMap(Args args) {
   }
   context_.runtime.Count("resp.map_put_off");
   WaitAt(context_.maps, [this, bytes] { EnterWithMap(bytes); });
+  return true;
+}
+
+// ioredis takes a redirected pipeline apart. If the owner then fails it, it sends each command to any node.
+bool Session::WaitsForHeir(Args args) {
+  if (context_.options.role != Role::kWrite || !client_.splits_redirected_pipelines()) return false;
+  const std::optional<Slot> slot = dispatcher_.SlotToRun(args);
+  const std::optional<NodeId> owner = slot ? context_.topology.OtherOwner(*slot) : std::nullopt;
+  if (!owner || !context_.silent_owners.AwaitsHeirOf(*owner, context_.runtime.Now())) return false;
+  context_.runtime.Count("resp.waited_for_heir");
+  Yield(kHeirTick);
   return true;
 }
 

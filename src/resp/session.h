@@ -47,13 +47,15 @@ class Session final : public StreamHandler {
   bool AnswerDropped();
   // Makes room for a command that is `size` bytes or more. Returns the bytes to consume if it is refused instead.
   size_t AwaitRest(size_t size);
-  void Yield();
+  void Yield(Duration time = {});
   // Yields until it has passed, and calls `enter` then.
   void WaitAt(Turnstile& turnstile, Task enter);
   // Yields, if the command has very many keys and must wait for others like it.
   bool WaitsForHeavy(Args args);
   // Yields, if the command asks for the map and must wait for its turn.
   bool WaitsForMap(Args args);
+  // Yields, if the command would be redirected to a node that seems dead, and its library would lose its place.
+  bool WaitsForHeir(Args args);
   void EnterWithMap(size_t bytes);
   // Leaves the turnstile once the client has the map.
   void WatchMap(Instant until);

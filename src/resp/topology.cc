@@ -305,6 +305,11 @@ void Topology::Describe(Args args, bool list_self, Reply& reply) {
   reply.Error(UnknownSubcommand(args));
 }
 
+Result<> Topology::RequireMap() const {
+  if (map_.shards.empty()) return Fail(Code::kUnavailable, "this node has not yet heard from a controller");
+  return {};
+}
+
 std::string Topology::Refusal(const Error& error, Slot slot) const {
   switch (error.code) {
     case Code::kMoved:
@@ -345,6 +350,12 @@ std::optional<std::string> Topology::Detour(Slot slot, uint64_t random) const {
 
 bool Topology::Elsewhere(Slot slot) const {
   return !map_.shards.empty() && OwnedElsewhere(map_, ShardOf(slot, shard_count()), self_);
+}
+
+std::optional<NodeId> Topology::OtherOwner(Slot slot) const {
+  if (map_.shards.empty()) return std::nullopt;
+  const std::optional<Placement>& active = map_.shards[ShardOf(slot, shard_count())].active;
+  return active && active->owner().node != self_ ? std::optional(active->owner().node) : std::nullopt;
 }
 
 bool Topology::MayBeStale() const {

@@ -22,6 +22,8 @@ class Topology {
   // How large the last reply to this command was, if it is a description of the map. Otherwise zero.
   size_t LastSize(Args args) const;
 
+  // Until there is a map, nothing may be read: the node may keep shards, but can't tell which has a slot.
+  Result<> RequireMap() const;
   // The error reply for a request to `slot` that failed.
   std::string Refusal(const Error& error, Slot slot) const;
   // The error reply that has a command sent to this node again, unless the slot is another node's.
@@ -31,6 +33,8 @@ class Topology {
   std::optional<std::string> Detour(Slot slot, uint64_t random) const;
   // Whether the slot is another node's, with no change of owner under way.
   bool Elsewhere(Slot slot) const;
+  // The owner, unless that is this node or there is none.
+  std::optional<NodeId> OtherOwner(Slot slot) const;
   // Whether another node may have been given this one's shards without its knowledge.
   bool MayBeStale() const;
 

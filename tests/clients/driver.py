@@ -52,7 +52,12 @@ def call(words):
 def multi(commands):
     # Older versions have transactions only on one node's client.
     target = client() if CURRENT else client().get_node_from_key(commands[0][1]).redis_connection
-    return pipeline(commands, target.pipeline(transaction=True))
+    try:
+        return pipeline(commands, target.pipeline(transaction=True))
+    except redis.TimeoutError:
+        if OPTIONS["advised"]:
+            client().nodes_manager.initialize()
+        raise
 
 
 def pipeline(commands, batch=None, raise_on_error=True):

@@ -176,6 +176,7 @@ def test_clients_with_timeouts_leave_an_owner_that_falls_silent(tmp_path):
     with Cluster(tmp_path / "cluster", settings, write=3, shards=8) as cluster, ExitStack() as opened:
         connect = connector(cluster, opened)
         senders = [*(Counter(kind, connect(kind, timeout=2).each, 16) for kind in (*DRIVERS, "asyncio")),
+                   Counter("transactions", in_transactions(connect("redis-py-resp2", timeout=2)), 16),
                    Counter("asyncio transactions", in_transactions(connect("asyncio", timeout=2)), 16)]
         for sender in senders:
             sender.exact = False

@@ -1,10 +1,11 @@
-"""A connection of redis-py that an outage has fenced is served again, whatever its program sends."""
+"""What stock libraries make of a time in which slots have no owner."""
 
 import subprocess
 
 import pytest
 
 from clients.conftest import python_with_current_redis_py
+from clients.slow_failover import older_writes_that_win
 from clients.stock import HERE
 from support.cluster import Cluster, wait_until
 
@@ -30,3 +31,7 @@ def test_redis_py_with_large_calls_is_served_again_after_an_outage(tmp_path, way
                 await_word("recovered", 40)
             finally:
                 caller.kill()
+
+
+def test_a_pipeline_of_ioredis_keeps_its_order_through_a_slow_failover(tmp_path):
+    assert older_writes_that_win(tmp_path / "cluster", request_timeout="5s", held_up_seconds=1) == 0

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from clients import conftest as installs
+from clients.slow_failover import older_writes_that_win
 from known.lab import Lab, within
 from known.marks import known, promised
 
@@ -125,6 +126,45 @@ def test_a_burst_of_ioredis_keeps_its_order_after_a_connection_has_ended(tmp_pat
         lab.wait_settled()
         old = prompt(sender)
         promised(not old, f"{old} keys hold their older value")
+
+
+@known("W30", seconds=15)
+def test_a_pipeline_of_ioredis_keeps_its_order_through_a_failover_that_outlasts_the_wait(tmp_path):
+    old = older_writes_that_win(tmp_path / "cluster", request_timeout="1500ms", held_up_seconds=5)
+    promised(not old, f"{old} pipelines left their older value")
+
+
+@known("W31", seconds=15)
+def test_a_pipeline_of_the_asyncio_client_keeps_its_write_when_another_node_has_restarted(tmp_path):
+    """The client with no retries is set up as advised."""
+    python = installs.python_with_current_redis_py()
+    with Lab(tmp_path, write=3, shards=16) as lab:
+        tags, other_key = lab.owned_by("write-1"), lab.owned_by("write-2")[0]
+        program = (python, PROGRAMS / "emptied_key.py", lab.host, lab.port)
+        with running(*program, tags[0], other_key, 0) as advised, running(*program, tags[1], other_key, 3) as retrying:
+            def keeps_its_write(sender):
+                key = prompt(sender)
+                return not key or lab.send("GET", key) == b"new"
+
+            assert prompt(advised) and prompt(retrying)
+            lab.kill("write-2", signal.SIGTERM)
+            lab.start("write-2")
+            lab.wait_settled()
+            assert keeps_its_write(advised)
+            promised(keeps_its_write(retrying), "the DEL was sent again, behind the SET")
+
+
+@known("C30", seconds=35)
+def test_transactions_of_redis_py_leave_an_owner_that_has_lost_its_power(tmp_path):
+    python = installs.python_with_current_redis_py()
+    with Lab(tmp_path, {"request_timeout": "400ms"}, write=3, shards=16) as lab:
+        key = lab.owned_by("write-2")[0]
+        with running(python, PROGRAMS / "timed_transactions.py", lab.host, lab.port, key) as sender:
+            assert not prompt(sender)
+            lab.cut(["write-2"], [*lab.others("write-2"), "clients"])
+            lab.kill("write-2")
+            lab.write_to_every_shard()
+            promised(within(15, lambda: not prompt(sender)), "it still dials the dead node")
 
 
 @known("W9a", seconds=30)

@@ -267,6 +267,17 @@ TEST_F(Ordering, NoWriteIsAcceptedBehindARefusedRead) {
   EXPECT_EQ(backend.Get("k"), "old");
 }
 
+TEST_F(Ordering, NorBehindOneThatWasRefusedBeforeTheFirstMap) {
+  backend.Put("{k}", "unread");
+  for (const char* read : {"GET {k}", "MGET {k}", "PREFIX {k}"}) {
+    TestClient& early = Connect();
+    const auto shards = std::exchange(map.shards, {});
+    EXPECT_THAT(early.Pipeline({read, "SCAN 0", "DBSIZE", "RANGE a z"}), Each(testing::StartsWith("-CLUSTERDOWN")));
+    map.shards = shards;
+    EXPECT_THAT(early.Call("DEL {k}"), testing::StartsWith("-CLUSTERDOWN")) << read;
+  }
+}
+
 TEST_F(Ordering, ANodeThatHearsNoControllerSendsAStuckClientToFetchTheMap) {
   backend.read_error = Error{Code::kUnavailable, "no owner"};
   for (int i = 0; i < 6; ++i) EXPECT_EQ(client.Call("GET k"), kDown);
