@@ -12,4 +12,4 @@
 
 **Cost.** `execAsPipeline` of node-redis answers no `-ASK`. If it is seldom called, up to four calls fail before the close, in place of one.
 
-**What we set aside.** A limit of 30 s, for which those calls would all fail.
+**What we set aside.** A limit of 30 s, for which those calls would all fail. [W32](W32-a-busy-program-was-closed-after-a-resize.md) showed that it is needed.

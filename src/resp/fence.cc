@@ -6,23 +6,25 @@
 namespace tercet::resp {
 namespace {
 
-// A client that has not answered ASK by then never will.
-constexpr Duration kLongestAsk = 1s;
 // One that only reads is not held back, so it keeps its connection while the outage may still last.
 constexpr Duration kOutageOverAfter = 10s;
 
 }  // namespace
 
-bool Fence::Asked::Ignored(Instant now) const { return owed > 0 && now - since > kLongestAsk; }
-
-void Fence::ForgetIgnoredAsks(Instant now) {
-  if (slots_) std::erase_if(slots_->asked, [now](const auto& entry) { return entry.second.Ignored(now); });
+void Fence::Asked::Time(Instant now) {
+  if (owed > 0) return;
+  since = now;
+  owed = open + overtaken;
 }
 
-bool Fence::Obstructs(Instant now, Instant ask_now, const std::function<bool(Slot)>& serves) const {
+void Fence::ForgetIgnoredAsks(Instant overdue) {
+  if (slots_) std::erase_if(slots_->asked, [overdue](const auto& entry) { return entry.second.Ignored(overdue); });
+}
+
+bool Fence::Obstructs(Instant now, Instant overdue, const std::function<bool(Slot)>& serves) const {
   if (!slots_) return false;
   if (slots_->all_writes) return true;
-  const auto ignored = [ask_now](const auto& entry) { return entry.second.Ignored(ask_now); };
+  const auto ignored = [overdue](const auto& entry) { return entry.second.Ignored(overdue); };
   if (std::ranges::any_of(slots_->asked, ignored)) return true;
   const auto down = now - slots_->outage_at > kOutageOverAfter ? slots_->down : slots_->down & slots_->reads;
   if (down.none()) return false;
@@ -68,9 +70,7 @@ void Fence::OnAsk(Slot slot, bool write, Instant now) {
   Raise(slot, write);
   Asked& asked = slots_->asked[slot];
   ++asked.open;
-  if (asked.owed > 0) return;
-  asked.since = now;
-  asked.owed = asked.open + asked.overtaken;
+  asked.Time(now);
 }
 
 bool Fence::AwaitsRepeats(Slot slot) const {
@@ -93,7 +93,7 @@ void Fence::RestartAsks(Instant now) {
   for (auto& [slot, asked] : slots_->asked) asked.since = now;
 }
 
-bool Fence::Redeem(Slot slot) {
+bool Fence::Redeem(Slot slot, Instant now) {
   if (!slots_) return false;
   const auto found = slots_->asked.find(slot);
   if (found == slots_->asked.end()) return false;
@@ -101,7 +101,8 @@ bool Fence::Redeem(Slot slot) {
   const bool passes = asked.overtaken == 0;
   asked.busy = passes;
   --(passes ? asked.open : asked.overtaken);
-  if (asked.owed > 0) --asked.owed;
+  --asked.owed;
+  asked.Time(now);
   if (asked.open + asked.overtaken > 0) return passes;
   slots_->asked.erase(found);
   if (passes) slots_->writes[slot] = slots_->reads[slot] = false;

@@ -33,8 +33,8 @@ class Fence {
   // Why a write was refused in an outage, if one was. What spans slots must not pass that.
   const Error* LostWrite() const { return slots_ && (slots_->down & slots_->reads).any() ? &slots_->outage : nullptr; }
   // Whether it keeps the client from a slot that can be served, here or elsewhere, and only a new connection helps.
-  // The times of ASKs, and `ask_now`, may be of a clock that stands still while the client can't be blamed.
-  bool Obstructs(Instant now, Instant ask_now, const std::function<bool(Slot)>& serves) const;
+  // ASKs from before `overdue` count as ignored. Their times may be of a clock that stands still now and then.
+  bool Obstructs(Instant now, Instant overdue, const std::function<bool(Slot)>& serves) const;
 
   // Takes note of a command that has failed. Only an error that clients retry raises the fence.
   void OnFailed(Slot slot, bool write, const Error& error, Instant now);
@@ -57,9 +57,9 @@ class Fence {
   // The client can't be blamed for the time until now.
   void RestartAsks(Instant now);
   // Stops waiting for the ASKs that have gone unanswered. Their slots stay fenced.
-  void ForgetIgnoredAsks(Instant now);
+  void ForgetIgnoredAsks(Instant overdue);
   // Whether a command that follows ASKING passes.
-  bool Redeem(Slot slot);
+  bool Redeem(Slot slot, Instant now);
   // From now on, a write to any slot passes only behind ASKING. Requires, and keeps up: Obstructs.
   void HoldAllWrites() { slots_->all_writes = true; }
   bool holds_all_writes() const { return slots_ && slots_->all_writes; }
@@ -73,7 +73,9 @@ class Fence {
     uint32_t overtaken = 0;  // They were given before the latest refusal, and so prove nothing about it.
     bool busy = false;
 
-    bool Ignored(Instant now) const;
+    bool Ignored(Instant overdue) const { return since < overdue; }
+    // Begins to time those that are out, unless earlier ones are being timed.
+    void Time(Instant now);
   };
   struct Kept {
     std::string reply;

@@ -12,8 +12,11 @@ namespace {
 
 constexpr size_t kSmallestRing = 4;
 constexpr uint32_t kOutagesPerRedirect = 3;
+constexpr Duration kLongestAsk = 1s;
+// A program of Node.js reads nothing while it sends a burst, and its answers then queue behind all of that.
+constexpr Duration kLongestAskOfNodeJs = 30s;
 // The most that the time between two inputs counts against a client that may have been busy.
-constexpr Duration kLongestAwake = 500ms;
+constexpr Duration kLongestAwake = kLongestAskOfNodeJs / 2;
 constexpr uint64_t kFirstRangeRoom = 64 * kKiB;
 
 void WriteOks(Stream* output, size_t count) {
@@ -105,6 +108,10 @@ void Pipeline::LetRepeatsCatchUp() {
   for (const Slot slot : fence_.TakeBusySlots()) behind_repeats_.try_emplace(slot);
 }
 
+Instant Pipeline::asks_overdue() const {
+  return ask_now() - (client_.repeats_pipelines() ? kLongestAsk : kLongestAskOfNodeJs);
+}
+
 void Pipeline::OnAwake() {
   if (std::exchange(awake_head_, head_) == head_) return;
   const Instant now = context_.runtime.Now();
@@ -187,7 +194,6 @@ void Pipeline::StartBarrier(Job& job, bool awaited) {
   }
   const Error* outage = fence_.LostWrite();
   if (outage == nullptr && scan_outages_) outage = scan_outages_->Find(NeedsOf(job), context_.runtime.Now());
-  if (scan_outages_) scan_outages_->OnStarted(context_.runtime.Now());
   if (outage == nullptr) return StartRead(job, true);
   context_.runtime.Count("resp.read_fenced");
   OnAnswer(job, Fail(*outage));
@@ -316,7 +322,7 @@ void Pipeline::SettleReads(Lane& lane) {
 
 bool Pipeline::TurnsBack(Job& job) {
   const bool write = job.kind != Job::Kind::kRead;
-  if ((job.asking && fence_.Redeem(job.slot)) || !fence_.Holds(job.slot, write)) return false;
+  if ((job.asking && fence_.Redeem(job.slot, ask_now())) || !fence_.Holds(job.slot, write)) return false;
   context_.runtime.Count(write ? "resp.write_fenced" : "resp.read_fenced");
   const Error* outage = fence_.Outage(job.slot);
   const std::optional<std::string> ask = context_.topology.Ask(job.slot);
@@ -364,6 +370,7 @@ std::string Pipeline::Refuse(Slot slot, bool write, const Error& error) {
 void Pipeline::StartRead(Job& job, bool leads) {
   job.state_ = Job::State::kRunning;
   job.leads_ = leads;
+  if (scan_outages_) scan_outages_->OnStarted(context_.runtime.Now());
   job.reply.Clear();
   ChargeReply(job);
   if (const Result<> mapped = context_.topology.RequireMap(); !mapped) return OnAnswer(job, Fail(mapped.error()));
@@ -431,6 +438,7 @@ void Pipeline::OnAnswer(Job& job, const Result<Answer>& answer) {
     outages_in_a_row_ = 0;
     outcome = job.Run(answer->rows, none);
   } else if (job.kind == Job::Kind::kRead) {
+    if (scan_outages_) scan_outages_->OnWaitedInVain(context_.runtime.Now());
     job.Refuse(Refuse(job.slot, false, answer.error()));
   } else {
     if (job.state_ == Job::State::kRunning) {

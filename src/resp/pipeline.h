@@ -49,6 +49,8 @@ class Pipeline {
   // The clock by which ASKs go unanswered. A program of Node.js may hold up its only thread for long, and answers
   // afterwards. So for its libraries, time passes only while they get replies and go on sending.
   Instant ask_now() const { return client_.repeats_pipelines() ? context_.runtime.Now() : awake_; }
+  // By that clock: an ASK from before this, if it has not been answered, never will be.
+  Instant asks_overdue() const;
   // The client has sent something, and no reply is held up on its way.
   void OnAwake();
   // A slot with a new command in every round trip always has an ASK open, and would stay fenced. So from this call to

@@ -15,11 +15,15 @@ class ScanOutages {
   enum class Needs : uint8_t { kThisNode, kOtherOwners, kAllOwners };
 
   void OnStarted(Instant now) { started_ = now; }
-  // The time that a scan has spent in failing does not count against what is known of other nodes.
-  void OnFailed(Needs needs, const Error& error, Instant now) {
+  // The time that a read has spent in failing does not count against what is known.
+  void OnWaitedInVain(Instant now) {
     for (std::optional<Outage>& outage : outages_) {
       if (outage && started_ < outage->until) outage->until += now - started_;
     }
+    started_ = now;
+  }
+  void OnFailed(Needs needs, const Error& error, Instant now) {
+    OnWaitedInVain(now);
     if (error.code == Code::kUnavailable) outages_[static_cast<size_t>(needs)] = {error, now + kStandsFor};
   }
 
@@ -38,7 +42,7 @@ class ScanOutages {
   };
 
   std::array<std::optional<Outage>, 3> outages_;
-  Instant started_;  // The latest scan.
+  Instant started_;  // When a read of any kind last began or failed.
 };
 
 }  // namespace tercet::resp

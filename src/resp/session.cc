@@ -328,7 +328,7 @@ bool Session::KeepsNewestReply() {
 }
 
 bool Session::FenceObstructs() {
-  return pipeline_.fence().Obstructs(context_.runtime.Now(), pipeline_.ask_now(), [this](Slot slot) {
+  return pipeline_.fence().Obstructs(context_.runtime.Now(), pipeline_.asks_overdue(), [this](Slot slot) {
     return pipeline_.sends_away() || context_.topology.Elsewhere(slot) || context_.backend.Serves(slot);
   });
 }
@@ -337,7 +337,7 @@ void Session::CloseIfFencedForGood() {
   if (closing_) return;
   Fence& fence = pipeline_.fence();
   // It answers no ASK of a pipeline, and lifts the fence when it repeats the command.
-  if (client_.is_redis_py()) fence.ForgetIgnoredAsks(context_.runtime.Now());
+  if (client_.is_redis_py()) fence.ForgetIgnoredAsks(pipeline_.asks_overdue());
   const FenceCloser::Step step = closer_.Tick({.obstructed = FenceObstructs(),
                                                .between_commands = !paused_ && !dropping_ && input_.bytes() == 0,
                                                .writes = pipeline_.writes_applied() > 0 || !pipeline_.empty()});

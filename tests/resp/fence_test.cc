@@ -94,7 +94,7 @@ TEST_F(BusySlot, AClientThatWaitsForItsRepliesFirstGetsAskAndKeepsItsConnection)
 }
 
 TEST_F(BusySlot, AClientThatStopsAnsweringIsClosed) {
-  for (int i = 0; i < 30; ++i) SendAll({"INCR k"});
+  for (int i = 0; i < 330; ++i) SendAll({"INCR k"});
   EXPECT_EQ(world.counter("resp.closed_to_lift_fence"), 1);
   EXPECT_EQ(backend.Get("k"), "1");
 }
@@ -172,6 +172,37 @@ TEST_F(Ordering, IoredisKeepsItsConnectionIfItAnswersEveryAskAfterALongBurst) {
   for (int i = 0; i < 500; ++i) ASSERT_THAT(client.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
   world.RunFor(1min);
   EXPECT_EQ(client.Call("INCR k"), ":2");
+}
+
+TEST_F(Ordering, NorIsEitherLibraryClosedInABurstOfManySecondsOrInAPauseBehindIt) {
+  for (const std::string library : {"ioredis", "node-redis"}) {
+    TestClient& busy = Connect();
+    busy.Call("CLIENT SETINFO LIB-NAME " + library);
+    backend.Hold(SlotOf("k"));
+    busy.Send("SET k 1");
+    world.RunFor(100ms);
+    backend.FailWaiting(SlotOf("k"), {Code::kMoved});
+    EXPECT_EQ(busy.Next().text, kMoved);
+    for (int i = 0; i < 1000; ++i) {
+      busy.Send("SET k 1");
+      world.RunFor(10ms);
+    }
+    world.RunFor(2s);
+    ASSERT_EQ(world.counter("resp.closed_to_lift_fence"), 0) << library;
+    EXPECT_THAT(busy.Next(1000), Each(kAsk));
+    for (int i = 0; i < 1000; ++i) ASSERT_THAT(busy.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
+    EXPECT_EQ(busy.Call("INCR k"), ":2");
+  }
+}
+
+TEST_F(Ordering, AnAskThatIsIgnoredBehindOneThatWasAnsweredKeepsNoRedirectForGood) {
+  BeRefused();
+  EXPECT_THAT(client.Pipeline({"SET k 1", "SET k 2"}), Each(kAsk));
+  backend.Hold(SlotOf("k"));
+  SendAll({"ASKING", "SET k 1"});
+  backend.FailWaiting(SlotOf("k"), {Code::kMoved});
+  EXPECT_THAT(client.Next(2), ElementsAre("+OK", kMoved));
+  for (int calls = 0; client.Call("SET k 3") != "closed"; world.RunFor(500ms)) ASSERT_LT(++calls, 6);
 }
 
 TEST_F(Ordering, AnAskThatStandsBehindASlowCommandIsNotTakenForIgnored) {
@@ -256,6 +287,17 @@ TEST_F(Ordering, ScansOfTwoKindsThatWaitTogetherMeetAnOutageOnceForEachKind) {
     backend.AnswerHeldRead(0);
   }
   EXPECT_THAT(client.Next(4), Each(kDown));
+}
+
+TEST_F(Ordering, ScansMeetAnOutageOnceThoughAReadBetweenThemWaitsForItToo) {
+  backend.hold_reads = true;
+  backend.read_error = Error{Code::kUnavailable, "no owner"};
+  SendAll({"RANGE a b", "GET k", "RANGE a b"});
+  for (const Duration wait : {6s, 1s}) {
+    world.RunFor(wait);
+    backend.AnswerHeldRead(0);
+  }
+  EXPECT_THAT(client.Next(3), Each(kDown));
 }
 
 TEST_F(Ordering, NoWriteIsAcceptedBehindARefusedRead) {
