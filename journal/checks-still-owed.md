@@ -28,7 +28,7 @@ None of these has been tried.
 - A former backup that returns on an empty disk may be preferred to a whole former merge node (X17).
 - With 4,096 shards, `CLUSTER SLOTS` still lacked slots in 5 of 27 creations, probably between two batches of proposals (W3h). No walk has missed a key by it.
 - Scans of one tag take a round trip for each step, and were 7 to 10 times slower than in 0.2.0 with holders 5 to 8 ms away.
-- A log whose reads all fail names no node, and counts as a copy (X32). A saved manifest with a read error at a start is taken for lost (X23).
-- Two runs of the simulator failed when a trial change had shifted its random draws, and neither was traced. In seed 36 a merge node and the backup stayed `catching-up`, and `GivenZones.ARunningClusterMovesIntoThem` left two shards exposed.
-  The change was one read of `node/probe` in each beat of the checkup.
+- `GivenZones.ARunningClusterMovesIntoThem` can fail when the random draws shift. About a second after a zone was rebuilt, status had said `Healthy`, and moves then began that counted one shard as `single_copy` for under a second.
+  Whether that shard really had one copy is not known.
+- Two more tests pass by their seed. `EpochChange.SalvageKeepsWhatIsLeft` lets the record that it calls lost arrive late, and `Decision.AChainOfThemNeedsNoLookupAndNoCommitBetween` expects four replies within 1 ms.
 - W11's guard does not note writes inside `MULTI`. An asyncio pool of two may stay fenced after an outage. A `socket_timeout` under 2 s may double writes, through the reply that W21 keeps back.
