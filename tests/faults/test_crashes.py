@@ -8,7 +8,6 @@ import pytest
 
 from faults.rig import DEADLINE, Rig
 from support.cluster import wait_until
-from support.stalls import Stalls
 
 NODES = ["write-1", "merge-1", "backup-1"]
 FAULTS = {"kill": Rig.kill, "freeze": Rig.pause, "term": lambda cluster, name: cluster.kill(name, signal.SIGTERM)}
@@ -17,17 +16,13 @@ FAULTS = {"kill": Rig.kill, "freeze": Rig.pause, "term": lambda cluster, name: c
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("victim", NODES)
 def test_cluster_serves_without_one_node(tmp_path, victim, fault):
-    cluster = Rig(tmp_path)
-    with Stalls(cluster) as stalls, cluster:
+    with Rig(tmp_path) as cluster:
         FAULTS[fault](cluster, victim)
         cluster.await_service()
         cluster.await_merges("merge-2")
         cluster.heal()
         cluster.await_useful(victim)
-    # A failover may take 1 s of the 1.5 s for which a request waits.
-    if "OVERLOADED" in cluster.errors and max(stalls.for_core, stalls.for_sync) > 0.5:
-        pytest.skip(f"the machine was overloaded: {stalls}")
-    assert "OVERLOADED" not in cluster.errors, stalls
+    assert "OVERLOADED" not in cluster.errors
 
 
 def test_every_shard_serves_within_three_seconds_of_the_loss_of_an_owner(tmp_path):

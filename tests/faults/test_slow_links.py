@@ -1,24 +1,16 @@
 """A link that is slow, but works."""
 
-import contextlib
 import os
 import subprocess
 import time
 from hashlib import sha256
 
-import pytest
-
 from faults.rig import DEADLINE, Rig
 from support.cluster import wait_until
-from support.stalls import Stalls
-
-# Half of the silence after which a node is suspected.
-STARVED = 0.2
 
 
 def test_a_record_that_takes_many_seconds_to_fetch_gets_through_after_a_crash(tmp_path):
-    with Rig(tmp_path, backup=1, merge=1) as cluster, contextlib.ExitStack() as until_crash:
-        stalls = until_crash.enter_context(Stalls(cluster))
+    with Rig(tmp_path, backup=1, merge=1) as cluster:
         owner = cluster.node("write-2")
         direct = ["redis-cli", "-h", owner["host"], "-p", str(owner["port"])]
         key = next(key for key in map(str, range(99)) if cluster.inside(*direct, "SET", key, "small").strip() == "OK")
@@ -39,12 +31,10 @@ def test_a_record_that_takes_many_seconds_to_fetch_gets_through_after_a_crash(tm
                 return False
             return any(noise[-100:] in segment or noise[-200:-100] in segment for segment in segments)
 
-        wait_until(lambda: logged() or (stalls.for_core > STARVED and writer.poll() is not None), DEADLINE,
-                   "the owner to log the record, long before the others have it")
+        wait_until(logged, DEADLINE, "the owner to log the record, long before the others have it")
         time.sleep(max(0, began + 1 - time.monotonic()))  # Long enough for a full link to get its owner suspected.
         members = ["write-1", "write-2", "backup-1"]
         cluster.kill_together(members)
-        until_crash.close()
         writer.wait()
         for name in members:
             cluster.start(name)
@@ -53,7 +43,4 @@ def test_a_record_that_takes_many_seconds_to_fetch_gets_through_after_a_crash(tm
                    "the shard to serve")
         cluster.limit("write-2", "100gbit")
         read = subprocess.run([*cluster.enter, *direct, "-c", "--raw", "GET", key], capture_output=True, check=True)
-    # The write was never acknowledged, so a failover before the crash may drop it. The link alone must cause none.
-    if read.stdout == b"small\n" and stalls.for_core > STARVED:
-        pytest.skip(f"the owner was starved: {stalls}")
-    assert sha256(read.stdout).hexdigest() == sha256(noise + b"\n").hexdigest(), (read.stdout[:100], stalls)
+        assert sha256(read.stdout).hexdigest() == sha256(noise + b"\n").hexdigest(), read.stdout[:100]
