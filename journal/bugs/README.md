@@ -12,7 +12,7 @@ Each page says what was tried, or that nothing was.
 |---|---|
 | C1 | [redis-py keeps dialling a dead node](C1-redis-py-keeps-dialling-a-dead-node.md) |
 | C2 | [ioredis with `enableAutoPipelining` fails writes during a resize](C2-ioredis-automatic-pipelines-in-a-resize.md) |
-| C24 | [After an outage, a redis-py whose calls are large is refused for good](C24-redis-py-with-large-calls-is-refused-for-good.md) |
+| C30 | [redis-py's transactions never leave an owner that has lost its power](C30-transactions-keep-dialling-a-silent-owner.md) |
 | O52 | [A backup whose link is too thin for its files never sheds them](O52-a-thin-backup-keeps-its-files.md) |
 | R2, R7 | [Copies can share a host or a rack that nobody has named](R2-R7-hosts-and-racks-that-nobody-names.md) |
 | R23 | [On starved cores, running nodes are found down again and again](R23-starved-nodes-are-found-down-again-and-again.md) |
@@ -24,6 +24,7 @@ Each page says what was tried, or that nothing was.
 | W15 | [redis-py's asyncio client counts twice in a resize](W15-the-asyncio-client-closes-its-own-connections.md) |
 | W17 | [redis-py goes on past a repeat that failed, and an older write can win](W17-redis-py-goes-on-past-a-failed-repeat.md) |
 | W18 | [Threads that share a redis-py client split a pipeline, and an older write wins](W18-threads-split-a-pipeline-of-redis-py.md) |
+| W31 | [A pipeline of redis-py's asyncio client undoes its own write](W31-the-asyncio-client-repeats-what-gave-nothing.md) |
 
 ## Fixed in part
 
@@ -54,6 +55,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | W11 | [With backup reads, a pipeline does not read its own write](W11-a-split-pipeline-misses-its-own-write.md) |
 | W20 | [After a connection ends, ioredis scatters a burst, and an older write wins](W20-ioredis-scatters-a-burst.md) |
 | W22 | [A later write passes one that got `-OVERLOADED`](W22-a-write-passes-an-overloaded-one.md) |
+| W30 | [A `pipeline()` of ioredis lost its order in a failover, and the older write won](W30-ioredis-scatters-a-pipeline-in-a-failover.md) |
 | X24 | [After a restart, shards waited for a holder that only their proposed owner could not reach](X24-an-owner-that-could-not-reach-a-holder.md) |
 
 ## With no page of their own
@@ -95,6 +97,10 @@ Many of these pages end with a narrower case that is left.
 | C21 | [A Node.js program that was busy for 2 s lost its connection after a resize](C21-a-busy-program-lost-its-connection.md) |
 | C22 | [A backup that stopped in order failed redis-py's reads](C22-a-leaving-backup-redirected-while-listed.md) |
 | C23 | [Clients that were set up as the manual said could hang, or fail for good](C23-gaps-in-the-advice-for-clients.md) |
+| C24 | [After an outage, a redis-py whose calls were large was refused for good](C24-redis-py-with-large-calls-is-refused-for-good.md) |
+| C25 | [After an outage, one connection of redis-py's asyncio client was refused for good](C25-a-pool-took-every-ask-elsewhere.md) |
+| C31 | [One ignored `-ASK` left a connection with `-MOVED` to a removed node, for good](C31-an-ignored-ask-kept-a-redirect-for-good.md) |
+| C32 | [Pipelined scans each waited their own 6 s if a failing read stood between them](C32-reads-between-scans-made-each-wait-again.md) |
 | D1 | [No shard counted as `zone_exposed` while its log still lay in one zone](D1-no-shard-exposed-while-its-log-lay-in-one-zone.md) |
 | D2 | [Status was `Healthy` while a holder was down, so replacing disks in turn lost everything](D2-healthy-with-a-holder-down.md) |
 | D3 | [The scrub of deep files read the page cache, and not the disk](D3-the-scrub-read-the-page-cache.md) |
@@ -276,6 +282,8 @@ Many of these pages end with a narrower case that is left.
 | W21 | [A node that was cut off closed a pipeline of redis-py in the middle, and it counted twice](W21-a-cut-off-node-closed-inside-a-pipeline.md) |
 | W23 | [A kept `-MOVED` went to half of a later pipeline, and an older write won](W23-an-old-redirect-split-a-pipeline.md) |
 | W24 | [A node closed ioredis after its fence had lifted, and the next burst's older writes won](W24-ioredis-was-closed-after-its-fence-had-lifted.md) |
+| W25 | [A kept reply made redis-py time out, and it counted twice](W25-a-kept-reply-made-redis-py-time-out.md) |
+| W32 | [After a plain resize, nodes closed a busy ioredis or node-redis, and older writes won](W32-a-busy-program-was-closed-after-a-resize.md) |
 | X2 | [A damaged list of segments hid a lost segment](X2-a-damaged-list-of-segments.md) |
 | X3 | [After a plain salvage, a returning owner served dropped values over newer ones](X3-a-returning-owner-served-its-old-top.md) |
 | X4 | [Keys deleted under two late clocks of seven forgot their versions](X4-deadlines-set-by-late-clocks.md) |
@@ -303,6 +311,7 @@ Many of these pages end with a narrower case that is left.
 | X32 | [A write node whose renames failed was never named](X32-a-write-node-whose-renames-failed.md) |
 | X35 | [A log whose reads all failed named no node, and counted as a copy](X35-a-log-whose-reads-all-failed.md) |
 | X36 | [A saved manifest with a read error at a start was taken for lost](X36-a-saved-manifest-with-a-read-error.md) |
+| X40 | [A starting node refused a read without fencing its slot](X40-a-starting-node-refused-a-read-with-no-fence.md) |
 | Y1 | [A file whose sync had failed was synced again after a restart, and counted as a copy](Y1-a-failed-sync-was-retried-after-a-restart.md) |
 | Y2 | [A node that restarted often never scrubbed its lowest shards](Y2-restarts-put-the-scrub-off.md) |
 | Y3 | [A backup with no files counted as a copy](Y3-an-empty-backup-counted-as-a-copy.md) |
