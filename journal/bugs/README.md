@@ -101,6 +101,7 @@ Many of these pages end with a narrower case that is left.
 | C25 | [After an outage, one connection of redis-py's asyncio client was refused for good](C25-a-pool-took-every-ask-elsewhere.md) |
 | C31 | [One ignored `-ASK` left a connection with `-MOVED` to a removed node, for good](C31-an-ignored-ask-kept-a-redirect-for-good.md) |
 | C32 | [Pipelined scans each waited their own 6 s if a failing read stood between them](C32-reads-between-scans-made-each-wait-again.md) |
+| C33 | [A holder that served one hot shard's scans was taken to be short of CPU](C33-a-holder-that-served-scans-was-called-slow.md) |
 | D1 | [No shard counted as `zone_exposed` while its log still lay in one zone](D1-no-shard-exposed-while-its-log-lay-in-one-zone.md) |
 | D2 | [Status was `Healthy` while a holder was down, so replacing disks in turn lost everything](D2-healthy-with-a-holder-down.md) |
 | D3 | [The scrub of deep files read the page cache, and not the disk](D3-the-scrub-read-the-page-cache.md) |
@@ -312,6 +313,7 @@ Many of these pages end with a narrower case that is left.
 | X35 | [A log whose reads all failed named no node, and counted as a copy](X35-a-log-whose-reads-all-failed.md) |
 | X36 | [A saved manifest with a read error at a start was taken for lost](X36-a-saved-manifest-with-a-read-error.md) |
 | X40 | [A starting node refused a read without fencing its slot](X40-a-starting-node-refused-a-read-with-no-fence.md) |
+| X42 | [After a power cut, a plain salvage makes holders set files aside](X42-a-plain-salvage-sets-files-aside.md) |
 | Y1 | [A file whose sync had failed was synced again after a restart, and counted as a copy](Y1-a-failed-sync-was-retried-after-a-restart.md) |
 | Y2 | [A node that restarted often never scrubbed its lowest shards](Y2-restarts-put-the-scrub-off.md) |
 | Y3 | [A backup with no files counted as a copy](Y3-an-empty-backup-counted-as-a-copy.md) |

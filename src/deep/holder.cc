@@ -232,6 +232,8 @@ std::optional<Manifest> Holder::LastManifest(ShardId shard) const {
   return *mirror->manifest();
 }
 
+uint64_t Holder::answered_bytes() const { return impl_->reads().answered_bytes(); }
+
 std::optional<Manifest> Holder::LastWholeManifest(ShardId shard) const {
   const deep::Mirror* mirror = impl_->Find(shard);
   return mirror != nullptr ? mirror->trees().LastWhole() : std::nullopt;

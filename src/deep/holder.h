@@ -37,6 +37,7 @@ class Holder {
   void SetLiveLatency(Duration latency);
 
   DeepLoad load() const;
+  uint64_t answered_bytes() const;  // Of all its replies to reads.
   // About how much it keeps in memory for its runs, outside the block cache.
   uint64_t memory_bytes() const;
   const deep::DiskRoom& room() const;

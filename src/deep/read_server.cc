@@ -244,6 +244,7 @@ void ReadServer::Conclude(const std::shared_ptr<Request>& request) {
     if (error && IsDiskFault(*error)) hooks_.on_failure(request->queries[i].shard);
   }
   if (Backlogged(*request, request->reply_bytes)) return Reply(*request, Fail(Unsent()));
+  answered_bytes_ += request->reply_bytes;
   Reply(*request, std::move(request->answers));
 }
 

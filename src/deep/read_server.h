@@ -27,6 +27,7 @@ class ReadServer {
   // For this node's own reads. Turns to other holders if it has no sound tree, or its disk is slow. May answer before
   // it returns.
   void Read(DeepQuery query, AnswerCallback done);
+  uint64_t answered_bytes() const { return answered_bytes_; }
 
  private:
   struct Request;
@@ -61,6 +62,7 @@ class ReadServer {
   ByteBudget large_;
   std::set<ReadId> under_way_;
   size_t long_ranges_ = 0;  // That have been tried in this turn of the loop.
+  uint64_t answered_bytes_ = 0;
   ColdReads cold_;
   Lifetime life_;
 };

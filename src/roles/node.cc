@@ -153,6 +153,7 @@ class RunningNode final : public Node, ControlLink::Host {
     report.load.log_bytes = role_->logs().store().wal().disk_bytes();
     report.load.set_aside_files = set_aside_files_;
     report.load.client_bytes = clients_ ? clients_->bytes() : 0;
+    if (const Holder* holder = role_->holder()) report.load.client_bytes += holder->answered_bytes();
     ChargeBookkeeping(context_, *role_, report.shards_kept);
     room_watch_->Complete(report);
     if (report.shards_kept > 0) counted_with_no_shard_ = false;

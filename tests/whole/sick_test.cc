@@ -148,6 +148,21 @@ TEST_F(Ward, ANodeTellsOfTheBytesOfRequestsAndRepliesThatChangeNothing) {
   EXPECT_EQ((bytes() - before) / kKiB, 101U);
 }
 
+TEST_F(Ward, AHolderTellsOfTheBytesThatItReadsForOwners) {
+  Put("k", Noise(100 * kKiB));
+  HandOver();
+  const auto bytes = [&] {
+    uint64_t sum = 0;
+    for (const Role role : {Role::kMerge, Role::kBackup}) {
+      for (const std::string& name : cluster.Nodes(role)) sum += cluster.node(name)->Report().load.client_bytes;
+    }
+    return sum;
+  };
+  const uint64_t before = bytes();
+  client.Call(cluster.OwnerOf("k"), {"GET", "k"});
+  EXPECT_EQ((bytes() - before) / kKiB, 100U);
+}
+
 TEST_F(Ward, ThreeNodesThatAreSlowAtOnceAreEachBlamedForTheirOwnFault) {
   Workload workload(cluster);
   Stutter(cluster.host("write-1"), 30ms, 60ms);
