@@ -57,6 +57,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | W22 | [A later write passes one that got `-OVERLOADED`](W22-a-write-passes-an-overloaded-one.md) |
 | W30 | [A `pipeline()` of ioredis lost its order in a failover, and the older write won](W30-ioredis-scatters-a-pipeline-in-a-failover.md) |
 | X24 | [After a restart, shards waited for a holder that only their proposed owner could not reach](X24-an-owner-that-could-not-reach-a-holder.md) |
+| X31 | [A new owner whose reads of the log hung kept its shards, and scans failed](X31-a-new-owner-whose-log-reads-hung.md) |
 
 ## With no page of their own
 
@@ -308,7 +309,6 @@ Many of these pages end with a narrower case that is left.
 | X23 | [Read errors that passed during a start made a node delete its sound log](X23-read-errors-at-a-start-deleted-the-log.md) |
 | X25 | [Working leaders made way for a controller that could not lead](X25-the-lead-went-to-a-controller-that-could-not-lead.md) |
 | X30 | [A hung write of a table file was never noticed, and writes were refused for good](X30-a-hung-write-of-a-table-went-unnoticed.md) |
-| X31 | [A new owner whose reads of the log hung kept its shards, and scans failed](X31-a-new-owner-whose-log-reads-hung.md) |
 | X32 | [A write node whose renames failed was never named](X32-a-write-node-whose-renames-failed.md) |
 | X35 | [A log whose reads all failed named no node, and counted as a copy](X35-a-log-whose-reads-all-failed.md) |
 | X36 | [A saved manifest with a read error at a start was taken for lost](X36-a-saved-manifest-with-a-read-error.md) |

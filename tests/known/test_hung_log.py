@@ -1,0 +1,19 @@
+"""A disk whose syncs work, and whose reads of the log hang."""
+
+import time
+
+from known.lab import Lab
+from known.marks import known, promised
+from known.wire import Refusal, ask, names
+from support.held_syncs import HeldSyncs
+
+
+@known("X31", seconds=30)
+def test_a_shard_serves_though_its_owner_dies_beside_a_log_that_has_just_hung(tmp_path, monkeypatch):
+    disks = HeldSyncs(tmp_path, monkeypatch)
+    with Lab(tmp_path, write=3) as lab, disks.spoiled(lab.node("write-2"), "hung-log"):
+        lab.client.load(names("k", 2000), 100)
+        lab.kill("write-1")
+        time.sleep(15)
+        scan = ask(lab.address("write-3"), "RANGE", "k1", "k2", "LIMIT", 5, timeout=20)
+        promised(not isinstance(scan, Refusal), f"15 s after the failover a scan gets {scan}")
