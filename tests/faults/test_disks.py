@@ -10,6 +10,7 @@ import redis
 
 from faults.rig import DEADLINE, Rig
 from support.cluster import Cluster, wait_until
+from support.held_syncs import HeldSyncs
 from support.isolated import IsolatedCluster
 
 
@@ -96,6 +97,22 @@ def test_verify_does_not_pass_a_holder_that_is_cut_off(tmp_path):
         cluster.wait_status(lambda status: any(node["state"] == "down" for node in status["nodes"]), what="the cut")
         done = cluster.run("verify", "--without", "merge-1", check=False)
         assert done.returncode == 1 and "backup-2 is out of touch" in done.stderr
+
+
+@pytest.mark.parametrize("how, cause", [("full", "is full"), ("hung", "hangs"), ("hung-files", "hangs")])
+def test_verify_names_a_holder_whose_disk_keeps_it_from_finishing(tmp_path, monkeypatch, how, cause):
+    disks = HeldSyncs(tmp_path, monkeypatch)
+    with Cluster(tmp_path / "cluster", {"hand_off_after": "1s"}, write=2, merge=2, backup=2, shards=4) as cluster:
+        cluster.wait_settled()
+        with disks.spoiled(cluster.node("backup-1"), how):
+            client = redis.RedisCluster(cluster.host, cluster.port)
+            for key in range(100):
+                client.set(f"key{key}", os.urandom(1000))
+            cluster.wait_status(lambda status: status["deep_bytes"] > 100_000, what="the hand-offs")
+            done = cluster.run("verify", "--without", "merge-1", check=False, timeout=60)
+            assert done.returncode == 1 and "backup-1 is not verified" in done.stderr and cause in done.stderr
+            assert "backup-1" in done.stdout
+            assert "is sound" in cluster.run("verify", "--without", "backup-1").stdout
 
 
 def move_to_small_disk(cluster, name):

@@ -1,14 +1,16 @@
 #include "cli/admin/verify.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <set>
 #include <thread>
 
 #include "base/text.h"
+#include "cluster/ailment.h"
 #include "cluster/role_name.h"
 
 namespace tercet::cli {
@@ -24,7 +26,13 @@ struct Candidate {
   Address address;
   Instant hopeful_at = std::chrono::steady_clock::now();
   bool verified = false;
+  uint32_t fewest_left = std::numeric_limits<uint32_t>::max();
+  Instant excused_at = hopeful_at;  // When it last got further, or status had nothing against it.
 };
+
+auto NotVerified(const Candidate& holder, std::string_view why) {
+  return Fail(Code::kUnavailable, fmt::format("{} is not verified, so keep every disk: {}", holder.name, why));
+}
 
 Result<std::vector<Candidate>> HoldersBut(const nlohmann::ordered_json& status, const std::string& spared) {
   std::vector<Candidate> holders;
@@ -61,11 +69,51 @@ Result<uint32_t> Ask(AdminSession& session, Candidate& holder, uint64_t id, std:
   const Instant now = std::chrono::steady_clock::now();
   if (progress && progress->shards_stuck == 0) holder.hopeful_at = now;
   holder.verified = progress && progress->shards_left == 0;
+  if (holder.verified || (progress && progress->shards_left < holder.fewest_left)) {
+    holder.fewest_left = progress->shards_left;
+    holder.excused_at = now;
+  }
   if (now - holder.hopeful_at <= kPatience) return progress ? progress->shards_left : 0;
-  const std::string why =
-      progress ? fmt::format("in {} shards it lacks a sound file that no node gives it", progress->shards_stuck)
-               : progress.error().message;
-  return Fail(Code::kUnavailable, fmt::format("{} is not verified, so keep every disk: {}", holder.name, why));
+  return NotVerified(
+      holder, progress ? fmt::format("in {} shards it lacks a sound file that no node gives it", progress->shards_stuck)
+                       : progress.error().message);
+}
+
+// Empty unless status says that the node's disk can't take or give files.
+std::string_view DiskTrouble(const nlohmann::ordered_json& status, const std::string& name) {
+  for (const auto& node : status.value("nodes", nlohmann::ordered_json::array())) {
+    if (node.value("name", "") != name) continue;
+    for (const Ailment ailment : {Ailment::kFullDisk, Ailment::kHungDisk, Ailment::kFailingDisk}) {
+      if (node.value("ailment", "") == TextOf(ailment).name) return TextOf(ailment).cause;
+    }
+  }
+  return {};
+}
+
+// A large shard may take any time to read, so only status can tell a holder that is slow from one that can't go on.
+Result<> AllCanGoOn(AdminSession& session, std::vector<Candidate>& holders) {
+  const Instant now = std::chrono::steady_clock::now();
+  const auto stalled = [now](const Candidate& holder) { return now - holder.excused_at > kPatience; };
+  if (std::ranges::none_of(holders, stalled)) return {};
+  const auto status = session.Status();
+  for (Candidate& holder : holders) {
+    const std::string_view trouble = status ? DiskTrouble(*status, holder.name) : "";
+    if (trouble.empty()) {
+      holder.excused_at = std::chrono::steady_clock::now();
+    } else if (stalled(holder)) {
+      return NotVerified(holder, trouble);
+    }
+  }
+  return {};
+}
+
+void ShowProgress(const std::vector<Candidate>& holders, uint64_t shards_left) {
+  std::vector<std::string> names;
+  for (const Candidate& holder : holders) {
+    if (!holder.verified) names.push_back(Printable(holder.name));
+  }
+  if (names.empty()) return;
+  fmt::print("{} copies of shards are still to be verified, on {}\n", shards_left, fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -88,6 +136,7 @@ Result<> VerifyHolders(AdminSession& session, const std::string& spared) {
       if (!left) return Fail(left.error());
       shards_left += *left;
     }
+    if (auto able = AllCanGoOn(session, *holders); !able) return able;
     const Instant now = std::chrono::steady_clock::now();
     if (!std::ranges::all_of(*holders, &Candidate::verified)) {
       busy_at = now;
@@ -99,7 +148,7 @@ Result<> VerifyHolders(AdminSession& session, const std::string& spared) {
                                                   shards - sound.size()));
     }
     if (now - shown >= kShowEvery) {
-      fmt::print("{} copies of shards are still to be verified\n", shards_left);
+      ShowProgress(*holders, shards_left);
       shown = now;
     }
   }
