@@ -214,7 +214,7 @@ bool Candidate::AwaitsBystanders() {
 }
 
 bool Candidate::Fenced() const {
-  if (proposal_.waiver == Waiver::kSilence && OnlySilenceIsInTheWay() && AllThatAreUpAnswered()) return true;
+  if (proposal_.waiver == Waiver::kSilence && OnlySilenceIsInTheWay() && SilentButUp().empty()) return true;
   return std::all_of(parent(), epochs_.cend(), [](const auto& entry) { return IsFenced(entry.second); });
 }
 
@@ -228,10 +228,15 @@ bool Candidate::OnlySilenceIsInTheWay() const {
 }
 
 // An operator gives up what is gone, not what is slow.
-bool Candidate::AllThatAreUpAnswered() const {
-  const auto up = [this](NodeId id) { return context_.map.Find(id) != nullptr && context_.map.Find(id)->up; };
-  return std::none_of(parent(), epochs_.cend(),
-                      [&](const auto& entry) { return std::ranges::any_of(Silent(entry.second), up); });
+std::vector<NodeId> Candidate::SilentButUp() const {
+  std::vector<NodeId> nodes;
+  for (auto it = parent(); it != epochs_.end(); ++it) {
+    for (const NodeId id : Silent(it->second)) {
+      const NodeInfo* node = context_.map.Find(id);
+      if (node != nullptr && node->up && !Contains(nodes, id)) nodes.push_back(id);
+    }
+  }
+  return nodes;
 }
 
 // If every node is back on a copy that is older than etcd, the latest epoch has no log anywhere, but an earlier one
@@ -246,7 +251,7 @@ const SealedEpoch& Candidate::LatestWithLog() const {
 }
 
 std::optional<Opening> Candidate::DecideSalvage() {
-  if (context_.runtime.Now() - began_ < kSalvageWait || !AllThatAreUpAnswered()) return std::nullopt;
+  if (context_.runtime.Now() - began_ < kSalvageWait || !SilentButUp().empty()) return std::nullopt;
   const SealedEpoch& parent = LatestWithLog();
   if (std::exchange(recalled_for_, parent.placement.epoch) != parent.placement.epoch) {
     recalled_.reset();
@@ -276,6 +281,24 @@ std::string Candidate::NamesOf(const std::vector<NodeId>& nodes) const {
 
 void Candidate::Describe(ShardReport& report) const {
   if (decided_ || context_.runtime.Now() - began_ < kStuckAfter) return;
+  DescribeLog(report);
+  if (salvages()) report.waiting_for = WhatSalvageAwaits();
+}
+
+std::string Candidate::WhatSalvageAwaits() const {
+  std::vector<NodeId> nodes = SilentButUp();
+  for (const auto& [id, node] : context_.map.nodes) {
+    if (node.up && node.role != Role::kWrite && context_.peers.Suspected(id) && !Contains(nodes, id))
+      nodes.push_back(id);
+  }
+  if (nodes.empty()) return "its salvage, which asks every merge node and backup that is up";
+  return fmt::format(
+      "{} to answer {}, as a salvage gives up nothing that a node that is up may have. Mend the link, or stop the node "
+      "and salvage again",
+      NamesOf(nodes), NamesOf({context_.peers.self().node}));
+}
+
+void Candidate::DescribeLog(ShardReport& report) const {
   const auto unfenced =
       std::find_if(parent(), epochs_.cend(), [](const auto& entry) { return !IsFenced(entry.second); });
   const bool fenced = unfenced == epochs_.end();

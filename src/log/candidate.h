@@ -54,10 +54,12 @@ class Candidate {
   bool AwaitsBystanders();
   bool Fenced() const;
   bool OnlySilenceIsInTheWay() const;
-  bool AllThatAreUpAnswered() const;
+  std::vector<NodeId> SilentButUp() const;
   const SealedEpoch& LatestWithLog() const;
   std::optional<Opening> DecideSalvage();
   bool AwaitsUsefulAnswer(const SealedEpoch& parent) const;
+  void DescribeLog(ShardReport& report) const;
+  std::string WhatSalvageAwaits() const;
   std::string NamesOf(const std::vector<NodeId>& nodes) const;
   // The latest activated epoch, and all that follow it.
   std::map<Epoch, SealedEpoch>::const_iterator parent() const;

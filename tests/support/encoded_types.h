@@ -43,7 +43,7 @@ using EncodedTypes = std::tuple<
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
     deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,
     scan::ReadShard, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Fetch, scan::Release,
-    ReadForOwner, RecallManifest, LogTime>;
+    ReadForOwner, RecallManifest, RelayRecall, RelayListing, LogTime>;
 // clang-format on
 
 template <class T>

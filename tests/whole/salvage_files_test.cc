@@ -156,6 +156,77 @@ TEST_F(SalvageOfFiles, ItWaitsForAHolderThatIsOnlySlow) {
   EXPECT_EQ(Read("k"), Values{"v"});
 }
 
+// The shard is stuck on files, and a merge node that has no part in it is up.
+class SalvageBesideABrokenLink : public SalvageScript {
+ protected:
+  SalvageBesideABrokenLink() : SalvageScript({.shards = 1, .writes = 3, .merges = 2, .backups = 1}) {}
+
+  Placement Active() { return cluster.node("write-1")->map().shards[0].active.value(); }
+  void LoseTheHoldersDisks() {
+    Put("k", "v");
+    HandOver();
+    const std::vector<std::string> holders = Names(Active().Holders());
+    for (const std::string& name : holders) Wipe(name);
+    StartAll(holders);
+    world.RunFor(20s);
+    owner = cluster.NameOf(Active().owner());
+    stranger = Contains(Names(Active().Holders()), std::string("merge-1")) ? "merge-2" : "merge-1";
+  }
+  void ExpectToServe() {
+    world.RunFor(15s);
+    ASSERT_EQ(Stuck(), "");
+    Put("k", "new");
+    EXPECT_EQ(Read("k"), Values{"new"});
+  }
+
+  std::string owner, stranger;
+};
+
+TEST_F(SalvageBesideABrokenLink, AsksAHolderThroughAnother) {
+  LoseTheHoldersDisks();
+  for (const char* name : {"write-1", "write-2", "write-3"}) Cut(name, stranger);
+  SalvageOnceStuck();
+  ExpectToServe();
+}
+
+TEST_F(SalvageBesideABrokenLink, NamesAHolderThatNobodyReachesAndWaitsForIt) {
+  LoseTheHoldersDisks();
+  for (const std::string& name : cluster.Nodes()) {
+    if (name != stranger) Cut(name, stranger);
+  }
+  SalvageOnceStuck();
+  world.RunFor(15s);
+  EXPECT_THAT(Stuck(), testing::HasSubstr(stranger + " to answer " + owner));
+  cluster.host(stranger).CutPower();
+  world.RunFor(10s);
+  SalvageOnceStuck();
+  ExpectToServe();
+}
+
+TEST_F(SalvageBesideABrokenLink, GoesToAnOwnerThatReachesEveryMember) {
+  LoseTheHoldersDisks();
+  Cut(owner, cluster.NameOf(Active().members[1]));
+  SalvageOnceStuck();
+  ExpectToServe();
+}
+
+TEST_F(SalvageBesideABrokenLink, KeepsWhatOnlyTheHolderBehindItHas) {
+  Put("k", "v");
+  HandOver();
+  const std::string merger = cluster.NameOf(Active().mergers.front());
+  CutPowerOf(cluster.Nodes());
+  for (const std::string& name : cluster.Nodes()) {
+    if (name != merger) Wipe(name);
+    if (name.starts_with("write")) Cut(name, merger);
+  }
+  StartAll(cluster.Nodes());
+  world.RunFor(10s);
+  SalvageOnceStuck();
+  world.RunFor(15s);
+  EXPECT_GT(world.counter("deep.recall_relayed"), 0);
+  EXPECT_EQ(Read("k"), Values{"v"});
+}
+
 class SalvageOfManyShards : public SalvageScript {
  protected:
   static constexpr uint32_t kShards = 256;

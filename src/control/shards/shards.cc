@@ -389,6 +389,7 @@ std::optional<Placement> Shards::Repaired(ShardId id, bool new_epoch) const {
   const ShardRecord& record = shards_[id].record;
   RepairNeeds needs{.new_epoch = new_epoch};
   if (record.active && record.proposal) needs.to_seal = record.active->members;
+  if (record.active && shards_[id].waiver == Waiver::kLoss) needs.to_hear = record.active->members;
   if (record.active && InDoubt(fleet_, *record.active)) needs.to_hear = Everyone(*record.active);
   if (AllHaveReturned(record)) needs.start = record.active;
   std::optional<Placement> next = Repair(fleet_, id, needs);

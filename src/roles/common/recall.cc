@@ -4,7 +4,6 @@
 
 #include "cluster/salvage_rank.h"
 #include "deep/files.h"
-#include "deep/messages.h"
 #include "deep/rescue.h"
 
 namespace tercet {
@@ -24,7 +23,7 @@ class Recall : public std::enable_shared_from_this<Recall> {
     holders_ = std::move(holders);
     for (const NodeId node : holders_) {
       for (const bool whole : {false, true}) {
-        Ask(node, RecallManifest{shard_, whole}, &Recall::AskForFiles,
+        Ask(RelayRecall{node, {shard_, whole}}, &Recall::AskForFiles,
             [this, node, whole](std::optional<Manifest> manifest) {
               if (manifest && manifest->WellFormed()) OnManifest(node, whole, std::move(*manifest));
             });
@@ -34,15 +33,31 @@ class Recall : public std::enable_shared_from_this<Recall> {
   }
 
  private:
-  template <class Request, class OnReply>
-  void Ask(NodeId node, const Request& request, void (Recall::*next)(), OnReply on_reply) {
+  template <class Relay, class OnReply>
+  void Ask(const Relay& question, void (Recall::*next)(), OnReply on_reply) {
     ++unanswered_;
-    peers_.Call(node, request, kTimeout,
-                [self = shared_from_this(), next, on_reply](Result<typename Request::Reply> reply) {
-                  if (!reply) return;
-                  on_reply(std::move(*reply));
-                  if (--self->unanswered_ == 0) ((*self).*next)();
-                });
+    auto done = [self = shared_from_this(), next, on_reply](Result<typename Relay::Reply> reply) {
+      if (!reply) return;
+      on_reply(std::move(*reply));
+      if (--self->unanswered_ == 0) ((*self).*next)();
+    };
+    if (const std::optional<NodeId> relay = RelayTo(question.to)) {
+      runtime_.Count("deep.recall_relayed");
+      peers_.Call(*relay, question, kTimeout, std::move(done));
+    } else {
+      peers_.Call(question.to, question.request, kTimeout, std::move(done));
+    }
+  }
+
+  // A holder that is out of reach may have the only copy, so it is asked through another. That one may not reach it
+  // either, so each recall draws its own.
+  std::optional<NodeId> RelayTo(NodeId holder) {
+    if (!peers_.Suspected(holder)) return std::nullopt;
+    std::vector<NodeId> relays = holders_;
+    std::erase_if(relays, [this](NodeId node) { return peers_.Suspected(node); });
+    if (relays.empty()) return std::nullopt;
+    if (!draw_) draw_ = runtime_.Random();
+    return relays[*draw_ % relays.size()];
   }
 
   // Not by what they cover: a merge changes the files and covers no more.
@@ -63,7 +78,7 @@ class Recall : public std::enable_shared_from_this<Recall> {
       const bool source = Contains(newest_.sources, node);
       if (!source && !remember_.contains(node)) continue;
       if (!source) newest_.sources.push_back(node);
-      Ask(node, list, &Recall::Finish,
+      Ask(RelayListing{node, list}, &Recall::Finish,
           [this](const std::vector<FileId>& files) { sound_.insert(files.begin(), files.end()); });
     }
     if (unanswered_ == 0) Finish();
@@ -96,7 +111,17 @@ class Recall : public std::enable_shared_from_this<Recall> {
   std::vector<Manifest> earlier_;
   std::set<FileId> sound_;
   size_t unanswered_ = 0;
+  std::optional<uint64_t> draw_;
 };
+
+template <class Relay>
+void ServeRelay(Peers& peers) {
+  peers.Serve<Relay>([&peers](const Process&, const Relay& relay, Responder<Relay> respond) {
+    peers.Call(
+        relay.to, relay.request, kTimeout,
+        [respond = std::move(respond)](Result<typename Relay::Reply> reply) mutable { respond(std::move(reply)); });
+  });
+}
 
 }  // namespace
 
@@ -114,6 +139,8 @@ void ServeRecalls(Peers& peers, const Holder& holder, const Logs& logs) {
   peers.Serve<RecallManifest>([&holder](const Process&, const RecallManifest& ask, Responder<RecallManifest> respond) {
     respond(ask.whole ? holder.LastWholeManifest(ask.shard) : holder.LastManifest(ask.shard));
   });
+  ServeRelay<RelayRecall>(peers);
+  ServeRelay<RelayListing>(peers);
 }
 
 void RecallCheckpoint(Runtime& runtime, Peers& peers, const ClusterMap& map, ShardId shard, const Checkpoint& logged,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "deep/holder.h"
+#include "deep/messages.h"
 #include "log/logs.h"
 
 // A salvage's side of the deep levels. It may find no log, or only an old part, and then starts from the last manifest
@@ -15,9 +16,24 @@ struct RecallManifest {
   bool whole = false;  // Not the newest, but the newest whose files the holder had all of.
 };
 
+// These ask a holder to put the question to another, which the owner can't reach, and to pass on its answer.
+struct RelayRecall {
+  static constexpr std::string_view kName = "salvage.relay_recall";
+  using Reply = RecallManifest::Reply;
+  NodeId to{};
+  RecallManifest request;
+};
+
+struct RelayListing {
+  static constexpr std::string_view kName = "salvage.relay_listing";
+  using Reply = deep::ListFiles::Reply;
+  NodeId to{};
+  deep::ListFiles request;
+};
+
 Manifest ManifestOf(const Checkpoint& checkpoint);
 
-// Answers RecallManifest and AskReached.
+// Answers RecallManifest and AskReached, and relays.
 void ServeRecalls(Peers& peers, const Holder& holder, const Logs& logs);
 
 // Asks every merge node and backup that is up. Gives `logged`, or a later manifest if one remembers it, less what none
