@@ -38,6 +38,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | H2 | [An orderly stop and one lost disk needed `--accept-loss`](H2-an-orderly-stop-and-a-lost-disk.md) |
 | H9 | [A second log member with a full disk stalled its shards](H9-a-full-second-member-stalls-its-shards.md) |
 | O1 | [Nodes that returned after a salvage undid every write made since](O1-old-nodes-outranked-a-salvage.md) |
+| O63 | [A salvage waited for good on one broken link, and status blamed lost disks](O63-a-salvage-waited-on-one-broken-link.md) |
 | R3 | [A node accepted memory as a disk if another device lay in between](R3-volatile-storage-behind-another-device.md) |
 | R17, R24, R26, R36 | [Two faults together stop a shard that has lost nothing](R17-R24-R26-R36-two-faults-that-need-an-operator.md) |
 | R25 | [On two machines, one death took an accepted loss](R25-two-machines-and-one-death.md) |
@@ -200,6 +201,7 @@ Many of these pages end with a narrower case that is left.
 | O50 | [`TercetBackupLag` stayed silent while backups were cut off from every owner](O50-a-backup-that-heard-no-owner-had-no-lag.md) |
 | O51 | [Status said "8 of 8 serve" while no owner could reach a holder](O51-shards-behind-broken-links-counted-as-serving.md) |
 | O60 | [A former holder that returned deleted the only copy of the files that its shard was stuck on](O60-a-former-holder-deleted-the-last-copy.md) |
+| O62 | [`tercet verify` never ended while another holder's disk was full or hung](O62-verify-never-ended-beside-a-full-disk.md) |
 | R4 | [One lost value brought hundreds of other keys' old values back](R4-one-lost-value-brought-old-values-back.md) |
 | R5 | [A changed byte in a log of 0.1.0 passed for a torn write](R5-a-changed-byte-in-an-old-log.md) |
 | R6 | [`tercet bench` destroyed real values that its sample missed](R6-the-bench-overwrote-real-values.md) |

@@ -97,12 +97,12 @@ bool ShardSteward::OnAskRelease(const Process& from, const AskRelease& ask) {
     Append(std::move(next));
     return false;
   }
-  if (!ask.restarted) return SpanTwoMachines(publisher_.HeardHoldersOf(0));
+  if (!ask.restarted) return CanSpare(from.node, 0);
   // This epoch may have ended unknown to us, and the node's last process may have been a holder in the next. A commit
   // from now on proves that there was no next epoch while that process ran.
   const auto found = probations_.find(from.node);
   if (found != probations_.end() && found->second.incarnation == from.incarnation) {
-    return SpanTwoMachines(publisher_.HeardHoldersOf(found->second.version));
+    return CanSpare(from.node, found->second.version);
   }
   probations_[from.node] = {from.incarnation, latest_.version + 1};
   Append(latest_);
@@ -146,7 +146,15 @@ bool ShardSteward::FormerHoldersReplaced() const {
       return false;
     }
   }
-  return NamesEveryHolder() && SpanTwoMachines(sound) && SpanTwoZones(sound) == SpanTwoZones(holders);
+  return NamesEveryHolder() && AreEnoughCopies(sound);
+}
+
+bool ShardSteward::CanSpare(NodeId former_holder, uint64_t version) const {
+  return AreEnoughCopies(publisher_.HeardHoldersOf(version)) && !IsSecondZone(former_holder);
+}
+
+bool ShardSteward::AreEnoughCopies(const std::vector<Process>& holders) const {
+  return SpanTwoMachines(holders) && SpanTwoZones(holders) == SpanTwoZones(placement_.Holders());
 }
 
 // Holders in one zone don't replace a copy in another, however old it has grown.

@@ -56,6 +56,9 @@ class ShardSteward final : public Steward {
   bool FilesCopied() const;
   bool NamesEveryHolder() const;
   bool FormerHoldersReplaced() const;
+  // Whether enough holders that are heard now have a tree of `version` or later.
+  bool CanSpare(NodeId former_holder, uint64_t version) const;
+  bool AreEnoughCopies(const std::vector<Process>& holders) const;
   bool IsSecondZone(NodeId former_holder) const;
   std::vector<NodeId> WithHolders(std::vector<NodeId> sources) const;
   void OnKnowledgeChanged();

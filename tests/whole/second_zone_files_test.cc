@@ -97,6 +97,21 @@ TEST_F(LastCopyInASecondZone, OutlastsAFileThatFailsToOpenAtAStart) {
   EXPECT_TRUE(LosesAFileWithin(10s));
 }
 
+TEST_F(LastCopyInASecondZone, OutlastsItsReturnWhileItsSuccessorCopiesAnew) {
+  cluster.host("backup-2").Kill();
+  cluster.Add(Role::kBackup);
+  const std::string successor = cluster.Add(Role::kBackup);
+  ASSERT_EQ(cluster.ZoneOf(successor), cluster.ZoneOf("backup-2"));
+  world.RunFor(1min);
+  ASSERT_EQ(FilesOnDisk(cluster, successor, 0), files);
+  Wipe(successor);
+  Start(successor);
+  cluster.host(successor).StallPool(Pool::kCopy, true);
+  world.RunFor(2s);
+  Start("backup-2");
+  EXPECT_FALSE(LosesAFileWithin(8s));
+}
+
 TEST_F(LastCopyInASecondZone, GoesIfItsDiskStaysFull) {
   FillItsDisk();
   EXPECT_TRUE(LosesAFileWithin(90s));
