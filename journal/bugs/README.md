@@ -117,6 +117,7 @@ Many of these pages end with a narrower case that is left.
 | D13 | [A fault of seconds erased the second zone's only copy of the deep files](D13-a-short-fault-erased-a-second-zone.md) |
 | D20 | [A disk that was full for 5 s erased the second zone's only tree, if its holder was catching up](D20-a-full-disk-erased-a-stale-last-tree.md) |
 | D21 | [Errors that passed during a start made a holder delete its last whole tree](D21-errors-at-a-start-cost-a-holder-its-tree.md) |
+| D30 | [A former holder that returned was released, though it had its zone's only copy](D30-a-returning-holder-gave-up-its-zones-copy.md) |
 | H1 | [Abandoned epoch proposals piled up until the cluster collapsed](H1-abandoned-proposals-piled-up.md) |
 | H3 | [One start on unmounted folders blocked shards for good](H3-a-start-on-unmounted-folders.md) |
 | H4 | [A planned move stopped its shard when the leader died](H4-a-planned-move-and-a-dead-leader.md) |
