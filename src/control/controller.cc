@@ -40,6 +40,7 @@ class Service : public Controller {
                          .versions = options_.build.versions}),
         watch_(runtime, peers_, *registry_, options_.build),
         canvass_(runtime, peers_, *registry_),
+        legacy_(runtime, *registry_),
         guard_(runtime, peers_, [this] { runtime_.Post(term_.Bind([this] { OnFirstRelease(); })); }),
         http_(runtime, [this](std::string_view path) { return Get(path); }),
         election_(runtime, *registry_, options_.advertise.value_or(options_.listen),
@@ -89,6 +90,7 @@ class Service : public Controller {
   void Load(const Registry::Expect& election_key) {
     canvass_.Stop();
     elected_ = true;
+    if (!election_.resumed()) legacy_.Forfeit();
     registry_->List(std::string(kStatePrefix), term_.Bind([this, election_key](const auto& items) {
       if (items) {
         Lead(election_key, *items);
@@ -126,6 +128,9 @@ class Service : public Controller {
                                        [this] { election_.StepDown("etcd no longer has its election key"); });
     leader_ = std::make_unique<Leader>(runtime_, peers_, options_, memory_, watch_, *ledger_, *records,
                                        Leader::Term{election_.term(), election_.succeeds()});
+    if (!records->cluster) return legacy_.Forfeit();
+    legacy_.Claim(election_key, *records,
+                  term_.Bind([this](const std::vector<OwnEpoch>& epochs) { leader_->Inherit(epochs); }));
   }
 
   void OnFirstRelease() {
@@ -161,6 +166,7 @@ class Service : public Controller {
     elected_ = false;
     term_.Reset();
     guard_.EndTerm();
+    if (leader_ && leader_->acting()) legacy_.Leave(leader_->OwnEpochs(), election_.renewed_at());
     leader_.reset();
     ledger_.reset();
   }
@@ -218,6 +224,7 @@ class Service : public Controller {
   Peers peers_;
   ControlWatch watch_;
   Canvass canvass_;
+  Legacy legacy_;
   FirstReleaseGuard guard_;
   HttpServer http_;
   std::unique_ptr<FrontDoor> door_;

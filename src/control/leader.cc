@@ -137,6 +137,23 @@ bool Leader::AllGaveEpochs() const {
          std::ranges::all_of(members_.roster().nodes(), [](const auto& entry) { return entry.second.gave_epochs; });
 }
 
+std::vector<OwnEpoch> Leader::OwnEpochs() const {
+  std::vector<OwnEpoch> epochs;
+  for (const Shard& shard : shards_.all()) {
+    const std::optional<Placement>& active = shard.record.active;
+    if (!active || !active->OnTwoMachines() || active->epoch != shard.own_active || shard.unsettled) continue;
+    const ShardEntry& told = publisher_.map().shards[shard.record.shard];
+    // The activation may still be on its way to etcd, with the active epoch published as the proposal.
+    const bool succeeded = told.proposal && told.proposal->next.epoch > active->epoch;
+    epochs.push_back({shard.record.shard, active->epoch, succeeded ? told.proposal->next.epoch : Epoch{}});
+  }
+  return epochs;
+}
+
+void Leader::Inherit(const std::vector<OwnEpoch>& epochs) {
+  for (const OwnEpoch& own : epochs) shards_.NoteOwn(own.shard, own.active);
+}
+
 // Nodes
 
 void Leader::OnCheckIn(const CheckIn& check_in, Responder<CheckIn> respond) {
@@ -274,7 +291,6 @@ size_t Leader::audience() const {
 
 Outlook Leader::Look() {
   members_.RefreshChanged();
-  const bool acting = stage_ == Stage::kActing;
   return {.roster = members_.roster(),
           .detector = members_.detector(),
           .examiner = members_.examiner(),
@@ -284,10 +300,10 @@ Outlook Leader::Look() {
           .now = runtime_.Now(),
           .cluster_id = cluster_.cluster_id,
           .shard_count = cluster_.cluster_id != 0 ? cluster_.shard_count : options_.shards,
-          .acting = acting,
+          .acting = acting(),
           .map_congested = publisher_.congested(),
           .balance_due = MayBalance() && balancer_.Behind(),
-          .waiting_for = acting ? WhyUnplaceable(fleet_) : founding_waits_for_,
+          .waiting_for = acting() ? WhyUnplaceable(fleet_) : founding_waits_for_,
           .version = cluster_.version,
           .attainable_version = upgrader_.Attainable()};
 }

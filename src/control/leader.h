@@ -10,6 +10,7 @@
 #include "control/nodes/outreach.h"
 #include "control/shards/balancer.h"
 #include "control/state/cluster_memory.h"
+#include "control/state/legacy.h"
 #include "control/upgrader.h"
 
 namespace tercet::control {
@@ -30,6 +31,11 @@ class Leader {
   void OnLinkBroken(NodeId node) { members_.OnLinkBroken(node); }
   Result<AdminReply> OnAdmin(const AdminRequest& request);
   Result<Admittance> OnAskEntry(NodeId from, const AskEntry& ask);
+
+  // Those on two machines, where it matters. Requires: acting().
+  std::vector<OwnEpoch> OwnEpochs() const;
+  void Inherit(const std::vector<OwnEpoch>& epochs);
+  bool acting() const { return stage_ == Stage::kActing; }
 
   const std::string& Status(Format format) { return desk_.Status(format); }
   std::optional<Address> AddressOf(NodeId node) const;

@@ -63,6 +63,14 @@ class EtcdAnswers : public testing::Test {
   Result<> Renew() {
     return Wait<void>([&](auto done) { registry_->RenewLease(1, done); });
   }
+  Result<> Attest() {
+    return Wait<void>([&](auto done) { registry_->Attest({"/k", 7}, runtime_.Now(), done); });
+  }
+  void Survey() {
+    registry_->Survey([](const std::string&, const Result<>&) {});
+    world_.RunFor(2s);
+  }
+  void CutOff() { world_.Isolate(members_.back().host); }
 
  private:
   template <class T, class Ask>
@@ -103,6 +111,28 @@ TEST_F(EtcdAnswers, AMemberThatRefusesIsPassedOver) {
   EXPECT_THAT(Commit().error().message, HasSubstr("enable-grpc-gateway"));
   EXPECT_EQ(Commit(), 7);
   EXPECT_EQ(Commit(), 7);
+}
+
+TEST_F(EtcdAnswers, MembersThatFailTheSurveyAreNotAsked) {
+  Add(200, R"({"error":{"code":14,"message":"etcdserver: no leader"}})");
+  Add(500, "{}");
+  CutOff();
+  Add(200, R"({"header":{"revision":"7"},"succeeded":true})");
+  Survey();
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(Commit(), 7);
+}
+
+TEST_F(EtcdAnswers, OnlyMostOfEtcdsOwnMembersCanAttest) {
+  const auto add = [this](char id) {
+    Add(200, fmt::format(R"({{"header":{{"member_id":"{}"}},"members":[1,2,3],"kvs":[{{"mod_revision":"7"}}]}})", id));
+    Survey();
+  };
+  add('1');
+  EXPECT_FALSE(Attest());
+  add('1');
+  EXPECT_FALSE(Attest());
+  add('2');
+  EXPECT_TRUE(Attest());
 }
 
 TEST_F(EtcdAnswers, ThatComeLateTeachItToWait) {

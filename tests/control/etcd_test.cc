@@ -150,6 +150,24 @@ TEST_F(RealEtcd, OutlivesAMissingAFrozenAndARestartedServer) {
   EXPECT_EQ(List("/kept").value().size(), 1);
 }
 
+TEST_F(RealEtcd, AttestsAKeyUntilItRestarts) {
+  const auto attest = [this](int64_t revision, Instant since) {
+    return Wait<void>([&](auto done) { registry->Attest({"/leader", revision}, since, done); });
+  };
+  const Instant unknown = runtime->Now();
+  ASSERT_TRUE(Wait<void>(
+      [&](auto done) { registry->Survey([done](const std::string&, const Result<>& state) { done(state); }); }));
+  const int64_t revision = Commit({}, {{"/leader", "me"}}).value();
+  const Instant since = runtime->Now();
+  EXPECT_TRUE(attest(revision, since));
+  EXPECT_FALSE(attest(revision + 1, since));
+  EXPECT_FALSE(attest(revision, unknown));
+  Stop();
+  Start();
+  AwaitServing();
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(attest(revision, since));
+}
+
 TEST_F(RealEtcd, PeerPortAndBadUrlsAreNamed) {
   registry = ConnectEtcd(*runtime, {Url(kPeerPort)}).value();
   EXPECT_THAT(List("/").error().message, HasSubstr("does not answer like etcd"));

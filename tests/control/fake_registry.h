@@ -63,12 +63,13 @@ class FakeEtcd {
   void LoseReplies(unsigned percent) { lost_percent_ = percent; }
 
   Image Snapshot() const { return image_; }
-  // Goes back to an earlier snapshot. Later revision numbers are used again.
+  // Goes back to an earlier snapshot. That takes a restart, and later revision numbers are used again.
   void RollBack(Image image) {
     image_ = std::move(image);
+    started_at_ = world_.Now();
     RestartLeases();
   }
-  void Wipe() { image_ = {}; }
+  void Wipe() { RollBack({}); }
 
   // Transactions that have succeeded.
   uint64_t commits() const { return commits_; }
@@ -100,6 +101,9 @@ class FakeEtcd {
     }
     void RevokeLease(int64_t lease, Callback<Result<>> done) override {
       Call([this, lease] { return etcd_.Revoke(lease); }, std::move(done));
+    }
+    void Attest(Expect key, Instant since, Callback<Result<>> done) override {
+      Call([this, key = std::move(key), since] { return etcd_.Attest(key, since); }, std::move(done));
     }
     void Survey(const MemberState& each) override {
       for (const std::string member : {"etcd-1:2379", "etcd-2:2379", "etcd-3:2379"}) {
@@ -178,6 +182,11 @@ class FakeEtcd {
     return image_.revision;
   }
 
+  Result<> Attest(const Registry::Expect& key, Instant since) {
+    if (started_at_ >= since) return Fail(Code::kUnavailable, "etcd has restarted");
+    return Commit({key}, {}).map([](int64_t) {});
+  }
+
   Result<int64_t> Grant(Duration ttl) {
     if (full_) return Fail(Full());
     image_.leases[++last_lease_] = {ttl, world_.Now() + ttl};
@@ -212,6 +221,7 @@ class FakeEtcd {
 
   World& world_;
   Image image_;
+  Instant started_at_;
   int64_t last_lease_ = 0;
   Duration latency_ = 2ms;
   bool down_ = false;

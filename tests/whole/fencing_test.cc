@@ -230,6 +230,60 @@ TEST_P(TwoMachinesAndAThirdController, KeepTheirLeaderIfTheThirdCannotReachEtcd)
   ExpectNoHandover();
 }
 
+TEST_P(TwoMachinesAndAThirdController, GoOnWhenEtcdFallsSilentAsOneDiesAndAgainBeforeItIsReplaced) {
+  const std::string winner = ElectOne();
+  PutAll("saved");
+  world.RunFor(30s);
+  cluster.host(winner).CutPower();
+  for (const std::string& name : On(GetParam())) cluster.Retire(name);
+  for (const Duration pause : {Duration(500ms), Duration(10s), Duration(10s)}) {
+    cluster.etcd().SetDown(true);
+    world.RunFor(4s);
+    cluster.etcd().SetDown(false);
+    world.RunFor(pause);
+  }
+  cluster.edit_flags = [](NodeOptions& options) { options.machine = "new"; };
+  AddMachine();
+  ExpectAll("saved");
+}
+
+// The first leader and one machine are cut off, and a second leader replaces that machine. The first then finds an etcd
+// whose election key is free, or is its own again because etcd was restored.
+class TwoMachinesAndTwoLeaders : public SharedMachines, public testing::WithParamInterface<bool> {
+ protected:
+  TwoMachinesAndTwoLeaders() : SharedMachines(2, 2) {}
+};
+INSTANTIATE_TEST_SUITE_P(Restored, TwoMachinesAndTwoLeaders, testing::Bool());
+
+TEST_P(TwoMachinesAndTwoLeaders, TheFirstGivesNoAssuranceWhenItReturns) {
+  cluster.host("control-2").Kill();
+  world.RunFor(10s);
+  PutAll("old");
+  const auto backup = cluster.etcd().Snapshot();
+  cluster.etcd().Isolate("control-1", true);
+  world.Isolate(cluster.host("control-1"));
+  for (const std::string& name : On('2')) world.Isolate(cluster.host(name));
+  Start("control-2");
+  AddMachine();
+  world.RunFor(10s);
+  ASSERT_TRUE(Succeeded(cluster.Salvage({.accept_loss = true})));
+  PutAll("new");
+  for (const char machine : {'1', '3'}) {
+    for (const std::string& name : On(machine)) cluster.host(name).CutPower();
+  }
+  cluster.host("control-2").Kill();
+  world.RunFor(5s);
+  if (GetParam()) cluster.etcd().RollBack(backup);
+  cluster.etcd().Isolate("control-1", false);
+  world.Isolate(cluster.host("control-1"), false);
+  for (const std::string& name : On('2')) world.Isolate(cluster.host(name), false);
+  AddMachine();
+  world.RunFor(20s);
+  EXPECT_EQ(world.counter("control.term_resumed"), 0);
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard)
+    EXPECT_NE(client.Insist(Get(cluster.TagIn(shard)), 1s).error, "");
+}
+
 TEST_F(TwoMachines, DoNotForkWhenEtcdForgetsThatOneWasReplaced) {
   PutAll("old");
   const auto backup = cluster.etcd().Snapshot();

@@ -6,7 +6,9 @@
 #include <fmt/core.h>
 #include <openssl/evp.h>
 
+#include <deque>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <stdexcept>
 #include <utility>
 
@@ -65,11 +67,22 @@ Error Refusal(const Json& reply) {
   return {Code::kTimeout, fmt::format("etcd refuses: {}", message)};
 }
 
+// The id of the member that gave this answer to a read of one key, if it found that revision.
+std::optional<std::string> WitnessOf(const HttpClient::Reply& reply, int64_t revision) {
+  try {
+    const Json body = Json::parse(reply.body);
+    if (!reply.ok() || NumberAt(body.at("kvs").at(0), "mod_revision") != revision) return std::nullopt;
+    return body.at("header").at("member_id").get<std::string>();
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
 class Etcd : public Registry {
  public:
   Etcd(Runtime& runtime, const std::vector<HttpClient::Server>& servers)
       : runtime_(runtime), client_(runtime, servers) {
-    for (const auto& server : servers) members_.try_emplace(ToString(server.address), runtime, std::vector{server});
+    for (const auto& server : servers) members_.emplace_back(runtime, server);
   }
 
   void List(std::string prefix, Callback<Result<std::vector<Item>>> done) override {
@@ -128,12 +141,36 @@ class Etcd : public Registry {
       if (reply.contains("errors")) return Fail(Code::kUnavailable, "it reports " + errors);
       return {};
     };
-    for (auto& [address, client] : members_) {
-      Call(client, "maintenance/status", Json::object(), Callback<Result<>>(std::bind_front(each, address)), read);
+    for (size_t index = 0; index < members_.size(); ++index) {
+      // A member answers this by itself, so an election does not make the living ones pass for dead.
+      Callback<Result<>> done = [this, index, each](const Result<>& state) {
+        client_.SetDown(index, !state && state.error().code == Code::kTimeout);
+        each(members_[index].address, state);
+      };
+      Call(members_[index].client, "maintenance/status", Json::object(), std::move(done), read);
     }
   }
 
+  // The members are counted by etcd, since --etcd may list only some, or one of them twice.
+  void Attest(Expect key, Instant since, Callback<Result<>> done) override {
+    Callback<Result<size_t>> counted = [this, key = std::move(key), since,
+                                        done = std::move(done)](const Result<size_t>& count) mutable {
+      if (!count) return done(Fail(count.error()));
+      Poll(key, since, *count / 2 + 1, std::move(done));
+    };
+    Call("cluster/member/list", Json::object(), std::move(counted),
+         [](const Json& reply) -> Result<size_t> { return reply.at("members").size(); });
+  }
+
  private:
+  struct Member {
+    Member(Runtime& runtime, const HttpClient::Server& server)
+        : address(ToString(server.address)), client(runtime, {server}) {}
+
+    std::string address;
+    HttpClient client;  // It reaches only this member, and the surveys keep its connection open.
+  };
+
   struct Page {
     std::vector<Item> items;
     bool more = false;
@@ -159,6 +196,26 @@ class Etcd : public Registry {
       }
       return page;
     });
+  }
+
+  void Poll(const Expect& key, Instant since, size_t needed, Callback<Result<>> done) {
+    struct Tally {
+      size_t awaited = 0;
+      Callback<Result<>> done;
+      std::set<std::string> witnesses;
+    };
+    const auto tally = std::make_shared<Tally>(Tally{members_.size(), std::move(done)});
+    const auto count = [tally, since, needed, revision = key.revision](const Result<HttpClient::Reply>& reply) {
+      --tally->awaited;
+      if (!tally->done) return;
+      if (reply && reply->running_since < since) {
+        if (auto member = WitnessOf(*reply, revision)) tally->witnesses.insert(std::move(*member));
+      }
+      if (tally->witnesses.size() >= needed) return std::exchange(tally->done, nullptr)({});
+      if (tally->awaited == 0) tally->done(Fail(Code::kUnavailable, "most members of etcd may have restarted"));
+    };
+    const std::string request = Json{{"key", ToBase64(key.key)}}.dump();
+    for (Member& member : members_) member.client.Post("/v3/kv/range", request, kTimeout, count);
   }
 
   // `read` may throw at a reply of the wrong shape.
@@ -214,7 +271,7 @@ class Etcd : public Registry {
   Runtime& runtime_;
   std::map<std::string, Repeats> repeats_;
   HttpClient client_;
-  std::map<std::string, HttpClient> members_;  // Each reaches only the member at its address.
+  std::deque<Member> members_;  // In the order of the client's servers.
 };
 
 Result<HttpClient::Server> ParseUrl(const std::string& url) {

@@ -64,7 +64,8 @@ class HttpClient::Connection : public StreamHandler {
       Abort("its answer is not HTTP");
     } else if (parser_->is_done()) {
       const bool reusable = parser_->keep_alive() && used == input.size();
-      Reply reply{parser_->get().result_int(), std::move(parser_->get().body())};
+      first_answer_ = first_answer_.value_or(client_.runtime_.Now());
+      Reply reply{parser_->get().result_int(), std::move(parser_->get().body()), *first_answer_};
       parser_.reset();
       timer_.Reset();
       if (reply.ok()) client_.delays_[path_] = std::min(client_.runtime_.Now() - began_, kLongestDelay);
@@ -106,6 +107,7 @@ class HttpClient::Connection : public StreamHandler {
   std::optional<http::response_parser<http::string_body>> parser_;
   std::string path_;
   Instant began_;
+  std::optional<Instant> first_answer_;
   Duration timeout_{};
   Lifetime timer_;
 };
@@ -136,6 +138,21 @@ Duration HttpClient::LastDelay(std::string_view path) const {
   return found == delays_.end() ? Duration() : found->second;
 }
 
+void HttpClient::SetDown(size_t server, bool down) {
+  if (down) {
+    down_.insert(server);
+  } else {
+    down_.erase(server);
+  }
+  if (down_.contains(current_) && down_.size() < servers_.size()) MoveOn();
+}
+
+void HttpClient::MoveOn() {
+  do {
+    current_ = (current_ + 1) % servers_.size();
+  } while (down_.contains(current_) && down_.size() < servers_.size());
+}
+
 void HttpClient::Finish(uint64_t id, Result<Reply> reply, bool reusable) {
   const std::unique_ptr<Connection> ended = reusable ? nullptr : std::move(connections_.extract(id).mapped());
   Answer(reusable ? *connections_.at(id) : *ended, std::move(reply));
@@ -144,7 +161,7 @@ void HttpClient::Finish(uint64_t id, Result<Reply> reply, bool reusable) {
 void HttpClient::Answer(Connection& connection, Result<Reply> reply) {
   auto done = connection.TakeCallback();
   if (!done) return;
-  if ((!reply || !reply->ok()) && connection.server() == current_) current_ = (current_ + 1) % servers_.size();
+  if ((!reply || !reply->ok()) && connection.server() == current_) MoveOn();
   done(std::move(reply));
 }
 

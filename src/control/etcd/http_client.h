@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,6 +21,7 @@ class HttpClient {
   struct Reply {
     unsigned status = 0;
     std::string body;
+    Instant running_since;  // The first answer over this connection, which no restart of the server outlasts.
 
     bool ok() const { return status == 200; }
   };
@@ -31,6 +33,8 @@ class HttpClient {
   // retried. The timeout grows with the time that the last good answer at this path took, even one that came too late.
   void Post(std::string_view path, std::string_view body, Duration timeout, Callback<Result<Reply>> done);
   Duration LastDelay(std::string_view path) const;
+  // Requests keep away from a server that is down, unless all are.
+  void SetDown(size_t server, bool down);
 
  private:
   class Connection;
@@ -38,10 +42,12 @@ class HttpClient {
   // Tells the caller of the connection's request.
   void Answer(Connection& connection, Result<Reply> reply);
   void Finish(uint64_t id, Result<Reply> reply, bool reusable);
+  void MoveOn();
 
   Runtime& runtime_;
   std::vector<Server> servers_;
   std::map<std::string, Duration, std::less<>> delays_;  // By path.
+  std::set<size_t> down_;
   size_t current_ = 0;
   uint64_t last_id_ = 0;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;

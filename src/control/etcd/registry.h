@@ -40,6 +40,9 @@ class Registry {
   // Fails with kStale if the lease has expired.
   virtual void RenewLease(int64_t lease, Callback<Result<>> done) = 0;
   virtual void RevokeLease(int64_t lease, Callback<Result<>> done) = 0;
+  // Succeeds if most of etcd's members have run since `since` with no restart, and each finds the key as expected. No
+  // older etcd can then have taken the place of the one that answered at that time.
+  virtual void Attest(Expect key, Instant since, Callback<Result<>> done) = 0;
   // How long its latest read took.
   virtual Duration read_time() const { return {}; }
 

@@ -26,6 +26,7 @@ class Publisher {
   // Nothing is sent before this. `map` is the first map in full.
   void Start(const ClusterMap& map);
   bool started() const { return started_; }
+  const ClusterMap& map() const { return map_; }
 
   // These do nothing before Start, or if the map already says so.
   void SetNode(const NodeInfo& node);

@@ -364,6 +364,11 @@ bool Shards::AwaitsParty(const Shard& shard) const {
   return std::ranges::none_of(members, runs) && std::ranges::any_of(members, down);
 }
 
+void Shards::NoteOwn(ShardId id, Epoch epoch) {
+  shards_[id].own_active = std::max(shards_[id].own_active, epoch);
+  Request(id);
+}
+
 Assurance Shards::AssuranceFor(const Shard& shard) const {
   const ShardRecord& record = shard.record;
   // A witness on a third machine may turn out to have lost its disk.

@@ -45,6 +45,8 @@ class Shards {
   // If the epoch is a salvage's leap beyond all that is known, the known history may have been given up. The shard then
   // waits for that epoch's nodes, or for another salvage. A holder's trace also shows that the epoch has served.
   void NoteTrace(const KnownEpoch& trace);
+  // This controller proposed and activated the epoch in an earlier term, and nobody else has led since.
+  void NoteOwn(ShardId id, Epoch epoch);
   // Takes a map's word for the shard's former nodes, which etcd may have lost.
   void AdoptFormerNodes(ShardId id, const std::vector<NodeId>& nodes);
   void OnNodeChanged(NodeId node);

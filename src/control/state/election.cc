@@ -46,19 +46,23 @@ Election::Election(Runtime& runtime, Registry& registry, Address self, Hooks hoo
       ticker_(runtime, kTick, [this] { Tick(); }) {}
 
 void Election::StepDown(std::string why, Duration pause) {
-  if (lease_) EndTerm(std::move(why), runtime_.Now() + pause, [] {});
+  if (lease_) GiveUp(std::move(why), runtime_.Now() + pause, [] {});
 }
 
 void Election::Resign(Task done) {
-  if (lease_) return EndTerm("it was asked to stop", Instant::max(), std::move(done));
+  if (lease_) return GiveUp("it was asked to stop", Instant::max(), std::move(done));
   stand_at_ = Instant::max();
   runtime_.Post(std::move(done));
 }
 
-void Election::EndTerm(std::string why, Instant stand_at, Task revoked) {
+void Election::GiveUp(std::string why, Instant stand_at, Task revoked) {
+  registry_.RevokeLease(*lease_, [revoked = std::move(revoked)](const Result<>&) mutable { revoked(); });
+  EndTerm(std::move(why), stand_at);
+}
+
+void Election::EndTerm(std::string why, Instant stand_at) {
   runtime_.Count("control.stepped_down");
   runtime_.Log(Severity::kWarning, fmt::format("no longer leading: {}", why));
-  registry_.RevokeLease(*lease_, [revoked = std::move(revoked)](const Result<>&) mutable { revoked(); });
   lease_.reset();
   succeeds_ = true;
   round_.Reset();
@@ -68,7 +72,11 @@ void Election::EndTerm(std::string why, Instant stand_at, Task revoked) {
 }
 
 void Election::Tick() {
-  if (lease_ && runtime_.Now() - renewed_at_ > kPatience + Slack()) StepDown("etcd has not renewed its lease");
+  if (lease_ && runtime_.Now() - renewed_at_ > kPatience + Slack()) {
+    // The claim is left in etcd. If it is still there when etcd answers, it shows that nobody else has led.
+    line_ = {term_};
+    EndTerm("etcd has not renewed its lease", runtime_.Now());
+  }
   if (lease_) Renew();
   if (staking_ && staked_lease_) registry_.RenewLease(*staked_lease_, [](const Result<>&) {});
   if (registry_.read_time() > kSlow)
@@ -128,7 +136,7 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
     redirect_ = {.why = fmt::format("the controller at {} leads", ToString(claim.address))};
     if (claim.address.port != 0 && !IsWildcard(claim.address)) redirect_.leader = claim.address;
     if (hooks_.audience() > ClaimAt(challenge).audience) {
-      Stake(ChallengeKey(), challenge != nullptr ? challenge->revision : 0, [](int64_t, int64_t) {});
+      Stake(ChallengeKey(), challenge, [](int64_t, int64_t) {});
     }
     return;
   }
@@ -138,10 +146,11 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
                           ClaimAt(challenge).audience > hooks_.audience();
   if (runtime_.Now() < stand_at_ || challenged) return;
   redirect_.why = "the controllers are electing a leader";
-  Stake(LeaderKey(), holder != nullptr ? holder->revision : 0, [this](int64_t lease, int64_t revision) {
+  Stake(LeaderKey(), holder, [this](int64_t lease, int64_t revision) {
     round_.Reset();
     lease_ = lease;
     revision_ = revision;
+    resumed_ = std::exchange(line_, {}).contains(term_);
     outbid_since_.reset();
     renewed_at_ = runtime_.Now();
     runtime_.Count("control.elected");
@@ -150,10 +159,12 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
   });
 }
 
-void Election::Stake(const std::string& key, int64_t revision, Callback<int64_t, int64_t> staked) {
+void Election::Stake(const std::string& key, const Registry::Item* former, Callback<int64_t, int64_t> staked) {
   if (std::exchange(staking_, true)) return;
   staked_lease_.reset();
-  auto granted = [this, key, revision, staked = std::move(staked)](const Result<int64_t>& lease) mutable {
+  const int64_t revision = former != nullptr ? former->revision : 0;
+  const bool in_line = line_.contains(ClaimAt(former).term);
+  auto granted = [this, key, revision, in_line, staked = std::move(staked)](const Result<int64_t>& lease) mutable {
     if (!lease) {
       staking_ = false;
       OnTrouble(lease.error());
@@ -166,6 +177,7 @@ void Election::Stake(const std::string& key, int64_t revision, Callback<int64_t,
       succeeds_ = true;  // Another may have won.
     };
     term_ = runtime_.Random() | 1;
+    if (in_line) line_.insert(term_);
     const Claim claim{id_, self_, hooks_.audience(), term_};
     registry_.Commit({{key, revision}}, {{key, EncodeRecord(claim), *lease}}, round_.Bind(std::move(done)));
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -49,16 +50,21 @@ class Election {
   bool following() const { return following_; }
   // Whether it knows of a term before this one, its own or another's.
   bool succeeds() const { return succeeds_; }
+  // Whether this term's claim took the place of the last term's, with no other between, as far as etcd's keys tell.
+  bool resumed() const { return resumed_; }
+  // When etcd last vouched for the term. It is kept until the next one begins.
+  Instant renewed_at() const { return renewed_at_; }
   // What to tell whoever takes this controller for the leader.
   const Redirect& redirect() const { return redirect_; }
 
  private:
-  void EndTerm(std::string why, Instant stand_at, Task revoked);
+  void GiveUp(std::string why, Instant stand_at, Task revoked);
+  void EndTerm(std::string why, Instant stand_at);
   void Tick();
   void OnObserved(const std::vector<Registry::Item>& items);
   void Follow(const Registry::Item* holder, const Registry::Item* challenge);
-  // Puts this controller's claim at `key`, under a new lease.
-  void Stake(const std::string& key, int64_t revision, Callback<int64_t, int64_t> staked);
+  // Puts this controller's claim at `key` in place of `former`, under a new lease.
+  void Stake(const std::string& key, const Registry::Item* former, Callback<int64_t, int64_t> staked);
   bool Outbid(const Registry::Item* challenge);
   void Renew();
   Duration Slack() const;
@@ -74,6 +80,9 @@ class Election {
   Redirect redirect_{.why = "the controller has just started"};
   bool following_ = false;
   bool succeeds_ = false;
+  bool resumed_ = false;
+  // A term that ended only because etcd was silent, and those that were staked to follow it directly.
+  std::set<uint64_t> line_;
   bool first_look_ = true;
   bool staking_ = false;
   std::optional<int64_t> staked_lease_;  // Renewed while its claim is on its way.
