@@ -103,6 +103,7 @@ class FakeEtcd {
       Call([this, lease] { return etcd_.Revoke(lease); }, std::move(done));
     }
     void Attest(Expect key, Instant since, Callback<Result<>> done) override {
+      since = etcd_.world_.Now() - (runtime_.Now() - since);  // Each host has a clock of its own.
       Call([this, key = std::move(key), since] { return etcd_.Attest(key, since); }, std::move(done));
     }
     void Survey(const MemberState& each) override {
