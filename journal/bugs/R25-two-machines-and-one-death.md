@@ -32,5 +32,5 @@ These were only reasoned about.
 
 **Cost.** Such a cluster has one or two more elections after it starts, and each costs its shards an epoch change. The controller that made way does not stand for 10 s. If the third controller answers and can't lead, the others try again after twice as long each time.
 
-**What is left.** The shards still wait for `--accept-loss` if the leader's term ends between a machine's death and its replacement, or in the seconds before: when no controller runs on a third machine, when that one restarts, or when etcd's own election
-outlasts its lease. No process then remembers enough to tell the two runs apart. `test_two_machines_go_on_when_one_dies_with_the_leader_and_is_replaced`, in `tests/known`, has a single controller, and is expected to fail.
+**What is left.** The shards still wait for `--accept-loss` if the leader's term ends between a machine's death and its replacement, or in the seconds before: when no controller runs on a third machine, or when that one restarts or
+loses its key. A short silence of etcd [does not count](O61-a-silent-etcd-cost-the-leader-its-assurance.md). No process then remembers enough to tell the two runs apart. `test_two_machines_go_on_when_one_dies_with_the_leader_and_is_replaced`, in `tests/known`, has a single controller, and is expected to fail.
