@@ -42,7 +42,7 @@ struct Context {
   Turnstile heavy_commands{runtime, 1};  // Those of very many keys.
   Census census{};
   // The command may then take as long again, and clients are told to allow four times the timeout.
-  SilentOwners silent_owners{options.suspected, 2 * options.request_timeout};
+  SilentOwners silent_owners{options.suspected_for, 2 * options.request_timeout};
   bool cut_off = false;                 // It hears no controller and few neighbours, so it may have been replaced.
   std::optional<Instant> sent_away_at;  // When it last told a client to go elsewhere for that reason.
   size_t connections = 0;
@@ -97,6 +97,8 @@ struct Client {
   }
   // These two never repeat a command that has had its reply.
   bool repeats_pipelines() const { return !is_node_redis() && !is_ioredis(); }
+  // This one answers ASK for every call but `execAsPipeline`. A close fails what it has under way, and repeats nothing.
+  bool ignores_some_asks() const { return is_node_redis(); }
   // This one reads every reply before it repeats any command, and never answers an ASK that it got in a pipeline.
   bool is_redis_py() const { return library.starts_with("redis-py"); }
 };

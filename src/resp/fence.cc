@@ -8,8 +8,14 @@ namespace {
 
 // One that only reads is not held back, so it keeps its connection while the outage may still last.
 constexpr Duration kOutageOverAfter = 10s;
+// A slot that is always busy has one in every 2 s.
+constexpr uint32_t kMostWaitsInVain = 15;
 
 }  // namespace
+
+bool Fence::Asked::Ignored(Instant overdue) const {
+  return since < overdue || waits_in_vain >= kMostWaitsInVain || misleads;
+}
 
 void Fence::Asked::Time(Instant now) {
   if (owed > 0) return;
@@ -88,6 +94,20 @@ std::vector<Slot> Fence::TakeBusySlots() {
   return busy;
 }
 
+void Fence::OnWaitedForRepeats(Slot slot) {
+  if (!AwaitsRepeats(slot)) return;
+  Asked& asked = slots_->asked.at(slot);
+  const bool fell = asked.open < std::exchange(asked.open_after_wait, asked.open);
+  asked.waits_in_vain = fell ? 0 : asked.waits_in_vain + 1;
+}
+
+void Fence::OnMisled(Slot slot, Instant overdue) {
+  const auto found = slots_->asked.find(slot);
+  if (found == slots_->asked.end()) return;
+  Asked& asked = found->second;
+  asked.misleads |= asked.overtaken > 0 && asked.since < overdue;
+}
+
 void Fence::RestartAsks(Instant now) {
   if (!slots_) return;
   for (auto& [slot, asked] : slots_->asked) asked.since = now;
@@ -100,6 +120,7 @@ bool Fence::Redeem(Slot slot, Instant now) {
   Asked& asked = found->second;
   const bool passes = asked.overtaken == 0;
   asked.busy = passes;
+  asked.misleads = false;
   --(passes ? asked.open : asked.overtaken);
   --asked.owed;
   asked.Time(now);

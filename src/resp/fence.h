@@ -54,6 +54,11 @@ class Fence {
   bool AwaitsRepeats(Slot slot) const;
   // The slots for which some of those have returned since the last call, and others are still out.
   std::vector<Slot> TakeBusySlots();
+  // These two take note of signs that an ASK was ignored, which its age can't give or gives late. Neither is a proof,
+  // so they only make the fence obstruct. The slot's new commands were held back, and the wait has run out:
+  void OnWaitedForRepeats(Slot slot);
+  // A command got the kept redirect, though the slot is served here. ASKs from before `overdue` are to blame.
+  void OnMisled(Slot slot, Instant overdue);
   // The client can't be blamed for the time until now.
   void RestartAsks(Instant now);
   // Stops waiting for the ASKs that have gone unanswered. Their slots stay fenced.
@@ -71,9 +76,13 @@ class Fence {
     uint32_t owed = 0;  // Those that had been given by then, and have not returned.
     uint32_t open = 0;
     uint32_t overtaken = 0;  // They were given before the latest refusal, and so prove nothing about it.
+    // Answers are only counted, so a later one passes for that of an ignored ASK. But the count then never falls.
+    uint32_t open_after_wait = 0;
+    uint32_t waits_in_vain = 0;  // Since it last fell.
     bool busy = false;
+    bool misleads = false;
 
-    bool Ignored(Instant overdue) const { return since < overdue; }
+    bool Ignored(Instant overdue) const;
     // Begins to time those that are out, unless earlier ones are being timed.
     void Time(Instant now);
   };

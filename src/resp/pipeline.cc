@@ -103,6 +103,9 @@ void Pipeline::AddToLane(Job& job) {
 
 void Pipeline::LetRepeatsCatchUp() {
   const bool in_vain = std::ranges::any_of(behind_repeats_, [](const auto& entry) { return !entry.second.empty(); });
+  if (client_.ignores_some_asks()) {
+    for (const auto& [slot, waiting] : behind_repeats_) fence_.OnWaitedForRepeats(slot);
+  }
   EndCatchingUp(true);
   if (in_vain) return fence_.RestartAsks(ask_now());
   for (const Slot slot : fence_.TakeBusySlots()) behind_repeats_.try_emplace(slot);
@@ -333,6 +336,9 @@ bool Pipeline::TurnsBack(Job& job) {
     job.Refuse(Refuse(job.slot, write, {Code::kUnavailable, "this node is cut off"}));
   } else if (const std::string* redirect = fence_.Redirect(job.slot, number); ask && redirect != nullptr) {
     fence_.OnFailed(job.slot, write, {Code::kMoved}, context_.runtime.Now());
+    if (client_.ignores_some_asks() && context_.backend.Serves(job.slot)) {
+      fence_.OnMisled(job.slot, ask_now() - kLongestAsk);
+    }
     job.Refuse(*redirect);
   } else if (ask) {
     fence_.OnAsk(job.slot, write, ask_now());

@@ -23,8 +23,8 @@ class RespServer {
     Duration longest_walk = Settings().longest_walk;
     // Whether most of the nodes that this one works with are silent.
     std::function<bool()> alone = [] { return false; };
-    // Whether this node has lost touch with another.
-    std::function<bool(NodeId)> suspected = [](NodeId) { return false; };
+    // For how long this node has been out of touch with another. Zero if it is not.
+    std::function<Duration(NodeId)> suspected_for = [](NodeId) { return Duration(); };
     Duration request_timeout = Settings().request_timeout;
   };
 

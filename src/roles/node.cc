@@ -118,7 +118,7 @@ class RunningNode final : public Node, ControlLink::Host {
           runtime_, map(), *backend,
           RespServer::Options{peers_.self().node, options_.role, options_.password, options_.read_only_password,
                               options_.tls, options_.settings.longest_walk, [this] { return MissesMostNeighbours(); },
-                              [this](NodeId node) { return peers_.Suspected(node); },
+                              [this](NodeId node) { return peers_.SuspectedFor(node); },
                               options_.settings.request_timeout});
     }
     room_watch_.emplace(context_, *role_);

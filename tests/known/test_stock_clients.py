@@ -233,3 +233,21 @@ def test_a_pipeline_of_redis_py_with_backup_reads_reads_its_own_write(tmp_path):
     with Lab(tmp_path) as lab, running(python, PROGRAMS / "mixed_pipelines.py", lab.host, lab.port) as sender:
         wrong = next_line(sender)
         promised(not wrong, f"{len(wrong)} of 200 pipelines, such as {wrong[:1]}")
+
+
+@known("W40", seconds=15)
+def test_a_pipeline_of_ioredis_keeps_its_order_when_a_write_node_joins(tmp_path, node):
+    """Some clients fetch a late map from a backup, while their connection to the new node is still being made."""
+    with Lab(tmp_path, write=2, shards=16) as lab:
+        with running(node, PROGRAMS / "late_map.js", lab.host, lab.port) as sender:
+            next_line(sender)
+            lab.cut(["backup-1"], lab.others("backup-1"))
+            added = lab.add("write")
+            assert within(30, lambda: len(lab.owned_by(added)) >= 3)
+            tags = lab.owned_by(added)
+            lab.pause(added)
+            print(*tags, file=sender.stdin, flush=True)
+            time.sleep(0.5)
+            lab.resume(added)
+            old = next_line(sender)
+        promised(not old, f"{old} keys hold their older value")

@@ -113,6 +113,73 @@ TEST_F(BusySlot, WhatWaitedIsNotAppliedOnceTheClientIsGone) {
   EXPECT_EQ(backend.Get("k"), "1");
 }
 
+// Its library has got an ASK in a call that answers none.
+class IgnoredAsk : public Ordering {
+ protected:
+  void Ignore(const std::string& library, size_t asks = 1) {
+    client.Call("CLIENT SETINFO LIB-NAME " + library);
+    BeRefused();
+    EXPECT_THAT(client.Pipeline(Strings(asks, "SET k 1")), Each(kAsk));
+  }
+  void CallAndAnswer(int calls, Duration pause) {
+    for (int call = 0; call < calls && client.Call("SET k 2") == kAsk; ++call) {
+      SendAll({"ASKING", "SET k 2"});
+      if (closes() > 0) return;
+      client.Next(2);
+      world.RunFor(pause);
+    }
+  }
+  void BeRedirectedForFiveSeconds() {
+    SetOwner(1, "write-2");
+    EXPECT_EQ(client.Call("SET k 2"), "-MOVED 7629 write-2:6380");
+    SetOwner(1, "write-1");
+    for (int call = 0; call < 50; ++call) SendAll({"SET k 2"});
+  }
+  uint64_t closes() { return world.counter("resp.closed_to_lift_fence"); }
+};
+
+TEST_F(IgnoredAsk, NodeRedisIsClosedThoughItAnswersTheLaterOnes) {
+  Ignore("node-redis");
+  CallAndAnswer(100, 0s);
+  EXPECT_EQ(closes(), 0);
+  CallAndAnswer(100, 0s);
+  EXPECT_EQ(closes(), 1);
+}
+
+TEST_F(IgnoredAsk, EvenIfNoCommandEverWaitsForIt) {
+  Ignore("node-redis");
+  CallAndAnswer(20, 3s);
+  EXPECT_EQ(closes(), 1);
+}
+
+TEST_F(IgnoredAsk, AnswersThatComeSlowlyAreNotTakenForNone) {
+  Ignore("node-redis", 50);
+  for (int answer = 0; answer < 50; ++answer) {
+    ASSERT_THAT(client.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
+    world.RunFor(500ms);
+  }
+  EXPECT_EQ(client.Call("SET k 2"), "+OK");
+}
+
+TEST_F(IgnoredAsk, NodeRedisIsSoonClosedIfItIsRedirectedFromASlotThatIsBackAgain) {
+  Ignore("node-redis");
+  BeRedirectedForFiveSeconds();
+  EXPECT_EQ(closes(), 1);
+}
+
+TEST_F(IgnoredAsk, ButNotWhileTheSlotIsAway) {
+  Ignore("node-redis");
+  SetOwner(1, "write-2");
+  for (int call = 0; call < 50; ++call) SendAll({"SET k 2"});
+  EXPECT_EQ(closes(), 0);
+}
+
+TEST_F(IgnoredAsk, IoredisKeepsAllOfItsTime) {
+  Ignore("ioredis");
+  BeRedirectedForFiveSeconds();
+  EXPECT_EQ(closes(), 0);
+}
+
 TEST_F(Ordering, RedisPyLiftsTheFenceWithOneAskingThoughItLeavesOthersUnanswered) {
   client.Call("CLIENT SETINFO LIB-NAME redis-py");
   BeRefused();
