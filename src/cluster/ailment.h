@@ -53,7 +53,7 @@ inline AilmentText TextOf(Ailment ailment) {
     case Ailment::kHungDisk:
       return {"hung-disk", "its disk hangs", "Check the disk, or replace the node."};
     case Ailment::kFailingDisk:
-      return {"failing-disk", "its disk takes no writes", "Repair the file system, or replace the node."};
+      return {"failing-disk", "its disk gives errors", "Repair the file system, or replace the node."};
     case Ailment::kWrongAddress:
       return {"wrong-address", "it can't be reached at the address that it advertises", "Correct its --advertise."};
     case Ailment::kNone:

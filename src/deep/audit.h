@@ -26,7 +26,7 @@ class Audit {
   }
 
   // Demands one if a node has become a former holder. One that goes on through the change of epoch is not disturbed.
-  void BeginEpoch(const Placement& placement, const Manifest& manifest) {
+  void OnManifest(const Placement& placement, const Manifest& manifest) {
     std::vector<NodeId> former = manifest.sources;
     for (const Process& holder : placement.Holders()) std::erase(former, holder.node);
     if (!std::ranges::all_of(former, [this](NodeId node) { return Contains(former_, node); })) Demand();

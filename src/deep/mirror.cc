@@ -101,7 +101,6 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
   staged_asked_ = false;
   manifest_epoch_ = placement.epoch;
   duties_ = placement;
-  audit_.BeginEpoch(placement, manifest);
   may_delete_ = true;
   SetManifest(manifest);
   if (IsFirstMerger(placement, parts_.peers.self())) {
@@ -127,6 +126,7 @@ void Mirror::SetManifest(Manifest manifest) {
   NoteSalvage(manifest.descent());
   manifest_ = std::move(manifest);
   remnants_.Forget(manifest_);
+  audit_.OnManifest(*duties_, manifest_);
   has_manifest_ = true;
   Save();
   parts_.remote.SetRoute(shard_, {.others = manifest_.sources});

@@ -127,9 +127,10 @@ Gaps Publisher::FileGaps() const {
   return gaps;
 }
 
-bool Publisher::Verified(const Process& holder) const {
+bool Publisher::Verified(const Process& holder, uint64_t version) const {
   const auto target = std::ranges::find(targets_, holder, &Target::process);
-  return target != targets_.end() && target->state && !target->state->unverified;
+  return target != targets_.end() && target->state && target->state->seen_version >= version &&
+         !target->state->unverified;
 }
 
 uint64_t Publisher::UnfindableBytes() const {

@@ -34,8 +34,8 @@ class Publisher {
   std::vector<Process> HeardHoldersOf(uint64_t version) const;
   // The holders that are not known to have every file of the committed manifest.
   Gaps FileGaps() const;
-  // Whether every holder has made sure of its copy since a node last became a former holder.
-  bool Verified(const Process& holder) const;
+  // Whether the holder has seen `version`, and has made sure of its copy since a node last became a former holder.
+  bool Verified(const Process& holder, uint64_t version) const;
   // The highest `covered` of any tree that a holder has reported.
   LogIndex readable() const { return readable_; }
   // How much a holder lacks that no source gives it, or 0 if a holder that is up has every file or all are getting on.

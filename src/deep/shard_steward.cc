@@ -89,24 +89,31 @@ Verdict ShardSteward::OnInstall(const Process& from, const Install& install) {
 
 // The holders that replaced the node may have lost their files since, so it goes only on what they have now.
 bool ShardSteward::OnAskRelease(const Process& from, const AskRelease& ask) {
-  if (Contains(WithHolders(publisher_.committed().sources), from.node) || Contains(latest_.sources, from.node))
-    return false;
-  if (publisher_.UnfindableBytes() > 0) {
-    Manifest next = latest_;
-    next.sources.push_back(from.node);
-    Append(std::move(next));
-    return false;
-  }
-  if (!ask.restarted) return CanSpare(from.node, 0);
+  if (Contains(WithHolders({}), from.node)) return false;
   // This epoch may have ended unknown to us, and the node's last process may have been a holder in the next. A commit
   // from now on proves that there was no next epoch while that process ran.
-  const auto found = probations_.find(from.node);
-  if (found != probations_.end() && found->second.incarnation == from.incarnation) {
-    return CanSpare(from.node, found->second.version);
+  const auto probation = probations_.find(from.node);
+  if (ask.restarted && (probation == probations_.end() || probation->second.incarnation != from.incarnation)) {
+    probations_[from.node] = {from.incarnation, latest_.version + 1};
+    AppendWithSource(from.node);
+    return false;
   }
-  probations_[from.node] = {from.incarnation, latest_.version + 1};
-  Append(latest_);
-  return false;
+  if (Contains(publisher_.committed().sources, from.node) || Contains(latest_.sources, from.node)) return false;
+  if (publisher_.UnfindableBytes() > 0) {
+    AppendWithSource(from.node);
+    return false;
+  }
+  return CanSpare(from.node, ask.restarted ? probation->second.version : 0);
+}
+
+// The holders verify their copies when they see a new former holder, so what they said before no longer counts.
+void ShardSteward::AppendWithSource(NodeId node) {
+  Manifest next = latest_;
+  if (!Contains(next.sources, node)) {
+    next.sources.push_back(node);
+    verify_from_ = latest_.version + 1;
+  }
+  Append(std::move(next));
 }
 
 void ShardSteward::Advance() {
@@ -140,7 +147,7 @@ bool ShardSteward::FormerHoldersReplaced() const {
   const std::vector<Process> whole = publisher_.WholeHolders();
   std::vector<Process> sound;
   for (const Process& holder : holders) {
-    if (Contains(whole, holder) && publisher_.Verified(holder)) {
+    if (Contains(whole, holder) && publisher_.Verified(holder, verify_from_)) {
       sound.push_back(holder);
     } else if (const NodeInfo* info = parts_.map.Find(holder.node); info == nullptr || !Disables(info->ailment)) {
       return false;

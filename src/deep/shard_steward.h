@@ -62,7 +62,8 @@ class ShardSteward final : public Steward {
   bool IsSecondZone(NodeId former_holder) const;
   std::vector<NodeId> WithHolders(std::vector<NodeId> sources) const;
   void OnKnowledgeChanged();
-  // The hook may destroy this object.
+  // The hook of these may destroy this object.
+  void AppendWithSource(NodeId node);
   void Append(Manifest manifest);
 
   StewardParts& parts_;
@@ -75,6 +76,7 @@ class ShardSteward final : public Steward {
   std::shared_ptr<const Run> offer_;
   Resend offer_resend_;
   std::map<NodeId, Probation> probations_;
+  uint64_t verify_from_ = 0;  // The version that last took a former holder back among the sources.
   Deferred advance_;
   Deferred notify_;
 };

@@ -63,6 +63,24 @@ TEST_P(FormerHolder, KeepsItsFilesWhileItsSuccessorsAreDown) {
   ExpectNothingLost();
 }
 
+class RestartedFormerHolder : public FormerHolder {};
+
+TEST_P(RestartedFormerHolder, OutlastsDamageThatNobodyHasRead) {
+  for (const std::string& name : holders) {
+    sim::Drive& drive = cluster.host(name).drive();
+    for (const std::string& path : drive.Files()) {
+      if (path.starts_with("deep/")) drive.DamageBehindCache(path, 10);
+    }
+  }
+  Return();
+  world.RunFor(30s);
+  EXPECT_GT(world.counter("deep.scrub_found_damage"), 0U);
+  for (const std::string& name : holders) cluster.host(name).CutPower();
+  StartHolders();
+  ExpectNothingLost();
+}
+
+INSTANTIATE_TEST_SUITE_P(WasKilled, RestartedFormerHolder, testing::Values(false));
 INSTANTIATE_TEST_SUITE_P(WasCutOff, FormerHolder, testing::Bool());
 
 }  // namespace

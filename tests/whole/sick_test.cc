@@ -283,7 +283,7 @@ TEST_F(LoneMerger, WithAReadOnlyDiskIsTheBottleneckUntilAnotherIsAdded) {
   const nlohmann::json status = cluster.Status().value();
   EXPECT_EQ(status.at("healthy"), false);
   EXPECT_EQ(status.at("add_role"), "merge");
-  EXPECT_THAT(status.at("bottleneck").get<std::string>(), HasSubstr("merge-1: its disk takes no writes"));
+  EXPECT_THAT(status.at("bottleneck").get<std::string>(), HasSubstr("merge-1: its disk gives errors"));
   EXPECT_THAT(client.Call("write-1", {"CLUSTER", "INFO"}).text, HasSubstr("cluster_slots_pfail:16384"));
 
   cluster.Add(Role::kMerge);
