@@ -34,11 +34,13 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ClusterMap& map
       map_(map),
       longest_deadline_(longest_deadline),
       neighbours_(std::move(neighbours)),
+      machine_count_(runtime),
       asked_last_(peers.self().machine),
       ticker_(runtime, kPollEvery, [this] { Poll(); }) {
   peers.Serve<AskWallClock>(life_.Bind([this](const Process&, const AskWallClock&, Responder<AskWallClock> respond) {
     ClockReading reading{.wall = ToNow(OwnWall())};
     if (times_) reading = {reading.wall, ToNow(times_->steady), ToNow(times_->shown), times_->agreed};
+    reading.machines = machine_count_.value();
     respond(reading);
   }));
 }
@@ -70,7 +72,9 @@ void ClusterClock::OnMapChanged() {
 }
 
 void ClusterClock::Poll() {
+  if (!seeking_since_) return;
   ListMachines();
+  machine_count_.Save();
   if (!agreed()) return Seek();
   Steer();
   WarnOfOwnClock();
@@ -83,6 +87,7 @@ void ClusterClock::ListMachines() {
     if (node.up || !machines_.contains(node.process.machine)) machines_[node.process.machine] = id;
   }
   machines_.erase(peers_.self().machine);
+  machine_count_.OnListed(static_cast<uint32_t>(machines_.size() + 1), BelievesList());
   std::erase_if(votes_, [this](const auto& entry) { return !machines_.contains(entry.first); });
   if (!agreed()) contacts_ = Contacts();
 }
@@ -141,16 +146,25 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     return;
   const auto here = [at](UnixMs time) { return static_cast<int64_t>(time) * 1ms - at.time_since_epoch(); };
   votes_[machine].wall = here(reading.wall);
+  votes_[machine].machines = reading.machines;
   if (reading.shown == 0 || agreed() || (!reading.agreed && Count())) return;
   times_ = Times{here(reading.steady), here(reading.shown), reading.agreed};
 }
 
+// An agreed time is guarded by the steady one. And machines that etcd has forgotten may never return, so the wait for
+// them ends once every deadline from before it has passed.
+bool ClusterClock::BelievesList() const {
+  return agreed() || (seeking_since_ && runtime_.Now() - *seeking_since_ >= longest_deadline_);
+}
+
 std::optional<ClusterClock::Bounds> ClusterClock::Count() const {
   std::vector<Duration> heard{OwnWall()};
+  uint32_t remembered = machine_count_.value();
   for (const auto& [machine, vote] : votes_) {
     if (vote.wall) heard.push_back(*vote.wall);
+    remembered = std::max(remembered, vote.machines);
   }
-  const size_t majority = (machines_.size() + 1) / 2 + 1;
+  const size_t majority = (BelievesList() ? machines_.size() + 1 : remembered) / 2 + 1;
   if (heard.size() < majority) return std::nullopt;
   std::ranges::sort(heard);
   return Bounds{heard[heard.size() - majority], heard[majority - 1]};

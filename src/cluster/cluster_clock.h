@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "cluster/machine_count.h"
 #include "peer/peers.h"
 #include "runtime/schedule.h"
 
@@ -17,6 +18,7 @@ struct ClockReading {
   UnixMs steady = 0;
   UnixMs shown = 0;
   bool agreed = false;
+  uint32_t machines = 0;  // The node's MachineCount.
 };
 
 struct AskWallClock {
@@ -33,7 +35,8 @@ struct AskWallClock {
 //  - The steady time follows it only once that has stood for as long as a deadline lasts. By then every deadline from
 //    before the move has passed, so no jump of any number of wall clocks ends one early.
 //
-// A node that starts takes both from one that runs. Only if there is none do the wall clocks decide alone.
+// A node that starts takes both from one that runs. Only if there is none do the wall clocks decide alone. The list
+// may be incomplete then, so that takes most of as many machines as this node, or any that it hears, remembers.
 class ClusterClock {
  public:
   // No deadline is set further ahead than `longest_deadline`.
@@ -60,6 +63,7 @@ class ClusterClock {
 
   struct Vote {
     std::optional<Duration> wall;
+    uint32_t machines = 0;
     bool asking = false;
     bool tried = false;
   };
@@ -77,6 +81,7 @@ class ClusterClock {
   void AskInTurn();
   void Ask(MachineId machine);
   void Hear(MachineId machine, const ClockReading& reading, Instant at);
+  bool BelievesList() const;
   std::optional<Bounds> Count() const;
   void Begin();
   void Steer();
@@ -92,6 +97,7 @@ class ClusterClock {
   Function<std::vector<NodeId>()> neighbours_;
 
   std::map<MachineId, NodeId> machines_;  // The other listed ones, each with a node to ask.
+  MachineCount machine_count_;
   std::map<MachineId, Vote> votes_;
   std::vector<MachineId> contacts_;  // Asked again and again until the time is agreed.
   std::optional<Instant> seeking_since_;

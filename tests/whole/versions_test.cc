@@ -334,6 +334,132 @@ TEST_F(VersionsOnSevenMachines, ARestartDuringAPartitionDoesNotHandTheTimeToTwoC
   EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
 }
 
+// Six merge nodes join a cluster of three. Most of them hold nothing, so no epoch names them.
+class VersionsAfterGrowth : public Versions {
+ protected:
+  VersionsAfterGrowth() : Versions({.shards = 1, .writes = 2, .merges = 1, .backups = 0}) {}
+
+  void SetUp() override {
+    Versions::SetUp();
+    world.RunFor(70s);  // The founders forget their list of each other.
+    etcd_of_three = cluster.etcd().Snapshot();
+    for (int added = 0; added < 6; ++added) cluster.Add(Role::kMerge);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    world.RunFor(kUntilClocksAreRead);
+  }
+  void StopAllAndSetEtcdTo(const sim::FakeEtcd::Image& image) {
+    for (const std::string& node : cluster.Nodes()) cluster.host(node).CutPower();
+    cluster.host("control-1").CutPower();
+    cluster.etcd().RollBack(image);
+    Start("control-1");
+  }
+  void StartWithClocksAt(const std::vector<std::string>& nodes, Duration error) {
+    for (const std::string& node : nodes) {
+      cluster.host(node).SetWallClockError(error);
+      Start(node);
+    }
+    world.RunFor(15s);
+  }
+  void StartTheRest() {
+    for (const std::string& node : cluster.Nodes()) {
+      if (cluster.node(node) == nullptr) Start(node);
+    }
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
+  void ExpectKeptAndThenForgotten() {
+    EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+    world.RunFor(life());
+    ExpectVersion("k", std::nullopt);
+  }
+  // The log's machines and one more: most of those that etcd can list, and a minority of the nine.
+  std::vector<std::string> FourWithTheLog() {
+    std::vector<std::string> nodes = Names(cluster.PlacementOf("k").members);
+    for (const std::string& node : {cluster.MergerOf("k"), std::string("merge-1"), std::string("merge-2")}) {
+      if (nodes.size() < 4 && !Contains(nodes, node)) nodes.push_back(node);
+    }
+    return nodes;
+  }
+  void ExpectThatTimePasses() {
+    SetAndDelete("k", 10);
+    ExpectKeptAndThenForgotten();
+  }
+
+  sim::FakeEtcd::Image etcd_of_three;
+};
+
+TEST_F(VersionsAfterGrowth, TwoEarlyClocksEndNoDeadlineWhileEtcdIsRebuilt) {
+  SetAndDelete("k", 10);
+  HandOver();
+  StopAllAndSetEtcdTo({});
+  StartWithClocksAt({"merge-6", "merge-7"}, kYear);
+  StartTheRest();
+  ExpectKeptAndThenForgotten();
+}
+
+TEST_F(VersionsAfterGrowth, NodesWithBlankDisksLearnFromAnotherHowManyMachinesThereAre) {
+  SetAndDelete("k", 10);
+  HandOver();
+  StopAllAndSetEtcdTo({});
+  for (const char* node : {"merge-5", "merge-6"}) Wipe(node);
+  StartWithClocksAt({"merge-7", "merge-5", "merge-6"}, kYear);
+  StartTheRest();
+  ExpectKeptAndThenForgotten();
+}
+
+TEST_F(VersionsAfterGrowth, EarlyClocksEndNoDeadlineUnderAnEtcdOfTheSmallerCluster) {
+  SetAndDelete("k", 10);
+  const std::vector<std::string> first = FourWithTheLog();
+  StopAllAndSetEtcdTo(etcd_of_three);
+  StartWithClocksAt(first, kYear);
+  EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+  StartTheRest();
+  ExpectKeptAndThenForgotten();
+}
+
+TEST_F(VersionsAfterGrowth, LateClocksSetNoEarlyDeadlineUnderAnEtcdOfTheSmallerCluster) {
+  const std::vector<std::string> first = FourWithTheLog();
+  StopAllAndSetEtcdTo(etcd_of_three);
+  StartWithClocksAt(first, -kYear);
+  SetAndDelete("k", 10);
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).CutPower();
+  for (const std::string& node : cluster.Nodes()) Start(node);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
+}
+
+TEST_F(VersionsAfterGrowth, TheTimeIsAgreedInTheEndThoughForgottenMachinesNeverReturn) {
+  const std::vector<std::string> left = FourWithTheLog();
+  StopAllAndSetEtcdTo({});
+  StartWithClocksAt(left, 0s);
+  world.RunFor(life());
+  SetAndDelete("k", 10);
+  EXPECT_EQ(world.counter("time.deadline_left_open"), 0);
+}
+
+TEST_F(VersionsAfterGrowth, MachinesThatAreRemovedWhileTheTimeIsUnknownAreNotWaitedFor) {
+  const std::vector<std::string> left = FourWithTheLog();
+  StopAllAndSetEtcdTo(cluster.etcd().Snapshot());
+  StartWithClocksAt(left, 0s);
+  for (const std::string& node : cluster.Nodes()) {
+    if (!Contains(left, node)) {
+      ASSERT_TRUE(Succeeded(cluster.Remove(node)));
+    }
+  }
+  world.RunFor(kUntilClocksAreRead);
+  ExpectThatTimePasses();
+}
+
+TEST_F(VersionsAfterGrowth, AClusterThatHasShrunkAgreesAtOnceAfterAStop) {
+  for (const std::string& node : cluster.Nodes(Role::kMerge)) {
+    if (node != "merge-1" && node != "merge-2") {
+      ASSERT_TRUE(Succeeded(cluster.Remove(node)));
+    }
+  }
+  world.RunFor(kUntilClocksAreRead);
+  StopAllFor(1s);
+  ExpectThatTimePasses();
+}
+
 // More machines than a node has contacts.
 class VersionsOnFortyMachines : public Versions {
  protected:
