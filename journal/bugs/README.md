@@ -13,6 +13,7 @@ Each page says what was tried, or that nothing was.
 | C1 | [redis-py keeps dialling a dead node](C1-redis-py-keeps-dialling-a-dead-node.md) |
 | C2 | [ioredis with `enableAutoPipelining` fails writes during a resize](C2-ioredis-automatic-pipelines-in-a-resize.md) |
 | C30 | [redis-py's transactions never leave an owner that has lost its power](C30-transactions-keep-dialling-a-silent-owner.md) |
+| H60 | [Status says that no shard serves while all do, if they rest on a node that can't read its log](H60-status-counts-no-shard-beside-an-unreadable-log.md) |
 | O52 | [A backup whose link is too thin for its files never sheds them](O52-a-thin-backup-keeps-its-files.md) |
 | R2, R7 | [Copies can share a host or a rack that nobody has named](R2-R7-hosts-and-racks-that-nobody-names.md) |
 | R23 | [On starved cores, running nodes are found down again and again](R23-starved-nodes-are-found-down-again-and-again.md) |
@@ -35,6 +36,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | C13 | [A busy slot stayed fenced after a resize, and a later kill crashed a program that used ioredis](C13-a-busy-slot-stayed-fenced-and-ioredis-crashed.md) |
 | D7 | [A blanked last write and a lost disk brought an old value back](D7-a-blanked-last-write.md) |
 | D8 | [An old image and a lost disk brought old values back](D8-an-old-image-and-a-lost-disk.md) |
+| D31 | [A former holder that returned was released with no verification, and deleted the only sound copy](D31-a-returning-holder-was-released-unverified.md) |
 | H2 | [An orderly stop and one lost disk needed `--accept-loss`](H2-an-orderly-stop-and-a-lost-disk.md) |
 | H9 | [A second log member with a full disk stalled its shards](H9-a-full-second-member-stalls-its-shards.md) |
 | O1 | [Nodes that returned after a salvage undid every write made since](O1-old-nodes-outranked-a-salvage.md) |
@@ -59,6 +61,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | W30 | [A `pipeline()` of ioredis lost its order in a failover, and the older write won](W30-ioredis-scatters-a-pipeline-in-a-failover.md) |
 | X24 | [After a restart, shards waited for a holder that only their proposed owner could not reach](X24-an-owner-that-could-not-reach-a-holder.md) |
 | X31 | [A new owner whose reads of the log hung kept its shards, and scans failed](X31-a-new-owner-whose-log-reads-hung.md) |
+| X41 | [While etcd was rebuilt, two wrong clocks of nine brought deleted keys back](X41-a-short-list-made-a-majority.md) |
 
 ## With no page of their own
 
@@ -202,6 +205,7 @@ Many of these pages end with a narrower case that is left.
 | O50 | [`TercetBackupLag` stayed silent while backups were cut off from every owner](O50-a-backup-that-heard-no-owner-had-no-lag.md) |
 | O51 | [Status said "8 of 8 serve" while no owner could reach a holder](O51-shards-behind-broken-links-counted-as-serving.md) |
 | O60 | [A former holder that returned deleted the only copy of the files that its shard was stuck on](O60-a-former-holder-deleted-the-last-copy.md) |
+| O61 | [A short silence of etcd cost the leader its assurance](O61-a-silent-etcd-cost-the-leader-its-assurance.md) |
 | O62 | [`tercet verify` never ended while another holder's disk was full or hung](O62-verify-never-ended-beside-a-full-disk.md) |
 | R4 | [One lost value brought hundreds of other keys' old values back](R4-one-lost-value-brought-old-values-back.md) |
 | R5 | [A changed byte in a log of 0.1.0 passed for a torn write](R5-a-changed-byte-in-an-old-log.md) |
