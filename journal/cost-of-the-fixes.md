@@ -28,6 +28,10 @@ Commit a7fd9ac also has the bounds on requests and the fixes of full disks. It t
 
 The cost of a write is again within the spread. The median rate is 6% lower and the median p99 twice as high, but the runs overlap, and three can't tell that from noise.
 
-The fixes were measured only together. The runs are short, and have no fault, move or TLS, so they don't show what verifying a copy or fencing an epoch costs.
+Commit c29cd87 has all the fixes. The manual has its [runs of the mix](../docs/benchmarks.md#this-version-against-020) and its [pauses](../docs/failover.md#this-version-against-020), each in turn with 0.2.0.
+Its medians are 4% lower in writes per core-second and 3% lower in rate, and the runs overlap. But all three series put the median rate at or below that of 0.2.0, so a cost of a few percent is likely.
+Of the pauses, only that of a frozen standby looks longer: 122 ms against 94 at the median.
+
+The fixes were measured only together. The runs are short, and have no move or TLS, so they don't show what verifying a copy costs.
 
 **Availability** is where the fixes cost most. Each bug's page in [bugs/](bugs/) gives its own, and the changelog lists what an operator must do.

@@ -26,6 +26,7 @@ Each page says what was tried, or that nothing was.
 | W17 | [redis-py goes on past a repeat that failed, and an older write can win](W17-redis-py-goes-on-past-a-failed-repeat.md) |
 | W18 | [Threads that share a redis-py client split a pipeline, and an older write wins](W18-threads-split-a-pipeline-of-redis-py.md) |
 | W31 | [A pipeline of redis-py's asyncio client undoes its own write](W31-the-asyncio-client-repeats-what-gave-nothing.md) |
+| W40 | [When a write node joins or returns, a `pipeline()` of ioredis can lose its order](W40-a-late-map-scatters-a-pipeline-of-ioredis.md) |
 
 ## Fixed in part
 
@@ -107,6 +108,9 @@ Many of these pages end with a narrower case that is left.
 | C31 | [One ignored `-ASK` left a connection with `-MOVED` to a removed node, for good](C31-an-ignored-ask-kept-a-redirect-for-good.md) |
 | C32 | [Pipelined scans each waited their own 6 s if a failing read stood between them](C32-reads-between-scans-made-each-wait-again.md) |
 | C33 | [A holder that served one hot shard's scans was taken to be short of CPU](C33-a-holder-that-served-scans-was-called-slow.md) |
+| C40 | [One ignored `-ASK` made a busy slot stall for 1 s in every 2, for good](C40-later-answers-hid-an-ignored-ask.md) |
+| C41 | [After a second resize, every command of a slot failed for up to 30 s](C41-an-ignored-ask-failed-a-slot-after-a-second-resize.md) |
+| C42 | [ioredis waited 3 s for each dead owner in turn](C42-the-waits-for-dead-owners-added-up.md) |
 | D1 | [No shard counted as `zone_exposed` while its log still lay in one zone](D1-no-shard-exposed-while-its-log-lay-in-one-zone.md) |
 | D2 | [Status was `Healthy` while a holder was down, so replacing disks in turn lost everything](D2-healthy-with-a-holder-down.md) |
 | D3 | [The scrub of deep files read the page cache, and not the disk](D3-the-scrub-read-the-page-cache.md) |
