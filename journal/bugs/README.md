@@ -37,7 +37,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | C13 | [A busy slot stayed fenced after a resize, and a later kill crashed a program that used ioredis](C13-a-busy-slot-stayed-fenced-and-ioredis-crashed.md) |
 | D7 | [A blanked last write and a lost disk brought an old value back](D7-a-blanked-last-write.md) |
 | D8 | [An old image and a lost disk brought old values back](D8-an-old-image-and-a-lost-disk.md) |
-| D31 | [A former holder that returned was released with no verification, and deleted the only sound copy](D31-a-returning-holder-was-released-unverified.md) |
 | H2 | [An orderly stop and one lost disk needed `--accept-loss`](H2-an-orderly-stop-and-a-lost-disk.md) |
 | H9 | [A second log member with a full disk stalled its shards](H9-a-full-second-member-stalls-its-shards.md) |
 | O1 | [Nodes that returned after a salvage undid every write made since](O1-old-nodes-outranked-a-salvage.md) |
@@ -125,6 +124,7 @@ Many of these pages end with a narrower case that is left.
 | D20 | [A disk that was full for 5 s erased the second zone's only tree, if its holder was catching up](D20-a-full-disk-erased-a-stale-last-tree.md) |
 | D21 | [Errors that passed during a start made a holder delete its last whole tree](D21-errors-at-a-start-cost-a-holder-its-tree.md) |
 | D30 | [A former holder that returned was released, though it had its zone's only copy](D30-a-returning-holder-gave-up-its-zones-copy.md) |
+| D31 | [A former holder that returned was released with no verification, and deleted the only sound copy](D31-a-returning-holder-was-released-unverified.md) |
 | H1 | [Abandoned epoch proposals piled up until the cluster collapsed](H1-abandoned-proposals-piled-up.md) |
 | H3 | [One start on unmounted folders blocked shards for good](H3-a-start-on-unmounted-folders.md) |
 | H4 | [A planned move stopped its shard when the leader died](H4-a-planned-move-and-a-dead-leader.md) |

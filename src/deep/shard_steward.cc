@@ -10,6 +10,12 @@
 #include "deep/install_check.h"
 
 namespace tercet::deep {
+namespace {
+
+// A former holder that is in touch asks for its release once a second.
+constexpr Duration kVerificationHoldsFor = 10s;
+
+}  // namespace
 
 ShardSteward::ShardSteward(StewardParts& parts, ShardId shard, Placement placement, Manifest committed,
                            Stewards::Hooks hooks)
@@ -99,7 +105,7 @@ bool ShardSteward::OnAskRelease(const Process& from, const AskRelease& ask) {
     return false;
   }
   if (Contains(publisher_.committed().sources, from.node) || Contains(latest_.sources, from.node)) return false;
-  if (publisher_.UnfindableBytes() > 0) {
+  if (publisher_.UnfindableBytes() > 0 || !JustDropped(from.node)) {
     AppendWithSource(from.node);
     return false;
   }
@@ -127,6 +133,9 @@ void ShardSteward::Advance() {
   if (FormerHoldersReplaced()) std::erase_if(sources, [this](NodeId node) { return !IsSecondZone(node); });
   sources = WithHolders(std::move(sources));
   if (std::ranges::is_permutation(sources, latest_.sources)) return;
+  for (const NodeId node : latest_.sources) {
+    if (!Contains(sources, node)) dropped_at_[node] = parts_.runtime.Now();
+  }
   Manifest next = latest_;
   next.sources = std::move(sources);
   Append(std::move(next));
@@ -154,6 +163,11 @@ bool ShardSteward::FormerHoldersReplaced() const {
     }
   }
   return NamesEveryHolder() && AreEnoughCopies(sound);
+}
+
+bool ShardSteward::JustDropped(NodeId former_holder) const {
+  const auto dropped = dropped_at_.find(former_holder);
+  return dropped != dropped_at_.end() && parts_.runtime.Now() - dropped->second < kVerificationHoldsFor;
 }
 
 bool ShardSteward::CanSpare(NodeId former_holder, uint64_t version) const {

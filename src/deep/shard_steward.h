@@ -56,6 +56,8 @@ class ShardSteward final : public Steward {
   bool FilesCopied() const;
   bool NamesEveryHolder() const;
   bool FormerHoldersReplaced() const;
+  // Whether this steward took it from the sources, on the holders' verification, a moment ago.
+  bool JustDropped(NodeId former_holder) const;
   // Whether enough holders that are heard now have a tree of `version` or later.
   bool CanSpare(NodeId former_holder, uint64_t version) const;
   bool AreEnoughCopies(const std::vector<Process>& holders) const;
@@ -76,6 +78,7 @@ class ShardSteward final : public Steward {
   std::shared_ptr<const Run> offer_;
   Resend offer_resend_;
   std::map<NodeId, Probation> probations_;
+  std::map<NodeId, Instant> dropped_at_;
   uint64_t verify_from_ = 0;  // The version that last took a former holder back among the sources.
   Deferred advance_;
   Deferred notify_;

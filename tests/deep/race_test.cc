@@ -30,11 +30,12 @@ class Race : public testing::Test {
     ASSERT_TRUE(rig_.HandOff(Rig::Deletions(5, 20)));
     rig_.world.RunFor(90s);
     ASSERT_EQ(rig_.committed().runs.size(), 1U);
-    const Manifest before = rig_.committed();
+    Manifest expected = rig_.committed();
+    expected.version += 2;  // It is a source again while the holders verify their copies, and then is dropped.
     rig_.host("m1").Pause(false);
     FinishMerge();
     ASSERT_TRUE(rig_.Settle());
-    EXPECT_EQ(rig_.committed(), before);
+    EXPECT_EQ(rig_.committed(), expected);
     EXPECT_EQ(rig_.ReadAll(), rig_.contents());
 
     rig_.Place({"m1"}, {"b1"});

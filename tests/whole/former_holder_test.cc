@@ -56,16 +56,13 @@ TEST_P(FormerHolder, GivesAStuckShardItsFilesBack) {
 
 TEST_P(FormerHolder, KeepsItsFilesWhileItsSuccessorsAreDown) {
   WipeHolders();
-  if (GetParam()) world.RunFor(600ms);  // Until the owner misses them. Only a node that has restarted is asked to wait.
   Return();
   world.RunFor(5s);
   StartHolders();
   ExpectNothingLost();
 }
 
-class RestartedFormerHolder : public FormerHolder {};
-
-TEST_P(RestartedFormerHolder, OutlastsDamageThatNobodyHasRead) {
+TEST_P(FormerHolder, OutlastsDamageThatNobodyHasRead) {
   for (const std::string& name : holders) {
     sim::Drive& drive = cluster.host(name).drive();
     for (const std::string& path : drive.Files()) {
@@ -80,7 +77,6 @@ TEST_P(RestartedFormerHolder, OutlastsDamageThatNobodyHasRead) {
   ExpectNothingLost();
 }
 
-INSTANTIATE_TEST_SUITE_P(WasKilled, RestartedFormerHolder, testing::Values(false));
 INSTANTIATE_TEST_SUITE_P(WasCutOff, FormerHolder, testing::Bool());
 
 }  // namespace
