@@ -29,4 +29,4 @@ they are written again. A full start can wait as long if a node that was down wh
 | Keep the number in `node/identity` | Rewriting that file in a folder that was emptied under a running node would vouch for a log that is gone. |
 
 **What is left.** If every node that starts first is blank, was last run by 0.2.0, or has been down since the cluster was smaller, none of them can know
-that the list is short.
+that the list is short. To them it is a small cluster whose clocks all agree. `BlankNodesWithEarlyClocksStartFirstUnderAnEmptyEtcd`, in `tests/known`, shows it.

@@ -40,6 +40,16 @@ def test_a_plain_salvage_frees_a_log_of_two_that_lost_the_zone_of_a_member_and_t
     simulate("TheZoneOfAMemberAndTheWitnessIsDestroyed")
 
 
+@known("O63", seconds=1, strict=True)
+def test_a_salvage_ends_though_only_the_controller_reaches_a_merge_node():
+    simulate("ASalvageMeetsAMergeNodeThatOnlyTheControllerReaches")
+
+
+@known("X41", seconds=1, strict=True)
+def test_a_deleted_key_keeps_its_version_though_blank_nodes_with_early_clocks_start_first():
+    simulate("BlankNodesWithEarlyClocksStartFirstUnderAnEmptyEtcd")
+
+
 @known("R35", seconds=1, strict=True)
 def test_a_shard_fails_over_though_no_controller_runs():
     simulate("AnOwnerDiesWhileNoControllerRuns")
