@@ -19,6 +19,7 @@ set_target_properties(tercet_fleet PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT
 target_link_libraries(tercet_fleet PRIVATE whole_harness tercet_allocator)
 
 # The open bugs, which `make known-issues` runs and ctest does not.
-add_executable(known_test ../known/simulated_test.cc)
+file(GLOB known_sources CONFIGURE_DEPENDS ../known/*.cc)
+add_executable(known_test ${known_sources})
 set_target_properties(known_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(known_test PRIVATE whole_harness GTest::gmock_main)
