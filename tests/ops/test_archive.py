@@ -74,6 +74,17 @@ def test_the_manuals_examples_work_as_written():
         assert cluster.metrics("control-1")["tercet_cluster_archive_on"] == 1
 
 
+def test_a_later_start_keeps_the_times_that_it_leaves_out():
+    with small_cluster() as cluster:
+        start = ["archive", "start", "--to=history"]
+        assert "kept for 720 h, and a base is taken every 1 h" in cluster.run(*start, "--keep-for=30d").stdout
+        assert "kept for 720 h, and a base is taken every 2 h" in cluster.run(*start, "--base-every=2h").stdout
+        assert "at most 10000 times" in refusal(*start, "--base-every=1m", "--dir=cluster")
+        cluster.run("archive", "stop")
+        cluster.run("snapshot", "create", "--to=history")
+        assert "kept for 720 h, and a base is taken every 2 h" in cluster.run(*start).stdout
+
+
 def test_nodes_are_killed_and_no_second_is_missing():
     with small_cluster() as cluster:
         cluster.run("archive", "start", "--to=history", "--base-every=10s", "--keep-for=1h")

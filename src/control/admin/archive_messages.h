@@ -25,6 +25,9 @@ struct StartArchive {
   uint64_t label_id = 0;
   uint64_t keep_for_ms = 0;
   uint64_t base_every_ms = 0;
+  // The operator left that time out, so it counts only if the cluster has never had one.
+  bool keep_for_is_default = false;
+  bool base_every_is_default = false;
 };
 
 // If the archive is off, it is on until the snapshot has been taken. The last reply's text is the snapshot's id.

@@ -6,6 +6,7 @@
 
 #include "base/calendar.h"
 #include "base/hmac.h"
+#include "base/quantity.h"
 #include "base/secrets.h"
 #include "base/spelling.h"
 
@@ -13,6 +14,8 @@ namespace tercet::control {
 namespace {
 
 constexpr size_t kMostOutcomes = 16;
+// Each sweep, and each command that reads the place, reads every base.
+constexpr uint64_t kMostBases = 10'000;
 constexpr Duration kLongestStop = 5s;
 // A shard's time may fall, but not by the word of a backup that is being replaced.
 constexpr Duration kReportCountsFor = 2s;
@@ -27,6 +30,12 @@ ArchiveOrder WithoutSnapshot(ArchiveOrder order) {
   return order;
 }
 
+void RememberTimes(ArchiveRecord& record) {
+  if (record.order.only_for_snapshot()) return;
+  record.keep_for_ms = record.order.keep_for_ms;
+  record.base_every_ms = record.order.base_every_ms;
+}
+
 }  // namespace
 
 // An order with a wrong signature is dropped. If the secret has only been changed, the nodes bring it back.
@@ -35,6 +44,7 @@ Archivist::Archivist(const OperationContext& context)
   for (const std::string& secret : SecretsIn(context_.secret)) {
     if (stage_.get() && stage_.get()->signature == Sign(stage_.get()->order, secret)) record_ = *stage_.get();
   }
+  RememberTimes(record_);
   in_force_ = order();
 }
 
@@ -45,6 +55,7 @@ std::string Archivist::Signature(const ArchiveOrder& order) const {
 void Archivist::Adopt(const ArchiveOrder& next) {
   if (next.run != order().run) progress_ = {};
   record_.order = next;
+  RememberTimes(record_);
   record_.signature = Signature(next);
   stage_.Set(record_);
 }
@@ -53,6 +64,16 @@ void Archivist::Adopt(const ArchiveOrder& next) {
 void Archivist::Change(ArchiveOrder next) {
   next.revision = std::max(order().revision + 1, now_);
   Adopt(next);
+}
+
+Result<StartArchive> Archivist::WithTimesInForce(StartArchive request) const {
+  if (record_.base_every_ms != 0) {
+    if (request.keep_for_is_default) request.keep_for_ms = record_.keep_for_ms;
+    if (request.base_every_is_default) request.base_every_ms = record_.base_every_ms;
+  }
+  if (request.keep_for_ms <= kMostBases * request.base_every_ms) return request;
+  return Fail(Code::kInvalid,
+              fmt::format("--keep-for may be at most {} times --base-every: lower it, or raise that", kMostBases));
 }
 
 Result<> Archivist::Begin(const StartArchive& request) {
@@ -152,11 +173,15 @@ void Archivist::AdvanceSnapshot() {
 Result<AdminReply> Archivist::Handle(const StartArchive& request) {
   if (auto outcome = OutcomeOf(request.id)) return std::move(*outcome);
   if (request.id != order().request && request.id != order().run) {
-    if (const Result<> begun = Begin(request); !begun) return Fail(begun.error());
+    const Result<> begun = WithTimesInForce(request).and_then([this](const auto& whole) { return Begin(whole); });
+    if (!begun) return Fail(begun.error());
   }
   if (const std::string awaited = Awaited(); !awaited.empty()) return Waiting(awaited);
+  const auto shown = [](uint64_t ms) { return FormatDuration(std::chrono::milliseconds(ms)); };
   return AdminReply{.finished = true,
-                    .text = fmt::format("The cluster archives to {}, and can be read there as of {}.", order().place,
+                    .text = fmt::format("Each second is kept for {}, and a base is taken every {}. "
+                                        "The cluster archives to {}, and can be read there as of {}.",
+                                        shown(order().keep_for_ms), shown(order().base_every_ms), order().place,
                                         FormatTime(Latest()))};
 }
 

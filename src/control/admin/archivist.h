@@ -19,6 +19,9 @@ struct ArchiveRecord {
   ArchiveOrder order;
   std::string signature;  // By the cluster's secret, so that whoever can write to etcd can't redirect the data.
   std::vector<ArchiveOutcome> outcomes;  // Of the last few commands.
+  // Of the last archive that was not only for a snapshot.
+  uint64_t keep_for_ms = 0;
+  uint64_t base_every_ms = 0;
 };
 
 // Carries out `tercet archive start` and `stop` and `tercet snapshot create`, and sums up what the backups report. It
@@ -55,6 +58,7 @@ class Archivist : public Operation {
   std::string Signature(const ArchiveOrder& order) const;
   void Adopt(const ArchiveOrder& next);
   void Change(ArchiveOrder next);
+  Result<StartArchive> WithTimesInForce(StartArchive request) const;
   Result<> Begin(const StartArchive& request);
   void TurnOff(const std::string& why);
   void Conclude(ArchiveOutcome outcome);
