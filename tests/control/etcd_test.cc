@@ -94,6 +94,14 @@ class RealEtcd : public testing::Test {
   std::string folder_ = fmt::format("{}tercet-etcd-{}", testing::TempDir(), getpid());
 };
 
+TEST_F(RealEtcd, ComparesAValueInPlaceOfARevision) {
+  const int64_t revision = Commit({}, {{"/leader", "ours"}}).value();
+  EXPECT_TRUE(Commit({{"/leader", revision, "ours"}}, {{"/a", "1"}}));
+  EXPECT_FALSE(Commit({{"/leader", revision, "theirs"}}, {{"/a", "2"}}));
+  EXPECT_FALSE(Commit({{"/absent", revision, "ours"}}, {{"/a", "3"}}));
+  EXPECT_EQ(List("/a").value().at(0).value, "1");
+}
+
 TEST_F(RealEtcd, ComparesBeforeItChanges) {
   const std::string binary("\0\xff\n", 3);
   const int64_t first = Commit({{"/a/1", 0}}, {{"/a/1", binary}, {"/a/2", ""}, {"/a/3", "x"}, {"/b", "y"}}).value();
@@ -129,7 +137,7 @@ TEST_F(RealEtcd, TakesFullTransactionsAndListsInPages) {
 }
 
 TEST_F(RealEtcd, ALedgerFindsTheLargestTransactionThatItTakes) {
-  const Registry::Expect election{"/tercet/leader", Commit({}, {{"/tercet/leader", "me"}}).value()};
+  const Registry::Expect election{"/tercet/leader", Commit({}, {{"/tercet/leader", "me"}}).value(), "me"};
   int round = 0;
   for (const char* limit : {"--max-request-bytes=20000", "--max-txn-ops=5"}) {
     Stop();

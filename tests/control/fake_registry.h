@@ -55,7 +55,13 @@ class FakeEtcd {
       isolated_.insert(name);
     } else {
       isolated_.erase(name);
+      stranded_.erase(name);
     }
+  }
+  // That client reaches only a former leader of etcd, which has lost its quorum and goes on answering keepalives.
+  void Strand(const std::string& name) {
+    Isolate(name, true);
+    stranded_.insert(name);
   }
   // The calls of the client that has the host's name then wait behind all else that the host sends.
   void ShareUplink(const Host& host) { uplinks_[host.name()] = &host; }
@@ -97,6 +103,8 @@ class FakeEtcd {
       Call([this, ttl] { return etcd_.Grant(ttl); }, std::move(done));
     }
     void RenewLease(int64_t lease, Callback<Result<>> done) override {
+      if (etcd_.stranded_.contains(name_))
+        return runtime_.After(Delay(), life_.Bind([done = std::move(done)]() mutable { done({}); }));
       Call([this, lease] { return etcd_.Renew(lease); }, std::move(done));
     }
     void RevokeLease(int64_t lease, Callback<Result<>> done) override {
@@ -166,7 +174,8 @@ class FakeEtcd {
     }
     for (const auto& expect : expects) {
       const auto found = image_.keys.find(expect.key);
-      if ((found == image_.keys.end() ? 0 : found->second.revision) != expect.revision) {
+      const Image::Value value = found == image_.keys.end() ? Image::Value() : found->second;
+      if (expect.value ? value.bytes != *expect.value : value.revision != expect.revision) {
         return Fail(Code::kStale, "a key has changed");
       }
     }
@@ -231,6 +240,7 @@ class FakeEtcd {
   std::map<std::string, const Host*> uplinks_;
   unsigned lost_percent_ = 0;
   std::set<std::string> isolated_;
+  std::set<std::string> stranded_;
   uint64_t commits_ = 0;
 };
 

@@ -205,6 +205,18 @@ TEST_F(Lease, ASalvageDoesNotGoOnWhileAMajorityBeyondTheCutRenews) {
   EXPECT_TRUE(OwnerTakesWrites());
 }
 
+TEST_F(Lease, ALeaderWhoseEtcdAnswersOnlyKeepalivesRenewsNothing) {
+  CutPowerOf({"control-2", "control-3"});
+  world.RunFor(10s);
+  StartAll({"control-2", "control-3"});
+  world.RunFor(5s);
+  BeginCutWith({"control-1"});
+  cluster.etcd().Strand("control-1");
+  world.RunFor(40s);
+  OrderSalvage();
+  ExpectOldNodesStoppedOnceFreed(kOwnerLeaseWait + 1min);
+}
+
 TEST_F(Lease, ControllersWithoutEtcdNeverRenewWhatASalvageGaveUp) {
   CutOffWith({});
   OrderSalvage();

@@ -83,10 +83,10 @@ class Etcd : public Registry {
   void Commit(std::vector<Expect> expects, std::vector<Change> changes, Callback<Result<int64_t>> done) override {
     Json compare = Json::array();
     for (const Expect& expect : expects) {
-      compare.push_back({{"key", ToBase64(expect.key)},
-                         {"target", "MOD"},
-                         {"result", "EQUAL"},
-                         {"mod_revision", std::to_string(expect.revision)}});
+      Json one = expect.value ? Json{{"target", "VALUE"}, {"value", ToBase64(*expect.value)}}
+                              : Json{{"target", "MOD"}, {"mod_revision", std::to_string(expect.revision)}};
+      one.update({{"key", ToBase64(expect.key)}, {"result", "EQUAL"}});
+      compare.push_back(std::move(one));
     }
     Json success = Json::array();
     for (const Change& change : changes) {

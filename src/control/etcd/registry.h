@@ -26,6 +26,8 @@ class Registry {
   struct Expect {
     std::string key;
     int64_t revision = 0;  // Zero: the key is absent.
+    // If set, Commit compares this instead, since an etcd that was emptied or restored issues its revisions again.
+    std::optional<std::string> value;
   };
   struct Change {
     std::string key;

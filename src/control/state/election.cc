@@ -88,25 +88,28 @@ void Election::Tick() {
 Duration Election::Slack() const { return std::chrono::floor<std::chrono::seconds>(3 * registry_.read_time()); }
 
 void Election::Observe() {
-  registry_.List(std::string(kElectionPrefix), round_.Bind([this](const Result<std::vector<Registry::Item>>& items) {
+  const Instant asked = runtime_.Now();
+  registry_.List(std::string(kElectionPrefix), round_.Bind([this, asked](const auto& items) {
     if (items) {
-      OnObserved(*items);
+      OnObserved(*items, asked);
     } else {
       OnTrouble(items.error());
     }
   }));
 }
 
-void Election::OnObserved(const std::vector<Registry::Item>& items) {
+void Election::OnObserved(const std::vector<Registry::Item>& items, Instant asked) {
   const Registry::Item* holder = FindItem(items, LeaderKey());
   const Registry::Item* challenge = FindItem(items, ChallengeKey());
   if (!lease_) {
     Follow(holder, challenge);
-  } else if (holder == nullptr || holder->revision != revision_ || ClaimAt(holder).controller != id_) {
+  } else if (ClaimAt(holder).term != term_) {
     StepDown("etcd no longer has its election key");
   } else if (Outbid(challenge)) {
     runtime_.Count("control.yielded");
     StepDown("another controller is in touch with more nodes", kLease);
+  } else {
+    renewed_at_ = std::max(renewed_at_, asked);
   }
 }
 
@@ -136,7 +139,7 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
     redirect_ = {.why = fmt::format("the controller at {} leads", ToString(claim.address))};
     if (claim.address.port != 0 && !IsWildcard(claim.address)) redirect_.leader = claim.address;
     if (hooks_.audience() > ClaimAt(challenge).audience) {
-      Stake(ChallengeKey(), challenge, [](int64_t, int64_t) {});
+      Stake(ChallengeKey(), challenge, [](int64_t, const Registry::Expect&) {});
     }
     return;
   }
@@ -146,20 +149,21 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
                           ClaimAt(challenge).audience > hooks_.audience();
   if (runtime_.Now() < stand_at_ || challenged) return;
   redirect_.why = "the controllers are electing a leader";
-  Stake(LeaderKey(), holder, [this](int64_t lease, int64_t revision) {
+  Stake(LeaderKey(), holder, [this, asked = runtime_.Now()](int64_t lease, const Registry::Expect& claim) {
     round_.Reset();
     lease_ = lease;
-    revision_ = revision;
+    revision_ = claim.revision;
     resumed_ = std::exchange(line_, {}).contains(term_);
     outbid_since_.reset();
-    renewed_at_ = runtime_.Now();
+    renewed_at_ = asked;
     runtime_.Count("control.elected");
     runtime_.Log(Severity::kInfo, "leading");
-    hooks_.elected({LeaderKey(), revision});
+    hooks_.elected(claim);
   });
 }
 
-void Election::Stake(const std::string& key, const Registry::Item* former, Callback<int64_t, int64_t> staked) {
+void Election::Stake(const std::string& key, const Registry::Item* former,
+                     Callback<int64_t, const Registry::Expect&> staked) {
   if (std::exchange(staking_, true)) return;
   staked_lease_.reset();
   const int64_t revision = former != nullptr ? former->revision : 0;
@@ -171,26 +175,22 @@ void Election::Stake(const std::string& key, const Registry::Item* former, Callb
       return;
     }
     staked_lease_ = *lease;
-    auto done = [this, lease = *lease, staked = std::move(staked)](const Result<int64_t>& result) mutable {
-      staking_ = false;
-      if (result) return staked(lease, *result);
-      succeeds_ = true;  // Another may have won.
-    };
     term_ = runtime_.Random() | 1;
     if (in_line) line_.insert(term_);
-    const Claim claim{id_, self_, hooks_.audience(), term_};
-    registry_.Commit({{key, revision}}, {{key, EncodeRecord(claim), *lease}}, round_.Bind(std::move(done)));
+    const std::string claim = EncodeRecord(Claim{id_, self_, hooks_.audience(), term_});
+    auto done = [this, key, claim, lease = *lease, staked = std::move(staked)](const Result<int64_t>& result) mutable {
+      staking_ = false;
+      if (result) return staked(lease, {key, *result, claim});
+      succeeds_ = true;  // Another may have won.
+    };
+    registry_.Commit({{key, revision}}, {{key, claim, *lease}}, round_.Bind(std::move(done)));
   };
   registry_.GrantLease(kLease + Slack(), round_.Bind(std::move(granted)));
 }
 
 void Election::Renew() {
-  registry_.RenewLease(*lease_, round_.Bind([this, asked = runtime_.Now()](const Result<>& result) {
-    if (result) {
-      renewed_at_ = std::max(renewed_at_, asked);
-    } else if (result.error().code == Code::kStale) {
-      StepDown("its lease in etcd has expired");
-    }
+  registry_.RenewLease(*lease_, round_.Bind([this](const Result<>& result) {
+    if (!result && result.error().code == Code::kStale) StepDown("its lease in etcd has expired");
   }));
 }
 

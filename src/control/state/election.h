@@ -52,7 +52,8 @@ class Election {
   bool succeeds() const { return succeeds_; }
   // Whether this term's claim took the place of the last term's, with no other between, as far as etcd's keys tell.
   bool resumed() const { return resumed_; }
-  // When etcd last vouched for the term. It is kept until the next one begins.
+  // When it last asked a question whose answer, by a quorum of etcd, showed its term. Keepalives do not count: a leader
+  // of etcd that has lost its quorum still answers them. It is kept until the next term begins.
   Instant renewed_at() const { return renewed_at_; }
   // What to tell whoever takes this controller for the leader.
   const Redirect& redirect() const { return redirect_; }
@@ -61,10 +62,10 @@ class Election {
   void GiveUp(std::string why, Instant stand_at, Task revoked);
   void EndTerm(std::string why, Instant stand_at);
   void Tick();
-  void OnObserved(const std::vector<Registry::Item>& items);
+  void OnObserved(const std::vector<Registry::Item>& items, Instant asked);
   void Follow(const Registry::Item* holder, const Registry::Item* challenge);
   // Puts this controller's claim at `key` in place of `former`, under a new lease.
-  void Stake(const std::string& key, const Registry::Item* former, Callback<int64_t, int64_t> staked);
+  void Stake(const std::string& key, const Registry::Item* former, Callback<int64_t, const Registry::Expect&> staked);
   bool Outbid(const Registry::Item* challenge);
   void Renew();
   Duration Slack() const;

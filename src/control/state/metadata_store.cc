@@ -66,8 +66,11 @@ void MetadataStore::SendBatch() {
     changes.push_back({key, entry.value});
   }
   ++in_flight_;
-  registry_.Commit(std::move(expects), std::move(changes),
-                   life_.Bind([this, keys = std::move(keys)](const auto& revision) { OnCommitted(keys, revision); }));
+  auto done = [this, keys = std::move(keys), seen = latest_ ? latest_->revision : 0](const Result<int64_t>& revision) {
+    in_doubt_ |= revision && *revision <= seen;  // etcd has gone back.
+    OnCommitted(keys, revision);
+  };
+  registry_.Commit(std::move(expects), std::move(changes), life_.Bind(std::move(done)));
 }
 
 void MetadataStore::OnCommitted(const std::vector<std::string>& keys, const Result<int64_t>& revision) {
@@ -117,7 +120,7 @@ void MetadataStore::Reread() {
       return;
     }
     const auto election = std::ranges::find(*items, election_.key, &Registry::Item::key);
-    if (election == items->end() || election->revision != election_.revision) {
+    if (election == items->end() || election->value != election_.value) {
       runtime_.Post(life_.Bind([this] { std::exchange(deposed_, nullptr)(); }));
       return;
     }

@@ -18,8 +18,8 @@ namespace tercet::control {
 // failed compare it reads etcd again and rewrites whatever differs, which also repairs an etcd that has gone backward.
 class MetadataStore {
  public:
-  // `items` is all that lies under kStatePrefix. `deposed` runs once the election key has changed, and may destroy
-  // this.
+  // `election` has its value. `items` is all that lies under kStatePrefix. `deposed` runs once the election key has
+  // changed, and may destroy this.
   MetadataStore(Runtime& runtime, Registry& registry, Registry::Expect election,
                 const std::vector<Registry::Item>& items, Task deposed);
 
