@@ -23,7 +23,7 @@ std::string Read(Format format, std::string_view content) {
   const Result<> read = Input::Open("/proc/self/fd/" + std::to_string(file.get())).and_then([&](Input input) {
     EXPECT_TRUE(input.Next());
     input.Repeat();
-    if (format == Format::kJson) return ReadJsonLines(input, sink);
+    if (format == Format::kJson) return ReadJsonLines(input, sink, false);
     return ReadCsv(input, sink, [&out](std::string_view text) { out.append(text).append("\n"); });
   });
   return read ? out : out + read.error().message;
@@ -36,7 +36,7 @@ TEST(RowFiles, CsvMeansTheSameHoweverItWasSaved) {
            "version\tkey\tvalue\r7\t{m1}:a\t1.5\r\r\tb\t\r",
            "key, value, version\n{m1}:a , \"1.5\" , 7\nb,\n",
            ",key,value,version\n0,{m1}:a,1.5,7.0\n1,b,,\n",
-           "\"key\",\"value\",\"version\",,\n{m1}:a,1.5,7,,\nkey,value,version,,\nb,\"\",,,\n",
+           "\"key\",\"value\",\"version\",,\n{m1}:a,1.5,7,,\nb,\"\",,,\n",
        }) {
     EXPECT_EQ(Read(Format::kCsv, file),
               "{\"key\":\"{m1}:a\",\"value\":\"1.5\",\"version\":\"7\"}\n{\"key\":\"b\",\"value\":\"\"}\n")
@@ -47,6 +47,12 @@ TEST(RowFiles, CsvMeansTheSameHoweverItWasSaved) {
 TEST(RowFiles, QuotesKeepEveryByte) {
   EXPECT_EQ(Read(Format::kCsv, "key,value\n\" k\",\"a,\"\"b\"\"\r\n\nc\"\n"), R"({"key":" k","value":"a,\"b\"\r\n\nc"})"
                                                                               "\n");
+}
+
+TEST(RowFiles, OddRowsOfCsvAreKept) {
+  EXPECT_THAT(Read(Format::kCsv, "KEY,VALUE\nkey,value\n"), HasSubstr(R"({"key":"key","value":"value"})"));
+  EXPECT_THAT(Read(Format::kCsv, "key,value\n\" \",\" \"\n"), HasSubstr(R"({"key":" ","value":" "})"));
+  EXPECT_THAT(Read(Format::kCsv, "key,value,\"town, street\"\na, b ,c\n"), HasSubstr(R"("value":" b ")"));
 }
 
 TEST(RowFiles, WhatIsLeftOutIsNamed) {
@@ -63,6 +69,7 @@ TEST(RowFiles, ABadRowOfCsvNamesItsLineAndCause) {
            {"key,value\na,\"b\"c\n", "line 2: text follows"},
            {"key,value\na ,b\n", "line 2: the key has a space"},
            {"key,value\na,caf\xE9\n", "line 2: it is not UTF-8"},
+           {"key,value\nkey,value\n", "line 2: it equals the header"},
            {"key,value\n,b\n", "line 2: it has no key"},
            {"key,value,version\na,b,1.7E+09\n", "line 2: version must be a whole number"},
            {"key,value,version\na,b,9007199254740992.0\n", "line 2: version must be a whole number"},
@@ -92,6 +99,7 @@ TEST(RowFiles, ABadRowOfJsonNamesItsLineAndCause) {
            {R"({"key":"a","value_base64":"YQ"})", "value_base64 is not base64"},
            {R"({"key":"a","value":"b","version":-1})", "version must be"},
            {R"({"key":"a","value":"b)", "it is not one JSON object"},
+           {std::string(R"({"key":"a","value":"b"})") + '\0', "byte 24 is a zero"},
            {"7", "it is not a JSON object"},
        }) {
     EXPECT_THAT(Read(Format::kJson, "{\"key\":\"k\",\"value\":1}\n\n" + line), HasSubstr("line 3: " + message));

@@ -1,14 +1,17 @@
 """`tercet import --redis` against a real Valkey."""
 
+import json
+import signal
 import socket
 import subprocess
+import time
 
 import pytest
 import redis
 
 from clients.conftest import from_conda_forge
 from ops.test_archive import follow_manual
-from support.cluster import Cluster, reserve_ports, wait_until
+from support.cluster import TERCET, Cluster, reserve_ports, wait_until
 
 PASSWORD = "sesame"
 
@@ -60,3 +63,22 @@ def test_strings_come_with_their_expiries_and_all_else_is_named(port, tmp_path, 
         monkeypatch.chdir(tmp_path)
         follow_manual("From Redis or Valkey", page="export.md", REDIS=f"127.0.0.1:{port}")
         assert client.get("huge") == b"no longer"
+
+
+def test_deadlines_stay_though_the_import_stalls(port, tmp_path):
+    keys, deadline = [f"key{number}" for number in range(20_000)], 4_000_000_000_000
+    with redis.Redis("127.0.0.1", port, password=PASSWORD) as source, source.pipeline(transaction=False) as pipeline:
+        for key in keys:
+            pipeline.set(key, "v", pxat=deadline)
+        pipeline.execute()
+    (tmp_path / "password").write_text(PASSWORD)
+    with Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster:
+        with subprocess.Popen([TERCET, "import", "--dir", cluster.dir, "--redis", f"127.0.0.1:{port}",
+                               "--redis-password-file", tmp_path / "password"]) as importer:
+            while importer.poll() is None:
+                for how, seconds in ((signal.SIGSTOP, 0.5), (signal.SIGCONT, 0.03)):
+                    importer.send_signal(how)
+                    time.sleep(seconds)
+        assert importer.returncode == 0
+        found = [json.loads(line)["expires_at_ms"] for line in cluster.run("export", "--out=-").stdout.splitlines()]
+    assert len(found) == len(keys) and max(abs(each - deadline) for each in found) < 250

@@ -30,7 +30,7 @@ def client(cluster):
 
 
 def export(cluster, *flags):
-    return sorted(cluster.run("export", "--out", "-", *flags).stdout.split("\n")[:-1])
+    return sorted(map(str.rstrip, cluster.run("export", "--out", "-", *flags).stdout.split("\n")[:-1]))
 
 
 def load(cluster, rows, *flags, **options):
@@ -114,6 +114,18 @@ def test_an_export_that_fails_leaves_the_old_file(cluster, tmp_path):
     failed = tercet("export", "--out", file, "--connect", f"{cluster.host}:{cluster.port + 99}", check=False)
     assert failed.returncode == 1 and "refused" in failed.stderr
     assert [path.read_text() for path in tmp_path.iterdir()] == ["old"]
+
+
+def test_an_export_that_was_cut_short_does_not_pass_for_whole(cluster, client):
+    for number in range(3):
+        client.set(f"cut:{number}", "v")
+    lines = cluster.run("export", "--out", "-", "--prefix", "cut:").stdout.splitlines()
+    for whole in (lines, lines[::-1], lines + lines):
+        load(cluster, whole)
+    for cut in (lines[:1], lines[:2], lines[:2] + lines):
+        refused = load(cluster, cut, check=False)
+        assert refused.returncode == 1 and "cut short" in refused.stderr and "--from-line" not in refused.stderr
+        load(cluster, cut, "--part")
 
 
 def test_a_prefix_is_text_and_never_empty(cluster, client):

@@ -88,11 +88,20 @@ std::optional<Fields::Name> ColumnNamed(std::string_view typed) {
   return Fields::Named(name);
 }
 
+bool IsPadded(std::string_view line, char separator) {
+  bool quoted = false;
+  for (size_t at = 0; at + 1 < line.size(); ++at) {
+    quoted ^= line[at] == '"';
+    if (!quoted && std::minmax(line[at], line[at + 1]) == std::minmax(separator, ' ')) return true;
+  }
+  return false;
+}
+
+bool IsBlank(const Cell& cell) { return (cell.quoted ? cell.text : WithoutSpaces(cell.text)).empty(); }
+
 std::optional<Header> AsHeader(std::string_view line) {
   for (const char separator : kSeparators) {
-    Header header{separator};
-    header.padded =
-        std::min(line.find(std::string{separator, ' '}), line.find(std::string{' ', separator})) < line.size();
+    Header header{separator, IsPadded(line, separator)};
     header.cells = Split(line, header, nullptr).value_or(std::vector<Cell>());
     for (const Cell& cell : header.cells) header.columns.push_back(ColumnNamed(cell.text));
     const auto has = [&](Fields::Name name) { return std::ranges::count(header.columns, std::optional(name)) > 0; };
@@ -161,9 +170,12 @@ Result<> ReadCsv(Input& input, const LineSink& sink, const Notice& notice) {
     const uint64_t line = input.number();
     auto cells = Split(input.line(), *header, &input);
     if (!cells) return Fail(input.Blame(line, cells.error().message));
-    if (std::ranges::all_of(*cells, [](const Cell& cell) { return WithoutSpaces(cell.text).empty(); })) continue;
-    // Files that were joined repeat their header.
-    if (std::ranges::equal(*cells, header->cells, {}, &Cell::text, &Cell::text)) continue;
+    if (std::ranges::all_of(*cells, IsBlank)) continue;
+    if (std::ranges::equal(*cells, header->cells, {}, &Cell::text, &Cell::text)) {
+      return Fail(input.Blame(line,
+                              "it equals the header; remove it if files were joined, or if it is a row, write the "
+                              "header in another case, such as KEY,VALUE"));
+    }
     const Result<Fields> fields = FieldsOf(std::move(*cells), *header);
     const Result<Row> row = fields.and_then(&Fields::ToRow);
     if (!row) return Fail(input.Blame(line, row.error().message));

@@ -32,11 +32,17 @@ Result<uint64_t> WriteRows(const posix::Fd& file, const std::string& name, const
     return {};
   };
   const auto add = [&](const Row& row) {
-    ++rows;
+    if (rows > 0) lines += '\n';
     AppendJsonLine(lines, row);
-    return lines.size() < kWriteBytes ? Result<>() : flush();
+    lines.pop_back();  // The line ends only once it is known whether it is the last.
+    if (++rows == 1) lines += kExportBegins;
+    return rows > 1 && lines.size() < kWriteBytes ? Result<>() : flush();
   };
-  return source(add).and_then(flush).map([&] { return rows; });
+  const auto end = [&] {
+    if (rows > 0) lines.append(kExportEnds).append("\n");
+    return flush();
+  };
+  return source(add).and_then(end).map([&] { return rows; });
 }
 
 }  // namespace

@@ -26,8 +26,26 @@ std::optional<std::string> Excess(std::string_view key, uint64_t value_bytes) {
   return std::nullopt;
 }
 
-// Reads one key of a Redis server in one step. `on_key` gets its type, the milliseconds that it has left, its size and
-// its value.
+// From the three tokens of a reply to TIME.
+Result<UnixMs> TimeIn(wire::Reply reply) {
+  const auto seconds = reply.size() == 3 ? ParseDecimal<uint64_t>(reply[1].text) : std::nullopt;
+  const auto micros = seconds ? ParseDecimal<uint64_t>(reply[2].text) : std::nullopt;
+  if (!seconds || !micros) return Fail(Code::kCorrupt, "the Redis server's reply to TIME is not as expected");
+  return *seconds * 1000 + *micros / 1000;
+}
+
+// How many milliseconds the server's clock is surely behind this machine's.
+Result<int64_t> ClockLag(Client& redis) {
+  const UnixMs asked = WallClock();
+  int64_t lag = 0;
+  const auto compare = [&](UnixMs time) {
+    lag = static_cast<int64_t>(std::min(std::max(time, asked), WallClock()) - time);
+  };
+  return redis.Call({"TIME"}, [&](wire::Reply reply) { return TimeIn(reply).map(compare); }).map([&] { return lag; });
+}
+
+// Reads one key of a Redis server in one step. `on_key` gets its type, the milliseconds that it has left, its size, its
+// value, and the server's time, since the reply may lie unread for long.
 void AskForKey(Client& redis, std::string_view key, Client::OnReply on_key) {
   const auto check = [](wire::Reply reply) -> Result<> {
     if (reply[0].type != Type::kError) return {};
@@ -36,10 +54,11 @@ void AskForKey(Client& redis, std::string_view key, Client::OnReply on_key) {
   redis.Send(Encoded({"MULTI"}), check);
   for (const std::string_view command : {"TYPE", "PTTL", "STRLEN"}) redis.Send(Encoded({command, key}), check);
   redis.Send(Encoded({"GETRANGE", key, "0", std::to_string(kMaxValueBytes - 1)}), check);
+  redis.Send(Encoded({"TIME"}), check);
   redis.Send(Encoded({"EXEC"}), [check, on_key = std::move(on_key)](wire::Reply reply) {
     return check(reply).and_then([&]() -> Result<> {
-      if (reply.size() != 5) return Fail(Code::kCorrupt, "the Redis server's reply to EXEC is not as expected");
-      return (reply[1].IsStatus("string") ? check(reply.last(1)) : Result<>()).and_then([&] {
+      if (reply.size() != 8) return Fail(Code::kCorrupt, "the Redis server's reply to EXEC is not as expected");
+      return (reply[1].IsStatus("string") ? check(reply.subspan(4)) : Result<>()).and_then([&] {
         return on_key(reply.subspan(1));
       });
     });
@@ -68,7 +87,7 @@ Result<> Importer::Add(const Row& row, uint64_t line) {
   return writes_.Add(std::move(command), line);
 }
 
-Result<> Importer::ReadFile(Input& input, const LineSink& sink) {
+Result<> Importer::ReadFile(Input& input, const LineSink& sink, bool may_be_part) {
   std::string start;
   while (start.empty()) {
     const Result<bool> more = input.Next();
@@ -82,31 +101,37 @@ Result<> Importer::ReadFile(Input& input, const LineSink& sink) {
                             "`jq -c '.[]'` makes that of a list, and `jq -c .` of long objects"));
   }
   input.Repeat();
-  return start.starts_with("{\"") ? ReadJsonLines(input, sink) : ReadCsv(input, sink, notice_);
+  return start.starts_with("{\"") ? ReadJsonLines(input, sink, may_be_part) : ReadCsv(input, sink, notice_);
 }
 
-Result<> Importer::LoadFile(Input input, uint64_t from_line) {
+Result<> Importer::LoadFile(Input input, uint64_t from_line, bool may_be_part) {
   uint64_t next_line = from_line;
-  Result<> read = ReadFile(input, [&](const Row& row, uint64_t line) -> Result<> {
+  const auto take = [&](const Row& row, uint64_t line) -> Result<> {
     if (line < from_line) return {};
     if (const auto excess = Excess(row.key, row.value.value_or("").size())) return Fail(input.Blame(line, *excess));
     next_line = input.number() + 1;
     return Add(row, line);
-  });
+  };
+  Result<> read = ReadFile(input, take, may_be_part);
   Result<> done = writes_.Finish().and_then([&] { return std::move(read); });
-  if (const uint64_t line = writes_.first_open().value_or(next_line); !done && line > 1) {
+  const bool rows_left = writes_.first_open() || !input.ended();
+  if (const uint64_t line = writes_.first_open().value_or(next_line); !done && line > 1 && rows_left) {
     done.error().message += fmt::format(". To go on after the rows that are done, add --from-line {}", line);
   }
   return done;
 }
 
 Result<> Importer::LoadRedis(Client& redis) {
+  const Result<int64_t> lag = ClockLag(redis);
+  if (!lag) return Fail(lag.error());
   std::map<std::string, uint64_t> left_out;  // By type.
   uint64_t too_large = 0;
   const auto on_key = [&](std::string_view key, wire::Reply found) -> Result<> {
     const int64_t left = found[1].number;
     if (left == kNoSuchKey) return {};
-    const Row row{.key = key, .value = found[3].text, .expires_at = left < 0 ? 0 : WallClock() + left};
+    const Result<UnixMs> time = TimeIn(found.last(3));
+    if (!time) return Fail(time.error());
+    const Row row{.key = key, .value = found[3].text, .expires_at = left < 0 ? 0 : *time + *lag + left};
     if (!found[0].IsStatus("string")) {
       ++left_out[Printable(found[0].text)];
     } else if (const auto excess = Excess(key, found[2].number)) {

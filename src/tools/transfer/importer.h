@@ -14,7 +14,7 @@ class Importer {
       : writes_(cluster), rule_(std::move(rule)), slots_(slots), notice_(std::move(notice)) {}
 
   // JSON Lines or CSV. A failure names the line from which to go on, since all rows before it are loaded.
-  Result<> LoadFile(Input input, uint64_t from_line);
+  Result<> LoadFile(Input input, uint64_t from_line, bool may_be_part);
   // The strings of the database that the client has selected.
   Result<> LoadRedis(Client& redis);
 
@@ -23,7 +23,7 @@ class Importer {
   uint64_t expired() const { return expired_; }  // Of both kinds, by this machine's clock.
 
  private:
-  Result<> ReadFile(Input& input, const LineSink& sink);
+  Result<> ReadFile(Input& input, const LineSink& sink, bool may_be_part);
   Result<> Add(const Row& row, uint64_t line);
 
   Writes writes_;

@@ -20,6 +20,8 @@ class Input {
   std::string_view line() const { return std::string_view(buffer_).substr(begin_, end_ - begin_); }
   std::string_view ending() const { return std::string_view(buffer_).substr(end_, next_ - end_); }
   uint64_t number() const { return number_; }
+  // Whether Next has found the end.
+  bool ended() const { return !file_ && begin_ == buffer_.size(); }
 
   // "FILE, line N: cause".
   Error Blame(uint64_t line, std::string_view cause) const;

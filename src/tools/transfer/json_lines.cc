@@ -39,6 +39,9 @@ void AppendMember(std::string& out, std::string_view name, std::string_view byte
 class LineReader final : public nlohmann::json_sax<Json> {
  public:
   Result<Row> Read(std::string_view line) {
+    // The parser would take it for the end.
+    if (const size_t zero = line.find('\0'); zero != std::string_view::npos)
+      return Fail(Code::kInvalid, fmt::format("byte {} is a zero, so the file is damaged or not UTF-8", zero + 1));
     if (!Json::sax_parse(line, this)) return Fail(Code::kInvalid, cause_);
     auto row = fields_.ToRow();
     if (row && !row->value && !deletes_) return Fail(Code::kInvalid, "it has no value; that of a deletion is null");
@@ -103,16 +106,25 @@ void AppendJsonLine(std::string& out, const Row& row) {
   out += "}\n";
 }
 
-Result<> ReadJsonLines(Input& input, const LineSink& sink) {
+Result<> ReadJsonLines(Input& input, const LineSink& sink, bool may_be_part) {
+  int64_t open_exports = 0;  // Files may have been joined or sorted.
   while (true) {
     const Result<bool> more = input.Next();
-    if (!more || !*more) return more.map([](bool) {});
+    if (!more) return Fail(more.error());
+    if (!*more) break;
     if (input.line().find_first_not_of(" \t") == std::string_view::npos) continue;
     LineReader reader;
     const Result<Row> row = reader.Read(input.line());
     if (!row) return Fail(input.Blame(input.number(), row.error().message));
     if (auto taken = sink(*row, input.number()); !taken) return taken;
+    const std::string_view space = input.line().substr(input.line().rfind('}') + 1);
+    if (space.starts_with(kExportBegins)) ++open_exports;
+    if (space.ends_with(kExportEnds)) --open_exports;
   }
+  if (open_exports <= 0 || may_be_part) return {};
+  return Fail(Code::kCorrupt,
+              "the file lacks the end of its export, which was cut short. Export it again, or give --part if it is "
+              "meant to be only a part");
 }
 
 }  // namespace tercet::transfer
