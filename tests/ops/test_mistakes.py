@@ -101,3 +101,10 @@ def test_output_to_a_reader_that_has_gone_ends_quietly(cluster):
     done = subprocess.run([TERCET, "status", "--dir", cluster.dir], stdout=writer, stderr=subprocess.PIPE, timeout=60)
     os.close(writer)
     assert (done.returncode, done.stderr) == (1, b"")
+
+
+def test_up_makes_a_setting_though_an_earlier_up_gave_the_same(tmp_path):
+    with Cluster(tmp_path / "cluster", {"keep_versions_for": "30d"}, shards=2) as cluster:
+        cluster.run("config", "set", "keep_versions_for=0s")
+        cluster.up()
+        assert cluster.run("config", "get", "keep_versions_for").stdout.split()[1] == "30d"

@@ -235,7 +235,7 @@ Result<Layout> StartMissing(const std::string& dir, const LocalShape& shape, con
     fmt::print(stderr, "Processes that are running keep their own settings until they restart.\n");
   }
   return Start(*layout, stopped)
-      .and_then([&] { return Reconfigure(*layout, old_settings, patience); })
+      .and_then([&] { return Reconfigure(*layout, settings, patience); })
       .and_then([&] { return MoveIntoZones(*layout, dealt, patience); })
       .map([&] { return std::move(*layout); });
 }

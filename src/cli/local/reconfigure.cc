@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-
 #include "cli/admin/session.h"
 #include "cli/flags/settings_table.h"
 #include "cli/local/launch.h"
@@ -11,11 +9,11 @@
 
 namespace tercet::cli {
 
-Result<> Reconfigure(const Layout& layout, const std::vector<std::string>& before, Duration patience) {
+Result<> Reconfigure(const Layout& layout, const std::vector<std::string>& given, Duration patience) {
   if (layout.is_new) return {};
-  for (const std::string& assignment : layout.settings) {
+  for (const std::string& assignment : given) {
     const Result<SettingValue> change = ParseSetting(assignment);
-    if (!change || !FindSetting(change->name)->shared || std::ranges::count(before, assignment) > 0) continue;
+    if (!change || !FindSetting(change->name)->shared) continue;
     auto session = layout.Access().and_then(AdminSession::Open);
     if (!session) return Fail(session.error());
     const Result<> changed = Retry(patience, [&] {
