@@ -1,9 +1,11 @@
 """The clusters that earlier releases left behind, with their etcd, on real processes."""
 
 import json
+import re
 import socket
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
 import redis
@@ -35,6 +37,15 @@ def test_opens_with_every_key_right(tmp_path, release, name):
             version = stored.get("version", stored.get("remembers", 0))  # The latter may have lapsed by now.
             assert "version" not in stored or not client.execute_command("SET", key, "x", "IFNEWER", version), key
             assert client.execute_command("SET", key, "x", "IFNEWER", version + 1), key
+
+
+def test_the_runbooks_steps_bring_the_first_release_to_the_newest_version(tmp_path):
+    runbook = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
+    section = runbook.partition("## Upgrade from 0.1.0")[2].partition("\n## ")[0]
+    with unpack("0.1.0", "stopped", tmp_path) as cluster:
+        for command in re.findall(r"^\d\. Run `tercet (.*?)`", section, re.MULTILINE):
+            cluster.run(*command.split())
+        assert "tercet upgrade" not in cluster.run("status").stdout and cluster.status()["version"] > 2
 
 
 def test_a_node_among_old_ones_says_what_to_do_and_changes_nothing(tmp_path):
