@@ -91,7 +91,7 @@ Keyring::Sight Keyring::MayLook(const Address& from, const Login& login) const {
   // A password is judged even where none is needed, so that it can be tried out.
   if (login.passwords.empty() && sources_.is_local(from)) return Sight::kAllowed;
   const User* user = users_->Admit(login);
-  if (user == nullptr || user->nopass) return Sight::kUnknownUser;
+  if (user == nullptr || user->rights.nopass) return Sight::kUnknownUser;
   return user->rights.Has(StatusPrivilege()) ? Sight::kAllowed : Sight::kDenied;
 }
 

@@ -34,7 +34,7 @@ Login::Login(std::optional<std::string_view> user, std::string_view password)
 }
 
 std::string User::Line() const {
-  std::vector<std::string> words = {"user", rights.user, on ? "on" : "off", nopass ? "nopass" : ""};
+  std::vector<std::string> words = {"user", rights.user, on ? "on" : "off", rights.nopass ? "nopass" : ""};
   for (const Digest& password : passwords) words.push_back("#" + ToHex(password));
   words.insert(words.end(), {rights.KeyRules(), rights.CommandRules(), rights.Limits()});
   std::erase(words, "");
@@ -47,7 +47,7 @@ Users::Users(std::vector<User> listed, std::string_view password, std::string_vi
     for (const auto& [text, rights] : {std::pair(password, AllRights()), {read_only_password, ReadOnlyRights()}}) {
       if (!text.empty()) users_.push_back({.rights = rights, .on = true, .passwords = {DigestOf(Tidy(text))}});
     }
-    if (users_.empty()) users_.push_back({.rights = AllRights(), .on = true, .nopass = true});
+    if (users_.empty()) users_.emplace_back(User{.rights = AllRights(), .on = true}).rights.nopass = true;
   }
   std::ranges::stable_sort(users_, {}, NameOf);
   std::string lines;
@@ -65,7 +65,7 @@ const User* Users::Admit(const Login& login) const {
   const auto same = [](const Digest& a, const Digest& b) { return CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0; };
   for (const User& user : std::ranges::equal_range(users_, std::string_view(login.user), {}, NameOf)) {
     const bool known = std::ranges::find_first_of(user.passwords, login.passwords, same) != user.passwords.end();
-    if (user.on && (user.nopass || known)) return &user;
+    if (user.on && (user.rights.nopass || known)) return &user;
   }
   return nullptr;
 }

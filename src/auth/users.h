@@ -30,7 +30,6 @@ struct Login {
 struct User {
   Rights rights;
   bool on = false;
-  bool nopass = false;
   std::vector<Digest> passwords;
 
   // As ACL LIST shows it. A users file may hold it too.

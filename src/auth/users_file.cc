@@ -35,7 +35,7 @@ Result<> AddPassword(User& user, std::string_view rule) {
   } else {
     return Wrong("the 64 hexadecimal digits of a SHA-256 must follow #; a comment needs a line of its own");
   }
-  user.nopass = false;
+  user.rights.nopass = false;
   if (std::ranges::count(user.passwords, digest) == 0) user.passwords.push_back(digest);
   return {};
 }
@@ -80,7 +80,7 @@ Result<> Apply(User& user, const std::string& rule, const UsersPolicy& policy) {
   if (word == "on" || word == "off") {
     user.on = word == "on";
   } else if (word == "nopass") {
-    user.nopass = true;
+    user.rights.nopass = true;
     user.passwords.clear();
   } else if (word == "backups-only") {
     user.rights.backups_only = true;
@@ -113,7 +113,7 @@ Result<User> ParseLine(const std::string& line, const UsersPolicy& policy) {
       return Wrong(fmt::format(", word {}: {}", i + 1, applied.error().message));
     }
   }
-  if (user.on && user.nopass && !policy.allows_nopass) {
+  if (user.on && user.rights.nopass && !policy.allows_nopass) {
     return Wrong(": a process that listens beyond loopback takes no nopass; give the user a password, or turn it off");
   }
   return user;

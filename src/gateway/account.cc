@@ -19,16 +19,20 @@ Account::Account(Context& context, std::vector<std::string> login)
       sender_(context.runtime.Random() | 1),
       error_(Outage("no node of the cluster has answered the gateway yet")),
       next_address_(context.runtime.Random() % std::max<size_t>(context.options.cluster.size(), 1)),
-      next_to_ask_(context.runtime.Random() >> 1) {
-  Scout();
-}
+      next_to_ask_(context.runtime.Random() >> 1) {}
 
 void Account::Appeal() {
   if (standing_ != Standing::kDenied) return;
   standing_ = Standing::kUnchecked;
   error_ = Outage("no node of the cluster answers the gateway");
+  awaits_check_ = true;
+}
+
+bool Account::BeginCheck() {
+  if (!std::exchange(awaits_check_, false)) return false;
   scout_after_ = context_.now;
   Scout();
+  return true;
 }
 
 bool Account::HasOpenLink() const {
@@ -54,7 +58,7 @@ bool Account::suspects_a_node() const {
 void Account::Scout() {
   const std::vector<Address>& seeds = context_.options.cluster;
   const std::vector<resp::Chart::Node>& nodes = context_.routing_table.chart().nodes;
-  if (scouts_.size() >= kMostScouts || seeds.empty()) return;
+  if (awaits_check_ || scouts_.size() >= kMostScouts || seeds.empty()) return;
   scout_after_ = context_.now + kScoutEvery;
   const size_t turn = next_address_++ % (seeds.size() + (HasOpenLink() ? 0 : nodes.size()));
   const Address& address = turn < seeds.size() ? seeds[turn] : nodes[turn - seeds.size()].address;
@@ -67,7 +71,7 @@ void Account::OnLinkChanged(Link& link) {
   if (link.state() == Link::State::kOpen) {
     standing_ = Standing::kAccepted;
     permit_ = link.permit();
-    too_old_ = false;
+    too_old_ = awaits_check_ = false;
     return link.AskForChart();
   }
   if (HasOpenLink() || HasOpenScout()) return;

@@ -22,8 +22,10 @@ class Account {
   const std::vector<std::string>& login() const { return login_; }
   Standing standing() const { return standing_; }
   const resp::SharedPermit& permit() const { return permit_; }
-  // Has a denied login checked again.
+  // Makes a denied login unchecked.
   void Appeal();
+  // No node is asked about an unchecked login before this. Returns false if there is no need.
+  bool BeginCheck();
   // For a client whose login is denied, or that can reach no node.
   const std::string& error() const { return error_; }
   // Whether waiting for a node is of no use.
@@ -64,6 +66,7 @@ class Account {
   resp::SharedPermit permit_;  // The latest that a node has given.
   std::string error_;
   bool too_old_ = false;
+  bool awaits_check_ = true;
   Instant denied_at_;
 
   std::map<NodeId, NodeRoute> ways_;

@@ -20,6 +20,8 @@ constexpr std::string_view kAfterCrash =
     "was not sent";
 constexpr std::string_view kOpenCluster =
     "DENIED the cluster has no password, so this gateway serves only its own machine; give the nodes a --users-file";
+constexpr std::string_view kOpenUser =
+    "DENIED this user has no password, so only the gateway's own machine may use it; give it one in the users file";
 // A node takes no longer greeting from a stranger.
 constexpr size_t kLongestLogin = resp::kSmallBytes / 4;
 
@@ -35,10 +37,9 @@ Dispatcher::Dispatcher(Context& context, SessionId session, Accounts& accounts, 
       client_{.id = state.id, .address = std::move(from), .card = &card_},
       dialled_(state.dialled),
       from_afar_(state.from_afar),
-      account_(state.login.empty() ? accounts.anonymous() : accounts.Find(state.login)),
+      account_(state.login.empty() ? accounts.anonymous() : accounts.Resume(state.login)),
       router_(context, session, client_, account_),
       orders_(context, session, router_) {
-  if (!account_) account_ = accounts.anonymous();
   orders_.on_given_up = [this](Slot slot, const Bytes& error, bool waited) {
     if (slot != link::kNoSlot) bars_.Raise(slot, error.view(), orders_.taken(), waited);
   };
@@ -110,6 +111,10 @@ void Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) 
   if (from_afar_ && accounts_.anonymous()->permit()) {
     Skip(args);
     return SendError(kOpenCluster);
+  }
+  if (IsClosed(*account_)) {
+    client_.quit = true;
+    return SendError(kOpenUser);
   }
   text_ = text;
   input_ = &input;
@@ -246,16 +251,18 @@ void Dispatcher::LogOut() {
 void Dispatcher::LogIn(std::vector<std::string> login, Callback<std::optional<std::string>> done) {
   // No node has such a password, and this one stands for them all.
   for (std::string& word : login) word.resize(std::min(word.size(), kLongestLogin + 1));
-  application_ = {accounts_.Find(std::move(login)), context_.now, std::move(done)};
-  if (application_->account) application_->account->Appeal();
+  const std::string group = client_.address.host + (login_failed_ ? " again" : "");
+  application_ = {accounts_.Apply(std::move(login), group), context_.now, std::move(done)};
   context_.switchboard.Wake(session_);
 }
 
 void Dispatcher::CheckApplication() {
   const Account* account = application_->account.get();
   std::optional<std::string> error;
-  if (account == nullptr) {
-    error = "OVERLOADED too many different logins are in use at this gateway";
+  if (IsClosed(*account)) {
+    error = kOpenUser;
+  } else if (account->permit() && accounts_.IsOneTooMany(application_->account)) {
+    error = "OVERLOADED this user is logged in with 256 different passwords at this gateway; give one of those";
   } else if (account->standing() == Account::Standing::kAccepted) {
     if (account != account_.get() && !ReadyToLeaveLinks()) return;
     ChangeAccount(application_->account);
@@ -265,7 +272,9 @@ void Dispatcher::CheckApplication() {
   } else {
     return context_.switchboard.WakeLater(session_);
   }
+  login_failed_ = error.has_value();
   std::exchange(application_, std::nullopt)->done(std::move(error));
+  accounts_.GiveTurns();
 }
 
 void Dispatcher::Ask(Question question, Callback<Bytes> done) {

@@ -95,6 +95,10 @@ class Dispatcher final : public resp::Intake, Caller {
   void ChangeAccount(std::shared_ptr<Account> account);
   bool Overdue(Instant since) const { return context_.now - since >= context_.options.deadline; }
   void CheckApplication();
+  // Whether it needs no password, and the client is on another machine.
+  bool IsClosed(const Account& account) const {
+    return from_afar_ && account.permit() && account.permit()->rights().nopass;
+  }
 
   Context& context_;
   const SessionId session_;
@@ -119,6 +123,7 @@ class Dispatcher final : public resp::Intake, Caller {
   std::optional<Application> application_;
   uint64_t writes_in_a_row_ = 0;
   bool logging_out_ = false;
+  bool login_failed_ = false;
   bool probed_to_leave_ = false;
   Errand errand_;
   enum class Stage : uint8_t { kWaiting, kRunning, kDone } errand_stage_ = Stage::kWaiting;

@@ -33,11 +33,17 @@ struct Order {
   uint16_t next = 0;  // How far ahead the slot's next order is. Zero if there is none.
   State state = State::kHeld;
   Sort sort = Sort::kRead;
-  uint8_t flags = 0;       // What the client wishes: link::kWrites, kResp3, kFromBackup and kLocal.
-  uint8_t sent_flags = 0;  // What the node was told.
-  uint8_t room = 0;        // As in link::Header.
-  bool in_doubt = false;   // It is a write that may have been applied.
+  uint8_t flags = 0;            // What the client wishes: link::kWrites, kResp3, kFromBackup and kLocal.
+  uint8_t sent_flags = 0;       // What the node was told.
+  uint8_t room = 0;             // As in link::Header.
+  bool in_doubt = false;        // It is a write that may have been applied.
+  bool lost = false;            // The link of its last sending ended before the reply came.
+  uint8_t owners_outlived = 0;  // Before that sending.
 
+  // How many owners have lost the shard while they held it, if it is now routed by this epoch.
+  int OwnersOutlived(uint64_t epoch) const {
+    return owners_outlived + (lost && (sent_flags & link::kFromBackup) == 0 && epoch > mark ? 1 : 0);
+  }
   bool writes() const { return (flags & link::kWrites) != 0; }
   bool names_node() const { return question && question->node; }
 };

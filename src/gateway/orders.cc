@@ -23,6 +23,13 @@ constexpr size_t kShares = 8;
 constexpr std::string_view kLost =
     "UNCERTAIN the write may or may not be applied: no owner of the slot could tell the gateway in time";
 
+// It may be what stopped them. The short commands that were under way beside it are only its victims.
+bool MayFellOwners(const Order& order, const Router::Route& route) {
+  if ((route.flags & link::kFromBackup) != 0 || order.OwnersOutlived(route.mark) < 2) return false;
+  return order.sort == Order::Sort::kTransaction || order.sort == Order::Sort::kScan ||
+         order.text.size() > resp::kSmallBytes;
+}
+
 uint8_t RoomFor(size_t bytes) {
   return static_cast<uint8_t>(std::min<size_t>(std::bit_width(bytes), link::kAmpleRoom));
 }
@@ -119,7 +126,8 @@ void Orders::Add(Bytes text, Slot slot, Order::Sort sort, uint8_t flags, std::un
   order.flags = flags;
   order.room = 0;
   order.needed_bytes = 0;
-  order.in_doubt = false;
+  order.in_doubt = order.lost = false;
+  order.owners_outlived = 0;
   if (order.writes()) ++context_.next_number;
 
   if (SendWithoutLane(order)) return;
@@ -281,6 +289,12 @@ bool Orders::AdvanceLane(Slot slot, Lane& lane) {
       if (Overdue(trouble) || router_.Hopeless(route)) GiveUp(slot, lane, ErrorReply(router_.Obstacle(route)));
       break;
     }
+    if (MayFellOwners(order, route)) {
+      if (lane.under_way > 0) break;
+      context_.runtime.Count("gateway.kept_from_third_owner");
+      GiveUp(slot, lane, ErrorReply(Outage("two owners of the slot failed while they held a request of this client")));
+      break;
+    }
     const uint8_t least_room = order.room;
     order.room = std::max(least_room, gauges_[static_cast<size_t>(order.sort)].room);
     // The one whose turn has come needs no share, if the client has taken the replies before it.
@@ -306,6 +320,8 @@ void Orders::Send(uint64_t sequence, const Router::Route& route, bool leads) {
   order.state = State::kSent;
   order.link = route.link;
   order.sent = context_.now;
+  if (order.lost && (route.flags & link::kFromBackup) == 0) order.owners_outlived = order.OwnersOutlived(route.mark);
+  order.lost = false;
   order.mark = route.mark;
   order.sent_flags = route.flags | (leads ? link::kLeads : 0) | (order.in_doubt ? link::kAgain : 0);
   if (!order.in_doubt) order.first_sent = {route.mark, route.link->node_time()};
@@ -420,6 +436,7 @@ void Orders::OnLost(Link& link) {
       fenced &= !order.in_doubt;
       if (order.state != State::kSent) continue;
       Land(lane, order);
+      order.lost = true;
       Trouble& trouble = Troubled(slot, lane);
       trouble.since = std::min(trouble.since, order.sent);
       trouble.refusal = error;

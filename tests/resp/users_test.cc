@@ -69,6 +69,24 @@ TEST_F(Rights, AConnectionEndsWithItsLogin) {
   EXPECT_EQ(anonymous.Next().text, "closed");
 }
 
+TEST_F(Rights, WaitingCommandsDoNotOutlastTheRightsThatAllowedThem) {
+  backend.Put("{t}k", std::string(10'000, 'v'));
+  for (const char* rules : {"off >p +@all ~*", "on >p +@all ~other* scan-rate=100kB"}) {
+    backend.Put("{t}new", "early");
+    TestClient& client = LoggedIn("+@all ~* scan-rate=100kB");
+    for (int i = 0; i < 100; ++i) client.Send("PREFIX {t}");
+    client.Send("SET {t}new theirs");
+    client.Next();
+    Give(rules);
+    world.RunFor(1100ms);
+    backend.Put("{t}new", "later");
+    world.RunFor(20s);
+    for (size_t left = client.replies_waiting(); left > 0; --left)
+      ASSERT_EQ(client.Next().text.find("later"), std::string::npos) << rules;
+    EXPECT_EQ(backend.Get("{t}new"), "later") << rules;
+  }
+}
+
 TEST_F(Rights, TheLogShowsOnlyKeysThatItsReaderMayRead) {
   LoggedIn("+@all").Pipeline({"GET open1", "GET private1", "PREFIX private2"});
   EXPECT_THAT(Connect().Pipeline({"AUTH admin a", "ACL LOG"}).back(),

@@ -116,6 +116,68 @@ TEST_F(Keyrings, OpenConnectionsGetNewRights) {
   ExpectService(app);
 }
 
+TEST_F(Keyrings, WaitingScansAreJudgedAgainWhenRightsNarrow) {
+  Spread(users, "user app on >old ~{t}* +@all scan-rate=100kB");
+  ASSERT_EQ(app.Call({"MSET", "{t}a", std::string(5000, 'v'), "{t}b", std::string(5000, 'v')}), "OK");
+  for (int i = 0; i < 300; ++i) app.Send({"PREFIX", i % 2 == 0 ? "{t}a" : "{t}b"});
+  for (auto& [name, file] : users) file = "user app on >old ~{t}a* +@all scan-rate=100kB";
+  for (int i = 0; i < 300; ++i) {
+    const std::string reply = app.Next().substr(0, 5);
+    if (i % 2 == 0 || i > 100) {
+      ASSERT_EQ(reply, i % 2 == 0 ? "[{t}a" : "-NOPE") << i;
+    }
+  }
+}
+
+TEST_F(Keyrings, ATakeOverKeepsEveryLoginHoweverManyThereAre) {
+  std::string file = "user default on nopass ~* +@all";
+  std::deque<PlainClient> clients;
+  for (int i = 0; i < 300; ++i) file += "\nuser u" + std::to_string(i) + " on >p ~own +@all";
+  Spread(users, file);
+  for (int i = 0; i < 300; ++i)
+    ASSERT_EQ(clients.emplace_back(cluster, gateway).Call({"AUTH", "u" + std::to_string(i), "p"}), "OK");
+  gateway.Restart();
+  world.RunFor(1s);
+  for (PlainClient& one : clients) ASSERT_THAT(one.Call({"GET", "foreign"}), StartsWith("-NOPERM"));
+}
+
+TEST_F(Keyrings, OneUsersLoginsAreLimitedAndShutNoOtherOut) {
+  Spread(users, "user app on >old >new ~* +@all\nuser open on nopass");
+  std::deque<PlainClient> clients;
+  for (int i = 0; i < 260; ++i) {
+    ASSERT_THAT(clients.emplace_back(cluster, gateway).Call({"AUTH", "open", std::to_string(i)}),
+                StartsWith(i < 256 ? "OK" : "-OVERLOADED"));
+  }
+  EXPECT_EQ(clients.back().Call({"AUTH", "app", "new"}), "OK");
+}
+
+TEST_F(Keyrings, WrongPasswordsDoNotShutOutARightOne) {
+  Spread(users, "user app on >old >new ~* +@all");
+  std::deque<PlainClient> crowd;
+  for (int i = 0; i < 400; ++i) {
+    crowd.emplace_back(cluster, gateway);
+    for (int j = 0; j < 10; ++j) crowd.back().Send({"AUTH", "app", std::to_string(10 * i + j)});
+  }
+  world.RunUntil([this] { return world.counter("resp.wrong_password") > 0; }, 1s);
+  EXPECT_EQ(app.Call({"AUTH", "app", "new"}), "OK");
+  for (PlainClient& one : crowd) ASSERT_THAT(one.Next(), StartsWith("-WRONGPASS"));
+}
+
+TEST_F(Keyrings, AUserWithNoPasswordIsClosedToOtherMachines) {
+  Spread(users, "user app on >old ~* +@all\nuser open on nopass ~* +@all");
+  ASSERT_EQ(app.Call({"AUTH", "open", ""}), "OK");
+  gateway.from_afar = true;
+  PlainClient far(cluster, gateway);
+  EXPECT_THAT(far.Call({"AUTH", "open", ""}), StartsWith("-DENIED"));
+  EXPECT_THAT(far.Call({"HELLO", "2", "AUTH", "open", "any"}), StartsWith("-DENIED"));
+  EXPECT_THAT(far.Call({"GET", "k"}), StartsWith("-NOAUTH"));
+  ASSERT_EQ(far.Call({"AUTH", "app", "old"}), "OK");
+  ExpectService(far);
+  Spread(users, "user app on nopass ~* +@all");
+  EXPECT_THAT(far.Call({"GET", "k"}), StartsWith("-DENIED"));
+  EXPECT_EQ(far.Next(), "(closed)");
+}
+
 TEST_F(Keyrings, AWriteInDoubtGetsItsReplyThoughAPasswordIsAdded) {
   ASSERT_EQ(app.Call({"INCR", "k"}), ":1");
   sim::Host& owner = cluster.host(cluster.OwnerOf("k"));

@@ -58,9 +58,9 @@ void GetUser(const Request& request, Reply& reply) {
   if (user == nullptr) return reply.Null();
   reply.Map(6);
   reply.Bulk("flags");
-  reply.Set(user->nopass ? 2 : 1);
+  reply.Set(user->rights.nopass ? 2 : 1);
   reply.Bulk(user->on ? "on" : "off");
-  if (user->nopass) reply.Bulk("nopass");
+  if (user->rights.nopass) reply.Bulk("nopass");
   reply.Bulk("passwords");
   reply.Array(user->passwords.size());
   for (const auth::Digest& password : user->passwords) reply.Bulk(auth::ToHex(password));

@@ -43,6 +43,9 @@ void Sender::Attach(std::unique_ptr<Stream> stream, uint64_t generation, SharedP
 
 void Sender::Renew(SharedPermit permit) {
   const SharedPermit before = std::exchange(permit_, std::move(permit));
+  if (before && (!permit_ || !permit_->Includes(*before))) {
+    for (const auto& [number, guest] : guests_) guest->pipeline().OnRightsLost();
+  }
   if (!permit_) return Detach();
   if (stream_ && permit_->rights() != before->rights()) links_.Greet(*stream_, {permit_});
 }

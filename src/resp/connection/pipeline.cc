@@ -489,6 +489,32 @@ void Pipeline::Refuse(Job& job, Slot slot, bool write, const Error& error) {
   job.Refuse(context_.topology.Refusal(elsewhere ? Error{Code::kUnavailable, error.message} : error, slot));
 }
 
+void Pipeline::OnRightsLost() {
+  if (head_ >= old_rights_end_) old_rights_until_ = context_.runtime.Now() + 1s;
+  old_rights_end_ = tail_;
+}
+
+bool Pipeline::OutlastsRights(const Job& job) const {
+  return head_ + (job.sequence_ - static_cast<uint32_t>(head_)) < old_rights_end_ &&
+         context_.runtime.Now() >= old_rights_until_;
+}
+
+bool Pipeline::RefusesForRights(Job& job) {
+  if (!OutlastsRights(job)) return false;
+  const std::string why = "the user lost rights while this command waited, so it was not run";
+  // A gateway sends it again, to be judged anew.
+  if (client_.via_gateway) {
+    Refuse(job, job.slot, job.kind == Job::Kind::kBlindWrite || job.kind == Job::Kind::kUpdate,
+           {Code::kUnavailable, why});
+  } else {
+    job.Refuse("NOPERM " + why);
+  }
+  job.position_.reset();
+  ChargeReply(job);
+  context_.wake(session_);
+  return true;
+}
+
 void Pipeline::StartRead(Job& job, bool leads) {
   job.state_ = Job::State::kRunning;
   job.leads_ = leads;
@@ -510,7 +536,9 @@ void Pipeline::StartRead(Job& job, bool leads) {
     query.room = job.room_;
   }
   if (job.pace != nullptr) {
-    auto awaited = [held = At(job.sequence_).job] { return held->pipeline_ != nullptr && held->pipeline_->awaited_; };
+    auto awaited = [held = At(job.sequence_).job] {
+      return held->pipeline_ != nullptr && held->pipeline_->awaited_ && !held->pipeline_->OutlastsRights(*held);
+    };
     job.pace->Add({shard, std::move(query), job.read_mode, std::move(awaited), std::move(done)});
   } else if (shard) {
     context_.backend.Read(*shard, std::move(query), job.read_mode, std::move(done));
@@ -522,7 +550,7 @@ void Pipeline::StartRead(Job& job, bool leads) {
 bool Pipeline::StartWrite(Job& job) {
   job.state_ = Job::State::kRunning;
   Entry& entry = At(job.sequence_);
-  if (TurnsBack(job)) {
+  if (TurnsBack(job) || RefusesForRights(job)) {
     entry.done = true;
     return false;
   }
@@ -570,6 +598,7 @@ void Pipeline::OnAnswer(Job& job, const Result<Answer>& answer) {
   context_.wake(session_);
   PrefetchLine(&At(job.sequence_));
   reserved_bytes_ -= std::exchange(job.reserved_bytes_, 0);
+  if (RefusesForRights(job)) return EndRead(job);
   if (const uint64_t room = answer ? NextRoom(job.room_, answer->rows) : 0; room != 0) {
     context_.runtime.Count("resp.read_lacked_room");
     job.room_ = room;

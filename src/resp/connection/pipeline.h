@@ -63,6 +63,10 @@ class Pipeline {
   // Shows each such slot to `visit`, and ends their wait. Returns whether any command was waiting.
   bool StopHoldingBack(absl::FunctionRef<void(Slot)> visit);
 
+  // The commands so far were allowed by rights that the user no longer has. Those that still wait a second from now
+  // are refused.
+  void OnRightsLost();
+
   // An update that is added from now on is left undone, if its reply would pass this size.
   void set_reply_room(size_t bytes) { reply_room_ = bytes; }
 
@@ -174,6 +178,9 @@ class Pipeline {
   // Answers the command, if it may not pass the fence.
   bool TurnsBack(Job& job);
   void Refuse(Job& job, Slot slot, bool write, const Error& error);
+  bool OutlastsRights(const Job& job) const;
+  // Answers the command, if it does.
+  bool RefusesForRights(Job& job);
   void AdvanceLanes(bool awaited);
   void StartDue(bool awaited);
   void StartBarrier(Job& job, bool awaited);
@@ -207,6 +214,8 @@ class Pipeline {
   uint64_t laned_ = 0;  // Every unfinished write before this one is in its lane.
   uint64_t writes_applied_ = 0;
   WriteId write_id_;
+  uint64_t old_rights_end_ = 0;  // The commands before this one may run until `old_rights_until_`.
+  Instant old_rights_until_;
 
   PlainReads reads_;
   size_t jobless_reads_ = 0;

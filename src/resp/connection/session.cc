@@ -317,9 +317,11 @@ Session::Input Session::input() const {
 
 void Session::OnUsersChanged() {
   if (!client_.permit) return;
-  client_.permit = context_.permits.For(client_.login);
+  const SharedPermit before = std::exchange(client_.permit, context_.permits.For(client_.login));
+  if (!client_.permit || !client_.permit->Includes(*before)) pipeline_.OnRightsLost();
   if (client_.permit) return;
   context_.runtime.Count("resp.login_revoked");
+  card_.Kill();
   EndInput();
   context_.wake(id_);
 }

@@ -13,7 +13,7 @@ GatewayHost::GatewayHost(Cluster& cluster, gateway::Options options)
       options_(std::move(options)) {
   StartThreads();
   auto accept = [this](std::unique_ptr<Stream> stream) {
-    thread(turn_++ % threads_.size()).Accept(std::move(stream), address());
+    thread(turn_++ % threads_.size()).Adopt(std::move(stream), {.dialled = address(), .from_afar = from_afar});
   };
   listener_ = runtime_.network().Listen(address(), accept).value();
 }

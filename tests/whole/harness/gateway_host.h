@@ -28,6 +28,8 @@ class GatewayHost {
   // Starts a new gateway, to which the old one hands its connections.
   void Restart();
 
+  bool from_afar = false;  // New connections count as those of another machine.
+
  private:
   std::vector<Address> PresentAddresses() const;
   void StartThreads();
