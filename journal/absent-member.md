@@ -1,5 +1,7 @@
 # Going on without an absent member
 
+This was the default in release 0.4.0, and it [lost writes](bugs/KN1-a-shard-went-on-without-the-last-copy.md). It now takes the setting `trust_disks`, and [the alarm](bugs/V22-the-last-half-second-raised-no-alarm.md) has changed too.
+
 ## The problem
 
 After a stop of the whole cluster, one write node of three that did not return left 44 of 64 shards waiting for an operator. The operator could only run a plain salvage, which lost nothing.

@@ -1,12 +1,12 @@
 /*
- * A shard goes on by itself after a power cut from which one member does not return. See docs/log.md. Safety only;
+ * What a shard does after a power cut from which one member may not return. See docs/log.md. Safety only;
  * epoch.pml checks the fence, and salvage.pml the leap that follows.
  *
  * Nodes 0, 1 and 2 are members on machines of their own, and 0 owns the shard. Nodes 3 and 4 hold its files: 3 on a
  * fourth machine, and 4 on the machine of member 1. A position in a member's log is a count of records. Peers store
  * marks of those positions at any later time or never, and none before the cluster's version allows it.
  *
- * Then the power fails everywhere. One member stays away, and so may the holders. Any node may have lost its file of
+ * Then the power fails everywhere. One member may stay away, and so may the holders. Any node may have lost its file of
  * marks. One machine may return on an image of any earlier moment, or with its last records blanked. It may start
  * twice, and write in between. The other disks are true.
  *
@@ -14,11 +14,13 @@
  * needs no mark if every keeper on the other machines, but the absent one, answers and has kept its file of marks.
  *
  * What is checked:
+ *   - By default nothing committed is lost, whatever that one machine's disk has done.
+ * And with `trust_disks`:
  *   - With true disks nothing committed is lost, and no member is accused.
  *   - With an image, nothing is lost that was settled: committed before a moment at which every mark was up to date.
  *     Before the upgrade there are no marks, and time alone settles a record.
  *   - With blanked records, nothing is lost that the member's end mark had covered.
- *   - A member that returns late raises the alarm if it has stored a commit that was lost, and only if one was.
+ *   - A member that returns late raises the alarm if a commit was lost. It calls the loss certain only if it is.
  *
  * Each -DNO_... flag takes one rule out, and must produce a counterexample; `models/check` runs them all.
  */
@@ -36,13 +38,15 @@ byte storedCommit;  /* by the member that will stay away */
 bool upgraded;
 bool proposal;  /* etcd has not heard that the epoch is active; it began after the upgrade */
 bool hasFile[5];
+bool trustDisks;
+bool returns;  /* the member `away` is back in time after all */
 
 byte away, faulty;  /* the machine that may go back; only its positions need be followed */
 byte ended[3];  /* where the named process's log ends, as its node says */
 bool vouches[3], answers[5];
 byte safe;      /* what must not be lost */
 
-hidden byte k, m, best, count, end, allHeard;
+hidden byte k, m, best, count, end, allHeard, raised;
 
 #ifdef NO_SYNC_BEFORE_TELLING
 #define TOLD(n) (n == faulty -> synced[n] + 1 : 0)
@@ -110,7 +114,7 @@ inline strike() {
 
 inline start(n) {
   d_step {
-    answers[n] = n != away;
+    answers[n] = n != away || returns;
     ended[n] = synced[n];
 #ifdef NO_END_MARK
     vouches[n] = answers[n]
@@ -167,19 +171,23 @@ inline decide() {
       end = (answers[m] -> MAX(end, synced[m]) : end)
     }
     if
+    :: vouches[0] && vouches[1] && vouches[2] -> assert(end >= commit)
+#ifdef NO_WAIT_BY_DEFAULT
+    :: !trustDisks && count >= 2 -> assert(end >= commit)
+#endif
 #ifdef NO_SECOND_MEMBER
-    :: count >= 1 ->
+    :: trustDisks && count >= 1 ->
 #else
-    :: count >= 2 ->
+    :: trustDisks && count >= 2 ->
 #endif
        assert(end >= safe);
-#ifdef NO_STORED_COMMIT
-       best = synced[away] > end;  /* the alarm goes by the length of the late member's log */
+#ifdef NO_ALARM_IN_DOUBT
+       raised = storedCommit > end;
 #else
-       best = storedCommit > end;
+       raised = synced[away] > end;
 #endif
-       assert(!best || commit > end);
-       assert(best || storedCommit <= end)
+       assert(raised || end >= commit);
+       assert(storedCommit <= end || end < commit)
     :: else
     fi
   }
@@ -204,6 +212,7 @@ init {
   atomic {
     strike();
     loseMarks(0); loseMarks(1); loseMarks(2); loseMarks(3);
+    if :: trustDisks = true :: returns = true :: skip fi;
     start(0); start(1); start(2);
     if :: answers[3] = true :: skip fi;
     if :: answers[4] = away != 1 :: skip fi;

@@ -15,7 +15,7 @@ groups:
         expr: tercet_node_shards_with_lost_writes > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has acknowledged writes that {{ $value }} shards went on without."
+          summary: "{{ $labels.instance }} has writes that {{ $value }} shards went on without, perhaps acknowledged."
           action: "Read the notes in its folder set-aside/, load those slots again, and then remove the notes."
 
       - alert: TercetNoLeader

@@ -38,3 +38,6 @@ but the shard says so and needs `--accept-loss`. Peers' [marks](D8-an-old-image-
 
 **What is left.** The power fails before the end mark has reached the disk, which takes about 32 to 64 ms after the last write, the disk blanks that write, its other copy is lost, and no peer has stored a later mark.
 A sync of the mark before each acknowledgement would close that, and double the time of every commit.
+
+**The fourth step.** Release 0.4.0 lost that write with no order, after 45 s. The shard now [waits](KN1-a-shard-went-on-without-the-last-copy.md). A plain salvage still loses it, and says that it assumes otherwise:
+`KnownLog.APlainSalvageFollowsAWriteThatWasBlankedWithItsEndMark` is expected to fail. A synced end mark would not close that either, since the disk that drops one synced sector may drop both.

@@ -49,3 +49,6 @@ But that holds only if everything that could remember goes back. In the test the
 
 **What is left.** An image passes if no peer that answers has a later mark. That is an image of about the last second before a stop under load, or one whose peers are all away or on images too.
 Only a witness on the path of every write would close the first, and nothing the second.
+
+Beside an absent member or a lost disk, such an image [no longer lets a shard go on](KN1-a-shard-went-on-without-the-last-copy.md). It still does if both copies of a write go back, and every member answers.
+That leaves the very bytes of a power cut at the moment of the images, after which the shard must serve. `KnownLog.EveryMemberReturnsOnAnImageThatNoMarkShows` is expected to fail.

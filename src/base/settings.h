@@ -37,6 +37,10 @@ struct Settings {
   // the disks (journal/large-values.md). The default is lower since holders are sized by it. Raise it where they have
   // space to spare, and are short of disk bandwidth or endurance.
   uint64_t garbage_percent = 25;
+  // Lets a shard go on by itself, 45 s after a power cut from which one member has not returned. It is off since an
+  // acknowledged write is then lost if another member's disk has gone back (journal/absent-member.md). Turn it on where
+  // no disk is ever restored from an image, and an outage costs more than the last writes.
+  bool trust_disks = false;
 
   std::vector<std::string_view> named;  // Those that the operator has set, even if only to the default.
 };

@@ -36,6 +36,8 @@ constexpr auto kSettings = std::to_array<Setting>({
      Shared{kLower, kAlwaysTrue}},
     {"garbage_percent", &S::garbage_percent, kCount, 25, 100,
      "Garbage that holders keep beside the live data. More saves disk writes.", Shared{kLower, kControllers}},
+    {"trust_disks", &S::trust_disks, kTruth, 0, 1,
+     "Whether shards go on without a member that may have the last copy of a write.", Shared{kLower, kControllers}},
 
     {"memtable_bytes", &S::memtable_bytes, kBytes, kLeastBytes, kMostBytes,
      "Memory for recent writes. Unless set, up to 4GiB on a large machine."},

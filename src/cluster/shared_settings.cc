@@ -31,6 +31,11 @@ const SharedSetting* Find(const SharedSettings& shared, std::string_view name) {
   return found == shared.end() ? nullptr : &*found;
 }
 
+bool TrustsDisks(const SharedSettings& shared) {
+  const SharedSetting* decided = Find(shared, "trust_disks");
+  return decided != nullptr && decided->value != 0;
+}
+
 void Impose(const SharedSettings& shared, Settings& settings) {
   for (const Setting& setting : AllSettings()) {
     if (!setting.shared) continue;

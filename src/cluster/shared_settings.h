@@ -24,6 +24,9 @@ using SharedSettings = std::vector<SharedSetting>;
 bool Merge(SharedSettings& into, const SharedSettings& from);
 const SharedSetting* Find(const SharedSettings& shared, std::string_view name);
 
+// Only the cluster's own value counts, and never a process's flag.
+bool TrustsDisks(const SharedSettings& shared);
+
 // Puts the cluster's values in place of a process's own. One that the cluster lacks stays as release 0.3.0 had it.
 void Impose(const SharedSettings& shared, Settings& settings);
 // A warning about the values of `given` that the cluster overrules. Empty if there are none.

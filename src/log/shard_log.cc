@@ -59,6 +59,7 @@ std::unique_ptr<Leader> ShardLog::StopLeading(uint64_t superseded_by) {
   if (leader_->serving()) {
     listener_.OnSealing(shard_);
     led_ = {leader_->epoch(), leader_->commit()};
+    context_.store.NoteLastCommit(shard_, {leader_->epoch(), leader_->commit()});
   }
   leader_->Stop();
   const bool was_active = leader_->last() > leader_->opening().index();
@@ -362,7 +363,7 @@ void ShardLog::OnStanding(const Standing& standing) {
 std::optional<ShardReport> ShardLog::Report() {
   std::optional<ShardReport> report = Describe();
   if (!report) return report;
-  report->needs_no_operator &= context_.marks.in_use();
+  report->needs_no_operator &= context_.marks.in_use() && TrustsDisks(context_.map.settings);
   if (!report->needs_no_operator) return report;
   const Instant now = context_.runtime.Now();
   confirmation_.Renew(now);
@@ -390,8 +391,8 @@ std::optional<ShardReport> ShardLog::Describe() const {
     report.needs = Waiver::kSilence;
     report.needs_no_operator = would_open_with_ == Waiver::kUnaided;
     report.waiting_for =
-        "a damaged record at the end of its log, which no other member has. If it stays unreadable, a salvage loses "
-        "nothing unless another node runs on an old image of its disk";
+        std::string("a damaged record at the end of its log, which no other member has. If it stays unreadable, ") +
+        kPlainSalvage;
   }
   report.copying_tail = !leader_->opened() && follower_->fetching();
   leader_->Describe(report);

@@ -29,7 +29,7 @@ HttpResponse NodeMetrics(Runtime& runtime, const NodeReport& report, size_t conn
   gauge("tercet_node_connections", "Open client connections.", connections);
   gauge("tercet_node_owned_shards", "Shards owned, or being taken over.", report.shards.size());
   gauge("tercet_node_kept_shards", "Shards of which it keeps log or files.", report.shards_kept);
-  gauge("tercet_node_shards_with_lost_writes", "Shards that went on without a commit that it knows of.",
+  gauge("tercet_node_shards_with_lost_writes", "Shards that went on without its records that may have committed.",
         load.loss_notes);
   gauge("tercet_node_debt_bytes", "Bytes not yet handed over.", load.debt_bytes);
   gauge("tercet_node_debt_limit_bytes", "Debt at which writes are refused.", load.debt_limit_bytes);

@@ -68,10 +68,11 @@ def test_power_cuts_of_every_node_lose_nothing_acknowledged(tmp_path, monkeypatc
         assert cuts_with_loss == 3, "too few cuts fell between a write of the log and its sync"
 
 
-def test_shards_serve_by_themselves_after_a_power_cut_from_which_one_node_does_not_return(tmp_path, monkeypatch):
+def test_trusted_disks_serve_by_themselves_after_a_power_cut_from_which_one_node_does_not_return(tmp_path, monkeypatch):
     cache = DiskCache(tmp_path, monkeypatch)
     with Rig(tmp_path, write=3) as cluster:
         names = [node["name"] for node in cluster.nodes() if node["role"] in NODE_ROLES]
+        cluster.run("config", "set", "trust_disks=true")
         cluster.kill_together([*names, "control-1"])
         for name in names:
             cache.lose(cluster.data(name))
@@ -81,7 +82,10 @@ def test_shards_serve_by_themselves_after_a_power_cut_from_which_one_node_does_n
         cluster.wait_status(lambda status: "goes on by itself" in str(status["stuck_shards"]), DEADLINE)
         cluster.wait_status(lambda status: status["shards"]["serving"] == status["shards"]["total"], DEADLINE)
         cluster.await_service()
-        assert cluster.heal()["troubles"] == [], "the node that returns has no commit that its shards lack"
+        troubles = cluster.heal()["troubles"]
+        notes = [note.read_text() for note in cluster.data("write-1").glob("set-aside/lost-writes-*")]
+        assert all("may have lost" in note for note in notes), "the node that returns saw no commit that is lost"
+        assert all(notes and "lost-writes" in str(trouble) and "write-1" in str(trouble) for trouble in troubles)
 
 
 def test_a_shard_refuses_when_every_member_returns_on_an_old_image(tmp_path):

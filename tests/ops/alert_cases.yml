@@ -307,7 +307,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
-              summary: a has acknowledged writes that 2 shards went on without.
+              summary: a has writes that 2 shards went on without, perhaps acknowledged.
               action: Read the notes in its folder set-aside/, load those slots again, and then remove the notes.
       - {alertname: TercetWritesLost, eval_time: 215m}
 

@@ -1,4 +1,5 @@
-// The whole cluster stops, and one member of a log does not return.
+// The whole cluster stops, and one member of a log does not return. Most of these clusters have `trust_disks`, with
+// which a shard may go on without it.
 
 #include "whole/harness/salvage_script.h"
 #include "whole/harness/versions_script.h"
@@ -37,6 +38,7 @@ class AbsentNode : public FullStop, public testing::WithParamInterface<std::tupl
 
 TEST_P(AbsentNode, KeepsNoShardWaitingAndRaisesNoAlarmWhenItReturns) {
   const auto [absent, in_order] = GetParam();
+  TrustDisks();
   for (ShardId shard = 0; shard < kShards; ++shard) Put(cluster.TagIn(shard), "kept");
   if (in_order) {
     for (const std::string& name : cluster.controllers()) cluster.host(name).Kill();
@@ -73,6 +75,7 @@ class CutOffNode : public FullStop {
 
 // It has a battery, but its switch to the other nodes has not come back. Clients still reach it.
 TEST_F(CutOffNode, AnswersNothingWrongWhileItsShardsGoOnWithoutIt) {
+  TrustDisks();
   Workload workload(cluster);
   ASSERT_TRUE(Succeeded(workload.AwaitWrites()));
   const std::string owner = cluster.OwnerOf("k");
@@ -104,6 +107,7 @@ TEST_P(RaggedStop, EveryShardServesWithoutOneWriteNode) {
   Cluster cluster(GetParam(), {.shards = 16, .writes = each, .merges = each, .backups = each});
   sim::World& world = cluster.world();
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  ASSERT_TRUE(Succeeded(cluster.Configure("trust_disks", 1)));
   Workload workload(cluster);
   ASSERT_TRUE(Succeeded(workload.AwaitWrites()));
   const bool in_order = GetParam() % 2 == 0;
@@ -149,7 +153,7 @@ class AbsentNodeAndUpgrade : public VersionsScript {
   }
 };
 
-TEST_F(AbsentNodeAndUpgrade, NoMarkIsKeptAndTheShardWaitsUntilTheUpgrade) {
+TEST_F(AbsentNodeAndUpgrade, NoMarkIsKeptAndTheShardWaitsUntilTheUpgradeAndTheSetting) {
   RollForward();
   Put("k", "v");
   EXPECT_FALSE(ServesWithoutItsOwner());
@@ -159,19 +163,24 @@ TEST_F(AbsentNodeAndUpgrade, NoMarkIsKeptAndTheShardWaitsUntilTheUpgrade) {
                 testing::Each(testing::Not(testing::AnyOf("node/marks", "node/end"))));
   ASSERT_TRUE(Succeeded(cluster.Upgrade()));
   world.RunFor(3s);
+  EXPECT_FALSE(ServesWithoutItsOwner());
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  TrustDisks();
+  world.RunFor(3s);
   EXPECT_TRUE(ServesWithoutItsOwner());
 }
 
 // One shard. The owner and the standby take a write that the third member misses.
 class AbsentMember : public FullStop {
  protected:
-  static Shape OneShard() {
+  static Shape OneShard(bool trust_disks) {
     Shape shape{.shards = 1, .writes = 2, .merges = 1, .backups = 1};
     shape.settings.hand_off_after = 1h;
     shape.settings.scrub_every = 20s;
+    shape.settings.trust_disks = trust_disks;
     return shape;
   }
-  AbsentMember() : FullStop(OneShard()) {}
+  explicit AbsentMember(bool trust_disks = true) : FullStop(OneShard(trust_disks)) {}
 
   void SetUp() override {
     FullStop::SetUp();
@@ -327,19 +336,6 @@ TEST_F(AbsentMember, IsAwaitedBesideABlankedWriteThatNoPeerHeardOf) {
   EXPECT_EQ(cluster.Status()->at("stuck_shards").at(0).at("may_lose_writes"), true);
 }
 
-// Its power fails as the reply arrives, which may be too soon for the end mark's sync.
-TEST_F(AbsentMember, APlainSalvageDoesNotGoOnFromAWriteThatIsBlankedAtOnce) {
-  cluster.host(third).CutPower();
-  ASSERT_EQ(client.Run(Set("k", "the new value"), owner).error, "");
-  cluster.host(owner).CutPower();
-  Wipe(standby);
-  BlankLastWrite(owner);
-  StartAll({"control-1", owner, standby, third});
-  world.RunFor(10s);
-  ASSERT_TRUE(Succeeded(cluster.Salvage()));
-  ExpectWaiting();
-}
-
 // Every disk that is present has gone back, which nothing can show until the absent one returns.
 TEST_F(AbsentMember, RaisesALastingAlarmIfItReturnsWithACommitThatTheShardLacks) {
   OverwriteAndCutPower();
@@ -379,7 +375,8 @@ TEST_F(AbsentMember, RaisesTheAlarmAfterAnotherPowerCutToo) {
   EXPECT_TRUE(Alarmed());
 }
 
-TEST_F(AbsentMember, RaisesNoAlarmOverAWriteThatWasNeverAcknowledged) {
+// After a restart, its disk looks just as it would if the write had been acknowledged.
+TEST_F(AbsentMember, RaisesTheAlarmOverAWriteThatItCanNotShowToBeUnacknowledged) {
   CutPowerOf({standby, third});
   ASSERT_EQ(client.Run(Set("k", "the new value"), owner).error, "UNCERTAIN");
   CutPowerOf(Everyone());
@@ -388,7 +385,91 @@ TEST_F(AbsentMember, RaisesNoAlarmOverAWriteThatWasNeverAcknowledged) {
   Start(owner);
   world.RunFor(20s);
   EXPECT_TRUE(HasSetAside(owner, "the new value"));
+  EXPECT_TRUE(HasSetAside(owner, "may have lost writes"));
+  EXPECT_TRUE(Alarmed());
+  EXPECT_EQ(world.counter("log.lost_commits"), 0U);
+}
+
+TEST_F(AbsentMember, RaisesNoAlarmOverAWriteThatItKnowsItNeverAcknowledged) {
+  CutPowerOf({standby, third});
+  ASSERT_EQ(client.Run(Set("k", "the new value"), owner).error, "UNCERTAIN");
+  CutFromCluster(owner);
+  StartAllBut({owner});
+  world.RunFor(kPromisedWait);
+  ASSERT_EQ(Client(cluster).Run(Get("k"), cluster.OwnerOf("k")).found, Values{"old"}) << Stuck();
+  world.HealAll();
+  world.RunFor(20s);
+  EXPECT_TRUE(HasSetAside(owner, "the new value"));
   EXPECT_FALSE(Alarmed());
+}
+
+class AbsentMemberByDefault : public AbsentMember {
+ protected:
+  AbsentMemberByDefault() : AbsentMember(Settings().trust_disks) {}
+
+  // Its peers stop first, so they have marks of the standby, and none of the write.
+  void LeaveTheLastCopyWithTheOwner(Duration gap) {
+    cluster.host("merge-1").CutPower();
+    OverwriteAndCutPower(gap);
+    Restore(standby);
+    StartAllBut({owner});
+  }
+};
+
+TEST_F(AbsentMemberByDefault, IsAwaitedForAsLongAsItMayHaveTheLastCopy) {
+  LeaveTheLastCopyWithTheOwner(3s);
+  ExpectWaiting();
+  EXPECT_THAT(Stuck(), testing::AllOf(HasSubstr(owner + " to come back"), HasSubstr("`tercet salvage`"),
+                                      testing::Not(HasSubstr("by itself"))));
+  Start(owner);
+  SalvageBesideAnImage();
+  ExpectNewValue();
+}
+
+TEST_F(AbsentMemberByDefault, RaisesTheAlarmOverACommitOfItsLastInstantThatAPlainSalvageLeftOut) {
+  LeaveTheLastCopyWithTheOwner(0s);
+  SalvageOnceStuck({});
+  ASSERT_EQ(Read("k"), Values{"old"});
+  Start(owner);
+  world.RunFor(20s);
+  EXPECT_TRUE(HasSetAside(owner, "the new value"));
+  EXPECT_TRUE(Alarmed());
+}
+
+// Marks show one image. That says nothing for the other disk, whose image is too late for them to show.
+TEST_F(AbsentMemberByDefault, AnImageThatMarksShowIsNoProofThatThereIsNoOther) {
+  ASSERT_EQ(client.Run(Set("other", "v"), owner).error, "");
+  world.RunFor(2s);
+  images[standby] = cluster.host(standby).drive().Save();
+  LeaveTheLastCopyWithTheOwner(1s);
+  Restore(owner);
+  Start(owner);
+  ExpectWaiting();
+}
+
+// Its power fails as the reply arrives, which may be too soon for any second trace of the write.
+TEST_F(AbsentMemberByDefault, NoShardGoesOnFromAWriteThatIsBlankedAtOnceAndASalvageSaysWhatIsAtStake) {
+  cluster.host(third).CutPower();
+  ASSERT_EQ(client.Run(Set("k", "the new value"), owner).error, "");
+  cluster.host(owner).CutPower();
+  Wipe(standby);
+  BlankLastWrite(owner);
+  StartAll({"control-1", owner, standby, third});
+  ExpectWaiting();
+  if (world.counter("log.ended_before_its_mark") + world.counter("log.party_contradicted") > 0) {
+    EXPECT_THAT(cluster.Salvage().value(), HasSubstr("1 shards stay stuck"));
+  } else {
+    EXPECT_THAT(cluster.Salvage({.dry_run = true}).value(), HasSubstr("that disk has lost its last write"));
+  }
+  ExpectWaiting();
+}
+
+TEST_F(AbsentMember, IsAwaitedOnceTheSettingIsTakenBack) {
+  OverwriteAndCutPower();
+  StartAllBut({owner});
+  world.RunFor(30s);
+  ASSERT_TRUE(Succeeded(cluster.Configure("trust_disks", 0)));
+  ExpectWaiting();
 }
 
 // Nobody is absent here, but the same confirmation lets the shard leave a broken tail out.
@@ -415,6 +496,7 @@ class UnrecordedEpoch : public FullStop {
   static Shape WithASpare() {
     Shape shape{.shards = 1, .writes = 3, .merges = 1, .backups = 1};
     shape.settings.hand_off_after = 1h;
+    shape.settings.trust_disks = true;
     return shape;
   }
   UnrecordedEpoch() : FullStop(WithASpare()) {}

@@ -21,6 +21,7 @@ class LastCopyOfAWrite : public Script {
     members = Names(cluster.PlacementOf("k").members);
     ASSERT_EQ(members.size(), 3U);
     earlier = cluster.host(members[0]).drive().Save();
+    earlier_merger = cluster.host("merge-1").drive().Save();
     cluster.host(members[2]).CutPower();
     cluster.host("control-1").Kill();
     ASSERT_EQ(client.Run(Set("k", "new"), members[0]).error, "");
@@ -36,6 +37,14 @@ class LastCopyOfAWrite : public Script {
     segment.replace(segment.size() - kDiskBlockBytes, kDiskBlockBytes, kDiskBlockBytes, '\0');
     drive.Restore(image);
   }
+  void LoseItsMarks() {
+    cluster.host("merge-1").CutPower();
+    cluster.host("merge-1").drive().Restore(earlier_merger);
+    Start("merge-1");
+    sim::DiskImage image = cluster.host(members[0]).drive().Save();
+    image.files.at("node/end") = earlier.files.at("node/end");
+    cluster.host(members[0]).drive().Restore(image);
+  }
   void StartAll() {
     Start("control-1");
     for (const std::string& name : members) Start(name);
@@ -49,6 +58,7 @@ class LastCopyOfAWrite : public Script {
 
   std::vector<std::string> members;
   sim::DiskImage earlier;  // Of the first member, from before the write.
+  sim::DiskImage earlier_merger;
 };
 
 TEST_F(LastCopyOfAWrite, IsServedOnTheOperatorsWordThatItIsSound) {
@@ -70,37 +80,65 @@ TEST_F(LastCopyOfAWrite, StopsTheShardIfItIsDamagedAtTheVeryEndOfTheLog) {
 }
 
 TEST_F(LastCopyOfAWrite, StopsTheShardIfTheDiskHasBlankedIt) {
-  LetMarksArrive();
   LoseDiskAndPower();
   BlankTheWrite();
   StartAll();
-  ExpectRefusal("a disk with the end of its log");
-  ASSERT_TRUE(Succeeded(cluster.Salvage()));
-  ExpectRefusal("a disk with the end of its log");
+  world.RunFor(5min);
+  ExpectRefusal("disk");
 }
 
 TEST_F(LastCopyOfAWrite, StopsTheShardIfItsNodeReturnsOnAnEarlierImage) {
-  LetMarksArrive();
   LoseDiskAndPower();
   cluster.host(members[0]).drive().Restore(earlier);
   StartAll();
-  world.RunFor(90s);
-  ExpectRefusal("had synced more");
+  world.RunFor(5min);
+  ExpectRefusal("disk");
 }
 
-// Here the reply may have outrun the marks, so the refusal is sure to last only for the wait for an absent member.
-TEST_F(LastCopyOfAWrite, HoldsTheShardForAWhileIfItIsBlankedAtOnce) {
+// Here no peer has a mark of the write, as when the reply outruns the marks.
+TEST_F(LastCopyOfAWrite, StopsTheShardIfItIsBlankedAndLeftNoMark) {
   LoseDiskAndPower();
   BlankTheWrite();
+  LoseItsMarks();
   StartAll();
+  world.RunFor(5min);
   ExpectRefusal("disk");
 }
 
-TEST_F(LastCopyOfAWrite, HoldsTheShardForAWhileIfItIsRolledBackAtOnce) {
+TEST_F(LastCopyOfAWrite, StopsTheShardIfItIsRolledBackAndLeftNoMark) {
   LoseDiskAndPower();
   cluster.host(members[0]).drive().Restore(earlier);
+  LoseItsMarks();
   StartAll();
-  ExpectRefusal("disk");
+  world.RunFor(5min);
+  ExpectRefusal("`tercet salvage`");
+}
+
+// The marks of a lone write leave at once. This is time for a few hops, and far too little for anything periodic.
+class LastCopyOfAMarkedWrite : public LastCopyOfAWrite {
+ protected:
+  void SetUp() override {
+    LastCopyOfAWrite::SetUp();
+    world.RunFor(2ms);
+    LoseDiskAndPower();
+  }
+  void ExpectAPlainSalvageToBeRefused(const std::string& cause) {
+    StartAll();
+    world.RunFor(90s);
+    ExpectRefusal(cause);
+    ASSERT_TRUE(Succeeded(cluster.Salvage()));
+    ExpectRefusal("a disk with the end of its log");
+  }
+};
+
+TEST_F(LastCopyOfAMarkedWrite, IsNotGivenUpByAPlainSalvageIfItIsBlanked) {
+  BlankTheWrite();
+  ExpectAPlainSalvageToBeRefused("a disk with the end of its log");
+}
+
+TEST_F(LastCopyOfAMarkedWrite, IsNotGivenUpByAPlainSalvageIfItIsRolledBack) {
+  cluster.host(members[0]).drive().Restore(earlier);
+  ExpectAPlainSalvageToBeRefused("had synced more");
 }
 
 // No command verifies a log, so the operator lets one `scrub_every` pass before a disk is replaced.

@@ -76,10 +76,11 @@ TEST_F(BothOnImages, StopItUnderALaterLeaderThoughNoNodeWasLeftToSayThatTheyDied
   ExpectRefusal();
 }
 
-TEST_F(BothOnImages, StopItAtOnceThoughOnlyTheMergeNodeStoodBy) {
+// Until a mark has left the members, nothing can tell that all their disks have gone back. tests/known has that case.
+TEST_F(BothOnImages, StopItOnceAMarkHasReachedTheMergeNodeThatStoodBy) {
   cluster.host("control-1").Kill();
   Overwrite();
-  LetMarksArrive();
+  world.RunFor(2ms);
   Restore();
   Start("control-1");
   StartAll(members);

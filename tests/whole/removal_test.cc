@@ -23,25 +23,6 @@ class Removal : public Script {
       std::ignore = cluster.host(name).drive().Remove("node/marks");
     }
   }
-  enum class Marks : uint8_t { kArrive, kRace };
-  // The write is on the owner and the backup. The backup then loses it unknowingly, so only the owner has it.
-  void ExpectTheLastCopyToBeAwaited(Marks marks, Duration length) {
-    const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
-    const sim::DiskImage image = cluster.host("backup-1").drive().Save();
-    cluster.host(members[1]).CutPower();
-    ASSERT_EQ(client.Run(Set("k", "v"), members[0]).error, "");
-    if (marks == Marks::kArrive) LetMarksArrive();
-    cluster.host(members[0]).CutPower();
-    cluster.host("backup-1").CutPower();
-    cluster.host("backup-1").drive().Restore(image);
-    Start("backup-1");
-    Start(members[1]);
-    world.RunFor(3s);
-
-    EXPECT_THAT(Refusal(members[0], length), HasSubstr("keep its disk"));
-    Start(members[0]);
-    EXPECT_EQ(Read("k"), Values{"v"});
-  }
   // Leaves the process running.
   void RemoveOnly(const std::string& name, int most_tries = 300) {
     for (int tries = 0; !Ask(name).value().finished; world.RunFor(100ms)) ASSERT_LT(++tries, most_tries);
@@ -130,10 +111,24 @@ TEST_F(Removal, ADeadNodeIsForgottenAsSoonAsItsCopiesAreMadeGood) {
   EXPECT_EQ(Read("k"), Values{"deep"});
 }
 
-TEST_F(Removal, AnEpochChangeStillWaitsForADeadMember) { ExpectTheLastCopyToBeAwaited(Marks::kArrive, 5min); }
+// The write is on the owner and the backup. The backup then loses it unknowingly, so only the owner has it.
+TEST_F(Removal, AnEpochChangeStillWaitsForADeadMember) {
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  const sim::DiskImage image = cluster.host("backup-1").drive().Save();
+  cluster.host(members[1]).CutPower();
+  ASSERT_EQ(client.Run(Set("k", "v"), members[0]).error, "");
+  cluster.host(members[0]).CutPower();
+  cluster.host("backup-1").CutPower();
+  cluster.host("backup-1").drive().Restore(image);
+  Start("backup-1");
+  Start(members[1]);
+  world.RunFor(3s);
 
-// With no mark of the write, the shard goes on by itself after 45 s.
-TEST_F(Removal, ItWaitsForAWhileThoughTheReplyOutranTheMarks) { ExpectTheLastCopyToBeAwaited(Marks::kRace, 40s); }
+  EXPECT_THAT(Refusal(members[0], 5min), HasSubstr("keep its disk"));
+  Start(members[0]);
+  SalvageBesideAnImage();
+  EXPECT_EQ(Read("k"), Values{"v"});
+}
 
 TEST_F(Removal, ADrainThatHasBegunIsNeverReportedAsRefused) {
   ASSERT_FALSE(Ask("write-2").value().finished);

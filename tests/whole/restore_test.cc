@@ -538,6 +538,7 @@ TEST_F(Restore, OneCommandOutlastsTheLossOfANodeOfEachRoleAndOfTheControllers) {
   Archive();
   const auto rows = archive.ExportSnapshot(Snapshot());
   LoseSource();
+  ASSERT_TRUE(Succeeded(target.Configure("trust_disks", 1)));  // One member stays away, and another restarts.
   copy().faults().delay = 300ms;
   Tool tool(target);
   tool.Restore({});

@@ -159,9 +159,11 @@ Readiness Shards::ReadinessOf(ShardId id) const {
 
 bool Shards::OnReport(const Process& from, const ShardReport& report) {
   if (report.shard >= shards_.size()) return true;
-  const Shard::Heard heard = shards_[report.shard].Hear(from, report, runtime_.Now());
-  if (heard.news) Request(report.shard);
   Shard& shard = shards_[report.shard];
+  const Shard::Heard heard = shard.Hear(from, report, runtime_.Now());
+  if (heard.news) Request(report.shard);
+  // An owner of release 0.4.0 does not know the setting.
+  if (shard.of_proposal) shard.of_proposal->report.needs_no_operator &= TrustsDisks(publisher_.map().settings);
   if (shard.serving() != nullptr && fleet_.NoteFiles(report.shard, FilesOf(shard))) {
     shard.repaired_for = 0;
     Request(report.shard);
@@ -286,9 +288,11 @@ void Shards::ReviewWaiver(ShardId id, Shard& shard) {
                  fmt::format("shard {}: the salvage is called off, since another node has gone down", id));
     shard.waiver = Waiver::kNone;
   }
+  const bool trusts_disks = TrustsDisks(publisher_.map().settings);
+  if (shard.waiver == Waiver::kUnaided && !trusts_disks) shard.waiver = Waiver::kNone;
   if (shard.waiver == Waiver::kNone) counted_on_.erase(id);
   // By the time of the report, since its owner may have gone.
-  if (const auto due = shard.goes_on_at(); due && shard.of_proposal->at >= *due) {
+  if (const auto due = shard.goes_on_at(); trusts_disks && due && shard.of_proposal->at >= *due) {
     runtime_.Count("control.went_on_unaided");
     runtime_.Log(Severity::kWarning,
                  fmt::format("shard {} goes on by itself, since peers confirm the logs of its other "

@@ -60,8 +60,9 @@ std::string Heading(SalvageCost cost, size_t count, const SalvageOptions& option
   const char* go_on = options.dry_run ? "would go on" : "go on";
   if (cost == SalvageCost::kLosesNothing) {
     return fmt::format(
-        "{} shards {}. Nothing is given up, unless a node runs on an old image of its disk. A shard that also lacks "
-        "files or log will show as stuck again.",
+        "{} shards {}. Nothing is given up, unless a node that has restarted runs on an old image of its disk, or that "
+        "disk has lost its last write. Nobody can check that, so keep the disks of the nodes that are away. A shard "
+        "that also lacks files or log will show as stuck again.",
         count, go_on);
   }
   constexpr const char* kRisk = "writes to their slots may be missing, and older values or deleted keys may show again";

@@ -230,11 +230,11 @@ std::vector<Trouble> ListTroubles(const Outlook& outlook) {
       troubles.push_back(TroubleOf(outlook, node, diagnosis));
     }
     if (const uint64_t shards = node.report.load.loss_notes; shards > 0) {
-      troubles.push_back(
-          {"node", node.info().name, "lost-writes", Gravity::kCovered,
-           fmt::format("{} has acknowledged writes that {} shards went on without. Read the notes in its "
-                       "folder set-aside/, load those slots again, and then remove the notes.",
-                       node.info().name, shards)});
+      troubles.push_back({"node", node.info().name, "lost-writes", Gravity::kCovered,
+                          fmt::format("{} has writes that {} shards went on without, and that may have been "
+                                      "acknowledged. Read the notes in its "
+                                      "folder set-aside/, load those slots again, and then remove the notes.",
+                                      node.info().name, shards)});
     }
     if (std::optional<Trouble> trouble = Misplacement(outlook, node)) troubles.push_back(std::move(*trouble));
     if (std::optional<Trouble> trouble = CutOff(outlook, node)) troubles.push_back(std::move(*trouble));

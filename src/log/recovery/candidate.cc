@@ -275,10 +275,15 @@ bool Candidate::AwaitsBystanders() {
   return awaits;
 }
 
+// Marks may forbid an opening. They permit none, since the last writes may have left no mark.
+bool Candidate::Fences(const SealedEpoch& sealed) const {
+  return IsFenced(sealed) || (TrustsDisks(context_.map.settings) && testimony_.SinglesOutOneImage(sealed));
+}
+
 bool Candidate::Fenced() const {
   if (proposal_.waiver != Waiver::kNone && OnlySilenceIsInTheWay(proposal_.waiver) && SilentButUp().empty())
     return true;
-  return std::all_of(parent(), epochs_.cend(), [this](const auto& entry) { return testimony_.Fences(entry.second); });
+  return std::all_of(parent(), epochs_.cend(), [this](const auto& entry) { return Fences(entry.second); });
 }
 
 bool Candidate::OnlySilenceIsInTheWay(Waiver waiver) const {
@@ -365,7 +370,7 @@ std::string Candidate::WhatSalvageAwaits() const {
 
 void Candidate::DescribeLog(ShardReport& report) const {
   const auto unfenced =
-      std::find_if(parent(), epochs_.cend(), [this](const auto& entry) { return !testimony_.Fences(entry.second); });
+      std::find_if(parent(), epochs_.cend(), [this](const auto& entry) { return !Fences(entry.second); });
   const bool fenced = unfenced == epochs_.end();
   if (!fenced && OnlySilenceIsInTheWay(Waiver::kSilence)) {
     report.needs = Waiver::kSilence;
@@ -375,23 +380,19 @@ void Candidate::DescribeLog(ShardReport& report) const {
   const bool harmless = report.needs == Waiver::kSilence;
   const std::string lost = fenced ? "" : NamesOf(MembersWithLostDisks(unfenced->second));
   if (!fenced && !Silent(unfenced->second).empty()) {
-    report.waiting_for = fmt::format(
-        "{} to come back{}", NamesOf(Silent(unfenced->second)),
-        harmless
-            ? ". If it is gone for good, a salvage loses nothing unless another node runs on an old image of its disk"
-            : ", as the latest writes may be known only there");
+    report.waiting_for = fmt::format("{} to come back{}", NamesOf(Silent(unfenced->second)),
+                                     harmless ? fmt::format(". If it is gone for good, {}", kPlainSalvage)
+                                              : ", as the latest writes may be known only there");
   } else if (harmless) {
     report.waiting_for = fmt::format(
         "a member's lost disk ({}), since another has restarted and can't prove that it kept all that the two shared. "
-        "If the disk is gone for good, a salvage loses nothing unless another node runs on an old image of its disk, "
-        "or has lost its last write",
-        lost);
+        "If the disk is gone for good, {}",
+        lost, kPlainSalvage);
   } else if (fenced && !AwaitedBystanders().empty() && Successor()) {
     report.needs = Waiver::kSilence;
     report.waiting_for = fmt::format(
-        "{} to answer, as it may know of later writes than the restarted members have. If it stays out of reach, a "
-        "salvage loses nothing unless another node runs on an old image of its disk",
-        NamesOf(AwaitedBystanders()));
+        "{} to answer, as it may know of later writes than the restarted members have. If it stays out of reach, {}",
+        NamesOf(AwaitedBystanders()), kPlainSalvage);
   } else if (parent() != epochs_.end() && Continue(parent()->second, proposal_.next) && !Successor()) {
     report.waiting_for =
         "a disk with the end of its log: it is known to have committed more than its members now have, as if they ran "

@@ -11,6 +11,11 @@
 
 namespace tercet {
 
+// How status names the way out, and what that assumes.
+inline constexpr const char* kPlainSalvage =
+    "run `tercet salvage`: a salvage loses nothing unless another node runs on an old image of its disk, or has lost "
+    "its last write";
+
 // The owner of a proposal, sealing what came before it.
 //
 // etcd may have gone backward, so the active epoch that it names is only where the search starts. Every later proposal
@@ -59,6 +64,7 @@ class Candidate {
   std::vector<const Placement*> InDoubt() const;
   std::vector<NodeId> AwaitedBystanders() const;
   bool AwaitsBystanders();
+  bool Fences(const SealedEpoch& sealed) const;
   bool Fenced() const;
   bool OnlySilenceIsInTheWay(Waiver waiver) const;
   std::vector<NodeId> SilentButUp() const;

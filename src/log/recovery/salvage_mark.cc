@@ -7,8 +7,6 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMostCuts = 8;
-
 void NoteCut(Opening& opening) {
   std::vector<SalvageCut>& cuts = opening.checkpoint.cuts;
   if (cuts.size() >= kMostCuts) cuts.erase(cuts.begin());

@@ -64,8 +64,7 @@ SealedEpoch Testimony::Confirmed(SealedEpoch sealed) const {
   return sealed;
 }
 
-bool Testimony::Fences(const SealedEpoch& sealed) const {
-  if (IsFenced(sealed)) return true;
+bool Testimony::SinglesOutOneImage(const SealedEpoch& sealed) const {
   if (contradicted_.size() != 1 || !Silent(sealed).empty()) return false;
   const SealedEpoch confirmed = Confirmed(sealed);
   return MembersWithLostDisks(confirmed) == contradicted_ && IsFencedIfDisksAreTrue(confirmed);

@@ -18,14 +18,14 @@ class Testimony {
   std::vector<SyncedMark> Contradict(SealedEpoch& sealed);
   const std::vector<NodeId>& contradicted() const { return contradicted_; }
 
-  // The epoch as it may be judged with no operator's word: a party that has restarted vouches only if another machine
+  // The epoch as it may be judged under `trust_disks`: a party that has restarted vouches only if another machine
   // has a mark of it, and one machine's word is never enough. A witness, or a member of a proposal that it says it
   // never joined, may have been named just before the stop. It needs no mark if all who would have one are here to say
   // so.
   SealedEpoch Confirmed(SealedEpoch sealed) const;
 
-  // As IsFenced. It also holds if every party has answered, one member is contradicted, and the others are confirmed.
-  bool Fences(const SealedEpoch& sealed) const;
+  // Whether every party has answered, one member is contradicted, and the others are confirmed.
+  bool SinglesOutOneImage(const SealedEpoch& sealed) const;
 
  private:
   struct Word {

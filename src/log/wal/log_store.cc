@@ -38,6 +38,22 @@ bool Decodes(const Record& record) {
   return record.kind() != RecordKind::kOpen || Decode<Opening>(record.body()).value_or(Opening{}).well_formed();
 }
 
+std::string DescribeLoss(ShardId shard, const Reached& commit, const Reached& kept, size_t doubtful) {
+  const std::string finding = kept < commit
+                                  ? fmt::format(
+                                        "has lost writes that were acknowledged. This node saw it commit up to record "
+                                        "{} of epoch {}, so the disk of another member must have gone back",
+                                        commit.index, commit.epoch.number)
+                                  : fmt::format(
+                                        "may have lost writes. This node has {} records that the shard lacks. They "
+                                        "were never acknowledged, unless the disk of another member has gone back",
+                                        doubtful);
+  return fmt::format(
+      "shard {} {}. It went on from record {} of epoch {}. What this node has of those writes is set aside in its "
+      "folder {}/",
+      shard, finding, kept.index, kept.epoch.number, kSetAsideFolder);
+}
+
 }  // namespace
 
 LogStore::LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId, bool> on_change)
@@ -341,22 +357,14 @@ void LogStore::NoteCommit(ShardId id, const Reached& reached) {
   commit = std::max(commit, reached);
 }
 
+void LogStore::NoteLastCommit(ShardId id, const Reached& reached) {
+  NoteCommit(id, reached);
+  Of(id).last_commit = reached;
+}
+
 Reached LogStore::KnownCommit(ShardId id) const {
   const Shard& shard = Get(id);
   return std::max(shard.commit, shard.memory.active ? Reached{shard.memory.active->epoch} : Reached{});
-}
-
-// On the log's thread, so that the note is on the disk before the memory that ends the search for it.
-void LogStore::RaiseAlarm(ShardId id, const Reached& commit, const Reached& kept) {
-  const std::string text = fmt::format(
-      "shard {} has lost writes that were acknowledged. This node saw it commit up to record {} of epoch {}, and it "
-      "went on without this node from record {} of epoch {}. The disk of another member must have gone back. What this "
-      "node has of those writes is set aside in its folder {}/",
-      id, commit.index, commit.epoch.number, kept.index, kept.epoch.number, kSetAsideFolder);
-  runtime_.Count("log.lost_commits");
-  runtime_.Log(Severity::kError, text);
-  runtime_.Offload(
-      Pool::kLog, [&disk = runtime_.disk(), id, text] { std::ignore = SaveLossNote(disk, id, text); }, [] {});
 }
 
 void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineage,
@@ -366,12 +374,15 @@ void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineag
   const Reached commit = KnownCommit(id);
   const auto cut = std::ranges::find_if(cuts, [&](const SalvageCut& each) { return commit.epoch < each.by; });
   const Reached kept = cut != cuts.end() ? cut->kept : Reached{};
-  if (cut != cuts.end() && memory(id).salvaged < cut->by && kept < commit) RaiseAlarm(id, commit, kept);
+  const bool missed_cut = cut != cuts.end() && memory(id).salvaged < cuts.back().by;
+  // An earlier cut may have dropped off the list, and nothing then says what that one kept.
+  const bool may_have_missed_more = cuts.size() >= kMostCuts && cut == cuts.begin();
   Shard& shard = Of(id);
   shard.memory.salvaged = salvaged;
   shard.memory.trimmed = std::min(shard.memory.trimmed, lineage.spans.front().first - 1);
   shard.synced_trim = std::min(shard.synced_trim, shard.memory.trimmed);
   size_t count = 0;
+  size_t doubtful = 0;
   for (const auto& [epoch, series] : shard.series) {
     for (LogIndex index = series.first(); index <= series.last(); ++index) {
       const Location* location = series.Find(index);
@@ -379,10 +390,17 @@ void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineag
           location != nullptr && location->bytes > sizeof(RecordHeader) && !series.landmarks.contains(index);
       if (!writes || lineage.Includes(epoch, index) || (epoch == kept.epoch && index <= kept.index)) continue;
       ++count;
+      const bool unacknowledged = epoch == shard.last_commit.epoch && index > shard.last_commit.index;
+      if (!unacknowledged && (epoch >= kept.epoch || may_have_missed_more)) ++doubtful;
       if (!Contains(shard.memory.set_aside, location->segment)) shard.memory.set_aside.push_back(location->segment);
     }
   }
   for (const SegmentId segment : shard.memory.set_aside) wal_.SetAside(segment);
+  // The note goes to the disk before the memory that ends the search for it.
+  if (const bool certain = kept < commit; missed_cut && (certain || doubtful > 0)) {
+    runtime_.Count(certain ? "log.lost_commits" : "log.doubtful_records");
+    RaiseAlarm(runtime_, id, DescribeLoss(id, commit, kept, doubtful));
+  }
   SaveMemory(id);
   if (count == 0) return;
   runtime_.Count("log.records_set_aside", count);

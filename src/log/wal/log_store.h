@@ -104,10 +104,13 @@ class LogStore {
   void RememberCommitted(ShardId shard, const Placement& placement, const Lineage& lineage, LogIndex covered);
   // To be called before the two around it. If `salvaged` is news, the records that `lineage` lacks may be the only copy
   // of what was lost, and their segments are set aside once they are dropped. A trim into the lineage is taken back,
-  // since the checkpoint behind it may be lost too. A commit beyond the cut that followed it raises the alarm.
+  // since the checkpoint behind it may be lost too. Unless a loss was accepted, any that may have committed raise the
+  // alarm.
   void RememberSalvage(ShardId shard, Epoch salvaged, const Lineage& lineage, const std::vector<SalvageCut>& cuts);
   // The furthest commit that the node is known to have seen. It is the caller's job to store what it notes.
   void NoteCommit(ShardId shard, const Reached& reached);
+  // This process owned the epoch, which has ended. So it knows that none of its later records was acknowledged.
+  void NoteLastCommit(ShardId shard, const Reached& reached);
   Reached KnownCommit(ShardId shard) const;
   // Drops every record: the members of `active` hold all that is needed.
   void Release(ShardId shard, const Placement& active);
@@ -138,6 +141,7 @@ class LogStore {
     LogIndex synced_trim = 0;
     ShardMemory memory;
     Reached commit;
+    Reached last_commit;
     Location memory_location;
     std::map<Epoch, Series> series;
   };
@@ -152,7 +156,6 @@ class LogStore {
   void Activate(Shard& shard, const Placement& placement);
   void Trim(Shard& shard);
   void SaveMemory(ShardId id);
-  void RaiseAlarm(ShardId id, const Reached& commit, const Reached& kept);
   void AnnounceSynced();
   void EmptySparseSegments();
   // Adds those of the shards `from` on to `places`, and then moves them all.

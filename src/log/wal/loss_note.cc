@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "runtime/damage.h"
 #include "runtime/reserve.h"
 #include "runtime/set_aside.h"
 
@@ -9,8 +10,6 @@ namespace tercet {
 namespace {
 
 constexpr std::string_view kPrefix = "lost-writes-of-shard-";
-
-}  // namespace
 
 Result<> SaveLossNote(Disk& disk, ShardId shard, const std::string& text) {
   const std::string path = fmt::format("{}/{}{}.txt", kSetAsideFolder, kPrefix, shard);
@@ -22,6 +21,23 @@ Result<> SaveLossNote(Disk& disk, ShardId shard, const std::string& text) {
         })
         .and_then([&] { return disk.SyncFolder(kSetAsideFolder); });
   });
+}
+
+void KeepSaving(Runtime& runtime, ShardId shard, const std::string& text) {
+  runtime.Compute(
+      Pool::kLog, [&disk = runtime.disk(), shard, text] { return SaveLossNote(disk, shard, text); },
+      [&runtime, shard, text](const Result<>& saved) {
+        if (saved) return;
+        ReportDiskError(runtime, saved.error());
+        runtime.After(1s, [&runtime, shard, text] { KeepSaving(runtime, shard, text); });
+      });
+}
+
+}  // namespace
+
+void RaiseAlarm(Runtime& runtime, ShardId shard, const std::string& text) {
+  runtime.Log(Severity::kError, text);
+  KeepSaving(runtime, shard, text);
 }
 
 bool IsLossNote(std::string_view name) { return name.starts_with(kPrefix); }

@@ -4,15 +4,15 @@
 #include <string_view>
 
 #include "base/ids.h"
-#include "runtime/disk.h"
+#include "runtime/runtime.h"
 
-// A node that finds that a shard has gone on without a commit leaves a note beside the files that it sets aside. The
-// alarm lasts through restarts, until an operator removes the note.
+// A node that finds that a shard has gone on without what may be a commit leaves a note beside the files that it sets
+// aside. The alarm lasts through restarts, until an operator removes the note.
 
 namespace tercet {
 
-// Blocks.
-Result<> SaveLossNote(Disk& disk, ShardId shard, const std::string& text);
+// Logs `text`, and saves it as soon as the disk allows. The first try comes before the log's next write.
+void RaiseAlarm(Runtime& runtime, ShardId shard, const std::string& text);
 // For a name in the folder of files that are set aside.
 bool IsLossNote(std::string_view name);
 

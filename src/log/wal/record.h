@@ -86,6 +86,8 @@ struct SalvageCut {
   Reached kept;
 };
 
+inline constexpr size_t kMostCuts = 8;
+
 // The state of the deep levels, which the log carries without looking inside.
 struct Checkpoint {
   using V1 = v1::Checkpoint;

@@ -115,7 +115,7 @@ std::string Nemesis::RemoveDeadNode() {
   return node;
 }
 
-// One node returns from a power cut only about when its shards go on without it. Until then it counts as lost.
+// One node returns from a power cut only after a minute, for which its shards wait. Until then it counts as lost.
 std::string Nemesis::BlackoutWithAbsentee() {
   if (!absentee_.empty()) return "";
   absentee_ = TakeLoss(true);

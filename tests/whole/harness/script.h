@@ -49,9 +49,7 @@ class Script : public testing::Test {
   Values Read(const std::string& key) { return client.Insist(Get(key)).found; }
   // Long enough for all that was written to reach the deep levels and leave the log.
   void HandOver() { world.RunFor(5 * cluster.shape().settings.hand_off_after); }
-  // The marks of a lone write leave at once, but its reply does not wait for them. This is time for a few hops, and far
-  // too little for anything periodic.
-  void LetMarksArrive() { world.RunFor(2ms); }
+  void TrustDisks() { ASSERT_TRUE(Succeeded(cluster.Configure("trust_disks", 1))); }
 
   // Sends a request, and leaves its outcome in the result once there is one.
   static std::shared_ptr<std::optional<check::Operation>> Begin(Client& from, Request request,
@@ -68,6 +66,11 @@ class Script : public testing::Test {
     const nlohmann::json status = cluster.Status().value();
     for (const auto& shard : status.at("stuck_shards")) causes += shard.at("waiting_for").get<std::string>() + "\n";
     return causes;
+  }
+  // An image that marks show counts as a lost disk. Beside restarted members, that takes a plain salvage.
+  void SalvageBesideAnImage() {
+    world.RunFor(10s);
+    ASSERT_TRUE(Succeeded(cluster.Salvage()));
   }
 
   Cluster cluster;
