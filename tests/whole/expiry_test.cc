@@ -1,68 +1,12 @@
 // Keys that expire: what clients see, what wrong clocks can do, and what becomes of the space.
 
-#include <fmt/core.h>
-
-#include <sstream>
-
-#include "control/admin/time_confirmer.h"
-#include "whole/harness/versions_script.h"
+#include "whole/harness/expiry_script.h"
 
 namespace tercet::whole {
 namespace {
 
 using testing::HasSubstr;
 using testing::Not;
-
-constexpr Duration kDay = 24h;
-
-class Expiry : public VersionsScript {
- protected:
-  explicit Expiry(const Shape& shape = {}, Era era = Era::kAfterUpgrade, Duration keep = kKeep)
-      : VersionsScript(era, shape, keep) {}
-
-  static Command Words(const std::string& line) {
-    std::istringstream words(line);
-    return {std::istream_iterator<std::string>(words), std::istream_iterator<std::string>()};
-  }
-  // Sends it to the owner of its first argument.
-  Reply Ask(const std::string& line) { return Client(cluster).Call(cluster.OwnerOf(Words(line).at(1)), Words(line)); }
-  std::string Say(const std::string& line) {
-    const Reply reply = Ask(line);
-    if (reply.integer()) return std::to_string(*reply.integer());
-    return reply.type == Reply::Type::kNil ? "nil" : reply.ToString();
-  }
-  std::string UnixMsIn(Duration time) { return std::to_string((world.TrueTime() + time) / 1ms); }
-  // From each backup in both ways, and only then from the owner, so that no backup gains by the owner's read.
-  void ExpectValue(const std::string& key, const check::Value& value) {
-    for (const std::string& backup : Names(cluster.PlacementOf(key).backups)) {
-      for (const check::Source source : {check::Source::kLocal, check::Source::kBackup})
-        EXPECT_EQ(Client(cluster, source).Run(Get(key), backup).found, Values{value}) << key << " on " << backup;
-    }
-    EXPECT_EQ(Read(key), Values{value}) << key;
-  }
-  // Each has a tag of its own.
-  void Load(const std::string& stem, size_t count, size_t bytes, std::optional<Duration> ttl) {
-    for (size_t i = 0; i < count; ++i) {
-      const Request set = Set(fmt::format("{}{{{}}}", stem, i), Noise(bytes));
-      ASSERT_EQ(client.Insist(ttl ? Expiring(set, *ttl) : set).error, "");
-    }
-  }
-  void FailOver(const std::string& key) {
-    const std::string owner = cluster.OwnerOf(key);
-    cluster.host(owner).Kill();
-    Read(key);
-    Start(owner);
-    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-  }
-  uint64_t DeepBytes() { return cluster.Status().value().at("deep_bytes"); }
-  std::string Troubles() { return cluster.Status().value().at("troubles").dump(); }
-  void ConfirmTime() {
-    std::optional<Result<std::string>> outcome;
-    cluster.admin().Insist(control::ConfirmTime{}, [&](Result<std::string> text) { outcome = std::move(text); });
-    ASSERT_TRUE(world.RunUntil([&] { return outcome.has_value(); }, 1min));
-    ASSERT_TRUE(Succeeded(*outcome));
-  }
-};
 
 TEST_F(Expiry, AKeyLivesUntilItsDeadlineOnEveryCopy) {
   for (const Duration ttl : {100ms, 20'000ms}) {  // In the memtable, and in the deep levels and the row cache.
@@ -109,6 +53,37 @@ TEST_F(Expiry, ScansAndCountsLeaveOutKeysThatNobodyHasReadSinceTheirDeadline) {
   int64_t keys = 0;
   for (const std::string& node : cluster.Nodes(Role::kWrite)) keys += client.Call(node, {"DBSIZE"}).integer().value();
   EXPECT_EQ(keys, 3);
+}
+
+TEST_F(Expiry, AScanThatHasWaitedJudgesDeadlinesAtItsSnapshot) {
+  const std::string owner = cluster.OwnerOf("{k}");
+  const auto pause_others = [&](bool paused) {
+    for (const char* name : {owner == "write-1" ? "write-2" : "write-1", "control-1"}) cluster.host(name).Pause(paused);
+  };
+  ASSERT_EQ(Say("SET {k}lease v EX 1"), "OK");
+  pause_others(true);
+  Client scanner(cluster);
+  const auto scan = Begin(scanner, Range("a", ""), owner);
+  world.RunFor(2s);
+  ASSERT_EQ(Say("SET {k}later v"), "OK");
+  pause_others(false);
+  ASSERT_TRUE(world.RunUntil([&] { return scan->has_value(); }, 10s));
+  EXPECT_THAT((*scan)->keys, testing::ElementsAre("{k}later")) << (*scan)->error;
+}
+
+TEST_F(Expiry, ExpiredValuesDoNotMakeAReplyTooLarge) {
+  Put("{k}live", "v");
+  for (const Request& scan : {Prefix("{k}"), Range("a", "")}) {
+    const Instant end = world.Now() + 1min;
+    const std::string deadline = UnixMsIn(1min);
+    for (int i = 0; i < 66; ++i) {
+      const Command set{"SET", fmt::format("{{k}}{}", i), std::string(kMiB, 'v'), "PXAT", deadline};
+      ASSERT_EQ(client.Call(cluster.OwnerOf("{k}"), set).ToString(), "OK");
+    }
+    world.RunFor(end + 2ms - world.Now());
+    const check::Operation done = client.Run(scan);
+    EXPECT_THAT(done.keys, testing::ElementsAre("{k}live")) << done.error;
+  }
 }
 
 TEST_F(Expiry, AKeyThatWasSeenExpiredStaysGoneWhenEveryClockGoesBack) {
@@ -177,7 +152,7 @@ TEST_F(Expiry, AShortStopCountsAtOnceAndALongOneOnceItIsConfirmed) {
   StopAllWithClocksAt(3 * kDay);
   ExpectValue("day", "v");
   ASSERT_EQ(Say("SET meanwhile v EX 3600"), "OK");
-  ConfirmTime();
+  ConfirmTime(cluster);
   ExpectValue("day", std::nullopt);
   ExpectValue("meanwhile", "v");
   world.RunFor(2s);

@@ -1,0 +1,144 @@
+// When a write's deadline is set, and for how long an expired key keeps its version.
+
+#include <list>
+
+#include "whole/harness/expiry_script.h"
+
+namespace tercet::whole {
+namespace {
+
+using testing::HasSubstr;
+
+class Deadline : public Expiry {
+ protected:
+  Deadline() : Expiry({.shards = 1}) {}
+
+  void CorrectTheClocks() {
+    SetClocks(cluster.Nodes(), 0s);
+    ConfirmTime(cluster);
+  }
+  void LogATimeTwoHoursAhead() {
+    StopAllWithClocksAt(2h);
+    ASSERT_EQ(Say("SET brief v PX 1"), "OK");
+    world.RunFor(10ms);
+    ASSERT_EQ(Say("GET brief"), "nil");
+    StopAllWithClocksAt(0s);
+    ConfirmTime(cluster);
+  }
+};
+
+TEST_F(Deadline, ATimeThatWasReadButNeverLoggedEndsNone) {
+  StopAllWithClocksAt(2h);
+  CorrectTheClocks();
+  ASSERT_EQ(Say("SET absolute v PXAT " + UnixMsIn(10s)), "OK");
+  ASSERT_EQ(Say("SET relative v EX 10"), "OK");
+  ASSERT_EQ(Say("SET lock v NX EX 10"), "OK");
+  EXPECT_EQ(Say("SET lock other NX EX 10"), "nil");
+  for (const char* key : {"absolute", "relative", "lock"}) ExpectValue(key, "v");
+  world.RunFor(10s);
+  for (const char* key : {"absolute", "relative", "lock"}) ExpectValue(key, std::nullopt);
+}
+
+TEST_F(Deadline, OfAWriteThatWaitsForANewOwnerCountsFromTheLoggedTime) {
+  LogATimeTwoHoursAhead();
+  for (const std::string& node : cluster.Nodes(Role::kWrite)) {
+    Start(node);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
+  const std::string owner = cluster.OwnerOf("k");
+  const std::string heir = owner == "write-1" ? "write-2" : "write-1";
+  cluster.host(owner).Kill();
+  std::list<Client> clients;
+  std::vector<std::shared_ptr<std::optional<check::Operation>>> writes;
+  for (int i = 0; i < 600; ++i, world.RunFor(1ms))
+    writes.push_back(Begin(clients.emplace_back(cluster), Expiring(Set(fmt::format("k{}", i), "v"), 1h), heir));
+  world.RunFor(10s);
+  const auto acknowledged = std::ranges::count_if(
+      writes, [](const auto& write) { return *write && (*write)->outcome == check::Outcome::kOk; });
+  EXPECT_GT(acknowledged, 0);
+  EXPECT_EQ(client.Insist(Prefix("k")).keys.size(), acknowledged);
+}
+
+TEST_F(Deadline, ThatOnlyTheLoggedTimeHasPassedIsRefused) {
+  LogATimeTwoHoursAhead();
+  Put("k", "old");
+  for (const char* command : {"SET k new PXAT ", "SET k new XX PXAT ", "SET k new IFNEWER 5 PXAT ", "PEXPIREAT k "}) {
+    EXPECT_THAT(Say(command + UnixMsIn(1h)), HasSubstr("clocks were ahead")) << command;
+    ExpectValue("k", "old");
+  }
+  EXPECT_EQ(Say("SET k new PXAT " + UnixMsIn(3h)), "OK");
+  EXPECT_EQ(Say("PEXPIREAT k " + UnixMsIn(-1s)), "1");
+  ExpectValue("k", std::nullopt);
+}
+
+TEST_F(Deadline, OfAHeldWriteCountsFromWhenItEntersTheLog) {
+  const std::string owner = cluster.OwnerOf("k");
+  ASSERT_EQ(Say("SET k v EX 1"), "OK");
+  // Each waits there for another machine to vouch for the time.
+  const auto pause_others = [&](bool paused) {
+    for (const std::string& node : cluster.Nodes()) {
+      if (node != owner) cluster.host(node).Pause(paused);
+    }
+    cluster.host("control-1").Pause(paused);
+  };
+  for (const Request& request : {Set("k", "new"), SetIfNewer("k", "new", 5)}) {
+    pause_others(true);
+    const auto write = Begin(client, Expiring(request, 1s), owner);
+    world.RunFor(600ms);
+    ASSERT_FALSE(*write);
+    pause_others(false);
+    ASSERT_TRUE(world.RunUntil([&] { return write->has_value(); }, 5s));
+    ASSERT_EQ((*write)->error, "");
+    EXPECT_GT(Ask("PTTL k").integer(), 900);
+    world.RunFor(5s);
+  }
+}
+
+class LoweredKeep : public Expiry {
+ protected:
+  LoweredKeep() : Expiry({.shards = 1}) {}
+
+  void Keep(Duration time) { ASSERT_TRUE(Succeeded(cluster.Configure("keep_versions_for", time.count()))); }
+  void LetAKeyExpire() {
+    ASSERT_EQ(Say("SET k v IFNEWER 10 PX 10"), "OK");
+    world.RunFor(20ms);
+  }
+  void ExpectKeptUntil(Instant end) {
+    world.RunFor(end - world.Now());
+    EXPECT_FALSE(Applies(SetIfNewer("k", "late", 9)));
+  }
+};
+
+TEST_F(LoweredKeep, LeavesAKeyThatHadExpiredItsVersion) {
+  LetAKeyExpire();
+  const Instant end = world.Now() + kKeep;
+  Keep(0s);
+  ExpectKeptUntil(end);
+  world.RunFor(15s);
+  ExpectVersion("k", std::nullopt);
+}
+
+TEST_F(LoweredKeep, LeavesItUnderANewOwnerThatNeverSawTheHigherValue) {
+  Keep(5 * kKeep);
+  LetAKeyExpire();
+  const Instant end = world.Now() + 5 * kKeep;
+  world.RunFor(500ms);
+  Keep(0s);
+  for (int failovers = 0; failovers < 3; ++failovers) FailOver("k");
+  ExpectKeptUntil(end);
+  world.RunFor(kKeep);
+  ExpectVersion("k", std::nullopt);
+}
+
+TEST_F(LoweredKeep, AppliesAtOnceInAShardWithNoDeadlines) {
+  Put("plain", "v");
+  HandOver();
+  Keep(1s);
+  world.RunFor(1s);
+  LetAKeyExpire();
+  world.RunFor(10s);
+  ExpectVersion("k", std::nullopt);
+}
+
+}  // namespace
+}  // namespace tercet::whole

@@ -1,0 +1,145 @@
+// What expires, and what is shown, while the wall clocks and the time that the cluster has kept disagree.
+
+#include "whole/harness/expiry_script.h"
+
+namespace tercet::whole {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class DoubtedTime : public Expiry {
+ protected:
+  DoubtedTime() : Expiry({.shards = 1, .writes = 2, .merges = 4, .backups = 1}) {}
+
+  void ExpectRefused(const std::string& line) { EXPECT_THAT(Say(line), HasSubstr("the time is not known")) << line; }
+  void StopAll() {
+    for (const std::string& node : cluster.Nodes()) cluster.host(node).CutPower();
+  }
+  void StartWithClocksAt(const std::vector<std::string>& nodes, Duration error) {
+    for (const std::string& node : nodes) {
+      cluster.host(node).SetWallClockError(error);
+      Start(node);
+    }
+  }
+  void RebootMostOutOfReachOfTheRest(Duration error) {
+    for (const std::string& node : most) {
+      cluster.host(node).CutPower();
+      for (const std::string& other : rest) Cut(node, other);
+    }
+    StartWithClocksAt(most, error);
+  }
+
+  std::vector<std::string> most = {"write-1", "write-2", "backup-1", "merge-1"};
+  std::vector<std::string> rest = {"merge-2", "merge-3", "merge-4"};
+};
+
+TEST_F(DoubtedTime, AKeyThatExpiredBeforeOrDuringALongStopIsNeitherShownNorRevived) {
+  Load("lasting", 100, 100, 30 * kDay);
+  ASSERT_EQ(Say("SET before v EX 20"), "OK");
+  ASSERT_EQ(Say("SET during v EX 3600"), "OK");
+  world.RunFor(21s);
+  StopAllWithClocksAt(2 * kDay);
+  for (const char* line : {"GET before", "PERSIST before", "GET during", "PERSIST during"}) ExpectRefused(line);
+  EXPECT_EQ(Say("EXISTS lasting{1}"), "1");
+  ConfirmTime(cluster);
+  for (const char* key : {"before", "during"}) ExpectValue(key, std::nullopt);
+}
+
+TEST_F(DoubtedTime, AStepAheadOfEveryClockExpiresNothingHoweverLongItLasts) {
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  SetClocks(cluster.Nodes(), 2h);
+  world.RunFor(35min);
+  ExpectValue("k", "v");
+  EXPECT_THAT(Troubles(), HasSubstr("tercet confirm-time"));
+  ConfirmTime(cluster);
+  ExpectValue("k", std::nullopt);
+}
+
+TEST_F(DoubtedTime, AStepBackOfEveryClockShowsNoOverdueKey) {
+  ASSERT_EQ(Say("SET k v EX 10"), "OK");
+  SetClocks(cluster.Nodes(), -2h);
+  world.RunFor(10s);
+  ExpectRefused("GET k");
+  ExpectRefused("SET other v PXAT " + UnixMsIn(-1h));
+  SetClocks(cluster.Nodes(), 0s);
+  ExpectValue("k", std::nullopt);
+  EXPECT_THAT(Troubles(), Not(HasSubstr("confirm-time")));
+}
+
+TEST_F(DoubtedTime, AStartBehindTheSavedTimeRevivesNothingAndLosesNothing) {
+  Load("lasting", 100, 100, 30 * kDay);
+  ASSERT_EQ(Say("SET old v EX 20"), "OK");
+  world.RunFor(21s);
+  StopAllWithClocksAt(-2h);
+  ExpectRefused("GET old");
+  ASSERT_EQ(Say("SET new v EX 3600"), "OK");
+  SetClocks(cluster.Nodes(), 0s);
+  EXPECT_THAT(Troubles(), Not(HasSubstr("confirm-time")));
+  ExpectValue("old", std::nullopt);
+  ExpectValue("new", "v");
+}
+
+TEST_F(DoubtedTime, OneSlowClockInTheFirstMajorityDoesNotSetIt) {
+  StopAll();
+  world.RunFor(12s);
+  cluster.host("merge-1").SetWallClockError(-8s);
+  for (const std::string& node : most) Start(node);
+  world.RunFor(5s);
+  StartWithClocksAt(rest, 0s);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  world.RunFor(kUntilClocksAreRead);
+  ASSERT_EQ(Say("SET k v PXAT " + UnixMsIn(1s)), "OK");
+  world.RunFor(1100ms);
+  ExpectValue("k", std::nullopt);
+}
+
+TEST_F(DoubtedTime, AMinorityOfSlowClocksThatStartsAloneShowsNoOverdueKey) {
+  ASSERT_EQ(Say("SET k v EX 60"), "OK");
+  StopAll();
+  world.RunFor(2min);
+  StartWithClocksAt({"write-1", "write-2", "backup-1"}, -2min);
+  world.RunFor(20s);
+  Put("plain", "v");
+  ExpectRefused("GET k");
+  ExpectRefused("PERSIST k");
+}
+
+TEST_F(DoubtedTime, RebootedMachinesWaitForThoseThatAreListedAsUp) {
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  world.RunFor(kUntilClocksAreRead);
+  RebootMostOutOfReachOfTheRest(2h);
+  world.RunFor(20s);
+  EXPECT_NE(Say("GET k"), "nil");
+  world.HealAll();
+  world.RunFor(20s);
+  ExpectValue("k", "v");
+}
+
+TEST_F(DoubtedTime, RebootedMachinesThatHaveStoppedWaitingYieldToThoseThatKeptRunning) {
+  most = cluster.Nodes(Role::kMerge);
+  rest = {"write-1", "write-2", "backup-1"};
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  HandOver();
+  for (const std::string& node : rest) Cut(node, "control-1");
+  RebootMostOutOfReachOfTheRest(2h);
+  world.RunFor(6min);
+  EXPECT_THAT(Troubles(), Not(HasSubstr("confirm-time")));
+  world.HealAll();
+  world.RunFor(20s);
+  StartWithClocksAt({"write-1"}, 0s);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy(5min)));
+  ExpectValue("k", "v");
+}
+
+TEST_F(DoubtedTime, AStopCountsUnaidedThoughAMachineNeverReturns) {
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  HandOver();
+  StopAll();
+  StartWithClocksAt(most, 2h);
+  world.RunFor(6min);
+  ExpectValue("k", std::nullopt);
+}
+
+}  // namespace
+}  // namespace tercet::whole
