@@ -84,6 +84,7 @@ struct Change {
   bool only_deletes = false;     // So it is taken even when there is no room for other writes.
   bool lacks_time = false;       // It can't be decided, and fails with TimeUnknown() if this node owns the slot.
   bool counts_from_now = false;  // It may set a deadline by Backend::Time.
+  bool blind = false;            // `decide` gets no rows.
 };
 
 struct ReadMode {
@@ -112,8 +113,12 @@ class Backend {
   virtual bool Serves(Slot slot) = 0;
   // Nothing while the cluster's version has no expiry.
   virtual std::optional<TimeOfDay> Time() = 0;
+  // The time of day that the slot's shard has logged, which is ahead of Time() if the clocks have been set back. It is
+  // exact inside a `decide` that `counts_from_now`.
+  virtual UnixMs LoggedWall(Slot /*slot*/) { return 0; }
 
   // Changes keys of one slot, atomically and without looking at them. The mutations are copied.
+  // Requires: a mutation with a deadline is the only one.
   virtual void Write(Slot slot, std::span<const Mutation> mutations, Ticket ticket) = 0;
   // The same for one key, if the mutation's version is above the key's or the key has none.
   virtual void WriteIfNewer(Slot slot, const Mutation& mutation, Ticket ticket) = 0;

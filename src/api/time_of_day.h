@@ -15,7 +15,14 @@ struct TimeOfDay {
 };
 
 inline Error TimeUnknown() {
-  return {Code::kUnavailable, "the time is not known until most machines are up and their clocks agree"};
+  return {Code::kUnavailable,
+          "the time is not known until most machines are up and their clocks agree, or `tercet confirm-time` is run"};
+}
+
+inline Error DeadlineBehindLog() {
+  return {Code::kInvalid,
+          "this key's shard logged a time past that deadline while the clocks were ahead, so the key would expire at "
+          "once: give a later deadline, or one that counts from now"};
 }
 
 }  // namespace tercet

@@ -53,6 +53,12 @@ void AppendMutation(Buffer& batch, const Mutation& mutation, size_t large_value_
   AppendEntry(batch, mutation.key, state);
 }
 
+void AppendExpiring(Buffer& batch, const Entry& entry, UnixMs expires_at) {
+  State state = ParseState(entry.state).value();
+  state.expires_at = expires_at;
+  AppendEntry(batch, entry.key, state);
+}
+
 void AppendMutation(std::string& batch, const Mutation& mutation, size_t large_value_bytes) {
   Buffer entry;
   AppendMutation(entry, mutation, large_value_bytes);

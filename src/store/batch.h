@@ -19,6 +19,7 @@ struct Mutation {
   std::optional<uint64_t> version;        // What the key has afterwards, even if it is deleted.
   UnixMs forget_at = 0;                   // Of a deletion's version. The owner sets it.
   UnixMs expires_at = 0;                  // Of a value, unless zero. Requires features::kWallTime.
+  bool from_now = false;                  // `expires_at` is a span, which counts from when the write enters the log.
 };
 
 // A batch is encoded mutations, one after another: the body of a log record. Batches may be concatenated, and the whole
@@ -40,6 +41,9 @@ struct Entry {
   // In a batch, where the next item begins.
   const char* end() const { return state.data() + state.size(); }
 };
+
+// Appends the entry of a value with another deadline.
+void AppendExpiring(Buffer& batch, const Entry& entry, UnixMs expires_at);
 
 // Consumes the first item of `batch`, and gives it to the handler of its kind. Returns false, and leaves `batch` as it
 // is, at bytes that are no item. There is one handler for each kind, so a new kind does not compile until every walk

@@ -169,6 +169,10 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     listener.OnRead({&ticket, 1}, Fail(NotHere()));
   }
   std::optional<TimeOfDay> Time() override { return TimeOfDayAt(node_); }
+  UnixMs LoggedWall(Slot slot) override {
+    const size_t shards = node_.map().shards.size();
+    return shards == 0 ? 0 : LoggedWallOf(ShardOf(slot, shards)).value_or(0);
+  }
 
   void Gather(Query query, AnswerCallback done) override {
     GatherInTime(node_, coordinator_, life_, std::move(query), std::move(done));
@@ -274,6 +278,10 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   Top* CurrentTop(ShardId shard) override {
     OwnedShard* owned = shards_.Find(shard);
     return owned != nullptr ? owned->CurrentTop() : nullptr;
+  }
+  std::optional<UnixMs> LoggedWallOf(ShardId shard) override {
+    const OwnedShard* owned = shards_.Find(shard);
+    return owned != nullptr && owned->clock().started() ? std::optional(owned->clock().LoggedWall()) : std::nullopt;
   }
   void Queue(StagedWrite write, std::string_view entries) override {
     OwnedShard* owned = Route(write.shard);

@@ -61,6 +61,7 @@ class Job {
   bool only_deletes = false;
   bool lacks_time = false;  // See Change.
   bool counts_from_now = false;
+  bool blind = false;
   bool asking = false;  // It came behind ASKING.
   Slot slot = 0;
   ReadMode read_mode;

@@ -32,7 +32,8 @@ class KeyJob : public Job {
     } else if (!transaction_.writes()) {
       kind = Kind::kRead;
     } else {
-      kind = transaction_.reads() || lacks_time ? Kind::kUpdate : Kind::kBlindWrite;
+      blind = !transaction_.reads();
+      kind = !blind || lacks_time || counts_from_now ? Kind::kUpdate : Kind::kBlindWrite;
       only_deletes = transaction_.only_deletes();
     }
   }
@@ -42,7 +43,10 @@ class KeyJob : public Job {
   std::vector<Bytes> TakeMadeValues() override { return transaction_.TakeEditedValues(); }
 
   Outcome Run(std::span<const Row> rows, std::vector<Mutation>& changes) override {
-    if (clock_ != nullptr) ReadClock();
+    if (clock_ != nullptr) {
+      ReadClock();
+      if (now_.known()) transaction_.SetTime({now_.earliest, std::max(now_.latest, clock_->LoggedWall(slot))});
+    }
     if (watches_ != nullptr && !transaction_.RunGuards(rows, *watches_)) {
       reply.NullArray();
       return Outcome::kDone;
@@ -59,11 +63,12 @@ class KeyJob : public Job {
  private:
   bool ReadClock() {
     const TimeOfDay now = clock_->Time().value_or(TimeOfDay());
-    if (now.known()) transaction_.SetTime(now);
+    if (now.known()) now_ = now;
     return now.known();
   }
 
   Backend* clock_ = nullptr;  // If it has to do with expiry.
+  TimeOfDay now_;
   Watches* watches_ = nullptr;
   Transaction transaction_;
 };

@@ -139,7 +139,8 @@ bool Dispatcher::TryExpiringSet(const Command& command, Args args, Slot slot) {
   if (!expiry) return false;
   if (!now_.known()) now_ = context_.backend.Time().value_or(TimeOfDay());
   if (!now_.known() || expiry->IsOver(now_) || !expiry->Deadline(now_)) return false;
-  mutation.expires_at = static_cast<UnixMs>(*expiry->Deadline(now_));
+  mutation.expires_at = static_cast<UnixMs>(expiry->ms);
+  mutation.from_now = expiry->relative;
   return mutation.version ? pipeline_.TryWriteIfNewer(slot, mutation, client_.protocol)
                           : pipeline_.TryWrite(slot, {&mutation, 1});
 }

@@ -38,8 +38,7 @@ struct NodeContext {
   bool no_room_for_log = false;    // Those of the nodes that would log it are.
   bool members_spent = false;      // Those of some shard are. See Leader::members_spent.
   bool leaving = false;
-  bool closing = false;    // It is about to stop, whether or not it has handed its shards over.
-  UnixMs logged_wall = 0;  // The latest time of day that it has found logged in a shard that it took over.
+  bool closing = false;  // It is about to stop, whether or not it has handed its shards over.
   ReadMemory reads{runtime};
 
   const ClusterMap& map() const { return control.map(); }

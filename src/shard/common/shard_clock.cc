@@ -31,8 +31,7 @@ std::optional<TimeOfDay> TimeOfDayAt(const NodeContext& node) {
   if (!features::kWallTime.In(node.control.version())) return std::nullopt;
   const std::optional<UnixMs> latest = node.clock.Latest();
   if (!latest || !node.clock.agreed()) return TimeOfDay();
-  // Clocks may have been set back, and a deadline below the logged time would have passed already.
-  return TimeOfDay{std::min(node.clock.Earliest(), *latest), std::max(*latest, node.logged_wall)};
+  return TimeOfDay{std::min(node.clock.Earliest(), *latest), *latest};
 }
 
 bool ShardClock::measured() const { return features::kMeasuredTime.In(node_.control.version()); }
@@ -40,7 +39,7 @@ bool ShardClock::measured() const { return features::kMeasuredTime.In(node_.cont
 void ShardClock::Start(const ShardTime& logged) {
   if (started()) return;
   started_at_ = base_ = logged.measured;
-  NoteWall(logged.wall);
+  NoteWall(std::max(logged.wall, logged.forgotten));
   gained_ = 0s;
   read_at_ = node_.runtime.Now();
   running_ = true;
@@ -49,7 +48,7 @@ void ShardClock::Start(const ShardTime& logged) {
 void ShardClock::Reset() {
   started_at_.reset();
   marks_.clear();
-  wall_ = forgotten_ = 0;
+  logged_wall_ = forgotten_ = 0;
 }
 
 void ShardClock::Tick(bool log_commits) {
@@ -62,7 +61,7 @@ void ShardClock::AdvanceMarks() {
   const UnixMs now = Now();
   const UnixMs life = InMs(VersionLife(node_.settings));
   if ((marks_.empty() || now >= marks_.back().measured + life / kMarksInALife) && Wall() != 0)
-    marks_.push_back({wall_, now});
+    marks_.push_back({Wall(), now});
   std::erase_if(marks_, [&](const TimeMark& mark) {
     if (mark.measured + life > now) return false;
     forgotten_ = std::max(forgotten_, mark.wall);
@@ -74,16 +73,10 @@ std::vector<TimeMark> ShardClock::MarksUpTo(UnixMs measured) const {
   return {marks_.begin(), std::ranges::upper_bound(marks_, measured, {}, &TimeMark::measured)};
 }
 
-void ShardClock::NoteWall(UnixMs logged) {
-  wall_ = std::max(wall_, logged);
-  node_.logged_wall = std::max(node_.logged_wall, logged);
-}
-
 // A millisecond counts once it is over, since a deadline may have been set at the very end of another.
-UnixMs ShardClock::Wall() {
-  if (!wall_held_ && features::kWallTime.In(node_.control.version()))
-    wall_ = std::max(wall_ + 1, node_.clock.Earliest()) - 1;
-  return wall_;
+UnixMs ShardClock::Wall() const {
+  if (wall_held_ || !features::kWallTime.In(node_.control.version())) return LoggedWall();
+  return std::max(LoggedWall() + 1, node_.clock.Earliest()) - 1;
 }
 
 UnixMs ShardClock::Now() {

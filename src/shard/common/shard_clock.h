@@ -26,7 +26,8 @@ class ShardClock {
   // While a deadline is pending, about this much at most is measured and not logged.
   static constexpr Duration kLongestUnlogged = 5min;
 
-  explicit ShardClock(NodeContext& node) : node_(node) {}
+  // `stamped` is the highest stamps of this epoch, committed or not.
+  ShardClock(NodeContext& node, const ShardTime& stamped) : node_(node), stamped_(stamped) {}
 
   // Whether writes need not wait for the time of day.
   bool ready() const { return measured() || node_.clock.ready(); }
@@ -40,9 +41,11 @@ class ShardClock {
 
   // The measured time. Zero until it has started.
   UnixMs Now();
-  // The time of day, which is no less than any that it has seen logged. Zero until features::kWallTime.
-  UnixMs Wall();
-  void NoteWall(UnixMs logged);
+  // The time of day. It falls with the cluster's clock, but never below LoggedWall. Zero until features::kWallTime.
+  UnixMs Wall() const;
+  // The time of day at the end of the log, once it has started. A new deadline up to this would have passed already.
+  UnixMs LoggedWall() const { return std::max({logged_wall_, stamped_.wall, stamped_.forgotten}); }
+  void NoteWall(UnixMs logged) { logged_wall_ = std::max(logged_wall_, logged); }
   // On a standby, only what is logged moves the time of day.
   void HoldWall(bool held) { wall_held_ = held; }
   ShardTime Read() { return {Now(), Wall(), forgotten_}; }
@@ -62,6 +65,7 @@ class ShardClock {
   void AdvanceMarks();
 
   NodeContext& node_;
+  const ShardTime& stamped_;
   std::optional<UnixMs> started_at_;
   UnixMs base_ = 0;
   Duration gained_{};  // Since `base_`.
@@ -69,7 +73,7 @@ class ShardClock {
   bool running_ = false;
   bool wall_held_ = false;
   UnixMs last_deadline_ = 0;
-  UnixMs wall_ = 0;
+  UnixMs logged_wall_ = 0;
   UnixMs forgotten_ = 0;
   std::vector<TimeMark> marks_;  // Those that are less than a version's life old, oldest first.
 };

@@ -32,6 +32,7 @@ class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
   void LogTime(const ShardTime& due, Callback<Result<bool>> done) override;
   // Logs the time if it has reached one of these deadlines, and returns whether it has. Zero is none.
   bool StampIfPast(const ShardTime& due);
+  const ShardClock& clock() const { return clock_; }
 
   void OnCommitted(const Record& record);
   // Fetches what a flush or a commit needs, one pointer further with each step from 0.
@@ -117,7 +118,7 @@ class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
   LogIndex commit_ = 0;
   Batches batches_;
   ShardReceipts receipts_{context_, shard_};
-  ShardClock clock_{context_.node};
+  ShardClock clock_{context_.node, batches_.stamped()};
   ReadQueue read_queue_;
   ReadBatcher readers_;
   ReadBatcher lookups_;

@@ -35,6 +35,11 @@ struct StagedWrite {
   uint64_t key_hash = 0;              // Of that key.
   std::unique_ptr<Change> change;     // Decides what its entries are.
   ClockCheck::Round clock_round = 0;  // If it sets a deadline: what it must wait for.
+  UnixMs expires_at = 0;              // These two are as in the Mutation of its one entry.
+  bool from_now = false;
+
+  bool counts_from_now() const { return change ? change->counts_from_now : from_now; }
+  UnixMs DeadlineFrom(UnixMs now) const { return std::min<UnixMs>(now + expires_at, INT64_MAX); }
 };
 
 // One in its shard's queue.
@@ -46,10 +51,13 @@ struct PendingWrite : StagedWrite {
   uint64_t room = 0;               // For the values of its next lookup, once one has been made. For a range: its limit.
 
   bool reads_range() const { return change && change->reads.range; }
+  bool blind() const { return change ? change->blind : !if_newer; }
   bool only_deletes() const { return change && change->only_deletes; }
 
-  // The keys that it reads, and what of them.
-  size_t key_count() const { return change ? change->reads.keys.size() : static_cast<size_t>(if_newer.has_value()); }
+  // The keys that it reads, and what of them. A blind write looks them up only to learn the shard's time.
+  size_t key_count() const {
+    return change ? change->reads.keys.size() : static_cast<size_t>(if_newer || expires_at != 0);
+  }
   std::string_view key(size_t index) const { return change ? change->reads.keys[index] : FirstEntry(batch.view()).key; }
   uint64_t hash(size_t index) const { return change ? Hash(key(index)) : key_hash; }
   Need need(size_t index) const {

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/slot.h"
+#include "shard/common/shard_clock.h"
 #include "top/memory_search.h"
 
 namespace tercet {
@@ -23,6 +24,8 @@ inline StagedWrite& WriteStage::Begin(Slot slot, Ticket ticket) {
   write.keys = write.bytes = 0;
   write.if_newer.reset();
   write.clock_round = 0;
+  write.expires_at = 0;
+  write.from_now = false;
   newest_->wanted.Add(&open_.line(write.shard));
   newest_->wanted.Add(context_.held_slots.AddressOf(slot));
   return write;
@@ -32,7 +35,12 @@ inline void WriteStage::Encode(StagedWrite& write, const Mutation& mutation, uin
   const size_t before = newest_->entries.size();
   AppendMutation(newest_->entries, mutation, context_.node.settings.large_value_bytes);
   newest_->places.push_back({static_cast<uint32_t>(hash), write.bytes});
-  if (mutation.expires_at != 0) newest_->clock_round = write.clock_round = context_.clock_check.Begin();
+  if (mutation.expires_at != 0) {
+    TERCET_CHECK(write.keys == 0);
+    newest_->clock_round = write.clock_round = context_.clock_check.Begin();
+    write.expires_at = mutation.expires_at;
+    write.from_now = mutation.from_now;
+  }
   ++write.keys;
   write.bytes += static_cast<uint32_t>(newest_->entries.size() - before);
 }
@@ -92,18 +100,28 @@ void WriteStage::FetchRows(Group& group) {
   if (sought.size() > 1) SeekInMemtables({sought.data(), sought.size()});
 }
 
-inline bool WriteStage::TryToEnter(const StagedWrite& write, std::string_view entries, std::span<const Place> places) {
+inline bool WriteStage::TryToEnter(const StagedWrite& write, std::string_view entries, std::span<const Place> places,
+                                   const TimeOfDay& now) {
   const ShardLine& line = open_.line(write.shard);
   if (write.change || !line.passable || (line.has_lanes && context_.held_slots.MayHold(write.slot)) ||
       !context_.budget.Admits() || context_.outcomes.UnheardRefusal(write.slot) != nullptr ||
       context_.outcomes.listener().Bars(write.slot, write.ticket)) {
     return false;
   }
-  if (write.clock_round != 0 && context_.clock_check.Of(write.clock_round) != ClockCheck::Verdict::kRight) return false;
+  if (write.expires_at != 0) {
+    if (context_.clock_check.Of(write.clock_round) != ClockCheck::Verdict::kRight || !now.known()) return false;
+    const std::optional<UnixMs> logged = host_.LoggedWallOf(write.shard);
+    if (!logged || *logged > now.latest || (!write.from_now && write.expires_at <= now.latest)) return false;
+  }
   if (write.if_newer) {
     const Ceiling& unseen = line.unseen_versions;
     const std::string_view key = unseen.outliers.empty() ? "" : FirstEntry(entries).key;
     if (!unseen.IsBelow(*write.if_newer, key) || !versions_.RaiseIfBelow(write.key_hash, *write.if_newer)) return false;
+  }
+  if (write.from_now) {
+    dated_.Clear();
+    AppendExpiring(dated_, FirstEntry(entries), write.DeadlineFrom(now.latest));
+    entries = dated_.view();
   }
   open_.Enter(write.shard, write.ticket, entries, places);
   return true;
@@ -144,12 +162,13 @@ void WriteStage::PassOn(Group& group) {
   FetchRows(group);
   const bool all_queue = context_.node.map().lease.ending || context_.logs.members_spent() ||
                          context_.node.runtime.Chaos("write.look_up_needlessly");
+  const TimeOfDay now = group.clock_round != 0 ? TimeOfDayAt(context_.node).value_or(TimeOfDay()) : TimeOfDay();
   const Place* next_place = group.places.data();
   const char* next_entry = group.entries.data();
   for (StagedWrite& write : std::span(group.room).first(std::exchange(group.count, 0))) {
     const std::span places(std::exchange(next_place, next_place + write.keys), write.keys);
     const std::string_view entries(std::exchange(next_entry, next_entry + write.bytes), write.bytes);
-    if (!all_queue && TryToEnter(write, entries, places)) continue;
+    if (!all_queue && TryToEnter(write, entries, places, now)) continue;
     host_.Queue(std::move(write), entries);
   }
   const bool none_arrived_meanwhile = newest_->count == 0;
@@ -162,6 +181,7 @@ void WriteStage::PassOn(Group& group) {
     group.places.shrink_to_fit();
   }
   group.entries.Clear();
+  if (dated_.capacity() > kMostBytes) dated_ = {};
 }
 
 }  // namespace tercet

@@ -27,6 +27,8 @@ class WriteStage {
     virtual ~Host() = default;
     // As WriteQueue::Source has it. Null also for a shard that is not here.
     virtual Top* CurrentTop(ShardId shard) = 0;
+    // As ShardClock has it, if that is known.
+    virtual std::optional<UnixMs> LoggedWallOf(ShardId shard) = 0;
     // Gives the write to its shard's queue, or refuses it.
     virtual void Queue(StagedWrite write, std::string_view entries) = 0;
   };
@@ -71,7 +73,8 @@ class WriteStage {
   void PassOn(Group& group);
   bool AwaitsClock(const Group& group) const;
   void LimitHold();
-  bool TryToEnter(const StagedWrite& write, std::string_view entries, std::span<const Place> places);
+  bool TryToEnter(const StagedWrite& write, std::string_view entries, std::span<const Place> places,
+                  const TimeOfDay& now);
 
   WriteContext& context_;
   Host& host_;
@@ -81,6 +84,7 @@ class WriteStage {
   std::unique_ptr<Group> newest_ = std::make_unique<Group>();
   std::deque<std::unique_ptr<Group>> held_;  // Oldest first.
   std::vector<std::unique_ptr<Group>> spare_;
+  Buffer dated_;  // An entry that has just got its deadline.
   size_t held_bytes_ = 0;
   bool hold_limited_ = false;
   size_t shard_count_ = 0;

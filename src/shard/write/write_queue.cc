@@ -207,7 +207,8 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
   const auto in_doubt = [this](const Row& row) {
     return row.live && row.ages() && row.expires_at <= context_.node.clock.UnsureUpTo();
   };
-  if (std::ranges::any_of(rows_, in_doubt)) {
+  const TimeOfDay now = write.counts_from_now() ? TimeOfDayAt(context_.node).value_or(TimeOfDay()) : TimeOfDay();
+  if ((write.counts_from_now() && !now.known()) || std::ranges::any_of(rows_, in_doubt)) {
     rows_.clear();
     RefuseFirst(writes, TimeUnknown());
     return Step::kGone;
@@ -219,7 +220,11 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
       return Step::kGone;
     }
   }
-  DecideAndAppend(write);
+  if (const Result<> entered = DecideAndAppend(write, std::max(now.latest, clock_.LoggedWall())); !entered) {
+    rows_.clear();
+    RefuseFirst(writes, entered.error());
+    return Step::kGone;
+  }
   if (write.reads_range()) rows_.shrink_to_fit();
   if (spent) context_.budget.TakeFromMembers(write.batch.size());
   DropFirst(writes);
@@ -229,12 +234,13 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
 bool WriteQueue::FindRows(PendingWrite& write) {
   rows_.clear();
   row_bytes_ = 0;
-  // A deletion's deadline counts from the shard's time, which only a current top or a lookup can tell.
-  if (write.change && (write.key_count() > 0 || write.reads_range()) && !clock_.started()) {
+  // A deadline counts from the shard's time, which only a current top or a lookup can tell.
+  if ((write.change || write.expires_at != 0) && (write.key_count() > 0 || write.reads_range()) && !clock_.started()) {
     const Top* top = source_.CurrentTop();
     if (top == nullptr) return false;
     clock_.Start(top->time());
   }
+  if (write.blind()) return true;
   if (write.reads_range()) return FindRange(write);
   for (size_t i = 0; i < write.key_count() && row_bytes_ <= kMaxRequestBytes; ++i) {
     const std::string_view key = write.key(i);
@@ -300,12 +306,21 @@ void WriteQueue::AgeRows() {
   }
 }
 
+// A deadline that has passed deletes its key. One that only a wrong time may have passed must not.
+std::optional<Error> WriteQueue::RefusalOfDeadline(UnixMs expires_at) const {
+  const ClusterClock& cluster = context_.node.clock;
+  if (expires_at == 0 || expires_at <= cluster.Earliest() + ClusterClock::kError / 1ms) return std::nullopt;
+  if (expires_at <= cluster.UnsureUpTo()) return TimeUnknown();
+  return expires_at <= clock_.LoggedWall() ? std::optional(DeadlineBehindLog()) : std::nullopt;
+}
+
 // A decision holds only at this place in the log, so it enters the log at once. One that changes nothing still joins
 // the batch, whose commit confirms what it read.
-void WriteQueue::DecideAndAppend(PendingWrite& write) {
+Result<> WriteQueue::DecideAndAppend(PendingWrite& write, UnixMs now) {
   if (!write.reads_range()) AgeRows();
   if (write.change) {
     for (Mutation& mutation : write.change->decide(rows_)) {
+      if (const auto refusal = RefusalOfDeadline(mutation.expires_at)) return Fail(*refusal);
       if (!mutation.value && mutation.version) {
         mutation.forget_at = clock_.NewDeadline();
         Stamp();
@@ -316,11 +331,18 @@ void WriteQueue::DecideAndAppend(PendingWrite& write) {
   } else if (write.if_newer && rows_.front().version >= write.if_newer) {
     write.batch.Clear();
     context_.outcomes.listener().OnTooOld(write.ticket);
+  } else if (write.from_now) {
+    Buffer dated;
+    AppendExpiring(dated, FirstEntry(write.batch.view()), write.DeadlineFrom(now));
+    write.batch = std::move(dated);
+  } else if (const auto refusal = RefusalOfDeadline(write.expires_at)) {
+    return Fail(*refusal);
   }
   rows_.clear();
   context_.tops.versions().Note(write.batch.view());
   context_.open.Enter(shard_, write.ticket, write.batch.view());
   if (row_bytes_ >= kLargeReplyBytes) batches_.Flush();
+  return {};
 }
 
 void WriteQueue::Stamp() { batches_.Stamp({.measured = clock_.Now()}); }

@@ -75,7 +75,9 @@ class WriteQueue {
   // These two work on what FindRows found.
   void AgeRows();
   uint64_t KeyBytes(const PendingWrite& write) const;
-  void DecideAndAppend(PendingWrite& write);
+  std::optional<Error> RefusalOfDeadline(UnixMs expires_at) const;
+  // `now` is the time that its deadline counts from, if it does.
+  Result<> DecideAndAppend(PendingWrite& write, UnixMs now);
   void Stamp();
 
   bool MayLookUp(const PendingWrite& write) const;
