@@ -29,6 +29,7 @@ struct Descent {
 struct TimeMark {
   UnixMs wall = 0;
   UnixMs measured = 0;
+  UnixMs due = 0;  // The measured time until which keys that had expired by then keep their versions, unless zero.
 
   friend bool operator==(const TimeMark&, const TimeMark&) = default;
 };
@@ -55,6 +56,8 @@ struct Manifest {
   Restoration restoration;
   LogIndex handed_over = 0;  // The end of the last run that was added, which merges may have left nothing of.
   Erasure erasure;
+  // The least that the next owner must keep the versions of expired keys that `marks` leave out, whatever its setting.
+  uint64_t keeps_ms = 0;
 
   // The shard's times after the record `covered`.
   ShardTime logged() const { return {time, wall, forgotten}; }

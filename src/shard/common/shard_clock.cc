@@ -56,17 +56,43 @@ void ShardClock::Tick(bool log_commits) {
   running_ = log_commits;
 }
 
-// A key that expired before a mark has been gone for at least the time that has been measured since.
+// A key that expired before a mark has been gone for at least the time that has been measured since. One time stands
+// for all that is forgotten, so marks fall due only in order.
 void ShardClock::AdvanceMarks() {
   const UnixMs now = Now();
   const UnixMs life = InMs(VersionLife(node_.settings));
-  if ((marks_.empty() || now >= marks_.back().measured + life / kMarksInALife) && Wall() != 0)
-    marks_.push_back({Wall(), now});
-  std::erase_if(marks_, [&](const TimeMark& mark) {
-    if (mark.measured + life > now) return false;
-    forgotten_ = std::max(forgotten_, mark.wall);
-    return true;
-  });
+  const UnixMs wall = Wall();
+  owed_ms_ = std::max(owed_ms_, life);
+  if (wall == 0 || (!wall_held_ && node_.clock.UnsureUpTo() != 0)) return;
+  // If the clocks were set back, keys have yet to expire at the times that they had shown.
+  forgotten_ = std::min(forgotten_, wall);
+  for (TimeMark& mark : marks_) mark.wall = std::min(mark.wall, wall);
+  const UnixMs last_due = marks_.empty() ? 0 : marks_.back().due;
+  if (owed_ms_ > life || now + life >= last_due + life / kMarksInALife)
+    marks_.push_back({wall, now, std::max(last_due, now + std::exchange(owed_ms_, life))});
+  for (; !marks_.empty() && marks_.front().due <= now; marks_.erase(marks_.begin()))
+    forgotten_ = std::max(forgotten_, marks_.front().wall);
+}
+
+uint64_t ShardClock::KeepsMs() {
+  if (!features::kWallTime.In(node_.control.version())) return 0;
+  const uint64_t unmarked = std::max(owed_ms_, InMs(VersionLife(node_.settings)));
+  if (marks_.empty()) return unmarked;
+  const TimeMark& last = marks_.back();
+  return std::max(unmarked, last.due - std::clamp(Now(), last.measured, last.due));
+}
+
+void ShardClock::Inherit(const Manifest& manifest) {
+  owed_ms_ = std::max({owed_ms_, manifest.keeps_ms, InMs(VersionLife(node_.settings))});
+  marks_ = manifest.marks;
+  for (TimeMark& mark : marks_) {
+    if (mark.due == 0) mark.due = mark.measured + owed_ms_;
+  }
+}
+
+void ShardClock::DropLongerPromises() {
+  owed_ms_ = InMs(VersionLife(node_.settings));
+  std::erase_if(marks_, [this](const TimeMark& mark) { return mark.due > mark.measured + owed_ms_; });
 }
 
 std::vector<TimeMark> ShardClock::MarksUpTo(UnixMs measured) const {

@@ -51,8 +51,12 @@ class ShardClock {
   ShardTime Read() { return {Now(), Wall(), forgotten_}; }
   // Those of its marks that hold for any owner whose clock starts at `measured` or later.
   std::vector<TimeMark> MarksUpTo(UnixMs measured) const;
-  // Takes over the marks of earlier epochs.
-  void Inherit(std::vector<TimeMark> marks) { marks_ = std::move(marks); }
+  // For Manifest::keeps_ms.
+  uint64_t KeepsMs();
+  // Takes over what earlier epochs have promised to expired keys.
+  void Inherit(const Manifest& manifest);
+  // No key of the shard has a deadline or has expired, so none is owed the life of an earlier setting.
+  void DropLongerPromises();
   // The deadline of a version that is deleted now. Requires: started().
   UnixMs NewDeadline();
   void NoteDeadline(UnixMs deadline) { last_deadline_ = std::max(last_deadline_, deadline); }
@@ -75,7 +79,8 @@ class ShardClock {
   UnixMs last_deadline_ = 0;
   UnixMs logged_wall_ = 0;
   UnixMs forgotten_ = 0;
-  std::vector<TimeMark> marks_;  // Those that are less than a version's life old, oldest first.
+  std::vector<TimeMark> marks_;  // Those that are not yet due, oldest first.
+  uint64_t owed_ms_ = 0;         // The longest life that was in force since the last mark.
 };
 
 }  // namespace tercet

@@ -40,4 +40,9 @@ inline bool RemembersExpiredKeys(const Manifest& manifest) {
                              [&manifest](const RunInfo& run) { return run.remembers_expired_by > manifest.forgotten; });
 }
 
+inline bool HasDeadlines(const Manifest& manifest) {
+  return RemembersExpiredKeys(manifest) ||
+         std::ranges::any_of(manifest.runs, [](const RunInfo& run) { return !run.expiries.empty(); });
+}
+
 }  // namespace tercet

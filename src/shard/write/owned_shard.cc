@@ -1,5 +1,6 @@
 #include "shard/write/owned_shard.h"
 
+#include "cluster/features.h"
 #include "shard/common/messages.h"
 #include "shard/common/recall.h"
 #include "shard/write/merge_deadlines.h"
@@ -73,7 +74,8 @@ void OwnedShard::BeginServing(const Leader& leader) {
   log_.Pump();
   lag_ = top_->applied() < commit_ ? Lag::kReplay : Lag::kPassing;
 
-  clock_.Inherit(opening.marks);
+  clock_.Inherit(opening);
+  keeps_ms_ = opening.keeps_ms;
   ManifestOwners::Hooks hooks{[this](const Manifest& manifest) { AppendInstall(manifest); },
                               [this] {
                                 if (serving()) top_->top().Forget(manifest_owner_->readable());
@@ -105,6 +107,7 @@ Fate OwnedShard::FateOf(WriteId id, const Moment& since, uint64_t latest_epoch) 
 
 void OwnedShard::AppendInstall(Manifest manifest) {
   manifest.marks = RemembersExpiredKeys(manifest) ? clock_.MarksUpTo(manifest.time) : std::vector<TimeMark>();
+  keeps_ms_ = manifest.keeps_ms = clock_.KeepsMs();
   log_.serving()->AppendInstall({.covered = manifest.covered,
                                  .manifest = Bytes(Encode(manifest)),
                                  .receipts = receipts_.Carry(manifest.covered)});
@@ -123,13 +126,17 @@ void OwnedShard::OnManifest(const Manifest& manifest) {
   if (merge_deadlines_.wall != 0)
     merge_deadlines_.wall = std::max(merge_deadlines_.wall, manifest.wall + settings.hand_off_after / 4ms);
   for (const RunInfo& run : manifest.runs) clock_.NoteDeadline(run.forget_by);
-  if (RemembersExpiredKeys(manifest)) clock_.NoteDeadline(manifest.time + VersionLife(settings) / 1ms);
+  if (RemembersExpiredKeys(manifest))
+    clock_.NoteDeadline(manifest.time + std::max<uint64_t>(manifest.keeps_ms, VersionLife(settings) / 1ms));
+  deep_has_deadlines_ = HasDeadlines(manifest);
 }
 
 void OwnedShard::KeepTime() {
   if (restore_desk_.filling()) return;
   const ShardTime logged = top_->top().time();
   if (CurrentTop() != nullptr) clock_.Start(logged);
+  if (CurrentTop() != nullptr && !deep_has_deadlines_ && top_->top().empty() && batches_.uncommitted_bytes() == 0)
+    clock_.DropLongerPromises();
   clock_.Tick(queue_.ready());
   ShardTime due{.measured = clock_.NextStamp(batches_.stamped().measured)};
   for (const auto kind : ShardTime::Kinds()) {
@@ -222,10 +229,14 @@ void OwnedShard::Tick() {
   loan_.reset();
   if (debt_bytes() > leader->TakeMostDebt()) HandOverSoon();
   HandOverForExpiry();
+  // The next owner may find the setting lowered again, and learns of this value only from a manifest.
+  const bool life_raised = features::kWallTime.In(context_.node.control.version()) &&
+                           std::chrono::milliseconds(keeps_ms_ + 1) <= VersionLife(context_.node.settings);
+  if (life_raised) HandOverSoon();
   if (manifest_owner_->offer_lacks_room()) top_->top().ShrinkOffer();
   if (!top_->top().empty()) return top_->top().SetLogBytes(log_bytes());
   if (top_->top().time().ReachesAnyOf(merge_deadlines_) || leader->covered() < leader->opening().index() ||
-      idle_log_is_long()) {
+      idle_log_is_long() || life_raised) {
     if (receipts_.MayCover(top_->applied())) manifest_owner_->SkipTo(top_->applied(), top_->top().time());
   }
 }

@@ -132,6 +132,8 @@ class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
   Instant serving_since_;
   Epoch served_;  // The last.
   bool offer_awaits_receipts_ = false;
+  bool deep_has_deadlines_ = false;
+  uint64_t keeps_ms_ = 0;  // Of the last manifest in the log.
   ShardTime merge_deadlines_;
   Instant expiry_weighed_until_;
   Erasure erasure_;                          // Committed.
