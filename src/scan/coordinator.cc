@@ -26,7 +26,7 @@ class ScanCoordinator::Impl {
         }));
   }
 
-  void Gather(Query query, AnswerCallback done) {
+  void Gather(Query query, AnswerCallback done, Task on_moment) {
     if (!query.range) return done(Fail(Code::kInvalid, "a scan needs a range"));
     if (query.limit == 0 || !query.range->Contains(query.range->start)) return done(Answer{});
     if (scans_.size() >= kMostScans || shared_.runtime.Chaos("scan.refuse")) {
@@ -35,10 +35,11 @@ class ScanCoordinator::Impl {
       return done(Fail(Code::kOverloaded, "too many scans across shards are waiting on this node"));
     }
     const auto place = scans_.emplace(scans_.end());
-    place->emplace(shared_, std::move(query), [this, place, done = std::move(done)](Result<Answer> answer) mutable {
-      scans_.erase(place);
-      done(std::move(answer));
-    });
+    place->emplace(shared_, std::move(query), std::move(on_moment),
+                   [this, place, done = std::move(done)](Result<Answer> answer) mutable {
+                     scans_.erase(place);
+                     done(std::move(answer));
+                   });
   }
 
   void ReadThroughOwner(scan::ReadShard read, AnswerCallback done) {
@@ -102,7 +103,9 @@ ScanCoordinator::ScanCoordinator(Runtime& runtime, const Settings& settings, Pee
 
 ScanCoordinator::~ScanCoordinator() = default;
 
-void ScanCoordinator::Gather(Query query, AnswerCallback done) { impl_->Gather(std::move(query), std::move(done)); }
+void ScanCoordinator::Gather(Query query, AnswerCallback done, Task on_moment) {
+  impl_->Gather(std::move(query), std::move(done), std::move(on_moment));
+}
 
 void ScanCoordinator::ReadThroughOwner(ShardId shard, Query query, AnswerCallback done) {
   impl_->ReadThroughOwner({shard, std::move(query)}, std::move(done));

@@ -63,9 +63,10 @@ Result<NodeId> OwnerOf(const ClusterMap& map, ShardId shard) {
 
 }  // namespace
 
-Gathering::Gathering(Coordination& shared, Query query, AnswerCallback done)
+Gathering::Gathering(Coordination& shared, Query query, Task on_moment, AnswerCallback done)
     : shared_(shared),
       query_(std::move(query)),
+      on_moment_(std::move(on_moment)),
       done_(std::move(done)),
       arrived_at_(shared.runtime.Now()),
       on_backups_(shared.reads_on_backups) {
@@ -337,6 +338,7 @@ void Gathering::AskPin() {
 }
 
 void Gathering::AskCheckAndFetch() {
+  on_moment_();
   steps_left_ = 2;
   AskAll(
       owners_, Lane::kLive,

@@ -53,7 +53,7 @@ struct Coordination {
 class Gathering {
  public:
   // The deadline runs from now. `done` may destroy this.
-  Gathering(Coordination& shared, Query query, AnswerCallback done);
+  Gathering(Coordination& shared, Query query, Task on_moment, AnswerCallback done);
 
   // Whether it has met a shard that was changing hands, and a request's time has passed with no read view.
   bool held_up() const;
@@ -98,6 +98,7 @@ class Gathering {
 
   Coordination& shared_;
   const Query query_;
+  Task on_moment_;
   AnswerCallback done_;
   const Instant arrived_at_;
   bool met_a_move_ = false;

@@ -53,7 +53,9 @@ class ScanCoordinator {
 
   // `query` has a range. The answer has no position. Fails with kInvalid if it would be too large, and with kOverloaded
   // or kUnavailable after a few request timeouts. `done` may run before this returns.
-  void Gather(Query query, AnswerCallback done);
+  // `on_moment` runs at the moment whose state an attempt reads, so the last call is that of the answer.
+  void Gather(
+      Query query, AnswerCallback done, Task on_moment = [] {});
   // Reads one shard at its owner, whichever node that is or becomes. Fails as Gather does.
   void ReadThroughOwner(ShardId shard, Query query, AnswerCallback done);
   // Whether a scan has long been kept from its read view by shards that change hands.

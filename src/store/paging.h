@@ -46,5 +46,8 @@ inline Error ReplyTooLarge() {
   return {Code::kInvalid, "the reply would be larger than " + std::to_string(kMaxRequestBytes / kMiB) +
                               " MiB: ask for fewer keys, or set a LIMIT and page with AFTER"};
 }
+inline bool IsTooLarge(const Result<Answer>& answer) {
+  return !answer && answer.error().message == ReplyTooLarge().message;
+}
 
 }  // namespace tercet

@@ -13,6 +13,9 @@ inline void KeepEarlier(UnixMs& earliest, UnixMs deadline) {
   if (earliest == 0 || HasPassed(deadline, earliest)) earliest = deadline;
 }
 
+// A read that had the time logged may go by that stamp for this long. Else it would never end while keys keep expiring.
+inline constexpr Duration kStampServesFor = 500ms;
+
 // A shard's logged times. Every deadline is compared with one of them, and never with a machine's clock, so all copies
 // agree on whether it has passed. Each only rises. See docs/time.md.
 struct ShardTime {

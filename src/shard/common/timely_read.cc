@@ -6,6 +6,7 @@
 #include "cluster/features.h"
 #include "scan/fan_out.h"
 #include "shard/common/shard_clock.h"
+#include "store/steps.h"
 
 namespace tercet {
 namespace {
@@ -20,32 +21,42 @@ class TimelyGather : public std::enable_shared_from_this<TimelyGather> {
         life_(life),
         query_(std::move(query)),
         done_(std::move(done)),
-        began_(GuessOwnersTime(node, {}).wall) {}
+        deadline_(node.runtime.Now() + kTimeoutsPerScan * node.settings.request_timeout) {}
 
   void Read() {
-    scans_.Gather(query_, [self = shared_from_this()](Result<Answer> answer) { self->OnAnswer(std::move(answer)); });
+    scans_.Gather(
+        query_, [self = shared_from_this()](Result<Answer> answer) { self->OnAnswer(std::move(answer)); },
+        [this] {
+          cut_at_ = node_.runtime.Now();
+          cut_wall_ = GuessOwnersTime(node_, {}).wall;
+        });
   }
 
  private:
   static constexpr int kChoosyRounds = 2;
 
   void OnAnswer(Result<Answer> answer) {
-    const auto overdue = [this](const Row& row) { return row.live && HasPassed(row.expires_at, began_); };
-    if (!answer || std::ranges::none_of(answer->rows, overdue)) return done_(std::move(answer));
-    asked_.resize(node_.map().shards.size());
+    const auto overdue = [this](const Row& row) { return row.live && HasPassed(row.expires_at, cut_wall_); };
+    // Expired keys may be what made it too large.
+    if (answer ? std::ranges::none_of(answer->rows, overdue) : !IsTooLarge(answer)) return done_(std::move(answer));
+    logged_at_.resize(node_.map().shards.size());
     std::vector<ShardId> shards;
     const auto ask = [&](ShardId shard) {
-      if (!asked_[shard]) shards.push_back(shard);
-      asked_[shard] = true;
+      std::optional<Instant>& logged = logged_at_[shard];
+      if (logged && (!answer || refusal_ || cut_at_ - *logged <= kStampServesFor)) return;
+      shards.push_back(shard);
+      logged = node_.runtime.Now();
     };
-    bool all = ++rounds_ > kChoosyRounds;
-    for (const Row& row : answer->rows) {
-      if (overdue(row)) row.bundled > 0 ? void(all = true) : ask(ShardOf(SlotOf(row.key), asked_.size()));
+    bool all = ++rounds_ > kChoosyRounds || !answer;
+    for (const Row& row : answer ? std::span(answer->rows) : std::span<Row>()) {
+      if (overdue(row)) row.bundled > 0 ? void(all = true) : ask(ShardOf(SlotOf(row.key), logged_at_.size()));
     }
-    for (size_t shard = 0; all && shard < asked_.size(); ++shard) ask(static_cast<ShardId>(shard));
+    for (size_t shard = 0; all && shard < logged_at_.size(); ++shard) ask(static_cast<ShardId>(shard));
+    if (!shards.empty() && node_.runtime.Now() > deadline_)
+      return done_(answer ? Fail(Code::kOverloaded, "keys kept expiring while the scan waited") : std::move(answer));
     if (!shards.empty()) return LogTimes(std::move(shards));
     // Unless an owner could not say, what is left is not yet due by its owner's clock.
-    done_(refusal_ ? Fail(Code::kUnavailable, refusal_->message) : std::move(answer));
+    done_(refusal_ && answer ? Fail(Code::kUnavailable, refusal_->message) : std::move(answer));
   }
 
   void LogTimes(std::vector<ShardId> shards) {
@@ -53,11 +64,13 @@ class TimelyGather : public std::enable_shared_from_this<TimelyGather> {
     const size_t count = shards.size();
     auto ask = [self = shared_from_this(), shards = std::move(shards)](size_t i, scan::Done done) {
       constexpr ShardTime kInAnyCase{.wall = 1};
-      AskOwnerToLogTime(self->node_, shards[i], kInAnyCase,
-                        self->life_.Bind([self, done = std::move(done)](const Result<bool>& logged) mutable {
-                          if (!logged) self->refusal_ = logged.error();
-                          done({});
-                        }));
+      AskOwnerToLogTime(
+          self->node_, shards[i], kInAnyCase,
+          self->life_.Bind([self, shard = shards[i], done = std::move(done)](const Result<bool>& logged) mutable {
+            if (!logged) self->refusal_ = logged.error();
+            self->logged_at_[shard] = self->node_.runtime.Now();
+            done({});
+          }));
     };
     scan::FanOut(count, std::move(ask), [self = shared_from_this()](const Result<>&) { self->Read(); });
   }
@@ -67,8 +80,10 @@ class TimelyGather : public std::enable_shared_from_this<TimelyGather> {
   const Lifetime& life_;
   const Query query_;
   AnswerCallback done_;
-  const UnixMs began_;       // No later deadline had passed at the call.
-  std::vector<bool> asked_;  // By shard.
+  const Instant deadline_;
+  Instant cut_at_;
+  UnixMs cut_wall_ = 0;                            // No later deadline had passed then.
+  std::vector<std::optional<Instant>> logged_at_;  // By shard: when its owner last answered.
   int rounds_ = 0;
   std::optional<Error> refusal_;
 };

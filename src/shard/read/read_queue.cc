@@ -128,6 +128,7 @@ void ReadQueue::OnReserved(uint64_t number, Result<ByteBudget::Grant> grant) {
 void ReadQueue::Fetch(Entries::iterator read, ByteBudget::Grant grant) {
   Entry& entry = read->second;
   entry.fetching = true;
+  if (entry.stamped_at) entry.as_logged = runtime_.Now() - *entry.stamped_at <= kStampServesFor;
   auto fetched =
       epoch_.Bind([this, number = read->first](Result<Answer> answer) { OnFetched(number, std::move(answer)); });
   auto done = [fetched = std::move(fetched), grant = std::move(grant)](Result<Answer> answer) mutable {
@@ -159,26 +160,30 @@ void ReadQueue::OnFetched(uint64_t number, Result<Answer> answer) {
 
 void ReadQueue::Deliver(Entries::iterator read, Result<Answer> answer) {
   Entry& entry = read->second;
-  const ShardTime due = answer && !entry.as_logged ? DeadlinesIn(*answer, entry.query.shows_versions) : ShardTime();
-  if (due == ShardTime() || !host_.OwnersTime(*answer).ReachesAnyOf(due)) return Finish(read, std::move(answer));
+  ShardTime due = answer && !entry.as_logged ? DeadlinesIn(*answer, entry.query.shows_versions) : ShardTime();
+  if (IsTooLarge(answer) && !entry.as_logged && !entry.stamped_at) {
+    due.wall = 1;  // Expired keys may be the cause.
+  } else if (due == ShardTime() || !host_.OwnersTime(*answer).ReachesAnyOf(due)) {
+    return Finish(read, std::move(answer));
+  }
   runtime_.Count("time.asked_by_read");
   Uncharge(entry);
   entry.fetching = true;
   host_.LogTime(
-      due, epoch_.Bind([this, number = read->first, answer = std::move(*answer)](const Result<bool>& logged) mutable {
+      due, epoch_.Bind([this, number = read->first, answer = std::move(answer)](const Result<bool>& logged) mutable {
         OnTimeLogged(number, logged, std::move(answer));
       }));
 }
 
-void ReadQueue::OnTimeLogged(uint64_t number, const Result<bool>& logged, Answer answer) {
-  if (!logged) return OnFetched(number, Fail(Code::kUnavailable, logged.error().message));
+void ReadQueue::OnTimeLogged(uint64_t number, const Result<bool>& logged, Result<Answer> answer) {
+  if (!logged && answer) return OnFetched(number, Fail(Code::kUnavailable, logged.error().message));
   const auto read = reads_.find(number);
   if (read == reads_.end()) return;
-  if (!*logged) return Finish(read, std::move(answer));
+  if (!logged.value_or(false)) return Finish(read, std::move(answer));
   // As a new read, whose confirmation covers the stamp.
   Entry entry = std::move(reads_.extract(read).mapped());
   const Instant deadline = std::max(entry.deadline, runtime_.Now() + kLeastTimeToRepeat);
-  Add({.query = std::move(entry.query), .deadline = deadline, .as_logged = true}, std::move(entry.done));
+  Add({.query = std::move(entry.query), .deadline = deadline, .stamped_at = runtime_.Now()}, std::move(entry.done));
 }
 
 void ReadQueue::AdvanceSoon() {

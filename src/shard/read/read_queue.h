@@ -29,6 +29,7 @@ class ReadQueue {
     // Once it is confirmed: the least position that its answer may have. Set it for a read that needs no confirmation.
     std::optional<LogIndex> position;
     bool as_logged = false;  // The shard's logged time will do, though a deadline in the answer has passed since.
+    std::optional<Instant> stamped_at;  // If it is made again: when its stamp had committed.
   };
 
   class Host {
@@ -97,7 +98,7 @@ class ReadQueue {
   void Fetch(Entries::iterator read, ByteBudget::Grant grant);
   void OnFetched(uint64_t number, Result<Answer> answer);
   void Deliver(Entries::iterator read, Result<Answer> answer);
-  void OnTimeLogged(uint64_t number, const Result<bool>& logged, Answer answer);
+  void OnTimeLogged(uint64_t number, const Result<bool>& logged, Result<Answer> answer);
   // Withdraws the values of the first so many.
   void TakeBack(size_t count, const Result<Answer>& instead);
   void DropGiven(size_t count);
