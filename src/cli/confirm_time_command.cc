@@ -8,7 +8,7 @@ Command ConfirmTimeCommand() {
   const auto cluster = std::make_shared<ClusterFlags>();
   return {
       .name = "confirm-time",
-      .summary = "Tell the cluster that its machines' clocks are right, after a stop or a jump of more than a day.",
+      .summary = "Tell the cluster that its machines' clocks are right, after a long stop or a step of the clocks.",
       .flags = cluster->With({}),
       .run = [cluster] { return cluster->Follow(control::ConfirmTime{}); },
       .takes_config = true,

@@ -20,10 +20,12 @@ constexpr size_t kContacts = 14;
 constexpr size_t kCountingMachines = 3;
 // Clocks that differ by more are not just a little off.
 constexpr Duration kSplit = 10s;
-// A wrong step of most clocks that is undone within this time expires nothing. After a right one, keys are late by the
-// step for as long.
+// The steady time follows a difference of up to kMostDrift, once that has stood for kSteadyLag.
+constexpr Duration kMostDrift = 2 * ClusterClock::kError;
 constexpr Duration kSteadyLag = 15min;
-constexpr Duration kRememberEvery = 1h;
+constexpr Duration kRememberEvery = 5s;
+// For machines that are listed as down, and may yet be running behind a link that comes up late.
+constexpr Duration kLongestWait = 5min;
 
 // Far enough from the limits of Duration for any sum.
 constexpr Duration kLatestReading = 200 * 365 * 24h;
@@ -54,11 +56,14 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& co
     reading.machines = machine_count_.value();
     reading.last_known = last_known_.saved();
     reading.resumed = times_ && times_->resumed;
+    reading.provisional = times_ && times_->provisional;
     respond(reading);
   }));
   peers.On<TrustWallClocks>(life_.Bind([this](const Process&, const TrustWallClocks&) {
     if (lacks_votes()) Begin(Voters::kHeard);
-    if (Doubt() != 0s) Believe();
+    if (Doubt() == 0s) return;
+    Believe();
+    times_->provisional = false;
   }));
 }
 
@@ -79,23 +84,35 @@ UnixMs ClusterClock::Earliest() const {
   return ToNow((ignores_shown() ? times_->steady : std::min(times_->steady, times_->shown)) - BootClockLeap());
 }
 
+UnixMs ClusterClock::Steady() const { return Doubt() == 0s ? Earliest() : ToNow(times_->steady - BootClockLeap()); }
+
 std::optional<UnixMs> ClusterClock::Latest() const {
-  if (!times_ || (times_->resumed && times_->shown < times_->steady) || MayHaveStoodStill()) return std::nullopt;
+  if (!times_ || (times_->resumed && Doubt() < -kMostBelievedLeap) || MayHaveStoodStill()) return std::nullopt;
   return ToNow(ignores_shown() ? times_->steady : std::max(times_->steady, times_->shown));
 }
 
 UnixMs ClusterClock::UnsureUpTo() const {
-  if (agreed()) return MayHaveStoodStill() ? ToNow(OwnWall()) : 0;
-  std::optional<Duration> latest;
-  for (const auto& [machine, vote] : votes_) latest = std::max(latest, vote.wall);
-  // A node that has heard no other has only its own clock, which may be the wrong one.
-  if (!latest || !ready()) return UINT64_MAX;
-  return std::max(ToNow(std::max(*latest, OwnWall())), Latest().value_or(0));
+  if (agreed()) {
+    // After a step ahead the boot clocks still tell what has expired. In any other doubt either time may be right.
+    const bool torn = times_->resumed || (Doubt() < 0s && !ignores_shown());
+    return std::max(torn ? ToNow(*latest_zero()) : 0, MayHaveStoodStill() ? ToNow(OwnWall()) : 0);
+  }
+  UnixMs latest = std::max({ToNow(OwnWall()), Latest().value_or(0), last_known_.saved()});
+  size_t heard = 1;
+  size_t all = std::max<size_t>(machines_.size() + 1, machine_count_.value());
+  for (const auto& [machine, vote] : votes_) {
+    if (!vote.wall) continue;
+    ++heard;
+    all = std::max<size_t>(all, vote.machines);
+    latest = std::max({latest, ToNow(*vote.wall), vote.last_known});
+  }
+  // Fewer than half of the clocks may all be behind.
+  return heard > 1 && 2 * heard >= all && ready() ? latest : UINT64_MAX;
 }
 
 Duration ClusterClock::Doubt() const {
   const Duration lead = agreed() ? times_->shown - times_->steady : 0s;
-  return std::chrono::abs(lead) > kMostBelievedLeap && guards_expiry() ? lead : 0s;
+  return std::chrono::abs(lead) > kMostDrift && guards_expiry() ? lead : 0s;
 }
 
 // A poll that is long overdue means a pause, or a leap of the boot clock. The wall clock sees only the first.
@@ -148,8 +165,10 @@ void ClusterClock::Poll() {
   if (!seeking_since_) return;
   ListMachines();
   machine_count_.Save();
-  if (!agreed()) return Seek();
+  Seek();
+  if (!agreed()) return;
   Steer();
+  Settle();
   Remember();
   WarnOfOwnClock();
   AskInTurn();
@@ -163,7 +182,7 @@ void ClusterClock::ListMachines() {
   machines_.erase(peers_.self().machine);
   machine_count_.OnListed(static_cast<uint32_t>(machines_.size() + 1), BelievesList());
   std::erase_if(votes_, [this](const auto& entry) { return !machines_.contains(entry.first); });
-  if (!agreed()) contacts_ = Contacts();
+  if (!settled()) contacts_ = Contacts();
 }
 
 // Machines that are up come first, and among them the neighbours, to which there are links anyway.
@@ -186,7 +205,7 @@ std::vector<MachineId> ClusterClock::Contacts() {
 
 void ClusterClock::Seek() {
   if (times_) seeker_.reset();
-  if (agreed()) return;
+  if (settled()) return;
   for (const MachineId machine : contacts_) Ask(machine);
 }
 
@@ -210,6 +229,7 @@ void ClusterClock::Ask(MachineId machine) {
     const Duration round_trip = runtime_.Now() - asked;
     if (reading && round_trip <= kLongestRoundTrip) Hear(machine, *reading, asked, own_wall);
     if (!agreed()) Begin();
+    if (agreed()) Settle();
   };
   peers_.Call(machines_.at(machine), AskWallClock{}, kLongestRoundTrip, life_.Bind(std::move(on_reply)));
 }
@@ -231,17 +251,29 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
   on_lead_(Lead());
   own_wall_compared_ = own_wall;
   const Duration earliest = here(std::min(reading.steady, reading.shown));
-  votes_[machine].earliest = reading.agreed ? std::optional(earliest) : std::nullopt;
+  votes_[machine].earliest = reading.agreed && !reading.provisional ? std::optional(earliest) : std::nullopt;
   if (reading.agreed && KeepsUpWith(machine, reading)) votes_[machine].level = earliest;
-  if (reading.agreed && HasFallenBehind(earliest)) ForgetTime();
-  // What one machine believes, for its operator's word or by its own boot clock, the others need not doubt.
-  const auto shows = [this](Duration time) { return std::chrono::abs(time - times_->shown) <= kError; };
-  if (guards_expiry() && agreed() && reading.agreed && !reading.resumed && !shows(times_->steady) &&
-      shows(here(reading.steady)) && std::chrono::abs(here(reading.steady) - times_->steady) > kError)
-    Believe();
-  if (reading.shown == 0 || agreed() || (!reading.agreed && Count())) return;
-  times_ = Times{here(reading.steady), here(reading.shown), reading.agreed, reading.resumed};
+  if (votes_[machine].earliest && HasFallenBehind(earliest)) ForgetTime();
+  const Times theirs{here(reading.steady), here(reading.shown), reading.agreed, reading.resumed, reading.provisional};
+  if (agreed()) return Weigh(theirs, here(reading.wall));
+  if (reading.shown == 0 || (!reading.agreed && Count())) return;
+  times_ = theirs;
+  times_since_ = runtime_.Now();
   next_steady_ = times_->steady;
+}
+
+void ClusterClock::Weigh(const Times& theirs, Duration their_wall) {
+  if (!guards_expiry() || !theirs.agreed || theirs.resumed || (theirs.provisional && !times_->resumed)) return;
+  const auto is_theirs = [&theirs](Duration time) { return std::chrono::abs(time - theirs.steady) <= kError; };
+  if (is_theirs(times_->shown)) {
+    // What one machine believes, for its operator's word or by its own boot clock, the others need not doubt.
+    if (times_->resumed || !is_theirs(times_->steady)) Believe();
+    times_->provisional = theirs.provisional;
+  } else if (!theirs.provisional && (times_->resumed || (times_->provisional && is_theirs(their_wall)))) {
+    // That machine has kept running.
+    next_steady_ = times_->steady = theirs.steady;
+    times_->resumed = times_->provisional = false;
+  }
 }
 
 Duration ClusterClock::Lead() const {
@@ -278,12 +310,30 @@ void ClusterClock::Begin(Voters voters) {
   if (!std::ranges::all_of(contacts_, [this](MachineId machine) { return votes_[machine].tried; })) return;
   const std::optional<Bounds> bounds = Count(voters);
   if (!bounds) return;
-  times_ = Times{bounds->reached, bounds->not_passed, bounds->not_passed - bounds->reached <= kSplit};
+  const bool agree =
+      bounds->not_passed - bounds->reached <= (voters == Voters::kAll && guards_expiry() ? kError : kSplit);
   UnixMs last_known = last_known_.saved();
   for (const auto& [machine, vote] : votes_) last_known = std::max(last_known, vote.last_known);
-  const Duration resumed = static_cast<int64_t>(last_known) * 1ms - runtime_.Now().time_since_epoch();
-  times_->resumed = last_known != 0 && std::chrono::abs(times_->steady - resumed) > kMostBelievedLeap;
-  if (times_->resumed) times_->steady = resumed;
+  times_ = Times{bounds->reached, bounds->not_passed, agree, agree && last_known != 0, true};
+  times_since_ = runtime_.Now();
+  // However the clocks are split, nothing expires by them yet.
+  const Duration saved = static_cast<int64_t>(last_known) * 1ms - runtime_.Now().time_since_epoch();
+  if (last_known != 0) times_->steady = saved;
+}
+
+// A machine that has not been heard may have kept running, and would then know that the clocks are wrong.
+void ClusterClock::Settle() {
+  if (!times_->resumed && !times_->provisional) return;
+  bool all_heard = true;
+  for (const auto& [machine, node] : machines_) {
+    if (const auto vote = votes_.find(machine); vote != votes_.end() && vote->second.wall) continue;
+    if (const NodeInfo* info = map_.Find(node); info != nullptr && info->up) return;
+    all_heard = false;
+  }
+  if (all_heard) times_->provisional = false;
+  const Duration stop = times_->shown - times_->steady;
+  if (!times_->resumed || stop < -kMostDrift || stop > kMostBelievedLeap) return;
+  if (all_heard || runtime_.Now() - times_since_ >= std::min(stop - kRememberEvery, kLongestWait)) Believe();
 }
 
 void ClusterClock::Believe() {
@@ -305,7 +355,6 @@ void ClusterClock::Steer() {
   if (before && last_count_) {
     shown = std::clamp(shown, std::min(before->reached, last_count_->reached),
                        std::max(before->not_passed, last_count_->not_passed));
-    if (times_->resumed && Doubt() == 0s) Believe();  // The clocks have been put right.
     next_steady_ = std::clamp(steady, std::min(next_steady_, shown), std::max(next_steady_, shown));
     if (runtime_.Now() - watched_since_ <= (guards_expiry() ? kSteadyLag : longest_deadline_)) return;
     if (Doubt() == 0s) steady = next_steady_;

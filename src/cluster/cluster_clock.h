@@ -21,6 +21,7 @@ struct ClockReading {
   uint32_t machines = 0;  // The node's MachineCount.
   UnixMs last_known = 0;  // The steady time that it last saved.
   bool resumed = false;
+  bool provisional = false;
 };
 
 struct AskWallClock {
@@ -45,8 +46,10 @@ struct TrustWallClocks {
 // A node that starts takes both from one that runs. Only if there is none do the wall clocks decide alone. The list
 // may be incomplete then, so that takes most of as many machines as this node, or any that it hears, remembers.
 //
-// With features::kWallTime, values expire by it and deadlines may lie years ahead. The steady time then follows sooner,
-// but never by more than kMostBelievedLeap, at a start or later, until an operator confirms it.
+// With features::kWallTime, values expire by it and deadlines may lie years ahead. The steady time then follows only
+// drift. A step of the clocks is a doubt, which lasts until they are set right or an operator confirms them. After a
+// stop the steady time resumes from the saved one, and the stop counts once no machine can have kept running, unless it
+// is below zero or above kMostBelievedLeap.
 class ClusterClock {
  public:
   // Until features::kWallTime, no deadline is set further ahead than `longest_deadline`. `on_lead` gets how far this
@@ -64,6 +67,10 @@ class ClusterClock {
   // Zero if the time is not known.
   UnixMs Earliest() const;
   std::optional<UnixMs> Latest() const;
+  // The best single time, which no step of the wall clocks moves. Zero if there is none.
+  UnixMs Steady() const;
+  // The same if it may name a second of the archive, and else zero.
+  UnixMs Certain() const { return settled() ? Steady() : 0; }
   // If not, the two bounds may be as far apart as the wrongest clock is from the others.
   bool agreed() const { return times_ && times_->agreed; }
   // This node can't tell whether a deadline up to this has passed. Zero if it is sure of the time.
@@ -90,6 +97,7 @@ class ClusterClock {
     Duration shown{};
     bool agreed = false;   // If not, the clocks were split at the start, and these are only the bounds of the split.
     bool resumed = false;  // The steady time goes on from before a stop, whose length is not known.
+    bool provisional = false;  // It is from wall clocks alone, and a machine that was not heard may know better.
   };
 
   struct Vote {
@@ -119,6 +127,7 @@ class ClusterClock {
   void AskInTurn();
   void Ask(MachineId machine);
   void Hear(MachineId machine, const ClockReading& reading, Instant asked, Duration own_wall);
+  void Weigh(const Times& theirs, Duration their_wall);
   Duration Lead() const;
   bool BelievesList() const;
   bool MayHaveStoodStill() const;
@@ -127,6 +136,7 @@ class ClusterClock {
   std::optional<Bounds> Count(Voters voters = Voters::kAll) const;
   void Begin(Voters voters = Voters::kAll);
   void Steer();
+  void Settle();
   void Believe();
   void Remember();
   Duration BootClockLeap() const;
@@ -134,8 +144,9 @@ class ClusterClock {
   Duration OwnWall() const;
   UnixMs ToNow(Duration time) const;
   bool guards_expiry() const;
+  bool settled() const { return agreed() && !times_->resumed; }
   // While the cluster runs, the boot clocks refute such a leap. After a stop nothing does.
-  bool ignores_shown() const { return !times_->resumed && Doubt() != 0s; }
+  bool ignores_shown() const { return !times_->resumed && std::chrono::abs(Doubt()) > kMostBelievedLeap; }
 
   Runtime& runtime_;
   Peers& peers_;
@@ -152,13 +163,14 @@ class ClusterClock {
   Duration own_wall_at_poll_;
   Duration own_wall_compared_;  // When it last compared its time with another machine's.
   std::map<MachineId, Vote> votes_;
-  std::vector<MachineId> contacts_;  // Asked again and again until the time is agreed.
+  std::vector<MachineId> contacts_;  // Asked again and again until the time is settled.
   std::optional<Instant> seeking_since_;
   std::unique_ptr<Ticker> seeker_;
   MachineId asked_last_{};
   double asks_due_ = 0;
 
   std::optional<Times> times_;
+  Instant times_since_;
   std::optional<Bounds> last_count_;
   Duration next_steady_{};  // The nearest to the steady time that the shown one has been since `watched_since_`.
   Instant watched_since_;

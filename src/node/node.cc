@@ -159,7 +159,7 @@ class RunningNode final : public Node, ControlLink::Host {
     role_->Describe(report);
     report.doubted_leap_ms = clock_.Doubt() / 1ms;
     report.lacks_time = clock_.lacks_votes();
-    report.archive.now = clock_.Earliest();
+    report.archive.now = clock_.Steady();
     role_->logs().store().HoldTrimmed(control_.archive().HoldFor(report.archive.now));
     report.keyring = keyring_.state();
     report.leaving = context_.leaving;

@@ -85,7 +85,7 @@ void ShippedShard::Tick() {
     const bool trimmed = Current() != nullptr && writer_->next() <= follower->covered();
     if (trimmed && now - *starved_since_ >= kGiveUpAfter) Break("no node holds its log from that far back");
   }
-  if (stage_ == Stage::kBetweenChains && context_.clock.Earliest() != 0) BeginChain(*follower);
+  if (stage_ == Stage::kBetweenChains && context_.clock.Certain() != 0) BeginChain(*follower);
   if (Current() == nullptr) return;
   const Lineage& lineage = follower->opening().lineage;
   while (writer_->next() >= lineage.spans.front().first && lineage.At(writer_->next()).lost())
@@ -110,7 +110,7 @@ void ShippedShard::BeginChain(const Follower& follower) {
     writer_->Precede(chain);
     context_.waiting_bytes -= writer_->waiting_bytes();
   }
-  writer_.emplace(shard_, chain, context_.clock.Earliest());
+  writer_.emplace(shard_, chain, context_.clock.Certain());
   stage_ = Stage::kWriting;
   starved_since_.reset();
 }

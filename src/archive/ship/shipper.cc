@@ -222,7 +222,7 @@ void Shipper::ShipLog() {
 }
 
 void Shipper::CutLog() {
-  const UnixMs now = parts_.clock.Earliest();
+  const UnixMs now = parts_.clock.Steady();
   const UnixMs second = (now - kCutAfterMs) / kSecondMs;
   const bool due = std::exchange(cut_in_second_, second) != second;
   if (!due && context_.waiting_bytes < context_.most_waiting_bytes / 4) return;
@@ -309,7 +309,7 @@ void Shipper::TakeSnapshot() {
   if (!parts_.order.snapshot_due || request == snapshot_.request || !MayBegin(Job::kSnapshot)) return;
   if (std::exchange(cut_for_, request) != request) cut_.reset();
   if (!cut_) {
-    const UnixMs now = parts_.clock.Earliest();
+    const UnixMs now = parts_.clock.Steady();
     if (now == 0) return;
     return scan::CutPositions(
         parts_.runtime, parts_.peers, parts_.map, Running(Job::kSnapshot, [this, now](const auto& positions) {
@@ -331,7 +331,7 @@ void Shipper::SweepIfDue() {
   if (parts_.order.only_for_snapshot() || (swept_at_ && now - *swept_at_ < every) || !MayBegin(Job::kSweep)) return;
   Begin(
       Job::kSweep,
-      [keep_for = parts_.order.keep_for_ms, time = parts_.clock.Earliest()](const Place& place) {
+      [keep_for = parts_.order.keep_for_ms, time = parts_.clock.Steady()](const Place& place) {
         return Sweep(place, keep_for, time);
       },
       [this](const Result<>& swept) {

@@ -184,11 +184,13 @@ std::optional<Trouble> DoubtedTime(const Outlook& outlook) {
     }
     const int64_t leap_ms = node.report.doubted_leap_ms;
     if (leap_ms == 0) continue;
-    return Trouble{
-        "role", "write", "time-in-doubt", Gravity::kCovered,
-        fmt::format("Most machines' clocks are {:.1f} days {} the time that the cluster last knew, so no key "
-                    "expires by them. Set them right, or if they are right, run `tercet confirm-time`.",
-                    std::abs(static_cast<double>(leap_ms)) / (24h / 1.0ms), leap_ms > 0 ? "ahead of" : "behind")};
+    const std::chrono::milliseconds leap(std::abs(leap_ms));
+    return Trouble{"role", "write", "time-in-doubt", Gravity::kCovered,
+                   fmt::format("Most machines' clocks are {} {} the time that the cluster last knew, so no key expires "
+                               "by them, and commands that depend on the time may be refused. Set them right, or if "
+                               "they are right, run `tercet confirm-time`.",
+                               leap > 24h ? fmt::format("{:.1f} days", leap / 24.0h) : FormatDuration(leap),
+                               leap_ms > 0 ? "ahead of" : "behind")};
   }
   return std::nullopt;
 }

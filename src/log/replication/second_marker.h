@@ -22,7 +22,7 @@ class SecondMarker {
 
   // The record that must stand at `index`, if any. Requires: on().
   std::optional<Record> Due(ShardId shard, Epoch epoch, LogIndex index, Occasion occasion) {
-    const UnixMs second = clock_->Earliest() / kSecondMs * kSecondMs;
+    const UnixMs second = clock_->Certain() / kSecondMs * kSecondMs;
     if (shard >= marks_.size()) marks_.resize(shard + 1);
     Mark& last = marks_[shard];
     if (last.epoch == epoch && second <= last.second && !SetBack(last.second, second)) return std::nullopt;

@@ -111,7 +111,7 @@ void RestoreDesk::Tick() {
 void RestoreDesk::Describe(ShardReport& report) {
   report.closure = ClosureOf(committed_.stage);
   if (const Top* top = report.closure == Closure::kFollowing ? source_.CurrentTop() : nullptr)
-    report.behind_ms = std::max(context_.node.clock.Earliest(), top->time().wall) - top->time().wall;
+    report.behind_ms = std::max(context_.node.clock.Steady(), top->time().wall) - top->time().wall;
 }
 
 Result<> RestoreDesk::CheckReady() {
