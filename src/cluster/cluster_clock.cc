@@ -145,6 +145,7 @@ bool ClusterClock::KeepsUpWith(MachineId machine, const ClockReading& reading) c
 // It then takes the time from the others, as if it had just started.
 void ClusterClock::ForgetTime() {
   times_.reset();
+  waiting_since_ = runtime_.Now();
   last_count_.reset();
   for (auto& [machine, vote] : votes_) vote = {.lead = vote.lead, .asking = vote.asking};
 }
@@ -153,7 +154,7 @@ void ClusterClock::OnMapChanged() {
   if (times_) return;
   ListMachines();
   if (seeking_since_) return;
-  seeking_since_ = runtime_.Now();
+  seeking_since_ = waiting_since_ = runtime_.Now();
   seeker_ = std::make_unique<Ticker>(runtime_, kSeekEvery, [this] { Seek(); });
   Seek();
 }
@@ -251,19 +252,20 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
   on_lead_(Lead());
   own_wall_compared_ = own_wall;
   const Duration earliest = here(std::min(reading.steady, reading.shown));
-  votes_[machine].earliest = reading.agreed && !reading.provisional ? std::optional(earliest) : std::nullopt;
+  const bool outranked = reading.provisional && settled() && !times_->provisional;
+  votes_[machine].earliest = reading.agreed && !outranked ? std::optional(earliest) : std::nullopt;
   if (reading.agreed && KeepsUpWith(machine, reading)) votes_[machine].level = earliest;
   if (votes_[machine].earliest && HasFallenBehind(earliest)) ForgetTime();
   const Times theirs{here(reading.steady), here(reading.shown), reading.agreed, reading.resumed, reading.provisional};
+  if (outranked) return;
   if (agreed()) return Weigh(theirs, here(reading.wall));
   if (reading.shown == 0 || (!reading.agreed && Count())) return;
   times_ = theirs;
-  times_since_ = runtime_.Now();
   next_steady_ = times_->steady;
 }
 
 void ClusterClock::Weigh(const Times& theirs, Duration their_wall) {
-  if (!guards_expiry() || !theirs.agreed || theirs.resumed || (theirs.provisional && !times_->resumed)) return;
+  if (!guards_expiry() || !theirs.agreed || theirs.resumed) return;
   const auto is_theirs = [&theirs](Duration time) { return std::chrono::abs(time - theirs.steady) <= kError; };
   if (is_theirs(times_->shown)) {
     // What one machine believes, for its operator's word or by its own boot clock, the others need not doubt.
@@ -315,7 +317,6 @@ void ClusterClock::Begin(Voters voters) {
   UnixMs last_known = last_known_.saved();
   for (const auto& [machine, vote] : votes_) last_known = std::max(last_known, vote.last_known);
   times_ = Times{bounds->reached, bounds->not_passed, agree, agree && last_known != 0, true};
-  times_since_ = runtime_.Now();
   // However the clocks are split, nothing expires by them yet.
   const Duration saved = static_cast<int64_t>(last_known) * 1ms - runtime_.Now().time_since_epoch();
   if (last_known != 0) times_->steady = saved;
@@ -333,7 +334,7 @@ void ClusterClock::Settle() {
   if (all_heard) times_->provisional = false;
   const Duration stop = times_->shown - times_->steady;
   if (!times_->resumed || stop < -kMostDrift || stop > kMostBelievedLeap) return;
-  if (all_heard || runtime_.Now() - times_since_ >= std::min(stop - kRememberEvery, kLongestWait)) Believe();
+  if (all_heard || runtime_.Now() - waiting_since_ >= std::min(stop - kRememberEvery, kLongestWait)) Believe();
 }
 
 void ClusterClock::Believe() {

@@ -170,7 +170,7 @@ class ClusterClock {
   double asks_due_ = 0;
 
   std::optional<Times> times_;
-  Instant times_since_;
+  Instant waiting_since_;  // For the other machines, since it last had no time.
   std::optional<Bounds> last_count_;
   Duration next_steady_{};  // The nearest to the steady time that the shown one has been since `watched_since_`.
   Instant watched_since_;

@@ -46,7 +46,8 @@ def test_keys_expire_after_a_long_stop_only_once_the_time_is_confirmed(tmp_path)
 
         cluster.wait_status(lambda status: any(trouble["cause"] == "time-in-doubt" for trouble in status["troubles"]))
         cluster.wait_settled()
-        assert link.call("GET", "month") == b"v"
+        assert link.call("GET", "decade") == b"v"
+        assert "the time is not known" in link.call("GET", "month")
         cluster.run("confirm-time")
         wait_until(lambda: link.call("GET", "month") is None, what="the expiry")
         assert link.call("RANGE", "a", "z") == [b"decade", b"v"]

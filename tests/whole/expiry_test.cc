@@ -60,10 +60,11 @@ TEST_F(Expiry, AScanThatHasWaitedJudgesDeadlinesAtItsSnapshot) {
   const auto pause_others = [&](bool paused) {
     for (const char* name : {owner == "write-1" ? "write-2" : "write-1", "control-1"}) cluster.host(name).Pause(paused);
   };
+  Load("{k}lasting", 100, 100, kDay);  // So that no merge has the time logged.
   ASSERT_EQ(Say("SET {k}lease v EX 1"), "OK");
   pause_others(true);
   Client scanner(cluster);
-  const auto scan = Begin(scanner, Range("a", ""), owner);
+  const auto scan = Begin(scanner, Range("{k}lat", ""), owner);
   world.RunFor(2s);
   ASSERT_EQ(Say("SET {k}later v"), "OK");
   pause_others(false);
@@ -134,7 +135,7 @@ TEST_F(Expiry, AStartWithEveryClockAYearAheadDestroysNothing) {
     StopAllWithClocksAt(kYear);
     world.RunFor(1min);
     EXPECT_THAT(Troubles(), HasSubstr("365.0 days ahead"));
-    EXPECT_EQ(client.Insist(Prefix("k")).keys.size(), 20);
+    EXPECT_THAT(Say("GET k{1}"), HasSubstr("the time is not known"));
   }
   StopAllWithClocksAt(0s);
   EXPECT_THAT(Troubles(), Not(HasSubstr("confirm-time")));
@@ -150,7 +151,7 @@ TEST_F(Expiry, AShortStopCountsAtOnceAndALongOneOnceItIsConfirmed) {
   StopAllWithClocksAt(2h);
   ExpectValue("hour", std::nullopt);
   StopAllWithClocksAt(3 * kDay);
-  ExpectValue("day", "v");
+  EXPECT_THAT(Say("GET day"), HasSubstr("the time is not known"));
   ASSERT_EQ(Say("SET meanwhile v EX 3600"), "OK");
   ConfirmTime(cluster);
   ExpectValue("day", std::nullopt);

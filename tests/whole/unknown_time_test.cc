@@ -1,6 +1,6 @@
 // Deadlines in a cluster whose nodes have yet to agree on the time of day.
 
-#include "control/admin/time_confirmer.h"
+#include "whole/harness/confirm_time.h"
 #include "whole/harness/versions_script.h"
 
 namespace tercet::whole {
@@ -65,8 +65,7 @@ TEST_F(UnknownTime, AnOverdueKeyIsNeitherShownNorRevivedUntilMostClocksAgree) {
 }
 
 TEST_F(UnknownTime, EndsWhenAnOperatorConfirmsTheClocksThatAreLeft) {
-  ASSERT_TRUE(Succeeded(
-      cluster.Await<std::string>([this](auto done) { cluster.admin().Insist(control::ConfirmTime{}, done); })));
+  ConfirmTime(cluster);
   ExpectTimeKnown();
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 
+#include "base/quantity.h"
 #include "base/spelling.h"
 #include "base/text.h"
 #include "cluster/copies.h"

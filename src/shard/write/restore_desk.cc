@@ -305,7 +305,7 @@ void RestoreDesk::Confirm(Done done) {
                             top.time(),
                             Used(top),
                             mergers.empty() ? NodeId{} : mergers.front().node,
-                            context_.node.clock.Earliest(),
+                            context_.node.clock.Certain(),
                             asked_,
                             drained_};
   leader().Confirm([state = std::move(state), done = std::move(done)]() mutable { done(std::move(state)); });

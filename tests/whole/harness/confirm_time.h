@@ -6,7 +6,15 @@
 namespace tercet::whole {
 
 inline void ConfirmTime(Cluster& cluster) {
-  ASSERT_TRUE(Succeeded(cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(control::ConfirmTime{}, done); })));
+  ASSERT_TRUE(
+      Succeeded(cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(control::ConfirmTime{}, done); })));
+}
+
+// The cluster goes by these clocks from then on.
+inline void SetAndConfirmClocks(Cluster& cluster, Duration error) {
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).SetWallClockError(error);
+  cluster.world().RunFor(4s);
+  ConfirmTime(cluster);
 }
 
 }  // namespace tercet::whole
