@@ -2,8 +2,8 @@
 
 #include "base/calendar.h"
 #include "control/admin/archivist.h"
-#include "control/admin/time_confirmer.h"
 #include "whole/harness/archive_script.h"
+#include "whole/harness/confirm_time.h"
 #include "whole/harness/salvage_script.h"
 #include "whole/harness/versions_script.h"
 
@@ -308,6 +308,7 @@ TEST_F(Archive, AStartWithEveryClockHoursAheadDeletesNothingAndItGoesOnOnceTheyA
   EXPECT_EQ(archive.Export(first).value().at("key").value.view(), "old");
 
   RestartEverything(0s);
+  ConfirmTime(cluster);
   Put("key", "right");
   world.RunFor(15s);
   const UnixMs now = (world.TrueTime() / 1s - 3) * 1000;
@@ -325,7 +326,7 @@ TEST_F(Archive, ClocksThatWereBehindForAWhileDoNotReplaceThePast) {
   const UnixMs last = archive.AwaitPresent().value();
   Put("key", "new");
   for (const Duration error : {-60s, 0s}) {
-    for (const std::string& name : cluster.Nodes()) cluster.host(name).SetWallClockError(error);
+    SetAndConfirmClocks(cluster, error);
     world.RunFor(15s);
   }
   for (UnixMs time = first; time <= last; time += kSecondMs)
@@ -340,6 +341,7 @@ TEST_F(Archive, AStartWithEveryClockHoursBehindLosesNeitherThePastNorThePresent)
   const UnixMs first = archive.AwaitPresent().value();
   for (const auto& [error, value] : {std::pair{-20h, "behind"}, {0h, "right"}}) {
     RestartEverything(error);
+    ConfirmTime(cluster);
     Put("key", value);
     world.RunFor(15s);
     EXPECT_EQ(archive.Verify(), "") << value;
@@ -354,7 +356,7 @@ TEST_F(Archive, RetentionSparesThePresentWhenTheClocksAreSetBackByMoreThanItKeep
   Put("key", "v");
   ASSERT_TRUE(Succeeded(archive.Start(10s, 1s)));
   world.RunFor(20s);
-  for (const std::string& name : cluster.Nodes()) cluster.host(name).SetWallClockError(-2h);
+  SetAndConfirmClocks(cluster, -2h);
   world.RunFor(10s);
   EXPECT_EQ(archive.Verify(), "");
   EXPECT_TRUE(Succeeded(archive.Export((world.TrueTime() - 2h - 3s) / 1s * kSecondMs)));
@@ -377,7 +379,7 @@ TEST_F(Archive, NoSecondMixesShardsFromBeforeAndAfterTheClocksWereSetBack) {
   world.RunFor(40s);
   put_all("new");
   cluster.host("backup-1").CutOffPlaces(true);  // So its shards get their new bases later.
-  for (const std::string& name : cluster.Nodes()) cluster.host(name).SetWallClockError(-30s);
+  SetAndConfirmClocks(cluster, -30s);
   for (int i = 0; i < 20; ++i) {
     world.RunFor(i < 15 ? 1s : 5s);
     ASSERT_NO_FATAL_FAILURE(expect_alike());
@@ -395,10 +397,10 @@ TEST_F(Archive, TheSecondsThatTheClusterLeapsOverWhenItsDoubtEndsAreRefused) {
   world.RunFor(5s);
   const UnixMs by_the_wall = (world.TrueTime() + 72h) / 1s * kSecondMs;
   world.RunFor(5s);
-  EXPECT_EQ(archive.Export(std::nullopt).value().at("key").value.view(), "before");
+  EXPECT_EQ(archive.Export(std::nullopt).value().at("key").value.view(), "old");
+  EXPECT_EQ(archive.ExportSnapshot(archive.TakeSnapshot().value()).value().at("key").value.view(), "before");
   Put("key", "after");
-  ASSERT_TRUE(
-      Succeeded(cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(control::ConfirmTime{}, done); })));
+  ConfirmTime(cluster);
   world.RunFor(15s);
   EXPECT_GT(archive.Times().back().last, by_the_wall);
   EXPECT_THAT(ErrorOf(archive.Export(by_the_wall)), HasSubstr("can't be read"));
@@ -407,13 +409,49 @@ TEST_F(Archive, TheSecondsThatTheClusterLeapsOverWhenItsDoubtEndsAreRefused) {
   EXPECT_EQ(archive.Export(first).value().at("key").value.view(), "old");
 }
 
+TEST_F(Archive, ALongStopReplacesNoSecondFromBeforeIt) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  Put("key", "old");
+  const UnixMs first = archive.AwaitPresent().value();
+  world.RunFor(20s);
+  const UnixMs last = archive.AwaitPresent().value();
+  RestartEverything(48h);
+  Put("key", "new");
+  world.RunFor(40s);
+  ConfirmTime(cluster);
+  world.RunFor(15s);
+  for (UnixMs time = first; time <= last; time += kSecondMs)
+    ASSERT_EQ(archive.Export(time).value().at("key").value.view(), "old") << FormatTime(time);
+  EXPECT_EQ(archive.Export(std::nullopt).value().at("key").value.view(), "new");
+}
+
+TEST_F(Archive, OneSlowClockInABareMajorityReplacesNoSecond) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  Put("key", "old");
+  world.RunFor(20s);
+  const UnixMs before = archive.AwaitPresent().value();
+  CutPowerOf(cluster.Nodes());
+  cluster.host("write-2").SetWallClockError(-75s);
+  std::vector<std::string> first = cluster.Nodes(Role::kWrite);
+  first.push_back(Names(cluster.PlacementOf("key").backups).front());
+  StartAll(first);
+  Put("key", "new");
+  world.RunFor(100s);
+  for (const std::string& name : cluster.Nodes()) {
+    if (!Contains(first, name)) Start(name);
+  }
+  const UnixMs after = archive.AwaitPresent().value();
+  EXPECT_EQ(archive.Export(before).value().at("key").value.view(), "old");
+  EXPECT_EQ(archive.Export(after).value().at("key").value.view(), "new");
+}
+
 TEST_F(Archive, SlowClocksMoveNoSecondUnlessTheyAreMostAndThenByNoMoreThanTheirError) {
   Diary diary(cluster);
   ASSERT_TRUE(Succeeded(archive.Start()));
   for (const char* name : {"write-1", "backup-1"}) cluster.host(name).SetWallClockError(-4s);
   world.RunFor(15s);
   EXPECT_TRUE(Succeeded(diary.CheckAll(archive)));
-  for (const std::string& name : cluster.Nodes()) cluster.host(name).SetWallClockError(-4s);
+  SetAndConfirmClocks(cluster, -4s);
   world.RunFor(15s);
   EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 1, 4s + 100ms)));
 }
@@ -423,7 +461,7 @@ TEST_F(Archive, DeletingSnapshotsJustAfterTheClocksWereSetBackSparesTheNewLog) {
   ASSERT_TRUE(Succeeded(archive.Start()));
   std::vector<std::string> ids(20);
   for (std::string& id : ids) id = archive.TakeSnapshot().value();
-  for (const std::string& name : cluster.Nodes()) cluster.host(name).SetWallClockError(-2h);
+  SetAndConfirmClocks(cluster, -2h);
   ASSERT_TRUE(world.RunUntil([this] { return world.counter("archive.breaks") > 0; }, 20s));
   for (const std::string& id : ids) {
     world.RunFor(100ms);

@@ -2,6 +2,7 @@
 
 #include "base/calendar.h"
 #include "whole/harness/chain.h"
+#include "whole/harness/confirm_time.h"
 #include "whole/harness/nemesis.h"
 #include "whole/harness/script.h"
 #include "whole/harness/two_sites.h"
@@ -157,7 +158,9 @@ TEST_P(RestoreInto, ABadObjectIsNamedAndTheClusterStaysClosedUntilAnotherStateIs
   LoseSource();
   const sim::DiskImage sound = copy().Save();
   const std::vector<std::string> all = copy().Files();
-  const std::string file = *std::ranges::find_if(all, [](const auto& path) { return path.starts_with("files/00003"); });
+  // An earlier file may be left from an upload that a merge overtook, and belong to no base.
+  const std::string file =
+      *std::find_if(all.rbegin(), all.rend(), [](const auto& path) { return path.starts_with("files/00003"); });
   const std::string log =
       *std::ranges::find_if(all, [&](const auto& path) { return path.starts_with("log/") && !Contains(before, path); });
   for (const std::string& path : {log, file}) {
@@ -440,7 +443,7 @@ TEST_P(RestoreInto, AFollowerThatWasAwayWhileTheSourcesClocksWereSetBackMissesNo
   Archive();
   world.RunFor(30s);
   ASSERT_TRUE(Succeeded(Tool(target).Restore(Following()).AwaitOutput("Following")));
-  for (const std::string& name : source.Nodes()) source.host(name).SetWallClockError(-20s);
+  SetAndConfirmClocks(source, -20s);
   world.RunFor(10s);
   ASSERT_EQ(writer.Insist(Set("key", "in a repeated second")).error, "");
   world.RunFor(20s);
