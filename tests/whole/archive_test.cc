@@ -433,7 +433,7 @@ TEST_F(Archive, OneSlowClockInABareMajorityReplacesNoSecond) {
   CutPowerOf(cluster.Nodes());
   cluster.host("write-2").SetWallClockError(-75s);
   std::vector<std::string> first = cluster.Nodes(Role::kWrite);
-  first.push_back(Names(cluster.PlacementOf("key").backups).front());
+  first.emplace_back("backup-1");
   StartAll(first);
   Put("key", "new");
   world.RunFor(100s);
