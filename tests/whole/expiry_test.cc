@@ -55,23 +55,6 @@ TEST_F(Expiry, ScansAndCountsLeaveOutKeysThatNobodyHasReadSinceTheirDeadline) {
   EXPECT_EQ(keys, 3);
 }
 
-TEST_F(Expiry, AScanThatHasWaitedJudgesDeadlinesAtItsSnapshot) {
-  const std::string owner = cluster.OwnerOf("{k}");
-  const auto pause_others = [&](bool paused) {
-    for (const char* name : {owner == "write-1" ? "write-2" : "write-1", "control-1"}) cluster.host(name).Pause(paused);
-  };
-  Load("{k}lasting", 100, 100, kDay);  // So that no merge has the time logged.
-  ASSERT_EQ(Say("SET {k}lease v EX 1"), "OK");
-  pause_others(true);
-  Client scanner(cluster);
-  const auto scan = Begin(scanner, Range("{k}lat", ""), owner);
-  world.RunFor(2s);
-  ASSERT_EQ(Say("SET {k}later v"), "OK");
-  pause_others(false);
-  ASSERT_TRUE(world.RunUntil([&] { return scan->has_value(); }, 10s));
-  EXPECT_THAT((*scan)->keys, testing::ElementsAre("{k}later")) << (*scan)->error;
-}
-
 TEST_F(Expiry, ExpiredValuesDoNotMakeAReplyTooLarge) {
   Put("{k}live", "v");
   for (const Request& scan : {Prefix("{k}"), Range("a", "")}) {
@@ -227,6 +210,27 @@ TEST_F(ExpiredSpace, IsBackWithin90SecondsOnAnIdleShard) {
       EXPECT_LT(DeepBytes(), lasting * 1.05) << ttl / 1s << " s, " << bytes << " bytes";
     }
   }
+}
+
+// No merge has the time logged meanwhile.
+struct ExpiryInTheTop : ExpiredSpace {
+  ExpiryInTheTop() : ExpiredSpace(Shape()) {}
+};
+
+TEST_F(ExpiryInTheTop, AScanThatHasWaitedJudgesDeadlinesAtItsSnapshot) {
+  const std::string owner = cluster.OwnerOf("{k}");
+  const auto pause_others = [&](bool paused) {
+    for (const char* name : {owner == "write-1" ? "write-2" : "write-1", "control-1"}) cluster.host(name).Pause(paused);
+  };
+  ASSERT_EQ(Say("SET {k}lease v EX 1"), "OK");
+  pause_others(true);
+  Client scanner(cluster);
+  const auto scan = Begin(scanner, Range("a", ""), owner);
+  world.RunFor(2s);
+  ASSERT_EQ(Say("SET {k}later v"), "OK");
+  pause_others(false);
+  ASSERT_TRUE(world.RunUntil([&] { return scan->has_value(); }, 10s));
+  EXPECT_THAT((*scan)->keys, testing::ElementsAre("{k}later")) << (*scan)->error;
 }
 
 struct ExpiredSpaceAmongManyShards : ExpiredSpace {
