@@ -7,7 +7,13 @@ namespace {
 
 class Pacing : public Script {
  protected:
-  Pacing() : Script({.shards = 4, .writes = 1, .merges = 1, .backups = 2}) {}
+  Pacing() : Script(WithRoomyTops({.shards = 4, .writes = 1, .merges = 1, .backups = 2})) {}
+
+  // A top that fills while flushes are counted holds writes back for a reason of its own.
+  static Shape WithRoomyTops(Shape shape) {
+    shape.settings.memtable_bytes = shape.settings.top_bytes = 8 * kMiB;
+    return shape;
+  }
 
   // Runs clients that each wait for a reply, and gives the share of their writes that waited for a beat.
   double ShareHeldBack(int clients) {
