@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "gateway/remains.h"
 #include "runtime/network.h"
 
 namespace tercet::gateway {
@@ -37,6 +38,7 @@ struct ConnectionState {
   bool from_afar = false;    // It is on another machine, so a cluster that asks for no password is closed to it.
   std::vector<Barred> bars;
   std::vector<Watched> watched;
+  Remains remains;
 };
 
 }  // namespace tercet::gateway

@@ -61,6 +61,8 @@ struct Context {
   // The time when the present input, or step, began. Reading the clock for each command would cost as much as parsing
   // it.
   Instant now;
+  Instant ticked_at = now;
+  Instant woke_at;        // From a time in which the thread did not run.
   Instant off_beat_at;    // When a reply last had link::kOffBeat.
   uint64_t commands = 0;  // Those that `shared` does not count yet.
   uint64_t writes = 0;    // Likewise for the runtime's counters.
@@ -90,6 +92,8 @@ struct Context {
   size_t reply_bytes = 0;
   size_t reserved_bytes = 0;  // For the replies that are on their way.
 
+  bool MissedTicks() const { return now - ticked_at > 300ms; }
+  bool StoodStill() const { return MissedTicks() || (woke_at != Instant() && now - woke_at < 1s); }
   bool RequestFits(size_t bytes) const { return bytes <= resp::kSmallBytes || request_bytes + bytes <= most_bytes; }
   bool ReplyFits(size_t bytes) const { return bytes <= resp::kSmallBytes || reply_bytes + bytes <= most_bytes; }
   bool has_room() const { return request_bytes < most_bytes && reply_bytes < most_bytes; }

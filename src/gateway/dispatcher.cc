@@ -1,5 +1,6 @@
 #include "gateway/dispatcher.h"
 
+#include "base/hash.h"
 #include "base/slot.h"
 #include "resp/commands/transaction.h"
 #include "resp/connection/scan_commands.h"
@@ -15,9 +16,6 @@ using Sort = Order::Sort;
 
 constexpr std::string_view kMulti = "*1\r\n$5\r\nMULTI\r\n";
 constexpr std::string_view kExec = "*1\r\n$4\r\nEXEC\r\n";
-constexpr std::string_view kAfterCrash =
-    "UNCERTAIN the gateway has just started after a crash, so this write may be a repeat of one that was applied; it "
-    "was not sent";
 constexpr std::string_view kOpenCluster =
     "DENIED the cluster has no password, so this gateway serves only its own machine; give the nodes a --users-file";
 constexpr std::string_view kOpenUser =
@@ -28,18 +26,19 @@ constexpr size_t kLongestLogin = resp::kSmallBytes / 4;
 }  // namespace
 
 Dispatcher::Dispatcher(Context& context, SessionId session, Accounts& accounts, LocalCommands& local,
-                       const ConnectionState& state, Address from)
+                       const ConnectionState& state, const Stream& stream)
     : Intake(client_, context.runtime, context.recorder, context.request_bytes),
       context_(context),
       session_(session),
       accounts_(accounts),
       local_(local),
-      client_{.id = state.id, .address = std::move(from), .card = &card_},
+      client_{.id = state.id, .address = stream.remote(), .card = &card_},
       dialled_(state.dialled),
       from_afar_(state.from_afar),
       account_(state.login.empty() ? accounts.anonymous() : accounts.Resume(state.login)),
       router_(context, session, client_, account_),
-      orders_(context, session, router_) {
+      orders_(context, session, router_),
+      trail_(context, session, state, stream, client_, orders_, [this] { return Begun(); }) {
   orders_.on_given_up = [this](Slot slot, const Bytes& error, bool waited) {
     if (slot != link::kNoSlot) bars_.Raise(slot, error.view(), orders_.taken(), waited);
   };
@@ -90,7 +89,17 @@ ConnectionState Dispatcher::Export() {
           .doubts = {router_.doubts().begin(), router_.doubts().end()},
           .from_afar = from_afar_,
           .bars = bars_.Export(),
-          .watched = std::move(watches)};
+          .watched = std::move(watches),
+          .remains = trail_.Export()};
+}
+
+Unfinished Dispatcher::Begun() const {
+  Unfinished begun;
+  if (in_transaction() && !is_stranger()) begun.multi_slot = queued_slot_;
+  if (watched().empty()) return begun;
+  begun.watched_slot = watched().slot();
+  for (const auto& [key, id] : watched().keys()) begun.watched_keys = Hash(key, begun.watched_keys) | 1;
+  return begun;
 }
 
 bool Dispatcher::AwaitsLogin() {
@@ -102,25 +111,57 @@ bool Dispatcher::AwaitsLogin() {
   return true;
 }
 
-void Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) {
-  ++context_.commands;
+bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) {
   if (account_->standing() == Account::Standing::kUnchecked) {
     Skip(args);
-    return SendError(account_->error());
-  }
-  if (from_afar_ && accounts_.anonymous()->permit()) {
+    SendError(account_->error());
+  } else if (from_afar_ && accounts_.anonymous()->permit()) {
     Skip(args);
-    return SendError(kOpenCluster);
-  }
-  if (IsClosed(*account_)) {
+    SendError(kOpenCluster);
+  } else if (IsClosed(*account_)) {
     client_.quit = true;
-    return SendError(kOpenUser);
+    SendError(kOpenUser);
+  } else {
+    if (named_ != client_.permit && client_.permit) {
+      named_ = client_.permit;
+      if (trail_.SetUser(named_->user())) gate_.OnOtherSender();
+    }
+    const Command* command = resp::FindCommand(args[0]);
+    verdict_ = Gate::Verdict::kRun;
+    if (command != nullptr && command->Takes(args.size())) Judge(*command, args);
+    if (verdict_ == Gate::Verdict::kWait) return false;
+    text_ = text;
+    input_ = &input;
+    const uint64_t writes = context_.writes;
+    std::ignore = Take(command, args);
+    writes_in_a_row_ = context_.writes > writes ? writes_in_a_row_ + 1 : 0;
   }
-  text_ = text;
-  input_ = &input;
-  const uint64_t writes = context_.writes;
-  std::ignore = Take(resp::FindCommand(args[0]), args);
-  writes_in_a_row_ = context_.writes > writes ? writes_in_a_row_ + 1 : 0;
+  ++context_.commands;
+  return true;
+}
+
+inline void Dispatcher::Judge(const Command& command, Args args) {
+  if (!in_transaction() && command.group == Group::kWrite) {
+    guarded_ = IsGuarded(command, args);
+    if (!gate_.open()) verdict_ = gate_.Judge({SlotOf(args[1]), guarded_});
+  } else if (command.verb == resp::Verb::kExec && in_transaction() && (queued_write_ || !watched().empty())) {
+    const Unfinished begun = Begun();
+    guarded_ = queued_write_;
+    verdict_ = gate_.Judge({begun.watched_slot.value_or(queued_slot_), guarded_, true, begun.watched_keys});
+  }
+}
+
+void Dispatcher::TurnAway(Slot slot) {
+  if (verdict_ == Gate::Verdict::kAbort) {
+    trail_.OnWrite(false);
+    resp::Reply reply(client_.protocol);
+    reply.NullArray();
+    return Send(std::move(reply));
+  }
+  const bool crash = verdict_ == Gate::Verdict::kAfterCrash;
+  context_.runtime.Count(crash ? "gateway.write_refused_after_crash" : "gateway.repeat_refused");
+  if (verdict_ != Gate::Verdict::kDeserted) trail_.OnFenced(slot, guarded_);
+  SendError(Gate::ErrorOf(verdict_));
 }
 
 void Dispatcher::Send(resp::Reply reply) {
@@ -140,17 +181,15 @@ uint8_t Dispatcher::Flags(bool writes, Protocol protocol) const {
 
 void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
   ++(writes ? context_.writes : context_.reads);
-  if (const std::string_view error = writes ? repeats_.OnWrite() : ""; !error.empty()) return SendError(error);
-  if (writes && context_.shared.RefusesWrites(context_.now)) {
-    context_.runtime.Count("gateway.write_refused_after_crash");
-    return SendError(kAfterCrash);
-  }
+  if (writes && verdict_ != Gate::Verdict::kRun) return TurnAway(slot);
+  if (writes) trail_.OnWrite(guarded_);
   if (const Bytes* error = writes ? bars_.Find(slot) : nullptr) {
     context_.runtime.Count("gateway.write_barred");
     return orders_.AddReply(*error);
   }
   if (overdue()) return orders_.AddReply(context_.overdue);
   orders_.Add(std::move(text), slot, sort, Flags(writes, client_.protocol));
+  if (writes && guarded_) orders_.Guard();
 }
 
 void Dispatcher::RunOnKeys(const Command& command, Args /*args*/, Slot slot) {
@@ -194,6 +233,8 @@ std::optional<std::string> Dispatcher::Enqueue(const Command& command, Args args
   } else if (auto error = step.Add(command, args)) {
     return error;
   }
+  if (resp::IsOnKeys(command) && queued_slot_ == link::kNoSlot) queued_slot_ = SlotOf(args[1]);
+  queued_write_ |= command.group == Group::kWrite;
   weight_at_node_ += step.step_bytes();
   if (transaction_.empty()) transaction_ = kMulti;
   const std::string made = command.guard != nullptr ? link::CommandText(args) : "";
@@ -211,6 +252,11 @@ void Dispatcher::RunTransaction(std::optional<Slot> slot, bool writes) {
   if (transaction_.empty()) return orders_.AddReply(Bytes(nullptr, "*0\r\n"));
   Bytes text(std::move(transaction_.append(kExec)));
   ClearTransaction();
+  if (!watched().empty() && guarded_) {
+    // Though it may never run, a repeat of it would lack the watch.
+    orders_.written().Add(watched().slot());
+    if (verdict_ <= Gate::Verdict::kAbort) trail_.OnWrite(true);
+  }
   Submit(std::move(text), slot.value_or(link::kNoSlot), Sort::kTransaction, writes);
 }
 
@@ -240,6 +286,8 @@ void Dispatcher::RunWatch(Slot slot, uint64_t id) {
 void Dispatcher::ClearTransaction() {
   std::string().swap(transaction_);
   weight_at_node_ = 0;
+  queued_slot_ = link::kNoSlot;
+  queued_write_ = false;
   queued_.Clear();
 }
 

@@ -7,8 +7,8 @@
 #include "gateway/barred_slots.h"
 #include "gateway/caller.h"
 #include "gateway/connection_state.h"
+#include "gateway/gate.h"
 #include "gateway/orders.h"
-#include "gateway/repeat_detector.h"
 #include "resp/commands/intake.h"
 
 namespace tercet::gateway {
@@ -17,7 +17,7 @@ namespace tercet::gateway {
 class Dispatcher final : public resp::Intake, Caller {
  public:
   Dispatcher(Context& context, SessionId session, Accounts& accounts, LocalCommands& local,
-             const ConnectionState& state, Address from);
+             const ConnectionState& state, const Stream& stream);
 
   Orders& orders() { return orders_; }
   const Orders& orders() const { return orders_; }
@@ -43,12 +43,13 @@ class Dispatcher final : public resp::Intake, Caller {
   // Whether commands must wait for a node to say what the login is worth. Call it before each run of commands.
   bool AwaitsLogin();
   bool has_room() const { return !errand_ && !logging_out_ && orders_.has_room(); }
-  // `text` is the command in RESP, and lies in `input`.
-  void Dispatch(resp::Args args, std::string_view text, const Bytes& input);
+  // `text` is the command in RESP, and lies in `input`. Returns false, having done nothing, if it waits at the gate.
+  [[nodiscard]] bool Dispatch(resp::Args args, std::string_view text, const Bytes& input);
   BarredSlots& bars() { return bars_; }
   const BarredSlots& bars() const { return bars_; }
-  RepeatDetector& trail() { return repeats_; }
-  const RepeatDetector& trail() const { return repeats_; }
+  Trail& trail() { return trail_; }
+  const Trail& trail() const { return trail_; }
+  Gate& gate() { return gate_; }
 
   // As Orders::Advance.
   void Advance(Stream* output, bool news);
@@ -83,6 +84,10 @@ class Dispatcher final : public resp::Intake, Caller {
   void Ask(Question question, Callback<Bytes> done) override;
 
   void Import(const ConnectionState& state);
+  Unfinished Begun() const;
+  // Sets `guarded_` and `verdict_`, if the command would submit a write.
+  void Judge(const resp::Command& command, resp::Args args);
+  void TurnAway(Slot slot);
   uint8_t Flags(bool writes, resp::Protocol protocol) const;
   void Submit(Bytes text, Slot slot, Order::Sort sort, bool writes);
   // Asks for something that spans slots, once no write that got -UNCERTAIN can land behind it.
@@ -115,6 +120,8 @@ class Dispatcher final : public resp::Intake, Caller {
   std::string_view text_;  // Of the command being dispatched, in `input_`.
   const Bytes* input_ = nullptr;
   std::string transaction_;
+  Slot queued_slot_ = link::kNoSlot;
+  bool queued_write_ = false;
   size_t weight_at_node_ = 0;  // What a node counts for it, against the same limit.
   resp::Charge queued_;
   bool replaying_ = false;  // The gateway before this one has answered these commands.
@@ -129,7 +136,11 @@ class Dispatcher final : public resp::Intake, Caller {
   enum class Stage : uint8_t { kWaiting, kRunning, kDone } errand_stage_ = Stage::kWaiting;
 
   BarredSlots bars_;
-  RepeatDetector repeats_{context_, session_, account_};
+  Trail trail_;
+  Gate gate_{context_, session_, trail_};
+  resp::SharedPermit named_;                     // The one whose user the trail knows.
+  Gate::Verdict verdict_ = Gate::Verdict::kRun;  // These two are of the command being dispatched.
+  bool guarded_ = false;
 };
 
 }  // namespace tercet::gateway

@@ -36,7 +36,10 @@ class Gateway::Impl final : Switchboard {
 
   void Adopt(std::unique_ptr<Stream> stream, ConnectionState state) {
     context_.now = context_.runtime.Now();
-    if (state.id == 0) state.id = ++shared_->connections_received;
+    if (state.id == 0) {
+      state.id = ++shared_->connections_received;
+      state.remains.opened_ns = context_.now.time_since_epoch().count();
+    }
     if (free_.empty()) {
       free_.push_back(static_cast<SessionId>(seats_.size()));
       seats_.emplace_back();
@@ -191,6 +194,9 @@ class Gateway::Impl final : Switchboard {
 
   void TickLinks() {
     context_.now = context_.runtime.Now();
+    if (context_.MissedTicks()) context_.woke_at = context_.now;
+    context_.ticked_at = context_.now;
+    ForEach([](Session& session) { session.TickOften(); });
     shared_->commands_received += std::exchange(context_.commands, 0);
     context_.runtime.Count("gateway.writes", std::exchange(context_.writes, 0));
     context_.runtime.Count("gateway.reads", std::exchange(context_.reads, 0));

@@ -30,6 +30,18 @@ bool MayFellOwners(const Order& order, const Router::Route& route) {
          order.text.size() > resp::kSmallBytes;
 }
 
+// After one of these words and a space, some library sends its whole pipeline again, with the writes that were applied.
+void WriteError(Stream& output, std::string_view error) {
+  for (const std::string_view word : {"-LOADING ", "-READONLY ", "-CLUSTERDOWN ", "-TRYAGAIN ", "-MOVED ", "-ASK "}) {
+    if (!error.starts_with(word)) continue;
+    output.Write(word.substr(0, word.size() - 1));
+    output.Write("\t");
+    error.remove_prefix(word.size());
+    break;
+  }
+  output.Write(error);
+}
+
 uint8_t RoomFor(size_t bytes) {
   return static_cast<uint8_t>(std::min<size_t>(std::bit_width(bytes), link::kAmpleRoom));
 }
@@ -78,15 +90,14 @@ Duration Orders::WaitAtNode() {
   return plain ? std::min(waited, order.link->WaitInQueue()) : Duration();
 }
 
-size_t Orders::doomed_writes() {
-  size_t count = 0;
+SlotSet Orders::MayHaveWritten(bool held) {
+  SlotSet slots = written_.All();
   for (uint64_t i = head_; i < tail_; ++i) {
     const Order& order = At(i);
-    if (order.state != State::kHeld || !order.writes() || order.in_doubt) continue;
-    const Lane& lane = lanes_.at(order.slot);
-    count += lane.troubled && lane.under_way == 0 && Overdue(troubles_.at(order.slot)) ? 1 : 0;
+    if (order.state == State::kDone || !order.guarded) continue;
+    if (held || order.state == State::kSent || order.in_doubt) slots.Add(order.slot);
   }
-  return count;
+  return slots;
 }
 
 void Orders::NoteUnsettled(Settled& settled) {
@@ -126,7 +137,7 @@ void Orders::Add(Bytes text, Slot slot, Order::Sort sort, uint8_t flags, std::un
   order.flags = flags;
   order.room = 0;
   order.needed_bytes = 0;
-  order.in_doubt = order.lost = false;
+  order.in_doubt = order.lost = order.guarded = false;
   order.owners_outlived = 0;
   if (order.writes()) ++context_.next_number;
 
@@ -357,6 +368,7 @@ void Orders::PrefetchAfter(uint64_t sequence) {
 void Orders::TakeReply(Order& order, std::string_view body, const Bytes& input) {
   Gauge& gauge = gauges_[static_cast<size_t>(order.sort)];
   if (!body.empty() || gauge.room != gauge.least) gauge.Observe(body.size());
+  if (order.guarded) written_.Add(order.slot);
   Finish(order, body.empty() ? Bytes() : Keep(body, input));
 }
 
@@ -471,6 +483,7 @@ void Orders::GiveUp(Slot slot, Lane& lane, const Bytes& error) {
     Order& order = At(sequence);
     if (!abandoned_) context_.runtime.Count(order.in_doubt ? "gateway.write_uncertain" : "gateway.given_up");
     if (order.in_doubt) router_.doubts().insert(slot);
+    if (order.in_doubt && order.guarded) written_.Add(slot);
     Finish(order, order.in_doubt ? ErrorReply(kLost) : error);
   }
   if (!abandoned_) on_given_up(slot, error, waited);
@@ -549,6 +562,8 @@ void Orders::Deliver(Stream* output) {
     if (question) {
       ++questions_answered_;
       question->done(reply.empty() ? Bytes::Copy("+OK\r\n") : std::move(reply));
+    } else if (reply.view().starts_with('-')) {
+      WriteError(*output, reply.view());
     } else if (reply.size() < resp::kSmallBytes) {
       output->Write(reply.view());
     } else {

@@ -10,6 +10,7 @@
 #include "gateway/request_texts.h"
 #include "gateway/router.h"
 #include "gateway/slot_map.h"
+#include "gateway/slot_set.h"
 
 namespace tercet::gateway {
 
@@ -46,8 +47,10 @@ class Orders {
   // How long the oldest order has been at a node that answers. Zero for a scan, which may take long by itself.
   Duration WaitAtNode();
   size_t held() const;
-  // Those that are certain to be refused, and never sent again. Requires: Hurry has been called.
-  size_t doomed_writes();
+  // Where guarded writes that are over may have been applied.
+  RecentSlots& written() { return written_; }
+  // Those, and where others are under way or in doubt, or are `held` too.
+  SlotSet MayHaveWritten(bool held);
 
   // Small texts are copied, so that they don't keep a large buffer alive.
   Bytes Keep(std::string_view text, const Bytes& buffer) {
@@ -55,6 +58,8 @@ class Orders {
   }
   // A small text need not outlast the call.
   void Add(Bytes text, Slot slot, Order::Sort sort, uint8_t flags, std::unique_ptr<Order::Question> question = nullptr);
+  // Says that the newest order is a guarded write.
+  void Guard() { At(tail_ - 1).guarded = true; }
   // Empty is OK.
   void AddReply(Bytes reply);
   // The next commands are a new pipeline. If it is to be answered `whole`, its first nil or error waits for the rest.
@@ -182,6 +187,7 @@ class Orders {
   std::array<Gauge, 4> gauges_{{{7}, {10}, {14}, {10}}};
   RequestTexts texts_{context_.spare_chunks};
   Slab slab_;
+  RecentSlots written_;
   bool hurried_ = false;
   bool abandoned_ = false;
 

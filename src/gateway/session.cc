@@ -18,20 +18,21 @@ Session::Session(Context& context, SessionId id, Accounts& accounts, LocalComman
     : context_(context),
       id_(id),
       stream_(std::move(stream)),
-      dispatcher_(context, id, accounts, local, state, stream_->remote()),
+      dispatcher_(context, id, accounts, local, state, *stream_),
       trusted_at_(context.now),
       progress_at_(context.now) {
   ++context_.shared.connections;
   stream_->SetHandler(this);
 }
 
-std::unique_ptr<Stream> Session::Detach() {
+std::unique_ptr<Stream> Session::Detach(Trail::End end) {
   if (!stream_) return nullptr;
   --context_.shared.connections;
   queue_.Clear();
   input_.Clear();
   output_.Clear();
-  EndTrail();
+  context_.now = context_.runtime.Now();
+  dispatcher_.trail().OnEnd(flow(), end);
   dispatcher_.Abandon();
   context_.switchboard.Wake(id_);
   return std::move(stream_);
@@ -50,6 +51,11 @@ size_t Session::OnInput(const Bytes& input) {
   // Libraries that name themselves have no need of that, and some share a connection among all their callers.
   if (input_.bytes() == 0) orders().BeginPipeline(dispatcher_.client().library.empty());
   input_.Clear();
+  if (const uint64_t received = consumed_ + input.size(); received > received_) {
+    dispatcher_.trail().OnInput(received, consumed_ == received_ && dispatcher_.at_rest());
+    dispatcher_.gate().OnInput();
+    received_ = received;
+  }
   closing_ |= dispatcher_.card().killed();
   const size_t consumed = closing_ ? 0 : Consume(input);
   using enum resp::Door::Stop;
@@ -70,7 +76,6 @@ size_t Session::OnInput(const Bytes& input) {
 size_t Session::Consume(const Bytes& input) {
   const uint64_t before = consumed_;
   const uint64_t received = before + input.size();
-  dispatcher_.trail().OnInput(input.view(), before, dispatcher_.at_rest());
   queue_.Excuse(orders().outage_at());
   const bool behind_refusal = before < refused_end_ || (refusing_ && !orders().empty());
   const bool may_show_pace = !orders().empty() && !dispatcher_.only_loads();
@@ -85,7 +90,8 @@ size_t Session::Consume(const Bytes& input) {
     const std::string_view rest = input.view().substr(consumed_ - before);
     const resp::Parsed parsed = parser_.Next(rest, dispatcher_.is_trusted(), context_.words);
     if (parsed.kind == Kind::kCommand) {
-      Run(rest.substr(0, parsed.size), input);
+      paused_ = !Run(rest.substr(0, parsed.size), input);
+      if (paused_) break;
     } else if (parsed.kind == Kind::kIncomplete && !context_.RequestFits(parsed.size) && parser_.can_abandon()) {
       // Waiting for room could deadlock, with the memory full of halves of commands.
       context_.runtime.Count("gateway.request_refused");
@@ -109,35 +115,25 @@ size_t Session::Consume(const Bytes& input) {
   return consumed_ - before;
 }
 
-void Session::SetProgress(uint64_t received) {
-  dispatcher_.bars().SetProgress(consumed_, received, context_.now);
-  dispatcher_.trail().SetProgress(consumed_);
-}
+void Session::SetProgress(uint64_t received) { dispatcher_.bars().SetProgress(consumed_, received, context_.now); }
 
-void Session::WatchTrail() {
-  dispatcher_.trail().Watch(paused_ || !dispatcher_.idle(), orders().replies_given() - orders().questions_answered());
-}
+Trail::Flow Session::flow() const { return {idle(), consumed_ == received_, paused_, closing_}; }
 
-void Session::EndTrail() {
-  context_.now = context_.runtime.Now();
-  orders().Hurry();
-  WatchTrail();
-  dispatcher_.trail().OnEnd(orders().doomed_writes());
-}
-
-void Session::Run(std::string_view text, const Bytes& input) {
+bool Session::Run(std::string_view text, const Bytes& input) {
   const resp::Args args = context_.words.args;
   if (dropping_) {
     dispatcher_.Skip(args);
     ++dropped_;
     context_.switchboard.Wake(id_);
   } else if (text.starts_with('*')) {
-    dispatcher_.Dispatch(args, text, input);
+    if (!dispatcher_.Dispatch(args, text, input)) return false;
   } else {
     const Bytes encoded(link::CommandText(args));
-    dispatcher_.Dispatch(args, encoded.view(), encoded);
+    if (!dispatcher_.Dispatch(args, encoded.view(), encoded)) return false;
   }
   closing_ = dispatcher_.client().quit;
+  if (closing_ && resp::Is(args[0], "quit")) dispatcher_.trail().OnQuit();
+  return true;
 }
 
 void Session::Refuse(std::string_view error) {
@@ -164,6 +160,7 @@ bool Session::ReadsAhead() const {
 
 // What was read ahead is offered again only at the end of a pause.
 void Session::Resume() {
+  dispatcher_.trail().OnResume(flow());
   paused_ = false;
   stream_->PauseInput(true);
   stream_->PauseInput(false);
@@ -187,7 +184,8 @@ void Session::OnDrained() {
 bool Session::OnInputEnd() {
   input_ended_ = true;
   closing_ |= !paused_;
-  EndTrail();
+  orders().Hurry();
+  dispatcher_.trail().OnHangUp(flow());
   context_.switchboard.Wake(id_);
   return true;
 }
@@ -195,8 +193,9 @@ bool Session::OnInputEnd() {
 void Session::Step(bool news) {
   dispatcher_.Advance(stream_.get(), news);
   if (!stream_) return;
-  if (paused_ && !ReadsAhead()) dispatcher_.trail().NoteDeafness();
-  WatchTrail();
+  Trail& trail = dispatcher_.trail();
+  trail.Watch(flow());
+  if (trail.gone()) return Detach().reset();
   KeepBeat();
   may_leave_ = heir_ != nullptr && dispatcher_.MayLeave();
   for (; dropped_ > 0 && dispatcher_.idle() && stream_->queued_bytes() < kErrorBytesAtOnce; --dropped_) {
@@ -210,17 +209,21 @@ void Session::Step(bool news) {
   }
   if (closing_) {
     // Input that reaches a closed socket makes the kernel throw away the replies that it still holds.
-    if (idle() && (input_ended_ || !dispatcher_.has_permit() || stream_->delivered())) Detach();
+    if (idle() && ((input_ended_ && trail.settled()) || !dispatcher_.has_permit() || stream_->delivered())) Detach();
   } else if (releasing() && (dropping_ ? idle() : dispatcher_.idle()) && dispatcher_.ReadyToLeave()) {
     ConnectionState state = dispatcher_.Export();
     stream_->SetHandler(nullptr);
     stream_->PauseInput(false);
-    (*heir_)(Detach(), std::move(state));
+    (*heir_)(Detach(Trail::End::kHandedOn), std::move(state));
   } else if (paused_ && HasRoom() && !MustWait()) {
     Resume();
   } else if (paused_) {
     stream_->PauseInput(!ReadsAhead());
   }
+}
+
+void Session::TickOften() {
+  if (stream_) dispatcher_.trail().Tick(flow());
 }
 
 void Session::Tick() {

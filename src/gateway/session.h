@@ -28,31 +28,32 @@ class Session final : StreamHandler {
   void Step(bool news);
   // Called about once a second, for the timeouts.
   void Tick();
+  // Called ten times a second.
+  void TickOften();
 
  private:
   size_t OnInput(const Bytes& input) override;
   void OnDrained() override;
   bool OnInputEnd() override;
-  void OnClosed(const Error& /*why*/) override { Detach(); }
+  void OnClosed(const Error& /*why*/) override { Detach(Trail::End::kFailed); }
 
   // Returns how much it has taken.
   size_t Consume(const Bytes& input);
   void SetProgress(uint64_t received);
-  void WatchTrail();
-  // The client sends no more, and may be about to send its commands again.
-  void EndTrail();
-  void Run(std::string_view text, const Bytes& input);
+  Trail::Flow flow() const;
+  // Returns false if the command must wait.
+  bool Run(std::string_view text, const Bytes& input);
   void Refuse(std::string_view error);
   // The rest of a refused command must be skipped by the process that has seen its start.
   bool releasing() const { return may_leave_ && !parser_.skipping(); }
-  bool MustWait() { return dispatcher_.trail().AwaitsVerdict() || dispatcher_.AwaitsLogin(); }
+  bool MustWait() { return dispatcher_.AwaitsLogin() || dispatcher_.gate().Waits(); }
   bool HasRoom() const;
   bool OutputFull() const;
   // Whether input is still taken in while commands are not.
   bool ReadsAhead() const;
   void KeepBeat();
   void Resume();
-  std::unique_ptr<Stream> Detach();
+  std::unique_ptr<Stream> Detach(Trail::End end = Trail::End::kClosed);
 
   Context& context_;
   const SessionId id_;
@@ -68,6 +69,7 @@ class Session final : StreamHandler {
   bool closing_ = false;      // No more commands will be taken.
   bool input_ended_ = false;  // Commands that were read ahead may be left.
   uint64_t consumed_ = 0;
+  uint64_t received_ = 0;
   uint64_t refused_end_ = 0;  // Of the input that was held behind a refusal at the door.
   resp::Charge input_;
   resp::Charge output_;

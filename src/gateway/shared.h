@@ -8,8 +8,9 @@
 
 #include "base/units.h"
 #include "gateway/cursors.h"
+#include "gateway/fences.h"
+#include "gateway/lookout.h"
 #include "gateway/positions.h"
-#include "gateway/stalls.h"
 #include "resp/commands/keyless.h"
 
 namespace tercet::gateway {
@@ -38,7 +39,8 @@ struct Shared {
   const std::shared_ptr<Positions> kept_positions;
   Positions& positions = *kept_positions;
   Cursors cursors{id};
-  Stalls stalls;
+  std::shared_ptr<Fences> fences = std::make_shared<Fences>();  // These two are set before any thread starts.
+  std::shared_ptr<Lookout> lookout = std::make_shared<Lookout>();
   resp::Activity activity;
   std::atomic<uint64_t> connections = 0;
   std::atomic<uint64_t> connections_received = 0;  // Also the id of the newest client.

@@ -126,6 +126,12 @@ bool Connection::HasInput(const Stream& stream) {
                           (ioctl(self.socket_.get(), SIOCINQ, &in_kernel) == 0 && in_kernel > 0));
 }
 
+int Connection::SocketOf(const Stream& stream) { return Handle::Of(stream).socket_.get(); }
+
+void Connection::BeforeFailure(const Stream& stream, Task task) {
+  Handle::Of(stream).before_failure_ = std::move(task);
+}
+
 std::optional<LooseSocket> Connection::Loosen(std::unique_ptr<Stream> stream) {
   Connection& self = Handle::Of(*stream);
   if (!IsPlain(*stream) || self.send_error_) return std::nullopt;
@@ -140,6 +146,7 @@ std::optional<LooseSocket> Connection::Loosen(std::unique_ptr<Stream> stream) {
 void Connection::Fail(Error why) {
   if (failure_) return;
   failure_ = std::move(why);
+  if (before_failure_) before_failure_();
   Close();
   ResumeSoon();
 }

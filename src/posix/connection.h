@@ -41,6 +41,10 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   static bool IsPlain(const Stream& stream);
   // Whether some input has arrived that no handler has consumed.
   static bool HasInput(const Stream& stream);
+  // Negative once the connection has failed.
+  static int SocketOf(const Stream& stream);
+  // `task` runs if the connection fails, while it still has its socket. It may be null.
+  static void BeforeFailure(const Stream& stream, Task task);
   // Ends a plain stream, and leaves its socket open. Empty if the connection has failed.
   static std::optional<LooseSocket> Loosen(std::unique_ptr<Stream> stream);
   // Closes the socket. The handler hears of it in a task of its own.
@@ -83,6 +87,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   StreamHandler* handler_ = nullptr;
   std::optional<Error> send_error_;  // Reported after the input that came before it.
   std::optional<Error> failure_;
+  Task before_failure_;
   uint32_t interest_ = 0;
   bool paused_ = false;
   bool resume_posted_ = false;

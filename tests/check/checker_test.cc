@@ -363,6 +363,15 @@ TEST(Checker, AGatewayLeavesAWriteUncertainOnlyAtItsDeadline) {
   EXPECT_FALSE(Check({uncertain(1, 10'001), uncertain(10'002, 11'000)}, options).ok());
 }
 
+TEST(Checker, AGatewayFencesOnlyAfterAClientWentWithoutAReply) {
+  const Op lost = Set(1, 2, "a").Refused("ABANDONED").Uncertain();
+  const Options options{.gateway_deadline = 10s};
+  ExpectRight({lost, Set(3, 4, "b").Refused("FENCED")}, options);
+  EXPECT_FALSE(Check({lost, Set(3, 4, "b").Refused("FENCED"), Get(5, 6, "b")}, options).ok());
+  EXPECT_FALSE(Check({Set(3, 4, "b").Refused("FENCED")}, options).ok());
+  EXPECT_FALSE(Check({lost, Set(90'000, 90'001, "b").Refused("FENCED")}, options).ok());
+}
+
 TEST(Checker, AnExpiredKeyKeepsItsVersion) {
   Op set = SetIf(10, 20, Kind::kSetIfNewer, "a", true, 7);
   set.ttl_ms = 100;

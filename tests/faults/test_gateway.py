@@ -62,4 +62,4 @@ def test_a_crash_a_freeze_and_a_stop_of_the_gateway_give_no_wrong_answer(tmp_pat
             cluster.kill("gateway-1", how)
             cluster.start("gateway-1")
             assert (cluster.metric("gateway-1", "last_crash") > 0) == (how == signal.SIGKILL)
-    assert cluster.errors <= ERRORS_OF_A_GATEWAYS_END | {"CLUSTERDOWN", "BACKLOG"}
+    assert cluster.errors <= ERRORS_OF_A_GATEWAYS_END | {"CLUSTERDOWN", "BACKLOG", "FENCED"}

@@ -250,7 +250,7 @@ def test_a_stop_answers_every_write_that_it_applied(cluster, gateway, pauses):
     assert all("is stopping" in reply for reply in replies[len(counted):])
     assert len(replies) % size == 0 or (not pauses and len(replies) > len(counted))
     gateway.start()
-    assert Client(gateway.address).ask(f"INCR {key}") == f":{len(counted) + 1}"
+    assert Client(gateway.address).ask(f"GET {key}") == str(len(counted))
 
 
 def test_the_old_process_serves_its_tls_connections_to_their_end(tmp_path):
@@ -438,7 +438,8 @@ def test_a_second_sigterm_is_no_crash(gateway):
 @pytest.mark.parametrize("way", ["port", "socket", "halfway"])
 def test_a_client_that_stands_still_through_a_stop_can_not_repeat_its_pipeline(gateway, way):
     """It has not read the head's reply, or has sent half of the next command. Its library will send it all again."""
-    client = Client(f"{gateway.folder}/socket" if way == "socket" else gateway.address)
+    address = f"{gateway.folder}/socket" if way == "socket" else gateway.address
+    client = Client(address)
     client.send(f"INCR still-{way}\r\n")
     wait_until(lambda: Client(gateway.address).ask(f"GET still-{way}") == "1", what="the pipeline's head")
     if way == "halfway":
@@ -446,7 +447,7 @@ def test_a_client_that_stands_still_through_a_stop_can_not_repeat_its_pipeline(g
         assert client.line() == ":1"
     gateway.end(signal.SIGTERM)
     assert gateway.start()[0] == 0
-    assert Client(gateway.address).ask(f"INCR still-{way}").startswith("-UNCERTAIN")
+    assert Client(address).ask(f"INCR still-{way}").startswith("-UNCERTAIN")
 
 
 @pytest.mark.parametrize("way", ["port", "socket"])
@@ -485,14 +486,16 @@ def test_a_pool_can_not_repeat_a_write_at_another_process(tmp_path, end):
             wait_until(lambda: other.ask("INCR count") == ":2", what="writes to be taken again")
 
 
-def test_a_stop_counts_as_a_crash_if_a_client_on_another_machine_stays(tmp_path):
+def test_a_stop_fences_a_writer_on_another_machine_and_nobody_else(tmp_path):
     """No kernel can be asked what it has read. A network namespace stands for its machine."""
-    with IsolatedCluster(tmp_path / "cluster", **SHAPE) as cluster:
+    (tmp_path / "users").write_text("user default on >meter-password ~* +@all\n")
+    (tmp_path / "users").chmod(0o600)
+    with IsolatedCluster(tmp_path / "cluster", **SHAPE, **{"users-file": tmp_path / "users"}) as cluster:
         port, home = cluster.port + 99, tmp_path / "home"
         flags = [f"--cluster={seed(cluster)}", f"--listen=0.0.0.0:{port}", f"--data={home}"]
 
         def write():
-            return cluster.inside("redis-cli", "-p", port, "SET", "k", "v", check=False)
+            return cluster.inside("redis-cli", "-p", port, "-a", "meter-password", "SET", "k", "1", check=False)
 
         cluster.launch("gateway", *flags)
         wait_until(lambda: write() == "OK\n", what="the gateway")
@@ -502,9 +505,14 @@ def test_a_stop_counts_as_a_crash_if_a_client_on_another_machine_stays(tmp_path)
                 ip link add far type veth peer name near netns {pid}
                 ip address add 10.9.9.2/24 dev far; ip link set far up
                 nsenter --target={pid} --net sh -ec 'ip address add 10.9.9.1/24 dev near; ip link set near up'
-                exec bash -c 'exec 4<>/dev/tcp/10.9.9.1/{port}; echo PING >&4; head -n 1 <&4; cat'""") as far:
-            assert far.stdout.readline()
+                exec bash -c 'for try in first second; do
+                    until exec 4<>/dev/tcp/10.9.9.1/{port}; do sleep 0.1; done 2>/dev/null
+                    printf "AUTH meter-password\\nINCR k\\n" >&4; head -n 2 <&4 | tail -n 1
+                    [ $try = second ] || cat <&4
+                done'""") as far:
+            assert far.stdout.readline().strip() == ":2"
             os.kill(pid, signal.SIGTERM)
             await_end(pid)
-        cluster.launch("gateway", *flags)
-        assert wait_until(write, what="the next gateway").startswith("UNCERTAIN")
+            cluster.launch("gateway", *flags)
+            assert far.stdout.readline().startswith("-UNCERTAIN")
+        assert write() == "OK\n"

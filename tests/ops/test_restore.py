@@ -76,11 +76,11 @@ def test_mistakes_and_damage_are_named_and_a_gateways_clients_are_told_to_wait()
         shutil.copytree("history", "damaged", ignore=shutil.ignore_patterns("files", "log"))
         assert "damaged/" in refusal("restore", "--dir=new", "--from=damaged")
         for words in (["GET", "key"], ["SET", "key", "v"], ["DBSIZE"], ["SCAN", "0"]):
-            with pytest.raises(redis.BusyLoadingError):
+            with pytest.raises(redis.ResponseError, match="^LOADING"):
                 client.execute_command(*words)
 
         assert snapshot in new.run("restore", "--from=history", "--standby").stdout
         assert client.dbsize() == len(ROWS)
         assert client.pipeline().get("{m0}:0").execute() == [b"value 0"]
-        with pytest.raises(redis.ReadOnlyError):
+        with pytest.raises(redis.ResponseError, match="^READONLY"):
             client.set("key", "v")

@@ -57,13 +57,14 @@ TEST_F(GatewayRepeats, APipelineThatIsSentAgainAfterATimeoutIsNotRunAgain) {
   const Pipeline pipeline = {{"INCR", healthy}, {"INCR", held}, {"INCR", healthy}, {"GET", healthy}};
   GiveUpOn(pipeline);
   Send(other, pipeline);
-  const auto uncertain = StartsWith("-UNCERTAIN");
-  EXPECT_THAT(Replies(other, 4), ElementsAre(uncertain, uncertain, uncertain, "2"));
-
-  // The program's next round is its own decision.
-  Send(other, pipeline);
+  world.RunFor(1s);
   EndOutage();
-  EXPECT_THAT(Replies(other, 4), ElementsAre(":3", ":1", ":4", "4"));
+  const auto uncertain = StartsWith("-UNCERTAIN");
+  EXPECT_THAT(Replies(other, 4), ElementsAre(uncertain, ":1", uncertain, "2"));
+
+  world.RunFor(gateway::Fences::kLength);
+  Send(other, pipeline);
+  EXPECT_THAT(Replies(other, 4), ElementsAre(":3", ":2", ":4", "4"));
 }
 
 TEST_F(GatewayRepeats, ItIsKnownThoughItOvertakesTheCloseAndComesInPieces) {
@@ -74,7 +75,7 @@ TEST_F(GatewayRepeats, ItIsKnownThoughItOvertakesTheCloseAndComesInPieces) {
   app.Close();
   world.RunFor(20ms);
   other.Send({"INCR", healthy});
-  EXPECT_THAT(Replies(other, 2), Each(StartsWith("-UNCERTAIN")));
+  EXPECT_THAT(Replies(other, 2), ElementsAre(StartsWith("-CLUSTERDOWN"), StartsWith("-UNCERTAIN")));
   EXPECT_EQ(other.Call({"GET", healthy}), "1");
 }
 
@@ -88,25 +89,26 @@ TEST_F(GatewayRepeats, APipelineOfWhichNothingWasSentJustWaitsAgain) {
   EXPECT_THAT(Replies(other, 2), ElementsAre(":1", "(nil)"));
 }
 
-TEST_F(GatewayRepeats, WhatALongPipelineHadNotReachedIsLeftToItsRepeat) {
+TEST_F(GatewayRepeats, WhatALongPipelineHadNotReachedIsNeverRun) {
   Pipeline pipeline(2 * resp::kMaxCommandsInFlight, {"INCR", healthy});
   pipeline.front() = {"INCR", held};
   GiveUpOn(pipeline);
   Send(other, pipeline);
   EndOutage();
-  const std::vector<std::string> replies = Replies(other, pipeline.size());
-  EXPECT_THAT(replies.front(), StartsWith("-UNCERTAIN"));
-  EXPECT_EQ(replies.back(), ":" + std::to_string(pipeline.size() - 1));
+  EXPECT_EQ(other.Next(), ":1");
+  EXPECT_THAT(Replies(other, pipeline.size() - 1), Each(StartsWith("-UNCERTAIN")));
   world.RunFor(1s);
-  EXPECT_EQ(other.Call({"GET", healthy}), std::to_string(pipeline.size() - 1));
+  EXPECT_LT(std::stoul(other.Call({"GET", healthy})), resp::kMaxCommandsInFlight);
 }
 
 TEST_F(GatewayRepeats, APieceThatWasAnsweredBeforeTheNextCameBelongsToThePipeline) {
-  Pipeline pipeline(200, {"INCR", healthy});
-  Send(app, pipeline);
-  world.RunFor(100ms);
+  Pipeline pipeline(4000, {"INCR", healthy});
+  pipeline.front() = {"SET", healthy, "0"};
+  for (size_t i = 0; i < pipeline.size(); ++i) {
+    app.Send(pipeline[i]);
+    if (i % 200 == 199) world.RunFor(100ms);
+  }
   GiveUpOn({{"INCR", held}});
-  pipeline.push_back({"INCR", held});
   Send(other, pipeline);
   EXPECT_THAT(Replies(other, pipeline.size()), Each(StartsWith("-UNCERTAIN")));
 }
@@ -157,7 +159,7 @@ TEST_F(GatewayRepeats, AClientThatHasPausedIsNoLongerRepeating) {
   pipeline.resize(200);
   Send(other, pipeline);
   EXPECT_THAT(Replies(other, pipeline.size()), Each(StartsWith("-UNCERTAIN")));
-  world.RunFor(6s);
+  world.RunFor(gateway::Fences::kLength);
   EXPECT_EQ(other.Call({"SET", healthy, "new"}), "OK");
 }
 
@@ -165,16 +167,42 @@ TEST_F(GatewayRepeats, NorIsAPipelineThatWasAnsweredLongBeforeAPieceOfTheStalled
   const probe::Command large = {"SET", healthy, std::string(3 * kKiB, 'v')};
   ASSERT_EQ(app.Call(large), "OK");
   world.RunFor(6s);
-  GiveUpOn({{"INCR", held}, {"DEL", healthy}});
+  GiveUpOn({{"INCR", held}, {"GET", healthy}});
   EXPECT_EQ(other.Call(large), "OK");
 }
 
-TEST_F(GatewayRepeats, OtherCommandsAndOtherLoginsAreNoRepeats) {
+TEST_F(GatewayRepeats, ARepeatMayHaveOtherBytesAndComeMoreThanOnce) {
+  GiveUpOn({{"INCR", healthy}, {"INCR", held}, {"INCR", healthy}});
+  EXPECT_THAT(other.Call({"INCRBY", healthy, "1"}), StartsWith("-UNCERTAIN"));
+  EXPECT_THAT(PlainClient(cluster, gateway).Call({"INCR", healthy}), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(other.Call({"GET", healthy}), "2");
+}
+
+TEST_F(GatewayRepeats, OtherSlotsAndVersionedWritesPassTheFence) {
   GiveUpOn({{"INCR", healthy}, {"INCR", held}});
-  EXPECT_EQ(other.Call({"INCR", healthy}), ":2");
-  ASSERT_EQ(other.Call({"AUTH", "default", "another"}), "OK");
-  Send(other, {{"INCR", healthy}, {"INCR", held}});
-  EXPECT_EQ(other.Next(), ":3");
+  EXPECT_EQ(other.Call({"SET", healthy + "v", "1", "EX", "100", "IFNEWER", "7"}), "OK");
+  EXPECT_EQ(other.Call({"DELIFNEWER", healthy + "v", "8"}), ":1");
+  EXPECT_THAT(other.Call({"SET", healthy, "1", "IFEQ", "ifnewer"}), StartsWith("-UNCERTAIN"));
+  other.Send({"INCR", "elsewhere"});
+  EndOutage();
+  EXPECT_EQ(other.Next(), ":1");
+}
+
+TEST_F(GatewayRepeats, TheFenceCoversWhatWasWrittenBeforeARestartAndOutlastsAnother) {
+  ASSERT_EQ(app.Call({"INCR", healthy}), ":1");
+  gateway.Restart();
+  world.RunFor(500ms);
+  GiveUpOn({{"INCR", held}});
+  world.RunFor(1s);
+  gateway.Restart();
+  EXPECT_THAT(other.Call({"INCR", healthy}), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayRepeats, ARepeatThatOutlastsTheFenceIsRefusedToItsEnd) {
+  GiveUpOn({{"INCR", healthy}, {"GET", held}});
+  world.RunFor(5s);
+  Send(other, {{"RANGE", "a", "b"}, {"INCR", healthy}});
+  EXPECT_THAT(Replies(other, 2), ElementsAre(StartsWith("-CLUSTERDOWN"), StartsWith("-UNCERTAIN")));
 }
 
 TEST_F(GatewayRepeats, NorIsTheSamePipelineWhileTheFirstIsStillAwaited) {
@@ -185,8 +213,69 @@ TEST_F(GatewayRepeats, NorIsTheSamePipelineWhileTheFirstIsStillAwaited) {
   EndOutage();
   EXPECT_THAT(Replies(app, 2), Each(StartsWith(":")));
   EXPECT_THAT(other.Next(), StartsWith(":"));
-  world.RunFor(1s);
-  EXPECT_TRUE(gateway.shared().stalls.empty());
+}
+
+class GatewayLosesAConnection : public GatewayScript {
+ protected:
+  static std::string Transact(PlainClient& client) {
+    client.Call({"MULTI"});
+    client.Call({"SET", "{k}", "mine"});
+    return client.Call({"EXEC"});
+  }
+  void Lose(const Pipeline& commands) {
+    for (const probe::Command& command : commands) app.Call(command);
+    app.Close();
+    world.RunFor(10ms);
+  }
+};
+
+TEST_F(GatewayLosesAConnection, AClientThatHadItsRepliesIsNotFenced) {
+  for (int i = 1; i <= 20; ++i) ASSERT_EQ(PlainClient(cluster, gateway).Call({"INCR", "n"}), ":" + std::to_string(i));
+}
+
+TEST_F(GatewayLosesAConnection, TheRestOfItsTransactionDoesNotRunAlone) {
+  Lose({{"MULTI"}, {"DECRBY", "{k}from", "5"}});
+  PlainClient next(cluster, gateway);
+  EXPECT_THAT(next.Call({"INCRBY", "{k}to", "5"}), StartsWith("-UNCERTAIN"));
+  EXPECT_THAT(next.Call({"SET", "{k}to", "5", "IFNEWER", "1"}), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(next.Call({"INCR", "elsewhere"}), ":1");
+}
+
+TEST_F(GatewayLosesAConnection, NoTransactionRunsWithoutItsWatchThoughItsProgramThinksForMinutes) {
+  Lose({{"WATCH", "{k}"}});
+  PlainClient next(cluster, gateway);
+  EXPECT_EQ(PlainClient(cluster, gateway).Call({"SET", "{k}", "theirs"}), "OK");
+  world.RunFor(90s);
+  EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(Transact(next), "[OK]");
+}
+
+TEST_F(GatewayLosesAConnection, NorWithOnlyAPartOfIt) {
+  Lose({{"WATCH", "{k}a"}});
+  PlainClient next(cluster, gateway);
+  ASSERT_EQ(next.Call({"WATCH", "{k}b"}), "OK");
+  EXPECT_EQ(Transact(next), "(nil)");
+  PlainClient anew(cluster, gateway);
+  ASSERT_EQ(anew.Call({"WATCH", "{k}a"}), "OK");
+  EXPECT_EQ(Transact(anew), "[OK]");
+}
+
+TEST_F(GatewayLosesAConnection, AnOlderConnectionCanNotBeItsSequel) {
+  ASSERT_EQ(app.Call({"PING"}), "PONG");
+  ASSERT_EQ(PlainClient(cluster, gateway).Call({"MULTI"}), "OK");
+  world.RunFor(10ms);
+  EXPECT_EQ(Transact(app), "[OK]");
+}
+
+TEST_F(GatewayLosesAConnection, APipelineThatAnOperatorCutsIsNotRunAgain) {
+  const std::string id = app.Call({"CLIENT", "ID"}).substr(1);
+  PlainClient other(cluster, gateway);
+  app.Send({"INCR", "n"});
+  world.RunFor(100ms);
+  ASSERT_EQ(other.Call({"CLIENT", "KILL", "ID", id}), ":1");
+  app.Send({"INCR", "n"});
+  ASSERT_TRUE(world.RunUntil([this] { return app.closed(); }, 5s));
+  EXPECT_THAT(other.Call({"INCR", "n"}), StartsWith("-UNCERTAIN"));
 }
 
 using FreshGatewayRepeats = Script;

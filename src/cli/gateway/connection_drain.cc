@@ -2,7 +2,7 @@
 
 #include "gateway/context.h"
 #include "posix/connection.h"
-#include "posix/unread.h"
+#include "posix/far_end.h"
 
 namespace tercet::cli {
 namespace {
@@ -13,12 +13,14 @@ constexpr int kSweepsOfAPause = 2;
 
 }  // namespace
 
-ConnectionDrain::ConnectionDrain(Runtime& runtime) : runtime_(runtime) {}
+ConnectionDrain::ConnectionDrain(Runtime& runtime, std::shared_ptr<gateway::Fences> fences)
+    : runtime_(runtime), fences_(std::move(fences)) {}
 
-void ConnectionDrain::Add(std::unique_ptr<Stream> stream, bool watches) {
+void ConnectionDrain::Add(std::unique_ptr<Stream> stream, gateway::Remains remains) {
   Guest& guest = guests_.emplace_back();
-  guest.runtime = &runtime_;
-  guest.watches = watches;
+  guest.drain = this;
+  guest.remains = std::move(remains);
+  guest.stay_until = runtime_.Now() + kStay;
   guest.stream = std::move(stream);
   guest.stream->SetHandler(&guest);
   guest.stream->PauseInput(false);
@@ -29,23 +31,37 @@ void ConnectionDrain::Add(std::unique_ptr<Stream> stream, bool watches) {
 
 // A stay ends between two pipelines, unless the client never pauses.
 bool ConnectionDrain::Guest::StayIsOver(Instant now) const {
-  return now >= stay_until && (quiet_sweeps >= kSweepsOfAPause || now - stay_until >= kStay);
+  if (now < stay_until) return false;
+  if (now - stay_until >= kStay) return true;
+  // A busy machine also pauses a client in the middle of a pipeline.
+  return quiet_sweeps >= kSweepsOfAPause && posix::FarEndOf(*stream).value_or(FarEnd()).unread == 0;
 }
 
 bool ConnectionDrain::Guest::MayGo(Instant now) {
   if (!stream) return true;
   if (!posix::Connection::HasInput(*stream)) ++quiet_sweeps;
-  if (stay_until == Instant::max() && (!watches || refusal_bytes > 0) && !posix::Connection::HasInput(*stream) &&
-      posix::UnreadBytes(*stream).value_or(SIZE_MAX) <= refusal_bytes) {
-    stay_until = now + kStay;
-  }
   // What a Unix socket has sent is safe at its other end, though it counts as undelivered until it is read.
-  return StayIsOver(now) && stream->queued_bytes() == 0 && (stream->remote().port == 0 || stream->delivered());
+  if (StayIsOver(now) && stream->queued_bytes() == 0 && (stream->remote().port == 0 || stream->delivered())) End();
+  return !stream;
+}
+
+// One that is silent behind a long run of commands may be stalled in its pipeline, while a proxy reads for it.
+bool ConnectionDrain::Guest::HasFinished() const {
+  if (posix::Connection::HasInput(*stream)) return false;
+  const std::optional<FarEnd> far = posix::FarEndOf(*stream);
+  const bool has_read = far ? far->unread <= refusal_bytes && !far->reset : hung_up && stream->delivered();
+  return has_read && (hung_up || !remains.pipelines);
+}
+
+void ConnectionDrain::Guest::End() {
+  if (!remains.written.empty() && HasFinished()) remains.written.clear();
+  drain->fences_->Raise(remains, drain->runtime_.Now());
+  stream.reset();
 }
 
 size_t ConnectionDrain::Guest::OnInput(const Bytes& input) {
   using enum resp::Parsed::Kind;
-  if (StayIsOver(runtime->Now())) {
+  if (StayIsOver(drain->runtime_.Now())) {
     stream->PauseInput(true);
     return 0;
   }
@@ -67,6 +83,7 @@ size_t ConnectionDrain::Guest::OnInput(const Bytes& input) {
 }
 
 bool ConnectionDrain::Guest::OnInputEnd() {
+  hung_up = true;
   stay_until = {};
   return true;
 }

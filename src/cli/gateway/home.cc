@@ -13,6 +13,7 @@
 #include "posix/event_loop.h"
 #include "posix/host.h"
 #include "posix/proc.h"
+#include "posix/shared_memory.h"
 #include "posix/whole_file.h"
 
 namespace tercet::cli {
@@ -53,6 +54,17 @@ Result<Home> Home::Open(const std::string& path) {
 }
 
 std::string Home::SocketPath() const { return fmt::format("/proc/self/fd/{}/hand-over", folder_.get()); }
+
+Result<std::shared_ptr<gateway::Fences>> Home::OpenFences() const {
+  const std::string path = path_ + "/fences";
+  posix::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file || ftruncate(file.get(), sizeof(gateway::Fences)) != 0) return posix::SystemFailure("can't write", path);
+  const int error = posix_fallocate(file.get(), 0, sizeof(gateway::Fences));
+  if (error != 0) return Fail(posix::SystemError(error, "can't write", path));
+  return posix::SharedMemory::Map(sizeof(gateway::Fences), std::move(file)).map([](const posix::SharedMemory& memory) {
+    return memory.As<gateway::Fences>();
+  });
+}
 
 Result<> Home::WritePid() const { return ReplaceFile(path_ + kPidFile, std::to_string(getpid())); }
 

@@ -1,15 +1,17 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "gateway/fences.h"
 #include "posix/fd.h"
 
 namespace tercet::cli {
 
 // The folder that one gateway's processes share, one after the other. It has no data: only the socket at which the next
-// process asks to take over, the pid of the one that serves, their CrashWatch, and a marker for each process.
+// process asks to take over, the pid of the one that serves, their CrashWatch and Fences, and a marker for each.
 //
 // A process keeps its marker locked, and removes it once it has answered everything. So a marker that nobody has locked
 // shows a crash, whether before this process began or while it runs.
@@ -25,6 +27,9 @@ class Home {
   const std::string& path() const { return path_; }
   // It is short enough for a socket, wherever the folder is.
   std::string SocketPath() const;
+
+  // Requires: Settle has yet to be called.
+  Result<std::shared_ptr<gateway::Fences>> OpenFences() const;
 
   Result<> WritePid() const;
   // Writes the pid and the marker. `cluster_id` is zero if it is not known.

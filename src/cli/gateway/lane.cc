@@ -26,7 +26,7 @@ Lane::Lane(std::unique_ptr<PosixRuntime> runtime, const gateway::Options& option
       door_(FrontDoor::Make(*runtime_, {.http = [this](auto stream) { http_.Accept(std::move(stream)); },
                                         .client = [this](auto stream) { Welcome(std::move(stream)); },
                                         .open_clients = [shared] { return shared->connections.load(); }})),
-      connection_drain_(*runtime_) {}
+      connection_drain_(*runtime_, shared->fences) {}
 
 Result<> Lane::Start() {
   const auto run = [this] {
@@ -92,7 +92,8 @@ void Lane::Dismiss(std::unique_ptr<Stream> stream, std::optional<gateway::Connec
   }
   if (!state) return;  // Nothing that it has sent has been run.
   const bool stays = !orders_.close || (!orders_.hurry && Connection::HasInput(*stream));
-  stays ? gateway_.Adopt(std::move(stream), *state) : connection_drain_.Add(std::move(stream), !state->watched.empty());
+  stays ? gateway_.Adopt(std::move(stream), *state)
+        : connection_drain_.Add(std::move(stream), std::move(state->remains));
 }
 
 }  // namespace tercet::cli

@@ -15,6 +15,7 @@
 #include "cli/gateway/handover_ends.h"
 #include "cli/gateway/inheritance.h"
 #include "cli/gateway/note_sender.h"
+#include "cli/gateway/socket_lookout.h"
 #include "posix/huge_pages.h"
 #include "posix/tcp_network.h"
 #include "posix/terminate_signal.h"
@@ -22,8 +23,7 @@
 namespace tercet::cli {
 namespace {
 
-// Stock libraries connect again, and send again what was not answered, within this time.
-constexpr Duration kRefuseAfterCrash = 10s;
+constexpr Duration kRefuseAfterCrash = gateway::Fences::kLength;
 // A start waits this long for the cluster if it must tell whether a crash was in front of the same one.
 constexpr Duration kWaitForClusterId = 1s;
 // And this long before it gives up a take-over.
@@ -59,6 +59,11 @@ class Process {
   }
 
   Result<> Run() {
+    const auto fences = home_.OpenFences();
+    const auto lookout = MakeSocketLookout();
+    if (!fences || !lookout) return Fail(fences ? lookout.error() : fences.error());
+    shared_->fences = *fences;
+    shared_->lookout = *lookout;
     for (size_t i = 0; i < options_.gateway.threads; ++i) {
       if (auto added = AddLane(); !added) return added;
     }
@@ -121,6 +126,8 @@ class Process {
   }
 
   Result<> Serve() {
+    has_reached_ = inheritance_.predecessor.has_value();
+    shared_->fences->KeepTime(runtime_.Now(), has_reached_);
     for (const auto& [name, door] : inheritance_.doors) {
       const bool tls = options_.gateway.tls && name != options_.socket_path;
       auto accepting = AcceptFrom(door, [this, tls](posix::Fd socket, Address remote) {
@@ -254,6 +261,8 @@ class Process {
     LookForCrash();
     if (figures_.Trouble() != noted_.Trouble()) note_sender_.Send();
     // Until the cluster answers, no library can log in and send again.
+    has_reached_ |= figures_.health.trouble.empty();
+    shared_->fences->KeepTime(now, has_reached_);
     if (home_.has_crashes() && !figures_.health.trouble.empty()) shared_->refuse_writes_until = now + kRefuseAfterCrash;
     if (now >= shared_->refuse_writes_until.load()) home_.ForgetCrashes();
   }
@@ -286,9 +295,7 @@ class Process {
       runtime_.Log(Severity::kInfo, "every request has been answered, and the process ends");
       runtime_.Stop();
     } else if (stopping > kLongestStop) {
-      runtime_.Halt(
-          "stopped with requests unanswered, or with clients that may not have read their replies, which the next "
-          "start takes for a crash");
+      runtime_.Halt("stopped with requests unanswered or replies unsent, which the next start takes for a crash");
     }
   }
 
@@ -341,6 +348,7 @@ class Process {
   NoteSender note_sender_;
   Figures noted_;
   bool answered_ = false;
+  bool has_reached_ = false;  // The cluster.
   bool told_of_stop_ = false;
   std::string logged_trouble_;
   Ticker trouble_logger_{runtime_, kLogTroubleEvery, [this] { LogTrouble(); }};

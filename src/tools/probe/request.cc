@@ -163,6 +163,7 @@ bool Interpret(const Reply& reply, Request& request) {
   if (!operation.error.empty() && reply.text.ends_with("an earlier command of this connection and slot was refused")) {
     operation.error = "BARRED";
   }
+  if (operation.error == "UNCERTAIN" && reply.text.ends_with("; it was not sent")) operation.error = "FENCED";
   if (!operation.error.empty() || (request.watches && reply.type == Reply::Type::kNil)) {
     const bool unknown = operation.error == "UNCERTAIN" || operation.error == "ABANDONED";
     operation.outcome = unknown ? check::Outcome::kUncertain : check::Outcome::kRefused;

@@ -16,7 +16,7 @@ assert len(TAGS) == 16
 LISTED = {f"listed:{number}" for number in range(60)}
 # An error's first word does not always survive a library, so these are sought anywhere in it, in upper case.
 NOT_APPLIED = ("CLUSTERDOWN", "OVERLOADED")
-REFUSED_REPEAT = "hung up on these same commands"
+REFUSED_REPEAT = "lost a connection with replies unread"
 
 
 def _outcome(words, value):
@@ -36,10 +36,13 @@ class Program:
         self.rounds = 0
         self.errors = []  # Pairs of "READ" or "WRITE", and the error.
         self._values = collections.defaultdict(lambda: {"nil"})  # All that each key may hold.
-        self._timed_out = set()  # The gateway may take the next of each of these commands for a repeat.
+        self._fenced_until = 0  # go-redis hangs up after 3 s, and the gateway then fences its program alone.
 
     def _send(self, mode, commands):
+        began = time.monotonic()
         replies = self.driver.ask(mode, commands)
+        if self.name.startswith("go-redis") and time.monotonic() - began >= 3:
+            self._fenced_until = time.monotonic() + 15
         assert len(replies) == len(commands), (self.name, mode, replies)
         # node-redis fails a whole pipeline with its first error, which then says nothing of the other commands.
         failed_whole = mode == "pipeline" and len({*replies}) == 1
@@ -52,12 +55,9 @@ class Program:
                 assert self._values[words[1]], f"{self.name}, {mode}: {command} gave {reply}, with the key at {values}"
                 continue
             only_reads = words[0] == "GET" and mode != "multi" and not failed_whole
-            if REFUSED_REPEAT in reply and command in self._timed_out:
-                self._timed_out.remove(command)
-            else:
-                self.errors.append(("READ" if only_reads else "WRITE", reply))
-            if "i/o timeout" in reply:
-                self._timed_out.add(command)
+            if REFUSED_REPEAT in reply and began < self._fenced_until:
+                continue
+            self.errors.append(("READ" if only_reads else "WRITE", reply))
             if failed_whole or not any(word in reply.upper() for word in NOT_APPLIED):
                 values |= {value for _, value in outcomes}
 

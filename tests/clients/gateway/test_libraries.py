@@ -188,12 +188,13 @@ def test_a_pipeline_that_a_library_repeats_after_its_own_timeout_is_not_run_agai
             cluster.pause("control-1")
             cluster.kill("write-3")
             time.sleep(0.5)
-            revival = threading.Timer(30, cluster.resume, ["control-1"])
+            revival = threading.Timer(8, cluster.resume, ["control-1"])
             revival.start()
             held, served = driver.ask("pipeline", pipeline)
             revival.cancel()
             cluster.resume("control-1")
-        assert ask(address, "GET", by_fate[False]) == b"2" and "UNCERTAIN" in held and "UNCERTAIN" in served
+        assert ask(address, "GET", by_fate[False]) == b"2" and "UNCERTAIN" in served
+        assert ask(address, "GET", by_fate[True]) == (b"1" if "UNCERTAIN" in held else b"2")
 
 
 def read_after_timeout(tmp_path, command):

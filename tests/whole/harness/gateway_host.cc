@@ -6,12 +6,22 @@
 
 namespace tercet::whole {
 
+namespace {
+
+void KeepTime(Runtime& runtime, const std::shared_ptr<gateway::Fences>& fences) {
+  fences->KeepTime(runtime.Now(), true);
+  runtime.After(200ms, [&runtime, fences] { KeepTime(runtime, fences); });
+}
+
+}  // namespace
+
 GatewayHost::GatewayHost(Cluster& cluster, gateway::Options options)
     : cluster_(cluster),
       host_(cluster.world().AddHost("gateway-" + std::to_string(cluster.NextNumber()))),
       runtime_(host_.Boot()),
       options_(std::move(options)) {
   StartThreads();
+  KeepTime(runtime_, shared_->fences);
   auto accept = [this](std::unique_ptr<Stream> stream) {
     thread(turn_++ % threads_.size()).Adopt(std::move(stream), {.dialled = address(), .from_afar = from_afar});
   };
@@ -42,7 +52,8 @@ void GatewayHost::StartThreads() {
   options.name = host_.name();
   if (options.cluster.empty()) options.cluster = PresentAddresses();
   seeds_ = options.cluster;
-  shared_ = std::make_shared<gateway::Shared>(runtime_.Random());
+  const auto before = std::exchange(shared_, std::make_shared<gateway::Shared>(runtime_.Random()));
+  if (before) shared_->fences = before->fences;
   for (size_t i = 0; i < options_.threads; ++i) {
     threads_.push_back(std::make_unique<gateway::Gateway>(runtime_, options, shared_));
   }

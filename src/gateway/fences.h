@@ -1,0 +1,94 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <span>
+
+#include "base/units.h"
+#include "gateway/remains.h"
+#include "gateway/slot_set.h"
+
+namespace tercet::gateway {
+
+// The senders whose connections have ended badly, or may have. Their libraries may send writes again, or go on with
+// half of a transaction, on another connection. journal/sender-fence.md has the reasons for each rule.
+//
+// It is empty when all zeros. Any thread may use it, and a gateway's processes share it in a file, so none may hold a
+// lock that another waits for. If its layout changes, so must that file's name.
+class Fences {
+ public:
+  // Stock libraries connect again, and send again what was not answered, within this time.
+  static constexpr Duration kLength = 10s;
+  // A call that began under a fence stays under it for this long, since it may be a long repeat.
+  static constexpr Duration kLongestCall = 60s;
+  // So does the first write of a connection that was opened under one, since it may continue a transaction.
+  static constexpr Duration kLongestThought = 600s;
+
+  enum class Kind : uint8_t {
+    kNone,
+    kDoubt,  // The connection is still open, but its client may have given up. Its thread must be asked.
+    kWrote,
+    kWatched,
+    kInMulti,
+  };
+
+  struct Fence {
+    bool MayBeOf(const Sender& sender) const;
+    bool Has(Slot slot) const { return (slots[SlotSet::WordOf(slot)] & SlotSet::BitOf(slot)) != 0; }
+    void Add(const SlotSet& more);
+    // When it stops mattering to anybody.
+    Instant forgotten_at() const;
+
+    std::atomic<bool> claimed;  // It is being filled in.
+    std::atomic<Kind> kind;
+    std::atomic<bool> has_input;  // For a doubt: the connection may yet write to any slot.
+    std::atomic<uint64_t> host;
+    std::atomic<uint64_t> user;
+    std::atomic<uint64_t> program;
+    std::atomic<uint64_t> image;
+    std::atomic<Instant> opened;  // The connection was.
+    std::atomic<Instant> raised;
+    std::atomic<Instant> until;
+    std::atomic<uint64_t> watched_keys;
+    std::atomic<uint64_t> client;    // For a doubt.
+    std::atomic<uint64_t> answered;  // For a doubt: its client was still there after this question.
+    std::array<std::atomic<uint64_t>, SlotSet::kWords> slots;
+  };
+
+  // Returns whether there was anything to fence.
+  bool Raise(const Remains& remains, Instant now);
+
+  // A doubt lapses unless it is renewed within kLength, as its process may have died. Null if there is no room.
+  Fence* PostDoubt(const Sender& sender, uint64_t client, Instant now);
+  // These two do nothing, and the first returns false, if it has lapsed and its place has been taken.
+  bool Renew(Fence& doubt, uint64_t client, Instant now);
+  static void Withdraw(Fence& doubt, uint64_t client);
+  // Asks the threads of all doubts to look at their clients. Returns the question's number.
+  uint64_t Ask() { return ++questions_; }
+  uint64_t questions() const { return questions_; }
+
+  // The process that accepts clients calls this several times a second. Libraries can repeat nothing while none does,
+  // or while it can't `serve` them, so the fences begin anew after such a time.
+  void KeepTime(Instant now, bool serves);
+  // The time by which fences end.
+  Instant TimeAt(Instant now) const;
+
+  // It rises with each new fence.
+  uint64_t version() const { return version_; }
+  std::span<Fence> all() { return {fences_.data(), used_}; }
+
+ private:
+  static constexpr size_t kMost = 512;
+
+  void Raise(Kind kind, const Remains& remains, const SlotSet& slots, Instant now);
+  Fence* Claim(size_t most, const Sender& sender, Instant now);
+  void Publish(Fence& fence, Kind kind);
+
+  std::atomic<uint64_t> version_;
+  std::atomic<size_t> used_;
+  alignas(64) std::atomic<uint64_t> questions_;
+  std::atomic<Instant> kept_at_;
+  std::array<Fence, kMost> fences_;
+};
+
+}  // namespace tercet::gateway

@@ -1,0 +1,139 @@
+#include "gateway/gate.h"
+
+#include <algorithm>
+
+namespace tercet::gateway {
+namespace {
+
+using Kind = Fences::Kind;
+using Verdict = Gate::Verdict;
+
+// For another connection's verdict. It is below the timeouts of most libraries.
+constexpr Duration kLongestWait = 2s;
+
+}  // namespace
+
+bool IsGuarded(const resp::Command& command, resp::Args args) {
+  if (command.verb != resp::Verb::kSet) return command.name != "delifnewer";
+  bool versioned = false;
+  for (const std::string_view option : args.subspan(3)) {
+    if (resp::Is(option, "get") || resp::Is(option, "ifeq")) return true;
+    versioned |= resp::Is(option, "ifnewer");
+  }
+  return !versioned;
+}
+
+std::string_view Gate::ErrorOf(Verdict verdict) {
+  switch (verdict) {
+    case Verdict::kMayContinue:
+      return "UNCERTAIN this client has lost a connection in a transaction, so this write may be the rest of that; it "
+             "was not sent";
+    case Verdict::kAfterCrash:
+      return "UNCERTAIN the gateway has just started after a crash, so this write may be a repeat of one that was "
+             "applied; it was not sent";
+    case Verdict::kDeserted:
+      return "ERR the client hung up while it waited for a reply, so this write was not run";
+    default:
+      return "UNCERTAIN this client has just lost a connection with replies unread, so this write may be a repeat of "
+             "one that was applied; it was not sent";
+  }
+}
+
+Verdict Gate::Judge(const Write& write) {
+  const Verdict verdict = Decide(write);
+  if (!std::exchange(waiting_, std::nullopt)) waiting_since_ = Instant::max();
+  if (verdict != Verdict::kWait) return verdict;
+  waiting_since_ = std::min(waiting_since_, context_.now);
+  out_of_patience_ |= context_.now - waiting_since_ >= kLongestWait;
+  if (out_of_patience_) return Verdict::kMayRepeat;
+  waiting_ = write;
+  context_.switchboard.WakeSoon(session_);
+  return verdict;
+}
+
+bool Gate::AwaitsHangUps() {
+  Lookout& lookout = *context_.shared.lookout;
+  if (!std::exchange(looked_, true)) {
+    hung_up_ = lookout.HungUp();
+    question_ = 0;
+    out_of_patience_ = false;
+    after_crash_ = FollowsCrash({.guarded = true, .transaction = true});
+  } else if (!hung_up_.empty()) {
+    const std::vector<uint64_t> still = lookout.HungUp();
+    std::erase_if(hung_up_, [&still](uint64_t client) { return std::ranges::find(still, client) == still.end(); });
+  }
+  return !hung_up_.empty();
+}
+
+Verdict Gate::Decide(const Write& write) {
+  if (trail_.deserted()) return Verdict::kDeserted;
+  // The rest of a transaction is the first that its new connection writes.
+  if (AwaitsHangUps() && (write.guarded || !trail_.has_written())) return Verdict::kWait;
+  if (after_crash_ && FollowsCrash(write)) return Verdict::kAfterCrash;
+  const Instant now = fences_.TimeAt(context_.now);
+  // A fence is raised before its doubt is withdrawn, so one of the two is seen.
+  for (;;) {
+    if (const uint64_t version = fences_.version(); std::exchange(version_, version) != version) {
+      near_.clear();
+      for (const Fences::Fence& fence : fences_.all()) near_.push_back(&fence);
+    }
+    std::erase_if(near_, [this, now](const Fences::Fence* fence) { return !Matters(*fence, now); });
+    Verdict worst = Verdict::kRun;
+    for (const Fences::Fence* fence : near_) {
+      const Verdict verdict = Meet(*fence, write);
+      if (verdict <= worst) continue;
+      if (fence->image != 0 && !trail_.Identify()) return Verdict::kWait;
+      if (fence->MayBeOf(trail_.sender())) worst = verdict;
+    }
+    if (version_ == fences_.version()) return worst;
+  }
+}
+
+// A call may begin, or a connection open, while the end of another is still being judged.
+bool Gate::CoversCall(Instant raised, Instant until, Instant now) const {
+  const Instant began = trail_.call_began_at();
+  return now < until || (began >= raised - kLongestWait && began < until && now < until + Fences::kLongestCall);
+}
+
+bool Gate::CoversFirstWrite(Instant raised, Instant until, Instant now) const {
+  const Instant opened = trail_.opened_at();
+  return !trail_.has_written() && opened >= raised - kLongestWait && opened < until &&
+         now < until + Fences::kLongestThought;
+}
+
+bool Gate::FollowsCrash(const Write& write) const {
+  const Instant until = context_.shared.refuse_writes_until.load(std::memory_order_relaxed);
+  return context_.shared.RefusesWrites(context_.now) ||
+         (write.guarded && CoversCall(until - Fences::kLength, until, context_.now)) ||
+         (write.transaction && write.watched_keys == 0 && CoversFirstWrite({}, until, context_.now));
+}
+
+bool Gate::Matters(const Fences::Fence& fence, Instant now) const {
+  const Kind kind = fence.kind;
+  if (kind == Kind::kNone || !fence.MayBeOf(trail_.sender())) return false;
+  if (kind == Kind::kDoubt) return fence.client != trail_.client() && now < fence.until.load();
+  const bool covers_call = CoversCall(fence.raised, fence.until, now);
+  if (kind == Kind::kWrote) return covers_call;
+  // Only a later connection can continue a transaction.
+  return trail_.opened_at() > fence.opened.load() && (covers_call || CoversFirstWrite(fence.raised, fence.until, now));
+}
+
+Verdict Gate::Meet(const Fences::Fence& fence, const Write& write) {
+  const Kind kind = fence.kind;
+  if (kind == Kind::kDoubt) {
+    if (!write.guarded && trail_.has_written()) return Verdict::kRun;
+    // Of two that have hung up with input left, the older goes first.
+    const bool may_write = fence.has_input && !(trail_.may_be_gone() && trail_.client() < fence.client);
+    if (!may_write && !(write.guarded && fence.Has(write.slot))) return Verdict::kRun;
+    if (question_ == 0) question_ = fences_.Ask();
+    return fence.answered < question_ ? Verdict::kWait : Verdict::kRun;
+  }
+  if (!fence.Has(write.slot)) return Verdict::kRun;
+  if (kind == Kind::kInMulti) return Verdict::kMayContinue;
+  if (kind == Kind::kWrote) return write.guarded ? Verdict::kMayRepeat : Verdict::kRun;
+  if (kind != Kind::kWatched || !write.transaction) return Verdict::kRun;
+  if (write.watched_keys == 0) return Verdict::kMayContinue;
+  return write.watched_keys == fence.watched_keys || trail_.has_written() ? Verdict::kRun : Verdict::kAbort;
+}
+
+}  // namespace tercet::gateway

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <vector>
+
+#include "gateway/trail.h"
+
+namespace tercet::gateway {
+
+// Keeps one connection's writes from running if another connection of its sender has ended badly, or the gateway has.
+class Gate {
+ public:
+  struct Write {
+    Slot slot = 0;
+    bool guarded = false;  // A repeat of it would do harm.
+    bool transaction = false;
+    uint64_t watched_keys = 0;  // As in Unfinished.
+  };
+  enum class Verdict : uint8_t {
+    kRun,
+    kAbort,  // It is a transaction that may have lost a part of its watch.
+    kWait,
+    kMayRepeat,
+    kMayContinue,  // A transaction of a connection that is gone.
+    kAfterCrash,
+    kDeserted,
+  };
+
+  Gate(Context& context, SessionId session, Trail& trail)
+      : context_(context), fences_(*context.shared.fences), session_(session), trail_(trail) {}
+
+  // A library hangs up before it sends again. So what has arrived by now must wait for each hang-up until now.
+  void OnInput() { looked_ = false; }
+  void OnOtherSender() { version_ = 0; }
+
+  // If so, any write may run.
+  bool open() const {
+    return looked_ && hung_up_.empty() && near_.empty() && version_ == fences_.version() && !trail_.deserted() &&
+           !after_crash_;
+  }
+  Verdict Judge(const Write& write);
+  // Whether the write that last had to wait still has to.
+  bool Waits() { return waiting_ && Judge(Write(*waiting_)) == Verdict::kWait; }
+  // Requires: it is a refusal.
+  static std::string_view ErrorOf(Verdict verdict);
+
+ private:
+  Verdict Decide(const Write& write);
+  bool AwaitsHangUps();
+  bool FollowsCrash(const Write& write) const;
+  bool Matters(const Fences::Fence& fence, Instant now) const;
+  Verdict Meet(const Fences::Fence& fence, const Write& write);
+  // Whether a fence that stood between these times holds for the present call, or for the connection's first write.
+  bool CoversCall(Instant raised, Instant until, Instant now) const;
+  bool CoversFirstWrite(Instant raised, Instant until, Instant now) const;
+
+  Context& context_;
+  Fences& fences_;
+  const SessionId session_;
+  Trail& trail_;
+
+  bool looked_ = false;            // For the present input.
+  std::vector<uint64_t> hung_up_;  // The clients that had by then, and whose threads have yet to notice.
+  uint64_t question_ = 0;
+  bool after_crash_ = false;
+  uint64_t version_ = 0;
+  std::vector<const Fences::Fence*> near_;  // Those that may matter, as of that version.
+  std::optional<Write> waiting_;
+  Instant waiting_since_;
+  bool out_of_patience_ = false;  // The rest of the present input waits no more.
+};
+
+// Whether a repeat of this write could change anything.
+bool IsGuarded(const resp::Command& command, resp::Args args);
+
+}  // namespace tercet::gateway

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "runtime/far_end.h"
+#include "runtime/network.h"
+
+namespace tercet::gateway {
+
+// What the kernel knows of clients' sockets, beyond what their streams tell. Any thread may use it.
+// This one knows nothing, and serves the simulator.
+class Lookout {
+ public:
+  virtual ~Lookout() = default;
+
+  // HungUp covers the connection for as long as the result lives, which must not be longer than the stream.
+  virtual std::shared_ptr<void> Watch(const Stream& /*stream*/, uint64_t /*client*/) { return nullptr; }
+  // The watched clients that have closed or lost their connections, whether or not their threads have noticed.
+  virtual std::vector<uint64_t> HungUp() { return {}; }
+  virtual std::optional<FarEnd> FarEndOf(const Stream& /*stream*/) { return std::nullopt; }
+  // Null if there is no way to find it.
+  virtual std::shared_ptr<const FoundImage> FindImage(const Stream& /*stream*/) { return nullptr; }
+  // Whether input waits in the stream's socket.
+  virtual bool HasInput(const Stream& /*stream*/) { return false; }
+};
+
+}  // namespace tercet::gateway

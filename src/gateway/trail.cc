@@ -1,0 +1,237 @@
+#include "gateway/trail.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace tercet::gateway {
+namespace {
+
+// No library's default timeout for a repeat is below twice this.
+constexpr Duration kStalledAfter = 400ms;
+// No library pauses so long within a call, with every reply read.
+constexpr Duration kLongestPause = 5s;
+// It costs too much to find the process of each connection that lives no longer.
+constexpr Duration kShortLife = 50ms;
+constexpr Duration kReadWithin = 50ms;
+constexpr Duration kShorterThanTimeouts = 250ms;
+// Libraries write a long pipeline in larger pieces.
+constexpr size_t kLeastPiece = 2 * kKiB;
+
+}  // namespace
+
+Trail::Trail(Context& context, SessionId session, const ConnectionState& state, const Stream& stream,
+             const resp::Client& client, Orders& orders, Function<Unfinished()> unfinished)
+    : context_(context),
+      fences_(*context.shared.fences),
+      lookout_(*context.shared.lookout),
+      session_(session),
+      client_(client),
+      stream_(&stream),
+      orders_(orders),
+      unfinished_(std::move(unfinished)),
+      sender_(state.remains.sender),
+      opened_at_(Duration(state.remains.opened_ns)),
+      watched_(lookout_.Watch(stream, state.id)),
+      call_began_at_(context.now),
+      moved_at_(context.now),
+      aged_at_(context.now),
+      has_written_(state.remains.has_written),
+      pipelined_(state.remains.pipelines),
+      wrote_(!state.remains.written.empty()),
+      many_users_(wrote_ && sender_.user == 0) {
+  for (const Slot slot : state.remains.written) orders_.written().Add(slot);
+  if (sender_.host != 0) return;
+  const std::optional<FarEnd> far = Look();
+  sender_ = {Hash(state.from_afar ? client.address.host : "") | 1, 0, far ? far->program : 0};
+  // While it waited to be accepted, nobody could see its hang-up, so its repeat may have run already.
+  deserted_ = context.StoodStill() && !(far && far->reads) && FindsHangUp(true);
+}
+
+bool Trail::SetUser(std::string_view user) {
+  const uint64_t before = std::exchange(sender_.user, Hash(user) | 1);
+  many_users_ |= wrote_ && before != sender_.user;
+  return before != sender_.user;
+}
+
+bool Trail::Identify() {
+  if (sender_.image != 0) return true;
+  if (!image_) image_ = lookout_.FindImage(*stream_);
+  const FoundImage* found = image_->get();
+  if (found != nullptr && !found->ready) return false;
+  if (found != nullptr) sender_.image = found->image;
+  return true;
+}
+
+// Input that waits for a login may be anybody's.
+Sender Trail::SenderOfWrites() const {
+  Sender sender = sender_;
+  if (many_users_ || !client_.permit) sender.user = 0;
+  return sender;
+}
+
+bool Trail::HasUnread() const {
+  const std::optional<FarEnd> far = Look();
+  return far && (far->unread > 0 || far->reset);
+}
+
+bool Trail::HasReadAll() const {
+  const std::optional<FarEnd> far = Look();
+  return far && far->unread == 0 && !far->reset;
+}
+
+// A long pipeline is written in pieces, and one may be answered before the next comes. So a rest need not end a call.
+void Trail::OnInput(uint64_t received, bool at_rest) {
+  const uint64_t offset = std::exchange(received_, received);
+  const Instant now = context_.now;
+  read_all_.reset();
+  pipelined_ = stalled_ = false;
+  if (!at_rest) return;
+  moved_at_ = now;
+  call_offset_ = offset;
+  call_orders_ = orders_.taken();
+  const bool ages = now - aged_at_ >= kLongestPause;
+  if (((wrote_ && ages) || fenced_) && HasUnread()) return;
+  call_began_at_ = now;
+  has_written_ |= std::exchange(fenced_, false);
+  if (!ages) return;
+  aged_at_ = now;
+  orders_.written().Age();
+  if (orders_.written().empty()) Forget();
+}
+
+void Trail::OnFenced(Slot slot, bool guarded) {
+  fenced_ = true;
+  wrote_ |= guarded;
+  if (guarded) orders_.written().Add(slot);
+}
+
+void Trail::Forget() {
+  orders_.written() = {};
+  wrote_ = many_users_ = false;
+}
+
+// Some libraries close without waiting for its reply.
+void Trail::OnQuit() {
+  if (wrote_ && orders_.taken() == call_orders_ + 1 && !HasUnread()) Forget();
+  quit_ = ended_ = true;
+}
+
+void Trail::OnHangUp(const Flow& flow) {
+  if (std::exchange(hung_up_, true)) return;
+  owed_ = !flow.closing || !flow.answered || !flow.consumed || (wrote_ && (!stream_->delivered() || HasUnread()));
+  replies_at_hang_up_ = Replies();
+}
+
+// The end of a client's output may be stuck behind input that is not being read.
+bool Trail::FindsHangUp(bool thoroughly) const {
+  if (std::ranges::count(lookout_.HungUp(), client_.id) > 0) return true;
+  const std::optional<FarEnd> far = thoroughly ? Look() : std::nullopt;
+  return far && !far->reads;
+}
+
+// A client that has closed only its sending side still takes replies. One that has closed both answers with a reset.
+void Trail::LookAfterHangUp(const Flow& flow) {
+  const std::optional<FarEnd> far = Look();
+  acknowledges_ |= !far && ((flow.answered && flow.closing) || Replies() > replies_at_hang_up_) && stream_->delivered();
+  closed_ |= far && !far->reads;
+  reads_ = !closed_ && (far || acknowledges_);
+  if (reads_) replies_while_reading_ = Replies();
+}
+
+void Trail::Watch(const Flow& flow) {
+  if (std::exchange(replies_, Replies()) != Replies()) moved_at_ = context_.now;
+  // Some libraries time a whole call, so a few replies do not end a stall.
+  stalled_ = (!flow.answered || flow.paused) && (stalled_ || context_.now - moved_at_ >= kStalledAfter);
+  // It is read before the look that answers it.
+  const uint64_t question = doubt_ != nullptr ? fences_.questions() : 0;
+  const bool asked = doubt_ != nullptr && doubt_->answered < question;
+  if (!hung_up_ && (flow.paused || asked) && FindsHangUp(flow.paused && asked)) OnHangUp(flow);
+
+  if (hung_up_ && owed_ && (wrote_ || !flow.closing)) LookAfterHangUp(flow);
+  deserted_ |= may_be_gone() && stalled_;
+  const bool has_input = hung_up_ && !flow.closing && !deserted_;
+  if (hung_up_ && !has_input && !ended_) Fence(false);
+  const bool doubtful = has_input || (wrote_ && (hung_up_ ? owed_ : stalled_));
+  doubtful ? KeepDoubt(has_input, question) : WithdrawDoubt();
+  if (hung_up_ && (!doubtful || doubt_ != nullptr)) watched_.reset();
+  if (doubtful || flow.paused) context_.switchboard.LookAgain(session_);
+}
+
+void Trail::OnResume(const Flow& flow) {
+  if (!stalled_ || hung_up_ || !FindsHangUp(true)) return;
+  OnHangUp(flow);
+  Watch(flow);
+}
+
+void Trail::KeepDoubt(bool has_input, uint64_t question) {
+  if (doubt_ == nullptr || !fences_.Renew(*doubt_, client_.id, context_.now)) {
+    doubt_ = fences_.PostDoubt(SenderOfWrites(), client_.id, context_.now);
+    doubted_orders_ = UINT64_MAX;
+    if (doubt_ == nullptr) return;
+  }
+  if (std::exchange(doubted_orders_, orders_.taken()) != orders_.taken()) doubt_->Add(orders_.MayHaveWritten(true));
+  doubt_->has_input = has_input;
+  doubt_->answered = may_be_gone() ? 0 : question;
+}
+
+void Trail::WithdrawDoubt() {
+  if (doubt_ != nullptr) Fences::Withdraw(*std::exchange(doubt_, nullptr), client_.id);
+}
+
+void Trail::Tick(const Flow& flow) {
+  if (context_.now - opened_at_ >= kShortLife) Identify();
+  if (!wrote_) return;
+  if (!flow.answered || !flow.consumed) return Watch(flow);
+  const Duration quiet = context_.now - moved_at_;
+  if (!read_all_ && quiet >= kReadWithin && client_.library.empty()) read_all_ = HasReadAll();
+  if (hung_up_ || quiet < kLongestPause || context_.now - aged_at_ < kLongestPause) return;
+  aged_at_ = context_.now;
+  if (!HasUnread() && stream_->delivered()) Forget();
+}
+
+// Jedis closes every connection with a reset, as other sockets do only if replies are unread. Its older releases give
+// no name.
+bool Trail::ResetsByHabit() const {
+  if (client_.library.starts_with("jedis")) return moved_at_ - call_began_at_ < kShorterThanTimeouts;
+  return client_.library.empty() && !Pipelines() &&
+         read_all_.value_or(context_.now - call_began_at_ < kShorterThanTimeouts);
+}
+
+bool Trail::Pipelines() const {
+  return pipelined_ || (received_ - call_offset_ >= kLeastPiece && orders_.taken() > call_orders_ + 1);
+}
+
+bool Trail::MayLackReplies(const Flow& flow, End end) {
+  if (!flow.answered || !flow.consumed) return true;
+  if (replies_while_reading_ == Replies()) return false;
+  if (end == End::kFailed) return owed_ || !ResetsByHabit();
+  if (hung_up_ && owed_) LookAfterHangUp(flow);
+  if (hung_up_) return owed_ && !reads_ && !HasReadAll();
+  return !quit_ && (Pipelines() || !HasReadAll());
+}
+
+void Trail::OnEnd(const Flow& flow, End end) {
+  if (image_) Identify();
+  if (end != End::kHandedOn) Fence(wrote_ && MayLackReplies(flow, end));
+  WithdrawDoubt();
+  watched_.reset();
+  stream_ = nullptr;
+}
+
+void Trail::Fence(bool writes) {
+  Remains remains = writes ? Export() : Remains{sender_, opened_at_.time_since_epoch().count(), {}, unfinished_()};
+  if (std::exchange(ended_, true)) remains.unfinished = {};
+  if (fences_.Raise(remains, context_.now)) context_.runtime.Count("gateway.sender_fenced");
+}
+
+Remains Trail::Export() {
+  return {.sender = SenderOfWrites(),
+          .opened_ns = opened_at_.time_since_epoch().count(),
+          .written = orders_.MayHaveWritten(false).List(),
+          .unfinished = unfinished_(),
+          .has_written = has_written_,
+          .pipelines = Pipelines()};
+}
+
+}  // namespace tercet::gateway

@@ -1,0 +1,91 @@
+#include "posix/socket_owners.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <utility>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/text.h"
+#include "posix/event_loop.h"
+#include "posix/threads.h"
+#include "posix/whole_file.h"
+
+namespace tercet::posix {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kLongestRest = 300ms;
+
+// A process may end at any moment. The newest entries come first.
+std::vector<fs::path> List(const fs::path& folder) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator at(folder, error); at != fs::directory_iterator(); at.increment(error)) {
+    if (ParseDecimal<int>(at->path().filename().native())) paths.push_back(at->path());
+  }
+  return {paths.rbegin(), paths.rend()};
+}
+
+}  // namespace
+
+SocketOwners::~SocketOwners() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_one();
+  if (thread_.joinable()) thread_.join();
+}
+
+Result<> SocketOwners::Start() {
+  return StartThread("tercet-senders", [this] { Run(); }).map([this](std::thread thread) {
+    thread_ = std::move(thread);
+  });
+}
+
+std::shared_ptr<const FoundImage> SocketOwners::Find(uint32_t user, uint64_t inode) {
+  auto answer = std::make_shared<FoundImage>();
+  const std::lock_guard lock(mutex_);
+  wanted_[user].emplace(fmt::format("socket:[{}]", inode), answer);
+  changed_.notify_one();
+  return answer;
+}
+
+void SocketOwners::Run() {
+  for (std::unique_lock lock(mutex_);;) {
+    changed_.wait(lock, [this] { return stopping_ || !wanted_.empty(); });
+    if (stopping_) return;
+    auto wanted = std::exchange(wanted_, {});
+    lock.unlock();
+    const Instant began = BootClock();
+    Search(std::move(wanted));
+    lock.lock();
+    changed_.wait_for(lock, std::min(10 * (BootClock() - began), kLongestRest), [this] { return stopping_; });
+  }
+}
+
+// A process's auxiliary vector has the random addresses at which its program was loaded.
+void SocketOwners::Search(std::map<uint32_t, Sockets> wanted) {
+  for (const fs::path& process : List("/proc")) {
+    struct stat found {};
+    if (stat(process.c_str(), &found) != 0 || wanted[found.st_uid].empty()) continue;
+    for (const fs::path& descriptor : List(process / "fd")) {
+      std::error_code error;
+      const std::string link = fs::read_symlink(descriptor, error);
+      while (const auto socket = wanted[found.st_uid].extract(link)) {
+        const std::string vector = ReadWholeFile(process / "auxv").value_or("");
+        socket.mapped()->image = vector.empty() ? 0 : Hash(vector) | 1;
+        socket.mapped()->ready = true;
+      }
+    }
+  }
+  for (const auto& [user, hidden] : wanted) {
+    for (const auto& [link, answer] : hidden) answer->ready = true;
+  }
+}
+
+}  // namespace tercet::posix

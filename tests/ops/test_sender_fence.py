@@ -1,0 +1,123 @@
+"""Which ends of a real socket fence its sender at a gateway, and whom the fence spares."""
+
+import os
+import signal
+import socket
+import struct
+import subprocess
+import time
+
+import pytest
+import redis
+
+from ops.test_gateway import SHAPE, Client, by_hand
+from support.cluster import Cluster, wait_until
+
+USERS = "user default on nopass ~* +@all\nuser billing on >billing-password ~* +@all\n"
+WAYS = pytest.mark.parametrize("way", ["port", "socket"])
+
+
+@pytest.fixture(scope="module")
+def gateway(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("fence")
+    (folder / "users").write_text(USERS)
+    (folder / "users").chmod(0o600)
+    with Cluster(folder / "cluster", **SHAPE, **{"users-file": folder / "users"}) as cluster, by_hand(cluster) as made:
+        assert made.start()[0] == 0
+        yield made
+
+
+def connect(gateway, way="port"):
+    return Client(f"{gateway.folder}/socket" if way == "socket" else gateway.address)
+
+
+def hang_up_on_reply(client, command):
+    """As a program does that stood still until its library's timeout."""
+    client.send(command + "\r\n")
+    client.socket.recv(1, socket.MSG_PEEK)
+    time.sleep(0.3)
+    client.close()
+
+
+@WAYS
+def test_a_repeat_is_refused_though_it_races_the_hang_up_to_another_thread(gateway, way):
+    pooled = connect(gateway, way)
+    for number in range(200):
+        key, first = f"race-{way}-{number}", connect(gateway, way)
+        assert first.ask("CLIENT SETINFO LIB-NAME hasty") == "+OK"
+        first.send(f"INCR {key}\r\n")
+        if number % 4 < 2:
+            first.socket.recv(1, socket.MSG_PEEK)
+        if number % 3 == 0:
+            first.socket.shutdown(socket.SHUT_RDWR)
+        first.close()
+        pooled.ask(f"INCR {key}")
+    assert {pooled.ask(f"GET race-{way}-{number}") for number in range(200)} <= {"1", "$-1"}
+
+
+@WAYS
+@pytest.mark.parametrize("end", ["close", "half close", "reset", "quit"])
+def test_a_client_that_reads_its_replies_is_not_fenced(gateway, way, end):
+    for count in range(1, 21):
+        client = connect(gateway, way)
+        client.send(f"INCR 'calm {way} {end}'\r\n")
+        if end == "half close":
+            client.socket.shutdown(socket.SHUT_WR)
+        assert client.line() == f":{count}"
+        if end == "reset":  # As Jedis closes.
+            assert client.ask("PING") == "+PONG"
+            client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        if end == "quit":
+            client.send("QUIT\r\n")
+        client.close()
+
+
+@pytest.mark.parametrize("pooled", [False, True])
+def test_a_gateway_that_stood_still_runs_one_of_a_write_and_its_repeats(gateway, pooled):
+    key, pool = f"frozen-{pooled}", [connect(gateway) for _ in range(3 if pooled else 0)]
+    assert all(client.ask("PING") == "+PONG" for client in pool)
+    os.kill(gateway.pids[-1], signal.SIGSTOP)
+    try:
+        for attempt in range(3):
+            client = pool.pop() if pooled else connect(gateway)
+            client.send(f"INCR {key}\r\n")
+            time.sleep(0.5)
+            if attempt < 2:
+                client.close()
+    finally:
+        os.kill(gateway.pids[-1], signal.SIGCONT)
+    assert client.line().startswith((":1", "-UNCERTAIN"))
+    time.sleep(0.5)
+    assert client.ask(f"GET {key}") in ("1", "$-1")
+
+
+def test_other_users_and_processes_are_spared(gateway):
+    hang_up_on_reply(connect(gateway, "socket"), "INCR shared")
+    same = connect(gateway, "socket")
+    assert same.ask("INCR shared").startswith("-UNCERTAIN")
+    assert subprocess.check_output(["redis-cli", "-s", f"{gateway.folder}/socket", "INCR", "shared"]) == b"2\n"
+    assert same.ask("AUTH billing billing-password") == "+OK" and same.ask("INCR shared") == ":3"
+
+
+def test_a_fence_outlasts_a_reload_and_a_stop_and_then_ends(gateway):
+    hang_up_on_reply(connect(gateway), "INCR lasting")
+    assert gateway.start()[0] == 0
+    gateway.end(signal.SIGTERM)
+    began = time.monotonic()
+    assert gateway.start()[0] == 0
+    client = connect(gateway)
+    assert client.ask("INCR lasting").startswith("-UNCERTAIN") and client.ask("INCR untouched") == ":1"
+    wait_until(lambda: client.ask("INCR lasting") == ":2", what="the fence to end")
+    assert time.monotonic() - began >= 10
+
+
+def test_no_error_makes_a_library_send_its_pipeline_again(tmp_path):
+    """Half of the slots are restored. The slot of {b} is among them, and that of {a} is not."""
+    with Cluster(tmp_path / "source", **SHAPE) as source:
+        assert Client((source.host, source.port)).ask("SET {a} 1") == "+OK"
+        source.run("snapshot", "create", f"--to={tmp_path}/history")
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
+        cluster.run("restore", f"--from={tmp_path}/history", f"--scratch={tmp_path}", "--slots=0-8191")
+        pipeline = redis.Redis(cluster.host, cluster.port).pipeline(transaction=False)
+        applied, refused = pipeline.incr("{b}").incr("{a}").execute(raise_on_error=False)
+        assert applied == 1 and str(refused).startswith("LOADING") and not isinstance(refused, redis.ConnectionError)
