@@ -18,9 +18,9 @@ class Cursors {
     const std::lock_guard lock(mutex_);
     return table_.Find(cursor, shards);
   }
-  uint64_t Save(Place place, uint64_t previous) {
+  uint64_t Save(Place place, uint64_t previous, size_t shards) {
     const std::lock_guard lock(mutex_);
-    return table_.Save(std::move(place), previous);
+    return table_.Save(std::move(place), previous, shards);
   }
 
  private:

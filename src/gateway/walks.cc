@@ -139,9 +139,9 @@ std::variant<resp::Reply, Errand> Walk(resp::Verb verb, resp::Args args, Caller&
   Question question = About("SCANFROM", std::move(*place));
   question.words.insert(question.words.end(), args.begin() + 2, args.end());
   return Fetch(std::move(question), caller,
-               [&cursors, previous = *cursor](const std::optional<Place>& rest, resp::Reply& reply) {
+               [&cursors, &caller, previous = *cursor](const std::optional<Place>& rest, resp::Reply& reply) {
                  reply.Array(2);
-                 reply.Bulk(std::to_string(rest ? cursors.Save(*rest, previous) : 0));
+                 reply.Bulk(std::to_string(rest ? cursors.Save(*rest, previous, caller.chart().shards.size()) : 0));
                });
 }
 

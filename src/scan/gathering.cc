@@ -259,7 +259,8 @@ void Gathering::OnSurveyed() {
     return CutInTurn();
   }
   if (!reach_->open_shards().empty()) return AskSurvey();
-  if (reach_->too_large()) return Finish(Fail(ReplyTooLarge()));
+  // The keys of a sample may all lie past the page.
+  if (reach_->too_large() && !samples()) return Finish(Fail(ReplyTooLarge()));
   narrowed_ = reach_->narrowed();
   reach_.reset();
   sizing_ = samples() ? Sizing::kSampled : Sizing::kSurveyed;

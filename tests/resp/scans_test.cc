@@ -185,13 +185,21 @@ TEST(Cursors, AWalkThatKeepsChangingItsServerIsRefusedAndDoesNotGoRoundForEver) 
   uint64_t cursor = 0;
   const auto page = [&](size_t table, ShardId reached) {
     if (!tables.at(table).Find(cursor, 4)) return false;
-    cursor = tables.at(table).Save({reached, "k"}, cursor);
+    cursor = tables.at(table).Save({reached, "k"}, cursor, 4);
     return true;
   };
-  // It goes on while it reaches further shards, or now and then meets the same server twice.
+  // It goes on while it reaches further shards. Meeting the same server twice gets it no further.
   for (ShardId shard = 0; shard < 4; ++shard) ASSERT_TRUE(page(shard % 2, shard));
-  for (const size_t table : {0, 1, 1, 0, 1}) ASSERT_TRUE(page(table, 3));
+  for (const size_t table : {0, 0, 1, 1}) ASSERT_TRUE(page(table, 3));
   EXPECT_FALSE(page(0, 3));
+}
+
+TEST(Cursors, AWalkSkipsNoSlotWhenTheNumberOfShardsChanges) {
+  const uint64_t cursor = CursorTable(1000).Save({5, "k"}, 0, 16);
+  EXPECT_EQ(CursorTable(2000).Find(cursor, 8).value().shard, 2);
+  EXPECT_EQ(CursorTable(2000).Find(cursor, 64).value().shard, 20);
+  const uint64_t of_last_release = (uint64_t{1} << 52) + (uint64_t{1} << 50) + 5;
+  EXPECT_EQ(CursorTable(2000).Find(of_last_release, 8).value().shard, 0);
 }
 
 TEST_F(Scans, AForgottenCursorRepeatsKeysAndSkipsNone) {

@@ -289,6 +289,22 @@ TEST(Scan, RefusesAReplyThatIsTooLargeButServesItsPages) {
   EXPECT_EQ(cluster.Scan({.range = KeyRange{}, .keys_only = true}).value().rows.size(), 70U);
 }
 
+TEST(Scan, ServesASmallPageThoughHugeValuesFollowIt) {
+  Cluster cluster(1, 16);
+  Load(cluster, 200, 20);
+  const auto put = [&cluster](const std::string& key, size_t bytes) {
+    cluster.DataOf(key)[key] = std::string(bytes, 'x');
+  };
+  for (int i = 0; i < 20; ++i) put(fmt::format("{{a}}{}", i), 1);
+  for (int i = 0; i < 5; ++i) put(fmt::format("{{b}}{}", i), 14 * kMiB);
+  cluster.List();
+  for (int i = 0; i < 30; ++i) {
+    const Result<Answer> answer = cluster.Scan({.range = KeyRange{}, .limit = 20});
+    ASSERT_TRUE(answer) << answer.error().message;
+    ASSERT_EQ(answer->rows.size(), 20U);
+  }
+}
+
 TEST(Scan, RefusesScansPastItsQueue) {
   Cluster cluster(1, 8);
   std::map<bool, int> outcomes;

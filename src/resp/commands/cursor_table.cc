@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/slot.h"
+
 namespace tercet::resp {
 namespace {
 
@@ -10,19 +12,18 @@ namespace {
 constexpr size_t kMostBytes = 32 * kMiB;
 constexpr size_t kOverhead = 128;
 
-// From its low end, a cursor has the shard, the name, two bits for lapses and a mark: the 53 bits of a double.
-constexpr uint64_t kNames = uint64_t{1} << 36;
+// From its low end, a cursor has the slot, the name, two bits for lapses and a mark. That fits a double.
+constexpr uint64_t kNames = uint64_t{1} << 35;
 constexpr uint64_t kLapse = kNames * kSlotCount;
-// Release 0.3.0 also gave cursors without this mark, for walks that had left shards out. Those start again.
-constexpr uint64_t kEveryShard = 4 * kLapse;
+// Earlier releases have other marks. So their walks start again here, and ours there.
+constexpr uint64_t kMark = 4 * kLapse;
 constexpr uint64_t kMostLapses = 2;
 
 uint64_t NameOf(uint64_t cursor) { return cursor / kSlotCount % kNames; }
-bool IsMarked(uint64_t cursor) { return cursor / kEveryShard == 1; }
-
-// How many pages in a row have had to start the cursor's shard again. The field holds one more, as the names of 0.3.0
-// reach into its lower bit.
-uint64_t LapsesOf(uint64_t cursor) { return IsMarked(cursor) ? std::max<uint64_t>(cursor / kLapse % 4, 1) - 1 : 0; }
+bool IsMarked(uint64_t cursor) { return cursor / kMark == 1; }
+ShardId ShardIn(uint64_t cursor, size_t shards) { return ShardOf(IsMarked(cursor) ? cursor % kSlotCount : 0, shards); }
+// How often the walk has had to start the cursor's shard again.
+uint64_t LapsesOf(uint64_t cursor) { return IsMarked(cursor) ? cursor / kLapse % 4 : 0; }
 
 }  // namespace
 
@@ -42,22 +43,23 @@ void CursorTable::Forget(uint64_t cursor) {
 
 std::optional<CursorTable::Place> CursorTable::Find(uint64_t cursor, size_t shards) const {
   if (const Saved* saved = Recall(cursor)) return saved->place;
-  if (LapsesOf(cursor) == kMostLapses) return std::nullopt;
-  const auto shard = static_cast<ShardId>(cursor % kSlotCount);
-  return Place{IsMarked(cursor) && shard < shards ? shard : ShardId{0}};
+  if (LapsesOf(cursor) >= kMostLapses) return std::nullopt;
+  return Place{ShardIn(cursor, shards)};
 }
 
-uint64_t CursorTable::Save(Place place, uint64_t previous) {
-  uint64_t lapses = 0;
+uint64_t CursorTable::Save(Place place, uint64_t previous, size_t shards) {
+  uint64_t lapses = LapsesOf(previous);
   if (const Saved* saved = Recall(previous)) {
     // A scan keeps only its last two cursors, enough to repeat a call, so that a fast one pushes no slow one out.
     Forget(saved->previous);
-  } else if (IsMarked(previous) && previous % kSlotCount == place.shard) {
-    lapses = std::min(LapsesOf(previous) + 1, kMostLapses);
+  } else if (previous != 0) {
+    lapses = std::min(lapses + 1, kMostLapses);
   }
+  if (place.shard > ShardIn(previous, shards)) lapses = 0;
   bytes_ += kOverhead + place.from.size();
   while (bytes_ > kMostBytes) Forget(saved_.begin()->second.cursor);
-  const uint64_t cursor = kEveryShard + (lapses + 1) * kLapse + next_name_ * kSlotCount + place.shard;
+  const uint64_t cursor =
+      kMark + lapses * kLapse + next_name_ * kSlotCount + (place.shard < shards ? FirstSlotOf(place.shard, shards) : 0);
   saved_[next_name_] = {cursor, std::move(place), previous};
   next_name_ = next_name_ % (kNames - 1) + 1;
   return cursor;

@@ -16,8 +16,9 @@ inline constexpr std::string_view kLostWalk =
     "ERR this walk would never end, as its cursors are unknown here time after time: send all of its pages to the same "
     "gateway or node, and keep fewer walks open";
 
-// SCAN's cursors. Clients parse one as a number, some as a double, so it can't hold a key: it holds a shard and the
-// name of a remembered key. A cursor that has been forgotten starts its shard again. Keys repeat, and none is skipped.
+// SCAN's cursors. Clients parse one as a number, some as a double, so it can't hold a key: it holds a shard's first
+// slot and the name of a remembered key. A cursor that has been forgotten starts that slot's shard again, however many
+// shards there are by then. Keys repeat, and none is skipped.
 class CursorTable {
  public:
   struct Place {
@@ -28,10 +29,10 @@ class CursorTable {
   // `seed` keeps another process's cursors from being taken for ours.
   explicit CursorTable(uint64_t seed);
 
-  // Returns nothing if the two pages before this one have started the same shard again, too.
+  // Returns nothing if the walk has had to start this shard again twice already.
   std::optional<Place> Find(uint64_t cursor, size_t shards) const;
   // Returns the cursor that follows `previous`. When full, forgets the oldest.
-  uint64_t Save(Place place, uint64_t previous);
+  uint64_t Save(Place place, uint64_t previous, size_t shards);
 
  private:
   struct Saved {

@@ -302,7 +302,8 @@ class ScanJob final : public Walk {
   void Finish(std::optional<Place> rest, Context& context) override {
     if (listing_.verb == Verb::kScan) {
       reply.Array(2);
-      reply.Bulk(std::to_string(rest ? context.cursors.Save(std::move(*rest), listing_.cursor) : 0));
+      reply.Bulk(std::to_string(
+          rest ? context.cursors.Save(std::move(*rest), listing_.cursor, context.topology.shard_count()) : 0));
     } else {
       ReplyPlace(rest, reply);
     }
