@@ -79,8 +79,10 @@ void DryRun(const Request& request, Reply& reply) {
   if (user == nullptr) return reply.Error(fmt::format("ERR User '{}' not found", Excerpt(name)));
   if (command == nullptr) return reply.Error(fmt::format("ERR Command '{}' not found", Excerpt(args[0])));
   if (!command->Takes(args.size())) return reply.Error(WrongArity(command->name));
-  const std::optional<Denial> denial = Permit(user->rights).Check(*command, args);
+  uint64_t steps = 0;
+  const std::optional<Denial> denial = Permit(user->rights).Check(*command, args, steps);
   if (!denial) return reply.Ok();
+  if (denial->error.starts_with("ERR")) return reply.Error(denial->error);
   const bool key = denial->reason == Denial::Reason::kKey;
   reply.Bulk(fmt::format("User {} has no permissions to {} the '{}' {}", name, key ? "access" : "run", denial->object,
                          key ? "key" : "command"));

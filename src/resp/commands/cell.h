@@ -84,6 +84,7 @@ struct Call {
   Args args;
   std::span<Cell> cells;  // Of the whole transaction.
   TimeOfDay now;          // Only for a command whose plan has a Timing. It is the same for all of a transaction.
+  uint32_t& long_sums;    // Counts the transaction's steps on numbers that take up to a millisecond each.
 
   // The state of the key that this word names.
   Cell& key(size_t word = 1) const { return cells[PlaceOf(cells, args[word])]; }

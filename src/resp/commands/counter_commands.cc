@@ -39,8 +39,9 @@ void Add(const Call& call, Reply& reply) {
 // The largest long double has 4,933 digits.
 constexpr size_t kLongestFloat = 5 * kKiB;
 
-// Whatever C takes for a number, as in Redis: "+1", "0x10" and "inf" too.
-std::optional<long double> ParseFloat(std::string_view word) {
+// Whatever C takes for a number, as in Redis: "+1", "0x10" and "inf" too. Sets `is_long` if it has over 100 digits when
+// it is written out.
+std::optional<long double> ParseFloat(std::string_view word, bool& is_long) {
   if (word.empty() || word.size() >= kLongestFloat || std::isspace(static_cast<unsigned char>(word.front())) != 0) {
     return std::nullopt;
   }
@@ -49,6 +50,8 @@ std::optional<long double> ParseFloat(std::string_view word) {
   errno = 0;
   const long double number = std::strtold(text.c_str(), &end);
   const bool out_of_range = errno == ERANGE && (std::isinf(number) || number == 0);
+  is_long |=
+      text.size() > 100 || out_of_range || std::abs(number) >= 1e100L || (number != 0 && std::abs(number) < 1e-100L);
   if (end != text.data() + text.size() || out_of_range || std::isnan(number)) return std::nullopt;
   return number;
 }
@@ -65,8 +68,10 @@ std::string FormatFloat(long double number) {
 
 void AddFloat(const Call& call, Reply& reply) {
   Cell& cell = call.key();
-  const std::optional<long double> old = cell.live ? ParseFloat(cell.value.view()) : 0;
-  const std::optional<long double> amount = ParseFloat(call.args[2]);
+  bool is_long = false;
+  const std::optional<long double> old = cell.live ? ParseFloat(cell.value.view(), is_long) : 0;
+  const std::optional<long double> amount = ParseFloat(call.args[2], is_long);
+  call.long_sums += is_long ? 1 : 0;
   if (!old || !amount) return reply.Error("ERR value is not a valid float");
   if (!std::isfinite(*old + *amount)) return reply.Error("ERR increment would produce NaN or Infinity");
   cell.Amend(Bytes(FormatFloat(*old + *amount)));

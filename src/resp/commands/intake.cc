@@ -82,7 +82,8 @@ bool Intake::Take(const Command* command, Args args) {
 // A gateway wraps a WATCH in MULTI too. And were its MULTI denied, the commands behind would run one by one.
 bool Intake::CheckRights(const Command& command, Args args) {
   if (client_.via_gateway && OpensOrEndsMulti(command)) return true;
-  const std::optional<Denial> denial = client_.permit->Check(command, args);
+  uint64_t steps = 0;
+  const std::optional<Denial> denial = client_.permit->Check(command, args, multi_ ? multi_->match_steps : steps);
   if (!denial) return true;
   denials_.Add(*denial, client_.permit->user(), client_, in_transaction(), runtime_.WallClock());
   Reject(command, denial->error);

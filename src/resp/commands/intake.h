@@ -58,8 +58,9 @@ class Intake {
     bool writes = false;
     std::optional<Slot> slot;
     bool crosses_slots = false;
-    size_t keys = 0;      // A command with none counts as one.
-    SharedPermit permit;  // The client's when it began.
+    size_t keys = 0;           // A command with none counts as one.
+    SharedPermit permit;       // The client's when it began.
+    uint64_t match_steps = 0;  // See Permit::Check.
   };
 
   // The error for every command that touches data. Empty if the client may do that here.

@@ -11,6 +11,9 @@
 namespace tercet::resp {
 namespace {
 
+// About a tenth of a second, in one turn of the loop.
+constexpr uint64_t kMostSteps = 16'000'000;
+
 // All the keys that the command may meet.
 KeyRange RangeOf(const Command& command, Args args) {
   if (command.reach == Reach::kPrefix) return RangeOfPrefix(args[1]);
@@ -39,10 +42,10 @@ Permit::Permit(auth::Rights rights) : rights_(std::move(rights)) {
   unrestricted_ = std::ranges::count(allowed_, false) == 0 && Covers(KeyRange(), {true, true});
 }
 
-bool Permit::Covers(std::string_view key, Use use) const {
+bool Permit::Covers(std::string_view key, Use use, uint64_t& steps) const {
   return std::ranges::any_of(patterns_, [&](const Pattern& pattern) {
-    return pattern.use.Includes(use) &&
-           (pattern.range ? key.starts_with(pattern.range->start) : GlobMatches(pattern.glob, key));
+    return ++steps <= kMostSteps && pattern.use.Includes(use) &&
+           (pattern.range ? key.starts_with(pattern.range->start) : GlobMatches(pattern.glob, key, steps));
   });
 }
 
@@ -53,7 +56,7 @@ bool Permit::Covers(const KeyRange& range, Use use) const {
   });
 }
 
-std::optional<Denial> Permit::Check(const Command& command, Args args) const {
+std::optional<Denial> Permit::Check(const Command& command, Args args, uint64_t& steps) const {
   using enum Denial::Reason;
   if (command.group == Group::kLogin) return std::nullopt;
   const size_t place = PrivilegeOf(command, args);
@@ -73,24 +76,31 @@ std::optional<Denial> Permit::Check(const Command& command, Args args) const {
   }
   for (size_t i = 1; i < command.KeysEnd(args.size()); i += command.key_step()) {
     // A longer key is refused later, and would take long to match.
-    if (args[i].size() > kMaxKeyBytes || Covers(args[i], use)) continue;
+    if (args[i].size() > kMaxKeyBytes || Covers(args[i], use, steps)) continue;
+    if (steps > kMostSteps) {
+      return Denial{
+          kCommand, privilege.name,
+          "ERR matching these keys with the user's patterns takes over 16 million steps; name fewer keys at once"};
+    }
     return Denial{kKey, std::string(args[i]), "NOPERM No permissions to access a key"};
   }
   return std::nullopt;
 }
 
 bool Permit::MayReadKeysOf(const Command& command, Args args) const {
+  uint64_t steps = 0;
+  const auto may_read = [&](std::string_view key) { return Covers(key, {.read = true}, steps); };
   if (command.works_on_range()) {
     // The key from which a scan goes on may lie outside its range.
     for (size_t i = 2; i + 1 < args.size(); ++i) {
-      if (Is(args[i], "after") && !MayRead(args[i + 1])) return false;
+      if (Is(args[i], "after") && !may_read(args[i + 1])) return false;
     }
     // So may the bounds of a range that is empty.
     const KeyRange range = RangeOf(command, args);
     return command.reach == Reach::kMatch || IsEmpty(range) ? MayReadAll() : Covers(range, {.read = true});
   }
   for (size_t i = 1; i < command.KeysEnd(args.size()); i += command.key_step()) {
-    if (!MayRead(args[i])) return false;
+    if (!may_read(args[i])) return false;
   }
   return true;
 }

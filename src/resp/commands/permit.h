@@ -30,10 +30,14 @@ class Permit {
   const auth::Rights& rights() const { return rights_; }
   // If so, Check would deny nothing.
   bool unrestricted() const { return unrestricted_; }
-  // Requires: the arity is right.
-  std::optional<Denial> Check(const Command& command, Args args) const;
+  // Requires: the arity is right. Adds the steps of matching keys to `steps`, and denies a command that takes them too
+  // far.
+  std::optional<Denial> Check(const Command& command, Args args, uint64_t& steps) const;
   // Whatever shows other clients' keys to this user must ask first.
-  bool MayRead(std::string_view key) const { return Covers(key, {.read = true}); }
+  bool MayRead(std::string_view key) const {
+    uint64_t steps = 0;
+    return Covers(key, {.read = true}, steps);
+  }
   bool MayReadAll() const { return Covers(KeyRange(), {.read = true}); }
   bool MayReadKeysOf(const Command& command, Args args) const;
   // If so, it allows all that `other` does.
@@ -52,7 +56,7 @@ class Permit {
     std::optional<KeyRange> range;  // If it is a literal prefix and a star.
   };
 
-  bool Covers(std::string_view key, Use use) const;
+  bool Covers(std::string_view key, Use use, uint64_t& steps) const;
   bool Covers(const KeyRange& range, Use use) const;
 
   bool unrestricted_ = false;

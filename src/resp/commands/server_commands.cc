@@ -77,6 +77,7 @@ void Info(const Request& request, Reply& reply) {
   reply.Verbatim(text);
 }
 
+constexpr size_t kMostPatterns = 256;
 constexpr std::string_view kSlowerThan = "slowlog-log-slower-than";
 constexpr std::string_view kMostSlow = "slowlog-max-len";
 
@@ -110,6 +111,7 @@ void Config(const Request& request, Reply& reply) {
   SlowLog& log = request.host.activity().slow_log;
   if (args.size() > 2 && args.size() % 2 == 0 && Is(args[1], "set")) return SetConfig(args.subspan(2), log, reply);
   if (args.size() < 3 || !Is(args[1], "get")) return reply.Error(UnknownSubcommand(args));
+  if (args.size() > 2 + kMostPatterns) return reply.Error("ERR CONFIG GET takes at most 256 patterns");
   // What a Redis with the same behaviour would report.
   Named settings = {
       {"appendfsync", "always"},

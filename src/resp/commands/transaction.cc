@@ -6,6 +6,11 @@
 #include "base/check.h"
 
 namespace tercet::resp {
+namespace {
+
+constexpr uint32_t kMostLongSums = 100;
+
+}  // namespace
 
 std::optional<std::string> Transaction::Add(const Command& command, Args args) {
   Parse<Plan> plan = command.plan != nullptr ? command.plan(args) : Plan{command.needs};
@@ -91,7 +96,10 @@ template <class Use>
 void Transaction::WithCall(const Step& step, Use use) {
   boost::container::small_vector<std::string_view, 8> args(step.words + 1, step.command->name);
   for (size_t i = 0; i < step.words; ++i) args[i + 1] = Word(step, i);
-  use(Call{.args = {args.data(), args.size()}, .cells = {cells_.data(), cells_.size()}, .now = now_});
+  use(Call{.args = {args.data(), args.size()},
+           .cells = {cells_.data(), cells_.size()},
+           .now = now_,
+           .long_sums = long_sums_});
 }
 
 bool Transaction::RunGuards(std::span<const Row> rows, Watches& watches) {
@@ -112,6 +120,9 @@ Parse<std::vector<Mutation>> Transaction::Run(std::span<const Row> rows, Reply& 
   size_t written = 0;
   for (const Step& step : steps_) {
     if (std::max(reply.size(), grown) <= kMaxRequestBytes) grown += RunStep(step, reply);
+    if (long_sums_ > kMostLongSums)
+      return Wrong(
+          "ERR a transaction may have at most 100 INCRBYFLOATs on numbers of over 100 digits; none of it was applied");
   }
   std::vector<Mutation> changes;
   for (Cell& cell : cells_) {

@@ -47,7 +47,8 @@ class Transaction {
   // Runs the steps that have a `guard`, and returns whether the others may run.
   bool RunGuards(std::span<const Row> rows, Watches& watches);
   // Appends a reply for each other step, and returns the changes, which point into this. `rows` answer MakeQuery(), and
-  // may be empty unless reads(). Fails if the replies, or the values that it makes, pass kMaxRequestBytes.
+  // may be empty unless reads(). Fails if the replies, or the values that it makes, pass kMaxRequestBytes, or if it
+  // would take too long.
   Parse<std::vector<Mutation>> Run(std::span<const Row> rows, Reply& reply);
   // The changes then point into the result too.
   std::vector<Bytes> TakeEditedValues();
@@ -78,6 +79,7 @@ class Transaction {
   boost::container::small_vector<Cell, 1> cells_;  // Sorted by key.
   std::optional<uint64_t> newer_;                  // Of the last step's plan.
   uint32_t guards_ = 0;
+  uint32_t long_sums_ = 0;  // As in Call.
   TimeOfDay now_;
   Timing timing_ = Timing::kNone;
   bool only_deletes_ = true;

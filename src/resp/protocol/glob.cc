@@ -14,11 +14,11 @@ uint8_t Take(std::string_view& pattern) {
 }
 
 // Consumes a class, from after its '['.
-bool TakeClass(std::string_view& pattern, uint8_t byte) {
+bool TakeClass(std::string_view& pattern, uint8_t byte, uint64_t& steps) {
   const bool negated = pattern.starts_with('^');
   if (negated) Take(pattern);
   bool found = false;
-  while (!pattern.empty()) {
+  for (; !pattern.empty(); ++steps) {
     const uint8_t first = Take(pattern);
     if (first == ']') break;
     if (first == '\\' && !pattern.empty()) {
@@ -35,25 +35,30 @@ bool TakeClass(std::string_view& pattern, uint8_t byte) {
 }
 
 // Consumes one element other than '*', and says whether it matches `byte`.
-bool TakeElement(std::string_view& pattern, uint8_t byte) {
+bool TakeElement(std::string_view& pattern, uint8_t byte, uint64_t& steps) {
   const uint8_t first = Take(pattern);
   if (first == '?') return true;
-  if (first == '[') return TakeClass(pattern, byte);
+  if (first == '[') return TakeClass(pattern, byte, steps);
   return (first == '\\' && !pattern.empty() ? Take(pattern) : first) == byte;
 }
 
 }  // namespace
 
 bool GlobMatches(std::string_view pattern, std::string_view text) {
+  uint64_t steps = 0;
+  return GlobMatches(pattern, text, steps);
+}
+
+bool GlobMatches(std::string_view pattern, std::string_view text, uint64_t& steps) {
   // Only the latest star ever needs to take more: whatever an earlier one could take, it can.
   std::optional<std::string_view> after_star;
   size_t star_end = 0;
-  for (size_t next = 0; next < text.size();) {
+  for (size_t next = 0; next < text.size(); ++steps) {
     if (pattern.starts_with('*')) {
       Take(pattern);
       after_star = pattern;
       star_end = next;
-    } else if (!pattern.empty() && TakeElement(pattern, static_cast<uint8_t>(text[next]))) {
+    } else if (!pattern.empty() && TakeElement(pattern, static_cast<uint8_t>(text[next]), steps)) {
       ++next;
     } else if (after_star) {
       pattern = *after_star;

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 
 namespace tercet::resp {
 
 // Redis's patterns: *, ?, [a-z], [^a] and backslash. Takes at most pattern.size() * text.size() steps.
 bool GlobMatches(std::string_view pattern, std::string_view text);
+// The same, and adds the steps that it took.
+bool GlobMatches(std::string_view pattern, std::string_view text, uint64_t& steps);
 
 // A prefix of every text that `pattern` matches.
 std::string_view GlobPrefix(std::string_view pattern);

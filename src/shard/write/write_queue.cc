@@ -319,7 +319,11 @@ std::optional<Error> WriteQueue::RefusalOfDeadline(UnixMs expires_at) const {
 Result<> WriteQueue::DecideAndAppend(PendingWrite& write, UnixMs now) {
   if (!write.reads_range()) AgeRows();
   if (write.change) {
-    for (Mutation& mutation : write.change->decide(rows_)) {
+    const Instant began = context_.node.runtime.Now();
+    std::vector<Mutation> mutations = write.change->decide(rows_);
+    // Its bytes need not show its work. A nanosecond counts as one.
+    context_.budget.Handle((context_.node.runtime.Now() - began) / 1ns);
+    for (Mutation& mutation : mutations) {
       if (const auto refusal = RefusalOfDeadline(mutation.expires_at)) return Fail(*refusal);
       if (!mutation.value && mutation.version) {
         mutation.forget_at = clock_.NewDeadline();
