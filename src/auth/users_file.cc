@@ -60,9 +60,9 @@ Result<> AddCommands(Rights& rights, const std::string& rule, const UsersPolicy&
   if (subject == "@all") {
     rights.commands.clear();
   } else if (subject.starts_with('@') && std::ranges::count(kCategories, subject.substr(1)) == 0) {
-    return Wrong(fmt::format("there is no category '{:.64}'; ACL CAT lists them", subject));
+    return Wrong("there is no such category; ACL CAT lists them");
   } else if (!subject.starts_with('@') && !policy.is_privilege(subject)) {
-    return Wrong(fmt::format("Tercet has no command '{:.64}'", subject));
+    return Wrong("Tercet has no such command; a password is given with >, and taken away by deleting it");
   }
   std::erase_if(rights.commands, [subject](std::string_view earlier) { return earlier.substr(1) == subject; });
   rights.commands.push_back(rule);

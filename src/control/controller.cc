@@ -100,7 +100,8 @@ class Service : public Controller {
 
   bool MetricsAreOpen() const {
     const SharedSetting* open = Find(memory_.settings(), "open_metrics");
-    return open == nullptr || open->value != 0;
+    // A cluster that lacks the setting is older than it.
+    return memory_.has_read_settings() && (open == nullptr || open->value != 0);
   }
 
   void Load(const Registry::Expect& election_key) {

@@ -17,8 +17,8 @@ class GuestBook {
   // A gateway that has died is listed for this long.
   static constexpr Duration kKeptFor = 10min;
 
-  // Returns the answer.
-  std::string Take(const std::string& host, std::string_view text, uint64_t cluster_id, Instant now);
+  // Returns the answer. The note is kept only if the host is `known` by a login, or is listed already.
+  std::string Take(const std::string& host, bool known, std::string_view text, uint64_t cluster_id, Instant now);
   std::vector<GatewayNote> Notes(Instant now) const;
 
  private:

@@ -86,13 +86,15 @@ class RunningNode final : public Node, ControlLink::Host {
 
   Result<> Open() {
     if (auto opened = keyring_.Open(); !opened) return opened;
-    http_.Guard(keyring_, [this] { return control_.settings().open_metrics; });
+    // Until a controller has answered, the setting may be unknown or out of date.
+    http_.Guard(keyring_, [this] { return !map().shards.empty() && control_.settings().open_metrics; });
     FrontDoor::Routes routes{Peers::IsPeerGreeting,
                              [this](std::unique_ptr<Stream> stream) { peers_.Accept(std::move(stream)); },
                              [this](std::unique_ptr<Stream> stream) { http_.Accept(std::move(stream)); }};
     routes.note_prefix = kNotePrefix;
     routes.note = [this](const Address& from, std::string_view text) {
-      return guest_book_.Take(from.host, text, identity_.cluster_id, runtime_.Now());
+      const bool known = options_.sources.is_local(from) || (clients_ && clients_->HasLinkFrom(from.host));
+      return guest_book_.Take(from.host, known, text, identity_.cluster_id, runtime_.Now());
     };
     routes.open_clients = [this] { return early_clients_.size() + (clients_ ? clients_->connections() : 0); };
     routes.lend = [this](size_t files) {

@@ -104,7 +104,12 @@ class HttpServer::Impl {
       const std::string_view target(request.target().data(), request.target().size());
       const std::string_view path = target.substr(0, target.find('?'));
       if (server_.IsOpen(path)) return server_.handler_(path);
-      switch (server_.keyring_->MayLook(stream_->remote(), LoginIn(request[http::field::authorization]))) {
+      const auto sight = server_.keyring_->MayLook(stream_->remote(), LoginIn(request[http::field::authorization]));
+      if (path == "/health" && sight != auth::Keyring::Sight::kAllowed) {
+        const unsigned status = server_.handler_(path).status;
+        return {.status = status, .body = status == 200 ? "ok\n" : "not ok; a user who has +status is told why\n"};
+      }
+      switch (sight) {
         case auth::Keyring::Sight::kUnknownUser:
           return Refusal(401, "give the name and password of a user who has +status in this process's --users-file");
         case auth::Keyring::Sight::kDenied:
@@ -141,9 +146,7 @@ class HttpServer::Impl {
     Lifetime life_;
   };
 
-  bool IsOpen(std::string_view path) {
-    return keyring_ == nullptr || path == "/health" || (path == "/metrics" && open_metrics_());
-  }
+  bool IsOpen(std::string_view path) { return keyring_ == nullptr || (path == "/metrics" && open_metrics_()); }
 
   Runtime& runtime_;
   Function<HttpResponse(std::string_view)> handler_;

@@ -22,7 +22,8 @@ class HttpServer {
   HttpServer(Runtime& runtime, Function<HttpResponse(std::string_view path)> handler);
   ~HttpServer();
 
-  // From now on, the keyring says who may see a page. /health is open to all, and so is /metrics while `open_metrics`.
+  // From now on, the keyring says who may see a page. All may see the code of /health, and /metrics while
+  // `open_metrics`.
   void Guard(const auth::Keyring& keyring, Function<bool()> open_metrics);
   void Accept(std::unique_ptr<Stream> stream);
 

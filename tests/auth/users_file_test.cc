@@ -28,6 +28,10 @@ TEST(UsersFile, AMistakeNamesItsLineAndShowsNoPassword) {
         "(+get ~k)", "+@reed", "scan-rate=", "scan-rate=1", "on\xC2\xA0>hunter2", "+get # why"}) {
     EXPECT_THAT(Read("user a on\n\nuser b " + rules), AllOf(StartsWith("line 3"), Not(HasSubstr("hunter2")))) << rules;
   }
+  for (const std::string rule : {"+hunter2", "-hunter2", "-@hunter2"}) {
+    EXPECT_THAT(Read("user b " + rule, {[](std::string_view) { return false; }}),
+                AllOf(StartsWith("line 1, word 3"), Not(HasSubstr("hunter2"))));
+  }
   EXPECT_EQ(Read("user a\nuser a"), "line 2 names the same user as line 1");
   EXPECT_THAT(Read("user >hunter2"), StartsWith("line 1 must begin"));
   EXPECT_THAT(Read("# nobody\n"), StartsWith("no line"));

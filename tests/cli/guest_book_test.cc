@@ -9,7 +9,7 @@ class Guests : public testing::Test {
  protected:
   std::string Leave(const std::string& host, const GatewayNote& note) {
     const std::string line = NoteLine(note);
-    return book_.Take(host, line.substr(kNotePrefix.size(), line.size() - kNotePrefix.size() - 1), 42, now_);
+    return book_.Take(host, true, line.substr(kNotePrefix.size(), line.size() - kNotePrefix.size() - 1), 42, now_);
   }
 
   GuestBook book_;
@@ -41,7 +41,7 @@ TEST_F(Guests, NeitherOneHostNorManyFillTheBook) {
 
 TEST_F(Guests, AMalformedNoteIsRefused) {
   for (const char* text : {"", "0", "zz", "ffffffff"})
-    EXPECT_EQ(book_.Take("a", text, 42, now_), "-ERR malformed note\r\n");
+    EXPECT_EQ(book_.Take("a", true, text, 42, now_), "-ERR malformed note\r\n");
   EXPECT_TRUE(book_.Notes(now_).empty());
 }
 

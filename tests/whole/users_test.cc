@@ -297,6 +297,44 @@ TEST_F(Keyrings, StatusNeedsAUserWhoMayLook) {
   }
 }
 
+TEST_F(Keyrings, MetricsAreClosedWhileTheSettingCannotBeKnown) {
+  ASSERT_TRUE(Succeeded(cluster.Configure("open_metrics", true)));
+  world.RunFor(2s);
+  Wipe("control-1");
+  Start("control-1");
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  cluster.host("merge-1").Kill();
+  world.RunFor(5s);
+  ASSERT_TRUE(Succeeded(cluster.Configure("open_metrics", false)));
+  cluster.etcd().SetDown(true);
+  for (const char* name : {"control-1", "merge-1"}) {
+    Start(name);
+    EXPECT_EQ(HttpStatus(name, "/metrics"), "401") << name;
+  }
+}
+
+TEST_F(Keyrings, AStrangerLearnsOnlyTheCodeOfHealth) {
+  Spread(users, "user app on >old +status");
+  users["write-1"] += " frobnicate";
+  world.RunFor(10s);
+  EXPECT_THAT(Exchange("control-1", "GET /health HTTP/1.1\r\n\r\n"),
+              AllOf(HasSubstr("503"), Not(HasSubstr("write-1"))));
+  EXPECT_THAT(Exchange("control-1", "GET /health HTTP/1.1\r\nAuthorization: Basic " + ToBase64("app:old") + "\r\n\r\n"),
+              HasSubstr("write-1: the users file"));
+}
+
+TEST_F(Keyrings, StatusListsOnlyGatewaysOfHostsThatHaveLoggedIn) {
+  ExpectService(app);
+  GatewayHost stranger(cluster);
+  const auto stream = stranger.runtime().network().Connect(cluster.AddressOf("write-1"));
+  stream->Write(NoteLine({.name = "forged"}));
+  EXPECT_THAT(Exchange("write-1", NoteLine({.name = "true"})), StartsWith("+"));
+  world.RunFor(5s);
+  const nlohmann::json listed = cluster.Status().value().at("gateways");
+  ASSERT_EQ(listed.size(), 1);
+  EXPECT_EQ(listed[0].at("name"), "true");
+}
+
 TEST_F(Keyrings, RemovingASecretEndsOnlyTheLinksOfThoseWhoKnowNoOther) {
   const std::string old = kSecret;
   AdminClient leaver(gateway.runtime(), {cluster.AddressOf("control-1")}, old);

@@ -46,7 +46,7 @@ size_t NoteSender::Errand::OnInput(const Bytes& input) {
     OnClosed({Code::kInvalid, taken ? std::string(gateway::kOtherCluster) : "it says " + Printable(line)});
     return 0;
   }
-  self.favourite_ = node;
+  if (!input.view().ends_with(kNoteNotKept)) self.favourite_ = node;
   self.Hush();
   self.runtime_.After(GatewayNote::kSentEvery, self.next_.Bind([&self] { self.Send(); }));
   self.hooks_.answered();

@@ -67,7 +67,10 @@ void ClusterMemory::AskEtcd(bool everything) {
 
 void ClusterMemory::Judge(const Records& records) {
   Result<> verdict = FindsFalseStart(records) ? Result<>() : Check(records);
-  if (verdict && records.cluster && !FindsFalseStart(records)) Merge(settings_, records.cluster->settings);
+  if (verdict && records.cluster && !FindsFalseStart(records)) {
+    Merge(settings_, records.cluster->settings);
+    has_read_settings_ = true;
+  }
   // Until it has left release 0.1.0, that program must still be able to read this folder.
   const bool used = HoldsActiveCluster(records) || (records.cluster && records.cluster->has_served);
   if (verdict && used && records.cluster->version != 0) Remember(*records.cluster);

@@ -29,6 +29,8 @@ class ClusterMemory {
   const std::optional<ClusterRecord>& cluster() const { return cluster_; }
   // The cluster's, as etcd last showed them.
   const SharedSettings& settings() const { return settings_; }
+  // If not, they are only those of this folder, which may have been changed since.
+  bool has_read_settings() const { return has_read_settings_; }
   void set_secret(std::string secret) { secret_ = std::move(secret); }
   // Whether this controller may take part in etcd's election, as of about a second ago.
   const Result<>& verdict() const { return verdict_; }
@@ -52,6 +54,7 @@ class ClusterMemory {
   Task judged_;
   std::optional<ClusterRecord> cluster_;
   SharedSettings settings_;
+  bool has_read_settings_ = false;
   Result<> verdict_ = Fail(Code::kUnavailable, "the controller has yet to read etcd");
   Lifetime life_;
 };

@@ -73,6 +73,10 @@ void Links::Relay(std::unique_ptr<Stream> stream, Greeting greeting) {
   context_.connections += 2;
 }
 
+bool Links::AnyFrom(std::string_view host) const {
+  return std::ranges::any_of(senders_, [host](const auto& entry) { return entry.second.address().host == host; });
+}
+
 void Links::Tick() {
   std::erase_if(senders_, [](const auto& entry) { return entry.second.finished(); });
   for (auto& [key, sender] : senders_) sender.TickCard();

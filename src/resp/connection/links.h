@@ -28,6 +28,7 @@ class Links {
 
   void Open(std::unique_ptr<Stream> stream, std::string_view encoded_greeting);
   bool empty() const { return senders_.empty(); }
+  bool AnyFrom(std::string_view host) const;
   // Call it once a second.
   void Tick();
   void OnUsersChanged();

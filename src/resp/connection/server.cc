@@ -54,6 +54,7 @@ class RespServer::Impl final : public WriteListener, ReadListener {
   }
 
   size_t connections() const { return context_.connections; }
+  bool HasLinkFrom(std::string_view host) const { return links_.AnyFrom(host); }
   uint64_t commands() const { return context_.commands_received; }
   uint64_t refused() const { return context_.writes_refused; }
   bool refusing() const { return context_.door.refusing(); }
@@ -206,6 +207,8 @@ RespServer::~RespServer() = default;
 void RespServer::Accept(std::unique_ptr<Stream> stream) { impl_->Accept(std::move(stream)); }
 
 void RespServer::SetUsers(std::shared_ptr<const auth::Users> users) { impl_->SetUsers(std::move(users)); }
+
+bool RespServer::HasLinkFrom(std::string_view host) const { return impl_->HasLinkFrom(host); }
 
 size_t RespServer::connections() const { return impl_->connections(); }
 

@@ -38,6 +38,8 @@ class RespServer {
   // Connections take their users' new rights. One whose login would now be refused is closed.
   void SetUsers(std::shared_ptr<const auth::Users> users);
   size_t connections() const;
+  // Whether a gateway on that host is logged in.
+  bool HasLinkFrom(std::string_view host) const;
   // How many have been received so far.
   uint64_t commands() const;
   // How many writes had waited too long at the door, and whether such refusals go on.
