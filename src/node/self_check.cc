@@ -12,8 +12,26 @@ constexpr size_t kRememberedIds = 64;
 constexpr const char* kIdentityPath = "node/identity";
 constexpr const char* kSegmentsPath = "node/segments";
 
-// Blocks. Neither file is written again here: whatever took it may have taken more.
-std::string FindLostFile(Disk& disk, Incarnation self) {
+// With --wal-dir, these two begin with the same line. The second lies beside the log.
+constexpr const char* kLogNotePath = "log";
+constexpr const char* kPairPath = "pair";
+
+// Blocks. Empty if it can't be read.
+std::string FirstLineOf(Disk& disk, const char* path) {
+  const auto file = disk.Open(path, OpenMode::kRead);
+  if (!file) return "";
+  (*file)->DropCache();
+  std::string text(std::min<uint64_t>((*file)->Size().value_or(0), kDiskBlockBytes), '\0');
+  return (*file)->Read(0, text) ? text.substr(0, text.find('\n') + 1) : "";
+}
+
+// Blocks. No file is written again here: whatever took it may have taken more.
+std::string FindLostFile(Disk& disk, Disk& log_disk, Incarnation self) {
+  if (&log_disk != &disk) {
+    const std::string pairing = FirstLineOf(disk, kLogNotePath);
+    if (pairing.empty()) return kLogNotePath;
+    if (pairing != FirstLineOf(log_disk, kPairPath)) return std::string(kPairPath) + " in --wal-dir";
+  }
   for (const char* path : {kIdentityPath, kSegmentsPath}) {
     if (const auto file = disk.Open(path, OpenMode::kRead)) (*file)->DropCache();
   }
@@ -53,7 +71,9 @@ void SelfCheck::Begin() {
   ++looks_under_way_;
   node_.runtime.Compute(
       Pool::kCopy,
-      [&disk = node_.runtime.disk(), self = node_.peers.self().incarnation] { return FindLostFile(disk, self); },
+      [&disk = node_.runtime.disk(), &log_disk = node_.runtime.log_disk(), self = node_.peers.self().incarnation] {
+        return FindLostFile(disk, log_disk, self);
+      },
       life_.Bind([this](std::string lost_file) {
         --looks_under_way_;
         lost_file_ = std::move(lost_file);

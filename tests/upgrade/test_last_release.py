@@ -76,3 +76,12 @@ def test_opens_what_was_killed_on_either_program_until_the_upgrade(cluster):
         kill_all_and_start(program)
     upgrade(cluster, LAST_VERSION + 1)
     kill_all_and_start(TERCET)
+
+
+def test_verify_fails_while_a_log_can_not_be_read_by_its_release(cluster):
+    refused = cluster.run("verify", "--without", "write-1", check=False)
+    assert refused.returncode == 1 and "were not read, so keep every disk" in refused.stderr
+    cluster.kill("write-2")
+    cluster.wait_status(lambda status: "down" in [node["state"] for node in status["nodes"]])
+    refused = cluster.run("verify", "--without", "write-1", check=False)
+    assert refused.returncode == 1 and "write-2 is not verified" in refused.stderr

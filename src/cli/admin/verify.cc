@@ -151,6 +151,7 @@ class Verification {
       const bool holds_files = row.value("role", "") != RoleName(Role::kWrite);
       const bool checks_log = !IsOlderRelease(row);
       any_holder = any_holder || holds_files;
+      if (!checks_log && IsDown(row)) return NotVerified(name, kOutOfTouch);
       if (!checks_log) logs_unread_.push_back(Printable(name));
       if (checks_log || holds_files) nodes_.push_back({name, *address, checks_log});
     }
@@ -247,10 +248,13 @@ class Verification {
     for (const Candidate& node : nodes_) {
       if (IsDown(RowOf(status, node.name))) return NotVerified(node.name, kOutOfTouch);
     }
-    fmt::print("Every {} is sound on every node{}.\n", logs_unread_.empty() ? "log and deep file" : "deep file",
+    if (!logs_unread_.empty()) {
+      return Fail(Code::kUnavailable, fmt::format("the deep files are sound, but the logs of {} were not read, so keep "
+                                                  "every disk: their release can't do that. Upgrade those nodes first",
+                                                  fmt::join(logs_unread_, ", ")));
+    }
+    fmt::print("Every log and deep file is sound on every node{}.\n",
                spared_.empty() ? "" : " other than " + Printable(spared_));
-    if (!logs_unread_.empty())
-      fmt::print("The logs of {} were not read, which their release can't do.\n", fmt::join(logs_unread_, ", "));
     return {};
   }
 
