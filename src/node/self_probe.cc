@@ -77,8 +77,21 @@ Vitals SelfProbe::vitals() const {
           .stalls = {Microseconds(stalls[0]), Microseconds(stalls[1])}};
 }
 
+void SelfProbe::Failures::Note(const Result<>& written) {
+  const bool failed = !written && written.error().code != Code::kNoSpace;
+  in_a_row = failed ? in_a_row + 1 : 0;
+  if (failed) last = written.error().message;
+}
+
+std::string SelfProbe::ProbeError() const {
+  for (const Failures* failures : {&log_disk_failures_, &data_disk_failures_}) {
+    if (failures->in_a_row >= kFailuresToReport) return failures->last;
+  }
+  return "";
+}
+
 std::string SelfProbe::DiskError() const {
-  if (disk_failures_ >= kFailuresToReport) return disk_error_;
+  if (std::string error = ProbeError(); !error.empty()) return error;
   return failing_work_ ? "reads, writes or syncs of its files keep failing, and its log says how" : "";
 }
 
@@ -96,7 +109,7 @@ void SelfProbe::JudgeRealWork() {
   work_wait_ = runtime_.disk_watch()->Look(kBeat);
   bad_beats_ <<= 1;
   // While the probe fails too, the errors say nothing new, and must not keep the disk named once it works again.
-  bad_beats_[0] = Recurred(kDiskErrorEvent, work_errors_) && disk_failures_ < kFailuresToReport;
+  bad_beats_[0] = Recurred(kDiskErrorEvent, work_errors_) && ProbeError().empty();
   if ((bad_beats_ << (bad_beats_.size() - kCalmBeats)).none()) bad_beats_.reset();
   failing_work_ = bad_beats_.count() >= (failing_work_ ? 1 : kBadBeatsToReport);
 }
@@ -119,19 +132,29 @@ void SelfProbe::Beat() {
   if (loop_samples_ > 0) loop_.Add(std::exchange(lateness_, {}) / std::exchange(loop_samples_, 0));
   PingPeers();
   JudgeRealWork();
-  if (!disk_probed_at_) ProbeDisk();
+  if (!disk_probed_at_) ProbeLogDisk();
+  if (runtime_.has_log_disk() && !probing_data_disk_) ProbeDataDisk();
 }
 
 // On the log's thread, whose hanging matters most, and where no crowd of reads or merges can be ahead of it.
-void SelfProbe::ProbeDisk() {
+void SelfProbe::ProbeLogDisk() {
   disk_probed_at_ = runtime_.Now();
   runtime_.Compute(
       Pool::kLog, [&disk = runtime_.log_disk()] { return WriteAndSync(disk); },
       life_.Bind([this](const Result<>& written) {
         disk_.Add(runtime_.Now() - *std::exchange(disk_probed_at_, std::nullopt));
-        const bool failed = !written && written.error().code != Code::kNoSpace;
-        disk_failures_ = failed ? disk_failures_ + 1 : 0;
-        if (failed) disk_error_ = written.error().message;
+        log_disk_failures_.Note(written);
+      }));
+}
+
+// It may queue behind copies, so it is not timed. The runtime's DiskWatch sees it hang.
+void SelfProbe::ProbeDataDisk() {
+  probing_data_disk_ = true;
+  runtime_.Compute(
+      Pool::kCopy, [&disk = runtime_.disk()] { return WriteAndSync(disk); },
+      life_.Bind([this](const Result<>& written) {
+        probing_data_disk_ = false;
+        data_disk_failures_.Note(written);
       }));
 }
 

@@ -40,10 +40,20 @@ class SelfProbe {
     size_t count_ = 0;
   };
 
+  // The failures of one disk's probes.
+  struct Failures {
+    unsigned in_a_row = 0;
+    std::string last;
+
+    void Note(const Result<>& written);
+  };
+
   void SampleLoop();
   void Beat();
-  void ProbeDisk();
+  void ProbeLogDisk();
+  void ProbeDataDisk();
   void JudgeRealWork();
+  std::string ProbeError() const;
   std::string DiskError() const;
   Duration DiskWait() const;
   // Whether the event has been counted since `seen` was last set, which this does.
@@ -73,8 +83,8 @@ class SelfProbe {
   Instant trial_until_;
 
   std::optional<Instant> disk_probed_at_;  // While a probe is under way.
-  unsigned disk_failures_ = 0;             // In a row.
-  std::string disk_error_;
+  Failures log_disk_failures_, data_disk_failures_;
+  bool probing_data_disk_ = false;
   // A disk may pass the probe and yet fail real work.
   uint64_t work_errors_ = 0;   // As of the last beat.
   std::bitset<20> bad_beats_;  // Those with such errors. The lowest is the last.

@@ -2,6 +2,7 @@
 
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 from faults.rig import DEADLINE
 from support.cluster import TERCET, wait_until
@@ -79,3 +80,31 @@ def test_the_log_moves_there_and_outlasts_a_missing_a_full_and_a_lost_device(tmp
             for key, value in (("before", "1"), ("after", "a value to find"), ("key", "last")):
                 await_reply(cluster, value, "GET", key)
             assert damaged(cluster) > 0
+
+
+@contextmanager
+def idle_cluster_with_a_wal_dir(tmp_path):
+    with IsolatedCluster(tmp_path / "cluster", write=2, merge=1, backup=1, shards=1) as cluster:
+        cluster.kill(NAME)
+        with running(cluster, f"--wal-dir={tmp_path}/wal"):
+            await_reply(cluster, "PONG", "PING")
+            cluster.wait_settled(DEADLINE)
+            yield cluster, Path(cluster.node(NAME)["data_dir"])
+
+
+def test_an_idle_node_probes_its_data_disk_too(tmp_path):
+    with idle_cluster_with_a_wal_dir(tmp_path) as (cluster, data):
+        (data / "node/loop").symlink_to("probe")
+        (data / "node/loop").rename(data / "node/probe")  # Now every open of it fails.
+        cluster.wait_status(lambda status: "failing-disk" in str(status["troubles"]), 30)
+
+
+def test_verify_fails_when_a_file_that_pairs_the_two_folders_is_lost(tmp_path):
+    with idle_cluster_with_a_wal_dir(tmp_path) as (cluster, data):
+        for file in (data / "log", tmp_path / "wal/pair"):
+            content = file.read_bytes()
+            file.unlink()
+            refused = cluster.run("verify", check=False)
+            assert refused.returncode == 1 and f"its file {file.name} " in refused.stderr
+            file.write_bytes(content)
+        cluster.run("verify")
