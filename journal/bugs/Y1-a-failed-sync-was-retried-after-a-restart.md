@@ -19,5 +19,7 @@ It follows that nothing is appended to a partial file that a [copy with hard lin
 **The folder's sync.** If that failed after a file's rename, and the process died before removing the file, the next one listed it and synced the folder again. But a folder whose sync has failed may pass for clean, and a power cut then took the name.
 So a start first renames the newest finished file, which gives its sync something to write. The simulator's folders now behave that way, and `Receive.AFileThatARestartListsOutlastsAPowerCutThoughTheSyncOfItsFolderFailed` fails without the rename.
 
-**What is left.** That rests on a model of the file system, and was not run on a real one. With no journal, a rename may write only its own block of the folder, and an older file's name could stay in doubt. So could any on a disk that is too full for the rename.
+A rename that failed was passed over, so on a full disk the file counted all the same. It now borrows room from the reserve, and the start fails if it still can't be made. Half of that test's runs have a full disk.
+
+**What is left.** That rests on a model of the file system, and was not run on a real one. With no journal, a rename may write only its own block of the folder, and an older file's name could stay in doubt.
 If a power cut takes the name, the start after it misses the file and pulls it. Renaming every file would close that, but any tool that copies the folder by name would then copy all of it after each restart.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/descriptor_shares.h"
+#include "runtime/reserve.h"
 
 namespace tercet {
 namespace {
@@ -40,7 +41,7 @@ Result<> LocalStore::Recover() {
   }
   // A later copy replaces an earlier one, as it did before the restart.
   std::ranges::stable_sort(names, {}, &FileName::copy);
-  if (folder_->durable()) RenameLastFinished(names);
+  if (auto renamed = folder_->durable() ? RenameLastFinished(names) : Result<>(); !renamed) return renamed;
   for (const FileName& name : names) {
     next_copy_ = name.copy + 1;
     if (!folder_->durable() || name.stage != Stage::kDraft) {
@@ -53,16 +54,18 @@ Result<> LocalStore::Recover() {
   return folder_->durable() ? disk.SyncFolder(folder_->path()) : Result<>();
 }
 
-// If the last sync of the folder failed, the next writes nothing unless the folder has changed since. A disk that is
-// too full for this must still start.
-void LocalStore::RenameLastFinished(std::vector<FileName>& names) {
+// If the last sync of the folder failed, the next writes nothing unless the folder has changed since. So no file counts
+// until this has succeeded.
+Result<> LocalStore::RenameLastFinished(std::vector<FileName>& names) {
   const auto last = std::ranges::find(names.rbegin(), names.rend(), Stage::kFinished, &FileName::stage);
-  if (last == names.rend()) return;
+  if (last == names.rend()) return {};
   FileName renamed = *last;
   renamed.copy = names.back().copy + 1;
-  if (!folder_->disk().Rename(folder_->PathOf(*last), folder_->PathOf(renamed))) return;
+  const auto rename = [&] { return folder_->disk().Rename(folder_->PathOf(*last), folder_->PathOf(renamed)); };
+  if (auto done = BorrowingRoom(folder_->disk(), rename); !done) return done;
   names.erase(std::next(last).base());
   names.push_back(renamed);
+  return {};
 }
 
 void LocalStore::Adopt(const FileName& name) {

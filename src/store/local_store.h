@@ -68,7 +68,7 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   };
 
   // `names` are in the order of their copies, and stay so.
-  void RenameLastFinished(std::vector<FileName>& names);
+  Result<> RenameLastFinished(std::vector<FileName>& names);
   void Adopt(const FileName& name);
   std::shared_ptr<Arrival> ArrivalOf(ShardId shard, const FileInfo& info);
   // These require the lock.

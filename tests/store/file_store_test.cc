@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "runtime/reserve.h"
 #include "store/fixture.h"
 #include "store/write_behind.h"
 
@@ -157,13 +158,15 @@ TEST(Receive, AFailedSyncIsNotRetriedByARestartThatStillFindsTheFile) {
 
 TEST(Receive, AFileThatARestartListsOutlastsAPowerCutThoughTheSyncOfItsFolderFailed) {
   int listed = 0;
-  for (uint64_t seed = 0; seed < 100; ++seed) {
-    Machine machine(seed);
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Machine machine(seed / 2);
+    ASSERT_TRUE(FillReserve(machine.drive(), 256 * kKiB));
     machine.drive().faults().sync_fails_one_in = 2;
     machine.drive().faults().remove_fails_one_in = 1;
     if (Deliver(*machine.store, Info(), kContent)) continue;
     machine.host.Kill();
     machine.drive().faults() = {};
+    if (seed % 2 == 1) machine.drive().faults().capacity_bytes = machine.drive().used_bytes();
     machine.Restart();
     if (!machine.store->Find(kShard, kId)) continue;
     ++listed;
