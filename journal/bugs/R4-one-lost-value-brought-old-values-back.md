@@ -19,3 +19,6 @@
 **Cost.** One test of an empty list for each entry that is read or merged. Not measured. Release 0.2.0 can't read such a run, so it is [rewritten at once](O42-no-way-back-after-a-lost-value.md).
 
 **What is left.** The log says how many value files went, and not which keys. If a *table* is lost, older values of its keys can still show again: nothing else knows which keys it had, and hiding every older key would lose far more.
+
+A salvage now [replays a lost table's records](OP6-a-copy-lost-writes-that-an-image-had.md) if any log has them. If none has, two histories that differ only in that table's keys leave the same bytes. Refusing reads in the table's range was weighed:
+a manifest has no such range, and a hand-off's keys nearly always span the whole shard. So this stays the meaning of `--accept-loss`, and `KnownLog.EveryCopyOfATableIsLost` is expected to fail.

@@ -13,4 +13,6 @@ Another restart did not help. After `salvage --accept-loss`, 1,402 of 1,500 keys
 
 **Cost.** A node with 16 or more blocks of one segment that are really bad does not start until someone moves that file away. Its error says so, and the cluster goes on without it.
 
-**What is left.** The number is a judgement. An outage that covers fewer blocks of a segment, as it may in a very short one, still passes for damage. If that happens on so many members that a shard is stuck, the records are in `set-aside/`, and no command brings them back.
+**A narrower outage** still passes for damage. If it met so many members that a shard was stuck, a salvage gave up records that lay whole in `set-aside/`.
+Now each node reads the segments there again before it answers a salvage's seal, and takes back the records that it has not trimmed (`log/wal/gleaner`). That is safe since a record's name stands for one content for ever, and the lineage picks among them.
+Shards that ask together share one pass. The test is `LogsSetAside.AreReadAgainByASalvageOnceTheirErrorsHavePassed`. Such a shard still needs `--accept-loss`, since its members no longer vouch.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "runtime/damage.h"
 #include "runtime/small_file.h"
 
 namespace tercet {
@@ -43,7 +44,9 @@ std::optional<ArchiveNews> ArchiveLink::Tell(uint64_t cluster_id) {
           return WriteSmallFile(disk, kFolder, kFile, kFormatVersion, content);
         },
         life_.Bind([this](const Result<>& written) {
-          if (!written) saved_revision_ = 0;
+          if (written) return;
+          ReportDiskError(runtime_, written.error());
+          saved_revision_ = 0;
         }));
   }
   return news_;

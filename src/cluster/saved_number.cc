@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "runtime/damage.h"
 #include "runtime/small_file.h"
 
 namespace tercet {
@@ -27,7 +28,8 @@ void SavedNumber::Save(uint64_t number) {
       },
       life_.Bind([this, number](const Result<>& written) {
         saving_ = false;
-        if (written) saved_ = number;
+        if (!written) return ReportDiskError(runtime_, written.error());
+        saved_ = number;
       }));
 }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "runtime/damage.h"
 #include "runtime/small_file.h"
 
 namespace tercet {
@@ -34,7 +35,8 @@ void SavedSettings::Save(uint64_t cluster_id, const SharedSettings& settings) {
       Pool::kLog, [&disk = runtime_.disk(), file] { return Write(disk, file); },
       life_.Bind([this, file](const Result<>& written) {
         saving_ = false;
-        if (written) saved_ = file;
+        if (!written) return ReportDiskError(runtime_, written.error());
+        saved_ = file;
       }));
 }
 

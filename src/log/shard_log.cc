@@ -113,8 +113,8 @@ void ShardLog::Stand(const ShardEntry& entry, const Proposal& proposal) {
                            }));
                          },
                          [this] { TellNews(); },
-                         [this](const Checkpoint& logged, Callback<Checkpoint> done) {
-                           listener_.RecallCheckpoint(shard_, logged, std::move(done));
+                         [this](const Checkpoint& logged, const IndexRanges& left, Callback<Checkpoint> done) {
+                           listener_.RecallCheckpoint(shard_, logged, left, std::move(done));
                          },
                          [this](NodeId owner, Task done) { listener_.PrepareMove(shard_, owner, std::move(done)); }};
   candidate_ = std::make_unique<Candidate>(context_, shard_, entry.active, proposal, std::move(hooks), unopened_);
@@ -308,7 +308,10 @@ void ShardLog::OnSeal(const Seal& seal, const Identity& identity, Responder<Seal
   const SealId id{seal.proposal.epoch, seal.epoch, seal.member};
   if (!unsynced_seals_.insert_or_assign(id, std::move(answer)).second)
     return context_.runtime.Count("log.seals_merged");
-  context_.store.wal().AfterSync(life_.Bind([this, id] { unsynced_seals_.extract(id).mapped()(); }));
+  const auto answer_after_sync = [this, id] {
+    context_.store.wal().AfterSync(life_.Bind([this, id] { unsynced_seals_.extract(id).mapped()(); }));
+  };
+  seal.salvage ? context_.gleaner.TakeBack(shard_, life_.Bind(answer_after_sync)) : answer_after_sync();
 }
 
 void ShardLog::OnStoreChanged(bool damage) {
@@ -318,6 +321,7 @@ void ShardLog::OnStoreChanged(bool damage) {
 
 void ShardLog::Tick() {
   if (candidate_) candidate_->Tick();
+  if (serving() != nullptr && !leader_->files_found() && listener_.FilesFound(shard_)) leader_->NoteFilesFound();
   if (leader_) leader_->Tick();
   if (follower_) follower_->Tick();
   Pump();
@@ -328,7 +332,7 @@ void ShardLog::Tick() {
 Result<Standing> ShardLog::standing() {
   const Leader* leader = serving();
   if (leader == nullptr) return Fail(Code::kUnavailable, "this node does not serve the shard");
-  return Standing{leader->placement(), leader->opening().lineage, leader->copied(),
+  return Standing{leader->placement(), leader->opening().lineage, leader->copied() && listener_.FilesFound(shard_),
                   leader->opening().checkpoint.salvaged, leader->opening().checkpoint.cuts};
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "runtime/damage.h"
 #include "runtime/small_file.h"
 
 namespace tercet {
@@ -105,6 +106,7 @@ void SavedTops::Save() {
       },
       life_.Bind([this](const Result<>& saved) {
         runtime_.Count(saved ? "top.list_saved" : "top.list_not_saved");
+        if (!saved) ReportDiskError(runtime_, saved.error());
         changed_ = changed_ || !saved;
         saving_ = false;
       }));

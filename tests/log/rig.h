@@ -34,7 +34,8 @@ class LogNode : public LogListener, public Consumer {
   void OnProgress() override {
     most_shown_at_once = std::max(most_shown_at_once, shown.size() - std::exchange(shown_before, shown.size()));
   }
-  void RecallCheckpoint(ShardId /*shard*/, const Checkpoint& logged, Callback<Checkpoint> done) override {
+  void RecallCheckpoint(ShardId /*shard*/, const Checkpoint& logged, const IndexRanges& /*left*/,
+                        Callback<Checkpoint> done) override {
     done(logged);
   }
 

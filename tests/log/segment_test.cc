@@ -276,6 +276,21 @@ TEST_F(LogEnd, AStreamOfWritesSyncsItsEndMarkOnlyOnceItHasEnded) {
   EXPECT_EQ(LoadEndMark(host.drive()), synced);
 }
 
+TEST_F(LogEnd, AnEndMarkWhoseSyncFailsIsReportedAndReplaced) {
+  store->wal().KeepEndMarks();
+  Sync(WriteAt(1, 100));
+  world.RunFor(1100ms);
+  Sync(WriteAt(2, 100));
+  host.drive().faults().sync_fails_one_in = 1;
+  world.RunFor(100ms);
+  EXPECT_GT(world.counter("disk.errors"), 0U);
+  host.drive().faults() = {};
+  world.RunFor(2s);
+  const LogPosition synced = store->wal().synced_position();
+  host.CutPower();
+  EXPECT_EQ(LoadEndMark(host.drive()), synced);
+}
+
 TEST_F(LogEnd, AnEndMarkWithASecondLinkIsLeftAsItIs) {
   store->wal().KeepEndMarks();
   Sync(WriteAt(1, 100));

@@ -428,6 +428,7 @@ TEST_F(AbsentMemberByDefault, IsAwaitedForAsLongAsItMayHaveTheLastCopy) {
 
 TEST_F(AbsentMemberByDefault, RaisesTheAlarmOverACommitOfItsLastInstantThatAPlainSalvageLeftOut) {
   LeaveTheLastCopyWithTheOwner(0s);
+  LoseMarks(owner);  // It may just have stored that commit.
   SalvageOnceStuck({});
   ASSERT_EQ(Read("k"), Values{"old"});
   Start(owner);

@@ -44,6 +44,19 @@ TEST_F(FailingDisk, AMergeNodeThatCanMakeNoFileIsNamedAndLosesItsShards) {
   EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
 }
 
+TEST_F(FailingDisk, AWriteNodeThatCanNotSaveItsMarksIsNamed) {
+  Workload workload(cluster);
+  faults("write-1").unopenable = "node/marks.new";
+  EXPECT_TRUE(IsNamedWithin("write-1", 15s));
+}
+
+TEST_F(FailingDisk, AWriteNodeThatCanNotWriteItsEndMarkIsNamed) {
+  Workload workload(cluster);
+  faults("write-1").unopenable = "node/end";
+  Start("write-1");
+  EXPECT_TRUE(IsNamedWithin("write-1", 30s));
+}
+
 TEST_F(FailingDisk, ABackupThatCanMakeNoFileIsNamed) {
   Workload workload(cluster);
   faults("backup-1").no_inodes = true;

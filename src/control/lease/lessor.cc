@@ -6,6 +6,7 @@
 
 #include "base/quantity.h"
 #include "base/text.h"
+#include "runtime/damage.h"
 #include "runtime/small_file.h"
 
 namespace tercet::control {
@@ -67,6 +68,7 @@ void Lessor::Store(Callback<Result<>> done) {
   runtime_.Compute(
       Pool::kLog, [&disk = runtime_.disk(), keepsake = keepsake_] { return SaveKeepsake(disk, keepsake); },
       life_.Bind([this, stamp = stamp_, done = std::move(done)](const Result<>& saved) mutable {
+        if (!saved) ReportDiskError(runtime_, saved.error());
         stored_stamp_ = saved ? stamp : 0;
         done(saved);
       }));

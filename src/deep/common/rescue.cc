@@ -28,9 +28,24 @@ StandIn BestStandIn(LogIndex after, LogIndex upto, const std::vector<Manifest>& 
   return best;
 }
 
+// Has the log replayed from `after` on, if any of it is left up to `upto`. The log lies above all runs, so it must
+// also have everything of the later runs that are kept so far. What a restore has loaded was never in it.
+bool Uncover(Rescued& rescued, LogIndex after, LogIndex upto, const IndexRanges& left) {
+  Manifest& manifest = rescued.manifest;
+  after = std::max(after, manifest.restoration.loaded);
+  const auto logged = [&left](const RunInfo& run) { return left.HasAll(run.after, run.upto); };
+  if (!left.HasAny(after, upto) || !std::ranges::all_of(manifest.runs, logged)) return false;
+  manifest.runs.clear();
+  manifest.covered = after;
+  manifest.handed_over = std::min(manifest.handed_over, after);
+  rescued.lost_value_files = 0;
+  return true;
+}
+
 }  // namespace
 
-Rescued Rescue(Manifest newest, const std::vector<Manifest>& earlier, const std::set<FileId>& sound) {
+Rescued Rescue(Manifest newest, const std::vector<Manifest>& earlier, const std::set<FileId>& sound,
+               const IndexRanges& left) {
   std::vector<Manifest> ancestors = earlier;
   std::erase_if(ancestors, [&newest](const Manifest& manifest) {
     return manifest.version >= newest.version || !newest.descent().Includes(manifest.version);
@@ -43,9 +58,15 @@ Rescued Rescue(Manifest newest, const std::vector<Manifest>& earlier, const std:
     if (!AllIn(run, sound)) {
       const LogIndex after = std::max(run.after, i + 1 < runs.size() ? runs[i + 1].upto : 0);
       const StandIn stand_in = BestStandIn(after, run.upto, ancestors, sound);
-      if (stand_in.upto == run.upto || !sound.contains(run.table.id)) {
+      const LogIndex gap = std::max(after, stand_in.upto);
+      const bool all_logged = gap >= rescued.manifest.restoration.loaded && left.HasAll(gap, run.upto);
+      // A table tells of all its keys, and a part of the log does not.
+      const bool has_table = sound.contains(run.table.id);
+      const bool replayed = (all_logged || !has_table) && Uncover(rescued, gap, run.upto, left);
+      const bool made_good = gap == run.upto || (replayed && all_logged);
+      if (made_good || !has_table) {
         kept.insert(kept.end(), stand_in.runs.begin(), stand_in.runs.end());
-        if (stand_in.upto != run.upto) rescued.lost_runs.push_back(std::move(run));
+        if (!made_good) rescued.lost_runs.push_back(std::move(run));
         continue;
       }
     }

@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "base/index_ranges.h"
 #include "deep/common/manifest.h"
 
 namespace tercet::deep {
@@ -15,7 +16,9 @@ struct Rescued {
 };
 
 // `sound` are the files that some node can give. `earlier` are the last manifests that each holder had whole: one that
-// has yet to copy a merge's output still has the inputs, and those stand in for it.
-Rescued Rescue(Manifest newest, const std::vector<Manifest>& earlier, const std::set<FileId>& sound);
+// has yet to copy a merge's output still has the inputs, and those stand in for it. So do the records of the log
+// that are `left`: the result then covers less.
+Rescued Rescue(Manifest newest, const std::vector<Manifest>& earlier, const std::set<FileId>& sound,
+               const IndexRanges& left);
 
 }  // namespace tercet::deep

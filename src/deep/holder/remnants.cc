@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "deep/common/files.h"
+#include "runtime/damage.h"
 #include "runtime/set_aside.h"
 #include "runtime/small_file.h"
 
@@ -36,16 +37,17 @@ void Remnants::Advance() {
   moving_ = true;
   auto move = [&disk = parts_.runtime.disk(), paths = taken_,
                name = fmt::format("manifest-{}-{}", shard_, last_.version),
-               manifest = Encode(SavedManifest{{}, last_})] {
-    const bool moved =
-        std::ranges::all_of(paths, [&](const std::string& path) { return MoveAside(disk, path).has_value(); });
+               manifest = Encode(SavedManifest{{}, last_})]() -> Result<> {
+    for (const std::string& path : paths) {
+      if (auto moved = MoveAside(disk, path); !moved) return moved;
+    }
     // The tables can be read without it, so a full disk need not hold things up.
-    if (moved) std::ignore = WriteSmallFile(disk, kSetAsideFolder, name, SavedManifests::kFormatVersion, manifest);
-    return moved;
+    std::ignore = WriteSmallFile(disk, kSetAsideFolder, name, SavedManifests::kFormatVersion, manifest);
+    return {};
   };
-  parts_.runtime.Compute(Pool::kCopy, std::move(move), life_.Bind([this, count = taken_.size()](bool moved) {
+  parts_.runtime.Compute(Pool::kCopy, std::move(move), life_.Bind([this, count = taken_.size()](const Result<>& moved) {
     moving_ = false;
-    if (!moved) return;
+    if (!moved) return ReportDiskError(parts_.runtime, moved.error());
     taken_.erase(taken_.begin(), taken_.begin() + static_cast<ptrdiff_t>(count));
     parts_.runtime.Count("deep.files_set_aside", count);
     parts_.runtime.Log(Severity::kWarning,

@@ -46,13 +46,12 @@ class ManifestOwners::Impl {
     const auto found = descents_.find(shard);
     return found == descents_.end() ? std::nullopt : std::optional(found->second);
   }
-
- private:
   deep::ShardManifestOwner* Find(ShardId shard) const {
     const auto found = parts_.manifest_owners.find(shard);
     return found == parts_.manifest_owners.end() ? nullptr : found->second;
   }
 
+ private:
   deep::Verdict Judge(const Process& from, const deep::Install& install) {
     deep::ShardManifestOwner* manifest_owner = Find(install.shard);
     const deep::Verdict verdict =
@@ -93,6 +92,11 @@ std::unique_ptr<ManifestOwner> ManifestOwners::Create(ShardId shard, Placement p
   impl_->SetDescent(shard, committed.descent());
   return std::make_unique<deep::ShardManifestOwner>(impl_->parts(), shard, std::move(placement), std::move(committed),
                                                     std::move(hooks));
+}
+
+bool ManifestOwners::FilesFound(ShardId shard) const {
+  const deep::ShardManifestOwner* manifest_owner = impl_->Find(shard);
+  return manifest_owner != nullptr && manifest_owner->files_found();
 }
 
 DeepReader ManifestOwners::Reader(ShardId shard) {

@@ -57,6 +57,8 @@ class ManifestOwners {
     Task on_readable;  // readable() rose, or what Describe says of the holders changed.
   };
   std::unique_ptr<ManifestOwner> Create(ShardId shard, Placement placement, Manifest committed, Hooks hooks);
+  // Whether the shard has a manifest owner, and either no files or a holder that has them all.
+  bool FilesFound(ShardId shard) const;
 
   // Reads from the shard's holders: the merge node first, and a backup or a former holder if that is slow or lacks the
   // tree. It keeps trying, through changes of epoch, for `request_timeout`.

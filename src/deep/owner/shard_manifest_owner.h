@@ -40,6 +40,7 @@ class ShardManifestOwner final : public ManifestOwner {
 
   const Epoch& epoch() const { return placement_.epoch; }
   const Manifest& committed() const { return publisher_.committed(); }
+  bool files_found() const { return committed().runs.empty() || !publisher_.WholeHolders().empty(); }
   void Tick() {
     const bool has_former_holders = latest_.sources.size() > placement_.mergers.size() + placement_.backups.size();
     if (offer_ || loading() || !publisher_.settled() || has_former_holders) advance_.Request();

@@ -9,6 +9,9 @@
 
 namespace tercet {
 
+// Whether a holder in the epoch has been seen with all the files that stand in for the covered records.
+enum class DeepFiles : uint8_t { kUntold, kSought, kFound };
+
 // From an owner to a follower. Nothing is ever sent again: a follower that sees a gap fetches what it lacks.
 struct Append {
   ShardId shard = 0;
@@ -20,6 +23,7 @@ struct Append {
   uint64_t answered = 0;  // `commit` was confirmed after the follower's question with this number arrived.
   bool wants_ack = false;
   Bytes record;  // Empty, or the open record, which makes the follower join the epoch. See LogFrame for the others.
+  DeepFiles files = DeepFiles::kUntold;
 };
 
 struct Ack {
@@ -38,6 +42,7 @@ struct Ack {
   uint64_t most_debt_bytes = 0;
   // The sender is not sealed for as long as its echoes have this stamp. Zero from a release that sends none.
   uint64_t stamp = 0;
+  bool awaits_files = false;  // It keeps covered records until it hears that the files are found.
 };
 
 // Answers a frame's `question` for all shards at once. See Echoes.

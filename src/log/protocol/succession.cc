@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "cluster/copies.h"
+#include "cluster/salvage_rank.h"
 
 namespace tercet {
 namespace {
@@ -46,6 +47,47 @@ Lineage LineageOf(const SealedEpoch& parent, const Account& account, LogIndex co
   lineage.spans.erase(lineage.spans.begin(),
                       lineage.spans.begin() + static_cast<ptrdiff_t>(lineage.SpanAt(covered + 1)));
   return lineage;
+}
+
+using Finds = std::vector<std::pair<Extent, NodeId>>;
+
+// The records that nodes have yet to trim. No lineage need tell of them, but an epoch ends where a later one begins.
+Finds CoveredRecords(const SealedEpoch& parent, const Account& account, LogIndex covered) {
+  Finds found;
+  std::vector<Span> starts = account.opening != nullptr ? account.opening->lineage.spans : std::vector<Span>();
+  for (const auto& [node, reply] : parent.replies) {
+    for (const Extent& extent : reply.extents) {
+      if (!reply.memory.active || extent.epoch > reply.memory.active->epoch) continue;
+      found.emplace_back(Extent{extent.epoch, extent.first, std::min(extent.last, covered)}, node);
+      starts.push_back({extent.epoch, extent.first, {}});
+    }
+  }
+  for (auto& [extent, node] : found) {
+    for (const Span& start : starts) {
+      if (start.epoch > extent.epoch) extent.last = std::min(extent.last, start.first - 1);
+    }
+  }
+  return found;
+}
+
+// All records of the parent's history that the replies hold, in order.
+Finds RecordsLeft(const SealedEpoch& parent) {
+  const Account account = AccountOf(parent);
+  const LogIndex covered = LastCheckpoint(parent).covered;
+  const Lineage known = LineageOf(parent, account, covered);
+  Finds found = CoveredRecords(parent, account, covered);
+  for (const auto& [node, reply] : parent.replies) {
+    for (const Extent& extent : reply.extents) {
+      for (const Span& span : known.spans) {
+        const Extent part{extent.epoch, std::max({extent.first, span.first, covered + 1}),
+                          std::min(extent.last, known.SpanEnd(span.first))};
+        if (span.epoch == extent.epoch) found.emplace_back(part, node);
+      }
+    }
+  }
+  std::erase_if(found, [](const auto& item) { return item.first.first > item.first.last; });
+  std::ranges::sort(found, {}, [](const auto& item) { return std::pair(item.first.first, item.second); });
+  return found;
 }
 
 template <class Claim>
@@ -262,34 +304,21 @@ Checkpoint LastCheckpoint(const SealedEpoch& parent) {
   return holding != nullptr ? holding->checkpoint : Checkpoint{};
 }
 
+IndexRanges IndexesLeft(const SealedEpoch& parent) {
+  IndexRanges left;
+  for (const auto& [extent, node] : RecordsLeft(parent)) left.Add(extent.first - 1, extent.last);
+  for (const SalvageCut& cut : LastCheckpoint(parent).cuts)
+    left.Add(cut.kept.index, std::max(LeapFrom(cut.kept.index + 1), LeastIndexOfSalvage(cut.by)) - 1);
+  return left;
+}
+
 Opening Salvage(const SealedEpoch& parent, const Checkpoint& checkpoint, const Placement& next) {
-  const Account account = AccountOf(parent);
   Opening opening{next, {}, 0, checkpoint};
   const LogIndex covered = opening.checkpoint.covered;
-  const Lineage known = LineageOf(parent, account, covered);
-
-  std::vector<std::pair<Extent, NodeId>> found;
-  for (const auto& [node, reply] : parent.replies) {
-    for (const Extent& extent : reply.extents) {
-      for (const Span& span : known.spans) {
-        const Extent part{extent.epoch, std::max(extent.first, span.first),
-                          std::min(extent.last, known.SpanEnd(span.first))};
-        if (span.epoch == extent.epoch && part.first <= part.last) found.emplace_back(part, node);
-      }
-    }
-  }
-  std::ranges::sort(found, {}, [](const auto& item) { return std::pair(item.first.first, item.second); });
-
-  // A node that has trimmed further than the checkpoint could not store the records in between. But the trim of
-  // one that has missed a salvage belongs to the history that was given up.
   LogIndex reached = covered;
-  const Epoch mark = LastCheckpoint(parent).salvaged;
-  for (const auto& [node, reply] : parent.replies) {
-    if (reply.memory.salvaged >= mark) reached = std::max(reached, reply.memory.trimmed);
-  }
   std::vector<Span>& spans = opening.lineage.spans;
   spans.push_back({Epoch{}, covered + 1, {}});
-  for (const auto& [extent, node] : found) {
+  for (const auto& [extent, node] : RecordsLeft(parent)) {
     if (extent.last <= reached) continue;
     if (extent.first > reached + 1) spans.push_back({Epoch{}, reached + 1, {}});
     spans.push_back({extent.epoch, std::max(extent.first, reached + 1), {node}});

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/index_ranges.h"
 #include "cluster/cluster_map.h"
 #include "log/protocol/messages.h"
 
@@ -82,6 +83,9 @@ Opening Begin(const Placement& next);
 
 // The latest that the replies hold. It covers nothing if they hold none.
 Checkpoint LastCheckpoint(const SealedEpoch& parent);
+
+// The indexes whose records the replies hold, covered or not, and those that salvages have leapt over.
+IndexRanges IndexesLeft(const SealedEpoch& parent);
 
 // The opening of `next` from `checkpoint` and whatever later records the replies hold, with the rest marked as lost.
 Opening Salvage(const SealedEpoch& parent, const Checkpoint& checkpoint, const Placement& next);

@@ -317,8 +317,20 @@ const SealedEpoch& Candidate::LatestWithLog() const {
   return parent() != epochs_.end() ? parent()->second : kNone;
 }
 
+// Any node may have records of earlier epochs.
+std::vector<NodeId> Candidate::UnheardLogs() const {
+  std::vector<NodeId> nodes = SilentButUp();
+  if (parent() == epochs_.end()) return nodes;
+  const SealedEpoch& asked = LatestWithLog();
+  for (const auto& [id, node] : context_.map.nodes) {
+    const bool able = node.up && node.role != Role::kMerge && !Disables(node.ailment) && !context_.peers.Suspected(id);
+    if (able && !asked.replies.contains(id) && !Contains(nodes, id)) nodes.push_back(id);
+  }
+  return nodes;
+}
+
 std::optional<Opening> Candidate::DecideSalvage() {
-  if (context_.runtime.Now() - began_ < kSalvageWait || !SilentButUp().empty()) return std::nullopt;
+  if (context_.runtime.Now() - began_ < kSalvageWait || !UnheardLogs().empty()) return std::nullopt;
   const SealedEpoch& parent = LatestWithLog();
   if (std::exchange(recalled_for_, parent.placement.epoch) != parent.placement.epoch) {
     recalled_.reset();
@@ -327,7 +339,7 @@ std::optional<Opening> Candidate::DecideSalvage() {
   }
   if (!recalled_ && context_.runtime.Now() >= recall_at_) {
     recall_at_ = context_.runtime.Now() + kSalvageWait;
-    hooks_.recall_checkpoint(LastCheckpoint(parent),
+    hooks_.recall_checkpoint(LastCheckpoint(parent), IndexesLeft(parent),
                              recall_.Bind([this](Checkpoint checkpoint) { recalled_ = std::move(checkpoint); }));
   }
   if (!recalled_) return std::nullopt;
@@ -356,7 +368,7 @@ void Candidate::Describe(ShardReport& report) const {
 }
 
 std::string Candidate::WhatSalvageAwaits() const {
-  std::vector<NodeId> nodes = SilentButUp();
+  std::vector<NodeId> nodes = UnheardLogs();
   for (const auto& [id, node] : context_.map.nodes) {
     if (node.up && node.role != Role::kWrite && context_.peers.Suspected(id) && !Contains(nodes, id))
       nodes.push_back(id);

@@ -26,8 +26,9 @@ class Candidate {
     Callback<Opening> on_decided;  // At most once.
     Task on_outbid;
     // For a salvage: the log's last checkpoint, or a later one that a holder of deep files remembers, less the files
-    // that are lost. It gives no answer if a holder that is up gave none.
-    Callback<const Checkpoint&, Callback<Checkpoint>> recall_checkpoint;
+    // that are lost. It covers less if the records that are left can stand in for those. It gives no answer if a holder
+    // that is up gave none.
+    Callback<const Checkpoint&, const IndexRanges&, Callback<Checkpoint>> recall_checkpoint;
     // If set, a planned move seals nothing until this calls back. It gets the active epoch's owner.
     Callback<NodeId, Task> prepare_move;
   };
@@ -69,6 +70,7 @@ class Candidate {
   bool OnlySilenceIsInTheWay(Waiver waiver) const;
   std::vector<NodeId> SilentButUp() const;
   const SealedEpoch& LatestWithLog() const;
+  std::vector<NodeId> UnheardLogs() const;
   std::optional<Opening> DecideSalvage();
   bool AwaitsUsefulAnswer(const SealedEpoch& parent) const;
   void DescribeLog(ShardReport& report) const;

@@ -9,6 +9,7 @@
 #include "log/replication/outbox.h"
 #include "log/replication/slicer.h"
 #include "log/replication/track.h"
+#include "log/wal/gleaner.h"
 #include "log/wal/log_store.h"
 
 namespace tercet {
@@ -27,6 +28,7 @@ struct LogContext {
   Instant members_spent_until;   // The latest of any leader.
   ShardArray<Track> tracks;
   Slicer slicer{runtime};
+  Gleaner gleaner{runtime, store};
   uint64_t epochs_stamp = runtime.Random() | 1;  // Changes whenever the node may have joined or left an epoch.
   std::set<ShardId> news;                        // The shards whose new phase the controller has yet to be told.
   Buffer scratch;                                // For expanding a small record while it is applied.

@@ -55,11 +55,13 @@ void Follower::OnAppend(const Append& append, const Record* record) {
     }
   }
   track_.last = std::max(track_.last, append.last);
+  files_ = std::max(files_, append.files);
+  if (withholds_ && files_ == DeepFiles::kFound) RememberCommitted();
   if (append.commit > track_.commit) {
     if (track_.commit == 0 || append.covered > track_.covered) {
       track_.covered = append.covered;
       context_.store.RememberSalvage(shard_, opening_.checkpoint.salvaged, opening_.lineage, opening_.checkpoint.cuts);
-      context_.store.RememberCommitted(shard_, placement(), opening_.lineage, track_.covered);
+      RememberCommitted();
     }
     track_.commit = append.commit;
   }
@@ -69,6 +71,21 @@ void Follower::OnAppend(const Append& append, const Record* record) {
   }
   if (gap) Advance();
   if (append.answered != 0) questions_.Finish(append.answered);
+}
+
+void Follower::RememberCommitted() {
+  LogStore& store = context_.store;
+  bool withholds =
+      files_ == DeepFiles::kSought && store.HasRecords(shard_) && track_.covered > store.memory(shard_).trimmed;
+  if (withholds) {
+    store.RememberCommitted(shard_, placement(), opening_.lineage, 0);
+    // What this epoch has handed over lies on two holders. It is kept only since a salvage would replay it too.
+    const LogIndex inherited = opening_.checkpoint.covered;
+    withholds = !starved() && store.Withhold(shard_, inherited, track_.covered);
+    if (!withholds) store.SetAsideUpTo(shard_, inherited);
+  }
+  if (!withholds) store.RememberCommitted(shard_, placement(), opening_.lineage, track_.covered);
+  if (std::exchange(withholds_, withholds) != withholds) ack_.Request();
 }
 
 void Follower::OnStoreChanged(bool damage) {
@@ -91,6 +108,7 @@ void Follower::NoteIfNeeded() {
 
 void Follower::Tick() {
   NoteIfNeeded();
+  if (withholds_ && starved()) RememberCommitted();
   if (spent() || told_spent_) ack_.Request();
   if (!questions_.idle()) {
     // The question or its answer may have been lost, so it is asked anew.
@@ -119,7 +137,9 @@ void Follower::Advance() {
   const LogIndex trimmed = store.memory(shard_).trimmed;
   const LogIndex held = store.Reach(shard_, lineage, std::max(track_.held, store.synced_trim(shard_)), true);
   const bool was_complete = track_.whole >= track_.held;
-  track_.whole = store.Reach(shard_, lineage, std::max({track_.whole, trimmed, opening_.checkpoint.covered}), true);
+  // A salvage takes the trim back when it commits.
+  const LogIndex needless = store.memory(shard_).salvaged == opening_.checkpoint.salvaged ? trimmed : 0;
+  track_.whole = store.Reach(shard_, lineage, std::max({track_.whole, needless, opening_.checkpoint.covered}), true);
   if (held > track_.held || (track_.whole >= held) != was_complete) ack_.Request();
   track_.held = held;
   if (track_.held >= track_.last) track_.stored = track_.last;
@@ -215,7 +235,7 @@ void Follower::SendAck() {
   told_spent_ = spent();
   send_(Ack{shard_, epoch(), votes_ ? track_.held : 0, track_.commit, round_, questions_.begun(), 0,
             votes_ && track_.whole >= track_.held, readable_, fetching(), told_spent_,
-            std::exchange(most_debt_bytes_, 0), context_.epochs_stamp});
+            std::exchange(most_debt_bytes_, 0), context_.epochs_stamp, withholds_});
 }
 
 }  // namespace tercet

@@ -52,6 +52,8 @@ class Follower {
 
  private:
   void SendAck();
+  // Tells the store what has committed, and trims unless the covered records may be the last copy of their writes.
+  void RememberCommitted();
   // Whether it stores no records for now, because its disk is nearly out of room and the log can do without it.
   bool StandsAside() const;
   void NoteIfNeeded();
@@ -73,6 +75,8 @@ class Follower {
   bool fetching_tail_ = false;
   bool backfilling_ = false;
   bool starved_ = false;
+  bool withholds_ = false;  // It has records that it would trim if the files were found.
+  DeepFiles files_ = DeepFiles::kUntold;
   const Epoch epoch_;
   const LogIndex opened_at_;
   uint64_t round_ = 0;

@@ -66,7 +66,7 @@ Append Leader::AppendFor(const Peer& peer) const {
   LogIndex sent = last();
   if (!peer.votes) sent = std::max(commit(), opening_.index());
   if (!is_self(peer) && peer.queue == audience_->spare) sent = lead_.sent_to_spare;
-  return {.shard = shard_, .epoch = epoch_, .last = sent, .commit = commit(), .covered = covered()};
+  return {.shard = shard_, .epoch = epoch_, .last = sent, .commit = commit(), .covered = covered(), .files = files_};
 }
 
 void Leader::SendOpening(const Peer& peer) {
@@ -134,6 +134,11 @@ void Leader::AskMembers() {
 
 void Leader::Announce() { announce_.Request(); }
 
+void Leader::NoteFilesFound() {
+  files_ = DeepFiles::kFound;
+  hooks_.deliver(AppendFor(peers_.front()), nullptr);
+}
+
 void Leader::OnAck(const Process& from, const Ack& ack) {
   const auto found = std::ranges::find(peers_, from, &Peer::process);
   if (found == peers_.end()) return;
@@ -145,6 +150,7 @@ void Leader::OnAck(const Process& from, const Ack& ack) {
   peer.ack.readable = ack.readable;
   peer.ack.fetching = ack.fetching;
   peer.ack.spent = ack.spent;
+  peer.ack.awaits_files = ack.awaits_files;
   const auto has_room = [this](size_t i) -> LogIndex { return peers_[i].ack.spent ? 0 : 1; };
   if (ack.spent && HeldTwice(placement().members, has_room) == 0) {
     context_.members_spent_until = members_spent_until_ = context_.runtime.Now() + kSpentIsToldEvery;
@@ -211,7 +217,7 @@ void Leader::Tick() {
     if (!peer.joined) {
       // It carries a manifest, and repeats must not pile up on a slow link.
       if (context_.peers.Backlog(peer.process.node) == 0) SendOpening(peer);
-    } else if (behind || (unready && slow_tick)) {
+    } else if (behind || (unready && slow_tick) || (peer.ack.awaits_files && files_found())) {
       SendPosition(peer, true);
     }
   }

@@ -50,6 +50,10 @@ class Leader {
   // Tells every follower the commit position now, rather than with the next record or tick.
   void Announce();
 
+  // See DeepFiles. Until then, members trim nothing.
+  void NoteFilesFound();
+  bool files_found() const { return files_ == DeepFiles::kFound; }
+
   void OnAck(const Process& from, const Ack& ack);
   // The partner has answered a question that was asked after `round` began, or is slow to.
   void OnEcho(uint64_t round, const Process& from, uint64_t stamp);
@@ -115,6 +119,7 @@ class Leader {
 
   const std::shared_ptr<const Audience> audience_;
   bool opened_ = false;
+  DeepFiles files_ = DeepFiles::kSought;
   Instant members_spent_until_;
   Checkpoint checkpoint_;
 

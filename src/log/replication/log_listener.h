@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/callback.h"
+#include "base/index_ranges.h"
 #include "log/wal/record.h"
 
 namespace tercet {
@@ -21,7 +22,10 @@ class LogListener {
   // The shard is to move here from `owner`, which goes on serving until `done` has run.
   virtual void PrepareMove(ShardId /*shard*/, NodeId /*owner*/, Task done) { done(); }
   // For a salvage that accepts a loss. See Candidate::Hooks.
-  virtual void RecallCheckpoint(ShardId /*shard*/, const Checkpoint& /*logged*/, Callback<Checkpoint> /*done*/) {}
+  virtual void RecallCheckpoint(ShardId /*shard*/, const Checkpoint& /*logged*/, const IndexRanges& /*left*/,
+                                Callback<Checkpoint> /*done*/) {}
+  // Whether a holder is known to have all deep files of a shard that this node serves.
+  virtual bool FilesFound(ShardId /*shard*/) { return true; }
   // An opening's checkpoint has got a new mark of a salvage, so its manifest needs one too.
   virtual void MarkManifest(Checkpoint& /*checkpoint*/, Waiver /*waiver*/) {}
   // Brings what OnCommitted needs towards the processor, one pointer further with each step from 0.

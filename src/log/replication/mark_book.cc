@@ -107,7 +107,7 @@ Duration MarkBook::Save() {
       },
       life_.Bind([this, content = std::move(content)](const Result<>& saved) mutable {
         saving_ = false;
-        if (!saved) return;
+        if (!saved) return ReportDiskError(runtime_, saved.error());
         saved_ = std::move(content);
         save_.Request();
       }));

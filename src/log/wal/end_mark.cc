@@ -16,18 +16,28 @@ LogPosition LoadEndMark(Disk& disk) {
   return content && content->size() == sizeof(LogPosition) ? LoadRaw<LogPosition>(content->view().data()) : 0;
 }
 
-void SyncEndMark(Disk& disk) {
-  if (const auto file = disk.Open(kPath, OpenMode::kWrite)) std::ignore = (*file)->Sync();
+Result<> SyncEndMark(Disk& disk) {
+  return disk.Open(kPath, OpenMode::kWrite).and_then([](const std::unique_ptr<File>& file) { return file->Sync(); });
 }
 
-void EndMarkWriter::Write(Disk& disk, LogPosition position) {
-  if (!file_) file_ = disk.Open(kPath, OpenMode::kWrite).value_or(nullptr);
-  // Under a second name it is part of somebody's copy, whose log does not go on.
-  if (file_ && file_->Links() != 1U) {
-    std::ignore = disk.Remove(kPath);
-    file_ = nullptr;
+Result<> ReplaceEndMark(Disk& disk, LogPosition position) {
+  return WriteSmallFile(disk, "node", "end", kVersion, RawBytes(position));
+}
+
+Result<> EndMarkWriter::Write(Disk& disk, LogPosition position) {
+  if (file_ && file_->Links() == 0U) file_ = nullptr;
+  if (!file_) {
+    auto opened = disk.Open(kPath, OpenMode::kWrite);
+    if (!opened) return Fail(opened.error());
+    file_ = std::move(*opened);
+    if (auto named = disk.SyncFolder("node"); !named) return named;
   }
-  if (file_) std::ignore = file_->Write(0, SmallFileBytes(kVersion, RawBytes(position)));
+  // Under a second name it is part of somebody's copy, whose log does not go on.
+  if (file_->Links().value_or(1) > 1) {
+    file_ = nullptr;
+    return disk.Remove(kPath);
+  }
+  return file_->Write(0, SmallFileBytes(kVersion, RawBytes(position)));
 }
 
 }  // namespace tercet

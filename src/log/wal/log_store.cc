@@ -20,6 +20,8 @@ constexpr uint64_t kHeldShareOfDebt = 4;
 constexpr uint64_t kBytesPerHeldRecord = 256;
 // Charged for each record, so that a limit on bytes also bounds the index in memory.
 constexpr uint64_t kRecordOverhead = 128;
+// A shard that hands nothing over still covers its open and install records.
+constexpr uint64_t kFewWithheldBytes = 16 * kKiB;
 constexpr uint64_t kReadBytes = 1 * kMiB;
 constexpr size_t kReadRecords = 1024;
 constexpr uint64_t kMostReadingBytes = 64 * kMiB;
@@ -276,7 +278,7 @@ void LogStore::ReadPlaces(std::vector<Place> places, Callback<Wal::Reading> done
 
 const ShardMemory& LogStore::memory(ShardId shard) const { return Get(shard).memory; }
 LogIndex LogStore::synced_trim(ShardId shard) const { return Get(shard).synced_trim; }
-bool LogStore::HasRecords(ShardId shard) const { return bytes(shard) > 0 || !Get(shard).series.empty(); }
+bool LogStore::HasRecords(ShardId shard) const { return tails_[shard].bytes > 0 || !Get(shard).series.empty(); }
 
 bool LogStore::HasRecordsUpTo(ShardId shard, Epoch epoch, LogIndex index) const {
   return std::ranges::any_of(Get(shard).series,
@@ -334,10 +336,12 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
   const bool later = !shard.memory.active || shard.memory.active->epoch < placement.epoch;
   if (!later && covered <= shard.memory.trimmed) return;
   if (later) {
+    const Epoch was_active = shard.memory.active ? shard.memory.active->epoch : Epoch{};
     Activate(shard, placement);
     for (auto& [epoch, series] : shard.series) {
       if (epoch >= placement.epoch) break;
-      LogIndex last = 0;
+      // The lineage rules out nothing before its start, so only a trim drops that.
+      LogIndex last = epoch <= was_active ? lineage.spans.front().first - 1 : 0;
       for (const Span& span : lineage.spans) {
         if (span.epoch == epoch) last = lineage.SpanEnd(span.first);
       }
@@ -348,8 +352,53 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
     for (const auto& [epoch, series] : shard.series) held_.Note(id, epoch, series, lineage, covered, runtime_.Now());
   }
   shard.memory.trimmed = std::max(shard.memory.trimmed, covered);
+  shard.tail->withheld_bytes = 0;
   wal_.AtPace(later ? SyncPace::kNow : SyncPace::kLate, [&] { SaveMemory(id); });
   Trim(shard);
+}
+
+uint64_t LogStore::BytesUpTo(ShardId id, LogIndex last) const {
+  uint64_t bytes = 0;
+  for (const auto& [epoch, series] : Get(id).series) {
+    for (LogIndex index = series.first(); index <= std::min(last, series.last()); ++index) {
+      if (const Location* location = series.Find(index)) bytes += location->bytes + kRecordOverhead;
+    }
+  }
+  return bytes;
+}
+
+bool LogStore::Withhold(ShardId id, LogIndex inherited, LogIndex covered) {
+  const uint64_t bytes = BytesUpTo(id, covered);
+  const bool cramped = wal_.room().tight || wal_.disk_bytes() > debt_limit_bytes_;
+  if (cramped && bytes > BytesUpTo(id, inherited) + kFewWithheldBytes) return false;
+  tails_[id].withheld_bytes = bytes;
+  return true;
+}
+
+size_t LogStore::SetAside(Shard& shard, Function<bool(Epoch, LogIndex)> chosen) {
+  size_t count = 0;
+  for (const auto& [epoch, series] : shard.series) {
+    for (LogIndex index = series.first(); index <= series.last(); ++index) {
+      const Location* location = series.Find(index);
+      const bool writes =
+          location != nullptr && location->bytes > sizeof(RecordHeader) && !series.landmarks.contains(index);
+      if (!writes || !chosen(epoch, index)) continue;
+      ++count;
+      if (!Contains(shard.memory.set_aside, location->segment)) shard.memory.set_aside.push_back(location->segment);
+    }
+  }
+  for (const SegmentId segment : shard.memory.set_aside) wal_.SetAside(segment);
+  if (count > 0) runtime_.Count("log.records_set_aside", count);
+  return count;
+}
+
+void LogStore::SetAsideUpTo(ShardId id, LogIndex last) {
+  const size_t count = SetAside(Of(id), [last](Epoch, LogIndex index) { return index <= last; });
+  if (count == 0) return;
+  SaveMemory(id);
+  runtime_.Log(Severity::kWarning, fmt::format("shard {}: no holder has all the files that cover {} log records of "
+                                               "this node. They are set aside in its folder {}/",
+                                               id, count, kSetAsideFolder));
 }
 
 void LogStore::NoteCommit(ShardId id, const Reached& reached) {
@@ -381,21 +430,13 @@ void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineag
   shard.memory.salvaged = salvaged;
   shard.memory.trimmed = std::min(shard.memory.trimmed, lineage.spans.front().first - 1);
   shard.synced_trim = std::min(shard.synced_trim, shard.memory.trimmed);
-  size_t count = 0;
   size_t doubtful = 0;
-  for (const auto& [epoch, series] : shard.series) {
-    for (LogIndex index = series.first(); index <= series.last(); ++index) {
-      const Location* location = series.Find(index);
-      const bool writes =
-          location != nullptr && location->bytes > sizeof(RecordHeader) && !series.landmarks.contains(index);
-      if (!writes || lineage.Includes(epoch, index) || (epoch == kept.epoch && index <= kept.index)) continue;
-      ++count;
-      const bool unacknowledged = epoch == shard.last_commit.epoch && index > shard.last_commit.index;
-      if (!unacknowledged && (epoch >= kept.epoch || may_have_missed_more)) ++doubtful;
-      if (!Contains(shard.memory.set_aside, location->segment)) shard.memory.set_aside.push_back(location->segment);
-    }
-  }
-  for (const SegmentId segment : shard.memory.set_aside) wal_.SetAside(segment);
+  const size_t count = SetAside(shard, [&](Epoch epoch, LogIndex index) {
+    if (lineage.Includes(epoch, index) || (epoch == kept.epoch && index <= kept.index)) return false;
+    const bool unacknowledged = epoch == shard.last_commit.epoch && index > shard.last_commit.index;
+    if (!unacknowledged && (epoch >= kept.epoch || may_have_missed_more)) ++doubtful;
+    return true;
+  });
   // The note goes to the disk before the memory that ends the search for it.
   if (const bool certain = kept < commit; missed_cut && (certain || doubtful > 0)) {
     runtime_.Count(certain ? "log.lost_commits" : "log.doubtful_records");
@@ -403,7 +444,6 @@ void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineag
   }
   SaveMemory(id);
   if (count == 0) return;
-  runtime_.Count("log.records_set_aside", count);
   runtime_.Log(Severity::kWarning, fmt::format("shard {}: a salvage went on without {} log records that this node has. "
                                                "They may be the only copy, and are set aside in its folder {}/",
                                                id, count, kSetAsideFolder));

@@ -102,10 +102,15 @@ class LogStore {
   bool NoteOpened(ShardId shard, Epoch proposal);
   // `placement` has committed its active record, and a checkpoint that covers `covered`.
   void RememberCommitted(ShardId shard, const Placement& placement, const Lineage& lineage, LogIndex covered);
-  // To be called before the two around it. If `salvaged` is news, the records that `lineage` lacks may be the only copy
-  // of what was lost, and their segments are set aside once they are dropped. A trim into the lineage is taken back,
-  // since the checkpoint behind it may be lost too. Unless a loss was accepted, any that may have committed raise the
-  // alarm.
+  // The records up to `covered` stay for now, and are nobody's debt. Returns false, and does nothing, if the log has no
+  // room for those of them that follow `inherited`.
+  bool Withhold(ShardId shard, LogIndex inherited, LogIndex covered);
+  // Their segments are set aside once these records are dropped.
+  void SetAsideUpTo(ShardId shard, LogIndex last);
+  // To be called before RememberCommitted and Release. If `salvaged` is news, the records that `lineage` lacks may be
+  // the only copy of what was lost, and their segments are set aside once they are dropped. A trim into the lineage is
+  // taken back, since the checkpoint behind it may be lost too. Unless a loss was accepted, any that may have committed
+  // raise the alarm.
   void RememberSalvage(ShardId shard, Epoch salvaged, const Lineage& lineage, const std::vector<SalvageCut>& cuts);
   // The furthest commit that the node is known to have seen. It is the caller's job to store what it notes.
   void NoteCommit(ShardId shard, const Reached& reached);
@@ -122,8 +127,11 @@ class LogStore {
   bool HasRecords(ShardId shard) const;
   // Whether it has any of an earlier epoch, committed or not, or any up to `index`.
   bool HasRecordsUpTo(ShardId shard, Epoch epoch, LogIndex index) const;
-  // The size of the shard's records, counting what each costs in memory too.
-  uint64_t bytes(ShardId shard) const { return tails_[shard].bytes; }
+  // The size of the shard's records, counting what each costs in memory too, less those that are withheld.
+  uint64_t bytes(ShardId shard) const {
+    const Tail& tail = tails_[shard];
+    return tail.bytes - std::min(tail.bytes, tail.withheld_bytes);
+  }
 
   Wal& wal() { return wal_; }
   LogScrubber& scrubber() { return scrubber_; }
@@ -135,6 +143,7 @@ class LogStore {
     LogIndex next = 0;
     std::span<Location> room;  // In that epoch's series, from that index on. Any other change of a series empties it.
     uint64_t bytes = 0;
+    uint64_t withheld_bytes = 0;
   };
   struct Shard {
     Tail* tail = nullptr;
@@ -156,6 +165,9 @@ class LogStore {
   void Activate(Shard& shard, const Placement& placement);
   void Trim(Shard& shard);
   void SaveMemory(ShardId id);
+  uint64_t BytesUpTo(ShardId id, LogIndex last) const;
+  // Returns the number of the records of writes that `chosen` picks. The caller saves the memory.
+  size_t SetAside(Shard& shard, Function<bool(Epoch, LogIndex)> chosen);
   void AnnounceSynced();
   void EmptySparseSegments();
   // Adds those of the shards `from` on to `places`, and then moves them all.

@@ -13,7 +13,8 @@ constexpr size_t kSegmentsAtOnce = 8;
 constexpr size_t kWindowBytes = 512 * kKiB;  // It stays in the processor's cache while it is checked.
 
 // One bad sector must not cost a whole segment, so it reads as zeros. Returns whether there was none.
-Result<bool> ReadBlockByBlock(File& file, std::span<char> content) {
+Result<bool> ReadPastBadBlocks(File& file, std::span<char> content) {
+  if (file.Read(0, content)) return true;
   const auto block = [&](size_t number) {
     const std::span<char> rest = content.subspan(number * kDiskBlockBytes);
     return rest.first(std::min(kDiskBlockBytes, rest.size()));
@@ -71,7 +72,7 @@ std::optional<LoadedSegment> LoadInWindows(File& file, SegmentId id, size_t size
 
 Result<LoadedSegment> LoadWhole(File& file, SegmentId id, size_t size, uint32_t listed_end) {
   std::string content(size, '\0');
-  const auto whole = file.Read(0, content) ? Result<bool>(true) : ReadBlockByBlock(file, content);
+  const auto whole = ReadPastBadBlocks(file, content);
   if (!whole) return Fail(Unreadable(whole.error()));
   LoadedSegment loaded{.file_bytes = size, .partly_unread = !*whole};
   RecordSink collect = CollectorFor(loaded);
@@ -83,6 +84,17 @@ Result<LoadedSegment> LoadWhole(File& file, SegmentId id, size_t size, uint32_t 
 }
 
 }  // namespace
+
+Result<> ScanFile(Disk& disk, const std::string& path, SegmentId id, RecordSink& on_record) {
+  const auto file = disk.Open(path, OpenMode::kRead);
+  if (!file) return Fail(file.error());
+  const auto size = (*file)->Size();
+  if (!size) return Fail(size.error());
+  std::string content(*size, '\0');
+  return ReadPastBadBlocks(**file, content)
+      .and_then([&](bool) { return ScanSegment(id, Bytes(nullptr, content), on_record); })
+      .map([](const SegmentScan&) {});
+}
 
 // Whoever comes first does the reading, so a start never waits for a worker to be free.
 class SegmentLoader::Job {

@@ -28,6 +28,9 @@ struct LoadedSegment {
   std::string unlisted_chunk;  // The last one, if the list of segments does not cover it.
 };
 
+// Blocks. Passes on all records that can be read of a segment that lies at `path`.
+Result<> ScanFile(Disk& disk, const std::string& path, SegmentId id, RecordSink& on_record);
+
 // Reads and checks every byte of a starting node's segments. Workers do that for several at once, ahead of the caller.
 class SegmentLoader {
  public:

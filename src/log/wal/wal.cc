@@ -17,7 +17,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kRetryAfter = 100ms;
-constexpr Duration kRemoveAgainAfter = 1s;
+constexpr Duration kTryAgainAfter = 1s;
 constexpr size_t kAmpleChunkBytes = 1 * kMiB;
 // After so many small syncs in close succession, blank space is written ahead. That doubles their few bytes.
 constexpr uint32_t kSyncsBeforeBlanking = 64;
@@ -111,7 +111,9 @@ struct Wal::Writer {
   std::unique_ptr<File> file;
   EndMarkWriter end_mark;
   ReserveShare reserve;
-  bool drew = false;  // The loop looks at this between writes.
+  // The loop looks at these between writes.
+  bool drew = false;
+  Result<> marked;
 };
 
 Wal::Wal(Runtime& runtime, uint64_t segment_bytes, Task on_sync)
@@ -274,7 +276,8 @@ void Wal::Write(SegmentId reused) {
       Pool::kLog,
       [&disk = runtime_.log_disk(), writer = writer_, chunk = spare_, reused, blank_until, marks = keeps_end_marks_] {
         auto links = writer->Write(disk, *chunk, reused, blank_until);
-        if (links && marks) writer->end_mark.Write(disk, PositionIn(chunk->segment(), chunk->end_offset()));
+        if (links && marks)
+          writer->marked = writer->end_mark.Write(disk, PositionIn(chunk->segment(), chunk->end_offset()));
         return links;
       },
       life_.Bind([this, reused, began = now](const Result<uint64_t>& links) { OnWritten(links, reused, began); }));
@@ -307,6 +310,7 @@ void Wal::OnWritten(const Result<uint64_t>& links, SegmentId reused, Instant beg
   TERCET_CHECK(!Synced({spare_->segment(), spare_->offset(), 0}));
   synced_ = Location{spare_->segment(), spare_->end_offset(), 0};
   synced_position_ = PositionIn(synced_.segment, synced_.offset);
+  if (!writer_->marked && !std::exchange(end_mark_failed_, true)) ReportDiskError(runtime_, writer_->marked.error());
   if (keeps_end_marks_ && !std::exchange(end_mark_unsynced_, true)) SyncEndMarkOnceQuiet();
   std::vector<Task> tasks = std::exchange(after_writing_, {});
   Flush();
@@ -317,12 +321,18 @@ void Wal::OnWritten(const Result<uint64_t>& links, SegmentId reused, Instant beg
 // While writes go on, each chunk is the second trace of the one before it, so the mark costs a sync only after the
 // last.
 void Wal::SyncEndMarkOnceQuiet() {
-  runtime_.After(kQuietAfter, life_.Bind([this, position = synced_position_] {
-    if (writing_ || position != synced_position_) return SyncEndMarkOnceQuiet();
+  runtime_.After(end_mark_failed_ ? kTryAgainAfter : kQuietAfter, life_.Bind([this, seen = synced_position_] {
+    if (!end_mark_failed_ && (writing_ || seen != synced_position_)) return SyncEndMarkOnceQuiet();
     runtime_.Count("log.end_mark_syncs");
-    runtime_.Offload(
-        Pool::kCopy, [&disk = runtime_.log_disk()] { SyncEndMark(disk); }, life_.Bind([this, position] {
-          end_mark_unsynced_ = position != synced_position_;
+    runtime_.Compute(
+        Pool::kCopy,
+        [&disk = runtime_.log_disk(), position = synced_position_, failed = std::exchange(end_mark_failed_, false)] {
+          return failed ? ReplaceEndMark(disk, position) : SyncEndMark(disk);
+        },
+        life_.Bind([this, position = synced_position_](const Result<>& synced) {
+          if (!synced) ReportDiskError(runtime_, synced.error());
+          end_mark_failed_ |= !synced;
+          end_mark_unsynced_ = end_mark_failed_ || position != synced_position_;
           if (end_mark_unsynced_) SyncEndMarkOnceQuiet();
         }));
   }));
@@ -454,7 +464,8 @@ void Wal::Remove(SegmentId id, bool set_aside) {
       },
       life_.Bind([this, id, set_aside](const Result<>& removed) {
         if (removed || removed.error().code == Code::kNotFound) return;
-        runtime_.After(kRemoveAgainAfter, life_.Bind([this, id, set_aside] { Remove(id, set_aside); }));
+        ReportDiskError(runtime_, removed.error());
+        runtime_.After(kTryAgainAfter, life_.Bind([this, id, set_aside] { Remove(id, set_aside); }));
       }));
 }
 

@@ -245,9 +245,11 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     node_.peers.Call(owner, ShortenLog{shard}, ShortenLog::kLongest,
                      [done = std::move(done)](const Result<ShortenLog::Reply>&) mutable { done(); });
   }
-  void RecallCheckpoint(ShardId shard, const Checkpoint& logged, Callback<Checkpoint> done) override {
-    tercet::RecallCheckpoint(node_.runtime, node_.peers, node_.map(), shard, logged, std::move(done));
+  void RecallCheckpoint(ShardId shard, const Checkpoint& logged, const IndexRanges& left,
+                        Callback<Checkpoint> done) override {
+    tercet::RecallCheckpoint(node_.runtime, node_.peers, node_.map(), shard, logged, left, std::move(done));
   }
+  bool FilesFound(ShardId shard) override { return manifest_owners_.FilesFound(shard); }
   void MarkManifest(Checkpoint& checkpoint, Waiver waiver) override {
     tercet::MarkManifest(checkpoint, waiver);
     if (waiver == Waiver::kLoss) ForgetReceipts(checkpoint);

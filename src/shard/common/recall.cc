@@ -16,8 +16,13 @@ constexpr uint64_t kVersionLeap = 1 << 20;
 // Asks first for the manifests, and then for their files. It lives as long as one of its calls does.
 class Recall : public std::enable_shared_from_this<Recall> {
  public:
-  Recall(Runtime& runtime, Peers& peers, ShardId shard, Manifest logged, Callback<Checkpoint> done)
-      : runtime_(runtime), peers_(peers), shard_(shard), newest_(std::move(logged)), done_(std::move(done)) {}
+  Recall(Runtime& runtime, Peers& peers, ShardId shard, Manifest logged, IndexRanges left, Callback<Checkpoint> done)
+      : runtime_(runtime),
+        peers_(peers),
+        shard_(shard),
+        newest_(std::move(logged)),
+        left_(std::move(left)),
+        done_(std::move(done)) {}
 
   void AskForManifests(std::vector<NodeId> holders) {
     holders_ = std::move(holders);
@@ -85,7 +90,15 @@ class Recall : public std::enable_shared_from_this<Recall> {
   }
 
   void Finish() {
-    const deep::Rescued rescued = deep::Rescue(std::move(newest_), earlier_, sound_);
+    const LogIndex covered = newest_.covered;
+    const deep::Rescued rescued = deep::Rescue(std::move(newest_), earlier_, sound_, left_);
+    if (rescued.manifest.covered < covered) {
+      runtime_.Count("deep.rebuilt_from_log");
+      runtime_.Log(
+          Severity::kWarning,
+          fmt::format("shard {}: salvage replays what is left of log records {} to {}, in place of files that are lost",
+                      shard_, rescued.manifest.covered + 1, covered));
+    }
     for (const RunInfo& run : rescued.lost_runs) {
       runtime_.Count("deep.runs_lost");
       runtime_.Log(Severity::kWarning,
@@ -105,6 +118,7 @@ class Recall : public std::enable_shared_from_this<Recall> {
   Peers& peers_;
   const ShardId shard_;
   Manifest newest_;
+  const IndexRanges left_;
   Callback<Checkpoint> done_;
   std::vector<NodeId> holders_;
   std::set<NodeId> remember_;  // Those that have any manifest of the shard.
@@ -146,12 +160,12 @@ void ServeRecalls(Peers& peers, const Holder& holder, const Logs& logs) {
 }
 
 void RecallCheckpoint(Runtime& runtime, Peers& peers, const ClusterMap& map, ShardId shard, const Checkpoint& logged,
-                      Callback<Checkpoint> done) {
+                      const IndexRanges& left, Callback<Checkpoint> done) {
   std::vector<NodeId> holders;
   for (const auto& [id, node] : map.nodes) {
     if (node.up && node.role != Role::kWrite) holders.push_back(id);
   }
-  std::make_shared<Recall>(runtime, peers, shard, ManifestOf(logged), std::move(done))
+  std::make_shared<Recall>(runtime, peers, shard, ManifestOf(logged), left, std::move(done))
       ->AskForManifests(std::move(holders));
 }
 

@@ -37,9 +37,10 @@ Manifest ManifestOf(const Checkpoint& checkpoint);
 void ServeRecalls(Peers& peers, const Holder& holder, const Logs& logs);
 
 // Asks every merge node and backup that is up. Gives `logged`, or a later manifest if one remembers it, less what none
-// of them has. An operator gives up what is gone and not what is slow, so if one fails to answer, `done` never runs.
+// of them has; see Rescue for `left`. An operator gives up what is gone and not what is slow, so if one fails to
+// answer, `done` never runs.
 void RecallCheckpoint(Runtime& runtime, Peers& peers, const ClusterMap& map, ShardId shard, const Checkpoint& logged,
-                      Callback<Checkpoint> done);
+                      const IndexRanges& left, Callback<Checkpoint> done);
 
 // Makes the checkpoint's manifest the first of a new Descent.
 void MarkManifest(Checkpoint& checkpoint, Waiver waiver);

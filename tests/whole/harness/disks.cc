@@ -185,13 +185,12 @@ Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit)
         return removal.error().message.find(words) != std::string::npos;
       };
       const auto is_needed = says("least_zones") ? IsLastOfSecondZone : IsNeededHolder;
-      if (says(kSetAsideFolder) || is_needed(cluster, node, {})) return {};
+      if (is_needed(cluster, node, {})) return {};
       if (cluster.world().Now() > deadline || !is_needed(cluster, node, unable)) return Fail(removal.error());
       for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) from_before.insert(placement_of(shard).epoch);
       continue;
     }
     if (removal && removal->finished) break;
-    if (removal && removal->progress.find(kSetAsideFolder) != std::string::npos) DeleteSetAside(cluster, node);
     if (cluster.world().Now() > deadline) return Fail(Code::kTimeout, "the removal of " + node + " never ends");
     for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
       const Placement placement = placement_of(shard);

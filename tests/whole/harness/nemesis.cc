@@ -280,7 +280,6 @@ void Nemesis::ContinueRemoval() {
   cluster_.admin().Remove(name, life_.Bind([this, name](const Result<AdminClient::Removal>& removal) {
     asking_removal_ = false;
     removal_progress_ = name + ": " + (removal ? removal->progress : removal.error().message);
-    if (removal && removal->progress.find("set-aside/") != std::string::npos) DeleteSetAside(cluster_, name);
     // A refusal that only a fault explains must end with that fault.
     if (removal_progress_.find("least_zones") != std::string::npos) {
       if (IsLastOfSecondZone(cluster_, name)) AllowOneZone();

@@ -1,0 +1,28 @@
+# OP6. A copy from disk images lost writes that a backup's image had
+
+**Found by** a model acting as tester of the operator's tools.
+
+**How it showed.** A running cluster was imaged by the runbook, the write nodes one hand-off later than the holders. After the salvage, the copy lacked all 900 writes that had been acknowledged 5 s before the first image. Nothing was set aside.
+
+**Cause.** A committed checkpoint was taken as proof that its files exist. The backup trimmed its log as soon as it heard of that checkpoint, though no holder had the files. And the salvage dropped their run without asking any log.
+
+**Fix.** Two rules.
+
+- In each epoch, no member trims, and no former member is released, until the owner has seen one holder with all the files. The withheld records are nobody's debt.
+- A salvage takes the manifest back to before a lost run if any log has records of it, and replays from there (`Uncover` in `deep/common/rescue.cc`). It waits for every node with a log that is up, and not only for the parties.
+
+The first design held records only on the member that had the old ones. But a shard with missing files goes on handing writes over, and a replayed record would then hide the newer value in a later run.
+So the later runs are replayed too, every member withholds, and a run is dropped only if the logs have all of it. If a log runs short of room first, it sets the old records aside and trims.
+
+Two older habits would each have undone the fix. A salvage skipped all that any node had trimmed, since that node could not store it again; it can, once the salvage has committed, so it now calls its log incomplete until it has.
+And a new epoch dropped the records of every epoch that its lineage no longer named, though the lineage says nothing of covered ones.
+
+| Not chosen | Why |
+|---|---|
+| Setting such records aside at once | Every member that returns from a reboot has some. |
+| Stopping hand-offs while files are missing | One shard's debt would in the end refuse the writes of all shards on its node. |
+
+**Test.** `HoldersOnImages.*`.
+
+**Cost.** The first trim of an epoch comes a tick or two later. A shard with missing files keeps its log until the node's reaches `debt_limit_bytes`. `Append` and `Ack` each have one more field, which release 0.4.0 ignores: its members still trim at once.
+A salvage may replay the last records of an old image though it can't prove that they committed, as it always could for the latest log. It does not use trimmed records in `set-aside/`.

@@ -1,0 +1,67 @@
+#include "log/wal/gleaner.h"
+
+#include "log/wal/segment_loader.h"
+#include "runtime/damage.h"
+#include "runtime/set_aside.h"
+
+namespace tercet {
+namespace {
+
+// The oldest comes last.
+std::vector<SegmentId> SegmentsAmong(const std::vector<std::string>& names) {
+  std::vector<SegmentId> segments;
+  for (const std::string& name : names) {
+    if (const auto id = SegmentNamed(std::string_view(name).substr(name.find('-') + 1))) segments.push_back(*id);
+  }
+  std::ranges::sort(segments, std::greater());
+  return segments;
+}
+
+}  // namespace
+
+void Gleaner::TakeBack(ShardId shard, Task done) {
+  (in_pass_.contains(shard) ? in_pass_ : waiting_).emplace(shard, std::move(done));
+  BeginPass();
+}
+
+void Gleaner::BeginPass() {
+  if (!in_pass_.empty() || waiting_.empty()) return;
+  in_pass_.swap(waiting_);
+  runtime_.Compute(
+      Pool::kRead, [&disk = runtime_.log_disk()] { return TryToListSetAside(disk, disk); },
+      life_.Bind([this](const Result<std::vector<std::string>>& names) {
+        if (!names) ReportDiskError(runtime_, names.error());
+        ReadNext(SegmentsAmong(names.value_or(std::vector<std::string>())));
+      }));
+}
+
+void Gleaner::ReadNext(std::vector<SegmentId> segments) {
+  if (segments.empty()) {
+    for (auto& [shard, done] : std::exchange(in_pass_, {})) done();
+    return BeginPass();
+  }
+  std::map<ShardId, LogIndex> trimmed;
+  for (const auto& [shard, done] : in_pass_) trimmed[shard] = store_.memory(shard).trimmed;
+  auto read = [&disk = runtime_.log_disk(), id = segments.back(), trimmed = std::move(trimmed)] {
+    std::vector<Record> records;
+    RecordSink collect = [&](Location, const Record& record) {
+      const auto shard = trimmed.find(record.shard());
+      if (shard != trimmed.end() && record.index() > shard->second) records.push_back(record.Detached());
+      return true;
+    };
+    return ScanFile(disk, SetAsidePath(SegmentPath(id)), id, collect).map([&] { return std::move(records); });
+  };
+  segments.pop_back();
+  auto add = [this, rest = std::move(segments)](const Result<std::vector<Record>>& records) mutable {
+    if (records) {
+      runtime_.Count("log.records_gleaned", records->size());
+      for (const Record& record : *records) store_.Add(record);
+    } else {
+      ReportDiskError(runtime_, records.error());
+    }
+    store_.wal().AfterSync(life_.Bind([this, rest = std::move(rest)]() mutable { ReadNext(std::move(rest)); }));
+  };
+  runtime_.Compute(Pool::kRead, std::move(read), life_.Bind(std::move(add)));
+}
+
+}  // namespace tercet

@@ -1,0 +1,84 @@
+// Open bugs in which every trace of a write is gone. test_log.py runs each.
+
+#include <iostream>
+
+#include "whole/harness/salvage_script.h"
+
+namespace tercet::whole {
+namespace {
+
+class KnownLog : public SalvageScript {
+ protected:
+  KnownLog() : SalvageScript({.shards = 1, .merges = 1, .backups = 1}) {}
+
+  void SetUp() override {
+    SalvageScript::SetUp();
+    cluster.host("merge-1").StallPool(Pool::kMerge, true);
+    Put("k", "old");
+    HandOver();
+    members = Names(cluster.PlacementOf("k").members);
+    for (const std::string& name : cluster.Nodes()) images[name] = cluster.host(name).drive().Save();
+  }
+  void OverwriteWithNoBystander() {
+    CutPowerOf({"control-1", "merge-1"});
+    ASSERT_EQ(client.Run(Set("k", "new"), members[0]).error, "");
+    CutPowerOf(members);
+    Start("control-1");
+  }
+  void PromisedNotToReadOld() {
+    if (Read("k") == Values{"old"}) std::cout << "BROKEN: the key has its old value again\n";
+  }
+
+  std::vector<std::string> members;
+  std::map<std::string, sim::DiskImage> images;
+};
+
+TEST_F(KnownLog, EveryMemberReturnsOnAnImageThatNoMarkShows) {
+  OverwriteWithNoBystander();
+  for (const std::string& name : members) cluster.host(name).drive().Restore(images.at(name));
+  StartAll(cluster.Nodes());
+  PromisedNotToReadOld();
+}
+
+TEST_F(KnownLog, APlainSalvageFollowsAWriteThatWasBlankedWithItsEndMark) {
+  cluster.host(members[2]).CutPower();
+  OverwriteWithNoBystander();
+  Wipe(members[1]);
+  sim::DiskImage image = cluster.host(members[0]).drive().Save();
+  for (auto& [path, content] : image.files) {
+    if (path.starts_with("log/") || path == "node/end") content = images.at(members[0]).files[path];
+  }
+  cluster.host(members[0]).drive().Restore(image);
+  StartAll(cluster.Nodes());
+  world.RunFor(10s);
+  SalvageOnceStuck({});
+  PromisedNotToReadOld();
+}
+
+TEST_F(KnownLog, EveryLogIsLostJustAfterAHandOff) {
+  const uint64_t installs = world.counter("deep.install_accepted");
+  Put("k", "new");
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("deep.install_accepted") > installs; }, 60s));
+  for (const std::string& name : members) Wipe(name);
+  cluster.host("merge-1").CutPower();
+  StartAll(cluster.Nodes());
+  world.RunFor(10s);
+  SalvageOnceStuck();
+  PromisedNotToReadOld();
+}
+
+TEST_F(KnownLog, EveryCopyOfATableIsLost) {
+  Put("k", "new");
+  HandOver();
+  for (const char* name : {"merge-1", "backup-1"}) {
+    cluster.host(name).CutPower();
+    cluster.host(name).drive().Restore(images.at(name));
+  }
+  StartAll({"merge-1", "backup-1"});
+  world.RunFor(30s);
+  SalvageOnceStuck();
+  PromisedNotToReadOld();
+}
+
+}  // namespace
+}  // namespace tercet::whole

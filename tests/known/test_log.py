@@ -1,0 +1,24 @@
+"""Runs the cases of log_test.cc."""
+
+from known.marks import known
+from known.test_simulated import simulate
+
+
+@known("D8", seconds=1, strict=True)
+def test_a_shard_notices_that_every_member_has_gone_back_though_no_peer_has_a_mark():
+    simulate("EveryMemberReturnsOnAnImageThatNoMarkShows")
+
+
+@known("D7", seconds=1, strict=True)
+def test_a_plain_salvage_notices_a_write_that_has_left_no_trace():
+    simulate("APlainSalvageFollowsAWriteThatWasBlankedWithItsEndMark")
+
+
+@known("O26", seconds=1, strict=True)
+def test_a_salvage_keeps_a_hand_off_that_only_the_lost_logs_named():
+    simulate("EveryLogIsLostJustAfterAHandOff")
+
+
+@known("R4", seconds=1, strict=True)
+def test_a_lost_table_brings_no_older_value_back():
+    simulate("EveryCopyOfATableIsLost")

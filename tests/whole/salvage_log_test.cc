@@ -1,0 +1,143 @@
+// Records that may be the last copy of their writes are kept, and a salvage uses them.
+
+#include "whole/harness/salvage_script.h"
+
+namespace tercet::whole {
+namespace {
+
+Shape OneShard(uint32_t backups, Duration hand_off_after) {
+  Shape shape{.shards = 1, .merges = 1, .backups = backups};
+  shape.settings.hand_off_after = hand_off_after;
+  return shape;
+}
+
+// The holders go back to images from before a hand-off, after which the write nodes have trimmed their logs. So only
+// the log of one backup has the writes.
+class HoldersOnImages : public SalvageScript, public testing::WithParamInterface<uint32_t> {
+ protected:
+  HoldersOnImages() : SalvageScript(OneShard(GetParam(), 5s)) {}
+
+  void SetUp() override {
+    SalvageScript::SetUp();
+    holders.emplace_back("merge-1");
+    ASSERT_EQ(client.Insist(MSet({"{k}changed", "{k}deleted"}, {"old", "old"})).error, "");
+    HandOver();
+    ASSERT_EQ(client.Insist(Multi(keys, expected)).error, "");
+    world.RunFor(100ms);
+    voter = cluster.NameOf(cluster.PlacementOf("k").members.back());
+    std::map<std::string, sim::DiskImage> images;
+    for (const std::string& name : holders) images[name] = cluster.host(name).drive().Save();
+    HandOver();
+    CutPowerOf(holders);
+    for (const auto& [name, image] : images) cluster.host(name).drive().Restore(image);
+  }
+  void SalvageUntilHealthy() {
+    for (int tries = 0; world.RunFor(20s), !cluster.AwaitHealthy(10s); ++tries) {
+      ASSERT_LT(tries, 3) << Stuck();
+      SalvageOnceStuck();
+    }
+  }
+  void ExpectASalvageToKeepEveryWrite() {
+    SalvageUntilHealthy();
+    EXPECT_GT(world.counter("log.salvaged"), 0U);
+    EXPECT_EQ(client.Insist(MGet(keys)).found, expected);
+    Wipe(voter);
+    Start(voter);
+    HandOver();
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    CutPowerOf(cluster.Nodes());
+    StartAll(cluster.Nodes());
+    EXPECT_EQ(client.Insist(MGet(keys)).found, expected);
+    EXPECT_TRUE(EveryAnswerRight(cluster));
+  }
+
+  const std::vector<std::string> keys{"{k}added", "{k}changed", "{k}deleted"};
+  Values expected{Noise(5000), "new", std::nullopt};
+  std::vector<std::string> holders = cluster.Nodes(Role::kBackup);
+  std::string voter;
+};
+
+TEST_P(HoldersOnImages, LoseNothingInACopyOfTheCluster) {
+  CutPowerOf(cluster.Nodes());
+  cluster.etcd().Wipe();
+  Start("control-1");
+  StartAll(cluster.Nodes());
+  ExpectASalvageToKeepEveryWrite();
+}
+
+TEST_P(HoldersOnImages, LoseNothingBesideWriteNodesThatKeptRunning) {
+  StartAll(holders);
+  ExpectASalvageToKeepEveryWrite();
+}
+
+TEST_P(HoldersOnImages, LoseNothingThoughTheBackupWithTheLogIsLateAndRestarts) {
+  std::erase(holders, voter);
+  StartAll(holders);
+  for (int starts = 0; starts < 2; ++starts) {
+    world.RunFor(20s);
+    Start(voter);
+  }
+  ExpectASalvageToKeepEveryWrite();
+}
+
+TEST_P(HoldersOnImages, LoseNothingThoughLaterWritesAreHandedOverFirst) {
+  StartAll(holders);
+  Put("{k}changed", "newest");
+  expected[1] = "newest";
+  HandOver();
+  ExpectASalvageToKeepEveryWrite();
+}
+
+TEST_P(HoldersOnImages, LoseNothingThoughWritesFollowAPlainSalvage) {
+  CutPowerOf(cluster.Nodes());
+  StartAll(cluster.Nodes());
+  world.RunFor(10s);
+  SalvageOnceStuck({});
+  Put("{k}changed", "newest");
+  expected[1] = "newest";
+  HandOver();
+  ExpectASalvageToKeepEveryWrite();
+}
+
+TEST_P(HoldersOnImages, SetTheRecordsAsideWhenLaterWritesNeedTheirRoom) {
+  cluster.shape().settings.debt_limit_bytes = 256 * kKiB;
+  Start(voter);
+  world.RunFor(5s);
+  std::erase(holders, voter);
+  StartAll(holders);
+  for (int i = 0; i < 40; ++i, world.RunFor(500ms)) Put("{k}later", Noise(20'000));
+  HandOver();
+  EXPECT_TRUE(HasSetAside(voter, "{k}added"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Backups, HoldersOnImages, testing::Values(1, 2));
+
+class LogsSetAside : public SalvageScript {
+ protected:
+  LogsSetAside() : SalvageScript(OneShard(1, 1h)) {}
+};
+
+TEST_F(LogsSetAside, AreReadAgainByASalvageOnceTheirErrorsHavePassed) {
+  Put("k", "old");
+  world.RunFor(1s);
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  Put("k", "the last value");
+  world.RunFor(2s);
+  CutPowerOf(members);
+  for (const std::string& name : members) {
+    sim::Drive& drive = cluster.host(name).drive();
+    const std::string path = "log/" + drive.List("log")->back();
+    drive.faults().unreadable = path;
+    drive.faults().unreadable_from = drive.Save().files.at(path).find("the last value");
+    Start(name);
+    drive.faults() = {};
+  }
+  world.RunFor(10s);
+  ASSERT_TRUE(HasSetAside(members[0], "the last value"));
+  SalvageOnceStuck();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_EQ(Read("k"), Values{"the last value"});
+}
+
+}  // namespace
+}  // namespace tercet::whole
