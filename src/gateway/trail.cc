@@ -41,8 +41,9 @@ Trail::Trail(Context& context, SessionId session, const ConnectionState& state, 
       wrote_(!state.remains.written.empty()),
       many_users_(wrote_ && sender_.user == 0) {
   for (const Slot slot : state.remains.written) orders_.written().Add(slot);
-  if (sender_.host != 0) return;
   const std::optional<FarEnd> far = Look();
+  visible_ = far.has_value();
+  if (sender_.host != 0) return;
   sender_ = {Hash(state.from_afar ? client.address.host : "") | 1, 0, far ? far->program : 0};
   // While it waited to be accepted, nobody could see its hang-up, so its repeat may have run already.
   deserted_ = context.StoodStill() && !(far && far->reads) && FindsHangUp(true);
@@ -68,6 +69,12 @@ Sender Trail::SenderOfWrites() const {
   Sender sender = sender_;
   if (many_users_ || !client_.permit) sender.user = 0;
   return sender;
+}
+
+// A socket that is closed with input unread vanishes a moment before its reset comes.
+std::optional<FarEnd> Trail::Look() const {
+  const std::optional<FarEnd> far = lookout_.FarEndOf(*stream_);
+  return far || !visible_ ? far : FarEnd{.reset = true};
 }
 
 bool Trail::HasUnread() const {

@@ -68,7 +68,7 @@ class Trail {
   Remains Export();
 
  private:
-  std::optional<FarEnd> Look() const { return lookout_.FarEndOf(*stream_); }
+  std::optional<FarEnd> Look() const;
   // Both are false where the kernel can't tell.
   bool HasUnread() const;
   bool HasReadAll() const;
@@ -115,6 +115,7 @@ class Trail {
   bool fenced_ = false;           // In this call.
   std::optional<bool> read_all_;  // As it was found soon after the last reply.
   bool stalled_ = false;          // It has waited long enough to give up.
+  bool visible_ = false;          // The kernel has described its socket.
   bool quit_ = false;
   bool hung_up_ = false;
   bool owed_ = false;  // When it hung up.

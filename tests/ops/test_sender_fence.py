@@ -52,7 +52,7 @@ def test_a_repeat_is_refused_though_it_races_the_hang_up_to_another_thread(gatew
             first.socket.shutdown(socket.SHUT_RDWR)
         first.close()
         pooled.ask(f"INCR {key}")
-    assert {pooled.ask(f"GET race-{way}-{number}") for number in range(200)} <= {"1", "$-1"}
+    assert [number for number in range(200) if pooled.ask(f"GET race-{way}-{number}") not in ("1", "$-1")] == []
 
 
 @WAYS
