@@ -36,5 +36,17 @@ salvages. The old nodes can't tell the two apart, and we had promised that they 
 
 **Fix.** Owners hold [a lease](../owner-lease.md) of 16 minutes, which the salvage waits out. **Tests.** `Lease.*`, `test_lease.py` and `models/lease.pml`.
 
-**What is left.** An operator can say `--switched-off` of a node that runs. And a second control plane, on a copy of a controller's folder and an etcd of its own, can't know that the first still renews the old nodes:
-`KnownWithNoMemory.ASecondControlPlaneSalvagesBesideALivingFirst` is expected to fail.
+## Old nodes that can be asked
+
+An operator could say `--switched-off` of a node that ran, and a second control plane on an etcd of its own waited out a lease that the first went on renewing.
+We had filed both as undetectable. But a node that does not *report* to a leader may still *answer* it, and nobody had asked.
+
+**Fix.** A salvage that accepts a loss calls each silent write node every 3 s (`control/lease/survivors`). If another leader has just answered that node, the salvage is refused.
+With `--switched-off` it waits while such a node answers at all, or while other controllers vote for its lease. Controllers' folders now keep the nodes' addresses for this call alone, and
+`prepare-image --copy` clears them. It costs such a salvage up to a second.
+
+**Tests.** `Copy.OfAControllerOnAnEmptyEtcd*` and `Lease.NobodyIsBelievedThatANodeIsSwitchedOff*`.
+
+**What is left.** A node that no controller of the salvaging side can reach looks exactly like one that is switched off, so the operator's word and one etcd for each cluster are assumptions.
+`KnownWithNoMemory.ASecondControlPlaneSalvagesBesideALivingFirstThatItCannotReach` and `NodesThatNobodyReachesAreSaidToBeSwitchedOff` (KN3) are expected to fail.
+The one fix for the second is to drop the flag, so that every such salvage waits up to 17 minutes. We have not done that.

@@ -31,5 +31,6 @@ empty, and the earlier proposal's late seal is then answered.
 **A silent node that etcd does not list.** *All heard* could be fooled by three faults together: an old etcd, a lost disk, and a silent node that had joined after the snapshot. Controllers now
 [keep the list of nodes](../../docs/lease.md#what-controllers-keep) in their folders. The tests are `TwoMachines.WaitForASilentOneThatAnOldEtcdDoesNotList` and `Keepsakes.*`.
 
-**What is left.** The same three faults, while every controller that answers has also lost its folder. Nothing then remembers the node, and `KnownOnTwoMachines.*` is expected to fail. Nodes of 0.2.0 still count a member and a witness on one machine
-as two, so the rule is whole only once every write node is upgraded.
+**With every controller blank too.** Since 0.5.0, [a control plane that remembers nothing waits](KN4-a-blank-control-plane-guessed.md).
+
+Nodes of 0.2.0 still count a member and a witness on one machine as two, so the rule is whole only once every write node is upgraded.

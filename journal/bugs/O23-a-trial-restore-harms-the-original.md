@@ -33,4 +33,12 @@ running cluster led its nodes. The program can't tell a copy from a cluster that
 The id follows from the old one and the name, so each machine works it out alone, and a second run changes nothing. A random id would have had to be carried from folder to folder. The copy starts on an empty etcd, which is
 rebuilt from its nodes, so it never learns an address of the original. The tests are `Copy.WithAnIdOfItsOwn...` and `test_prepare_image.py`.
 
-**What is left.** A copy that is started without that command keeps both gaps. `KnownWithNoMemory.ACopyThatKeepsTheOriginalsIdMeetsNodesWithNoLeader` is expected to fail.
+**A copy that gives itself away.** One etcd has one leader at a time. So a leader that has called a node for 4 s while another went on answering it must have another etcd.
+The node logs that, and never follows it in that term, however long its own controllers are away (`cluster/rival_leaders.h`). The test is `Copy.ThatHasLedBesideTheOriginal*`.
+
+We weighed recognising a copied folder by its inode and birth time, as [TP1](TP1-a-copy-could-take-its-originals-log.md) does for logs. A disk image keeps both, a copy's controller may have a blank folder, and a
+folder that was moved or restored changes them just as a copy does. It would have refused the honest cases and missed the commonest copy.
+
+**What is left.** An unprepared copy that first leads while the original has no leader is, byte for byte, a control plane that was restored elsewhere, and the nodes follow it.
+And a copy's node that is pointed to the original's leader while its twin is down is that node on a restored disk. So preparing copies is an assumption.
+`KnownWithNoMemory.ACopyThatKeepsTheOriginalsIdMeetsNodesWithNoLeader` shows the first case.

@@ -22,4 +22,4 @@ mechanism was there for a salvage that etcd remembers. A holder knows no members
 **With every trace away.** The old history still went on if no node that knew of the salvage was up. Controllers now [keep a mark](../../docs/lease.md#what-controllers-keep) of each accepted loss in their folders, and a new leader
 takes it as a trace. One whose folder is blank gets it from the others. The test is `Keepsakes.StopAHistoryThatWasGivenUpThoughNoNodeThatIsUpKnowsOfTheSalvage`.
 
-**What is left.** If etcd is lost, every node with a trace is away, and every controller that answers has lost its folder, nothing can tell. `KnownWithNoMemory.NodesThatASalvageGaveUpStartFirst` is expected to fail.
+**With every controller blank too.** We had held that nothing could tell. Since 0.5.0, [a control plane that remembers nothing waits](KN4-a-blank-control-plane-guessed.md).

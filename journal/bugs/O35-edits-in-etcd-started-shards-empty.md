@@ -17,4 +17,4 @@ the old nodes returned. Marking each node as removed did the same with no node d
 
 **Since then.** Controllers also [keep the list of nodes](../../docs/lease.md#what-controllers-keep), and a leader with a blank folder gets it from the others. It then waits for the nodes that were deleted from etcd.
 
-**What is left.** Whoever edits etcd while every controller that answers has a blank folder can still do it. `KnownWithNoMemory.EtcdIsEditedToSayThatNoShardHasServed` is expected to fail.
+**With every controller blank too.** Since 0.5.0, [a control plane that remembers nothing waits](KN4-a-blank-control-plane-guessed.md), and a confirmation starts no shard empty.

@@ -108,6 +108,7 @@ class ControlLink::Impl {
     saved_settings_.Save(options_.cluster_id, map_.settings);
     check_in.archive = archive_.Tell(options_.cluster_id);
     check_in.leased = map_.lease.binds;
+    check_in.lease_lapsed = !map_.lease.Lasts(runtime_);
     check_in.marks_seen = lease_.marks_seen();
     check_in.site = options_.site;
     check_in.any_name = options_.any_name && options_.cluster_id == 0;

@@ -102,6 +102,7 @@ struct CheckIn {
   std::vector<Incarnation> kept;
   bool any_name = false;  // Its folder is empty, and the operator has given it no name.
   std::optional<ArchiveNews> archive;
+  bool lease_lapsed = false;  // It is `leased`, and has no lease now.
 };
 
 struct Admittance {
@@ -132,6 +133,7 @@ struct Introduction {
   static constexpr std::string_view kName = "control.introduction";
 
   Process process;
+  uint64_t term = 0;  // The sender's. Release 0.3.0 gives none.
 };
 
 struct Allegiance {

@@ -21,6 +21,7 @@ Reporter::Reporter(Runtime& runtime, Peers& peers, std::vector<Address> controll
       peers_(peers),
       hooks_(std::move(hooks)),
       search_(runtime, std::move(controllers)),
+      rivals_(kLeaderlessAfter),
       answered_at_(runtime.Now()),
       soon_(runtime, [this] { Send(); }) {
   peers_.Serve<Probe>([&peers](const Process&, Probe, Responder<Probe> respond) { respond(peers.self()); });
@@ -33,14 +34,23 @@ Reporter::Reporter(Runtime& runtime, Peers& peers, std::vector<Address> controll
   }));
   // A leader that names another process works from an etcd that has never met this one, such as a copy's.
   peers_.On<Introduction>(life_.Bind([this](const Process& from, const Introduction& introduction) {
-    if (introduction.process == peers_.self()) OnIntroduction(from.node);
+    if (introduction.process == peers_.self()) OnIntroduction(from.node, introduction.term);
   }));
   ReportSoon();
 }
 
 // The caller may lead a copy of the running cluster, so the node's own controllers come first. Until they have had time
 // for an election, and whenever one may be back, it only hastens the search among them.
-void Reporter::OnIntroduction(NodeId leader) {
+void Reporter::OnIntroduction(NodeId leader, uint64_t term) {
+  using enum RivalLeaders::Verdict;
+  const Instant now = runtime_.Now();
+  if (const auto verdict = rivals_.NoteCall(leader, term, now); verdict != kMayLead) {
+    if (verdict != kRival || now < warn_of_rival_at_) return;
+    warn_of_rival_at_ = now + kComplaintInterval;
+    return runtime_.Log(Severity::kWarning,
+                        "a second controller leads this cluster from another etcd, and is ignored. If that is a copy, "
+                        "stop it, and run `tercet prepare-image --copy` on its folders");
+  }
   if (introduced_ == leader || (!missed_ && !introduced_)) return;
   if (!Leaderless()) return OnMiss({});
   runtime_.Count("link.introduced");
@@ -98,6 +108,7 @@ void Reporter::OnAnswer(uint64_t sequence, AskedAt asked, Result<CheckInReply> r
   }
   if (Leaderless() || reply->wants_epochs || reply->wants_map) ReportSoon();
   answered_at_ = runtime_.Now();
+  if (reply->term != 0) rivals_.NoteAnswer(reply->term, answered_at_ - kAnswerTimeout);
   last_reply_ = std::move(*reply);
   if (last_reply_.lease) hooks_.leased(asked, *last_reply_.lease);
   if (last_reply_.archive) hooks_.archive(*last_reply_.archive);

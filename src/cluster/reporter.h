@@ -5,6 +5,7 @@
 
 #include "cluster/leader_search.h"
 #include "cluster/messages.h"
+#include "cluster/rival_leaders.h"
 #include "peer/peers.h"
 #include "runtime/schedule.h"
 
@@ -51,7 +52,7 @@ class Reporter {
   void SendAfter(Duration delay);
   void OnAnswer(uint64_t sequence, AskedAt asked, Result<CheckInReply> reply);
   void OnMiss(const Redirect& redirect);
-  void OnIntroduction(NodeId leader);
+  void OnIntroduction(NodeId leader, uint64_t term);
   std::string Target() const;
 
   Runtime& runtime_;
@@ -59,6 +60,7 @@ class Reporter {
   Hooks hooks_;
   LeaderSearch search_;
   std::optional<NodeId> introduced_;  // A leader that called first. Reports go there until one is missed.
+  RivalLeaders rivals_;
   CheckInReply last_reply_;
   uint64_t sequence_ = 0;
   uint64_t settled_ = 0;  // Answers to reports up to this one say nothing new.
@@ -66,6 +68,7 @@ class Reporter {
   Instant round_at_;
   Instant hurry_until_;
   Instant complain_at_;
+  Instant warn_of_rival_at_;
   Scope scope_ = Scope::kAll;
   bool leader_is_in_step_ = false;
   bool missed_ = false;

@@ -6,6 +6,7 @@
 #include <limits>
 #include <utility>
 
+#include "cluster/features.h"
 #include "control/placement/repair.h"
 
 namespace tercet::control {
@@ -21,6 +22,11 @@ constexpr Duration kAudienceSettlesAfter = 5s;
 constexpr Duration kMapRequestInterval = 200ms;
 // Looking for moves takes 20 ms in a cluster of thousands, which is too much for every tick.
 constexpr Duration kBalanceGapPerNode = 200us;
+
+constexpr const char* kNothingIsRemembered =
+    "no controller that answers has its data folder, and no write node has kept running, so nodes that are away may "
+    "have later data than those that are up. Start a controller that has its folder. Or start every node that still "
+    "has its data, and run `tercet confirm-nodes`";
 
 }  // namespace
 
@@ -40,7 +46,7 @@ Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options,
       shards_(runtime, metadata_store, fleet_, publisher_),
       members_(runtime, peers, options.settings.suspect_after, {metadata_store, fleet_, publisher_, shards_},
                records.nodes),
-      outreach_(runtime, peers, members_.roster(), members_.detector(), members_.addresses(), watch),
+      outreach_(runtime, peers, members_.roster(), members_.detector(), members_.addresses(), watch, term_),
       balancer_(runtime, fleet_, shards_),
       configurator_(runtime, {metadata_store, fleet_, publisher_, members_, watch}, options.settings, cluster_),
       upgrader_(runtime, metadata_store, members_.roster(), watch, configurator_, options.build, cluster_),
@@ -48,7 +54,8 @@ Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options,
               [this](const NodeInfo& node) { members_.ListAbsent(node); }),
       status_(runtime, [this] { return Look(); }),
       operations_({runtime, peers, options.secret, metadata_store, cluster_, members_, shards_, leases_, configurator_,
-                   upgrader_, status_, [this] { return Look(); }, [this](uint32_t nodes) { return Create({nodes}); }}),
+                   upgrader_, status_, [this] { return Look(); }, [this](uint32_t nodes) { return Create({nodes}); },
+                   [this] { return ConfirmNodes(); }}),
       ticker_(runtime, kTick, [this] { Tick(); }) {
   if (!records.cluster) return;
   const ClusterRecord cluster = memory.Signed(*records.cluster);
@@ -86,7 +93,7 @@ void Leader::Advance() {
       return entry.second.gave_epochs || members_.detector().Of(entry.first).health == Health::kDown;
     };
     const bool all = cluster_.knows_all_nodes && std::ranges::all_of(members_.roster().nodes(), accounted_for);
-    if (all || runtime_.Now() - stage_since_ > kListenFor) Act();
+    if (KnowsThePast() && (all || runtime_.Now() - stage_since_ > kListenFor)) Act();
   }
   if (stage_ != Stage::kActing) return;
   if (!shards_.all_heard() && (created_ || AllGaveEpochs())) shards_.NoteAllHeard(!cluster_.has_served);
@@ -134,9 +141,24 @@ void Leader::Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>
     if (record.proposal) members_.ListAbsentees(record.proposal->next);
   }
   leases_.Open();
+  if (created_) leases_.NoteRemembered();
+}
+
+// Before version 3 controllers keep nothing that could tell, but only a node can show that the cluster is so old.
+bool Leader::KnowsThePast() const {
+  const auto told = [this](const auto& entry) {
+    return entry.second.gave_epochs && entry.second.cluster_id == cluster_.cluster_id;
+  };
+  return leases_.remembers() ||
+         (!features::kOwnerLease.In(cluster_.version) && std::ranges::any_of(members_.roster().nodes(), told));
+}
+
+bool Leader::AwaitsConfirmation() const {
+  return stage_ == Stage::kListening && runtime_.Now() - stage_since_ > kListenFor && !KnowsThePast();
 }
 
 void Leader::Act() {
+  leases_.NoteRemembered();
   stage_ = Stage::kActing;
   ClusterMap map{.cluster_id = cluster_.cluster_id};
   for (const auto& [id, node] : members_.roster().nodes()) map.nodes[id] = members_.InfoOf(node);
@@ -331,12 +353,13 @@ Outlook Leader::Look() {
                   .waiting_for = acting() ? WhyUnplaceable(fleet_) : founding_waits_for_,
                   .version = cluster_.version,
                   .attainable_version = upgrader_.Attainable()};
+  if (AwaitsConfirmation()) outlook.waiting_for = kNothingIsRemembered;
   operations_.Describe(outlook);
   return outlook;
 }
 
 tl::expected<Operations*, Redirect> Leader::operations() {
-  if (stage_ == Stage::kFounding || stage_ == Stage::kActing) return &operations_;
+  if (stage_ == Stage::kFounding || stage_ == Stage::kActing || AwaitsConfirmation()) return &operations_;
   return tl::unexpected(Redirect{.why = "it has just taken over, and waits for the nodes to report"});
 }
 
@@ -347,9 +370,28 @@ Result<AdminReply> Leader::Create(Founding::Order order) {
     return AdminReply{.text =
                           "waiting: " + (stage_ == Stage::kFounding ? founding_waits_for_ : "etcd has yet to answer")};
   }
+  // The leader that began the creation has been lost.
+  const auto has_past = [](const Shard& shard) { return shard.record.active.has_value(); };
+  if (!cluster_.has_served && cluster_.knows_all_nodes && std::ranges::none_of(shards_.all(), has_past))
+    leases_.NoteRemembered();
   return AdminReply{.finished = true,
                     .text = fmt::format("Cluster {:016x} {}, with {} shards.", cluster_.cluster_id,
                                         created_ ? "is created" : "exists already", cluster_.shard_count)};
+}
+
+Result<AdminReply> Leader::ConfirmNodes() {
+  if (stage_ == Stage::kFounding) return AdminReply{.text = "waiting: " + founding_waits_for_};
+  if (AwaitsConfirmation()) {
+    runtime_.Log(Severity::kWarning, "an operator confirms that every node with data is up");
+    // That is no order to start a shard empty.
+    cluster_.has_served = true;
+    metadata_store_.Put(ClusterKey(), EncodeRecord(cluster_));
+    leases_.NoteRemembered();
+    return AdminReply{.text = "waiting for etcd"};
+  }
+  return AdminReply{
+      .finished = true,
+      .text = fmt::format("The cluster goes on with the {} nodes that are up.", shards_.Running().size())};
 }
 
 }  // namespace tercet::control

@@ -53,6 +53,9 @@ class Leader {
   void Advance();
   Founding::Step Found(std::optional<Founding::Order> order);
   void Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards);
+  bool KnowsThePast() const;
+  // It has listened, and only an operator's word can make it act.
+  bool AwaitsConfirmation() const;
   void Act();
   bool MayBalance() const;
   bool AllGaveEpochs() const;
@@ -67,6 +70,7 @@ class Leader {
 
   Outlook Look();
   Result<AdminReply> Create(Founding::Order order);
+  Result<AdminReply> ConfirmNodes();
 
   Runtime& runtime_;
   const ControllerOptions& options_;

@@ -14,6 +14,7 @@ Result<std::string> PrepareAsCopy(Disk& disk, const std::string& name) {
   cluster->cluster_id = IdOfCopy(cluster->cluster_id, name);
   if (auto keepsake = LoadKeepsake(disk)) {
     keepsake->cluster_id = cluster->cluster_id;
+    for (NodeInfo& node : keepsake->nodes) node.address = {};
     if (const Result<> saved = SaveKeepsake(disk, *keepsake); !saved) return Fail(saved.error());
   }
   return SaveClusterMemory(disk, *cluster).map([&cluster] {

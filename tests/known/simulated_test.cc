@@ -193,11 +193,6 @@ class KnownWithNoMemory : public Known {
     return {cluster.Add(Role::kWrite), cluster.Add(Role::kWrite), cluster.Add(Role::kMerge),
             cluster.Add(Role::kBackup)};
   }
-  void StartABlankControllerOn(const sim::FakeEtcd::Image& image) {
-    Wipe("control-1");
-    cluster.etcd().RollBack(image);
-    Start("control-1");
-  }
   // Another controller, which the nodes are not told of.
   void StartASecondControllerOn(sim::FakeEtcd::Image image) {
     std::erase_if(image.keys, [](const auto& item) { return item.first.starts_with(control::kElectionPrefix); });
@@ -215,7 +210,8 @@ class KnownWithNoMemory : public Known {
   sim::Host& second_host = world.AddHost(second.host);
 };
 
-TEST_F(KnownWithNoMemory, ASecondControlPlaneSalvagesBesideALivingFirst) {
+TEST_F(KnownWithNoMemory, ASecondControlPlaneSalvagesBesideALivingFirstThatItCannotReach) {
+  for (const std::string& name : first_nodes) world.Partition(second_host, cluster.host(name));
   StartASecondControllerOn({});
   cluster.edit_flags = [this](NodeOptions& options) { options.controllers = {second}; };
   AddNodes();
@@ -228,58 +224,22 @@ TEST_F(KnownWithNoMemory, ASecondControlPlaneSalvagesBesideALivingFirst) {
            "the owner that was given up acknowledges a write");
 }
 
+TEST_F(KnownWithNoMemory, NodesThatNobodyReachesAreSaidToBeSwitchedOff) {
+  std::vector<std::string> others = AddNodes();
+  others.emplace_back("control-1");
+  for (const std::string& name : first_nodes) {
+    for (const std::string& other : others) Cut(name, other);
+  }
+  SalvageOnceStuck({.accept_loss = true, .switched_off = true});
+  Promised(!client.Run(Set("k", "doomed"), members[0]).error.empty(),
+           "the owner that was given up acknowledges a write");
+}
+
 TEST_F(KnownWithNoMemory, ACopyThatKeepsTheOriginalsIdMeetsNodesWithNoLeader) {
   StartASecondControllerOn(cluster.etcd().Snapshot());
   cluster.host("control-1").Kill();
   world.RunFor(20s);
   Promised(world.counter("link.introduced") == 0, "the copy's controller leads the original's nodes");
-}
-
-TEST_F(KnownWithNoMemory, NodesThatASalvageGaveUpStartFirst) {
-  CutPowerOf(first_nodes);
-  const std::vector<std::string> successors = AddNodes();
-  world.RunFor(10s);
-  SalvageOnceStuck();
-  Put("k", "reloaded");
-  CutPowerOf(successors);
-  StartABlankControllerOn({});
-  StartAll(first_nodes);
-  Promised(Read("k") != Values{"old"}, "the history that was given up goes on");
-}
-
-TEST_F(KnownWithNoMemory, EtcdIsEditedToSayThatNoShardHasServed) {
-  const sim::FakeEtcd::Image image = EtcdOfAClusterThatNeverServed();
-  CutPowerOf(first_nodes);
-  StartABlankControllerOn(image);
-  AddNodes();
-  world.RunFor(20s);
-  Promised(cluster.Status()->at("shards").at("serving") == 0, "the shard has started empty");
-}
-
-class KnownOnTwoMachines : public KnownWithNoMemory {
- protected:
-  void SetUp() override {
-    cluster.edit_flags = [](NodeOptions& options) {
-      const int number = options.name.back() - '0';
-      options.machine = "db" + std::to_string(options.role == Role::kBackup ? number + 1 : number);
-    };
-    StartAll(first_nodes);
-    KnownWithNoMemory::SetUp();
-  }
-};
-
-TEST_F(KnownOnTwoMachines, AnOldEtcdMeetsALostDiskAndASilentNodeThatItDoesNotList) {
-  const sim::FakeEtcd::Image image = cluster.etcd().Snapshot();
-  CutPowerOf({"write-2", "backup-1"});
-  const std::vector<std::string> third = {cluster.Add(Role::kWrite), cluster.Add(Role::kBackup)};
-  Put("k", "new");
-  CutPowerOf(third);
-  for (const char* name : {"write-1", "merge-1"}) Wipe(name);
-  StartABlankControllerOn(image);
-  StartAll(first_nodes);
-  world.RunFor(20s);
-  ASSERT_TRUE(Succeeded(cluster.Salvage()));
-  Promised(Read("k") != Values{"old"}, "after a plain salvage, the key has its old value again");
 }
 
 }  // namespace

@@ -17,27 +17,17 @@ def simulate(case):
 
 @known("O1", seconds=5, strict=True)
 def test_an_owner_stops_though_a_second_control_plane_salvages_beside_the_first():
-    simulate("ASecondControlPlaneSalvagesBesideALivingFirst")
+    simulate("ASecondControlPlaneSalvagesBesideALivingFirstThatItCannotReach")
 
 
-@known("O13", seconds=1, strict=True)
-def test_two_machines_wait_for_a_node_that_neither_etcd_nor_a_controller_remembers():
-    simulate("AnOldEtcdMeetsALostDiskAndASilentNodeThatItDoesNotList")
+@known("O1", seconds=1, strict=True)
+def test_an_owner_stops_though_an_operator_wrongly_says_that_it_is_switched_off():
+    simulate("NodesThatNobodyReachesAreSaidToBeSwitchedOff")
 
 
 @known("O23", seconds=1, strict=True)
 def test_a_copy_that_was_not_restored_leaves_the_original_alone():
     simulate("ACopyThatKeepsTheOriginalsIdMeetsNodesWithNoLeader")
-
-
-@known("O28", seconds=1, strict=True)
-def test_a_history_that_was_given_up_stays_so_though_all_who_know_are_away_or_blank():
-    simulate("NodesThatASalvageGaveUpStartFirst")
-
-
-@known("O35", seconds=1, strict=True)
-def test_no_shard_starts_empty_though_etcd_is_edited_and_every_controller_is_blank():
-    simulate("EtcdIsEditedToSayThatNoShardHasServed")
 
 
 @known("R26", seconds=1, strict=True)

@@ -17,6 +17,7 @@
 #include "cluster/verify.h"
 #include "control/admin/admin_messages.h"
 #include "control/admin/archivist.h"
+#include "control/admin/node_confirmer.h"
 #include "control/admin/purger.h"
 #include "control/admin/settings_messages.h"
 #include "control/admin/time_confirmer.h"
@@ -55,7 +56,7 @@ using EncodedTypes = std::tuple<
     // Messages.
     Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, TrustWallClocks, Echo, PingFor, LinkTrial,
     control::AdminRequest, control::AskBuild, control::AskSettings, control::GetSettings, control::ChangeSetting,
-    control::ConfirmTime, control::AskAddress, control::OutOfReach, Introduction, Enactment,
+    control::ConfirmTime, control::ConfirmNodes, control::AskAddress, control::OutOfReach, Introduction, Enactment,
     AskAllegiance, AskLease, control::Confer, control::Purge, PurgeNode,
     LogFrame, Seal, FetchRecords, AskStanding, AskReached, AskSuccessors, CallRoll, TellMarks,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,

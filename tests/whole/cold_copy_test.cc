@@ -54,6 +54,22 @@ class Copy : public Script {
     cluster.edit_flags = [](NodeOptions&) {};
     return hosts.back()->name();
   }
+  void GiveItBlankNodes() {
+    cluster.edit_flags = [this](NodeOptions& options) { options.controllers = {controller}; };
+    for (const Role role : {Role::kWrite, Role::kWrite, Role::kMerge, Role::kBackup}) cluster.Add(role);
+    world.RunFor(30s);
+  }
+  // Returns the report, the error, or what it waits for after a minute.
+  std::string SalvageIt(bool switched_off) {
+    AdminClient admin(world.AddHost("operator-" + std::to_string(cluster.NextNumber())).Boot(), {controller}, kSecret);
+    std::string waiting;
+    const auto salvaged = cluster.Await<AdminClient::Salvaged>([&](auto done) {
+      admin.Salvage({.accept_loss = true, .switched_off = switched_off}, done,
+                    [&](const std::string& text) { waiting = text; });
+    });
+    if (salvaged) return salvaged->report;
+    return salvaged.error().code == Code::kTimeout ? waiting : salvaged.error().message;
+  }
 
   const Address controller{"copy-control", 6380};
   sim::FakeEtcd etcd{world};
@@ -102,6 +118,16 @@ TEST_F(Copy, OfARunningClusterTakesNoNodeWhileTheOriginalChangesItsLeader) {
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
 }
 
+TEST_F(Copy, ThatHasLedBesideTheOriginalTakesNoNodeHoweverLongThatHasNoLeader) {
+  PutAll("saved");
+  TakeCopy();
+  StartItsController();
+  world.RunFor(10s);
+  cluster.host("control-1").Kill();
+  world.RunFor(60s);
+  EXPECT_EQ(world.counter("link.introduced"), 0);
+}
+
 TEST_F(Copy, WithAnIdOfItsOwnServesItsDataAndTakesNoNodeWhileTheOriginalHasNoLeader) {
   PutAll("saved");
   world.RunFor(1s);
@@ -129,18 +155,45 @@ TEST_F(Copy, ThatIsSalvagedLeavesNoMarkWithTheOriginalsControllers) {
   PutAll("saved");
   for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
   TakeCopy();
+  disks["control-1"] = cluster.host("control-1").drive().Save();
   for (const std::string& name : cluster.Nodes()) Start(name);
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   StartItsController();
   for (const char* name : {"write-3", "write-4", "merge-1"}) StartIts(name);
   world.RunFor(30s);
-  AdminClient admin(world.AddHost("copy-operator").Boot(), {controller}, kSecret);
-  const auto salvaged = cluster.Await<AdminClient::Salvaged>(
-      [&](auto done) { admin.Salvage({.accept_loss = true, .switched_off = true}, done); });
-  ASSERT_THAT(salvaged.value().report, testing::HasSubstr("may be missing"));
+  for (const std::string& name : cluster.Nodes()) world.Partition(*hosts.front(), cluster.host(name));
+  ASSERT_THAT(SalvageIt(/*switched_off=*/true), testing::HasSubstr("may be missing"));
   world.RunFor(5s);
   for (ShardId shard = 0; shard < cluster.shape().shards; ++shard)
     EXPECT_EQ(cluster.node("write-1")->map().lease.marks.Of(shard), 0);
+}
+
+TEST_F(Copy, WithAnIdOfItsOwnIsSalvagedThoughTheOriginalsNodesAnswer) {
+  PutAll("saved");
+  world.RunFor(3s);
+  TakeCopy();
+  GiveItAnIdOfItsOwn();
+  PutAll("newer");
+  StartItsController();
+  for (const char* name : {"write-3", "write-4", "merge-1"}) StartIts(name);
+  world.RunFor(30s);
+  EXPECT_THAT(SalvageIt(/*switched_off=*/true), testing::HasSubstr("may be missing"));
+  EXPECT_EQ(Read(cluster.TagIn(0)), Values{"newer"});
+}
+
+TEST_F(Copy, OfAControllerOnAnEmptyEtcdSalvagesNothingWhileTheOldOwnersAnswer) {
+  PutAll("saved");
+  world.RunFor(3s);
+  disks["control-1"] = cluster.host("control-1").drive().Save();
+  const std::vector<std::string> old_nodes = cluster.Nodes();
+  StartItsController();
+  GiveItBlankNodes();
+  EXPECT_THAT(SalvageIt(/*switched_off=*/false), testing::HasSubstr("under a controller with another etcd"));
+  cluster.host("control-1").Kill();
+  world.RunFor(5s);
+  EXPECT_THAT(SalvageIt(/*switched_off=*/true), testing::HasSubstr("waits until it reports or is switched off"));
+  for (const std::string& name : old_nodes) cluster.host(name).CutPower();
+  EXPECT_THAT(SalvageIt(/*switched_off=*/true), testing::HasSubstr("shard 0 "));
 }
 
 // The image is from the lifetime of the processes, which would otherwise vouch for their logs.

@@ -70,7 +70,7 @@ TEST_F(BlankStart, OfAsManyNodesAsAtFirstCreatesNoSecondCluster) {
   world.RunFor(30s);
   EXPECT_EQ(world.counter("control.created"), 1);
   for (const std::string& name : old) Start(name);
-  world.RunFor(5s);
+  ASSERT_TRUE(Succeeded(cluster.ConfirmNodes()));
   EXPECT_EQ(Read("k"), Values{"v"});
 }
 

@@ -354,6 +354,7 @@ TEST_F(Namesake, GivesTheNameBackWhileEtcdIsBeingRebuilt) {
   StartEmptyFolder();
   world.RunFor(10s);
   StartAll();
+  ASSERT_TRUE(Succeeded(cluster.ConfirmNodes()));
   ExpectEveryKey();
   EXPECT_EQ(cluster.host("write-1").halt_reason(), "");
 }

@@ -56,10 +56,11 @@ class Lease : public SalvageScript {
   }
 
   // As `tercet salvage --accept-loss`, which runs on.
-  void OrderSalvage() {
+  void OrderSalvage(bool switched_off = false) {
     outcome.reset();
     cluster.admin().Salvage(
-        {.accept_loss = true}, [this](Result<AdminClient::Salvaged> result) { outcome = std::move(result); },
+        {.accept_loss = true, .switched_off = switched_off},
+        [this](Result<AdminClient::Salvaged> result) { outcome = std::move(result); },
         [this](const std::string& text) { waiting = text; });
   }
   bool Ends(Duration limit) {
@@ -215,6 +216,17 @@ TEST_F(Lease, ALeaderWhoseEtcdAnswersOnlyKeepalivesRenewsNothing) {
   world.RunFor(40s);
   OrderSalvage();
   ExpectOldNodesStoppedOnceFreed(kOwnerLeaseWait + 1min);
+}
+
+TEST_F(Lease, NobodyIsBelievedThatANodeIsSwitchedOffWhileControllersRenewIt) {
+  CutOffWith({"control-2", "control-3"});
+  for (const char* other : {"control-2", "control-3"}) world.Heal(cluster.host("control-1"), cluster.host(other));
+  world.RunFor(10s);
+  OrderSalvage(/*switched_off=*/true);
+  ASSERT_FALSE(Ends(1min));
+  EXPECT_THAT(waiting, HasSubstr("have just renewed"));
+  CutPowerOf(old_nodes);
+  ExpectOldNodesStoppedOnceFreed(30s);
 }
 
 TEST_F(Lease, ControllersWithoutEtcdNeverRenewWhatASalvageGaveUp) {

@@ -176,6 +176,7 @@ TEST_F(MeasuredTimeOnNineMachines, BlankNodesWithEarlyClocksStartFirstUnderAnEmp
   for (const std::string& name : cluster.Nodes()) {
     if (!Contains(first, name)) Start(name);
   }
+  ASSERT_TRUE(Succeeded(cluster.ConfirmNodes()));
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   EXPECT_FALSE(Applies(SetIfNewer("k", "late", 5)));
 }

@@ -82,6 +82,7 @@ TEST_F(SharedSettings, AChangeOutlastsAStopInWhichEtcdAndTheControllersLoseEvery
   cluster.Add(Role::kWrite);
   world.RunFor(5s);
   StartAll(cluster.Nodes());
+  ASSERT_TRUE(Succeeded(cluster.ConfirmNodes()));
   ExpectKeptFor(2min);
   EXPECT_EQ(Get("keep_versions_for").at("value"), "2m");
 }
@@ -137,7 +138,7 @@ TEST_F(SettingsOfAnEarlierRelease, TheUpgradeKeepsThem) {
   cluster.shape().settings.backup_copies = 2;  // Only a controller's counted.
   RollForward();
   EXPECT_THAT(Keep(2min).error().message, HasSubstr("tercet upgrade"));
-  EXPECT_EQ(cluster.Upgrade().value(), "The cluster is now at version 3.");
+  EXPECT_EQ(cluster.Upgrade().value(), "The cluster is now at version 4.");
   EXPECT_EQ(Get("direct_clients").at("value"), true);
   EXPECT_EQ(Get("backup_copies").at("value"), 1);
   ExpectKeptFor(kKeep);

@@ -25,6 +25,7 @@ struct OperationContext {
   StatusCache& status;
   std::function<Outlook()> look;
   std::function<Result<AdminReply>(uint32_t nodes)> create;
+  std::function<Result<AdminReply>()> confirm_nodes;
 };
 
 // Something that operators ask of the leading controller. It lives for one term, and has a row in operations.cc.

@@ -4,6 +4,7 @@
 
 #include "control/admin/admin_server.h"
 #include "control/admin/archivist.h"
+#include "control/admin/node_confirmer.h"
 #include "control/admin/purger.h"
 #include "control/admin/time_confirmer.h"
 
@@ -37,6 +38,7 @@ constexpr std::array kRows = {
     RowOf<AdminServer, AdminRequest, GetSettings, ChangeSetting>(),
     RowOf<Archivist, StartArchive, StopArchive, TakeSnapshot>(),
     RowOf<TimeConfirmer, ConfirmTime>(),
+    RowOf<NodeConfirmer, ConfirmNodes>(),
     RowOf<Purger, Purge>(),
 };
 

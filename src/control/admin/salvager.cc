@@ -10,6 +10,8 @@
 namespace tercet::control {
 namespace {
 
+constexpr Duration kSeekSurvivorsEvery = 3s;
+
 // A shard that is stuck does not show it in the first seconds of a new epoch, as after a change of leader.
 size_t IdleShardsBesides(const Outlook& outlook, const std::vector<StuckShard>& stuck) {
   std::vector<bool> idle(outlook.shards.all().size());
@@ -59,6 +61,21 @@ Result<AdminReply> Salvager::OnRequest(const Outlook& outlook, const SalvageOpti
   return Advance(outlook, options);
 }
 
+bool Salvager::SeekSurvivors() {
+  const auto current = [this] {
+    return order_->sought_at && runtime_.Now() - *order_->sought_at < kSeekSurvivorsEvery;
+  };
+  if (!current() && !std::exchange(order_->seeking, true)) {
+    leases_.SeekSurvivors(life_.Bind([this, id = order_->id](std::vector<Survivor> survivors) {
+      if (order_->id != id) return;
+      order_->survivors = std::move(survivors);
+      order_->sought_at = runtime_.Now();
+      order_->seeking = false;
+    }));
+  }
+  return current();
+}
+
 Result<AdminReply> Salvager::Advance(const Outlook& outlook, const SalvageOptions& options) {
   Order& order = *order_;
   if (order.stage == Order::Stage::kDone) return Verdict(outlook, order.stuck, options);
@@ -77,13 +94,33 @@ Result<AdminReply> Salvager::Advance(const Outlook& outlook, const SalvageOption
   }
   const std::vector<ShardId> ids = ShardsAt(SalvageCost::kMayLoseWrites, order.stuck);
   if (leases_.InForce(outlook.version) && !ids.empty()) {
+    const auto hold = [&order](std::string why) {
+      order.told = std::move(why);
+      return AdminReply{.text = order.told, .order = order.id};
+    };
+    if (!SeekSurvivors()) return hold(order.told);
+    for (const auto& [node, led_elsewhere] : order.survivors) {
+      if (outlook.fleet.Of(node.process.node).alive()) continue;
+      const std::string runs = fmt::format("{} still runs at {}", node.name, ToString(node.address));
+      if (led_elsewhere) {
+        return Fail(Code::kInvalid, fmt::format("can't salvage: {}, under a controller with another etcd. Stop it, or "
+                                                "point its --control here",
+                                                runs));
+      }
+      if (options.switched_off) return hold(runs + ". The salvage waits until it reports or is switched off.");
+    }
+    if (const std::string running = options.switched_off ? leases_.WaitFor(ids).running : ""; !running.empty()) {
+      return hold(
+          fmt::format("Other controllers have just renewed the lease of {}. The salvage waits until it is "
+                      "switched off.",
+                      running));
+    }
     const auto wait = [&] { return options.switched_off ? LeaseWait{} : leases_.WaitFor(ids); };
     if (order.stage == Order::Stage::kWaiting && wait().over()) {
       leases_.Mark(ids);
       order.stage = Order::Stage::kMarked;
     }
-    if (const LeaseWait rest = wait(); !rest.over())
-      return AdminReply{.text = DescribeLeaseWait(rest), .order = order.id};
+    if (const LeaseWait rest = wait(); !rest.over()) return hold(DescribeLeaseWait(rest));
   }
   order.stage = Order::Stage::kDone;
   AdminReply reply = Verdict(outlook, order.stuck, options);

@@ -31,14 +31,21 @@ class Salvager {
     std::vector<StuckShard> stuck;  // As they were when it was given.
     std::vector<Process> counted_on;
     Stage stage = Stage::kWaiting;
+    std::vector<Survivor> survivors;
+    std::optional<Instant> sought_at;  // When the last search for those ended.
+    bool seeking = false;
+    std::string told = "Calling the write nodes that are down.";
   };
 
   Result<AdminReply> Advance(const Outlook& outlook, const SalvageOptions& options);
+  // Keeps the order's survivors up to date, and returns whether they are.
+  bool SeekSurvivors();
 
   Runtime& runtime_;
   Shards& shards_;
   LeaseWatch& leases_;
   std::optional<Order> order_;
+  Lifetime life_;
 };
 
 }  // namespace tercet::control

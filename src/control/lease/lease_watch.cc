@@ -32,8 +32,30 @@ void LeaseWatch::Open() {
   const Keepsake& own = parts_.lessor.keepsake();
   began_blank_ = own.cluster_id != parts_.cluster.cluster_id;
   if (began_blank_) return;
-  for (const NodeInfo& node : own.nodes) recalled_(node);
+  remembers_ = true;
+  Recall(own.nodes);
   TakeMarks(own.marks);
+}
+
+void LeaseWatch::NoteRemembered() {
+  if (!std::exchange(remembers_, true)) confer_at_ = {};
+}
+
+void LeaseWatch::Recall(std::vector<NodeInfo> nodes) {
+  for (NodeInfo& node : nodes) {
+    recalled_at_[node.process.node] = std::exchange(node.address, {});
+    recalled_(node);
+  }
+}
+
+std::vector<NodeInfo> LeaseWatch::NodeList() const {
+  std::vector<NodeInfo> nodes;
+  for (const auto& [id, node] : parts_.roster.nodes()) {
+    nodes.push_back(node.info());
+    if (node.record.placeholder && recalled_at_.contains(id)) nodes.back().address = recalled_at_.at(id);
+  }
+  std::ranges::sort(nodes, {}, [](const NodeInfo& node) { return node.process.node; });
+  return nodes;
 }
 
 bool LeaseWatch::InForce(Version version) const {
@@ -46,6 +68,10 @@ bool LeaseWatch::AwaitsList(Version version) const {
 }
 
 std::optional<Process> LeaseWatch::NoteProcess(const CheckIn& check_in) {
+  // No salvage has given up an owner that has run on under an earlier leader's lease.
+  if (check_in.leased && !check_in.lease_lapsed && check_in.map_version.term != 0 &&
+      check_in.cluster_id == parts_.cluster.cluster_id)
+    NoteRemembered();
   // An etcd that was copied lists the original's controllers, so only nodes that report here say whom to ask.
   for (const Address& address : check_in.controllers) {
     if (colleagues_.try_emplace(ToString(address), Colleague{address}).second) confer_at_ = {};
@@ -67,7 +93,8 @@ std::optional<Process> LeaseWatch::TakeSeat(const NodeInfo& info, const std::opt
 
 std::optional<LeaseGrant> LeaseWatch::Grant(const CheckIn& check_in) {
   const Instant now = runtime_.Now();
-  if (check_in.node.role != Role::kWrite || now - parts_.election.renewed_at() > kLongestLeaderOverlap) return {};
+  if (!remembers_ || check_in.node.role != Role::kWrite || now - parts_.election.renewed_at() > kLongestLeaderOverlap)
+    return {};
   if (parts_.lessor.keepsake().cluster_id != parts_.cluster.cluster_id || confer_at_ == Instant{}) Tick();
   renewals_[check_in.node.process] = {now, check_in.marks_seen};
   return parts_.lessor.GrantFor(check_in.marks_seen);
@@ -93,7 +120,7 @@ void LeaseWatch::Tick() {
   confer_at_ = now + kConferEvery;
   std::erase_if(renewals_, [now](const auto& entry) { return now - entry.second.at > kOwnerLeaseWait; });
   std::erase_if(ended_, [now](const auto& entry) { return now - entry.second > kOwnerLeaseWait; });
-  KeepNodeList();
+  if (remembers_) KeepNodeList();
   for (auto& [name, colleague] : colleagues_) ConferWith(colleague);
 }
 
@@ -105,20 +132,18 @@ void LeaseWatch::KeepNodeList() {
     news.marks.Raise(shard.record.shard, shard.record.given_up);
     more_marks |= shard.record.given_up > kept.marks.Of(shard.record.shard);
   }
-  for (const auto& [id, node] : parts_.roster.nodes()) {
-    news.nodes.push_back(node.info());
-    news.nodes.back().address = {};
-  }
-  const auto id_of = [](const NodeInfo& node) { return node.process.node; };
-  std::ranges::sort(news.nodes, {}, id_of);
-  if (more_marks || kept.cluster_id != news.cluster_id || !std::ranges::equal(news.nodes, kept.nodes, {}, id_of, id_of))
+  news.nodes = NodeList();
+  const auto same = [](const NodeInfo& a, const NodeInfo& b) {
+    return a.process.node == b.process.node && a.address == b.address;
+  };
+  if (more_marks || kept.cluster_id != news.cluster_id || !std::ranges::equal(news.nodes, kept.nodes, same))
     parts_.lessor.Keep(news);
 }
 
 void LeaseWatch::ConferWith(Colleague& colleague) {
   if (std::exchange(colleague.asking, true)) return;
   Confer confer{parts_.lessor.stamp()};
-  if (!colleague.last || colleague.last->stamp != confer.stamp) confer.news = parts_.lessor.keepsake();
+  if (remembers_ && (!colleague.last || colleague.last->stamp != confer.stamp)) confer.news = parts_.lessor.keepsake();
   peers_.Call(
       peers_.Alias(colleague.address), confer, kAnswerTimeout,
       life_.Bind([this, &colleague](Result<Confer::Reply> reply) { OnConferred(colleague, std::move(reply)); }));
@@ -134,7 +159,8 @@ void LeaseWatch::OnConferred(Colleague& colleague, Result<Confer::Reply> reply) 
   if (std::optional<Keepsake> had = std::exchange(reply->had, {});
       had && had->cluster_id == parts_.cluster.cluster_id) {
     // It may have been away for long, so its list counts only for a leader that had none.
-    if (first && began_blank_) std::ranges::for_each(had->nodes, std::ref(recalled_));
+    if (first && began_blank_) Recall(had->nodes);
+    NoteRemembered();
     had->nodes.clear();
     parts_.lessor.Keep(*had);
     TakeMarks(had->marks);
@@ -168,6 +194,14 @@ LeaseWait LeaseWatch::WaitFor(const std::vector<ShardId>& ids) const {
     }
   }
   return wait;
+}
+
+void LeaseWatch::SeekSurvivors(Callback<std::vector<Survivor>> done) {
+  std::vector<NodeInfo> silent = NodeList();
+  std::erase_if(silent, [this](const NodeInfo& node) {
+    return node.role != Role::kWrite || node.address.port == 0 || parts_.fleet.Runs(node.process);
+  });
+  FindSurvivors(peers_, std::move(silent), parts_.election.term(), std::move(done));
 }
 
 // Any write node may own an epoch that this leader does not know of. So may a process that is no longer listed, but
@@ -217,6 +251,7 @@ void LeaseWatch::AddSilent(const Process& process, const std::string& name, cons
       obstacle = fmt::format("the controllers that the leader can't reach are enough to renew the lease of {}", name);
     } else if (now - *voted < kStillRenewedWithin && std::ranges::any_of(colleagues_, votes)) {
       obstacle = fmt::format("{} still runs, and other controllers renew its lease", name);
+      wait.running = name;
     }
   }
   if (obstacle.empty() && now - renewed >= kOwnerLeaseWait) return;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/lease/lessor.h"
+#include "control/lease/survivors.h"
 #include "control/nodes/roster.h"
 #include "control/shards/shards.h"
 #include "control/state/election.h"
@@ -18,6 +19,7 @@ struct LeaseWait {
   Duration left{};
   std::set<std::string> holders;  // The silent nodes that it is for.
   std::string obstacle;           // Why the time does not run, if it does not.
+  std::string running;            // One of the holders for whose lease other controllers have just voted, if any.
 
   bool over() const { return left == 0s && obstacle.empty(); }
 };
@@ -48,6 +50,11 @@ class LeaseWatch {
   // Whether this leader came with no list of nodes, and another controller may yet give it one.
   bool AwaitsList(Version version) const;
 
+  // Whether anything but etcd, which may be empty or old, speaks for the cluster's past. Until then this leader renews
+  // no lease and gives no controller a keepsake, so that no later one takes its guess for a memory.
+  bool remembers() const { return remembers_; }
+  void NoteRemembered();
+
   // The rest is for a cluster that has leases.
   std::optional<LeaseGrant> Grant(const CheckIn& check_in);
   // To be called about ten times a second.
@@ -55,6 +62,8 @@ class LeaseWatch {
   // Gives up every epoch of these shards so far, seen or unseen.
   void Mark(const std::vector<ShardId>& ids);
   LeaseWait WaitFor(const std::vector<ShardId>& ids) const;
+  // Calls the write nodes that do not report.
+  void SeekSurvivors(Callback<std::vector<Survivor>> done);
 
  private:
   using Lessors = std::vector<Address>;
@@ -78,6 +87,9 @@ class LeaseWatch {
   };
 
   std::optional<Process> TakeSeat(const NodeInfo& info, const std::optional<Site>& site);
+  void Recall(std::vector<NodeInfo> nodes);
+  // The listed nodes by their ids, each with the last address that etcd or a keepsake had.
+  std::vector<NodeInfo> NodeList() const;
   void TakeMarks(const SalvageMarks& marks);
   void KeepNodeList();
   void ConferWith(Colleague& colleague);
@@ -96,9 +108,11 @@ class LeaseWatch {
   Callback<const NodeInfo&> recalled_;
   const Instant began_;      // An earlier leader may have renewed any lease until then.
   bool began_blank_ = true;  // This controller had no keepsake of the cluster.
+  bool remembers_ = false;
   std::map<Process, Renewal> renewals_;
   std::map<std::string, Seat> seats_;
   std::map<Process, Instant> ended_;
+  std::map<NodeId, Address> recalled_at_;
   std::map<std::string, Colleague> colleagues_;  // By address. This controller is among them.
   Instant confer_at_;
   Lifetime life_;

@@ -13,8 +13,14 @@ namespace tercet::control {
 class Outreach {
  public:
   Outreach(Runtime& runtime, Peers& peers, const Roster& roster, const Detector& detector,
-           const AddressCheck& addresses, const ControlWatch& watch)
-      : runtime_(runtime), peers_(peers), roster_(roster), detector_(detector), addresses_(addresses), watch_(watch) {}
+           const AddressCheck& addresses, const ControlWatch& watch, uint64_t term)
+      : runtime_(runtime),
+        peers_(peers),
+        roster_(roster),
+        detector_(detector),
+        addresses_(addresses),
+        watch_(watch),
+        term_(term) {}
 
   // To be called about ten times a second.
   void Tick();
@@ -28,6 +34,7 @@ class Outreach {
   const Detector& detector_;
   const AddressCheck& addresses_;
   const ControlWatch& watch_;
+  const uint64_t term_;
   std::vector<Process> to_greet_;  // What is left of this round.
   Instant round_at_;
 };

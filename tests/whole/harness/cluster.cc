@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/slot.h"
+#include "control/admin/node_confirmer.h"
 #include "control/controller.h"
 
 namespace tercet::whole {
@@ -195,6 +196,11 @@ Result<> Cluster::Remove(const std::string& name, Duration limit) {
   }
   Retire(name);
   return {};
+}
+
+Result<std::string> Cluster::ConfirmNodes() {
+  world_.RunFor(5s);
+  return Await<std::string>([&](auto done) { admin_->Insist(control::ConfirmNodes{}, done); });
 }
 
 Result<std::string> Cluster::Salvage(control::SalvageOptions options) {

@@ -87,6 +87,8 @@ class Cluster {
   Result<> Remove(const std::string& name, Duration limit = 60s);
   // A loss is accepted with --switched-off, even where that is untrue. admin() can wait for leases instead.
   Result<std::string> Salvage(control::SalvageOptions options = {});
+  // It first gives the nodes a few seconds to report.
+  Result<std::string> ConfirmNodes();
   Result<std::string> Upgrade() {
     return Await<std::string>([this](auto done) { admin_->Upgrade(done); });
   }

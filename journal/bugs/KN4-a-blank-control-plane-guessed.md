@@ -1,0 +1,29 @@
+# A control plane that remembered nothing guessed (KN4, KN5, KN6)
+
+**Found by** a model that ran the remains of [O28](O28-a-forgotten-salvage-lost-to-the-old-history.md), [O35](O35-edits-in-etcd-started-shards-empty.md) and [O13](O13-two-members-waived-in-turn.md) on real processes. **Fixed.**
+
+**How it showed.** The cluster stopped, the controllers lost their folders, and etcd was empty, old or edited. Nodes that were out of date started first.
+All 100 keys then read old or nil under a healthy status, once after a plain salvage that said it gave nothing up.
+
+**Cause.** A leader took the nodes that it heard, and the list in etcd, for all that there were. We had filed this as undetectable. But the leader can tell that it knows nothing.
+
+**Fix.** One rule: a leader acts only once something other than etcd speaks for the past.
+
+| What counts | Why |
+|---|---|
+| Its own keepsake, or another controller's | It has the marks of salvages and the list of nodes. |
+| A write node that has run on, and still has an earlier leader's lease | No salvage has given it up. This keeps the replacement of a lone controller's disk free of any step. |
+| `tercet confirm-nodes` | The operator says that every node with data is up. Shards that nobody remembers still need an accepted loss. |
+| `tercet create`, while etcd shows a creation in which no shard became active | The leader that began it was lost. |
+
+Until then it publishes no map, grants no lease, refuses salvages and writes no keepsake. So a restart, or a second blank controller, can't turn its guess into a memory.
+
+**What failed.** The first version counted any node that had a map. Nodes that had only been paused through the salvage have one, so the lease is asked for too.
+It also put the first keepsake of a new cluster off by a second, as the leader's round had already run before it remembered. Twenty tests that cut the power just after the creation caught that.
+
+**Cost.** After a stop of all write nodes, with no controller's folder left, the cluster waits for an operator even if etcd is whole, since an old etcd looks the same. One field in a node's report.
+Four scripted tests that lose everything now confirm, and one copy takes its controller's folder along.
+
+**What is left.** A cluster below version 3 has no keepsakes, and goes on as before. If etcd and every controller that answers go back to the same earlier moment, and every node that knows better is away, the run is exactly that of the earlier moment.
+
+**Tests.** `BlankControlPlane.*` and `BlankControlPlaneOfTwoMachines.*`, three of which were the expected failures.
