@@ -25,14 +25,15 @@ void Note(DeadRanges::Watch& watch, const ShardTime& stamp) {
 }
 
 void Note(DeadRanges::Watch& watch, const Entry& entry) {
-  if (IsTombstone(entry.state)) {
-    if (!watch.scanned.Contains(entry.key)) return;
+  // A value with a deadline may have expired by the time it commits.
+  if (IsTombstone(entry.state) || ExpiryOf(entry.state) != 0) {
     KeyRange& deleted = watch.deleted
                             ? *watch.deleted
                             : watch.deleted.emplace(KeyRange{std::string(entry.key), std::string(entry.key) + '\0'});
     if (entry.key < deleted.start) deleted.start = entry.key;
     if (!deleted.Contains(entry.key)) deleted.end = std::string(entry.key) + '\0';
-  } else if (watch.range.Contains(entry.key)) {
+  }
+  if (!IsTombstone(entry.state) && watch.range.Contains(entry.key)) {
     watch.written.emplace(entry.key);
     if (watch.written.size() <= kMostWrittenKeys) return;
     const auto last = watch.written.extract(watch.reverse ? watch.written.begin() : --watch.written.end());

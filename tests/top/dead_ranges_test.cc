@@ -4,6 +4,7 @@
 
 #include "store/key.h"
 #include "store/paging.h"
+#include "top/dead_ranges.h"
 #include "top/rig.h"
 
 namespace tercet::test {
@@ -76,6 +77,19 @@ TEST_P(Tombstones, AgreeWithAMap) {
 }
 
 // The fake deep levels give every row, which the query allows.
+TEST(DeadRanges, AnEarlierScanDoesNotSkipAKeyThatWasOverwrittenWithAnExpiredValue) {
+  DeadRanges ranges;
+  const KeyRange all{"a", "z"};
+  const auto earlier = ranges.BeginWatch(all, false);
+  std::string batch;
+  AppendMutation(batch, {.key = "old", .value = "gone", .expires_at = 1}, kMiB);
+  ranges.OnApplied(batch);
+  const auto later = ranges.BeginWatch(all, false);
+  ranges.Learn(all, *later, DeadRanges::Run::kInOneStep);
+  EXPECT_TRUE(ranges.Ahead(all, *later));
+  EXPECT_FALSE(ranges.Ahead(all, *earlier));
+}
+
 TEST(OnePerTag, ShowsEveryTagThatHasALiveKey) {
   Node node(1);
   Shard shard(node, 0, true);
