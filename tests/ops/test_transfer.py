@@ -116,6 +116,12 @@ def test_an_export_that_fails_leaves_the_old_file(cluster, tmp_path):
     assert [path.read_text() for path in tmp_path.iterdir()] == ["old"]
 
 
+def test_an_export_syncs_its_new_name(cluster, tmp_path):
+    trace = ["strace", "--follow-forks", "--decode-fds", "--trace=fsync,/^rename"]
+    calls = cluster.run("export", "--out", tmp_path / "all", "--prefix", "none", launcher=trace).stderr
+    assert re.search(rf"rename.*fsync\(\d+<{tmp_path}>", calls, re.DOTALL), calls
+
+
 def test_an_export_that_was_cut_short_does_not_pass_for_whole(cluster, client):
     for number in range(3):
         client.set(f"cut:{number}", "v")

@@ -5,6 +5,9 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <filesystem>
+
+#include "posix/data_folder.h"
 #include "posix/fd.h"
 #include "tools/transfer/json_lines.h"
 #include "tools/transfer/progress.h"
@@ -65,7 +68,9 @@ Result<uint64_t> WriteExportFile(const std::string& path, const Source& source, 
     rows = posix::SystemFailure("can't save", path);
   }
   if (!rows) unlink(partial.c_str());
-  return rows;
+  const std::string folder = (std::filesystem::path(".") / path).parent_path();
+  return rows.and_then(
+      [&](uint64_t count) { return posix::OpenSharedFolder(folder)->SyncFolder(".").map([count] { return count; }); });
 }
 
 }  // namespace tercet::transfer
