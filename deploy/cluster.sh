@@ -96,14 +96,20 @@ start_on() {
 list_on() { on_host "$1" list; }
 
 # The file `uncreated` carries the order over a first start that fails. Nothing makes it again once a host has a past.
+order=$home/uncreated
+
+admin() {
+  on_host "${controls[0]}" tercet "$@"
+  [[ $1 != create ]] || remote "${controls[0]}" rm -f "$order" </dev/null
+}
+
 up() {
-  local past order=$home/uncreated
+  local past
   past=$(at_once list_on "${hosts[@]}") || past=unknown
   [[ -n $past ]] || remote "${controls[0]}" touch "$order" </dev/null
   at_once start_on "${hosts[@]}"
   remote "${controls[0]}" test -e "$order" </dev/null || return 0
-  on_host "${controls[0]}" tercet create --nodes $all_nodes
-  remote "${controls[0]}" rm "$order" </dev/null
+  admin create --nodes $all_nodes
 }
 
 load_on() {
@@ -125,7 +131,7 @@ words=("${@:2}")
 case ${1-}:${#words[@]} in
   install:2) at_once install_on "${hosts[@]}" ;;
   up:[1-9]*) up ;;
-  tercet:[1-9]*) on_host "${controls[0]}" "$@" ;;
+  tercet:[1-9]*) admin "${words[@]}" ;;
   load:*)
     [[ ${words[1]-} =~ ^[1-9][0-9]*$ ]] || fail "load takes a name and the seconds that the preload may take"
     ((${#loads[@]})) || fail "${option[hosts]} lists no load host"

@@ -83,6 +83,19 @@ def test_orders_a_cluster_once_and_never_again(fleet, tmp_path):
     wait_until(lambda: "tercet create" in fleet("tercet", "status", "--json").stdout)
 
 
+def test_a_creation_by_hand_ends_the_order(fleet, tmp_path):
+    succeeded(fleet("install", ".", "."))
+    blocker = tmp_path / "remote/127.0.9.3/data"
+    blocker.touch()
+    assert fleet("up", "4").returncode == 1
+    assert "is created" in succeeded(fleet("tercet", "create"))
+    succeeded(fleet("down"))
+    blocker.unlink()
+    for data in tmp_path.glob("remote/*/data"):
+        shutil.rmtree(data)
+    assert "is created" not in succeeded(fleet("up", "4"))
+
+
 def test_names_a_mistake(fleet, tmp_path):
     succeeded(fleet("install", ".", "."))
     assert "memtable_bites" in fleet("up", "16", "--set", "memtable_bites=1MiB").stderr
