@@ -338,10 +338,14 @@ class RunningNode final : public Node, ControlLink::Host {
     runtime_.Compute(
         Pool::kCopy,
         [&disk = runtime_.disk(), &log_disk = runtime_.log_disk()] { return ListSetAside(disk, log_disk); },
-        life_.Bind([this, no_shard = keeps_no_shard_](const std::vector<std::string>& names) {
+        life_.Bind([this, no_shard = keeps_no_shard_](const Result<std::vector<std::string>>& names) {
           counting_ = false;
-          set_aside_files_ = names.size();
-          loss_notes_ = std::ranges::count_if(names, IsLossNote);
+          if (!names) {
+            set_aside_files_ = std::max<size_t>(set_aside_files_, 1);  // Nobody may take it for empty.
+            return ReportDiskError(runtime_, names.error());
+          }
+          set_aside_files_ = names->size();
+          loss_notes_ = std::ranges::count_if(*names, IsLossNote);
           counted_with_no_shard_ = no_shard;
         }));
   }

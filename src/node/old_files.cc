@@ -30,7 +30,7 @@ Result<uint64_t> MakeFinal(Disk& disk, Disk& log_disk) {
   const bool synced = std::ranges::all_of(*tops, sync) && DoneOrGone(disk.SyncFolder(kTopFolder)) &&
                       DoneOrGone(disk.SyncFolder(kDeepFolder)) && log_disk.SyncFolder(kLogFolder);
   if (!synced) return Fail(Code::kIo, "a sync has failed");
-  return TryToListSetAside(disk, log_disk).map([](const std::vector<std::string>& names) { return names.size(); });
+  return ListSetAside(disk, log_disk).map([](const std::vector<std::string>& names) { return names.size(); });
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ inline Result<> MoveAside(Disk& disk, const std::string& path) {
 }
 
 // Blocks. The two disks may be one.
-inline Result<std::vector<std::string>> TryToListSetAside(Disk& disk, Disk& log_disk) {
+inline Result<std::vector<std::string>> ListSetAside(Disk& disk, Disk& log_disk) {
   std::vector<std::string> names;
   for (Disk* each : {&disk, &log_disk}) {
     auto listed = each->List(kSetAsideFolder);
@@ -35,10 +35,6 @@ inline Result<std::vector<std::string>> TryToListSetAside(Disk& disk, Disk& log_
     if (&log_disk == &disk) break;
   }
   return names;
-}
-
-inline std::vector<std::string> ListSetAside(Disk& disk, Disk& log_disk) {
-  return TryToListSetAside(disk, log_disk).value_or(std::vector<std::string>());
 }
 
 }  // namespace tercet

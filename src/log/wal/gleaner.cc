@@ -28,7 +28,7 @@ void Gleaner::BeginPass() {
   if (!in_pass_.empty() || waiting_.empty()) return;
   in_pass_.swap(waiting_);
   runtime_.Compute(
-      Pool::kRead, [&disk = runtime_.log_disk()] { return TryToListSetAside(disk, disk); },
+      Pool::kRead, [&disk = runtime_.log_disk()] { return ListSetAside(disk, disk); },
       life_.Bind([this](const Result<std::vector<std::string>>& names) {
         if (!names) ReportDiskError(runtime_, names.error());
         ReadNext(SegmentsAmong(names.value_or(std::vector<std::string>())));
