@@ -57,11 +57,11 @@ bool Account::suspects_a_node() const {
 
 void Account::Scout() {
   const std::vector<Address>& seeds = context_.options.cluster;
-  const std::vector<resp::Chart::Node>& nodes = context_.routing_table.chart().nodes;
   if (awaits_check_ || scouts_.size() >= kMostScouts || seeds.empty()) return;
+  const std::vector<Address> nodes = context_.shared.node_addresses.Latest();
   scout_after_ = context_.now + kScoutEvery;
   const size_t turn = next_address_++ % (seeds.size() + (HasOpenLink() ? 0 : nodes.size()));
-  const Address& address = turn < seeds.size() ? seeds[turn] : nodes[turn - seeds.size()].address;
+  const Address& address = turn < seeds.size() ? seeds[turn] : nodes[turn - seeds.size()];
   Link::Plan plan{address, {.login = login_}, {}, kScoutPatience};
   std::unique_ptr<Link>& scout = scouts_.emplace_back();
   scout = std::make_unique<Link>(context_, std::move(plan), [this, &scout] { OnLinkChanged(*scout); });

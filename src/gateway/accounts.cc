@@ -85,10 +85,14 @@ void Accounts::RefreshChart(bool urgent) {
 }
 
 void Accounts::Tick() {
+  const Kept* latest = nullptr;
   for (auto& [digest, kept] : accounts_) {
     kept.account->Tick();
     if (kept.account.use_count() > 1) kept.used = context_.now;
+    if (kept.account->permit() && (latest == nullptr || kept.used > latest->used)) latest = &kept;
   }
+  // One login stays, so that a gateway with no client still learns where the nodes are.
+  const std::shared_ptr<Account> spared = latest != nullptr ? latest->account : nullptr;
   std::erase_if(accounts_, [this](const auto& entry) {
     const auto& [account, used] = entry.second;
     const bool accepted = account->standing() == Account::Standing::kAccepted;

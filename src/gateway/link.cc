@@ -81,6 +81,7 @@ bool Link::OnFrame(const link::Frame& frame, const Bytes& input) {
   if (!chart) return false;
   context_.runtime.Count("gateway.chart_fetched");
   context_.routing_table.Learn(std::move(*chart), header.mark, node(), context_.now);
+  context_.shared.node_addresses.Note(context_.routing_table.chart());
   context_.switchboard.OnNews();
   return true;
 }

@@ -207,6 +207,7 @@ void Session::Step(bool news) {
   if (output_.bytes() > 0 || ((closing_ || heir_ != nullptr || dropped_ > 0) && dispatcher_.idle())) {
     context_.switchboard.LookAgain(id_);
   }
+  closing_ |= dispatcher_.card().killed();
   if (closing_) {
     // Input that reaches a closed socket makes the kernel throw away the replies that it still holds.
     if (idle() && ((input_ended_ && trail.settled()) || !dispatcher_.has_permit() || stream_->delivered())) Detach();

@@ -10,6 +10,7 @@
 #include "gateway/cursors.h"
 #include "gateway/fences.h"
 #include "gateway/lookout.h"
+#include "gateway/node_addresses.h"
 #include "gateway/positions.h"
 #include "resp/commands/keyless.h"
 
@@ -39,6 +40,7 @@ struct Shared {
   const std::shared_ptr<Positions> kept_positions;
   Positions& positions = *kept_positions;
   Cursors cursors{id};
+  NodeAddresses node_addresses;
   std::shared_ptr<Fences> fences = std::make_shared<Fences>();  // These two are set before any thread starts.
   std::shared_ptr<Lookout> lookout = std::make_shared<Lookout>();
   resp::Activity activity;

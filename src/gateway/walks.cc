@@ -48,8 +48,10 @@ resp::Reply ErrorFor(Caller& caller, std::string_view error) {
   return reply;
 }
 
-Question About(std::string command, Place place) {
-  return {{std::move(command), std::to_string(place.shard), std::move(place.from)}};
+Question About(std::string command, Place place, const std::vector<std::string>& options = {}) {
+  Question question{{std::move(command), std::to_string(place.shard), std::move(place.from)}};
+  question.words.insert(question.words.end(), options.begin(), options.end());
+  return question;
 }
 
 // Any node can give a page, but it asks the owner for a shard that it lacks.
@@ -73,6 +75,17 @@ Errand Fetch(Question question, Caller& caller, Callback<const std::optional<Pla
                  done(std::move(reply));
                });
   };
+}
+
+void Scan(uint64_t cursor, const std::vector<std::string>& options, Caller& caller, Cursors& cursors,
+          Callback<resp::Reply> done) {
+  std::optional<Place> place = cursors.Find(cursor, caller.chart().shards.size());
+  if (!place) return done(ErrorFor(caller, resp::kLostWalk));
+  const auto begin = [&cursors, &caller, cursor](const std::optional<Place>& rest, resp::Reply& reply) {
+    reply.Array(2);
+    reply.Bulk(std::to_string(rest ? cursors.Save(*rest, cursor, caller.chart().shards.size()) : 0));
+  };
+  Fetch(About("SCANFROM", std::move(*place), options), caller, begin)(std::move(done));
 }
 
 class Tally {
@@ -134,15 +147,16 @@ std::variant<resp::Reply, Errand> Walk(resp::Verb verb, resp::Args args, Caller&
   if (verb != resp::Verb::kScan) return Fetch({{args.begin(), args.end()}}, caller, resp::ReplyPlace);
   const std::optional<uint64_t> cursor = resp::ParseUnsigned(args[1]);
   if (!cursor) return ErrorFor(caller, resp::kInvalidCursor);
-  std::optional<Place> place = cursors.Find(*cursor, caller.chart().shards.size());
-  if (!place) return ErrorFor(caller, resp::kLostWalk);
-  Question question = About("SCANFROM", std::move(*place));
-  question.words.insert(question.words.end(), args.begin() + 2, args.end());
-  return Fetch(std::move(question), caller,
-               [&cursors, &caller, previous = *cursor](const std::optional<Place>& rest, resp::Reply& reply) {
-                 reply.Array(2);
-                 reply.Bulk(std::to_string(rest ? cursors.Save(*rest, previous, caller.chart().shards.size()) : 0));
+  return [&caller, &cursors, cursor = *cursor,
+          options = std::vector<std::string>(args.begin() + 2, args.end())](Callback<resp::Reply> done) {
+    if (cursor == 0 || !caller.chart().shards.empty()) return Scan(cursor, options, caller, cursors, std::move(done));
+    // A cursor is read by the number of shards. Asking past the last one waits for the chart, and costs nothing more.
+    caller.Ask(About("SCANFROM", {kSlotCount - 1}, options),
+               [&caller, &cursors, cursor, options, done = std::move(done)](const Bytes& reply) mutable {
+                 if (const Page page = ParsePage(reply); !page.error.empty()) return done(ErrorFor(caller, page.error));
+                 Scan(cursor, options, caller, cursors, std::move(done));
                });
+  };
 }
 
 struct KeyCounts::Asker {

@@ -178,6 +178,36 @@ TEST_F(Keyrings, AUserWithNoPasswordIsClosedToOtherMachines) {
   EXPECT_EQ(far.Next(), "(closed)");
 }
 
+TEST_F(Keyrings, AWalkRepeatsOnlyItsShardAfterATakeOver) {
+  ExpectService(app);
+  const std::string page = app.Call({"SCAN", "0", "COUNT", "2"});
+  ASSERT_THAT(page, HasSubstr(cluster.TagIn(0)));
+  gateway.Restart();
+  EXPECT_THAT(app.Call({"SCAN", page.substr(1, page.find(',') - 1)}),
+              AllOf(Not(HasSubstr(cluster.TagIn(0))), HasSubstr(cluster.TagIn(2))));
+}
+
+TEST_F(Keyrings, ATakeOverDoesNotUndoAKill) {
+  PlainClient killer(cluster, gateway);
+  ASSERT_EQ(killer.Call({"AUTH", "app", "old"}), "OK");
+  ASSERT_EQ(killer.Call({"CLIENT", "KILL", "USER", "app"}), ":1");
+  gateway.Restart();
+  EXPECT_EQ(app.Next(), "(closed)");
+}
+
+TEST_F(Keyrings, EveryThreadOfAnIdleGatewayFindsTheNodesThatReplacedThoseItKnew) {
+  GatewayHost idle(cluster, {.cluster = {cluster.AddressOf("write-1")}, .threads = 2});
+  ASSERT_EQ(PlainClient(cluster, idle).Call({"AUTH", "app", "old"}), "OK");
+  world.RunFor(70s);
+  cluster.edit_flags = [](NodeOptions& options) { options.password = "new"; };
+  const std::string added = cluster.Add(Role::kWrite);
+  world.RunFor(5s);
+  for (const std::string& node : cluster.Nodes()) {
+    if (node != added) cluster.host(node).Kill();
+  }
+  for (int thread = 0; thread < 2; ++thread) EXPECT_EQ(PlainClient(cluster, idle).Call({"AUTH", "new"}), "OK");
+}
+
 TEST_F(Keyrings, AWriteInDoubtGetsItsReplyThoughAPasswordIsAdded) {
   ASSERT_EQ(app.Call({"INCR", "k"}), ":1");
   sim::Host& owner = cluster.host(cluster.OwnerOf("k"));
