@@ -9,4 +9,4 @@
 **Fix.** A request that does not come over loopback now needs a [user](../users.md) with `+status`, and is refused before any status is built. `Keyrings.StatusNeedsAUserWhoMayLook` and
 `test_the_deployment_is_closed_to_strangers` check it. The earlier test asked over loopback, which stays open so that a local cluster's page needs no account.
 
-**What is left.** `/health` is open, and names the processes that are in trouble. A gateway's own metrics are open too, since it has no users file.
+**What is left.** A gateway's own pages are open, since it has no users file.

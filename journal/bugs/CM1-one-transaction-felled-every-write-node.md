@@ -1,0 +1,20 @@
+# CM1. One small transaction stopped every write node in turn
+
+**Found by** a model acting as tester. 12,000 `INCRBYFLOAT`s on `1e4900`, in one transaction of 0.5 MB, got all three write nodes found down.
+
+**Cause.** Each step parses and prints 4,900 digits, which takes 0.5 ms or more. Every bound counted bytes. The gateway then carried the transaction to each successor.
+
+**Fix.**
+
+- A transaction may have 100 steps on numbers of over 100 digits. Past that it is refused whole.
+- The time that deciding a write takes counts toward the length of the loop's turn, so a pipeline of legal ones lets heartbeats through.
+- A transaction, scan or large command is not sent to a third owner if two have lost the shard while they held it. Short plain commands still are: those that were under way beside it would otherwise fail with it.
+- Reading the table of commands showed one more of the kind: each key is matched with each of its user's patterns, so 64 MiB of keys and 40 patterns take billions of steps. A command or transaction now has 16 million.
+
+**Not chosen.** Refusing numbers beyond a double's range is simpler, but Valkey takes them.
+
+**Cost.** An innocent transaction that is under way at two owners as each dies gets `-UNCERTAIN` before its deadline.
+
+**What is left.** The costliest legal request that we found is an `MSET` of 65,536 keys of 950 bytes that differ only at the end. On a crowded machine it takes 0.7 s of its owner's loop in all.
+
+**Tests.** `test_costly_requests.py` gives every command its costliest input, at a node and through a gateway. `ThirdOwner.*`. No test covers the second point, since simulated work takes no time.
