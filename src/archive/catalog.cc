@@ -44,75 +44,110 @@ Result<std::map<uint64_t, Piece>> FindEnds(const Place& place, std::span<const B
   if (bases.empty()) return ends;
   std::map<uint64_t, const BaseInfo*> sought;
   for (const BaseInfo& base : bases) sought[base.chain.id] = &base;
-  const auto visit = [&](const LogName&, const Result<std::vector<Piece>>& pieces) {
-    if (!pieces) {
-      problems.push_back(pieces.error());
-      return true;
+  const auto visit = [&](const LogName& name, const Result<std::vector<Piece>>& pieces) {
+    // A backup that has been replaced may have written old records late. But no object has a second after its name.
+    const auto ends_later = [&](uint64_t chain, LogIndex least) {
+      const auto end = ends.find(chain);
+      return end != ends.end() && end->second.section.end.index >= least && end->second.section.end.second > name.time;
+    };
+    std::erase_if(sought, [&](const auto& entry) {
+      const BaseInfo& base = *entry.second;
+      return ends_later(base.chain.id, base.archived) || ends_later(base.chain.previous, base.archived);
+    });
+    if (sought.empty()) return false;
+    if (!pieces) problems.push_back(pieces.error());
+    for (const Piece& piece : pieces ? std::span(*pieces) : std::span<const Piece>()) {
+      Piece& end = ends[piece.section.chain];
+      if (piece.section.end.index > end.section.end.index) end = piece;
     }
-    for (const Piece& piece : *pieces) {
-      const auto found = sought.find(piece.section.chain);
-      // A backup that has been replaced may have written old records late.
-      if (found == sought.end() || piece.section.end.index < found->second->archived) continue;
-      ends.emplace(found->first, piece);
-      sought.erase(found);
-    }
-    return !sought.empty();
+    return true;
   };
   const UnixMs from = std::ranges::min(bases, {}, &BaseInfo::log_from).log_from;
-  return place.WalkLog(from, Place::Order::kNewestFirst, visit).map([&] { return std::move(ends); });
+  return place.WalkLog(from, Place::Order::kNewestFirst, visit).map([&] {
+    for (const BaseInfo& base : bases) {
+      if (ends[base.chain.id].section.end.index < base.archived) ends.erase(base.chain.id);
+    }
+    return std::move(ends);
+  });
 }
 
 Result<Catalog> Catalog::Read(const Place& place) {
+  const size_t count = place.label().shard_count;
   Catalog catalog;
-  for (ShardId shard = 0; shard < place.label().shard_count; ++shard) {
-    if (const Result<> read = catalog.ReadBases(place, shard); !read) return Fail(read.error());
-  }
-  const std::map<uint64_t, UnixMs> ended = catalog.lasts_;
+  catalog.bases_.resize(count);
+  catalog.missing_bases_.resize(count);
+  std::vector<std::vector<Error>> problems(count);
+  const auto read = [&](size_t shard) {
+    return catalog.ReadBases(place, static_cast<ShardId>(shard), problems[shard]);
+  };
+  if (const Result<> all = place.ForEach(count, read); !all) return Fail(all.error());
+  for (const std::vector<Error>& some : problems) std::ranges::copy(some, std::back_inserter(catalog.problems_));
+  catalog.NoteEndsOfSucceededChains();
   if (const Result<> found = catalog.FindOpenEnds(place); !found) return Fail(found.error());
   std::vector<TimeSpan> revoked;
-  for (const std::vector<BaseInfo>& bases : catalog.bases_) catalog.DropRevokedSeconds(bases, ended, revoked);
+  for (ShardId shard = 0; shard < count; ++shard) {
+    catalog.NoteMissingBases(place, shard);
+    catalog.DropRevokedSeconds(catalog.bases_[shard], revoked);
+  }
   for (const TimeSpan& span : Joined(std::move(revoked))) catalog.DropFromAllShards(span);
   return catalog;
 }
 
-Result<> Catalog::ReadBases(const Place& place, ShardId shard) {
-  std::vector<BaseInfo>& bases = bases_.emplace_back();
+Result<> Catalog::ReadBases(const Place& place, ShardId shard, std::vector<Error>& problems) {
   const auto paths = place.ListBases(shard);
   if (!paths) return Fail(paths.error());
-  if (paths->empty()) problems_.push_back({Code::kNotFound, place.Describe(BasesFolder(shard)) + " holds no base"});
+  if (paths->empty()) problems.push_back({Code::kNotFound, place.Describe(BasesFolder(shard)) + " holds no base"});
   for (const std::string& path : *paths) {
     const Result<Base> base = place.ReadBase(path);
     if (base) {
-      const Chain& chain = bases.emplace_back(base->info).chain;
-      lasts_[chain.previous] = std::max(lasts_[chain.previous], chain.previous_last);
+      bases_[shard].push_back(base->info);
     } else if (base.error().code == Code::kCorrupt) {
-      problems_.push_back(base.error());
+      problems.push_back(base.error());
     } else if (base.error().code != Code::kNotFound) {  // It may have expired a moment ago.
       return Fail(base.error());
     }
   }
-  return {};
+  return place.ListMissing(BasesFolder(shard)).map([&](auto missing) { missing_bases_[shard] = std::move(missing); });
+}
+
+void Catalog::Extend(uint64_t chain, const End& end) {
+  End& known = ends_[chain];
+  known = {std::max(known.second, end.second), std::max(known.index, end.index)};
+}
+
+// A successor knows only how far its own backup saw the chain go. Another backup may have gone on with it.
+void Catalog::NoteEndsOfSucceededChains() {
+  for (const std::vector<BaseInfo>& bases : bases_) {
+    for (const BaseInfo& base : bases) Extend(base.chain.previous, {base.chain.previous_last, base.chain.previous_end});
+    for (const BaseInfo& base : bases) {
+      const auto end = ends_.find(base.chain.id);
+      if (end != ends_.end() && base.from > end->second.second + kSecondMs) ends_.erase(end);
+    }
+  }
 }
 
 Result<> Catalog::FindOpenEnds(const Place& place) {
   // They are read before the log, since they are written after it.
   const auto receipts = place.ReadReceipts();
   if (!receipts) return Fail(receipts.error());
+  const auto is_open = [this](const BaseInfo& base) {
+    const auto previous = ends_.find(base.chain.previous);
+    return !ends_.contains(base.chain.id) && (previous == ends_.end() || previous->second.index < base.archived);
+  };
   for (const Which which : {Which::kLast, Which::kFirst}) {
     std::vector<BaseInfo> open;
     for (const std::vector<BaseInfo>& bases : bases_) {
-      std::ranges::copy_if(OneOfEachChain(bases, which), std::back_inserter(open),
-                           [this](const BaseInfo& base) { return !lasts_.contains(base.chain.id); });
+      std::ranges::copy_if(OneOfEachChain(bases, which), std::back_inserter(open), [&](const BaseInfo& base) {
+        return which == Which::kLast ? !ends_.contains(base.chain.id) : is_open(base);
+      });
     }
     const auto ends = FindEnds(place, open, problems_);
     if (!ends) return Fail(ends.error());
+    for (const auto& [chain, piece] : *ends) Extend(chain, {piece.section.end.second, piece.section.end.index});
     for (const BaseInfo& base : open) {
-      if (const auto end = ends->find(base.chain.id); end != ends->end()) {
-        lasts_[base.chain.id] = end->second.section.end.second;
-      } else if (which == Which::kLast && !place.Lacks(base.Path())) {
-        problems_.push_back({Code::kNotFound, fmt::format("{} lacks objects that were written before {}",
-                                                          place.Describe(kLogFolder), base.Path())});
-      }
+      if (which != Which::kLast || !is_open(base) || place.Lacks(base.Path())) continue;
+      problems_.push_back({Code::kNotFound, fmt::format("{} lacks objects that were written before {}",
+                                                        place.Describe(kLogFolder), base.Path())});
     }
     for (const auto& [object, section] : *receipts) {
       const auto end = ends->find(section.chain);
@@ -123,15 +158,23 @@ Result<> Catalog::FindOpenEnds(const Place& place) {
   return {};
 }
 
+void Catalog::NoteMissingBases(const Place& place, ShardId shard) {
+  LogIndex reached = 0;
+  for (const BaseInfo& base : bases_[shard]) reached = std::max(reached, ends_[base.chain.id].index);
+  for (const std::string& path : missing_bases_[shard]) {
+    if (ArchivedByBase(path) > reached) problems_.push_back(place.Missing(path));
+  }
+}
+
 // Once the clocks are set back, the seconds that they had logged ahead go. But if the later chain ends before it has
 // caught up, it may be the one with the wrong clocks, and the earlier one stands.
-void Catalog::DropRevokedSeconds(std::span<const BaseInfo> bases, const std::map<uint64_t, UnixMs>& ended,
-                                 std::vector<TimeSpan>& revoked) {
+void Catalog::DropRevokedSeconds(std::span<const BaseInfo> bases, std::vector<TimeSpan>& revoked) {
   const std::vector<BaseInfo> chains = OneOfEachChain(bases, Which::kLast);
   for (auto earlier = chains.begin(); earlier != chains.end(); ++earlier) {
-    if (!ended.contains(earlier->chain.id)) continue;
-    UnixMs& last = lasts_.at(earlier->chain.id);
+    auto& [last, index] = ends_[earlier->chain.id];
     for (auto later = earlier + 1; later != chains.end(); ++later) {
+      // Chains that overlap in the log have the same seconds.
+      if (later->chain.salvaged == earlier->chain.salvaged && later->chain.timed_after < index) continue;
       if (later + 1 != chains.end() && LastOf(*later) < last) continue;
       if (SetBack(last, later->chain.first)) revoked.push_back({later->chain.first, last});
       last = std::min(last, later->chain.first - kSecondMs);
@@ -146,14 +189,14 @@ void Catalog::DropFromAllShards(const TimeSpan& revoked) {
       const UnixMs last = LastOf(base);
       const bool went_on = SetBack(last, revoked.last);
       if (base.chain.first < revoked.first && !went_on)
-        lasts_[base.chain.id] = std::min(last, revoked.first - kSecondMs);
+        ends_[base.chain.id].second = std::min(last, revoked.first - kSecondMs);
     }
   }
 }
 
 UnixMs Catalog::LastOf(const BaseInfo& base) const {
-  const auto found = lasts_.find(base.chain.id);
-  return found != lasts_.end() ? found->second : 0;
+  const auto found = ends_.find(base.chain.id);
+  return found != ends_.end() ? found->second.second : 0;
 }
 
 std::vector<TimeSpan> Catalog::Times() const {

@@ -6,8 +6,9 @@
 
 namespace tercet::archive {
 
-// The last section of each of these bases' chains, by the chain's id. Objects that it had to pass over are added to
-// `problems`.
+// The section that goes furthest in each of these bases' chains, by the chain's id, and in the other chains that it met
+// on the way. A base's chain is left out if the log does not reach the base, and may be if the chain before it has gone
+// on past it. Objects that it had to pass over are added to `problems`.
 Result<std::map<uint64_t, Piece>> FindEnds(const Place& place, std::span<const BaseInfo> bases,
                                            std::vector<Error>& problems);
 
@@ -18,8 +19,10 @@ class Catalog {
 
   // Oldest first.
   const std::vector<BaseInfo>& bases(ShardId shard) const { return bases_[shard]; }
-  // The objects that could not be read, the shards that have no base, and the bases that the log does not reach.
+  // What puts the latest second in doubt: the objects that could not be read, the shards that lack the base of their
+  // last chain, and the bases that the log does not reach.
   const std::vector<Error>& problems() const { return problems_; }
+  const std::vector<std::string>& missing_bases(ShardId shard) const { return missing_bases_[shard]; }
   // The last second of the base's chain.
   UnixMs LastOf(const BaseInfo& base) const;
   // The seconds at which every shard can be read.
@@ -30,16 +33,24 @@ class Catalog {
   const BaseInfo& BaseFor(ShardId shard, UnixMs time) const;
 
  private:
-  // Also notes the ends of the chains that have a successor.
-  Result<> ReadBases(const Place& place, ShardId shard);
+  // A chain is known to go at least this far.
+  struct End {
+    UnixMs second = 0;
+    LogIndex index = 0;
+  };
+
+  Result<> ReadBases(const Place& place, ShardId shard, std::vector<Error>& problems);
+  void Extend(uint64_t chain, const End& end);
+  void NoteEndsOfSucceededChains();
   // Those of the others. If the log does not reach a chain's last base, earlier ones may still be of use.
   Result<> FindOpenEnds(const Place& place);
-  void DropRevokedSeconds(std::span<const BaseInfo> bases, const std::map<uint64_t, UnixMs>& ended,
-                          std::vector<TimeSpan>& revoked);
+  void NoteMissingBases(const Place& place, ShardId shard);
+  void DropRevokedSeconds(std::span<const BaseInfo> bases, std::vector<TimeSpan>& revoked);
   void DropFromAllShards(const TimeSpan& revoked);
 
   std::vector<std::vector<BaseInfo>> bases_;
-  std::map<uint64_t, UnixMs> lasts_;
+  std::vector<std::vector<std::string>> missing_bases_;
+  std::map<uint64_t, End> ends_;
   std::vector<Error> problems_;
 };
 

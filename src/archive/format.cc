@@ -73,6 +73,8 @@ Result<> CheckSnapshotId(std::string_view text) {
 
 std::string SnapshotPath(const std::string& id) { return fmt::format("{}/{}", kSnapshotsFolder, id); }
 bool IsBaseName(std::string_view leaf) { return NumbersIn<3>(leaf).has_value(); }
+LogIndex ArchivedByBase(std::string_view path) { return NumbersIn<3>(path.substr(path.rfind('/') + 1)).value()[1]; }
+std::string MarkOf(const std::string& path) { return fmt::format("{}/{}", kMarksFolder, path); }
 
 std::optional<ArchivedFile> ParseFileName(std::string_view leaf) {
   const auto numbers = NumbersIn<3>(leaf);

@@ -36,6 +36,9 @@ struct Chain {
   // The shard's last chain before it that had a base, and the last second of that.
   uint64_t previous = 0;
   UnixMs previous_last = 0;
+  LogIndex previous_end = 0;  // Its last record. Another backup may have taken it further.
+  UnixMs flawed_from = 0;     // Unless zero, it lacked an object that its seconds from here on need,
+  UnixMs before_flaw = 0;     // and this is the last second before those that can be read.
 };
 
 // A point in a chain.
@@ -43,6 +46,11 @@ struct Position {
   LogIndex index = 0;
   UnixMs second = 0;          // The latest that has begun by then.
   bool time_unknown = false;  // Since then, an owner has written without knowing the time.
+  // Release 0.4.0 leaves the rest out.
+  Epoch epoch;  // Of the record `index`. Zero up to the chain's `timed_after`.
+  bool demoted = false;
+  uint64_t round = 0;            // As in Restoration,
+  uint64_t round_at_second = 0;  // and the same when `second` began.
 };
 
 // Of a log object. Along a chain the times rise.
@@ -92,6 +100,7 @@ struct BaseInfo {
   UnixMs log_from = 0;    // The log objects from this time on have all of the chain after `covered`.
   uint64_t every_ms = 0;  // When the next was due. Zero if it was taken only for a snapshot.
   LogIndex archived = 0;  // How far the place had the log. It orders the bases of one version without a clock.
+  Epoch epoch;            // As in Position, for `archived`.
 
   std::string Path() const;
 };
@@ -119,6 +128,10 @@ inline constexpr const char* kSnapshotsFolder = "snapshots";
 inline constexpr const char* kLabelPath = "tercet-archive";
 inline constexpr const char* kLogFolder = "log";
 inline constexpr const char* kReceiptsFolder = "ends";
+// With a standby's cluster id, it names that standby's fence: the word that it has replaced the archive's cluster.
+inline constexpr const char* kFencePrefix = "taken-over-by-";
+// Has a mark under the path of each base and snapshot, so that one that is missing is told from one that was deleted.
+inline constexpr const char* kMarksFolder = "marks";
 
 // The folder of log objects for a time, inside kLogFolder. Like all names here, they sort as their numbers do.
 std::string MinuteOf(UnixMs time);
@@ -132,6 +145,9 @@ bool IsSnapshotId(std::string_view text);
 Result<> CheckSnapshotId(std::string_view text);
 std::string SnapshotPath(const std::string& id);
 bool IsBaseName(std::string_view leaf);
+// BaseInfo::archived. Requires: it is the path of a base.
+LogIndex ArchivedByBase(std::string_view path);
+std::string MarkOf(const std::string& path);
 // Gives all but the file's size and hash.
 std::optional<ArchivedFile> ParseFileName(std::string_view leaf);
 

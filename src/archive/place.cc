@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/codec.h"
 #include "base/format_version.h"
@@ -40,7 +41,12 @@ std::optional<std::vector<Record>> ParseSection(const Section& section, const By
   return records;
 }
 
-auto Abandoned() { return Fail(Code::kUnavailable, "the archive has been stopped"); }
+std::vector<std::string> PathsIn(const std::string& folder, std::vector<std::string> leaves,
+                                 bool (*wanted)(std::string_view)) {
+  std::erase_if(leaves, std::not_fn(wanted));
+  for (std::string& leaf : leaves) leaf.insert(0, folder + "/");
+  return leaves;
+}
 
 }  // namespace
 
@@ -82,13 +88,39 @@ Result<> Place::CheckLabel() const {
                           Describe(kLabelPath), found ? "not the one that the archive began with" : "missing"));
 }
 
+Error Place::Forked(ShardId shard) const {
+  return {Code::kCorrupt, fmt::format("{} is spoiled: it has two histories of shard {}, as when a copy of the cluster "
+                                      "has written there, or the cluster went back to old disks",
+                                      Describe(kLogFolder), shard)};
+}
+
+Result<> Place::ForEach(size_t count, const std::function<Result<>(size_t)>& work) const {
+  std::atomic<size_t> next = 0;
+  std::atomic<bool> failed = false;
+  Result<> outcome;
+  store_->SideBySide(std::min(count, store_->width()), [&] {
+    for (size_t i = next++; i < count && !failed; i = next++) {
+      if (Result<> done = work(i); !done && !failed.exchange(true)) outcome = std::move(done);
+    }
+  });
+  return outcome;
+}
+
+template <class Call>
+auto Place::Insisting(const Call& call) const -> decltype(call()) {
+  for (int tries = 1; !abandoned_; ++tries) {
+    auto result = call();
+    if (result || !MayPass(result.error()) || !wait_ || !wait_(result.error(), tries)) return result;
+  }
+  return Fail(Code::kUnavailable, "the archive has been stopped");
+}
+
 Result<std::vector<std::string>> Place::List(const std::string& folder) const {
-  return abandoned_ ? Abandoned() : store_->List(folder);
+  return Insisting([&] { return store_->List(folder); });
 }
 
 Result<std::string> Place::Read(const std::string& path, uint64_t offset, uint64_t size) const {
-  if (abandoned_) return Abandoned();
-  return store_->Read(path, offset, size).map_error([&](const Error& error) {
+  return Insisting([&] { return store_->Read(path, offset, size); }).map_error([&](const Error& error) {
     return error.code == Code::kNotFound ? Missing(path) : error;
   });
 }
@@ -139,14 +171,35 @@ bool Place::Lacks(const std::string& path) const {
   return !byte && byte.error().code == Code::kNotFound;
 }
 
+Result<std::vector<std::string>> Place::ListMissing(const std::string& folder) const {
+  const auto marks = List(MarkOf(folder));
+  const auto objects = marks.and_then([&](const auto&) { return List(folder); });
+  if (!objects) return Fail(objects.error());
+  std::vector<std::string> lone;
+  std::ranges::set_difference(*marks, *objects, std::back_inserter(lone));
+  std::vector<std::string> missing;
+  const auto marked = [](std::string_view leaf) { return IsBaseName(leaf) || IsSnapshotId(leaf); };
+  for (std::string& path : PathsIn(folder, std::move(lone), marked)) {
+    // Both may have been deleted between the two listings.
+    const auto mark = Read(MarkOf(path), 0, 1);
+    if (!mark && mark.error().code != Code::kNotFound) return Fail(mark.error());
+    if (mark) missing.push_back(std::move(path));
+  }
+  return missing;
+}
+
 Result<> Place::WriteSnapshot(const std::string& id, const Snapshot& snapshot) const {
   return Write(SnapshotPath(id), Encode(snapshot));
 }
 
 Result<std::vector<std::string>> Place::ListSnapshots() const {
-  auto ids = List(kSnapshotsFolder);
-  if (ids) std::erase_if(*ids, std::not_fn(IsSnapshotId));
-  return ids;
+  std::set<std::string> ids;
+  for (const std::string& folder : {MarkOf(kSnapshotsFolder), std::string(kSnapshotsFolder)}) {
+    const auto leaves = List(folder);
+    if (!leaves) return Fail(leaves.error());
+    std::ranges::copy_if(*leaves, std::inserter(ids, ids.end()), IsSnapshotId);
+  }
+  return std::vector(ids.begin(), ids.end());
 }
 
 Result<Snapshot> Place::ReadSnapshot(const std::string& id) const {
@@ -163,9 +216,7 @@ Result<> Place::WriteBase(const Base& base) const { return Write(base.info.Path(
 
 Result<std::vector<std::string>> Place::ListBases(ShardId shard) const {
   return List(BasesFolder(shard)).map([shard](std::vector<std::string> names) {
-    std::erase_if(names, std::not_fn(IsBaseName));
-    for (std::string& name : names) name.insert(0, BasesFolder(shard) + "/");
-    return names;
+    return PathsIn(BasesFolder(shard), std::move(names), IsBaseName);
   });
 }
 
@@ -177,15 +228,26 @@ Result<Base> Place::ReadBase(const std::string& path) const {
   });
 }
 
-Result<std::optional<Base>> Place::LatestBase(ShardId shard) const {
+Result<std::optional<Base>> Place::LatestBase(ShardId shard, const std::function<bool(const BaseInfo&)>& suits) const {
   auto paths = ListBases(shard);
   if (!paths) return Fail(paths.error());
   for (; !paths->empty(); paths->pop_back()) {
     Result<Base> base = ReadBase(paths->back());
-    if (base) return std::move(*base);
-    if (!IsOfObject(base.error())) return Fail(base.error());
+    if (base && (!suits || suits(base->info))) return std::move(*base);
+    if (!base && !IsOfObject(base.error())) return Fail(base.error());
   }
   return std::nullopt;
+}
+
+Result<> Place::CheckFilesOf(const Base& base) const {
+  if (base.files.empty()) return {};
+  return List(FilesFolder(base.info.shard)).and_then([&](const std::vector<std::string>& leaves) -> Result<> {
+    for (const ArchivedFile& file : base.files) {
+      const std::string path = file.Path(base.info.shard);
+      if (!std::ranges::binary_search(leaves, path.substr(path.rfind('/') + 1))) return Fail(Missing(path));
+    }
+    return {};
+  });
 }
 
 Result<> Place::ReadFile(ShardId shard, const ArchivedFile& file,
@@ -245,16 +307,41 @@ Result<> Place::WriteReceipt(NodeId backup, const Receipt& receipt) const {
   return Write(fmt::format("{}/{:016x}", kReceiptsFolder, static_cast<uint64_t>(backup)), Encode(receipt));
 }
 
+Result<std::vector<std::string>> Place::ListReceipts() const {
+  return List(kReceiptsFolder).map([](std::vector<std::string> leaves) {
+    return PathsIn(kReceiptsFolder, std::move(leaves),
+                   [](std::string_view leaf) { return leaf.size() == 2 * sizeof(NodeId); });
+  });
+}
+
 Result<std::vector<Receipt>> Place::ReadReceipts() const {
-  const auto leaves = List(kReceiptsFolder);
-  if (!leaves) return Fail(leaves.error());
+  const auto paths = ListReceipts();
+  if (!paths) return Fail(paths.error());
   std::vector<Receipt> receipts;
-  for (const std::string& leaf : *leaves) {
-    const Result<Receipt> receipt = ReadHead(fmt::format("{}/{}", kReceiptsFolder, leaf)).and_then(Decode<Receipt>);
+  for (const std::string& path : *paths) {
+    const Result<Receipt> receipt = ReadHead(path).and_then(Decode<Receipt>);
     if (receipt) receipts.push_back(*receipt);
     if (!receipt && !IsOfObject(receipt.error())) return Fail(receipt.error());
   }
   return receipts;
+}
+
+Result<bool> Place::WriteFence(uint64_t standby) const {
+  const std::string path = fmt::format("{}{:016x}", kFencePrefix, standby);
+  return CheckLabel().and_then([&] { return ListFences(); }).and_then([&](const auto& fences) -> Result<bool> {
+    if (Contains(fences, path)) return false;
+    return Write(path, "").map([] { return true; });
+  });
+}
+
+Result<std::vector<std::string>> Place::ListFences() const {
+  return List("").and_then([this](std::vector<std::string> names) -> Result<std::vector<std::string>> {
+    // A folder that is not mounted would seem to have none.
+    if (!Contains(names, std::string(kLabelPath))) return Fail(Code::kUnavailable, Missing(kLabelPath).message);
+    std::erase_if(names,
+                  [](const std::string& name) { return !name.starts_with(kFencePrefix) || name.ends_with(".part"); });
+    return names;
+  });
 }
 
 Result<> Place::WalkLog(UnixMs from, Order order,
@@ -272,13 +359,18 @@ Result<> Place::WalkLog(UnixMs from, Order order,
     if (minute.size() != first_minute.size() || minute < first_minute) continue;
     const auto leaves = list(fmt::format("{}/{}", kLogFolder, minute));
     if (!leaves) return Fail(leaves.error());
+    std::vector<LogName> names;
     for (const std::string& leaf : *leaves) {
       const std::optional<LogName> name = LogName::Parse(leaf);
-      if (!name || name->time < from || (known && known(*name))) continue;
-      const auto pieces = ReadContents(*name);
-      if (!pieces && !IsOfObject(pieces.error())) return Fail(pieces.error());
-      if (!visit(*name, pieces)) return {};
+      if (name && name->time >= from && !(known && known(*name))) names.push_back(*name);
     }
+    Result<> walked;
+    const auto take = [&](const LogName& name, const Result<std::vector<Piece>>& pieces) {
+      if (!pieces && !IsOfObject(pieces.error())) walked = Fail(pieces.error());
+      return walked && visit(name, pieces);
+    };
+    const auto read = [this](const LogName& name) { return ReadContents(name); };
+    if (!ReadAhead(names, read, take)) return walked;
   }
   return {};
 }

@@ -38,6 +38,30 @@ class Place {
   // Makes later listings and reads fail, so that work whose result is no longer wanted ends soon.
   void Abandon() { abandoned_ = true; }
   bool abandoned() const { return abandoned_; }
+  // After a listing or a read has failed with an error that may pass, `wait` says whether to try again. It gets the
+  // number of tries so far. Requires: no other thread has the place yet.
+  void Insist(std::function<bool(const Error&, int)> wait) { wait_ = std::move(wait); }
+
+  // Calls `work` with each number below `count`, side by side if the store gains by that, until a call fails.
+  Result<> ForEach(size_t count, const std::function<Result<>(size_t)>& work) const;
+  // Gives `take` each of `items` in order, with what `read` made of it, for as long as `take` returns true. It reads
+  // some ahead, side by side.
+  template <class Item, class Read, class Take>
+  bool ReadAhead(const std::vector<Item>& items, const Read& read, const Take& take,
+                 size_t most_at_once = SIZE_MAX) const {
+    const size_t width = std::clamp<size_t>(most_at_once, 1, store_->width());
+    for (size_t first = 0; first < items.size(); first += width) {
+      std::vector<std::invoke_result_t<Read, const Item&>> results(std::min(width, items.size() - first));
+      std::ignore = ForEach(results.size(), [&](size_t i) {
+        results[i] = read(items[first + i]);
+        return Result<>();
+      });
+      for (size_t i = 0; i < results.size(); ++i) {
+        if (!take(items[first + i], std::move(results[i]))) return false;
+      }
+    }
+    return true;
+  }
 
   Result<std::unique_ptr<ObjectWriter>> Create(const std::string& path) const { return store_->Create(path); }
   Result<std::vector<std::string>> List(const std::string& folder) const;
@@ -45,8 +69,17 @@ class Place {
   // Whether the object is known not to be there.
   bool Lacks(const std::string& path) const;
 
+  // A mark is written after its object, and removed before it. Requires features::kArchiveMarks.
+  Result<> WriteMark(const std::string& path) const { return Write(MarkOf(path), ""); }
+  // The paths in `folder` that have a mark, and no object.
+  Result<std::vector<std::string>> ListMissing(const std::string& folder) const;
+  // For an object whose content no rows depend on.
+  Result<> CheckHead(const std::string& path) const {
+    return ReadHead(path).map([](const Bytes&) {});
+  }
+
   Result<> WriteSnapshot(const std::string& id, const Snapshot& snapshot) const;
-  // Their ids, oldest first.
+  // Their ids, oldest first. Those that are missing are among them.
   Result<std::vector<std::string>> ListSnapshots() const;
   Result<Snapshot> ReadSnapshot(const std::string& id) const;
 
@@ -54,8 +87,11 @@ class Place {
   // Their paths, oldest first.
   Result<std::vector<std::string>> ListBases(ShardId shard) const;
   Result<Base> ReadBase(const std::string& path) const;
-  // The newest that is sound.
-  Result<std::optional<Base>> LatestBase(ShardId shard) const;
+  // The newest that is sound, and that `suits`.
+  Result<std::optional<Base>> LatestBase(ShardId shard,
+                                         const std::function<bool(const BaseInfo&)>& suits = nullptr) const;
+  // Fails unless all are there. It reads none of them.
+  Result<> CheckFilesOf(const Base& base) const;
 
   // Gives the file's bytes a few megabytes at a time. Damage shows only at the end.
   Result<> ReadFile(ShardId shard, const ArchivedFile& file,
@@ -72,8 +108,14 @@ class Place {
   Result<std::vector<std::vector<Record>>> ReadRecords(std::span<const Piece> pieces) const;
 
   Result<> WriteReceipt(NodeId backup, const Receipt& receipt) const;
+  Result<std::vector<std::string>> ListReceipts() const;
   // The last of each backup. No rows depend on them, so one that is damaged is passed over.
   Result<std::vector<Receipt>> ReadReceipts() const;
+
+  // Returns false if it was there already.
+  Result<bool> WriteFence(uint64_t standby) const;
+  // Their paths. Only the name counts, so that damage can't lift one.
+  Result<std::vector<std::string>> ListFences() const;
 
   enum class Order : uint8_t { kOldestFirst, kNewestFirst };
   // Visits the log objects from the time `from` on, for as long as `visit` returns true. It gets the error of one that
@@ -84,8 +126,11 @@ class Place {
 
   Error Missing(const std::string& path) const { return {Code::kNotFound, Describe(path) + " is missing"}; }
   Error Damaged(const std::string& path) const { return {Code::kCorrupt, Describe(path) + " is damaged"}; }
+  Error Forked(ShardId shard) const;
 
  private:
+  template <class Call>
+  auto Insisting(const Call& call) const -> decltype(call());
   Result<std::string> Read(const std::string& path, uint64_t offset, uint64_t size) const;
   Result<Bytes> ReadExactly(const std::string& path, uint64_t offset, uint64_t size) const;
   // The encoded struct that the object begins with.
@@ -96,6 +141,7 @@ class Place {
   const std::shared_ptr<ObjectStore> store_;
   const std::string name_;
   const Label label_;
+  std::function<bool(const Error&, int)> wait_;
   std::atomic<bool> abandoned_ = false;
 };
 
@@ -105,5 +151,10 @@ inline Error UnknownWrites() {
 
 // Whether the error is of one object, so that others may well be sound.
 inline bool IsOfObject(const Error& error) { return error.code == Code::kNotFound || error.code == Code::kCorrupt; }
+
+// Whether a place that gave this error may do better soon.
+inline bool MayPass(const Error& error) {
+  return !IsOfObject(error) && error.code != Code::kInvalid && error.code != Code::kNoSpace;
+}
 
 }  // namespace tercet::archive

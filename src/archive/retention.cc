@@ -1,6 +1,7 @@
 #include "archive/retention.h"
 
 #include <algorithm>
+#include <mutex>
 #include <set>
 
 namespace tercet::archive {
@@ -28,11 +29,13 @@ class Sweeper {
   void NoteChainOf(const Base& base) { based_chains_.insert(base.info.chain.id); }
 
   Result<> Run(uint64_t keep_for_ms) {
-    Result<> swept = place_.CheckLabel();
-    for (ShardId shard = 0; swept && shard < shards_.size(); ++shard) swept = SweepBases(shard, keep_for_ms);
-    if (swept) swept = KeepSnapshots();
-    for (ShardId shard = 0; swept && shard < shards_.size(); ++shard) swept = SweepFiles(shard);
-    return swept ? SweepLog() : swept;
+    const auto bases = [&](size_t shard) { return SweepBases(static_cast<ShardId>(shard), keep_for_ms); };
+    const auto files = [&](size_t shard) { return SweepFiles(static_cast<ShardId>(shard)); };
+    return place_.CheckLabel()
+        .and_then([&] { return place_.ForEach(shards_.size(), bases); })
+        .and_then([&] { return KeepSnapshots(); })
+        .and_then([&] { return place_.ForEach(shards_.size(), files); })
+        .and_then([&] { return SweepLog(); });
   }
 
  private:
@@ -59,6 +62,9 @@ class Sweeper {
       // Another sweep may have taken it.
       if (!base && base.error().code != Code::kNotFound) return Fail(base.error());
     }
+    const auto missing = place_.ListMissing(BasesFolder(shard));
+    if (!missing) return Fail(missing.error());
+    std::unique_lock lock(mutex_);
     if (bases.empty()) {
       log_from_ = 0;
       return {};
@@ -71,7 +77,18 @@ class Sweeper {
     shards_[shard].latest_version = infos.back().version;
     shards_[shard].latest_covered = infos.back().covered;
     for (const Base& base : bases) NoteChainOf(base);
-    return RemoveBefore(place_, BasesFolder(shard), infos[expired].Path(), [](const std::string&) { return false; });
+    // A base that is missing may be put back, and nothing tells what it needs, until a later one has expired.
+    const std::string bound = expired > 0 ? infos[expired - 1].Path() + '~' : "";
+    if (!missing->empty() && missing->back() > bound) shards_[shard].latest_version = log_from_ = 0;
+    lock.unlock();
+    const auto none = [](const std::string&) { return false; };
+    // One that came after the listing has a mark that stays.
+    const auto unlisted = [&](const std::string& leaf) {
+      return IsBaseName(leaf) && BasesFolder(shard) + '/' + leaf > bound;
+    };
+    return RemoveBefore(place_, MarkOf(BasesFolder(shard)), MarkOf(bound), none).and_then([&] {
+      return RemoveBefore(place_, BasesFolder(shard), infos[expired].Path(), unlisted);
+    });
   }
 
   Result<> KeepSnapshots() {
@@ -79,7 +96,7 @@ class Sweeper {
     if (!ids) return Fail(ids.error());
     for (const std::string& id : *ids) {
       const Result<Snapshot> snapshot = place_.ReadSnapshot(id);
-      if (!snapshot && snapshot.error().code == Code::kNotFound) continue;
+      if (!snapshot && snapshot.error().code == Code::kNotFound && place_.Lacks(MarkOf(SnapshotPath(id)))) continue;
       if (!snapshot) return Fail(snapshot.error());
       pinned_log_.push_back(snapshot->log);
       for (const Snapshot::Shard& shard : snapshot->shards) KeepFilesOf(shard.base);
@@ -120,13 +137,15 @@ class Sweeper {
       if (minute.size() != last.size() || minute > last) continue;
       const std::string folder = std::string(kLogFolder) + '/' + minute;
       if (Result<> removed = RemoveBefore(place_, folder, LogName{log_from_}.Path(), pinned); !removed) return removed;
-      if (minute < last) std::ignore = place_.Remove(folder);  // This fails unless it is empty.
+      // Some servers delete a folder with all that is in it.
+      if (minute < last && place_.List(folder) == std::vector<std::string>()) std::ignore = place_.Remove(folder);
     }
     return {};
   }
 
   const Place& place_;
   std::vector<Shard> shards_;
+  std::mutex mutex_;  // Guards the rest while bases are swept side by side.
   UnixMs log_from_;
   const bool timed_;
   std::set<uint64_t> based_chains_;
@@ -151,7 +170,10 @@ Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now) {
 
 Result<> DeleteSnapshot(const Place& place, const std::string& id) {
   const Result<Snapshot> found = place.ReadSnapshot(id);
-  if (!found && found.error().code != Code::kCorrupt) return Fail(found.error());
+  const std::string mark = MarkOf(SnapshotPath(id));
+  if (!found && (!IsOfObject(found.error()) || (found.error().code == Code::kNotFound && place.Lacks(mark))))
+    return Fail(found.error());
+  if (Result<> removed = place.Remove(mark); !removed) return removed;
   Sweeper sweeper(place, std::nullopt);
   for (const Snapshot::Shard& shard : found.value_or(Snapshot()).shards) sweeper.NoteChainOf(shard.base);
   return place.Remove(SnapshotPath(id)).and_then([&] {

@@ -16,7 +16,7 @@ size_t ExpiredBases(std::span<const BaseInfo> bases, uint64_t keep_for_ms);
 // `now` can only make it keep more: after the clocks are set back, a chain with no base yet has the earliest log.
 Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now);
 
-// Also frees what only it needed. It works on a damaged snapshot too.
+// Also frees what only it needed. It works on a damaged or missing snapshot too.
 Result<> DeleteSnapshot(const Place& place, const std::string& id);
 
 }  // namespace tercet::archive

@@ -34,6 +34,9 @@ struct ArchiveFlags {
 };
 
 Result<> Start(const ArchiveFlags& flags) {
+  if (!flags.keep_for.is_default && !flags.base_every.is_default) {
+    if (Result<> fit = control::CheckArchiveTimes(flags.keep_for.ms(), flags.base_every.ms()); !fit) return fit;
+  }
   return flags.cluster.Open().and_then([&](AdminSession session) {
     return flags.to.Claim(session)
         .and_then([&](uint64_t label_id) {

@@ -30,6 +30,8 @@ struct RestoreFlags {
   MomentFlags moment;
   bool standby = false;
   bool follow = false;
+  bool take_over = false;
+  bool drill = false;
   bool now = false;
   Slots slots;
   std::string scratch = ".";
@@ -113,44 +115,76 @@ Result<> Restore(const RestoreFlags& flags) {
   });
 }
 
-Result<> Promote(const RestoreFlags& flags) {
-  using When = restore::Switch::When;
-  const auto start = [&flags](restore::Switch& work, auto done) {
-    work.Promote(flags.now ? When::kNow : When::kDrained, done);
-  };
-  return Target::Find(flags.cluster)
-      .and_then([&](const Target& target) { return target.AwaitSwitch<std::string>(start); })
-      .map(PrintLine);
-}
+using Aim = restore::Switch::Aim;
+using Logged = restore::Switch::Logged;
 
 auto NoArchive() {
   return Fail(Code::kInvalid,
               "the archive is off, so no standby would get the last writes: run `tercet archive start`");
 }
 
-Result<> AwaitArchive(AdminSession& session, UnixMs time) {
+bool HasFences(const Json& status) { return features::kSiteFences.In(status.value("version", Version{0})); }
+
+// Gives the archive's part of the status.
+Result<Json> AwaitArchive(AdminSession& session, const Logged& logged) {
   for (std::string told;; std::this_thread::sleep_for(kAskEvery)) {
     const auto status = session.Status();
     if (!status) return Fail(status.error());
-    const Json archive = status->value("archive", Json());
+    Json archive = status->value("archive", Json());
     if (archive.is_null()) return NoArchive();
-    if (archive["latest"].is_string() && ParseTime(archive.value("latest", "")).value_or(0) >= time) {
-      PrintLine(fmt::format("{} has every write, as of {}.", archive.value("place", ""), FormatTime(time)));
-      return {};
-    }
-    if (const std::string error = archive.value("error", ""); std::exchange(told, error) != error && !error.empty())
-      PrintLine(error);
+    const std::string error = archive.value("error", "");
+    if (archive.value("foreign", false)) return Fail(Code::kInvalid, error);
+    const UnixMs latest = archive["latest"].is_string() ? ParseTime(archive.value("latest", "")).value_or(0) : 0;
+    if (HasFences(*status) ? archive.value("rounds", uint64_t{0}) >= logged.rounds : latest >= logged.second)
+      return archive;
+    if (std::exchange(told, error) != error && !error.empty()) PrintLine(error);
   }
 }
 
 Result<> Demote(const RestoreFlags& flags) {
   auto target = Target::Find(flags.cluster);
   if (!target) return Fail(target.error());
-  if (target->status.value("archive", Json()).is_null()) return NoArchive();
-  return target->AwaitSwitch<UnixMs>([](restore::Switch& work, auto done) { work.Demote(done); })
-      .and_then([&target](UnixMs time) {
+  const Json before = target->status.value("archive", Json());
+  if (before.is_null()) return NoArchive();
+  if (before.value("foreign", false)) return Fail(Code::kInvalid, before.value("error", ""));
+  return target->AwaitSwitch<Logged>([](restore::Switch& work, auto done) { work.Demote(done); })
+      .and_then([&target](const Logged& logged) {
         PrintLine("The cluster takes no writes until `tercet promote`. Waiting for its archive.");
-        return AwaitArchive(target->session, time);
+        return AwaitArchive(target->session, logged);
+      })
+      .map([](const Json& archive) {
+        PrintLine(
+            fmt::format("{} has every write, as of {}.", archive.value("place", ""), archive.value("latest", "")));
+      });
+}
+
+Result<> RecallIfDemoted(Target& target) {
+  const Json shards = target.status.value("restore", Json());
+  if (!HasFences(target.status) || !shards.is_object() || shards.value("demoted", 0) == 0) return {};
+  return target.AwaitSwitch<Logged>([](restore::Switch& work, auto done) { work.Recall(done); })
+      .and_then([&target](const Logged& logged) {
+        PrintLine(
+            "Waiting for the archive to say that the switch is off. If it can't, and no standby has been or will be "
+            "promoted, add --take-over.");
+        return AwaitArchive(target.session, logged).map([](const Json&) {});
+      });
+}
+
+Result<> Promote(const RestoreFlags& flags) {
+  if (flags.take_over && flags.drill) return Fail(Code::kUsage, "give --take-over or --drill, and not both");
+  const Aim aim = flags.take_over ? Aim::kTakeOver : flags.drill ? Aim::kDrill : Aim::kSwitch;
+  if (flags.now && aim == Aim::kSwitch)
+    return Fail(Code::kUsage,
+                "--now may lose writes: add --take-over to replace the source, or --drill to leave it alone");
+  auto target = Target::Find(flags.cluster);
+  if (!target) return Fail(target.error());
+  const auto start = [&](restore::Switch& work, auto done) { work.Promote({aim, flags.now}, done); };
+  return (aim == Aim::kSwitch ? RecallIfDemoted(*target) : Result<>())
+      .and_then([&] { return target->AwaitSwitch<std::string>(start); })
+      .map([&](const std::string& report) {
+        PrintLine(report);
+        if (flags.take_over && flags.now)
+          PrintLine("The other site may take writes too, until `tercet restore --follow` has fenced it and ended.");
       });
 }
 
@@ -181,9 +215,13 @@ Command PromoteCommand() {
       .name = "promote",
       .summary = "Open a standby, or a demoted cluster, to writes.",
       .flags = flags->cluster.With(
-          {{"--now", Switch(flags->now), "Do not wait for `tercet restore --follow` to apply all that is archived."}}),
+          {{"--take-over", Switch(flags->take_over),
+            "Replace a source that was not demoted. Its last writes may be lost."},
+           {"--drill", Switch(flags->drill), "Open the standby as a copy, and leave its source alone."},
+           {"--now", Switch(flags->now), "With either, do not wait for `tercet restore --follow`."}}),
       .run = [flags] { return Promote(*flags); },
       .takes_config = true,
+      .footer = "With neither flag, a standby that follows opens only if it has its source's demotion.",
   };
 }
 

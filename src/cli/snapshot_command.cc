@@ -102,8 +102,9 @@ Command SnapshotCommand() {
     return flags->place.With(std::move(more), "--from", "The archive: a folder, or s3://BUCKET/PREFIX.", kRequired);
   };
   const auto in_place = [&flags](Result<> (*run)(const Place&, const SnapshotFlags&)) {
-    return
-        [flags, run] { return flags->place.Open().and_then([&](const auto& place) { return run(*place, *flags); }); };
+    return [flags, run] {
+      return flags->place.OpenPatiently().and_then([&](const auto& place) { return run(*place, *flags); });
+    };
   };
   const Command create{
       .name = "create",

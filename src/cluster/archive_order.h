@@ -58,6 +58,8 @@ struct ArchivedShard {
   UnixMs until = 0;        // The last second that can be read. Zero if there is none.
   UnixMs since = 0;        // Unless zero, so can all from this one on,
   UnixMs before_hole = 0;  // and this is the last before those.
+  uint64_t round = 0;      // Of the shard's Restoration at `until`, or less.
+  UnixMs flawed_from = 0;  // Unless zero, the hole took in the seconds from here on when an object was lost.
 };
 
 struct TakenSnapshot {
@@ -73,6 +75,7 @@ struct ArchiveReport {
   uint64_t bytes_per_second = 0;  // On average, since the process joined the run.
   std::vector<ArchivedShard> shards;
   TakenSnapshot snapshot;  // The last.
+  bool foreign = false;    // The place has another history of this cluster, so nothing more is written there.
 };
 
 // The same seconds, in the fewest spans, in order.

@@ -54,4 +54,10 @@ inline constexpr Feature kRestore{3};
 // A manifest may ask for the merges of a purge.
 inline constexpr Feature kPurge{3};
 
+// Each base and snapshot in an archive has a mark, which a sweep removes first.
+inline constexpr Feature kArchiveMarks{4};
+
+// A cluster stops taking writes when it finds a standby's fence in its archive, and reports which demotions that has.
+inline constexpr Feature kSiteFences{4};
+
 }  // namespace tercet::features

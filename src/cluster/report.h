@@ -71,6 +71,7 @@ struct ShardReport {
   uint64_t confirmed_ms = 0;  // For how long that has been so.
   Closure closure = Closure::kNone;
   uint64_t behind_ms = 0;  // With kFollowing: the age of the source's second that it has reached.
+  bool fenced = false;     // As in Restoration.
 };
 
 struct HotTag {

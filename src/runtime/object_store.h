@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -35,6 +36,11 @@ class ObjectStore {
   virtual Result<std::vector<std::string>> List(const std::string& folder) = 0;
   // Of an object or an empty folder. Succeeds if there is none.
   virtual Result<> Remove(const std::string& name) = 0;
+
+  // How many calls are worth making at once.
+  virtual size_t width() const { return 1; }
+  // Runs `work` on at least one thread and at most `threads`, and waits for them.
+  virtual void SideBySide(size_t /*threads*/, const std::function<void()>& work) { work(); }
 };
 
 // Keeps each object as a file. `nonce` is a random number, which keeps the drafts of processes apart.

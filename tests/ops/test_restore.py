@@ -84,3 +84,25 @@ def test_mistakes_and_damage_are_named_and_a_gateways_clients_are_told_to_wait()
         assert client.pipeline().get("{m0}:0").execute() == [b"value 0"]
         with pytest.raises(redis.ResponseError, match="^READONLY"):
             client.set("key", "v")
+
+
+def test_a_promotion_needs_a_demotion_or_a_take_over_and_leaves_one_site_that_takes_writes():
+    with small_cluster() as cluster, small_cluster("standby") as standby:
+        cluster.run("archive", "start", "--to=history")
+        with subprocess.Popen([TERCET, "restore", "--dir=standby", "--from=history", "--follow"]) as follower:
+            try:
+                standby.wait_status(lambda status: status["restore"] and status["restore"]["following"] == 4)
+                cluster.run("demote")
+                cluster.run("promote")
+                load(cluster, ROWS)
+                assert "does not end with the source's demotion" in refusal("promote", "--dir=standby")
+                assert "add --take-over" in refusal("promote", "--dir=standby", "--now")
+                assert "not both" in refusal("promote", "--dir=standby", "--take-over", "--drill")
+                standby.run("promote", "--take-over")
+                assert follower.wait(120) == 0
+            finally:
+                follower.kill()
+        assert export("--dir=standby") == export("--dir=cluster") == ROWS
+        assert "standby has been promoted" in refusal("import", "--dir=cluster", "in.jsonl")
+        assert "standby has been promoted" in refusal("promote", "--dir=cluster")
+        cluster.wait_status(lambda status: any(trouble["cause"] == "taken-over" for trouble in status["troubles"]))

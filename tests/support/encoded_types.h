@@ -66,7 +66,7 @@ using EncodedTypes = std::tuple<
     // The archive.
     archive::Label, archive::Contents, archive::Receipt, archive::Base, archive::Snapshot, ArchiveLink::File, control::ArchiveRecord, control::StartArchive,
     control::StopArchive, control::TakeSnapshot, FetchCommitted,
-    restore::AskChart, restore::Inspect, restore::Begin, restore::Load, restore::Shift, restore::Apply,
+    restore::AskChart, restore::Inspect, restore::Begin, restore::Load, restore::Shift, restore::Apply, restore::AskFences,
     // Between a gateway and a node.
     resp::link::Greeting, resp::link::Welcome, resp::link::Hail, Settled, resp::Chart,
     // Between a gateway's old and new process.

@@ -1,5 +1,8 @@
 // The archive under random faults of the cluster and of its place.
 
+#include <nlohmann/json.hpp>
+
+#include "base/calendar.h"
 #include "cluster/cluster_clock.h"
 #include "whole/harness/archive_script.h"
 #include "whole/harness/expect.h"
@@ -44,6 +47,11 @@ TEST_P(ArchiveSeeds, EverySecondThatIsListedIsRightAndTheArchiveHeals) {
     archive.drive().faults() = AnyFault(random, archive.drive());
     if (GetParam() >= kFirstWithCutOffs) cut_off_backups([&] { return random.OneIn(3); });
     cluster.world().RunFor(random.Between(500ms, 4s));
+    // Whatever status calls archived can be read.
+    const auto status = cluster.Status();
+    if (!status || !status->at("archive").is_object() || status->at("archive").at("latest").is_null()) continue;
+    archive.drive().faults() = {};
+    EXPECT_TRUE(Succeeded(archive.Export(ParseTime(status->at("archive").at("latest").get<std::string>()).value())));
   }
   archive.drive().faults() = {};
   cut_off_backups([] { return false; });

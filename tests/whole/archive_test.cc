@@ -574,7 +574,9 @@ TEST_F(Archive, EveryDamagedOrMissingObjectIsNamedAndNoneGivesWrongRows) {
   world.RunFor(3s);
   const UnixMs time = archive.AwaitPresent().value();
   std::vector<std::string> paths = Objects("");
-  std::erase_if(paths, [](const std::string& path) { return path.starts_with(archive::kReceiptsFolder); });
+  std::erase_if(paths, [](const std::string& path) {
+    return path.starts_with(archive::kReceiptsFolder) || path.starts_with(archive::kMarksFolder);
+  });
   world.RunFor(2s);
   ASSERT_TRUE(Succeeded(archive.Stop()));
   const sim::DiskImage sound = archive.drive().Save();
@@ -591,9 +593,8 @@ TEST_F(Archive, EveryDamagedOrMissingObjectIsNamedAndNoneGivesWrongRows) {
   for (const std::string& path : paths) {
     for (const sim::DiskImage& image : spoil(path)) {
       archive.drive().Restore(image);
-      // Nothing but its folder tells of a shard's only base.
+      EXPECT_THAT(archive.Verify(), HasSubstr("/archive/" + path));
       const std::string name = "/archive/" + (path.starts_with("bases/") ? path.substr(0, path.rfind('/')) : path);
-      EXPECT_THAT(archive.Verify(), HasSubstr(name));
       const auto rows = archive.Export(time);
       refusals += rows ? 0 : 1;
       EXPECT_THAT(rows ? ErrorOf(diary.Check(*rows, time, 100ms)) : ErrorOf(rows), HasSubstr(rows ? "no error" : name));
@@ -601,12 +602,14 @@ TEST_F(Archive, EveryDamagedOrMissingObjectIsNamedAndNoneGivesWrongRows) {
   }
   EXPECT_GT(refusals, 3 * paths.size());
 
-  // No row depends on a receipt.
-  const std::vector<std::string> receipts = Objects(std::string(archive::kReceiptsFolder));
+  // No row depends on a receipt or a mark.
+  std::vector<std::string> receipts = Objects(archive::kReceiptsFolder);
   ASSERT_FALSE(receipts.empty());
+  receipts.push_back(Objects(archive::kMarksFolder).at(0));
   for (const std::string& path : receipts) {
     for (const sim::DiskImage& image : spoil(path)) {
       archive.drive().Restore(image);
+      EXPECT_THAT(archive.Verify(), HasSubstr(image.files.contains(path) ? path : ""));
       EXPECT_TRUE(Succeeded(diary.Check(archive.Export(time).value(), time, 100ms))) << path;
     }
   }

@@ -13,7 +13,6 @@ namespace {
 using testing::HasSubstr;
 using Goal = Restoration::Stage;
 using Order = restore::Restorer::Order;
-using When = restore::Switch::When;
 
 Order At(std::optional<UnixMs> time, Goal goal = Goal::kOpen, Slots slots = {}) {
   return {{"", true, time}, goal, slots};
@@ -63,8 +62,7 @@ class Restore : public testing::Test, protected TwoSites {
   }
   // Runs the planned switch, and compares the two clusters.
   void ExpectSwitch() {
-    const UnixMs time = std::stoull(Tool(source).Demote().Await().value());
-    ASSERT_TRUE(world.RunUntil([&] { return source.world().TrueTime() > std::chrono::milliseconds(time) + 1s; }, 10s));
+    const UnixMs time = Archived(Tool(source).Demote()).value();
     ASSERT_TRUE(Succeeded(Tool(target).Promote().Await(30s)));
     EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
     EXPECT_TRUE(Succeeded(TargetHolds(archive.Export(time))));
@@ -140,7 +138,7 @@ TEST_P(RestoreInto, ClientsGetLoadingUntilAnotherCommandHasFinishedIt) {
   world.RunFor(10s);
   ExpectLoading();
   EXPECT_THAT(target.Status().value().at("troubles").dump(), HasSubstr("run it again"));
-  EXPECT_THAT(ErrorOf(Tool(target).Promote(When::kNow).Await()), HasSubstr("still loading"));
+  EXPECT_THAT(ErrorOf(Tool(target).TakeOver(true).Await()), HasSubstr("still loading"));
   Snapshot();
   EXPECT_THAT(Run().value(), HasSubstr(id));
   EXPECT_TRUE(Succeeded(TargetHolds(archive.ExportSnapshot(id))));
@@ -179,6 +177,23 @@ TEST_P(RestoreInto, ABadObjectIsNamedAndTheClusterStaysClosedUntilAnotherStateIs
   ASSERT_TRUE(Succeeded(Run(At(early))));
   EXPECT_TRUE(Succeeded(TargetHolds(archive.Export(early))));
   EXPECT_TRUE(Succeeded(target.AwaitHealthy()));
+}
+
+TEST_F(Restore, OnlyTheSameWishGoesOnWithWhatAnInterruptedCommandBegan) {
+  Archive();
+  const UnixMs early = Present();
+  const std::string id = Snapshot();
+  const UnixMs late = Present();
+  LoseSource();
+  for (const auto& [order, name] :
+       {std::pair{At(early), FormatTime(early)}, {Order{}, id}, {At(early), FormatTime(early)}}) {
+    Tool tool(target);
+    tool.host().StallPool(Pool::kMerge, true);
+    ASSERT_TRUE(Succeeded(tool.Restore(order).AwaitOutput("Loaded 0")));
+    EXPECT_THAT(tool.output(), HasSubstr(name));
+  }
+  EXPECT_THAT(Run(At(std::nullopt)).value(), HasSubstr(FormatTime(late)));
+  EXPECT_TRUE(Succeeded(TargetHolds(archive.Export(late))));
 }
 
 TEST_F(Restore, AClusterThatHasTakenAWriteIsRefusedAndLeftOpen) {
@@ -261,7 +276,7 @@ TEST_P(RestoreInto, AStandbyKeepsUpAndAPlannedSwitchLosesNothing) {
   EXPECT_EQ(writer.Run(Set("key", "v")).error, "READONLY");
   EXPECT_THAT(follower.Await().value(), HasSubstr("promoted"));
   EXPECT_FALSE(client.Insist(SetIfNewer("key", "late", 8)).applied);
-  ASSERT_TRUE(Succeeded(Tool(source).Promote().Await()));
+  ASSERT_TRUE(Succeeded(Tool(source).TakeOver().Await()));
   EXPECT_EQ(writer.Run(Set("key", "v")).error, "");
 }
 
@@ -281,7 +296,7 @@ TEST_F(Restore, AFollowerThatWakesAppliesNothingOldAndNothingAfterThePromotion) 
   sleeper.host().Pause(false);
   for (const Instant end = world.Now() + 2s; world.Now() < end;) ASSERT_EQ(client.Run(Get("key")).found, Values{"new"});
   sleeper.host().Pause(true);
-  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await(5s)));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote({restore::Switch::Aim::kDrill}).Await(5s)));
   ASSERT_EQ(writer.Insist(Set("key", "too late")).error, "");
   world.RunFor(4s);
   sleeper.host().Pause(false);
@@ -324,7 +339,7 @@ TEST_F(Restore, AFollowerNamesABadLogObjectAndNoPromotionPassesOverIt) {
     for (const sim::DiskImage& image : images) {
       copy().Restore(image);
       Tool promotion(target);
-      promotion.Promote();
+      promotion.Promote({restore::Switch::Aim::kDrill});
       EXPECT_THAT(ErrorOf(Run(Following())), HasSubstr("/archive/" + path));
       ASSERT_FALSE(promotion.ended());
     }
@@ -360,7 +375,7 @@ TEST_F(Restore, AfterTheSourceIsLostAPromotionWaitsForAFollowerAndSaysHowFarEach
   const UnixMs time = Present();
   LoseSource();
   Tool promotion(target);
-  ASSERT_TRUE(Succeeded(promotion.Promote().AwaitOutput("--now")));
+  ASSERT_TRUE(Succeeded(promotion.TakeOver().AwaitOutput("--now")));
   Tool follower(target);
   follower.Restore(Following());
   EXPECT_THAT(promotion.Await().value(), HasSubstr("up to " + FormatTime(time)));
@@ -410,7 +425,7 @@ TEST_P(RestoreInto, AStandbyThatLosesThePlaceWhileItLoadsAgainIsPromotedWithWhat
 
   Tool patient(target);
   ASSERT_TRUE(Succeeded(patient.Promote().AwaitOutput("--now")));
-  EXPECT_THAT(Tool(target).Promote(When::kNow).Await().value(), HasSubstr("writes up to " + FormatTime(time)));
+  EXPECT_THAT(Tool(target).TakeOver(true).Await().value(), HasSubstr("writes up to " + FormatTime(time)));
   follower.host().Pause(false);
   EXPECT_THAT(follower.Await().value(), HasSubstr("promoted"));
   EXPECT_TRUE(Succeeded(TargetHolds(rows)));
@@ -449,7 +464,7 @@ TEST_P(RestoreInto, AFollowerThatWasAwayWhileTheSourcesClocksWereSetBackMissesNo
   world.RunFor(20s);
   Tool follower(target);
   follower.Restore(Following());
-  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote({restore::Switch::Aim::kDrill}).Await()));
   EXPECT_EQ(client.Insist(Get("key")).found, Values{"in a repeated second"});
 }
 

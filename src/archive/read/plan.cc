@@ -1,5 +1,7 @@
 #include "archive/read/plan.h"
 
+#include <map>
+
 #include "log/wal/second.h"
 
 namespace tercet::archive {
@@ -7,17 +9,21 @@ namespace {
 
 // One walk through the log finds the sections of as many shards as have about this many together.
 constexpr uint64_t kMostPieces = 256 * 1024;
+// What is read before it is needed takes about this much.
+constexpr uint64_t kMostEarlyBytes = 64 * kMiB;
+constexpr uint64_t kMostReplayBytes = 8 * kMiB;
+
+ShardId ShardOfPlan(const Plan& plan) { return plan.route.base().shard; }
 
 Result<> FindPieces(const Place& place, std::vector<Plan>& plans) {
-  const auto shard_of = [](const Plan& plan) { return plan.route.base().shard; };
   UnixMs from = UINT64_MAX;
   for (const Plan& plan : plans) from = std::min(from, plan.route.base().log_from);
   size_t under_way = std::ranges::count_if(plans, [](const Plan& plan) { return !plan.route.arrived(); });
   Result<> found = place.WalkLog(from, Place::Order::kOldestFirst, [&](const LogName&, const auto& pieces) {
     if (!pieces) return true;  // A route that needs this object names it.
     for (const Piece& piece : *pieces) {
-      const auto plan = std::ranges::lower_bound(plans, piece.section.shard, {}, shard_of);
-      if (plan == plans.end() || shard_of(*plan) != piece.section.shard || !plan->route.Offer(piece)) continue;
+      const auto plan = std::ranges::lower_bound(plans, piece.section.shard, {}, ShardOfPlan);
+      if (plan == plans.end() || ShardOfPlan(*plan) != piece.section.shard || !plan->route.Offer(piece)) continue;
       plan->pieces.push_back(piece);
       under_way -= plan->route.arrived() ? 1 : 0;
     }
@@ -25,6 +31,33 @@ Result<> FindPieces(const Place& place, std::vector<Plan>& plans) {
   });
   for (const Plan& plan : plans) found = found.and_then([&] { return plan.route.Outcome(place); });
   return found;
+}
+
+// With many shards the sections are tiny, and a request for each would take hours. Neighbours come in one.
+Result<> ReadSmallPieces(const Place& place, std::vector<Plan>& plans) {
+  std::map<std::pair<UnixMs, uint64_t>, std::vector<Piece>> by_object;
+  for (const Plan& plan : plans) {
+    for (const Piece& piece : plan.pieces) by_object[{piece.object.time, piece.object.nonce}].push_back(piece);
+  }
+  std::vector<std::vector<Piece>> reads;
+  uint64_t bytes = 0;
+  for (auto& [name, pieces] : by_object) {
+    std::ranges::sort(pieces, {}, &Piece::offset);
+    bytes += pieces.back().offset + pieces.back().section.bytes - pieces.front().offset;
+    if (bytes > kMostEarlyBytes) break;
+    reads.push_back(std::move(pieces));
+  }
+  Result<> outcome;
+  const auto take = [&](const std::vector<Piece>& pieces, Result<std::vector<std::vector<Record>>> sections) {
+    if (!sections) outcome = Fail(sections.error());
+    for (size_t i = 0; sections && i < pieces.size(); ++i)
+      std::ranges::lower_bound(plans, pieces[i].section.shard, {}, ShardOfPlan)
+          ->records.push_back(std::move((*sections)[i]));
+    return outcome.has_value();
+  };
+  const auto read = [&place](const std::vector<Piece>& pieces) { return place.ReadRecords(pieces); };
+  place.ReadAhead(reads, read, take);
+  return outcome;
 }
 
 }  // namespace
@@ -35,7 +68,7 @@ Result<std::vector<Plan>> PlanSome(const Place& place, std::deque<Route>& routes
     plans.push_back({routes[plans.size()]});
     seconds += (time - std::min(time, plans.back().route.base().log_from)) / kSecondMs;
   }
-  return FindPieces(place, plans).map([&] {
+  return FindPieces(place, plans).and_then([&] { return ReadSmallPieces(place, plans); }).map([&] {
     routes.erase(routes.begin(), routes.begin() + std::ssize(plans));
     return std::move(plans);
   });
@@ -45,18 +78,30 @@ Result<> Replay(const Place& place, const Plan& plan, ShardImage& image) {
   const BaseInfo& base = plan.route.base();
   const Route::Goal& goal = plan.route.goal();
   LogIndex applied = base.covered;
-  for (const Piece& piece : plan.pieces) {
-    const auto records = place.ReadRecords(piece);
-    if (!records) return Fail(records.error());
-    for (const Record& stored : *records) {
-      if (stored.index() <= applied) continue;
+  Route route = plan.route;
+  Result<> outcome;
+  const auto apply = [&](const std::vector<Record>& records) {
+    return std::ranges::all_of(records, [&](const Record& stored) {
+      outcome = route.Check(place, stored);
+      if (!outcome || stored.index() <= applied) return outcome.has_value();
       applied = stored.index();
-      if (applied > goal.index || (applied > base.chain.timed_after && SecondOf(stored) >= goal.second)) return {};
+      if (applied > goal.index || (applied > base.chain.timed_after && SecondOf(stored) >= goal.second)) return false;
       // A record keeps its batch once that is expanded, so only a copy is asked.
-      if (Result<> taken = image.Apply(Record(stored).batch()); !taken) return taken;
-    }
-  }
-  return {};
+      outcome = image.Apply(Record(stored).batch());
+      return outcome.has_value();
+    });
+  };
+  if (!std::ranges::all_of(plan.records, apply)) return outcome;
+  const std::vector<Piece> rest(plan.pieces.begin() + std::ssize(plan.records), plan.pieces.end());
+  uint64_t largest = 1;
+  for (const Piece& piece : rest) largest = std::max(largest, piece.section.bytes);
+  const auto read = [&place](const Piece& piece) { return place.ReadRecords(piece); };
+  const auto take = [&](const Piece&, const Result<std::vector<Record>>& records) {
+    if (!records) outcome = Fail(records.error());
+    return records && apply(*records);
+  };
+  place.ReadAhead(rest, read, take, kMostReplayBytes / largest);
+  return outcome;
 }
 
 }  // namespace tercet::archive

@@ -11,6 +11,7 @@ namespace tercet::archive {
 struct Plan {
   Route route;
   std::vector<Piece> pieces;
+  std::vector<std::vector<Record>> records;  // Of the first pieces, if they have been read.
 };
 
 // Takes as many of the first `routes` as one walk through the log can plan in bounded memory. They are of distinct

@@ -6,7 +6,9 @@ namespace tercet::archive {
 
 bool Route::Leads(const Piece& piece) {
   const Section& section = piece.section;
-  if (arrived_ || section.chain != base_.chain.id || section.end.index <= reached_) return false;
+  if (section.chain != base_.chain.id || section.end.index <= base_.covered) return false;
+  history_.Note(section.end);
+  if (arrived_ || section.end.index <= reached_) return false;
   if (section.after > reached_) {
     lacking_ = lacking_.value_or(section.previous);
     return false;
@@ -23,7 +25,13 @@ bool Route::Offer(const Piece& piece) {
   return true;
 }
 
+Result<> Route::Check(const Place& place, const Record& record) {
+  if (record.index() > base_.chain.timed_after) history_.Note(record);
+  return forked() ? Outcome(place) : Result<>();
+}
+
 Result<> Route::Outcome(const Place& place) const {
+  if (forked()) return Fail(place.Forked(base_.shard));
   if (arrived_) return {};
   if (lacking_) {
     if (const auto contents = place.ReadContents(*lacking_); !contents) return Fail(contents.error());

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "archive/history.h"
 #include "archive/place.h"
 
 namespace tercet::archive {
 
 // Picks the sections that lead from a base to a goal, out of all that it is shown in the order of their objects.
-// Sections may overlap, since two backups can ship a shard for a moment.
+// Sections may overlap, since two backups can ship a shard for a moment. Once they contradict each other, it fails.
 class Route {
  public:
   // It ends at whichever comes first: the start of this second, or the record with this index.
@@ -15,7 +16,9 @@ class Route {
   };
 
   Route(const BaseInfo& base, const Goal& goal)
-      : base_(base), goal_(goal), reached_(base.covered), arrived_(reached_ >= goal.index) {}
+      : base_(base), goal_(goal), reached_(base.covered), arrived_(reached_ >= goal.index) {
+    history_.Note(Position{.index = base.archived, .second = base.from - kSecondMs, .epoch = base.epoch});
+  }
 
   const BaseInfo& base() const { return base_; }
   const Goal& goal() const { return goal_; }
@@ -25,6 +28,9 @@ class Route {
   bool Leads(const Piece& piece);
   // Takes the piece if so, and returns whether it has.
   bool Offer(const Piece& piece);
+  // For each record of the chain that is read. Fails if that has shown two histories.
+  Result<> Check(const Place& place, const Record& record);
+  bool forked() const { return history_.forked(); }
   // Once it has seen every object: names the one that kept it from arriving.
   Result<> Outcome(const Place& place) const;
 
@@ -34,6 +40,7 @@ class Route {
   LogIndex reached_;
   bool arrived_;
   std::optional<LogName> lacking_;
+  History history_;
 };
 
 }  // namespace tercet::archive

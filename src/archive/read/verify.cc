@@ -1,5 +1,6 @@
 #include "archive/read/verify.h"
 
+#include <mutex>
 #include <set>
 
 #include "archive/read/route.h"
@@ -17,12 +18,16 @@ class Verifier {
     const Result<Catalog> catalog = Catalog::Read(place_);
     if (!catalog) return Fail(catalog.error());
     for (const Error& problem : catalog->problems()) Note(problem);
-    for (ShardId shard = 0; shard < place_.label().shard_count; ++shard) CheckBases(*catalog, shard);
+    ForEachShard([&](ShardId shard) { CheckBases(*catalog, shard); });
+    const auto receipts = place_.ListReceipts();
+    if (!receipts) return Fail(receipts.error());
+    for (const std::string& path : *receipts) NoteUnlessGone(path, place_.CheckHead(path));
     const auto ids = place_.ListSnapshots();
     if (!ids) return Fail(ids.error());
-    for (const std::string& id : *ids)
-      NoteUnlessGone(SnapshotPath(id),
-                     place_.ReadSnapshot(id).map([&](const auto& whole) { CheckSnapshot(id, whole); }));
+    for (const std::string& id : *ids) {
+      const Result<> read = place_.ReadSnapshot(id).map([&](const auto& whole) { CheckSnapshot(id, whole); });
+      for (const std::string& user : {SnapshotPath(id), MarkOf(SnapshotPath(id))}) NoteUnlessGone(user, read);
+    }
     return CheckLog({0, UINT64_MAX});
   }
 
@@ -39,11 +44,25 @@ class Verifier {
     std::string user;  // The path of the base or the snapshot.
   };
 
+  void ForEachShard(const std::function<void(ShardId)>& check) {
+    std::ignore = place_.ForEach(place_.label().shard_count, [&](size_t shard) {
+      check(static_cast<ShardId>(shard));
+      return Result<>();
+    });
+  }
+
+  void Require(const Route& route, const std::string& user) {
+    const std::lock_guard lock(mutex_);
+    needs_.emplace(route.base().chain.id, Need{route, user});
+  }
+
+  void CheckMark(const std::string& path) { NoteUnlessGone(MarkOf(path), place_.CheckHead(MarkOf(path))); }
+
   void CheckFiles(const Base& base, const std::string& user) {
     for (const ArchivedFile& file : base.files) {
-      if (files_.contains({file.copied_for, file.info.id})) continue;
+      if (files_[base.info.shard].contains({file.copied_for, file.info.id})) continue;
       const Result<> sound = place_.ReadFile(base.info.shard, file, [](std::string_view) { return Result<>(); });
-      if (sound) files_.emplace(file.copied_for, file.info.id);
+      if (sound) files_[base.info.shard].emplace(file.copied_for, file.info.id);
       NoteUnlessGone(user, sound);
       Count(file.info.bytes);
     }
@@ -51,22 +70,26 @@ class Verifier {
 
   void CheckSnapshot(const std::string& id, const Snapshot& snapshot) {
     Count(0);
-    for (const auto& [base, position] : snapshot.shards) {
+    CheckMark(SnapshotPath(id));
+    ForEachShard([&](ShardId shard) {
+      const auto& [base, position] = snapshot.shards[shard];
       CheckFiles(base, SnapshotPath(id));
-      needs_.emplace(base.info.chain.id, Need{{base.info, {.index = position}}, SnapshotPath(id)});
-    }
+      Require({base.info, {.index = position}}, SnapshotPath(id));
+    });
   }
 
   // Each base must lead to the next of its chain, and the last to the chain's end.
   void CheckBases(const Catalog& catalog, ShardId shard) {
     const std::vector<BaseInfo>& bases = catalog.bases(shard);
+    for (const std::string& path : catalog.missing_bases(shard)) Note(place_.Missing(path));
     for (auto base = bases.begin(); base != bases.end(); ++base) {
       NoteUnlessGone(base->Path(),
                      place_.ReadBase(base->Path()).map([&](const Base& whole) { CheckFiles(whole, base->Path()); }));
+      CheckMark(base->Path());
       Count(0);
       const auto next = std::ranges::find(base + 1, bases.end(), base->chain.id, [](auto& b) { return b.chain.id; });
       const UnixMs goal = std::min(catalog.LastOf(*base), next != bases.end() ? next->from : UINT64_MAX);
-      if (goal >= base->from) needs_.emplace(base->chain.id, Need{{*base, {.second = goal}}, base->Path()});
+      if (goal >= base->from) Require({*base, {.second = goal}}, base->Path());
     }
   }
 
@@ -85,16 +108,22 @@ class Verifier {
   }
 
   Result<> CheckObject(const std::vector<Piece>& pieces) {
-    Result<> sound;
     uint64_t bytes = 0;
     for (const Piece& piece : pieces) {
       for (auto [need, end] = needs_.equal_range(piece.section.chain); need != end; ++need)
         need->second.route.Offer(piece);
-      if (sound) sound = place_.ReadRecords(piece).map([](const auto&) {});
       bytes += piece.section.bytes;
     }
     Count(bytes);
-    return sound;
+    if (pieces.empty()) return {};
+    return place_.ReadRecords(pieces).map([&](const std::vector<std::vector<Record>>& sections) {
+      for (size_t i = 0; i < pieces.size(); ++i) {
+        const auto [need, end] = needs_.equal_range(pieces[i].section.chain);
+        if (need == end) continue;
+        // The route's outcome tells of it.
+        for (const Record& record : sections[i]) std::ignore = need->second.route.Check(place_, record);
+      }
+    });
   }
 
   // Retention may have taken the user, and then what it needed.
@@ -103,12 +132,14 @@ class Verifier {
   }
 
   void Note(const Error& problem) {
+    const std::lock_guard lock(mutex_);
     if (!told_.insert(problem.message).second) return;
     ++totals_.problems;
     on_problem_(problem.message);
   }
 
   void Count(uint64_t bytes) {
+    const std::lock_guard lock(mutex_);
     ++totals_.objects;
     totals_.bytes += bytes;
     on_progress_(totals_);
@@ -117,8 +148,10 @@ class Verifier {
   const Place& place_;
   const std::function<void(const std::string&)>& on_problem_;
   const std::function<void(const Verification&)>& on_progress_;
-  std::multimap<uint64_t, Need> needs_;          // By chain.
-  std::set<std::pair<uint64_t, FileId>> files_;  // Those that were found sound.
+  // Those of each shard that were found sound.
+  std::vector<std::set<std::pair<uint64_t, FileId>>> files_{place_.label().shard_count};
+  std::mutex mutex_;                     // Guards the rest while shards are checked side by side.
+  std::multimap<uint64_t, Need> needs_;  // By chain.
   std::set<std::string> told_;
   Verification totals_;
 };

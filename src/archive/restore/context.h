@@ -7,6 +7,7 @@
 
 namespace tercet::restore {
 
+using archive::MayPass;
 using Notice = std::function<void(const std::string&)>;
 
 // What the parts of one `tercet restore` share.
@@ -17,11 +18,6 @@ struct Context {
   std::shared_ptr<FileStore> scratch;
   Notice notice;
 };
-
-// Whether a place that gave this error may do better soon.
-inline bool MayPass(const Error& error) {
-  return !archive::IsOfObject(error) && error.code != Code::kInvalid && error.code != Code::kNoSpace;
-}
 
 // Runs `work` on a worker, and again each second for a minute while its error may pass.
 template <class Work, class Done>

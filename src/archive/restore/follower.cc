@@ -13,6 +13,8 @@ constexpr Duration kLongestQuiet = 1300ms;
 constexpr uint64_t kMostQueuedBytes = 64 * kMiB;
 // If another follower is further ahead, this one starts again from there.
 constexpr UnixMs kMostRepeatedMs = 60 * kSecondMs;
+// A source that reads the place finds a fence within two seconds. One that is silent for this long is gone or cut off.
+constexpr Duration kFenceTakes = 10s;
 
 uint64_t BytesOf(const Apply& step) { return sizeof(Apply) + step.entries.size(); }
 
@@ -36,15 +38,32 @@ void Follower::Tick() {
   if (!done_) return;
   Read();
   for (const auto& [shard, target] : targets_) {
+    // A promotion that was heard of long ago may have been given up.
+    if (target.state.fence && context_.runtime.Now() - target.answered_at < kLongestQuiet) Fence();
     if (!target.sending && context_.runtime.Now() - target.answered_at >= kLongestQuiet) Queue({.shard = shard});
   }
 }
 
+void Follower::Fence() {
+  if (fenced_at_ || std::exchange(fencing_, true)) return;
+  context_.runtime.Compute(
+      Pool::kArchive, [place = context_.place, id = context_.owners.cluster_id()] { return place->WriteFence(id); },
+      life_.Bind([this](const Result<bool>& written) {
+        fencing_ = false;
+        if (written) fenced_at_ = context_.runtime.Now();
+        if (!written && std::exchange(fence_trouble_, written.error().message).empty())
+          context_.notice("The promotion waits, since the source can't be fenced: " + fence_trouble_);
+      }));
+}
+
 void Follower::Read() {
   if (queued_bytes_ >= kMostQueuedBytes || std::exchange(reading_, true)) return;
-  std::map<ShardId, uint64_t> asks;
+  std::map<ShardId, Ask> asks;
   for (const auto& [shard, target] : targets_) {
-    if (target.state.asked != target.state.drained) asks[shard] = target.state.asked;
+    const ShardState& state = target.state;
+    if (state.asked == 0 || state.asked == state.drained || (state.fence && !fenced_at_)) continue;
+    asks[shard] = {state.asked,
+                   state.fence && context_.runtime.Now() - std::max(*fenced_at_, target.advanced_at) < kFenceTakes};
   }
   context_.runtime.Compute(
       Pool::kArchive, [tail = tail_, now = context_.runtime.Now()] { return tail->Read(now); },
@@ -55,14 +74,25 @@ void Follower::Read() {
       }));
 }
 
-void Follower::OnNews(Tail::News news, const std::map<ShardId, uint64_t>& asks) {
+void Follower::OnNews(Tail::News news, const std::map<ShardId, Ask>& asks) {
   if (!news.cut_off.empty()) return End(std::move(news.cut_off));
   if (std::exchange(trouble_, news.trouble) != news.trouble && !trouble_.empty())
     context_.notice("Waiting: " + trouble_);
-  for (Apply& step : news.steps) Queue(std::move(step));
+  const Instant now = context_.runtime.Now();
+  for (Apply& step : news.steps) {
+    targets_.at(step.shard).advanced_at = now;
+    Queue(std::move(step));
+  }
   for (const auto& [shard, ask] : asks) {
-    const UnixMs end = targets_.at(shard).queued_upto;
-    if (news.drained) Queue({.shard = shard, .from = end, .to = end, .drained = ask});
+    const Target& target = targets_.at(shard);
+    const bool demoted = news.demoted.contains(shard);
+    const bool may_write = ask.needs_demotion || (target.state.fence && target.advanced_at == now);
+    if (!news.drained || (may_write && !demoted)) continue;
+    Queue({.shard = shard,
+           .from = target.queued_upto,
+           .to = target.queued_upto,
+           .drained = ask.id,
+           .source = demoted ? SourceEnd::kDemoted : SourceEnd::kOpen});
   }
   if (news.more) Read();
 }

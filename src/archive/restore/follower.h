@@ -24,12 +24,19 @@ class Follower {
     std::deque<Apply> steps;
     bool sending = false;
     Instant answered_at;
+    Instant advanced_at;  // When the archive last had a new second for it.
+  };
+
+  // A promotion that it had heard of before it read.
+  struct Ask {
+    uint64_t id = 0;
+    bool needs_demotion = false;  // The source may not have found the fence yet.
   };
 
   void Tick();
   void Read();
-  // `asks` are the promotions that it had heard of before it read.
-  void OnNews(Tail::News news, const std::map<ShardId, uint64_t>& asks);
+  void Fence();
+  void OnNews(Tail::News news, const std::map<ShardId, Ask>& asks);
   void Queue(Apply step);
   void Send(ShardId shard);
   void End(Result<Times> outcome);
@@ -39,6 +46,9 @@ class Follower {
   std::map<ShardId, Target> targets_;
   std::shared_ptr<Tail> tail_;
   bool reading_ = false;
+  bool fencing_ = false;
+  std::optional<Instant> fenced_at_;
+  std::string fence_trouble_;
   uint64_t queued_bytes_ = 0;
   std::string trouble_;
   Ticker ticker_;

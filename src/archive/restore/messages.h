@@ -24,22 +24,32 @@ struct AskChart {
   using Reply = Chart;
 };
 
+// What a follower has found at the end of the archive.
+enum class SourceEnd : uint8_t {
+  kUnknown,  // The follower or the owner is of release 0.4.0.
+  kOpen,
+  kDemoted,  // And the shard has every write before that.
+};
+
 // The reply to each request below, whether or not that changed anything. All of it has committed.
 struct ShardState {
   Restoration restoration;
   ShardTime time;     // On a standby, `wall` is the source's time that it has reached.
   bool used = false;  // It has taken a write since it was created or filled.
   NodeId merger{};
-  UnixMs now = 0;        // By the cluster's clock.
-  uint64_t asked = 0;    // The last Inspect::ask of this epoch.
-  uint64_t drained = 0;  // The last Apply::drained.
+  UnixMs now = 0;                          // By the cluster's clock.
+  uint64_t asked = 0;                      // The last Inspect::ask, for as long as it is repeated.
+  uint64_t drained = 0;                    // The last Apply::drained.
+  bool fence = false;                      // As in the Inspect of `asked`.
+  SourceEnd source = SourceEnd::kUnknown;  // As in the Apply of `drained`.
 };
 
 struct Inspect {
   static constexpr std::string_view kName = "restore.inspect";
   using Reply = ShardState;
   ShardId shard = 0;
-  uint64_t ask = 0;  // Unless zero, a promotion of this name waits for a follower to reach the archive's end.
+  uint64_t ask = 0;    // Unless zero, a promotion of this name waits for a follower to reach the archive's end.
+  bool fence = false;  // The follower must first fence the source, and wait until that has stopped.
 };
 
 // Empties the shard, and makes it kLoading. An open shard must be unused. One that follows sets its runs aside.
@@ -73,6 +83,8 @@ struct Shift {
   ShardTime time;
   std::string base;
   uint64_t chains = 0;
+  bool recalls = false;     // From kDemoted to kDemoted: sets Restoration::recalled.
+  bool takes_over = false;  // To kOpen: in place of the other site. A demoted shard otherwise must have been recalled.
 };
 
 // Writes of the source's second that ends at `to`, before which it had none from `from` on. A shard takes them only
@@ -88,6 +100,18 @@ struct Apply {
   Bytes entries;
   bool last = false;     // The second's other parts have committed, so the shard's time becomes `to`.
   uint64_t drained = 0;  // The sender has applied all that was archived when it had heard of this Inspect::ask.
+  SourceEnd source = SourceEnd::kUnknown;
+};
+
+// From a write node to a backup. Requires features::kSiteFences.
+struct AskFences {
+  static constexpr std::string_view kName = "restore.fences";
+  struct Reply {
+    std::optional<uint64_t> looked_ms_ago;  // The start of its last look at the place that succeeded.
+    std::vector<std::string> fences;
+    bool blind = false;  // A later look has failed, or hangs.
+  };
+  uint64_t label_id = 0;
 };
 
 }  // namespace tercet::restore

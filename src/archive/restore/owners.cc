@@ -36,7 +36,7 @@ void Owners::FetchChart(Callback<Result<>> done) {
   peers_.Call(informant, AskChart{}, kAnswerTimeout,
               life_.Bind([this, done = std::move(done)](Result<Chart> chart) mutable {
                 if (!chart) return done(Fail(chart.error()));
-                if (owners_.empty()) peers_.SetCluster(chart->cluster_id);
+                if (owners_.empty()) peers_.SetCluster(cluster_id_ = chart->cluster_id);
                 owners_ = std::move(chart->owners);
                 for (const NodeInfo& node : chart->nodes) {
                   addresses_[node.process.node] = node.address;
@@ -99,23 +99,26 @@ void Owners::AskEach(States states, std::vector<ShardId> shards,
   });
 }
 
-void Owners::Survey(Callback<Result<States>> done, uint64_t ask) {
-  FetchFirstChart(0s, [this, ask, done = std::move(done)](const Result<>& got) mutable {
+void Owners::Survey(Callback<Result<States>> done, Inspect inspect) {
+  FetchFirstChart(0s, [this, inspect, done = std::move(done)](const Result<>& got) mutable {
     if (!got) return done(Fail(got.error()));
     std::vector<ShardId> all(owners_.size());
     std::iota(all.begin(), all.end(), ShardId{0});
-    const auto inspect = [this, ask](ShardId shard, const ShardState&, Callback<Result<ShardState>> answered) {
-      Ask(Inspect{shard, ask}, std::move(answered));
+    const auto ask = [this, inspect](ShardId shard, const ShardState&, Callback<Result<ShardState>> answered) {
+      Ask(Inspect{shard, inspect.ask, inspect.fence}, std::move(answered));
     };
-    AskEach(States(owners_.size()), std::move(all), inspect, std::move(done));
+    AskEach(States(owners_.size()), std::move(all), ask, std::move(done));
   });
 }
 
-void Owners::ShiftEach(States states, std::vector<ShardId> shards, Stage to, Callback<Result<States>> done) {
-  const auto shift = [this, to](ShardId shard, const ShardState& state, Callback<Result<ShardState>> answered) {
-    Ask(Shift{shard, state.restoration.round, to}, std::move(answered));
+void Owners::ShiftEach(States states, std::vector<ShardId> shards, const Shift& shift, Callback<Result<States>> done) {
+  const auto ask = [this, shift](ShardId shard, const ShardState& state, Callback<Result<ShardState>> answered) {
+    Shift own = shift;
+    own.shard = shard;
+    own.round = state.restoration.round;
+    Ask(std::move(own), std::move(answered));
   };
-  AskEach(std::move(states), std::move(shards), shift, std::move(done));
+  AskEach(std::move(states), std::move(shards), ask, std::move(done));
 }
 
 }  // namespace tercet::restore

@@ -18,13 +18,14 @@ class Owners {
   Owners(Runtime& runtime, std::vector<Address> nodes, std::string secret);
 
   Peers& peers() { return peers_; }
+  uint64_t cluster_id() const { return cluster_id_; }
   // It soon asks again where the nodes are.
   void DoubtChart() { chart_doubted_ = true; }
   // Why requests are being repeated, if they are.
   std::string trouble() const;
 
   // Gives the state of every shard. It must come before the other calls.
-  void Survey(Callback<Result<States>> done, uint64_t ask = 0);
+  void Survey(Callback<Result<States>> done, Inspect inspect = {});
   // Repeats `request` until it is answered, refused with kInvalid, or has failed for some minutes.
   template <class Request>
   void Ask(Request request, Callback<Result<ShardState>> done) {
@@ -38,7 +39,11 @@ class Owners {
   void AskEach(States states, std::vector<ShardId> shards,
                std::function<void(ShardId, const ShardState&, Callback<Result<ShardState>>)> ask,
                Callback<Result<States>> done);
-  void ShiftEach(States states, std::vector<ShardId> shards, Stage to, Callback<Result<States>> done);
+  void ShiftEach(States states, std::vector<ShardId> shards, Stage to, Callback<Result<States>> done) {
+    ShiftEach(std::move(states), std::move(shards), Shift{.to = to}, std::move(done));
+  }
+  // Fills in the shard and the round.
+  void ShiftEach(States states, std::vector<ShardId> shards, const Shift& shift, Callback<Result<States>> done);
 
  private:
   static constexpr Duration kAnswerTimeout = 3s;
@@ -62,6 +67,7 @@ class Owners {
   size_t informant_ = 0;
   std::map<NodeId, Address> addresses_;
   std::vector<NodeId> owners_;
+  uint64_t cluster_id_ = 0;
   std::string trouble_;
   Instant troubled_at_;
   bool chart_doubted_ = false;

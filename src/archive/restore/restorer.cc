@@ -15,6 +15,11 @@ std::string Name(const Origin& origin) {
   return origin.snapshot.empty() ? "the state at " + FormatTime(origin.time) : "the snapshot " + origin.snapshot;
 }
 
+Origin::Asked HowAsked(const archive::Wish& wish) {
+  if (!wish.given()) return Origin::Asked::kByDefault;
+  return wish.by_time && !wish.time ? Origin::Asked::kLatestSecond : Origin::Asked::kByName;
+}
+
 bool Unfilled(const Restoration& shard) { return shard.filling() || shard.origin.label_id == 0; }
 bool InUse(const Restoration& shard) { return shard.refilling() || !Unfilled(shard); }
 
@@ -44,7 +49,9 @@ bool Restorer::Owns(ShardId shard, const States& states) const {
 bool Restorer::Suits(const Origin& origin) const {
   const archive::Wish& wish = order_.wish;
   if (origin.label_id != context_.place->label().id) return false;
-  return !wish.given() || (origin.snapshot == wish.snapshot && wish.time.value_or(origin.time) == origin.time);
+  if (origin == begun_) return true;
+  if (HowAsked(wish) != Origin::Asked::kByName) return HowAsked(wish) == origin.asked;
+  return origin.snapshot == wish.snapshot && wish.time.value_or(origin.time) == origin.time;
 }
 
 Result<> Restorer::Check(const States& states) const {
@@ -90,7 +97,21 @@ void Restorer::OnSurvey(States states) {
   if (!waiting.empty()) return context_.owners.ShiftEach(std::move(states), std::move(waiting), order_.goal, Next());
   begun_.reset();
   const std::vector<ShardId> following = own([](const Restoration& shard) { return shard.stage == Stage::kFollowing; });
-  follows && !following.empty() ? Follow(states, following) : Conclude(states);
+  if (follows && !following.empty()) return Follow(states, following);
+  follows && !own(std::mem_fn(&Restoration::took_over)).empty() ? Fence(std::move(states)) : Conclude(states);
+}
+
+// After a take-over that did not wait for a follower.
+void Restorer::Fence(States states) {
+  const auto fence = [place = context_.place, id = context_.owners.cluster_id()] { return place->WriteFence(id); };
+  Persist(context_, life_, Pool::kArchive, fence, [this, states = std::move(states)](const Result<bool>& written) {
+    if (!written) {
+      return End(Fail(written.error().code, "the cluster has taken over, but its source may still take writes: " +
+                                                written.error().message + ". Run this again, or demote the source"));
+    }
+    worked_ |= *written;
+    Conclude(states);
+  });
 }
 
 // A client's first write may have come while the shards were being closed. Those that were are then opened again.
@@ -132,7 +153,7 @@ void Restorer::Fill(States states, std::vector<ShardId> unfilled) {
 
 // The first shard goes alone, so that of several commands that start together, one wins and the others join it.
 void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archive::Moment moment) {
-  const Origin origin{context_.place->label().id, moment.snapshot_id(), moment.time()};
+  const Origin origin{context_.place->label().id, moment.snapshot_id(), moment.time(), HowAsked(order_.wish)};
   if (std::exchange(begun_, origin) != origin) context_.notice(fmt::format("Restoring {}.", Name(origin)));
   std::vector<ShardId> shards = unfilled;
   std::erase_if(shards, [&](ShardId shard) {

@@ -26,6 +26,7 @@ class Restorer {
   void Fill(States states, std::vector<ShardId> unfilled);
   void Begin(States states, const std::vector<ShardId>& unfilled, archive::Moment moment);
   void Follow(const States& states, const std::vector<ShardId>& shards);
+  void Fence(States states);
   void Conclude(const States& states);
 
   bool Owns(ShardId shard, const States& states) const;

@@ -25,6 +25,20 @@ std::string Report(const States& states) {
   return report;
 }
 
+bool Follows(const ShardState& state) { return state.restoration.stage == Stage::kFollowing; }
+
+Result<> CheckDemoted(const States& states) {
+  const auto open = std::ranges::count_if(
+      states, [](const ShardState& state) { return Follows(state) && state.source != SourceEnd::kDemoted; });
+  if (open == 0) return {};
+  return Fail(Code::kInvalid,
+              fmt::format("in {} of the shards, the follower's archive does not end with the source's demotion, so "
+                          "writes may be missing. Run `tercet demote` at the source, and check that the follower reads "
+                          "the place that it names. If the source is lost, add --take-over. To try the standby and "
+                          "leave the source alone, add --drill",
+                          open));
+}
+
 }  // namespace
 
 void Switch::Tell(const std::string& why) {
@@ -38,8 +52,46 @@ void Switch::Wait(const std::string& why, Task again) {
   runtime_.After(kAskEvery, life_.Bind(std::move(again)));
 }
 
-void Switch::Promote(When when, Callback<Result<std::string>> done) {
-  auto decide = [this, when, done = std::move(done)](Result<States> states) mutable {
+Result<std::string> Switch::Awaited(const Promotion& promotion, const States& states) {
+  const auto never_whole = [](const Restoration& shard) { return shard.filling() && !shard.refilling(); };
+  if (const auto filling = ShardsWhere(states, never_whole); !filling.empty()) {
+    return Fail(Code::kInvalid,
+                fmt::format("{} of the shards are still loading: let `tercet restore` finish", filling.size()));
+  }
+  const auto demoted = [](const Restoration& shard) { return shard.stage == Stage::kDemoted; };
+  if (promotion.aim == Aim::kDrill && !ShardsWhere(states, demoted).empty())
+    return Fail(Code::kInvalid, "--drill is for a standby, and this cluster was demoted");
+  if (promotion.now) return "";
+  const auto behind = std::ranges::count_if(states, [this](const ShardState& state) {
+    return state.restoration.refilling() || (Follows(state) && state.drained != inspect_.ask);
+  });
+  if (behind > 0) {
+    return fmt::format(
+        "Waiting for `tercet restore --follow` to {}reach the archive's end in {} of the shards. If it does not run, "
+        "start it, or give up the rest with {} --now.",
+        inspect_.fence ? "fence the source, see it stop, and " : "", behind,
+        promotion.aim == Aim::kDrill ? "--drill" : "--take-over");
+  }
+  if (promotion.aim == Aim::kDrill || std::ranges::none_of(states, Follows)) return "";
+  if (std::ranges::any_of(states,
+                          [](const auto& state) { return Follows(state) && state.source == SourceEnd::kUnknown; })) {
+    return Fail(Code::kInvalid,
+                "the follower or a write node is of an earlier release, and can't fence the source: restart it with "
+                "this one, or stop the source yourself and give --take-over --now");
+  }
+  if (promotion.aim == Aim::kTakeOver) return "";
+  // The fence comes after a first proof, so that a refusal leaves the source alone. The second proof shows that the
+  // source has not taken its demotion back before it could find the fence.
+  return CheckDemoted(states).and_then([&]() -> Result<std::string> {
+    if (inspect_.fence) return "";
+    inspect_ = {.ask = runtime_.Random() | 1, .fence = true};
+    return Awaited(promotion, states);
+  });
+}
+
+void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
+  inspect_.fence |= promotion.aim == Aim::kTakeOver && !promotion.now;
+  auto decide = [this, promotion, done = std::move(done)](Result<States> states) mutable {
     if (!states) return done(Fail(states.error()));
     std::vector<ShardId> closed = ShardsWhere(*states, [](const auto& shard) { return shard.stage != Stage::kOpen; });
     if (closed.empty()) {
@@ -47,43 +99,44 @@ void Switch::Promote(When when, Callback<Result<std::string>> done) {
       if (changed_ || was_standby) return done(Report(*states));
       return done(Fail(Code::kInvalid, "the cluster is neither a standby nor demoted, and takes writes already"));
     }
-    const auto never_whole = [](const Restoration& shard) { return shard.filling() && !shard.refilling(); };
-    if (const auto filling = ShardsWhere(*states, never_whole); !filling.empty()) {
-      return done(Fail(Code::kInvalid,
-                       fmt::format("{} of the shards are still loading: let `tercet restore` finish", filling.size())));
-    }
-    const auto behind = std::ranges::count_if(*states, [this](const ShardState& state) {
-      return state.restoration.refilling() || (state.restoration.stage == Stage::kFollowing && state.drained != ask_);
-    });
-    if (behind > 0 && when == When::kDrained) {
-      return Wait(
-          fmt::format("Waiting for `tercet restore --follow` to reach the archive's end in {} of the shards. If "
-                      "it does not run, start it, or give up the rest with --now.",
-                      behind),
-          [this, when, done = std::move(done)]() mutable { Promote(when, std::move(done)); });
-    }
+    const Result<std::string> awaited = Awaited(promotion, *states);
+    if (!awaited) return done(Fail(awaited.error()));
+    if (!awaited->empty())
+      return Wait(*awaited,
+                  [this, promotion, done = std::move(done)]() mutable { Promote(promotion, std::move(done)); });
     changed_ = true;
-    owners_.ShiftEach(std::move(*states), std::move(closed), Stage::kOpen,
-                      life_.Bind([this, done = std::move(done)](const Result<States>& shifted) mutable {
-                        shifted ? Promote(When::kNow, std::move(done)) : done(Fail(shifted.error()));
+    const Shift open{.to = Stage::kOpen, .takes_over = promotion.aim == Aim::kTakeOver};
+    owners_.ShiftEach(std::move(*states), std::move(closed), open,
+                      life_.Bind([this, promotion, done = std::move(done)](const Result<States>& shifted) mutable {
+                        shifted ? Promote({promotion.aim, true}, std::move(done)) : done(Fail(shifted.error()));
                       }));
   };
-  owners_.Survey(life_.Bind(std::move(decide)), ask_);
+  owners_.Survey(life_.Bind(std::move(decide)), inspect_);
 }
 
-void Switch::Demote(Callback<Result<UnixMs>> done) {
-  owners_.Survey(life_.Bind([this, done = std::move(done)](Result<States> states) mutable {
+// It logs the change even where that has been done before, since the archive may be another by now.
+void Switch::Close(const Shift& shift, Callback<Result<Logged>> done) {
+  owners_.Survey(life_.Bind([this, shift, done = std::move(done)](Result<States> states) mutable {
     if (!states) return done(Fail(states.error()));
     if (!ShardsWhere(*states, [](const auto& shard) { return shard.filling() || shard.standby(); }).empty())
       return done(Fail(Code::kInvalid, "the cluster is a standby or is being restored, and so takes no writes"));
-    std::vector<ShardId> open = ShardsWhere(*states, [](const auto& shard) { return shard.stage == Stage::kOpen; });
-    if (std::ranges::max(*states, {}, &ShardState::now).now == 0)
+    const UnixMs now = std::ranges::max(*states, {}, &ShardState::now).now;
+    if (now == 0)
       return done(Fail(Code::kUnavailable, "the cluster does not know the time, so its archive can't advance"));
-    // An earlier owner's clock may have been a second ahead.
-    if (open.empty()) return done((std::ranges::max(*states, {}, &ShardState::now).now / kSecondMs + 2) * kSecondMs);
-    owners_.ShiftEach(std::move(*states), std::move(open), Stage::kDemoted,
-                      life_.Bind([this, done = std::move(done)](const Result<States>& shifted) mutable {
-                        shifted ? Demote(std::move(done)) : done(Fail(shifted.error()));
+    const bool again = std::exchange(changed_, true);
+    std::vector<ShardId> due = ShardsWhere(*states, [&](const Restoration& shard) {
+      if (shard.stage == Stage::kOpen) return !shift.recalls;
+      return !again || shard.recalled != shift.recalls;
+    });
+    if (due.empty()) {
+      // An earlier owner's clock may have been a second ahead.
+      Logged logged{.second = (now / kSecondMs + 2) * kSecondMs};
+      for (const ShardState& state : *states) logged.rounds += state.restoration.round;
+      return done(logged);
+    }
+    owners_.ShiftEach(std::move(*states), std::move(due), shift,
+                      life_.Bind([this, shift, done = std::move(done)](const Result<States>& shifted) mutable {
+                        shifted ? Close(shift, std::move(done)) : done(Fail(shifted.error()));
                       }));
   }));
 }

@@ -10,13 +10,31 @@ class Switch {
   Switch(Runtime& runtime, Owners& owners, Notice notice)
       : runtime_(runtime), owners_(owners), notice_(std::move(notice)) {}
 
-  enum class When : uint8_t { kDrained, kNow };
-  // `done` gets a report for the operator.
-  void Promote(When when, Callback<Result<std::string>> done);
-  // `done` gets a second at which the archive will have every write.
-  void Demote(Callback<Result<UnixMs>> done);
+  enum class Aim : uint8_t {
+    kSwitch,    // It loses nothing, or else refuses.
+    kTakeOver,  // It accepts a loss, and fences the source.
+    kDrill,     // It leaves the source alone.
+  };
+  struct Promotion {
+    Aim aim = Aim::kSwitch;
+    bool now = false;  // It waits for no follower. Not for kSwitch.
+  };
+  // `done` gets a report for the operator. For kSwitch, a demoted cluster's archive must have got its Recall.
+  void Promote(Promotion promotion, Callback<Result<std::string>> done);
+
+  // By these, status shows that the archive has got a change, and every write before it.
+  struct Logged {
+    uint64_t rounds = 0;  // The sum over all shards.
+    UnixMs second = 0;    // For a cluster without features::kSiteFences.
+  };
+  void Demote(Callback<Result<Logged>> done) { Close({.to = Stage::kDemoted}, std::move(done)); }
+  // Takes a demotion back, and leaves the cluster closed.
+  void Recall(Callback<Result<Logged>> done) { Close({.to = Stage::kDemoted, .recalls = true}, std::move(done)); }
 
  private:
+  void Close(const Shift& shift, Callback<Result<Logged>> done);
+  // What the promotion has yet to wait for, if anything.
+  Result<std::string> Awaited(const Promotion& promotion, const States& states);
   // Now and then, it passes this on.
   void Tell(const std::string& why);
   void Wait(const std::string& why, Task again);
@@ -24,7 +42,7 @@ class Switch {
   Runtime& runtime_;
   Owners& owners_;
   const Notice notice_;
-  const uint64_t ask_ = runtime_.Random() | 1;
+  Inspect inspect_{.ask = runtime_.Random() | 1};
   Instant told_at_ = runtime_.Now();
   bool changed_ = false;
   Ticker ticker_{runtime_, 1s, [this] {

@@ -169,6 +169,7 @@ Result<bool> Tail::TakeObject(const std::vector<Piece>& pieces) {
     } else if (const Result<> passed = TakePiece(source, piece, {}); !passed) {
       return Fail(passed.error());
     }
+    if (source.route->forked()) return Fail(place_->Forked(piece.section.shard));
   }
   if (wanted.empty()) return used_up;
   const auto sections = place_->ReadRecords(wanted);
@@ -191,7 +192,10 @@ Result<> Tail::TakePiece(Source& source, const Piece& piece, const std::vector<R
   source.damage.reset();
   source.stuck_since.reset();
   taken_bytes_ += kBytesForAPiece;
+  if (records.empty()) source.demoted = piece.section.end.demoted;
   for (const Record& stored : records) {
+    if (Result<> sound = source.route->Check(*place_, stored); !sound) return sound;
+    if (const auto restoration = archive::RestorationIn(stored)) source.demoted = restoration->gave_way();
     if (stored.index() <= std::max(reached, source.route->base().chain.timed_after)) continue;
     source.second = std::max(source.second, SecondOf(stored).value_or(0));
     if (source.second < source.wanted_from) continue;
@@ -220,8 +224,11 @@ Result<> Tail::TakeBatch(ShardId source, UnixMs second, std::string_view batch) 
 void Tail::CutSteps(ShardId shard, Target& target, News& news) {
   UnixMs ended = UINT64_MAX;
   const Counterparts others(shard, shard_count_, place_->label().shard_count);
-  for (ShardId source = others.first; source < others.end; ++source)
+  bool demoted = true;
+  for (ShardId source = others.first; source < others.end; ++source) {
     ended = std::min(ended, sources_.at(source).second);
+    demoted = demoted && sources_.at(source).demoted;
+  }
   while (!target.seconds.empty() && target.seconds.begin()->first < ended) {
     auto second = target.seconds.extract(target.seconds.begin());
     const UnixMs from = std::exchange(target.time, second.key() + kSecondMs);
@@ -231,6 +238,7 @@ void Tail::CutSteps(ShardId shard, Target& target, News& news) {
   }
   if (ended > target.time)
     news.steps.push_back({.shard = shard, .from = std::exchange(target.time, ended), .to = ended, .last = true});
+  if (demoted && target.seconds.empty()) news.demoted.insert(shard);
 }
 
 Result<> Tail::LookIntoStuck(Instant now, News& news) {

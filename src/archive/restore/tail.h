@@ -20,9 +20,10 @@ class Tail {
        std::span<const ShardId> shards);
 
   struct News {
-    std::vector<Apply> steps;  // Each shard's are in order.
-    bool more = false;         // It stopped for their size.
-    bool drained = false;      // They go as far as the archive went when the call began.
+    std::vector<Apply> steps;   // Each shard's are in order.
+    bool more = false;          // It stopped for their size.
+    bool drained = false;       // They go as far as the archive went when the call began.
+    std::set<ShardId> demoted;  // With the steps, these have all that their sources took before they were demoted.
     // The log does not lead on for these, and the archive has a later base from which to load them again.
     Times cut_off;
     std::string trouble;  // Why some shard does not advance.
@@ -40,6 +41,7 @@ class Tail {
     LogIndex seen_upto = 0;  // In any section, taken or not.
     std::optional<Error> damage;
     std::optional<Instant> stuck_since;
+    bool demoted = false;    // As in Position.
     bool held_back = false;  // It shares its target with one that is behind, and too many writes wait for that.
 
     bool stuck() const { return !route || (seen_upto > route->reached() && !held_back); }

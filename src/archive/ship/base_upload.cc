@@ -83,12 +83,14 @@ Result<uint64_t> BaseUpload::CopyPiece() {
   return std::exchange(writer_, nullptr)->Finish().map([&] { return uint64_t{piece->size()}; });
 }
 
-Result<> Publish(const Place& place, const Base& base) {
+Result<> Publish(const Place& place, const Base& base, bool marked) {
   const auto latest = place.CheckLabel().and_then([&] { return place.LatestBase(base.info.shard); });
   if (!latest) return Fail(latest.error());
   if (*latest && (*latest)->info.version > base.info.version)
     return Fail(Code::kStale, fmt::format("the place has a later base of shard {} than this node", base.info.shard));
-  return place.WriteBase(base);
+  return place.CheckFilesOf(base).and_then([&] { return place.WriteBase(base); }).and_then([&] {
+    return marked ? place.WriteMark(base.info.Path()) : Result<>();
+  });
 }
 
 }  // namespace tercet::archive

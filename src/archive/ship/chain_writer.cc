@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "archive/history.h"
 #include "base/check.h"
-#include "base/codec.h"
 #include "log/wal/second.h"
 
 namespace tercet::archive {
@@ -16,11 +16,7 @@ constexpr UnixMs kLongestUnknownMs = 2 * kSecondMs;
 // The log can't tell which, so only a short one is believed.
 constexpr UnixMs kLongestGapMs = 300 * kSecondMs;
 
-// Whether a restore has changed the shard after `index`, in a way that the log does not hold.
-bool LoadsAfter(const Record& record, LogIndex index) {
-  if (record.kind() != RecordKind::kInstall) return false;
-  return Decode<Manifest>(Decode<Checkpoint>(record.body()).value().manifest).value().restoration.loaded > index;
-}
+UnixMs BeforeHole(const Chain& chain) { return chain.flawed_from != 0 ? chain.before_flaw : chain.previous_last; }
 
 }  // namespace
 
@@ -51,17 +47,24 @@ bool ChainWriter::Leads(const std::optional<ChainWriter>& found) const {
 
 bool ChainWriter::Take(const Record& record) {
   TERCET_CHECK(record.index() == next());
-  if (LoadsAfter(record, chain_.after)) return false;
+  if (const std::optional<Restoration> restoration = RestorationIn(record)) {
+    // A restore has changed the shard in a way that the log does not hold.
+    if (restoration->loaded > chain_.after) return false;
+    taken_.demoted = restoration->gave_way();
+    taken_.round = restoration->round;
+  }
   if (const std::optional<UnixMs> second = SecondOf(record); second && record.index() > chain_.timed_after) {
     const bool known = *second != kUnknownSecond;
     // A clock that has been set back may be the wrong one, and leap forward again.
     const bool doubtful = taken_.time_unknown || taken_.second < chain_.previous_last;
     const bool vague = taken_.second != 0 && *second > taken_.second + (doubtful ? kLongestUnknownMs : kLongestGapMs);
     if (known && (vague || SetBack(taken_.second, *second))) return false;
+    if (*second > taken_.second) taken_.round_at_second = taken_.round;
     taken_.second = std::max(taken_.second, *second);
     taken_.time_unknown = !known;
   }
   taken_.index = record.index();
+  if (record.index() > chain_.timed_after) taken_.epoch = record.epoch();
   body_ += record.bytes().view();
   return true;
 }
@@ -83,6 +86,7 @@ std::optional<BaseInfo> ChainWriter::Complete(BaseInfo info, uint64_t every_ms) 
   info.from = archived_.second + kSecondMs;
   info.every_ms = every_ms;
   info.archived = archived_.index;
+  info.epoch = archived_.epoch;
   info.chain = chain_;
   if (!base_) info.chain.first = info.from;
   // It takes in the object that has `archived`, since the next may never be written.
@@ -102,11 +106,20 @@ void ChainWriter::OnBase(const BaseInfo& info) {
 void ChainWriter::Precede(Chain& next) const {
   next.previous = base_ ? chain_.id : chain_.previous;
   next.previous_last = base_ ? archived_.second : chain_.previous_last;
+  next.previous_end = base_ ? archived_.index : chain_.previous_end;
+  next.flawed_from = base_ ? flawed_from_ : chain_.flawed_from;
+  if (next.flawed_from != 0)
+    next.before_flaw = flawed_from_ > chain_.first ? flawed_from_ - kSecondMs : BeforeHole(chain_);
 }
 
 ArchivedShard ChainWriter::Describe() const {
-  if (!base_ || archived_.second < chain_.first) return {shard_, chain_.previous_last};
-  return {shard_, archived_.second, chain_.first, chain_.previous_last};
+  if (flawed_from_ != 0) {
+    Chain next;
+    Precede(next);
+    return {shard_, next.before_flaw};
+  }
+  if (!base_ || archived_.second < chain_.first) return {shard_, BeforeHole(chain_)};
+  return {shard_, archived_.second, chain_.first, BeforeHole(chain_), audited_round_, chain_.flawed_from};
 }
 
 }  // namespace tercet::archive

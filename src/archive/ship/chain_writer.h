@@ -17,6 +17,8 @@ class ChainWriter {
 
   const Chain& chain() const { return chain_; }
   LogIndex next() const { return taken_.index + 1; }
+  const Position& archived() const { return archived_; }
+  bool has_base() const { return base_.has_value(); }
   uint64_t waiting_bytes() const { return body_.size(); }
   // Whether this goes on from all that the place has, of which `found` is the end.
   bool Leads(const std::optional<ChainWriter>& found) const;
@@ -43,6 +45,12 @@ class ChainWriter {
   std::optional<BaseInfo> Complete(BaseInfo info, uint64_t every_ms) const;
   void OnBase(const BaseInfo& info);
 
+  // A switch of sites waits for the round, so that is reported only once a reader is known to get there.
+  bool awaits_audit() const { return base_ && archived_.round_at_second > audited_round_; }
+  void OnAudited(const Position& end) { audited_round_ = end.round_at_second; }
+  // The seconds from `from` on can't be read.
+  void OnFlawed(UnixMs from) { flawed_from_ = from; }
+
   // Makes `next` name the last chain that can be read.
   void Precede(Chain& next) const;
   ArchivedShard Describe() const;
@@ -63,6 +71,8 @@ class ChainWriter {
   LogName last_object_;
   std::deque<Waypoint> waypoints_;  // Never empty.
   std::optional<BaseInfo> base_;    // The latest.
+  uint64_t audited_round_ = 0;
+  UnixMs flawed_from_ = 0;
 };
 
 }  // namespace tercet::archive

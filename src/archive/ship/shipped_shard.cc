@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/history.h"
 #include "log/committed_log.h"
 
 namespace tercet::archive {
@@ -22,16 +23,53 @@ ShippedShard::~ShippedShard() {
 }
 
 void ShippedShard::Resume(std::optional<ChainWriter> found) {
-  if (!writer_ || !writer_->Leads(found)) {
+  found_.reset();
+  if (!found) return Adopt(true);
+  found_.emplace(std::move(*found));
+  stage_ = Stage::kProving;
+  freshening_ = {};
+  freshening_life_.Reset();
+  fresh_ = false;
+  if (Follower* follower = log_.follower(); follower != nullptr && follower->commit() != 0) Prove(*follower);
+}
+
+void ShippedShard::Prove(Follower& follower) {
+  const Position& end = found_->archived();
+  const Epoch salvaged = follower.opening().checkpoint.salvaged;
+  if (found_->chain().salvaged < salvaged || end.epoch == follower.epoch()) return Adopt(true);
+  if (found_->chain().salvaged > salvaged || end.index > follower.commit()) {
+    // This node may only be behind the one that shipped it.
+    foreign_ = foreign_ || fresh_;
+    if (std::exchange(freshening_, follower.epoch()) != follower.epoch())
+      follower.Freshen(freshening_life_.Bind([this] { fresh_ = true; }));
+    return;
+  }
+  const Lineage& lineage = follower.opening().lineage;
+  const bool known = end.epoch != Epoch{} && end.index >= lineage.spans.front().first;
+  if (known) foreign_ = !lineage.Includes(end.epoch, end.index);
+  if (!foreign_) Adopt(known || end.epoch == Epoch{});
+}
+
+void ShippedShard::Adopt(bool proven) {
+  if (!writer_ || !writer_->Leads(found_)) {
     if (writer_) context_.waiting_bytes -= writer_->waiting_bytes();
     writer_.reset();
-    if (found) writer_.emplace(std::move(*found));
+    if (found_) writer_.emplace(std::move(*found_));
+    proven_ = proven;
+    starved_since_.reset();
   }
+  found_.reset();
+  foreign_ = false;
   stage_ = writer_ && writer_->chain().run == context_.run ? Stage::kWriting : Stage::kBetweenChains;
 }
 
 std::optional<ArchivedShard> ShippedShard::Describe() const {
-  return writer_ ? std::optional(writer_->Describe()) : std::nullopt;
+  return writer_ && proven_ ? std::optional(writer_->Describe()) : std::nullopt;
+}
+
+void ShippedShard::OnFlaw(const Flaw& flaw) {
+  writer_->OnFlawed(flaw.from);
+  Break(flaw.error.message);
 }
 
 const Follower* ShippedShard::Current() const {
@@ -54,6 +92,11 @@ void ShippedShard::OnApplied(const Record& record) {
 
 void ShippedShard::Take(const Record& record) {
   if (stage_ != Stage::kWriting || record.index() != writer_->next()) return;
+  if (!proven_ && !Follows(record, writer_->archived().epoch)) {
+    foreign_ = true;
+    return Resume(writer_);
+  }
+  proven_ = true;
   if (!writer_->Take(record)) return Break("its time was unknown or has leapt");
   context_.waiting_bytes += record.bytes().size();
 }
@@ -71,19 +114,23 @@ void ShippedShard::DropEarly() {
 }
 
 void ShippedShard::Tick() {
-  const Follower* follower = log_.follower();
+  Follower* follower = log_.follower();
   if (follower == nullptr || follower->commit() == 0) return;
   NoteSources(*follower);
   overdue_ = std::exchange(commit_at_tick_, follower->commit());
   const Instant now = context_.runtime.Now();
   if (overdue_ != commit_at_tick_ && now - std::exchange(advanced_at_, now) > kLongestSilence) Suspend();
+  if (stage_ == Stage::kProving) Prove(*follower);
   if (stage_ == Stage::kWriting && writer_->chain().salvaged < follower->opening().checkpoint.salvaged)
     Break("the shard has been salvaged");
   if (misses_ >= sources_.size()) {
     misses_ = 0;
     starved_since_ = starved_since_.value_or(now);
     const bool trimmed = Current() != nullptr && writer_->next() <= follower->covered();
-    if (trimmed && now - *starved_since_ >= kGiveUpAfter) Break("no node holds its log from that far back");
+    if (trimmed && now - *starved_since_ >= kGiveUpAfter) {
+      const bool looked_again = std::exchange(starved_at_, writer_->next()) == writer_->next();
+      looked_again ? Break("no node holds its log from that far back") : Suspend();
+    }
   }
   if (stage_ == Stage::kBetweenChains && context_.clock.Certain() != 0) BeginChain(*follower);
   if (Current() == nullptr) return;
@@ -112,6 +159,7 @@ void ShippedShard::BeginChain(const Follower& follower) {
   }
   writer_.emplace(shard_, chain, context_.clock.Certain());
   stage_ = Stage::kWriting;
+  proven_ = true;
   starved_since_.reset();
 }
 

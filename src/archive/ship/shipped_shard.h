@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "archive/ship/audit.h"
 #include "archive/ship/chain_writer.h"
 #include "cluster/cluster_clock.h"
 #include "log/logs.h"
@@ -25,6 +26,8 @@ struct ShipContext {
 
 // Feeds one shard's chain with its committed records. It takes them as the backup applies them, and fetches those that
 // it has missed. If they are gone, or a salvage has changed the past, it begins a new chain.
+//
+// It goes on with a chain that it finds in the place only if the shard's log has that chain's last record.
 class ShippedShard {
  public:
   ShippedShard(ShipContext& context, ShardId shard) : context_(context), shard_(shard), log_(context.logs.Of(shard)) {}
@@ -34,11 +37,15 @@ class ShippedShard {
   bool awaits_resume() const { return stage_ == Stage::kResuming; }
   // Makes it wait to be told again.
   void Suspend() { stage_ = Stage::kResuming; }
-  // `found` is the chain of the shard's latest base. Records that wait are kept if they take that chain further.
+  // `found` is the shard's chain that goes furthest. Records that wait are kept if they take that chain further.
   void Resume(std::optional<ChainWriter> found);
   // Null until it has a chain that goes on.
   ChainWriter* writer() { return Current() != nullptr ? &*writer_ : nullptr; }
   std::optional<ArchivedShard> Describe() const;
+  // Whether the chain is known to be of this shard's history, or to be of another.
+  bool proven() const { return stage_ == Stage::kWriting && proven_; }
+  bool foreign() const { return foreign_; }
+  void OnFlaw(const Flaw& flaw);
 
   void OnApplied(const Record& record);
   // To be called a few times a second.
@@ -48,10 +55,12 @@ class ShippedShard {
   void Fetch(Task done);
 
  private:
-  enum class Stage : uint8_t { kResuming, kBetweenChains, kWriting };
+  enum class Stage : uint8_t { kResuming, kProving, kBetweenChains, kWriting };
 
   // Null unless it is writing, and the log is known to have the history that the chain has.
   const Follower* Current() const;
+  void Prove(Follower& follower);
+  void Adopt(bool proven);
   void BeginChain(const Follower& follower);
   void Break(std::string_view why);
   void Take(const Record& record);
@@ -65,6 +74,12 @@ class ShippedShard {
   ShardLog& log_;
   Stage stage_ = Stage::kResuming;
   std::optional<ChainWriter> writer_;
+  std::optional<ChainWriter> found_;  // While it is proving.
+  Epoch freshening_;                  // That of the follower that has been asked to catch up with `found_`.
+  Lifetime freshening_life_;
+  bool fresh_ = false;
+  bool proven_ = false;  // Otherwise the next record must prove it.
+  bool foreign_ = false;
   // Applied while the chain was behind. Without them, fetches would chase a growing log for ever.
   std::deque<Record> early_;
   Epoch early_salvaged_;  // Names their history.
@@ -77,6 +92,7 @@ class ShippedShard {
   bool fetching_ = false;
   size_t misses_ = 0;  // In a row, and since the last tick at which every source had missed.
   std::optional<Instant> starved_since_;
+  LogIndex starved_at_ = 0;  // It has looked again whether another backup has shipped this record.
   Lifetime life_;
 };
 

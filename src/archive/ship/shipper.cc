@@ -2,9 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "archive/catalog.h"
 #include "archive/retention.h"
+#include "archive/ship/standing.h"
 #include "base/quantity.h"
+#include "cluster/features.h"
 #include "scan/positions.h"
 
 namespace tercet::archive {
@@ -21,29 +22,26 @@ constexpr Duration kLongestBetweenSweeps = 15min;
 constexpr UnixMs kCutAfterMs = 250;
 constexpr uint64_t kMostWaitingBytes = 64 * kMiB;
 constexpr size_t kMostFetches = 8;
+// Enough for a second writer's first objects to show.
+constexpr Duration kAuditSoonAfter = 4s;
+constexpr Duration kShortestBetweenAudits = 10s;
+constexpr Duration kPauseForEachAudited = 100ms;
 
-// Where the place has each of some shards.
-struct Standings {
-  std::vector<BaseInfo> bases;  // The latest of those that have one, in order.
-  std::map<uint64_t, Piece> ends;
-};
-
-Result<Standings> FindStandings(const Place& place, const std::vector<ShardId>& shards) {
-  Standings found;
-  for (const ShardId shard : shards) {
-    const auto base = place.LatestBase(shard);
-    if (!base) return Fail(base.error());
-    if (*base) found.bases.push_back((*base)->info);
-  }
-  std::vector<Error> passed_over;  // Their records are shipped again, if a node still holds them.
-  auto ends = FindEnds(place, found.bases, passed_over);
-  if (!ends) return Fail(ends.error());
-  found.ends = std::move(*ends);
-  // A folder that is not mounted would pass for an empty archive.
-  return place.CheckLabel().map([&] { return std::move(found); });
+std::string ForeignHistory(const std::string& place, ShardId shard) {
+  return fmt::format(
+      "{} has records of shard {} that this cluster never had. This cluster is a copy, or went back to old disks, or a "
+      "copy of it has written there. Run `tercet archive stop`, and start the archive in a new place",
+      place, shard);
 }
 
 }  // namespace
+
+Archiver::Archiver(ShipperParts parts) : parts_(std::move(parts)) {
+  using restore::AskFences;
+  parts_.peers.Serve<AskFences>(life_.Bind([this](const Process&, const AskFences& ask, Responder<AskFences> respond) {
+    respond(shipper_ && shipper_->label().id == ask.label_id ? shipper_->fences().Answer() : AskFences::Reply());
+  }));
+}
 
 Shipper::Shipper(const ShipperParts& parts)
     : parts_(parts),
@@ -64,7 +62,7 @@ Shipper::~Shipper() {
 
 void Shipper::Describe(ArchiveReport& report) const {
   report.run = run();
-  report.checked = checked_ && !Stalled(Job::kResume) && !Stalled(Job::kLog);
+  report.checked = checked_ && !foreign_ && !Stalled(Job::kResume) && !Stalled(Job::kLog);
   report.snapshot = snapshot_;
   report.bytes_per_second = shipped_bytes_ / std::max<uint64_t>((parts_.runtime.Now() - began_) / 1s, 1);
   for (const JobState& job : jobs_) {
@@ -75,6 +73,8 @@ void Shipper::Describe(ArchiveReport& report) const {
     if (since && parts_.runtime.Now() - *since > kSilentAfter)
       report.error = fmt::format("{} has not answered for over {}", parts_.order.place, FormatDuration(kSilentAfter));
   }
+  report.foreign = foreign_.has_value();
+  if (foreign_) report.error = ForeignHistory(parts_.order.place, *foreign_);
   shards_.ForEach([&report](ShardId, const ShippedShard& shard) {
     if (const std::optional<ArchivedShard> archived = shard.Describe()) report.shards.push_back(*archived);
   });
@@ -124,10 +124,13 @@ void Shipper::Tick() {
     }
   }
   Resume();
+  NoteForeignHistory();
+  if (foreign_) return;
   Fetch();
   CopyFiles();
   PublishBases();
-  if (shards_.Find(0) != nullptr) {
+  AuditIfDue();
+  if (shards_.Find(0) != nullptr && shards_.Find(0)->proven()) {
     TakeSnapshot();
     SweepIfDue();
   }
@@ -135,6 +138,15 @@ void Shipper::Tick() {
   for (JobState& job : jobs_) {
     if (!job.running_since && parts_.runtime.Now() > job.not_before + kRetryAfter) job = {};
   }
+}
+
+void Shipper::NoteForeignHistory() {
+  const bool known = std::exchange(foreign_, forked_).has_value();
+  shards_.ForEach([this](ShardId id, const ShippedShard& shard) {
+    if (!foreign_ && shard.foreign()) foreign_ = id;
+  });
+  if (foreign_ && !known)
+    parts_.runtime.Log(Severity::kWarning, "can't archive: " + ForeignHistory(parts_.order.place, *foreign_));
 }
 
 bool Shipper::Ships(ShardId shard) {
@@ -171,15 +183,17 @@ void Shipper::Resume() {
   if (shards.empty() || !MayBegin(Job::kResume)) return;
   Begin(
       Job::kResume, [shards](const Place& place) { return FindStandings(place, shards); },
-      [this, shards](const Result<Standings>& found) {
+      [this, shards](const Result<std::map<ShardId, Standing>>& found) {
         if (!found) return;
         for (const ShardId id : shards) {
           ShippedShard* shard = shards_.Find(id);
           if (shard == nullptr) continue;
-          const auto base = std::ranges::lower_bound(found->bases, id, {}, &BaseInfo::shard);
-          const bool based = base != found->bases.end() && base->shard == id && found->ends.contains(base->chain.id);
-          shard->Resume(based ? std::optional(ChainWriter(*base, found->ends.at(base->chain.id))) : std::nullopt);
+          const auto at = found->find(id);
+          shard->Resume(at != found->end() ? std::optional(ChainWriter(at->second.base.info, at->second.end))
+                                           : std::nullopt);
         }
+        next_audit_ = std::min(next_audit_, parts_.runtime.Now() + kAuditSoonAfter);
+        NoteForeignHistory();
         Fetch();
       });
 }
@@ -199,7 +213,7 @@ void Shipper::Fetch() {
 }
 
 void Shipper::ShipLog() {
-  if (!MayBegin(Job::kLog)) return;
+  if (foreign_ || !MayBegin(Job::kLog)) return;
   if (!outgoing_) CutLog();
   if (!outgoing_) return;
   const auto write = [object = outgoing_, self = parts_.peers.self().node](const Place& place) {
@@ -287,20 +301,72 @@ void Shipper::DropUpload() {
 void Shipper::PublishBases() {
   if (!MayBegin(Job::kBases)) return;
   std::erase_if(uploaded_, [this](const auto& entry) { return !WriterOf(entry.first, entry.second.info.chain.id); });
+  std::vector<Base> bases;
+  std::vector<BaseInfo> infos;
   for (auto& [shard, base] : uploaded_) {
     const auto info = WriterOf(shard, base.info.chain.id)->Complete(base.info, parts_.order.base_every_ms);
     if (!info) continue;
-    base.info = *info;
-    return Begin(
-        Job::kBases, [base = base](const Place& place) { return Publish(place, base); },
-        [this, info = *info](const Result<>& published) {
-          uploaded_.erase(info.shard);
-          ChainWriter* writer = WriterOf(info.shard, info.chain.id);
-          if (!published || writer == nullptr) return;
-          parts_.runtime.Count("archive.bases");
-          writer->OnBase(info);
-          PublishBases();
-        });
+    base.info = infos.emplace_back(*info);
+    bases.push_back(base);
+  }
+  if (bases.empty()) return;
+  const auto outcomes = std::make_shared<std::vector<Result<>>>(bases.size());
+  const auto publish = [bases = std::move(bases), outcomes, marked = Marks()](const Place& place) {
+    std::ignore = place.ForEach(bases.size(), [&](size_t i) {
+      outcomes->at(i) = Publish(place, bases[i], marked);
+      return Result<>();
+    });
+    const auto failed = std::ranges::find(*outcomes, false, &Result<>::has_value);
+    return failed != outcomes->end() ? *failed : Result<>();
+  };
+  Begin(Job::kBases, publish, [this, infos = std::move(infos), outcomes](const Result<>&) {
+    for (size_t i = 0; i < infos.size(); ++i) {
+      uploaded_.erase(infos[i].shard);
+      ChainWriter* writer = WriterOf(infos[i].shard, infos[i].chain.id);
+      if (!outcomes->at(i) || writer == nullptr) continue;
+      parts_.runtime.Count("archive.bases");
+      writer->OnBase(infos[i]);
+    }
+  });
+}
+
+bool Shipper::Marks() const { return features::kArchiveMarks.In(parts_.version()); }
+
+void Shipper::AuditIfDue() {
+  if (!MayBegin(Job::kAudit)) return;
+  const Instant now = parts_.runtime.Now();
+  // A snapshot that takes so long may have met a flaw.
+  if (parts_.order.snapshot_due) next_audit_ = std::min(next_audit_, now + kAuditSoonAfter);
+  bool due = now >= next_audit_;
+  std::vector<Claim> claims;
+  shards_.ForEach([&](ShardId id, ShippedShard& shard) {
+    const ChainWriter* writer = shard.writer();
+    if (writer == nullptr || !shard.proven() || !writer->has_base()) return;
+    claims.push_back({id, writer->chain(), writer->archived()});
+    due = due || writer->awaits_audit();
+  });
+  if (!due) return;
+  Begin(
+      Job::kAudit, [claims](const Place& place) { return AuditChains(place, claims); },
+      [this, claims](const Result<Findings>& findings) {
+        if (findings) OnAudited(claims, *findings);
+      });
+}
+
+void Shipper::OnAudited(const std::vector<Claim>& claims, const Findings& findings) {
+  const Duration pause = kPauseForEachAudited * static_cast<int64_t>(findings.objects);
+  next_audit_ = parts_.runtime.Now() + std::clamp(pause, kShortestBetweenAudits, kLongestBetweenSweeps);
+  for (const Claim& claim : claims) {
+    ChainWriter* writer = WriterOf(claim.shard, claim.chain.id);
+    const auto flaw = findings.flaws.find(claim.shard);
+    if (writer == nullptr) continue;
+    if (flaw == findings.flaws.end()) {
+      writer->OnAudited(claim.end);
+    } else if (flaw->second.forked) {
+      forked_ = claim.shard;
+    } else {
+      shards_.Find(claim.shard)->OnFlaw(flaw->second);
+    }
   }
 }
 
@@ -317,7 +383,10 @@ void Shipper::TakeSnapshot() {
         }));
   }
   Begin(
-      Job::kSnapshot, [run = run(), cut = *cut_](const Place& place) { return TryWriteSnapshot(place, run, cut); },
+      Job::kSnapshot,
+      [run = run(), cut = *cut_, marked = Marks()](const Place& place) {
+        return TryWriteSnapshot(place, run, cut, marked);
+      },
       [this](const Result<bool>& written) {
         if (written.value_or(false)) snapshot_ = {cut_for_, cut_->id};
         if (!written && written.error().code == Code::kStale) cut_.reset();

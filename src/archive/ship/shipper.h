@@ -3,9 +3,12 @@
 #include <array>
 #include <map>
 
+#include "archive/ship/audit.h"
 #include "archive/ship/base_upload.h"
+#include "archive/ship/fence_watch.h"
 #include "archive/ship/shipped_shard.h"
 #include "archive/ship/snapshot_writer.h"
+#include "base/version.h"
 
 namespace tercet::archive {
 
@@ -22,6 +25,7 @@ struct ShipperParts {
   std::shared_ptr<FileStore> files;
   // The newest manifest of the shard's present history whose files are all here.
   std::function<std::optional<Manifest>(ShardId)> whole_manifest;
+  std::function<Version()> version;  // The cluster's.
 };
 
 // One backup's part in one run of the archive. It ships the shards of which it is the first backup that is up: their
@@ -30,6 +34,7 @@ struct ShipperParts {
 //
 // Two backups may ship a shard at once. Both write only what has committed, under names of their own, so neither needs
 // a fence. A backup that is cut off from the place goes on trying, while the next one stands in for it.
+// One that finds another history of the cluster in the place writes nothing more there.
 class Shipper {
  public:
   explicit Shipper(const ShipperParts& parts);
@@ -40,10 +45,12 @@ class Shipper {
     if (ShippedShard* shard = shards_.Find(record.shard())) shard->OnApplied(record);
   }
   void Describe(ArchiveReport& report) const;
+  const Label& label() const { return place_->label(); }
+  const FenceWatch& fences() const { return fences_; }
 
  private:
   // One call of each kind is under way at a time.
-  enum class Job : uint8_t { kCheck, kResume, kLog, kFiles, kBases, kSnapshot, kSweep };
+  enum class Job : uint8_t { kCheck, kResume, kLog, kFiles, kBases, kAudit, kSnapshot, kSweep };
   struct JobState {
     std::optional<Instant> running_since;
     std::optional<Instant> trying_since;  // The start of the first call since the last that succeeded.
@@ -68,6 +75,7 @@ class Shipper {
   // Whether it has tried for so long that another backup should stand in.
   bool Stalled(Job job) const;
   void Tick();
+  void NoteForeignHistory();
   bool Ships(ShardId shard);
   ChainWriter* WriterOf(ShardId shard, uint64_t chain);
   void Check();
@@ -79,11 +87,15 @@ class Shipper {
   void ChooseBase();
   void DropUpload();
   void PublishBases();
+  bool Marks() const;
+  void AuditIfDue();
+  void OnAudited(const std::vector<Claim>& claims, const Findings& findings);
   void TakeSnapshot();
   void SweepIfDue();
 
   const ShipperParts& parts_;
   const std::shared_ptr<Place> place_;
+  FenceWatch fences_{parts_.runtime, place_};
   ShipContext context_;
   ByShard<ShippedShard> shards_;
   std::array<JobState, static_cast<size_t>(Job::kSweep) + 1> jobs_;
@@ -101,6 +113,10 @@ class Shipper {
   uint64_t upload_chain_ = 0;
   std::map<ShardId, Base> uploaded_;  // They wait for their chains to be archived far enough.
 
+  Instant next_audit_ = Instant::max();
+  std::optional<ShardId> forked_;   // An audit has found two histories of it.
+  std::optional<ShardId> foreign_;  // That one, or one whose chain ends in another history.
+
   uint64_t cut_for_ = 0;  // The request.
   std::optional<Cut> cut_;
   TakenSnapshot snapshot_;
@@ -114,7 +130,7 @@ class Shipper {
 // Has a Shipper for as long as the order calls for one.
 class Archiver {
  public:
-  explicit Archiver(ShipperParts parts) : parts_(std::move(parts)) {}
+  explicit Archiver(ShipperParts parts);
 
   // To be called a few times a second.
   void FollowOrder() {
@@ -132,6 +148,7 @@ class Archiver {
  private:
   const ShipperParts parts_;
   std::unique_ptr<Shipper> shipper_;
+  Lifetime life_;
 };
 
 }  // namespace tercet::archive

@@ -2,63 +2,79 @@
 
 #include <fmt/core.h>
 
-#include "archive/catalog.h"
+#include <numeric>
+
+#include "archive/ship/audit.h"
+#include "archive/ship/standing.h"
 
 namespace tercet::archive {
 namespace {
 
 auto NoBase(ShardId shard) { return Fail(Code::kStale, fmt::format("shard {} has no base for a snapshot yet", shard)); }
 
-Result<Base> BaseBefore(const Place& place, uint64_t run, ShardId shard, const Reached& position) {
-  auto paths = place.ListBases(shard);
-  if (!paths) return Fail(paths.error());
-  std::optional<uint64_t> chain;
-  for (; !paths->empty(); paths->pop_back()) {
-    Result<Base> base = place.ReadBase(paths->back());
-    if (!base) return base;
-    const Chain& own = base->info.chain;
-    chain = chain.value_or(own.id);
-    // A salvage after the cut may have given up some of what it has.
-    if (own.id != chain || own.run != run || own.salvaged > position.epoch) break;
-    if (base->info.covered <= position.index) return base;
-  }
-  return NoBase(shard);
+// Makes the standing's base one that leads to the position.
+Result<> StepBack(const Place& place, Standing& standing, const Reached& position) {
+  const BaseInfo latest = standing.base.info;
+  // Then the place has those indexes of another history.
+  if (standing.end.section.end.epoch < position.epoch) return NoBase(latest.shard);
+  const auto precedes = [&](const BaseInfo& base) {
+    return base.chain.id == latest.chain.id && base.covered <= position.index;
+  };
+  if (precedes(latest)) return {};
+  return place.LatestBase(latest.shard, precedes).and_then([&](std::optional<Base> base) -> Result<> {
+    if (!base) return NoBase(latest.shard);
+    standing.base = std::move(*base);
+    return {};
+  });
 }
 
 // A sweep deletes bases before it looks for snapshots. So if they are all still there, every sweep will spare this one.
-Result<> CheckBasesRemain(const Place& place, std::span<const BaseInfo> bases) {
-  for (const BaseInfo& base : bases) {
+Result<> CheckBasesRemain(const Place& place, const Snapshot& snapshot) {
+  return place.ForEach(snapshot.shards.size(), [&](size_t shard) -> Result<> {
+    const BaseInfo& base = snapshot.shards[shard].base.info;
     const Result<Base> found = place.ReadBase(base.Path());
     if (!found) return found.error().code == Code::kNotFound ? NoBase(base.shard) : Fail(found.error());
-  }
-  return {};
+    return {};
+  });
 }
 
 }  // namespace
 
-Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut) {
-  if (const Result<> own = place.CheckLabel(); !own) return Fail(own.error());
+Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, bool marked) {
+  std::vector<ShardId> shards(cut.positions.size());
+  std::iota(shards.begin(), shards.end(), ShardId{0});
+  auto standings = FindStandings(place, shards);
+  if (!standings) return Fail(standings.error());
+  for (const ShardId shard : shards) {
+    const auto found = standings->find(shard);
+    if (found == standings->end()) return NoBase(shard);
+    const Chain& chain = found->second.base.info.chain;
+    // A salvage after the cut may have given up some of what it has.
+    if (chain.run != run || chain.salvaged > cut.positions[shard].epoch) return NoBase(shard);
+    if (found->second.end.section.end.index < cut.positions[shard].index) return false;
+  }
+  const Result<> based = place.ForEach(
+      shards.size(), [&](size_t shard) { return StepBack(place, standings->at(shards[shard]), cut.positions[shard]); });
+  if (!based) return Fail(based.error());
+
   Snapshot snapshot{.time = cut.time, .log = {UINT64_MAX, 0}};
-  std::vector<BaseInfo> bases;
-  for (ShardId shard = 0; shard < cut.positions.size(); ++shard) {
-    Result<Base> base = BaseBefore(place, run, shard, cut.positions[shard]);
-    if (!base) return Fail(base.error());
-    bases.push_back(base->info);
-    snapshot.shards.push_back({std::move(*base), cut.positions[shard].index});
+  for (auto& [shard, standing] : *standings) {
+    snapshot.log.first = std::min(snapshot.log.first, standing.base.info.log_from);
+    snapshot.log.last = std::max(snapshot.log.last, standing.end.object.time);
+    snapshot.shards.push_back({std::move(standing.base), cut.positions[shard].index});
   }
-  std::vector<Error> passed_over;
-  const auto ends = FindEnds(place, bases, passed_over);
-  if (!ends) return Fail(ends.error());
-  for (const Snapshot::Shard& shard : snapshot.shards) {
-    const auto end = ends->find(shard.base.info.chain.id);
-    if (end == ends->end() || end->second.section.end.index < shard.position) return false;
-    snapshot.log.first = std::min(snapshot.log.first, shard.base.info.log_from);
-    snapshot.log.last = std::max(snapshot.log.last, end->second.object.time);
-  }
+  const Result<Findings> findings = AuditRoutes(place, snapshot.shards);
+  if (!findings) return Fail(findings.error());
+  // The shard's backup soon finds the same, and begins a new chain.
+  if (!findings->flaws.empty()) return Fail(Code::kStale, findings->flaws.begin()->second.error.message);
   const Result<> written =
-      place.WriteSnapshot(cut.id, snapshot).and_then([&] { return CheckBasesRemain(place, bases); });
+      place.WriteSnapshot(cut.id, snapshot).and_then([&] { return CheckBasesRemain(place, snapshot); }).and_then([&] {
+        return marked ? place.WriteMark(SnapshotPath(cut.id)) : Result<>();
+      });
   if (written) return true;
-  return place.Remove(SnapshotPath(cut.id)).and_then([&]() -> Result<bool> { return Fail(written.error()); });
+  return place.Remove(MarkOf(SnapshotPath(cut.id)))
+      .and_then([&] { return place.Remove(SnapshotPath(cut.id)); })
+      .and_then([&]() -> Result<bool> { return Fail(written.error()); });
 }
 
 }  // namespace tercet::archive

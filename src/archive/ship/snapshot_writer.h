@@ -13,6 +13,6 @@ struct Cut {
 
 // Writes the snapshot, unless the place has yet to get the log up to the cut. Returns whether it did. Blocks.
 // Fails with kStale if no base of the run leads to the cut, so that it takes a later one.
-Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut);
+Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, bool marked);
 
 }  // namespace tercet::archive

@@ -4,9 +4,11 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/calendar.h"
 #include "base/spelling.h"
+#include "cli/data_flags.h"
 #include "cli/flags/s3_flags.h"
 #include "control/admin/archive_messages.h"
 #include "posix/places/places.h"
@@ -43,6 +45,18 @@ std::vector<Flag> PlaceFlags::With(std::vector<Flag> more, std::string name, std
 
 Result<std::shared_ptr<archive::Place>> PlaceFlags::Open() const {
   return archive::Place::Open(posix::OpenPlace(place, s3), place);
+}
+
+Result<std::shared_ptr<archive::Place>> PlaceFlags::OpenPatiently() const {
+  return Open().map([](std::shared_ptr<archive::Place> opened) {
+    opened->Insist([](const Error& error, int tries) {
+      constexpr int kMostTries = 60;
+      if (tries == 1) PrintNotice("Trying again: " + error.message);
+      std::this_thread::sleep_for(1s);
+      return tries < kMostTries;
+    });
+    return opened;
+  });
 }
 
 Result<uint64_t> PlaceFlags::Claim(AdminSession& session) const {

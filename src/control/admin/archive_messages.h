@@ -14,6 +14,12 @@ inline Result<> CheckCanArchive(uint64_t cluster_id, Version version) {
   return Fail(Code::kInvalid, "the cluster can't archive yet: run `tercet upgrade` first");
 }
 
+// Each sweep, and each command that reads the place, reads every base.
+inline Result<> CheckArchiveTimes(uint64_t keep_for_ms, uint64_t base_every_ms) {
+  if (keep_for_ms <= 10'000 * base_every_ms) return {};
+  return Fail(Code::kInvalid, "--keep-for may be at most 10000 times --base-every: lower it, or raise that");
+}
+
 // It has finished once every shard can be read from the place.
 struct StartArchive {
   static constexpr std::string_view kName = "admin.start_archive";

@@ -14,8 +14,6 @@ namespace tercet::control {
 namespace {
 
 constexpr size_t kMostOutcomes = 16;
-// Each sweep, and each command that reads the place, reads every base.
-constexpr uint64_t kMostBases = 10'000;
 constexpr Duration kLongestStop = 5s;
 // A shard's time may fall, but not by the word of a backup that is being replaced.
 constexpr Duration kReportCountsFor = 2s;
@@ -71,9 +69,8 @@ Result<StartArchive> Archivist::WithTimesInForce(StartArchive request) const {
     if (request.keep_for_is_default) request.keep_for_ms = record_.keep_for_ms;
     if (request.base_every_is_default) request.base_every_ms = record_.base_every_ms;
   }
-  if (request.keep_for_ms <= kMostBases * request.base_every_ms) return request;
-  return Fail(Code::kInvalid,
-              fmt::format("--keep-for may be at most {} times --base-every: lower it, or raise that", kMostBases));
+  if (!request.keep_for_is_default && !request.base_every_is_default) return request;  // The command has checked them.
+  return CheckArchiveTimes(request.keep_for_ms, request.base_every_ms).map([&] { return request; });
 }
 
 Result<> Archivist::Begin(const StartArchive& request) {
@@ -249,7 +246,8 @@ void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
   for (const ArchivedShard& shard : report.shards) {
     if (shard.shard >= context_.cluster.shard_count) continue;
     Heard& heard = progress_.shards[shard.shard];
-    if (shard.until >= heard.shard.until || now - heard.at > kReportCountsFor) heard = {shard, now};
+    if (shard.until < heard.shard.until && now - heard.at <= kReportCountsFor) continue;
+    heard = {shard, now, shard.round == heard.shard.round ? std::min(heard.round_from, shard.until) : shard.until};
   }
 }
 
@@ -261,12 +259,20 @@ void Archivist::Describe(Outlook& outlook) const {
   view.lag_ms = now_ - std::min(now_, std::max(progress_.until, order().since));
   view.error = FirstError();
   for (const auto& [id, heard] : progress_.shards) {
-    const TimeSpan hole{heard.shard.before_hole + kSecondMs, heard.shard.since - kSecondMs};
+    if (view.latest >= heard.round_from) view.rounds += heard.shard.round;
+    TimeSpan hole{heard.shard.before_hole + kSecondMs, heard.shard.since - kSecondMs};
+    if (hole.first <= order().since) hole.first = heard.shard.flawed_from;
     const bool recent = hole.first > order().since && hole.last + order().keep_for_ms > now_;
     if (heard.shard.since != 0 && hole.first <= hole.last && recent) view.holes.push_back(hole);
   }
   view.holes = Joined(std::move(view.holes));
-  for (const Node* backup : BackupsThatAreUp()) view.bytes_per_second += reports_.at(backup->id()).bytes_per_second;
+  for (const Node* backup : BackupsThatAreUp()) {
+    const ArchiveReport& report = reports_.at(backup->id());
+    view.bytes_per_second += report.bytes_per_second;
+    if (!report.foreign || report.run != order().run) continue;
+    view.foreign = true;
+    view.error = report.error;
+  }
 }
 
 std::vector<const Node*> Archivist::BackupsThatAreUp() const {

@@ -44,6 +44,7 @@ class Archivist : public Operation {
   struct Heard {
     ArchivedShard shard;
     Instant at;
+    UnixMs round_from = 0;  // A second that has the shard's round.
   };
   // What this leader has learnt of the present run.
   struct Progress {

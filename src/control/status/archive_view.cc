@@ -18,6 +18,7 @@ constexpr Duration kTroublingLag = 1min;
 }  // namespace
 
 std::string ArchiveView::Complaint() const {
+  if (foreign) return "The archive has stopped: " + error + ".";
   const Duration lag = std::chrono::milliseconds(lag_ms);
   if (lag < kTroublingLag) return "";
   return fmt::format("The archive is {} behind: {}.", FormatDuration(lag),
@@ -36,7 +37,9 @@ Json ArchiveJson(const std::optional<ArchiveView>& view) {
           {"lag_ms", view->lag_ms},
           {"holes", std::move(holes)},
           {"bytes_per_second", view->bytes_per_second},
-          {"error", view->error}};
+          {"error", view->error},
+          {"foreign", view->foreign},
+          {"rounds", view->rounds}};
 }
 
 void AddArchiveGauges(const Json& archive, Metrics& metrics) {

@@ -14,6 +14,7 @@ RestoreView::RestoreView(const Outlook& outlook) {
     if (!shard.of_active || shard.of_active->report.closure == Closure::kNone) continue;
     ++counts_[shard.of_active->report.closure];
     lag_ms_ = std::max(lag_ms_, shard.of_active->report.behind_ms);
+    fenced_ |= shard.of_active->report.fenced;
   }
 }
 
@@ -23,6 +24,11 @@ std::optional<Trouble> RestoreView::Complaint() const {
     return Trouble{"restore", "shards", "loading", Trouble::Gravity::kBlocking,
                    fmt::format("Shards that answer -LOADING: {}. If `tercet restore` has stopped, run it again.",
                                count(Closure::kLoading))};
+  }
+  if (fenced_) {
+    return Trouble{"restore", "shards", "taken-over", Trouble::Gravity::kBlocking,
+                   "A standby has taken over, so this cluster takes no writes. It may have writes that the standby "
+                   "lacks: save them with `tercet export`."};
   }
   const Duration lag = std::chrono::milliseconds(lag_ms_);
   if (lag < kTroublingLag) return std::nullopt;

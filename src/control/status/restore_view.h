@@ -18,6 +18,7 @@ class RestoreView {
 
   std::map<Closure, size_t> counts_;
   uint64_t lag_ms_ = 0;
+  bool fenced_ = false;
 };
 
 void AddRestoreGauges(const nlohmann::ordered_json& restore, Metrics& metrics);

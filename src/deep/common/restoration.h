@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "store/run_info.h"
@@ -9,11 +10,16 @@ namespace tercet {
 
 // Which state of which archive a shard is filled with.
 struct Origin {
+  enum class Asked : uint8_t { kByName, kLatestSecond, kByDefault };
+
   uint64_t label_id = 0;  // Zero for a shard that was never restored.
   std::string snapshot;   // Empty for a second.
   UnixMs time = 0;
+  Asked asked = Asked::kByName;  // How the operator chose it.
 
-  friend bool operator==(const Origin&, const Origin&) = default;
+  friend bool operator==(const Origin& a, const Origin& b) {
+    return a.label_id == b.label_id && a.snapshot == b.snapshot && a.time == b.time;
+  }
 };
 
 // What a restore or a switch of sites has made of a shard. It lies in the manifest, so it changes together with the
@@ -42,12 +48,19 @@ struct Restoration {
   // Once it is loaded, the logged times with which it will open. After a promotion, `wall` is how far it got.
   ShardTime time;
   uint64_t chains = 0;  // The sum of the ids of the archive's chains that it was loaded from. No others lead on.
+  // While it is demoted:
+  uint64_t demoted_in = 0;             // The id of the label of the place that was to get the demotion.
+  bool recalled = false;               // The switch is being called off, so no standby may rely on the demotion.
+  bool fenced = false;                 // It was open until it found a standby's fence.
+  std::vector<std::string> overruled;  // The fences that it no longer heeds.
+  bool took_over = false;              // It was promoted in place of its source, which a follower must therefore fence.
 
   bool filling() const { return stage == Stage::kLoading || stage == Stage::kLoaded; }
   bool refilling() const { return old_upto != 0; }
   bool IsOld(const RunInfo& run) const { return refilling() && run.upto <= old_upto; }
   bool BeganOtherThan(const std::string& path) const { return stage == Stage::kLoading && runs > 0 && base != path; }
   bool standby() const { return stage == Stage::kStandby || stage == Stage::kFollowing; }
+  bool gave_way() const { return stage == Stage::kDemoted && !recalled; }
 
   friend bool operator==(const Restoration&, const Restoration&) = default;
 };

@@ -34,7 +34,8 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
         archiver_(
             {node.runtime, node.settings, node.peers, node.map(), node.control.archive().order(),
              node.control.archive().cut_off(), node.clock, logs_, std::move(durable),
-             [this](ShardId shard) { return Find(shard) != nullptr ? Find(shard)->WholeManifest() : std::nullopt; }}),
+             [this](ShardId shard) { return Find(shard) != nullptr ? Find(shard)->WholeManifest() : std::nullopt; },
+             [&node] { return node.control.version(); }}),
         ticker_(node.runtime, kTick, [this] { Tick(); }) {
     holder_.SetTopSource([this](ShardId shard, LogIndex upto, Callback<ValueStock> done) {
       BackupShard* backup = Find(shard);

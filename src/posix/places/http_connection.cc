@@ -98,6 +98,7 @@ Result<size_t> HttpConnection::Receive(std::span<char> into) {
     const ssize_t got = tls_ ? SSL_read(tls_.get(), into.data(), static_cast<int>(into.size()))
                              : recv(socket_.get(), into.data(), into.size(), 0);
     if (got > 0) return got;
+    if (tls_ ? SSL_get_error(tls_.get(), static_cast<int>(got)) == SSL_ERROR_ZERO_RETURN : got == 0) return 0;
     if (errno != EINTR) return Broken(errno);
   }
 }
@@ -110,21 +111,28 @@ Result<HttpReply> HttpConnection::Exchange(const HttpRequest& request) {
   // A server may refuse a request and hang up before it has all of it, and its reply then says why.
   const Result<> sent = Send(head + "\r\n").and_then([&] { return Send(request.body); });
 
-  http::response_parser<http::string_body> parser;
-  parser.body_limit(kMostReplyBytes);
-  parser.eager(true);
   std::vector<char> buffer(kReadBytes);
-  for (std::string input; !parser.is_done();) {
-    const Result<size_t> got = Receive(buffer);
-    if (!got) return Fail(sent ? got.error() : sent.error());
-    input.append(buffer.data(), *got);
-    boost::beast::error_code error;
-    input.erase(0, parser.put(boost::asio::buffer(input), error));
-    if (error && error != http::error::need_more) return Fail(Code::kIo, "its reply is not HTTP: " + error.message());
+  std::string input;
+  for (;;) {
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(kMostReplyBytes);
+    parser.eager(true);
+    for (bool wants_more = input.empty(); !parser.is_done(); wants_more = true) {
+      const Result<size_t> got = wants_more ? Receive(buffer) : 0;
+      const bool closed = wants_more && got == size_t{0};
+      // A reply that states no length ends with the connection.
+      if (!got || (closed && !(parser.is_header_done() && parser.need_eof())))
+        return !sent ? Fail(sent.error()) : !got ? Fail(got.error()) : Broken(ECONNRESET);
+      input.append(buffer.data(), *got);
+      boost::beast::error_code error;
+      closed ? parser.put_eof(error) : void(input.erase(0, parser.put(boost::asio::buffer(input), error)));
+      if (error && error != http::error::need_more) return Fail(Code::kIo, "its reply is not HTTP: " + error.message());
+    }
+    auto& reply = parser.get();
+    if (reply.result_int() / 100 == 1) continue;  // The last reply is still to come.
+    usable_ = sent && parser.keep_alive();
+    return HttpReply{reply.result_int(), std::string(reply[http::field::etag]), std::move(reply.body())};
   }
-  usable_ = sent && parser.keep_alive();
-  auto& reply = parser.get();
-  return HttpReply{reply.result_int(), std::string(reply[http::field::etag]), std::move(reply.body())};
 }
 
 }  // namespace tercet::posix

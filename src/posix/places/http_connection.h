@@ -39,6 +39,7 @@ class HttpConnection {
   HttpConnection() = default;
   Result<> StartTls(const std::string& host, const std::string& ca_file);
   Result<> Send(std::string_view bytes);
+  // Gives zero once the server has closed the connection in an orderly way.
   Result<size_t> Receive(std::span<char> into);
 
   Fd socket_;

@@ -11,6 +11,7 @@
 #include "base/spelling.h"
 #include "base/text.h"
 #include "posix/places/signature.h"
+#include "posix/threads.h"
 
 namespace tercet::posix {
 namespace {
@@ -18,6 +19,7 @@ namespace {
 using Xml = boost::property_tree::ptree;
 
 constexpr int kTries = 4;
+constexpr size_t kRequestsAtOnce = 32;
 constexpr Duration kPauseStep = 100ms;
 // An object may have 10,000 parts, so they grow by this much with each thousand.
 constexpr uint64_t kPartBytes = 16 * kMiB;
@@ -89,6 +91,8 @@ class S3Store final : public ObjectStore {
         if (key.size() > prefix.size()) names.push_back(key.substr(prefix.size()));
       }
       query["continuation-token"] = page->get("NextContinuationToken", "");
+      if (page->get("IsTruncated", "") == "true" && query["continuation-token"].empty())
+        return Fail(Code::kIo, fmt::format("{}: the server cut a list short, and does not say how to go on", place_));
     } while (!query["continuation-token"].empty());
     std::ranges::sort(names);
     return names;
@@ -99,6 +103,17 @@ class S3Store final : public ObjectStore {
     return reply || reply.error().code == Code::kNotFound ? Result<>() : Fail(reply.error());
   }
 
+  size_t width() const override { return kRequestsAtOnce; }
+
+  void SideBySide(size_t threads, const std::function<void()>& work) override {
+    std::vector<std::thread> others;
+    for (size_t i = 1; i < threads; ++i) {
+      if (auto thread = StartThread("tercet-s3", [&work] { work(); })) others.push_back(std::move(*thread));
+    }
+    work();
+    for (std::thread& thread : others) thread.join();
+  }
+
   // About an object, or else the bucket. Every request of this store may be repeated, so passing faults are tried
   // again.
   Result<HttpReply> Ask(const std::string& method, const std::optional<std::string>& name, const S3Query& query = {},
@@ -107,7 +122,7 @@ class S3Store final : public ObjectStore {
     if (!server) return Fail(server.error());
     const std::string path = fmt::format("/{}/{}", bucket_, name ? prefix_ + *name : "");
     for (int tries = 1;; ++tries) {
-      const auto credentials = ReadS3Credentials(options_.credentials_file);
+      const auto credentials = Credentials();
       if (!credentials) return Fail(credentials.error());
       const UnixMs now = std::chrono::system_clock::now().time_since_epoch() / 1ms;
       HttpRequest request = Signed(*credentials, options_.region, now, server->authority, method, path, query, body);
@@ -121,6 +136,14 @@ class S3Store final : public ObjectStore {
   }
 
  private:
+  // A file that is being rewritten is missing or incomplete for a moment.
+  Result<S3Credentials> Credentials() {
+    Result<S3Credentials> read = ReadS3Credentials(options_.credentials_file);
+    const std::lock_guard lock(mutex_);
+    if (read) credentials_ = *read;
+    return credentials_ ? *credentials_ : read;
+  }
+
   Result<HttpReply> Exchange(const Server& server, const HttpRequest& request) {
     Result<HttpConnection> connection = TakeConnection(server);
     Result<HttpReply> reply = connection ? connection->Exchange(request) : Fail(connection.error());
@@ -149,7 +172,8 @@ class S3Store final : public ObjectStore {
     const Xml document = Parsed(reply.body);
     const std::string code = document.get("Error.Code", "");
     if (fine && code.empty() && !document.empty()) return reply;
-    const bool passing = fine || reply.status >= 500 || reply.status == 429;
+    const bool passing = fine || reply.status >= 500 || reply.status == 429 || reply.status == 408 ||
+                         code == "RequestTimeout" || code == "OperationAborted";
     return Fail(
         code == "NoSuchKey" ? Code::kNotFound : (passing ? Code::kTimeout : Code::kIo),
         Printable(fmt::format("the server says {} {} {}", reply.status, code, document.get("Error.Message", ""))));
@@ -161,6 +185,7 @@ class S3Store final : public ObjectStore {
   std::string prefix_;  // Empty, or it ends in a slash.
   std::mutex mutex_;    // Guards the rest.
   std::vector<HttpConnection> idle_;
+  std::optional<S3Credentials> credentials_;  // The last that could be read.
 };
 
 // A small object goes in one request, and a large one in parts.

@@ -11,6 +11,8 @@ using restore::Stage;
 
 constexpr Duration kLongestAnswer = 1s;
 constexpr Duration kOfferLapsesAfter = 4s;
+// A promotion that was interrupted must not fence the source when a follower next starts.
+constexpr Duration kAskLapsesAfter = 4s;
 
 auto Busy() { return Fail(Code::kUnavailable, "the shard is changing"); }
 
@@ -25,8 +27,9 @@ bool MayShift(Stage from, Stage to) {
     case Stage::kStandby:
       return to == Stage::kOpen || to == Stage::kFollowing;
     case Stage::kFollowing:
-    case Stage::kDemoted:
       return to == Stage::kOpen;
+    case Stage::kDemoted:
+      return to == Stage::kOpen || to == Stage::kDemoted;
   }
   return false;
 }
@@ -48,9 +51,10 @@ Closure ClosureOf(Stage stage) {
   return Closure::kNone;
 }
 
-std::optional<Error> RefusalOfWrites(const Restoration& restoration) {
-  if (restoration.stage == Stage::kOpen) return std::nullopt;
+std::optional<Error> RefusalOfWrites(const Restoration& restoration, bool fenced) {
   if (restoration.filling()) return Loading();
+  if (fenced) return Error{Code::kReadOnly, "this cluster takes no writes, since its standby has been promoted"};
+  if (restoration.stage == Stage::kOpen) return std::nullopt;
   return Error{Code::kReadOnly, std::string("this cluster ") +
                                     (restoration.standby() ? "is a standby" : "was demoted") +
                                     ", and takes no writes until `tercet promote`"};
@@ -92,16 +96,56 @@ void RestoreDesk::OnManifest(const Manifest& manifest, Top& top) {
 void RestoreDesk::SetGates(const Restoration& restoration) {
   filling_ = restoration.filling();
   clock_.HoldWall(restoration.filling() || restoration.standby());
-  queue_.SetRefusal(RefusalOfWrites(restoration));
+  queue_.SetRefusal(RefusalOfWrites(restoration, restoration.fenced || Fenced(restoration)));
 }
 
 void RestoreDesk::SetManifestOwner(ManifestOwner* owner) {
   owner_ = owner;
-  asked_ = drained_ = 0;
+  asked_ = {};
+  drained_ = 0;
+  reopening_since_.reset();
   for (Waiter& waiter : std::exchange(waiters_, {})) waiter.done(Busy());
 }
 
+bool RestoreDesk::Fenced(const Restoration& restoration) const {
+  const auto overruled = [&](const std::string& fence) { return Contains(restoration.overruled, fence); };
+  return !std::ranges::all_of(context_.fences.found(), overruled);
+}
+
+void RestoreDesk::HeedFences() {
+  const bool open = committed_.stage == Stage::kOpen;
+  if (!Fenced(committed_) || !(open || committed_.recalled) || (owner_ != nullptr && !settled())) return;
+  SetGates(committed_);
+  if (!CheckReady()) return;
+  Manifest next = owner_->latest();
+  next.restoration.time = {};
+  next.restoration.recalled = false;
+  next.restoration.fenced = open;
+  SetStage(std::move(next), Stage::kDemoted);
+}
+
+// A standby leaves its fence and then reads the log, and this shard has had its recall archived and then looks for a
+// fence. So at least one of the two sees the other.
+Result<> RestoreDesk::CheckCallOff(const restore::Shift& shift) {
+  const auto refuse = [](const std::string& why) {
+    return Fail(Code::kInvalid, why +
+                                    ". To open this cluster all the same, make sure that no standby of it takes writes "
+                                    "or will be promoted, and add --take-over");
+  };
+  if (committed_.fenced || Fenced(committed_)) return refuse("a standby has been promoted in this cluster's place");
+  const ArchiveOrder& order = context_.node.control.archive().order();
+  if (!order.on() || (committed_.demoted_in != 0 && committed_.demoted_in != order.label_id))
+    return refuse(
+        "the archive has been stopped or moved since the demotion, so a standby can't learn that the switch is off");
+  if (shift.recalls) return {};
+  if (!committed_.recalled) return Fail(Code::kInvalid, "the cluster has just been demoted: run the command again");
+  reopening_since_ = reopening_since_.value_or(context_.node.runtime.Now());
+  if (context_.fences.LookedAfter(*reopening_since_)) return {};
+  return Fail(Code::kUnavailable, "no backup has looked yet whether a standby has been promoted");
+}
+
 void RestoreDesk::Tick() {
+  HeedFences();
   if (!filling_ || owner_ == nullptr || context_.logs.Of(shard_).serving() == nullptr) return;
   // No install of the run is accepted once the deep levels cover its place in the log.
   if (owner_->loading() && context_.node.runtime.Now() > lent_until_) owner_->SkipTo(leader().commit(), {});
@@ -110,6 +154,7 @@ void RestoreDesk::Tick() {
 
 void RestoreDesk::Describe(ShardReport& report) {
   report.closure = ClosureOf(committed_.stage);
+  report.fenced = committed_.fenced;
   if (const Top* top = report.closure == Closure::kFollowing ? source_.CurrentTop() : nullptr)
     report.behind_ms = std::max(context_.node.clock.Steady(), top->time().wall) - top->time().wall;
 }
@@ -139,13 +184,16 @@ Manifest RestoreDesk::Retaining(const std::function<bool(const RunInfo&)>& stays
 void RestoreDesk::SetStage(Manifest next, Stage stage) {
   next.restoration.stage = stage;
   next.restoration.round = committed_.round + 1;
+  reopening_since_.reset();
   if (stage == Stage::kLoading || stage == Stage::kDemoted) SetGates(next.restoration);
   batches_.Flush();
   owner_->Restate(std::move(next));
 }
 
 Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Inspect& inspect) {
-  if (inspect.ask != 0) asked_ = inspect.ask;
+  if (inspect.ask == 0) return {};
+  asked_ = inspect;
+  asked_at_ = context_.node.runtime.Now();
   return {};
 }
 
@@ -212,7 +260,17 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Shift& shift) {
     return {};
   }
   if (owner_->loading()) return Busy();
+  const bool reopens = committed_.stage == Stage::kDemoted && (shift.to == Stage::kOpen || shift.recalls);
+  if (reopens && !shift.takes_over && features::kSiteFences.In(context_.node.control.version())) {
+    if (Result<> safe = CheckCallOff(shift); !safe) return safe;
+  }
   Manifest next = owner_->latest();
+  next.restoration.recalled = shift.recalls;
+  next.restoration.took_over |= committed_.standby() && shift.takes_over;
+  if (reopens && shift.takes_over) {
+    next.restoration.fenced = false;
+    if (Fenced(committed_)) next.restoration.overruled = context_.fences.found();
+  }
   if (committed_.stage == Stage::kLoading && shift.to == Stage::kOpen) {
     if (committed_.runs > 0) return {};
     next.restoration.origin = {};  // The restore is called off.
@@ -224,6 +282,7 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Shift& shift) {
   if (committed_.stage == Stage::kLoaded) next.RaiseTimeTo(committed_.time);
   if (committed_.standby()) next.restoration.time.wall = Reached();
   if (shift.to == Stage::kDemoted) next.restoration.time = {};
+  if (committed_.stage == Stage::kOpen) next.restoration.demoted_in = context_.node.control.archive().order().label_id;
   SetStage(std::move(next), shift.to);
   return {};
 }
@@ -237,6 +296,7 @@ void RestoreDesk::EndRefill(const restore::Shift& shift) {
     next.restoration.chains = shift.chains;
   }
   next.restoration.old_upto = 0;
+  next.restoration.took_over = shift.takes_over;
   next.restoration.origin.time = next.restoration.time.wall = next.wall;
   SetStage(std::move(next), whole ? Stage::kFollowing : Stage::kOpen);
 }
@@ -244,7 +304,10 @@ void RestoreDesk::EndRefill(const restore::Shift& shift) {
 Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Apply& apply) {
   if (apply.round != committed_.round || committed_.stage != Stage::kFollowing) return {};
   const UnixMs reached = Reached();
-  if (apply.drained != 0 && reached >= apply.to) drained_ = apply.drained;
+  if (apply.drained != 0 && reached >= apply.to) {
+    drained_ = apply.drained;
+    source_end_ = apply.source;
+  }
   if (reached < apply.from || reached >= apply.to) return {};
   if (const bool spent = queue_.members_spent(); !context_.budget.Admits(false, spent))
     return Fail(Code::kOverloaded, RefusalFor(context_.budget.Limit(false, spent)).message);
@@ -301,13 +364,16 @@ void RestoreDesk::Confirm(Done done) {
   if (const Result<> ready = CheckReady(); !ready) return done(Fail(ready.error()));
   const Top& top = *source_.CurrentTop();
   const std::vector<Process>& mergers = leader().placement().mergers;
+  if (context_.node.runtime.Now() - asked_at_ > kAskLapsesAfter) asked_ = {};
   restore::ShardState state{committed_,
                             top.time(),
                             Used(top),
                             mergers.empty() ? NodeId{} : mergers.front().node,
                             context_.node.clock.Certain(),
-                            asked_,
-                            drained_};
+                            asked_.ask,
+                            drained_,
+                            asked_.fence,
+                            source_end_};
   leader().Confirm([state = std::move(state), done = std::move(done)]() mutable { done(std::move(state)); });
 }
 

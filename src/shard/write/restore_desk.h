@@ -58,6 +58,11 @@ class RestoreDesk {
   // The latest manifest with only the runs that pass `stays`, and such that every top forgets what it knew of the rest.
   Manifest Retaining(const std::function<bool(const RunInfo&)>& stays) const;
   void SetStage(Manifest next, restore::Stage stage);
+  // Whether the place has a fence that the operator has not overruled.
+  bool Fenced(const Restoration& restoration) const;
+  void HeedFences();
+  // Of a demoted shard.
+  Result<> CheckCallOff(const restore::Shift& shift);
   void EndRefill(const restore::Shift& shift);
   void SetGates(const Restoration& restoration);
   Result<> Enter(std::string_view entries);
@@ -79,8 +84,11 @@ class RestoreDesk {
   NodeId lender_{};
   FileId lent_table_;
   Instant lent_until_;
-  uint64_t asked_ = 0;
+  restore::Inspect asked_;
+  Instant asked_at_;
   uint64_t drained_ = 0;
+  restore::SourceEnd source_end_ = restore::SourceEnd::kUnknown;
+  std::optional<Instant> reopening_since_;
   Lifetime life_;
 };
 

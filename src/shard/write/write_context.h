@@ -10,6 +10,7 @@
 #include "shard/write/group_commit.h"
 #include "shard/write/open_batches.h"
 #include "shard/write/pending_write.h"
+#include "shard/write/site_fences.h"
 #include "shard/write/traffic.h"
 #include "top/top.h"
 
@@ -40,6 +41,7 @@ struct WriteContext {
   OpenBatches& open;
   Traffic& traffic;
   ClockCheck& clock_check;
+  SiteFences& fences;
   Callback<ShardId> on_progress;  // That queue should be advanced later in this turn of the loop.
 
   HeldSlots held_slots;

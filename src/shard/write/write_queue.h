@@ -51,7 +51,8 @@ class WriteQueue {
   // This is known one write after it comes true.
   bool members_spent() const { return log_.serving() != nullptr && log_.serving()->members_spent(); }
   bool ready() const {
-    return log_.serving() != nullptr && !batches_.stalled() && clock_.ready() && !context_.node.map().lease.ending;
+    return log_.serving() != nullptr && !batches_.stalled() && clock_.ready() && !context_.node.map().lease.ending &&
+           !context_.fences.HoldsWrites();
   }
 
  private:

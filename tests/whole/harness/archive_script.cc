@@ -25,7 +25,10 @@ ArchiveOperator::ArchiveOperator(Cluster& cluster, std::string place)
       scratch_(FileStore::Open(runtime_, "scratch", FileStore::Kind::kScratch, MakeBlockCache(kMiB)).value()) {}
 
 Result<uint64_t> ArchiveOperator::Claim() {
-  const uint64_t cluster_id = cluster_.node(cluster_.Nodes().front())->map().cluster_id;
+  uint64_t cluster_id = 0;
+  for (const std::string& name : cluster_.Nodes()) {
+    if (const Node* node = cluster_.node(name)) cluster_id = std::max(cluster_id, node->map().cluster_id);
+  }
   return archive::Place::Claim(store_, name_, {cluster_id, cluster_.shape().shards, runtime_.Random()})
       .map([](const auto& place) { return place->label().id; });
 }

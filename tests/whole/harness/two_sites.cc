@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
+#include "base/calendar.h"
+
 namespace tercet::whole {
 namespace {
 
@@ -34,14 +38,24 @@ Tool& Tool::Restore(restore::Restorer::Order order) {
   return *this;
 }
 
-Tool& Tool::Promote(restore::Switch::When when) {
-  switch_.Promote(when, [this](Result<std::string> outcome) { outcome_ = std::move(outcome); });
+Tool& Tool::Promote(restore::Switch::Promotion promotion) {
+  switch_.Promote(promotion, [this](Result<std::string> outcome) { outcome_ = std::move(outcome); });
   return *this;
 }
 
+Callback<Result<restore::Switch::Logged>> Tool::EndWithRounds() {
+  return [this](const Result<restore::Switch::Logged>& logged) {
+    outcome_ = logged.map([](const auto& done) { return std::to_string(done.rounds); });
+  };
+}
+
 Tool& Tool::Demote() {
-  switch_.Demote(
-      [this](const Result<UnixMs>& time) { outcome_ = time.map([](UnixMs ms) { return std::to_string(ms); }); });
+  switch_.Demote(EndWithRounds());
+  return *this;
+}
+
+Tool& Tool::Recall() {
+  switch_.Recall(EndWithRounds());
   return *this;
 }
 
@@ -73,15 +87,36 @@ void TwoSites::KeepPace() {
 
 void TwoSites::CopyPlace() {
   const sim::DiskFaults faults = std::exchange(copy().faults(), {});
+  const auto carry = [](const std::string& path, ObjectStore& from, ObjectStore& to) {
+    const auto writer = to.Create(path).value();
+    TERCET_CHECK(writer->Append(from.Read(path, 0, 64 * kMiB).value()) && writer->Finish());
+  };
   const std::vector<std::string> had = copy().Files();
+  for (const std::string& path : had) {
+    if (path.starts_with(archive::kFencePrefix)) carry(path, reader_.store(), archive.store());
+  }
   std::set<std::string> gone(had.begin(), had.end());
   for (const std::string& path : archive.drive().Files()) {
     if (gone.erase(path) != 0 && !path.starts_with(archive::kReceiptsFolder)) continue;
-    const auto writer = reader_.store().Create(path).value();
-    TERCET_CHECK(writer->Append(archive.store().Read(path, 0, 64 * kMiB).value()) && writer->Finish());
+    carry(path, archive.store(), reader_.store());
   }
   for (const std::string& path : gone) TERCET_CHECK(reader_.store().Remove(path).has_value());
   copy().faults() = faults;
+}
+
+Result<UnixMs> TwoSites::Archived(Tool& tool) {
+  const Result<std::string> rounds = tool.Await();
+  if (!rounds) return Fail(rounds.error());
+  nlohmann::json status;
+  for (Duration waited{}; waited < 1min; waited += kStep) {
+    target.world().RunFor(kStep);
+    status = source.Status().value().at("archive");
+    if (status.at("rounds") >= std::stoull(*rounds)) {
+      CopyPlace();
+      return ParseTime(status.at("latest").get<std::string>());
+    }
+  }
+  return Fail(Code::kTimeout, "the archive does not get it: " + status.dump());
 }
 
 Result<TwoSites::Contents> TwoSites::ContentsOf(Cluster& cluster, check::Source from) {

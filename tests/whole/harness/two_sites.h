@@ -15,9 +15,11 @@ class Tool {
   ~Tool() { host_.Kill(); }
 
   Tool& Restore(restore::Restorer::Order order);
-  Tool& Promote(restore::Switch::When when = restore::Switch::When::kDrained);
-  // Its outcome is the time, in decimal.
+  Tool& Promote(restore::Switch::Promotion promotion = {});
+  Tool& TakeOver(bool now = false) { return Promote({restore::Switch::Aim::kTakeOver, now}); }
+  // The outcome of these two is the sum of the rounds, in decimal.
   Tool& Demote();
+  Tool& Recall();
 
   sim::Host& host() { return host_; }
   const std::string& output() const { return output_; }
@@ -26,6 +28,8 @@ class Tool {
   Result<> AwaitOutput(const std::string& text);
 
  private:
+  Callback<Result<restore::Switch::Logged>> EndWithRounds();
+
   Cluster& cluster_;
   sim::Host& host_;
   Runtime& runtime_;
@@ -44,11 +48,14 @@ class TwoSites {
 
   TwoSites(uint64_t seed, const Shape& first, const Shape& second);
 
-  // Brings the second site's copy of the place up to date.
+  // Brings the second site's copy of the place up to date, and takes its fences back to the first.
   void CopyPlace();
   // The first world stands still from now on, and so does the copy.
   void LoseSource() { life_.Reset(); }
   sim::Drive& copy() { return reader_.drive(); }
+
+  // Runs a Demote or a Recall of the source, and waits until its archive has that. Gives the latest second then.
+  Result<UnixMs> Archived(Tool& tool);
 
   static Result<Contents> ContentsOf(Cluster& cluster, check::Source from = check::Source::kOwner);
   // Whether the second cluster has exactly these keys, values and versions, on its owners and its backups.

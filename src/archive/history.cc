@@ -1,0 +1,59 @@
+#include "archive/history.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "log/wal/lineage.h"
+
+namespace tercet::archive {
+namespace {
+
+// Along a log, neither the second nor the epoch falls.
+bool OutOfOrder(const Position& earlier, const Position& later) {
+  if (earlier.index > later.index) return false;
+  return earlier.second > later.second || (later.epoch != Epoch{} && earlier.epoch > later.epoch);
+}
+
+}  // namespace
+
+std::optional<Restoration> RestorationIn(const Record& record) {
+  if (record.kind() != RecordKind::kInstall) return std::nullopt;
+  const auto manifest = Decode<Checkpoint>(record.body()).and_then([](const Checkpoint& checkpoint) {
+    return Decode<Manifest>(checkpoint.manifest);
+  });
+  return manifest ? std::optional(manifest->restoration) : std::nullopt;
+}
+
+bool Follows(const Record& record, Epoch before) {
+  if (record.epoch() == before) return true;
+  if (record.kind() != RecordKind::kOpen) return false;
+  const Result<Opening> opening = Decode<Opening>(record.body());
+  return opening && opening->well_formed() && opening->lineage.Includes(before, record.index() - 1);
+}
+
+void History::Note(const Position& position) {
+  const auto contradicts = [&](const Position& known) {
+    return OutOfOrder(known, position) || OutOfOrder(position, known);
+  };
+  forked_ = forked_ || contradicts(furthest_) || std::ranges::any_of(firsts_, contradicts);
+  if (std::ranges::count(firsts_, position.epoch, &Position::epoch) == 0) firsts_.push_back(position);
+  if (position.index > furthest_.index) furthest_ = position;
+}
+
+void History::Note(const Record& record) {
+  const LogIndex index = record.index();
+  bool known = false;
+  for (Stretch& stretch : stretches_) {
+    if (stretch.epoch == record.epoch()) {
+      stretch = {stretch.epoch, std::min(stretch.first, index), std::max(stretch.last, index)};
+      known = true;
+    } else if (index == stretch.last + 1) {
+      forked_ = forked_ || !Follows(record, stretch.epoch);
+    } else {
+      forked_ = forked_ || (stretch.first <= index && index <= stretch.last);
+    }
+  }
+  if (!known) stretches_.push_back({record.epoch(), index, index});
+}
+
+}  // namespace tercet::archive

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "archive/format.h"
+#include "log/wal/record.h"
+
+namespace tercet::archive {
+
+// That of the manifest that the record installs, if any.
+std::optional<Restoration> RestorationIn(const Record& record);
+
+// Whether the record before this one can be of the epoch `before`.
+bool Follows(const Record& record, Epoch before);
+
+// Tells whether all that it is shown of a chain can be of one log. A copy of a cluster, or one that went back to old
+// disks, has other records at the same indexes, and each epoch belongs to only one of the two.
+class History {
+ public:
+  // In any order, and as often as they come.
+  void Note(const Position& position);
+  void Note(const Record& record);
+  bool forked() const { return forked_; }
+
+ private:
+  struct Stretch {
+    Epoch epoch;
+    LogIndex first = 0;
+    LogIndex last = 0;
+  };
+
+  std::vector<Position> firsts_;  // Of each epoch.
+  Position furthest_;
+  std::vector<Stretch> stretches_;
+  bool forked_ = false;
+};
+
+}  // namespace tercet::archive

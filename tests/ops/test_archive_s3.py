@@ -1,0 +1,73 @@
+"""The archive in an S3 that is slow, that fails for a while, or that answers in ways that are rare and allowed."""
+
+import signal
+import subprocess
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from ops.test_archive import ROWS, export, folder, listing, load, refusal, small_cluster  # noqa: F401
+from support.cluster import TERCET, Cluster, wait_until
+from support.mock_s3 import MockS3, error
+
+
+@contextmanager
+def archiving(*times, shards=4):
+    with MockS3() as s3:
+        cluster = Cluster(Path("cluster").absolute(), shards=shards, **dict(flag[2:].split("=") for flag in s3.flags))
+        with cluster:
+            cluster.run("archive", "start", f"--to={s3.place}", *times, *s3.flags)
+            yield cluster, s3, [f"--from={s3.place}", *s3.flags]
+
+
+def test_with_many_shards_and_slow_requests_a_restarted_backup_soon_ships_again_and_an_export_needs_few_requests():
+    with archiving(shards=1024) as (cluster, s3, place):
+        load(cluster, ROWS)
+        s3.delay = 0.03
+        for name in ("backup-1", "backup-2"):
+            cluster.kill(name, signal.SIGTERM)
+            cluster.start(name)
+        restarted = time.strftime("%FT%TZ", time.gmtime(time.time() + 1))
+        # With one request at a time, a backup takes over 30 s to find where its shards stand.
+        wait_until(lambda: (cluster.status()["archive"]["latest"] or "") >= restarted, timeout=28, what="the archive")
+        cluster.run("archive", "stop")
+        s3.delay = 0
+        assert len(listing(*place)["times"]) == 1
+        s3.requests = 0
+        assert export(*place) == ROWS
+        assert s3.requests < 8 * 1024
+
+
+@pytest.mark.parametrize("way", ["interim", "unframed", "cuts_lists", "times_out"])
+def test_an_export_is_whole_or_fails_however_the_server_answers(way):
+    with archiving() as (cluster, s3, place):
+        load(cluster, ROWS)
+        cluster.run("archive", "stop")
+        if way == "times_out":
+            faults = {"prod/tercet-archive": 1, max(key for key in s3.objects if "/log/" in key): 10}
+
+            def fault(key):
+                faults[key] = faults.get(key, 0) - 1
+                return faults[key] >= 0 and error(400, "RequestTimeout")
+            s3.fault = fault
+        else:
+            setattr(s3, way, True)
+        if way == "cuts_lists":
+            assert "cut a list short" in refusal("export", "--out=out.jsonl", *place)
+        else:
+            assert export(*place) == ROWS
+
+
+def test_a_follower_outlasts_the_rewriting_of_its_credentials():
+    with archiving() as (cluster, s3, place), small_cluster("standby") as standby:
+        with subprocess.Popen([TERCET, "restore", "--dir=standby", "--follow", *place]) as follower:
+            try:
+                standby.wait_status(lambda status: status["restore"] and status["restore"]["following"] == 4)
+                s3.credentials.write_text("")
+                load(cluster, ROWS)
+                wait_until(lambda: follower.poll() is not None or export("--dir=standby") == ROWS, what="the rows")
+                assert follower.poll() is None
+            finally:
+                follower.kill()

@@ -1,0 +1,151 @@
+// A promotion's proof that it loses nothing, and the fence that keeps two sites from taking writes.
+
+#include "whole/harness/script.h"
+#include "whole/harness/two_sites.h"
+
+namespace tercet::whole {
+namespace {
+
+using testing::HasSubstr;
+using Aim = restore::Switch::Aim;
+
+class Promotion : public testing::Test, protected TwoSites {
+ protected:
+  Promotion() : TwoSites(1, {.shards = 4}, {.shards = 2}) {}
+
+  void SetUp() override {
+    ASSERT_TRUE(Succeeded(archive.Start()));
+    CopyPlace();
+    ASSERT_TRUE(Succeeded(Follow().AwaitOutput("Following")));
+  }
+  Tool& Follow() { return follower.emplace(target).Restore({{"", true}, restore::Stage::kFollowing}); }
+  static std::string RefusalOf(Tool& tool) {
+    const Result<std::string> outcome = tool.Await();
+    return outcome ? "none" : outcome.error().message;
+  }
+  static size_t ShardsThatTakeWrites(Cluster& cluster) {
+    size_t count = 0;
+    for (ShardId shard = 0; shard < cluster.shape().shards; ++shard)
+      count += Client(cluster).Insist(Set(cluster.TagIn(shard), "v"), 2s).error.empty() ? 1 : 0;
+    return count;
+  }
+  void CutOffThePlace(bool cut) {
+    for (const std::string& name : source.Nodes(Role::kBackup)) source.host(name).CutOffPlaces(cut);
+  }
+
+  sim::World& world = target.world();
+  std::optional<Tool> follower;
+};
+
+TEST_F(Promotion, APlainOneIsRefusedWhileTheSourceIsOpenAndADrillLeavesThatAlone) {
+  EXPECT_THAT(RefusalOf(Tool(target).Promote()), HasSubstr("--take-over"));
+  EXPECT_EQ(ShardsThatTakeWrites(target), 0);
+  ASSERT_TRUE(Succeeded(Tool(target).Promote({Aim::kDrill}).Await()));
+  ASSERT_TRUE(Succeeded(follower->Await()));
+  world.RunFor(10s);
+  EXPECT_EQ(ShardsThatTakeWrites(target), 2);
+  EXPECT_EQ(ShardsThatTakeWrites(source), 4);
+}
+
+TEST_F(Promotion, APlainOneIsRefusedIfTheDemotionWentToAnotherPlace) {
+  ASSERT_TRUE(Succeeded(archive.Stop()));
+  ASSERT_TRUE(Succeeded(ArchiveOperator(source, "/new").Start()));
+  ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  EXPECT_THAT(RefusalOf(Tool(target).Promote()), HasSubstr("does not end with the source's demotion"));
+}
+
+TEST_F(Promotion, AFollowerThatStartsLongAfterTheDemotionStillProvesIt) {
+  ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  world.RunFor(30s);
+  LoseSource();
+  Follow();
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await(8s)));
+  EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
+}
+
+TEST_F(Promotion, AStepBackOfTheClocksJustBeforeASwitchLosesNoWrite) {
+  const Diary diary(source);
+  for (const std::string& name : source.Nodes()) source.host(name).SetWallClockError(-4s);
+  world.RunFor(3200ms);
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
+  EXPECT_TRUE(ContentsOf(target).value() == ContentsOf(source).value());
+}
+
+TEST_F(Promotion, ATakeOverStopsALiveSourceFirstAndSoLosesNoWrite) {
+  const Diary diary(source);
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  EXPECT_EQ(ShardsThatTakeWrites(source), 0);
+  EXPECT_TRUE(ContentsOf(target).value() == ContentsOf(source).value());
+}
+
+TEST_F(Promotion, ASourceThatStartsAfterATakeOverTakesNoWriteThoughItsBackupsAreLate) {
+  for (const std::string& name : source.Nodes()) source.host(name).CutPower();
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  const Diary diary(source);
+  for (const std::string& name : source.Nodes()) {
+    ASSERT_TRUE(Succeeded(source.Start(name)));
+    source.host(name).StallPool(Pool::kArchive, true);
+  }
+  world.RunFor(4s);
+  for (const std::string& name : source.Nodes()) source.host(name).StallPool(Pool::kArchive, false);
+  world.RunFor(15s);
+  EXPECT_EQ(ContentsOf(source).value().size(), 0);
+}
+
+TEST_F(Promotion, ASourceThatWasCutOffStopsWhenItLearnsAndKeepsWhatItTook) {
+  CutOffThePlace(true);
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+  CutOffThePlace(false);
+  world.RunFor(3s);
+  EXPECT_EQ(ShardsThatTakeWrites(source), 0);
+  EXPECT_EQ(ContentsOf(source).value().size(), 4);
+  EXPECT_THAT(source.Status().value().at("troubles").dump(), HasSubstr("A standby has taken over"));
+
+  EXPECT_THAT(RefusalOf(Tool(source).Recall()), HasSubstr("has been promoted"));
+  ASSERT_TRUE(Succeeded(Tool(source).TakeOver().Await()));
+  world.RunFor(5s);
+  EXPECT_EQ(ShardsThatTakeWrites(source), 4);
+}
+
+TEST_F(Promotion, AFollowerFencesTheSourceAfterATakeOverThatDidNotWaitButNotAfterOneThatWasGivenUp) {
+  follower.reset();
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().AwaitOutput("--now")));
+  world.RunFor(10s);
+  Follow();
+  world.RunFor(10s);
+  ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+
+  follower.reset();
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver(true).Await()));
+  ASSERT_TRUE(Succeeded(Follow().Await()));
+  world.RunFor(3s);
+  EXPECT_EQ(ShardsThatTakeWrites(source), 0);
+}
+
+TEST_F(Promotion, ASwitchThatIsCalledOffNoLongerOpensTheStandby) {
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Recall())));
+  ASSERT_TRUE(Succeeded(Tool(source).Promote().Await()));
+  EXPECT_EQ(ShardsThatTakeWrites(source), 4);
+  LoseSource();
+  EXPECT_THAT(RefusalOf(Tool(target).Promote()), HasSubstr("--take-over"));
+}
+
+TEST_F(Promotion, ASwitchThatHasHappenedCannotBeCalledOffThoughTheSourceHearsOfItLate) {
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  CutOffThePlace(true);
+  Tool recall(source);
+  ASSERT_TRUE(Succeeded(recall.Recall().Await()));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
+  CutOffThePlace(false);
+  ASSERT_TRUE(Succeeded(Archived(recall)));
+  EXPECT_THAT(RefusalOf(Tool(source).Promote()), HasSubstr("has been promoted"));
+  EXPECT_EQ(ShardsThatTakeWrites(source), 0);
+}
+
+}  // namespace
+}  // namespace tercet::whole
