@@ -16,4 +16,4 @@
 Closing that would take a sync on the holder between an install's commit and the trim of the log, for a case in which three disks are lost at once.
 That was looked at again, and not built. The log that it would keep is on the three disks that are lost, so the same writes would go, and only be counted as debt for a second longer.
 And a holder that can't save, as on a full disk, would then keep every member from freeing its log.
-A salvage could instead adopt whole files that follow the saved manifest, if each offer's description were stored beside them. That has not been tried. `KnownLog.EveryLogIsLostJustAfterAHandOff` is expected to fail.
+A salvage could instead adopt whole files that follow the saved manifest, if each offer's description were stored beside them. Storing it before each install would only move the window, since a table does not say which records it covers; putting that into the table would close it, and has not been tried. `KnownLog.EveryLogIsLostJustAfterAHandOff` is expected to fail.

@@ -32,6 +32,19 @@ TEST_F(Succession, TheOwnerAloneFencesOnlyAnEpochThatItNeverOpened) {
   EXPECT_TRUE(IsFenced(sealed));
 }
 
+// The parent began somewhere before index 21, so an image's records of the epoch before may never have committed.
+TEST_F(Succession, TheTailOfAnEarlierEpochDoesNotPassForAllThatALaterOneHasTrimmed) {
+  const Placement earlier{.epoch = {0, 1}};
+  sealed.replies[NodeIdOf("a")] = {.memory = {.active = sealed.placement, .trimmed = 20},
+                                   .holding = {.end = 31, .checkpoint_index = 31, .checkpoint = {.covered = 30}},
+                                   .extents = {{sealed.placement.epoch, 21, 31}}};
+  sealed.replies[NodeIdOf("b")] = {.memory = {.active = earlier}, .extents = {{earlier.epoch, 1, 25}}};
+  const IndexRanges left = IndexesLeft(sealed);
+  EXPECT_TRUE(left.HasAll(0, 10) && left.HasAll(20, 30));
+  EXPECT_FALSE(left.HasAll(10, 20));
+  EXPECT_EQ(Salvage(sealed, {}, next).lineage.At(21).epoch, sealed.placement.epoch);
+}
+
 TEST_F(Succession, RestartedMembersCountOnlyOnceAllHaveAnsweredAndVouch) {
   Answer("a", 5).fresh = false;
   Answer("b", 5).fresh = false;

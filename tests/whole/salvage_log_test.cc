@@ -103,9 +103,9 @@ TEST_P(HoldersOnImages, SetTheRecordsAsideWhenLaterWritesNeedTheirRoom) {
   cluster.shape().settings.debt_limit_bytes = 256 * kKiB;
   Start(voter);
   world.RunFor(5s);
+  for (int i = 0; i < 20; ++i) Put("{k}later", Noise(20'000));
   std::erase(holders, voter);
   StartAll(holders);
-  for (int i = 0; i < 40; ++i, world.RunFor(500ms)) Put("{k}later", Noise(20'000));
   HandOver();
   EXPECT_TRUE(HasSetAside(voter, "{k}added"));
 }

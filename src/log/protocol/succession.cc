@@ -59,7 +59,10 @@ Finds CoveredRecords(const SealedEpoch& parent, const Account& account, LogIndex
     for (const Extent& extent : reply.extents) {
       if (!reply.memory.active || extent.epoch > reply.memory.active->epoch) continue;
       found.emplace_back(Extent{extent.epoch, extent.first, std::min(extent.last, covered)}, node);
-      starts.push_back({extent.epoch, extent.first, {}});
+      // An epoch that was trimmed began sooner. The gap that this leaves shows that an earlier one can't stand in for
+      // it.
+      const bool trimmed = extent.first > 1 && extent.first == reply.memory.trimmed + 1;
+      starts.push_back({extent.epoch, extent.first - (trimmed ? 1 : 0), {}});
     }
   }
   for (auto& [extent, node] : found) {
