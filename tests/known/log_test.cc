@@ -46,8 +46,7 @@ TEST_F(KnownLog, APlainSalvageFollowsAWriteThatWasBlankedWithItsEndMark) {
   Wipe(members[1]);
   sim::DiskImage image = cluster.host(members[0]).drive().Save();
   for (auto& [path, content] : image.files) {
-    if (path.starts_with("log/") || path == "node/end" || path == "node/segments")
-      content = images.at(members[0]).files[path];
+    if (path.starts_with("log/") || path.starts_with("node/")) content = images.at(members[0]).files[path];
   }
   cluster.host(members[0]).drive().Restore(image);
   StartAll(cluster.Nodes());
