@@ -141,6 +141,13 @@ groups:
           summary: "Status names {{ $value }} troubles of the kind {{ $labels.kind }}."
           action: "Run tercet status, which gives each one's cause."
 
+      - alert: TercetArchiveHole
+        expr: tercet_cluster_archive_holes > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive can't give some of its seconds."
+          action: "Run tercet status for the times, and tercet snapshot verify for a lost object."
+
       - alert: TercetGatewayDown
         expr: >
           tercet_gateway_serving == 0

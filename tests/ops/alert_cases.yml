@@ -260,6 +260,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tercet_cluster_archive_holes', values: 0x9 1x89}
+    alert_rule_test:
+      - {alertname: TercetArchiveHole, eval_time: 9m}
+      - alertname: TercetArchiveHole
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The archive can't give some of its seconds.
+              action: Run tercet status for the times, and tercet snapshot verify for a lost object.
+
+  - interval: 1m
+    input_series:
       - {series: 'tercet_controller_etcd_refusals_total{instance="a"}', values: 0x9 1x89}
     alert_rule_test:
       - {alertname: TercetEtcdRefuses, eval_time: 9m}
