@@ -72,6 +72,7 @@ Result<> Remove(AdminSession& session, const AdminFlags& flags) {
   if (member != nullptr && member->role == kGateway) return LocalForget(layout.dir, flags.name);
   const auto removed = session.Follow(AdminRequest{AdminRequest::Verb::kRemove, flags.name});
   if (!removed) return Fail(removed.error());
+  PrintLine(*removed);
   if (!flags.cluster.dir.empty()) return LocalForget(flags.cluster.dir, flags.name);
   fmt::print("{} is removed, and can be switched off.\n", flags.name);
   return {};

@@ -39,4 +39,14 @@ struct PurgeNode {
   uint64_t sweep = 0;
 };
 
+// Leader to a drained node, again and again: replace every file that may have held data. A node that keeps anything of
+// a shard does nothing, so this never costs a copy.
+struct EmptyNode {
+  static constexpr std::string_view kName = "node.empty";
+  struct Reply {
+    bool empty = false;
+  };
+  uint64_t sweep = 0;  // Another number starts it afresh.
+};
+
 }  // namespace tercet

@@ -6,22 +6,31 @@
 
 namespace tercet {
 
-// A node's side of `tercet purge`. It stores nothing, so after a restart it does its part again.
+// A node's side of `tercet purge`, and of the end of its drain. It stores nothing, so after a restart it does its part
+// again.
 class SelfPurge {
  public:
   SelfPurge(NodeContext& node, RoleService& role);
 
  private:
+  struct Sweep {
+    uint64_t id = 0;
+    std::optional<OldFiles> old_files;
+  };
+
   Result<PurgeProgress> Answer(const PurgeNode& ask);
-  void BeginSweep();
+  // Responds once the node is empty, or has looked so many times more.
+  void Answer(const EmptyNode& ask, Responder<EmptyNode> respond, int looks_left);
+  PurgeStep Advance(Sweep& sweep, uint64_t id, const std::vector<ShardId>& kept);
+  std::vector<ShardId> ShardsHeld();
   std::vector<ShardId> ShardsKept(const std::vector<ShardId>& held);
   // `held` says that the node has deep files of the shard.
   PurgeStep StepOf(const PurgeGoal& goal, bool held);
 
   NodeContext& node_;
   RoleService& role_;
-  uint64_t sweep_ = 0;
-  std::optional<OldFiles> old_files_;  // Of that sweep.
+  Sweep for_purge_;
+  Sweep for_removal_;
   Lifetime life_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/purge.h"
 #include "control/placement/fleet.h"
 
 namespace tercet::test {
@@ -133,6 +134,8 @@ LinkedNode::LinkedNode(Runtime& runtime, FakeNode& node, FakeDisk& disk, const N
       link_(runtime, peers_, {self, std::move(controllers), disk.cluster_id, disk.shard_count}, *this) {}
 
 void LinkedNode::OnJoined(uint64_t cluster_id, uint32_t shard_count, Task stored) {
+  peers_.Serve<EmptyNode>(
+      [](const Process&, EmptyNode, Responder<EmptyNode> respond) { respond(EmptyNode::Reply{true}); });
   disk_.cluster_id = cluster_id;
   disk_.shard_count = shard_count;
   stored();

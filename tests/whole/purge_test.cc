@@ -55,12 +55,15 @@ class Secrets {
   std::string Find() { return FindIn(cluster_); }
   std::string FindIn(Cluster& cluster) {
     std::string found;
-    for (const std::string& node : cluster.Nodes()) {
-      for (const auto& [path, content] : cluster.host(node).drive().Save().files) {
-        const auto here = [&bytes = content](const std::string& marker) { return bytes.find(marker) != bytes.npos; };
-        if (!path.starts_with(kSetAsideFolder) && std::ranges::any_of(markers_, here))
-          found += fmt::format("{}: {}\n", node, path);
-      }
+    for (const std::string& node : cluster.Nodes()) found += FindOn(cluster, node);
+    return found;
+  }
+  std::string FindOn(Cluster& cluster, const std::string& node) {
+    std::string found;
+    for (const auto& [path, content] : cluster.host(node).drive().Save().files) {
+      const auto here = [&bytes = content](const std::string& marker) { return bytes.find(marker) != bytes.npos; };
+      if (!path.starts_with(kSetAsideFolder) && std::ranges::any_of(markers_, here))
+        found += fmt::format("{}: {}\n", node, path);
     }
     return found;
   }
@@ -235,9 +238,62 @@ TEST_F(Purge, LeavesTheArchiveWholeAndSaysWhatStillHoldsTheData) {
   ExpectErased(purge);
   EXPECT_THAT(purge.text(), HasSubstr("The archive in /archive still holds it"));
   EXPECT_THAT(purge.text(), HasSubstr("set-aside/ on merge-1 may"));
-  EXPECT_THAT(purge.text(), HasSubstr("folders of removed nodes"));
   ASSERT_TRUE(archive.AwaitPresent());
   EXPECT_EQ(archive.Times().size(), 1U);
+}
+
+TEST_F(Purge, ADrainedNodeKeepsNoDataEvenAfterAPowerCutAndTheArchiveStaysWhole) {
+  ArchiveOperator archive(cluster);
+  ASSERT_TRUE(archive.Start() && archive.AwaitPresent());
+  Diary diary(cluster);
+  for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
+    const std::string node = cluster.Nodes(role).front();
+    cluster.Add(role);
+    secrets.Plant();
+    world.RunFor(10s);
+    secrets.Plant();
+    ASSERT_NE(secrets.FindOn(cluster, node), "");
+    ASSERT_TRUE(Succeeded(cluster.Remove(node)));
+    cluster.host(node).CutPower();
+    EXPECT_EQ(secrets.FindOn(cluster, node), "");
+  }
+  secrets.Erase();
+  PurgeCommand purge(cluster);
+  ExpectErased(purge);
+  EXPECT_THAT(purge.text(), HasSubstr("No node is known to have been removed with data"));
+  secrets.ExpectTheRestKept();
+  ASSERT_TRUE(archive.AwaitPresent());
+  EXPECT_EQ(archive.Times().size(), 1U);
+}
+
+TEST_F(Purge, NamesTheRemovedNodesThatWereDownOrCouldNotEraseTheirFiles) {
+  for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) cluster.Add(role);
+  PlantAndErase();
+  cluster.host("backup-1").Kill();
+  cluster.host("write-1").drive().faults().remove_fails_one_in = 1;
+  for (const char* node : {"backup-1", "merge-1", "write-1"}) ASSERT_TRUE(Succeeded(cluster.Remove(node, 5min)));
+  for (const std::string& controller : cluster.controllers()) Start(controller);
+  PurgeCommand purge(cluster);
+  ExpectErased(purge);
+  EXPECT_THAT(purge.text(), HasSubstr("erased their folders: backup-1, write-1."));
+}
+
+TEST_F(Purge, WaitsForANodeThatWasDownWhenEtcdWasLost) {
+  cluster.Add(Role::kWrite);
+  world.RunFor(2min);
+  PlantAndErase();
+  cluster.host("write-1").Kill();
+  world.RunFor(1min);
+  cluster.etcd().Wipe();
+  for (const std::string& controller : cluster.controllers()) Start(controller);
+  for (const std::string& node : cluster.Nodes()) {
+    if (node != "write-1") Start(node);
+  }
+  PurgeCommand purge(cluster);
+  ASSERT_FALSE(purge.Ends(2min));
+  EXPECT_THAT(purge.text(), HasSubstr("Waiting for write-1 to answer"));
+  Start("write-1");
+  ExpectErased(purge);
 }
 
 TEST_F(Purge, DoesNotWaitForABrokenArchive) {

@@ -22,7 +22,8 @@ AdminServer::AdminServer(const OperationContext& context)
     : context_(context),
       runtime_(context.runtime),
       members_(context.members),
-      salvages_(context.runtime, context.shards, context.leases) {}
+      salvages_(context.runtime, context.shards, context.leases),
+      emptier_(context.runtime, context.peers) {}
 
 Result<AdminReply> AdminServer::Handle(const AdminRequest& request) {
   switch (request.verb) {
@@ -49,8 +50,9 @@ Result<AdminReply> AdminServer::Remove(const std::string& name) {
   const bool dead = outlook.detector.Of(id).health == Detector::Health::kDown;
   const bool mute = dead || outlook.fleet.Of(id).stalled;
   std::optional<uint64_t>& drained_at = members_.Of(id).drained_at;
-  const auto wait = [&drained_at](std::string why) {
+  const auto wait = [&](std::string why) {
     drained_at.reset();
+    emptier_.Forget(id);
     return AdminReply{.text = std::move(why)};
   };
   // A drain that has begun goes on when it can, so it must not be reported as refused.
@@ -77,8 +79,11 @@ Result<AdminReply> AdminServer::Remove(const std::string& name) {
     return AdminReply{.text = fmt::format("{} has yet to confirm that it keeps nothing", name)};
   if (!AllSettled(outlook))
     return AdminReply{.text = fmt::format("{} stays until every shard serves: see `tercet status`", name)};
+  const Emptier::State files = mute ? Emptier::State::kUnable : emptier_.Advance(*node);
+  if (files == Emptier::State::kUnderWay) return AdminReply{.text = fmt::format("{} is erasing its old files", name)};
   runtime_.Log(Severity::kInfo, fmt::format("{} is removed", name));
-  members_.Remove(id);
+  emptier_.Forget(id);
+  members_.Remove(id, files == Emptier::State::kEmpty);
   return RemoveUnlisted(outlook, name);
 }
 
@@ -91,9 +96,12 @@ Result<AdminReply> AdminServer::RemoveUnlisted(const Outlook& outlook, const std
   // If etcd has gone back, the node may have joined again since, and have files that no placement tells of.
   if (std::string need = removal->witnessed ? "" : StillNeeded(outlook, removal->info); !need.empty())
     return AdminReply{.text = std::move(need)};
-  const bool stored = context_.metadata_store.Stored(NodeKey(removal->info.process.node));
-  return AdminReply{.finished = stored,
-                    .text = fmt::format("{} {}", name, stored ? "is removed" : "is being forgotten")};
+  if (!context_.metadata_store.Stored(NodeKey(removal->info.process.node)))
+    return AdminReply{.text = fmt::format("{} is being forgotten", name)};
+  return AdminReply{.finished = true,
+                    .text = fmt::format("The folders of {} {}.", name,
+                                        removal->emptied ? "hold no keys or values any more"
+                                                         : "may hold keys and values until you erase them")};
 }
 
 void AdminServer::Tick() {
@@ -101,7 +109,9 @@ void AdminServer::Tick() {
   tidy_at_ = runtime_.Now() + kTidyInterval;
   std::vector<NodeId> placeholders;
   for (const auto& [id, node] : members_.roster().nodes()) {
-    if (node.record.placeholder && members_.detector().Of(id).health == Detector::Health::kDown)
+    // One whose name is known was listed, and may hold data. Only an operator may forget that.
+    if (node.record.placeholder && node.info().name == MadeUpName(id) &&
+        members_.detector().Of(id).health == Detector::Health::kDown)
       placeholders.push_back(id);
   }
   if (placeholders.empty()) return;

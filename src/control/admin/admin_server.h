@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "control/admin/emptier.h"
 #include "control/admin/operation.h"
 #include "control/admin/salvager.h"
 
@@ -27,6 +28,7 @@ class AdminServer : public Operation {
   Runtime& runtime_;
   Membership& members_;
   Salvager salvages_;
+  Emptier emptier_;
   Instant tidy_at_;
 };
 

@@ -155,11 +155,21 @@ std::string Purger::Outcome() const {
       setting_aside.empty()
           ? "No node has files in set-aside/."
           : fmt::format("The files in set-aside/ on {} may still hold it. Delete them by hand.", Listed(setting_aside));
+  std::vector<std::string> unemptied;
+  for (const auto& [id, removal] : outlook.roster.removals()) {
+    if (!removal.emptied) unemptied.push_back(removal.info.name);
+  }
+  std::ranges::sort(unemptied);
+  const std::string removed =
+      unemptied.empty()
+          ? "No node is known to have been removed with data in its files."
+          : fmt::format("These removed nodes may still hold it, unless you have erased their folders: {}.",
+                        fmt::join(unemptied, ", "));
   return fmt::format(
       "Purged. What was deleted, overwritten or expired before this command has left the logs, tops and deep files of "
       "all {} nodes.\n{}\n{}\nEarlier snapshots hold it until you delete them.\nA deleted or expired key whose version "
-      "is still remembered keeps its key, but no value.\nThe folders of removed nodes hold it until you erase them.",
-      run_->answers.size(), set_aside, archive);
+      "is still remembered keeps its key, but no value.\n{}\nA disk that was replaced holds it until you erase it.",
+      run_->answers.size(), set_aside, archive, removed);
 }
 
 }  // namespace tercet::control

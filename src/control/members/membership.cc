@@ -74,8 +74,8 @@ void Membership::Drain(NodeId id) {
   Refresh(Of(id));
 }
 
-void Membership::Remove(NodeId id) {
-  roster_.Remove(id);
+void Membership::Remove(NodeId id, bool emptied) {
+  roster_.Remove(id, emptied);
   OnDelisted(id);
 }
 

@@ -45,7 +45,7 @@ class Membership {
   void ListAbsentees(const Placement& placement);
 
   void Drain(NodeId id);
-  void Remove(NodeId id);
+  void Remove(NodeId id, bool emptied);
   void RecallRemoval(const NodeInfo& info);
   // Drops a node as if it had never been listed.
   void Expel(NodeId id);

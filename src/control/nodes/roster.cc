@@ -19,8 +19,6 @@ constexpr Duration kVerdictLife = 3s;
 
 CheckInReply Refuse(std::string why) { return {.verdict = Verdict::kRefused, .why = std::move(why)}; }
 
-std::string MadeUpName(NodeId id) { return fmt::format("unknown-{:016x}", static_cast<uint64_t>(id)); }
-
 bool WellFormed(const NodeInfo& info) {
   return info.role <= Role::kBackup &&
          std::max({info.name.size(), info.machine.size(), info.zone.size(), info.address.host.size()}) <= kMaxNameBytes;
@@ -31,6 +29,8 @@ bool WellFormed(const Site& site) {
 }
 
 }  // namespace
+
+std::string MadeUpName(NodeId id) { return fmt::format("unknown-{:016x}", static_cast<uint64_t>(id)); }
 
 void Node::Take(const CheckIn& check_in, Instant now) {
   const NodeReport& from = check_in.report;
@@ -63,7 +63,7 @@ Roster::Roster(Runtime& runtime, Peers& peers, MetadataStore& metadata_store, co
     : runtime_(runtime), peers_(peers), metadata_store_(metadata_store) {
   for (const NodeRecord& record : records) {
     if (record.removed) {
-      removed_[record.info.process.node] = {record.info};
+      removed_[record.info.process.node] = {.info = record.info, .emptied = record.emptied};
     } else {
       nodes_[record.info.process.node].record = record;
       names_.Add(record.info.name);
@@ -254,7 +254,10 @@ void Roster::Drain(NodeId id) {
   if (!std::exchange(record.draining, true)) Store(record);
 }
 
-void Roster::Remove(NodeId id) { NoteRemoval(nodes_.at(id).record, /*witnessed=*/true); }
+void Roster::Remove(NodeId id, bool emptied) {
+  nodes_.at(id).record.emptied = emptied;
+  NoteRemoval(nodes_.at(id).record, /*witnessed=*/true);
+}
 
 void Roster::RecallRemoval(const NodeInfo& info) { NoteRemoval({.info = info}, /*witnessed=*/false); }
 
@@ -264,7 +267,7 @@ void Roster::NoteRemoval(NodeRecord record, bool witnessed) {
   Expel(id);
   if (removed_.size() >= kRemovalsKept)
     metadata_store_.Put(NodeKey(removed_.extract(removed_.begin()).key()), std::nullopt);
-  removed_[id] = {record.info, witnessed};
+  removed_[id] = {record.info, witnessed, record.emptied};
   Store(record);
 }
 

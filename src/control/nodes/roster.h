@@ -45,7 +45,11 @@ struct Node {
 struct Removal {
   NodeInfo info;           // Of the process that was removed. It says nothing of the node's later ones.
   bool witnessed = false;  // Made in this term, so no later process can have come and gone unseen.
+  bool emptied = false;    // As in NodeRecord.
 };
+
+// For a node that only a placement tells of.
+std::string MadeUpName(NodeId id);
 
 // Which nodes belong to the cluster, and which process bears each name.
 class Roster {
@@ -53,6 +57,7 @@ class Roster {
   Roster(Runtime& runtime, Peers& peers, MetadataStore& metadata_store, const std::vector<NodeRecord>& records);
 
   const NodeTable<Node>& nodes() const { return nodes_; }
+  const std::map<NodeId, Removal>& removals() const { return removed_; }
   Node* Find(NodeId id);
   const Node* Find(NodeId id) const;
   // Placeholders have a made-up name. Another spelling will do, if it can mean only one node.
@@ -82,7 +87,7 @@ class Roster {
   void SetAbsence(NodeId id, Duration absence);
   void Drain(NodeId id);
   // Its running process, if any, can't come back. A fresh start under its name can.
-  void Remove(NodeId id);
+  void Remove(NodeId id, bool emptied);
   // Records again what its process says was done in the past.
   void RecallRemoval(const NodeInfo& info);
   // Leaves no trace.
