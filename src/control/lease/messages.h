@@ -14,8 +14,8 @@ namespace tercet::control {
 struct Keepsake {
   uint64_t cluster_id = 0;
   SalvageMarks marks;
-  // As a leader last listed them. One that is recalled is a placeholder with no address, so it is forgotten once no
-  // shard can need it, and a copy of the folder takes no node of the original. Only a salvage calls these addresses.
+  // As a leader last listed them. One that is recalled is a placeholder with no address, so a copy of the folder takes
+  // no node of the original. Only a salvage calls these addresses.
   std::vector<NodeInfo> nodes;
 };
 
