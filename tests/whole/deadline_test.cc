@@ -94,6 +94,27 @@ TEST_F(Deadline, OfAHeldWriteCountsFromWhenItEntersTheLog) {
   }
 }
 
+// The new value's life has begun, so the old one is out of date.
+TEST_F(Deadline, NoReadShowsTheOldValueWhileASlowCommitUsesUpTheNewOnesLife) {
+  for (const check::Source source : {check::Source::kOwner, check::Source::kBackup}) {
+    for (const Request& read : {Get("k"), Range("a", "")}) {
+      const auto delay_disks = [this](Duration delay) {
+        for (const std::string& node : cluster.Nodes()) cluster.host(node).drive().faults().delay = delay;
+      };
+      Client reader(cluster, source);
+      Put("k", "old");
+      ASSERT_EQ(reader.Insist(read).found, Values{"old"});
+      delay_disks(600ms);
+      const auto write = Begin(client, Expiring(Set("k", "new"), 3s), cluster.OwnerOf("k"));
+      world.RunFor(400ms);
+      ASSERT_FALSE(*write);
+      delay_disks(0s);
+      EXPECT_EQ(reader.Run(read).found, Values{"new"});
+      world.RunFor(5s);
+    }
+  }
+}
+
 class LoweredKeep : public Expiry {
  protected:
   LoweredKeep() : Expiry({.shards = 1}) {}

@@ -105,7 +105,7 @@ TEST_F(DoubtedTime, AMinorityOfSlowClocksThatStartsAloneShowsNoOverdueKey) {
   ExpectRefused("PERSIST k");
 }
 
-TEST_F(DoubtedTime, RebootedMachinesWaitForThoseThatAreListedAsUp) {
+TEST_F(DoubtedTime, RebootedMachinesWaitForThoseThatMayHaveKeptRunning) {
   ASSERT_EQ(Say("SET k v EX 3600"), "OK");
   world.RunFor(kUntilClocksAreRead);
   RebootMostOutOfReachOfTheRest(2h);

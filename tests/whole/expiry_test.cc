@@ -233,6 +233,21 @@ TEST_F(ExpiryInTheTop, AScanThatHasWaitedJudgesDeadlinesAtItsSnapshot) {
   EXPECT_THAT((*scan)->keys, testing::ElementsAre("{k}later")) << (*scan)->error;
 }
 
+TEST_F(ExpiryInTheTop, KeysThatExpireOutsideAScansRangeAreNotHeldUpByIt) {
+  Load("a", 40, 10, kDay);
+  Client scanner(cluster);
+  for (int i = 0; i < 300; ++i) {
+    ASSERT_EQ(Say("SET lock v PX 1"), "OK");
+    world.RunFor(5ms);
+    const auto scan = Begin(scanner, Range("a", "b"), "write-1");
+    world.RunFor(i * 5us);
+    ASSERT_EQ(client.Run(Get("lock")).found, Values{std::nullopt});
+    ASSERT_TRUE(world.RunUntil([&] { return scan->has_value(); }, 10s));
+    ASSERT_EQ((*scan)->keys.size(), 40);
+  }
+  EXPECT_EQ(world.counter("scan.commit_put_off"), 0);
+}
+
 struct ExpiredSpaceAmongManyShards : ExpiredSpace {
   ExpiredSpaceAmongManyShards() : ExpiredSpace(WithOnlyAgedHandOffs()) {}
 

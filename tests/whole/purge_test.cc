@@ -150,6 +150,17 @@ class Purge : public Script {
   Secrets secrets{cluster};
 };
 
+TEST_F(Purge, WaitsWhileItIsNotKnownWhatHasExpired) {
+  secrets.Plant();
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(-1h);
+  secrets.Erase();
+  world.RunFor(4s);
+  PurgeCommand purge(cluster);
+  EXPECT_FALSE(purge.Ends(30s));
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(0s);
+  ExpectErased(purge);
+}
+
 TEST_F(Purge, ErasesWhatTimeAloneDoesNotAndAPowerCutBringsNothingBack) {
   PlantAndErase();
   world.RunFor(30s);
