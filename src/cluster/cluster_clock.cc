@@ -326,15 +326,18 @@ void ClusterClock::Begin(Voters voters) {
 void ClusterClock::Settle() {
   if (!times_->resumed && !times_->provisional) return;
   bool all_heard = true;
+  bool one_is_up = false;
   for (const auto& [machine, node] : machines_) {
     if (const auto vote = votes_.find(machine); vote != votes_.end() && vote->second.wall) continue;
-    if (const NodeInfo* info = map_.Find(node); info != nullptr && info->up) return;
+    if (const NodeInfo* info = map_.Find(node); info != nullptr && info->up) one_is_up = true;
     all_heard = false;
   }
   if (all_heard) times_->provisional = false;
   const Duration stop = times_->shown - times_->steady;
   if (!times_->resumed || stop < -kMostDrift || stop > kMostBelievedLeap) return;
-  if (all_heard || runtime_.Now() - waiting_since_ >= std::min(stop - kRememberEvery, kLongestWait)) Believe();
+  // The saved time may be that old with no stop at all.
+  const Duration wait = std::min(stop - kRememberEvery, kLongestWait);
+  if (all_heard || wait <= 0s || (!one_is_up && runtime_.Now() - waiting_since_ >= wait)) Believe();
 }
 
 void ClusterClock::Believe() {

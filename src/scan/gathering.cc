@@ -297,7 +297,8 @@ void Gathering::AskCut() {
                 .hold_for = shared_.slowest_cut > kLongestHold
                                 ? Duration()
                                 : Doubled(kFirstHold + kRoundsPerHold * round_, conflicts_),
-                .surveyed = sizing_ == Sizing::kSurveyed};
+                .surveyed = sizing_ == Sizing::kSurveyed,
+                .reports_stamps = !holds_stamps_};
   AskAll(
       owners_, Lane::kLive,
       [cut](const Party& owner) {
@@ -341,6 +342,7 @@ void Gathering::AskPin() {
 void Gathering::AskCheckAndFetch() {
   on_moment_();
   steps_left_ = 2;
+  stamped_ = 0;
   AskAll(
       owners_, Lane::kLive,
       [this](const Party& owner) {
@@ -348,6 +350,7 @@ void Gathering::AskCheckAndFetch() {
       },
       [this](const Party&, Check::Reply reply) {
         written_ = reply.written;
+        stamped_ = std::max(stamped_, reply.stamped);
         return written_ ? Fail(Code::kOverloaded, "writes kept landing in the range") : Result<>();
       },
       &Gathering::OnCheckedOrFetched);
@@ -391,13 +394,17 @@ void Gathering::OnFetched(Result<Answer> step) {
 
 void Gathering::OnCheckedOrFetched() {
   if (--steps_left_ > 0) return;
+  std::vector<Row> rows = page_->Take();
+  if (std::ranges::any_of(rows, [this](const Row& row) { return row.live && HasPassed(row.expires_at, stamped_); })) {
+    written_ = holds_stamps_ = true;
+    return Retry({Code::kOverloaded, "keys kept expiring in the range"});
+  }
   for (size_t i = 0; i < sources_.size(); ++i) {
     if (!merge_->Drained(i)) shared_.peers.Send(sources_[i].node, Release{*attempt_});
   }
   attempt_.reset();
   shared_.turns.OnSuccess();
   const uint64_t count = page_->count();
-  std::vector<Row> rows = page_->Take();
   if (count == query_.limit || !narrowed_) return Finish(Answer{std::move(rows)});
   shared_.runtime.Count("scan.widened");
   if (sizing_ == Sizing::kSurveyed) {

@@ -129,6 +129,8 @@ class Gathering {
   Duration slowest_reply_{};
   Turns::Turn turn_;
   bool written_ = false;
+  UnixMs stamped_ = 0;         // The highest time of day that any shard logged during the cut.
+  bool holds_stamps_ = false;  // One has expired a key of the page, so from now on they count as writes.
   int steps_left_ = 0;
   std::optional<Merge> merge_;  // Of `sources_`.
   std::optional<Collector> page_;

@@ -17,12 +17,14 @@ constexpr size_t kMostPrefetchedBytes = 16 * kKiB;
 
 }  // namespace
 
-bool Touches(std::string_view batch, const KeyRange& range) {
+bool Touches(std::string_view batch, const Concern& concern) {
   // Each entry says where the next begins, so without this the cache misses would come one after another.
   PrefetchBytes(batch.data(), std::min(batch.size(), kMostPrefetchedBytes));
-  const RangeCheck check(range);
+  const RangeCheck check(concern.range);
   bool touches = false;
-  const auto may_expire_keys = [&touches](const ShardTime& stamp) { touches = touches || stamp.wall != 0; };
+  const auto may_expire_keys = [&](const ShardTime& stamp) {
+    touches = touches || (concern.stamps && stamp.wall != 0);
+  };
   VisitBatch(batch, may_expire_keys, [&](const Entry& entry) { touches = touches || check.Contains(entry.key); });
   return touches;
 }
@@ -43,12 +45,12 @@ bool Holds::Blocks(ShardId shard, std::string_view batch) {
   return true;
 }
 
-void Holds::Begin(uint64_t id, const KeyRange& range, Duration duration) {
+void Holds::Begin(uint64_t id, const Concern& concern, Duration duration) {
   if ((blocked_since_ && runtime_.Now() - *blocked_since_ > kLongestHold) || runtime_.Chaos("scan.refuse_hold")) {
     return runtime_.Count("scan.hold_refused");
   }
   Settle();
-  ranges_.emplace(id, range);
+  ranges_.emplace(id, concern);
   runtime_.After(std::min(duration, kLongestHold), life_.Bind([this, id] {
     if (ranges_.contains(id)) runtime_.Count("scan.hold_expired");
     End(id);

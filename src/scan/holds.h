@@ -9,7 +9,13 @@
 
 namespace tercet::scan {
 
-bool Touches(std::string_view batch, const KeyRange& range);
+// What a cut takes for a write.
+struct Concern {
+  KeyRange range;
+  bool stamps = true;  // Any stamp of the time of day, since it may expire keys.
+};
+
+bool Touches(std::string_view batch, const Concern& concern);
 
 // The ranges in which an owner puts off commits. Holds serve progress only: a scan is checked with or without one.
 class Holds {
@@ -21,7 +27,7 @@ class Holds {
   size_t blocked_shards() const { return blocked_.size(); }
 
   // The hold ends by itself after `duration`. None begins while overlapping ones have kept commits waiting for long.
-  void Begin(uint64_t id, const KeyRange& range, Duration duration);
+  void Begin(uint64_t id, const Concern& concern, Duration duration);
   void End(uint64_t id);
 
   // How long a scan should wait before it cuts, so that holds which meet writes stand for at most about two fifths of
@@ -35,7 +41,7 @@ class Holds {
   Runtime& runtime_;
   Callback<ShardId> resume_shard_;
   Deferred resume_;
-  std::map<uint64_t, KeyRange> ranges_;  // At most one for each cut.
+  std::map<uint64_t, Concern> ranges_;  // At most one for each cut.
   std::set<ShardId> blocked_;
   std::optional<Instant> blocked_since_;
   Instant met_writes_until_;

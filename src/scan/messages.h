@@ -92,7 +92,8 @@ struct Cut {
   Duration keep_for{};
   Duration hold_for{};
   bool surveyed = false;
-  bool every_shard = false;  // Each gets one piece, even if it has no keys. Requires features::kArchive.
+  bool every_shard = false;     // Each gets one piece, even if it has no keys. Requires features::kArchive.
+  bool reports_stamps = false;  // A stamp of the time of day is no write in the range, and the check tells of it.
 };
 
 // Take snapshots. Sent to backups, while the cuts stand.
@@ -114,6 +115,7 @@ struct Check {
   static constexpr std::string_view kName = "scan.Check";
   struct Reply {
     bool written = false;  // A write in the range committed during the cut.
+    UnixMs stamped = 0;    // The highest time of day that did.
   };
 
   uint64_t attempt = 0;

@@ -6,6 +6,7 @@
 #include "scan/holds.h"
 #include "scan/limits.h"
 #include "scan/scans.h"
+#include "store/batch.h"
 #include "store/paging.h"
 
 namespace tercet {
@@ -14,7 +15,8 @@ namespace {
 // One attempt's cut on this node.
 struct OpenCut {
   uint64_t ticket = 0;
-  KeyRange range;
+  scan::Concern concern;
+  UnixMs stamped = 0;
   std::vector<ShardEpoch> epochs;
   std::optional<scan::Cut::Reply> reply;
   bool watching = true;
@@ -48,8 +50,14 @@ class ScanParticipant::Impl {
 
   void OnCommitted(ShardId shard, std::string_view batch) {
     directory_.OnCommitted(shard, batch);
+    if (cuts_.empty()) return;
+    UnixMs stamped = 0;
+    VisitBatch(
+        batch, [&stamped](const ShardTime& stamp) { stamped = std::max(stamped, stamp.wall); }, [](const Entry&) {});
     for (auto& [attempt, cut] : cuts_) {
-      if (cut.watching && !cut.written) cut.written = scan::Touches(batch, cut.range);
+      if (!cut.watching || cut.written) continue;
+      cut.written = scan::Touches(batch, cut.concern);
+      cut.stamped = std::max(cut.stamped, stamped);
     }
   }
 
@@ -142,10 +150,10 @@ class ScanParticipant::Impl {
   OpenCut& Open(const scan::Cut& request) {
     OpenCut& cut = cuts_[request.attempt];
     cut.ticket = runtime_.Random();
-    cut.range = *request.query.range;
+    cut.concern = {*request.query.range, !request.reports_stamps};
     cut.epochs.reserve(request.shards.size());
     for (const ShardId shard : request.shards) cut.epochs.push_back({shard, serving_[shard]});
-    holds_.Begin(cut.ticket, cut.range, request.hold_for);
+    holds_.Begin(cut.ticket, cut.concern, request.hold_for);
     runtime_.After(scan::KeptFor(request.keep_for),
                    cut.life.Bind([this, attempt = request.attempt] { Drop(attempt); }));
     return cut;
@@ -166,7 +174,7 @@ class ScanParticipant::Impl {
     OpenCut& cut = found->second;
     cut.watching = false;
     holds_.End(cut.ticket);
-    auto finish = cut.life.Bind([this, check, reply = scan::Check::Reply{cut.written},
+    auto finish = cut.life.Bind([this, check, reply = scan::Check::Reply{cut.written, cut.stamped},
                                  respond = std::move(respond)](const Result<>& stands) mutable {
       if (stands) checked_.Keep(check.ticket, reply);
       Drop(check.attempt);

@@ -173,6 +173,10 @@ void Leader::OnAck(const Process& from, const Ack& ack) {
 }
 
 void Leader::Answer(Peer& peer, uint64_t question) {
+  if (commit() < answers_after_) {
+    peer.put_off[answers_after_] = std::max(peer.put_off[answers_after_], question);
+    return;
+  }
   peer.answered = std::max(peer.answered, question);
   SendPosition(peer);
 }
@@ -198,6 +202,12 @@ void Leader::RestoreUncommitted() {
 }
 
 void Leader::Tick() {
+  for (Peer& peer : peers_) {
+    while (!peer.put_off.empty() && peer.put_off.begin()->first <= commit()) {
+      peer.answered = std::max(peer.answered, peer.put_off.extract(peer.put_off.begin()).mapped());
+      SendPosition(peer);
+    }
+  }
   AdvanceCommit();  // The lease may have been renewed.
   const bool slow_tick = ++ticks_ % kSlowTicks == 0;
   // While records flow, each carries the commit position and shows up any gap.

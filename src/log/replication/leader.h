@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "cluster/report.h"
@@ -47,6 +48,8 @@ class Leader {
 
   // Runs `task` once another member has said, after this call, that the epoch stands. It never runs if the epoch ends.
   void Confirm(Task task);
+  // No backup that asks for the commit position from now on is answered before that has reached `index`.
+  void AnswerBackupsAfter(LogIndex index) { answers_after_ = index; }
   // Tells every follower the commit position now, rather than with the next record or tick.
   void Announce();
 
@@ -89,7 +92,8 @@ class Leader {
     bool joined = false;
     Ack ack;  // The furthest that it has said, but for `held`.
     uint64_t answered = 0;
-    LogIndex goal = 0;  // The commit position at `goal_set`, which it has yet to reach.
+    std::map<LogIndex, uint64_t> put_off;  // Its questions, by the commit position that they wait for.
+    LogIndex goal = 0;                     // The commit position at `goal_set`, which it has yet to reach.
     Instant goal_set;
   };
 
@@ -125,6 +129,7 @@ class Leader {
 
   const Opening opening_;
   const Record open_record_;
+  LogIndex answers_after_ = 0;
   uint64_t ticks_ = 0;
   LogIndex last_at_tick_ = 0;
   uint64_t round_at_tick_ = 0;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kLeastPackedBytes = 256;  // Setting LZ4 up costs more than less could save.
 constexpr Duration kAskAgain = 5ms;
+constexpr Duration kOverdueAfter = 200ms;
 // Receipts may make a record this large, which a frame can still hold.
 constexpr size_t kMostRecordBytes = kMaxRequestBytes + 4 * kMiB;
 
@@ -60,7 +61,8 @@ void Batches::Flush() {
                      .opened = context_.group_commit.began(),
                      .tickets = std::move(open->tickets),
                      .index = std::move(open->index),
-                     .timed = std::exchange(timed_, false)});
+                     .timed = std::exchange(timed_, false),
+                     .dated = std::exchange(context_.open.line(shard_).dated, false)});
   logged_bytes_ += whole.size() - stamp.size();
   open->Clear();
   context_.group_commit.OnAppended();
@@ -150,6 +152,11 @@ void Batches::AskSuccessor() {
 void Batches::Tick() {
   const Instant now = context_.node.runtime.Now();
   const Duration timeout = context_.node.settings.request_timeout;
+  for (size_t i = 0; i < in_log_.size() && now - in_log_[i].opened > kOverdueAfter; ++i) {
+    if (!in_log_[i].dated) continue;
+    overdue_ = settled_ + i + 1;
+    if (Leader* leader = log_.serving()) leader->AnswerBackupsAfter(in_log_[i].record.index());
+  }
   uint64_t number = settled_;
   for (Batch& batch : in_log_) {
     ++number;

@@ -48,6 +48,9 @@ class Batches {
   // Whether a write that was answered as uncertain may still commit in this epoch. A read must wait for that: it may
   // follow the write on a connection.
   bool in_doubt() const { return given_up_ > settled_; }
+  // Whether a deadline that counts from now has long waited for its commit. The new value's life is running, so a read
+  // that arrives now must not show the old one.
+  bool overdue() const { return overdue_ > settled_; }
   // Whether the log has stopped committing, so that further writes would only become uncertain too.
   bool stalled() const { return stalled_; }
   // For a request that has waited in vain for the log to commit.
@@ -67,6 +70,7 @@ class Batches {
     std::optional<Instant> moved_at;  // When its record, a large one, was last seen on its way.
     // It may hold a deletion, whose version is kept for its full time only if it is acknowledged within the usual time.
     bool timed = false;
+    bool dated = false;  // As in ShardLine.
   };
 
   // Null if a flush would append nothing.
@@ -94,6 +98,7 @@ class Batches {
   ShardLog& log_;
   ShardTime stamped_;
   uint64_t given_up_ = 0;
+  uint64_t overdue_ = 0;
   Ring<Batch> orphans_;  // Of epochs that have ended.
   WaitList waiting_;
   Lifetime life_;

@@ -47,6 +47,7 @@ struct alignas(kCacheLineBytes) ShardLine {
   uint32_t usual_keys = 0;  // In its last batch.
   bool passable = false;    // It serves and its queue has no arrivals, so a plain write may go round that.
   bool has_lanes = false;   // In its queue. Known only while it is passable.
+  bool dated = false;       // Its open batch has a deadline that counts from now.
 };
 static_assert(sizeof(ShardLine) == kCacheLineBytes);
 

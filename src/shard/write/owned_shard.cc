@@ -258,12 +258,27 @@ void OwnedShard::CountRead() {
 
 void OwnedShard::Read(Query query, AnswerCallback done) {
   CountRead();
-  readers_.Read(std::move(query), std::move(done));
+  if (!batches_.overdue()) return readers_.Read(std::move(query), std::move(done));
+  AfterCommit([this, query = std::move(query), done = std::move(done)](const Result<>& ready) mutable {
+    ready ? readers_.Read(std::move(query), std::move(done)) : done(Fail(ready.error()));
+  });
+}
+
+void OwnedShard::AfterCommit(Callback<Result<>> read) {
+  context_.node.runtime.Count("write.read_behind_deadline");
+  // The commit is still being handled when its waiters are told.
+  batches_.WhenCommitted(context_.Deadline(), [this, read = std::move(read)](const Result<>& committed) mutable {
+    context_.node.runtime.Post(life_.Bind(
+        [this, read = std::move(read), committed]() mutable { read(elsewhere() ? Fail(Moved()) : committed); }));
+  });
 }
 
 void OwnedShard::Get(std::string_view key, ReadListener& listener, Ticket ticket) {
   CountRead();
-  context_.gets.Add(*this, key, listener, ticket);
+  if (!batches_.overdue()) return context_.gets.Add(*this, key, listener, ticket);
+  AfterCommit([this, key = std::string(key), &listener, ticket](const Result<>& ready) {
+    ready ? context_.gets.Add(*this, key, listener, ticket) : listener.OnRead({&ticket, 1}, Fail(ready.error()));
+  });
 }
 
 // A confirmation shows that no later epoch had begun when the read arrived, so whatever this epoch has committed since
@@ -316,7 +331,9 @@ Error OwnedShard::Excuse(std::optional<Error> last) {
 void OwnedShard::Pin(Query query, SnapshotCallback done) {
   if (log_.serving() == nullptr || !top_) return done(Fail(Down()));
   if (restore_desk_.filling()) return done(Fail(Loading()));
-  top_->Pin(commit_, std::move(query), context_.Deadline(), std::move(done));
+  // A scan asks for an empty view before it cuts, where a wait holds up no write.
+  const LogIndex position = batches_.overdue() && !query.range ? log_.serving()->last() : commit_;
+  top_->Pin(position, std::move(query), context_.Deadline(), std::move(done));
 }
 
 bool OwnedShard::idle_log_is_long() const { return log_bytes() > kIdleLogBytes + install_bytes_; }
@@ -367,7 +384,7 @@ bool OwnedShard::CutForPurge(uint64_t purge) {
   if (manifest_owner_->latest().erasure.purge == purge) return false;
   Leader& leader = *log_.serving();
   if (!purge_cut_ || purge_cut_->purge() != purge) {
-    if (!context_.node.clock.agreed()) return false;
+    if (context_.node.clock.UnsureUpTo() != 0) return false;
     // A stamp would keep an empty cluster from being restored into.
     if (!top_->top().empty() || batches_.uncommitted_bytes() > 0 || top_->applied() < commit_ ||
         !manifest_owner_->latest().runs.empty()) {

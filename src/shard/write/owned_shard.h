@@ -109,6 +109,8 @@ class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
   Error Excuse(std::optional<Error> last) override;
   bool AwaitsLateAttempts() const override { return true; }
   ShardTime OwnersTime(const Answer& answer) override;
+  // Puts a read off until all that is in the log has committed.
+  void AfterCommit(Callback<Result<>> read);
 
   WriteContext& context_;
   const ShardId shard_;

@@ -122,6 +122,7 @@ inline bool WriteStage::TryToEnter(const StagedWrite& write, std::string_view en
     dated_.Clear();
     AppendExpiring(dated_, FirstEntry(entries), write.DeadlineFrom(now.latest));
     entries = dated_.view();
+    open_.line(write.shard).dated = true;
   }
   open_.Enter(write.shard, write.ticket, entries, places);
   return true;

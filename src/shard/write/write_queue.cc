@@ -344,6 +344,7 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, UnixMs now) {
   }
   rows_.clear();
   context_.tops.versions().Note(write.batch.view());
+  context_.open.line(shard_).dated |= write.counts_from_now() && !write.batch.empty();
   context_.open.Enter(shard_, write.ticket, write.batch.view());
   if (row_bytes_ >= kLargeReplyBytes) batches_.Flush();
   return {};
