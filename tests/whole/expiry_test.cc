@@ -222,6 +222,7 @@ TEST_F(ExpiryInTheTop, AScanThatHasWaitedJudgesDeadlinesAtItsSnapshot) {
   const auto pause_others = [&](bool paused) {
     for (const char* name : {owner == "write-1" ? "write-2" : "write-1", "control-1"}) cluster.host(name).Pause(paused);
   };
+  world.RunFor(kUntilClocksAreRead);
   ASSERT_EQ(Say("SET {k}lease v EX 1"), "OK");
   pause_others(true);
   Client scanner(cluster);
@@ -239,11 +240,10 @@ TEST_F(ExpiryInTheTop, KeysThatExpireOutsideAScansRangeAreNotHeldUpByIt) {
   for (int i = 0; i < 300; ++i) {
     ASSERT_EQ(Say("SET lock v PX 1"), "OK");
     world.RunFor(5ms);
-    const auto scan = Begin(scanner, Range("a", "b"), "write-1");
-    world.RunFor(i * 5us);
-    ASSERT_EQ(client.Run(Get("lock")).found, Values{std::nullopt});
-    ASSERT_TRUE(world.RunUntil([&] { return scan->has_value(); }, 10s));
-    ASSERT_EQ((*scan)->keys.size(), 40);
+    const auto read = Begin(client, Get("lock"), cluster.OwnerOf("lock"));
+    world.RunFor(i * 1us);
+    while (!*read) ASSERT_EQ(scanner.Run(Range("a", "b")).keys.size(), 40);
+    ASSERT_EQ((*read)->found, Values{std::nullopt});
   }
   EXPECT_EQ(world.counter("scan.commit_put_off"), 0);
 }
