@@ -16,4 +16,6 @@ The simpler cure was to refuse every key that has a deadline. That would hide ro
 **Tests.** `UnknownTime.*`. The failing seeds ran differently after other changes, so they could not be replayed with the fix. Seeds 1 to 2,000 passed,
 and so did 500 of 25 s with only power cuts, kills, pauses, isolation, blank nodes and wrong clocks.
 
-**What is left.** If most machines are down and every clock that is heard is behind, keys are late by that much.
+**The rest.** If most machines were down and every clock that was heard was behind, overdue keys were still shown. A model that went through the open bugs listed it.
+Fewer than half of the clocks may be wrong, so the latest that is heard is a bound only if half are heard. Otherwise every key with a deadline is now refused, which is the cost that the first fix had avoided.
+`DoubtedTime.AMinorityOfSlowClocksThatStartsAloneShowsNoOverdueKey` shows it.

@@ -222,10 +222,11 @@ TEST_F(ExpiryInTheTop, AScanThatHasWaitedJudgesDeadlinesAtItsSnapshot) {
   const auto pause_others = [&](bool paused) {
     for (const char* name : {owner == "write-1" ? "write-2" : "write-1", "control-1"}) cluster.host(name).Pause(paused);
   };
+  Client scanner(cluster);
+  ASSERT_EQ(scanner.Run(Range("a", ""), owner).error, "");
   world.RunFor(kUntilClocksAreRead);
   ASSERT_EQ(Say("SET {k}lease v EX 1"), "OK");
   pause_others(true);
-  Client scanner(cluster);
   const auto scan = Begin(scanner, Range("a", ""), owner);
   world.RunFor(2s);
   ASSERT_EQ(Say("SET {k}later v"), "OK");
