@@ -47,7 +47,7 @@ run: all
 test-programs: configure
 	cmake -B $(BUILD) -DTERCET_NEXT_RELEASE=ON
 	cmake --build $(BUILD) --parallel $(JOBS)
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) cmake --build $(BUILD) --target last_release
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) cmake --build $(BUILD) --target earlier_releases
 
 test: export TERCET := $(TERCET)
 test: test-programs

@@ -11,7 +11,7 @@ target_compile_definitions(upgrade_test PRIVATE STORED_CLUSTERS="${CMAKE_CURRENT
 target_link_libraries(upgrade_test PRIVATE whole_harness GTest::gmock_main)
 gtest_discover_tests(upgrade_test TEST_PREFIX upgrade. DISCOVERY_MODE PRE_TEST)
 
-include(last_release.cmake)
+include(earlier_releases.cmake)
 include(next_release.cmake)
 add_executable(rolling_test rolling_test.cc)
 target_link_libraries(rolling_test PRIVATE whole_harness next_release GTest::gmock_main)

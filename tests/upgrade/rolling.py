@@ -1,8 +1,19 @@
 """What the tests of rolling upgrades share."""
 
 import signal
+from pathlib import Path
 
-from support.cluster import tercet, wait_until
+from support.cluster import TERCET, tercet, wait_until
+from support.needs import need
+
+NEWEST_VERSION = 4
+
+
+def program_of(release):
+    """earlier_releases.cmake builds these."""
+    program = Path(TERCET).parent / f"tests/upgrade/{release}/tercet"
+    need(program.exists(), f"release {release}, which `make test` builds")
+    return program
 
 
 def in_upgrade_order(cluster):

@@ -1,87 +1,85 @@
-"""A cluster that a real build of the last release made, on this program. last_release.cmake makes that build."""
+"""The gateways, archives and exports of release 0.4.0."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from redis.cluster import RedisCluster
 
-from ops.watch import SMALL, load
-from support.cluster import TERCET, Cluster
-from support.needs import need
-from upgrade.rolling import assert_only_redirected, in_upgrade_order, restart, upgrade
-
-LAST = Path(TERCET).parent / "tests/upgrade/last_release/tercet"
-LAST_VERSION = 2
-KEYS = [f"{{kept{number}}}:kwh" for number in range(200)]
-
-
-def value_of(key):
-    return key.encode() * (300 if "7" in key else 1)
+from ops.test_archive import ROWS, export, listing, load, read
+from ops.test_gateway import Client
+from support.cluster import TERCET, Cluster, tercet
+from upgrade.rolling import NEWEST_VERSION, in_upgrade_order, program_of, restart, upgrade
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    """Every other key has been deleted, and remembers its version."""
-    need(LAST.exists(), "the last release, which `make test` builds")
-    made = Cluster(tmp_path / "cluster")
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    made = Cluster(tmp_path / "cluster", gateway=1)
     try:
-        settings = [f"--set={name}={value}" for name, value in SMALL.items()]
-        made.run("local", "up", "--port", made.port, "--shards=16", *settings, program=LAST)
-        assert made.wait_settled()["version"] == LAST_VERSION
-        with RedisCluster(made.host, made.port) as client:
-            assert all(client.execute_command("SET", key, value_of(key), "IFNEWER", 100) for key in KEYS)
-            assert all(client.delete(key) for key in KEYS[::2])
+        made.run("local", "up", "--port", made.port, "--shards=8", "--set=hand_off_after=1s",
+                 program=program_of("0.4.0"))
+        made.wait_settled()
+        load(made, ROWS)
         yield made
         made.print_logs()
     finally:
         made.down()
 
 
-def assert_keys_kept(cluster):
-    with RedisCluster(cluster.host, cluster.port) as client:
-        assert not any(client.execute_command("SET", key, "late", "IFNEWER", 99) for key in KEYS)
-        assert [client.get(key) for key in KEYS[::2]] == [None] * len(KEYS[::2])
-        assert [client.get(key) for key in KEYS[1::2]] == [*map(value_of, KEYS[1::2])]
+@contextmanager
+def counting_on_one_connection(cluster):
+    client, done = Client((cluster.host, cluster.port)), threading.Event()
+
+    def count():
+        rounds = 0
+        while not done.wait(0.01):
+            rounds += 1
+            for number in range(16):
+                assert client.ask(f"INCR counter:{number}") == f":{rounds}"
+                assert client.ask(f"SET brief:{number} {rounds} EX 3600") == "+OK"
+                assert client.ask(f"GET brief:{number}") == str(rounds)
+        return rounds
+
+    with ThreadPoolExecutor() as pool:
+        counted = pool.submit(count)
+        try:
+            yield
+        finally:
+            done.set()
+        assert counted.result() > 10
+    client.close()
 
 
-def test_rolls_forth_and_back_and_forth_with_only_redirects(cluster):
-    names = in_upgrade_order(cluster)
-    with load(cluster) as report:
-        cluster.wait_status(lambda status: status["healthy"] and status["deep_bytes"] > 4e6)
-        for program, order in ((TERCET, names), (LAST, names), (TERCET, names[::-1])):
-            for name in order:
-                restart(cluster, name, program)
-            assert cluster.status()["version"] == LAST_VERSION
-            assert_keys_kept(cluster)
-        upgrade(cluster, LAST_VERSION + 1)
-        # Each process then reads back what it has stored in the new formats.
-        for name in names:
-            restart(cluster, name, TERCET)
-    assert_only_redirected(report)
-    assert_keys_kept(cluster)
-
-    cluster.kill("merge-1")
-    assert "no way back" in cluster.run("local", "start", "merge-1", program=LAST, check=False).stderr
-
-
-def test_opens_what_was_killed_on_either_program_until_the_upgrade(cluster):
-    def kill_all_and_start(program):
-        for name in in_upgrade_order(cluster):
-            cluster.kill(name)
-        cluster.run("local", "up", program=program)
-        cluster.wait_settled()
-        assert_keys_kept(cluster)
-
-    for program in (TERCET, LAST, TERCET):
-        kill_all_and_start(program)
-    upgrade(cluster, LAST_VERSION + 1)
-    kill_all_and_start(TERCET)
+def test_a_client_and_the_archive_go_on_through_the_upgrade(cluster):
+    old = program_of("0.4.0")
+    cluster.run("archive", "start", "--to=history", program=old)
+    before = cluster.run("snapshot", "create", "--to=history", program=old).stdout.split()[-1]
+    with counting_on_one_connection(cluster):
+        for program in (TERCET, old):
+            cluster.run("local", "start", "gateway-1", program=program)
+            for name in in_upgrade_order(cluster)[program == old::2]:
+                restart(cluster, name, TERCET)
+        upgrade(cluster, NEWEST_VERSION)
+        restart(cluster, "write-1", TERCET)
+        cluster.start("gateway-1")
+        restart(cluster, "backup-1", TERCET)
+    after = cluster.run("snapshot", "create", "--to=history").stdout.split()[-1]
+    cluster.run("archive", "stop")
+    assert export("--from=history", before) == ROWS
+    assert export("--from=history", after) == export("--dir=cluster")
+    assert len(listing("--from=history")["times"]) == 1
+    tercet("snapshot", "verify", "--from=history")
 
 
-def test_verify_fails_while_a_log_can_not_be_read_by_its_release(cluster):
-    refused = cluster.run("verify", "--without", "write-1", check=False)
-    assert refused.returncode == 1 and "were not read, so keep every disk" in refused.stderr
-    cluster.kill("write-2")
-    cluster.wait_status(lambda status: "down" in [node["state"] for node in status["nodes"]])
-    refused = cluster.run("verify", "--without", "write-1", check=False)
-    assert refused.returncode == 1 and "write-2 is not verified" in refused.stderr
+def test_its_archive_and_its_export_fill_a_new_cluster(cluster):
+    for command in ("archive start --to=history", "archive stop", "export --out=old.jsonl"):
+        cluster.run(*command.split(), program=program_of("0.4.0"))
+    cluster.stop()
+    assert read("old.jsonl") == ROWS
+    tercet("snapshot", "verify", "--from=history")
+    for command in ("restore --from=history --at=latest", "import old.jsonl"):
+        with Cluster(Path("new").absolute(), shards=4, gateway=1) as new:
+            new.run(*command.split())
+            assert export("--dir=new") == ROWS
