@@ -85,12 +85,12 @@ def test_orders_a_cluster_once_and_never_again(fleet, tmp_path):
 
 def test_a_creation_by_hand_ends_the_order(fleet, tmp_path):
     succeeded(fleet("install", ".", "."))
-    blocker = tmp_path / "remote/127.0.9.3/data"
-    blocker.touch()
+    program, = tmp_path.glob("remote/127.0.9.3/**/tercet")
+    program.chmod(0o644)
     assert fleet("up", "4").returncode == 1
     assert "is created" in succeeded(fleet("tercet", "create"))
+    program.chmod(0o755)
     succeeded(fleet("down"))
-    blocker.unlink()
     for data in tmp_path.glob("remote/*/data"):
         shutil.rmtree(data)
     assert "is created" not in succeeded(fleet("up", "4"))

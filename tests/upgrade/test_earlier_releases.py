@@ -79,6 +79,7 @@ def test_opens_what_was_killed_on_either_program_until_the_upgrade(cluster, rele
     kill_all_and_start(TERCET)
 
 
+@pytest.mark.parametrize("release", ["0.3.0"])
 def test_verify_fails_while_a_log_can_not_be_read_by_its_release(cluster):
     refused = cluster.run("verify", "--without", "write-1", check=False)
     assert refused.returncode == 1 and "were not read, so keep every disk" in refused.stderr
