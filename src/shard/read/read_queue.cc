@@ -14,6 +14,8 @@ constexpr uint64_t kMostEarlyBytes = 8 * kMiB;
 constexpr uint64_t kLargeReadBytes = 64 * kMiB;
 // For other shards, while some hold all of that. It lets the largest value pass.
 constexpr uint64_t kSpareReadBytes = 32 * kMiB;
+// Each range that is being read looks at every record of its shard.
+constexpr uint64_t kMostRangesAtOnce = 256;
 // A read that is made again, once the time is logged, has at least this long.
 constexpr Duration kLeastTimeToRepeat = 500ms;
 
@@ -108,13 +110,16 @@ void ReadQueue::Step(Entries::iterator read) {
   if (entry.fetching || entry.early) return;
   const bool large = IsLarge(entry.query);
   if (!confirmed && (large || !entry.may_be_early || memory_.early_bytes >= kMostEarlyBytes)) return;
-  if (!large) return Fetch(read, {});
+  if (!large && !entry.query.range) return Fetch(read, {});
   entry.reserving = true;
-  memory_.large.Reserve(MostAnswerBytes(entry.query), entry.deadline,
-                        epoch_.Bind([this, number = read->first](Result<ByteBudget::Grant> grant) {
-                          OnReserved(number, std::move(grant));
-                        }),
-                        this);
+  auto reserved = epoch_.Bind(
+      [this, number = read->first](Result<ByteBudget::Grant> grant) { OnReserved(number, std::move(grant)); });
+  if (large) return memory_.large.Reserve(MostAnswerBytes(entry.query), entry.deadline, std::move(reserved), this);
+  if (!range_turns_) {
+    range_turns_ = std::make_unique<ByteBudget>(runtime_, kMostRangesAtOnce,
+                                                Error{Code::kOverloaded, "too many scans are under way in this shard"});
+  }
+  range_turns_->Reserve(1, entry.deadline, std::move(reserved));
 }
 
 void ReadQueue::OnReserved(uint64_t number, Result<ByteBudget::Grant> grant) {

@@ -109,6 +109,7 @@ class ReadQueue {
   Host& host_;
   ReadMemory& memory_;
   Entries reads_;
+  std::unique_ptr<ByteBudget> range_turns_;  // One for each small read of a range. Made when the first comes.
   ReadListener* listener_ = nullptr;
   std::vector<Given> given_;
   uint64_t newest_ = 0;

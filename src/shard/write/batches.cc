@@ -8,8 +8,6 @@ namespace {
 constexpr size_t kLeastPackedBytes = 256;  // Setting LZ4 up costs more than less could save.
 constexpr Duration kAskAgain = 5ms;
 constexpr Duration kOverdueAfter = 200ms;
-// Receipts may make a record this large, which a frame can still hold.
-constexpr size_t kMostRecordBytes = kMaxRequestBytes + 4 * kMiB;
 
 }  // namespace
 

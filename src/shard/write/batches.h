@@ -9,6 +9,9 @@
 
 namespace tercet {
 
+// One write, or receipts, may make a record about this large, which a frame can still hold.
+inline constexpr size_t kMostRecordBytes = kMaxRequestBytes + 4 * kMiB;
+
 // One shard's accepted writes, until their outcome is known. The node's OpenBatches hold those of the open batch.
 //
 // A write that has entered the log is answered from a commit in its own epoch, or from the end that an active successor

@@ -20,8 +20,10 @@ struct Lookup {
   std::vector<std::optional<Row>> rows;  // One for each key.
   bool answered = false;                 // With an error, or else every row is set.
   std::optional<Error> error;
-  std::unique_ptr<RangeRows> range;  // In place of `rows`, for a write that reads one.
-  std::shared_ptr<bool> turn;        // See WriteContext::long_lookups.
+  std::unique_ptr<RangeRows> range;      // In place of `rows`, for a write that reads one.
+  std::shared_ptr<bool> turn;            // See WriteContext::long_lookups.
+  std::shared_ptr<bool> range_turn;      // See WriteQueue::range_turn_.
+  struct PendingWrite* write = nullptr;  // Which holds it.
 };
 
 // A write that has just arrived. With neither `if_newer` nor `change` it is blind.

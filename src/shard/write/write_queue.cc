@@ -29,6 +29,12 @@ constexpr uint64_t kShortRangeKeys = 256;
 constexpr int kMostLongLookups = 4;
 // Each lookup of a range reads every batch that commits, so only the first few of a pipeline run together.
 constexpr size_t kMostRangesAhead = 32;
+// Of all pipelines of a shard. Half are kept for writes that are first in their lanes, which the others wait for.
+constexpr int kMostRangeLookups = 128;
+// A write that reads a range ends a record, and reads all that are uncommitted. With this many it waits for a commit.
+constexpr size_t kMostRecordsUnderARange = 256;
+
+Error TooManyKeyBytes() { return {Code::kInvalid, "the keys to delete would pass 64 MiB: give a lower LIMIT"}; }
 
 }  // namespace
 
@@ -74,6 +80,7 @@ void WriteQueue::SetRefusal(std::optional<Error> refusal) {
 }
 
 void WriteQueue::Tick() {
+  DropEndedLookups();
   if (batches_.stalled()) CancelLookups();
   if (!ready()) context_.open.line(shard_).passable = false;
 }
@@ -133,7 +140,7 @@ void WriteQueue::AdvanceLane(LaneId id) {
   if (lane == lanes_.end()) return;
   while (!lane->second.empty()) {
     const Step step = TryFirst(lane->second);
-    if (step == Step::kWaitsForBudget) due_.push_back(id);
+    if (step == Step::kWaitsForBudget || step == Step::kWaitsToLookUp) due_.push_back(id);
     if (step == Step::kWaitsForRows) LookAhead(lane->second);
     if (step != Step::kGone) return;
   }
@@ -149,6 +156,7 @@ void WriteQueue::AdvanceArrivals() {
       const Step step = TryFirst(arrivals_);
       if (step == Step::kWaitsForBudget) return;
       if (step == Step::kGone) continue;
+      if (step == Step::kWaitsToLookUp) due_.push_back(id);
     } else if (!write.reads_range() && !FindRows(write)) {
       LookUp(write);  // Now, so that a pipeline of them does not pay a round trip each.
     }
@@ -195,9 +203,14 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
   }
   if (!FindRows(write)) {
     write.lookup.reset();
-    if (!MayLookUp(write)) return Step::kWaitsForBudget;
-    LookUp(write);
-    return Step::kWaitsForRows;
+    if (MayLookUp(write)) {
+      LookUp(write);
+      return Step::kWaitsForRows;
+    }
+    if (!lookup_failure_ || !write.deadline || *write.deadline > context_.node.runtime.Now())
+      return Step::kWaitsToLookUp;
+    RefuseFirst(writes, {Code::kOverloaded, *lookup_failure_});
+    return Step::kGone;
   }
   if (row_bytes_ > kMaxRequestBytes) {
     rows_.clear();
@@ -273,7 +286,10 @@ bool WriteQueue::FindRange(PendingWrite& write) {
   if (!write.lookup) return false;
   RangeRows& range = *write.lookup->range;
   batches_.Flush();
-  for (size_t batch = 0; batch < batches_.logged(); ++batch) range.Overlay(batches_.EntriesOf(batch));
+  for (size_t batch = 0; batch < batches_.logged(); ++batch) {
+    range.Overlay(batches_.EntriesOf(batch));
+    context_.budget.Handle(batches_.EntriesOf(batch).size());
+  }
   rows_ = range.Take();
   context_.budget.Handle(rows_.size() * sizeof(Row));
   AgeRows();
@@ -331,6 +347,11 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, UnixMs now) {
       }
       if (mutation.value) context_.budget.Handle(mutation.value->size());
       AppendMutation(write.batch, mutation, context_.node.settings.large_value_bytes);
+      if (write.batch.size() > kMostRecordBytes) {
+        return Fail(write.reads_range()
+                        ? TooManyKeyBytes()
+                        : Error{Code::kInvalid, "a transaction may write at most 64 MiB of keys and values"});
+      }
     }
   } else if (write.if_newer && rows_.front().version >= write.if_newer) {
     write.batch.Clear();
@@ -352,22 +373,28 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, UnixMs now) {
 
 void WriteQueue::Stamp() { batches_.Stamp({.measured = clock_.Now()}); }
 
+bool WriteQueue::HasRoomForRange(int most_lookups) const {
+  return range_turn_.use_count() <= most_lookups && batches_.logged() < kMostRecordsUnderARange;
+}
+
 bool WriteQueue::MayLookUp(const PendingWrite& write) const {
   const bool waits =
       write.reads_range() && write.room > kShortRangeKeys && context_.long_lookups.use_count() > kMostLongLookups;
   if (waits) context_.node.runtime.Count("write.long_lookup_put_off");
-  return !waits;
+  return !waits && (!write.reads_range() || HasRoomForRange(kMostRangeLookups));
 }
 
 void WriteQueue::LookAhead(PendingWrites& lane) {
   for (PendingWrite& write : lane | std::views::take(kMostRangesAhead)) {
-    if (write.reads_range() && write.room == 0) LookUp(write);
+    if (write.reads_range() && write.room == 0 && HasRoomForRange(kMostRangeLookups / 2)) LookUp(write);
   }
 }
 
 void WriteQueue::LookUp(PendingWrite& write) {
   context_.node.runtime.Count("write.lookups");
   write.lookup = std::make_shared<Lookup>();
+  write.lookup->write = &write;
+  lookups_.push_back(write.lookup);
   write.lookup->rows.resize(write.key_count());
   Query query = write.MakeQuery();
   if (write.room == 0)
@@ -375,6 +402,8 @@ void WriteQueue::LookUp(PendingWrite& write) {
   if (query.range) {
     query.limit = static_cast<uint32_t>(write.room);
     write.lookup->range = std::make_unique<RangeRows>(query);
+    if (!range_turn_) range_turn_ = std::make_shared<bool>();
+    write.lookup->range_turn = range_turn_;
     if (write.room > kShortRangeKeys) write.lookup->turn = context_.long_lookups;
   } else {
     query.room = write.room;
@@ -384,13 +413,20 @@ void WriteQueue::LookUp(PendingWrite& write) {
   });
 }
 
+void WriteQueue::DropEndedLookups() {
+  std::erase_if(lookups_, [](const auto& lookup) { return lookup.expired(); });
+}
+
 void WriteQueue::OnLookedUp(PendingWrite& write, Result<Answer> answer) {
   write.lookup->answered = true;
   due_.push_back(LaneOf(write));
   context_.on_progress(shard_);
   if (answer && !write.reads_range() && answer->rows.size() != write.key_count())
     answer = Fail(Code::kUnavailable, "a lookup had a malformed answer");
+  if (write.reads_range() && IsTooLarge(answer)) answer = Fail(TooManyKeyBytes());
+  lookup_failure_.reset();
   if (!answer) {
+    if (answer.error().code != Code::kInvalid) lookup_failure_ = answer.error().message;
     const Code code = answer.error().code;
     const bool only_this_write = code == Code::kInvalid || code == Code::kOverloaded;
     write.lookup->error = Error{only_this_write ? code : Code::kUnavailable, answer.error().message};
@@ -413,19 +449,19 @@ void WriteQueue::OnCommitting() {
   // A stall ends here, and no write need be waiting to notice that.
   ForgetStall();
   std::map<std::pair<std::string_view, bool>, Row> expanded;  // Many writes may wait for one large value.
-  for (auto& [id, lane] : lanes_) {
-    for (PendingWrite& write : lane) {
-      if (write.lookup && write.lookup->range) write.lookup->range->Overlay(batches_.EntriesOf(0));
-      for (size_t i = 0; write.lookup && i < write.key_count(); ++i) {
-        // A later write of the key hides this one until it commits in its turn.
-        const auto written = batches_.Find(write.key(i), write.hash(i));
-        if (!written || !written->commits_next) continue;
-        context_.node.runtime.Count("write.lookup_overtaken");
-        const bool keys_only = !write.need(i).value;
-        const auto [row, fresh] = expanded.try_emplace({write.key(i), keys_only});
-        if (fresh) row->second = RowOf(written->state, keys_only).value();
-        Keep(write, i, row->second);
-      }
+  DropEndedLookups();
+  for (const std::weak_ptr<Lookup>& lookup : lookups_) {
+    PendingWrite& write = *lookup.lock()->write;
+    if (write.lookup->range) write.lookup->range->Overlay(batches_.EntriesOf(0));
+    for (size_t i = 0; write.lookup && i < write.key_count(); ++i) {
+      // A later write of the key hides this one until it commits in its turn.
+      const auto written = batches_.Find(write.key(i), write.hash(i));
+      if (!written || !written->commits_next) continue;
+      context_.node.runtime.Count("write.lookup_overtaken");
+      const bool keys_only = !write.need(i).value;
+      const auto [row, fresh] = expanded.try_emplace({write.key(i), keys_only});
+      if (fresh) row->second = RowOf(written->state, keys_only).value();
+      Keep(write, i, row->second);
     }
   }
 }

@@ -57,7 +57,7 @@ class WriteQueue {
 
  private:
   using LaneId = uint64_t;
-  enum class Step : uint8_t { kGone, kWaitsForBudget, kWaitsForRows };
+  enum class Step : uint8_t { kGone, kWaitsForBudget, kWaitsForRows, kWaitsToLookUp };
 
   static LaneId LaneOf(Slot slot, Ticket ticket) { return LaneId{ConnectionOf(ticket)} << 32 | slot; }
   static LaneId LaneOf(const PendingWrite& write) { return LaneOf(write.slot, write.ticket); }
@@ -81,9 +81,11 @@ class WriteQueue {
   Result<> DecideAndAppend(PendingWrite& write, UnixMs now);
   void Stamp();
 
+  bool HasRoomForRange(int most_lookups) const;
   bool MayLookUp(const PendingWrite& write) const;
   void LookAhead(PendingWrites& lane);
   void LookUp(PendingWrite& write);
+  void DropEndedLookups();
   // Forgets what was looked up, since another owner may write before this one serves again.
   void CancelLookups();
   void OnLookedUp(PendingWrite& write, Result<Answer> answer);
@@ -103,8 +105,12 @@ class WriteQueue {
   PendingWrites arrivals_;
   // Each is older than the arrivals, and either due or waiting for a lookup.
   boost::unordered_flat_map<LaneId, PendingWrites> lanes_;
-  std::vector<LaneId> due_;  // May repeat.
-  std::vector<Row> rows_;    // What FindRows found. It stops once their values pass the limit of a lookup.
+  std::vector<LaneId> due_;                     // May repeat.
+  std::vector<std::weak_ptr<Lookup>> lookups_;  // Some may have ended.
+  std::shared_ptr<bool> range_turn_;            // Each lookup of a range holds a copy.
+  std::optional<std::string>
+      lookup_failure_;     // Of the last lookup. Writes then wait for a turn only until their deadline.
+  std::vector<Row> rows_;  // What FindRows found. It stops once their values pass the limit of a lookup.
   uint64_t row_bytes_ = 0;
   bool down_ = false;  // A write has waited in vain for the shard to serve, so later ones need not.
   std::optional<Instant> unready_since_;
