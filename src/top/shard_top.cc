@@ -486,14 +486,19 @@ void ShardTop::EndMerge() {
   context_.budget.MergeEnded();
 }
 
-void ShardTop::ShrinkOffer() {
+void ShardTop::ShrinkOffer(UnixMs wall) {
   const Instant now = context_.runtime.Now();
   const Duration patience = context_.settings.hand_off_after;
   if (!offer_ || merge_ || now - offered_at_ < patience) return;
+  const bool expired = offer_->info().wall < wall && wall <= time().wall;
+  // A run has the time of its last record, so the stamp needs one, though it may be empty.
+  if (expired && runs_->front()->info().wall < wall && frozen_.empty() && active_after_ < applied_) Freeze();
   if ((active_writes_ && now - *active_writes_ >= patience / 2) || (!frozen_.empty() && active_after_ > flush_upto_))
     Flush();
   if (flushing_) return;
-  const auto deletes = [](const auto& run) { return run->info().tombstones > 0; };
+  const auto deletes = [&](const auto& run) {
+    return run->info().tombstones > 0 || (expired && run->info().wall >= wall);
+  };
   if (std::none_of(runs_->begin(), runs_->end() - 1, deletes) && !HasWaste(offer_->info(), Waste::kTenth)) return;
   context_.runtime.Count("top.offer_shrunk");
   offer_ = nullptr;

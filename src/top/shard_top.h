@@ -61,7 +61,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   bool Shed(LogIndex cut) override;
   void HandOverSoon() override;
   void SetLogBytes(uint64_t bytes) override;
-  void ShrinkOffer() override;
+  void ShrinkOffer(UnixMs wall) override;
   LogIndex last_write() const override { return last_write_; }
   uint64_t bytes() const override { return memory_bytes_ + disk_bytes_; }
   bool damaged() const override;

@@ -83,8 +83,8 @@ class Top {
   // Only a hand-off trims the shard's log, so the top counts as at least this large when it is weighed for one.
   virtual void SetLogBytes(uint64_t bytes) = 0;
   // The offer is too large for the holders' disks. If keys have been deleted since, it is soon replaced by one that has
-  // those deletions, and not what they delete.
-  virtual void ShrinkOffer() = 0;
+  // those deletions, and not what they delete. The same goes for what has expired by `wall`, once that is logged.
+  virtual void ShrinkOffer(UnixMs wall) = 0;
 
   // No write or stamp lies after it, up to applied().
   virtual LogIndex last_write() const = 0;

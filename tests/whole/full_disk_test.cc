@@ -278,6 +278,24 @@ TEST_P(AnyFullDisk, IsFreedByExpiry) {
 
 INSTANTIATE_TEST_SUITE_P(, AnyFullDisk, testing::Values("merge-1", "backup-1"));
 
+TEST_F(OneOfEachRole, ABurstThatNoHolderHasRoomForExpiresAway) {
+  Limit("merge-1", 24 * kMiB);
+  const auto write = [this](size_t first, size_t end) {
+    for (size_t i = first; i < end; ++i)
+      ASSERT_EQ(client.Call("write-1", {"SET", Key(i), Noise(kValueBytes), "EX", "120"}).text, "OK");
+  };
+  write(0, 1000);
+  world.RunFor(10s);
+  cluster.host("merge-1").Kill();
+  write(1000, 9000);
+  Start("write-1");  // Each shard then offers all of its backlog at once.
+  Start("merge-1");
+  ASSERT_TRUE(world.RunUntil([&] { return Full("merge-1"); }, 30s));
+  world.RunFor(150s);
+  EXPECT_TRUE(TakesWritesWithin(30s));
+  EXPECT_LT(DriveOf("merge-1").used_bytes(), 6 * kMiB);
+}
+
 TEST_F(OneOfEachRole, AFullSecondMemberLetsKeysBeReadAsTheyExpire) {
   for (int i = 100; i < 400; ++i) ASSERT_EQ(client.Insist(Expiring(Set(Key(i), "v"), 60s + i * 100ms)).error, "");
   const Instant start = world.Now();

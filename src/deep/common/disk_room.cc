@@ -33,15 +33,21 @@ uint64_t RoomForFiles(const DiskSpace& space, const Settings& settings, const Ho
 MergeNeed NeedOf(const Manifest& manifest, const RunInfo& offer) {
   uint64_t entries = 0;
   uint64_t tombstones = offer.tombstones;
+  uint64_t bytes = offer.LiveBytes();
+  uint64_t expired = 0;  // Merges may drop these only once the offer has brought its time.
   for (const RunInfo& run : manifest.runs) {
     entries += run.entries - run.tombstones;
     tombstones += run.tombstones;
+    bytes += run.LiveBytes();
+    expired += Less(run.ExpiredBytes(offer.wall), run.ExpiredBytes(manifest.wall));
   }
   MergeNeed need{TableBytesOf(manifest) + offer.table.bytes};
   if (offer.tombstones > 0 && entries > 0) {
     const uint64_t all = entries + offer.entries - offer.tombstones;
     need.deleted = static_cast<double>(std::min(tombstones, entries)) / static_cast<double>(all);
   }
+  if (expired > bytes / 10)
+    need.deleted = std::max(need.deleted, static_cast<double>(expired) / static_cast<double>(bytes));
   return need;
 }
 

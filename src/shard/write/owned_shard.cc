@@ -233,7 +233,7 @@ void OwnedShard::Tick() {
   const bool life_raised = features::kWallTime.In(context_.node.control.version()) &&
                            std::chrono::milliseconds(keeps_ms_ + 1) <= VersionLife(context_.node.settings);
   if (life_raised) HandOverSoon();
-  if (manifest_owner_->offer_lacks_room()) top_->top().ShrinkOffer();
+  if (manifest_owner_->offer_lacks_room()) ShrinkOffer();
   if (!top_->top().empty()) return top_->top().SetLogBytes(log_bytes());
   if (top_->top().time().ReachesAnyOf(merge_deadlines_) || leader->covered() < leader->opening().index() ||
       idle_log_is_long() || life_raised) {
@@ -366,6 +366,27 @@ void OwnedShard::HandOverForExpiry() {
     // The top has the stamp by then.
     context_.node.runtime.Post(life_.Bind([this] { HandOverSoon(); }));
   }));
+}
+
+// Expiry frees a holder's disk only through a hand-off, so it must count as a deletion for one that waits for room.
+void OwnedShard::ShrinkOffer() {
+  Top& top = top_->top();
+  const std::shared_ptr<const Run> offer = top.offer();
+  if (!offer) return;
+  if (const UnixMs then = offer->info().wall; offer_wanted_as_of_ <= then) {
+    const UnixMs now = std::max(then, clock_.Wall());
+    uint64_t bytes = 0;
+    uint64_t expired = 0;
+    const auto weigh = [&](const RunInfo& run) {
+      bytes += run.LiveBytes() - run.ExpiredBytes(then);
+      expired += run.ExpiredBytes(now) - run.ExpiredBytes(then);
+    };
+    for (const auto& run : *top.runs()) weigh(run->info());
+    for (const RunInfo& run : manifest_owner_->latest().runs) weigh(run);
+    if (expired > bytes / 10) offer_wanted_as_of_ = now;
+  }
+  if (batches_.stamped().wall < offer_wanted_as_of_) StampIfPast({.wall = offer_wanted_as_of_});
+  top.ShrinkOffer(offer_wanted_as_of_);
 }
 
 void OwnedShard::HandOverForMove(Callback<Result<>> done) {

@@ -95,6 +95,7 @@ class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
   void FollowReplay();
   void KeepTime();
   void HandOverForExpiry();
+  void ShrinkOffer();
   void OfferTop();
   void CountRead();
 
@@ -138,6 +139,7 @@ class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
   uint64_t keeps_ms_ = 0;  // Of the last manifest in the log.
   ShardTime merge_deadlines_;
   Instant expiry_weighed_until_;
+  UnixMs offer_wanted_as_of_ = 0;            // An earlier one that lacks room is made again.
   Erasure erasure_;                          // Committed.
   std::optional<PurgeCut> purge_cut_;        // Of this epoch.
   uint64_t install_bytes_ = 0;               // Of the last install, which stays in the log.
