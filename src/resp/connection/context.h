@@ -70,6 +70,7 @@ struct Context {
   uint64_t bytes_passed = 0;    // Of requests and of replies.
   size_t request_bytes = 0;
   size_t reply_bytes = 0;
+  size_t ring_bytes = 0;
 
   std::vector<LogIndex> acknowledged;  // By shard: a position that covers the writes answered so far.
 

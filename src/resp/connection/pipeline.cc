@@ -13,7 +13,6 @@
 namespace tercet::resp {
 namespace {
 
-constexpr size_t kSmallestRing = 4;
 constexpr size_t kPlainReadBytes = 256;  // Here and in the backend, besides its key.
 constexpr uint64_t kFirstRangeRoom = 64 * kKiB;
 
@@ -304,6 +303,7 @@ void Pipeline::AdvanceLanes(bool awaited) {
 }
 
 void Pipeline::StartDue(bool awaited) {
+  if (ring_.ShrinkIfCrowded(head_, tail_)) ShrinkTables();
   if (empty()) return;
   if (parked_ > 0) RestartParked(awaited);
   Job* due = At(head_).job.get();
@@ -356,18 +356,16 @@ void Pipeline::Park(Job& job, size_t needed_bytes) {
 }
 
 void Pipeline::Shrink() {
-  if (!empty() || ring_.size() <= kSmallestRing) return;
-  ring_ = std::vector<Entry>();
+  if (empty() && ring_.Shrink(head_, tail_)) ShrinkTables();
+}
+
+void Pipeline::ShrinkTables() {
   reads_.Shrink();
   lanes_.rehash(0);
 }
 
 Pipeline::Entry& Pipeline::Push(Slot slot) {
-  if (tail_ - head_ == ring_.size()) {
-    std::vector<Entry> larger(std::max(kSmallestRing, ring_.size() * 2));
-    for (uint64_t i = head_; i < tail_; ++i) larger[i & (larger.size() - 1)] = std::move(At(i));
-    ring_ = std::move(larger);
-  }
+  ring_.MakeRoom(head_, tail_);
   Entry& entry = At(tail_++);
   entry.number = write_id_.number;
   entry.slot = slot;

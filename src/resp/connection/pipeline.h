@@ -12,6 +12,7 @@
 #include "resp/connection/context.h"
 #include "resp/connection/plain_reads.h"
 #include "resp/connection/scan_outages.h"
+#include "resp/protocol/command_ring.h"
 #include "resp/redirects/retry_order.h"
 
 namespace tercet::resp {
@@ -149,10 +150,11 @@ class Pipeline {
     size_t charged_bytes = 0;
   };
 
-  Entry& At(uint64_t sequence) { return ring_[sequence & (ring_.size() - 1)]; }
+  Entry& At(uint64_t sequence) { return ring_[sequence]; }
   Ticket TicketOf(uint32_t sequence) const { return Ticket{session_} << 32 | sequence; }
   void AddPlain(PlainReply reply);
   Entry& Push(Slot slot);
+  void ShrinkTables();
   // Null if the write has to wait.
   Entry* PushPlainWrite(Slot slot);
   void Attach(Entry& entry, uint32_t sequence, std::shared_ptr<Job> job);
@@ -207,8 +209,8 @@ class Pipeline {
   RetryGuard* guard_ = nullptr;  // Null for a gateway's client.
   RetryOrder retry_order_;
 
-  // Commands [head_, tail_), in a ring whose size is a power of two. Tickets carry the low bits of their numbers.
-  std::vector<Entry> ring_;
+  // Commands [head_, tail_). Tickets carry the low bits of their numbers.
+  CommandRing<Entry> ring_{context_.ring_bytes, 8 * kMiB};
   uint64_t head_ = 0;
   uint64_t tail_ = 0;
   uint64_t laned_ = 0;  // Every unfinished write before this one is in its lane.
