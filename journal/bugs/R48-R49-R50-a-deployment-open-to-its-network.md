@@ -25,4 +25,4 @@ At first a link that the old secret had opened outlived its removal, so a leak a
 and failed the calls on them. Instead each end proves its new secret on the open link, with the handshake's own nonces, and only links with no such proof are closed.
 `Keyrings.RemovingASecretEndsOnlyTheLinksOfThoseWhoKnowNoOther` checks both halves. The price is that a secret file which is replaced outright now cuts its process off at once, where it used to do so at the next broken link.
 
-**What is left.** The secret with which every node joins still allows every admin command (R50). A test in `tests/known/test_access.py` removes a node with it, and is expected to fail. Whoever may write to etcd can still stop shards.
+**What is left.** The secret with which every node joins still allows every admin command (R50). A test in `tests/known/test_access.py` removes a node with it, and is expected to fail. Whoever may write to etcd can still stop shards (R48), which `tests/known/test_guards.py` shows.

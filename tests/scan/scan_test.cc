@@ -290,13 +290,13 @@ TEST(Scan, RefusesAReplyThatIsTooLargeButServesItsPages) {
 }
 
 TEST(Scan, ServesASmallPageThoughHugeValuesFollowIt) {
-  Cluster cluster(1, 16);
+  Cluster cluster(1, 2);
   Load(cluster, 200, 20);
   const auto put = [&cluster](const std::string& key, size_t bytes) {
     cluster.DataOf(key)[key] = std::string(bytes, 'x');
   };
-  for (int i = 0; i < 20; ++i) put(fmt::format("{{a}}{}", i), 1);
-  for (int i = 0; i < 5; ++i) put(fmt::format("{{b}}{}", i), 14 * kMiB);
+  for (int i = 0; i < 20; ++i) put(fmt::format("a{}", i), 1);
+  for (int i = 0; i < 5; ++i) put(fmt::format("b{{t}}{}", i), 14 * kMiB);
   cluster.List();
   for (int i = 0; i < 30; ++i) {
     const Result<Answer> answer = cluster.Scan({.range = KeyRange{}, .limit = 20});

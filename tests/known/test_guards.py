@@ -1,0 +1,63 @@
+"""Guards and erasures that still have a gap."""
+
+import base64
+import json
+import os
+import time
+import urllib.request
+
+import redis
+
+from known.lab import Lab
+from known.marks import known, promised
+from support.cluster import Cluster, wait_until
+
+
+def tell_etcd(lab, verb, **fields):
+    body = json.dumps({name: base64.b64encode(value).decode() for name, value in fields.items()}).encode()
+    url = "http://{}:{}/v3/kv/{}".format(*lab.address("etcd-1"), verb)
+    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, body, 30).close()
+
+
+@known("R48", seconds=25)
+def test_a_writer_to_etcd_who_lacks_the_secret_cannot_stop_failovers(tmp_path):
+    with Lab(tmp_path, shards=1) as lab:
+        lab.write_to_every_shard()
+        owner = lab.owner_of(lab.keys[0])
+        tell_etcd(lab, "put", key=b"/tercet/state/cluster", value=b"\xff")
+        tell_etcd(lab, "deleterange", key=b"/tercet/election/", range_end=b"/tercet/election0")
+        lab.kill(owner)
+        promised(not lab.refused_writes(15), "two edits in etcd left a shard with no owner")
+
+
+@known("TL4", seconds=5, strict=True)
+def test_a_tls_client_can_be_killed_after_a_reload(tmp_path):
+    with Cluster(tmp_path / "cluster", tls=True, shards=1, gateway=1) as cluster:
+        def connect(name):
+            return redis.Redis(cluster.host, cluster.port, ssl=True, ssl_ca_certs=cluster.ca_file, client_name=name)
+
+        victim = connect("victim")
+        assert victim.ping()
+        cluster.start("gateway-1")
+        time.sleep(2)
+        killed = connect("operator").execute_command("CLIENT", "KILL", "NAME", "victim")
+        promised(killed == 1, "the new process can't see the connections that the old one still serves")
+
+
+@known("TO4", seconds=45)
+def test_a_snapshot_that_is_taken_after_a_purge_holds_no_erased_value(tmp_path):
+    place, value = tmp_path / "archive", os.urandom(64)
+    with Cluster(tmp_path / "cluster", {"hand_off_after": "1s"}, shards=1, gateway=1) as cluster:
+        client = redis.Redis(cluster.host, cluster.port)
+        client.set("customer", value)
+        cluster.run("archive", "start", "--to", place, "--keep-for=20s", "--base-every=20s")
+        client.delete("customer")
+        cluster.run("purge")
+        cluster.run("snapshot", "create", "--to", place)
+        earlier = list(place.glob("bases/*/*"))
+        assert earlier
+        cluster.run("archive", "start", "--to", place, "--keep-for=5s", "--base-every=5s")
+        wait_until(lambda: client.set("other", 1) and not any(path.exists() for path in earlier), 90)
+        time.sleep(20)
+    holding = [path.name for path in place.rglob("*") if path.is_file() and value in path.read_bytes()]
+    promised(not holding, f"the snapshot keeps the erased value in {holding}")
