@@ -15,7 +15,7 @@ TEST(Health, ANodeOnProbationIsNamedThoughEveryShardIsWell) {
   ASSERT_TRUE(rig.AwaitHealthy());
   for (int fall = 0; fall < 4; ++fall) {
     rig["write-1"].host->Pause(true);
-    rig.world.RunFor(3s);  // A node with no shards is missed only by its reports, and may just have sent one.
+    rig.world.RunFor(2300ms);  // A node with no shards is down after 2 s of silence and a failed probe.
     rig["write-1"].host->Pause(false);
     rig.world.RunFor(500ms);
   }
