@@ -1,7 +1,7 @@
 # make          builds build/release/tercet
 # make run      starts a local cluster and drives a meter rollout through it
 # make test     runs every test but those of the open bugs
-# make known-issues  runs the tests of the open bugs, which are expected to fail, for five minutes at most
+# make known-issues  runs the tests of the open bugs, which are expected to fail
 # make lint     checks format and lints
 # make golden   writes the golden files again, after a change of format that is meant
 # make fuzz     fuzzes the parsers
@@ -19,7 +19,8 @@ PORT ?= 6380
 
 # A test of an open bug can take two cores and 7 GiB.
 KNOWN_JOBS ?= $(shell scripts/jobs.sh 2 7168)
-KNOWN_SECONDS ?= 290
+# A single test that takes longer counts as hung.
+KNOWN_SECONDS ?= 300
 # Runs only those whose names match, as with pytest -k.
 KNOWN_TESTS ?=
 

@@ -1,7 +1,6 @@
 // Open bugs in which every trace of a write is gone. test_log.py runs each.
 
-#include <iostream>
-
+#include "known/promised.h"
 #include "whole/harness/salvage_script.h"
 
 namespace tercet::whole {
@@ -25,9 +24,7 @@ class KnownLog : public SalvageScript {
     CutPowerOf(members);
     Start("control-1");
   }
-  void PromisedNotToReadOld() {
-    if (Read("k") == Values{"old"}) std::cout << "BROKEN: the key has its old value again\n";
-  }
+  void PromisedNotToReadOld() { Promised(Read("k") != Values{"old"}, "the key has its old value again"); }
 
   std::vector<std::string> members;
   std::map<std::string, sim::DiskImage> images;

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Runs the tests of the open bugs, and says what became of each. Usage: run.py JOBS SECONDS [PYTEST_ARGUMENT...]
 
-These tests overload nodes on purpose, so a busy machine can upset any of them. Only what no machine can cause fails the
-run: a file that does not load, or a strict test that passes.
+Every test runs, and each has SECONDS to itself, which only ends one that hangs. These tests overload nodes on purpose,
+so a busy machine can upset those of real processes. Only what no machine can cause fails the run: a file that does not
+load, or a simulated test that passes or that fails for another reason than its bug.
 """
 
 import collections
@@ -23,7 +24,11 @@ PYTEST = ["pytest", "-p", "no:cacheprovider"]
 CONFINED = ["setpriv", "--pdeathsig=KILL", "unshare", "--pid", "--kill-child", "--mount-proc",
             *([] if os.geteuid() == 0 else ["--map-root-user"]),
             "choom", "-n", "1000", "--", "bash", "-c", '"$@"; exit', "bash"]
-FIXED = "FIXED"
+# The verdicts that fail the run: how pytest's message starts, and what to do.
+FATAL = {
+    "FIXED": ("[XPASS(strict)]", "A bug no longer shows. Move its test among the others, and take it off the lists."),
+    "WRONG": ("known.marks.WrongReason", "A simulated test fails, but not by its bug. Its log says how."),
+}
 
 
 def verdict_of(report):
@@ -36,23 +41,21 @@ def verdict_of(report):
         if outcome.tag == "skipped":
             return "shown" if outcome.get("type") == "pytest.xfail" else "skipped", message
         if outcome.tag in ("failure", "error"):
-            return FIXED if message.startswith("[XPASS(strict)]") else "upset", message
+            return next((word for word, (start, _) in FATAL.items() if message.startswith(start)), "upset"), message
     return "not shown", ""
 
 
-def run(test, deadline):
+def run(test, seconds):
     began = time.monotonic()
-    if began > deadline:
-        return "not run", "the time was up"
     log_path = LOGS / f"{test.rpartition('::')[2]}.log"
     with tempfile.TemporaryDirectory(prefix="known-", ignore_cleanup_errors=True) as folder, log_path.open("w") as log:
         report = Path(folder, "report.xml")
         try:
             subprocess.run([*CONFINED, *PYTEST, test, f"--basetemp={folder}/t", f"--junitxml={report}", "--capture=no"],
-                           cwd=ROOT, stdin=subprocess.DEVNULL, stdout=log, stderr=log, timeout=deadline - began)
+                           cwd=ROOT, stdin=subprocess.DEVNULL, stdout=log, stderr=log, timeout=seconds)
             verdict, message = verdict_of(report)
         except subprocess.TimeoutExpired:
-            verdict, message = "cut off", "the time was up"
+            verdict, message = "hung", ""
         except (OSError, ElementTree.ParseError) as error:
             verdict, message = "upset", str(error)
     return verdict, f"{time.monotonic() - began:.0f} s, {message[:200]}".rstrip(", ")
@@ -60,18 +63,17 @@ def run(test, deadline):
 
 def main():
     jobs, seconds, *arguments = sys.argv[1:]
-    deadline = time.monotonic() + float(seconds)
     listing = subprocess.run([*PYTEST, "tests/known", "--collect-only", "-q", *arguments], cwd=ROOT, text=True,
                              stdout=subprocess.PIPE)
     if listing.returncode != 0:
         sys.exit(listing.stdout)
     tests = [line for line in listing.stdout.splitlines() if "::" in line]
     LOGS.mkdir(parents=True, exist_ok=True)
-    print(f"{len(tests)} tests of open bugs, {jobs} at a time, for {seconds} s at most. Logs: {LOGS}", flush=True)
+    print(f"{len(tests)} tests of open bugs, {jobs} at a time. Logs: {LOGS}", flush=True)
 
     counts = collections.Counter()
     pool = concurrent.futures.ThreadPoolExecutor(int(jobs))
-    runs = {pool.submit(run, test, deadline): test for test in tests}
+    runs = {pool.submit(run, test, float(seconds)): test for test in tests}
     try:
         for done in concurrent.futures.as_completed(runs):
             verdict, note = done.result()
@@ -80,8 +82,8 @@ def main():
     finally:
         pool.shutdown(cancel_futures=True)
     print(", ".join(f"{count} {verdict}" for verdict, count in counts.most_common()))
-    if counts[FIXED]:
-        sys.exit("A bug no longer shows. Move its test among the others, and take it out of docs/known-issues.md.")
+    if advice := [advice for word, (_, advice) in FATAL.items() if counts[word]]:
+        sys.exit("\n".join(advice))
 
 
 if __name__ == "__main__":

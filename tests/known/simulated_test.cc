@@ -1,8 +1,8 @@
 // Open bugs that need the simulator's exact timing. test_simulated.py runs each. As there, only Promised may break.
 
-#include <iostream>
 #include <map>
 
+#include "known/promised.h"
 #include "whole/harness/salvage_script.h"
 
 namespace tercet::whole {
@@ -24,9 +24,6 @@ class Known : public SalvageScript {
     Put("k", "old");
     world.RunFor(1s);
     members = Names(cluster.PlacementOf("k").members);
-  }
-  static void Promised(bool kept, const std::string& otherwise) {
-    if (!kept) std::cout << "BROKEN: " << otherwise << '\n';
   }
   void PromisedToServe() {
     world.RunFor(30s);

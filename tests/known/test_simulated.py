@@ -1,18 +1,33 @@
 """Runs the cases of simulated_test.cc. The simulator gives the same result on any machine, so they are strict."""
 
+import os
+import signal
 import subprocess
 from pathlib import Path
 
-from known.marks import known, promised
+from known.marks import WrongReason, known, promised
 from support.cluster import TERCET
 
 
+def _broken_promises(case, **environment):
+    done = subprocess.run([Path(TERCET).parent / "tests/known_test", f"--gtest_filter=*.{case}"], text=True,
+                          stdout=subprocess.PIPE, env=os.environ | environment)
+    assert done.returncode != -signal.SIGKILL, "it was killed, as for lack of memory"
+    if "[  PASSED  ] 1 test." not in done.stdout:
+        raise WrongReason(f"{case} fails apart from its promise, or does not exist\n{done.stdout}")
+    return "\n".join(line for line in done.stdout.splitlines() if line.startswith("BROKEN: "))
+
+
 def simulate(case):
-    program = Path(TERCET).parent / "tests/known_test"
-    output = subprocess.run([program, f"--gtest_filter=*.{case}"], text=True, stdout=subprocess.PIPE).stdout
-    assert "[  PASSED  ] 1 test." in output, output
-    broken = [line for line in output.splitlines() if line.startswith("BROKEN: ")]
-    promised(not broken, "\n".join(broken))
+    broken = _broken_promises(case)
+    promised(not broken, broken)
+
+
+def simulate_with_control(case):
+    """For a case that asks `Triggered()`. Without its trigger, it must keep the promise."""
+    if broken := _broken_promises(case, TERCET_NO_TRIGGER="1"):
+        raise WrongReason(f"{case} fails without its trigger\n{broken}")
+    simulate(case)
 
 
 @known("O1", seconds=5, strict=True)

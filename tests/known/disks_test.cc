@@ -1,0 +1,204 @@
+// Open bugs of full and damaged disks. test_outages.py runs each.
+
+#include "known/promised.h"
+#include "whole/harness/salvage_script.h"
+
+namespace tercet::whole {
+namespace {
+
+constexpr size_t kValueBytes = 8 * kKiB;
+
+Shape OneOfEach(uint32_t shards, Duration hand_off_after = 1s, uint64_t top_bytes = 256 * kMiB) {
+  Shape shape{.shards = shards, .writes = 1, .merges = 1, .backups = 1};
+  shape.settings.debt_limit_bytes = 256 * kMiB;
+  shape.settings.top_bytes = shape.settings.memtable_bytes = top_bytes;
+  shape.settings.hand_off_after = hand_off_after;
+  return shape;
+}
+
+class KnownDisk : public SalvageScript {
+ protected:
+  explicit KnownDisk(const Shape& shape = OneOfEach(1)) : SalvageScript(shape) {}
+
+  sim::Drive& drive(const std::string& name) { return cluster.host(name).drive(); }
+  void Limit(const std::string& name, uint64_t bytes) { drive(name).faults().capacity_bytes = bytes; }
+  bool Full(const std::string& name) { return cluster.node(name)->Report().load.disk_full; }
+  void Store(const std::string& stem, size_t bytes) {
+    for (size_t i = 0; i < bytes / kValueBytes; ++i) Put(stem + std::to_string(i), Noise(kValueBytes));
+  }
+  void DeleteSevenInEight(const std::string& stem, size_t bytes) {
+    for (size_t i = 0; i < bytes / kValueBytes; ++i) {
+      if (i % 8 == 0) continue;
+      ASSERT_EQ(client.Insist(Del({stem + std::to_string(i)})).error, "");
+    }
+  }
+  void PromisedToBeFreed(const std::string& name) {
+    world.RunFor(2min);
+    Promised(!Full(name), name + " is still full, with KiB in use: " + std::to_string(drive(name).used_bytes() / kKiB));
+  }
+  std::vector<std::string> Files(const std::string& name, const std::string& folder, const std::string& suffix) {
+    std::vector<std::string> paths = drive(name).Files();
+    std::erase_if(paths, [&](const std::string& path) { return !path.starts_with(folder) || !path.ends_with(suffix); });
+    return paths;
+  }
+  void CutPowerAndStartWithNoByteFree() {
+    CutPowerOf(cluster.Nodes());
+    for (const std::string& name : cluster.Nodes()) {
+      Limit(name, drive(name).used_bytes());
+      const Result<> started = cluster.Start(name);
+      Promised(started.has_value(), name + " does not start");
+    }
+    // Another program takes whatever comes free.
+    for (int i = 0; i < 1000; ++i, world.RunFor(10ms)) {
+      for (const std::string& name : cluster.Nodes()) Limit(name, drive(name).used_bytes());
+    }
+  }
+};
+
+TEST_F(KnownDisk, OldKeysAreDeletedBehindABacklogThatDoesNotFit) {
+  Limit("merge-1", 56 * kMiB);
+  Store("old", 32 * kMiB);
+  HandOver();
+  cluster.host("merge-1").Kill();
+  if (Triggered()) Store("new", 26 * kMiB);
+  DeleteSevenInEight("old", 32 * kMiB);
+  Start("merge-1");
+  world.RunFor(30s);
+  if (!Triggered()) Store("new", 26 * kMiB);
+  PromisedToBeFreed("merge-1");
+}
+
+TEST_F(KnownDisk, AnotherProgramTakesTheRoomThatWasKeptForMerges) {
+  Store("old", 32 * kMiB);
+  HandOver();
+  Limit("merge-1", drive("merge-1").used_bytes() + (Triggered() ? 0 : 6 * kMiB));
+  ASSERT_TRUE(world.RunUntil([this] { return Full("merge-1"); }, 20s));
+  DeleteSevenInEight("old", 32 * kMiB);
+  PromisedToBeFreed("merge-1");
+}
+
+TEST_F(KnownDisk, AKeyExpiresWhileTheOnlyWriteNodeHasNoByteFree) {
+  ASSERT_EQ(client.Insist(Expiring(Set("k", "v"), 20s)).error, "");
+  if (Triggered()) Limit("write-1", 0);
+  world.RunFor(30s);
+  const std::string error = client.Insist(Get("k"), 10s).error;
+  Promised(error.empty(), "a read gets " + error);
+}
+
+TEST_F(KnownDisk, PowerFailsAgainAndAgainWithNoByteFree) {
+  Put("k", "v");
+  HandOver();
+  for (int cuts = Triggered() ? 20 : 2; cuts > 0; --cuts) CutPowerAndStartWithNoByteFree();
+  Promised(Read("k") == Values{"v"}, "reads are refused");
+}
+
+TEST_F(KnownDisk, ABackupRestartsMoreOftenThanItScrubsOneFile) {
+  Put("k", Noise(15 * kMiB));
+  world.RunFor(20s);
+  for (const auto& [path, content] : drive("backup-1").Save().files) {
+    if (path.starts_with("deep/") && content.size() > 14 * kMiB) drive("backup-1").DamageBehindCache(path, 14 * kMiB);
+  }
+  cluster.shape().settings.scrub_every = 20s;
+  for (const Instant end = world.Now() + 1min; world.Now() < end; world.RunFor(Triggered() ? 1500ms : 15s))
+    Start("backup-1");
+  Promised(world.counter("deep.scrub_found_damage") > 0, "damage is not found in three times scrub_every");
+}
+
+TEST_F(KnownDisk, ABackupRestartsWhileItCopiesAndAgainAsItEnds) {
+  Store("k", 4 * kMiB);
+  HandOver();
+  cluster.shape().settings.copy_bytes_per_second = kMiB;
+  const std::string backup = cluster.Add(Role::kBackup);
+  ASSERT_TRUE(world.RunUntil([&] { return !Files(backup, "deep/", ".part").empty(); }, 30s));
+  world.RunFor(1s);
+  cluster.shape().settings.copy_bytes_per_second = kGiB;
+  Start(backup);
+  const size_t files = Files("merge-1", "deep/", ".data").size();
+  ASSERT_TRUE(world.RunUntil([&] { return Files(backup, "deep/", ".data").size() == files; }, 30s));
+  if (Triggered()) Start(backup);
+  world.RunFor(2min);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  Promised(Files(backup, "deep/", ".part").empty(), "a .part file stays beside the finished copy");
+}
+
+class KnownDiskWithALog : public KnownDisk {
+ protected:
+  KnownDiskWithALog() : KnownDisk(OneOfEach(1, 1h)) {}
+};
+
+TEST_F(KnownDiskWithALog, SixteenBlocksOfASegmentAreUnreadable) {
+  Store("k", 160 * kKiB);
+  world.RunFor(1s);
+  cluster.host("backup-1").Kill();
+  sim::DiskFaults& faults = drive("backup-1").faults();
+  for (const auto& [path, content] : drive("backup-1").Save().files) {
+    if (!path.starts_with("log/") || content.size() < 160 * kKiB || !faults.unreadable.empty()) continue;
+    faults.unreadable = path;
+    faults.unreadable_from = content.size() - (Triggered() ? 128 : 32) * kKiB;
+  }
+  ASSERT_NE(faults.unreadable, "");
+  const testing::AssertionResult started = Succeeded(cluster.Start("backup-1"));
+  Promised(started, started.message());
+}
+
+class KnownDiskOfSomeShards : public KnownDisk {
+ protected:
+  KnownDiskOfSomeShards() : KnownDisk(OneOfEach(16)) {}
+};
+
+TEST_F(KnownDiskOfSomeShards, LargeValuesAreOverwrittenQuicklyOnDisksOfThreeTimesTheirSize) {
+  constexpr size_t kKeys = 12 * kMiB / kValueBytes;
+  Store("", 12 * kMiB);
+  HandOver();
+  for (const char* name : {"merge-1", "backup-1"}) Limit(name, (Triggered() ? 36 : 360) * kMiB);
+  world.RunFor(30s);
+  ASSERT_FALSE(Full("merge-1") || Full("backup-1"));
+  std::string error;
+  for (size_t i = 0; i < 4 * kKeys && error.empty(); ++i)
+    error = client.Run(Set(std::to_string(world.random().Below(kKeys)), Noise(kValueBytes))).error;
+  Promised(error.empty(), "a write gets " + error);
+}
+
+class KnownDiskOfManyShards : public KnownDisk {
+ protected:
+  KnownDiskOfManyShards() : KnownDisk(OneOfEach(Triggered() ? 1024 : 16, Settings().hand_off_after)) {}
+
+  void SetUp() override {
+    KnownDisk::SetUp();
+    for (int i = 0; i < 2000; ++i) Put(std::to_string(i), "v");
+  }
+};
+
+TEST_F(KnownDiskOfManyShards, PowerFailsOnceWithNoByteFree) {
+  CutPowerAndStartWithNoByteFree();
+  std::string error;
+  for (int i = 0; i < 2000 && error.empty(); ++i) error = client.Insist(Get(std::to_string(i))).error;
+  Promised(error.empty(), "a read gets " + error);
+}
+
+TEST_F(KnownDiskOfManyShards, EveryShardOfANodeHasAWriteToHandOver) {
+  world.RunFor(2 * Settings().hand_off_after);
+  const uint64_t debt = cluster.node("write-1")->Report().load.debt_bytes;
+  Promised(debt == 0, "after twice hand_off_after, the tops still hold bytes: " + std::to_string(debt));
+}
+
+class KnownDiskOfAZone : public KnownDisk {
+ protected:
+  KnownDiskOfAZone()
+      : KnownDisk(
+            {.shards = 1, .writes = 4, .merges = 1, .backups = 2, .zones = 2, .settings = OneOfEach(1).settings}) {}
+};
+
+TEST_F(KnownDiskOfAZone, ItsOnlyHolderIsFullBehindALargeBacklog) {
+  const size_t bytes = (Triggered() ? 104 : 32) * kMiB;
+  Limit("backup-2", 32 * kMiB);
+  Store("k", bytes);
+  ASSERT_TRUE(world.RunUntil([this] { return Full("backup-2"); }, 20s));
+  DeleteSevenInEight("k", bytes);
+  world.RunFor(30s);
+  Store("rest", (104 * kMiB - bytes) / 8);  // So the control has as much to keep.
+  PromisedToBeFreed("backup-2");
+}
+
+}  // namespace
+}  // namespace tercet::whole

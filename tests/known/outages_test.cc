@@ -1,0 +1,253 @@
+// Open bugs in what status says, in operators' orders, and in who is found sick. test_outages.py runs each.
+
+#include "known/promised.h"
+#include "whole/harness/salvage_script.h"
+
+namespace tercet::whole {
+namespace {
+
+class KnownOutage : public SalvageScript {
+ protected:
+  explicit KnownOutage(const Shape& shape = {.shards = 1, .merges = 1, .backups = 1}) : SalvageScript(shape) {}
+
+  void StoreDeepKeys() {
+    for (int i = 0; i < 100; ++i) Put("k" + std::to_string(i), Noise(8 * kKiB));
+    HandOver();
+  }
+  std::string AddSlowCopier(Role role) {
+    cluster.shape().settings.copy_bytes_per_second = 4 * kKiB;
+    return cluster.Add(role);
+  }
+  Result<AdminClient::Removal> OrderRemoval(const std::string& name) {
+    return cluster.Await<AdminClient::Removal>([&](auto done) { cluster.admin().Remove(name, done); });
+  }
+  nlohmann::json Row(const std::string& name) {
+    const nlohmann::json nodes = cluster.Status().value().at("nodes");
+    return *std::ranges::find(nodes, name, [](const nlohmann::json& node) -> std::string { return node.at("name"); });
+  }
+  uint64_t Shards(const char* state) { return cluster.Status().value().at("shards").at(state); }
+  void RemoveFiles(const std::string& name, const std::function<bool(const std::string&, size_t)>& doomed) {
+    sim::Drive& drive = cluster.host(name).drive();
+    for (const auto& [path, content] : drive.Save().files) {
+      if (!doomed(path, content.size())) continue;
+      ASSERT_TRUE(drive.Remove(path));
+    }
+  }
+};
+
+TEST_F(KnownOutage, EtcdIsEmptiedDuringADrain) {
+  StoreDeepKeys();
+  AddSlowCopier(Role::kBackup);
+  world.RunFor(2s);
+  ASSERT_TRUE(Succeeded(OrderRemoval("backup-1")));
+  world.RunFor(3s);
+  ASSERT_EQ(Row("backup-1").at("state"), "draining");
+  if (Triggered()) cluster.etcd().RollBack({});
+  world.RunFor(30s);
+  Promised(Row("backup-1").at("state") != "up", "the drain is called off");
+}
+
+TEST_F(KnownOutage, AnOldEtcdHasADrainWhoseRepeatWasRefused) {
+  StoreDeepKeys();
+  const std::string successor = AddSlowCopier(Role::kMerge);
+  world.RunFor(2s);
+  const sim::FakeEtcd::Image unordered = cluster.etcd().Snapshot();
+  ASSERT_TRUE(Succeeded(OrderRemoval("merge-1")));
+  world.RunFor(1s);
+  const sim::FakeEtcd::Image ordered = cluster.etcd().Snapshot();
+  const auto lead_from = [this](const sim::FakeEtcd::Image& image) {
+    cluster.host("control-1").Kill();
+    cluster.etcd().RollBack(image);
+    Start("control-1");
+    world.RunFor(30s);
+  };
+  cluster.host(successor).Kill();
+  lead_from(unordered);
+  const auto repeat = OrderRemoval("merge-1");
+  Start(successor);
+  lead_from(Triggered() ? ordered : unordered);
+  Promised(repeat || Row("merge-1").at("state") != "draining", "the node drains, though the last order was refused");
+}
+
+TEST_F(KnownOutage, AHolderIsRemovedAfterAPowerCutAndAPlainSalvage) {
+  StoreDeepKeys();
+  const std::string owner = cluster.OwnerOf("k");
+  const auto deep_files = [this] { return cluster.host("merge-1").drive().List("deep").value().size(); };
+  const size_t before = deep_files();
+  Cut("merge-1", "backup-1");  // So the next hand-off reaches one holder, and is not installed.
+  if (Triggered()) {
+    Put("k", Noise(300 * kKiB));
+    ASSERT_TRUE(world.RunUntil([&] { return deep_files() > before; }, 5s));
+    world.RunFor(50ms);
+  }
+  CutPowerOf(cluster.Nodes());
+  world.HealAll();
+  for (const std::string& name : cluster.Nodes()) {
+    if (name != owner) Start(name);
+  }
+  world.RunFor(10s);
+  SalvageOnceStuck({});
+  Start(owner);
+  cluster.Add(Role::kMerge);
+  world.RunFor(1min);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  const std::string refusal = Succeeded(cluster.Remove("merge-1")).message();
+  ASSERT_THAT(refusal, testing::AnyOf("", testing::HasSubstr("set-aside")));
+  Promised(refusal.empty(), refusal);
+}
+
+TEST_F(KnownOutage, AMembersLogFilesAreRemoved) {
+  Put("k", "v");
+  world.RunFor(100ms);
+  if (Triggered()) RemoveFiles("backup-1", [](const std::string& path, size_t) { return path.starts_with("log/"); });
+  Promised((Shards("fully_copied") == 0) == Triggered(), "status counts the copy that is gone");
+}
+
+TEST_F(KnownOutage, StatusIsAskedJustAfterAHolderLostItsPowerAndDisk) {
+  StoreDeepKeys();
+  Wipe("merge-1");
+  world.RunFor(Triggered() ? 200ms : 5s);
+  Promised(Shards("fully_copied") == 0, "status counts the copy that is gone");
+}
+
+TEST_F(KnownOutage, ASalvageComesJustAfterACut) {
+  Put("k", "v");
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) CutFromCluster(name);
+  world.RunFor(Triggered() ? 200ms : 10s);
+  const auto salvaged = cluster.Await<AdminClient::Salvaged>([this](auto done) { cluster.admin().Salvage({}, done); });
+  ASSERT_NE(client.Run(Set("k", "w")).error, "");
+  Promised(!salvaged || !salvaged->all_freed, "it succeeds, though the shard does not serve");
+}
+
+TEST_F(KnownOutage, BothClocksOfABackupStandStillUnderADirectReader) {
+  Put("k", "old");
+  Client reader(cluster, check::Source::kLocal);
+  ASSERT_EQ(reader.Run(Get("k"), "backup-1").found, Values{"old"});
+  sim::Host& backup = cluster.host("backup-1");
+  CutFromCluster("backup-1");
+  backup.Pause(true);
+  const Instant paused = world.Now();
+  Put("k", "new");
+  world.RunFor(6s);
+  backup.LoseTime(world.Now() - paused);
+  if (Triggered()) backup.SetWallClockError(paused - world.Now());
+  backup.Pause(false);
+  Promised(reader.Run(Get("k"), "backup-1").found != Values{"old"}, "a local read is 6 s out of date");
+}
+
+TEST_F(KnownOutage, MostNodesOfAHostNameAnotherZone) {
+  cluster.edit_flags = [](NodeOptions& options) {
+    options.zone = "hall-a";
+    if (!options.name.ends_with('1')) return;
+    options.machine = "shared";
+    if (Triggered() && options.name != "backup-1") options.zone = "hall-b";
+  };
+  CutPowerOf(cluster.Nodes());
+  StartAll(cluster.Nodes());
+  world.RunFor(30s);
+  Promised(cluster.Status().value().at("zones") == 1, "a machine whose zone is disputed counts as a second zone");
+}
+
+TEST_F(KnownOutage, ATwinStartsFartherFromTheLeaderThanTheNodeThatHasItsName) {
+  const sim::Host& twin = cluster.StartTwin("write-1", {});
+  world.SlowLink(Triggered() ? twin : cluster.host("write-1"), cluster.host("control-1"), {.delay = 2ms});
+  world.RunFor(30s);
+  Promised(!twin.running(), "the twin is not stopped");
+}
+
+class KnownWithOneBackupCopy : public KnownOutage {
+ protected:
+  static Shape OneCopy() {
+    Shape shape{.shards = 1, .merges = 1, .backups = 1};
+    shape.settings.backup_copies = 1;
+    return shape;
+  }
+  KnownWithOneBackupCopy() : KnownOutage(OneCopy()) {}
+};
+
+TEST_F(KnownWithOneBackupCopy, AFormerHolderThatLacksSomeFilesReturnsBeforeAWholeOne) {
+  StoreDeepKeys();
+  CutPowerOf({"merge-1", "backup-1"});
+  for (const Role role : {Role::kMerge, Role::kBackup}) AddSlowCopier(role);
+  world.RunFor(75s);
+  RemoveFiles("backup-1", [](const std::string& path, size_t bytes) {
+    return Triggered() && path.starts_with("deep/") && bytes > 64 * kKiB;
+  });
+  for (const char* name : {"backup-1", "merge-1"}) {
+    Start(name);
+    world.RunFor(4s);
+  }
+  for (int i = 0; i < 3; ++i, HandOver()) Put("new", Noise(8 * kKiB));
+  Start(cluster.OwnerOf("k0"));
+  world.RunFor(5s);
+  std::string error;
+  for (int i = 0; i < 100 && error.empty(); ++i) error = client.Insist(Get("k" + std::to_string(i)), 5s).error;
+  Promised(error.empty() || Shards("serving") == 0, "status counts the shard as serving, and a read gets " + error);
+}
+
+class KnownWithThreeControllers : public KnownOutage {
+ protected:
+  KnownWithThreeControllers() : KnownOutage({.shards = 1, .merges = 3, .backups = 1, .controllers = 3}) {}
+};
+
+TEST_F(KnownWithThreeControllers, EachLacksOneNodeAndTheLeaderLacksTheHeir) {
+  Put("k", "v");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  std::vector<std::string> idle = cluster.Nodes(Role::kMerge);
+  std::erase(idle, cluster.MergerOf("k"));
+  const std::string leader = cluster.etcd().Snapshot().keys.at(std::string(control::kElectionPrefix) + "leader").bytes;
+  for (const std::string& controller : cluster.controllers()) {
+    if (leader.find(controller) != std::string::npos) {
+      Cut(controller, members[1]);
+    } else if (Triggered()) {
+      Cut(controller, idle.at(0));
+    }
+  }
+  cluster.Retire(members[0]);
+  world.RunFor(1min);
+  Promised(client.Run(Get("k"), members[1]).found == Values{"v"}, "nobody has taken the shard over");
+}
+
+class KnownWithManyWriteNodes : public KnownOutage {
+ protected:
+  KnownWithManyWriteNodes() : KnownOutage({.shards = 32, .writes = 8, .backups = 3}) {}
+};
+
+TEST_F(KnownWithManyWriteNodes, ThreeOfEightAreSlow) {
+  std::vector<std::string> slow = cluster.Nodes(Role::kWrite);
+  slow.resize(Triggered() ? 3 : 2);
+  for (const std::string& name : slow) world.SlowHost(cluster.host(name), {12ms});
+  world.RunFor(30s);
+  for (const std::string& name : slow) Promised(Row(name).at("shards") == 0, name + " keeps its shards");
+}
+
+TEST_F(KnownWithManyWriteNodes, ANodeFreezesAfterMostHaveStalledOnce) {
+  for (const bool paused : {Triggered(), false}) {
+    for (const std::string& name : cluster.Nodes()) cluster.host(name).Pause(paused);
+    world.RunFor(paused ? 1200ms : 3s);
+  }
+  const uint64_t falls = world.counter("control.node_down");
+  cluster.host("write-1").Pause(true);
+  world.RunFor(1s);
+  Promised(world.counter("control.node_down") > falls, "it is not found down after suspect_after and one probe");
+}
+
+class KnownWithManyBackups : public KnownOutage {
+ protected:
+  KnownWithManyBackups() : KnownOutage({.shards = 32, .backups = 6}) {}
+};
+
+TEST_F(KnownWithManyBackups, ALostOneIsRebuiltOverThinLinks) {
+  for (int i = 0; i < 2000; ++i, world.RunFor(2ms)) Put(std::to_string(i), Noise(16 * kKiB));
+  HandOver();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  for (const std::string& name : cluster.Nodes())
+    world.LimitUplink(cluster.host(name), Triggered() ? 500 * kKiB : kGiB);
+  Wipe("backup-1");
+  Start("backup-1");
+  world.RunFor(30s);
+  Promised(world.counter("control.ailment.slow-link") == 0, "a link that is as good as the others is named as slow");
+}
+
+}  // namespace
+}  // namespace tercet::whole

@@ -1,0 +1,139 @@
+"""Runs the cases of outages_test.cc, disks_test.cc and load_test.cc."""
+
+from known.marks import known
+from known.test_simulated import simulate_with_control
+
+
+@known("OP8", seconds=1, strict=True)
+def test_a_drain_goes_on_though_etcd_is_emptied():
+    simulate_with_control("EtcdIsEmptiedDuringADrain")
+
+
+@known("R60", seconds=1, strict=True)
+def test_a_refused_removal_is_not_revived_by_an_old_etcd():
+    simulate_with_control("AnOldEtcdHasADrainWhoseRepeatWasRefused")
+
+
+@known("X42", seconds=1, strict=True)
+def test_a_holder_can_be_removed_once_the_absent_member_is_back():
+    simulate_with_control("AHolderIsRemovedAfterAPowerCutAndAPlainSalvage")
+
+
+@known("X15", seconds=1, strict=True)
+def test_status_counts_no_log_whose_files_were_removed():
+    simulate_with_control("AMembersLogFilesAreRemoved")
+
+
+@known("D2", seconds=1, strict=True)
+def test_status_counts_no_holder_that_has_just_died_in_silence():
+    simulate_with_control("StatusIsAskedJustAfterAHolderLostItsPowerAndDisk")
+
+
+@known("F2", seconds=1, strict=True)
+def test_a_salvage_claims_no_success_in_the_first_second_of_a_cut():
+    simulate_with_control("ASalvageComesJustAfterACut")
+
+
+@known("W8", seconds=1, strict=True)
+def test_a_local_read_is_fresh_though_both_clocks_stood_still():
+    simulate_with_control("BothClocksOfABackupStandStillUnderADirectReader")
+
+
+@known("V25", seconds=1, strict=True)
+def test_a_machine_whose_nodes_disagree_makes_no_second_zone():
+    simulate_with_control("MostNodesOfAHostNameAnotherZone")
+
+
+@known("F1", seconds=1, strict=True)
+def test_a_twin_is_stopped_though_it_is_far_from_the_leader():
+    simulate_with_control("ATwinStartsFartherFromTheLeaderThanTheNodeThatHasItsName")
+
+
+@known("X17", seconds=1, strict=True)
+def test_a_shard_that_counts_as_serving_can_be_read_after_its_holders_return():
+    simulate_with_control("AFormerHolderThatLacksSomeFilesReturnsBeforeAWholeOne")
+
+
+@known("H5", seconds=1, strict=True)
+def test_a_shard_fails_over_though_each_controller_lacks_a_node():
+    simulate_with_control("EachLacksOneNodeAndTheLeaderLacksTheHeir")
+
+
+@known("V9", seconds=2, strict=True)
+def test_a_third_slow_node_loses_its_duties_too():
+    simulate_with_control("ThreeOfEightAreSlow")
+
+
+@known("V10", seconds=1, strict=True)
+def test_a_frozen_node_is_found_down_in_time_after_a_common_stall():
+    simulate_with_control("ANodeFreezesAfterMostHaveStalledOnce")
+
+
+@known("RB1", seconds=8, strict=True)
+def test_a_rebuild_gets_no_sound_link_named_as_slow():
+    simulate_with_control("ALostOneIsRebuiltOverThinLinks")
+
+
+@known("H14", seconds=4, strict=True)
+def test_deleting_old_keys_frees_a_disk_behind_a_backlog():
+    simulate_with_control("OldKeysAreDeletedBehindABacklogThatDoesNotFit")
+
+
+@known("TP3", seconds=2, strict=True)
+def test_deleting_frees_a_disk_whose_last_room_another_program_took():
+    simulate_with_control("AnotherProgramTakesTheRoomThatWasKeptForMerges")
+
+
+@known("L1", seconds=10, strict=True)
+def test_deleting_frees_the_only_holder_of_a_zone_behind_a_backlog():
+    simulate_with_control("ItsOnlyHolderIsFullBehindALargeBacklog")
+
+
+@known("H26", seconds=1, strict=True)
+def test_an_expired_key_can_be_read_with_no_byte_free():
+    simulate_with_control("AKeyExpiresWhileTheOnlyWriteNodeHasNoByteFree")
+
+
+@known("H26", seconds=1, strict=True)
+def test_nodes_with_no_byte_free_serve_after_any_number_of_power_cuts():
+    simulate_with_control("PowerFailsAgainAndAgainWithNoByteFree")
+
+
+@known("tiny-disks", seconds=10, strict=True)
+def test_many_shards_serve_reads_after_a_power_cut_with_no_byte_free():
+    simulate_with_control("PowerFailsOnceWithNoByteFree")
+
+
+@known("small-holders", seconds=2, strict=True)
+def test_overwrites_are_taken_by_disks_of_three_times_the_data():
+    simulate_with_control("LargeValuesAreOverwrittenQuicklyOnDisksOfThreeTimesTheirSize")
+
+
+@known("Y2", seconds=2, strict=True)
+def test_a_scrub_gets_through_a_large_file_between_restarts():
+    simulate_with_control("ABackupRestartsMoreOftenThanItScrubsOneFile")
+
+
+@known("V8", seconds=1, strict=True)
+def test_a_node_starts_with_sixteen_unreadable_blocks_in_its_log():
+    simulate_with_control("SixteenBlocksOfASegmentAreUnreadable")
+
+
+@known("V12", seconds=6, strict=True)
+def test_each_of_a_thousand_shards_hands_over_in_time():
+    simulate_with_control("EveryShardOfANodeHasAWriteToHandOver")
+
+
+@known("part-files", seconds=1, strict=True)
+def test_no_part_file_stays_beside_its_finished_copy():
+    simulate_with_control("ABackupRestartsWhileItCopiesAndAgainAsItEnds")
+
+
+@known("OV1", seconds=4, strict=True)
+def test_a_bulk_load_is_only_slowed_beside_a_surge():
+    simulate_with_control("ABulkLoadRunsBesideASurge")
+
+
+@known("OV1", seconds=4, strict=True)
+def test_a_surge_of_nothing_but_writes_is_refused_in_time():
+    simulate_with_control("ASurgeSendsNothingButWrites")

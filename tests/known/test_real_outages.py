@@ -1,0 +1,153 @@
+"""Outages and broken bounds that take real processes to show."""
+
+import contextlib
+import re
+import signal
+import subprocess
+import time
+
+from known.lab import SMALL, Lab, within
+from known.marks import known, promised
+from known.watch import meanwhile
+from known.wire import MIB, Link, ask, encode, names, tally, value_of
+from support.cluster import TERCET, Cluster, tercet, wait_until
+from support.held_syncs import HeldSyncs
+
+
+@contextlib.contextmanager
+def killed_afterwards(*arguments):
+    with subprocess.Popen([TERCET, *map(str, arguments)], stdout=subprocess.PIPE, text=True) as command:
+        try:
+            yield command
+        finally:
+            command.kill()
+
+
+@known("O5", seconds=15)
+def test_a_drain_can_be_called_off(tmp_path):
+    """No command does that. This tries the flag that would."""
+    with Lab(tmp_path, SMALL, merge=1, backup=1) as lab:
+        lab.client.load(names("k", 1000), 8000)
+        lab.wait_status(lambda status: status["deep_bytes"] > 7 * MIB)
+        lab.add("merge", {"copy_bytes_per_second": "256KiB"})
+        assert within(30, lambda: "merge-2" in lab.entries())
+        with killed_afterwards("remove", "merge-1", "--dir", lab.dir):
+            assert within(30, lambda: lab.entries()["merge-1"]["state"] == "draining")
+        done = lab.run("remove", "merge-1", "--cancel", check=False)
+        promised(within(5, lambda: lab.entries()["merge-1"]["state"] == "up"), done.stderr)
+
+
+@known("H15", seconds=50)
+def test_a_backup_that_gets_no_large_packets_is_named_or_loses_its_files(tmp_path):
+    with Lab(tmp_path, SMALL, merge=1, backup=3) as lab:
+        lab.client.load(names("k", 200), 8000)
+        lab.wait_status(lambda status: status["healthy"] and status["deep_bytes"] > MIB and not status["debt_bytes"])
+        lab.kill("backup-1")
+        for file in lab.data("backup-1").glob("deep/*.data"):
+            file.unlink()
+        victim, *sources = (lab.node(name)["host"] for name in ("backup-1", "backup-2", "backup-3", "merge-1"))
+        for source in sources:
+            lab.inside("nft", f"add rule ip faults cuts ip saddr {source} ip daddr {victim} meta length > 1500 drop")
+        lab.start("backup-1")
+        assert within(30, lambda: lab.entries()["backup-1"]["state"] != "down")
+        time.sleep(40)
+        promised(lab.entries()["backup-1"]["ailment"] or lab.status()["shards"]["fully_copied"] == 8, lab.summary())
+
+
+@known("O62", seconds=55)
+def test_verify_ends_though_no_status_says_why_a_holder_can_not_go_on(tmp_path, monkeypatch):
+    disks = HeldSyncs(tmp_path, monkeypatch)
+    with Lab(tmp_path, {"hand_off_after": "1s"}, shards=4) as lab, disks.spoiled(lab.node("backup-1"), "full"):
+        lab.client.load(names("k", 100), 1000)
+        lab.wait_status(lambda status: status["deep_bytes"] > 100_000)
+        with killed_afterwards("verify", "--dir", lab.dir) as verify:
+            assert "backup-1" in verify.stdout.readline()
+            lab.kill("control-1")
+            promised(within(45, lambda: verify.poll() is not None), "it still waits after four times its patience")
+
+
+@known("O8", seconds=25)
+def test_status_is_not_healthy_while_etcd_would_refuse_the_controllers_certificate(tmp_path):
+    """The operator changes the authority, and does not restart etcd."""
+    def certify(path, *flags):
+        subprocess.run(["openssl", "req", "-x509", "-noenc", "-subj", f"/CN={path.name}", "-keyout", f"{path}.key",
+                        "-out", f"{path}.pem", *flags], check=True, capture_output=True)
+
+    with Cluster(tmp_path / "cluster", merge=1, backup=1, shards=4, tls=True) as cluster:
+        tls = cluster.dir / "tls"
+        certify(tls / "new")
+        (tls / "ca.pem").write_text((tls / "ca.pem").read_text() + (tls / "new.pem").read_text())
+        time.sleep(3)
+        certify(tls / "control-1", "-CA", tls / "new.pem", "-CAkey", tls / "new.key", "-addext",
+                f"subjectAltName=IP:{cluster.node('control-1')['host']}")
+        time.sleep(10)
+        before = cluster.run("status", check=False).stdout.partition("\n")[0]
+        cluster.kill("control-1", signal.SIGTERM)
+        cluster.run("local", "start", "control-1", check=False)
+        leads = within(5, lambda: cluster.run("status", check=False).returncode == 0)
+        promised(leads or not before.startswith("Healthy"), f"none can lead after a restart, and status said: {before}")
+
+
+@known("SU3", seconds=40)
+def test_a_surge_gets_no_sound_link_named_as_slow(tmp_path):
+    block = b"".join(encode("INCR", key) for key in names("m", 5000))
+
+    def pour(link):
+        with contextlib.suppress(BlockingIOError):
+            link.sent = (link.sent + link.socket.send(block[link.sent:])) % len(block)
+        with contextlib.suppress(BlockingIOError):
+            link.socket.recv(MIB)
+
+    def blamed():
+        return re.findall(r"(?:merge|backup)-\d loses duties: its network link is slow.*", lab.log("control-1"))
+
+    with Lab(tmp_path, shards=1024, write=3, gateway=1) as lab, contextlib.ExitStack() as stack:
+        links = [stack.enter_context(Link((lab.host, lab.port))) for _ in range(200)]
+        for link in links:
+            link.socket.setblocking(False)
+            link.sent = 0
+        with meanwhile(pour, links):
+            within(30, blamed)
+        lab.kill_together(lab.others())
+        promised(not blamed(), blamed())
+
+
+@known("S4", seconds=30)
+def test_some_of_many_large_scans_are_served(tmp_path):
+    scan = [("PREFIX", "{")]
+    with Lab(tmp_path, write=1, merge=1, backup=1) as lab, contextlib.ExitStack() as stack:
+        lab.fill_every_shard(150_000, "v")
+        first, *others = (stack.enter_context(Link(lab.address("write-1"))) for _ in range(61))
+        first.send(scan)
+        assert first.file.readline() == b"*2400000\r\n", "one scan alone is served"
+        for link in others:
+            link.send(scan)
+        heads = [link.file.readline() for link in others]
+        assert lab.times_found_down() == 0
+        promised(b"*2400000\r\n" in heads, tally(heads))
+
+
+@known("memory-limit", seconds=15)
+def test_a_node_stays_within_a_small_limit_on_memory_under_huge_requests(tmp_path):
+    """The control group is a mock, so nothing is killed."""
+    limit, value = 256 * MIB, value_of("k", 15 * MIB)
+    lab = Lab(tmp_path, write=1, merge=1, backup=1)
+    lab.inside("sh", "-ec", f"mount -t tmpfs none /sys/fs/cgroup; echo {limit} > /sys/fs/cgroup/memory.max")
+    with lab:
+        assert "its memory is limited to 256 MiB" in lab.log("write-1")
+        with meanwhile(lambda key: ask(lab.address("write-1"), "SET", key, value), names("k", 16), every=0.5):
+            within(5, lambda: lab.resident_bytes("write-1", peak=True) > limit)
+        peak = lab.resident_bytes("write-1", peak=True)
+        promised(peak <= limit, f"write-1 took {peak // MIB} MiB")
+
+
+@known("scratch-folders", seconds=15)
+def test_the_scratch_folder_of_a_killed_export_goes_with_the_next(tmp_path):
+    export = ["export", f"--from={tmp_path}/archive", "--out=-", f"--scratch={tmp_path}"]
+    with Lab(tmp_path) as lab:
+        lab.client.load(names("k", 1000), 8000)
+        lab.run("snapshot", "create", f"--to={tmp_path}/archive")
+    with killed_afterwards(*export):  # Nobody reads its output, so it can't end.
+        wait_until(lambda: [*tmp_path.glob("tercet-scratch-*")], what="a scratch folder")
+    tercet(*export)
+    promised(not [*tmp_path.glob("tercet-scratch-*")], "the folder stays")
