@@ -44,6 +44,8 @@ Command LocalCommand() {
   const auto nodes = [](std::optional<uint32_t>& into, uint64_t least) {
     return OptionalCount(into, least, kMostNodes, LocalShape::kDefaultNodes);
   };
+  Value shards = ShardCount([&shape](uint32_t count) { shape.shards = count; });
+  shards.shown_default = std::to_string(LocalShape::kDefaultShards);
   const Command up{
       .name = "up",
       .summary = "Start a new cluster, or whatever of an existing one is not running. Returns once every shard serves.",
@@ -58,7 +60,7 @@ Command LocalCommand() {
               {"--control", OptionalCount(shape.control, 1, 7, 1), "Controllers. 3 or more also get 3 etcd members."},
               {"--gateway", OptionalCount(shape.gateway, 0, kMostGateways, 1),
                "Gateways. With 0, clients need --set direct_clients=true."},
-              {"--shards", ShardCount([&shape](uint32_t count) { shape.shards = count; }), "A power of two."},
+              {"--shards", shards, "A power of two."},
               {"--zones", OptionalCount(shape.zones, 0, kMostNodes, 0),
                "Deal each role's processes over this many zones. With 0 each is its own. Running nodes restart into "
                "theirs."},

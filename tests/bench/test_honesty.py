@@ -173,3 +173,11 @@ def test_a_missing_command_ends_the_run_with_its_cause(port):
 def test_no_server_is_an_error_that_names_the_address(port):
     done = tercet("bench", f"--connect=127.0.0.1:{port}", "--timeout=200ms", check=False)
     assert done.returncode == 1 and f"127.0.0.1:{port}" in done.stderr
+
+
+def test_a_missed_start_keeps_the_saved_state(port, tmp_path):
+    state = f"--state={tmp_path / 'state'}"
+    with ToyStore(port):
+        for _ in range(2):
+            assert "--start-at has passed" in bench(port, "--ops=set", state, "--start-at=1")["failure"]
+            assert bench(port, state, "--verify-only")["ok"]

@@ -218,3 +218,8 @@ def test_status_says_that_zones_are_unknown_until_one_is_named(tmp_path):
         assert "Zones       unknown" in cluster.run("status").stdout
         cluster.run("local", "up", "--zones=3")
         wait_until(lambda: "Zones       3" in cluster.run("status", check=False).stdout)
+
+
+def test_the_help_gives_each_commands_own_default_for_shards():
+    assert "A power of two. Default: 64." in tercet("local", "up", "--help").stdout
+    assert "fixed for good. Default: 1024." in tercet("control", "--help").stdout

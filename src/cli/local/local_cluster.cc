@@ -23,9 +23,6 @@
 namespace tercet::cli {
 namespace {
 
-// Fewer than a deployment has, since one machine has room for few nodes and pays for every copy of each shard.
-constexpr uint32_t kLocalShards = 64;
-
 namespace fs = std::filesystem;
 
 Result<posix::Fd> Lock(const std::string& dir) {
@@ -53,7 +50,7 @@ void Remember(std::vector<std::string>& kept, const std::vector<std::string>& se
 }
 
 Result<Layout> Plan(const std::string& dir, const LocalShape& shape) {
-  Layout layout{.dir = fs::canonical(dir), .shards = shape.shards.value_or(kLocalShards)};
+  Layout layout{.dir = fs::canonical(dir), .shards = shape.shards.value_or(LocalShape::kDefaultShards)};
   layout.port = shape.port.value_or(layout.port);
   layout.tls = shape.tls;
   const uint32_t write = shape.write.value_or(LocalShape::kDefaultNodes);

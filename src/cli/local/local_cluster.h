@@ -15,6 +15,8 @@ namespace tercet::cli {
 // The shape of a new cluster. An existing one keeps its own.
 struct LocalShape {
   static constexpr uint32_t kDefaultNodes = 2;
+  // Fewer than a deployment has, since one machine has room for few nodes and pays for every copy of each shard.
+  static constexpr uint32_t kDefaultShards = 64;
 
   std::optional<uint32_t> port;
   std::optional<uint32_t> shards;

@@ -92,8 +92,12 @@ class Session {
     if (options_.preload) {
       result = Sweep(Phase::kPreload, "Preloaded", Kind::kWrite, report_.preload).map([&] { ledger_.SetPreloaded(); });
     }
-    if (result && options_.load) result = Load();
+    const std::optional<Duration> wait = WaitForStart();
+    if (result && options_.load && wait) result = Load(*wait);
+    // Also after a missed start, since only another preload could make the state again.
     if (result && saves) result = ledger_.Save(options_.state_path);
+    if (result && options_.load && !wait)
+      result = Fail(Code::kInvalid, "--start-at has passed; leave more time for the preload");
     if (result && options_.read_back) result = ReadBack();
     if (!result) report_.failure = result.error().message;
     return report_;
@@ -169,14 +173,15 @@ class Session {
     return result;
   }
 
-  Result<> Load() {
+  // Nothing if it is too late to start.
+  std::optional<Duration> WaitForStart() const {
     // Backups that may be stale get time to take in what was written before.
-    Duration wait = kGrace + options_.backup_staleness;
-    if (options_.start_at != 0) {
-      const Duration until_start = std::chrono::seconds(options_.start_at) - UnixTime();
-      if (until_start < wait) return Fail(Code::kInvalid, "--start-at has passed; leave more time for the preload");
-      wait = until_start;
-    }
+    const Duration least = kGrace + options_.backup_staleness;
+    const Duration wait = options_.start_at == 0 ? least : std::chrono::seconds(options_.start_at) - UnixTime();
+    return wait >= least ? std::optional(wait) : std::nullopt;
+  }
+
+  Result<> Load(Duration wait) {
     report_.start_unix_ms = (UnixTime() + wait) / 1ms;
     Board board(main_->Now() + wait, options_.warmup_seconds + options_.seconds);
     Monitor monitor(probes_);
