@@ -52,7 +52,10 @@ Result<std::unique_ptr<PosixRuntime>> RuntimeAt(const Address& listen, PosixRunt
   // Hooks that rotate logs or renew certificates send it, and a server needs telling of neither.
   std::signal(SIGHUP, SIG_IGN);
   if (!IsWildcard(listen.host)) options.source_host = listen.host;
-  return PosixRuntime::Create(std::move(options));
+  auto runtime = PosixRuntime::Create(std::move(options));
+  if (const std::string warning = WarningOfLoopbackName(listen); runtime && !warning.empty())
+    (*runtime)->Log(Severity::kWarning, warning);
+  return runtime;
 }
 
 Result<> CheckCredentials(const NodeOptions& node) {

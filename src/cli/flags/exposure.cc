@@ -88,6 +88,15 @@ Result<Address> AdvertisedAddress(const Address& listen, const std::string& give
                                           ToString(listen)));
 }
 
+std::string WarningOfLoopbackName(const Address& address) {
+  const std::string& host = address.host;
+  if (host == "localhost" || host.starts_with("127.") || host == "::1" || !IsLoopback(host)) return "";
+  return fmt::format(
+      "the name {} resolves only to a loopback address here, so no other machine can reach this process: correct "
+      "/etc/hosts, or give --listen an IP address",
+      host);
+}
+
 Result<> CheckFree(const Address& address) {
   const Resolved resolved = Resolve(address, SOCK_STREAM);
   if (!resolved) return Fail(Code::kInvalid, fmt::format("can't resolve {}", address.host));

@@ -19,6 +19,10 @@ Result<> RequireBeyondLoopback(const Address& listen, const std::string& credent
 Result<Address> AdvertisedAddress(const Address& listen, const std::string& advertise,
                                   const std::vector<Address>& controllers);
 
+// A warning if the address is a host name that resolves only to loopback, as Debian sets up a machine's own. Else
+// empty.
+std::string WarningOfLoopbackName(const Address& address);
+
 // Fails, with the cause, if a process could not listen at `address` now. The probe sends nothing, and never
 // keeps a server from starting: a socket that is only bound shares its address.
 Result<> CheckFree(const Address& address);

@@ -137,7 +137,12 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
   following_ = another && !hooks_.deserted(claim.term);
   if (following_) {
     redirect_ = {.why = fmt::format("the controller at {} leads", ToString(claim.address))};
-    if (claim.address.port != 0 && !IsWildcard(claim.address)) redirect_.leader = claim.address;
+    if (IsWildcard(claim.address)) {
+      redirect_.why +=
+          ", and has no --advertise to say where it is: give it one, or list every controller in --control";
+    } else if (claim.address.port != 0) {
+      redirect_.leader = claim.address;
+    }
     if (hooks_.audience() > ClaimAt(challenge).audience) {
       Stake(ChallengeKey(), challenge, [](int64_t, const Registry::Expect&) {});
     }
