@@ -12,18 +12,19 @@ All 100 keys then read old or nil under a healthy status, once after a plain sal
 | What counts | Why |
 |---|---|
 | Its own keepsake, or another controller's | It has the marks of salvages and the list of nodes. |
-| A write node that has run on, and still has an earlier leader's lease | No salvage has given it up. This keeps the replacement of a lone controller's disk free of any step. |
+| Every listed write node has run on, and still has an earlier leader's lease | No salvage has given them up. This keeps the replacement of a lone controller's disk free of any step. |
 | `tercet confirm-nodes` | The operator says that every node with data is up. Shards that nobody remembers still need an accepted loss. |
-| `tercet create`, while etcd shows a creation in which no shard became active | The leader that began it was lost. |
 
 Until then it publishes no map, grants no lease, refuses salvages and writes no keepsake. So a restart, or a second blank controller, can't turn its guess into a memory.
 
 **What failed.** The first version counted any node that had a map. Nodes that had only been paused through the salvage have one, so the lease is asked for too.
-It also put the first keepsake of a new cluster off by a second, as the leader's round had already run before it remembered. Twenty tests that cut the power just after the creation caught that.
+The second counted one such node. A tester (FC5) cut a machine off, let another replace it, and brought it back within its lease: all 100 keys read old. So it takes every write node.
+We also let `tercet create` finish a creation that etcd showed as begun. It said "exists already" and started the shard empty (FC8), so that is gone.
+The first version also put the first keepsake of a new cluster off by a second, as the leader's round had already run before it remembered. Twenty tests that cut the power just after the creation caught that. A new cluster now starts only once its keepsake is on the disk.
 
-**Cost.** After a stop of all write nodes, with no controller's folder left, the cluster waits for an operator even if etcd is whole, since an old etcd looks the same. One field in a node's report.
+**Cost.** After a stop of any write node, with no controller's folder left, the cluster waits for an operator even if etcd is whole, since an old etcd looks the same. One field in a node's report.
 Four scripted tests that lose everything now confirm, and one copy takes its controller's folder along.
 
-**What is left.** A cluster below version 3 has no keepsakes, and goes on as before. If etcd and every controller that answers go back to the same earlier moment, and every node that knows better is away, the run is exactly that of the earlier moment.
+**What is left.** A cluster below version 3 has no keepsakes, and goes on as before. If etcd and every controller that answers go back to the same earlier moment, and every node that knows better is away, the run is exactly that of the earlier moment. The same tester showed that on two machines with a lost disk (FC3), and it is an expected failure.
 
 **Tests.** `BlankControlPlane.*` and `BlankControlPlaneOfTwoMachines.*`, three of which were the expected failures.

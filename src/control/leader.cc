@@ -24,7 +24,8 @@ constexpr Duration kMapRequestInterval = 200ms;
 constexpr Duration kBalanceGapPerNode = 200us;
 
 constexpr const char* kNothingIsRemembered =
-    "no controller that answers has its data folder, and no write node has kept running, so nodes that are away may "
+    "no controller that answers has its data folder, and not every write node has kept running, so nodes that are away "
+    "may "
     "have later data than those that are up. Start a controller that has its folder. Or start every node that still "
     "has its data, and run `tercet confirm-nodes`";
 
@@ -146,6 +147,7 @@ void Leader::Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>
 
 // Before version 3 controllers keep nothing that could tell, but only a node can show that the cluster is so old.
 bool Leader::KnowsThePast() const {
+  if (created_) return !leases_.InForce(cluster_.version) || leases_.Stored();
   const auto told = [this](const auto& entry) {
     return entry.second.gave_epochs && entry.second.cluster_id == cluster_.cluster_id;
   };
@@ -370,10 +372,6 @@ Result<AdminReply> Leader::Create(Founding::Order order) {
     return AdminReply{.text =
                           "waiting: " + (stage_ == Stage::kFounding ? founding_waits_for_ : "etcd has yet to answer")};
   }
-  // The leader that began the creation has been lost.
-  const auto has_past = [](const Shard& shard) { return shard.record.active.has_value(); };
-  if (!cluster_.has_served && cluster_.knows_all_nodes && std::ranges::none_of(shards_.all(), has_past))
-    leases_.NoteRemembered();
   return AdminReply{.finished = true,
                     .text = fmt::format("Cluster {:016x} {}, with {} shards.", cluster_.cluster_id,
                                         created_ ? "is created" : "exists already", cluster_.shard_count)};

@@ -69,6 +69,7 @@ TEST_F(BlankControlPlane, StartsNoShardEmptyThoughEtcdSaysThatNoneHasServed) {
   CutPowerOf(first_nodes);
   StartABlankControllerOn(image);
   AddNodes();
+  cluster.OrderCreation();
   ExpectToWait();
   ASSERT_TRUE(Succeeded(cluster.ConfirmNodes()));
   world.RunFor(20s);
@@ -77,8 +78,9 @@ TEST_F(BlankControlPlane, StartsNoShardEmptyThoughEtcdSaysThatNoneHasServed) {
   EXPECT_EQ(Read("k"), Values{"old"});
 }
 
-TEST_F(BlankControlPlane, NeedsNoOperatorWhileAWriteNodeHasItsLease) {
+TEST_F(BlankControlPlane, NeedsNoOperatorIfEveryWriteNodeHasKeptItsLease) {
   StartABlankControllerOn({});
+  world.RunFor(5s);
   Start(cluster.OwnerOf("k"));
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
   EXPECT_EQ(Read("k"), Values{"old"});
@@ -107,6 +109,21 @@ TEST_F(BlankControlPlaneOfTwoMachines, SalvagesNothingWhileANodeThatAnOldEtcdLac
   StartAll(first_nodes);
   ExpectToWait();
   EXPECT_FALSE(cluster.Salvage());
+  EXPECT_NE(Read("k"), Values{"old"});
+}
+
+TEST_F(BlankControlPlaneOfTwoMachines, DoesNotGoByAWriteNodeThatWasCutOffAndReplaced) {
+  const sim::FakeEtcd::Image image = cluster.etcd().Snapshot();
+  for (const char* name : {"write-2", "backup-1"}) world.Isolate(cluster.host(name));
+  const std::vector<std::string> third = {cluster.Add(Role::kWrite), cluster.Add(Role::kBackup)};
+  world.RunFor(20s);
+  Put("k", "new");
+  CutPowerOf(third);
+  for (const char* name : {"write-1", "merge-1"}) Wipe(name);
+  StartABlankControllerOn(image);
+  StartAll({"write-1", "merge-1"});
+  world.HealAll();
+  ExpectToWait();
   EXPECT_NE(Read("k"), Values{"old"});
 }
 

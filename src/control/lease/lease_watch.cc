@@ -67,11 +67,21 @@ bool LeaseWatch::AwaitsList(Version version) const {
   return began_blank_ && InForce(version) && !std::ranges::all_of(colleagues_, tried);
 }
 
+// No salvage has given up a node that has run on under an earlier leader's lease. But one may have been cut off and
+// replaced, so it takes them all.
+void LeaseWatch::WeighLease(const CheckIn& check_in) {
+  if (!check_in.leased || check_in.lease_lapsed || check_in.map_version.term == 0 ||
+      check_in.cluster_id != parts_.cluster.cluster_id)
+    return;
+  ran_on_.insert(check_in.node.process.node);
+  const auto missing = [this](const auto& entry) {
+    return entry.second.info().role == Role::kWrite && !ran_on_.contains(entry.first);
+  };
+  if (parts_.cluster.knows_all_nodes && std::ranges::none_of(parts_.roster.nodes(), missing)) NoteRemembered();
+}
+
 std::optional<Process> LeaseWatch::NoteProcess(const CheckIn& check_in) {
-  // No salvage has given up an owner that has run on under an earlier leader's lease.
-  if (check_in.leased && !check_in.lease_lapsed && check_in.map_version.term != 0 &&
-      check_in.cluster_id == parts_.cluster.cluster_id)
-    NoteRemembered();
+  if (!remembers_) WeighLease(check_in);
   // An etcd that was copied lists the original's controllers, so only nodes that report here say whom to ask.
   for (const Address& address : check_in.controllers) {
     if (colleagues_.try_emplace(ToString(address), Colleague{address}).second) confer_at_ = {};

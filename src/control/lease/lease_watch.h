@@ -54,6 +54,10 @@ class LeaseWatch {
   // no lease and gives no controller a keepsake, so that no later one takes its guess for a memory.
   bool remembers() const { return remembers_; }
   void NoteRemembered();
+  // Whether this controller would remember the cluster after a power cut.
+  bool Stored() const {
+    return parts_.lessor.stored() && parts_.lessor.keepsake().cluster_id == parts_.cluster.cluster_id;
+  }
 
   // The rest is for a cluster that has leases.
   std::optional<LeaseGrant> Grant(const CheckIn& check_in);
@@ -87,6 +91,7 @@ class LeaseWatch {
   };
 
   std::optional<Process> TakeSeat(const NodeInfo& info, const std::optional<Site>& site);
+  void WeighLease(const CheckIn& check_in);
   void Recall(std::vector<NodeInfo> nodes);
   // The listed nodes by their ids, each with the last address that etcd or a keepsake had.
   std::vector<NodeInfo> NodeList() const;
@@ -109,6 +114,7 @@ class LeaseWatch {
   const Instant began_;      // An earlier leader may have renewed any lease until then.
   bool began_blank_ = true;  // This controller had no keepsake of the cluster.
   bool remembers_ = false;
+  std::set<NodeId> ran_on_;
   std::map<Process, Renewal> renewals_;
   std::map<std::string, Seat> seats_;
   std::map<Process, Instant> ended_;

@@ -18,6 +18,10 @@ constexpr uint32_t kVersion = 3;
 constexpr Duration kAskersRememberedFor = 15s;
 constexpr Duration kRenewedWithin = 30s;
 
+bool IsForeign(const Keepsake& keepsake, const ClusterMemory& memory) {
+  return memory.cluster() && memory.cluster()->cluster_id != keepsake.cluster_id;
+}
+
 }  // namespace
 
 Result<Keepsake> LoadKeepsake(Disk& disk) {
@@ -43,7 +47,7 @@ void Lessor::Open() {
     runtime_.Log(Severity::kWarning,
                  "this controller renews no lease until a leader has replaced a file: " + stored.error().message);
   }
-  if (!stored || !memory_.cluster() || memory_.cluster()->cluster_id != stored->cluster_id) return;
+  if (!stored || IsForeign(*stored, memory_)) return;
   keepsake_ = std::move(*stored);
   Restamp();
   stored_stamp_ = stamp_;
@@ -88,8 +92,8 @@ Result<LeaseGrant> Lessor::OnAsk(const Process& from, const AskLease& ask) {
 void Lessor::OnConfer(const Confer& confer, Responder<Confer> respond) {
   std::optional<Keepsake> had;
   if (confer.stamp != stamp_) {
-    if (confer.news && (!memory_.cluster() || memory_.cluster()->cluster_id != confer.news->cluster_id))
-      return respond(Fail(Code::kUnavailable, "it does not serve this cluster yet"));
+    if (confer.news && IsForeign(*confer.news, memory_))
+      return respond(Fail(Code::kUnavailable, "it serves another cluster"));
     had = keepsake_;
     if (confer.news) Keep(*confer.news);
   }

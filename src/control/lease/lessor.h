@@ -23,6 +23,8 @@ class Lessor {
   void Open();
 
   const Keepsake& keepsake() const { return keepsake_; }
+  // Whether it has one, and that is on the disk.
+  bool stored() const { return stamp_ != 0 && stored_stamp_ == stamp_; }
   uint64_t stamp() const { return stamp_; }
   uint64_t marks_stamp() const { return marks_stamp_; }
   // Adds the marks, and takes the list of nodes if there is one. It is stored in the background.
