@@ -24,4 +24,4 @@ A snapshot and `demote` read the heads of up to `--base-every` of log. Audits pa
 
 ## Tests
 
-`ArchiveLoss.*`, for a file, a base and a log object.
+`ArchiveLoss.*`, for a file, a base and a log object. Damage inside a file is still open, and `test_no_snapshot_is_given_that_needs_a_damaged_file` shows it.

@@ -12,7 +12,7 @@ So that an interrupted "latest" can go on while the archive grows, it matched an
 
 ## Fix
 
-Each shard's origin records how it was asked for: by name, as the latest second, or by default. A command goes on only with the same wish, and otherwise starts afresh.
+Each shard's origin records how it was asked for: by name, as the latest second, or by default. A command goes on only with the same wish, and otherwise starts afresh. It also does so if the second that was the latest has expired since.
 
 ## Other ways, and wrong guesses
 
@@ -24,4 +24,4 @@ A restore of the latest state that 0.4.0 began starts afresh if the archive has 
 
 ## Tests
 
-`Restore.OnlyTheSameWishGoesOnWithWhatAnInterruptedCommandBegan`.
+`Restore.OnlyTheSameWishGoesOnWithWhatAnInterruptedCommandBegan`, `Restore.TheLatestSecondIsChosenAnew*`.

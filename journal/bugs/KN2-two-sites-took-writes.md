@@ -30,4 +30,4 @@ A take-over from a dead source takes ten seconds longer. Each backup makes one m
 
 ## Tests
 
-`Promotion.ATakeOver*`, `Promotion.ASourceThat*`, `Promotion.AFollowerFences*`.
+`Promotion.ATakeOver*`, `Promotion.ASourceThat*`, `Promotion.AFollowerFences*`. `test_a_source_stops_after_a_take_over_though_it_cannot_read_the_place` shows the limit.

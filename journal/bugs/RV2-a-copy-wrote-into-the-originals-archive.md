@@ -26,7 +26,7 @@ Readers refuse a chain in which the second or the epoch falls as the index rises
 
 The first plan let `archive start` go on in the same place. But bases are ordered by manifest versions and chains by indexes, and neither orders two histories, so the cure is a new place. The lineage alone was not enough either, since each new epoch trims it.
 
-A copy that is salvaged looks like the original after a salvage, and one that starts first looks like a cluster that has moved. There the original is the one that notices and stops.
+After a salvage the log can prove nothing, so the first fix let a salvaged copy begin new chains. A backup now first sees the old chain stand still for three seconds. A copy that starts while the original is stopped looks like a cluster that has moved. There the original is the one that notices and stops.
 
 ## Cost
 
@@ -34,4 +34,4 @@ About 15 bytes in each section. A cluster whose history has parted from its arch
 
 ## Tests
 
-`ArchiveHistory.TwoHistoriesInOneChain*` and `ArchiveHistory.AClusterThatWentBackToAColdCopy*`.
+`ArchiveHistory.TwoHistoriesInOneChain*`, `ArchiveHistory.ASalvagedCopy*` and `ArchiveHistory.AClusterThatWentBackToAColdCopy*`.

@@ -22,6 +22,15 @@ std::vector<TimeSpan> Common(const std::vector<TimeSpan>& some, const std::vecto
   return Joined(std::move(common));
 }
 
+// Its backup would have removed it, had it lived.
+bool CameTooLate(const Place& place, const Base& base, const std::vector<std::string>& marks) {
+  const std::string path = base.info.Path();
+  if (!base.awaits_mark || std::ranges::binary_search(marks, path.substr(path.rfind('/') + 1))) return false;
+  if (marks.empty() || path > BasesFolder(base.info.shard) + '/' + marks.back()) return false;
+  const Result<> whole = place.CheckFilesOf(base);
+  return !whole && IsOfObject(whole.error());
+}
+
 enum class Which : uint8_t { kFirst, kLast };
 
 // One base of each chain of a shard, in the order in which the chains began. That order depends on no clock.
@@ -94,19 +103,24 @@ Result<Catalog> Catalog::Read(const Place& place) {
 }
 
 Result<> Catalog::ReadBases(const Place& place, ShardId shard, std::vector<Error>& problems) {
-  const auto paths = place.ListBases(shard);
+  const auto marks = place.List(MarkOf(BasesFolder(shard)));
+  const auto paths = marks.and_then([&](const auto&) { return place.ListBases(shard); });
   if (!paths) return Fail(paths.error());
   if (paths->empty()) problems.push_back({Code::kNotFound, place.Describe(BasesFolder(shard)) + " holds no base"});
   for (const std::string& path : *paths) {
     const Result<Base> base = place.ReadBase(path);
     if (base) {
-      bases_[shard].push_back(base->info);
+      if (!CameTooLate(place, *base, *marks)) bases_[shard].push_back(base->info);
     } else if (base.error().code == Code::kCorrupt) {
       problems.push_back(base.error());
     } else if (base.error().code != Code::kNotFound) {  // It may have expired a moment ago.
       return Fail(base.error());
     }
   }
+  const auto listed = [&](const std::string& leaf) {
+    return std::ranges::binary_search(*paths, BasesFolder(shard) + '/' + leaf);
+  };
+  if (std::ranges::all_of(*marks, listed)) return {};
   return place.ListMissing(BasesFolder(shard)).map([&](auto missing) { missing_bases_[shard] = std::move(missing); });
 }
 

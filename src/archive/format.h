@@ -110,6 +110,7 @@ struct Base {
   BaseInfo info;
   Manifest manifest;
   std::vector<ArchivedFile> files;
+  bool awaits_mark = false;  // Unless it gets one, it may have come too late to keep its files from a sweep.
 };
 
 // The cluster at one instant. It has copies of its bases, and keeps their files and log after those have expired.

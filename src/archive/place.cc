@@ -116,7 +116,9 @@ auto Place::Insisting(const Call& call) const -> decltype(call()) {
 }
 
 Result<std::vector<std::string>> Place::List(const std::string& folder) const {
-  return Insisting([&] { return store_->List(folder); });
+  auto names = Insisting([&] { return store_->List(folder); });
+  // A folder that is not mounted seems empty.
+  return names && names->empty() ? CheckLabel().and_then([&] { return names; }) : names;
 }
 
 Result<std::string> Place::Read(const std::string& path, uint64_t offset, uint64_t size) const {
@@ -168,7 +170,7 @@ Result<> Place::Write(const std::string& path, std::string_view content, std::sp
 
 bool Place::Lacks(const std::string& path) const {
   const auto byte = Read(path, 0, 1);
-  return !byte && byte.error().code == Code::kNotFound;
+  return !byte && byte.error().code == Code::kNotFound && CheckLabel();
 }
 
 Result<std::vector<std::string>> Place::ListMissing(const std::string& folder) const {

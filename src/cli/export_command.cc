@@ -36,7 +36,7 @@ Result<> ReadArchive(const ExportFlags& flags, const transfer::RowSink& sink) {
   archive::Selection selection{RangeOfPrefix(flags.prefix), flags.slots};
   if (TagOf(flags.prefix) && flags.slots.Has(flags.prefix))
     selection.slots = {SlotOf(flags.prefix), SlotOf(flags.prefix)};
-  const auto place = flags.from.OpenPatiently();
+  const auto place = flags.from.OpenPatiently(PrintNotice);
   if (!place) return Fail(place.error());
   return flags.moment.Find(**place, PrintNotice).and_then([&](const archive::Moment& moment) {
     return ReadArchivedRows(**place, moment, selection, ScratchFolder(flags), sink);

@@ -1,18 +1,9 @@
-#include <sstream>
 
 #include "cli/cluster_flags.h"
 #include "cli/commands.h"
 #include "control/admin/purger.h"
 
 namespace tercet::cli {
-namespace {
-
-void PrintLines(const std::string& text) {
-  std::istringstream lines(text);
-  for (std::string line; std::getline(lines, line);) PrintLine(line);
-}
-
-}  // namespace
 
 Command PurgeCommand() {
   const auto cluster = std::make_shared<ClusterFlags>();

@@ -182,7 +182,7 @@ Result<> Promote(const RestoreFlags& flags) {
   return (aim == Aim::kSwitch ? RecallIfDemoted(*target) : Result<>())
       .and_then([&] { return target->AwaitSwitch<std::string>(start); })
       .map([&](const std::string& report) {
-        PrintLine(report);
+        PrintLines(report);
         if (flags.take_over && flags.now)
           PrintLine("The other site may take writes too, until `tercet restore --follow` has fenced it and ended.");
       });

@@ -103,7 +103,7 @@ Command SnapshotCommand() {
   };
   const auto in_place = [&flags](Result<> (*run)(const Place&, const SnapshotFlags&)) {
     return [flags, run] {
-      return flags->place.OpenPatiently().and_then([&](const auto& place) { return run(*place, *flags); });
+      return flags->place.OpenPatiently(PrintNotice).and_then([&](const auto& place) { return run(*place, *flags); });
     };
   };
   const Command create{

@@ -13,6 +13,11 @@ namespace tercet {
 
 inline constexpr UnixMs kSecondMs = 1000;
 
+struct TakenSnapshot {
+  uint64_t request = 0;
+  std::string id;
+};
+
 struct ArchiveOrder {
   enum class Stage : uint8_t {
     kOff,
@@ -28,11 +33,12 @@ struct ArchiveOrder {
   std::string place;
   uint64_t label_id = 0;  // Of the label that the operator's command saw there.
   uint64_t keep_for_ms = 0;
-  uint64_t base_every_ms = 0;  // Zero for a run that ends with its snapshot.
-  UnixMs since = 0;            // When the run was turned on.
-  uint64_t request = 0;        // The id of the last command that started it, or changed its times.
-  uint64_t snapshot = 0;       // The id of the command that waits for one, if any.
-  bool snapshot_due = false;   // Every shard has a base, so it can be cut.
+  uint64_t base_every_ms = 0;        // Zero for a run that ends with its snapshot.
+  UnixMs since = 0;                  // When the run was turned on.
+  uint64_t request = 0;              // The id of the last command that started it, or changed its times.
+  uint64_t snapshot = 0;             // The id of the command that waits for one, if any.
+  bool snapshot_due = false;         // Every shard has a base, so it can be cut.
+  std::vector<TakenSnapshot> taken;  // Those that the last few commands were given.
 
   bool only_for_snapshot() const { return base_every_ms == 0; }
   bool on() const { return stage == Stage::kOn; }
@@ -60,11 +66,6 @@ struct ArchivedShard {
   UnixMs before_hole = 0;  // and this is the last before those.
   uint64_t round = 0;      // Of the shard's Restoration at `until`, or less.
   UnixMs flawed_from = 0;  // Unless zero, the hole took in the seconds from here on when an object was lost.
-};
-
-struct TakenSnapshot {
-  uint64_t request = 0;
-  std::string id;
 };
 
 struct ArchiveReport {

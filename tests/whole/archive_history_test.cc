@@ -1,6 +1,8 @@
 // An archive with rival chains, with another history of its cluster, or with a missing object.
 
+#include "archive/read/verify.h"
 #include "base/calendar.h"
+#include "control/admin/archive_messages.h"
 #include "whole/harness/archive_script.h"
 #include "whole/harness/salvage_script.h"
 
@@ -42,6 +44,24 @@ class ArchiveHistory : public SalvageScript {
     EXPECT_TRUE(Succeeded(archive.drive().Remove(path)));
     return path;
   }
+  void Store(const std::string& path, const std::string& bytes) {
+    const auto writer = archive.store().Create(path).value();
+    ASSERT_TRUE(writer->Append(bytes) && writer->Finish());
+  }
+  std::shared_ptr<archive::Place> Place() {
+    return archive::Place::Open(tool.OpenPlace("/archive"), "/archive").value();
+  }
+  // As release 0.4.0 would have written it.
+  void Rewrite(const archive::LogName& from, const archive::LogName& to) {
+    archive::Contents contents;
+    std::vector<std::string> bodies;
+    const std::vector<archive::Piece> pieces = Place()->ReadContents(from).value();
+    for (const archive::Piece& piece : pieces) {
+      contents.sections.emplace_back(piece.section).end = {piece.section.end.index, piece.section.end.second};
+      bodies.push_back(archive.store().Read(from.Path(), piece.offset, piece.section.bytes).value());
+    }
+    ASSERT_TRUE(Succeeded(Place()->WriteLog(to, contents, bodies)));
+  }
   ColdCopy StopAndCopy() {
     ColdCopy copy{.etcd = cluster.etcd().Snapshot()};
     for (const auto& names : {cluster.Nodes(), cluster.controllers()}) {
@@ -60,6 +80,7 @@ class ArchiveHistory : public SalvageScript {
   }
 
   ArchiveOperator archive{cluster};
+  Runtime& tool = world.AddHost("tool").Boot();
 };
 
 TEST_F(ArchiveHistory, AChainThatGoesOnBesideAStandInsIsReadToItsEndAndResumedThere) {
@@ -85,10 +106,7 @@ TEST_F(ArchiveHistory, AChainThatGoesOnBesideAStandInsIsReadToItsEndAndResumedTh
   cluster.host("backup-2").StallPool(Pool::kArchive, true);
   cluster.host("backup-1").CutOffPlaces(false);
   world.RunFor(1800ms);
-  for (const auto& [path, bytes] : late) {
-    const auto writer = archive.store().Create(path).value();
-    ASSERT_TRUE(writer->Append(bytes) && writer->Finish());
-  }
+  for (const auto& [path, bytes] : late) Store(path, bytes);
   cluster.host("backup-2").StallPool(Pool::kArchive, false);
 
   for (const char* value : {"after", "with the stand-in"}) {
@@ -140,21 +158,15 @@ TEST_F(ArchiveHistory, TwoHistoriesInOneChainAreNamedAlsoInTheFormatOfTheLastRel
   }
   StopAndCopy();
   archive.drive().Restore(both);
-  const auto place = archive::Place::Open(world.AddHost("editor").Boot().OpenPlace("/archive"), "/archive").value();
-  const auto drop_epochs = [&](const archive::LogName& name, const Result<std::vector<archive::Piece>>& pieces) {
-    archive::Contents contents;
-    std::vector<std::string> bodies;
-    for (const archive::Piece& piece : pieces.value()) {
-      contents.sections.emplace_back(piece.section).end = {piece.section.end.index, piece.section.end.second};
-      bodies.push_back(archive.store().Read(name.Path(), piece.offset, piece.section.bytes).value());
-    }
-    return place->WriteLog(name, contents, bodies).has_value();
+  const auto drop_epochs = [this](const archive::LogName& name, const auto&) {
+    Rewrite(name, name);
+    return true;
   };
   for (int round = 0; round < 2; ++round) {
     EXPECT_THAT(archive.Verify(), HasSubstr("two histories"));
     EXPECT_THAT(Latest(), HasSubstr("two histories"));
     EXPECT_EQ(ValueIn(archive.Export(shared)), "shared");
-    ASSERT_TRUE(Succeeded(place->WalkLog(0, archive::Place::Order::kOldestFirst, drop_epochs)));
+    ASSERT_TRUE(Succeeded(Place()->WalkLog(0, archive::Place::Order::kOldestFirst, drop_epochs)));
   }
 }
 
@@ -177,10 +189,87 @@ TEST_F(ArchiveHistory, AMissingSnapshotIsNamedUntilItIsDeleted) {
   }
   LoseLast("snapshots/");
   EXPECT_THAT(archive.Verify(), HasSubstr(id + " is missing"));
-  const auto place = archive::Place::Open(world.AddHost("tool").Boot().OpenPlace("/archive"), "/archive").value();
-  EXPECT_FALSE(archive::Moment::Find(*place, {}));
+  EXPECT_FALSE(archive::Moment::Find(*Place(), {}));
   ASSERT_TRUE(Succeeded(archive.DeleteSnapshot(id)));
   EXPECT_EQ(archive.Verify(), "");
+}
+
+TEST_F(ArchiveHistory, ASalvagedCopyBeginsNoChainBesideOneThatKeepsGrowing) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  HandOver();
+  ColdCopy copy = StopAndCopy();
+  const sim::DiskImage then = archive.drive().Save();
+  StartFrom(copy);
+  world.RunFor(150s);
+  auto later = archive.drive().Save().files;
+  std::erase_if(later, [&](const auto& file) { return then.files.contains(file.first); });
+  for (const char* name : {"write-1", "write-2", "write-3", "backup-1", "backup-2"}) copy.disks[name] = {};
+  StartFrom(copy);
+  archive.drive().Restore(then);
+  Duration at{};  // The original goes on.
+  for (const auto& file : later) world.After(at += 500ms, [this, file] { Store(file.first, file.second); });
+
+  world.RunFor(20s);
+  ASSERT_TRUE(Succeeded(cluster.Salvage({.accept_loss = true})));
+  world.RunFor(30s);
+  EXPECT_TRUE(then.files.contains(Last("bases/")));
+  EXPECT_THAT(Status().at("error").dump(), HasSubstr("this cluster never had"));
+}
+
+TEST_F(ArchiveHistory, OldRecordsFromABackupThatWakesLateDoNotSetItsEndBack) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  world.RunFor(3s);
+  const std::string early = Last("log/");
+  PutAll("later");
+  const UnixMs time = archive.AwaitPresent().value();
+  ASSERT_TRUE(Succeeded(archive.Stop()));
+  Rewrite(*archive::LogName::Parse(early.substr(early.rfind('/') + 1)), {time + 10 * kSecondMs, 1});
+  EXPECT_EQ(Latest(), "later");
+}
+
+TEST_F(ArchiveHistory, ABaseThatLandsAfterASweepHasTakenItsFilesIsPassedOver) {
+  const Diary diary(cluster);
+  ASSERT_TRUE(Succeeded(archive.Start(1h, 3s)));
+  world.RunFor(10s);
+  const std::string path = Last("bases/");
+  world.RunFor(500ms);
+  const std::string bytes = archive.drive().Save().files.at(path);
+  ASSERT_TRUE(archive.store().Remove("marks/" + path) && archive.store().Remove(path));
+  world.RunFor(12s);
+  Store(path, bytes);
+  EXPECT_TRUE(Succeeded(diary.CheckAll(archive)));
+}
+
+TEST_F(ArchiveHistory, ACommandThatSeesAnotherFolderLeavesTheArchiveOn) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  EXPECT_FALSE(archive.Order(1));
+  EXPECT_FALSE(cluster.Await<std::string>([&](auto done) {
+    cluster.admin().Insist(control::TakeSnapshot{2, "/archive", 1}, done);
+  }));
+  EXPECT_TRUE(Succeeded(archive.AwaitPresent()));
+}
+
+TEST_F(ArchiveHistory, APlaceThatVanishesWhileItIsVerifiedIsNotSound) {
+  ASSERT_TRUE(Succeeded(archive.TakeSnapshot()));
+  const auto vanish = [this](const archive::Verification&) {
+    for (const std::string& path : archive.drive().Files()) ASSERT_TRUE(Succeeded(archive.drive().Remove(path)));
+  };
+  const auto ignore = [](const std::string&) {};
+  EXPECT_FALSE(archive::Verify(*Place(), "", ignore, vanish));
+}
+
+TEST_F(ArchiveHistory, ABackupThatWasReplacedJustAsItTookASnapshotDeletesItsOwn) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  sim::Host& first = cluster.host(cluster.NameOf(cluster.PlacementOf(cluster.TagIn(0)).backups.front()));
+  std::optional<Result<std::string>> id;
+  cluster.admin().Insist(control::TakeSnapshot{1, "/archive", archive.Claim().value()},
+                         [&id](const Result<std::string>& outcome) { id = outcome; });
+  ASSERT_TRUE(world.RunUntil([this] { return !Last("snapshots/").empty(); }, 10s));
+  first.Pause(true);
+  ASSERT_TRUE(world.RunUntil([&id] { return id.has_value(); }, 30s));
+  first.Pause(false);
+  world.RunFor(5s);
+  EXPECT_EQ(Place()->ListSnapshots().value(), std::vector{id->value()});
 }
 
 class ArchiveLoss : public ArchiveHistory, public testing::WithParamInterface<const char*> {

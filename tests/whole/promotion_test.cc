@@ -74,6 +74,23 @@ TEST_F(Promotion, AStepBackOfTheClocksJustBeforeASwitchLosesNoWrite) {
   EXPECT_TRUE(ContentsOf(target).value() == ContentsOf(source).value());
 }
 
+TEST_F(Promotion, AStandbyThatWasSalvagedWithALossIsLoadedAgainFirst) {
+  ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+  world.RunFor(15s);
+  std::vector<std::string> holders = target.Nodes(Role::kMerge);
+  std::ranges::copy(target.Nodes(Role::kBackup), std::back_inserter(holders));
+  for (const std::string& name : holders) {
+    target.host(name).CutPower();
+    target.host(name).drive().Wipe();
+    ASSERT_TRUE(Succeeded(target.Start(name)));
+  }
+  world.RunFor(20s);
+  ASSERT_TRUE(Succeeded(target.Salvage({.accept_loss = true})));
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await())) << follower->output();
+  EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
+}
+
 TEST_F(Promotion, ATakeOverStopsALiveSourceFirstAndSoLosesNoWrite) {
   const Diary diary(source);
   ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));

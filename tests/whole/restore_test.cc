@@ -196,6 +196,20 @@ TEST_F(Restore, OnlyTheSameWishGoesOnWithWhatAnInterruptedCommandBegan) {
   EXPECT_TRUE(Succeeded(TargetHolds(archive.Export(late))));
 }
 
+TEST_F(Restore, TheLatestSecondIsChosenAnewIfTheOneThatWasBegunHasExpired) {
+  ASSERT_TRUE(Succeeded(archive.Start(5s, 2s)));
+  CopyPlace();
+  {
+    Tool first(target);
+    first.host().StallPool(Pool::kMerge, true);
+    ASSERT_TRUE(Succeeded(first.Restore(At(std::nullopt)).AwaitOutput("Loaded 0")));
+  }
+  world.RunFor(30s);
+  LoseSource();
+  ASSERT_TRUE(Succeeded(Run(At(std::nullopt))));
+  EXPECT_TRUE(Succeeded(TargetHolds(archive.Export(std::nullopt))));
+}
+
 TEST_F(Restore, AClusterThatHasTakenAWriteIsRefusedAndLeftOpen) {
   Snapshot();
   ASSERT_EQ(client.Insist(Set("key", "v")).error, "");

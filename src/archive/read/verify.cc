@@ -101,10 +101,12 @@ class Verifier {
       if (!read && read.error().code != Code::kNotFound) Note(read.error());
       return true;
     };
-    return place_.WalkLog(span.first, Place::Order::kOldestFirst, visit).map([this] {
-      for (const auto& [chain, need] : needs_) NoteUnlessGone(need.user, need.route.Outcome(place_));
-      return totals_;
-    });
+    return place_.WalkLog(span.first, Place::Order::kOldestFirst, visit)
+        .and_then([this] { return place_.CheckLabel(); })
+        .map([this] {
+          for (const auto& [chain, need] : needs_) NoteUnlessGone(need.user, need.route.Outcome(place_));
+          return totals_;
+        });
   }
 
   Result<> CheckObject(const std::vector<Piece>& pieces) {

@@ -115,7 +115,8 @@ void Follower::Send(ShardId shard) {
   context_.owners.Ask(target.steps.front(), life_.Bind([this, shard, &target](Result<ShardState> state) {
     if (!state) return End(Fail(state.error()));
     const Apply& step = target.steps.front();
-    if (state->restoration.round != step.round || state->time.wall < (step.last ? step.to : step.from))
+    if (state->restoration.round != step.round || state->salvaged ||
+        state->time.wall < (step.last ? step.to : step.from))
       return End(Times());
     if (step.last && state->time.wall > step.to + kMostRepeatedMs) return End(Times());
     target.state = std::move(*state);

@@ -42,6 +42,7 @@ struct ShardState {
   uint64_t drained = 0;                    // The last Apply::drained.
   bool fence = false;                      // As in the Inspect of `asked`.
   SourceEnd source = SourceEnd::kUnknown;  // As in the Apply of `drained`.
+  bool salvaged = false;  // With a loss, since it began to load. So it lacks some of what its time stands for.
 };
 
 struct Inspect {

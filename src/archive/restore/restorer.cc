@@ -22,6 +22,9 @@ Origin::Asked HowAsked(const archive::Wish& wish) {
 
 bool Unfilled(const Restoration& shard) { return shard.filling() || shard.origin.label_id == 0; }
 bool InUse(const Restoration& shard) { return shard.refilling() || !Unfilled(shard); }
+bool Fills(const ShardState& state, const Origin& origin) {
+  return state.restoration.filling() && state.restoration.origin == origin && !state.salvaged;
+}
 
 }  // namespace
 
@@ -85,9 +88,13 @@ void Restorer::OnSurvey(States states) {
   });
   if (!cut_off_.empty())
     context_.notice(fmt::format("The archive has a hole. Shards to load again: {}.", cut_off_.size()));
+  const std::vector<ShardId> following = own([](const Restoration& shard) { return shard.stage == Stage::kFollowing; });
+  for (const ShardId shard : following) {
+    if (states[shard].salvaged && order_.goal == Stage::kFollowing) cut_off_.emplace(shard, 0);
+  }
   for (const auto& [shard, time] : cut_off_) unfilled.push_back(shard);
   const auto loaded = [&](ShardId shard) {
-    return states[shard].restoration.stage == Stage::kLoaded && states[shard].restoration.origin == begun_;
+    return states[shard].restoration.stage == Stage::kLoaded && begun_ && Fills(states[shard], *begun_);
   };
   if (!std::ranges::all_of(unfilled, loaded)) return Fill(std::move(states), std::move(unfilled));
   const bool follows = order_.goal == Stage::kFollowing;
@@ -96,7 +103,6 @@ void Restorer::OnSurvey(States states) {
   });
   if (!waiting.empty()) return context_.owners.ShiftEach(std::move(states), std::move(waiting), order_.goal, Next());
   begun_.reset();
-  const std::vector<ShardId> following = own([](const Restoration& shard) { return shard.stage == Stage::kFollowing; });
   if (follows && !following.empty()) return Follow(states, following);
   follows && !own(std::mem_fn(&Restoration::took_over)).empty() ? Fence(std::move(states)) : Conclude(states);
 }
@@ -141,9 +147,12 @@ void Restorer::Fill(States states, std::vector<ShardId> unfilled) {
   } else if (begun_ && !apart) {
     return End(Fail(Code::kInvalid, "another restore has taken the cluster over"));
   }
-  const auto find = [place = context_.place, wish, apart] {
+  // The state that was the latest may have expired since.
+  std::optional<archive::Wish> instead;
+  if (apart || in_use.empty()) instead = apart ? archive::Wish{.by_time = true} : order_.wish;
+  const auto find = [place = context_.place, wish, instead] {
     auto moment = archive::Moment::Find(*place, wish);
-    return moment || !apart ? moment : archive::Moment::At(*place, std::nullopt);
+    return moment || !instead || MayPass(moment.error()) ? moment : archive::Moment::Find(*place, *instead);
   };
   Persist(context_, life_, Pool::kArchive, find,
           [this, states = std::move(states), unfilled = std::move(unfilled)](Result<archive::Moment> moment) mutable {
@@ -153,12 +162,13 @@ void Restorer::Fill(States states, std::vector<ShardId> unfilled) {
 
 // The first shard goes alone, so that of several commands that start together, one wins and the others join it.
 void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archive::Moment moment) {
+  // A shard's time can't fall, and the archive's slowest shard may be behind it.
+  const auto ahead = [&](const auto& entry) { return states[entry.first].time.wall > moment.time(); };
+  if (std::ranges::any_of(cut_off_, ahead)) return context_.runtime.After(1s, life_.Bind([this] { TakeTurn(); }));
   const Origin origin{context_.place->label().id, moment.snapshot_id(), moment.time(), HowAsked(order_.wish)};
   if (std::exchange(begun_, origin) != origin) context_.notice(fmt::format("Restoring {}.", Name(origin)));
   std::vector<ShardId> shards = unfilled;
-  std::erase_if(shards, [&](ShardId shard) {
-    return states[shard].restoration.filling() && states[shard].restoration.origin == origin;
-  });
+  std::erase_if(shards, [&](ShardId shard) { return Fills(states[shard], origin); });
   if (shards.empty()) {
     shards = unfilled;
     std::erase_if(shards, [&](ShardId shard) {
@@ -177,9 +187,7 @@ void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archiv
     owners.Ask(restore::Begin{shard, state.restoration.round, origin}, std::move(answered));
   };
   auto go_on = [this, shards, unfilled, origin, moment = std::move(moment)](Result<States> now) mutable {
-    const auto begun = [&](ShardId shard) {
-      return (*now)[shard].restoration.filling() && (*now)[shard].restoration.origin == origin;
-    };
+    const auto begun = [&](ShardId shard) { return Fills((*now)[shard], origin); };
     if (!now || !std::ranges::all_of(shards, begun)) return Next()(std::move(now));
     Begin(std::move(*now), unfilled, std::move(moment));
   };

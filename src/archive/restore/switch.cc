@@ -63,7 +63,7 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
     return Fail(Code::kInvalid, "--drill is for a standby, and this cluster was demoted");
   if (promotion.now) return "";
   const auto behind = std::ranges::count_if(states, [this](const ShardState& state) {
-    return state.restoration.refilling() || (Follows(state) && state.drained != inspect_.ask);
+    return state.restoration.refilling() || (Follows(state) && (state.drained != inspect_.ask || state.salvaged));
   });
   if (behind > 0) {
     return fmt::format(

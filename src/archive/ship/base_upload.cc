@@ -83,14 +83,22 @@ Result<uint64_t> BaseUpload::CopyPiece() {
   return std::exchange(writer_, nullptr)->Finish().map([&] { return uint64_t{piece->size()}; });
 }
 
-Result<> Publish(const Place& place, const Base& base, bool marked) {
-  const auto latest = place.CheckLabel().and_then([&] { return place.LatestBase(base.info.shard); });
-  if (!latest) return Fail(latest.error());
-  if (*latest && (*latest)->info.version > base.info.version)
-    return Fail(Code::kStale, fmt::format("the place has a later base of shard {} than this node", base.info.shard));
-  return place.CheckFilesOf(base).and_then([&] { return place.WriteBase(base); }).and_then([&] {
-    return marked ? place.WriteMark(base.info.Path()) : Result<>();
-  });
+Result<> Publish(const Place& place, const Base& base) {
+  const auto check_latest = [&] {
+    return place.LatestBase(base.info.shard).and_then([&](const std::optional<Base>& latest) -> Result<> {
+      if (!latest || latest->info.version <= base.info.version) return {};
+      return Fail(Code::kStale, fmt::format("the place has a later base of shard {} than this node", base.info.shard));
+    });
+  };
+  Result<> written =
+      place.CheckLabel().and_then(check_latest).and_then([&] { return place.CheckFilesOf(base); }).and_then([&] {
+        return place.WriteBase(base);
+      });
+  if (!written) return written;
+  // The request may have been slow. If no later base is there even now, each sweep that sees one will see this too.
+  written = check_latest();
+  if (!written && written.error().code == Code::kStale) std::ignore = place.Remove(base.info.Path());
+  return written && base.awaits_mark ? place.WriteMark(base.info.Path()) : written;
 }
 
 }  // namespace tercet::archive

@@ -38,6 +38,6 @@ class BaseUpload {
 
 // Writes the base of a finished upload. Blocks. Fails with kStale if another backup has meanwhile written a later one,
 // since retention may then have taken this one's files.
-Result<> Publish(const Place& place, const Base& base, bool marked);
+Result<> Publish(const Place& place, const Base& base);
 
 }  // namespace tercet::archive

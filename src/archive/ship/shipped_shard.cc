@@ -13,6 +13,8 @@ constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kGiveUpAfter = 5s;
 // A log has a record each second. After a longer silence, another backup may have shipped the shard meanwhile.
 constexpr Duration kLongestSilence = 4s;
+constexpr Duration kStillFor = 3s;
+constexpr int kMostMoves = 5;
 constexpr size_t kMostSources = 12;
 
 }  // namespace
@@ -30,13 +32,15 @@ void ShippedShard::Resume(std::optional<ChainWriter> found) {
   freshening_ = {};
   freshening_life_.Reset();
   fresh_ = false;
+  found_at_ = context_.runtime.Now();
   if (Follower* follower = log_.follower(); follower != nullptr && follower->commit() != 0) Prove(*follower);
 }
 
 void ShippedShard::Prove(Follower& follower) {
   const Position& end = found_->archived();
   const Epoch salvaged = follower.opening().checkpoint.salvaged;
-  if (found_->chain().salvaged < salvaged || end.epoch == follower.epoch()) return Adopt(true);
+  if (found_->chain().salvaged < salvaged) return AdoptOnceStill();
+  if (end.epoch == follower.epoch()) return Adopt(true);
   if (found_->chain().salvaged > salvaged || end.index > follower.commit()) {
     // This node may only be behind the one that shipped it.
     foreign_ = foreign_ || fresh_;
@@ -47,7 +51,19 @@ void ShippedShard::Prove(Follower& follower) {
   const Lineage& lineage = follower.opening().lineage;
   const bool known = end.epoch != Epoch{} && end.index >= lineage.spans.front().first;
   if (known) foreign_ = !lineage.Includes(end.epoch, end.index);
-  if (!foreign_) Adopt(known || end.epoch == Epoch{});
+  if (foreign_) return;
+  known || found_->chain().run == context_.run ? Adopt(known || end.epoch == Epoch{}) : AdoptOnceStill();
+}
+
+// The log can't prove a chain that a new one is to follow. But if that keeps growing, another cluster writes it.
+void ShippedShard::AdoptOnceStill() {
+  if (std::exchange(still_at_, found_->archived().index) != found_->archived().index) {
+    still_since_ = found_at_;
+    foreign_ = ++moves_ > kMostMoves || foreign_;
+  }
+  if (moves_ > kMostMoves) return;
+  if (found_at_ - still_since_ >= kStillFor) return Adopt(true);
+  if (context_.runtime.Now() - found_at_ >= kStillFor) Suspend();
 }
 
 void ShippedShard::Adopt(bool proven) {
@@ -60,6 +76,7 @@ void ShippedShard::Adopt(bool proven) {
   }
   found_.reset();
   foreign_ = false;
+  moves_ = 0;
   stage_ = writer_ && writer_->chain().run == context_.run ? Stage::kWriting : Stage::kBetweenChains;
 }
 

@@ -60,6 +60,7 @@ class ShippedShard {
   // Null unless it is writing, and the log is known to have the history that the chain has.
   const Follower* Current() const;
   void Prove(Follower& follower);
+  void AdoptOnceStill();
   void Adopt(bool proven);
   void BeginChain(const Follower& follower);
   void Break(std::string_view why);
@@ -78,6 +79,10 @@ class ShippedShard {
   Epoch freshening_;                  // That of the follower that has been asked to catch up with `found_`.
   Lifetime freshening_life_;
   bool fresh_ = false;
+  Instant found_at_;
+  LogIndex still_at_ = 0;  // Where a chain that it is to succeed ended at the last look.
+  Instant still_since_;
+  int moves_ = 0;        // How often that has changed.
   bool proven_ = false;  // Otherwise the next record must prove it.
   bool foreign_ = false;
   // Applied while the chain was behind. Without them, fetches would chase a growing log for ever.

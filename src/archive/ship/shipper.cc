@@ -58,6 +58,7 @@ Shipper::Shipper(const ShipperParts& parts)
 Shipper::~Shipper() {
   place_->Abandon();
   if (upload_) DropUpload();
+  DropSpareSnapshot();
 }
 
 void Shipper::Describe(ArchiveReport& report) const {
@@ -116,6 +117,7 @@ void Shipper::Begin(Job job, Work work, Done done) {
 void Shipper::Tick() {
   if (!checked_) return Check();
   if (!parts_.order.on()) return;
+  DropSpareSnapshot();
   for (ShardId shard = 0; shard < parts_.map.shards.size(); ++shard) {
     if (Ships(shard)) {
       shards_.Get(shard, context_, shard).Tick();
@@ -307,13 +309,14 @@ void Shipper::PublishBases() {
     const auto info = WriterOf(shard, base.info.chain.id)->Complete(base.info, parts_.order.base_every_ms);
     if (!info) continue;
     base.info = infos.emplace_back(*info);
+    base.awaits_mark = Marks();
     bases.push_back(base);
   }
   if (bases.empty()) return;
   const auto outcomes = std::make_shared<std::vector<Result<>>>(bases.size());
-  const auto publish = [bases = std::move(bases), outcomes, marked = Marks()](const Place& place) {
+  const auto publish = [bases = std::move(bases), outcomes](const Place& place) {
     std::ignore = place.ForEach(bases.size(), [&](size_t i) {
-      outcomes->at(i) = Publish(place, bases[i], marked);
+      outcomes->at(i) = Publish(place, bases[i]);
       return Result<>();
     });
     const auto failed = std::ranges::find(*outcomes, false, &Result<>::has_value);
@@ -391,6 +394,18 @@ void Shipper::TakeSnapshot() {
         if (written.value_or(false)) snapshot_ = {cut_for_, cut_->id};
         if (!written && written.error().code == Code::kStale) cut_.reset();
       });
+}
+
+// A stand-in may have taken one for the same command, which names only the first.
+void Shipper::DropSpareSnapshot() {
+  const auto named = std::ranges::find(parts_.order.taken, snapshot_.request, &TakenSnapshot::request);
+  if (named == parts_.order.taken.end() || named->id == snapshot_.id || !MayBegin(Job::kSnapshot)) return;
+  const auto remove = [path = SnapshotPath(snapshot_.id)](const Place& place) {
+    return place.Remove(MarkOf(path)).and_then([&] { return place.Remove(path); });
+  };
+  Begin(Job::kSnapshot, remove, [this](const Result<>& removed) {
+    if (removed) snapshot_ = {};
+  });
 }
 
 void Shipper::SweepIfDue() {

@@ -91,6 +91,7 @@ class Shipper {
   void AuditIfDue();
   void OnAudited(const std::vector<Claim>& claims, const Findings& findings);
   void TakeSnapshot();
+  void DropSpareSnapshot();
   void SweepIfDue();
 
   const ShipperParts& parts_;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/text.h"
 
@@ -11,6 +12,11 @@ namespace tercet::cli {
 void PrintLine(const std::string& text) {
   fmt::print("{}\n", Printable(text));
   std::ignore = std::fflush(stdout);
+}
+
+void PrintLines(const std::string& text) {
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) PrintLine(line);
 }
 
 Result<std::unique_ptr<PosixRuntime>> RuntimeFor(const ClusterAccess& cluster) {

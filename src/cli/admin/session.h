@@ -21,6 +21,7 @@ Result<std::unique_ptr<PosixRuntime>> RuntimeFor(const ClusterAccess& cluster);
 
 // Prints a controller's words at once, with nothing that a terminal would act on.
 void PrintLine(const std::string& text);
+void PrintLines(const std::string& text);
 
 // AdminClient's requests, as blocking calls.
 class AdminSession {

@@ -8,7 +8,6 @@
 
 #include "base/calendar.h"
 #include "base/spelling.h"
-#include "cli/data_flags.h"
 #include "cli/flags/s3_flags.h"
 #include "control/admin/archive_messages.h"
 #include "posix/places/places.h"
@@ -47,13 +46,15 @@ Result<std::shared_ptr<archive::Place>> PlaceFlags::Open() const {
   return archive::Place::Open(posix::OpenPlace(place, s3), place);
 }
 
-Result<std::shared_ptr<archive::Place>> PlaceFlags::OpenPatiently() const {
-  return Open().map([](std::shared_ptr<archive::Place> opened) {
-    opened->Insist([](const Error& error, int tries) {
+Result<std::shared_ptr<archive::Place>> PlaceFlags::OpenPatiently(void (*notice)(std::string_view)) const {
+  return Open().map([notice](std::shared_ptr<archive::Place> opened) {
+    opened->Insist([notice, given_up = std::make_shared<std::atomic<bool>>()](const Error& error, int tries) {
       constexpr int kMostTries = 60;
-      if (tries == 1) PrintNotice("Trying again: " + error.message);
+      if (tries == kMostTries) *given_up = true;
+      if (*given_up) return false;
+      if (tries == 1) notice("Trying again: " + error.message);
       std::this_thread::sleep_for(1s);
-      return tries < kMostTries;
+      return true;
     });
     return opened;
   });

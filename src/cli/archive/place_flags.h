@@ -18,7 +18,7 @@ struct PlaceFlags {
   std::vector<Flag> With(std::vector<Flag> more, std::string name, std::string help, bool required = false);
   Result<std::shared_ptr<archive::Place>> Open() const;
   // For a command that reads it in one go. Once the place has answered, each read outlasts a minute of faults.
-  Result<std::shared_ptr<archive::Place>> OpenPatiently() const;
+  Result<std::shared_ptr<archive::Place>> OpenPatiently(void (*notice)(std::string_view)) const;
   // Labels the place as that of the session's cluster, unless it is already. Returns the label's id.
   Result<uint64_t> Claim(AdminSession& session) const;
 };

@@ -14,6 +14,7 @@ namespace tercet::control {
 namespace {
 
 constexpr size_t kMostOutcomes = 16;
+constexpr size_t kMostTaken = 4;
 constexpr Duration kLongestStop = 5s;
 // A shard's time may fall, but not by the word of a backup that is being replaced.
 constexpr Duration kReportCountsFor = 2s;
@@ -32,6 +33,12 @@ void RememberTimes(ArchiveRecord& record) {
   if (record.order.only_for_snapshot()) return;
   record.keep_for_ms = record.order.keep_for_ms;
   record.base_every_ms = record.order.base_every_ms;
+}
+
+auto OtherLabel(const std::string& place) {
+  return Fail(Code::kInvalid, fmt::format("this command does not see the cluster's archive in {}. Mount it on this "
+                                          "machine, or if it was emptied, run `tercet archive stop` and start it again",
+                                          place));
 }
 
 }  // namespace
@@ -79,6 +86,9 @@ Result<> Archivist::Begin(const StartArchive& request) {
     return Fail(Code::kInvalid,
                 fmt::format("the cluster archives to {} already: run `tercet archive stop` first", order().place));
   }
+  const auto works = [this](const Node* backup) { return reports_.at(backup->id()).checked; };
+  if (order().on() && order().label_id != request.label_id && std::ranges::any_of(BackupsThatAreUp(), works))
+    return OtherLabel(request.place);
   ArchiveOrder next = order();
   if (order().stage == Stage::kOff || order().only_for_snapshot() || order().label_id != request.label_id) {
     if (BackupsThatAreUp().empty()) return Fail(Code::kInvalid, "backups write the archive, and none is up: start one");
@@ -139,6 +149,7 @@ Result<AdminReply> Archivist::Handle(const TakeSnapshot& request) {
   if (order().snapshot != request.id) {
     if (order().snapshot != 0) return Waiting("waiting for an earlier snapshot");
     if (order().stage == Stage::kOff || order().place != request.place || order().label_id != request.label_id) {
+      if (order().on() && order().place == request.place) return OtherLabel(request.place);
       const bool goes_on = order().stage != Stage::kOff;
       const Result<> begun =
           Begin({request.id, request.place, request.label_id, goes_on ? order().keep_for_ms : ArchiveOrder::kForEver,
@@ -154,6 +165,10 @@ Result<AdminReply> Archivist::Handle(const TakeSnapshot& request) {
 }
 
 void Archivist::AdvanceSnapshot() {
+  if (const std::string error = ForeignHistory(); !error.empty()) {
+    Conclude({order().snapshot, true, error});
+    return order().only_for_snapshot() ? TurnOff(error) : Change(WithoutSnapshot(order()));
+  }
   if (!order().snapshot_due && Awaited().empty()) {
     ArchiveOrder next = order();
     next.snapshot_due = true;
@@ -163,6 +178,9 @@ void Archivist::AdvanceSnapshot() {
     const TakenSnapshot& taken = reports_.at(backup->id()).snapshot;
     if (taken.request != order().snapshot) continue;
     Conclude({taken.request, false, taken.id});
+    std::vector<TakenSnapshot>& named = record_.order.taken;
+    if (named.size() == kMostTaken) named.erase(named.begin());
+    named.push_back(taken);
     return order().only_for_snapshot() ? TurnOff("the snapshot has been taken") : Change(WithoutSnapshot(order()));
   }
 }
@@ -173,6 +191,7 @@ Result<AdminReply> Archivist::Handle(const StartArchive& request) {
     const Result<> begun = WithTimesInForce(request).and_then([this](const auto& whole) { return Begin(whole); });
     if (!begun) return Fail(begun.error());
   }
+  if (const std::string error = ForeignHistory(); !error.empty()) return Fail(Code::kInvalid, error);
   if (const std::string awaited = Awaited(); !awaited.empty()) return Waiting(awaited);
   const auto shown = [](uint64_t ms) { return FormatDuration(std::chrono::milliseconds(ms)); };
   return AdminReply{.finished = true,
@@ -257,7 +276,8 @@ void Archivist::Describe(Outlook& outlook) const {
   view.order = order();
   view.latest = Latest();
   view.lag_ms = now_ - std::min(now_, std::max(progress_.until, order().since));
-  view.error = FirstError();
+  view.foreign = !ForeignHistory().empty();
+  view.error = view.foreign ? ForeignHistory() : FirstError();
   for (const auto& [id, heard] : progress_.shards) {
     if (view.latest >= heard.round_from) view.rounds += heard.shard.round;
     TimeSpan hole{heard.shard.before_hole + kSecondMs, heard.shard.since - kSecondMs};
@@ -266,13 +286,15 @@ void Archivist::Describe(Outlook& outlook) const {
     if (heard.shard.since != 0 && hole.first <= hole.last && recent) view.holes.push_back(hole);
   }
   view.holes = Joined(std::move(view.holes));
+  for (const Node* backup : BackupsThatAreUp()) view.bytes_per_second += reports_.at(backup->id()).bytes_per_second;
+}
+
+std::string Archivist::ForeignHistory() const {
   for (const Node* backup : BackupsThatAreUp()) {
     const ArchiveReport& report = reports_.at(backup->id());
-    view.bytes_per_second += report.bytes_per_second;
-    if (!report.foreign || report.run != order().run) continue;
-    view.foreign = true;
-    view.error = report.error;
+    if (report.foreign && report.run == order().run) return report.error;
   }
+  return "";
 }
 
 std::vector<const Node*> Archivist::BackupsThatAreUp() const {

@@ -71,6 +71,8 @@ class Archivist : public Operation {
   void FinishCheck();
   std::vector<const Node*> BackupsThatAreUp() const;
   std::string FirstError() const;
+  // The error of a backup that has found another history in the place, if any.
+  std::string ForeignHistory() const;
   // As in ArchiveView.
   UnixMs Latest() const;
 

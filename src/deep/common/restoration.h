@@ -54,6 +54,7 @@ struct Restoration {
   bool fenced = false;                 // It was open until it found a standby's fence.
   std::vector<std::string> overruled;  // The fences that it no longer heeds.
   bool took_over = false;              // It was promoted in place of its source, which a follower must therefore fence.
+  uint64_t begun_in = 0;               // The version of the manifest with which it began to load.
 
   bool filling() const { return stage == Stage::kLoading || stage == Stage::kLoaded; }
   bool refilling() const { return old_upto != 0; }

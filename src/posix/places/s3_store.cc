@@ -92,7 +92,8 @@ class S3Store final : public ObjectStore {
       }
       query["continuation-token"] = page->get("NextContinuationToken", "");
       if (page->get("IsTruncated", "") == "true" && query["continuation-token"].empty())
-        return Fail(Code::kIo, fmt::format("{}: the server cut a list short, and does not say how to go on", place_));
+        return Fail(Code::kInvalid,
+                    fmt::format("{}: the server cut a list short, and does not say how to go on", place_));
     } while (!query["continuation-token"].empty());
     std::ranges::sort(names);
     return names;
@@ -150,8 +151,11 @@ class S3Store final : public ObjectStore {
     const std::lock_guard lock(mutex_);
     if (!reply) {
       idle_.clear();  // The server has most likely closed them too.
-      return Fail(reply.error().code, fmt::format("can't reach {}: {}", server.authority, reply.error().message));
+      // Certificates that have worked before may only be in the middle of their renewal.
+      const Code code = reached_ && reply.error().code == Code::kInvalid ? Code::kIo : reply.error().code;
+      return Fail(code, fmt::format("can't reach {}: {}", server.authority, reply.error().message));
     }
+    reached_ = true;
     if (connection->usable()) idle_.push_back(std::move(*connection));
     return reply;
   }
@@ -184,6 +188,7 @@ class S3Store final : public ObjectStore {
   std::string bucket_;
   std::string prefix_;  // Empty, or it ends in a slash.
   std::mutex mutex_;    // Guards the rest.
+  bool reached_ = false;
   std::vector<HttpConnection> idle_;
   std::optional<S3Credentials> credentials_;  // The last that could be read.
 };

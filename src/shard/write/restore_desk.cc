@@ -214,8 +214,10 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Begin& begin) {
   Manifest next = Retaining([&](const RunInfo& run) { return follows || committed_.IsOld(run); });
   next.RaiseTimeTo(top.time());
   next.erasure = {};  // A purge that is under way begins again on the new runs.
-  next.restoration = {
-      .origin = begin.origin, .loaded = next.covered, .old_upto = follows ? next.covered : committed_.old_upto};
+  next.restoration = {.origin = begin.origin,
+                      .loaded = next.covered,
+                      .old_upto = follows ? next.covered : committed_.old_upto,
+                      .begun_in = next.version + 1};
   SetStage(std::move(next), Stage::kLoading);
   return {};
 }
@@ -373,7 +375,8 @@ void RestoreDesk::Confirm(Done done) {
                             asked_.ask,
                             drained_,
                             asked_.fence,
-                            source_end_};
+                            source_end_,
+                            !owner_->latest().descent().Includes(committed_.begun_in)};
   leader().Confirm([state = std::move(state), done = std::move(done)]() mutable { done(std::move(state)); });
 }
 

@@ -1,0 +1,66 @@
+// Open bugs of the archive and the second site. test_archive.py runs each.
+
+#include <iostream>
+
+#include "whole/harness/confirm_time.h"
+#include "whole/harness/script.h"
+#include "whole/harness/two_sites.h"
+
+namespace tercet::whole {
+namespace {
+
+class KnownArchive : public testing::Test, protected TwoSites {
+ protected:
+  KnownArchive() : TwoSites(1, {}, {}) {}
+
+  void SetUp() override {
+    ASSERT_EQ(writer.Insist(Set("k", "old")).error, "");
+    world.RunFor(5s);
+    ASSERT_TRUE(Succeeded(archive.Start()));
+    CopyPlace();
+    ASSERT_TRUE(Succeeded(follower.Restore({{"", true}, restore::Stage::kFollowing}).AwaitOutput("Following")));
+  }
+
+  sim::World& world = target.world();
+  Client writer{source};
+  Tool follower{target};
+};
+
+TEST_F(KnownArchive, ASourceThatReachesNoPlaceIsTakenOver) {
+  for (const std::string& name : source.Nodes()) source.host(name).CutOffPlaces(true);
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  if (writer.Run(Set("k", "new")).error.empty()) std::cout << "BROKEN: both sites take writes\n";
+}
+
+TEST_F(KnownArchive, EveryNodeRestartsWhileThePlaceIsAway) {
+  for (const std::string& name : source.Nodes()) source.host(name).CutOffPlaces(true);
+  const Diary diary(source);
+  world.RunFor(5s);
+  for (const std::string& name : source.Nodes()) {
+    world.RunFor(2s);
+    source.host(name).Kill();
+    ASSERT_TRUE(Succeeded(source.Start(name)));
+    source.host(name).CutOffPlaces(true);
+  }
+  for (const std::string& name : source.Nodes()) source.host(name).CutOffPlaces(false);
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  if (archive.Times().size() > 1) std::cout << "BROKEN: the archive has a hole\n";
+}
+
+TEST_F(KnownArchive, TheSourcesClocksAreSetBackAndConfirmed) {
+  SetAndConfirmClocks(source, -1h);
+  ASSERT_EQ(writer.Insist(Set("k", "new")).error, "");
+  world.RunFor(1min);
+  if (Client(target).Insist(Get("k")).found == Values{"old"}) std::cout << "BROKEN: the standby gets no writes\n";
+}
+
+TEST_F(KnownArchive, ASnapshotIsTakenOverAFileThatIsDamagedInside) {
+  sim::DiskImage image = archive.drive().Save();
+  image.files.lower_bound("files/")->second.back() ^= 1;
+  archive.drive().Restore(image);
+  const Result<std::string> id = archive.TakeSnapshot();
+  if (id && !archive.ExportSnapshot(*id)) std::cout << "BROKEN: the new snapshot can't be read\n";
+}
+
+}  // namespace
+}  // namespace tercet::whole
