@@ -33,16 +33,16 @@ TEST_F(KnownArchive, ASourceThatReachesNoPlaceIsTakenOver) {
 }
 
 TEST_F(KnownArchive, EveryNodeRestartsWhileThePlaceIsAway) {
-  for (const std::string& name : source.Nodes()) source.host(name).CutOffPlaces(true);
-  const Diary diary(source);
-  world.RunFor(5s);
+  LoseSource();
+  archive.drive().faults().open_fails = true;
+  const Diary diary(source, 10);
+  source.world().RunFor(5s);
   for (const std::string& name : source.Nodes()) {
-    world.RunFor(2s);
     source.host(name).Kill();
     ASSERT_TRUE(Succeeded(source.Start(name)));
-    source.host(name).CutOffPlaces(true);
+    source.world().RunFor(1s);
   }
-  for (const std::string& name : source.Nodes()) source.host(name).CutOffPlaces(false);
+  archive.drive().faults() = {};
   ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
   if (archive.Times().size() > 1) std::cout << "BROKEN: the archive has a hole\n";
 }

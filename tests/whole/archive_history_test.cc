@@ -240,6 +240,15 @@ TEST_F(ArchiveHistory, ABaseThatLandsAfterASweepHasTakenItsFilesIsPassedOver) {
   EXPECT_TRUE(Succeeded(diary.CheckAll(archive)));
 }
 
+TEST_F(ArchiveHistory, BackupsThatAreSoSlowThatEachStandsInForTheOtherStillBeginItWithNoHole) {
+  archive.drive().faults().delay = 500ms;
+  const std::string report = archive.Start().value();
+  const UnixMs first = ParseTime(report.substr(report.rfind(' ') + 1, FormatTime(0).size())).value();
+  world.RunFor(60s);
+  const TimeSpan last = archive.Times().back();
+  EXPECT_TRUE(last.first <= first && last.last > first + 30 * kSecondMs);
+}
+
 TEST_F(ArchiveHistory, ACommandThatSeesAnotherFolderLeavesTheArchiveOn) {
   ASSERT_TRUE(Succeeded(archive.Start()));
   EXPECT_FALSE(archive.Order(1));

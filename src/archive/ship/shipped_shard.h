@@ -41,6 +41,10 @@ class ShippedShard {
   void Resume(std::optional<ChainWriter> found);
   // Null until it has a chain that goes on.
   ChainWriter* writer() { return Current() != nullptr ? &*writer_ : nullptr; }
+  // The same, but also while it looks at the place again, so that work under way is not lost.
+  ChainWriter* last_writer() {
+    return writer_ && !foreign_ && (awaits_resume() || stage_ == Stage::kProving) ? &*writer_ : writer();
+  }
   std::optional<ArchivedShard> Describe() const;
   // Whether the chain is known to be of this shard's history, or to be of another.
   bool proven() const { return stage_ == Stage::kWriting && proven_; }

@@ -63,7 +63,7 @@ Shipper::~Shipper() {
 
 void Shipper::Describe(ArchiveReport& report) const {
   report.run = run();
-  report.checked = checked_ && !foreign_ && !Stalled(Job::kResume) && !Stalled(Job::kLog);
+  report.checked = checked_ && !foreign_ && !behind_ && !Stalled(Job::kResume) && !Stalled(Job::kLog);
   report.snapshot = snapshot_;
   report.bytes_per_second = shipped_bytes_ / std::max<uint64_t>((parts_.runtime.Now() - began_) / 1s, 1);
   for (const JobState& job : jobs_) {
@@ -128,6 +128,7 @@ void Shipper::Tick() {
   Resume();
   NoteForeignHistory();
   if (foreign_) return;
+  NoteIfBehind();
   Fetch();
   CopyFiles();
   PublishBases();
@@ -151,6 +152,13 @@ void Shipper::NoteForeignHistory() {
     parts_.runtime.Log(Severity::kWarning, "can't archive: " + ForeignHistory(parts_.order.place, *foreign_));
 }
 
+void Shipper::NoteIfBehind() {
+  if (!std::exchange(behind_, false) && !Stalled(Job::kResume) && !Stalled(Job::kLog)) return;
+  shards_.ForEach([this](ShardId, const ShippedShard& shard) {
+    behind_ = behind_ || shard.Describe().value_or(ArchivedShard()).since == 0;
+  });
+}
+
 bool Shipper::Ships(ShardId shard) {
   const std::optional<Placement>& active = parts_.map.shards[shard].active;
   if (!active) return false;
@@ -163,7 +171,7 @@ bool Shipper::Ships(ShardId shard) {
 }
 
 ChainWriter* Shipper::WriterOf(ShardId shard, uint64_t chain) {
-  ChainWriter* writer = shards_.Find(shard) != nullptr ? shards_.Find(shard)->writer() : nullptr;
+  ChainWriter* writer = shards_.Find(shard) != nullptr ? shards_.Find(shard)->last_writer() : nullptr;
   return writer != nullptr && writer->chain().id == chain ? writer : nullptr;
 }
 
@@ -367,7 +375,7 @@ void Shipper::OnAudited(const std::vector<Claim>& claims, const Findings& findin
       writer->OnAudited(claim.end);
     } else if (flaw->second.forked) {
       forked_ = claim.shard;
-    } else {
+    } else if (shards_.Find(claim.shard)->proven()) {
       shards_.Find(claim.shard)->OnFlaw(flaw->second);
     }
   }

@@ -76,6 +76,7 @@ class Shipper {
   bool Stalled(Job job) const;
   void Tick();
   void NoteForeignHistory();
+  void NoteIfBehind();
   bool Ships(ShardId shard);
   ChainWriter* WriterOf(ShardId shard, uint64_t chain);
   void Check();
@@ -101,6 +102,7 @@ class Shipper {
   ByShard<ShippedShard> shards_;
   std::array<JobState, static_cast<size_t>(Job::kSweep) + 1> jobs_;
   bool checked_ = false;
+  bool behind_ = false;  // It stalled before it had a chain that can be read, so a stand-in must go on until it has.
   const Instant began_ = parts_.runtime.Now();
   uint64_t shipped_bytes_ = 0;
 
