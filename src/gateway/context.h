@@ -90,6 +90,7 @@ struct Context {
   const size_t most_client_request_bytes = std::min(resp::kMaxHeldRequestBytes, most_bytes / 8);
   size_t request_bytes = 0;
   size_t reply_bytes = 0;
+  size_t ring_bytes = 0;
   size_t reserved_bytes = 0;  // For the replies that are on their way.
 
   bool MissedTicks() const { return now - ticked_at > 300ms; }

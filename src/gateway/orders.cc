@@ -10,7 +10,6 @@ namespace {
 
 using State = Order::State;
 
-constexpr size_t kSmallestRing = 4;
 constexpr uint64_t kLeastWindow = resp::kMaxCommandsInFlight / 8;
 constexpr size_t kOrderOverhead = 2 * sizeof(Order);
 constexpr Duration kShortestPause = 2ms;
@@ -75,7 +74,7 @@ Orders::~Orders() {
 
 size_t Orders::held() const {
   size_t count = 0;
-  for (uint64_t i = head_; i < tail_; ++i) count += ring_[i & (ring_.size() - 1)].state == State::kHeld ? 1 : 0;
+  for (uint64_t i = head_; i < tail_; ++i) count += ring_[i].state == State::kHeld ? 1 : 0;
   return count;
 }
 
@@ -112,11 +111,7 @@ void Orders::NoteUnsettled(Settled& settled) {
 }
 
 Order& Orders::Push() {
-  if (tail_ - head_ == ring_.size()) {
-    std::vector<Order> larger(std::max(kSmallestRing, ring_.size() * 2));
-    for (uint64_t i = head_; i < tail_; ++i) larger[i & (larger.size() - 1)] = std::move(At(i));
-    ring_ = std::move(larger);
-  }
+  ring_.MakeRoom(head_, tail_);
   PrefetchBytes(&At(tail_ + 2), sizeof(Order));
   Order& order = At(tail_++);
   order.next = 0;
@@ -527,6 +522,10 @@ void Orders::Advance(Stream* output, bool news) {
   if (!troubles_.empty()) Retry(news);
   Deliver(output);
   ReleaseRequest(texts_.Release(head_));
+  if (ring_.ShrinkIfCrowded(head_, tail_)) {
+    if (lanes_.empty()) lanes_ = {};
+    Shrink();
+  }
   FitWindow();
   unsent_bytes_ = output != nullptr && output->queued_bytes() >= resp::kSmallBytes ? output->queued_bytes() : 0;
   if (!cramped_.empty()) Uncramp();
@@ -577,9 +576,7 @@ void Orders::Shrink() {
   if (!empty()) return;
   slab_ = {};
   texts_.Shrink();
-  if (ring_.size() <= kSmallestRing) return;
-  ring_ = std::vector<Order>();
-  lanes_ = {};
+  if (ring_.Shrink(head_, tail_)) lanes_ = {};
 }
 
 }  // namespace tercet::gateway

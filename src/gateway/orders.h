@@ -11,6 +11,7 @@
 #include "gateway/router.h"
 #include "gateway/slot_map.h"
 #include "gateway/slot_set.h"
+#include "resp/protocol/command_ring.h"
 
 namespace tercet::gateway {
 
@@ -123,7 +124,7 @@ class Orders {
     void Observe(size_t bytes);
   };
 
-  Order& At(uint64_t sequence) { return ring_[sequence & (ring_.size() - 1)]; }
+  Order& At(uint64_t sequence) { return ring_[sequence]; }
   Order& Push();
   void ReleaseRequest(size_t bytes);
   void PrefetchAfter(uint64_t sequence);
@@ -167,8 +168,8 @@ class Orders {
   const SessionId session_;
   Router& router_;
 
-  // Orders [head_, tail_), in a ring whose size is a power of two. Frames carry the low bits of their numbers.
-  std::vector<Order> ring_;
+  // Orders [head_, tail_). Frames carry the low bits of their numbers.
+  resp::CommandRing<Order> ring_{context_.ring_bytes, context_.most_bytes / 8};
   uint64_t head_ = 0;
   uint64_t tail_ = 0;
   uint64_t laned_ = 0;    // The unfinished orders from here on have no lanes.
