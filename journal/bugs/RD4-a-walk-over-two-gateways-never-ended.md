@@ -4,8 +4,10 @@
 
 **Cause.** One known cursor cleared the count of fresh starts, though the next start undid that page too. Our test of [GC1](GC1-GC2-walks-that-never-ended-or-ended-early.md) asserted that.
 
-**Fix.** Only reaching a later shard clears it. So a walk starts each shard at most three times, and ends or gets an error.
+**Fix.** Only reaching a later shard clears it. So a walk ends or gets an error.
 
-**Cost.** Three restarts of a gateway within one shard of a walk fail it.
+**A bug of the fix.** The next tester found that three reloads within one shard now failed a walk (FG7). What tells a circle from reloads is that it comes back. So a process refuses only if it has itself made a walk start that shard again before.
 
-**Test.** `Cursors.AWalkThatKeepsChangingItsServerIsRefusedAndDoesNotGoRoundForEver`.
+**Cost.** If two walks are in one shard through three reloads, one may still get the error.
+
+**Test.** `Cursors.AWalkThatKeepsChangingItsServerIsRefusedAndDoesNotGoRoundForEver`, `Cursors.AWalkOutlastsAnyNumberOfReloads`.

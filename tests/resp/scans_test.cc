@@ -194,6 +194,15 @@ TEST(Cursors, AWalkThatKeepsChangingItsServerIsRefusedAndDoesNotGoRoundForEver) 
   EXPECT_FALSE(page(0, 3));
 }
 
+TEST(Cursors, AWalkOutlastsAnyNumberOfReloads) {
+  uint64_t cursor = 0;
+  for (uint64_t process = 0; process < 10; ++process) {
+    CursorTable table(1000 * process);
+    ASSERT_TRUE(table.Find(cursor, 4));
+    cursor = table.Save({0, "k"}, cursor, 4);
+  }
+}
+
 TEST(Cursors, AWalkSkipsNoSlotWhenTheNumberOfShardsChanges) {
   const uint64_t cursor = CursorTable(1000).Save({5, "k"}, 0, 16);
   EXPECT_EQ(CursorTable(2000).Find(cursor, 8).value().shard, 2);

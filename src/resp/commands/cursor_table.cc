@@ -43,8 +43,9 @@ void CursorTable::Forget(uint64_t cursor) {
 
 std::optional<CursorTable::Place> CursorTable::Find(uint64_t cursor, size_t shards) const {
   if (const Saved* saved = Recall(cursor)) return saved->place;
-  if (LapsesOf(cursor) >= kMostLapses) return std::nullopt;
-  return Place{ShardIn(cursor, shards)};
+  const ShardId shard = ShardIn(cursor, shards);
+  if (LapsesOf(cursor) >= kMostLapses && started_again_.contains(shard)) return std::nullopt;
+  return Place{shard};
 }
 
 uint64_t CursorTable::Save(Place place, uint64_t previous, size_t shards) {
@@ -54,6 +55,7 @@ uint64_t CursorTable::Save(Place place, uint64_t previous, size_t shards) {
     Forget(saved->previous);
   } else if (previous != 0) {
     lapses = std::min(lapses + 1, kMostLapses);
+    started_again_.insert(ShardIn(previous, shards));
   }
   if (place.shard > ShardIn(previous, shards)) lapses = 0;
   bytes_ += kOverhead + place.from.size();

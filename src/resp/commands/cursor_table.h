@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -29,7 +30,8 @@ class CursorTable {
   // `seed` keeps another process's cursors from being taken for ours.
   explicit CursorTable(uint64_t seed);
 
-  // Returns nothing if the walk has had to start this shard again twice already.
+  // Returns nothing if the walk has had to start this shard again twice already, and this process has made a walk do so
+  // before. So a walk that only meets reloads goes on.
   std::optional<Place> Find(uint64_t cursor, size_t shards) const;
   // Returns the cursor that follows `previous`. When full, forgets the oldest.
   uint64_t Save(Place place, uint64_t previous, size_t shards);
@@ -45,6 +47,7 @@ class CursorTable {
   void Forget(uint64_t cursor);
 
   std::map<uint64_t, Saved> saved_;  // By name.
+  std::set<ShardId> started_again_;
   size_t bytes_ = 0;
   uint64_t next_name_;
 };
