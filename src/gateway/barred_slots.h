@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <string>
 #include <vector>
 
 #include "base/bytes.h"
@@ -13,86 +12,69 @@
 namespace tercet::gateway {
 
 // The slots on which a client's writes are refused because an earlier command was. If the client sent that one again,
-// it would land behind them. A bar covers all that has reached the gateway by the time that the refusal leaves. After
-// an outage it covers a moment more, for what is on its way.
+// it would land behind them. Each such refusal renews the bar.
+//
+// A bar ends once the client has heard its latest refusal: that has left, no input was on its way after that, and the
+// client has read it. Replies are known by their count.
 class BarredSlots {
  public:
-  // Whether the input that a bar covers may still be arriving. It must then be read, even if it can't be run.
-  bool gathering() const { return !unanswered_.empty() || !lingering_.empty(); }
+  // For a refusal whose slot is not known.
+  static constexpr Slot kEverySlot = kSlotCount + 1;
+  // A library may still hold writes that its program made before the refusal. So a new bar also lasts for this long.
+  static constexpr Duration kLinger = 250ms;
 
-  void Expire(Instant now) {
-    for (; !lingering_.empty() && lingering_.front().until <= now; lingering_.pop_front()) End(lingering_.front());
-  }
+  // While there are some, the connection's input must be read even if it can't be run.
+  bool empty() const { return bars_.empty(); }
 
-  // In bytes of the client's input.
-  void SetProgress(uint64_t dispatched, uint64_t received, Instant now) {
-    Expire(now);
-    dispatched_ = dispatched;
-    received_ = received;
-  }
+  // The refusal is among the first `replies`.
+  void Raise(Slot slot, std::string_view error, uint64_t replies, Duration linger = kLinger);
+  // The error for the command that is being dispatched, or null.
+  const Bytes* Find(Slot slot, Instant now);
+  // The same for a write, whose refusal will be the last of `replies`.
+  const Bytes* Refuse(Slot slot, uint64_t replies, Instant now);
 
-  // The refusal is among the first `commands` of the client. An overload that was `waited` out in vain is an outage
-  // too.
-  void Raise(Slot slot, std::string_view error, uint64_t commands, bool waited = false) {
-    const bool outage = waited || error.starts_with("-CLUSTERDOWN");
-    const std::string cause(error.substr(0, std::min(error.find('\r'), error.find(kBecause))));
-    bars_[slot] = {Bytes(cause + kBecause), commands};
-    unanswered_.push_back({slot, commands, outage});
+  // That many replies have been written to the stream.
+  void OnAnswered(uint64_t replies, Instant now);
+  // They have left, and all that the client had sent by then has been dispatched.
+  void OnDrained(uint64_t replies);
+  // The client has read that many. Requires: no input that came before has yet to be dispatched.
+  void OnRead(uint64_t replies);
+  // Input waits, and nobody can tell since when.
+  void OnBacklog() { first_drained_ = last_drained_ = 0; }
+  bool AwaitsDrain(uint64_t replies) const {
+    return !empty() && std::max(last_drained_, heard_) <= std::min(replies, latest_);
   }
+  bool AwaitsRead() const { return !empty() && last_drained_ > heard_; }
 
-  void OnAnswered(uint64_t commands, Instant now) {
-    constexpr Duration kOnItsWay = 250ms;
-    for (; !unanswered_.empty() && unanswered_.front().commands <= commands; unanswered_.pop_front()) {
-      Refusal& refusal = unanswered_.front();
-      refusal.until = now + kOnItsWay;
-      refusal.outage ? lingering_.push_back(refusal) : End(refusal);
-    }
-  }
-
-  // Those that may cover input that is yet to be dispatched.
-  std::vector<ConnectionState::Barred> Export() const {
-    std::vector<ConnectionState::Barred> live;
-    for (const auto& [slot, bar] : bars_) {
-      if (dispatched_ < bar.end) live.push_back({slot, std::string(bar.error.view())});
-    }
-    return live;
-  }
-
-  // The error for the write that is being dispatched, or null.
-  const Bytes* Find(Slot slot) {
-    if (bars_.empty()) return nullptr;
-    const auto found = bars_.find(slot);
-    if (found == bars_.end()) return nullptr;
-    if (dispatched_ < found->second.end) return &found->second.error;
-    bars_.erase(found);
-    return nullptr;
-  }
+  void Expire(Instant now);
+  std::vector<ConnectionState::Barred> Export() const;
 
  private:
-  static constexpr const char* kBecause = "; an earlier command of this connection and slot was refused\r\n";
-
   struct Bar {
     Bytes error;
-    uint64_t commands = 0;
-    uint64_t end = UINT64_MAX;  // In the input.
+    uint64_t replies = 0;
+    uint32_t lingerers = 0;  // Its entries in `unanswered_`.
+    Instant until;
   };
   struct Refusal {
     Slot slot = 0;
-    uint64_t commands = 0;
-    bool outage = false;
-    Instant until;
+    uint64_t replies = 0;
+    Duration linger{};
   };
 
-  void End(const Refusal& refusal) {
-    const auto found = bars_.find(refusal.slot);
-    if (found != bars_.end() && found->second.commands == refusal.commands) found->second.end = received_;
+  bool Holds(const Bar& bar, Instant now) const {
+    return heard_ <= bar.replies || bar.lingerers > 0 || now < bar.until;
   }
+  Bar* Holding(Slot slot, Instant now);
 
   std::map<Slot, Bar> bars_;
   Ring<Refusal> unanswered_;
-  Ring<Refusal> lingering_;
-  uint64_t dispatched_ = 0;
-  uint64_t received_ = 0;
+  Bytes latest_error_;
+  uint64_t latest_ = 0;
+  // Each is one more than a count of replies, or zero.
+  uint64_t first_drained_ = 0;
+  uint64_t last_drained_ = 0;
+  uint64_t heard_ = 0;
 };
 
 }  // namespace tercet::gateway

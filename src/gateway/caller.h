@@ -33,6 +33,8 @@ class Caller {
   virtual const Address& dialled() const = 0;
   // It has no shards until a node has given it to some client's link.
   virtual const resp::Chart& chart() const = 0;
+  // False while its questions wait for it to read earlier replies.
+  virtual bool takes_replies() const = 0;
   // Makes the client anonymous.
   virtual void LogOut() = 0;
 

@@ -62,7 +62,9 @@ struct Context {
   // it.
   Instant now;
   Instant ticked_at = now;
-  Instant woke_at;        // From a time in which the thread did not run.
+  Instant woke_at;  // From a time in which the thread did not run.
+  Duration stood_for{};
+  Instant thawed_at;      // From one so long that it must not count toward any deadline.
   Instant off_beat_at;    // When a reply last had link::kOffBeat.
   uint64_t commands = 0;  // Those that `shared` does not count yet.
   uint64_t writes = 0;    // Likewise for the runtime's counters.
@@ -94,7 +96,9 @@ struct Context {
   size_t reserved_bytes = 0;  // For the replies that are on their way.
 
   bool MissedTicks() const { return now - ticked_at > 300ms; }
-  bool StoodStill() const { return MissedTicks() || (woke_at != Instant() && now - woke_at < 1s); }
+  Instant ThawedAt() const { return MissedTicks() && now - ticked_at > options.deadline / 2 ? now : thawed_at; }
+  // For how long the thread has just stood still.
+  Duration StoodStill() const { return MissedTicks() ? now - ticked_at : now - woke_at < 1s ? stood_for : Duration(); }
   bool RequestFits(size_t bytes) const { return bytes <= resp::kSmallBytes || request_bytes + bytes <= most_bytes; }
   bool ReplyFits(size_t bytes) const { return bytes <= resp::kSmallBytes || reply_bytes + bytes <= most_bytes; }
   bool has_room() const { return request_bytes < most_bytes && reply_bytes < most_bytes; }

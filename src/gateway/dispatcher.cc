@@ -39,8 +39,8 @@ Dispatcher::Dispatcher(Context& context, SessionId session, Accounts& accounts, 
       router_(context, session, client_, account_),
       orders_(context, session, router_),
       trail_(context, session, state, stream, client_, orders_, [this] { return Begun(); }) {
-  orders_.on_given_up = [this](Slot slot, const Bytes& error, bool waited) {
-    if (slot != link::kNoSlot) bars_.Raise(slot, error.view(), orders_.taken(), waited);
+  orders_.on_given_up = [this](Slot slot, const Bytes& error) {
+    if (slot != link::kNoSlot) bars_.Raise(slot, error.view(), orders_.taken());
   };
   Import(state);
   card_.Enrol(context.shared.activity.roster, client_, dialled_);
@@ -114,6 +114,7 @@ bool Dispatcher::AwaitsLogin() {
 bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) {
   if (account_->standing() == Account::Standing::kUnchecked) {
     Skip(args);
+    BarEverySlot(account_->error());
     SendError(account_->error());
   } else if (from_afar_ && accounts_.anonymous()->permit()) {
     Skip(args);
@@ -152,7 +153,9 @@ inline void Dispatcher::Judge(const Command& command, Args args) {
 }
 
 void Dispatcher::TurnAway(Slot slot) {
+  if (verdict_ == Gate::Verdict::kMayContinue) trail_.Warn(false);
   if (verdict_ == Gate::Verdict::kAbort) {
+    trail_.Warn(true);
     trail_.OnWrite(false);
     resp::Reply reply(client_.protocol);
     reply.NullArray();
@@ -162,6 +165,10 @@ void Dispatcher::TurnAway(Slot slot) {
   context_.runtime.Count(crash ? "gateway.write_refused_after_crash" : "gateway.repeat_refused");
   if (verdict_ != Gate::Verdict::kDeserted) trail_.OnFenced(slot, guarded_);
   SendError(Gate::ErrorOf(verdict_));
+}
+
+void Dispatcher::BarEverySlot(std::string_view error) {
+  bars_.Raise(BarredSlots::kEverySlot, ErrorReply(error).view(), orders_.taken() + 1);
 }
 
 void Dispatcher::Send(resp::Reply reply) {
@@ -183,11 +190,17 @@ void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
   ++(writes ? context_.writes : context_.reads);
   if (writes && verdict_ != Gate::Verdict::kRun) return TurnAway(slot);
   if (writes) trail_.OnWrite(guarded_);
-  if (const Bytes* error = writes ? bars_.Find(slot) : nullptr) {
+  if (const Bytes* error = writes && !bars_.empty() ? bars_.Refuse(slot, orders_.taken() + 1, context_.now) : nullptr) {
     context_.runtime.Count("gateway.write_barred");
     return orders_.AddReply(*error);
   }
-  if (overdue()) return orders_.AddReply(context_.overdue);
+  if (overdue()) {
+    // Such refusals come often, and a bar that lingered after each would leave no time for service.
+    if (writes) bars_.Raise(slot, resp::kOverdue, orders_.taken() + 1, {});
+    return orders_.AddReply(context_.overdue);
+  }
+  // Its read must wait for an owner's word, which this user may not ask for itself.
+  if (!writes && client_.backups_only() && router_.doubts().contains(slot)) Probe(slot, [](const Bytes&) {});
   orders_.Add(std::move(text), slot, sort, Flags(writes, client_.protocol));
   if (writes && guarded_) orders_.Guard();
 }
@@ -199,17 +212,17 @@ void Dispatcher::RunOnKeys(const Command& command, Args /*args*/, Slot slot) {
 }
 
 void Dispatcher::RunScan(const Command& command, Args args) {
-  if (command.keys == resp::Keys::kNone) return RunKeyless(command, args);
-  Bytes text = orders_.Keep(text_, *input_);
-  if (const std::optional<Slot> slot = resp::SlotOfScan(command.verb, args)) {
-    return Submit(std::move(text), *slot, Sort::kScan, false);
+  const bool keyless = command.keys == resp::Keys::kNone;
+  if (const std::optional<Slot> slot = keyless ? std::nullopt : resp::SlotOfScan(command.verb, args)) {
+    return Submit(orders_.Keep(text_, *input_), *slot, Sort::kScan, false);
   }
-  if (overdue()) return orders_.AddReply(context_.overdue);
   // These run one at a time, and each that has waited behind a failed one would wait out the same outage again.
-  if (const Bytes* error = bars_.Find(link::kNoSlot)) return orders_.AddReply(*error);
+  if (const Bytes* error = bars_.Find(link::kNoSlot, context_.now)) return orders_.AddReply(*error);
+  if (keyless) return RunKeyless(command, args);
+  if (overdue()) return orders_.AddReply(context_.overdue);
+  Bytes text = orders_.Keep(text_, *input_);
   errand_ = [this, text = std::move(text)](Callback<resp::Reply> done) {
     auto answer = [this, done = std::move(done)](const Bytes& encoded) mutable {
-      if (encoded.view().starts_with("-CLUSTERDOWN")) bars_.Raise(link::kNoSlot, encoded.view(), orders_.taken() + 1);
       resp::Reply reply(client_.protocol);
       reply.Encoded(encoded);
       done(std::move(reply));
@@ -242,7 +255,10 @@ std::optional<std::string> Dispatcher::Enqueue(const Command& command, Args args
   const size_t bytes = transaction_.size() + text.size();
   queued_.Clear();
   if (std::max(bytes, weight_at_node_) > kMaxRequestBytes) return std::string(resp::kTransactionTooLarge);
-  if (!context_.RequestFits(bytes)) return std::string(kRequestsFull);
+  if (!context_.RequestFits(bytes)) {
+    BarEverySlot(kRequestsFull);
+    return std::string(kRequestsFull);
+  }
   queued_.Set(context_.request_bytes, bytes);
   transaction_ += text;
   return std::nullopt;
@@ -260,27 +276,20 @@ void Dispatcher::RunTransaction(std::optional<Slot> slot, bool writes) {
   Submit(std::move(text), slot.value_or(link::kNoSlot), Sort::kTransaction, writes);
 }
 
-// It is an errand, so that the commands behind it know whether it has failed. It changes nothing, so it is never taken
-// for a repeat.
+// It changes nothing, so it is never taken for a repeat. Its EXEC need not wait for it, and aborts if it has failed.
 void Dispatcher::RunWatch(Slot slot, uint64_t id) {
   Bytes text(std::move(transaction_.append(kExec)));
   ClearTransaction();
   ++context_.reads;
-  if (const Bytes* error = bars_.Find(slot)) {
+  if (const Bytes* error = bars_.Refuse(slot, orders_.taken() + 1, context_.now)) {
     watched().OnFailed(id, {});
     return orders_.AddReply(*error);
   }
-  errand_ = [this, slot, id, text = std::move(text)](Callback<resp::Reply> done) {
-    auto answer = [this, id, done = std::move(done)](const Bytes& encoded) mutable {
-      resp::Reply reply(client_.protocol);
-      const bool failed = encoded.view().starts_with('-') && watched().OnFailed(id, encoded.view().substr(1));
-      failed ? reply.Encoded(encoded) : reply.Ok();
-      done(std::move(reply));
-    };
-    orders_.Add(text, slot, Sort::kWrite, Flags(true, client_.protocol),
-                std::make_unique<Order::Question>(Order::Question{.done = std::move(answer)}));
+  auto relay = [this, id](Bytes reply) {
+    return reply.view().starts_with('-') && watched().OnFailed(id, reply.view().substr(1)) ? std::move(reply) : Bytes();
   };
-  context_.switchboard.Wake(session_);
+  orders_.Add(std::move(text), slot, Sort::kWrite, Flags(true, client_.protocol),
+              std::make_unique<Order::Question>(Order::Question{.relay = relay}));
 }
 
 void Dispatcher::ClearTransaction() {
@@ -359,17 +368,19 @@ void Dispatcher::ProbeDoubts(Callback<Bytes> done) {
   };
   const auto round = std::make_shared<Round>(doubts.size(), std::move(done));
   for (const Slot slot : doubts) {
-    auto probed = [this, slot, round](Bytes reply) {
-      if (reply.view().starts_with('-')) {
-        round->error = std::move(reply);
-      } else {
-        router_.doubts().erase(slot);
-      }
+    Probe(slot, [round](Bytes reply) {
+      if (reply.view().starts_with('-')) round->error = std::move(reply);
       if (--round->left == 0) round->done(round->error);
-    };
-    orders_.Add({}, slot, Sort::kRead, 0,
-                std::make_unique<Order::Question>(Order::Question{.done = std::move(probed)}));
+    });
   }
+}
+
+void Dispatcher::Probe(Slot slot, Callback<Bytes> done) {
+  auto probed = [this, slot, done = std::move(done)](Bytes reply) mutable {
+    if (!reply.view().starts_with('-')) router_.doubts().erase(slot);
+    done(std::move(reply));
+  };
+  orders_.Add({}, slot, Sort::kRead, 0, std::make_unique<Order::Question>(Order::Question{.done = std::move(probed)}));
 }
 
 // Any answer to a probe shows that the node is done with what came on earlier links.
@@ -404,7 +415,9 @@ void Dispatcher::Advance(Stream* output, bool news) {
   if (!errand_ || std::exchange(errand_stage_, Stage::kRunning) != Stage::kWaiting) return;
   errand_([this](resp::Reply reply) {
     errand_stage_ = Stage::kDone;
-    Send(std::move(reply));
+    const Bytes encoded(reply.Flatten());
+    orders_.AddReply(encoded);
+    if (encoded.view().starts_with("-CLUSTERDOWN")) bars_.Raise(link::kNoSlot, encoded.view(), orders_.taken(), {});
     meter().Place(orders_.taken());
   });
 }

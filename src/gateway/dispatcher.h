@@ -45,6 +45,8 @@ class Dispatcher final : public resp::Intake, Caller {
   bool has_room() const { return !errand_ && !logging_out_ && orders_.has_room(); }
   // `text` is the command in RESP, and lies in `input`. Returns false, having done nothing, if it waits at the gate.
   [[nodiscard]] bool Dispatch(resp::Args args, std::string_view text, const Bytes& input);
+  // Call it just before a passing refusal of a command whose slot is not known.
+  void BarEverySlot(std::string_view error);
   BarredSlots& bars() { return bars_; }
   const BarredSlots& bars() const { return bars_; }
   Trail& trail() { return trail_; }
@@ -79,6 +81,7 @@ class Dispatcher final : public resp::Intake, Caller {
 
   const Address& dialled() const override { return dialled_; }
   const resp::Chart& chart() const override { return context_.routing_table.chart(); }
+  bool takes_replies() const override { return !orders_.cramped(); }
   void LogOut() override;
   void LogIn(std::vector<std::string> login, Callback<std::optional<std::string>> done) override;
   void Ask(Question question, Callback<Bytes> done) override;
@@ -97,6 +100,7 @@ class Dispatcher final : public resp::Intake, Caller {
   // Another login, like another process, has links of its own, which don't end those that this one has given up.
   // Requires: there are no orders. If it is not ready, there are some.
   bool ReadyToLeaveLinks();
+  void Probe(Slot slot, Callback<Bytes> done);
   void ChangeAccount(std::shared_ptr<Account> account);
   bool Overdue(Instant since) const { return context_.now - since >= context_.options.deadline; }
   void CheckApplication();

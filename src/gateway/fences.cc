@@ -79,6 +79,21 @@ void Fences::Raise(Kind kind, const Remains& remains, const SlotSet& slots, Inst
   Publish(*fence, kind);
 }
 
+void Fences::Prolong(const Sender& sender, Instant call_began, Slot slot, Instant now) {
+  for (Fence& fence : all()) {
+    if (fence.kind == Kind::kWrote && TimeAt(now) < fence.until.load() &&
+        call_began >= fence.raised.load() - kLongestWait && fence.MayBeOf(sender) &&
+        (slot == kSlotCount || fence.Has(slot))) {
+      RaiseTo(fence.until, now + kLength);
+    }
+  }
+}
+
+bool Fences::AnyStands(Instant now) {
+  return std::ranges::any_of(
+      all(), [now](const Fence& fence) { return fence.kind > Kind::kDoubt && now < fence.until.load(); });
+}
+
 // A place that is only remembered is taken when there is no other.
 Fences::Fence* Fences::Claim(size_t most, const Sender& sender, Instant now) {
   const Instant time = TimeAt(now);

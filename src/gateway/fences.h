@@ -21,8 +21,12 @@ class Fences {
   static constexpr Duration kLength = 10s;
   // A call that began under a fence stays under it for this long, since it may be a long repeat.
   static constexpr Duration kLongestCall = 60s;
-  // So does the first write of a connection that was opened under one, since it may continue a transaction.
+  // So does a connection that was opened under one, until it is warned, since it may continue a transaction.
   static constexpr Duration kLongestThought = 600s;
+
+  // A call may begin, or a connection open, while the end of another is still being judged. Writes wait this long for
+  // that.
+  static constexpr Duration kLongestWait = 2s;
 
   enum class Kind : uint8_t {
     kNone,
@@ -57,6 +61,10 @@ class Fences {
 
   // Returns whether there was anything to fence.
   bool Raise(const Remains& remains, Instant now);
+  // Starts the time anew of those that were raised for writes, and under which this call began. Only those of `slot`
+  // count, unless that is kSlotCount.
+  void Prolong(const Sender& sender, Instant call_began, Slot slot, Instant now);
+  bool AnyStands(Instant now);
 
   // A doubt lapses unless it is renewed within kLength, as its process may have died. Null if there is no room.
   Fence* PostDoubt(const Sender& sender, uint64_t client, Instant now);

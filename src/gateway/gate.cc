@@ -8,9 +8,6 @@ namespace {
 using Kind = Fences::Kind;
 using Verdict = Gate::Verdict;
 
-// For another connection's verdict. It is below the timeouts of most libraries.
-constexpr Duration kLongestWait = 2s;
-
 }  // namespace
 
 bool IsGuarded(const resp::Command& command, resp::Args args) {
@@ -44,7 +41,7 @@ Verdict Gate::Judge(const Write& write) {
   if (!std::exchange(waiting_, std::nullopt)) waiting_since_ = Instant::max();
   if (verdict != Verdict::kWait) return verdict;
   waiting_since_ = std::min(waiting_since_, context_.now);
-  out_of_patience_ |= context_.now - waiting_since_ >= kLongestWait;
+  out_of_patience_ |= context_.now - waiting_since_ >= Fences::kLongestWait;
   if (out_of_patience_) return Verdict::kMayRepeat;
   waiting_ = write;
   context_.switchboard.WakeSoon(session_);
@@ -89,23 +86,22 @@ Verdict Gate::Decide(const Write& write) {
   }
 }
 
-// A call may begin, or a connection open, while the end of another is still being judged.
 bool Gate::CoversCall(Instant raised, Instant until, Instant now) const {
   const Instant began = trail_.call_began_at();
-  return now < until || (began >= raised - kLongestWait && began < until && now < until + Fences::kLongestCall);
+  return now < until || (began >= raised - Fences::kLongestWait && began < until && now < until + Fences::kLongestCall);
 }
 
-bool Gate::CoversFirstWrite(Instant raised, Instant until, Instant now) const {
+bool Gate::CoversConnection(Instant raised, Instant until, Instant now) const {
   const Instant opened = trail_.opened_at();
-  return !trail_.has_written() && opened >= raised - kLongestWait && opened < until &&
-         now < until + Fences::kLongestThought;
+  return opened >= raised - Fences::kLongestWait && opened < until && now < until + Fences::kLongestThought;
 }
 
 bool Gate::FollowsCrash(const Write& write) const {
   const Instant until = context_.shared.refuse_writes_until.load(std::memory_order_relaxed);
   return context_.shared.RefusesWrites(context_.now) ||
          (write.guarded && CoversCall(until - Fences::kLength, until, context_.now)) ||
-         (write.transaction && write.watched_keys == 0 && CoversFirstWrite({}, until, context_.now));
+         (write.transaction && write.watched_keys == 0 && !trail_.has_written() &&
+          CoversConnection({}, until, context_.now));
 }
 
 bool Gate::Matters(const Fences::Fence& fence, Instant now) const {
@@ -115,7 +111,8 @@ bool Gate::Matters(const Fences::Fence& fence, Instant now) const {
   const bool covers_call = CoversCall(fence.raised, fence.until, now);
   if (kind == Kind::kWrote) return covers_call;
   // Only a later connection can continue a transaction.
-  return trail_.opened_at() > fence.opened.load() && (covers_call || CoversFirstWrite(fence.raised, fence.until, now));
+  return trail_.opened_at() > fence.opened.load() &&
+         (covers_call || (!trail_.warned() && CoversConnection(fence.raised, fence.until, now)));
 }
 
 Verdict Gate::Meet(const Fences::Fence& fence, const Write& write) {
@@ -133,7 +130,7 @@ Verdict Gate::Meet(const Fences::Fence& fence, const Write& write) {
   if (kind == Kind::kWrote) return write.guarded ? Verdict::kMayRepeat : Verdict::kRun;
   if (kind != Kind::kWatched || !write.transaction) return Verdict::kRun;
   if (write.watched_keys == 0) return Verdict::kMayContinue;
-  return write.watched_keys == fence.watched_keys || trail_.has_written() ? Verdict::kRun : Verdict::kAbort;
+  return write.watched_keys == fence.watched_keys || trail_.warned() ? Verdict::kRun : Verdict::kAbort;
 }
 
 }  // namespace tercet::gateway

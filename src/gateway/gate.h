@@ -49,9 +49,9 @@ class Gate {
   bool FollowsCrash(const Write& write) const;
   bool Matters(const Fences::Fence& fence, Instant now) const;
   Verdict Meet(const Fences::Fence& fence, const Write& write);
-  // Whether a fence that stood between these times holds for the present call, or for the connection's first write.
+  // Whether a fence that stood between these times holds for the present call, or for the connection.
   bool CoversCall(Instant raised, Instant until, Instant now) const;
-  bool CoversFirstWrite(Instant raised, Instant until, Instant now) const;
+  bool CoversConnection(Instant raised, Instant until, Instant now) const;
 
   Context& context_;
   Fences& fences_;

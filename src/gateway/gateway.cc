@@ -194,7 +194,11 @@ class Gateway::Impl final : Switchboard {
 
   void TickLinks() {
     context_.now = context_.runtime.Now();
-    if (context_.MissedTicks()) context_.woke_at = context_.now;
+    if (context_.MissedTicks()) {
+      context_.stood_for = context_.StoodStill();
+      context_.woke_at = context_.now;
+    }
+    context_.thawed_at = context_.ThawedAt();
     context_.ticked_at = context_.now;
     ForEach([](Session& session) { session.TickOften(); });
     shared_->commands_received += std::exchange(context_.commands, 0);

@@ -18,6 +18,8 @@ struct Order {
     std::optional<NodeId> node;
     std::optional<ShardId> shard;
     Callback<Bytes> done;
+    // In place of `done`: it gets the reply as soon as that is known, and returns the one for the client.
+    Function<Bytes(Bytes)> relay;
   };
 
   Bytes text;  // The request, and once it is done the reply, which is empty for OK.
@@ -28,6 +30,7 @@ struct Order {
   Moment first_sent;     // As in link::FirstSent.
   Instant sent;
   uint32_t needed_bytes = 0;  // For its reply, if that has once lacked room.
+  uint32_t waited_ms = 0;     // For an outage, before it was dispatched.
   Slot slot = link::kNoSlot;
   uint16_t lane = 0;  // Its number, once it has one and until the order is done.
   uint16_t next = 0;  // How far ahead the slot's next order is. Zero if there is none.

@@ -132,6 +132,7 @@ void Orders::Add(Bytes text, Slot slot, Order::Sort sort, uint8_t flags, std::un
   order.flags = flags;
   order.room = 0;
   order.needed_bytes = 0;
+  order.waited_ms = static_cast<uint32_t>(outage_clock_.Waited(context_.now) / 1ms);
   order.in_doubt = order.lost = order.guarded = false;
   order.owners_outlived = 0;
   if (order.writes()) ++context_.next_number;
@@ -207,6 +208,7 @@ void Orders::ReleaseRequest(size_t bytes) {
 }
 
 void Orders::Finish(Order& order, Bytes reply) {
+  if (order.question && order.question->relay) reply = std::exchange(order.question, nullptr)->relay(std::move(reply));
   ReleaseRequest(kOrderOverhead + (RequestTexts::Takes(order.text.view()) ? 0 : order.text.size()));
   reply_bytes_ += reply.size();
   context_.reply_bytes += reply.size();
@@ -291,6 +293,7 @@ bool Orders::AdvanceLane(Slot slot, Lane& lane) {
     if (lane.under_way > 0 && route.link != lane.link) break;
     if (route.link == nullptr) {
       Trouble& trouble = Troubled(slot, lane);
+      Backdate(trouble, order, context_.now);
       trouble.refusal = {};
       if (Overdue(trouble) || router_.Hopeless(route)) GiveUp(slot, lane, ErrorReply(router_.Obstacle(route)));
       break;
@@ -417,7 +420,7 @@ void Orders::TurnBack(Lane& lane, Order& order, Bytes refusal, Code code) {
   Trouble& trouble = Troubled(order.slot, lane, code == Code::kOverloaded && !order.in_doubt);
   const bool has_other_way = router_.OnTurnedBack(order);
   const Duration pause = PauseAfter(context_.now - trouble.since);
-  trouble.since = std::min(trouble.since, order.sent);
+  Backdate(trouble, order, order.sent);
   // The bar was against writes that were under way, and goes with the next that leads.
   trouble.retry_at = has_other_way || (order.writes() && code == kBarred) ? context_.now : context_.now + pause;
   trouble.final = code == Code::kNoSpace && !has_other_way;
@@ -445,7 +448,7 @@ void Orders::OnLost(Link& link) {
       Land(lane, order);
       order.lost = true;
       Trouble& trouble = Troubled(slot, lane);
-      trouble.since = std::min(trouble.since, order.sent);
+      Backdate(trouble, order, order.sent);
       trouble.refusal = error;
       if (!fenced) Doubt(order);
       trouble.final &= fenced;
@@ -465,15 +468,25 @@ Orders::Trouble& Orders::Troubled(Slot slot, Lane& lane, bool overloaded) {
   return trouble;
 }
 
+void Orders::Backdate(Trouble& trouble, const Order& order, Instant since) {
+  // A scan may have been at its node only to wait for its user's rate.
+  const Duration paced = context_.now - since - context_.options.deadline / 3;
+  if (order.sort == Order::Sort::kScan && router_.has_scan_rate() && paced > Duration()) {
+    since += paced;
+    trouble.since = std::min(trouble.since + paced, context_.now);
+  }
+  trouble.since = std::min(trouble.since, since - order.waited_ms * 1ms);
+  if (!trouble.overloaded) outage_clock_.Count(trouble.since, context_.now);
+}
+
 bool Orders::Overdue(const Trouble& trouble) const {
-  const Duration waited = context_.now - trouble.since;
+  const Duration waited = context_.now - std::max(trouble.since, context_.ThawedAt());
   if (trouble.overloaded && !hurried_) return context_.retries.PassedBy(waited, context_.now);
   return trouble.final || waited >= (hurried_ || trouble.brief ? kHurriedDeadline : context_.options.deadline);
 }
 
 void Orders::GiveUp(Slot slot, Lane& lane, const Bytes& error) {
-  const bool waited = lane.troubled && (troubles_.at(slot).overloaded ||
-                                        context_.now - troubles_.at(slot).since >= context_.options.deadline);
+  if (lane.troubled && !troubles_.at(slot).overloaded) outage_clock_.Count(troubles_.at(slot).since, context_.now);
   for (uint64_t sequence = lane.first; sequence != kNone; sequence = Unfinished(sequence)) {
     Order& order = At(sequence);
     if (!abandoned_) context_.runtime.Count(order.in_doubt ? "gateway.write_uncertain" : "gateway.given_up");
@@ -481,7 +494,7 @@ void Orders::GiveUp(Slot slot, Lane& lane, const Bytes& error) {
     if (order.in_doubt && order.guarded) written_.Add(slot);
     Finish(order, order.in_doubt ? ErrorReply(kLost) : error);
   }
-  if (!abandoned_) on_given_up(slot, error, waited);
+  if (!abandoned_) on_given_up(slot, error);
   Settle(slot, lane);
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/ring.h"
+#include "gateway/outage_clock.h"
 #include "gateway/request_texts.h"
 #include "gateway/router.h"
 #include "gateway/slot_map.h"
@@ -47,6 +48,11 @@ class Orders {
   Instant outage_at() const { return outage_at_; }
   // How long the oldest order has been at a node that answers. Zero for a scan, which may take long by itself.
   Duration WaitAtNode();
+  OutageClock& outage_clock() { return outage_clock_; }
+  // That of the oldest order, if it waits for the cluster.
+  std::optional<Slot> AwaitedSlot() {
+    return empty() || At(head_).state == Order::State::kDone ? std::nullopt : std::optional(At(head_).slot);
+  }
   size_t held() const;
   // Where guarded writes that are over may have been applied.
   RecentSlots& written() { return written_; }
@@ -69,9 +75,8 @@ class Orders {
   void Hurry() { hurried_ = true; }
   // The client is gone. What has not been sent never will be.
   void Abandon();
-  // Runs when an order fails that later writes of its slot should not pass. Gets the slot, the error, and whether the
-  // order has waited for as long as it may.
-  Callback<Slot, const Bytes&, bool> on_given_up;
+  // Runs when an order fails that later writes of its slot should not pass. Gets the slot and the error.
+  Callback<Slot, const Bytes&> on_given_up;
 
   // `body` lies in `input`. Returns false if no such order is under way on the link.
   bool OnReply(Link& link, const link::Header& header, std::string_view body, const Bytes& input);
@@ -156,6 +161,8 @@ class Orders {
   void TurnBack(Lane& lane, Order& order, Bytes refusal, Code code = Code::kStale);
   void Doubt(Order& order);
   Trouble& Troubled(Slot slot, Lane& lane, bool overloaded = false);
+  // Dates the trouble from when the order began to wait.
+  void Backdate(Trouble& trouble, const Order& order, Instant since);
   bool Overdue(const Trouble& trouble) const;
   // Fails all that the lane holds, and erases it. Requires: none is under way.
   void GiveUp(Slot slot, Lane& lane, const Bytes& error);
@@ -188,6 +195,7 @@ class Orders {
   std::array<Gauge, 4> gauges_{{{7}, {10}, {14}, {10}}};
   RequestTexts texts_{context_.spare_chunks};
   Slab slab_;
+  OutageClock outage_clock_;
   RecentSlots written_;
   bool hurried_ = false;
   bool abandoned_ = false;

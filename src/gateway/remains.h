@@ -31,6 +31,7 @@ struct Remains {
   Unfinished unfinished;
   bool has_written = false;  // Ever, or has tried to.
   bool pipelines = false;    // Its last input may have been a piece of a longer call.
+  bool warned = false;       // Its program has learnt that an earlier connection's transaction is over.
 };
 
 }  // namespace tercet::gateway

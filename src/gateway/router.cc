@@ -32,7 +32,7 @@ Router::Route Router::Choose(const Order& order, Link* busy) {
   const ShardId shard = anywhere ? static_cast<ShardId>(context_.runtime.Random() % count) : ShardOf(order);
   if ((order.flags & link::kFromBackup) != 0) {
     if (const std::optional<Route> route = ToBackup(order, shard)) return *route;
-    if (client_.backups_only() && !doubts_.contains(order.slot)) return {};
+    if (client_.backups_only()) return {};
   }
   const resp::Chart::Shard& entry = context_.routing_table.chart().shards[shard];
   if (entry.epoch == Epoch()) return {};
@@ -66,7 +66,12 @@ bool Router::ReachesDoubts() {
 }
 
 std::string Router::Obstacle(const Route& route) const {
-  if (route.awaited != nullptr && !account_->hopeless()) return route.awaited->Error();
+  if (route.awaited != nullptr && !account_->hopeless()) {
+    // After -WRONGPASS, a library would log in again, which the other nodes allow, and repeat its pipeline.
+    const std::string error = route.awaited->Error();
+    return error.starts_with(Outage("")) ? error
+                                         : Outage("the slot's node, unlike others, refuses this login: " + error);
+  }
   if (!account_->in_touch() || account_->hopeless()) return account_->error();
   if (client_.backups_only()) return Outage("the slot has no backup, or no owner, that answers; see `tercet status`");
   return Outage("the slot has no owner that answers; see `tercet status`");

@@ -31,6 +31,7 @@ class Router {
   bool Hopeless(const Route& route) const {
     return account_->hopeless() || (route.awaited && route.awaited->hopeless());
   }
+  bool has_scan_rate() const { return client_.has_scan_rate(); }
 
   // Takes note of a reply, before the client sees it. Returns false if it is too old to be shown.
   bool Accepts(const Order& order, const link::Header& reply);

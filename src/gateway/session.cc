@@ -54,6 +54,8 @@ size_t Session::OnInput(const Bytes& input) {
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
     dispatcher_.trail().OnInput(received, consumed_ == received_ && dispatcher_.at_rest());
     dispatcher_.gate().OnInput();
+    orders().outage_clock().OnArrival(received, context_.now);
+    NoteReading();
     received_ = received;
   }
   closing_ |= dispatcher_.card().killed();
@@ -84,7 +86,7 @@ size_t Session::Consume(const Bytes& input) {
   paused_ = MustWait();
   if (dispatcher_.has_permit()) stream_->Trust();
   while (consumed_ < received && !closing_ && !paused_) {
-    SetProgress(received);
+    orders().outage_clock().OnDispatched(consumed_);
     paused_ = !HasRoom();
     if (paused_) break;
     const std::string_view rest = input.view().substr(consumed_ - before);
@@ -95,6 +97,7 @@ size_t Session::Consume(const Bytes& input) {
     } else if (parsed.kind == Kind::kIncomplete && !context_.RequestFits(parsed.size) && parser_.can_abandon()) {
       // Waiting for room could deadlock, with the memory full of halves of commands.
       context_.runtime.Count("gateway.request_refused");
+      dispatcher_.BarEverySlot(kRequestsFull);
       Refuse(kRequestsFull);
       consumed_ += parser_.Abandon();
       continue;
@@ -109,13 +112,29 @@ size_t Session::Consume(const Bytes& input) {
     }
     consumed_ += parsed.size;
   }
-  SetProgress(received);
+  orders().outage_clock().OnDispatched(consumed_);
+  if (paused_) dispatcher_.bars().OnBacklog();
   if (refusing_ && paused_) refused_end_ = received;
   if (heir_ != nullptr) context_.switchboard.Wake(id_);
   return consumed_ - before;
 }
 
-void Session::SetProgress(uint64_t received) { dispatcher_.bars().SetProgress(consumed_, received, context_.now); }
+void Session::NoteDrain() {
+  if (!stream_ || !dispatcher_.bars().AwaitsDrain(orders().replies_given()) || consumed_ < received_ ||
+      parser_.skipping() || stream_->queued_bytes() > 0) {
+    return;
+  }
+  if (!context_.shared.lookout->HasInput(*stream_)) dispatcher_.bars().OnDrained(orders().replies_given());
+}
+
+// Of a client on another machine, it is only known what has reached that.
+void Session::NoteReading() {
+  constexpr size_t kShortestReply = 3;
+  if (!dispatcher_.bars().AwaitsRead() || consumed_ < received_) return;
+  const std::optional<FarEnd> far = context_.shared.lookout->FarEndOf(*stream_);
+  const uint64_t unread = (far ? far->unread : stream_->undelivered_bytes()) / kShortestReply;
+  if (unread <= orders().replies_given()) dispatcher_.bars().OnRead(orders().replies_given() - unread);
+}
 
 Trail::Flow Session::flow() const { return {idle(), consumed_ == received_, paused_, closing_}; }
 
@@ -153,7 +172,7 @@ bool Session::HasRoom() const { return dropping_ || (!releasing() && !OutputFull
 
 bool Session::ReadsAhead() const {
   const bool awaits_client = OutputFull() || (heir_ != nullptr && output_.bytes() > 0);
-  return (awaits_client || queue_.ReadsAhead() || dispatcher_.bars().gathering() || dispatcher_.trail().listening()) &&
+  return (awaits_client || queue_.ReadsAhead() || !dispatcher_.bars().empty() || dispatcher_.trail().listening()) &&
          !dropping_ && dispatcher_.is_trusted() && input_.bytes() < resp::kMaxReadAheadBytes &&
          context_.request_bytes < context_.most_bytes / 2;
 }
@@ -178,6 +197,7 @@ void Session::KeepBeat() {
 }
 
 void Session::OnDrained() {
+  NoteDrain();
   if (output_.bytes() > 0 || closing_ || heir_ != nullptr || dropped_ > 0) context_.switchboard.Wake(id_);
 }
 
@@ -196,6 +216,8 @@ void Session::Step(bool news) {
   Trail& trail = dispatcher_.trail();
   trail.Watch(flow());
   if (trail.gone()) return Detach().reset();
+  if (dispatcher_.bars().AwaitsDrain(orders().replies_given()))
+    context_.runtime.After({}, life_.Bind([this] { NoteDrain(); }));
   KeepBeat();
   may_leave_ = heir_ != nullptr && dispatcher_.MayLeave();
   for (; dropped_ > 0 && dispatcher_.idle() && stream_->queued_bytes() < kErrorBytesAtOnce; --dropped_) {
@@ -224,7 +246,12 @@ void Session::Step(bool news) {
 }
 
 void Session::TickOften() {
-  if (stream_) dispatcher_.trail().Tick(flow());
+  if (!stream_) return;
+  dispatcher_.trail().Tick(flow());
+  if (dispatcher_.bars().empty()) return;
+  NoteDrain();
+  if (!context_.shared.lookout->HasInput(*stream_)) NoteReading();
+  dispatcher_.bars().Expire(context_.now);
 }
 
 void Session::Tick() {

@@ -39,7 +39,9 @@ class Session final : StreamHandler {
 
   // Returns how much it has taken.
   size_t Consume(const Bytes& input);
-  void SetProgress(uint64_t received);
+  // These tell the barred slots what the client has heard.
+  void NoteDrain();
+  void NoteReading();
   Trail::Flow flow() const;
   // Returns false if the command must wait.
   bool Run(std::string_view text, const Bytes& input);
@@ -84,6 +86,7 @@ class Session final : StreamHandler {
   Instant progress_at_;
   uint64_t progress_ = 0;
   uint64_t inputs_ = 0;
+  Lifetime life_;
 };
 
 }  // namespace tercet::gateway

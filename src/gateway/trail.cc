@@ -36,7 +36,9 @@ Trail::Trail(Context& context, SessionId session, const ConnectionState& state, 
       call_began_at_(context.now),
       moved_at_(context.now),
       aged_at_(context.now),
+      input_at_(context.now),
       has_written_(state.remains.has_written),
+      warned_(state.remains.warned),
       pipelined_(state.remains.pipelines),
       wrote_(!state.remains.written.empty()),
       many_users_(wrote_ && sender_.user == 0) {
@@ -46,7 +48,7 @@ Trail::Trail(Context& context, SessionId session, const ConnectionState& state, 
   if (sender_.host != 0) return;
   sender_ = {Hash(state.from_afar ? client.address.host : "") | 1, 0, far ? far->program : 0};
   // While it waited to be accepted, nobody could see its hang-up, so its repeat may have run already.
-  deserted_ = context.StoodStill() && !(far && far->reads) && FindsHangUp(true);
+  deserted_ = context.StoodStill() > (far && far->reads ? 2 * kStalledAfter : Duration()) && FindsHangUp(true);
 }
 
 bool Trail::SetUser(std::string_view user) {
@@ -91,6 +93,7 @@ bool Trail::HasReadAll() const {
 void Trail::OnInput(uint64_t received, bool at_rest) {
   const uint64_t offset = std::exchange(received_, received);
   const Instant now = context_.now;
+  input_at_ = now;
   read_all_.reset();
   pipelined_ = stalled_ = false;
   if (!at_rest) return;
@@ -101,6 +104,7 @@ void Trail::OnInput(uint64_t received, bool at_rest) {
   if (((wrote_ && ages) || fenced_) && HasUnread()) return;
   call_began_at_ = now;
   has_written_ |= std::exchange(fenced_, false);
+  warned_ |= warning_;
   if (!ages) return;
   aged_at_ = now;
   orders_.written().Age();
@@ -128,6 +132,8 @@ void Trail::OnHangUp(const Flow& flow) {
   if (std::exchange(hung_up_, true)) return;
   owed_ = !flow.closing || !flow.answered || !flow.consumed || (wrote_ && (!stream_->delivered() || HasUnread()));
   replies_at_hang_up_ = Replies();
+  // One that means to read on closes its sending side right behind its commands.
+  gave_up_ = owed_ && (context_.now - input_at_ >= kStalledAfter || context_.StoodStill() > 2 * kStalledAfter);
 }
 
 // The end of a client's output may be stuck behind input that is not being read.
@@ -142,7 +148,7 @@ void Trail::LookAfterHangUp(const Flow& flow) {
   const std::optional<FarEnd> far = Look();
   acknowledges_ |= !far && ((flow.answered && flow.closing) || Replies() > replies_at_hang_up_) && stream_->delivered();
   closed_ |= far && !far->reads;
-  reads_ = !closed_ && (far || acknowledges_);
+  reads_ = !closed_ && !gave_up_ && (far || acknowledges_);
   if (reads_) replies_while_reading_ = Replies();
 }
 
@@ -161,8 +167,26 @@ void Trail::Watch(const Flow& flow) {
   if (hung_up_ && !has_input && !ended_) Fence(false);
   const bool doubtful = has_input || (wrote_ && (hung_up_ ? owed_ : stalled_));
   doubtful ? KeepDoubt(has_input, question) : WithdrawDoubt();
-  if (hung_up_ && (!doubtful || doubt_ != nullptr)) watched_.reset();
+  if (stalled_) ProlongFences();
+  if (hung_up_ && watched_ && doubtful && doubt_ == nullptr) {
+    // There is no room for a doubt, and others must not wait.
+    deserted_ = closed_ = true;
+    return;
+  }
+  if (hung_up_) watched_.reset();
   if (doubtful || flow.paused) context_.switchboard.LookAgain(session_);
+}
+
+// A library that is kept waiting has yet to get to its repeat, or will make another.
+void Trail::ProlongFences() {
+  if (context_.now - prolonged_at_ < kStalledAfter && !(deserted_ && watched_)) return;
+  prolonged_at_ = context_.now;
+  const std::optional<Slot> awaited = orders_.AwaitedSlot();
+  if ((deserted_ && watched_) || (awaited && context_.now - orders_.outage_at() < kStalledAfter)) {
+    fences_.Prolong(sender_, call_began_at_, kSlotCount, context_.now);
+  } else if (awaited && awaited != link::kNoSlot) {
+    fences_.Prolong(sender_, call_began_at_, *awaited, context_.now);
+  }
 }
 
 void Trail::OnResume(const Flow& flow) {
@@ -201,8 +225,8 @@ void Trail::Tick(const Flow& flow) {
 // no name.
 bool Trail::ResetsByHabit() const {
   if (client_.library.starts_with("jedis")) return moved_at_ - call_began_at_ < kShorterThanTimeouts;
-  return client_.library.empty() && !Pipelines() &&
-         read_all_.value_or(context_.now - call_began_at_ < kShorterThanTimeouts);
+  return client_.library.empty() &&
+         read_all_.value_or(!Pipelines() && context_.now - call_began_at_ < kShorterThanTimeouts);
 }
 
 bool Trail::Pipelines() const {
@@ -229,6 +253,9 @@ void Trail::OnEnd(const Flow& flow, End end) {
 void Trail::Fence(bool writes) {
   Remains remains = writes ? Export() : Remains{sender_, opened_at_.time_since_epoch().count(), {}, unfinished_()};
   if (std::exchange(ended_, true)) remains.unfinished = {};
+  // A script that ends with an empty MULTI, too soon to be told from other programs, must not shut them out.
+  const bool fleeting = hung_up_ && !owed_ && sender_.image == 0 && context_.now - opened_at_ < kStalledAfter;
+  if (fleeting && remains.unfinished.multi_slot == kSlotCount) remains.unfinished.multi_slot.reset();
   if (fences_.Raise(remains, context_.now)) context_.runtime.Count("gateway.sender_fenced");
 }
 

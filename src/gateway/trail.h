@@ -40,7 +40,7 @@ class Trail {
   // Nothing that it is owed can reach it any more.
   bool gone() const { return deserted_ && closed_; }
   // Whether it is known, after a hang-up, if the client gets its replies.
-  bool settled() const { return !wrote_ || !owed_ || reads_ || closed_; }
+  bool settled() const { return !wrote_ || !owed_ || reads_ || closed_ || gave_up_; }
   // Whether input must be read though it can't be run, so that its end is seen.
   bool listening() const { return stalled_; }
 
@@ -57,6 +57,9 @@ class Trail {
   }
   // A write has met a fence. If it is a repeat, it may be repeated again.
   void OnFenced(Slot slot, bool guarded);
+  // As in Remains. A refusal warns only once its call is over.
+  bool warned() const { return warned_; }
+  void Warn(bool at_once) { (at_once ? warned_ : warning_) = true; }
   void OnQuit();
   void OnHangUp(const Flow& flow);
   // Call the first after each step, and the second ten times a second.
@@ -81,6 +84,7 @@ class Trail {
   Sender SenderOfWrites() const;
   void Forget();
   void Fence(bool writes);
+  void ProlongFences();
   void KeepDoubt(bool has_input, uint64_t question);
   void WithdrawDoubt();
 
@@ -108,7 +112,11 @@ class Trail {
   Instant call_began_at_;
   Instant moved_at_;  // A call began, or a reply left.
   Instant aged_at_;
+  Instant input_at_;
+  Instant prolonged_at_;
   bool has_written_;
+  bool warned_;
+  bool warning_ = false;
   bool pipelined_;                // At the gateway before this one.
   bool wrote_ = false;            // It has lately sent a guarded write.
   bool many_users_ = false;       // Those were not all of one user.
@@ -121,6 +129,7 @@ class Trail {
   bool owed_ = false;  // When it hung up.
   bool reads_ = false;
   bool acknowledges_ = false;
+  bool gave_up_ = false;  // Though a proxy may still read for it.
   bool closed_ = false;
   bool deserted_ = false;
   bool ended_ = false;  // Its unfinished transaction has been fenced.

@@ -19,7 +19,7 @@ constexpr std::string_view kMalformed = "ERR a node has given a malformed page o
 struct Page {
   std::string error;
   std::optional<Place> rest;
-  Bytes found;  // Encoded, and the same in RESP2 and RESP3.
+  Bytes found;  // Encoded.
 };
 
 // Takes a line of that type from the front of `text`, and returns its number.
@@ -30,10 +30,11 @@ std::optional<uint64_t> TakeNumber(std::string_view& text, char type) {
 }
 
 Page ParsePage(const Bytes& reply) {
-  constexpr std::string_view kLast = "*3\r\n$-1\r\n$-1\r\n";
   std::string_view text = reply.view();
   if (text.starts_with('-')) return {std::string(text.substr(1, text.find('\r') - 1))};
-  if (text.starts_with(kLast)) return {.found = reply.Slice(kLast.size())};
+  for (const std::string_view last : {"*3\r\n$-1\r\n$-1\r\n", "*3\r\n_\r\n_\r\n"}) {
+    if (text.starts_with(last)) return {.found = reply.Slice(last.size())};
+  }
   const bool three = TakeNumber(text, '*') == 3;
   const std::optional<uint64_t> shard = TakeNumber(text, ':');
   const std::optional<uint64_t> size = TakeNumber(text, '$');
@@ -64,6 +65,7 @@ void AskForPage(Question question, Caller& caller, Callback<Bytes> done) {
 
 // `begin` starts the reply, and what the page has found ends it.
 Errand Fetch(Question question, Caller& caller, Callback<const std::optional<Place>&, resp::Reply&> begin) {
+  question.protocol = caller.client().protocol;
   return [&caller, question = std::move(question), begin = std::move(begin)](Callback<resp::Reply> done) mutable {
     AskForPage(std::move(question), caller,
                [&caller, begin = std::move(begin), done = std::move(done)](Bytes bytes) mutable {
@@ -189,7 +191,7 @@ void KeyCounts::Advance() {
     const resp::Client& client = asker.caller.client();
     if (std::ranges::any_of(counting, [&](const resp::Client* other) { return MayShare(client, *other); })) continue;
     if (!asker.own) Begin(asker);
-    if (runtime_.Now() - asker.own->moved_at() < patience_) counting.push_back(&client);
+    if (runtime_.Now() - asker.own->moved_at() < patience_ && asker.caller.takes_replies()) counting.push_back(&client);
   }
 }
 

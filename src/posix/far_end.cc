@@ -78,7 +78,7 @@ std::optional<FarEnd> Describe(const Address& own, const Address& other) {
   return FarEnd{.program = owned ? Hash(std::to_string(seen.idiag_uid), group) | 1 : 0,
                 .reads = owned && (reply.body.Attribute(INET_DIAG_SHUTDOWN) & kReceivesNoMore) == 0,
                 .unread = seen.idiag_rqueue,
-                .unsent = seen.idiag_wqueue,
+
                 .user = seen.idiag_uid,
                 .inode = seen.idiag_inode};
 }

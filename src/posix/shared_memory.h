@@ -11,6 +11,9 @@ class SharedMemory {
  public:
   // Maps `file` if it has that size, and otherwise new memory, which is all zeros.
   static Result<SharedMemory> Map(size_t bytes, Fd file = Fd());
+  // Maps the file at `path`. It is all zeros unless another process still has it, as it may date from before a reboot.
+  // Only one process may call this at a time.
+  static Result<SharedMemory> Meet(size_t bytes, const std::string& path);
 
   template <class T>
   std::shared_ptr<T> As() const {

@@ -12,7 +12,6 @@ struct FarEnd {
   bool reads = false;    // It has not been closed, though its sending side may have.
   bool reset = false;    // So what it had not read is lost.
   size_t unread = 0;     // At least as many bytes as were written to the stream, and its program has not read.
-  size_t unsent = 0;     // What its program has written, and may not have arrived.
   uint32_t user = 0;     // These two are zero unless it is an open socket of TCP.
   uint64_t inode = 0;
 };

@@ -214,12 +214,13 @@ def test_writes_are_refused_for_ten_seconds_after_a_crash_and_only_then(gateway)
     assert Client(gateway.address).ask("INCR visits") == ":4"
 
 
-def test_a_crash_in_front_of_another_cluster_does_not_count(gateway, tmp_path):
+def test_a_crash_in_front_of_another_cluster_counts_too(gateway, tmp_path):
+    """That may be a promoted standby, with the same data and the same clients."""
     gateway.end(signal.SIGKILL)
     with Cluster(tmp_path / "cluster", **SHAPE) as other:
         node = other.node("write-1")
         gateway.start(f"--cluster={node['host']}:{node['port']}")
-        assert Client(gateway.address).ask("SET fresh start") == "+OK"
+        assert Client(gateway.address).ask("SET fresh start").startswith("-UNCERTAIN")
 
 
 @pytest.mark.parametrize("pauses", [True, False], ids=["pipelines", "stream"])
@@ -273,6 +274,18 @@ def test_the_old_process_serves_its_tls_connections_to_their_end(tmp_path):
         assert Client((cluster.host, cluster.port), cluster.ca_file).ask("INCR k").startswith("-UNCERTAIN")
         cluster.stop()
         assert not runs(third_pid)
+
+
+def test_an_old_process_reads_the_writes_of_one_that_was_handed_nothing(tmp_path):
+    with Cluster(tmp_path / "cluster", tls=True, **SHAPE) as cluster:
+        old = Client((cluster.host, cluster.port), cluster.ca_file)
+        assert old.ask("READONLY LOCAL") == "+OK"
+        cluster.start("gateway-1")
+        cluster.kill("gateway-1", signal.SIGTERM)
+        cluster.start("gateway-1")
+        new = Client((cluster.host, cluster.port), cluster.ca_file)
+        for number in range(500):
+            assert new.ask(f"SET k {number}") == "+OK" and old.ask("GET k") == str(number)
 
 
 def test_plain_clients_of_a_cluster_with_tls(tmp_path):
@@ -367,6 +380,25 @@ def test_a_process_that_stops_while_it_takes_over_leaves_no_crash_behind(cluster
 def test_it_warns_if_a_thread_has_no_room_for_the_largest_value(gateway):
     assert "more --memory" not in gateway.start()[1]
     assert "over 8 MiB: give it more --memory" in gateway.start("--memory=64MiB", "--threads=4")[1]
+
+
+def test_an_export_has_the_nil_of_its_clients_protocol(gateway):
+    client = Client(gateway.address)
+    client.send("SET unversioned v\r\nHELLO 3\r\n" + "".join(f'EXPORTFROM {n} ""\r\n' for n in range(4)) + "QUIT\r\n")
+    replies = client.input.read()
+    assert b"unversioned" in replies and b"$-1" not in replies
+
+
+def test_no_write_passes_a_refusal_that_its_client_has_not_read(gateway):
+    assert gateway.start("--memory=64MiB", "--threads=4")[0] == 0
+    client, value = Client(gateway.address), "v" * 9_000_000
+    client.send(f"*3\r\n$3\r\nSET\r\n$6\r\nunread\r\n${len(value)}\r\n{value}\r\n")
+    for _ in range(3):
+        time.sleep(0.4)
+        client.send("SET unread later\r\n")
+    time.sleep(0.4)
+    assert [client.line().split()[0] for _ in range(4)] == ["-OVERLOADED"] * 4
+    wait_until(lambda: client.ask("SET unread last") == "+OK", what="the bar to end")
 
 
 def test_it_refuses_to_be_its_own_cluster():

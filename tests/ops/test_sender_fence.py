@@ -24,6 +24,7 @@ def gateway(tmp_path_factory):
     (folder / "users").chmod(0o600)
     with Cluster(folder / "cluster", **SHAPE, **{"users-file": folder / "users"}) as cluster, by_hand(cluster) as made:
         assert made.start()[0] == 0
+        made.cluster = cluster
         yield made
 
 
@@ -91,6 +92,46 @@ def test_a_gateway_that_stood_still_runs_one_of_a_write_and_its_repeats(gateway,
     assert client.ask(f"GET {key}") in ("1", "$-1")
 
 
+def test_a_proxy_that_reads_on_does_not_hide_that_its_client_gave_up(gateway):
+    proxied, cluster = connect(gateway), gateway.cluster
+    assert proxied.ask("SET proxied 0") == "+OK"
+    frozen = [node["name"] for role in ("control", "write") for node in cluster.nodes(role)]
+    try:
+        for name in frozen:
+            cluster.pause(name)
+        proxied.send("INCR proxied\r\n")
+        time.sleep(1.5)
+        proxied.socket.shutdown(socket.SHUT_WR)
+        repeat = connect(gateway)
+        repeat.send("INCR proxied\r\n")
+    finally:
+        for name in reversed(frozen):
+            cluster.resume(name)
+    assert repeat.line().startswith("-UNCERTAIN") and repeat.ask("GET proxied") in "01"
+
+
+def test_another_program_of_the_same_user_is_spared_over_tcp(gateway):
+    client = connect(gateway)
+    assert client.ask("PING") == "+PONG"
+    time.sleep(2)  # The gateway looks for its process meanwhile.
+    hang_up_on_reply(client, "INCR common")
+    host, port = gateway.address
+    assert subprocess.check_output(["redis-cli", "-h", host, "-p", str(port), "INCR", "common"]) == b"2\n"
+    assert connect(gateway).ask("INCR common").startswith("-UNCERTAIN")
+
+
+def test_a_crowd_that_hangs_up_and_reads_nothing_stops_no_write(gateway):
+    crowd = [socket.socket() for _ in range(300)]
+    for each in crowd:
+        each.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2048)
+        each.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+        each.connect(gateway.address)
+        each.sendall(b"PING\r\n" * 10_000)
+        each.shutdown(socket.SHUT_WR)
+    time.sleep(1)
+    assert connect(gateway).ask("INCR bystander") == ":1"
+
+
 def test_other_users_and_processes_are_spared(gateway):
     hang_up_on_reply(connect(gateway, "socket"), "INCR shared")
     same = connect(gateway, "socket")
@@ -103,6 +144,7 @@ def test_a_fence_outlasts_a_reload_and_a_stop_and_then_ends(gateway):
     hang_up_on_reply(connect(gateway), "INCR lasting")
     assert gateway.start()[0] == 0
     gateway.end(signal.SIGTERM)
+    assert list(gateway.folder.glob("home/running-*")), "release 0.4.0 would not refuse the repeat"
     began = time.monotonic()
     assert gateway.start()[0] == 0
     client = connect(gateway)

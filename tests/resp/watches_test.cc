@@ -11,6 +11,16 @@ namespace {
 
 using testing::StartsWith;
 
+TEST(Watches, AKeyThatASecondWatchNamedStaysGuardedWhenTheFirstFails) {
+  size_t total = 0;
+  WatchList list(total);
+  list.Add("k", 1);
+  ASSERT_TRUE(list.Repeat("k"));
+  EXPECT_TRUE(list.OnFailed(1, "MOVED 1 elsewhere:1"));
+  ASSERT_TRUE(list.keys().contains("k"));
+  EXPECT_NE(list.keys().at("k"), 1);
+}
+
 TEST(Watches, OneThatIsRefusedAndThenUncertainIsNotAnsweredWithOk) {
   constexpr std::string_view kRefusal = "OVERLOADED this node's memory for replies is full";
   size_t total = 0;

@@ -145,6 +145,21 @@ TEST_F(GatewayOrder, AtTheDeadlineAllThatIsHeldForTheSlotIsRefused) {
   EXPECT_EQ(app.Call({"SET", "k", "after"}), "OK");
 }
 
+TEST_F(GatewayOrder, ABarLastsForAsLongAsItsPipelineIsOnItsWay) {
+  ASSERT_EQ(app.Call({"SET", "k", "before"}), "OK");
+  for (const std::string& node : cluster.Nodes(Role::kWrite)) cluster.host(node).Kill();
+  world.RunFor(10ms);
+  app.stream().Write("SET k refused\r\nSET k");
+  ASSERT_THAT(app.Next(), StartsWith("-CLUSTERDOWN\t"));
+  for (const std::string& node : cluster.Nodes(Role::kWrite)) Start(node);
+  for (int i = 0; i < 5; ++i) {
+    world.RunFor(1s);
+    app.stream().Write(i < 4 ? " behind\r\nSET k" : " behind\r\n");
+    ASSERT_THAT(app.Next(), StartsWith("-CLUSTERDOWN\t"));
+  }
+  EXPECT_EQ(app.Call({"SET", "k", "after"}), "OK");
+}
+
 TEST_F(GatewayOrder, AHeldWriteOfAClientThatHasGoneIsNeverSent) {
   ASSERT_EQ(app.Call({"SET", "k", "before"}), "OK");
   for (const std::string& node : cluster.Nodes(Role::kWrite)) cluster.host(node).Kill();

@@ -132,6 +132,7 @@ TEST_F(GatewayRepeats, ARepeatThatStallsBeforeItsFirstWriteIsKnownTheThirdTime) 
   const Pipeline pipeline = {{"RANGE", "a", "b"}, {"INCR", healthy}, {"RANGE", "a", "b"}, {"GET", held}};
   Send(app, pipeline);
   ASSERT_THAT(Replies(app, 2), ElementsAre(StartsWith("-CLUSTERDOWN"), ":1"));
+  app.Send(pipeline.back());
   world.RunFor(1s);
   app.Close();
   Send(other, pipeline);
@@ -205,6 +206,16 @@ TEST_F(GatewayRepeats, ARepeatThatOutlastsTheFenceIsRefusedToItsEnd) {
   EXPECT_THAT(Replies(other, 2), ElementsAre(StartsWith("-CLUSTERDOWN"), StartsWith("-UNCERTAIN")));
 }
 
+TEST_F(GatewayRepeats, TheFenceLastsWhileALibraryKeepsTimingOutBeforeItsRepeat) {
+  GiveUpOn({{"INCR", healthy}, {"GET", held}});
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    PlainClient again(cluster, gateway);
+    again.Send({"WATCH", held});
+    world.RunFor(5s);
+  }
+  EXPECT_THAT(other.Call({"INCR", healthy}), StartsWith("-UNCERTAIN"));
+}
+
 TEST_F(GatewayRepeats, NorIsTheSamePipelineWhileTheFirstIsStillAwaited) {
   Send(app, {{"INCR", healthy}, {"INCR", held}});
   world.RunFor(1s);
@@ -253,6 +264,7 @@ TEST_F(GatewayLosesAConnection, NoTransactionRunsWithoutItsWatchThoughItsProgram
 TEST_F(GatewayLosesAConnection, NorWithOnlyAPartOfIt) {
   Lose({{"WATCH", "{k}a"}});
   PlainClient next(cluster, gateway);
+  ASSERT_EQ(next.Call({"INCR", "heartbeat"}), ":1");
   ASSERT_EQ(next.Call({"WATCH", "{k}b"}), "OK");
   EXPECT_EQ(Transact(next), "(nil)");
   PlainClient anew(cluster, gateway);
@@ -262,9 +274,17 @@ TEST_F(GatewayLosesAConnection, NorWithOnlyAPartOfIt) {
 
 TEST_F(GatewayLosesAConnection, AnOlderConnectionCanNotBeItsSequel) {
   ASSERT_EQ(app.Call({"PING"}), "PONG");
-  ASSERT_EQ(PlainClient(cluster, gateway).Call({"MULTI"}), "OK");
+  ASSERT_EQ(PlainClient(cluster, gateway).Call({"WATCH", "{k}"}), "OK");
   world.RunFor(10ms);
   EXPECT_EQ(Transact(app), "[OK]");
+}
+
+TEST_F(GatewayLosesAConnection, AnEmptyMultiFencesNobodyIfItsScriptEndsAtOnce) {
+  ASSERT_EQ(PlainClient(cluster, gateway).Call({"MULTI"}), "OK");
+  world.RunFor(1s);
+  EXPECT_EQ(PlainClient(cluster, gateway).Call({"INCR", "n"}), ":1");
+  Lose({{"MULTI"}});
+  EXPECT_THAT(PlainClient(cluster, gateway).Call({"INCR", "n"}), StartsWith("-UNCERTAIN"));
 }
 
 TEST_F(GatewayLosesAConnection, APipelineThatAnOperatorCutsIsNotRunAgain) {

@@ -189,6 +189,7 @@ TEST_F(GatewayMemory, AClientThatDoesNotReadStaysWithinTheBoundAndHoldsUpNoOther
 TEST_F(GatewayMemory, AReplyThatDoesNotFitGetsAClearErrorAndItsUpdateIsLeftUndone) {
   Put("k", std::string(kMemoryBytes, 'x'));
   EXPECT_EQ(app.Call({"GET", "k"}), "-OVERLOADED this gateway's memory for replies is full");
+  world.RunFor(300ms);  // Until then the slot is barred.
   EXPECT_EQ(app.Call({"SET", "k", "v", "GET"}), "-OVERLOADED this gateway's memory for replies is full");
   EXPECT_EQ(app.Call({"STRLEN", "k"}), ":" + std::to_string(kMemoryBytes));
 }
@@ -196,6 +197,7 @@ TEST_F(GatewayMemory, AReplyThatDoesNotFitGetsAClearErrorAndItsUpdateIsLeftUndon
 TEST_F(GatewayMemory, ARequestThatDoesNotFitGetsAClearErrorAndTheConnectionGoesOn) {
   EXPECT_EQ(app.Call({"SET", "k", std::string(kMemoryBytes, 'x')}),
             "-OVERLOADED this gateway's memory for requests is full");
+  world.RunFor(300ms);
   EXPECT_EQ(app.Call({"SET", "k", "v"}), "OK");
 }
 

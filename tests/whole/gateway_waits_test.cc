@@ -77,6 +77,67 @@ TEST_F(GatewayWaits, PipelinedScansMeetAnOutageOnce) {
   EXPECT_EQ(app.Call({"PREFIX", "k"}), "[k, v]");
 }
 
+TEST_F(GatewayWaits, PipelinedScansAndCountsMeetAnOwnerWithNoMembersOnce) {
+  for (int i = 0; i < 20; ++i) ASSERT_EQ(app.Call({"SET", "k" + std::to_string(i), "v"}), "OK");
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(node != "write-1");
+  const Instant began = world.Now();
+  constexpr int kRounds = 4;
+  for (int i = 0; i < kRounds; ++i) app.stream().Write("DBSIZE\r\nPREFIX k\r\nRANGE a z\r\n");
+  for (int i = 0; i < 3 * kRounds; ++i) ASSERT_THAT(app.Next(), StartsWith("-CLUSTERDOWN\t"));
+  EXPECT_LT(world.Now() - began, 2 * gateway::Options().deadline);
+}
+
+TEST_F(GatewayWaits, TheDeadlineCountsFromACommandsArrival) {
+  ASSERT_EQ(app.Call({"SET", "k", "v"}), "OK");
+  for (const std::string& node : cluster.Nodes(Role::kWrite)) cluster.host(node).Kill();
+  world.RunFor(10ms);
+  const Instant began = world.Now();
+  constexpr int kRounds = 1000;  // More than are taken in at once.
+  app.Send({"DBSIZE"});
+  for (int i = 0; i < kRounds; ++i) {
+    const std::string key = "m" + std::to_string(i);
+    for (const probe::Command& each : {probe::Command{"WATCH", key}, {"MULTI"}, {"INCR", key}, {"EXEC"}})
+      app.Send(each);
+  }
+  ASSERT_TRUE(world.RunUntil([this] { return app.replies_waiting() == 4 * kRounds + 1; }, 12s));
+  EXPECT_GE(world.Now() - began, gateway::Options().deadline);
+}
+
+TEST_F(GatewayWaits, AWatchHoldsUpOnlyItsOwnSlot) {
+  const std::string sound = KeyElsewhere("dead");
+  PlainClient observer(cluster, gateway);
+  ASSERT_EQ(observer.Call({"GET", sound}), "(nil)");
+  cluster.host("control-1").Kill();
+  cluster.host(cluster.OwnerOf("dead")).Kill();
+  app.stream().Write("SET dead 1\r\nWATCH dead\r\nUNWATCH\r\nWATCH " + sound + "\r\nMULTI\r\nSET " + sound +
+                     " new\r\nEXEC\r\n");
+  world.RunFor(1s);
+  EXPECT_EQ(observer.Call({"GET", sound}), "new");
+}
+
+TEST_F(GatewayWaits, ItsOwnFreezeDoesNotCountTowardTheDeadline) {
+  ASSERT_EQ(app.Call({"INCR", "n"}), ":1");
+  sim::Host& owner = cluster.host(cluster.OwnerOf("n"));
+  owner.Pause(true);
+  app.Send({"INCR", "n"});
+  world.RunFor(10ms);
+  gateway.host().Pause(true);
+  owner.Kill();
+  world.RunFor(12s);
+  gateway.host().Pause(false);
+  EXPECT_EQ(app.Next(), ":2");
+}
+
+TEST_F(GatewayWaits, AClientThatTakesNoRepliesHoldsUpNoOthersCount) {
+  ASSERT_EQ(app.Call({"SET", "k", std::string(kMiB, 'x')}), "OK");
+  PlainClient deaf(cluster, gateway);
+  deaf.stream().PauseInput(true);
+  for (int i = 0; i < 64; ++i) deaf.stream().Write("GET k\r\nDBSIZE\r\n");
+  world.RunFor(2s);
+  app.Send({"DBSIZE"});
+  EXPECT_EQ(app.Next(1s), ":1");
+}
+
 TEST_F(GatewayWaits, ANodesLackOfMemoryForAReplyIsAPause) {
   ASSERT_EQ(app.Call({"INCR", "n"}), ":1");
   world.ForceChaos("resp.refuse_reply", true);
@@ -151,6 +212,16 @@ TEST_F(GatewayCrowd, ManySlowReadersGetEveryReplyAndLeaveRoomForOthers) {
     ASSERT_LE(gateway.thread().health().reply_bytes, kMemoryBytes / 2);
   }
   ExpectAllGet(value, 60);
+}
+
+TEST_F(GatewayCrowd, NoWritePassesOneForWhichThereWasNoMemory) {
+  ASSERT_EQ(app.Call({"SET", "k", "old"}), "OK");
+  app.Send({"SET", "k", std::string(kMemoryBytes / 2 + 1, 'x')});
+  app.Send({"DEL", "k"});
+  EXPECT_THAT(app.Next(), StartsWith("-OVERLOADED"));
+  EXPECT_THAT(app.Next(), StartsWith("-OVERLOADED"));
+  world.RunFor(300ms);
+  EXPECT_EQ(app.Call({"DEL", "k"}), ":1");
 }
 
 TEST_F(GatewayCrowd, RepliesThatFitOnlyOneAfterAnotherWaitTheirTurn) {

@@ -129,6 +129,39 @@ TEST_F(Keyrings, WaitingScansAreJudgedAgainWhenRightsNarrow) {
   }
 }
 
+TEST_F(Keyrings, ScansThatWaitForTheirRateSeeNothingOfAResize) {
+  Spread(users, "user app on >old ~* +@all scan-rate=10kB");
+  std::deque<PlainClient> readers;
+  const auto tag = [](size_t number) { return "{m" + std::to_string(number) + "}"; };
+  while (readers.size() < 60) {
+    ASSERT_EQ(app.Call({"SET", tag(readers.size()), std::string(10'000, 'v')}), "OK");
+    ASSERT_EQ(readers.emplace_back(cluster, gateway).Call({"AUTH", "app", "old"}), "OK");
+  }
+  for (size_t i = 0; i < readers.size(); ++i) readers[i].Send({"PREFIX", tag(i)});
+  world.RunFor(12s);
+  cluster.Stop("write-1");
+  for (PlainClient& reader : readers) ASSERT_EQ(reader.Next(120s).substr(0, 3), "[{m");
+}
+
+TEST_F(Keyrings, ANodeThatLacksAPasswordIsAnOutage) {
+  const std::string stale = cluster.OwnerOf("k");
+  for (auto& [name, file] : users) file = name == stale ? file : "user app on >old >new ~* +@all";
+  world.RunFor(3s);
+  for (int tries = 0; app.Call({"AUTH", "app", "new"}) != "OK"; ++tries) ASSERT_LT(tries, 50);
+  ASSERT_EQ(app.Call({"INCR", KeyElsewhere("k")}), ":1");
+  EXPECT_THAT(app.Call({"INCR", "k"}), StartsWith("-CLUSTERDOWN\t"));
+}
+
+TEST_F(Keyrings, AUserOfBackupsAloneReadsAgainAfterAnUncertainWrite) {
+  Spread(users, "user app on >old ~* +@all backups-only");
+  ASSERT_EQ(app.Call({"SET", "k", "v"}), "OK");
+  world.Isolate(gateway.host());
+  ASSERT_THAT(app.Call({"SET", "k", "v"}), StartsWith("-UNCERTAIN"));
+  world.HealAll();
+  world.RunFor(3s);
+  EXPECT_EQ(app.Call({"GET", "k"}), "v");
+}
+
 TEST_F(Keyrings, ATakeOverKeepsEveryLoginHoweverManyThereAre) {
   std::string file = "user default on nopass ~* +@all";
   std::deque<PlainClient> clients;

@@ -1,9 +1,7 @@
 #include "cli/gateway/crash_watch.h"
 
-#include <fcntl.h>
 #include <linux/futex.h>
 #include <pthread.h>
-#include <sys/file.h>
 
 #include <array>
 #include <atomic>
@@ -32,17 +30,8 @@ struct CrashWatch::Table {
 CrashWatch::CrashWatch(posix::SharedMemory memory, Duration mourning)
     : memory_(std::move(memory)), table_(memory_.As<Table>().get()), mourning_(mourning) {}
 
-// Each process keeps a shared lock on the file. One that is alone empties it, since it may date from before a reboot.
 Result<CrashWatch> CrashWatch::Open(const std::string& path, Duration mourning) {
-  posix::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!file) return posix::SystemFailure("can't write", path);
-  if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) {
-    if (ftruncate(file.get(), 0) != 0) return posix::SystemFailure("can't write", path);
-    const int error = posix_fallocate(file.get(), 0, sizeof(Table));
-    if (error != 0) return Fail(posix::SystemError(error, "can't write", path));
-  }
-  if (flock(file.get(), LOCK_SH | LOCK_NB) != 0) return posix::SystemFailure("can't lock", path);
-  return posix::SharedMemory::Map(sizeof(Table), std::move(file)).map([&](posix::SharedMemory memory) {
+  return posix::SharedMemory::Meet(sizeof(Table), path).map([&](posix::SharedMemory memory) {
     return CrashWatch(std::move(memory), mourning);
   });
 }

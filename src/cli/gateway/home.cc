@@ -22,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMarkerPrefix = "running-";
+constexpr const char* kFencedMarker = "running-fenced";
 constexpr const char* kPidFile = "/pid";
 
 }  // namespace
@@ -73,30 +74,25 @@ std::optional<int> Home::ServingPid(const std::string& path) {
 }
 
 // The marker gets its name only once it is locked.
-Result<> Home::Settle(uint64_t cluster_id) {
+Result<> Home::Settle() {
   const std::string draft = path_ + "/marker.new";
   own_ = {fmt::format("{}/{}{}-{}", path_, kMarkerPrefix, posix::BootClock().time_since_epoch().count(), getpid()),
           posix::Fd(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644))};
   if (!own_.file || flock(own_.file.get(), LOCK_EX | LOCK_NB) != 0) return posix::SystemFailure("can't write", draft);
-  NoteCluster(cluster_id);
   if (rename(draft.c_str(), own_.path.c_str()) != 0) return posix::SystemFailure("can't write", own_.path);
   if (auto written = WritePid(); !written) {
     RemoveMarker();
     return written;
   }
+  unlinkat(folder_.get(), kFencedMarker, 0);
   fsync(folder_.get());
   flock(folder_.get(), LOCK_UN);
   return {};
 }
 
-// A marker that lacks the id counts for every cluster, so a failure is safe.
-void Home::NoteCluster(uint64_t cluster_id) {
-  if (std::exchange(cluster_id_, cluster_id) == cluster_id) return;
-  const std::string text = fmt::format("{:020}", cluster_id);
-  std::ignore = pwrite(own_.file.get(), text.data(), text.size(), 0);
-}
-
 void Home::RemoveMarker() const { unlink(own_.path.c_str()); }
+
+void Home::MarkAsFenced() const { renameat(AT_FDCWD, own_.path.c_str(), folder_.get(), kFencedMarker); }
 
 void Home::LookAround() {
   others_.clear();
@@ -104,7 +100,7 @@ void Home::LookAround() {
   for (const fs::directory_entry& entry : fs::directory_iterator(path_, unreadable)) {
     const fs::path& found = entry.path();
     const std::string name = found.filename();
-    if (!name.starts_with(kMarkerPrefix) || name == fs::path(own_.path).filename()) continue;
+    if (!name.starts_with(kMarkerPrefix) || name == kFencedMarker || name == fs::path(own_.path).filename()) continue;
     const auto pid = ParseDecimal<int>(name.substr(name.rfind('-') + 1));
     if (std::ranges::find(crashed_, found.string()) != crashed_.end()) continue;
     if (posix::Fd file(open(found.c_str(), O_RDONLY | O_CLOEXEC)); file)
@@ -112,20 +108,13 @@ void Home::LookAround() {
   }
 }
 
-bool Home::TakeCrash(uint64_t cluster_id) {
+bool Home::TakeCrash() {
   const size_t known = crashed_.size();
   std::erase_if(others_, [&](const Marker& marker) {
     // The kernel may close a dying process's sockets before it frees the lock.
     const bool dying = ReadProcessStat(marker.pid) && IsDying(marker.pid);
     if (!dying && flock(marker.file.get(), LOCK_SH | LOCK_NB) != 0) return false;
-    const auto text = ReadWholeFile(marker.path);
-    if (!text && text.error().code == Code::kNotFound) return true;
-    const uint64_t served = ParseDecimal<uint64_t>(text.value_or("")).value_or(0);
-    if (served == 0 || cluster_id == 0 || served == cluster_id) {
-      crashed_.push_back(marker.path);
-    } else {
-      unlink(marker.path.c_str());
-    }
+    if (access(marker.path.c_str(), F_OK) == 0 || errno != ENOENT) crashed_.push_back(marker.path);
     return true;
   });
   return crashed_.size() > known;

@@ -32,16 +32,17 @@ class Home {
   Result<std::shared_ptr<gateway::Fences>> OpenFences() const;
 
   Result<> WritePid() const;
-  // Writes the pid and the marker. `cluster_id` is zero if it is not known.
-  Result<> Settle(uint64_t cluster_id);
-  void NoteCluster(uint64_t cluster_id);
+  // Writes the pid and the marker.
+  Result<> Settle();
   void RemoveMarker() const;
+  // In its place, for a stop that leaves fences. Release 0.4.0 knows none, and takes what this leaves for a crash.
+  void MarkAsFenced() const;
 
   // Finds the markers of other processes, for TakeCrash to watch.
   void LookAround();
-  bool has_others() const { return !others_.empty(); }
-  // Whether one of those has crashed since the last call. One that served another cluster does not count.
-  bool TakeCrash(uint64_t cluster_id);
+  // Whether one of those has crashed since the last call. Its cluster does not matter, since a standby has the same
+  // clients.
+  bool TakeCrash();
   bool has_crashes() const { return !crashed_.empty(); }
   // Removes the markers of those crashes. Until then, the next process finds them too.
   void ForgetCrashes();
@@ -58,7 +59,6 @@ class Home {
   std::string path_;
   posix::Fd folder_;  // Locked until Settle.
   Marker own_;
-  uint64_t cluster_id_ = 0;  // As the marker has it.
   std::vector<Marker> others_;
   std::vector<std::string> crashed_;
 };

@@ -72,7 +72,10 @@ Result<Inheritance> Inheritance::Gather(const Home& home, const std::optional<Ad
     if (!door) return Fail(door.error());
     doors[name] = std::move(*door);
   }
-  auto positions = posix::SharedMemory::Map(sizeof(gateway::Positions), std::move(legacy->descriptors[0]));
+  // An earlier process than the last may still serve its TLS connections.
+  constexpr size_t kBytes = sizeof(gateway::Positions);
+  auto positions = legacy->channel ? posix::SharedMemory::Map(kBytes, std::move(legacy->descriptors[0]))
+                                   : posix::SharedMemory::Meet(kBytes, home.path() + "/positions");
   if (!positions) return Fail(positions.error());
   auto successors = legacy->channel ? std::move(legacy->descriptors[1]) : posix::ListenAtPath(home.SocketPath());
   if (!successors) return Fail(successors.error());

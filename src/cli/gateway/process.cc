@@ -24,9 +24,7 @@ namespace tercet::cli {
 namespace {
 
 constexpr Duration kRefuseAfterCrash = gateway::Fences::kLength;
-// A start waits this long for the cluster if it must tell whether a crash was in front of the same one.
-constexpr Duration kWaitForClusterId = 1s;
-// And this long before it gives up a take-over.
+// A start waits this long for the cluster before it gives up a take-over.
 constexpr Duration kTakeOverWait = 5s;
 constexpr Duration kSweepEvery = 200ms;
 constexpr Duration kSweepEveryInAChange = 5ms;
@@ -114,7 +112,7 @@ class Process {
 
   void TryToServe() {
     const bool must_reach = inheritance_.predecessor.has_value();
-    const Duration patience = must_reach ? kTakeOverWait : home_.has_others() ? kWaitForClusterId : Duration();
+    const Duration patience = must_reach ? kTakeOverWait : Duration();
     const std::string trouble =
         answered_ || !figures_.health.trouble.empty() ? figures_.health.trouble : note_sender_.problem();
     if (!trouble.empty() && runtime_.Now() - began_ < patience) return;
@@ -139,7 +137,7 @@ class Process {
                      OnSuitor(std::move(socket));
                    }).and_then([this] {
                        return crash_watch_.Join();
-                     }).and_then([this] { return home_.Settle(shared_->cluster_id); });
+                     }).and_then([this] { return home_.Settle(); });
     if (!settled) return settled;
     phase_ = Phase::kServing;
     LookForCrash();
@@ -184,7 +182,7 @@ class Process {
   }
 
   void LookForCrash() {
-    if (!home_.TakeCrash(shared_->cluster_id)) return;
+    if (!home_.TakeCrash()) return;
     crash_found_at_ = runtime_.WallClock();
     runtime_.Log(Severity::kWarning,
                  fmt::format("an earlier process of this gateway did not stop in order, so writes get -UNCERTAIN for "
@@ -291,7 +289,8 @@ class Process {
     const Duration stopping = stop_began_ ? runtime_.Now() - *stop_began_ : Duration();
     const bool told = phase_ != Phase::kStopped || told_of_stop_ || stopping > kHurryAfter;
     if (none(&Lane::Census::connections) && told) {
-      home_.RemoveMarker();
+      phase_ == Phase::kStopped && shared_->fences->AnyStands(runtime_.Now()) ? home_.MarkAsFenced()
+                                                                              : home_.RemoveMarker();
       runtime_.Log(Severity::kInfo, "every request has been answered, and the process ends");
       runtime_.Stop();
     } else if (stopping > kLongestStop) {
@@ -309,7 +308,6 @@ class Process {
   void OnAnswer() {
     answered_ = true;
     told_of_stop_ = phase_ == Phase::kStopped;
-    if (phase_ == Phase::kServing) home_.NoteCluster(shared_->cluster_id);
   }
 
   std::vector<Address> Nodes() const {

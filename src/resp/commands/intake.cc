@@ -198,8 +198,7 @@ void Intake::Watch(const Command& command, Args args) {
   if (!slot) return;
   if (!watched_.empty() && slot != watched_.slot()) return SendError(kWatchesOtherSlot);
   size_t bytes = watched_.bytes();
-  for (const std::string_view key : args.subspan(1))
-    bytes += watched_.keys().contains(key) ? 0 : WatchList::BytesOf(key);
+  for (const std::string_view key : args.subspan(1)) bytes += watched_.Repeat(key) ? 0 : WatchList::BytesOf(key);
   if (bytes == watched_.bytes()) return SendOk();
   if (bytes > WatchList::kMostBytes)
     return SendError("ERR a connection may watch at most 1 MiB of keys, about 8000 short ones");

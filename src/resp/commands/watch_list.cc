@@ -8,12 +8,19 @@ bool WatchList::Add(std::string_view key, uint64_t id) {
   return fresh;
 }
 
+bool WatchList::Repeat(std::string_view key) {
+  const auto found = keys_.find(key);
+  if (found != keys_.end()) repeated_.insert(found->second);
+  return found != keys_.end();
+}
+
 bool WatchList::OnFailed(uint64_t id, std::string_view error) {
   const bool uncertain = error.starts_with("UNCERTAIN");
+  const bool repeated = repeated_.erase(id) > 0;
   for (auto next = keys_.begin(); next != keys_.end();) {
     const auto watch = next++;
     if (watch->second != id) continue;
-    if (uncertain) {
+    if (uncertain || repeated) {
       watch->second = ~id;  // No owner knows this one.
     } else {
       charge_.Set(total_, bytes() - BytesOf(watch->first));

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -36,7 +37,10 @@ class WatchList {
 
   // Returns false if the key is watched already. Its first watch then counts.
   bool Add(std::string_view key, uint64_t id);
+  // Returns whether the key is watched already. If so, it stays watched even if that first WATCH fails.
+  bool Repeat(std::string_view key);
   void Clear() {
+    repeated_.clear();
     keys_.clear();
     charge_.Clear();
   }
@@ -47,6 +51,7 @@ class WatchList {
  private:
   size_t& total_;
   std::map<std::string, uint64_t, std::less<>> keys_;
+  std::set<uint64_t> repeated_;  // The ids on which a later WATCH relies.
   Charge charge_;
 };
 

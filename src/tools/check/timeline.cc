@@ -227,7 +227,8 @@ class Builder {
     Lane& lane = lanes_[slot];
     if (lane.number == kNone) lane.number = lane_count_++;
     if (operation.is_read()) return lane.number;
-    if (operation.error == "MOVED" || operation.error == "CLUSTERDOWN" || operation.error == "TRYAGAIN") {
+    if (operation.error == "MOVED" || operation.error == "CLUSTERDOWN" || operation.error == "TRYAGAIN" ||
+        (operation.error == "OVERLOADED" && operation.through_gateway)) {
       lane.retried_write = &operation;
     } else if (operation.outcome == Outcome::kOk && lane.retried_write != nullptr &&
                operation.start_ns < lane.retried_write->end_ns) {

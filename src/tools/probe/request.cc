@@ -159,10 +159,6 @@ Request WatchedMulti(const std::vector<std::string>& keys, const std::vector<che
 bool Interpret(const Reply& reply, Request& request) {
   check::Operation& operation = request.operation;
   operation.error = reply.error_code();
-  // Such a refusal by a gateway bars no further write, or a client that never pauses would be refused for ever.
-  if (!operation.error.empty() && reply.text.ends_with("an earlier command of this connection and slot was refused")) {
-    operation.error = "BARRED";
-  }
   if (operation.error == "UNCERTAIN" && reply.text.ends_with("; it was not sent")) operation.error = "FENCED";
   if (!operation.error.empty() || (request.watches && reply.type == Reply::Type::kNil)) {
     const bool unknown = operation.error == "UNCERTAIN" || operation.error == "ABANDONED";
