@@ -24,3 +24,5 @@ Five seconds at rest end a pipeline or a repeat. The same clients then had no wr
 - A library may write a short pipeline in pieces. If one is answered before the next is sent, or if those of the repeat come over 50 ms apart, the two do not begin alike. This comes from reading; eight runs of Ruby's `redis` 4.8, four of them beside a busy thread, did not show it.
 
 **Tests.** `GatewayRepeats.*`, `FreshGatewayRepeats.*` and `test_a_write_that_waited_behind_a_scan_is_left_to_the_repeat`.
+
+**Since 0.5.0** [the sender's fence](../sender-fence.md) covers the three cases that were left, for clients on the gateway's machine. `tests/ops/test_sender_fence.py` has the first two, and `APieceThatWasAnswered*` the third.

@@ -12,3 +12,7 @@ Now a client that watches keys has caught up only once it has had a refusal, and
 Direct cluster clients of Node.js may also send the two to different nodes while a slot moves. That was not tried.
 
 **Tests.** `test_the_end_of_a_gateway_lets_no_transaction_run_without_its_watch` and `test_valkey_runs_that_transaction`.
+
+**A second fix.** "No server can fix" was wrong: a new connection does not say whom it continues, but its sender is known. Any end of a watching connection now raises [the sender's fence](../sender-fence.md), and a connection that opens under it has its first unwatched transaction
+of that slot refused for ten minutes. A model acting as tester showed the same bug with valkey-glide (TL9), and then that a heartbeat's write used up that one refusal (FG9); now only a refusal does.
+After a crash nothing is known of the watches, so a reconnected connection's first write is refused once if it is an unwatched transaction (FG10 is that cost). The tests are `GatewayLosesAConnection.*`.

@@ -43,3 +43,5 @@ A wrong guess on the way: the refused writes of a repeat are answered at once, s
 and those that [A1](A1-repeats-that-the-gateway-did-not-recognise.md) leaves. go-redis 9, Jedis and redis-py 8 could not be installed, so redis-py 7.4 stood in with their timeouts.
 
 **Tests.** `GatewayRepeats.*` and `test_a_pipeline_that_a_library_repeats_after_its_own_timeout_is_not_run_again`.
+
+**Since 0.5.0** the detector is gone, with what it left. [The sender's fence](../sender-fence.md) takes its place.

@@ -1,0 +1,13 @@
+# CM6. An export broke RESP3
+
+**Found by** a model acting as tester. **Fixed.**
+
+**How it showed.** Through a gateway, `EXPORTFROM` gave redis-py RESP2's nil after `HELLO 3`.
+
+**Cause.** The gateway asked for pages in RESP2, and passed their rows on.
+
+**Fix.** It asks in the client's protocol.
+
+**Cost.** None.
+
+**Test.** `test_an_export_has_the_nil_of_its_clients_protocol`.

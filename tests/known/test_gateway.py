@@ -1,0 +1,56 @@
+"""What a gateway still gets wrong."""
+
+import socket
+import threading
+import time
+from contextlib import suppress
+
+from known.marks import known, promised
+from ops.test_gateway import SHAPE, Client, by_hand
+from support.cluster import Cluster
+
+
+@known("TL10", seconds=20)
+def test_a_client_that_has_a_thread_to_itself_is_refused_in_an_overload(tmp_path):
+    """Each write waits for the read before it, so one connection can send more than is served."""
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster, by_hand(cluster) as gateway:
+        assert gateway.start("--deadline=2s")[0] == 0
+        client, sent, end = Client(gateway.address), [], time.monotonic() + 12
+
+        def send():
+            with suppress(OSError):
+                while time.monotonic() < end:
+                    sent.append(time.monotonic())
+                    client.send("INCR n\r\nGET n\r\n" * 16 + "PING\r\n")
+                    time.sleep(0.002)
+
+        threading.Thread(target=send, daemon=True).start()
+        waits, refused = [], False
+        while time.monotonic() < end - 1:
+            line = client.line()
+            refused |= line.startswith("-OVERLOADED")
+            if line == "+PONG":
+                waits.append(time.monotonic() - sent[len(waits)])
+        promised(refused or max(waits) < 5, f"a request waited for {max(waits):.0f} s, and none was refused")
+
+
+@known("V5", seconds=10)
+def test_no_write_passes_a_refusal_that_a_proxy_has_read_for_its_client(tmp_path):
+    """The test is that proxy. It holds the refusal back, and a write that its client sent before it could know."""
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster, by_hand(cluster) as gateway:
+        assert gateway.start("--memory=64MiB", "--threads=4")[0] == 0
+        proxy, value = Client(gateway.address), "v" * 9_000_000
+        proxy.send(f"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${len(value)}\r\n{value}\r\n")
+        assert proxy.line().startswith("-OVERLOADED")
+        time.sleep(1)
+        promised(proxy.ask("SET k later") != "+OK", "a write passed a refused one")
+
+
+@known("A1", seconds=10)
+def test_a_write_whose_reply_a_proxy_has_dropped_is_not_run_again(tmp_path):
+    """The test is that proxy. It reads the reply, closes in order, and passes on its client's repeat."""
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
+        with socket.create_connection((cluster.host, cluster.port)) as proxy:
+            proxy.sendall(b"INCR n\r\n")
+            assert proxy.recv(100) == b":1\r\n"
+        promised(Client((cluster.host, cluster.port)).ask("INCR n") != ":2", "one INCR counted twice")
