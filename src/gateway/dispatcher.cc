@@ -40,7 +40,11 @@ Dispatcher::Dispatcher(Context& context, SessionId session, Accounts& accounts, 
       orders_(context, session, router_),
       trail_(context, session, state, stream, client_, orders_, [this] { return Begun(); }) {
   orders_.on_given_up = [this](Slot slot, const Bytes& error) {
-    if (slot != link::kNoSlot) bars_.Raise(slot, error.view(), orders_.taken());
+    if (slot == link::kNoSlot) return;
+    // A barred write is never in doubt.
+    const bool doubt = error.view().starts_with("-UNCERTAIN");
+    const Bytes cause = doubt ? ErrorReply(Outage("the slot's owner can't commit writes")) : error;
+    bars_.Raise(slot, cause.view(), orders_.taken());
   };
   Import(state);
   card_.Enrol(context.shared.activity.roster, client_, dialled_);
