@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 import redis
 
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
 
 MOST_KEYS, MIB = 65_536, 1 << 20
 LONG_KEYS = [b"{m}" + b"k" * 950 + b"%05x" % (number * 40_503 % MOST_KEYS) for number in range(MOST_KEYS)]
@@ -81,6 +81,19 @@ def test_sums_of_long_numbers(meter):
     assert meter.ask(encode("EXISTS", "{m}n"))[0] == b":0"
     assert meter.ask(transaction(encode("INCRBYFLOAT", "{m}long", 1), times=100))[0].isdigit()
     assert meter.ask(transaction(encode("INCRBYFLOAT", "{m}short", 1), times=MOST_KEYS))[0].isdigit()
+
+
+def test_a_pipeline_of_long_sums_lets_writes_to_other_slots_pass(meter):
+    client = redis.Redis(*meter.address, username="app", password="p")
+    client.set("{m}long", "1e4900")
+    sums = transaction(encode("INCR", "{m}done"), encode("INCRBYFLOAT", "{m}long", 1) * 100, times=1)
+    with socket.create_connection(meter.address, 100) as link:
+        link.sendall(encode("AUTH", "app", "p") + sums * 40)
+        link.shutdown(socket.SHUT_WR)
+        wait_until(lambda: int(client.get("{m}done") or 0) >= 6)
+        client.incr("other")
+        assert int(client.get("{m}done")) < 40
+        link.makefile("rb").read()
 
 
 def test_the_longest_transactions_on_the_longest_value(meter):

@@ -14,6 +14,8 @@
 namespace tercet {
 namespace {
 
+constexpr Duration kLongDecision = 20ms;
+constexpr Duration kLongestRest = 100ms;
 constexpr uint64_t kPendingOverhead = 256;
 // The memory of this many small writes is kept for the next ones.
 constexpr size_t kMostSpareWrites = 1024;
@@ -62,7 +64,7 @@ void WriteQueue::Add(StagedWrite staged, std::string_view entries) {
     AdvanceArrivals();
     OpenWayRound();
   }
-  if (!arrivals_.empty()) context_.on_progress(shard_);
+  if (!arrivals_.empty() || !due_.empty()) context_.on_progress(shard_);
 }
 
 void WriteQueue::OpenWayRound() {
@@ -140,7 +142,7 @@ void WriteQueue::AdvanceLane(LaneId id) {
   if (lane == lanes_.end()) return;
   while (!lane->second.empty()) {
     const Step step = TryFirst(lane->second);
-    if (step == Step::kWaitsForBudget || step == Step::kWaitsToLookUp) due_.push_back(id);
+    if (step == Step::kWaitsForBudget || step == Step::kWaitsInLane) due_.push_back(id);
     if (step == Step::kWaitsForRows) LookAhead(lane->second);
     if (step != Step::kGone) return;
   }
@@ -156,7 +158,7 @@ void WriteQueue::AdvanceArrivals() {
       const Step step = TryFirst(arrivals_);
       if (step == Step::kWaitsForBudget) return;
       if (step == Step::kGone) continue;
-      if (step == Step::kWaitsToLookUp) due_.push_back(id);
+      if (step == Step::kWaitsInLane) due_.push_back(id);
     } else if (!write.reads_range() && !FindRows(write)) {
       LookUp(write);  // Now, so that a pipeline of them does not pay a round trip each.
     }
@@ -183,6 +185,10 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
     error.code == Code::kUnavailable ? RefuseLane(writes, error) : RefuseFirst(writes, error);
     return Step::kGone;
   }
+  if (resting_slot_ == write.slot) {
+    if (context_.node.runtime.Now() < rests_until_) return Step::kWaitsInLane;
+    resting_slot_.reset();
+  }
   const bool spent = members_spent();
   if (!context_.budget.Admits(write.only_deletes(), spent)) {
     const auto refusal = context_.budget.Refusal(write.deadline, write.only_deletes(), spent);
@@ -207,8 +213,7 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
       LookUp(write);
       return Step::kWaitsForRows;
     }
-    if (!lookup_failure_ || !write.deadline || *write.deadline > context_.node.runtime.Now())
-      return Step::kWaitsToLookUp;
+    if (!lookup_failure_ || !write.deadline || *write.deadline > context_.node.runtime.Now()) return Step::kWaitsInLane;
     RefuseFirst(writes, {Code::kOverloaded, *lookup_failure_});
     return Step::kGone;
   }
@@ -338,7 +343,12 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, UnixMs now) {
     const Instant began = context_.node.runtime.Now();
     std::vector<Mutation> mutations = write.change->decide(rows_);
     // Its bytes need not show its work. A nanosecond counts as one.
-    context_.budget.Handle((context_.node.runtime.Now() - began) / 1ns);
+    const Duration took = context_.node.runtime.Now() - began;
+    context_.budget.Handle(took / 1ns);
+    if (took > kLongDecision) {
+      resting_slot_ = write.slot;
+      rests_until_ = began + took + std::min(took, kLongestRest);
+    }
     for (Mutation& mutation : mutations) {
       if (const auto refusal = RefusalOfDeadline(mutation.expires_at)) return Fail(*refusal);
       if (!mutation.value && mutation.version) {

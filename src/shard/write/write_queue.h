@@ -57,7 +57,7 @@ class WriteQueue {
 
  private:
   using LaneId = uint64_t;
-  enum class Step : uint8_t { kGone, kWaitsForBudget, kWaitsForRows, kWaitsToLookUp };
+  enum class Step : uint8_t { kGone, kWaitsForBudget, kWaitsForRows, kWaitsInLane };
 
   static LaneId LaneOf(Slot slot, Ticket ticket) { return LaneId{ConnectionOf(ticket)} << 32 | slot; }
   static LaneId LaneOf(const PendingWrite& write) { return LaneOf(write.slot, write.ticket); }
@@ -105,7 +105,10 @@ class WriteQueue {
   PendingWrites arrivals_;
   // Each is older than the arrivals, and either due or waiting for a lookup.
   boost::unordered_flat_map<LaneId, PendingWrites> lanes_;
-  std::vector<LaneId> due_;                     // May repeat.
+  std::vector<LaneId> due_;  // May repeat.
+  // After a decision that took long, the slot's next one waits as long again, so that other writes get whole turns.
+  std::optional<Slot> resting_slot_;
+  Instant rests_until_;
   std::vector<std::weak_ptr<Lookup>> lookups_;  // Some may have ended.
   std::shared_ptr<bool> range_turn_;            // Each lookup of a range holds a copy.
   std::optional<std::string>
