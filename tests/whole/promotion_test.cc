@@ -42,6 +42,7 @@ TEST_F(Promotion, APlainOneIsRefusedWhileTheSourceIsOpenAndADrillLeavesThatAlone
   EXPECT_EQ(ShardsThatTakeWrites(target), 0);
   ASSERT_TRUE(Succeeded(Tool(target).Promote({Aim::kDrill}).Await()));
   ASSERT_TRUE(Succeeded(follower->Await()));
+  EXPECT_THAT(RefusalOf(Tool(target).TakeOver()), HasSubstr("can't fence its source now"));
   world.RunFor(10s);
   EXPECT_EQ(ShardsThatTakeWrites(target), 2);
   EXPECT_EQ(ShardsThatTakeWrites(source), 4);
@@ -53,6 +54,21 @@ TEST_F(Promotion, APlainOneIsRefusedIfTheDemotionWentToAnotherPlace) {
   ASSERT_EQ(ShardsThatTakeWrites(source), 4);
   ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
   EXPECT_THAT(RefusalOf(Tool(target).Promote()), HasSubstr("does not end with the source's demotion"));
+}
+
+TEST_F(Promotion, APlainOneIsRefusedIfAnotherStandbyHasBeenPromoted) {
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  ASSERT_TRUE(archive.store().Create(std::string(archive::kFencePrefix) + "0000000000000001").value()->Finish());
+  CopyPlace();
+  EXPECT_THAT(RefusalOf(Tool(target).Promote()), HasSubstr("another standby"));
+}
+
+TEST(PromotionWithNoFollower, IsNoTakeOver) {
+  TwoSites sites(1, {}, {});
+  ASSERT_TRUE(Succeeded(sites.archive.Start()));
+  sites.CopyPlace();
+  ASSERT_TRUE(Succeeded(Tool(sites.target).Restore({.goal = restore::Stage::kStandby}).Await()));
+  EXPECT_FALSE(Tool(sites.target).TakeOver().Await());
 }
 
 TEST_F(Promotion, AFollowerThatStartsLongAfterTheDemotionStillProvesIt) {

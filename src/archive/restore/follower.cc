@@ -65,13 +65,23 @@ void Follower::Read() {
     asks[shard] = {state.asked,
                    state.fence && context_.runtime.Now() - std::max(*fenced_at_, target.advanced_at) < kFenceTakes};
   }
-  context_.runtime.Compute(
-      Pool::kArchive, [tail = tail_, now = context_.runtime.Now()] { return tail->Read(now); },
-      life_.Bind([this, asks = std::move(asks)](Result<Tail::News> news) {
-        reading_ = false;
-        if (!news && !MayPass(news.error())) return End(Fail(news.error()));
-        OnNews(news ? std::move(*news) : Tail::News{.trouble = news.error().message}, asks);
-      }));
+  const auto read = [tail = tail_, now = context_.runtime.Now(), place = context_.place, asked = !asks.empty(),
+                     own = fmt::format("{:016x}", context_.owners.cluster_id())]() -> Result<Tail::News> {
+    const auto fences = asked ? place->ListFences() : std::vector<std::string>();
+    if (!fences) return Fail(fences.error());
+    Result<Tail::News> news = tail->Read(now);
+    // A demotion gives the right to take writes to only one standby.
+    if (news && !std::ranges::all_of(*fences, [&own](const std::string& fence) { return fence.ends_with(own); })) {
+      news->demoted.clear();
+      news->trouble = "another standby has been promoted";
+    }
+    return news;
+  };
+  context_.runtime.Compute(Pool::kArchive, read, life_.Bind([this, asks = std::move(asks)](Result<Tail::News> news) {
+    reading_ = false;
+    if (!news && !MayPass(news.error())) return End(Fail(news.error()));
+    OnNews(news ? std::move(*news) : Tail::News{.trouble = news.error().message}, asks);
+  }));
 }
 
 void Follower::OnNews(Tail::News news, const std::map<ShardId, Ask>& asks) {

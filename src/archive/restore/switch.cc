@@ -32,7 +32,8 @@ Result<> CheckDemoted(const States& states) {
       states, [](const ShardState& state) { return Follows(state) && state.source != SourceEnd::kDemoted; });
   if (open == 0) return {};
   return Fail(Code::kInvalid,
-              fmt::format("in {} of the shards, the follower's archive does not end with the source's demotion, so "
+              fmt::format("in {} of the shards, the follower's archive does not end with the source's demotion, or "
+                          "another standby has been promoted, so "
                           "writes may be missing. Run `tercet demote` at the source, and check that the follower reads "
                           "the place that it names. If the source is lost, add --take-over. To try the standby and "
                           "leave the source alone, add --drill",
@@ -62,6 +63,9 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
   if (promotion.aim == Aim::kDrill && !ShardsWhere(states, demoted).empty())
     return Fail(Code::kInvalid, "--drill is for a standby, and this cluster was demoted");
   if (promotion.now) return "";
+  const auto still = [](const Restoration& shard) { return shard.stage == Stage::kStandby; };
+  if (promotion.aim == Aim::kTakeOver && !ShardsWhere(states, still).empty())
+    return Fail(Code::kInvalid, "only a follower can fence the source: run `tercet restore --follow` first");
   const auto behind = std::ranges::count_if(states, [this](const ShardState& state) {
     return state.restoration.refilling() || (Follows(state) && (state.drained != inspect_.ask || state.salvaged));
   });
@@ -96,6 +100,11 @@ void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
     std::vector<ShardId> closed = ShardsWhere(*states, [](const auto& shard) { return shard.stage != Stage::kOpen; });
     if (closed.empty()) {
       const bool was_standby = states->front().restoration.time.wall != 0;
+      if (!changed_ && was_standby && promotion.aim == Aim::kTakeOver && !states->front().restoration.took_over) {
+        return done(Fail(Code::kInvalid,
+                         "the cluster takes writes already, and can't fence its source now. If that is still open, run "
+                         "`tercet demote` there"));
+      }
       if (changed_ || was_standby) return done(Report(*states));
       return done(Fail(Code::kInvalid, "the cluster is neither a standby nor demoted, and takes writes already"));
     }
