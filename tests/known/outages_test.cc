@@ -155,6 +155,32 @@ TEST_F(KnownOutage, ATwinStartsFartherFromTheLeaderThanTheNodeThatHasItsName) {
   Promised(!twin.running(), "the twin is not stopped");
 }
 
+TEST_F(KnownOutage, EtcdAndTheControllersFolderReturnOnOneOldImage) {
+  cluster.edit_flags = [](NodeOptions& options) {
+    options.machine = "db" + std::to_string(options.name.back() - '0' + (options.role == Role::kBackup));
+  };
+  const std::vector<std::string> first_nodes = cluster.Nodes();
+  StartAll(first_nodes);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  Put("k", "old");
+  world.RunFor(1s);
+  const sim::FakeEtcd::Image etcd = cluster.etcd().Snapshot();
+  const sim::DiskImage folder = cluster.host("control-1").drive().Save();
+  CutPowerOf({"write-2", "backup-1"});
+  const std::vector<std::string> third = {cluster.Add(Role::kWrite), cluster.Add(Role::kBackup)};
+  Put("k", "new");
+  world.RunFor(1s);
+  CutPowerOf(third);
+  for (const char* name : {"write-1", "merge-1"}) Wipe(name);
+  CutPowerOf({"control-1"});
+  if (Triggered()) cluster.host("control-1").drive().Restore(folder);
+  cluster.etcd().RollBack(etcd);
+  Start("control-1");
+  StartAll(first_nodes);
+  world.RunFor(1min);
+  Promised(!cluster.Salvage() || Read("k") != Values{"old"}, "after a plain salvage, the key has its old value again");
+}
+
 class KnownWithOneBackupCopy : public KnownOutage {
  protected:
   static Shape OneCopy() {

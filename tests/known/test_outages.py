@@ -137,3 +137,8 @@ def test_a_bulk_load_is_only_slowed_beside_a_surge():
 @known("OV1", seconds=4, strict=True)
 def test_a_surge_of_nothing_but_writes_is_refused_in_time():
     simulate_with_control("ASurgeSendsNothingButWrites")
+
+
+@known("FC3", seconds=1, strict=True)
+def test_a_plain_salvage_keeps_writes_though_the_controller_has_an_old_image():
+    simulate_with_control("EtcdAndTheControllersFolderReturnOnOneOldImage")

@@ -90,6 +90,10 @@ struct Trouble {
 std::optional<Trouble> DemandRecovery(Cluster& cluster, Nemesis& nemesis, Workload& workload) {
   cluster.world().RunFor(500ms);
   workload.Drain();
+  if (nemesis.keeps_a_node_away() && !nemesis.damaged()) {
+    if (const Result<> audit = AuditWaits(cluster); !audit)
+      return Trouble{"while a node is away, " + audit.error().message};
+  }
   cluster.world().RunUntil([&nemesis] { return !nemesis.keeps_a_node_away(); }, kRecoveryLimit);
   if (!cluster.world().RunUntil([&nemesis] { return !nemesis.removing(); }, kRecoveryLimit)) {
     const Result<> healthy = cluster.AwaitHealthy(0s);
