@@ -168,7 +168,7 @@ bool IsLastOfSecondZone(Cluster& cluster, const std::string& node, const std::se
   });
 }
 
-Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit) {
+Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit, bool salvaged) {
   const auto zone_of = [&cluster](const std::string& name) { return cluster.PlacesOf(name).back(); };
   std::set<std::string> zones;
   for (const std::string& holder : RunningHolders(cluster)) zones.insert(zone_of(holder));
@@ -180,6 +180,11 @@ Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit)
   for (const Instant deadline = cluster.world().Now() + limit;; cluster.world().RunFor(20ms)) {
     const std::set<std::string> unable = OnProbation(cluster);
     const auto removal = cluster.Await<AdminClient::Removal>(ask);
+    const std::string& text = removal ? removal->progress : removal.error().message;
+    if (salvaged && text.find(kSetAsideFolder) != std::string::npos && cluster.world().Now() <= deadline) {
+      DeleteSetAside(cluster, node);
+      if (!removal) continue;
+    }
     if (!removal && removal.error().code == Code::kInvalid) {
       const auto says = [&](std::string_view words) {
         return removal.error().message.find(words) != std::string::npos;

@@ -33,8 +33,9 @@ bool IsLastOfSecondZone(Cluster& cluster, const std::string& node, const std::se
 
 // Removes a node of a healthy cluster whose holders span two zones, unless that is refused for a reason that the
 // simulator sees too. A node that status names as hung or failing is a reason only until `limit`. Each shard's holders
-// must span two zones throughout, and so must the disks that have its files when `remove` returns.
-Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit);
+// must span two zones throughout, and so must the disks that have its files when `remove` returns. Only if a salvage
+// has run may files that were set aside hold it up, and they are then deleted.
+Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit, bool salvaged = false);
 
 // Holds status to the disks: as many shards as have a file on one running machine only, or in one zone only, must be
 // counted as such. It watches for a few seconds, in which no fault may begin or end.

@@ -115,7 +115,8 @@ std::optional<Trouble> DemandRecovery(Cluster& cluster, Nemesis& nemesis, Worklo
   if (cluster.shape().zones < 2 || cluster.shape().settings.least_zones < 2 || nemesis.damaged()) return std::nullopt;
   const std::vector<std::string> holders = cluster.Nodes(cluster.world().random().OneOf({Role::kMerge, Role::kBackup}));
   if (holders.empty()) return std::nullopt;
-  const Result<> audit = AuditRemoval(cluster, cluster.world().random().Pick(holders), kRecoveryLimit);
+  const Result<> audit = AuditRemoval(cluster, cluster.world().random().Pick(holders), kRecoveryLimit,
+                                      nemesis.struck().contains("fault.salvaged_without_loss"));
   if (!audit) return Trouble{"healthy, but " + audit.error().message};
   return std::nullopt;
 }

@@ -280,6 +280,9 @@ void Nemesis::ContinueRemoval() {
   cluster_.admin().Remove(name, life_.Bind([this, name](const Result<AdminClient::Removal>& removal) {
     asking_removal_ = false;
     removal_progress_ = name + ": " + (removal ? removal->progress : removal.error().message);
+    // Only a salvage may leave files that the operator has to delete (X42).
+    const bool blocked = removal && removal->progress.find("set-aside/") != std::string::npos;
+    if (blocked && struck_.contains("fault.salvaged_without_loss")) DeleteSetAside(cluster_, name);
     // A refusal that only a fault explains must end with that fault.
     if (removal_progress_.find("least_zones") != std::string::npos) {
       if (IsLastOfSecondZone(cluster_, name)) AllowOneZone();
