@@ -1,0 +1,59 @@
+# Were the loosened tests wrong?
+
+A fault test may be changed only if it was wrong, and its replacement must be as strict. A model that had written none of these changes read each one,
+and where it could, ran the old form on today's code. "Draws" are values of `TERCET_SEED_SHIFT`. A verdict with no figure rests on reading alone.
+
+## Changes between 0.3.0 and 0.4.0
+
+| Commit | Change | What the old form does today | Verdict |
+|---|---|---|---|
+| 655103e5 | A chain of decisions had 25 ms, not 1 | Passes 500 of 500 draws | **Put back.** The write that now leads the chain was all that the test needed |
+| 655103e5 | Zones wait for health once more | Not run | As strict. It has since been narrowed to 10 s, and to runs in which a move began |
+| ad109cd0 | Freezes of 3 s, not 2, before probation | Fails 34 of 60 | The old test was wrong: a node with no shards is down after 2 s *and* a probe. But 3 s was too generous. **Now 2.3 s,** which passes 200 of 200 |
+| f0f1131a | A salvaged shard has 20 ms to open, not 3 | Fails 1 of 500 | The old test was wrong. Nothing promises 3 ms, and the new one writes at the first instant, which is what it is after |
+| cfb1f778 | At most 10 peers on average, not 7 | Fails, at 8.25 and 8.86 | Weaker, as the stated price of spreading copies. It hides no bug, and the bound of 14 on any one node stayed |
+| a752a20b | 300 s, not 60, for a pipeline's head | Not run | As strict. The wait is for the library's own work, before any fault |
+| 1b97580b | At least 10 scans beside writes, not 20 | | Overtaken: the test now demands 300 |
+| a3141bc3 | 2 ms of delay in `Namesake.*` and for a twin | Fail 21 of 40, and 1 of 100 | **Hides F1.** Both orders are now expected failures, and the delayed tests stay for the roster's verdict |
+| ea7c2508 | `hand_off_after` of 250 ms, not 5 s, with 4,096 shards | Not run | As strict about memory, but **hides V12,** which now has an expected failure at the default 30 s and 1,024 shards |
+| ad08d329 | Three fault tests cut a dead backup's wait short | The plain case, run once on real processes, had all its copies after 596 s | The old tests asserted the time from before V4, an accepted cost. Ten minutes are too long for CI, so `LongReboot.TheWaitEndsAfterTenMinutes` keeps the plain case |
+| 4aff83d9 | Status may become healthy beside a silent gateway | Not run | As strict about gateways since 535f674c, which checks at once that no reason names one. The one failure was never explained |
+| ec8ac434, 84cfc94e | The seeds' operator finishes a refused drain | | **Hides the rest of R60,** which now has an expected failure |
+| cb8c24db | The audit excuses older placements in one zone | Not run | The old audit was wrong. Only epochs seen while the removal was still refused are excused, and the last look at the disks excuses nothing |
+| ca81229e | The audits wait for the absent node | | Health can't be demanded, as its shards now wait for it. **The audit of status is back** while it is away. It passed in 500 seeds, of which 38 have that fault |
+| 977ebce7 | The seeds' operator deletes `set-aside/` | Without that, 2 of 500 seeds fail, both after a salvage | **Hides X42,** which now has an expected failure. The operator may delete only in a run with a salvage, and the audit then goes on where it used to give up. The reviewer wrote that rule, so it still needs another reader |
+| 4928a3ac, 00f46778 | go-redis may get an error after its timeout | | The keys in every shard are stricter. The error is the accepted cost of fences; see below |
+
+## Changes for 0.5.0
+
+These were read at 07c66512, and not run in their old forms.
+
+### Weaker
+
+| Test | What is lost |
+|---|---|
+| The libraries' crowd | go-redis was excused one refusal for each command that had timed out. Now all are excused for 15 s after any call of 3 s. That is the fences' cost, with 5 s of slack. It is stricter in one way: a fenced write must never apply |
+| `FENCED` in the checker | It must never apply, where an `-UNCERTAIN` might. But *any* client's lost reply in the last 75 s excuses it, so under faults the checker can't see a fence that is too wide or too long. `faults/rig.py` allows it in every test. Only the scripted tests of the gateway bound a fence |
+| `GatewayRepeats.OtherCommandsAndOtherLoginsAreNoRepeats` | Its first half asserted the bug. Its replacement does not try another login |
+| The archive with clocks set back | The assertions are the same, but now follow a `confirm-time`. These tests no longer cover a step back that nobody confirms, which is the ordinary case |
+| `Pacing.*` | The bounds are the same, and the workload is easier. By its author's count the old code failed 4 of 45 perturbed runs with small tops, and the new code most. So the old test was fragile, but something also changed, and nobody has said what. It counts flushes, so it can hide only a loss of speed |
+| A power cut with one node away | It sets `trust_disks`, and allows a note of "may have lost". That follows from the fixes of KN1 and V22 |
+
+### Unchanged, with a bug behind them
+
+| Test | Verdict |
+|---|---|
+| `BothOnImages.StopItOnceAMark...` | It keeps its 2 ms, and its name now says so. The case without them is D8's expected failure |
+| `AbsentMember.APlainSalvageDoesNotGoOn...` | It was right, and failed by D7. It is now a passing test of the wait, and an expected failure of the salvage |
+
+### As strict, or stricter
+
+| Tests | Why |
+|---|---|
+| Four that run `confirm-nodes` | Every assertion stays. They demanded that a blank control plane go on by itself, which is O28. They don't check that it waits first, but `BlankControlPlane.*` does |
+| `LastCopyOfAWrite.*`, `Removal.AnEpochChange...` | The pause is gone, and they run for five minutes. The exact causes moved to `LastCopyOfAMarkedWrite.*`. The last now runs a plain salvage before it reads |
+| Those that set `trust_disks` | They test going on unaided, which is no longer the default |
+| Expiry in doubt, the alarm over an unacknowledged write, walks over two servers, two of a gateway's memory | They asserted HW7, V22, RD4 and SU4 |
+| Repeats at a gateway | A write that never left may now run in the repeat, and each count is still at most once. W41's outage of 8 s still outlasts the library's timeout |
+| Promotions and damaged objects | They name their aim, and verify must name more |
+| Upgrades | The two old tests moved to `test_earlier_releases.py` |
