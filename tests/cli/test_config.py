@@ -43,9 +43,9 @@ def test_the_cluster_decides_and_a_node_that_differs_is_named(tmp_path):
         cluster.run("config", "set", "keep_versions_for=0")
         assert stale_messages_let_in(cluster, 20) == len(KEYS)
 
-        # The command that made the cluster undoes no change, but a new value in it is one.
+        # What the folder remembers undoes no change, but a value on the command line is one.
         cluster.run("local", "down")
-        cluster.up()
+        cluster.run("local", "up")
         assert setting(cluster, "keep_versions_for")["value"] == "0"
         cluster.run("local", "up", "--set", "backup_copies=1")
         assert setting(cluster, "backup_copies")["value"] == 1
