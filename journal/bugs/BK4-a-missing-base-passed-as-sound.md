@@ -20,7 +20,7 @@ If each base named the one before it, the oldest and the newest would still need
 
 ## Cost
 
-One more object for each base, and two more listings for each shard when the catalog is read. Marks begin with version 4, so a missing base of 0.4.0 is still not named.
+One more object for each base, and two more listings for each shard when the catalog is read. Marks begin with version 4, so a missing base of 0.4.0 is still not named. A snapshot that 0.4.0 deletes looks missing, and stops the sweep until it is deleted again (FA8, open).
 
 ## Tests
 

@@ -62,5 +62,13 @@ TEST_F(KnownArchive, ASnapshotIsTakenOverAFileThatIsDamagedInside) {
   if (id && !archive.ExportSnapshot(*id)) std::cout << "BROKEN: the new snapshot can't be read\n";
 }
 
+TEST_F(KnownArchive, TheLastReleaseDeletesASnapshotAndLeavesItsMark) {
+  ASSERT_TRUE(Succeeded(archive.store().Remove(archive::SnapshotPath(archive.TakeSnapshot().value()))));
+  ASSERT_TRUE(Succeeded(archive.Start(4s, 2s)));
+  world.RunFor(10s);
+  if (source.Status().value().at("archive").dump().find("is missing") != std::string::npos)
+    std::cout << "BROKEN: the sweep has stopped\n";
+}
+
 }  // namespace
 }  // namespace tercet::whole
