@@ -23,4 +23,6 @@ it did not: one that was down, could not work, ran an earlier release, or had no
 **What is left.** Nothing can erase a disk that is away. The cluster forgets a removal when its name is used again or etcd is lost, and it never knows of
 a disk that was swapped, so the purge ends with a sentence about those.
 
+A later tester lost etcd, and the purge then named no node, which read as an all-clear (FK1). It now says what it may have forgotten. Keeping removals in the controllers' folders is still to do.
+
 **Tests.** `Purge.ADrainedNodeKeepsNoData*` and `Purge.NamesTheRemovedNodes*`.

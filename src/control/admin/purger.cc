@@ -162,7 +162,8 @@ std::string Purger::Outcome() const {
   std::ranges::sort(unemptied);
   const std::string removed =
       unemptied.empty()
-          ? "No node is known to have been removed with data in its files."
+          ? "No node is known to have been removed with data in its files. The cluster forgets a removal when etcd is "
+            "lost, or the name is used again."
           : fmt::format("These removed nodes may still hold it, unless you have erased their folders: {}.",
                         fmt::join(unemptied, ", "));
   return fmt::format(
