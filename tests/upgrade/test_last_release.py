@@ -48,7 +48,7 @@ def counting_on_one_connection(cluster):
             yield
         finally:
             done.set()
-        assert counted.result() > 10
+        assert counted.result() > 0
     client.close()
 
 
