@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `GatewayWaits.AClientThatTakesNoReplies*`.
+**Test.** `test_clients_that_read_no_replies_hold_up_no_other_count`.

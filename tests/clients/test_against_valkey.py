@@ -130,3 +130,5 @@ def test_replies_are_those_of_valkey(cluster, valkey, protocol):
                 assert ours == theirs, "\n".join(map(str, history[-25:]))
                 aborts += command[0].upper() == "EXEC" and ours in (b"*-1\r\n", b"_\r\n")
         assert aborts > 10
+        for ours, _ in clients:  # A hang-up inside a transaction would fence the next test's.
+            run(ours, [("RESET",)])

@@ -401,6 +401,19 @@ def test_no_write_passes_a_refusal_that_its_client_has_not_read(gateway):
     wait_until(lambda: client.ask("SET unread last") == "+OK", what="the bar to end")
 
 
+def test_clients_that_read_no_replies_hold_up_no_other_count(gateway):
+    """One of them runs out of room for replies just as its own count begins."""
+    assert gateway.start("--threads=1")[0] == 0
+    other, deaf = Client(gateway.address), [Client(gateway.address) for _ in range(3)]
+    assert other.ask(f"SETRANGE ballast {2**20 - 1} x") == f":{2**20}"
+    for large, each in enumerate(deaf, 29):
+        each.send("GET ballast\r\nDBSIZE\r\n" * large + "GETRANGE ballast 0 8000\r\nDBSIZE\r\n" * 1500)
+    for _ in range(6):
+        time.sleep(1)
+        began = time.monotonic()
+        assert other.ask("DBSIZE").startswith(":") and time.monotonic() - began < 10
+
+
 def test_it_refuses_to_be_its_own_cluster():
     done = tercet("gateway", "--cluster=127.0.0.1:1", "--listen=127.0.0.1:1", check=False)
     assert done.returncode == 2 and "own address" in done.stderr

@@ -128,16 +128,6 @@ TEST_F(GatewayWaits, ItsOwnFreezeDoesNotCountTowardTheDeadline) {
   EXPECT_EQ(app.Next(), ":2");
 }
 
-TEST_F(GatewayWaits, AClientThatTakesNoRepliesHoldsUpNoOthersCount) {
-  ASSERT_EQ(app.Call({"SET", "k", std::string(kMiB, 'x')}), "OK");
-  PlainClient deaf(cluster, gateway);
-  deaf.stream().PauseInput(true);
-  for (int i = 0; i < 64; ++i) deaf.stream().Write("GET k\r\nDBSIZE\r\n");
-  world.RunFor(2s);
-  app.Send({"DBSIZE"});
-  EXPECT_EQ(app.Next(1s), ":1");
-}
-
 TEST_F(GatewayWaits, ANodesLackOfMemoryForAReplyIsAPause) {
   ASSERT_EQ(app.Call({"INCR", "n"}), ":1");
   world.ForceChaos("resp.refuse_reply", true);
