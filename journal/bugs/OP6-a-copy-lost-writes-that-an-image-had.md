@@ -22,7 +22,7 @@ And a new epoch dropped the records of every epoch that its lineage no longer na
 | Setting such records aside at once | Every member that returns from a reboot has some. |
 | Stopping hand-offs while files are missing | One shard's debt would in the end refuse the writes of all shards on its node. |
 
-**Test.** `HoldersOnImages.*`.
+**Tests.** `HoldersOnImages.*`, and `StaggeredImages.*`, which images the nodes in any order while writes go on.
 
 **Cost.** The first trim of an epoch comes a tick or two later. A shard with missing files keeps its log until the node's reaches `debt_limit_bytes`. `Append` and `Ack` each have one more field, which release 0.4.0 ignores: its members still trim at once.
 A salvage may replay the last records of an old image though it can't prove that they committed, as it always could for the latest log. It does not use trimmed records in `set-aside/`.

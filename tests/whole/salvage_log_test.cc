@@ -11,6 +11,15 @@ Shape OneShard(uint32_t backups, Duration hand_off_after) {
   return shape;
 }
 
+// A shard may first lack a member's word, and then files.
+Result<> SalvageUntilHealthy(Cluster& cluster) {
+  for (int tries = 0;; ++tries) {
+    cluster.world().RunFor(20s);
+    if (Result<> healthy = cluster.AwaitHealthy(10s); healthy || tries == 3) return healthy;
+    if (const auto salvaged = cluster.Salvage({.accept_loss = true}); !salvaged) return Fail(salvaged.error());
+  }
+}
+
 // The holders go back to images from before a hand-off, after which the write nodes have trimmed their logs. So only
 // the log of one backup has the writes.
 class HoldersOnImages : public SalvageScript, public testing::WithParamInterface<uint32_t> {
@@ -31,14 +40,8 @@ class HoldersOnImages : public SalvageScript, public testing::WithParamInterface
     CutPowerOf(holders);
     for (const auto& [name, image] : images) cluster.host(name).drive().Restore(image);
   }
-  void SalvageUntilHealthy() {
-    for (int tries = 0; world.RunFor(20s), !cluster.AwaitHealthy(10s); ++tries) {
-      ASSERT_LT(tries, 3) << Stuck();
-      SalvageOnceStuck();
-    }
-  }
   void ExpectASalvageToKeepEveryWrite() {
-    SalvageUntilHealthy();
+    ASSERT_TRUE(Succeeded(SalvageUntilHealthy(cluster)));
     EXPECT_GT(world.counter("log.salvaged"), 0U);
     EXPECT_EQ(client.Insist(MGet(keys)).found, expected);
     Wipe(voter);
@@ -111,6 +114,46 @@ TEST_P(HoldersOnImages, SetTheRecordsAsideWhenLaterWritesNeedTheirRoom) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Backups, HoldersOnImages, testing::Values(1, 2));
+
+// Each node is imaged at a moment of its own, while writes, hand-offs and merges go on.
+class StaggeredImages : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(StaggeredImages, HaveEveryWriteFromBeforeTheFirst) {
+  Cluster cluster(GetParam());
+  sim::World& world = cluster.world();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  Client client(cluster);
+  std::map<std::string, std::string> written;
+  uint64_t number = 1'000'000;
+  const auto write_for = [&](Duration length) {
+    for (const Instant end = world.Now() + length; world.Now() < end; world.RunFor(20ms)) {
+      const std::string key = std::to_string(world.random().Between(0, 200));
+      written[key] = std::to_string(++number) + std::string(world.random().OneOf<size_t>({0, 2000}), 'v');
+      ASSERT_EQ(client.Insist(Set(key, written[key])).error, "");
+    }
+  };
+  write_for(10s);
+  const std::map<std::string, std::string> promised = written;
+  std::map<std::string, sim::DiskImage> images;
+  for (std::vector<std::string> rest = cluster.Nodes(); !rest.empty(); write_for(world.random().Between(0s, 2s))) {
+    const std::string name = world.random().Pick(rest);
+    images[name] = cluster.host(name).drive().Save();
+    std::erase(rest, name);
+  }
+  for (const auto& [name, image] : images) {
+    cluster.host(name).CutPower();
+    cluster.host(name).drive().Restore(image);
+  }
+  cluster.etcd().Wipe();
+  ASSERT_TRUE(Succeeded(cluster.Start("control-1")));
+  for (const std::string& name : cluster.Nodes()) ASSERT_TRUE(Succeeded(cluster.Start(name)));
+  ASSERT_TRUE(Succeeded(SalvageUntilHealthy(cluster)));
+  for (const auto& [key, value] : promised) {
+    ASSERT_GE(client.Insist(Get(key)).found.at(0).value_or("").substr(0, 7), value.substr(0, 7)) << key;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StaggeredImages, testing::Range<uint64_t>(0, 24));
 
 class LogsSetAside : public SalvageScript {
  protected:

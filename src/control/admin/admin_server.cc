@@ -62,8 +62,8 @@ Result<AdminReply> AdminServer::Remove(const std::string& name) {
   };
   if (!dead && node->report.load.set_aside_files > 0) {
     return refuse(fmt::format("can't remove {} yet: the {} files in its folder set-aside/ may be the only copy of what "
-                              "a shard went on without, by a salvage or by itself after a power cut. Move them "
-                              "elsewhere or delete them",
+                              "a shard went on without. Move them elsewhere or delete them. If the node can't read "
+                              "that folder, mend it or stop the node",
                               name, node->report.load.set_aside_files),
                   "the drain can't end");
   }
