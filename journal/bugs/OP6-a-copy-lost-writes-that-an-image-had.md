@@ -17,6 +17,9 @@ So the later runs are replayed too, every member withholds, and a run is dropped
 Two older habits would each have undone the fix. A salvage skipped all that any node had trimmed, since that node could not store it again; it can, once the salvage has committed, so it now calls its log incomplete until it has.
 And a new epoch dropped the records of every epoch that its lineage no longer named, though the lineage says nothing of covered ones.
 
+That passed the tester's case. Images at random moments then still lost a write in 3 of 216 runs. The backup had trimmed its log in the second before it saved the manifest, so its image had files that nothing named.
+That is [O26](O26-saved-manifests-lagged-with-many-shards.md), which we had thought to need three lost disks. A backup now trims only as far as its own saved tree reaches, unless that takes 10 s or its disk is short of room.
+
 | Not chosen | Why |
 |---|---|
 | Setting such records aside at once | Every member that returns from a reboot has some. |
@@ -24,5 +27,5 @@ And a new epoch dropped the records of every epoch that its lineage no longer na
 
 **Tests.** `HoldersOnImages.*`, and `StaggeredImages.*`, which images the nodes in any order while writes go on.
 
-**Cost.** The first trim of an epoch comes a tick or two later. A shard with missing files keeps its log until the node's reaches `debt_limit_bytes`. `Append` and `Ack` each have one more field, which release 0.4.0 ignores: its members still trim at once.
+**Cost.** The first trim of an epoch comes a tick or two later, and each trim of a backup about a second later. A shard with missing files keeps its log until the node's reaches `debt_limit_bytes`. `Append` and `Ack` each have one more field, which release 0.4.0 ignores: its members still trim at once.
 A salvage may replay the last records of an old image though it can't prove that they committed, as it always could for the latest log. It does not use trimmed records in `set-aside/`.

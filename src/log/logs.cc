@@ -27,7 +27,7 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
                }}),
       fetcher_(runtime, peers, store_, map),
       marks_(runtime, map, identity, [this] { return Commits(); }),
-      context_{runtime, peers, map, store_, outbox_, echoes_, fetcher_, marks_},
+      context_{runtime, peers, map, store_, outbox_, echoes_, fetcher_, marks_, listener},
       sequencer_(context_, listener),
       receiver_(context_, sequencer_, [this](ShardId shard) -> ShardLog& { return Of(shard); }),
       courier_(context_, [this] { return Joined(); }),

@@ -39,9 +39,12 @@ TEST_F(Disks, AnAddedBackupFreesTwoFullOnes) {
   for (int i = 0; i < 400; ++i) Put("k" + std::to_string(i), Noise(8 * kKiB));
   HandOver();
   const std::vector<std::string> full = cluster.Nodes(Role::kBackup);
-  for (const std::string& name : full) {
-    sim::Drive& drive = cluster.host(name).drive();
-    drive.faults().capacity_bytes = drive.used_bytes();
+  // They first make room by removing the spare segments of their logs, so that is taken too.
+  for (int times = 0; times < 3; ++times, world.RunFor(2s)) {
+    for (const std::string& name : full) {
+      sim::Drive& drive = cluster.host(name).drive();
+      drive.faults().capacity_bytes = drive.used_bytes();
+    }
   }
   Workload workload(cluster);
   world.RunFor(5s);

@@ -135,8 +135,13 @@ TEST_P(StaggeredImages, HaveEveryWriteFromBeforeTheFirst) {
   write_for(10s);
   const std::map<std::string, std::string> promised = written;
   std::map<std::string, sim::DiskImage> images;
-  for (std::vector<std::string> rest = cluster.Nodes(); !rest.empty(); write_for(world.random().Between(0s, 2s))) {
+  const auto longest_gap = world.random().OneOf<Duration>({1ms, 300ms, 2s});
+  // It is worst when the write nodes come last, and have trimmed their logs.
+  for (std::vector<std::string> rest = cluster.Nodes(); !rest.empty();) {
     const std::string name = world.random().Pick(rest);
+    const bool writes = name.starts_with("write");
+    if (writes && rest.size() > cluster.shape().writes && !world.random().OneIn(10)) continue;
+    write_for(writes ? 2s : world.random().Between(0s, longest_gap));
     images[name] = cluster.host(name).drive().Save();
     std::erase(rest, name);
   }

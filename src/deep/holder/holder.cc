@@ -49,6 +49,7 @@ class Holder::Impl {
 
   void SetTopSource(TopSource tops) { tops_ = std::move(tops); }
   FileStore& store() const { return *parts_.store; }
+  const deep::SavedManifests& saved() const { return saved_; }
   deep::ReadServer& reads() { return reads_; }
   deep::DiskRoom& room() { return room_; }
   deep::CopyRate& copy_rate() { return copy_rate_; }
@@ -249,6 +250,8 @@ std::optional<Manifest> Holder::LastManifest(ShardId shard) const {
   const Manifest* manifest = FindManifest(shard);
   return manifest != nullptr ? std::optional(*manifest) : std::nullopt;
 }
+
+std::optional<LogIndex> Holder::SavedCovered(ShardId shard) const { return impl_->saved().Covered(shard); }
 
 uint64_t Holder::answered_bytes() const { return impl_->reads().answered_bytes(); }
 

@@ -37,6 +37,8 @@ class Holder {
   const Manifest* FindManifest(ShardId shard) const;  // The same, or null.
   // The newest whose files were all here.
   std::optional<Manifest> LastWholeManifest(ShardId shard) const;
+  // See SavedManifests::Covered.
+  std::optional<LogIndex> SavedCovered(ShardId shard) const;
   // Reads whole trees here, and asks another holder when a file turns out to be damaged. May answer before it returns.
   DeepReader Reader(ShardId shard, const Descent& descent = {});
 

@@ -129,6 +129,12 @@ void SavedManifests::AddRunsTo(ShardId shard, std::vector<const RunInfo*>& runs)
   }
 }
 
+std::optional<LogIndex> SavedManifests::Covered(ShardId shard) const {
+  const auto found = written_.find(shard);
+  if (found == written_.end() || !found->second) return std::nullopt;
+  return found->second->whole ? found->second->whole->covered : found->second->manifest.covered;
+}
+
 void SavedManifests::WriteSoon(Duration delay) {
   if (writing_ || unwritten_.empty()) return;
   writing_ = true;

@@ -41,6 +41,8 @@ class SavedManifests {
   // The runs that a restart may find in the shard's file. None once a write has failed, since a full disk can be freed
   // only by deleting.
   void AddRunsTo(ShardId shard, std::vector<const RunInfo*>& runs) const;
+  // What the whole tree that a restart would find covers. Empty if no write has succeeded, or the last has failed.
+  std::optional<LogIndex> Covered(ShardId shard) const;
 
  private:
   struct Change : SavedManifest {

@@ -5,6 +5,7 @@
 #include "cluster/cluster_map.h"
 #include "log/replication/echoes.h"
 #include "log/replication/fetcher.h"
+#include "log/replication/log_listener.h"
 #include "log/replication/mark_book.h"
 #include "log/replication/outbox.h"
 #include "log/replication/slicer.h"
@@ -24,6 +25,7 @@ struct LogContext {
   Echoes& echoes;
   Fetcher& fetcher;
   MarkBook& marks;
+  LogListener& listener;
   uint64_t unapplied_bytes = 0;  // Records that feeds keep in memory.
   Instant members_spent_until;   // The latest of any leader.
   ShardArray<Track> tracks;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kMostBacklogBytes = 64 * kMiB;
 constexpr uint64_t kCalmBacklogBytes = 8 * kMiB;
+constexpr Duration kLongestWaitToTrim = 10s;
 constexpr Duration kNeededAfter = 800ms;  // Before the owner gives up on a write.
 
 }  // namespace
@@ -73,6 +74,17 @@ void Follower::OnAppend(const Append& append, const Record* record) {
   if (append.answered != 0) questions_.Finish(append.answered);
 }
 
+// So an image of a backup's disk has every write that its log had, in one form or the other.
+LogIndex Follower::Trimmable() {
+  const Instant now = context_.runtime.Now();
+  const LogIndex own = context_.listener.OwnFilesUpTo(shard_).value_or(track_.covered);
+  if (!trim_wait_ || trim_wait_->covered <= own) trim_wait_ = TrimWait{track_.covered, now + kLongestWaitToTrim};
+  const bool waits = own < track_.covered && now < trim_wait_->until && context_.store.HasRecords(shard_) &&
+                     !context_.store.wal().room().tight && !starved();
+  if (!waits) trim_wait_.reset();
+  return waits ? own : track_.covered;
+}
+
 void Follower::RememberCommitted() {
   LogStore& store = context_.store;
   bool withholds =
@@ -84,7 +96,7 @@ void Follower::RememberCommitted() {
     withholds = !starved() && store.Withhold(shard_, inherited, track_.covered);
     if (!withholds) store.SetAsideUpTo(shard_, inherited);
   }
-  if (!withholds) store.RememberCommitted(shard_, placement(), opening_.lineage, track_.covered);
+  if (!withholds) store.RememberCommitted(shard_, placement(), opening_.lineage, Trimmable());
   if (std::exchange(withholds_, withholds) != withholds) ack_.Request();
 }
 
@@ -108,7 +120,7 @@ void Follower::NoteIfNeeded() {
 
 void Follower::Tick() {
   NoteIfNeeded();
-  if (withholds_ && starved()) RememberCommitted();
+  if (!sealed() && (withholds_ ? starved() : trim_wait_.has_value())) RememberCommitted();
   if (spent() || told_spent_) ack_.Request();
   if (!questions_.idle()) {
     // The question or its answer may have been lost, so it is asked anew.

@@ -54,6 +54,7 @@ class Follower {
   void SendAck();
   // Tells the store what has committed, and trims unless the covered records may be the last copy of their writes.
   void RememberCommitted();
+  LogIndex Trimmable();
   // Whether it stores no records for now, because its disk is nearly out of room and the log can do without it.
   bool StandsAside() const;
   void NoteIfNeeded();
@@ -90,6 +91,12 @@ class Follower {
   bool needed_ = false;  // The log has failed to commit without it.
   LogIndex commit_at_tick_ = 0;
   std::optional<Instant> stuck_since_;
+  // A backup's trim waits for its own files to cover this much, but only until then.
+  struct TrimWait {
+    LogIndex covered = 0;
+    Instant until;
+  };
+  std::optional<TrimWait> trim_wait_;
 
   Deferred ack_;
   Lifetime life_;

@@ -13,6 +13,8 @@ class LogListener {
 
   // The node has joined an epoch as a follower or member, or has left the shard.
   virtual void OnFollowing(ShardId /*shard*/) {}
+  // For a backup: how much of the log the deep files cover that its own disk has, and names.
+  virtual std::optional<LogIndex> OwnFilesUpTo(ShardId /*shard*/) { return std::nullopt; }
   // The following four are for owners. The first record of each epoch is its active record.
   virtual void OnCommitted(ShardId /*shard*/, const Record& /*record*/) {}
   // False puts off the commit of this record and of later ones, and so every reply that depends on them.

@@ -125,6 +125,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
       shards_.Get(shard, node_, shard, log, tops_, holder_, archiver_);
     }
   }
+  std::optional<LogIndex> OwnFilesUpTo(ShardId shard) override { return holder_.SavedCovered(shard); }
   void OnNews() override {}
 
   BackupShard* Find(ShardId shard) { return shards_.Find(shard); }
