@@ -1,8 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <set>
-#include <utility>
+#include <map>
 
 #include "base/ids.h"
 
@@ -11,7 +10,7 @@ namespace tercet {
 // Some indexes of a shard's log. A range runs from after its first bound, up to and with its second.
 class IndexRanges {
  public:
-  void Add(LogIndex after, LogIndex upto) { ranges_.emplace(after, upto); }
+  void Add(LogIndex after, LogIndex upto) { ranges_[after] = std::max(ranges_[after], upto); }
 
   bool HasAny(LogIndex after, LogIndex upto) const {
     return std::ranges::any_of(
@@ -25,7 +24,7 @@ class IndexRanges {
   }
 
  private:
-  std::set<std::pair<LogIndex, LogIndex>> ranges_;
+  std::map<LogIndex, LogIndex> ranges_;
 };
 
 }  // namespace tercet

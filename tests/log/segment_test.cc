@@ -276,6 +276,13 @@ TEST_F(LogEnd, AStreamOfWritesSyncsItsEndMarkOnlyOnceItHasEnded) {
   EXPECT_EQ(LoadEndMark(host.drive()), synced);
 }
 
+TEST_F(LogEnd, ALaterEpochSetsNothingAsideThatThisProcessSawHandedOver) {
+  for (LogIndex index = 1; index <= 5; ++index) Sync(WriteAt(index, 100));
+  ASSERT_TRUE(store->Withhold(0, 2, 5));
+  store->SetAsideUpTo(0, 5);
+  EXPECT_EQ(world.counter("log.records_set_aside"), 2U);
+}
+
 TEST_F(LogEnd, AnEndMarkWhoseSyncFailsIsReportedAndReplaced) {
   store->wal().KeepEndMarks();
   Sync(WriteAt(1, 100));

@@ -353,6 +353,7 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
   }
   shard.memory.trimmed = std::max(shard.memory.trimmed, covered);
   shard.tail->withheld_bytes = 0;
+  if (!shard.handed_over.HasAny(shard.memory.trimmed, kNoEnd)) shard.handed_over = {};
   wal_.AtPace(later ? SyncPace::kNow : SyncPace::kLate, [&] { SaveMemory(id); });
   Trim(shard);
 }
@@ -372,6 +373,7 @@ bool LogStore::Withhold(ShardId id, LogIndex inherited, LogIndex covered) {
   const bool cramped = wal_.room().tight || wal_.disk_bytes() > debt_limit_bytes_;
   if (cramped && bytes > BytesUpTo(id, inherited) + kFewWithheldBytes) return false;
   tails_[id].withheld_bytes = bytes;
+  Of(id).handed_over.Add(inherited, covered);
   return true;
 }
 
@@ -393,7 +395,9 @@ size_t LogStore::SetAside(Shard& shard, Function<bool(Epoch, LogIndex)> chosen) 
 }
 
 void LogStore::SetAsideUpTo(ShardId id, LogIndex last) {
-  const size_t count = SetAside(Of(id), [last](Epoch, LogIndex index) { return index <= last; });
+  Shard& shard = Of(id);
+  const size_t count = SetAside(
+      shard, [&](Epoch, LogIndex index) { return index <= last && !shard.handed_over.HasAny(index - 1, index); });
   if (count == 0) return;
   SaveMemory(id);
   runtime_.Log(Severity::kWarning, fmt::format("shard {}: no holder has all the files that cover {} log records of "

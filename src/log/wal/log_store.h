@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/by_shard.h"
+#include "base/index_ranges.h"
 #include "base/prefetch.h"
 #include "base/settings.h"
 #include "base/shard_array.h"
@@ -105,7 +106,7 @@ class LogStore {
   // The records up to `covered` stay for now, and are nobody's debt. Returns false, and does nothing, if the log has no
   // room for those of them that follow `inherited`.
   bool Withhold(ShardId shard, LogIndex inherited, LogIndex covered);
-  // Their segments are set aside once these records are dropped.
+  // Their segments are set aside once these records are dropped. It spares those that Withhold has seen handed over.
   void SetAsideUpTo(ShardId shard, LogIndex last);
   // To be called before RememberCommitted and Release. If `salvaged` is news, the records that `lineage` lacks may be
   // the only copy of what was lost, and their segments are set aside once they are dropped. A trim into the lineage is
@@ -151,6 +152,7 @@ class LogStore {
     ShardMemory memory;
     Reached commit;
     Reached last_commit;
+    IndexRanges handed_over;  // Withheld, though this process saw two holders take them.
     Location memory_location;
     std::map<Epoch, Series> series;
   };
