@@ -15,6 +15,6 @@ manifest's data ([D9](D9-a-plain-salvage-left-no-mark.md)), and the holder can't
 **Cost.** An operator deletes the folder before removing such a node. No code changed, so there is no new test.
 
 **When a shard went on by itself** the same happened, though no operator had run a salvage: in 42 of 500 seeds of faults that include an absent node. The simulated operator was taught to delete the folder.
-By default a shard [no longer does that](KN1-a-shard-went-on-without-the-last-copy.md), so no power cut leaves such files. `FaultRun` has lost that excuse, and a removal that meets files set aside fails it.
+By default a shard [no longer does that](KN1-a-shard-went-on-without-the-last-copy.md), so no power cut leaves such files. `FaultRun` has lost that excuse, and a removal that meets files set aside fails it, unless its operator has run a salvage.
 
 After a salvage, or with `trust_disks`, they stay. We weighed deleting them once the absent member has returned with nothing more. But that member may be on an image too, and a wrong guess would delete a last copy to spare the operator one `rm`.
