@@ -73,11 +73,33 @@ TEST_F(DoubtedTime, AStartBehindTheSavedTimeRevivesNothingAndLosesNothing) {
   world.RunFor(21s);
   StopAllWithClocksAt(-2h);
   ExpectRefused("GET old");
-  ASSERT_EQ(Say("SET new v EX 3600"), "OK");
+  ExpectRefused("SET new v EX 3600");
+  ExpectRefused("GET lasting{1}");  // The stop may have been of any length.
   SetClocks(cluster.Nodes(), 0s);
   EXPECT_THAT(Troubles(), Not(HasSubstr("confirm-time")));
   ExpectValue("old", std::nullopt);
-  ExpectValue("new", "v");
+  EXPECT_EQ(Say("EXISTS lasting{1}"), "1");
+}
+
+TEST_F(DoubtedTime, AfterACorrectionOfDaysNoAbsoluteDeadlineDeletesItsKey) {
+  Put("k", "old");
+  SetAndConfirmClocks(cluster, 2 * kDay);
+  SetClocks(cluster.Nodes(), 0s);
+  ExpectRefused("SET k new PXAT " + UnixMsIn(1h));
+  ExpectRefused("PEXPIREAT k " + UnixMsIn(1h));
+  ConfirmTime(cluster);
+  ExpectValue("k", "old");
+}
+
+TEST_F(DoubtedTime, MachinesThatMissedAConfirmationDoNotUndoIt) {
+  StopAllWithClocksAt(2h);
+  for (const char* node : {"merge-3", "merge-4"}) CutFromCluster(node);
+  world.RunFor(5s);
+  SetAndConfirmClocks(cluster, 0s);
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  world.HealAll();
+  for (int reads = 0; reads < 200; ++reads, world.RunFor(100ms)) ASSERT_EQ(Say("GET k"), "v");
+  EXPECT_THAT(Troubles(), Not(HasSubstr("confirm-time")));
 }
 
 TEST_F(DoubtedTime, OneSlowClockInTheFirstMajorityDoesNotSetIt) {
@@ -139,6 +161,28 @@ TEST_F(DoubtedTime, AStopCountsUnaidedThoughAMachineNeverReturns) {
   StartWithClocksAt(most, 2h);
   world.RunFor(6min);
   ExpectValue("k", std::nullopt);
+}
+
+struct DoubtedTimeOnTwoMachines : Expiry {
+  DoubtedTimeOnTwoMachines() : Expiry({.shards = 1}) {
+    cluster.edit_flags = [](NodeOptions& options) { options.machine = std::string("host-") + options.name.back(); };
+    for (const std::string& node : cluster.Nodes()) {
+      Wipe(node);
+      Start(node);
+    }
+  }
+};
+
+TEST_F(DoubtedTimeOnTwoMachines, OutlastsARestartOfOneNodeOnEach) {
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  SetClocks(cluster.Nodes(), 2h);
+  for (const Role role : {Role::kWrite, Role::kMerge, Role::kBackup}) {
+    for (const std::string& node : cluster.Nodes(role)) Start(node);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    world.RunFor(kUntilClocksAreRead);
+    ExpectValue("k", "v");
+    EXPECT_THAT(Troubles(), HasSubstr("confirm-time"));
+  }
 }
 
 }  // namespace
