@@ -66,6 +66,7 @@ struct ArchivedShard {
   UnixMs before_hole = 0;  // and this is the last before those.
   uint64_t round = 0;      // Of the shard's Restoration at `until`, or less.
   UnixMs flawed_from = 0;  // Unless zero, the hole took in the seconds from here on when an object was lost.
+  uint64_t run = 0;        // That of the chain which began at `since`. Release 0.4.0 leaves it out.
 };
 
 struct ArchiveReport {

@@ -57,6 +57,7 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& co
     reading.last_known = last_known_.saved();
     reading.resumed = times_ && times_->resumed;
     reading.provisional = times_ && times_->provisional;
+    reading.confirmations = times_ ? times_->confirmations : 0;
     respond(reading);
   }));
   peers.On<TrustWallClocks>(life_.Bind([this](const Process&, const TrustWallClocks&) {
@@ -64,6 +65,7 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& co
     if (Doubt() == 0s) return;
     Believe();
     times_->provisional = false;
+    ++times_->confirmations;
   }));
 }
 
@@ -87,14 +89,15 @@ UnixMs ClusterClock::Earliest() const {
 UnixMs ClusterClock::Steady() const { return Doubt() == 0s ? Earliest() : ToNow(times_->steady - BootClockLeap()); }
 
 std::optional<UnixMs> ClusterClock::Latest() const {
-  if (!times_ || (times_->resumed && Doubt() < -kMostBelievedLeap) || MayHaveStoodStill()) return std::nullopt;
+  if (!times_ || unbounded() || MayHaveStoodStill()) return std::nullopt;
   return ToNow(ignores_shown() ? times_->steady : std::max(times_->steady, times_->shown));
 }
 
 UnixMs ClusterClock::UnsureUpTo() const {
   if (agreed()) {
+    if (unbounded()) return UINT64_MAX;
     // After a step ahead the boot clocks still tell what has expired. In any other doubt either time may be right.
-    const bool torn = times_->resumed || (Doubt() < 0s && !ignores_shown());
+    const bool torn = times_->resumed || Doubt() < 0s;
     return std::max(torn ? ToNow(*latest_zero()) : 0, MayHaveStoodStill() ? ToNow(OwnWall()) : 0);
   }
   UnixMs latest = std::max({ToNow(OwnWall()), Latest().value_or(0), last_known_.saved()});
@@ -146,6 +149,7 @@ bool ClusterClock::KeepsUpWith(MachineId machine, const ClockReading& reading) c
 void ClusterClock::ForgetTime() {
   times_.reset();
   waiting_since_ = runtime_.Now();
+  heard_nodes_.clear();
   last_count_.reset();
   for (auto& [machine, vote] : votes_) vote = {.lead = vote.lead, .asking = vote.asking};
 }
@@ -208,6 +212,20 @@ void ClusterClock::Seek() {
   if (times_) seeker_.reset();
   if (settled()) return;
   for (const MachineId machine : contacts_) Ask(machine);
+  AskUnheardNodes();
+}
+
+void ClusterClock::AskUnheardNodes() {
+  const std::set<MachineId> contacts(contacts_.begin(), contacts_.end());
+  for (const auto& [id, node] : map_.nodes) {
+    const MachineId machine = node.process.machine;
+    const bool wanted = machine == peers_.self().machine ? id != peers_.self().node
+                                                         : contacts.contains(machine) && id != machines_.at(machine);
+    if (!wanted || !node.up || heard_nodes_.contains(id)) continue;
+    peers_.Call(id, AskWallClock{}, kLongestRoundTrip,
+                life_.Bind([this, from = node.process, asked = runtime_.Now(), own_wall = OwnWall()](
+                               const Result<ClockReading>& reading) { OnAnswer(from, reading, asked, own_wall); }));
+  }
 }
 
 // Each question to a stranger opens a link, so the more machines there are, the fewer it asks in a poll.
@@ -223,16 +241,24 @@ void ClusterClock::AskInTurn() {
 
 void ClusterClock::Ask(MachineId machine) {
   if (std::exchange(votes_[machine].asking, true)) return;
-  auto on_reply = [this, machine, asked = runtime_.Now(), own_wall = OwnWall()](const Result<ClockReading>& reading) {
+  auto on_reply = [this, machine, node = machines_.at(machine), asked = runtime_.Now(),
+                   own_wall = OwnWall()](const Result<ClockReading>& reading) {
     if (!votes_.contains(machine)) return;
     votes_[machine].asking = false;
     votes_[machine].tried = true;
-    const Duration round_trip = runtime_.Now() - asked;
-    if (reading && round_trip <= kLongestRoundTrip) Hear(machine, *reading, asked, own_wall);
-    if (!agreed()) Begin();
-    if (agreed()) Settle();
+    OnAnswer({.node = node, .machine = machine}, reading, asked, own_wall);
   };
   peers_.Call(machines_.at(machine), AskWallClock{}, kLongestRoundTrip, life_.Bind(std::move(on_reply)));
+}
+
+void ClusterClock::OnAnswer(const Process& from, const Result<ClockReading>& reading, Instant asked,
+                            Duration own_wall) {
+  if (reading && runtime_.Now() - asked <= kLongestRoundTrip) {
+    Hear(from.machine, *reading, asked, own_wall);
+    heard_nodes_.insert(from.node);
+  }
+  if (!agreed()) Begin();
+  if (agreed()) Settle();
 }
 
 // `own_wall` is from before the question, so that an answer that has lain through a pause shows no lead.
@@ -245,37 +271,39 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     const Duration middle = static_cast<int64_t>(time) * 1ms - (asked + half).time_since_epoch();
     return std::chrono::abs(middle - own_wall) <= half + 1ms ? own_wall : middle;
   };
-  votes_[machine].last_known = reading.last_known;
-  votes_[machine].wall = here(reading.wall);
-  votes_[machine].machines = reading.machines;
-  votes_[machine].lead = own_wall - here(reading.wall);
-  on_lead_(Lead());
-  own_wall_compared_ = own_wall;
-  const Duration earliest = here(std::min(reading.steady, reading.shown));
-  const bool outranked = reading.provisional && settled() && !times_->provisional;
-  votes_[machine].earliest = reading.agreed && !outranked ? std::optional(earliest) : std::nullopt;
-  if (reading.agreed && KeepsUpWith(machine, reading)) votes_[machine].level = earliest;
-  if (votes_[machine].earliest && HasFallenBehind(earliest)) ForgetTime();
-  const Times theirs{here(reading.steady), here(reading.shown), reading.agreed, reading.resumed, reading.provisional};
+  const Times theirs{here(reading.steady), here(reading.shown), reading.agreed,
+                     reading.resumed,      reading.provisional, reading.confirmations};
+  const bool outranked = settled() && std::pair(theirs.confirmations, !theirs.provisional) <
+                                          std::pair(times_->confirmations, !times_->provisional);
+  if (machines_.contains(machine)) {
+    Vote& vote = votes_[machine];
+    vote.last_known = reading.last_known;
+    vote.wall = here(reading.wall);
+    vote.machines = reading.machines;
+    vote.lead = own_wall - here(reading.wall);
+    on_lead_(Lead());
+    own_wall_compared_ = own_wall;
+    const Duration earliest = here(std::min(reading.steady, reading.shown));
+    vote.earliest = reading.agreed && !outranked ? std::optional(earliest) : std::nullopt;
+    if (reading.agreed && KeepsUpWith(machine, reading)) vote.level = earliest;
+    if (vote.earliest && HasFallenBehind(earliest)) ForgetTime();
+  }
   if (outranked) return;
+  if (agreed() && theirs.confirmations > times_->confirmations) ForgetTime();
   if (agreed()) return Weigh(theirs, here(reading.wall));
   if (reading.shown == 0 || (!reading.agreed && Count())) return;
   times_ = theirs;
   next_steady_ = times_->steady;
 }
 
+// Only a time that came from the wall clocks yields. One that has kept running is moved by no other node's guess.
 void ClusterClock::Weigh(const Times& theirs, Duration their_wall) {
   if (!guards_expiry() || !theirs.agreed || theirs.resumed) return;
   const auto is_theirs = [&theirs](Duration time) { return std::chrono::abs(time - theirs.steady) <= kError; };
-  if (is_theirs(times_->shown)) {
-    // What one machine believes, for its operator's word or by its own boot clock, the others need not doubt.
-    if (times_->resumed || !is_theirs(times_->steady)) Believe();
-    times_->provisional = theirs.provisional;
-  } else if (!theirs.provisional && (times_->resumed || (times_->provisional && is_theirs(their_wall)))) {
-    // That machine has kept running.
-    next_steady_ = times_->steady = theirs.steady;
-    times_->resumed = times_->provisional = false;
-  }
+  if (!times_->resumed && (!times_->provisional || theirs.provisional || !is_theirs(their_wall))) return;
+  next_steady_ = times_->steady = is_theirs(times_->shown) ? times_->shown : theirs.steady;
+  times_->resumed = false;
+  times_->provisional = theirs.provisional;
 }
 
 Duration ClusterClock::Lead() const {
@@ -327,12 +355,14 @@ void ClusterClock::Settle() {
   if (!times_->resumed && !times_->provisional) return;
   bool all_heard = true;
   bool one_is_up = false;
-  for (const auto& [machine, node] : machines_) {
-    if (const auto vote = votes_.find(machine); vote != votes_.end() && vote->second.wall) continue;
-    if (const NodeInfo* info = map_.Find(node); info != nullptr && info->up) one_is_up = true;
-    all_heard = false;
+  for (const auto& [id, node] : map_.nodes) {
+    if (id == peers_.self().node || heard_nodes_.contains(id)) continue;
+    const auto vote = votes_.find(node.process.machine);
+    const bool in_reach = node.process.machine == peers_.self().machine || (vote != votes_.end() && vote->second.wall);
+    one_is_up |= node.up;
+    all_heard &= in_reach && !node.up;
   }
-  if (all_heard) times_->provisional = false;
+  if (all_heard || runtime_.Now() - waiting_since_ > kMostBelievedLeap) times_->provisional = false;
   const Duration stop = times_->shown - times_->steady;
   if (!times_->resumed || stop < -kMostDrift || stop > kMostBelievedLeap) return;
   // The saved time may be that old with no stop at all.

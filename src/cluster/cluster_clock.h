@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/control_link.h"
@@ -22,6 +23,7 @@ struct ClockReading {
   UnixMs last_known = 0;  // The steady time that it last saved.
   bool resumed = false;
   bool provisional = false;
+  uint32_t confirmations = 0;
 };
 
 struct AskWallClock {
@@ -75,6 +77,8 @@ class ClusterClock {
   bool agreed() const { return times_ && times_->agreed; }
   // This node can't tell whether a deadline up to this has passed. Zero if it is sure of the time.
   UnixMs UnsureUpTo() const;
+  // After the clocks went back: the later time, which may be the wrong one. Otherwise zero.
+  UnixMs SetBackFrom() const { return Doubt() < 0s ? Steady() : 0; }
   // Whether expiry waits for more machines, or for an operator.
   bool lacks_votes() const { return ready() && !agreed() && guards_expiry(); }
   // How far the wall clocks are ahead of the steady time, if that is too far to be believed. Otherwise zero.
@@ -97,7 +101,8 @@ class ClusterClock {
     Duration shown{};
     bool agreed = false;   // If not, the clocks were split at the start, and these are only the bounds of the split.
     bool resumed = false;  // The steady time goes on from before a stop, whose length is not known.
-    bool provisional = false;  // It is from wall clocks alone, and a machine that was not heard may know better.
+    bool provisional = false;    // It is from wall clocks alone, and a machine that was not heard may know better.
+    uint32_t confirmations = 0;  // How often an operator has moved it. A time with more replaces one with fewer.
   };
 
   struct Vote {
@@ -126,6 +131,8 @@ class ClusterClock {
   void Seek();
   void AskInTurn();
   void Ask(MachineId machine);
+  void AskUnheardNodes();
+  void OnAnswer(const Process& from, const Result<ClockReading>& reading, Instant asked, Duration own_wall);
   void Hear(MachineId machine, const ClockReading& reading, Instant asked, Duration own_wall);
   void Weigh(const Times& theirs, Duration their_wall);
   Duration Lead() const;
@@ -146,7 +153,9 @@ class ClusterClock {
   bool guards_expiry() const;
   bool settled() const { return agreed() && !times_->resumed; }
   // While the cluster runs, the boot clocks refute such a leap. After a stop nothing does.
-  bool ignores_shown() const { return !times_->resumed && std::chrono::abs(Doubt()) > kMostBelievedLeap; }
+  bool ignores_shown() const { return !times_->resumed && Doubt() > kMostBelievedLeap; }
+  // The clocks are behind the saved time, so nothing bounds the length of the stop.
+  bool unbounded() const { return times_->resumed && Doubt() < 0s; }
 
   Runtime& runtime_;
   Peers& peers_;
@@ -163,6 +172,8 @@ class ClusterClock {
   Duration own_wall_at_poll_;
   Duration own_wall_compared_;  // When it last compared its time with another machine's.
   std::map<MachineId, Vote> votes_;
+  // Since `waiting_since_`. A machine's other nodes may have kept running, though the one that votes has not.
+  std::set<NodeId> heard_nodes_;
   std::vector<MachineId> contacts_;  // Asked again and again until the time is settled.
   std::optional<Instant> seeking_since_;
   std::unique_ptr<Ticker> seeker_;

@@ -445,6 +445,26 @@ TEST_F(Archive, OneSlowClockInABareMajorityReplacesNoSecond) {
   EXPECT_EQ(archive.Export(after).value().at("key").value.view(), "new");
 }
 
+TEST_F(Archive, ThatWasStartedUnderFastClocksGoesOnOnceTheyAreRight) {
+  SetAndConfirmClocks(cluster, 2h);
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  SetAndConfirmClocks(cluster, 0s);
+  world.RunFor(15s);
+  EXPECT_TRUE(Succeeded(archive.TakeSnapshot()));
+  EXPECT_THAT(Status().dump(), HasSubstr(FormatTime(world.TrueTime() / 1ms).substr(0, 13)));
+}
+
+TEST_F(Archive, TheLatestSnapshotIsTheLastThatWasMadeThoughTheClocksWentBack) {
+  std::vector<std::string> ids;
+  for (const Duration error : {10min, 0min, 0min}) {
+    SetAndConfirmClocks(cluster, error);
+    ids.push_back(archive.TakeSnapshot().value());
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(ids)) << testing::PrintToString(ids);
+  EXPECT_TRUE(Succeeded(archive.ExportSnapshot(ids.back())));
+  EXPECT_EQ(archive.Verify(), "");
+}
+
 TEST_F(Archive, SlowClocksMoveNoSecondUnlessTheyAreMostAndThenByNoMoreThanTheirError) {
   Diary diary(cluster);
   ASSERT_TRUE(Succeeded(archive.Start()));

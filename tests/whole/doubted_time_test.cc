@@ -138,6 +138,20 @@ TEST_F(DoubtedTime, RebootedMachinesWaitForThoseThatMayHaveKeptRunning) {
   ExpectValue("k", "v");
 }
 
+TEST_F(DoubtedTime, RebootedMachinesYieldToThoseThatStartedWithoutOneOfThem) {
+  StopAll();
+  for (const std::string& node : cluster.Nodes()) {
+    if (node != "merge-1") Start(node);
+  }
+  world.RunFor(20s);
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  RebootMostOutOfReachOfTheRest(2h);
+  world.RunFor(4s);
+  world.HealAll();
+  world.RunFor(20s);
+  ExpectValue("k", "v");
+}
+
 TEST_F(DoubtedTime, RebootedMachinesThatHaveStoppedWaitingYieldToThoseThatKeptRunning) {
   most = cluster.Nodes(Role::kMerge);
   rest = {"write-1", "write-2", "backup-1"};

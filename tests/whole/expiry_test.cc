@@ -82,6 +82,7 @@ TEST_F(Expiry, AKeyThatWasSeenExpiredStaysGoneWhenEveryClockGoesBack) {
   StopAllWithClocksAt(-1h);
   ExpectValue("read", std::nullopt);
   ExpectValue("tested", std::nullopt);
+  ConfirmTime(cluster);
   ASSERT_EQ(Say("SET read new EX 100"), "OK");
   ExpectValue("read", "new");
 }

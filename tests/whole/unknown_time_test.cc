@@ -41,6 +41,7 @@ class UnknownTime : public VersionsScript {
     for (const check::Source source : {check::Source::kLocal, check::Source::kBackup})
       EXPECT_NE(Client(cluster, source).Run(Get("{k}brief"), "backup-1").found, Values{"1"});
     EXPECT_EQ(Say({"GET", "{k}lasting"}), "1");
+    EXPECT_THAT(Say({"TTL", "{k}lasting"}), HasSubstr("CLUSTERDOWN\t"));
     EXPECT_EQ(client.Run(Range("{k}l", "")).keys.size(), 2);
     EXPECT_THAT(Troubles(), HasSubstr("tercet confirm-time"));
   }

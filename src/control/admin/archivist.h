@@ -50,12 +50,15 @@ class Archivist : public Operation {
   struct Progress {
     std::map<ShardId, Heard> shards;
     UnixMs inherited_until = 0;   // From an earlier leader, by way of the nodes.
+    UnixMs first = UINT64_MAX;    // The earliest second of the run. It precedes the order if clocks were set back.
     UnixMs until = 0;             // The least of all shards.
     std::vector<NodeId> cut_off;  // As in ArchiveNews.
     std::optional<std::pair<UnixMs, Instant>> stop_asked;
   };
 
   const ArchiveOrder& order() const { return record_.order; }
+  // The run has only seconds after this.
+  UnixMs Since() const { return std::min(order().since, progress_.first - kSecondMs); }
   std::string Signature(const ArchiveOrder& order) const;
   void Adopt(const ArchiveOrder& next);
   void Change(ArchiveOrder next);

@@ -331,8 +331,9 @@ void WriteQueue::AgeRows() {
 std::optional<Error> WriteQueue::RefusalOfDeadline(UnixMs expires_at) const {
   const ClusterClock& cluster = context_.node.clock;
   if (expires_at == 0 || expires_at <= cluster.Earliest() + ClusterClock::kError / 1ms) return std::nullopt;
-  if (expires_at <= cluster.UnsureUpTo()) return TimeUnknown();
-  return expires_at <= clock_.LoggedWall() ? std::optional(DeadlineBehindLog()) : std::nullopt;
+  if (expires_at <= cluster.SetBackFrom()) return TimeUnknown();
+  if (expires_at > clock_.LoggedWall()) return std::nullopt;
+  return cluster.Certain() != 0 ? DeadlineBehindLog() : TimeUnknown();
 }
 
 // A decision holds only at this place in the log, so it enters the log at once. One that changes nothing still joins
