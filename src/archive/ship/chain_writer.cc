@@ -119,7 +119,7 @@ ArchivedShard ChainWriter::Describe() const {
     return {shard_, next.before_flaw};
   }
   if (!base_ || archived_.second < chain_.first) return {shard_, BeforeHole(chain_)};
-  return {shard_, archived_.second, chain_.first, BeforeHole(chain_), audited_round_, chain_.flawed_from};
+  return {shard_, archived_.second, chain_.first, BeforeHole(chain_), audited_round_, chain_.flawed_from, chain_.run};
 }
 
 }  // namespace tercet::archive

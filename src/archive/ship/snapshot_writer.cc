@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "archive/ship/audit.h"
 #include "archive/ship/standing.h"
@@ -39,6 +40,14 @@ Result<> CheckBasesRemain(const Place& place, const Snapshot& snapshot) {
 }
 
 }  // namespace
+
+Result<UnixMs> LeastTimeForId(const Place& place) {
+  constexpr int64_t kYear2250Ms = 8'835'955'200'000;
+  return place.ListSnapshots().map([](const std::vector<std::string>& ids) -> UnixMs {
+    const auto is_taken = [&ids](int64_t time) { return !ids.empty() && SnapshotId(time, 0) <= ids.back(); };
+    return *std::ranges::partition_point(std::views::iota(int64_t{0}, +kYear2250Ms), is_taken);
+  });
+}
 
 Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, bool marked) {
   std::vector<ShardId> shards(cut.positions.size());

@@ -11,6 +11,9 @@ struct Cut {
   std::vector<Reached> positions;
 };
 
+// The least time whose id sorts after those of all the place's snapshots. Clocks that were set back show less.
+Result<UnixMs> LeastTimeForId(const Place& place);
+
 // Writes the snapshot, unless the place has yet to get the log up to the cut. Returns whether it did. Blocks.
 // Fails with kStale if no base of the run leads to the cut, so that it takes a later one.
 Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, bool marked);

@@ -134,7 +134,7 @@ std::string Archivist::Awaited() const {
   if (!stage_.stored()) return "waiting for etcd";
   if (!order().on()) return "the backups are checking the place";
   const auto readable = static_cast<size_t>(std::ranges::count_if(
-      progress_.shards, [this](const auto& entry) { return entry.second.shard.since > order().since; }));
+      progress_.shards, [this](const auto& entry) { return entry.second.shard.since > Since(); }));
   if (readable == context_.cluster.shard_count && Latest() != 0) return "";
   return fmt::format("{} of {} shards are in the archive", readable, context_.cluster.shard_count);
 }
@@ -224,7 +224,7 @@ void Archivist::Tick() {
   if (!order().on()) return;
   UnixMs until = progress_.shards.size() < context_.cluster.shard_count ? progress_.inherited_until : UINT64_MAX;
   for (const auto& [id, heard] : progress_.shards) until = std::min(until, heard.shard.until);
-  progress_.until = std::max(until, order().since);
+  progress_.until = std::max(until, Since());
   progress_.cut_off.clear();
   for (const Node* backup : BackupsThatAreUp()) {
     if (!reports_.at(backup->id()).checked) progress_.cut_off.push_back(backup->id());
@@ -264,6 +264,8 @@ void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
   const Instant now = context_.runtime.Now();
   for (const ArchivedShard& shard : report.shards) {
     if (shard.shard >= context_.cluster.shard_count) continue;
+    if (shard.run != 0 && shard.run != order().run) continue;
+    if (shard.run != 0) progress_.first = std::min(progress_.first, shard.since);
     Heard& heard = progress_.shards[shard.shard];
     if (shard.until < heard.shard.until && now - heard.at <= kReportCountsFor) continue;
     heard = {shard, now, shard.round == heard.shard.round ? std::min(heard.round_from, shard.until) : shard.until};
@@ -275,14 +277,14 @@ void Archivist::Describe(Outlook& outlook) const {
   ArchiveView& view = outlook.archive.emplace();
   view.order = order();
   view.latest = Latest();
-  view.lag_ms = now_ - std::min(now_, std::max(progress_.until, order().since));
+  view.lag_ms = now_ - std::min(now_, std::max(progress_.until, Since()));
   view.foreign = !ForeignHistory().empty();
   view.error = view.foreign ? ForeignHistory() : FirstError();
   for (const auto& [id, heard] : progress_.shards) {
     if (view.latest >= heard.round_from) view.rounds += heard.shard.round;
     TimeSpan hole{heard.shard.before_hole + kSecondMs, heard.shard.since - kSecondMs};
-    if (hole.first <= order().since) hole.first = heard.shard.flawed_from;
-    const bool recent = hole.first > order().since && hole.last + order().keep_for_ms > now_;
+    if (hole.first <= Since()) hole.first = heard.shard.flawed_from;
+    const bool recent = hole.first > Since() && hole.last + order().keep_for_ms > now_;
     if (heard.shard.since != 0 && hole.first <= hole.last && recent) view.holes.push_back(hole);
   }
   view.holes = Joined(std::move(view.holes));
@@ -322,7 +324,7 @@ UnixMs Archivist::Latest() const {
       if (latest < heard.shard.since) latest = std::min(latest, heard.shard.before_hole);
     }
   }
-  return latest > order().since ? latest : 0;
+  return latest > Since() ? latest : 0;
 }
 
 }  // namespace tercet::control
