@@ -11,6 +11,8 @@
 
 A purge in such a doubt also reported success, and left expired values on disk. It now waits.
 
+The first version of this fix [had five gaps](FC1-FC2-FC4-FC6-FC7-gaps-in-the-first-fix-of-the-clock.md).
+
 **Options that lost.**
 
 | Option | Why |

@@ -388,10 +388,16 @@ void Shipper::TakeSnapshot() {
   if (!cut_) {
     const UnixMs now = parts_.clock.Steady();
     if (now == 0) return;
-    return scan::CutPositions(
-        parts_.runtime, parts_.peers, parts_.map, Running(Job::kSnapshot, [this, now](const auto& positions) {
-          if (positions) cut_ = {SnapshotId(now, static_cast<uint16_t>(parts_.runtime.Random())), now, *positions};
-        }));
+    return Begin(
+        Job::kSnapshot, [](const Place& place) { return LeastTimeForId(place); },
+        [this, now](const Result<UnixMs>& least) {
+          if (!least) return;
+          const std::string id = SnapshotId(std::max(now, *least), static_cast<uint16_t>(parts_.runtime.Random()));
+          scan::CutPositions(parts_.runtime, parts_.peers, parts_.map,
+                             Running(Job::kSnapshot, [this, id, now](const auto& positions) {
+                               if (positions) cut_ = {id, now, *positions};
+                             }));
+        });
   }
   Begin(
       Job::kSnapshot,
