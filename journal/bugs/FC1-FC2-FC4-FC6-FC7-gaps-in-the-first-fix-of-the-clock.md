@@ -12,6 +12,7 @@
 
 The rule that a node believes what another believes served two ends: to pass on an operator's word, and to mend a boot clock that missed a pause. The first now has its count, and the second already had `HasFallenBehind`. So the rule is gone.
 
-**Cost.** A cluster whose fast clocks were corrected during a short stop refuses all use of expiry until `confirm-time`.
+**Cost.** A cluster whose fast clocks were corrected during a short stop refuses all use of expiry until `confirm-time`. At first so did one that had only paused,
+since each node took the step for a leap of its boot clock and started afresh. A step that is longer than the pause is no longer taken for that.
 
 **Tests.** `DoubtedTime.AStartBehind*`, `MachinesThatMissed*`, `AfterACorrectionOfDays*` and `RebootedMachinesYield*`, and `DoubtedTimeOnTwoMachines.*`.

@@ -122,8 +122,9 @@ Duration ClusterClock::Doubt() const {
 Duration ClusterClock::BootClockLeap() const {
   const Duration silence = runtime_.Now() - polled_at_;
   if (silence < 2 * kPollEvery) return 0s;
-  const Duration unseen = std::min(own_wall_at_poll_ - OwnWall(), silence);
-  return unseen > kError ? unseen : 0s;
+  // A wall clock that has lost more than the whole silence was set back.
+  const Duration unseen = own_wall_at_poll_ - OwnWall();
+  return unseen > kError && unseen <= silence + kError ? std::min(unseen, silence) : 0s;
 }
 
 // The wall clock has been set forward, or the boot clock has missed a pause. Only another machine can tell which.

@@ -67,6 +67,15 @@ TEST_F(DoubtedTime, AStepBackOfEveryClockShowsNoOverdueKey) {
   EXPECT_THAT(Troubles(), Not(HasSubstr("confirm-time")));
 }
 
+TEST_F(DoubtedTime, AStepBackDuringAPauseIsNoStop) {
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(true);
+  SetClocks(cluster.Nodes(), -2h);
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(false);
+  world.RunFor(10s);
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  ExpectValue("k", "v");
+}
+
 TEST_F(DoubtedTime, AStartBehindTheSavedTimeRevivesNothingAndLosesNothing) {
   Load("lasting", 100, 100, 30 * kDay);
   ASSERT_EQ(Say("SET old v EX 20"), "OK");
