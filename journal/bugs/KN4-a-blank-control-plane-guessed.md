@@ -20,7 +20,7 @@ Until then it publishes no map, grants no lease, refuses salvages and writes no 
 **What failed.** The first version counted any node that had a map. Nodes that had only been paused through the salvage have one, so the lease is asked for too.
 The second counted one such node. A tester (FC5) cut a machine off, let another replace it, and brought it back within its lease: all 100 keys read old. So it takes every write node.
 We also let `tercet create` finish a creation that etcd showed as begun. It said "exists already" and started the shard empty (FC8), so that is gone.
-The first version also put the first keepsake of a new cluster off by a second, as the leader's round had already run before it remembered. Twenty tests that cut the power just after the creation caught that. A new cluster now starts only once its keepsake is on the disk.
+The first version also put the first keepsake of a new cluster off by a second, as the leader's round had already run before it remembered. Twenty tests that cut the power just after the creation caught that. A new cluster now waits up to 1.5 s for its keepsake to reach the disk.
 
 **Cost.** After a stop of any write node, with no controller's folder left, the cluster waits for an operator even if etcd is whole, since an old etcd looks the same. One field in a node's report.
 Four scripted tests that lose everything now confirm, and one copy takes its controller's folder along.

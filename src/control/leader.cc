@@ -147,7 +147,9 @@ void Leader::Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>
 
 // Before version 3 controllers keep nothing that could tell, but only a node can show that the cluster is so old.
 bool Leader::KnowsThePast() const {
-  if (created_) return !leases_.InForce(cluster_.version) || leases_.Stored();
+  // A new cluster waits for its keepsake, but not for a disk that hangs.
+  if (created_)
+    return !leases_.InForce(cluster_.version) || leases_.Stored() || runtime_.Now() - stage_since_ > kListenFor;
   const auto told = [this](const auto& entry) {
     return entry.second.gave_epochs && entry.second.cluster_id == cluster_.cluster_id;
   };
