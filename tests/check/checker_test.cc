@@ -271,6 +271,13 @@ TEST(Checker, NoWriteIsAcceptedBehindOneThatWillBeSentAgain) {
   ExpectRight({Set(0, 5, "a").Sent(1).Refused("OVERLOADED"), Set(0, 5, "b").Sent(2)});
 }
 
+TEST(Checker, AWriteMayPassABarredOneOnlyByCrossingItsRefusal) {
+  Operation barred = Set(0, 1000, "a").Sent(1).Refused("CLUSTERDOWN");
+  barred.barred = true;
+  ExpectBreach(Breach::kConnectionOrder, {barred, Set(700, 1001, "b").Sent(2)});
+  ExpectRight({barred, Set(800, 1001, "b").Sent(2)});
+}
+
 TEST(Checker, ClockUncertaintyExcusesOnlyWhatItCovers) {
   const History history = {Set(0, 1, "a"), Get(5, 6, kAbsent)};
   ExpectRight(history, {.clock_uncertainty = 2ms});

@@ -223,15 +223,22 @@ class Builder {
     return {&operation, earliest - slack, ok ? operation.end_ns + slack : kNever, ok};
   }
 
+  // A gateway can't tell a write that crosses such a refusal from one that answers it. It must take the latter, or a
+  // client that tries again at once would be refused for ever.
+  static int64_t BarsUntil(const Operation& refused) {
+    return refused.end_ns - (refused.barred ? Duration(250ms).count() : 0);
+  }
+
   uint32_t EnterLane(const Operation& operation, Slot slot) {
     Lane& lane = lanes_[slot];
     if (lane.number == kNone) lane.number = lane_count_++;
     if (operation.is_read()) return lane.number;
     if (operation.error == "MOVED" || operation.error == "CLUSTERDOWN" || operation.error == "TRYAGAIN" ||
         (operation.error == "OVERLOADED" && operation.through_gateway)) {
-      lane.retried_write = &operation;
+      if (lane.retried_write == nullptr || BarsUntil(operation) > BarsUntil(*lane.retried_write))
+        lane.retried_write = &operation;
     } else if (operation.outcome == Outcome::kOk && lane.retried_write != nullptr &&
-               operation.start_ns < lane.retried_write->end_ns) {
+               operation.start_ns < BarsUntil(*lane.retried_write)) {
       timeline_.overtakings.emplace_back(std::exchange(lane.retried_write, nullptr), &operation);
     }
     return lane.number;
