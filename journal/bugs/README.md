@@ -6,7 +6,7 @@ manual (K). The other letters say only where a tester was looking. The manual's
 
 ## Open
 
-Each page says what was tried, or that nothing was.
+Each page says what was tried, or that nothing was. The [README](../../README.md#known-issues) has the whole list.
 
 | Id | Page |
 |---|---|
@@ -17,6 +17,12 @@ Each page says what was tried, or that nothing was.
 | R35, R38, R40 | [What the controller can't do, or can't see](R35-R38-R40-what-the-controller-cannot-do.md) |
 | R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
+| AR4 | [Restarts during an outage of the place make a hole](AR4-restarts-in-an-outage-make-a-hole.md) |
+| AR5 | [A standby waits for clocks that were set back](AR5-a-standby-waits-for-clocks-that-were-set-back.md) |
+| FK2 | [Many ranges beside a large write in them get nodes found down (FK2, FK3)](FK2-ranges-beside-a-large-write-fell-nodes.md) |
+| FK4 | [Withheld log was set aside needlessly, and kept disks full](FK4-withheld-log-was-set-aside-needlessly.md) |
+| TL10 | [A client that has a thread to itself is never refused](TL10-a-lone-client-is-never-refused.md) |
+| TO4 | [A snapshot that follows a purge keeps the erased values](TO4-a-snapshot-after-a-purge-keeps-erased-values.md) |
 
 ## Fixed in part
 
@@ -67,6 +73,15 @@ The case that first showed each of these no longer does, or only a part of it. I
 | W41 | [A library's default timeout repeated a pipeline that the gateway held](W41-a-default-timeout-repeated-a-pipeline.md) |
 | X24 | [After a restart, shards waited for a holder that only their proposed owner could not reach](X24-an-owner-that-could-not-reach-a-holder.md) |
 | X31 | [A new owner whose reads of the log hung kept its shards, and scans failed](X31-a-new-owner-whose-log-reads-hung.md) |
+| BK2 | [`snapshot create` gave a snapshot that could not be read](BK2-a-snapshot-that-was-never-readable.md) |
+| BK4 | [A missing base passed as sound](BK4-a-missing-base-passed-as-sound.md) |
+| FA1 | [Two standbys of one source both opened](FA1-two-standbys-both-opened.md) |
+| HW7, HW2, HW12, V13 | [A time in doubt was believed](HW7-HW2-HW12-V13-a-time-in-doubt-was-believed.md) |
+| KN2 | [Two sites took writes after an unplanned promotion](KN2-two-sites-took-writes.md) |
+| KN4 | [A control plane that remembered nothing guessed (KN4, KN5, KN6)](KN4-a-blank-control-plane-guessed.md) |
+| OP6 | [A copy from disk images lost writes that a backup's image had](OP6-a-copy-lost-writes-that-an-image-had.md) |
+| TL4 | [A reload undid `CLIENT KILL`](TL4-a-reload-undid-client-kill.md) |
+| V5 | [Writes passed refusals (also V6, SU4, SU5 and HI3)](V5-writes-passed-refusals.md) |
 
 ## With no page of their own
 
@@ -389,3 +404,79 @@ Many of these pages end with a narrower case that is left.
 | Y3 | [A backup with no files counted as a copy](Y3-an-empty-backup-counted-as-a-copy.md) |
 | Y4 | [`tercet remove` deleted the only sound copy](Y4-remove-deleted-the-only-sound-copy.md) |
 | (none) | [One write node with its own `keep_versions_for` let stale messages in](one-node-forgot-versions.md) |
+| AD1 | [Addresses that nobody else could use went unexplained](AD1-addresses-that-nobody-could-use.md) |
+| BK1 | [The archive stood still while status called it current](BK1-the-archive-stood-still-under-healthy.md) |
+| BK10 | [A second `archive start` cut the retention to a day](BK10-a-second-start-cut-the-retention.md) |
+| BK3 | [`restore --at latest` finished an older second](BK3-latest-restored-an-older-second.md) |
+| BK5 | [A rolling restart made a hole in an archive in S3](BK5-a-rolling-restart-made-a-hole.md) |
+| BK6 | [The archive joined two histories](BK6-the-archive-joined-two-histories.md) |
+| BK7 | [An import from Redis moved deadlines](BK7-an-import-moved-deadlines.md) |
+| BK8 | [An import dropped rows, and reported none](BK8-an-import-dropped-rows.md) |
+| BK9 | [Rewriting the credentials ended the follower](BK9-new-credentials-ended-the-follower.md) |
+| CM1 | [One small transaction stopped every write node in turn](CM1-one-transaction-felled-every-write-node.md) |
+| CM2 | [A gateway let other machines in as a `nopass` user](CM2-a-gateway-opened-nopass-to-the-network.md) |
+| CM3 | [A slip in the users file put a valid password in logs and on `/health`](CM3-a-password-showed-on-the-health-page.md) |
+| CM4 | [A removed user went on reading new values](CM4-a-removed-user-went-on-reading.md) |
+| CM5 | [A second `WATCH` guarded nothing](CM5-a-second-watch-guarded-nothing.md) |
+| CM6 | [An export broke RESP3](CM6-an-export-broke-resp3.md) |
+| CM7 | [Wrong passwords at a gateway shut out the right ones](CM7-wrong-passwords-shut-out-right-ones.md) |
+| CM8 | [One `CONFIG GET` stalled a gateway, or felled a node](CM8-one-config-get-felled-a-node.md) |
+| CO2 | [A full cluster refused writes after all its keys had expired](CO2-expiry-never-freed-a-full-cluster.md) |
+| FC1, FC2, FC4, FC6, FC7 | [Gaps in the first fix of the cluster's clock](FC1-FC2-FC4-FC6-FC7-gaps-in-the-first-fix-of-the-clock.md) |
+| FL1 | [A missed start lost the load generator's state](FL1-a-missed-start-lost-the-benchs-state.md) |
+| GA1 | [A check-and-set loop added twice](GA1-a-check-and-set-loop-added-twice.md) |
+| GA2 | [Only the unanswered part was repeated](GA2-only-the-unanswered-part-was-repeated.md) |
+| GA3 | [A long pipeline lost its start](GA3-a-long-pipeline-lost-its-start.md) |
+| GA4 | [Errors prompted a repeat](GA4-errors-prompted-a-repeat.md) |
+| GA5 | [Another pipeline used up the record](GA5-another-pipeline-used-up-the-record.md) |
+| GA6 | [A slow pipeline was repeated with no fault](GA6-a-slow-pipeline-was-repeated-with-no-fault.md) |
+| GA7 | [`CLIENT KILL` made a library repeat](GA7-client-kill-made-a-library-repeat.md) |
+| GA8 | [A stop applied half of a transaction](GA8-a-stop-applied-half-of-a-transaction.md) |
+| GA9 | [A heartbeat let a stop drop a watch](GA9-a-heartbeat-let-a-stop-drop-a-watch.md) |
+| HI1 | [Each `WATCH` restarted the deadline](HI1-each-watch-restarted-the-deadline.md) |
+| HI2 | [A `WATCH` made slots wait for each other](HI2-a-watch-made-slots-wait-for-each-other.md) |
+| HW1, HW3, HW8, HW13 | [The archive trusted the time of day](HW1-HW3-HW8-HW13-the-archive-went-by-the-time-of-day.md) |
+| HW10 | [Failed syncs of the end mark and the marks went unreported](HW10-failed-syncs-of-the-marks-went-unreported.md) |
+| HW4 | [A small step back of the clocks lost a switch's writes](HW4-a-step-back-lost-a-switchs-writes.md) |
+| HW5, HW6, HW11 | [Deadlines were set on arrival, and judged by another time](HW5-HW6-HW11-deadlines-were-set-on-arrival.md) |
+| HW9 | [With `--wal-dir`, a dead data disk passed for healthy](HW9-a-dead-data-disk-passed-for-healthy.md) |
+| KN1 | [A shard went on without the member that had the last copy of a write](KN1-a-shard-went-on-without-the-last-copy.md) |
+| KN7 | [A frozen gateway counted twice](KN7-a-frozen-gateway-counted-twice.md) |
+| OP1, CO1 | [Lowering `keep_versions_for` ended the versions of keys that had already expired](OP1-CO1-a-lower-setting-ended-versions-of-expired-keys.md) |
+| OP2 | [After the loss of etcd, a purge passed over a node that was down](OP2-a-purge-passed-a-forgotten-node.md) |
+| OP3 | [The runbook's upgrade from 0.1.0 stopped at version 2](OP3-the-runbook-stopped-at-version-2.md) |
+| OP4 | [A controller that started without etcd opened its metrics](OP4-metrics-opened-while-etcd-was-down.md) |
+| OP5 | [`tercet local up --set` succeeded without making the setting](OP5-local-up-ignored-a-setting.md) |
+| OP7 | [`tercet verify` passed what it had not checked](OP7-verify-passed-what-it-had-not-checked.md) |
+| RD1 | [A walk missed keys after a switch to fewer shards](RD1-a-walk-missed-keys-after-a-switch.md) |
+| RD2 | [A page of 380 bytes was refused as over 64 MiB](RD2-a-small-page-was-called-too-large.md) |
+| RD4 | [A walk over two gateways went round for ever](RD4-a-walk-over-two-gateways-never-ended.md) |
+| RD5, RD3, RD6 | [Scans judged deadlines at the wrong moment](RD5-RD3-RD6-scans-and-deadlines.md) |
+| RD7 | [Paced scans were refused in a resize](RD7-paced-scans-were-refused-in-a-resize.md) |
+| RV1 | [A deposed controller renewed the owners' leases for ever](RV1-a-deposed-leader-renewed-leases.md) |
+| RV2 | [A copy of a cluster wrote into the original's archive](RV2-a-copy-wrote-into-the-originals-archive.md) |
+| RV3 | [`demote` and `promote` succeeded, and writes were lost](RV3-a-switch-had-no-proof.md) |
+| RV4 | [A take-over turned logged-in users into the default user](RV4-a-take-over-changed-who-a-client-was.md) |
+| SU1, SU2 | [Gateways and write nodes kept the memory of every burst](SU1-SU2-connections-kept-the-memory-of-a-burst.md) |
+| TC1 | [One legal transaction stopped a shard for good (TC1, TC5)](TC1-one-transaction-stopped-a-shard.md) |
+| TC2 | [A long scan skipped a key of its snapshot](TC2-a-long-scan-skipped-a-key.md) |
+| TC3 | [Pipelines of `DELPREFIX` felled every write node in turn](TC3-pipelined-deletions-felled-every-write-node.md) |
+| TC4 | [Pipelines of `PREFIX` felled every write node in turn](TC4-pipelined-scans-felled-every-write-node.md) |
+| TL1 | [An old process read behind the new one's writes](TL1-an-old-process-read-behind-the-new-ones-writes.md) |
+| TL11 | [Unread replies held up other counts](TL11-unread-replies-held-up-other-counts.md) |
+| TL12 | [A switch of sites dropped the guard after a crash](TL12-a-switch-of-sites-dropped-the-guard.md) |
+| TL3 | [A user of backups was refused for good](TL3-a-user-of-backups-was-refused-for-good.md) |
+| TL5 | [A reload of the gateway started a whole walk over](TL5-a-reload-started-a-walk-over.md) |
+| TL6 | [A gateway's threads never learnt the other nodes](TL6-threads-never-learnt-the-other-nodes.md) |
+| TO1 | [A backup that woke late set the archive's end back](TO1-a-woken-backup-set-the-archive-back.md) |
+| TO10 | [`snapshot verify` called a vanished place sound](TO10-verify-called-a-vanished-place-sound.md) |
+| TO12 | [A salvaged standby passed for whole](TO12-a-salvaged-standby-passed-for-whole.md) |
+| TO13 | [A slower backup made a hole just after the start](TO13-a-slower-backup-made-a-hole.md) |
+| TO14 | [`cluster.sh up` created an empty cluster on hosts with a past](TO14-the-script-created-a-second-cluster.md) |
+| TO2 | [A failed snapshot turned the archive off](TO2-a-failed-snapshot-turned-the-archive-off.md) |
+| TO5 | [One command left two snapshots](TO5-one-command-left-two-snapshots.md) |
+| TO6 | [A late base named files that a sweep had taken](TO6-a-late-base-named-swept-files.md) |
+| TO9 | [A finished export went back to the last one in a power cut](TO9-an-export-vanished-in-a-power-cut.md) |
+| V17 | [Strangers could add lines to status](V17-strangers-added-gateways-to-status.md) |
+| V22 | [A returning member's last half second was set aside with no alarm](V22-the-last-half-second-raised-no-alarm.md) |
+| V24 | [`snapshot verify` passed over damaged receipts](V24-verify-passed-over-damaged-receipts.md) |
