@@ -23,7 +23,6 @@ So a fix that nobody else has tried should not be trusted. The second fixes, of 
 ## Leads
 
 - With 1,024 shards, 30 ms for each request to S3 and a restarted backup, `demote` had not returned after a minute, in 2 of 2 runs on a very busy machine. Its new audit may start again and again.
-- `test_directly_no_update_is_lost` miscounted in both of its runs on an overloaded machine, and in none of three on a quiet one. Overload moves slots, and direct Node.js clients are suspected of losing a `WATCH` then.
 - A raise of `keep_versions_for` may be lost if the owner dies before its next manifest, and the setting is then lowered.
 - `FullCluster.RefusesGrowthAndDeletesItsWayOut/backup` failed on several commits, as the disks stopped being full after 8.5 s and not 8. It later passed 20 of 20 shifts. Neither was traced.
 - `Namesake.GivesTheNameBackToTheFolderThatShardsWaitFor` failed on 10 of 40 shifts, apparently by F1.

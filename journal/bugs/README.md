@@ -23,6 +23,7 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | FK4 | [Withheld log was set aside needlessly, and kept disks full](FK4-withheld-log-was-set-aside-needlessly.md) |
 | TL10 | [A client that has a thread to itself is never refused](TL10-a-lone-client-is-never-refused.md) |
 | TO4 | [A snapshot that follows a purge keeps the erased values](TO4-a-snapshot-after-a-purge-keeps-erased-values.md) |
+| W42 | [redis-py's cluster client sends a transaction again without its watch](W42-redis-py-resends-a-transaction-unwatched.md) |
 
 ## Fixed in part
 

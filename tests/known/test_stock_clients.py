@@ -226,3 +226,17 @@ def test_a_pipeline_of_ioredis_keeps_its_order_when_a_write_node_joins(tmp_path,
             lab.resume(added)
             old = next_line(sender)
         promised(not old, f"{old} keys hold their older value")
+
+
+@known("W42", seconds=15)
+def test_a_transaction_of_redis_py_keeps_its_watch_through_a_failover(tmp_path):
+    python = installs.python_with_current_redis_py()
+    with Lab(tmp_path, write=3) as lab:
+        lab.client.insist([("SET", "k", "1")])
+        with running(python, PROGRAMS / "lost_watch.py", *lab.address("write-1")) as program:
+            assert program.stdout.readline() == "read\n"
+            lab.kill(lab.owner_of("k"))
+            lab.client.insist([("SET", "k", "50")])
+            program.communicate()
+        stored, = lab.client.many([("GET", "k")])
+        promised(int(stored) >= 50, f"the key went from 50 back to {stored}")
