@@ -1,9 +1,27 @@
-# AR4: Restarts during an outage of the place make a hole
+# AR4: Restarts during an outage of the place made a hole
 
-**Open.** It was known when the archive was built.
+**Found by** the model that built the archive, which listed it as a limit.
 
-A node holds trimmed records for an archive that is behind, but only its memory says where they lie. If every node that has them restarts before the place is back, those seconds are a hole. Status shows it, an alert fires, and the archive closes it with new bases.
+## How it showed
 
-A fix would store the hold, and have the log's recovery index trimmed records again. It has not been tried.
+The place was away, and each node restarted in turn. The seconds of the outage could never be read, though the disks had room for them.
 
-`test_restarts_during_an_outage_of_the_place_leave_no_hole` shows it.
+## Cause
+
+A node holds trimmed records for an archive that is behind, but only its RAM said where they lay. A restarted backup also knew only the shard's present members, and never asked the former ones, which held the log.
+
+## Fix
+
+Recovery already reads those records, and then drops them at the memory record of their trim. That record now has the trim's lineage, so recovery holds exactly what the last process held. A node that does not know the time yet holds all of it. Before a backup gives a chain up, it asks every write node and backup.
+
+## Other ways, and wrong guesses
+
+Taking the highest epoch at each index would need no new field. But a node may lack the committed record and have one that never committed, and the archive would then get a write that no client saw.
+
+## Cost
+
+Some 30 bytes for each trim while the archive is on. Release 0.4.0 ignores the field, so it needs no version. The hold is still bounded by a quarter of `debt_limit_bytes`.
+
+## Tests
+
+`ArchiveRestart.*`. All three failed without the fix.

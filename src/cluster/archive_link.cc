@@ -27,6 +27,7 @@ ArchiveLink::ArchiveLink(Runtime& runtime, uint64_t cluster_id) : runtime_(runti
 Duration ArchiveLink::HoldFor(UnixMs now) const {
   // It begins with the check, or a node that hears late could trim the records that a chain starts with.
   if (order().stage == ArchiveOrder::Stage::kOff) return 0s;
+  if (now == 0) return kLongestHold;
   const UnixMs lag = std::min<UnixMs>(now - std::min(now, news_.archived_until), kLongestHold / 1ms);
   return std::chrono::milliseconds(lag) + kHoldMargin;
 }

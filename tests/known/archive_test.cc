@@ -32,21 +32,6 @@ TEST_F(KnownArchive, ASourceThatReachesNoPlaceIsTakenOver) {
   if (writer.Run(Set("k", "new")).error.empty()) std::cout << "BROKEN: both sites take writes\n";
 }
 
-TEST_F(KnownArchive, EveryNodeRestartsWhileThePlaceIsAway) {
-  LoseSource();
-  archive.drive().faults().open_fails = true;
-  const Diary diary(source, 10);
-  source.world().RunFor(5s);
-  for (const std::string& name : source.Nodes()) {
-    source.host(name).Kill();
-    ASSERT_TRUE(Succeeded(source.Start(name)));
-    source.world().RunFor(1s);
-  }
-  archive.drive().faults() = {};
-  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
-  if (archive.Times().size() > 1) std::cout << "BROKEN: the archive has a hole\n";
-}
-
 TEST_F(KnownArchive, TheSourcesClocksAreSetBackAndConfirmed) {
   SetAndConfirmClocks(source, -1h);
   ASSERT_EQ(writer.Insist(Set("k", "new")).error, "");

@@ -9,11 +9,6 @@ def test_a_source_stops_after_a_take_over_though_it_cannot_read_the_place():
     simulate("ASourceThatReachesNoPlaceIsTakenOver")
 
 
-@known("AR4", seconds=1, strict=True)
-def test_restarts_during_an_outage_of_the_place_leave_no_hole():
-    simulate("EveryNodeRestartsWhileThePlaceIsAway")
-
-
 @known("AR5", seconds=1, strict=True)
 def test_a_standby_follows_a_source_whose_clocks_were_set_back():
     simulate("TheSourcesClocksAreSetBackAndConfirmed")

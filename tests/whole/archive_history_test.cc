@@ -3,6 +3,7 @@
 #include "archive/read/verify.h"
 #include "base/calendar.h"
 #include "control/admin/archive_messages.h"
+#include "control/admin/purger.h"
 #include "whole/harness/archive_script.h"
 #include "whole/harness/salvage_script.h"
 
@@ -90,12 +91,15 @@ TEST_F(ArchiveHistory, AChainThatGoesOnBesideAStandInsIsReadToItsEndAndResumedTh
   for (const char* name : {"backup-1", "backup-2"}) cluster.host(name).CutOffPlaces(true);
   PutAll("in the outage");
   HandOver();
-  for (const char* name : {"write-1", "write-2", "write-3", "backup-2"}) {  // Now only backup-1 has those records.
-    cluster.host(name).Kill();
-    Start(name);
-    cluster.host("backup-2").CutOffPlaces(true);
-    world.RunFor(3s);
-  }
+  // A purge ends the hold on the log, so that only backup-1's memory has those records.
+  ASSERT_TRUE(Succeeded(cluster.Await<std::string>([this](auto done) {
+    cluster.admin().Follow(
+        control::Purge{1}, [](const std::string&) {}, done);
+  })));
+  cluster.host("backup-2").Kill();
+  Start("backup-2");
+  cluster.host("backup-2").CutOffPlaces(true);
+  world.RunFor(3s);
   const uint64_t bases = world.counter("archive.bases");
   cluster.host("backup-2").CutOffPlaces(false);
   ASSERT_TRUE(world.RunUntil([&] { return world.counter("archive.bases") >= bases + 4; }, 30s));

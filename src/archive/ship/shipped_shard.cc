@@ -146,6 +146,7 @@ void ShippedShard::Tick() {
     const bool trimmed = Current() != nullptr && writer_->next() <= follower->covered();
     if (trimmed && now - *starved_since_ >= kGiveUpAfter) {
       const bool looked_again = std::exchange(starved_at_, writer_->next()) == writer_->next();
+      if (!looked_again) WidenSources();
       looked_again ? Break("no node holds its log from that far back") : Suspend();
     }
   }
@@ -191,6 +192,13 @@ void ShippedShard::NoteSources(const Follower& follower) {
     sources_.push_front(node);
   }
   sources_.resize(std::min(sources_.size(), std::max(kMostSources, fresh.size())));
+}
+
+// This process may have started after the shard left the nodes that hold its records.
+void ShippedShard::WidenSources() {
+  for (const auto& [id, node] : context_.map.nodes) {
+    if (node.up && node.role != Role::kMerge && std::ranges::count(sources_, id) == 0) sources_.push_back(id);
+  }
 }
 
 bool ShippedShard::wants_fetch() {

@@ -5,6 +5,7 @@
 #include "archive/ship/audit.h"
 #include "archive/ship/chain_writer.h"
 #include "cluster/cluster_clock.h"
+#include "cluster/cluster_map.h"
 #include "log/logs.h"
 
 namespace tercet::archive {
@@ -13,6 +14,7 @@ namespace tercet::archive {
 struct ShipContext {
   Runtime& runtime;
   Peers& peers;
+  const ClusterMap& map;
   Logs& logs;
   const ClusterClock& clock;
   const uint64_t run;
@@ -72,6 +74,7 @@ class ShippedShard {
   void TakeEarly();
   void DropEarly();
   void NoteSources(const Follower& follower);
+  void WidenSources();
   void OnFetched(const std::vector<Bytes>& records);
 
   ShipContext& context_;

@@ -48,8 +48,13 @@ Shipper::Shipper(const ShipperParts& parts)
       place_(std::make_shared<Place>(
           parts.runtime.OpenPlace(parts.order.place), parts.order.place,
           Label{parts.map.cluster_id, static_cast<uint32_t>(parts.map.shards.size()), parts.order.label_id})),
-      context_{parts.runtime, parts.peers,     parts.logs,
-               parts.clock,   parts.order.run, std::min(kMostWaitingBytes, parts.settings.memtable_bytes / 4)},
+      context_{parts.runtime,
+               parts.peers,
+               parts.map,
+               parts.logs,
+               parts.clock,
+               parts.order.run,
+               std::min(kMostWaitingBytes, parts.settings.memtable_bytes / 4)},
       ticker_(parts.runtime, kTick, [this] { Tick(); }),
       log_ticker_(parts.runtime, kLogTick, [this] { ShipLog(); }) {
   Check();

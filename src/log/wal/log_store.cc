@@ -16,6 +16,7 @@ namespace {
 
 constexpr LogIndex kNoEnd = std::numeric_limits<LogIndex>::max();
 constexpr uint64_t kHeldShareOfDebt = 4;
+constexpr Duration kHoldUntilTold = 1h;
 // Held records that are smaller than this on average meet the bound on memory before that on the disk.
 constexpr uint64_t kBytesPerHeldRecord = 256;
 // Charged for each record, so that a limit on bytes also bounds the index in memory.
@@ -88,7 +89,10 @@ Result<bool> LogStore::Recover(bool used) {
       Index(shard, record, location);
       return true;
     }
-    shard.memory = Decode<ShardMemory>(record.body()).value();
+    const ShardMemory before = std::exchange(shard.memory, Decode<ShardMemory>(record.body()).value());
+    if (shard.memory.salvaged != before.salvaged) held_.Forget(record.shard());
+    if (hold_for_ == 0s && !shard.memory.held.spans.empty()) HoldTrimmed(kHoldUntilTold);
+    if (shard.memory.trimmed > before.trimmed) Hold(record.shard());
     shard.synced_trim = shard.memory.trimmed;
     const Location replaced = std::exchange(shard.memory_location, location);
     if (replaced.segment != 0) wal_.Release(replaced);
@@ -235,6 +239,13 @@ void LogStore::HoldTrimmed(Duration hold_for) {
   wal_.HoldEmptySegments(hold_for, debt_limit_bytes_ / kHeldShareOfDebt);
 }
 
+void LogStore::Hold(ShardId id) {
+  const Shard& shard = Get(id);
+  if (shard.memory.held.spans.empty()) return;
+  for (const auto& [epoch, series] : shard.series)
+    held_.Note(id, epoch, series, shard.memory.held, shard.memory.trimmed, runtime_.Now());
+}
+
 void LogStore::ReadHeld(ShardId shard, LogIndex first, Callback<std::vector<Record>> done) {
   const HeldLog::Found found = held_.Find(shard, first);
   const auto find = [&](LogIndex index) {
@@ -348,10 +359,11 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
       series.KeepOnly(0, last, [&](Location location) { Drop(shard, location); });
     }
   }
-  if (hold_for_ > 0s) {
-    for (const auto& [epoch, series] : shard.series) held_.Note(id, epoch, series, lineage, covered, runtime_.Now());
+  if (covered > shard.memory.trimmed) {
+    shard.memory.trimmed = covered;
+    shard.memory.held = hold_for_ > 0s ? lineage : Lineage();
+    Hold(id);
   }
-  shard.memory.trimmed = std::max(shard.memory.trimmed, covered);
   shard.tail->withheld_bytes = 0;
   if (!shard.handed_over.HasAny(shard.memory.trimmed, kNoEnd)) shard.handed_over = {};
   wal_.AtPace(later ? SyncPace::kNow : SyncPace::kLate, [&] { SaveMemory(id); });
@@ -432,6 +444,7 @@ void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineag
   const bool may_have_missed_more = cuts.size() >= kMostCuts && cut == cuts.begin();
   Shard& shard = Of(id);
   shard.memory.salvaged = salvaged;
+  shard.memory.held = {};
   shard.memory.trimmed = std::min(shard.memory.trimmed, lineage.spans.front().first - 1);
   shard.synced_trim = std::min(shard.synced_trim, shard.memory.trimmed);
   size_t doubtful = 0;

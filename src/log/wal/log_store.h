@@ -30,6 +30,7 @@ struct ShardMemory {
   Epoch salvaged;                    // As in the last committed checkpoint that it saw.
   std::vector<SegmentId> set_aside;  // They hold records that the shard went on without.
   std::vector<Epoch> unopened;       // Some of this node's own proposals that it has never taken for opened.
+  Lineage held;  // Unless empty, the records of the last trim that it includes are held for the archive.
 };
 
 // Consecutive records of one epoch.
@@ -165,6 +166,8 @@ class LogStore {
   void Index(Shard& shard, const Record& record, Location location);
   void Drop(Shard& shard, Location location);
   void Activate(Shard& shard, const Placement& placement);
+  // To be called before each Trim to a later index.
+  void Hold(ShardId id);
   void Trim(Shard& shard);
   void SaveMemory(ShardId id);
   uint64_t BytesUpTo(ShardId id, LogIndex last) const;

@@ -1,0 +1,73 @@
+// Nodes that restart while the archive is behind.
+
+#include "whole/harness/archive_script.h"
+#include "whole/harness/salvage_script.h"
+
+namespace tercet::whole {
+namespace {
+
+class ArchiveRestart : public SalvageScript {
+ protected:
+  ArchiveRestart() : SalvageScript(Roomy()) {}
+
+  static Shape Roomy() {
+    Shape shape{.writes = 3};
+    shape.settings.debt_limit_bytes = 256 * kMiB;
+    return shape;
+  }
+  void BeginOutage() {
+    ASSERT_TRUE(Succeeded(archive.Start()));
+    archive.drive().faults().open_fails = true;
+    diary.emplace(cluster, 10);
+    HandOver();
+  }
+  void ExpectNoHole() {
+    HandOver();
+    archive.drive().faults() = {};
+    ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+    EXPECT_EQ(archive.Times().size(), 1);
+    EXPECT_TRUE(Succeeded(diary->CheckAll(archive, 3, 2s)));
+  }
+
+  ArchiveOperator archive{cluster};
+  std::optional<Diary> diary;
+};
+
+TEST_F(ArchiveRestart, OfEachNodeInTurnDuringAnOutageLeavesNoHole) {
+  BeginOutage();
+  for (const std::string& name : cluster.Nodes()) {
+    cluster.host(name).Kill();
+    Start(name);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
+  ExpectNoHole();
+}
+
+TEST_F(ArchiveRestart, OfAllNodesAtOnceDuringAnOutageLeavesNoHole) {
+  BeginOutage();
+  for (int round = 0; round < 2; ++round) {
+    CutPowerOf(cluster.Nodes());
+    StartAll(cluster.Nodes());
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
+  ExpectNoHole();
+}
+
+TEST_F(ArchiveRestart, OfBackupsOnEmptyDisksLeavesNoHoleThoughOnlyFormerMembersHoldTheLog) {
+  BeginOutage();
+  for (int i = 0; i < 5; ++i) cluster.Add(Role::kWrite);
+  for (const char* name : {"write-1", "write-2", "write-3"}) {
+    cluster.host(name).Pause(true);
+    world.RunFor(8s);
+    cluster.host(name).Pause(false);
+  }
+  for (const std::string& name : cluster.Nodes(Role::kBackup)) {
+    Wipe(name);
+    Start(name);
+    world.RunFor(5s);
+  }
+  ExpectNoHole();
+}
+
+}  // namespace
+}  // namespace tercet::whole
