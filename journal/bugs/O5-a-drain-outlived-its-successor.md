@@ -12,4 +12,4 @@ Found by a model testing the operator's tools.
 
 **Cost.** A successor that only restarts can send shards back and forth once.
 
-**Still missing.** No command calls a drain off. To keep the node, let the removal end and start the node again.
+Since 0.5.0 a drain [can be called off](OP8-R60-O5-one-rule-for-drain-orders.md).

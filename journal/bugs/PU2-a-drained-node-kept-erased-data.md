@@ -20,9 +20,7 @@ it did not: one that was down, could not work, ran an earlier release, or had no
 | The node erases its folder once it hears that it is removed | Operators switch it off as soon as the command returns. And a node that was removed while down would erase what may have become a last copy. |
 | Waiting for the erasure without a limit | A node whose disk fails is the one that most needs removing. |
 
-**What is left.** Nothing can erase a disk that is away. The cluster forgets a removal when its name is used again or etcd is lost, and it never knows of
-a disk that was swapped, so the purge ends with a sentence about those.
-
-A later tester lost etcd, and the purge then named no node, which read as an all-clear (FK1). It now says what it may have forgotten. Keeping removals in the controllers' folders is still to do.
+**What is left.** Nothing can erase a disk that is away. The cluster never knows of a disk that was swapped, so the purge ends with a sentence about those.
+At first it also [forgot removals](FK1-a-purge-forgot-a-removed-node.md).
 
 **Tests.** `Purge.ADrainedNodeKeepsNoData*` and `Purge.NamesTheRemovedNodes*`.

@@ -11,4 +11,4 @@ Found by a model reading the project's records.
 **Test.** `Drain.ABackupTakesItsWorkBackWhenItsSuccessorDies` covers the rule. The simulator had met this bug, and its read-back had then been excused from reading
 from a backup that status lists as draining (R70). That excuse is gone.
 
-**Cost.** Status is degraded until another node is added, as no command calls a drain off.
+**Cost.** Status is degraded until another node is added, or the drain is called off. Since 0.5.0 an old etcd [revives no order](OP8-R60-O5-one-rule-for-drain-orders.md).

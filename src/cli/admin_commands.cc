@@ -30,6 +30,7 @@ struct AdminFlags {
   bool json = false;
   bool watch = false;
   bool all = false;
+  bool cancel = false;
   uint32_t nodes = 0;
   std::string name;
   std::string user;
@@ -67,10 +68,12 @@ Result<> ShowStatus(AdminSession& session, const AdminFlags& flags) {
 }
 
 Result<> Remove(AdminSession& session, const AdminFlags& flags) {
+  if (flags.cancel) return session.Insist(control::KeepNode{flags.name}).map(PrintLine);
   auto layout = flags.cluster.dir.empty() ? Layout() : Layout::Load(flags.cluster.dir).value_or(Layout());
   const Member* member = layout.Find(flags.name);
   if (member != nullptr && member->role == kGateway) return LocalForget(layout.dir, flags.name);
-  const auto removed = session.Follow(AdminRequest{AdminRequest::Verb::kRemove, flags.name});
+  const auto removed =
+      session.Follow(AdminRequest{.verb = AdminRequest::Verb::kRemove, .name = flags.name, .command = session.NewId()});
   if (!removed) return Fail(removed.error());
   PrintLine(*removed);
   if (!flags.cluster.dir.empty()) return LocalForget(flags.cluster.dir, flags.name);
@@ -148,7 +151,10 @@ Command RemoveCommand() {
   return {
       .name = "remove",
       .summary = "Drain a node, or forget a dead one. Returns once it can be switched off.",
-      .flags = flags->cluster.With({{"NAME", Text(flags->name, "TEXT"), "The node, as status names it.", kRequired}}),
+      .flags = flags->cluster.With({
+          {"NAME", Text(flags->name, "TEXT"), "The node, as status names it.", kRequired},
+          {"--cancel", Switch(flags->cancel), "Call its drain off. It stays, and gets its share back."},
+      }),
       .run = InSession(flags, Remove),
       .takes_config = true,
       .footer = "It refuses if a promise would break. With --dir it also stops the process and takes it off the list.",

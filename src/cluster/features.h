@@ -60,4 +60,7 @@ inline constexpr Feature kArchiveMarks{4};
 // A cluster stops taking writes when it finds a standby's fence in its archive, and reports which demotions that has.
 inline constexpr Feature kSiteFences{4};
 
+// Orders to drain are numbered, and controllers keep them in their folders too.
+inline constexpr Feature kNumberedDrains{4};
+
 }  // namespace tercet::features

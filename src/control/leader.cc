@@ -45,8 +45,7 @@ Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options,
       fleet_(options.settings.backup_copies, options.settings.least_zones),
       publisher_(runtime, peers, term_),
       shards_(runtime, metadata_store, fleet_, publisher_),
-      members_(runtime, peers, options.settings.suspect_after, {metadata_store, fleet_, publisher_, shards_},
-               records.nodes),
+      members_(runtime, peers, options.settings.suspect_after, {metadata_store, fleet_, publisher_, shards_}, records),
       outreach_(runtime, peers, members_.roster(), members_.detector(), members_.addresses(), watch, term_),
       balancer_(runtime, fleet_, shards_),
       configurator_(runtime, {metadata_store, fleet_, publisher_, members_, watch}, options.settings, cluster_),
@@ -76,6 +75,7 @@ void Leader::Tick() {
   members_.Tick();
   outreach_.Tick();
   configurator_.EnforceStored();
+  members_.TakeOrders(leases_.KeptOrders(), upgrader_.Settled());
   if (leases_.InForce(upgrader_.Settled())) leases_.Tick();
   Advance();
   if (stage_ != Stage::kActing) return;

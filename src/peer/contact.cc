@@ -24,7 +24,7 @@ void Contact::Send(Lane lane, const FrameHeader& header, std::span<const Bytes> 
 }
 
 void Contact::Admit(const std::shared_ptr<Link>& link) {
-  if (link->remote() != deposed_ || link->remote() == remote_ || !live_.linked()) {
+  if (!TurnsAway(link->remote())) {
     route(link->lane()).Adopt(link);
     return;
   }

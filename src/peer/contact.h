@@ -21,6 +21,7 @@ class Contact final : public Route::Observer {
   void Send(Lane lane, const FrameHeader& header, std::span<const Bytes> body);
   // Takes an accepted link that has just become ready.
   void Admit(const std::shared_ptr<Link>& link);
+  bool TurnsAway(const Process& remote) const { return remote == deposed_ && remote != remote_ && live_.linked(); }
   void SetWatched(bool watched);
   void Tick(bool late);
 

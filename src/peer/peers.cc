@@ -23,7 +23,8 @@ class Peers::Impl {
         board_{.local = {runtime, options.self, std::move(options.secret),
                          std::max<Duration>(options.suspect_after / peer::kTicksToSuspect, 1ms), 0, options.versions},
                .locate = [this](NodeId node) { return Locate(node); }},
-        lobby_(board_.local, [this](const auto& link) { ContactOf(link->remote().node).Admit(link); }),
+        lobby_(board_.local, [this](const auto& link) { Admit(link); }),
+        hears_twins_(options.hears_twins),
         ticked_at_(runtime.Now()),
         ticker_(runtime, board_.local.tick, [this] { Tick(); }) {}
 
@@ -41,6 +42,13 @@ class Peers::Impl {
     if (const auto found = contacts_.find(node); found != contacts_.end()) return found->second;
     return contacts_.try_emplace(node, board_, node, [this, node](bool suspected) { Announce(node, suspected); })
         .first->second;
+  }
+
+  // A twin that is heard gets a contact of its own, so what is sent to its node still goes to the other.
+  void Admit(const std::shared_ptr<peer::Link>& link) {
+    const Process& remote = link->remote();
+    const bool apart = hears_twins_ && ContactOf(remote.node).TurnsAway(remote);
+    ContactOf(apart ? NodeId{Hash(Encode(remote))} : remote.node).Admit(link);
   }
 
   void Send(NodeId to, Lane lane, Kind kind, MessageType type, CallId call, std::span<const Bytes> body) {
@@ -78,6 +86,7 @@ class Peers::Impl {
   Runtime& runtime_;
   peer::Switchboard board_;
   peer::Lobby lobby_;
+  const bool hears_twins_;
   Function<std::optional<Address>(NodeId)> directory_;
   std::map<NodeId, Address> aliases_;
   std::map<NodeId, Contact> contacts_;

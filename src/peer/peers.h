@@ -42,6 +42,8 @@ class Peers {
     std::string secret;
     Duration suspect_after = 400ms;
     VersionRange versions = ThisBuild().versions;
+    // A process whose node id another has may still call this one, which is to judge between them.
+    bool hears_twins = false;
   };
 
   Peers(Runtime& runtime, Options options);

@@ -115,7 +115,7 @@ void Route::OnHeard(Link& /*link*/) {
 
 void Route::OnFrame(Link& link, const FrameHeader& header, const Bytes& body) {
   Process from = link.remote();
-  from.node = node_;
+  if (link.dialled()) from.node = node_;
   board_.inbox.Receive(&link, from, header, body);
 }
 

@@ -191,8 +191,6 @@ TEST_F(Resize, RemovalThatWouldBreakAPromiseIsRefused) {
 }
 
 TEST_F(Resize, SecondProcessWithALiveNameIsRefused) {
-  // The twin must check in before the leader has dialled the listed address again (F1).
-  rig.world.SlowLink(*rig["write-1"].host, rig.controller(0), {.delay = 2ms});
   sim::Host& twin = *rig.Add("write-twin", "", "write-1").host;
   rig.world.RunFor(5s);
   EXPECT_THAT(twin.halt_reason(), HasSubstr("write-1 is already running at write-1:7000"));

@@ -35,40 +35,6 @@ class KnownOutage : public SalvageScript {
   }
 };
 
-TEST_F(KnownOutage, EtcdIsEmptiedDuringADrain) {
-  StoreDeepKeys();
-  AddSlowCopier(Role::kBackup);
-  world.RunFor(2s);
-  ASSERT_TRUE(Succeeded(OrderRemoval("backup-1")));
-  world.RunFor(3s);
-  ASSERT_EQ(Row("backup-1").at("state"), "draining");
-  if (Triggered()) cluster.etcd().RollBack({});
-  world.RunFor(30s);
-  Promised(Row("backup-1").at("state") != "up", "the drain is called off");
-}
-
-TEST_F(KnownOutage, AnOldEtcdHasADrainWhoseRepeatWasRefused) {
-  StoreDeepKeys();
-  const std::string successor = AddSlowCopier(Role::kMerge);
-  world.RunFor(2s);
-  const sim::FakeEtcd::Image unordered = cluster.etcd().Snapshot();
-  ASSERT_TRUE(Succeeded(OrderRemoval("merge-1")));
-  world.RunFor(1s);
-  const sim::FakeEtcd::Image ordered = cluster.etcd().Snapshot();
-  const auto lead_from = [this](const sim::FakeEtcd::Image& image) {
-    cluster.host("control-1").Kill();
-    cluster.etcd().RollBack(image);
-    Start("control-1");
-    world.RunFor(30s);
-  };
-  cluster.host(successor).Kill();
-  lead_from(unordered);
-  const auto repeat = OrderRemoval("merge-1");
-  Start(successor);
-  lead_from(Triggered() ? ordered : unordered);
-  Promised(repeat || Row("merge-1").at("state") != "draining", "the node drains, though the last order was refused");
-}
-
 TEST_F(KnownOutage, AHolderIsRemovedAfterAPowerCutAndAPlainSalvage) {
   StoreDeepKeys();
   const std::string owner = cluster.OwnerOf("k");
@@ -146,13 +112,6 @@ TEST_F(KnownOutage, MostNodesOfAHostNameAnotherZone) {
   StartAll(cluster.Nodes());
   world.RunFor(30s);
   Promised(cluster.Status().value().at("zones") == 1, "a machine whose zone is disputed counts as a second zone");
-}
-
-TEST_F(KnownOutage, ATwinStartsFartherFromTheLeaderThanTheNodeThatHasItsName) {
-  const sim::Host& twin = cluster.StartTwin("write-1", {});
-  world.SlowLink(Triggered() ? twin : cluster.host("write-1"), cluster.host("control-1"), {.delay = 2ms});
-  world.RunFor(30s);
-  Promised(!twin.running(), "the twin is not stopped");
 }
 
 TEST_F(KnownOutage, EtcdAndTheControllersFolderReturnOnOneOldImage) {

@@ -172,17 +172,6 @@ TEST_F(KnownInAWard, ABackupsLinkHoldsButIsTooThinForItsFiles) {
            "it keeps shards that it can't copy: " + status.at("copies").dump());
 }
 
-TEST_F(Known, AFolderReturnsFartherFromTheLeaderThanTheEmptyOneThatTookItsName) {
-  CutPowerOf(cluster.Nodes());
-  const sim::Host& newcomer = cluster.StartTwin("write-1", {});
-  StartAll({"write-2", "merge-1", "backup-1"});
-  world.RunFor(10s);
-  world.SlowLink(cluster.host("write-1"), cluster.host("control-1"), {.delay = 2ms});
-  Start("write-1");
-  world.RunFor(30s);
-  Promised(!newcomer.running() && cluster.host("write-1").running(), "the empty folder keeps the name");
-}
-
 // Everything that knew better is away or blank.
 class KnownWithNoMemory : public Known {
  protected:

@@ -4,16 +4,6 @@ from known.marks import known
 from known.test_simulated import simulate_with_control
 
 
-@known("OP8", seconds=1, strict=True)
-def test_a_drain_goes_on_though_etcd_is_emptied():
-    simulate_with_control("EtcdIsEmptiedDuringADrain")
-
-
-@known("R60", seconds=1, strict=True)
-def test_a_refused_removal_is_not_revived_by_an_old_etcd():
-    simulate_with_control("AnOldEtcdHasADrainWhoseRepeatWasRefused")
-
-
 @known("X42", seconds=1, strict=True)
 def test_a_holder_can_be_removed_once_the_absent_member_is_back():
     simulate_with_control("AHolderIsRemovedAfterAPowerCutAndAPlainSalvage")
@@ -42,11 +32,6 @@ def test_a_local_read_is_fresh_though_both_clocks_stood_still():
 @known("V25", seconds=1, strict=True)
 def test_a_machine_whose_nodes_disagree_makes_no_second_zone():
     simulate_with_control("MostNodesOfAHostNameAnotherZone")
-
-
-@known("F1", seconds=1, strict=True)
-def test_a_twin_is_stopped_though_it_is_far_from_the_leader():
-    simulate_with_control("ATwinStartsFartherFromTheLeaderThanTheNodeThatHasItsName")
 
 
 @known("X17", seconds=1, strict=True)

@@ -24,20 +24,6 @@ def killed_afterwards(*arguments):
             command.kill()
 
 
-@known("O5", seconds=15)
-def test_a_drain_can_be_called_off(tmp_path):
-    """No command does that. This tries the flag that would."""
-    with Lab(tmp_path, SMALL, merge=1, backup=1) as lab:
-        lab.client.load(names("k", 1000), 8000)
-        lab.wait_status(lambda status: status["deep_bytes"] > 7 * MIB)
-        lab.add("merge", {"copy_bytes_per_second": "256KiB"})
-        assert within(30, lambda: "merge-2" in lab.entries())
-        with killed_afterwards("remove", "merge-1", "--dir", lab.dir):
-            assert within(30, lambda: lab.entries()["merge-1"]["state"] == "draining")
-        done = lab.run("remove", "merge-1", "--cancel", check=False)
-        promised(within(5, lambda: lab.entries()["merge-1"]["state"] == "up"), done.stderr)
-
-
 @known("H15", seconds=50)
 def test_a_backup_that_gets_no_large_packets_is_named_or_loses_its_files(tmp_path):
     with Lab(tmp_path, SMALL, merge=1, backup=3) as lab:

@@ -90,11 +90,6 @@ def test_a_link_that_floods_at_once_is_named_within_six_seconds():
     simulate("ALinkFloodsSoFastThatItPassesForAnOutage")
 
 
-@known("F1", seconds=1, strict=True)
-def test_a_folder_gets_its_name_back_from_an_empty_one_that_is_nearer_to_the_leader():
-    simulate("AFolderReturnsFartherFromTheLeaderThanTheEmptyOneThatTookItsName")
-
-
 @known("O52", seconds=3, strict=True)
 def test_a_backup_sheds_the_files_that_its_link_is_too_thin_for():
     simulate("ABackupsLinkHoldsButIsTooThinForItsFiles")

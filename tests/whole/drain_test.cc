@@ -49,6 +49,84 @@ TEST_F(Drain, ABackupTakesItsWorkBackWhenItsSuccessorDies) {
   EXPECT_THAT(cluster.Status().value().at("troubles").dump(), HasSubstr("drain-suspended"));
 }
 
+// merge-1 drains into a successor that copies slowly.
+class DrainOrder : public Drain {
+ protected:
+  void SetUp() override {
+    Drain::SetUp();
+    AddSlow(Role::kMerge);
+    unordered = cluster.etcd().Snapshot();
+    folder_before = cluster.host("control-1").drive().Save();
+    BeginRemoval("merge-1");
+    ordered = cluster.etcd().Snapshot();
+    ASSERT_TRUE(Drains());
+  }
+  bool Drains() { return cluster.Status().value().at("nodes").dump().find("\"draining\"") != std::string::npos; }
+  void LeadFrom(const sim::FakeEtcd::Image& image) {
+    cluster.host("control-1").CutPower();
+    cluster.etcd().RollBack(image);
+    Start("control-1");
+    world.RunFor(15s);
+  }
+  Result<std::string> CallOff(const std::string& name) {
+    return cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(control::KeepNode{name}, done); });
+  }
+
+  sim::FakeEtcd::Image unordered;
+  sim::FakeEtcd::Image ordered;
+  sim::DiskImage folder_before;
+};
+
+TEST_F(DrainOrder, OutlastsTheLossOfEtcdOrOfTheControllersFolder) {
+  for (const sim::FakeEtcd::Image& image : {unordered, sim::FakeEtcd::Image{}}) {
+    LeadFrom(image);
+    EXPECT_TRUE(Drains());
+  }
+  Wipe("control-1");
+  LeadFrom(cluster.etcd().Snapshot());
+  EXPECT_TRUE(Drains());
+}
+
+TEST_F(DrainOrder, IsOverruledByALaterRefusal) {
+  for (const char* name : {"merge-2", "control-1"}) cluster.host(name).CutPower();
+  cluster.host("control-1").drive().Restore(folder_before);
+  LeadFrom(unordered);
+  ASSERT_THAT(Succeeded(cluster.Remove("merge-1")).message(), testing::StartsWith("can't remove merge-1"));
+  Start("merge-2");
+  world.RunFor(1s);
+  LeadFrom(ordered);
+  EXPECT_FALSE(Drains());
+}
+
+TEST_F(DrainOrder, CanBeCalledOffForGoodWhileItsCommandStillRuns) {
+  std::optional<Result<std::string>> outcome;
+  cluster.admin().Follow(
+      control::AdminRequest{.verb = control::AdminRequest::Verb::kRemove, .name = "merge-1", .command = 7},
+      [](const std::string&) {}, [&outcome](Result<std::string> end) { outcome = std::move(end); });
+  world.RunFor(1s);
+  ASSERT_TRUE(Succeeded(CallOff("merge-1")));
+  ASSERT_TRUE(world.RunUntil([&] { return outcome.has_value(); }, 1s));
+  EXPECT_THAT(Succeeded(*outcome).message(), HasSubstr("called off"));
+  LeadFrom(ordered);
+  EXPECT_FALSE(Drains());
+  EXPECT_TRUE(Succeeded(cluster.Remove("merge-2")));
+  EXPECT_THAT(Succeeded(CallOff("merge-2")).message(), HasSubstr("removed already"));
+  EXPECT_THAT(Succeeded(CallOff("merge-9")).message(), HasSubstr("no node named"));
+}
+
+TEST_F(DrainOrder, EndsWithTheRemovalSoThatAnOldEtcdDoesNotDrainTheNodeAgain) {
+  ASSERT_TRUE(Succeeded(cluster.Await<std::string>(
+      [&](auto done) {
+        cluster.admin().Follow(
+            control::AdminRequest{control::AdminRequest::Verb::kRemove, "merge-1"}, [](const std::string&) {}, done);
+      },
+      30min)));
+  cluster.host("control-1").CutPower();
+  Start("merge-1");
+  LeadFrom(ordered);
+  EXPECT_FALSE(Drains());
+}
+
 // Both holders are down, and blank ones have taken their places.
 class ReplacedHolders : public Drain {
  protected:

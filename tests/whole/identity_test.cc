@@ -322,13 +322,30 @@ class Namesake : public Renaming {
     PutKeys();
   }
 
-  // It is the farther from the leader, so that the other folder checks in before this one is dialled again (F1).
-  sim::Host& StartEmptyFolder() {
-    sim::Host& newcomer = cluster.StartTwin("write-1", {});
-    world.SlowLink(newcomer, cluster.host("control-1"), {.delay = 2ms});
-    return newcomer;
-  }
+  sim::Host& StartEmptyFolder() { return cluster.StartTwin("write-1", {}); }
 };
+
+TEST_F(Namesake, IsStoppedThoughItIsFarFromTheLeader) {
+  const sim::Host& twin = StartEmptyFolder();
+  world.SlowLink(twin, cluster.host("control-1"), {.delay = 20ms});
+  world.RunFor(5s);
+  EXPECT_THAT(twin.halt_reason(), testing::HasSubstr("a node named write-1 is already running"));
+  ExpectEveryKey();
+}
+
+TEST_F(Namesake, GivesTheNameBackToAFolderThatIsFarFromTheLeader) {
+  CutAllPower();
+  const sim::Host& newcomer = StartEmptyFolder();
+  for (const std::string& name : cluster.Nodes()) {
+    if (name != "write-1") Start(name);
+  }
+  world.RunFor(10s);
+  world.SlowLink(cluster.host("write-1"), cluster.host("control-1"), {.delay = 20ms});
+  Start("write-1");
+  world.RunFor(5s);
+  EXPECT_THAT(newcomer.halt_reason(), testing::HasSubstr("a node named write-1 is already running"));
+  ExpectEveryKey();
+}
 
 TEST_F(Namesake, GivesTheNameBackToTheFolderThatShardsWaitFor) {
   CutAllPower();

@@ -289,6 +289,48 @@ TEST_F(Purge, NamesTheRemovedNodesThatWereDownOrCouldNotEraseTheirFiles) {
   EXPECT_THAT(purge.text(), HasSubstr("erased their folders: backup-1, write-1."));
 }
 
+// write-1 has died with data in its log, and has been removed.
+struct PurgeAfterARemoval : Purge {
+  PurgeAfterARemoval() : Purge({.writes = 3, .controllers = 2}) {}
+
+  void SetUp() override {
+    Purge::SetUp();
+    PlantAndErase();
+    cluster.host("write-1").Kill();
+    const control::AdminRequest removal{control::AdminRequest::Verb::kRemove, "write-1"};
+    ASSERT_TRUE(Succeeded(cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(removal, done); })));
+  }
+  std::string Outcome() {
+    PurgeCommand purge(cluster);
+    EXPECT_TRUE(purge.Ends(2min)) << purge.text();
+    return purge.text();
+  }
+};
+
+TEST_F(PurgeAfterARemoval, NamesTheNodeThoughOnlyAFollowersFolderIsLeftToTell) {
+  for (const std::string& controller : cluster.controllers()) cluster.host(controller).CutPower();
+  cluster.etcd().Wipe();
+  Wipe("control-1");
+  cluster.etcd().Isolate("control-2", true);
+  for (const std::string& controller : cluster.controllers()) Start(controller);
+  EXPECT_THAT(Outcome(), HasSubstr("erased their folders: write-1."));
+}
+
+TEST_F(PurgeAfterARemoval, NamesTheNodeThoughItsNameIsUsedAgainAndOnlyEtcdIsLeftToTell) {
+  cluster.StartTwin("write-1", {});
+  world.RunFor(10s);
+  for (const std::string& controller : cluster.controllers()) Wipe(controller);
+  for (const std::string& controller : cluster.controllers()) Start(controller);
+  EXPECT_THAT(Outcome(), HasSubstr("erased their folders: write-1 (an earlier one)."));
+}
+
+TEST_F(PurgeAfterARemoval, ErasesTheFolderIfItJoinsAgain) {
+  Start("write-1");
+  world.RunFor(10s);
+  EXPECT_THAT(Outcome(), HasSubstr("No node is known to have been removed"));
+  EXPECT_EQ(secrets.Find(), "");
+}
+
 TEST_F(Purge, WaitsForANodeThatWasDownWhenEtcdWasLost) {
   cluster.Add(Role::kWrite);
   world.RunFor(2min);

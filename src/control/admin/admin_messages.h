@@ -25,7 +25,16 @@ struct AdminRequest {
   Verb verb = Verb::kStatus;
   std::string name;
   SalvageOptions salvage;
-  uint32_t nodes = 0;  // For kCreate: how many to wait for.
+  uint32_t nodes = 0;    // For kCreate: how many to wait for.
+  uint64_t command = 0;  // For kRemove: drawn by the command when it starts.
+};
+
+// Calls a drain off.
+struct KeepNode {
+  static constexpr std::string_view kName = "admin.keep_node";
+  using Reply = AdminReply;
+
+  std::string name;
 };
 
 }  // namespace tercet::control

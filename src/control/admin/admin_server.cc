@@ -15,6 +15,11 @@ namespace {
 // Each node that is weighed takes a look at every shard.
 constexpr Duration kTidyInterval = 1s;
 constexpr size_t kTidiedAtOnce = 4;
+constexpr const char* kStillHearing = "the controller is still hearing from the nodes";
+
+auto NoSuchNode(const std::string& name) {
+  return Fail(Code::kInvalid, fmt::format("there is no node named {}: `tercet status` lists them", name));
+}
 
 }  // namespace
 
@@ -30,7 +35,7 @@ Result<AdminReply> AdminServer::Handle(const AdminRequest& request) {
     case AdminRequest::Verb::kStatus:
       return AdminReply{.text = context_.status.Get(Format::kOperatorJson)};
     case AdminRequest::Verb::kRemove:
-      return Remove(request.name);
+      return Remove(request.name, request.command);
     case AdminRequest::Verb::kSalvage:
       return salvages_.OnRequest(context_.look(), request.salvage);
     case AdminRequest::Verb::kUpgrade:
@@ -41,11 +46,35 @@ Result<AdminReply> AdminServer::Handle(const AdminRequest& request) {
   return Fail(Code::kInvalid, "the controller does not know this request: upgrade it");
 }
 
-Result<AdminReply> AdminServer::Remove(const std::string& name) {
+Result<AdminReply> AdminServer::Handle(const KeepNode& request) {
+  if (!context_.look().acting) return AdminReply{.text = kStillHearing};
+  const Node* node = members_.roster().FindByName(request.name);
+  if (node == nullptr && members_.roster().FindRemoved(request.name) != nullptr)
+    return Fail(Code::kInvalid, fmt::format("{} is removed already: restart it, and it joins again", request.name));
+  if (node == nullptr) return NoSuchNode(request.name);
+  const std::string& name = node->info().name;
+  if (node->record.draining) runtime_.Log(Severity::kInfo, fmt::format("the removal of {} is called off", name));
+  called_off_.merge(commands_[node->id()]);
+  members_.Of(node->id()).drained_at.reset();
+  emptier_.Forget(node->id());
+  members_.SetDraining(node->id(), false);
+  if (!Recorded(node->id())) return AdminReply{.text = "waiting for the order to be stored"};
+  return AdminReply{.finished = true, .text = fmt::format("{} stays in the cluster.", name)};
+}
+
+bool AdminServer::Recorded(NodeId node) const {
+  const MetadataStore& store = context_.metadata_store;
+  return store.Stored(NodeKey(node)) && store.Stored(OrdersKey()) && !context_.leases.SharesOrders();
+}
+
+Result<AdminReply> AdminServer::Remove(const std::string& name, uint64_t command) {
+  if (called_off_.contains(command))
+    return Fail(Code::kInvalid, fmt::format("the removal of {} was called off by `tercet remove --cancel`", name));
   const Outlook outlook = context_.look();
   const Node* node = outlook.roster.FindByName(name);
   if (node == nullptr) return RemoveUnlisted(outlook, name);
   const NodeId id = node->id();
+  if (command != 0) commands_[id].insert(command);
   // One that can't work may never finish deleting what it keeps, so the others' copies must speak for it.
   const bool dead = outlook.detector.Of(id).health == Detector::Health::kDown;
   const bool mute = dead || outlook.fleet.Of(id).stalled;
@@ -58,6 +87,7 @@ Result<AdminReply> AdminServer::Remove(const std::string& name) {
   // A drain that has begun goes on when it can, so it must not be reported as refused.
   const auto refuse = [&](const std::string& why, const std::string& state) -> Result<AdminReply> {
     if (node->record.draining) return wait(state + ": " + why);
+    members_.SetDraining(id, false);  // This overrules an order that only an old etcd still has.
     return Fail(Code::kInvalid, why);
   };
   if (!dead && node->report.load.set_aside_files > 0) {
@@ -69,7 +99,7 @@ Result<AdminReply> AdminServer::Remove(const std::string& name) {
   }
   if (const Result<> allowed = CheckRemoval(outlook.fleet, node->info()); !allowed)
     return refuse(allowed.error().message, "the drain is suspended");
-  members_.Drain(id);
+  members_.SetDraining(id, true);
   if (std::string progress = mute ? StillNeeded(outlook, node->info()) : DrainProgress(outlook, *node);
       !progress.empty())
     return wait(std::move(progress));
@@ -83,6 +113,7 @@ Result<AdminReply> AdminServer::Remove(const std::string& name) {
   if (files == Emptier::State::kUnderWay) return AdminReply{.text = fmt::format("{} is erasing its old files", name)};
   runtime_.Log(Severity::kInfo, fmt::format("{} is removed", name));
   emptier_.Forget(id);
+  commands_.erase(id);
   members_.Remove(id, files == Emptier::State::kEmpty);
   return RemoveUnlisted(outlook, name);
 }
@@ -90,14 +121,12 @@ Result<AdminReply> AdminServer::Remove(const std::string& name) {
 Result<AdminReply> AdminServer::RemoveUnlisted(const Outlook& outlook, const std::string& name) const {
   const Removal* removal = outlook.roster.FindRemoved(name);
   // After etcd has been emptied the node may only be late, and its drain already under way.
-  if (!outlook.acting) return AdminReply{.text = "the controller is still hearing from the nodes"};
-  if (removal == nullptr)
-    return Fail(Code::kInvalid, fmt::format("there is no node named {}: `tercet status` lists them", name));
+  if (!outlook.acting) return AdminReply{.text = kStillHearing};
+  if (removal == nullptr) return NoSuchNode(name);
   // If etcd has gone back, the node may have joined again since, and have files that no placement tells of.
   if (std::string need = removal->witnessed ? "" : StillNeeded(outlook, removal->info); !need.empty())
     return AdminReply{.text = std::move(need)};
-  if (!context_.metadata_store.Stored(NodeKey(removal->info.process.node)))
-    return AdminReply{.text = fmt::format("{} is being forgotten", name)};
+  if (!Recorded(removal->info.process.node)) return AdminReply{.text = fmt::format("{} is being forgotten", name)};
   return AdminReply{.finished = true,
                     .text = fmt::format("The folders of {} {}.", name,
                                         removal->emptied ? "hold no keys or values any more"

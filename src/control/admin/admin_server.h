@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <set>
 #include <string>
 
 #include "control/admin/emptier.h"
@@ -15,13 +17,16 @@ class AdminServer : public Operation {
   explicit AdminServer(const OperationContext& context);
 
   Result<AdminReply> Handle(const AdminRequest& request);
+  Result<AdminReply> Handle(const KeepNode& request);
   Result<AdminReply> Handle(const GetSettings& request) { return context_.configurator.Handle(request); }
   Result<AdminReply> Handle(const ChangeSetting& request) { return context_.configurator.Handle(request); }
   // Forgets the nodes that only old placements have named, once `remove` could.
   void Tick() override;
 
  private:
-  Result<AdminReply> Remove(const std::string& name);
+  Result<AdminReply> Remove(const std::string& name, uint64_t command);
+  // Whether what was ordered about the node would outlast the loss of etcd, or of this controller.
+  bool Recorded(NodeId node) const;
   Result<AdminReply> RemoveUnlisted(const Outlook& outlook, const std::string& name) const;
 
   const OperationContext& context_;
@@ -29,6 +34,9 @@ class AdminServer : public Operation {
   Membership& members_;
   Salvager salvages_;
   Emptier emptier_;
+  // The commands that have asked for each drain, and those that must not begin theirs again by asking how far it is.
+  std::map<NodeId, std::set<uint64_t>> commands_;
+  std::set<uint64_t> called_off_;
   Instant tidy_at_;
 };
 

@@ -35,7 +35,7 @@ constexpr Row RowOf() {
 
 // Each row names an operation, and then its requests.
 constexpr std::array kRows = {
-    RowOf<AdminServer, AdminRequest, GetSettings, ChangeSetting>(),
+    RowOf<AdminServer, AdminRequest, KeepNode, GetSettings, ChangeSetting>(),
     RowOf<Archivist, StartArchive, StopArchive, TakeSnapshot>(),
     RowOf<TimeConfirmer, ConfirmTime>(),
     RowOf<NodeConfirmer, ConfirmNodes>(),

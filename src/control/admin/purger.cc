@@ -111,7 +111,7 @@ void Purger::EndRound() {
   PurgeStep least = merged == context_.cluster.shard_count ? PurgeStep::kDone : PurgeStep::kUnknown;
   for (const auto& [id, node] : context_.members.roster().nodes())
     least = std::min(least, run_->answers.contains(id) ? run_->answers.at(id).step : PurgeStep::kUnknown);
-  if (least == PurgeStep::kDone) {
+  if (least == PurgeStep::kDone && !context_.leases.SharesOrders()) {
     outcome_ = Outcome();
     finished_ = std::move(run_->commands);
     context_.runtime.Log(Severity::kInfo, "a purge has finished");
@@ -155,15 +155,15 @@ std::string Purger::Outcome() const {
       setting_aside.empty()
           ? "No node has files in set-aside/."
           : fmt::format("The files in set-aside/ on {} may still hold it. Delete them by hand.", Listed(setting_aside));
-  std::vector<std::string> unemptied;
-  for (const auto& [id, removal] : outlook.roster.removals()) {
-    if (!removal.emptied) unemptied.push_back(removal.info.name);
+  std::set<std::string> unemptied;
+  for (const OrderBook::Entry& folder : outlook.roster.orders().unerased.entries) {
+    if (!folder.stands) continue;
+    unemptied.insert(folder.name + (outlook.roster.Find(folder.node) != nullptr ? " (an earlier one)" : ""));
   }
-  std::ranges::sort(unemptied);
   const std::string removed =
       unemptied.empty()
-          ? "No node is known to have been removed with data in its files. The cluster forgets a removal when etcd is "
-            "lost, or the name is used again."
+          ? "No node is known to have been removed with data in its files. Only etcd and the controllers' folders "
+            "keep that record."
           : fmt::format("These removed nodes may still hold it, unless you have erased their folders: {}.",
                         fmt::join(unemptied, ", "));
   return fmt::format(

@@ -124,8 +124,26 @@ void LeaseWatch::TakeMarks(const SalvageMarks& marks) {
 
 // Keepsakes
 
+const OrderBook& LeaseWatch::KeptOrders() const {
+  static const OrderBook kNone;
+  const Keepsake& kept = parts_.lessor.keepsake();
+  return kept.cluster_id == parts_.cluster.cluster_id ? kept.orders : kNone;
+}
+
+bool LeaseWatch::SharesOrders() const {
+  if (!remembers_ || !InForce(parts_.cluster.version)) return false;
+  if (KeptOrders() != parts_.roster.orders()) return true;
+  const auto behind = [this](const auto& entry) {
+    const Colleague& colleague = entry.second;
+    return !colleague.tried || (colleague.last && colleague.last->stamp != parts_.lessor.stamp());
+  };
+  return runtime_.Now() - orders_changed_at_ < kAnswerTimeout &&
+         (!Stored() || std::ranges::any_of(colleagues_, behind));
+}
+
 void LeaseWatch::Tick() {
   const Instant now = runtime_.Now();
+  if (remembers_ && KeptOrders() != parts_.roster.orders()) confer_at_ = orders_changed_at_ = now;
   if (now < confer_at_) return;
   confer_at_ = now + kConferEvery;
   std::erase_if(renewals_, [now](const auto& entry) { return now - entry.second.at > kOwnerLeaseWait; });
@@ -143,10 +161,12 @@ void LeaseWatch::KeepNodeList() {
     more_marks |= shard.record.given_up > kept.marks.Of(shard.record.shard);
   }
   news.nodes = NodeList();
+  news.orders = parts_.roster.orders();
   const auto same = [](const NodeInfo& a, const NodeInfo& b) {
     return a.process.node == b.process.node && a.address == b.address;
   };
-  if (more_marks || kept.cluster_id != news.cluster_id || !std::ranges::equal(news.nodes, kept.nodes, same))
+  if (more_marks || news.orders != kept.orders || kept.cluster_id != news.cluster_id ||
+      !std::ranges::equal(news.nodes, kept.nodes, same))
     parts_.lessor.Keep(news);
 }
 

@@ -59,6 +59,12 @@ class LeaseWatch {
     return parts_.lessor.stored() && parts_.lessor.keepsake().cluster_id == parts_.cluster.cluster_id;
   }
 
+  // Those in the controllers' folders, as far as this leader has heard.
+  const OrderBook& KeptOrders() const;
+  // Whether the roster's orders have yet to be compared with a controller's, or to reach its disk. That ends after a
+  // few seconds in any case, as a disk may hang and an older release keeps none.
+  bool SharesOrders() const;
+
   // The rest is for a cluster that has leases.
   std::optional<LeaseGrant> Grant(const CheckIn& check_in);
   // To be called about ten times a second.
@@ -121,6 +127,7 @@ class LeaseWatch {
   std::map<NodeId, Address> recalled_at_;
   std::map<std::string, Colleague> colleagues_;  // By address. This controller is among them.
   Instant confer_at_;
+  Instant orders_changed_at_ = began_;
   Lifetime life_;
 };
 

@@ -56,6 +56,7 @@ void Lessor::Open() {
 void Lessor::Keep(const Keepsake& news) {
   if (keepsake_.cluster_id != news.cluster_id) keepsake_ = {news.cluster_id};
   keepsake_.marks.Merge(news.marks);
+  keepsake_.orders.Merge(news.orders);
   if (!news.nodes.empty()) keepsake_.nodes = news.nodes;
   const uint64_t before = stamp_;
   Restamp();

@@ -27,7 +27,7 @@ class Lessor {
   bool stored() const { return stamp_ != 0 && stored_stamp_ == stamp_; }
   uint64_t stamp() const { return stamp_; }
   uint64_t marks_stamp() const { return marks_stamp_; }
-  // Adds the marks, and takes the list of nodes if there is one. It is stored in the background.
+  // Adds the marks and orders, and takes the list of nodes if there is one. It is stored in the background.
   void Keep(const Keepsake& news);
 
   LeaseGrant GrantFor(uint64_t marks_seen) const;

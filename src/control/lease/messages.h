@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_map.h"
 #include "cluster/owner_lease.h"
+#include "control/nodes/order_book.h"
 
 namespace tercet::control {
 
@@ -17,6 +18,7 @@ struct Keepsake {
   // As a leader last listed them. One that is recalled is a placeholder with no address, so a copy of the folder takes
   // no node of the original. Only a salvage calls these addresses.
   std::vector<NodeInfo> nodes;
+  OrderBook orders;
 };
 
 // A controller's last vote for the lease of one process.

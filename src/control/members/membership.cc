@@ -5,13 +5,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/features.h"
 #include "cluster/trial.h"
 #include "control/placement/rest.h"
 
 namespace tercet::control {
 
 Membership::Membership(Runtime& runtime, Peers& peers, Duration suspect_after, const Parts& parts,
-                       const std::vector<NodeRecord>& records)
+                       const Records& records)
     : runtime_(runtime),
       peers_(peers),
       fleet_(parts.fleet),
@@ -69,9 +70,14 @@ void Membership::OnReport(Node& node, const CheckIn& check_in) {
   if (leaves) Refresh(node);
 }
 
-void Membership::Drain(NodeId id) {
-  roster_.Drain(id);
+void Membership::SetDraining(NodeId id, bool draining) {
+  roster_.SetDraining(id, draining);
   Refresh(Of(id));
+}
+
+void Membership::TakeOrders(const OrderBook& orders, Version version) {
+  for (const NodeId id : roster_.TakeOrders(orders)) OnChanged(id);
+  if (features::kNumberedDrains.In(version)) roster_.NumberDrains();
 }
 
 void Membership::Remove(NodeId id, bool emptied) {

@@ -21,8 +21,7 @@ class Membership {
     Shards& shards;
   };
 
-  Membership(Runtime& runtime, Peers& peers, Duration suspect_after, const Parts& parts,
-             const std::vector<NodeRecord>& records);
+  Membership(Runtime& runtime, Peers& peers, Duration suspect_after, const Parts& parts, const Records& records);
 
   const Roster& roster() const { return roster_; }
   const Detector& detector() const { return detector_; }
@@ -44,7 +43,8 @@ class Membership {
   void NoteEnded(const Process& process) { roster_.NoteEnded(process); }
   void ListAbsentees(const Placement& placement);
 
-  void Drain(NodeId id);
+  void SetDraining(NodeId id, bool draining);
+  void TakeOrders(const OrderBook& orders, Version version);
   void Remove(NodeId id, bool emptied);
   void RecallRemoval(const NodeInfo& info);
   // Drops a node as if it had never been listed.

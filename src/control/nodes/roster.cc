@@ -59,16 +59,18 @@ void Node::Take(const CheckIn& check_in, Instant now) {
   merged_bytes.Note(from.deep.merged_bytes, now);
 }
 
-Roster::Roster(Runtime& runtime, Peers& peers, MetadataStore& metadata_store, const std::vector<NodeRecord>& records)
-    : runtime_(runtime), peers_(peers), metadata_store_(metadata_store) {
-  for (const NodeRecord& record : records) {
+Roster::Roster(Runtime& runtime, Peers& peers, MetadataStore& metadata_store, const Records& records)
+    : runtime_(runtime), peers_(peers), metadata_store_(metadata_store), orders_(records.orders) {
+  for (const NodeRecord& record : records.nodes) {
     if (record.removed) {
       removed_[record.info.process.node] = {.info = record.info, .emptied = record.emptied};
+      if (!record.emptied) NoteErasure(record.info, /*erased=*/false, /*witnessed=*/false);
     } else {
       nodes_[record.info.process.node].record = record;
       names_.Add(record.info.name);
     }
   }
+  ObeyOrders();
 }
 
 Node* Roster::Find(NodeId id) {
@@ -149,7 +151,7 @@ std::optional<CheckInReply> Roster::Admit(const CheckIn& check_in, const Needed&
       return Refuse(fmt::format("the name {0} belongs to a {1} node: choose another name, or run `tercet remove {0}`",
                                 info.name, RoleName(known->info().role)));
     }
-    if (auto reply = Ousts(check_in, *known, needed) ? std::nullopt : Arbitrate(known->info(), info)) return reply;
+    if (auto reply = Arbitrate(known->info(), info, Ousts(check_in, *known, needed))) return reply;
   }
   runtime_.Log(Severity::kInfo, fmt::format("{} has {}, at {}", info.name, known != nullptr ? "restarted" : "joined",
                                             ToString(info.address)));
@@ -168,22 +170,27 @@ bool Roster::Ousts(const CheckIn& challenger, const Node& holder, const Needed& 
   const auto missed = [&](Incarnation run) { return !Contains(holder.kept, run) && needed(run); };
   const bool blank = holder.report.shards_kept == 0 && !Contains(challenger.kept, holder.kept.front());
   if (!blank && std::ranges::none_of(challenger.kept, missed)) return false;
-  ousted_.insert(holder.kept.front());
+  if (!ousted_.insert(holder.kept.front()).second) return true;
   runtime_.Count("control.name_returned");
   runtime_.Log(Severity::kWarning, fmt::format("the name {} goes back to the folder with its data, from the one at {}",
                                                holder.info().name, ToString(holder.info().address)));
   return true;
 }
 
-std::optional<CheckInReply> Roster::Arbitrate(const NodeInfo& holder, const NodeInfo& challenger) {
+// The name passes only once its holder has stopped, or that one might still answer what is meant for the other.
+std::optional<CheckInReply> Roster::Arbitrate(const NodeInfo& holder, const NodeInfo& challenger, bool ousts) {
   if (holder.address == challenger.address) return std::nullopt;
   Dispute& dispute = disputes_[holder.process.node];
   if (dispute.challenger == Process{} || runtime_.Now() - dispute.at > kVerdictLife) {
     dispute = {.challenger = challenger.process, .at = runtime_.Now()};
     // By address, since the link under the node's id now leads to the challenger.
     peers_.Call(peers_.Alias(holder.address), Probe{}, kDisputeTimeout,
-                life_.Bind([this, holder, challenger](const Result<Process>& answer) {
-                  if (answer && *answer == holder.process) {
+                life_.Bind([this, holder, challenger, ousts](const Result<Process>& answer) {
+                  const bool runs = answer && *answer == holder.process;
+                  if (runs && ousts) {
+                    RefuseTwin(/*keeper=*/challenger, /*twin=*/holder);
+                    disputes_.erase(holder.process.node);
+                  } else if (runs) {
                     RefuseTwin(holder, challenger);
                   } else if (const auto found = disputes_.find(holder.process.node); found != disputes_.end()) {
                     found->second.holder_dead = true;
@@ -194,12 +201,12 @@ std::optional<CheckInReply> Roster::Arbitrate(const NodeInfo& holder, const Node
   return CheckInReply{.verdict = Verdict::kAskAgain};
 }
 
-void Roster::RefuseTwin(const NodeInfo& holder, const NodeInfo& twin) {
+void Roster::RefuseTwin(const NodeInfo& keeper, const NodeInfo& twin) {
   runtime_.Count("control.duplicate_refused");
   peers_.Send(peers_.Alias(twin.address),
               Refusal{twin.process, fmt::format("a node named {} is already running at {}: stop it first, or give this "
                                                 "one another name and its own data folder",
-                                                holder.name, ToString(holder.address))});
+                                                keeper.name, ToString(keeper.address))});
 }
 
 bool Roster::AddAbsent(const NodeInfo& info) {
@@ -221,6 +228,10 @@ bool Roster::AddPlaceholder(const Process& process, Role role) {
 
 void Roster::Describe(NodeId id, const CheckIn& check_in) {
   NodeRecord& record = nodes_.at(id).record;
+  // A removed folder has joined again, so a purge reaches it.
+  for (const Incarnation run : check_in.kept) {
+    if (orders_.unerased.Stands(id, run) == true) Enter(orders_.unerased, {id, run, NextNumber()});
+  }
   if (check_in.leased && !check_in.controllers.empty() && record.lessors != check_in.controllers) {
     record.lessors = check_in.controllers;
     Store(record);
@@ -249,9 +260,53 @@ void Roster::SetAbsence(NodeId id, Duration absence) {
   Store(node.record);
 }
 
-void Roster::Drain(NodeId id) {
+void Roster::SetDraining(NodeId id, bool draining) {
+  const std::optional<bool> ordered = orders_.drains.Stands(id);
+  if (ordered != draining && (numbers_drains_ || ordered)) Enter(orders_.drains, {id, {}, NextNumber(), draining});
   NodeRecord& record = nodes_.at(id).record;
-  if (!std::exchange(record.draining, true)) Store(record);
+  if (std::exchange(record.draining, draining) != draining) Store(record);
+}
+
+std::vector<NodeId> Roster::TakeOrders(const OrderBook& orders) {
+  if (orders == orders_) return {};
+  const OrderBook before = orders_;
+  orders_.Merge(orders);
+  if (orders_ != before) metadata_store_.Put(OrdersKey(), EncodeRecord(orders_));
+  return ObeyOrders();
+}
+
+std::vector<NodeId> Roster::ObeyOrders() {
+  std::vector<NodeId> changed;
+  for (const OrderBook::Entry& order : orders_.drains.entries) {
+    Node* node = Find(order.node);
+    if (node == nullptr || std::exchange(node->record.draining, order.stands) == order.stands) continue;
+    Store(node->record);
+    changed.push_back(order.node);
+  }
+  return changed;
+}
+
+void Roster::NumberDrains() {
+  if (std::exchange(numbers_drains_, true)) return;
+  for (const auto& [id, node] : nodes_) {
+    if (node.record.draining && !orders_.drains.Stands(id)) Enter(orders_.drains, {.node = id, .stands = true});
+  }
+}
+
+// What this leader has only been told of gets no number, so that any entry of a witness overrules it.
+void Roster::NoteErasure(const NodeInfo& info, bool erased, bool witnessed) {
+  const Process& process = info.process;
+  if (!witnessed && orders_.unerased.Stands(process.node, process.incarnation)) return;
+  Enter(orders_.unerased,
+        {process.node, process.incarnation, witnessed ? NextNumber() : 0, !erased, erased ? "" : info.name});
+}
+
+// The time of day decides only between orders of leaders that knew nothing of each other's.
+uint64_t Roster::NextNumber() const { return std::max<int64_t>(runtime_.WallClock() / 1ms, 1); }
+
+void Roster::Enter(OrderBook::Page& page, OrderBook::Entry entry) {
+  page.Enter(std::move(entry));
+  metadata_store_.Put(OrdersKey(), EncodeRecord(orders_));
 }
 
 void Roster::Remove(NodeId id, bool emptied) {
@@ -264,6 +319,8 @@ void Roster::RecallRemoval(const NodeInfo& info) { NoteRemoval({.info = info}, /
 void Roster::NoteRemoval(NodeRecord record, bool witnessed) {
   const NodeId id = record.info.process.node;
   record.removed = true;
+  NoteErasure(record.info, record.emptied, witnessed);
+  if (orders_.drains.Stands(id) == true) Enter(orders_.drains, {id, {}, NextNumber()});
   Expel(id);
   if (removed_.size() >= kRemovalsKept)
     metadata_store_.Put(NodeKey(removed_.extract(removed_.begin()).key()), std::nullopt);
@@ -291,6 +348,7 @@ void Roster::NoteEnded(const Process& process) {
 void Roster::Enrol(NodeRecord record) {
   const NodeId id = record.info.process.node;
   record.info.up = false;
+  record.draining = orders_.drains.Stands(id).value_or(record.draining);
   std::erase(record.ended, record.info.process);
   if (const Node* earlier = Find(id)) names_.Remove(earlier->info().name);
   names_.Add(record.info.name);

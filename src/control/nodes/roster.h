@@ -54,10 +54,10 @@ std::string MadeUpName(NodeId id);
 // Which nodes belong to the cluster, and which process bears each name.
 class Roster {
  public:
-  Roster(Runtime& runtime, Peers& peers, MetadataStore& metadata_store, const std::vector<NodeRecord>& records);
+  Roster(Runtime& runtime, Peers& peers, MetadataStore& metadata_store, const Records& records);
 
   const NodeTable<Node>& nodes() const { return nodes_; }
-  const std::map<NodeId, Removal>& removals() const { return removed_; }
+  const OrderBook& orders() const { return orders_; }
   Node* Find(NodeId id);
   const Node* Find(NodeId id) const;
   // Placeholders have a made-up name. Another spelling will do, if it can mean only one node.
@@ -85,7 +85,11 @@ class Roster {
   // The first cause stands until it is cleared.
   void SetAddressFault(NodeId id, const std::string& fault);
   void SetAbsence(NodeId id, Duration absence);
-  void Drain(NodeId id);
+  void SetDraining(NodeId id, bool draining);
+  // Adds another copy of the orders. Returns the nodes whose drains that has begun or ended.
+  std::vector<NodeId> TakeOrders(const OrderBook& orders);
+  // Once no controller of an older release can lead, which would begin and end drains without the book.
+  void NumberDrains();
   // Its running process, if any, can't come back. A fresh start under its name can.
   void Remove(NodeId id, bool emptied);
   // Records again what its process says was done in the past.
@@ -102,9 +106,13 @@ class Roster {
   };
 
   bool Ousts(const CheckIn& challenger, const Node& holder, const Needed& needed);
-  std::optional<CheckInReply> Arbitrate(const NodeInfo& holder, const NodeInfo& challenger);
-  void RefuseTwin(const NodeInfo& holder, const NodeInfo& twin);
+  std::optional<CheckInReply> Arbitrate(const NodeInfo& holder, const NodeInfo& challenger, bool ousts);
+  void RefuseTwin(const NodeInfo& keeper, const NodeInfo& twin);
   void NoteRemoval(NodeRecord record, bool witnessed);
+  std::vector<NodeId> ObeyOrders();
+  void Enter(OrderBook::Page& page, OrderBook::Entry entry);
+  void NoteErasure(const NodeInfo& info, bool erased, bool witnessed);
+  uint64_t NextNumber() const;
   void Enrol(NodeRecord record);
   void Store(const NodeRecord& record);
 
@@ -113,6 +121,8 @@ class Roster {
   MetadataStore& metadata_store_;
   NodeTable<Node> nodes_;
   std::map<NodeId, Removal> removed_;
+  OrderBook orders_;
+  bool numbers_drains_ = false;
   std::map<NodeId, Dispute> disputes_;  // At most one for each node.
   // The first processes of the folders that have lost their name in this term, so that two can't take it by turns.
   std::set<Incarnation> ousted_;

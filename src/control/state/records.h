@@ -14,6 +14,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/site.h"
 #include "control/etcd/registry.h"
+#include "control/nodes/order_book.h"
 
 namespace tercet::control {
 
@@ -35,9 +36,9 @@ struct ClusterRecord {
 
 struct NodeRecord {
   using V1 = v1::NodeRecord;
-  NodeInfo info;             // `up` is not kept.
-  bool placeholder = false;  // A placement names it, and nothing else is known of it.
-  bool draining = false;
+  NodeInfo info;                 // `up` is not kept.
+  bool placeholder = false;      // A placement names it, and nothing else is known of it.
+  bool draining = false;         // The order book overrules this.
   bool removed = false;          // Keeps `info.process` out, if that still runs.
   uint64_t kernel = 0;           // As in CheckIn.
   Build build;                   // Of the latest process, if that has reported.
@@ -64,9 +65,11 @@ struct Records {
   std::optional<ClusterRecord> cluster;
   std::vector<NodeRecord> nodes;
   std::vector<ShardRecord> shards;
+  OrderBook orders;
 };
 
 std::string ClusterKey();
+std::string OrdersKey();
 std::string NodesPrefix();
 std::string NodeKey(NodeId node);
 std::string ShardKey(ShardId shard);
