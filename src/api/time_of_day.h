@@ -10,8 +10,11 @@ namespace tercet {
 struct TimeOfDay {
   UnixMs earliest = 0;
   UnixMs latest = 0;
+  uint64_t doubt_ms = 0;  // How far the time will move, or stay off, if an operator's word is needed. Otherwise zero.
 
   bool known() const { return latest != 0; }
+  // Whether a span from now is good to a thousandth, as on a boot clock, however the doubt ends.
+  bool Measures(uint64_t span_ms) const { return known() && doubt_ms <= span_ms / 1000; }
 };
 
 inline Error TimeUnknown() {

@@ -26,6 +26,7 @@ constexpr Duration kSteadyLag = 15min;
 constexpr Duration kRememberEvery = 5s;
 // For machines that are listed as down, and may yet be running behind a link that comes up late.
 constexpr Duration kLongestWait = 5min;
+constexpr Duration kOrderLasts = 3 * kLongestRoundTrip;
 
 // Far enough from the limits of Duration for any sum.
 constexpr Duration kLatestReading = 200 * 365 * 24h;
@@ -60,13 +61,24 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& co
     reading.confirmations = times_ ? times_->confirmations : 0;
     respond(reading);
   }));
-  peers.On<TrustWallClocks>(life_.Bind([this](const Process&, const TrustWallClocks&) {
-    if (lacks_votes()) Begin(Voters::kHeard);
-    if (Doubt() == 0s) return;
-    Believe();
-    times_->provisional = false;
-    ++times_->confirmations;
-  }));
+  peers.On<TrustWallClocks>(life_.Bind([this](const Process&, const TrustWallClocks&) { OnTrust(); }));
+}
+
+// The operator speaks of the clocks as they are now, and the shown time may be from before they were set. The order is
+// repeated until no node doubts.
+void ClusterClock::OnTrust() {
+  if (!ordered_at_ || runtime_.Now() - *ordered_at_ > kOrderLasts) {
+    ordered_at_ = runtime_.Now();
+    for (const MachineId machine : Contacts()) Ask(machine);
+  }
+  if (runtime_.Now() - *ordered_at_ < kLongestRoundTrip) return;
+  if (lacks_votes()) Begin(Voters::kAskedAnew);
+  const Bounds clocks = Count(Voters::kAskedAnew).value();
+  if (Doubt() == 0s || times_->shown < clocks.reached - kMostDrift || times_->shown > clocks.not_passed + kMostDrift)
+    return;
+  Believe();
+  times_->provisional = false;
+  ++times_->confirmations;
 }
 
 bool ClusterClock::guards_expiry() const { return features::kWallTime.In(control_.version()); }
@@ -83,14 +95,14 @@ bool ClusterClock::ready() const {
 
 UnixMs ClusterClock::Earliest() const {
   if (!times_) return 0;
-  return ToNow((ignores_shown() ? times_->steady : std::min(times_->steady, times_->shown)) - BootClockLeap());
+  return ToNow(std::min(times_->steady, times_->shown) - BootClockLeap());
 }
 
 UnixMs ClusterClock::Steady() const { return Doubt() == 0s ? Earliest() : ToNow(times_->steady - BootClockLeap()); }
 
 std::optional<UnixMs> ClusterClock::Latest() const {
   if (!times_ || unbounded() || MayHaveStoodStill()) return std::nullopt;
-  return ToNow(ignores_shown() ? times_->steady : std::max(times_->steady, times_->shown));
+  return ToNow(std::max(times_->steady, times_->shown));
 }
 
 UnixMs ClusterClock::UnsureUpTo() const {
@@ -280,6 +292,7 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     Vote& vote = votes_[machine];
     vote.last_known = reading.last_known;
     vote.wall = here(reading.wall);
+    vote.asked_at = asked;
     vote.machines = reading.machines;
     vote.lead = own_wall - here(reading.wall);
     on_lead_(Lead());
@@ -326,7 +339,7 @@ std::optional<ClusterClock::Bounds> ClusterClock::Count(Voters voters) const {
   std::vector<Duration> heard{OwnWall()};
   uint32_t remembered = machine_count_.value();
   for (const auto& [machine, vote] : votes_) {
-    if (vote.wall) heard.push_back(*vote.wall);
+    if (vote.wall && (voters == Voters::kAll || vote.asked_at >= ordered_at_)) heard.push_back(*vote.wall);
     remembered = std::max(remembered, vote.machines);
   }
   const size_t all = BelievesList() ? machines_.size() + 1 : remembered;

@@ -107,6 +107,7 @@ class ClusterClock {
 
   struct Vote {
     std::optional<Duration> wall;
+    Instant asked_at{};                // For `wall`.
     std::optional<Duration> earliest;  // The earlier of its two times, if they are agreed.
     std::optional<Duration> level;     // The same, when this machine last kept up with it.
     Duration lead{};                   // Of this machine's wall clock over that one's.
@@ -122,9 +123,10 @@ class ClusterClock {
     Duration not_passed{};
   };
 
-  // Whose majority decides.
-  enum class Voters : uint8_t { kAll, kHeard };
+  // Whose majority decides: that of all machines, or of those that were asked and heard since `ordered_at_`.
+  enum class Voters : uint8_t { kAll, kAskedAnew };
 
+  void OnTrust();
   void Poll();
   void ListMachines();
   std::vector<MachineId> Contacts();
@@ -152,8 +154,6 @@ class ClusterClock {
   UnixMs ToNow(Duration time) const;
   bool guards_expiry() const;
   bool settled() const { return agreed() && !times_->resumed; }
-  // While the cluster runs, the boot clocks refute such a leap. After a stop nothing does.
-  bool ignores_shown() const { return !times_->resumed && Doubt() > kMostBelievedLeap; }
   // The clocks are behind the saved time, so nothing bounds the length of the stop.
   bool unbounded() const { return times_->resumed && Doubt() < 0s; }
 
@@ -185,6 +185,7 @@ class ClusterClock {
   std::optional<Bounds> last_count_;
   Duration next_steady_{};  // The nearest to the steady time that the shown one has been since `watched_since_`.
   Instant watched_since_;
+  std::optional<Instant> ordered_at_;  // When an operator's confirmation first came.
   bool warned_ = false;
   Ticker ticker_;
   Lifetime life_;

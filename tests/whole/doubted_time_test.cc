@@ -56,6 +56,29 @@ TEST_F(DoubtedTime, AStepAheadOfEveryClockExpiresNothingHoweverLongItLasts) {
   ExpectValue("k", std::nullopt);
 }
 
+TEST_F(DoubtedTime, AConfirmationJustAfterTheClocksWerePutRightDoesNotConfirmTheWrongOnes) {
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  SetClocks(cluster.Nodes(), 2h);
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(0s);
+  ConfirmTime(cluster);
+  ExpectValue("k", "v");
+}
+
+TEST_F(DoubtedTime, RefusesEverySpanThatItWouldChangeByOverAThousandth) {
+  ASSERT_EQ(Say("SET k v EX 600"), "OK");
+  for (const Duration step : {Duration(60s), Duration(-60s)}) {
+    SetClocks(cluster.Nodes(), step);
+    for (const char* line : {"SET k new EX 30", "SET lock v NX PX 30000", "EXPIRE k 30", "GETEX k EX 30", "TTL k"})
+      ExpectRefused(line);
+    EXPECT_EQ(Say("SET reading v EX 86400"), "OK");
+    EXPECT_EQ(Say("EXPIRE reading 86400"), "1");
+  }
+  SetClocks(cluster.Nodes(), 0s);
+  ExpectValue("k", "v");
+  EXPECT_EQ(Say("TTL k"), "588");
+  EXPECT_EQ(Say("EXISTS lock"), "0");
+}
+
 TEST_F(DoubtedTime, AStepBackOfEveryClockShowsNoOverdueKey) {
   ASSERT_EQ(Say("SET k v EX 10"), "OK");
   SetClocks(cluster.Nodes(), -2h);
@@ -68,12 +91,14 @@ TEST_F(DoubtedTime, AStepBackOfEveryClockShowsNoOverdueKey) {
 }
 
 TEST_F(DoubtedTime, AStepBackDuringAPauseIsNoStop) {
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
   for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(true);
   SetClocks(cluster.Nodes(), -2h);
   for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(false);
   world.RunFor(10s);
-  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
   ExpectValue("k", "v");
+  ASSERT_EQ(Say("SET lasting v EX 31536000"), "OK");
+  ExpectValue("lasting", "v");
 }
 
 TEST_F(DoubtedTime, AStartBehindTheSavedTimeRevivesNothingAndLosesNothing) {

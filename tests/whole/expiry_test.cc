@@ -102,8 +102,9 @@ TEST_F(Expiry, WrongClocksOnAMinorityChangeNothing) {
 
 TEST_F(Expiry, ARunningClusterIgnoresAGreatLeapOfEveryClock) {
   ASSERT_EQ(Say("SET long v EX 86400"), "OK");
-  SetClocks(cluster.Nodes(), kYear);
   ASSERT_EQ(Say("SET short v EX 10"), "OK");
+  SetClocks(cluster.Nodes(), kYear);
+  EXPECT_THAT(Say("SET new v EX 10"), HasSubstr("the time is not known"));
   world.RunFor(35min);
   EXPECT_THAT(Troubles(), HasSubstr("tercet confirm-time"));
   ExpectValue("long", "v");
@@ -136,7 +137,8 @@ TEST_F(Expiry, AShortStopCountsAtOnceAndALongOneOnceItIsConfirmed) {
   ExpectValue("hour", std::nullopt);
   StopAllWithClocksAt(3 * kDay);
   EXPECT_THAT(Say("GET day"), HasSubstr("the time is not known"));
-  ASSERT_EQ(Say("SET meanwhile v EX 3600"), "OK");
+  EXPECT_THAT(Say("SET meanwhile v EX 3600"), HasSubstr("the time is not known"));
+  ASSERT_EQ(Say("SET meanwhile v EX 315360000"), "OK");
   ConfirmTime(cluster);
   ExpectValue("day", std::nullopt);
   ExpectValue("meanwhile", "v");

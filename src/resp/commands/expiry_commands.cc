@@ -72,8 +72,8 @@ void ShowDeadline(const Call& call, Reply& reply) {
   const Cell& cell = call.key();
   if (!cell.live) return reply.Integer(-2);
   if (cell.expires_at == 0) return reply.Integer(-1);
-  if (Form.relative && !call.now.known()) return reply.Error("CLUSTERDOWN\t" + TimeUnknown().message);
   const UnixMs ms = cell.expires_at - (Form.relative ? std::min(call.now.latest, cell.expires_at) : 0);
+  if (Form.relative && !call.now.Measures(ms)) return reply.Error("CLUSTERDOWN\t" + TimeUnknown().message);
   reply.Integer(static_cast<int64_t>((ms + Form.unit_ms / 2) / Form.unit_ms));
 }
 

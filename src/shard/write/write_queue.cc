@@ -238,7 +238,7 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
       return Step::kGone;
     }
   }
-  if (const Result<> entered = DecideAndAppend(write, std::max(now.latest, clock_.LoggedWall())); !entered) {
+  if (const Result<> entered = DecideAndAppend(write, now); !entered) {
     rows_.clear();
     RefuseFirst(writes, entered.error());
     return Step::kGone;
@@ -338,7 +338,8 @@ std::optional<Error> WriteQueue::RefusalOfDeadline(UnixMs expires_at) const {
 
 // A decision holds only at this place in the log, so it enters the log at once. One that changes nothing still joins
 // the batch, whose commit confirms what it read.
-Result<> WriteQueue::DecideAndAppend(PendingWrite& write, UnixMs now) {
+Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const TimeOfDay& now) {
+  const UnixMs start = std::max(now.latest, clock_.LoggedWall());
   if (!write.reads_range()) AgeRows();
   if (write.change) {
     const Instant began = context_.node.runtime.Now();
@@ -352,6 +353,8 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, UnixMs now) {
     }
     for (Mutation& mutation : mutations) {
       if (const auto refusal = RefusalOfDeadline(mutation.expires_at)) return Fail(*refusal);
+      if (write.counts_from_now() && mutation.expires_at > start && !now.Measures(mutation.expires_at - start))
+        return Fail(TimeUnknown());
       if (!mutation.value && mutation.version) {
         mutation.forget_at = clock_.NewDeadline();
         Stamp();
@@ -368,8 +371,9 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, UnixMs now) {
     write.batch.Clear();
     context_.outcomes.listener().OnTooOld(write.ticket);
   } else if (write.from_now) {
+    if (!now.Measures(write.expires_at)) return Fail(TimeUnknown());
     Buffer dated;
-    AppendExpiring(dated, FirstEntry(write.batch.view()), write.DeadlineFrom(now));
+    AppendExpiring(dated, FirstEntry(write.batch.view()), write.DeadlineFrom(start));
     write.batch = std::move(dated);
   } else if (const auto refusal = RefusalOfDeadline(write.expires_at)) {
     return Fail(*refusal);

@@ -78,7 +78,7 @@ class WriteQueue {
   uint64_t KeyBytes(const PendingWrite& write) const;
   std::optional<Error> RefusalOfDeadline(UnixMs expires_at) const;
   // `now` is the time that its deadline counts from, if it does.
-  Result<> DecideAndAppend(PendingWrite& write, UnixMs now);
+  Result<> DecideAndAppend(PendingWrite& write, const TimeOfDay& now);
   void Stamp();
 
   bool HasRoomForRange(int most_lookups) const;
