@@ -5,12 +5,16 @@
 #include "store/batch.h"
 #include "store/range_check.h"
 #include "store/steps.h"
+#include "top/sorted_entries.h"
 
 namespace tercet {
 namespace {
 
 constexpr size_t kMostRanges = 8;  // Of those that took steps, and of the others.
 constexpr size_t kMostWrittenKeys = 1024;
+constexpr size_t kMostKeysOfABatch = 16 * kMostWrittenKeys;  // That all watches together take note of.
+// With more, it is cheaper to sort a whole batch than to compare each key with each watch.
+constexpr size_t kFewWatches = 8;
 // Each write is compared with each range, which is not worth it for ranges that no scan has met for so long.
 constexpr uint64_t kMostBytesUnused = 256 * kMiB;
 
@@ -19,25 +23,60 @@ void CutAt(KeyRange& range, std::string_view key, bool reverse) {
   range = RangePast(range, std::string(key), !reverse).value_or(KeyRange{"-", "-"});
 }
 
-// Any key may have expired.
-void Note(DeadRanges::Watch& watch, const ShardTime& stamp) {
-  if (stamp.wall != 0) watch.deleted = watch.scanned;
+// A value with a deadline may have expired by the time it commits.
+bool MayDelete(const Entry& entry) { return IsTombstone(entry.state) || ExpiryOf(entry.state) != 0; }
+
+void NoteDeleted(DeadRanges::Watch& watch, std::span<const Entry> sorted) {
+  const std::span<const Entry> entries = EntriesIn(sorted, watch.scanned);
+  if (entries.empty()) return;
+  const KeyRange bounds{std::string(entries.front().key), std::string(entries.back().key) + '\0'};
+  KeyRange& deleted = watch.deleted ? *watch.deleted : watch.deleted.emplace(bounds);
+  deleted.start = std::min(deleted.start, bounds.start);
+  if (!deleted.Contains(entries.back().key)) deleted.end = bounds.end;
 }
 
-void Note(DeadRanges::Watch& watch, const Entry& entry) {
-  // A value with a deadline may have expired by the time it commits.
-  if (IsTombstone(entry.state) || ExpiryOf(entry.state) != 0) {
-    KeyRange& deleted = watch.deleted
-                            ? *watch.deleted
-                            : watch.deleted.emplace(KeyRange{std::string(entry.key), std::string(entry.key) + '\0'});
-    if (entry.key < deleted.start) deleted.start = entry.key;
-    if (!deleted.Contains(entry.key)) deleted.end = std::string(entry.key) + '\0';
-  }
-  if (!IsTombstone(entry.state) && watch.range.Contains(entry.key)) {
-    watch.written.emplace(entry.key);
-    if (watch.written.size() <= kMostWrittenKeys) return;
+void NoteWritten(DeadRanges::Watch& watch, std::span<const Entry> sorted, size_t most) {
+  const std::span<const Entry> entries = EntriesIn(sorted, watch.range);
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const std::string_view key = entries[watch.reverse ? entries.size() - 1 - i : i].key;
+    if (!watch.range.Contains(key)) return;
+    if (i == most) return CutAt(watch.range, key, watch.reverse);
+    watch.written.emplace(key);
+    if (watch.written.size() <= kMostWrittenKeys) continue;
     const auto last = watch.written.extract(watch.reverse ? watch.written.begin() : --watch.written.end());
-    CutAt(watch.range, last.value(), watch.reverse);
+    if (watch.range.Contains(last.value())) CutAt(watch.range, last.value(), watch.reverse);
+  }
+}
+
+// The batch is sorted once, so that no watch need visit all its keys.
+void Note(const std::vector<std::shared_ptr<DeadRanges::Watch>>& watches, std::string_view batch) {
+  std::vector<RangeCheck> scanned;
+  std::vector<RangeCheck> unwritten;
+  for (const auto& watch : watches) {
+    scanned.emplace_back(watch->scanned);
+    unwritten.emplace_back(watch->range);
+  }
+  const auto in_any = [](const std::vector<RangeCheck>& ranges, const Entry& entry) {
+    return ranges.size() > kFewWatches ||
+           std::ranges::any_of(ranges, [&entry](const RangeCheck& range) { return range.Contains(entry.key); });
+  };
+  std::vector<Entry> deleted;
+  std::vector<Entry> written;
+  bool any_may_expire = false;
+  VisitBatch(
+      batch, [&](const ShardTime& stamp) { any_may_expire |= stamp.wall != 0; },
+      [&](const Entry& entry) {
+        if (!in_any(scanned, entry)) return;
+        if (MayDelete(entry)) deleted.push_back(entry);
+        if (!IsTombstone(entry.state) && in_any(unwritten, entry)) written.push_back(entry);
+      });
+  for (std::vector<Entry>* entries : {&deleted, &written}) {
+    if (entries->size() > 1) *entries = SortKeepingLast(*entries);
+  }
+  for (const auto& watch : watches) {
+    if (any_may_expire) watch->deleted = watch->scanned;
+    NoteDeleted(*watch, deleted);
+    NoteWritten(*watch, written, kMostKeysOfABatch / watches.size());
   }
 }
 
@@ -119,17 +158,14 @@ std::vector<KeyRange> DeadRanges::Rest(const KeyRange& range) {
 }
 
 void DeadRanges::OnApplied(std::string_view batch) {
-  std::erase_if(watches_, [batch](const std::weak_ptr<Watch>& watch) {
-    const auto held = watch.lock();
-    if (!held) return true;
-    const RangeCheck scanned(held->scanned);
-    VisitBatch(
-        batch, [&](const ShardTime& stamp) { Note(*held, stamp); },
-        [&](const Entry& entry) {
-          if (scanned.Contains(entry.key)) Note(*held, entry);
-        });
+  std::vector<std::shared_ptr<Watch>> held;
+  std::erase_if(watches_, [&held](const std::weak_ptr<Watch>& watch) {
+    std::shared_ptr<Watch> one = watch.lock();
+    if (!one) return true;
+    held.push_back(std::move(one));
     return false;
   });
+  if (!held.empty()) Note(held, batch);
   if (dead_.empty()) return;
   bytes_since_use_ += batch.size();
   VisitBatch(batch, kSkipStamps, [&](const Entry& entry) {

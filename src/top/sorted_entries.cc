@@ -202,6 +202,12 @@ std::vector<Entry> SortKeepingLast(const std::vector<Entry>& entries) {
   return SortDistinct(std::move(unsorted));
 }
 
+std::span<const Entry> EntriesIn(std::span<const Entry> sorted, const KeyRange& range) {
+  const auto first = std::ranges::lower_bound(sorted, std::string_view(range.start), {}, &Entry::key);
+  return {first, std::partition_point(first, sorted.end(),
+                                      [&range](const Entry& entry) { return range.Contains(entry.key); })};
+}
+
 std::span<const Entry> SortedEntries::Get() {
   if (!ready()) {
     const std::lock_guard lock(sorting_);

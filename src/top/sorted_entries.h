@@ -7,11 +7,24 @@
 #include <vector>
 
 #include "store/batch.h"
+#include "store/query.h"
 
 namespace tercet {
 
 // Sorts by key. Of entries with one key, only the last stays.
 std::vector<Entry> SortKeepingLast(const std::vector<Entry>& entries);
+
+// The same for those of a batch that are `wanted`.
+template <class Wanted>
+std::vector<Entry> SortBatch(std::string_view batch, Wanted wanted) {
+  std::vector<Entry> entries;
+  VisitBatch(batch, kSkipStamps, [&](const Entry& entry) {
+    if (wanted(entry)) entries.push_back(entry);
+  });
+  return entries.empty() ? entries : SortKeepingLast(entries);
+}
+
+std::span<const Entry> EntriesIn(std::span<const Entry> sorted, const KeyRange& range);
 
 // Joins lists that are each sorted and distinct. Of entries with one key, that of the earliest list stays.
 std::vector<Entry> MergeKeepingFirst(const std::vector<std::span<const Entry>>& lists);

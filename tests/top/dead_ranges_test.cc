@@ -90,6 +90,22 @@ TEST(DeadRanges, AnEarlierScanDoesNotSkipAKeyThatWasOverwrittenWithAnExpiredValu
   EXPECT_FALSE(ranges.Ahead(all, *earlier));
 }
 
+TEST(DeadRanges, ManyWatchesTakeFewKeysOfALargeBatchAndHideNone) {
+  DeadRanges ranges;
+  const KeyRange all = RangeOfPrefix("{queue}");
+  std::vector<std::shared_ptr<DeadRanges::Watch>> watches(256);
+  for (size_t i = 0; i < watches.size(); ++i) watches[i] = ranges.BeginWatch(all, i % 2 == 0);
+  std::string batch;
+  for (uint64_t i = 0; i < 5000; ++i) AppendMutation(batch, {.key = Job(1000 + i * 7 % 5000), .value = "v"}, kMiB);
+  ranges.OnApplied(batch);
+  for (const auto& watch : watches) {
+    EXPECT_LE(watch->written.size(), 64U);
+    watch->Pass(Job(3000));
+    ranges.Learn(watch->scanned, *watch, DeadRanges::Run::kInOneStep);
+  }
+  EXPECT_TRUE(ranges.empty());
+}
+
 TEST(OnePerTag, ShowsEveryTagThatHasALiveKey) {
   Node node(1);
   Shard shard(node, 0, true);

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "shard/write/range_rows.h"
 #include "whole/harness/gateway_script.h"
 
 namespace tercet::whole {
@@ -34,6 +35,30 @@ TEST_F(RangeDeletion, TakesItsPlaceInAPipelineAndRemembersVersions) {
   EXPECT_EQ(app.Call({"PREFIX", "{q}", "NOVALUES"}), "[{q}later]");
   EXPECT_EQ(app.Call({"GETVERSION", "{q}cold"}), "5");
   EXPECT_EQ(app.Call({"SET", "{q}uncommitted", "v", "IFNEWER", "6"}), "(nil)");
+}
+
+TEST(RangeRows, KeepOnlyTheFirstKeysOfALargeWrite) {
+  RangeRows rows({.range = KeyRange{"a", "z"}, .limit = 10});
+  std::string batch;
+  for (int i = 999; i >= 0; --i) AppendMutation(batch, {.key = fmt::format("k{:03}", i), .value = "v"}, kMiB);
+  rows.Overlay(batch);
+  rows.OnAnswer({Row{.key = "y"}});
+  const std::vector<Row> known = rows.Take();
+  ASSERT_EQ(known.size(), 20U);
+  EXPECT_EQ(known.back().key, "k019");
+  EXPECT_FALSE(rows.whole());
+}
+
+TEST_F(RangeDeletion, TakesTheFirstKeysOfAWriteThatHasMoreThanItsLookupKeeps) {
+  Fill(5, "{q}z");
+  HandOver();
+  Command mset = {"MSET"};
+  for (int i = 999; i >= 0; --i) mset.insert(mset.end(), {fmt::format("{{q}}{:03}", i), "v"});
+  app.Send(mset);
+  app.Send({"DELPREFIX", "{q}", "LIMIT", "10"});
+  app.Send({"DELRANGE", "{q}011", "{q}zz"});
+  for (const char* reply : {"OK", ":10", ":994"}) EXPECT_EQ(app.Next(), reply);
+  EXPECT_EQ(app.Call({"PREFIX", "{q}", "NOVALUES"}), "[{q}010]");
 }
 
 TEST_F(RangeDeletion, CountsNoKeyThatHasExpiredUnseenThoughTheOwnerIsNew) {

@@ -10,6 +10,7 @@
 #include "store/room.h"
 #include "store/run.h"
 #include "top/recent_versions.h"
+#include "top/sorted_entries.h"
 
 namespace tercet {
 namespace {
@@ -464,10 +465,14 @@ void WriteQueue::OnCommitting() {
   // A stall ends here, and no write need be waiting to notice that.
   ForgetStall();
   std::map<std::pair<std::string_view, bool>, Row> expanded;  // Many writes may wait for one large value.
+  std::optional<std::vector<Entry>> sorted;
   DropEndedLookups();
   for (const std::weak_ptr<Lookup>& lookup : lookups_) {
     PendingWrite& write = *lookup.lock()->write;
-    if (write.lookup->range) write.lookup->range->Overlay(batches_.EntriesOf(0));
+    if (write.lookup->range) {
+      if (!sorted) sorted = SortBatch(batches_.EntriesOf(0), [](const Entry&) { return true; });
+      write.lookup->range->Overlay(*sorted);
+    }
     for (size_t i = 0; write.lookup && i < write.key_count(); ++i) {
       // A later write of the key hides this one until it commits in its turn.
       const auto written = batches_.Find(write.key(i), write.hash(i));
