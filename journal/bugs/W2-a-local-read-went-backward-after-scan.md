@@ -9,6 +9,8 @@
 **Fix.** It asks after every command that is ordered against all others. We went through what a backup answers: only those reach another node's data, and they are `SCAN`, `DBSIZE`, and
 `PREFIX` and `RANGE` across shards. `GETVERSION` may ask the owner for the time, but then reads the backup's own copy under a new proof.
 
-**Test.** `Connection.ALocalReadAfterAScanAcrossShardsNeedsANewerConfirmation`, for all four.
+**Since [W8](W8-a-pause-that-stopped-the-boot-clock.md)** only gateways make local reads, and the rule is theirs.
+
+**Test.** `GatewayReads.ALocalReadShowsWhatAScanAcrossShardsHasShown`.
 
 **Cost.** One round trip to the owner for the first local read of a shard after each page of `SCAN`. Not measured.

@@ -8,10 +8,11 @@
 
 **Fix.** The age is the larger of what the boot clock and the wall clock say, and a step of the wall clock in either direction counts.
 
-**Test.** `Backup.ALocalReadIsNotStaleAfterAPauseThatStoppedTheBootClock`, for which the simulator can now take time from a paused process.
+**Test.** `Backup.ALocalReadIsNotStaleAfterAPauseThatStoppedBothClocks`, for which the simulator can now take time from a paused process.
 
 **Cost.** One more reading of a clock for each local read, and one round trip after the wall clock is set.
 
-**What is left.** If both clocks stand still, nothing on that machine can tell, and any test that could would be the round trip that `READONLY` makes. The README states the assumption.
+**If both clocks stand still,** nothing on that machine can tell, and any test that could would be the round trip that `READONLY` makes. That was an assumption until 0.5.0. Now a node treats a direct client's `READONLY LOCAL` as `READONLY`.
+It costs such a client a round trip to the owner, which reads share, and the 1.8 s for which a backup would answer without the owner.
 
-**Through a gateway** that case is closed. The gateway allows a local read only within 1.8 s, by its own clock, of a request that the owner confirmed, and demands that position (`GatewayReads.ABackupWhoseClocksStoodStillShowsNothingStale`).
+**Through a gateway** no round trip is needed. The gateway allows a local read only within 1.8 s, by its own clock, of a request that the owner confirmed, and demands that position (`GatewayReads.ABackupWhoseClocksStoodStillShowsNothingStale`).

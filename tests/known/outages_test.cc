@@ -85,22 +85,6 @@ TEST_F(KnownOutage, ASalvageComesJustAfterACut) {
   Promised(!salvaged || !salvaged->all_freed, "it succeeds, though the shard does not serve");
 }
 
-TEST_F(KnownOutage, BothClocksOfABackupStandStillUnderADirectReader) {
-  Put("k", "old");
-  Client reader(cluster, check::Source::kLocal);
-  ASSERT_EQ(reader.Run(Get("k"), "backup-1").found, Values{"old"});
-  sim::Host& backup = cluster.host("backup-1");
-  CutFromCluster("backup-1");
-  backup.Pause(true);
-  const Instant paused = world.Now();
-  Put("k", "new");
-  world.RunFor(6s);
-  backup.LoseTime(world.Now() - paused);
-  if (Triggered()) backup.SetWallClockError(paused - world.Now());
-  backup.Pause(false);
-  Promised(reader.Run(Get("k"), "backup-1").found != Values{"old"}, "a local read is 6 s out of date");
-}
-
 TEST_F(KnownOutage, MostNodesOfAHostNameAnotherZone) {
   cluster.edit_flags = [](NodeOptions& options) {
     options.zone = "hall-a";

@@ -24,11 +24,6 @@ def test_a_salvage_claims_no_success_in_the_first_second_of_a_cut():
     simulate_with_control("ASalvageComesJustAfterACut")
 
 
-@known("W8", seconds=1, strict=True)
-def test_a_local_read_is_fresh_though_both_clocks_stood_still():
-    simulate_with_control("BothClocksOfABackupStandStillUnderADirectReader")
-
-
 @known("V25", seconds=1, strict=True)
 def test_a_machine_whose_nodes_disagree_makes_no_second_zone():
     simulate_with_control("MostNodesOfAHostNameAnotherZone")

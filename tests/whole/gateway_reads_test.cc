@@ -48,6 +48,16 @@ TEST_F(GatewayReads, EveryConnectionSeesAWriteOfAnother) {
   }
 }
 
+TEST_F(GatewayReads, ALocalReadShowsWhatAScanAcrossShardsHasShown) {
+  world.SlowLink(cluster.host(cluster.OwnerOf("k")), cluster.host(Backups().back()), {.delay = 30ms});
+  for (int i = 1; i <= 10; ++i) {
+    const std::string value = std::to_string(i);
+    Put("k", value);  // Not through the gateway.
+    ASSERT_EQ(app.Call({"RANGE", "a", "z"}), "[k, " + value + "]");
+    for (PlainClient* reader : {&one, &other}) ASSERT_EQ(reader->Call({"GET", "k"}), value);
+  }
+}
+
 TEST_F(GatewayReads, APoolNeverGoesBackwardFromOneBackupToTheOther) {
   world.SlowLink(cluster.host(cluster.OwnerOf("k")), cluster.host(Backups().back()), {.delay = 30ms});
   PlainClient third(cluster, gateway);

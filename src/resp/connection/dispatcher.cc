@@ -14,10 +14,8 @@ constexpr std::string_view kBackupsOnly = "NOPERM this user may read only from b
 }  // namespace
 
 bool Dispatcher::Dispatch(Args args) {
-  // The owners may have answered a barrier, so a backup's own copy may be older than what that showed.
-  if (std::exchange(after_barrier_, false) && client_.read_mode.local_since) {
-    client_.read_mode.local_since = context_.runtime.Now();
-  }
+  // This node can't tell that its clocks have stood still, so a local read needs a gateway's clock to vouch for it.
+  if (!client_.via_gateway) client_.read_mode.local_since.reset();
   const Command* command = FindCommand(args[0]);
   if (!Take(command, args)) return false;
   if (!in_transaction()) asking_ = command != nullptr && command->verb == Verb::kAsking;
@@ -58,7 +56,6 @@ void Dispatcher::RunScan(const Command& command, Args args) {
     return SendError(context_.topology.Refusal(mapped.error(), 0));
   }
   std::shared_ptr<Job> job = MakeScan(verb, args, client_, context_);
-  after_barrier_ = job->kind == Job::Kind::kBarrier;
   if (client_.has_scan_rate()) job->pace = &context_.PaceOf(client_.permit->rights());
   job->asking = asking_;
   pipeline_.Add(std::move(job));

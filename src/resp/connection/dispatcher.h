@@ -65,8 +65,7 @@ class Dispatcher final : public Intake {
   Charge queued_;
   TimeOfDay now_;
   RedirectedWrites redirected_;
-  bool after_barrier_ = false;  // The last command was one.
-  bool asking_ = false;         // ASKING came before this command or transaction.
+  bool asking_ = false;  // ASKING came before this command or transaction.
 };
 
 }  // namespace tercet::resp
