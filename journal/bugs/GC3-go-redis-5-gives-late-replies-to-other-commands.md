@@ -15,7 +15,17 @@ Libraries that name themselves with `CLIENT SETINFO`, as today's do, are left al
 
 Closing the connection instead would have turned the wrong result into an error, but would also have cut off every client that waits patiently.
 
-**What remains.** The nil must leave if the gateway has stopped reading the pipeline for want of room, or if a later command spans all shards and so waits for the earlier replies.
-A long pipeline that arrives cut exactly between two commands passes for two. A `ReadTimeout` above the gateway's deadline avoids all of these.
+**Second fix.** The nil waited in the ring of commands, so it had to leave when that was full, or when a command across shards waited for it. It now waits in an outlet behind the ring, while the commands go on.
+Input belongs to the same pipeline if the last piece was cut, was large, or had more behind it in the socket. A client that sends while it is owed replies, or for over 6 s, is not go-redis, and gets the old rule.
 
-**Tests.** `test_a_pipeline_that_timed_out_leaves_no_reply_to_a_later_command`; for what remains, `tests/known/test_go_redis.py`.
+The outlet takes a client's share of the memory for replies, which is at most 32 MiB. Past that the nil leaves. If the pipeline is then stalled 2.6 s after its last input, the connection is closed, so the library finds an error and no late reply.
+
+A wrong guess: the wait first lasted until 3 s after the deadline. That delayed the deadline's own errors, which two tests caught.
+
+Closing every stalled pipeline, with no outlet, would have been shorter. But hiredis and Debian's redis-py give no name either, and sit out such outages today.
+
+**Cost.** A client with no name gets nothing from its first nil on until its pipeline is done, for up to the deadline. One with over 32 MiB of replies behind a nil loses its connection in a long outage.
+
+**What remains.** A pipeline with more replies than that, which times out while they flow. Replies are then in the library's socket whenever it gives up, as with any server. Only closing every such pipeline after 2.6 s would help, and that would end all bulk reads by hiredis.
+
+**Tests.** `test_a_pipeline_that_timed_out_leaves_no_reply_to_a_later_command`, `GatewayWaits.ANilWaits*`, `GatewayCrowd.APipelineThatStalls*`; for what remains, `tests/known/test_go_redis.py`.

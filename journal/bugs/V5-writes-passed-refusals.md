@@ -6,14 +6,38 @@
 
 **Cause.** A bar lasted 250 ms, whether or not the gateway was reading. Some refusals raised none, or one that ended at once, and a barred write renewed nothing.
 
-**Fix.** Every refusal for load or an outage raises a bar, on all slots if its own is unknown, and each barred write renews it. It ends when the socket was found empty after the last refusal had left, and the client has read that refusal; for another machine, when that has acknowledged it. The checker's exception is narrowed, and it now counts `-OVERLOADED` too. It at once found that a bar could repeat a node's `-UNCERTAIN` to writes that were never sent.
+**Fix.** Every refusal for load or an outage raises a bar, on all slots if its own is unknown, and each barred write renews it. It ends when the client has read the last refusal. The checker now counts `-OVERLOADED` too. It at once found that a bar could repeat a node's `-UNCERTAIN` to writes that were never sent.
 
-Renewing the 250 ms too was set aside: a client with four writes a second on a slot would be refused for ever. For the same reason a write can still cross a refusal on the wire, or inside its library, if the client reads the refusal before the gateway reads the write. The conditions of V6, a restart or a change of login while the slot is down, are unchanged.
+Renewing the 250 ms too was set aside: a client with four writes a second on a slot would be refused for ever.
 
-We first took the exception out altogether. Seed 47 then failed: a write left 13 µs before a barred write's refusal arrived. We tried counting what the client has read only at the gateway's next look.
-That passed the seed, but refused a client that writes as soon as it has read its refusal, and would do so for ever. The two look alike. So the checker excuses a write that was sent within 250 ms before a barred write's refusal came.
-That of 0.4.0 excused every write behind a barred one. The crossing stays an open bug.
+## What proves that a refusal was read
 
-**Cost.** After a refusal for memory, all of a connection's writes are refused for 250 ms. A bulk load that never pauses has a barred slot refused to its end.
+With the checker's exception gone, seed 47 failed: a write left 13 µs before a barred write's refusal arrived. We first gave the checker an excuse of 250 ms, believing that such a write looks like one that answers the refusal. That hid a flaw.
+The gateway took its two looks in the wrong order. It saw an empty socket, and later, when a write had come, that the refusal was read. That says nothing of which happened first.
 
-**Test.** `GatewayOrder.ABarLasts*`, `GatewayCrowd.NoWritePasses*`, `test_no_write_passes_a_refusal_that_its_client_has_not_read`, `GatewayFaultRun.*`.
+The order that proves something is the other: the refusal is seen to be read, and *after that* no input is on its way. All later input was then sent later. The kernel gives no event for a read, so the gateway looks after 0.25 ms, and then at doubling gaps.
+
+A client that writes as soon as it has read is seldom seen between the two, and in the simulator never. With proof alone it would be refused for ever. So the gateway makes a **trial**. It keeps the connection's last reply back for 100 ms.
+A client that goes by its own clock writes meanwhile, and must give the proof. One that falls silent is waiting for that reply, and its next write is taken if the socket was empty once the reply had left.
+
+| Set aside | Why |
+|---|---|
+| A bar that ends only with the connection, as at a node | It is the only complete rule. But no stock library sends `ASKING` to a gateway, and a close makes ioredis send the barred writes again on a new connection |
+| Letting a write pass that has the bytes of the refused one | A loop that writes a new value each time would be refused for ever |
+| Keeping back every barred refusal | A client with ten writes a second would always have one outstanding |
+| Demanding the proof from other machines | Their acknowledgement rides on their next write, so 25 writes a second would never give it |
+
+## V6
+
+A change of login, or a restart, moved a connection to other links after one round of probes, even if those had failed. A write in doubt could then land behind a later one.
+Now `AUTH` gets `-CLUSTERDOWN` in that case, and `RESET` or the hand-over closes the connection. A client whose password has been replaced must connect again, as it must anyway once the nodes revoke its login.
+
+## What can't be known
+
+A proxy or a library may read a refusal and then pass on a write that was made before. The gateway sees the same bytes at the same times as from a client that has thought it over, so no rule can refuse one and serve the other.
+The same holds for another machine, whose kernel takes the refusal for its program, and for a local client that is silent through a trial and then writes between the refusal's arrival and its reading. `tests/known/test_gateway.py` shows the proxy.
+
+**Cost.** After a refusal for memory, all of a connection's writes are refused for 250 ms. A bulk load that never pauses has a barred slot refused to its end. A client that tries again with no pause gets one more refusal, 100 ms late.
+Nothing is added to the path of a connection that has no bar.
+
+**Tests.** `GatewayBars.*`, `GatewayInDoubt.*`, `GatewayOrder.ABarLasts*`, `GatewayCrowd.NoWritePasses*`, `test_no_write_passes_a_refusal_that_its_client_has_not_read`. In `GatewayFaultRun.*` the checker has no exception.

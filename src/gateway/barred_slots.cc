@@ -1,6 +1,7 @@
 #include "gateway/barred_slots.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tercet::gateway {
 namespace {
@@ -27,7 +28,7 @@ BarredSlots::Bar* BarredSlots::Holding(Slot slot, Instant now) {
 
 const Bytes* BarredSlots::Find(Slot slot, Instant now) {
   const Bar* bar = Holding(slot, now);
-  return bar != nullptr ? &bar->error : nullptr;
+  return bar != nullptr && answered_ <= bar->replies ? &bar->error : nullptr;
 }
 
 // Only its own slot is renewed, so that a client of many slots need never pause in all of them at once.
@@ -35,6 +36,10 @@ const Bytes* BarredSlots::Refuse(Slot slot, uint64_t replies, Instant now) {
   const Bar* cause = Holding(slot, now);
   if (cause == nullptr) cause = Holding(kEverySlot, now);
   if (cause == nullptr) return nullptr;
+  if (!Lingers(*cause, now) && now >= trial_until_ + kTrial) {
+    trial_until_ = now + kTrial;
+    waits_ = false;
+  }
   Bar& bar = bars_[slot];
   if (&bar != cause) bar.error = cause->error;
   latest_ = bar.replies = replies;
@@ -49,15 +54,16 @@ void BarredSlots::OnAnswered(uint64_t replies, Instant now) {
   }
 }
 
-void BarredSlots::OnDrained(uint64_t replies) {
-  last_drained_ = replies + 1;
-  if (first_drained_ <= heard_) first_drained_ = last_drained_;
+void BarredSlots::OnQuiet(uint64_t replies) {
+  heard_ = std::max(heard_, read_);
+  quiet_ = replies + 1;
 }
 
-void BarredSlots::OnRead(uint64_t replies) {
-  for (const uint64_t drained : {first_drained_, last_drained_}) {
-    if (drained <= replies + 1) heard_ = std::max(heard_, drained);
-  }
+void BarredSlots::OnInput(bool afar, Instant now) {
+  input_at_ = now;
+  if (quiet_ <= std::max(heard_, answered_) || read_ < quiet_) return;
+  answered_ = quiet_;
+  if (afar || (std::exchange(waits_, false) && now < trial_until_ + kTrial)) heard_ = quiet_;
 }
 
 void BarredSlots::Expire(Instant now) {

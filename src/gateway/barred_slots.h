@@ -14,8 +14,11 @@ namespace tercet::gateway {
 // The slots on which a client's writes are refused because an earlier command was. If the client sent that one again,
 // it would land behind them. Each such refusal renews the bar.
 //
-// A bar ends once the client has heard its latest refusal: that has left, no input was on its way after that, and the
-// client has read it. Replies are known by their count.
+// A bar ends once the client has *heard* its latest refusal: it was seen to have read that, and after that to have no
+// input on its way. So all that comes later was sent later. Replies are known by their count.
+//
+// A client that writes as soon as it has read is never seen so. It only seems to *answer*, as does one whose write has
+// crossed the refusal. A trial tells them apart: the last reply is kept back, and only the former then falls silent.
 class BarredSlots {
  public:
   // For a refusal whose slot is not known.
@@ -28,28 +31,36 @@ class BarredSlots {
 
   // The refusal is among the first `replies`.
   void Raise(Slot slot, std::string_view error, uint64_t replies, Duration linger = kLinger);
-  // The error for the command that is being dispatched, or null.
+  // The error for the read that is being dispatched, or null. It needs no proof.
   const Bytes* Find(Slot slot, Instant now);
   // The same for a write, whose refusal will be the last of `replies`.
   const Bytes* Refuse(Slot slot, uint64_t replies, Instant now);
 
   // That many replies have been written to the stream.
   void OnAnswered(uint64_t replies, Instant now);
-  // They have left, and all that the client had sent by then has been dispatched.
-  void OnDrained(uint64_t replies);
-  // The client has read that many. Requires: no input that came before has yet to be dispatched.
-  void OnRead(uint64_t replies);
+  // Whether the next three could tell anything, now that so many have.
+  bool AwaitsProof(uint64_t replies) const { return !empty() && heard_ <= std::min(replies, latest_); }
+  // The client has read that many.
+  void OnRead(uint64_t replies) { read_ = std::max(read_, replies + 1); }
+  // That many have left, and all that the client has sent has been dispatched.
+  void OnQuiet(uint64_t replies);
+  // Call it before the input is dispatched. Another machine acknowledges replies with its next input, so from `afar` an
+  // answer is the only sign of hearing.
+  void OnInput(bool afar, Instant now);
   // Input waits, and nobody can tell since when.
-  void OnBacklog() { first_drained_ = last_drained_ = 0; }
-  bool AwaitsDrain(uint64_t replies) const {
-    return !empty() && std::max(last_drained_, heard_) <= std::min(replies, latest_);
-  }
-  bool AwaitsRead() const { return !empty() && last_drained_ > heard_; }
+  void OnBacklog() { quiet_ = 0; }
+
+  bool InTrial(Instant now) const { return now < trial_until_; }
+  // A trial has kept back all but that many replies to its end.
+  void OnTrialOver(uint64_t replies, Instant now) { waits_ = !AwaitsProof(replies) && now - input_at_ >= kTrial / 2; }
 
   void Expire(Instant now);
   std::vector<ConnectionState::Barred> Export() const;
 
  private:
+  // Less than any library's timeout. As long again passes before the next.
+  static constexpr Duration kTrial = 100ms;
+
   struct Bar {
     Bytes error;
     uint64_t replies = 0;
@@ -62,9 +73,8 @@ class BarredSlots {
     Duration linger{};
   };
 
-  bool Holds(const Bar& bar, Instant now) const {
-    return heard_ <= bar.replies || bar.lingerers > 0 || now < bar.until;
-  }
+  static bool Lingers(const Bar& bar, Instant now) { return bar.lingerers > 0 || now < bar.until; }
+  bool Holds(const Bar& bar, Instant now) const { return heard_ <= bar.replies || Lingers(bar, now); }
   Bar* Holding(Slot slot, Instant now);
 
   std::map<Slot, Bar> bars_;
@@ -72,9 +82,13 @@ class BarredSlots {
   Bytes latest_error_;
   uint64_t latest_ = 0;
   // Each is one more than a count of replies, or zero.
-  uint64_t first_drained_ = 0;
-  uint64_t last_drained_ = 0;
+  uint64_t read_ = 0;
+  uint64_t quiet_ = 0;
   uint64_t heard_ = 0;
+  uint64_t answered_ = 0;
+  Instant input_at_;
+  Instant trial_until_;
+  bool waits_ = false;  // So the last trial found.
 };
 
 }  // namespace tercet::gateway

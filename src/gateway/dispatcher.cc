@@ -325,9 +325,14 @@ void Dispatcher::CheckApplication() {
   } else if (account->permit() && accounts_.IsOneTooMany(application_->account)) {
     error = "OVERLOADED this user is logged in with 256 different passwords at this gateway; give one of those";
   } else if (account->standing() == Account::Standing::kAccepted) {
-    if (account != account_.get() && !ReadyToLeaveLinks()) return;
-    ChangeAccount(application_->account);
-    client_.permit = account->permit();
+    const Doubts doubts = account == account_.get() ? Doubts::kSettled : SettleDoubts(probed_for_login_);
+    if (doubts == Doubts::kProbing) return;
+    if (doubts == Doubts::kLeft) {
+      error = Outage("a write of this connection is still uncertain, so its login can't change; open another");
+    } else {
+      account_ = application_->account;
+      client_.permit = account->permit();
+    }
   } else if (account->hopeless() || Overdue(application_->since)) {
     error = account->error();
   } else {
@@ -387,35 +392,47 @@ void Dispatcher::Probe(Slot slot, Callback<Bytes> done) {
   orders_.Add({}, slot, Sort::kRead, 0, std::make_unique<Order::Question>(Order::Question{.done = std::move(probed)}));
 }
 
-// Any answer to a probe shows that the node is done with what came on earlier links.
+bool Dispatcher::MayLeave() {
+  const bool may = router_.ReachesDoubts();
+  probed_to_leave_ &= may;
+  return may;
+}
+
 bool Dispatcher::ReadyToLeave() {
   bars_.Expire(context_.now);
-  return ReadyToLeaveLinks();
+  const Doubts doubts = SettleDoubts(probed_to_leave_);
+  if (doubts == Doubts::kLeft) {
+    client_.quit = true;
+    context_.switchboard.Wake(session_);
+  }
+  return doubts == Doubts::kSettled;
 }
 
-bool Dispatcher::ReadyToLeaveLinks() {
-  if (router_.doubts().empty() || std::exchange(probed_to_leave_, true)) return true;
+// Any answer to a probe shows that the node is done with what came on earlier links.
+Dispatcher::Doubts Dispatcher::SettleDoubts(bool& probed) {
+  const bool has_probed = std::exchange(probed, false);
+  if (router_.doubts().empty()) return Doubts::kSettled;
+  if (has_probed) return Doubts::kLeft;
+  probed = true;
   ProbeDoubts([](const Bytes&) {});
-  return false;
-}
-
-void Dispatcher::ChangeAccount(std::shared_ptr<Account> account) {
-  account_ = std::move(account);
-  probed_to_leave_ = false;
+  return Doubts::kProbing;
 }
 
 void Dispatcher::Advance(Stream* output, bool news) {
   orders_.Advance(output, news);
   meter().OnReplies(orders_.replies_given());
   if (application_ && orders_.empty()) CheckApplication();
-  bars_.OnAnswered(orders_.replies_given(), context_.now);
   if (errand_stage_ == Stage::kDone) {
     errand_ = nullptr;
     errand_stage_ = Stage::kWaiting;
   }
   if (!orders_.empty()) return;
-  if (logging_out_ && output != nullptr && account_ != accounts_.anonymous() && !ReadyToLeaveLinks()) return;
-  if (std::exchange(logging_out_, false)) ChangeAccount(accounts_.anonymous());
+  if (logging_out_ && output != nullptr && account_ != accounts_.anonymous()) {
+    const Doubts doubts = SettleDoubts(probed_for_login_);
+    if (doubts == Doubts::kProbing) return;
+    client_.quit |= doubts == Doubts::kLeft;
+  }
+  if (std::exchange(logging_out_, false)) account_ = accounts_.anonymous();
   if (!errand_ || std::exchange(errand_stage_, Stage::kRunning) != Stage::kWaiting) return;
   errand_([this](resp::Reply reply) {
     errand_stage_ = Stage::kDone;

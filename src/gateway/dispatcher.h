@@ -23,6 +23,8 @@ class Dispatcher final : public resp::Intake, Caller {
   const Orders& orders() const { return orders_; }
   resp::Client& client() override { return client_; }
   resp::Card& card() { return card_; }
+  bool from_afar() const { return from_afar_; }
+  bool has_errand() const { return static_cast<bool>(errand_); }
   bool has_permit() const { return client_.permit != nullptr; }
   // Whether the nodes no longer take the login that it once gave.
   bool is_revoked() const { return account_->standing() == Account::Standing::kDenied && !account_->login().empty(); }
@@ -35,8 +37,8 @@ class Dispatcher final : public resp::Intake, Caller {
   bool is_trusted() const { return account_->standing() != Account::Standing::kDenied; }
   size_t queued_bytes() const { return queued_.bytes() + watched().bytes(); }
   // Only this process can have a node end a link that it has given up. Until then it keeps a client that wrote there.
-  bool MayLeave() { return router_.ReachesDoubts(); }
-  // These two require that it is idle. If it is not ready, it has become busy.
+  bool MayLeave();
+  // These two require that it is idle. If it is not ready, it has become busy, or must close.
   bool ReadyToLeave();
   ConnectionState Export();
 
@@ -98,10 +100,11 @@ class Dispatcher final : public resp::Intake, Caller {
   // `done` gets an error, or else nothing. Requires: there are some.
   void ProbeDoubts(Callback<Bytes> done);
   // Another login, like another process, has links of its own, which don't end those that this one has given up.
-  // Requires: there are no orders. If it is not ready, there are some.
-  bool ReadyToLeaveLinks();
+  // So the connection goes there only when its doubts are settled. Requires: there are no orders. `probed` is the
+  // caller's note that a round of probes has begun.
+  enum class Doubts : uint8_t { kSettled, kProbing, kLeft };
+  Doubts SettleDoubts(bool& probed);
   void Probe(Slot slot, Callback<Bytes> done);
-  void ChangeAccount(std::shared_ptr<Account> account);
   bool Overdue(Instant since) const { return context_.now - since >= context_.options.deadline; }
   void CheckApplication();
   // Whether it needs no password, and the client is on another machine.
@@ -136,6 +139,7 @@ class Dispatcher final : public resp::Intake, Caller {
   bool logging_out_ = false;
   bool login_failed_ = false;
   bool probed_to_leave_ = false;
+  bool probed_for_login_ = false;
   Errand errand_;
   enum class Stage : uint8_t { kWaiting, kRunning, kDone } errand_stage_ = Stage::kWaiting;
 

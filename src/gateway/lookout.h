@@ -10,7 +10,7 @@
 namespace tercet::gateway {
 
 // What the kernel knows of clients' sockets, beyond what their streams tell. Any thread may use it.
-// This one knows nothing, and serves the simulator.
+// This one knows nothing.
 class Lookout {
  public:
   virtual ~Lookout() = default;
@@ -22,6 +22,12 @@ class Lookout {
   virtual std::optional<FarEnd> FarEndOf(const Stream& /*stream*/) { return std::nullopt; }
   // Null if there is no way to find it.
   virtual std::shared_ptr<const FoundImage> FindImage(const Stream& /*stream*/) { return nullptr; }
+  // At least as many bytes as were written to the stream and its client has not read. Of another machine, it is only
+  // known what has reached that.
+  virtual size_t Unread(const Stream& stream) {
+    const std::optional<FarEnd> far = FarEndOf(stream);
+    return far ? far->unread : stream.undelivered_bytes();
+  }
   // Whether input waits in the stream's socket.
   virtual bool HasInput(const Stream& /*stream*/) { return false; }
 };

@@ -30,16 +30,18 @@ bool MayFellOwners(const Order& order, const Router::Route& route) {
 }
 
 // After one of these words and a space, some library sends its whole pipeline again, with the writes that were applied.
-void WriteError(Stream& output, std::string_view error) {
+void WriteError(Outlet& outlet, Stream& output, std::string_view error) {
   for (const std::string_view word : {"-LOADING ", "-READONLY ", "-CLUSTERDOWN ", "-TRYAGAIN ", "-MOVED ", "-ASK "}) {
     if (!error.starts_with(word)) continue;
-    output.Write(word.substr(0, word.size() - 1));
-    output.Write("\t");
+    outlet.Write(output, word.substr(0, word.size() - 1));
+    outlet.Write(output, "\t");
     error.remove_prefix(word.size());
     break;
   }
-  output.Write(error);
+  outlet.Write(output, error);
 }
+
+bool IsNilOrError(std::string_view reply) { return reply.starts_with('-') || reply == "$-1\r\n" || reply == "*-1\r\n"; }
 
 uint8_t RoomFor(size_t bytes) {
   return static_cast<uint8_t>(std::min<size_t>(std::bit_width(bytes), link::kAmpleRoom));
@@ -249,10 +251,9 @@ void Orders::Settle(Slot slot, Lane& lane, bool in_stream) {
   if (lane.next_to_send != kNone) AdvanceLane(slot, lane);
 }
 
-bool Orders::HasRoomFor(size_t bytes) const {
-  const size_t held = reply_bytes_ + reserved_bytes_ + unsent_bytes_ + bytes;
-  return held <= context_.most_client_reply_bytes &&
-         context_.reply_bytes + context_.reserved_bytes + kShares * held <= context_.most_bytes;
+bool Orders::IsShare(size_t bytes) const {
+  return bytes <= context_.most_client_reply_bytes &&
+         context_.reply_bytes + context_.reserved_bytes + kShares * bytes <= context_.most_bytes;
 }
 
 void Orders::AwaitMemory(Lane& lane, const Order& order) {
@@ -500,6 +501,7 @@ void Orders::GiveUp(Slot slot, Lane& lane, const Bytes& error) {
 
 void Orders::Abandon() {
   abandoned_ = true;
+  outlet_.Release(nullptr);
   for (const Slot slot : lanes_.Slots()) AdvanceLane(slot, lanes_.at(slot));
 }
 
@@ -544,25 +546,25 @@ void Orders::Advance(Stream* output, bool news) {
   if (!cramped_.empty()) Uncramp();
 }
 
-// go-redis 5 judges its connection by a pipeline's first nil or error. If it timed out after one, it would keep the
-// connection, and give the late replies to other commands.
-bool Orders::AwaitsRestOfPipeline(const Order& order) const {
-  if (head_ < whole_from_ || (lanes_.empty() && reserved_bytes_ == 0) || order.question) return false;
-  const std::string_view reply = order.text.view();
-  return (reply.starts_with('-') || reply == "$-1\r\n" || reply == "*-1\r\n") && has_room() && !cramped();
-}
-
 void Orders::Deliver(Stream* output) {
   size_t oks = 0;
   while (!empty() && At(head_).state == State::kDone) {
     Order& order = At(head_);
+    const bool for_client = output != nullptr && !order.question;
+    const bool kept_as_last = keeps_last_ && head_ + 1 == tail_ && for_client;
+    if (kept_as_last) {
+      outlet_.WriteOks(output, std::exchange(oks, 0));
+      outlet_.Release(output);
+      outlet_.Keep(given(), false);
+    }
     if (order.text.empty() && !order.question) {
       ++oks;
       ++head_;
       continue;
     }
-    resp::WriteOks(output, std::exchange(oks, 0));
-    if (output != nullptr && AwaitsRestOfPipeline(order)) return;
+    outlet_.WriteOks(output, std::exchange(oks, 0));
+    if (for_client && !kept_as_last && head_ >= whole_from_ && IsNilOrError(order.text.view()))
+      outlet_.Keep(given(), true);
     // Left in the ring, replies stay under its bound.
     if (output != nullptr && output->queued_bytes() >= context_.most_client_reply_bytes) return;
     Bytes reply = std::exchange(order.text, {});
@@ -575,14 +577,14 @@ void Orders::Deliver(Stream* output) {
       ++questions_answered_;
       question->done(reply.empty() ? Bytes::Copy("+OK\r\n") : std::move(reply));
     } else if (reply.view().starts_with('-')) {
-      WriteError(*output, reply.view());
+      WriteError(outlet_, *output, reply.view());
     } else if (reply.size() < resp::kSmallBytes) {
-      output->Write(reply.view());
+      outlet_.Write(*output, reply.view());
     } else {
-      output->WriteShared(std::move(reply));
+      outlet_.WriteShared(*output, std::move(reply));
     }
   }
-  resp::WriteOks(output, oks);
+  outlet_.WriteOks(output, oks);
 }
 
 void Orders::Shrink() {

@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "base/ring.h"
 #include "gateway/outage_clock.h"
+#include "gateway/outlet.h"
 #include "gateway/request_texts.h"
 #include "gateway/router.h"
 #include "gateway/slot_map.h"
@@ -42,8 +43,11 @@ class Orders {
   bool cramped() const { return !cramped_.empty(); }
   uint64_t taken() const { return tail_; }
   uint64_t replies_given() const { return head_; }
-  // Those of them that were for the gateway itself.
-  uint64_t questions_answered() const { return questions_answered_; }
+  // Those of them that are not kept back.
+  Outlet::Counts written_replies() const { return outlet_.kept_from().value_or(given()); }
+  Outlet& outlet() { return outlet_; }
+  const Outlet& outlet() const { return outlet_; }
+  bool HasRoomToKeep() const { return outlet_.kept_bytes() <= resp::kSmallBytes || IsShare(outlet_.kept_bytes()); }
   // When an order last waited for anything but an overloaded node.
   Instant outage_at() const { return outage_at_; }
   // How long the oldest order has been at a node that answers. Zero for a scan, which may take long by itself.
@@ -69,8 +73,10 @@ class Orders {
   void Guard() { At(tail_ - 1).guarded = true; }
   // Empty is OK.
   void AddReply(Bytes reply);
-  // The next commands are a new pipeline. If it is to be answered `whole`, its first nil or error waits for the rest.
+  // The next commands are a new pipeline. If it is to be answered `whole`, the outlet keeps its first nil or error.
   void BeginPipeline(bool whole) { whole_from_ = whole ? tail_ : kNone; }
+  // Whether the outlet keeps the reply to the newest order, and no other. Requires: that ends its pipeline.
+  void set_keeps_last(bool keeps) { keeps_last_ = keeps; }
   // The client may have given up, and be about to send its commands again. So they wait only a moment longer.
   void Hurry() { hurried_ = true; }
   // The client is gone. What has not been sent never will be.
@@ -150,7 +156,9 @@ class Orders {
 
   // Returns false if it stopped for want of room. It may erase the lane.
   bool AdvanceLane(Slot slot, Lane& lane);
-  bool HasRoomFor(size_t bytes) const;
+  // Whether one client may hold that much of the memory for replies.
+  bool IsShare(size_t bytes) const;
+  bool HasRoomFor(size_t bytes) const { return IsShare(reply_bytes_ + reserved_bytes_ + unsent_bytes_ + bytes); }
   // The gateway has no memory for the order's reply.
   void AwaitMemory(Lane& lane, const Order& order);
   // The reply would be, or was, of this size. The order is sent again with room for it.
@@ -168,7 +176,7 @@ class Orders {
   void GiveUp(Slot slot, Lane& lane, const Bytes& error);
   void Retry(bool news);
   void Uncramp();
-  bool AwaitsRestOfPipeline(const Order& order) const;
+  Outlet::Counts given() const { return {head_, head_ - questions_answered_}; }
   void Deliver(Stream* output);
 
   Context& context_;
@@ -185,6 +193,8 @@ class Orders {
   uint64_t prefetched_ = 0;
   uint64_t whole_from_ = kNone;
   uint64_t questions_answered_ = 0;
+  Outlet outlet_{context_.reply_bytes};
+  bool keeps_last_ = false;
   SlotMap<Lane> lanes_;
   std::map<Slot, Trouble> troubles_;
   Instant retry_at_;

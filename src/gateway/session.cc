@@ -10,6 +10,9 @@ constexpr size_t kErrorBytesAtOnce = 256 * kKiB;
 constexpr uint64_t kWritesOfAWriter = 64;
 // Far shorter than a client waits before it gives up, so that the end of such a connection is seen at once.
 constexpr Duration kOnBeatFor = 32ms;
+// Nothing tells that a client has read its refusal, so it is looked at, ever more seldom.
+constexpr Duration kFirstLook = 250us;
+constexpr Duration kLastLook = 50ms;
 
 }  // namespace
 
@@ -48,14 +51,19 @@ size_t Session::OnInput(const Bytes& input) {
   ++inputs_;
   context_.streaming = context_.under_way >= kRequestsOfAStream || context_.runtime.Chaos("gateway.stream");
   if (dropping_ && idle()) dropping_ = false;
-  // Libraries that name themselves have no need of that, and some share a connection among all their callers.
-  if (input_.bytes() == 0) orders().BeginPipeline(dispatcher_.client().library.empty());
   input_.Clear();
   if (const uint64_t received = consumed_ + input.size(); received > received_) {
     dispatcher_.trail().OnInput(received, consumed_ == received_ && dispatcher_.at_rest());
     dispatcher_.gate().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
-    NoteReading();
+    if (AwaitsProof() && consumed_ == received_) NoteReading();
+    dispatcher_.bars().OnInput(dispatcher_.from_afar(), context_.now);
+    if (call_.OnInput(input.view().substr(received_ - consumed_), consumed_ == received_, owes_replies(),
+                      context_.now)) {
+      if (orders().outlet().kept_from()) orders().outlet().Release(stream_.get());
+      // Libraries that name themselves have no need of that, and some share a connection among all their callers.
+      orders().BeginPipeline(dispatcher_.client().library.empty());
+    }
     received_ = received;
   }
   closing_ |= dispatcher_.card().killed();
@@ -119,21 +127,53 @@ size_t Session::Consume(const Bytes& input) {
   return consumed_ - before;
 }
 
-void Session::NoteDrain() {
-  if (!stream_ || !dispatcher_.bars().AwaitsDrain(orders().replies_given()) || consumed_ < received_ ||
-      parser_.skipping() || stream_->queued_bytes() > 0) {
-    return;
-  }
-  if (!context_.shared.lookout->HasInput(*stream_)) dispatcher_.bars().OnDrained(orders().replies_given());
+bool Session::AwaitsProof() const {
+  return stream_ && dispatcher_.bars().AwaitsProof(dispatcher_.orders().written_replies().all);
 }
 
-// Of a client on another machine, it is only known what has reached that.
 void Session::NoteReading() {
   constexpr size_t kShortestReply = 3;
-  if (!dispatcher_.bars().AwaitsRead() || consumed_ < received_) return;
-  const std::optional<FarEnd> far = context_.shared.lookout->FarEndOf(*stream_);
-  const uint64_t unread = (far ? far->unread : stream_->undelivered_bytes()) / kShortestReply;
-  if (unread <= orders().replies_given()) dispatcher_.bars().OnRead(orders().replies_given() - unread);
+  const uint64_t written = orders().written_replies().all;
+  const uint64_t unread = (context_.shared.lookout->Unread(*stream_) + kShortestReply - 1) / kShortestReply;
+  if (unread <= written) dispatcher_.bars().OnRead(written - unread);
+}
+
+void Session::NoteQuiet() {
+  if (!AwaitsProof() || consumed_ < received_ || parser_.skipping() || stream_->queued_bytes() > 0) return;
+  if (!context_.shared.lookout->HasInput(*stream_)) dispatcher_.bars().OnQuiet(orders().written_replies().all);
+}
+
+void Session::SeekProof() {
+  const uint64_t written = orders().written_replies().all;
+  dispatcher_.bars().OnAnswered(written, context_.now);
+  if (!AwaitsProof() || std::exchange(sought_, written) == written) return;
+  context_.runtime.After({}, life_.Bind([this] { NoteQuiet(); }));
+  look_after_ = kFirstLook;
+  if (!std::exchange(looks_, true)) LookLater();
+}
+
+void Session::LookLater() {
+  context_.runtime.After(std::exchange(look_after_, 2 * look_after_), life_.Bind([this] {
+    if (AwaitsProof()) NoteReading();
+    NoteQuiet();
+    looks_ = AwaitsProof() && look_after_ <= kLastLook;
+    if (looks_) LookLater();
+  }));
+}
+
+void Session::ReleaseReplies() {
+  Outlet& outlet = orders().outlet();
+  const bool goes_on =
+      outlet.keeps_nil() &&
+      call_.GoesOn({dispatcher_.idle(), consumed_ == received_ || closing_, paused_ || dispatcher_.has_errand()},
+                   context_.options.deadline, context_.now,
+                   [this] { return context_.shared.lookout->HasInput(*stream_); });
+  const bool only_last = !outlet.keeps_nil() && dispatcher_.idle();
+  const bool tried = only_last && dispatcher_.bars().InTrial(context_.now) && !closing_;
+  if ((goes_on || tried) && !dropping_ && orders().HasRoomToKeep()) return context_.switchboard.LookAgain(id_);
+  if (goes_on) call_.Expose();
+  if (only_last) dispatcher_.bars().OnTrialOver(orders().written_replies().all, context_.now);
+  outlet.Release(stream_.get());
 }
 
 Trail::Flow Session::flow() const { return {idle(), consumed_ == received_, paused_, closing_}; }
@@ -197,29 +237,31 @@ void Session::KeepBeat() {
 }
 
 void Session::OnDrained() {
-  NoteDrain();
+  NoteQuiet();
   if (output_.bytes() > 0 || closing_ || heir_ != nullptr || dropped_ > 0) context_.switchboard.Wake(id_);
 }
 
 bool Session::OnInputEnd() {
   input_ended_ = true;
   closing_ |= !paused_;
-  orders().Hurry();
   dispatcher_.trail().OnHangUp(flow());
+  if ((paused_ || !dispatcher_.idle()) && !dispatcher_.trail().ReadsOn()) orders().Hurry();
   context_.switchboard.Wake(id_);
   return true;
 }
 
 void Session::Step(bool news) {
+  orders().set_keeps_last(dispatcher_.bars().InTrial(context_.now) && consumed_ == received_ &&
+                          !dispatcher_.has_errand());
   dispatcher_.Advance(stream_.get(), news);
   if (!stream_) return;
+  if (orders().outlet().kept_from()) ReleaseReplies();
   Trail& trail = dispatcher_.trail();
   trail.Watch(flow());
   if (trail.gone()) return Detach().reset();
-  if (dispatcher_.bars().AwaitsDrain(orders().replies_given()))
-    context_.runtime.After({}, life_.Bind([this] { NoteDrain(); }));
+  if (!dispatcher_.bars().empty()) SeekProof();
   KeepBeat();
-  may_leave_ = heir_ != nullptr && dispatcher_.MayLeave();
+  may_leave_ = heir_ != nullptr && (!orders().outlet().keeps_nil() || call_.streams()) && dispatcher_.MayLeave();
   for (; dropped_ > 0 && dispatcher_.idle() && stream_->queued_bytes() < kErrorBytesAtOnce; --dropped_) {
     stream_->Write(resp::kNotReading);
   }
@@ -229,7 +271,7 @@ void Session::Step(bool news) {
   if (output_.bytes() > 0 || ((closing_ || heir_ != nullptr || dropped_ > 0) && dispatcher_.idle())) {
     context_.switchboard.LookAgain(id_);
   }
-  closing_ |= dispatcher_.card().killed();
+  closing_ |= dispatcher_.card().killed() || dispatcher_.client().quit;
   if (closing_) {
     // Input that reaches a closed socket makes the kernel throw away the replies that it still holds.
     if (idle() && ((input_ended_ && trail.settled()) || !dispatcher_.has_permit() || stream_->delivered())) Detach();
@@ -248,9 +290,13 @@ void Session::Step(bool news) {
 void Session::TickOften() {
   if (!stream_) return;
   dispatcher_.trail().Tick(flow());
+  if (call_.MustClose(context_.now) && dispatcher_.trail().listening() && stream_->queued_bytes() == 0) {
+    context_.runtime.Count("gateway.pipeline_cut_off");
+    return Detach().reset();
+  }
   if (dispatcher_.bars().empty()) return;
-  NoteDrain();
-  if (!context_.shared.lookout->HasInput(*stream_)) NoteReading();
+  if (AwaitsProof()) NoteReading();
+  NoteQuiet();
   dispatcher_.bars().Expire(context_.now);
 }
 

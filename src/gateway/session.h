@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "gateway/dispatcher.h"
+#include "gateway/whole_call.h"
 
 namespace tercet::gateway {
 
@@ -19,7 +20,7 @@ class Session final : StreamHandler {
   Orders& orders() { return dispatcher_.orders(); }
   // Null once the client is gone.
   const Stream* stream() const { return stream_.get(); }
-  bool idle() const { return dispatcher_.idle() && (!stream_ || (dropped_ == 0 && stream_->queued_bytes() == 0)); }
+  bool idle() const { return !owes_replies() && (!stream_ || (dropped_ == 0 && stream_->queued_bytes() == 0)); }
   bool finished() const { return !stream_ && dispatcher_.idle(); }
   // `heir` gets the connection once it is idle, and must last until then.
   void Release(Heir& heir);
@@ -40,8 +41,14 @@ class Session final : StreamHandler {
   // Returns how much it has taken.
   size_t Consume(const Bytes& input);
   // These tell the barred slots what the client has heard.
-  void NoteDrain();
+  bool AwaitsProof() const;
   void NoteReading();
+  void NoteQuiet();
+  void SeekProof();
+  void LookLater();
+  bool owes_replies() const { return !dispatcher_.idle() || dispatcher_.orders().outlet().kept_from(); }
+  // Lets the replies go that the outlet need keep no longer.
+  void ReleaseReplies();
   Trail::Flow flow() const;
   // Returns false if the command must wait.
   bool Run(std::string_view text, const Bytes& input);
@@ -80,6 +87,11 @@ class Session final : StreamHandler {
   // commands are only counted, and each gets an error.
   bool dropping_ = false;
   uint64_t dropped_ = 0;  // Those that have yet to get their error.
+
+  WholeCall call_;
+  uint64_t sought_ = 0;  // The replies for which proof was last sought.
+  Duration look_after_{};
+  bool looks_ = false;
 
   // For the timeouts.
   Instant trusted_at_;

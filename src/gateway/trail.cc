@@ -136,6 +136,11 @@ void Trail::OnHangUp(const Flow& flow) {
   gave_up_ = owed_ && (context_.now - input_at_ >= kStalledAfter || context_.StoodStill() > 2 * kStalledAfter);
 }
 
+bool Trail::ReadsOn() const {
+  const std::optional<FarEnd> far = Look();
+  return far ? far->reads : !gave_up_;
+}
+
 // The end of a client's output may be stuck behind input that is not being read.
 bool Trail::FindsHangUp(bool thoroughly) const {
   if (std::ranges::count(lookout_.HungUp(), client_.id) > 0) return true;

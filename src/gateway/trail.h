@@ -39,6 +39,8 @@ class Trail {
   bool deserted() const { return deserted_; }
   // Nothing that it is owed can reach it any more.
   bool gone() const { return deserted_ && closed_; }
+  // Whether a client that has hung up has only closed its sending side, as far as can be told.
+  bool ReadsOn() const;
   // Whether it is known, after a hang-up, if the client gets its replies.
   bool settled() const { return !wrote_ || !owed_ || reads_ || closed_ || gave_up_; }
   // Whether input must be read though it can't be run, so that its end is seen.
@@ -80,7 +82,7 @@ class Trail {
   bool MayLackReplies(const Flow& flow, End end);
   bool ResetsByHabit() const;
   bool Pipelines() const;
-  uint64_t Replies() const { return orders_.replies_given() - orders_.questions_answered(); }
+  uint64_t Replies() const { return orders_.written_replies().for_client; }
   Sender SenderOfWrites() const;
   void Forget();
   void Fence(bool writes);

@@ -34,6 +34,7 @@ class Socket::Handle final : public Stream {
   void Expect(size_t bytes) override { socket_->expected_ = bytes; }
   Address remote() const override { return socket_->remote_; }
   Address local() const override { return socket_->peer_ ? socket_->peer_->remote_ : Address(); }
+  const Socket& socket() const { return *socket_; }
 
  private:
   void OfferAgain() {
@@ -53,6 +54,13 @@ Socket::Socket(Scheduler& scheduler, Links& links, Loop& loop, HostId host, Addr
       window_(scheduler.random().Between(64 * kKiB, 512 * kKiB)) {}
 
 std::unique_ptr<Stream> Socket::MakeStream() { return std::make_unique<Handle>(shared_from_this()); }
+
+size_t Socket::InputOf(const Stream& stream) { return static_cast<const Handle&>(stream).socket().received_.size(); }
+
+size_t Socket::UnreadOutputOf(const Stream& stream) {
+  const Socket* peer = static_cast<const Handle&>(stream).socket().peer_.get();
+  return stream.undelivered_bytes() + (peer != nullptr ? peer->received_.size() : 0);
+}
 
 void Socket::Join(const std::shared_ptr<Socket>& a, const std::shared_ptr<Socket>& b) {
   a->peer_ = b;

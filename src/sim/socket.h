@@ -21,6 +21,11 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::unique_ptr<Stream> MakeStream();
   static void Join(const std::shared_ptr<Socket>& a, const std::shared_ptr<Socket>& b);
 
+  // These two take a stream that MakeStream has made. The first is what waits in its socket, and the second what was
+  // written to it and the other process has not read.
+  static size_t InputOf(const Stream& stream);
+  static size_t UnreadOutputOf(const Stream& stream);
+
   HostId host() const { return host_; }
   bool IsJoinedTo(HostId host) const { return peer_ != nullptr && peer_->host_ == host; }
   bool closed() const { return closed_; }

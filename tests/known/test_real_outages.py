@@ -3,7 +3,6 @@
 import contextlib
 import re
 import signal
-import socket
 import subprocess
 import time
 
@@ -112,24 +111,6 @@ def test_some_of_many_large_scans_are_served(tmp_path):
         heads = [link.file.readline() for link in others]
         assert lab.times_found_down() == 0
         promised(b"*2400000\r\n" in heads, tally(heads))
-
-
-@known("V19", seconds=15)
-def test_a_client_that_has_closed_its_sending_side_gets_its_reply_through_a_restart(tmp_path):
-    with Lab(tmp_path, write=1, gateway=1) as lab, Link((lab.host, lab.port)) as closed, \
-            Link((lab.host, lab.port)) as control:
-        assert closed.call("SET", "k", "1") == control.call("SET", "k", "1") == "OK"
-        lab.pause("write-1")
-        for link in closed, control:
-            link.send([("SET", "k", "2")])
-        closed.socket.shutdown(socket.SHUT_WR)
-        time.sleep(0.2)
-        lab.kill("write-1")
-        time.sleep(3)
-        lab.start("write-1")
-        assert control.reply() == "OK"
-        reply = closed.file.readline()
-        promised(reply == b"+OK\r\n", reply)
 
 
 @known("memory-limit", seconds=15)

@@ -29,6 +29,37 @@ TEST_F(GatewayWaits, AnUncertainWriteDoesNotLandBehindOneOfAnotherLogin) {
   }
 }
 
+class GatewayInDoubt : public GatewayScript {
+ protected:
+  // The owner takes the write and stays in touch, but can commit nothing.
+  void SetUp() override {
+    GatewayScript::SetUp();
+    ASSERT_EQ(app.Call({"AUTH", "default", "any"}), "OK");
+    ASSERT_EQ(app.Call({"SET", "k", "first"}), "OK");
+    const std::string owner = cluster.OwnerOf("k");
+    cluster.host("control-1").Pause(true);
+    for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(node != owner);
+    ASSERT_THAT(app.Call({"SET", "k", "delayed"}), StartsWith("-UNCERTAIN"));
+  }
+};
+
+TEST_F(GatewayInDoubt, TheLoginDoesNotChange) {
+  EXPECT_THAT(app.Call({"AUTH", "default", "other"}), testing::HasSubstr("is still uncertain"));
+  EXPECT_EQ(app.Call({"PING"}), "PONG");
+}
+
+TEST_F(GatewayInDoubt, AResetEndsTheConnection) {
+  EXPECT_EQ(app.Call({"RESET"}), "RESET");
+  EXPECT_EQ(app.Call({"PING"}), "(closed)");
+}
+
+TEST_F(GatewayInDoubt, TheConnectionIsNotHandedOn) {
+  gateway.Restart();
+  world.RunFor(30s);
+  EXPECT_EQ(gateway.thread().connections(), 0);
+  EXPECT_TRUE(app.closed());
+}
+
 TEST_F(GatewayWaits, ALoneReadDoesNotWaitForThePacketsOfAStream) {
   const auto time_reads = [this] {
     const Instant began = world.Now();
@@ -51,6 +82,29 @@ TEST_F(GatewayWaits, ANilWaitsForItsPipelineUnlessTheLibraryIsNamed) {
   EXPECT_EQ(app.Next(3s), "(no reply)");
   cluster.host("control-1").Pause(false);
   EXPECT_EQ(app.Next(), "(nil)");
+}
+
+std::string Times(int count, const std::string& text) {
+  std::string all;
+  while (count-- > 0) all += text;
+  return all;
+}
+
+TEST_F(GatewayWaits, ANilWaitsForACountAndForALongPipeline) {
+  const std::string read = "GET " + KeyElsewhere("k") + "\r\n";
+  PlainClient counter(cluster, gateway);
+  ASSERT_EQ(app.Call({"GET", "k"}), "(nil)");
+  cluster.host("control-1").Pause(true);
+  cluster.host(cluster.OwnerOf("k")).Kill();
+  counter.stream().Write(read + "DBSIZE\r\n" + read);
+  constexpr int kReads = 50'000;
+  app.stream().Write(Times(kReads, read) + "GET k\r\n");
+  world.RunFor(5s);
+  EXPECT_EQ(counter.replies_waiting(), 0);
+  EXPECT_EQ(app.replies_waiting(), 0);
+  cluster.host("control-1").Pause(false);
+  for (const char* reply : {"(nil)", ":0", "(nil)"}) EXPECT_EQ(counter.Next(), reply);
+  for (int i = 0; i <= kReads; ++i) ASSERT_EQ(app.Next(), "(nil)");
 }
 
 TEST_F(GatewayWaits, AMalformedWriteVouchesForNoBackup) {
@@ -212,6 +266,21 @@ TEST_F(GatewayCrowd, NoWritePassesOneForWhichThereWasNoMemory) {
   EXPECT_THAT(app.Next(), StartsWith("-OVERLOADED"));
   world.RunFor(300ms);
   EXPECT_EQ(app.Call({"DEL", "k"}), ":1");
+}
+
+TEST_F(GatewayCrowd, APipelineThatStallsAfterItsNilHadToLeaveIsClosedBeforeATimeout) {
+  const std::string sound = KeyElsewhere("k");
+  ASSERT_EQ(app.Call({"SET", sound, std::string(64 * kKiB, 'x')}), "OK");
+  const std::string pipeline = "GET " + sound + "absent\r\n" + Times(60, "GET " + sound + "\r\n") + "GET k\r\n";
+  app.stream().Write(pipeline);
+  world.RunFor(5s);
+  ASSERT_EQ(app.replies_waiting(), 62);
+  ASSERT_FALSE(app.closed());
+  cluster.host("control-1").Pause(true);
+  cluster.host(cluster.OwnerOf("k")).Kill();
+  app.stream().Write(pipeline);
+  world.RunFor(2900ms);
+  EXPECT_TRUE(app.closed());
 }
 
 TEST_F(GatewayCrowd, RepliesThatFitOnlyOneAfterAnotherWaitTheirTurn) {

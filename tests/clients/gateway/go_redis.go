@@ -92,7 +92,9 @@ func main() {
 		options.MaxRetries = 3 // The default of later versions. It sends a write again after 3 s without a reply.
 	}
 	db := redis.NewClient(&options)
-	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
+	input := bufio.NewScanner(os.Stdin)
+	input.Buffer(nil, 1<<26)
+	for input.Scan() {
 		fields := strings.Split(input.Text(), "\t")
 		fmt.Println(strings.Join(run(db, fields[0], fields[1:]), "\t"))
 	}

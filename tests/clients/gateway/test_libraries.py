@@ -9,6 +9,8 @@ import threading
 import time
 from contextlib import ExitStack, closing
 
+import pytest
+
 from clients.conftest import python_with_current_redis_py
 from clients.gateway.crowd import REFUSED_REPEAT, Crowd
 from clients.gateway.drivers import Driver, drivers
@@ -197,7 +199,8 @@ def test_a_pipeline_that_a_library_repeats_after_its_own_timeout_is_not_run_agai
         assert ask(address, "GET", by_fate[True]) == (b"1" if "UNCERTAIN" in held else b"2")
 
 
-def read_after_timeout(tmp_path, command):
+@pytest.mark.parametrize("reads, command", [(1, "GET {}"), (1, "DBSIZE"), (100_000, "GET {}")])
+def test_a_pipeline_that_timed_out_leaves_no_reply_to_a_later_command(tmp_path, reads, command):
     """GC3. A pipeline of go-redis gets a nil, and times out at `command`. The absent key is then read again."""
     with Cluster(tmp_path / "cluster", gateway=1, write=3, shards=16) as cluster:
         address, by_fate = (cluster.host, cluster.port), keys_by_fate(cluster, "write-3")
@@ -205,15 +208,11 @@ def read_after_timeout(tmp_path, command):
         with closing(Driver(drivers()["go-redis:plain"], address)) as driver:
             cluster.pause("control-1")
             cluster.kill("write-3")
-            _, held = driver.ask("pipeline", [f"GET {by_fate[False]}", command.format(by_fate[True])])
+            held = driver.ask("pipeline", [f"GET {by_fate[False]}"] * reads + [command.format(by_fate[True])])[-1]
             cluster.resume("control-1")
             await_failover(cluster, "write-3")
             assert "timeout" in held
-            return driver.ask("each", [f"GET {by_fate[False]}"])[0]
-
-
-def test_a_pipeline_that_timed_out_leaves_no_reply_to_a_later_command(tmp_path):
-    assert read_after_timeout(tmp_path, "GET {}") == "nil"
+            assert driver.ask("each", [f"GET {by_fate[False]}"]) == ["nil"]
 
 
 def test_a_client_that_closes_its_sending_side_behind_its_commands_has_not_hung_up(tmp_path):
@@ -226,9 +225,27 @@ def test_a_client_that_closes_its_sending_side_behind_its_commands_has_not_hung_
         with Link(address) as link:
             link.send([("INCR", healthy), ("DBSIZE",), ("INCR", healthy)])
             link.socket.shutdown(socket.SHUT_WR)
-            first, count, second = (link.reply() for _ in range(3))
-        cluster.resume("control-1")
-        assert (first, second) == (1, 2) and count.startswith("CLUSTERDOWN")
+            time.sleep(3)
+            cluster.resume("control-1")
+            assert [link.reply() for _ in range(3)] == [1, 1, 2]
+
+
+@pytest.mark.parametrize("after", [0, 0.6])
+def test_a_client_that_has_closed_its_sending_side_gets_the_true_reply_of_a_write_in_doubt(tmp_path, after):
+    """V19."""
+    with Cluster(tmp_path / "cluster", gateway=1, write=3, shards=16) as cluster:
+        with Link((cluster.host, cluster.port)) as link:
+            key = keys_by_fate(cluster, "write-3")[True]
+            assert link.call("INCR", key) == 1
+            cluster.pause("control-1")
+            cluster.pause("write-3")
+            link.send([("INCR", key)])
+            time.sleep(after)
+            link.socket.shutdown(socket.SHUT_WR)
+            cluster.kill("write-3")
+            time.sleep(2)
+            cluster.resume("control-1")
+            assert link.reply() == 2
 
 
 def test_a_write_that_waited_behind_a_scan_is_left_to_the_repeat(tmp_path):

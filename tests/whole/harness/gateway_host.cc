@@ -3,10 +3,16 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "sim/socket.h"
 
 namespace tercet::whole {
 
 namespace {
+
+class SimLookout final : public gateway::Lookout {
+  size_t Unread(const Stream& stream) override { return sim::Socket::UnreadOutputOf(stream); }
+  bool HasInput(const Stream& stream) override { return sim::Socket::InputOf(stream) > 0; }
+};
 
 void KeepTime(Runtime& runtime, const std::shared_ptr<gateway::Fences>& fences) {
   fences->KeepTime(runtime.Now(), true);
@@ -53,6 +59,7 @@ void GatewayHost::StartThreads() {
   if (options.cluster.empty()) options.cluster = PresentAddresses();
   seeds_ = options.cluster;
   const auto before = std::exchange(shared_, std::make_shared<gateway::Shared>(runtime_.Random()));
+  shared_->lookout = std::make_shared<SimLookout>();
   if (before) shared_->fences = before->fences;
   for (size_t i = 0; i < options_.threads; ++i) {
     threads_.push_back(std::make_unique<gateway::Gateway>(runtime_, options, shared_));

@@ -1,0 +1,53 @@
+// No write passes a refusal that it has crossed, and no client that has read its refusals is refused for ever.
+
+#include "whole/harness/gateway_script.h"
+
+namespace tercet::whole {
+namespace {
+
+using testing::StartsWith;
+
+class GatewayBars : public GatewayScript {
+ protected:
+  static constexpr size_t kMemoryBytes = kMiB;
+
+  GatewayBars() : GatewayScript({}, {.memory_bytes = kMemoryBytes}) {}
+
+  static void RaiseBar(PlainClient& client) {
+    ASSERT_EQ(client.Call({"GET", "k"}).find("OVERLOADED"), std::string::npos);
+    ASSERT_THAT(client.Call({"SET", "k", std::string(4 * kMemoryBytes, 'x')}), StartsWith("-OVERLOADED"));
+  }
+};
+
+TEST_F(GatewayBars, NoWritePassesARefusalThatItsClientReadsAMomentAfterSendingIt) {
+  RaiseBar(app);
+  app.stream().PauseInput(true);
+  app.Send({"SET", "k", "refused"});
+  world.RunFor(1s);
+  app.Send({"SET", "k", "behind"});
+  app.stream().PauseInput(false);
+  EXPECT_THAT(app.Next(), StartsWith("-OVERLOADED"));
+  EXPECT_THAT(app.Next(), StartsWith("-OVERLOADED"));
+  world.RunFor(20ms);
+  EXPECT_EQ(app.Call({"SET", "k", "after"}), "OK");
+}
+
+TEST_F(GatewayBars, AClientThatAnswersEachRefusalAtOnceIsServedAgain) {
+  RaiseBar(app);
+  const Instant began = world.Now();
+  while (app.Call({"SET", "k", "v"}) != "OK") ASSERT_LT(world.Now() - began, 1s);
+}
+
+TEST_F(GatewayBars, AClientThatWritesByItsOwnClockIsServedAgain) {
+  for (const Duration gap : {2ms, 30ms, 200ms}) {
+    PlainClient client(cluster, gateway);
+    RaiseBar(client);
+    const int64_t writes = 1s / gap;
+    for (int64_t i = 0; i < writes; ++i, world.RunFor(gap)) client.Send({"SET", "k", "v"});
+    for (int64_t i = 1; i < writes; ++i) client.Next();
+    EXPECT_EQ(client.Next(), "OK");
+  }
+}
+
+}  // namespace
+}  // namespace tercet::whole
