@@ -32,9 +32,9 @@ These were read at 07c66512, and not run in their old forms.
 
 | Test | What is lost |
 |---|---|
-| The libraries' crowd | go-redis was excused one refusal for each command that had timed out. Now all are excused for 15 s after any call of 3 s. That is the fences' cost, with 5 s of slack. It is stricter in one way: a fenced write must never apply |
-| `FENCED` in the checker | It must never apply, where an `-UNCERTAIN` might. But *any* client's lost reply in the last 75 s excuses it, so under faults the checker can't see a fence that is too wide or too long. `faults/rig.py` allows it in every test. Only the scripted tests of the gateway bound a fence |
-| `GatewayRepeats.OtherCommandsAndOtherLoginsAreNoRepeats` | Its first half asserted the bug. Its replacement does not try another login |
+| The libraries' crowd | go-redis was excused all refusals for 15 s after any call of 3 s. **Now** for the fence's 10 s and one more, counted from that call or from a stall under the fence |
+| `FENCED` in the checker | *Any* lost reply in the last 75 s excused it, and `faults/rig.py` allowed it in every test. **Now** it needs a connection that ended with no reply, had written that slot within 15 s, and was lost within 11 s, stalls aside. Only the test that stops a gateway allows it. A history does not name senders, so the checker can't see a fence that covers the wrong one |
+| `GatewayRepeats.OtherCommandsAndOtherLoginsAreNoRepeats` | Its first half asserted the bug, and its second was lost. **Now** `Keyrings.AnotherUsersWriteIsNoRepeat` has that |
 | The archive with clocks set back | The assertions are the same, but now follow a `confirm-time`. These tests no longer cover a step back that nobody confirms, which is the ordinary case |
 | `Pacing.*` | The bounds are the same, and the workload is easier. By its author's count the old code failed 4 of 45 perturbed runs with small tops, and the new code most. So the old test was fragile, but something also changed, and nobody has said what. It counts flushes, so it can hide only a loss of speed |
 | A power cut with one node away | It sets `trust_disks`, and allows a note of "may have lost". That follows from the fixes of KN1 and V22 |

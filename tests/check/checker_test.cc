@@ -271,13 +271,6 @@ TEST(Checker, NoWriteIsAcceptedBehindOneThatWillBeSentAgain) {
   ExpectRight({Set(0, 5, "a").Sent(1).Refused("OVERLOADED"), Set(0, 5, "b").Sent(2)});
 }
 
-TEST(Checker, AWriteMayPassABarredOneOnlyByCrossingItsRefusal) {
-  Operation barred = Set(0, 1000, "a").Sent(1).Refused("CLUSTERDOWN");
-  barred.barred = true;
-  ExpectBreach(Breach::kConnectionOrder, {barred, Set(700, 1001, "b").Sent(2)});
-  ExpectRight({barred, Set(800, 1001, "b").Sent(2)});
-}
-
 TEST(Checker, ClockUncertaintyExcusesOnlyWhatItCovers) {
   const History history = {Set(0, 1, "a"), Get(5, 6, kAbsent)};
   ExpectRight(history, {.clock_uncertainty = 2ms});
@@ -376,7 +369,16 @@ TEST(Checker, AGatewayFencesOnlyAfterAClientWentWithoutAReply) {
   ExpectRight({lost, Set(3, 4, "b").Refused("FENCED")}, options);
   EXPECT_FALSE(Check({lost, Set(3, 4, "b").Refused("FENCED"), Get(5, 6, "b")}, options).ok());
   EXPECT_FALSE(Check({Set(3, 4, "b").Refused("FENCED")}, options).ok());
-  EXPECT_FALSE(Check({lost, Set(90'000, 90'001, "b").Refused("FENCED")}, options).ok());
+  EXPECT_FALSE(Check({lost, Set(12'000, 12'001, "b").Refused("FENCED")}, options).ok());
+  const Op outage = Get(3, 5000, kAbsent).Refused("CLUSTERDOWN");
+  ExpectRight({lost, outage, Set(12'000, 12'001, "b").Refused("FENCED")}, options);
+  Operation elsewhere = Set(3, 4, "b").Refused("FENCED");
+  elsewhere.keys = {"other"};
+  EXPECT_FALSE(Check({lost, elsewhere}, options).ok());
+  const Op told = Set(1, 10'002, "a").Sent(1).Refused("UNCERTAIN").Uncertain();
+  const Op fenced = Set(10'005, 10'006, "b").Refused("FENCED");
+  ExpectRight({told, fenced}, options);
+  EXPECT_FALSE(Check({told, Get(10'003, 10'004, "a").Sent(2), fenced}, options).ok());
 }
 
 TEST(Checker, AnExpiredKeyKeepsItsVersion) {

@@ -31,7 +31,7 @@ HEAVY_LOAD = ("--mix=large", "--meters=20", "--rate=300")
 NODE_ROLES = ("write", "merge", "backup")
 # Only says when to stop waiting for something that should take a second or two.
 DEADLINE = 90
-ERRORS_OF_FAULTS = {"MOVED", "CLUSTERDOWN", "UNCERTAIN", "OVERLOADED", "FENCED",
+ERRORS_OF_FAULTS = {"MOVED", "CLUSTERDOWN", "UNCERTAIN", "OVERLOADED",
                     "LOST", "TIMEOUT", "BARRIER", "BACKLOG", "NOTSENT"}  # These are the loads' own words, not replies.
 
 
@@ -59,7 +59,8 @@ def shifted_clocks(folder):
 
 
 class Rig(IsolatedCluster):
-    def __init__(self, tmp_path, settings=None, bulk_load=BULK_LOAD, check_flags=(), **shape):
+    def __init__(self, tmp_path, settings=None, bulk_load=BULK_LOAD, check_flags=(), other_errors=(), **shape):
+        self._allowed_errors = {*ERRORS_OF_FAULTS, *other_errors}
         super().__init__(tmp_path / "cluster", SETTINGS | (settings or {}), **{"shards": 8, **shape})
         self._bulk_load = bulk_load
         self._check_flags = check_flags
@@ -107,7 +108,7 @@ class Rig(IsolatedCluster):
         assert probed["acknowledged_writes"] > 0 and probed["answered_reads"] > 0
         assert probed["read_back_from_backups"] or not self.nodes("backup")
         self.errors |= {*probed["errors"], *benched["total"]["errors"]}
-        assert self.errors <= ERRORS_OF_FAULTS, self.errors
+        assert self.errors <= self._allowed_errors, self.errors
 
     def kill(self, name, how=signal.SIGKILL):
         self._killed.add(self.node(name)["pid"])

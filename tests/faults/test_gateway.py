@@ -53,7 +53,7 @@ def test_a_restart_of_the_gateway_in_a_failover_closes_no_connection(tmp_path):
 
 
 def test_a_crash_a_freeze_and_a_stop_of_the_gateway_give_no_wrong_answer(tmp_path):
-    with Rig(tmp_path, gateway=1) as cluster:
+    with Rig(tmp_path, gateway=1, other_errors=["FENCED"]) as cluster:
         cluster.pause("gateway-1")
         time.sleep(3)
         cluster.resume("gateway-1")

@@ -196,6 +196,23 @@ TEST_F(Keyrings, WrongPasswordsDoNotShutOutARightOne) {
   for (PlainClient& one : crowd) ASSERT_THAT(one.Next(), StartsWith("-WRONGPASS"));
 }
 
+TEST_F(Keyrings, AnotherUsersWriteIsNoRepeat) {
+  Spread(users, "user app on >old >new ~* +@all\nuser other on >own ~* +@all");
+  PlainClient same(cluster, gateway);
+  PlainClient other(cluster, gateway);
+  ASSERT_EQ(same.Call({"AUTH", "app", "new"}), "OK");
+  ASSERT_EQ(other.Call({"AUTH", "other", "own"}), "OK");
+  const std::string healthy = KeyElsewhere("held");
+  cluster.host("control-1").Kill();
+  cluster.host(cluster.OwnerOf("held")).Kill();
+  app.Send({"INCR", healthy});
+  app.Send({"INCR", "held"});
+  world.RunFor(1s);
+  app.Close();
+  EXPECT_THAT(same.Call({"INCR", healthy}), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(other.Call({"INCR", healthy}), ":2");
+}
+
 TEST_F(Keyrings, AUserWithNoPasswordIsClosedToOtherMachines) {
   Spread(users, "user app on >old ~* +@all\nuser open on nopass ~* +@all");
   ASSERT_EQ(app.Call({"AUTH", "open", ""}), "OK");

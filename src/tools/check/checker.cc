@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <tuple>
 
 #include "tools/check/timeline.h"
@@ -27,22 +26,6 @@ void CheckDoubts(const History& history, const Options& options, Findings& findi
     };
     if (std::ranges::none_of(overdue[write.connection], excuses))
       findings.Add(Breach::kEarlyDoubt, "a write was left uncertain before the gateway's deadline", {&write});
-  }
-}
-
-// A gateway fences a sender only after one of its clients has gone without a reply.
-void CheckFences(const History& history, Findings& findings) {
-  constexpr int64_t kLongestFence = Duration(75s).count();
-  std::set<int64_t> losses;
-  for (const Operation& operation : history) {
-    const bool lost_watch = operation.outcome == Outcome::kRefused && operation.error.empty() && !operation.watched_ns;
-    if (operation.error == "UNCERTAIN" || operation.error == "ABANDONED" || lost_watch) losses.insert(operation.end_ns);
-  }
-  for (const Operation& write : history) {
-    if (write.error != "FENCED") continue;
-    const auto loss = losses.lower_bound(write.start_ns - kLongestFence);
-    if (loss == losses.end() || *loss > write.end_ns)
-      findings.Add(Breach::kEarlyDoubt, "a write was fenced though no client had lost a connection", {&write});
   }
 }
 

@@ -118,7 +118,6 @@ void ReadField(Operation& operation, std::string_view name, const Json& json) {
       {"ttl", [](Operation& o, const Json& j) { j.get_to(o.ttl_ms); }},
       {"found", [](Operation& o, const Json& j) { o.found = ValuesOf(j); }},
       {"gateway", [](Operation& o, const Json& j) { j.get_to(o.through_gateway); }},
-      {"barred", [](Operation& o, const Json& j) { j.get_to(o.barred); }},
       {"applied", [](Operation& o, const Json& j) { j.get_to(o.applied); }},
       {"number", [](Operation& o, const Json& j) { o.number = j.get<int64_t>(); }},
       {"error", [](Operation& o, const Json& j) { o.error = TextOf(j); }},
@@ -173,7 +172,6 @@ std::string FormatOperation(const Operation& operation) {
   if (operation.ttl_ms != 0) AppendNumber(out, "ttl", operation.ttl_ms);
   AppendList(out, "found", operation.found);
   if (operation.through_gateway) AppendNumber(out, "gateway", true);
-  if (operation.barred) AppendNumber(out, "barred", true);
   if (IsConditional(operation.kind) && operation.outcome == Outcome::kOk) {
     AppendNumber(out, "applied", operation.applied);
   }

@@ -62,7 +62,6 @@ struct Operation {
   Outcome outcome = Outcome::kOk;
   Source source = Source::kOwner;
   bool through_gateway = false;
-  bool barred = false;  // A gateway refused it only because it had refused an earlier one.
   // Names one TCP connection within one history file. 0: unknown, so that no order among requests is checked.
   uint64_t connection = 0;
   uint64_t sequence = 0;  // Rises with each request sent on the connection.

@@ -20,18 +20,6 @@ bool Matters(const Operation& operation) {
   return operation.outcome == Outcome::kOk || (operation.outcome == Outcome::kUncertain && !operation.is_read());
 }
 
-// Empty for a scan across slots.
-std::optional<Slot> SlotOf(const Operation& operation) {
-  if (operation.kind != Kind::kScan && operation.kind != Kind::kDeleteRange) {
-    return operation.keys.empty() ? std::nullopt : std::optional(tercet::SlotOf(operation.keys.front()));
-  }
-  const Range& range = operation.range;
-  const std::optional<std::string_view> tag = TagOf(range.from);
-  if (!tag || range.to.empty()) return std::nullopt;
-  const std::string through_tag(range.from.data(), tag->data() + tag->size() + 1);
-  return range.to <= Range::Prefix(through_tag).to ? std::optional(tercet::SlotOf(through_tag)) : std::nullopt;
-}
-
 const char* ScanFault(const Operation& scan) {
   const Range& range = scan.range;
   if (range.limit != 0 && scan.keys.size() > range.limit) return "a scan returned more than its limit";
@@ -223,22 +211,15 @@ class Builder {
     return {&operation, earliest - slack, ok ? operation.end_ns + slack : kNever, ok};
   }
 
-  // A gateway can't tell a write that crosses such a refusal from one that answers it. It must take the latter, or a
-  // client that tries again at once would be refused for ever.
-  static int64_t BarsUntil(const Operation& refused) {
-    return refused.end_ns - (refused.barred ? Duration(250ms).count() : 0);
-  }
-
   uint32_t EnterLane(const Operation& operation, Slot slot) {
     Lane& lane = lanes_[slot];
     if (lane.number == kNone) lane.number = lane_count_++;
     if (operation.is_read()) return lane.number;
     if (operation.error == "MOVED" || operation.error == "CLUSTERDOWN" || operation.error == "TRYAGAIN" ||
         (operation.error == "OVERLOADED" && operation.through_gateway)) {
-      if (lane.retried_write == nullptr || BarsUntil(operation) > BarsUntil(*lane.retried_write))
-        lane.retried_write = &operation;
+      lane.retried_write = &operation;
     } else if (operation.outcome == Outcome::kOk && lane.retried_write != nullptr &&
-               operation.start_ns < BarsUntil(*lane.retried_write)) {
+               operation.start_ns < lane.retried_write->end_ns) {
       timeline_.overtakings.emplace_back(std::exchange(lane.retried_write, nullptr), &operation);
     }
     return lane.number;
@@ -317,6 +298,17 @@ class Builder {
 };
 
 }  // namespace
+
+std::optional<Slot> SlotOf(const Operation& operation) {
+  if (operation.kind != Kind::kScan && operation.kind != Kind::kDeleteRange) {
+    return operation.keys.empty() ? std::nullopt : std::optional(tercet::SlotOf(operation.keys.front()));
+  }
+  const Range& range = operation.range;
+  const std::optional<std::string_view> tag = TagOf(range.from);
+  if (!tag || range.to.empty()) return std::nullopt;
+  const std::string through_tag(range.from.data(), tag->data() + tag->size() + 1);
+  return range.to <= Range::Prefix(through_tag).to ? std::optional(tercet::SlotOf(through_tag)) : std::nullopt;
+}
 
 Token Token::Of(const Value& value) {
   if (!value) return {};

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/ids.h"
 #include "tools/check/checker.h"
 
 namespace tercet::check {
@@ -95,6 +96,9 @@ class Findings {
   size_t limit_;
 };
 
+// Empty for a scan across slots.
+std::optional<Slot> SlotOf(const Operation& operation);
+
 // The expiry of a write's value, as a deletion that may happen at any time from the deadline on, if the key still has
 // the value. Nothing if the value does not expire, or surely was not written.
 std::optional<Operation> ExpiryOf(const Operation& write, const Options& options);
@@ -115,5 +119,7 @@ void CheckUntracedReads(const Timeline& timeline, Findings& findings);
 void CheckWatches(const Timeline& timeline, const Options& options, Findings& findings);
 // Searches for an order of one key's accesses. Returns false if it gave up.
 bool SearchOrder(const Timeline& timeline, KeyId key, const Options& options, Findings& findings);
+// Demands for each write that a gateway has fenced that a writer of its slot had just lost a connection.
+void CheckFences(const History& history, Findings& findings);
 
 }  // namespace tercet::check

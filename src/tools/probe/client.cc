@@ -157,7 +157,7 @@ void Client::Land(uint64_t sequence, const Reply& last_reply) {
   if (!Interpret(reply, answered) || (flight.first_error && last_reply.type != Reply::Type::kError)) {
     stage_.Misfit(answered.commands.front().front() + " got the reply " + last_reply.ToString());
   }
-  answered.operation.end_ns = now_ns();
+  answered.operation.end_ns = link.connection->heard_at().count();
   Record(answered.operation);
   if (reply.type == Reply::Type::kError) {
     runtime_.Count("client." + reply.error_code());

@@ -57,6 +57,7 @@ void Connection::SendAsking(int asks) {
 
 size_t Connection::OnInput(const Bytes& input) {
   last_progress_ = runtime_.Now();
+  heard_at_ = stage_.Now();
   std::string_view rest = input.view();
   while (true) {
     Result<Reply> reply = ParseReply(rest);
@@ -80,6 +81,7 @@ size_t Connection::OnInput(const Bytes& input) {
 
 void Connection::OnClosed(const Error& why) {
   const Reply reply{Reply::Type::kError, (greetings_due_ == 0 ? "UNCERTAIN " : "NOTSENT ") + why.message};
+  heard_at_ = stage_.Now();
   stream_.reset();
   held_.clear();
   for (Callback<Reply>& done : std::exchange(waiting_, {})) done(reply);

@@ -31,6 +31,8 @@ class Connection : private StreamHandler {
   void Close() { stream_.reset(); }
   bool idle() const { return waiting_.empty(); }
   bool open() const { return stream_ != nullptr; }
+  // When the reply that is being handled was read, or the connection failed.
+  Duration heard_at() const { return heard_at_; }
 
  private:
   size_t OnInput(const Bytes& input) override;
@@ -46,6 +48,7 @@ class Connection : private StreamHandler {
   std::string held_;
   std::deque<Callback<Reply>> waiting_;
   Instant last_progress_;
+  Duration heard_at_{};
   Ticker watchdog_;
 };
 

@@ -159,7 +159,6 @@ Request WatchedMulti(const std::vector<std::string>& keys, const std::vector<che
 bool Interpret(const Reply& reply, Request& request) {
   check::Operation& operation = request.operation;
   operation.error = reply.error_code();
-  operation.barred = !operation.error.empty() && reply.text.ends_with("of this connection and slot was refused");
   if (operation.error == "UNCERTAIN" && reply.text.ends_with("; it was not sent")) operation.error = "FENCED";
   if (!operation.error.empty() || (request.watches && reply.type == Reply::Type::kNil)) {
     const bool unknown = operation.error == "UNCERTAIN" || operation.error == "ABANDONED";

@@ -1,0 +1,84 @@
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "tools/check/timeline.h"
+
+namespace tercet::check {
+namespace {
+
+// These are the promises of docs/clients.md, and not the gateway's own constants.
+constexpr int64_t kLength = Duration(10s).count();
+constexpr int64_t kToNotice = Duration(1s).count();
+constexpr int64_t kLately = Duration(15s).count();
+constexpr int64_t kOutage = Duration(400ms).count();
+constexpr int64_t kLongestThought = Duration(75s).count();
+
+struct Fence {
+  int64_t raised = 0;
+  int64_t until = 0;
+  std::set<Slot> slots;
+};
+
+bool LacksReply(const Operation& operation) { return operation.error == "UNCERTAIN" || operation.error == "ABANDONED"; }
+
+// For a connection that was lost in its last request.
+Fence FenceOf(const std::vector<const Operation*>& connection) {
+  const Operation& last = *connection.back();
+  Fence fence{last.end_ns, last.end_ns + kLength + kToNotice};
+  // Slots are forgotten only between calls.
+  int64_t call_began = last.start_ns;
+  for (size_t i = connection.size(); i-- > 0;) {
+    const Operation& operation = *connection[i];
+    if (operation.end_ns < call_began - kLately) continue;
+    if (operation.end_ns >= call_began) call_began = operation.start_ns;
+    if (const auto slot = SlotOf(operation); slot && !operation.is_read()) fence.slots.insert(*slot);
+  }
+  return fence;
+}
+
+bool MayContinue(const Operation& write, const Operation& lost_watch) {
+  return write.kind == Kind::kWrite && SlotOf(write) == SlotOf(lost_watch) && lost_watch.end_ns <= write.end_ns &&
+         write.start_ns <= lost_watch.end_ns + kLongestThought;
+}
+
+}  // namespace
+
+void CheckFences(const History& history, Findings& findings) {
+  std::vector<const Operation*> by_start;
+  by_start.reserve(history.size());
+  for (const Operation& operation : history) by_start.push_back(&operation);
+  std::ranges::stable_sort(by_start, {}, &Operation::start_ns);
+
+  std::map<uint64_t, std::vector<const Operation*>> connections;
+  std::vector<const Operation*> lost_watches;
+  std::vector<Fence> fences;
+  for (const Operation* operation : by_start) {
+    const bool lost_watch =
+        operation->outcome == Outcome::kRefused && operation->error.empty() && !operation->watched_ns;
+    if (lost_watch) lost_watches.push_back(operation);
+    connections[operation->connection].push_back(operation);
+    // Any requests that name no connection may have shared one.
+    if (operation->connection == 0 && (lost_watch || LacksReply(*operation))) fences.push_back(FenceOf(connections[0]));
+  }
+  for (const auto& [number, operations] : connections) {
+    if (number != 0 && LacksReply(*operations.back())) fences.push_back(FenceOf(operations));
+  }
+
+  for (const Operation* operation : by_start) {
+    const bool waited = operation->end_ns - operation->start_ns >= kOutage;
+    bool excused = operation->error != "FENCED";
+    if (excused && !waited) continue;
+    for (Fence& fence : fences) {
+      if (operation->end_ns < fence.raised || operation->start_ns > fence.until) continue;
+      if (waited) fence.until = std::max(fence.until, operation->end_ns + kLength + kToNotice);
+      excused |= fence.slots.contains(SlotOf(*operation).value_or(kSlotCount));
+    }
+    const auto continues = [operation](const Operation* lost) { return MayContinue(*operation, *lost); };
+    if (!excused && std::ranges::none_of(lost_watches, continues))
+      findings.Add(Breach::kEarlyDoubt, "a write was fenced though no writer of its slot had just lost a connection",
+                   {operation});
+  }
+}
+
+}  // namespace tercet::check
