@@ -14,14 +14,18 @@ The snapshot, status and `demote` all went by what had been written. Nothing loo
 
 An audit lists each base's files and follows the heads of the log objects from the base to a position, as a reader would. A snapshot is written only after one. Each backup also audits its chains from time to time, while a snapshot waits, and before it reports a demotion. On a flaw it begins a new chain, and status shows the lost seconds as a hole. A base's files are listed once more just before it is written.
 
+After the audit, the backup reads every file and record that the snapshot needs, 16 MiB at a time. If one is damaged, it writes no snapshot, and the command fails and names the object.
+
 ## Other ways, and wrong guesses
 
-A new base in the same chain does not mend a missing log object, since it may cover no more of the log than the old one. A new chain ships that log again. Reading every byte would also find damage inside files, but would make a snapshot as slow as a restore. That stays the job of `snapshot verify`.
+A new base in the same chain does not mend a missing log object, since it may cover no more of the log than the old one. A new chain ships that log again. The first fix left damage inside files to `snapshot verify`, to keep snapshots quick. So the command still printed the id of a snapshot that could not be read.
+
+A backup could delete a damaged object by itself, and the audit would do the rest. But one wrong read would then destroy a file that older snapshots need.
 
 ## Cost
 
-A snapshot and `demote` read the heads of up to `--base-every` of log. Audits pause for 100 ms for each object that they looked at, between 10 s and 15 minutes, and status can be wrong about a lost object for that long. A standby loads a shard again after its new chain.
+A snapshot takes as long as one backup needs to read all the data from the place. `demote` reads the heads of up to `--base-every` of log. Audits pause for 100 ms for each object that they looked at, between 10 s and 15 minutes, and status can be wrong about a lost object for that long. A standby loads a shard again after its new chain.
 
 ## Tests
 
-`ArchiveLoss.*`, for a file, a base and a log object. Damage inside a file is still open, and `test_no_snapshot_is_given_that_needs_a_damaged_file` shows it.
+`ArchiveLoss.*`, for a file, a base and a log object. `Snapshots.NoneIsTakenOverADamagedObject*`, for damage inside a file and a section.

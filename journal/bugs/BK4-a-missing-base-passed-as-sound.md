@@ -20,8 +20,16 @@ If each base named the one before it, the oldest and the newest would still need
 
 ## Cost
 
-One more object for each base, and two more listings for each shard when the catalog is read. Marks begin with version 4, so a missing base of 0.4.0 is still not named. A snapshot that 0.4.0 deletes looks missing, and stops the sweep until it is deleted again (FA8, open).
+One more object for each base, and two more listings for each shard when the catalog is read. Marks begin with version 4, so a missing base of 0.4.0 is still not named.
+
+## FA8: the mark stopped the sweep
+
+A model acting as tester found this in the fix. Release 0.4.0's `snapshot delete` leaves the mark, so the snapshot looked lost. Nothing told the sweeper what it needed, so nothing expired any more, and status was healthy.
+
+A snapshot's mark now holds a copy of it. The sweep spares what that names and does the rest, and status has a trouble that names `snapshot delete`. A damaged base is such a trouble too.
+
+That release's deletion still can't be told from a loss, so it must be repeated. We thought of a mark with a name that its sweep removes as rubbish, but one deletion would then take the marks of all snapshots.
 
 ## Tests
 
-`ArchiveHistory.TheMissingBaseOfALaterChain*`, `ArchiveHistory.AMissingSnapshotIsNamed*`, `Archive.EveryDamagedOrMissingObject*`.
+`ArchiveHistory.TheMissingBaseOfALaterChain*`, `ArchiveHistory.AMissingSnapshotIsNamed*`, `Archive.EveryDamagedOrMissingObject*`, `Snapshots.AMissingOneIsATrouble*`.

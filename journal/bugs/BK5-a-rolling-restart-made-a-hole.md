@@ -16,7 +16,7 @@ The S3 store makes up to 32 requests at once wherever they are independent: for 
 
 ## Other ways, and wrong guesses
 
-Keeping the held log through a restart would also cover an outage of the place. It needs the log's recovery to keep records that it has trimmed, and was not tried.
+Keeping the held log through a restart also covers an outage of the place. That came later, with [AR4](AR4-restarts-in-an-outage-make-a-hole.md).
 
 ## Cost
 

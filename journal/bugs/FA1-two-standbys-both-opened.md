@@ -16,7 +16,7 @@ A demotion is no proof while the place has another standby's fence. Each standby
 
 ## Other ways, and wrong guesses
 
-A plain `promote` still opens a cluster that was restored with `--standby`, as the manual's look at the past does. It replaces no source, any more than a plain restore does.
+We first let a plain `promote` open a cluster that was restored with `--standby`. [FA2](FA2-FA4-promotions-with-no-proof-or-no-fence.md) says why that was wrong.
 
 ## Cost
 

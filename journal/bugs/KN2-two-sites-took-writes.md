@@ -16,7 +16,26 @@ On `promote --take-over` the follower leaves a fence in the place. Backups list 
 
 The standby opens when it has that demotion, so a take-over from a live source loses nothing. Or it opens when the fence is ten seconds old and the source's log has stood still for as long. A write node that starts, or wakes from a pause, holds writes until a backup has looked, has failed to look, or has not answered for ten seconds.
 
-**The limit.** Take two runs in which the source reaches neither the place nor the standby. In one the place is only down, and in the other the standby has taken over. The source gets the same messages in both, so it acts alike. It has promised to take writes in the first, so it takes them in the second. Only a lease from the place would stop it, and then each outage of the place would stop the service. A source whose archive is off, or whose backups are all down, is in the same position.
+## The limit, and its proof
+
+No system has all three of these:
+
+1. The source takes writes while the place is down, for however long.
+2. A take-over from a dead source ends.
+3. The two sites never both take writes.
+
+The sites share only the place. In run A, the place fails at time T, so by 1 the source takes writes for ever. In run B, the source dies at T, so by 2 the standby opens at some time U. In run C, only the source's path to the place is cut at T, and the operator acts as in B. The source gets the same messages as in A, and the standby the same as in B. So both take writes after U. A source whose archive is off, or whose backups are all down, is in run C too.
+
+Each way out drops 1 or 2.
+
+| Way | What it drops |
+|---|---|
+| A source that knows of a standby holds a lease, which it renews by reading the place | 1. An outage of S3 or of the backups would stop all writes, so adding a standby would make the service less available. |
+| The lease can also be renewed by the standby directly | 1, when both are away. That is run A whenever the site's uplink fails, or the place lies at the second site. The sites would also need a path and a secret in common. |
+| Only a source that starts must reach the place | 1, for a restart in an outage. And it does nothing for run C. |
+| The standby opens only when the source has confirmed | 2, which is what a standby is for. A plain `promote` works in this way. |
+
+Tercet promises 1 and 2. So `promote --take-over` says which case it is in: unless every shard has logged its answer to the fence, it prints that the source has not confirmed.
 
 ## Other ways, and wrong guesses
 

@@ -1,11 +1,29 @@
-# TO4. A snapshot that follows a purge keeps the erased values
+# TO4: A snapshot that followed a purge kept the erased values
 
-**Found by** a model acting as tester. **Open.** With the archive on, keys were deleted and purged, and then a snapshot was taken. Their values stayed in the place after every earlier base had gone.
+**Found by** a model acting as tester, on real processes.
 
-**Cause.** A snapshot keeps each shard's last base, and the log from there on. Until the next bases, those are from before the purge.
+## How it showed
 
-**Why it is open.** We had no time for the whole fix, and have not tried one. It has three parts: a base must be due when a shard's erasure ends, a snapshot must wait for those bases, and their log must begin after the purge's cut in every shard, since shards share log objects. An idle shard has no manifest that late.
+With the archive on, keys were deleted and purged, and then a snapshot was taken. Their values stayed in the place after every earlier base had gone.
 
-**Workaround.** After a purge, wait for twice `--base-every` before a snapshot that is to be kept. The command and the manual no longer call only earlier snapshots affected.
+## Cause
 
-**Test.** `test_a_snapshot_that_is_taken_after_a_purge_holds_no_erased_value`, an expected failure.
+A snapshot keeps each shard's last base, and the log objects from there on. Until the next bases, those are from before the purge.
+
+## Fix
+
+While a snapshot is wanted, a shard whose base precedes its last purge gets a new one. The backup that takes the snapshot finds each purge's end in the log that it reads, and waits for those bases.
+
+That is not enough, since shards share log objects, and an idle shard's log is needed from the purge's cut on. The object with that cut may also have an erased value. So the backup writes a copy of each such object with only the records that it needs, and the snapshot lists the originals as not kept. Sections may overlap anyway, so readers of any release take the copy with no new rule.
+
+## Other ways, and wrong guesses
+
+We could have waited until each shard's deep levels cover the last shard's cut, but an idle shard has no reason to hand over. Our first try waited for ever: a backup's manifest of whole files is only an outline, and did not name the purge.
+
+## Cost
+
+The first snapshot after a purge waits for new bases, which copy every rewritten file. Release 0.4.0's sweep keeps the originals too.
+
+## Tests
+
+`Snapshots.OneThatFollowsAPurgeKeepsNoErasedValue`. Without the fix it finds one value in a file and one in a log object.

@@ -163,7 +163,7 @@ Result<> Catalog::FindOpenEnds(const Place& place) {
       problems_.push_back({Code::kNotFound, fmt::format("{} lacks objects that were written before {}",
                                                         place.Describe(kLogFolder), base.Path())});
     }
-    for (const auto& [object, section] : *receipts) {
+    for (const auto& [object, section, heeds_fences] : *receipts) {
       const auto end = ends->find(section.chain);
       if (end != ends->end() && end->second.section.end.index < section.end.index && place.Lacks(object.Path()))
         problems_.push_back(place.Missing(object.Path()));

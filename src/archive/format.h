@@ -60,6 +60,8 @@ struct LogName {
 
   static std::optional<LogName> Parse(std::string_view leaf);
   std::string Path() const;
+
+  friend auto operator<=>(const LogName&, const LogName&) = default;
 };
 
 // One shard's records in a log object, as the log has them.
@@ -80,7 +82,8 @@ struct Contents {
 // A backup's word that it has written this log object. It is the only object that is ever replaced.
 struct Receipt {
   LogName object;
-  Section section;  // One of that object's.
+  Section section;            // One of that object's.
+  bool heeds_fences = false;  // The cluster has features::kSiteFences.
 };
 
 struct ArchivedFile {
@@ -123,6 +126,10 @@ struct Snapshot {
   UnixMs time = 0;
   TimeSpan log;  // The times of the first and the last log object that it may need.
   std::vector<Shard> shards;
+  // Release 0.4.0 leaves the rest out.
+  uint64_t request = 0;  // The id of its command.
+  std::vector<LogName>
+      unkept;  // Objects within `log` that it does not need, and that have log from before a purge. Sorted.
 };
 
 inline constexpr const char* kSnapshotsFolder = "snapshots";

@@ -16,12 +16,12 @@ bool OutOfOrder(const Position& earlier, const Position& later) {
 
 }  // namespace
 
-std::optional<Restoration> RestorationIn(const Record& record) {
+std::optional<Manifest> ManifestIn(const Record& record) {
   if (record.kind() != RecordKind::kInstall) return std::nullopt;
-  const auto manifest = Decode<Checkpoint>(record.body()).and_then([](const Checkpoint& checkpoint) {
+  auto manifest = Decode<Checkpoint>(record.body()).and_then([](const Checkpoint& checkpoint) {
     return Decode<Manifest>(checkpoint.manifest);
   });
-  return manifest ? std::optional(manifest->restoration) : std::nullopt;
+  return manifest ? std::optional(std::move(*manifest)) : std::nullopt;
 }
 
 bool Follows(const Record& record, Epoch before) {

@@ -7,8 +7,8 @@
 
 namespace tercet::archive {
 
-// That of the manifest that the record installs, if any.
-std::optional<Restoration> RestorationIn(const Record& record);
+// The manifest that the record installs, if any.
+std::optional<Manifest> ManifestIn(const Record& record);
 
 // Whether the record before this one can be of the epoch `before`.
 bool Follows(const Record& record, Epoch before);

@@ -204,13 +204,21 @@ Result<std::vector<std::string>> Place::ListSnapshots() const {
   return std::vector(ids.begin(), ids.end());
 }
 
-Result<Snapshot> Place::ReadSnapshot(const std::string& id) const {
-  return ReadHead(SnapshotPath(id)).and_then([&](const Bytes& head) -> Result<Snapshot> {
+Result<> Place::WriteMark(const std::string& id, const Snapshot& snapshot) const {
+  return Write(MarkOf(SnapshotPath(id)), Encode(snapshot));
+}
+
+Result<> Place::RemoveSnapshot(const std::string& id) const {
+  return Remove(MarkOf(SnapshotPath(id))).and_then([&] { return Remove(SnapshotPath(id)); });
+}
+
+Result<Snapshot> Place::ReadSnapshotAt(const std::string& path) const {
+  return ReadHead(path).and_then([&](const Bytes& head) -> Result<Snapshot> {
     Result<Snapshot> snapshot = Decode<Snapshot>(head);
     bool sound = snapshot && snapshot->shards.size() == label_.shard_count;
     for (ShardId shard = 0; sound && shard < label_.shard_count; ++shard)
       sound = snapshot->shards[shard].base.info.shard == shard;
-    return sound ? std::move(snapshot) : Fail(Damaged(SnapshotPath(id)));
+    return sound ? std::move(snapshot) : Fail(Damaged(path));
   });
 }
 

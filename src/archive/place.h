@@ -71,6 +71,9 @@ class Place {
 
   // A mark is written after its object, and removed before it. Requires features::kArchiveMarks.
   Result<> WriteMark(const std::string& path) const { return Write(MarkOf(path), ""); }
+  // A snapshot's has a copy of it, which tells a sweep what to spare while the snapshot itself can't be read.
+  Result<> WriteMark(const std::string& id, const Snapshot& snapshot) const;
+  Result<Snapshot> ReadMark(const std::string& id) const { return ReadSnapshotAt(MarkOf(SnapshotPath(id))); }
   // The paths in `folder` that have a mark, and no object.
   Result<std::vector<std::string>> ListMissing(const std::string& folder) const;
   // For an object whose content no rows depend on.
@@ -81,7 +84,9 @@ class Place {
   Result<> WriteSnapshot(const std::string& id, const Snapshot& snapshot) const;
   // Their ids, oldest first. Those that are missing are among them.
   Result<std::vector<std::string>> ListSnapshots() const;
-  Result<Snapshot> ReadSnapshot(const std::string& id) const;
+  Result<Snapshot> ReadSnapshot(const std::string& id) const { return ReadSnapshotAt(SnapshotPath(id)); }
+  // With its mark.
+  Result<> RemoveSnapshot(const std::string& id) const;
 
   Result<> WriteBase(const Base& base) const;
   // Their paths, oldest first.
@@ -136,6 +141,7 @@ class Place {
   // The encoded struct that the object begins with.
   Result<Bytes> ReadHead(const std::string& path) const;
   Result<Label> ReadLabel() const;
+  Result<Snapshot> ReadSnapshotAt(const std::string& path) const;
   Result<> Write(const std::string& path, std::string_view content, std::span<const std::string> rest = {}) const;
 
   const std::shared_ptr<ObjectStore> store_;

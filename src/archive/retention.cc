@@ -38,12 +38,20 @@ class Sweeper {
         .and_then([&] { return SweepLog(); });
   }
 
+  const Result<>& snapshots_sound() const { return snapshots_sound_; }
+
  private:
   struct Shard {
     std::set<std::pair<uint64_t, FileId>> files;
     // An upload that is under way uses only files of the latest base, or those copied for this version or a later one.
     uint64_t latest_version = 0;
     LogIndex latest_covered = 0;
+  };
+
+  // As in Snapshot.
+  struct Pin {
+    TimeSpan span;
+    std::vector<LogName> unkept;
   };
 
   void KeepFilesOf(const Base& base) {
@@ -95,10 +103,16 @@ class Sweeper {
     const auto ids = place_.ListSnapshots();
     if (!ids) return Fail(ids.error());
     for (const std::string& id : *ids) {
-      const Result<Snapshot> snapshot = place_.ReadSnapshot(id);
+      Result<Snapshot> snapshot = place_.ReadSnapshot(id);
       if (!snapshot && snapshot.error().code == Code::kNotFound && place_.Lacks(MarkOf(SnapshotPath(id)))) continue;
-      if (!snapshot) return Fail(snapshot.error());
-      pinned_log_.push_back(snapshot->log);
+      if (!snapshot && !IsOfObject(snapshot.error())) return Fail(snapshot.error());
+      if (!snapshot) {
+        snapshots_sound_ = Fail(snapshot.error().code,
+                                snapshot.error().message + ". Put it back, or run `tercet snapshot delete` on it");
+        snapshot = place_.ReadMark(id);
+      }
+      if (!snapshot) return snapshots_sound_;
+      pinned_log_.push_back({snapshot->log, std::move(snapshot->unkept)});
       for (const Snapshot::Shard& shard : snapshot->shards) KeepFilesOf(shard.base);
     }
     return {};
@@ -127,7 +141,10 @@ class Sweeper {
   Result<> SweepLog() {
     const auto pinned = [this](const std::string& leaf) {
       const std::optional<LogName> name = LogName::Parse(leaf);
-      const auto has = [&name](const TimeSpan& span) { return span.first <= name->time && name->time <= span.last; };
+      const auto has = [&name](const Pin& pin) {
+        return pin.span.first <= name->time && name->time <= pin.span.last &&
+               !std::ranges::binary_search(pin.unkept, *name);
+      };
       return name && (std::ranges::any_of(pinned_log_, has) || (!timed_ && MayAwaitBase(*name)));
     };
     const auto minutes = place_.List(kLogFolder);
@@ -149,7 +166,8 @@ class Sweeper {
   UnixMs log_from_;
   const bool timed_;
   std::set<uint64_t> based_chains_;
-  std::vector<TimeSpan> pinned_log_;
+  std::vector<Pin> pinned_log_;
+  Result<> snapshots_sound_;
 };
 
 }  // namespace
@@ -165,7 +183,23 @@ size_t ExpiredBases(std::span<const BaseInfo> bases, uint64_t keep_for_ms) {
 }
 
 Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now) {
-  return Sweeper(place, now - std::min(now, keep_for_ms)).Run(keep_for_ms);
+  Sweeper sweeper(place, now - std::min(now, keep_for_ms));
+  return sweeper.Run(keep_for_ms).and_then([&sweeper] { return sweeper.snapshots_sound(); });
+}
+
+Result<> DropSpareSnapshots(const Place& place, std::span<const TakenSnapshot> given) {
+  if (given.empty()) return {};
+  return place.ListSnapshots().and_then([&](const std::vector<std::string>& ids) -> Result<> {
+    for (const std::string& id : ids) {
+      if (std::ranges::count(given, id, &TakenSnapshot::id) != 0) continue;
+      const Result<Snapshot> snapshot = place.ReadSnapshot(id);
+      if (!snapshot && !IsOfObject(snapshot.error())) return Fail(snapshot.error());
+      if (!snapshot || snapshot->request == 0) continue;
+      if (std::ranges::count(given, snapshot->request, &TakenSnapshot::request) == 0) continue;
+      if (Result<> removed = place.RemoveSnapshot(id); !removed) return removed;
+    }
+    return {};
+  });
 }
 
 Result<> DeleteSnapshot(const Place& place, const std::string& id) {
@@ -173,10 +207,9 @@ Result<> DeleteSnapshot(const Place& place, const std::string& id) {
   const std::string mark = MarkOf(SnapshotPath(id));
   if (!found && (!IsOfObject(found.error()) || (found.error().code == Code::kNotFound && place.Lacks(mark))))
     return Fail(found.error());
-  if (Result<> removed = place.Remove(mark); !removed) return removed;
   Sweeper sweeper(place, std::nullopt);
   for (const Snapshot::Shard& shard : found.value_or(Snapshot()).shards) sweeper.NoteChainOf(shard.base);
-  return place.Remove(SnapshotPath(id)).and_then([&] {
+  return place.RemoveSnapshot(id).and_then([&] {
     return sweeper.Run(ArchiveOrder::kForEver).map_error([](const Error& error) {
       return Error{error.code, "the snapshot is deleted, but its room is not free yet: " + error.message};
     });

@@ -14,7 +14,12 @@ size_t ExpiredBases(std::span<const BaseInfo> bases, uint64_t keep_for_ms);
 // run beside shippers and beside itself, and may be cut short at any point.
 //
 // `now` can only make it keep more: after the clocks are set back, a chain with no base yet has the earliest log.
+// If a snapshot can't be read, it spares what that needs, does the rest, and then fails.
 Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now);
+
+// Deletes the snapshots that were taken for one of these commands, other than the one that it was given. A backup that
+// was replaced meanwhile may have left such.
+Result<> DropSpareSnapshots(const Place& place, std::span<const TakenSnapshot> given);
 
 // Also frees what only it needed. It works on a damaged or missing snapshot too.
 Result<> DeleteSnapshot(const Place& place, const std::string& id);

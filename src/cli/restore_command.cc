@@ -160,7 +160,12 @@ Result<> Demote(const RestoreFlags& flags) {
 
 Result<> RecallIfDemoted(Target& target) {
   const Json shards = target.status.value("restore", Json());
-  if (!HasFences(target.status) || !shards.is_object() || shards.value("demoted", 0) == 0) return {};
+  if (!shards.is_object() || shards.value("demoted", 0) == 0) return {};
+  if (!HasFences(target.status)) {
+    return Fail(Code::kInvalid,
+                "until `tercet upgrade`, the cluster can't tell whether a standby has been promoted. To open it all "
+                "the same, make sure that no standby of it takes writes or will be promoted, and add --take-over");
+  }
   return target.AwaitSwitch<Logged>([](restore::Switch& work, auto done) { work.Recall(done); })
       .and_then([&target](const Logged& logged) {
         PrintLine(
@@ -221,7 +226,7 @@ Command PromoteCommand() {
            {"--now", Switch(flags->now), "With either, do not wait for `tercet restore --follow`."}}),
       .run = [flags] { return Promote(*flags); },
       .takes_config = true,
-      .footer = "With neither flag, a standby that follows opens only if it has its source's demotion.",
+      .footer = "With neither flag, a standby opens only if it has followed up to its source's demotion.",
   };
 }
 

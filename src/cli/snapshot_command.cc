@@ -33,11 +33,18 @@ struct SnapshotFlags {
 Result<> Create(const SnapshotFlags& flags) {
   auto session = flags.cluster.Open();
   if (!session) return Fail(session.error());
+  const uint64_t request = session->NewId();
   return flags.place.Claim(*session)
       .and_then([&](uint64_t label_id) {
-        return session->Follow(control::TakeSnapshot{session->NewId(), flags.place.place, label_id});
+        return session->Follow(control::TakeSnapshot{request, flags.place.place, label_id});
       })
-      .map(PrintLine);
+      .map([&](const std::string& id) {
+        const Result<> alone = flags.place.OpenPatiently(PrintNotice).and_then([&](const auto& place) {
+          return archive::DropSpareSnapshots(*place, {{{request, id}}});
+        });
+        if (!alone) PrintNotice("A backup that was replaced may have left a second snapshot: " + alone.error().message);
+        PrintLine(id);
+      });
 }
 
 Result<> Verdict(uint64_t problems) {
@@ -113,7 +120,8 @@ Command SnapshotCommand() {
       .run = [flags] { return Create(*flags); },
       .takes_config = true,
       .footer =
-          "It copies only what the place lacks. It goes on if this command is interrupted, until `tercet archive "
+          "It copies only what the place lacks, and reads the rest to check it. It goes on if this command is "
+          "interrupted, until `tercet archive "
           "stop`.",
   };
   const Command list{

@@ -18,6 +18,11 @@ struct TakenSnapshot {
   std::string id;
 };
 
+struct RefusedSnapshot {
+  uint64_t request = 0;
+  std::string why;
+};
+
 struct ArchiveOrder {
   enum class Stage : uint8_t {
     kOff,
@@ -76,8 +81,10 @@ struct ArchiveReport {
   std::string error;              // Why it does not work at present.
   uint64_t bytes_per_second = 0;  // On average, since the process joined the run.
   std::vector<ArchivedShard> shards;
-  TakenSnapshot snapshot;  // The last.
-  bool foreign = false;    // The place has another history of this cluster, so nothing more is written there.
+  TakenSnapshot snapshot;            // The last.
+  bool foreign = false;              // The place has another history of this cluster, so nothing more is written there.
+  RefusedSnapshot refused_snapshot;  // The last.
+  std::string sweep_error;           // Of an object that the operator must see to.
 };
 
 // The same seconds, in the fewest spans, in order.

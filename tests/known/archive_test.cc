@@ -39,21 +39,5 @@ TEST_F(KnownArchive, TheSourcesClocksAreSetBackAndConfirmed) {
   if (Client(target).Insist(Get("k")).found == Values{"old"}) std::cout << "BROKEN: the standby gets no writes\n";
 }
 
-TEST_F(KnownArchive, ASnapshotIsTakenOverAFileThatIsDamagedInside) {
-  sim::DiskImage image = archive.drive().Save();
-  image.files.lower_bound("files/")->second.back() ^= 1;
-  archive.drive().Restore(image);
-  const Result<std::string> id = archive.TakeSnapshot();
-  if (id && !archive.ExportSnapshot(*id)) std::cout << "BROKEN: the new snapshot can't be read\n";
-}
-
-TEST_F(KnownArchive, TheLastReleaseDeletesASnapshotAndLeavesItsMark) {
-  ASSERT_TRUE(Succeeded(archive.store().Remove(archive::SnapshotPath(archive.TakeSnapshot().value()))));
-  ASSERT_TRUE(Succeeded(archive.Start(4s, 2s)));
-  world.RunFor(10s);
-  if (source.Status().value().at("archive").dump().find("is missing") != std::string::npos)
-    std::cout << "BROKEN: the sweep has stopped\n";
-}
-
 }  // namespace
 }  // namespace tercet::whole

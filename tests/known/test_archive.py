@@ -12,13 +12,3 @@ def test_a_source_stops_after_a_take_over_though_it_cannot_read_the_place():
 @known("AR5", seconds=1, strict=True)
 def test_a_standby_follows_a_source_whose_clocks_were_set_back():
     simulate("TheSourcesClocksAreSetBackAndConfirmed")
-
-
-@known("BK2", seconds=1, strict=True)
-def test_no_snapshot_is_given_that_needs_a_damaged_file():
-    simulate("ASnapshotIsTakenOverAFileThatIsDamagedInside")
-
-
-@known("BK4", seconds=1, strict=True)
-def test_the_sweep_goes_on_after_the_last_release_has_deleted_a_snapshot():
-    simulate("TheLastReleaseDeletesASnapshotAndLeavesItsMark")

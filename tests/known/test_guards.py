@@ -2,7 +2,6 @@
 
 import base64
 import json
-import os
 import time
 import urllib.request
 
@@ -10,7 +9,7 @@ import redis
 
 from known.lab import Lab
 from known.marks import known, promised
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster
 
 
 def tell_etcd(lab, verb, **fields):
@@ -42,22 +41,3 @@ def test_a_tls_client_can_be_killed_after_a_reload(tmp_path):
         time.sleep(2)
         killed = connect("operator").execute_command("CLIENT", "KILL", "NAME", "victim")
         promised(killed == 1, "the new process can't see the connections that the old one still serves")
-
-
-@known("TO4", seconds=45)
-def test_a_snapshot_that_is_taken_after_a_purge_holds_no_erased_value(tmp_path):
-    place, value = tmp_path / "archive", os.urandom(64)
-    with Cluster(tmp_path / "cluster", {"hand_off_after": "1s"}, shards=1, gateway=1) as cluster:
-        client = redis.Redis(cluster.host, cluster.port)
-        client.set("customer", value)
-        cluster.run("archive", "start", "--to", place, "--keep-for=20s", "--base-every=20s")
-        client.delete("customer")
-        cluster.run("purge")
-        cluster.run("snapshot", "create", "--to", place)
-        earlier = list(place.glob("bases/*/*"))
-        assert earlier
-        cluster.run("archive", "start", "--to", place, "--keep-for=5s", "--base-every=5s")
-        wait_until(lambda: client.set("other", 1) and not any(path.exists() for path in earlier), 90)
-        time.sleep(20)
-    holding = [path.name for path in place.rglob("*") if path.is_file() and value in path.read_bytes()]
-    promised(not holding, f"the snapshot keeps the erased value in {holding}")

@@ -1,5 +1,6 @@
 """The gateways, archives and exports of release 0.4.0."""
 
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -7,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from ops.test_archive import ROWS, export, listing, load, read
+from ops.test_archive import ROWS, export, listing, load, read, refusal, small_cluster
 from ops.test_gateway import Client
 from support.cluster import TERCET, Cluster, tercet
 from upgrade.rolling import NEWEST_VERSION, in_upgrade_order, program_of, restart, upgrade
@@ -83,3 +84,18 @@ def test_its_archive_and_its_export_fill_a_new_cluster(cluster):
         with Cluster(Path("new").absolute(), shards=4, gateway=1) as new:
             new.run(*command.split())
             assert export("--dir=new") == ROWS
+
+
+def test_no_promotion_relies_on_a_fence_that_its_cluster_would_ignore(cluster):
+    cluster.run("archive", "start", "--to=history")
+    with small_cluster("standby") as standby:
+        with subprocess.Popen([TERCET, "restore", "--dir=standby", "--from=history", "--follow"]) as follower:
+            try:
+                standby.wait_status(lambda status: status["restore"] and status["restore"]["following"] == 4)
+                assert "heeds no fence" in refusal("promote", "--dir=standby", "--take-over")
+                cluster.run("demote")
+                standby.run("promote")
+            finally:
+                follower.kill()
+        assert export("--dir=standby") == ROWS
+    assert "can't tell whether a standby" in refusal("promote", "--dir=cluster")

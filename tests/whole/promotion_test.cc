@@ -63,12 +63,20 @@ TEST_F(Promotion, APlainOneIsRefusedIfAnotherStandbyHasBeenPromoted) {
   EXPECT_THAT(RefusalOf(Tool(target).Promote()), HasSubstr("another standby"));
 }
 
-TEST(PromotionWithNoFollower, IsNoTakeOver) {
+TEST(PromotionWithNoFollower, IsNeitherASwitchNorATakeOver) {
   TwoSites sites(1, {}, {});
   ASSERT_TRUE(Succeeded(sites.archive.Start()));
   sites.CopyPlace();
   ASSERT_TRUE(Succeeded(Tool(sites.target).Restore({.goal = restore::Stage::kStandby}).Await()));
   EXPECT_FALSE(Tool(sites.target).TakeOver().Await());
+  ASSERT_EQ(Client(sites.source).Insist(Set("late", "v")).error, "");
+  ASSERT_TRUE(Succeeded(sites.Archived(Tool(sites.source).Demote())));
+  ASSERT_FALSE(Tool(sites.target).Promote().Await());
+
+  Tool follower(sites.target);
+  ASSERT_TRUE(Succeeded(follower.Restore({{"", true}, restore::Stage::kFollowing}).AwaitOutput("Following")));
+  ASSERT_TRUE(Succeeded(Tool(sites.target).Promote().Await()));
+  EXPECT_EQ(Client(sites.target).Insist(Get("late")).found, Values{"v"});
 }
 
 TEST_F(Promotion, AFollowerThatStartsLongAfterTheDemotionStillProvesIt) {
@@ -109,7 +117,7 @@ TEST_F(Promotion, AStandbyThatWasSalvagedWithALossIsLoadedAgainFirst) {
 
 TEST_F(Promotion, ATakeOverStopsALiveSourceFirstAndSoLosesNoWrite) {
   const Diary diary(source);
-  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  ASSERT_THAT(Tool(target).TakeOver().Await().value(), testing::Not(HasSubstr("not confirmed")));
   EXPECT_EQ(ShardsThatTakeWrites(source), 0);
   EXPECT_TRUE(ContentsOf(target).value() == ContentsOf(source).value());
 }
@@ -130,7 +138,7 @@ TEST_F(Promotion, ASourceThatStartsAfterATakeOverTakesNoWriteThoughItsBackupsAre
 
 TEST_F(Promotion, ASourceThatWasCutOffStopsWhenItLearnsAndKeepsWhatItTook) {
   CutOffThePlace(true);
-  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  ASSERT_THAT(Tool(target).TakeOver().Await().value(), HasSubstr("not confirmed"));
   ASSERT_EQ(ShardsThatTakeWrites(source), 4);
   CutOffThePlace(false);
   world.RunFor(3s);

@@ -267,7 +267,7 @@ TEST_F(Restore, AStandbyRefusesWritesAndExpiresNothingUntilItIsPromoted) {
   EXPECT_TRUE(Succeeded(TargetHolds(rows)));
   for (const Request& write : {Set("a", "v"), Del({"brief"}), SetIfNewer("a", "v", 1), Add("n", 1)})
     EXPECT_EQ(client.Run(write).error, "READONLY");
-  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await(1s)));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote({restore::Switch::Aim::kDrill}).Await(1s)));
   EXPECT_EQ(client.Insist(Get("brief")).found, Values{std::nullopt});
   EXPECT_EQ(client.Run(Set("a", "v")).error, "");
 }

@@ -1,5 +1,6 @@
 // Snapshots: each is one instant, and stays until it is deleted.
 
+#include "control/admin/purger.h"
 #include "whole/harness/chain.h"
 #include "whole/harness/nemesis.h"
 #include "whole/harness/script.h"
@@ -20,6 +21,20 @@ class Snapshots : public Script {
                           .and_then([&chain](const auto& rows) { return chain.LastIn(rows); });
     ASSERT_TRUE(Succeeded(last));
     EXPECT_GE(*last, before);
+  }
+  std::vector<std::string> ObjectsWith(const std::string& bytes, const std::string& prefix = "") {
+    std::vector<std::string> paths;
+    for (const auto& [path, content] : archive.drive().Save().files) {
+      if (path.starts_with(prefix) && !path.ends_with(".part") && content.find(bytes) != std::string::npos)
+        paths.push_back(path);
+    }
+    return paths;
+  }
+  // Until all that no snapshot keeps has been replaced.
+  void LetThePastExpire() {
+    const Diary diary(cluster);
+    ASSERT_TRUE(Succeeded(archive.Start(5s, 2s)));
+    world.RunFor(40s);
   }
 
   ArchiveOperator archive{cluster};
@@ -88,6 +103,91 @@ TEST_F(Snapshots, OneTakenWithTheArchiveOffCopiesNoFileTwiceAndLeavesTheOldSecon
   EXPECT_TRUE(archive.ExportSnapshot(second).value().contains("large"));
   EXPECT_EQ(archive.Times().at(0), old);
   EXPECT_EQ(archive.Verify(), "");
+}
+
+TEST_F(Snapshots, NoneIsTakenOverADamagedObjectUntilThatIsDeleted) {
+  const std::map<std::string, std::string> values{{"files/", Noise(100)}, {"log/", Noise(100)}};
+  Put("files/", values.at("files/"));
+  HandOver();
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  for (const auto& [folder, value] : values) {
+    Put(folder, value);
+    ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+    const std::string path = ObjectsWith(value, folder).at(0);
+    sim::DiskImage image = archive.drive().Save();
+    image.files[path][image.files[path].find(value)] ^= 1;
+    archive.drive().Restore(image);
+    const Result<std::string> refused = archive.TakeSnapshot();
+    ASSERT_FALSE(refused) << path;
+    EXPECT_THAT(refused.error().message, HasSubstr(path + " is damaged"));
+    EXPECT_THAT(ObjectsWith("", "snapshots/"), testing::IsEmpty());
+
+    ASSERT_TRUE(Succeeded(archive.store().Remove(path)));
+    const std::string id = archive.TakeSnapshot().value();
+    EXPECT_TRUE(archive.ExportSnapshot(id).value().at(folder).value.view() == value);
+    ASSERT_TRUE(Succeeded(archive.DeleteSnapshot(id)));
+  }
+}
+
+TEST_F(Snapshots, OneThatFollowsAPurgeKeepsNoErasedValue) {
+  const std::map<std::string, std::string> erased{{"in a file", Noise(100)}, {"in the log", Noise(100)}};
+  Put("in a file", erased.at("in a file"));
+  Put("before", "v");
+  HandOver();
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  archive.drive().faults().hung = true;  // So one log object has both the value and what follows the purge.
+  world.RunFor(1s);
+  Put("in the log", erased.at("in the log"));
+  for (const auto& [key, value] : erased) ASSERT_EQ(client.Insist(Del({key})).number, 1);
+  world.After(1500ms, [this] { archive.drive().faults() = {}; });
+  ASSERT_TRUE(
+      Succeeded(cluster.Await<std::string>([this](auto done) { cluster.admin().Insist(control::Purge{1}, done); })));
+  Put("after", "v");
+  const Result<std::string> id = archive.TakeSnapshot();
+  ASSERT_TRUE(Succeeded(id));
+  for (const auto& [key, value] : erased) ASSERT_THAT(ObjectsWith(value), testing::Not(testing::IsEmpty())) << key;
+  EXPECT_EQ(archive.Verify(), "");
+
+  LetThePastExpire();
+  for (const auto& [key, value] : erased) EXPECT_THAT(ObjectsWith(value), testing::IsEmpty()) << key;
+  const auto rows = archive.ExportSnapshot(*id);
+  ASSERT_TRUE(Succeeded(rows));
+  EXPECT_THAT(*rows, testing::ElementsAre(testing::Key("after"), testing::Key("before")));
+  EXPECT_EQ(archive.Verify(), "");
+}
+
+TEST_F(Snapshots, ABackupThatDiesJustAsItTookOneLeavesNoSecond) {
+  sim::Host& first = cluster.host(cluster.NameOf(cluster.PlacementOf(cluster.TagIn(0)).backups.front()));
+  bool killed = false;
+  std::function<void()> watch = [&] {
+    killed = !archive.store().List(archive::MarkOf(archive::kSnapshotsFolder)).value().empty();
+    killed ? first.Kill() : world.After(100us, watch);
+  };
+  watch();
+  const std::string id = archive.TakeSnapshot().value();
+  ASSERT_TRUE(killed);
+  EXPECT_THAT(ObjectsWith("", "snapshots/"), testing::ElementsAre(archive::SnapshotPath(id)));
+}
+
+// Release 0.4.0 deletes one in this way too.
+TEST_F(Snapshots, AMissingOneIsATroubleButStopsNoSweepAndCanBePutBack) {
+  Put("key", "old");
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  const std::string id = archive.TakeSnapshot().value();
+  const std::string bytes = archive.drive().Save().files.at(archive::SnapshotPath(id));
+  ASSERT_TRUE(Succeeded(archive.store().Remove(archive::SnapshotPath(id))));
+  const std::string passing = Noise(100);
+  Put("key", passing);
+  Put("key", "new");
+  LetThePastExpire();
+  EXPECT_THAT(ObjectsWith(passing, "log/"), testing::IsEmpty());
+  EXPECT_THAT(cluster.Status().value().at("troubles").dump(), HasSubstr("snapshot delete"));
+
+  const auto writer = archive.store().Create(archive::SnapshotPath(id)).value();
+  ASSERT_TRUE(writer->Append(bytes) && writer->Finish());
+  EXPECT_EQ(archive.ExportSnapshot(id).value().at("key").value.view(), "old");
+  world.RunFor(15s);
+  EXPECT_THAT(cluster.Status().value().at("troubles"), testing::IsEmpty());
 }
 
 }  // namespace

@@ -93,16 +93,17 @@ void Follower::OnNews(Tail::News news, const std::map<ShardId, Ask>& asks) {
     targets_.at(step.shard).advanced_at = now;
     Queue(std::move(step));
   }
+  const SourceEnd open = news.heeds_fences ? SourceEnd::kOpen : SourceEnd::kDeaf;
   for (const auto& [shard, ask] : asks) {
     const Target& target = targets_.at(shard);
     const bool demoted = news.demoted.contains(shard);
     const bool may_write = ask.needs_demotion || (target.state.fence && target.advanced_at == now);
-    if (!news.drained || (may_write && !demoted)) continue;
+    if (!news.drained || (may_write && !demoted && news.heeds_fences)) continue;
     Queue({.shard = shard,
            .from = target.queued_upto,
            .to = target.queued_upto,
            .drained = ask.id,
-           .source = demoted ? SourceEnd::kDemoted : SourceEnd::kOpen});
+           .source = demoted ? SourceEnd::kDemoted : open});
   }
   if (news.more) Read();
 }

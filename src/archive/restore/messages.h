@@ -29,6 +29,7 @@ enum class SourceEnd : uint8_t {
   kUnknown,  // The follower or the owner is of release 0.4.0.
   kOpen,
   kDemoted,  // And the shard has every write before that.
+  kDeaf,     // It is open, and lacks features::kSiteFences.
 };
 
 // The reply to each request below, whether or not that changed anything. All of it has committed.

@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kAskEvery = 100ms;
 constexpr Duration kTellEvery = 4s;
+constexpr const char* kUnconfirmed =
+    "\nThe source has not confirmed that it has stopped. If it runs and can't read the place, it still takes writes, "
+    "so keep clients away from it.";
 
 // How far the shards of a former standby got.
 std::string Report(const States& states) {
@@ -26,6 +29,10 @@ std::string Report(const States& states) {
 }
 
 bool Follows(const ShardState& state) { return state.restoration.stage == Stage::kFollowing; }
+
+bool AnySourceIs(const States& states, SourceEnd end) {
+  return std::ranges::any_of(states, [end](const ShardState& state) { return Follows(state) && state.source == end; });
+}
 
 Result<> CheckDemoted(const States& states) {
   const auto open = std::ranges::count_if(
@@ -64,8 +71,12 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
     return Fail(Code::kInvalid, "--drill is for a standby, and this cluster was demoted");
   if (promotion.now) return "";
   const auto still = [](const Restoration& shard) { return shard.stage == Stage::kStandby; };
-  if (promotion.aim == Aim::kTakeOver && !ShardsWhere(states, still).empty())
-    return Fail(Code::kInvalid, "only a follower can fence the source: run `tercet restore --follow` first");
+  if (promotion.aim != Aim::kDrill && !ShardsWhere(states, still).empty()) {
+    return Fail(Code::kInvalid,
+                "this standby does not follow its source, so it may lack writes and can't fence that. Run `tercet "
+                "restore --follow` first. To open it as it is and leave the source alone, give --drill, or to replace "
+                "a source that you have stopped, --take-over --now");
+  }
   const auto behind = std::ranges::count_if(states, [this](const ShardState& state) {
     return state.restoration.refilling() || (Follows(state) && (state.drained != inspect_.ask || state.salvaged));
   });
@@ -77,13 +88,21 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
         promotion.aim == Aim::kDrill ? "--drill" : "--take-over");
   }
   if (promotion.aim == Aim::kDrill || std::ranges::none_of(states, Follows)) return "";
-  if (std::ranges::any_of(states,
-                          [](const auto& state) { return Follows(state) && state.source == SourceEnd::kUnknown; })) {
+  if (AnySourceIs(states, SourceEnd::kUnknown)) {
     return Fail(Code::kInvalid,
                 "the follower or a write node is of an earlier release, and can't fence the source: restart it with "
                 "this one, or stop the source yourself and give --take-over --now");
   }
-  if (promotion.aim == Aim::kTakeOver) return "";
+  if (promotion.aim == Aim::kTakeOver && AnySourceIs(states, SourceEnd::kDeaf)) {
+    return Fail(
+        Code::kInvalid,
+        "the source heeds no fence, since it has not had `tercet upgrade` to this release. The standby has all that "
+        "was archived: run `tercet demote` at the source, or see to it that it stays off and give --take-over --now");
+  }
+  if (promotion.aim == Aim::kTakeOver) {
+    source_silent_ = AnySourceIs(states, SourceEnd::kOpen);
+    return "";
+  }
   // The fence comes after a first proof, so that a refusal leaves the source alone. The second proof shows that the
   // source has not taken its demotion back before it could find the fence.
   return CheckDemoted(states).and_then([&]() -> Result<std::string> {
@@ -105,7 +124,7 @@ void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
                          "the cluster takes writes already, and can't fence its source now. If that is still open, run "
                          "`tercet demote` there"));
       }
-      if (changed_ || was_standby) return done(Report(*states));
+      if (changed_ || was_standby) return done(Report(*states) + (source_silent_ ? kUnconfirmed : ""));
       return done(Fail(Code::kInvalid, "the cluster is neither a standby nor demoted, and takes writes already"));
     }
     const Result<std::string> awaited = Awaited(promotion, *states);

@@ -45,6 +45,7 @@ class Switch {
   Inspect inspect_{.ask = runtime_.Random() | 1};
   Instant told_at_ = runtime_.Now();
   bool changed_ = false;
+  bool source_silent_ = false;  // It has taken over from a source that did not answer the fence.
   Ticker ticker_{runtime_, 1s, [this] {
                    if (const std::string trouble = owners_.trouble(); !trouble.empty()) Tell("Waiting for " + trouble);
                  }};

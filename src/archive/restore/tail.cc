@@ -122,7 +122,8 @@ Result<> Tail::Walk(News& news) {
   // They tell of log that the walk would not find: a lost end, or a chain whose clocks were set back.
   const auto receipts = place_->ReadReceipts();
   if (!receipts) return Fail(receipts.error());
-  for (const auto& [object, section] : *receipts) {
+  for (const auto& [object, section, heeds_fences] : *receipts) {
+    news.heeds_fences |= heeds_fences;
     if (const auto found = sources_.find(section.shard); found != sources_.end())
       found->second.seen_upto = std::max(found->second.seen_upto, section.end.index);
   }
@@ -195,7 +196,7 @@ Result<> Tail::TakePiece(Source& source, const Piece& piece, const std::vector<R
   if (records.empty()) source.demoted = piece.section.end.demoted;
   for (const Record& stored : records) {
     if (Result<> sound = source.route->Check(*place_, stored); !sound) return sound;
-    if (const auto restoration = archive::RestorationIn(stored)) source.demoted = restoration->gave_way();
+    if (const auto manifest = archive::ManifestIn(stored)) source.demoted = manifest->restoration.gave_way();
     if (stored.index() <= std::max(reached, source.route->base().chain.timed_after)) continue;
     source.second = std::max(source.second, SecondOf(stored).value_or(0));
     if (source.second < source.wanted_from) continue;

@@ -24,6 +24,7 @@ class Tail {
     bool more = false;          // It stopped for their size.
     bool drained = false;       // They go as far as the archive went when the call began.
     std::set<ShardId> demoted;  // With the steps, these have all that their sources took before they were demoted.
+    bool heeds_fences = false;  // As in Receipt.
     // The log does not lead on for these, and the archive has a later base from which to load them again.
     Times cut_off;
     std::string trouble;  // Why some shard does not advance.

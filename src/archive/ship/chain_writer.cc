@@ -47,11 +47,11 @@ bool ChainWriter::Leads(const std::optional<ChainWriter>& found) const {
 
 bool ChainWriter::Take(const Record& record) {
   TERCET_CHECK(record.index() == next());
-  if (const std::optional<Restoration> restoration = RestorationIn(record)) {
+  if (const std::optional<Manifest> manifest = ManifestIn(record)) {
     // A restore has changed the shard in a way that the log does not hold.
-    if (restoration->loaded > chain_.after) return false;
-    taken_.demoted = restoration->gave_way();
-    taken_.round = restoration->round;
+    if (manifest->restoration.loaded > chain_.after) return false;
+    taken_.demoted = manifest->restoration.gave_way();
+    taken_.round = manifest->restoration.round;
   }
   if (const std::optional<UnixMs> second = SecondOf(record); second && record.index() > chain_.timed_after) {
     const bool known = *second != kUnknownSecond;

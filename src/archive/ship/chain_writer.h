@@ -39,6 +39,11 @@ class ChainWriter {
   bool BaseDue(uint64_t every_ms) const {
     return !base_ || (every_ms != 0 && archived_.second >= base_->from + every_ms);
   }
+  bool PurgedSinceBase(const Manifest& manifest) const {
+    const Erasure& erasure = manifest.erasure;
+    return base_ && base_->version < manifest.version &&
+           (base_->covered < erasure.cut || base_->version < erasure.done_at);
+  }
   // Whether a manifest can become a base of this chain.
   bool Accepts(const Manifest& manifest) const;
   // Fills in the rest of `info`, if the chain is archived far enough for it.

@@ -68,8 +68,10 @@ Shipper::~Shipper() {
 
 void Shipper::Describe(ArchiveReport& report) const {
   report.run = run();
-  report.checked = checked_ && !foreign_ && !behind_ && !Stalled(Job::kResume) && !Stalled(Job::kLog);
+  report.checked = checked_ && !foreign_ && !behind_ && !NeedsStandIn();
   report.snapshot = snapshot_;
+  report.refused_snapshot = refused_snapshot_;
+  if (shards_.Find(0) != nullptr) report.sweep_error = sweep_error_;
   report.bytes_per_second = shipped_bytes_ / std::max<uint64_t>((parts_.runtime.Now() - began_) / 1s, 1);
   for (const JobState& job : jobs_) {
     if (report.error.empty()) report.error = job.error;
@@ -91,6 +93,14 @@ bool Shipper::MayBegin(Job job) { return !state(job).running_since && parts_.run
 bool Shipper::Stalled(Job job) const {
   const std::optional<Instant>& since = jobs_.at(static_cast<size_t>(job)).trying_since;
   return since && parts_.runtime.Now() - *since > kStalledAfter;
+}
+
+// Finding where many shards stand takes long. If that counted against a backup that ships others meanwhile, two would
+// stand in for each other for ever.
+bool Shipper::NeedsStandIn() const {
+  const bool works = log_written_at_ && parts_.runtime.Now() - *log_written_at_ < kSilentAfter &&
+                     jobs_.at(static_cast<size_t>(Job::kResume)).error.empty();
+  return Stalled(Job::kLog) || (Stalled(Job::kResume) && !works);
 }
 
 template <class Done>
@@ -158,7 +168,7 @@ void Shipper::NoteForeignHistory() {
 }
 
 void Shipper::NoteIfBehind() {
-  if (!std::exchange(behind_, false) && !Stalled(Job::kResume) && !Stalled(Job::kLog)) return;
+  if (!std::exchange(behind_, false) && !NeedsStandIn()) return;
   shards_.ForEach([this](ShardId, const ShippedShard& shard) {
     behind_ = behind_ || shard.Describe().value_or(ArchivedShard()).since == 0;
   });
@@ -231,15 +241,17 @@ void Shipper::ShipLog() {
   if (foreign_ || !MayBegin(Job::kLog)) return;
   if (!outgoing_) CutLog();
   if (!outgoing_) return;
-  const auto write = [object = outgoing_, self = parts_.peers.self().node](const Place& place) {
+  const auto write = [object = outgoing_, self = parts_.peers.self().node,
+                      heeds = features::kSiteFences.In(parts_.version())](const Place& place) {
     return place.CheckLabel()
         .and_then([&] { return place.WriteLog(object->name, object->contents, object->bodies); })
         .map([&] {
-          std::ignore = place.WriteReceipt(self, {object->name, object->contents.sections.front()});
+          std::ignore = place.WriteReceipt(self, {object->name, object->contents.sections.front(), heeds});
         });
   };
   Begin(Job::kLog, write, [this](const Result<>& written) {
     if (!written) return;
+    log_written_at_ = parts_.runtime.Now();
     for (const Section& section : outgoing_->contents.sections) {
       shipped_bytes_ += section.bytes;
       if (ChainWriter* writer = WriterOf(section.shard, section.chain)) writer->OnArchived(section);
@@ -278,9 +290,13 @@ void Shipper::ChooseBase() {
   for (size_t left = ids.size(); left > 0 && !upload_; --left) {
     const ShardId shard = ids[base_turn_++ % ids.size()];
     const ChainWriter* writer = shards_.Find(shard)->writer();
-    if (writer == nullptr || !writer->BaseDue(parts_.order.base_every_ms) || uploaded_.contains(shard)) continue;
+    if (writer == nullptr || uploaded_.contains(shard)) continue;
+    const bool due = writer->BaseDue(parts_.order.base_every_ms);
+    if (!due && parts_.order.snapshot == 0) continue;
     std::optional<Manifest> manifest = parts_.whole_manifest(shard);
     if (!manifest || !writer->Accepts(*manifest)) continue;
+    // A snapshot would keep what a purge has erased.
+    if (!due && !writer->PurgedSinceBase(*manifest)) continue;
     upload_ = BaseUpload::Begin(place_, *parts_.files, shard, std::move(*manifest));
     upload_chain_ = writer->chain().id;
   }
@@ -389,7 +405,10 @@ void Shipper::OnAudited(const std::vector<Claim>& claims, const Findings& findin
 void Shipper::TakeSnapshot() {
   const uint64_t request = parts_.order.snapshot;
   if (!parts_.order.snapshot_due || request == snapshot_.request || !MayBegin(Job::kSnapshot)) return;
-  if (std::exchange(cut_for_, request) != request) cut_.reset();
+  if (std::exchange(cut_for_, request) != request) {
+    cut_.reset();
+    snapshot_check_ = std::make_shared<SnapshotCheck>();
+  }
   if (!cut_) {
     const UnixMs now = parts_.clock.Steady();
     if (now == 0) return;
@@ -400,17 +419,19 @@ void Shipper::TakeSnapshot() {
           const std::string id = SnapshotId(std::max(now, *least), static_cast<uint16_t>(parts_.runtime.Random()));
           scan::CutPositions(parts_.runtime, parts_.peers, parts_.map,
                              Running(Job::kSnapshot, [this, id, now](const auto& positions) {
-                               if (positions) cut_ = {id, now, *positions};
+                               if (positions) cut_ = {{cut_for_, id}, now, *positions};
                              }));
         });
   }
   Begin(
       Job::kSnapshot,
-      [run = run(), cut = *cut_, marked = Marks()](const Place& place) {
-        return TryWriteSnapshot(place, run, cut, marked);
+      [run = run(), cut = *cut_, marked = Marks(), check = snapshot_check_,
+       nonce = static_cast<uint32_t>(parts_.runtime.Random())](const Place& place) {
+        return TryWriteSnapshot(place, run, cut, marked, *check, nonce);
       },
       [this](const Result<bool>& written) {
-        if (written.value_or(false)) snapshot_ = {cut_for_, cut_->id};
+        if (written.value_or(false)) snapshot_ = cut_->snapshot;
+        if (!written && written.error().code == Code::kCorrupt) refused_snapshot_ = {cut_for_, written.error().message};
         if (!written && written.error().code == Code::kStale) cut_.reset();
       });
 }
@@ -419,9 +440,7 @@ void Shipper::TakeSnapshot() {
 void Shipper::DropSpareSnapshot() {
   const auto named = std::ranges::find(parts_.order.taken, snapshot_.request, &TakenSnapshot::request);
   if (named == parts_.order.taken.end() || named->id == snapshot_.id || !MayBegin(Job::kSnapshot)) return;
-  const auto remove = [path = SnapshotPath(snapshot_.id)](const Place& place) {
-    return place.Remove(MarkOf(path)).and_then([&] { return place.Remove(path); });
-  };
+  const auto remove = [id = snapshot_.id](const Place& place) { return place.RemoveSnapshot(id); };
   Begin(Job::kSnapshot, remove, [this](const Result<>& removed) {
     if (removed) snapshot_ = {};
   });
@@ -434,11 +453,13 @@ void Shipper::SweepIfDue() {
   if (parts_.order.only_for_snapshot() || (swept_at_ && now - *swept_at_ < every) || !MayBegin(Job::kSweep)) return;
   Begin(
       Job::kSweep,
-      [keep_for = parts_.order.keep_for_ms, time = parts_.clock.Steady()](const Place& place) {
-        return Sweep(place, keep_for, time);
+      [keep_for = parts_.order.keep_for_ms, time = parts_.clock.Steady(),
+       given = parts_.order.taken](const Place& place) {
+        return DropSpareSnapshots(place, given).and_then([&] { return Sweep(place, keep_for, time); });
       },
       [this](const Result<>& swept) {
         if (swept) swept_at_ = parts_.runtime.Now();
+        if (swept || IsOfObject(swept.error())) sweep_error_ = swept ? "" : swept.error().message;
         if (!swept) state(Job::kSweep).not_before += kSweepRetryAfter;
       });
 }

@@ -74,6 +74,7 @@ class Shipper {
 
   // Whether it has tried for so long that another backup should stand in.
   bool Stalled(Job job) const;
+  bool NeedsStandIn() const;
   void Tick();
   void NoteForeignHistory();
   void NoteIfBehind();
@@ -109,6 +110,7 @@ class Shipper {
   size_t fetches_ = 0;
   size_t fetch_turn_ = 0;
   UnixMs cut_in_second_ = 0;
+  std::optional<Instant> log_written_at_;
   std::shared_ptr<const LogObject> outgoing_;  // It is tried until it is written, since later ones build on it.
 
   size_t base_turn_ = 0;
@@ -122,7 +124,10 @@ class Shipper {
 
   uint64_t cut_for_ = 0;  // The request.
   std::optional<Cut> cut_;
+  std::shared_ptr<SnapshotCheck> snapshot_check_;
   TakenSnapshot snapshot_;
+  RefusedSnapshot refused_snapshot_;
+  std::string sweep_error_;  // As in ArchiveReport.
   std::optional<Instant> swept_at_;
 
   Ticker ticker_;

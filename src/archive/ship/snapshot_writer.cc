@@ -49,7 +49,8 @@ Result<UnixMs> LeastTimeForId(const Place& place) {
   });
 }
 
-Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, bool marked) {
+Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, bool marked, SnapshotCheck& check,
+                              uint32_t nonce) {
   std::vector<ShardId> shards(cut.positions.size());
   std::iota(shards.begin(), shards.end(), ShardId{0});
   auto standings = FindStandings(place, shards);
@@ -61,12 +62,13 @@ Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, 
     // A salvage after the cut may have given up some of what it has.
     if (chain.run != run || chain.salvaged > cut.positions[shard].epoch) return NoBase(shard);
     if (found->second.end.section.end.index < cut.positions[shard].index) return false;
+    if (check.PrecedesPurge(found->second.base.info)) return false;
   }
   const Result<> based = place.ForEach(
       shards.size(), [&](size_t shard) { return StepBack(place, standings->at(shards[shard]), cut.positions[shard]); });
   if (!based) return Fail(based.error());
 
-  Snapshot snapshot{.time = cut.time, .log = {UINT64_MAX, 0}};
+  Snapshot snapshot{.time = cut.time, .log = {UINT64_MAX, 0}, .request = cut.snapshot.request};
   for (auto& [shard, standing] : *standings) {
     snapshot.log.first = std::min(snapshot.log.first, standing.base.info.log_from);
     snapshot.log.last = std::max(snapshot.log.last, standing.end.object.time);
@@ -76,14 +78,14 @@ Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, 
   if (!findings) return Fail(findings.error());
   // The shard's backup soon finds the same, and begins a new chain.
   if (!findings->flaws.empty()) return Fail(Code::kStale, findings->flaws.begin()->second.error.message);
+  if (const Result<> sound = check.Run(place, snapshot, nonce); !sound) return Fail(sound.error());
+  const std::string& id = cut.snapshot.id;
   const Result<> written =
-      place.WriteSnapshot(cut.id, snapshot).and_then([&] { return CheckBasesRemain(place, snapshot); }).and_then([&] {
-        return marked ? place.WriteMark(SnapshotPath(cut.id)) : Result<>();
+      place.WriteSnapshot(id, snapshot).and_then([&] { return CheckBasesRemain(place, snapshot); }).and_then([&] {
+        return marked ? place.WriteMark(id, snapshot) : Result<>();
       });
   if (written) return true;
-  return place.Remove(MarkOf(SnapshotPath(cut.id)))
-      .and_then([&] { return place.Remove(SnapshotPath(cut.id)); })
-      .and_then([&]() -> Result<bool> { return Fail(written.error()); });
+  return place.RemoveSnapshot(id).and_then([&]() -> Result<bool> { return Fail(written.error()); });
 }
 
 }  // namespace tercet::archive

@@ -96,7 +96,8 @@ Result<> Archivist::Begin(const StartArchive& request) {
             .run = request.id,
             .place = request.place,
             .label_id = request.label_id,
-            .snapshot = order().snapshot};
+            .snapshot = order().snapshot,
+            .taken = order().taken};
   }
   if (order().request != order().run) Conclude({order().request, true, "a later command has started the archive"});
   next.request = request.id;
@@ -146,6 +147,9 @@ AdminReply Archivist::Waiting(const std::string& state) const {
 
 Result<AdminReply> Archivist::Handle(const TakeSnapshot& request) {
   if (auto outcome = OutcomeOf(request.id)) return std::move(*outcome);
+  // Etcd may have lost the outcome. A second snapshot would be deleted as a spare one.
+  const auto given = std::ranges::find(in_force_.taken, request.id, &TakenSnapshot::request);
+  if (given != in_force_.taken.end()) return AdminReply{.finished = true, .text = given->id};
   if (order().snapshot != request.id) {
     if (order().snapshot != 0) return Waiting("waiting for an earlier snapshot");
     if (order().stage == Stage::kOff || order().place != request.place || order().label_id != request.label_id) {
@@ -165,7 +169,13 @@ Result<AdminReply> Archivist::Handle(const TakeSnapshot& request) {
 }
 
 void Archivist::AdvanceSnapshot() {
-  if (const std::string error = ForeignHistory(); !error.empty()) {
+  std::string error = ForeignHistory();
+  for (const Node* backup : BackupsThatAreUp()) {
+    const auto& [request, why] = reports_.at(backup->id()).refused_snapshot;
+    if (error.empty() && request == order().snapshot)
+      error = why + ", so no snapshot was taken. Mend or delete a damaged object, and run the command again";
+  }
+  if (!error.empty()) {
     Conclude({order().snapshot, true, error});
     return order().only_for_snapshot() ? TurnOff(error) : Change(WithoutSnapshot(order()));
   }
@@ -262,12 +272,14 @@ void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
     reply.archive = {in_force_, progress_.until != 0 ? progress_.until : progress_.inherited_until, progress_.cut_off};
   if (!order().on() || report.run != order().run) return;
   const Instant now = context_.runtime.Now();
-  for (const ArchivedShard& shard : report.shards) {
+  for (ArchivedShard shard : report.shards) {
     if (shard.shard >= context_.cluster.shard_count) continue;
     if (shard.run != 0 && shard.run != order().run) continue;
     if (shard.run != 0) progress_.first = std::min(progress_.first, shard.since);
     Heard& heard = progress_.shards[shard.shard];
     if (shard.until < heard.shard.until && now - heard.at <= kReportCountsFor) continue;
+    // A backup that has just taken the chain over has yet to audit it.
+    if (shard.since != 0 && shard.since == heard.shard.since) shard.round = std::max(shard.round, heard.shard.round);
     heard = {shard, now, shard.round == heard.shard.round ? std::min(heard.round_from, shard.until) : shard.until};
   }
 }
@@ -288,7 +300,11 @@ void Archivist::Describe(Outlook& outlook) const {
     if (heard.shard.since != 0 && hole.first <= hole.last && recent) view.holes.push_back(hole);
   }
   view.holes = Joined(std::move(view.holes));
-  for (const Node* backup : BackupsThatAreUp()) view.bytes_per_second += reports_.at(backup->id()).bytes_per_second;
+  for (const Node* backup : BackupsThatAreUp()) {
+    const ArchiveReport& report = reports_.at(backup->id());
+    view.bytes_per_second += report.bytes_per_second;
+    if (view.sweep_error.empty()) view.sweep_error = report.sweep_error;
+  }
 }
 
 std::string Archivist::ForeignHistory() const {

@@ -168,7 +168,7 @@ std::string Purger::Outcome() const {
                         fmt::join(unemptied, ", "));
   return fmt::format(
       "Purged. What was deleted, overwritten or expired before this command has left the logs, tops and deep files of "
-      "all {} nodes.\n{}\n{}\nEarlier snapshots, and those that build on an archive's earlier bases, hold it until you "
+      "all {} nodes.\n{}\n{}\nEarlier snapshots hold it until you "
       "delete them.\nA deleted or expired key whose version "
       "is still remembered keeps its key, but no value.\n{}\nA disk that was replaced holds it until you erase it.",
       run_->answers.size(), set_aside, archive, removed);

@@ -20,7 +20,8 @@ constexpr Duration kTroublingLag = 1min;
 std::string ArchiveView::Complaint() const {
   if (foreign) return "The archive has stopped: " + error + ".";
   const Duration lag = std::chrono::milliseconds(lag_ms);
-  if (lag < kTroublingLag) return "";
+  if (lag < kTroublingLag)
+    return sweep_error.empty() ? "" : "The archive can't free all its room: " + sweep_error + ".";
   return fmt::format("The archive is {} behind: {}.", FormatDuration(lag),
                      error.empty() ? "a shard is down, has no backup that is up, or is still copying a base" : error);
 }

@@ -19,8 +19,9 @@ struct ArchiveView {
   std::vector<TimeSpan> holes;  // The last of each shard.
   uint64_t bytes_per_second = 0;
   std::string error;
-  bool foreign = false;  // As in ArchiveReport. `error` then tells of it.
-  uint64_t rounds = 0;   // The sum of the shards' Restoration::round at `latest`, or less.
+  bool foreign = false;     // As in ArchiveReport. `error` then tells of it.
+  uint64_t rounds = 0;      // The sum of the shards' Restoration::round at `latest`, or less.
+  std::string sweep_error;  // As in ArchiveReport.
 
   // What an operator should mend, in whole sentences, or nothing.
   std::string Complaint() const;

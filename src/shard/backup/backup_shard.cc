@@ -57,6 +57,13 @@ void BackupShard::StartTop() {
   NoteManifest(ManifestOf(log_.follower()->opening().checkpoint));
 }
 
+std::optional<Manifest> BackupShard::WholeManifest() const {
+  std::optional<Manifest> whole = Covered() ? holder_.LastWholeManifest(shard_) : std::nullopt;
+  const Manifest* latest = holder_.FindManifest(shard_);
+  if (whole && latest != nullptr && latest->erasure.cut <= whole->covered) whole->erasure = latest->erasure;
+  return whole;
+}
+
 // It goes by the log, since the holder may hear of a restore later, and its tree must not answer until then.
 void BackupShard::NoteManifest(const Manifest& manifest) {
   const Restoration& restoration = manifest.restoration;

@@ -47,7 +47,8 @@ class BackupShard final : ReadQueue::Host {
   void Redirect();
 
   // The newest of the shard's present history whose files are all here.
-  std::optional<Manifest> WholeManifest() const { return Covered() ? holder_.LastWholeManifest(shard_) : std::nullopt; }
+  // It names the last purge whose cut it covers.
+  std::optional<Manifest> WholeManifest() const;
   uint64_t TakeWriteCount() { return top_->TakeWriteCount(); }
   // For how long it has been unable to apply all that it knows to be committed.
   Duration lag() const { return behind_ ? node_.runtime.Now() - caught_up_ : Duration(); }

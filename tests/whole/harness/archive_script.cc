@@ -88,10 +88,13 @@ Result<ArchiveOperator::Rows> ArchiveOperator::ExportSnapshot(const std::string&
 Result<std::string> ArchiveOperator::TakeSnapshot() {
   return Claim().and_then([&](uint64_t label_id) {
     const control::TakeSnapshot request{runtime_.Random(), name_, label_id};
-    return cluster_.Await<std::string>([&](auto done) {
+    Result<std::string> id = cluster_.Await<std::string>([&](auto done) {
       cluster_.admin().Follow(
           request, [](const std::string&) {}, done);
     });
+    if (const auto place = archive::Place::Open(store_, name_); place && id)
+      std::ignore = archive::DropSpareSnapshots(**place, {{{request.id, *id}}});
+    return id;
   });
 }
 

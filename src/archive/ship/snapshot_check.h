@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "archive/place.h"
+
+namespace tercet::archive {
+
+// Reads every byte that a snapshot needs, before that is written. It remembers what it has found, so that a second try
+// for the same command reads less. Calls block, and come from one thread at a time.
+class SnapshotCheck {
+ public:
+  // It also sees to it that the snapshot keeps nothing that a purge has erased. What that needs of a log object from
+  // before the purge is copied, under a name that the random `nonce` sets apart.
+  //
+  // Fails with kCorrupt if an object is damaged, and with kStale if one has gone or a base precedes a purge.
+  Result<> Run(const Place& place, Snapshot& snapshot, uint32_t nonce);
+  // As far as it has found.
+  bool PrecedesPurge(const BaseInfo& base) const;
+
+ private:
+  Result<> CheckBasesFollowPurges(const Snapshot& snapshot) const;
+  Result<> ReadLog(const Place& place, Snapshot& snapshot, uint32_t nonce);
+  Result<> ReadFiles(const Place& place, const Snapshot& snapshot);
+
+  std::map<uint64_t, uint64_t> erased_at_;  // The last Erasure::done_at, by chain.
+  std::set<std::string> sound_files_;
+};
+
+}  // namespace tercet::archive
