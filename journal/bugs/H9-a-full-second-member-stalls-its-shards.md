@@ -21,9 +21,15 @@ client with values of 300 kB used up the member's share of the reserve. Hence th
 **The second step.** Deletions pass a spent disk while the debt is small, but their own size was not looked at. One `DEL` of 5 MB of keys outgrew the reserve, and the shards then answered no reads. Now a deletion with over 256 KiB of keys is refused while
 the owner's disk, or a member's that the log needs, is spent. `LargeDeletion.*` failed before this on either disk, and the real case passes.
 
-**Still open in part.** If another program takes the last byte while more than half the reserve is already under way, the only second member is stuck until room is made, or another node joins. Its shards then
-answer no reads, since a write is in doubt; the error names the full disk.
+**The third step.** If another program takes the last byte while more than half the reserve is already under way, the only second member is stuck until room is made, or another node joins. Its shards then
+answered no reads, since a write was in doubt. Its client has had `-UNCERTAIN`, and a read behind it must not pass it.
 
-The owner can't serve around that write. Its client has had `-UNCERTAIN`, and a read behind it must not pass it, so the write must first commit or be withdrawn. To withdraw it takes a new epoch, whose seal and open record must be synced on the stuck member, behind that very write in its one physical log.
-So the member would have to take a chunk back out of its log, with the records of other shards in it. That was not tried. A larger reserve only moves the limit.
-`test_reads_go_on_though_the_only_second_member_fills_under_a_large_write`, in `tests/known`, is expected to fail.
+| Option | Outcome |
+|---|---|
+| Withdraw the write | Only reasoned. That takes a new epoch, whose records must be synced on the stuck member, behind that very write |
+| A larger reserve, or asking for room before each large write | Only reasoned. The first moves the limit, and the second narrows the moment |
+| **Hold up only the reads that could tell** | Chosen. A read of other keys has the same answer before the write and after it (`Batches::LeavesInDoubt`) |
+
+We had long taken "the owner can't serve around that write" for a fact. Test: `KeptRoom.AWriteThatTheOnlySecondMemberHasNoRoomForHoldsUpOnlyReadsOfItsOwnKeys`.
+
+**What is left.** Reads of that write's keys must wait. So do scans of its shard, and reads that happen to share a batch with one that waits. The error names the full disk.

@@ -78,6 +78,14 @@ std::optional<Batches::Uncommitted> Batches::Find(std::string_view key, uint64_t
   return std::nullopt;
 }
 
+bool Batches::LeavesInDoubt(const Query& query) {
+  if (!in_doubt()) return false;
+  for (size_t i = 0; i < query.keys.size(); ++i) {
+    if (Find(query.keys[i], Hash(query.keys[i]))) return true;
+  }
+  return query.range.has_value();
+}
+
 void Batches::Settle(const Batch& batch) {
   TERCET_CHECK(settled_++ < flushed_ && batch.entries.size() <= logged_bytes_);
   logged_bytes_ -= batch.entries.size();

@@ -48,9 +48,10 @@ class Batches {
 
   // `done` runs once every write accepted so far has committed.
   void WhenCommitted(Instant deadline, Callback<Result<>> done);
-  // Whether a write that was answered as uncertain may still commit in this epoch. A read must wait for that: it may
-  // follow the write on a connection.
+  // Whether a write that was answered as uncertain may still commit in this epoch.
   bool in_doubt() const { return given_up_ > settled_; }
+  // Whether the answer may depend on that. The read must then wait, as it may follow the write on a connection.
+  bool LeavesInDoubt(const Query& query);
   // Whether a deadline that counts from now has long waited for its commit. The new value's life is running, so a read
   // that arrives now must not show the old one.
   bool overdue() const { return overdue_ > settled_; }

@@ -284,7 +284,7 @@ void OwnedShard::Get(std::string_view key, ReadListener& listener, Ticket ticket
 // A confirmation shows that no later epoch had begun when the read arrived, so whatever this epoch has committed since
 // then is new enough, even before the confirmation.
 bool OwnedShard::Fetch(const ReadQueue::Read& read, AnswerCallback done) {
-  if (!readable()) return false;
+  if (log_.serving() == nullptr || !serving() || batches_.LeavesInDoubt(read.query)) return false;
   if (restore_desk_.filling()) {
     done(Fail(Loading()));
     return true;
