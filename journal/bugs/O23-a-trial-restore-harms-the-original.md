@@ -39,6 +39,13 @@ The node logs that, and never follows it in that term, however long its own cont
 We weighed recognising a copied folder by its inode and birth time, as [TP1](TP1-a-copy-could-take-its-originals-log.md) does for logs. A disk image keeps both, a copy's controller may have a blank folder, and a
 folder that was moved or restored changes them just as a copy does. It would have refused the honest cases and missed the commonest copy.
 
-**What is left.** An unprepared copy that first leads while the original has no leader is, byte for byte, a control plane that was restored elsewhere, and the nodes follow it.
-And a copy's node that is pointed to the original's leader while its twin is down is that node on a restored disk. So preparing copies is an assumption.
-`KnownWithNoMemory.ACopyThatKeepsTheOriginalsIdMeetsNodesWithNoLeader` shows the first case.
+**A copy that never overlaps.** An unprepared copy that first led while the original had no leader was still followed. We had held that it is, byte for byte, a control plane that was restored elsewhere.
+That is true, and beside the point: a restore elsewhere is rare and can wait for a person, while the common case, a new controller, has the *same* etcd.
+
+So a leader now tells nodes which etcd it has: a hash of that cluster's id, its list of members and its term. A restored snapshot has another id, members elsewhere have other addresses, and a copied data folder holds an election when it starts.
+A node follows a caller with another etcd only after `tercet confirm-nodes`, and logs that. The test is `Copy.ThatMeetsNodesWithNoLeaderTakesNoneUnlessAnOperatorConfirmsIt`.
+
+Asking for that word for every unlisted controller would have been simpler. But an operator who adds one and stops the old one, as the runbook allows, would then lose failover and soon the leases.
+It costs each controller one more call to etcd a second. If etcd holds an election while no controller leads, and the next leader is in no node's `--control`, the operator must confirm it.
+
+**What is assumed.** A copy whose etcd has the original's very addresses, id and term passes for it. And a copy's node that is pointed to the original's leader while its twin is down is that node on a restored disk.

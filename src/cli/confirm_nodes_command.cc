@@ -14,7 +14,8 @@ Command ConfirmNodesCommand() {
       .takes_config = true,
       .footer =
           "Compare the nodes in `tercet status` with your own list first. If one with later data is missing, older "
-          "values and deleted keys may show again.",
+          "values and deleted keys may show again. It also makes nodes follow a leader that is not in their --control "
+          "and has another etcd, so never run it on an unprepared copy.",
   };
 }
 

@@ -66,6 +66,7 @@ struct CheckInReply {
   std::string name;                    // If set, the node's empty folder takes this name.
   bool start_again = false;            // The node has had a map, and so can't be corrected until it does.
   std::optional<ArchiveNews> archive;  // Once one has been ordered.
+  uint64_t etcd = 0;                   // See Registry::identity.
 };
 
 // A node's regular report.
@@ -134,6 +135,8 @@ struct Introduction {
 
   Process process;
   uint64_t term = 0;  // The sender's. Release 0.3.0 gives none.
+  // As in CheckInReply. Release 0.4.0 gives none, and nor does a leader that an operator has confirmed.
+  std::optional<uint64_t> etcd;
 };
 
 struct Allegiance {

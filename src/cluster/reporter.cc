@@ -34,29 +34,34 @@ Reporter::Reporter(Runtime& runtime, Peers& peers, std::vector<Address> controll
   }));
   // A leader that names another process works from an etcd that has never met this one, such as a copy's.
   peers_.On<Introduction>(life_.Bind([this](const Process& from, const Introduction& introduction) {
-    if (introduction.process == peers_.self()) OnIntroduction(from.node, introduction.term);
+    if (introduction.process == peers_.self()) OnIntroduction(from.node, introduction);
   }));
   ReportSoon();
 }
 
 // The caller may lead a copy of the running cluster, so the node's own controllers come first. Until they have had time
 // for an election, and whenever one may be back, it only hastens the search among them.
-void Reporter::OnIntroduction(NodeId leader, uint64_t term) {
+void Reporter::OnIntroduction(NodeId leader, const Introduction& introduction) {
   using enum RivalLeaders::Verdict;
-  const Instant now = runtime_.Now();
-  if (const auto verdict = rivals_.NoteCall(leader, term, now); verdict != kMayLead) {
-    if (verdict != kRival || now < warn_of_rival_at_) return;
-    warn_of_rival_at_ = now + kComplaintInterval;
-    return runtime_.Log(Severity::kWarning,
-                        "a second controller leads this cluster from another etcd, and is ignored. If that is a copy, "
-                        "stop it, and run `tercet prepare-image --copy` on its folders");
-  }
+  if (const auto verdict = rivals_.NoteCall(leader, introduction.term, runtime_.Now()); verdict != kMayLead)
+    return verdict == kRival ? WarnOfRival("") : void();
   if (introduced_ == leader || (!missed_ && !introduced_)) return;
   if (!Leaderless()) return OnMiss({});
+  if (etcd_ != 0 && introduction.etcd.value_or(etcd_) != etcd_)
+    return WarnOfRival(". If it is this cluster's own, run `tercet confirm-nodes`");
   runtime_.Count("link.introduced");
   introduced_ = leader;
   settled_ = sequence_;
   ReportSoon();
+}
+
+void Reporter::WarnOfRival(std::string_view advice) {
+  if (runtime_.Now() < warn_of_rival_at_) return;
+  warn_of_rival_at_ = runtime_.Now() + kComplaintInterval;
+  runtime_.Log(Severity::kWarning,
+               fmt::format("a second controller leads this cluster from another etcd, and is ignored. If that is a "
+                           "copy, stop it, and run `tercet prepare-image --copy` on its folders{}",
+                           advice));
 }
 
 void Reporter::Hurry() {
@@ -109,6 +114,7 @@ void Reporter::OnAnswer(uint64_t sequence, AskedAt asked, Result<CheckInReply> r
   if (Leaderless() || reply->wants_epochs || reply->wants_map) ReportSoon();
   answered_at_ = runtime_.Now();
   if (reply->term != 0) rivals_.NoteAnswer(reply->term, answered_at_ - kAnswerTimeout);
+  if (reply->etcd != 0) etcd_ = reply->etcd;
   last_reply_ = std::move(*reply);
   if (last_reply_.lease) hooks_.leased(asked, *last_reply_.lease);
   if (last_reply_.archive) hooks_.archive(*last_reply_.archive);

@@ -52,7 +52,8 @@ class Reporter {
   void SendAfter(Duration delay);
   void OnAnswer(uint64_t sequence, AskedAt asked, Result<CheckInReply> reply);
   void OnMiss(const Redirect& redirect);
-  void OnIntroduction(NodeId leader, uint64_t term);
+  void OnIntroduction(NodeId leader, const Introduction& introduction);
+  void WarnOfRival(std::string_view advice);
   std::string Target() const;
 
   Runtime& runtime_;
@@ -62,6 +63,7 @@ class Reporter {
   std::optional<NodeId> introduced_;  // A leader that called first. Reports go there until one is missed.
   RivalLeaders rivals_;
   CheckInReply last_reply_;
+  uint64_t etcd_ = 0;  // Of the last leader that named one.
   uint64_t sequence_ = 0;
   uint64_t settled_ = 0;  // Answers to reports up to this one say nothing new.
   Instant answered_at_;

@@ -221,6 +221,7 @@ CheckInReply Leader::Answer(const CheckIn& check_in) {
       check_in.map_version.term != 0 && members_.TakeTurnToMove(members_.Of(check_in.node.process.node));
   reply.version = upgrader_.Settled();
   reply.control = watch_.state();
+  reply.etcd = watch_.etcd();
   if (const std::optional<Process> ended = leases_.NoteProcess(check_in)) members_.NoteEnded(*ended);
   if (leases_.InForce(reply.version)) reply.lease = leases_.Grant(check_in);
   operations_.OnCheckIn(check_in, reply);
@@ -380,6 +381,7 @@ Result<AdminReply> Leader::Create(Founding::Order order) {
 }
 
 Result<AdminReply> Leader::ConfirmNodes() {
+  outreach_.NoteConfirmed();
   if (stage_ == Stage::kFounding) return AdminReply{.text = "waiting: " + founding_waits_for_};
   if (AwaitsConfirmation()) {
     runtime_.Log(Severity::kWarning, "an operator confirms that every node with data is up");

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/hash.h"
 #include "control/etcd/registry.h"
 #include "runtime/runtime.h"
 #include "sim/world.h"
@@ -33,7 +34,8 @@ class FakeEtcd {
     int64_t revision = 1;
   };
 
-  explicit FakeEtcd(World& world) : world_(world) {}
+  // Each etcd of a world needs an `address` of its own.
+  explicit FakeEtcd(World& world, std::string_view address = "etcd") : world_(world), identity_(Hash(address)) {}
 
   // A client for the process that `runtime` belongs to. `name` is for Isolate.
   std::unique_ptr<Registry> Connect(Runtime& runtime, std::string name = "") {
@@ -73,6 +75,7 @@ class FakeEtcd {
   void RollBack(Image image) {
     image_ = std::move(image);
     started_at_ = world_.Now();
+    ++restarts_;
     RestartLeases();
   }
   void Wipe() { RollBack({}); }
@@ -114,6 +117,7 @@ class FakeEtcd {
       since = etcd_.world_.Now() - (runtime_.Now() - since);  // Each host has a clock of its own.
       Call([this, key = std::move(key), since] { return etcd_.Attest(key, since); }, std::move(done));
     }
+    uint64_t identity() const override { return etcd_.identity_ + etcd_.restarts_; }
     void Survey(const MemberState& each) override {
       for (const std::string member : {"etcd-1:2379", "etcd-2:2379", "etcd-3:2379"}) {
         Result<> state = etcd_.full_ ? Fail(Full()) : Result<>();
@@ -230,6 +234,8 @@ class FakeEtcd {
   }
 
   World& world_;
+  const uint64_t identity_;
+  uint64_t restarts_ = 0;
   Image image_;
   Instant started_at_;
   int64_t last_lease_ = 0;

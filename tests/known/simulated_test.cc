@@ -192,7 +192,7 @@ class KnownWithNoMemory : public Known {
 
   const std::vector<std::string> first_nodes = cluster.Nodes();
   const Address second{"second-control", 6380};
-  sim::FakeEtcd second_etcd{world};
+  sim::FakeEtcd second_etcd{world, "second-etcd"};
   sim::Host& second_host = world.AddHost(second.host);
 };
 
@@ -219,13 +219,6 @@ TEST_F(KnownWithNoMemory, NodesThatNobodyReachesAreSaidToBeSwitchedOff) {
   SalvageOnceStuck({.accept_loss = true, .switched_off = true});
   Promised(!client.Run(Set("k", "doomed"), members[0]).error.empty(),
            "the owner that was given up acknowledges a write");
-}
-
-TEST_F(KnownWithNoMemory, ACopyThatKeepsTheOriginalsIdMeetsNodesWithNoLeader) {
-  StartASecondControllerOn(cluster.etcd().Snapshot());
-  cluster.host("control-1").Kill();
-  world.RunFor(20s);
-  Promised(world.counter("link.introduced") == 0, "the copy's controller leads the original's nodes");
 }
 
 }  // namespace

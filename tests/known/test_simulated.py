@@ -40,11 +40,6 @@ def test_an_owner_stops_though_an_operator_wrongly_says_that_it_is_switched_off(
     simulate("NodesThatNobodyReachesAreSaidToBeSwitchedOff")
 
 
-@known("O23", seconds=1, strict=True)
-def test_a_copy_that_was_not_restored_leaves_the_original_alone():
-    simulate("ACopyThatKeepsTheOriginalsIdMeetsNodesWithNoLeader")
-
-
 @known("R26", seconds=1, strict=True)
 def test_a_shard_serves_though_a_second_member_dies_before_the_first_is_replaced():
     simulate("ASecondMemberDiesBeforeTheFirstIsReplaced")

@@ -1,5 +1,6 @@
 // A copy of a cluster, etcd included, is started at other addresses beside the original.
 
+#include "control/admin/node_confirmer.h"
 #include "control/prepare_image.h"
 #include "control/state/records.h"
 #include "node/prepare_image.h"
@@ -72,7 +73,7 @@ class Copy : public Script {
   }
 
   const Address controller{"copy-control", 6380};
-  sim::FakeEtcd etcd{world};
+  sim::FakeEtcd etcd{world, "copy-etcd"};
   std::map<std::string, sim::DiskImage> disks;
   std::vector<sim::Host*> hosts;
 };
@@ -126,6 +127,23 @@ TEST_F(Copy, ThatHasLedBesideTheOriginalTakesNoNodeHoweverLongThatHasNoLeader) {
   cluster.host("control-1").Kill();
   world.RunFor(60s);
   EXPECT_EQ(world.counter("link.introduced"), 0);
+}
+
+TEST_F(Copy, ThatMeetsNodesWithNoLeaderTakesNoneUnlessAnOperatorConfirmsIt) {
+  PutAll("saved");
+  world.RunFor(2s);
+  TakeCopy();
+  disks["control-1"] = cluster.host("control-1").drive().Save();
+  cluster.host("control-1").Kill();
+  StartItsController();
+  world.RunFor(60s);
+  EXPECT_EQ(world.counter("link.introduced"), 0);
+
+  AdminClient admin(world.AddHost("copy-operator").Boot(), {controller}, kSecret);
+  ASSERT_TRUE(Succeeded(cluster.Await<std::string>([&](auto done) { admin.Insist(control::ConfirmNodes{}, done); })));
+  world.RunFor(10s);
+  EXPECT_GE(world.counter("link.introduced"), cluster.Nodes().size());
+  EXPECT_EQ(Read(cluster.TagIn(0)), Values{"saved"});
 }
 
 TEST_F(Copy, WithAnIdOfItsOwnServesItsDataAndTakesNoNodeWhileTheOriginalHasNoLeader) {

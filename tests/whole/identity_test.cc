@@ -314,6 +314,18 @@ TEST_F(SharedHost, AMachineIsInTheZoneThatMostOfItsNodesAreGiven) {
   EXPECT_EQ(world.counter("node.misplaced"), moves);
 }
 
+TEST_F(SharedHost, AMachineWhoseNodesDisagreeMakesNoSecondZone) {
+  zones = {{"write-1", "hall-b"}, {"merge-1", "hall-b"}, {"backup-1", "hall-a"}};
+  cluster.edit_flags = [on_the_host = cluster.edit_flags](NodeOptions& options) {
+    options.zone = "hall-a";
+    on_the_host(options);
+  };
+  StartAnew();
+  world.RunFor(30s);
+  EXPECT_EQ(Shown("zone"), Shows{"hall-a"});
+  EXPECT_EQ(cluster.Status().value().at("zones"), 1);
+}
+
 // A new, empty folder offers the name of write-1, whose own folder then returns at another address.
 class Namesake : public Renaming {
  protected:

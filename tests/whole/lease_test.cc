@@ -1,5 +1,6 @@
 // An owner that a salvage goes without has stopped by then, and owners go on for long with no controller.
 
+#include "control/lease/lessor.h"
 #include "whole/harness/salvage_script.h"
 #include "whole/harness/versions_script.h"
 
@@ -227,6 +228,18 @@ TEST_F(Lease, NobodyIsBelievedThatANodeIsSwitchedOffWhileControllersRenewIt) {
   EXPECT_THAT(waiting, HasSubstr("have just renewed"));
   CutPowerOf(old_nodes);
   ExpectOldNodesStoppedOnceFreed(30s);
+}
+
+TEST_F(Lease, EvenWithNoLeaseToWaitForASalvageWaitsUntilItsMarksAreStored) {
+  CutOffWith({});
+  CutPowerOf(old_nodes);
+  for (const std::string& name : cluster.controllers()) cluster.host(name).StallPool(Pool::kLog, true);
+  OrderSalvage(/*switched_off=*/true);
+  ASSERT_FALSE(Ends(20s));
+  for (const std::string& name : cluster.controllers()) cluster.host(name).StallPool(Pool::kLog, false);
+  ExpectOldNodesStoppedOnceFreed(30s);
+  for (const std::string& name : cluster.controllers())
+    EXPECT_GT(control::LoadKeepsake(cluster.host(name).drive()).value().marks.Of(0), 0U) << name;
 }
 
 TEST_F(Lease, ControllersWithoutEtcdNeverRenewWhatASalvageGaveUp) {

@@ -121,6 +121,7 @@ Result<AdminReply> Salvager::Advance(const Outlook& outlook, const SalvageOption
       order.stage = Order::Stage::kMarked;
     }
     if (const LeaseWait rest = wait(); !rest.over()) return hold(DescribeLeaseWait(rest));
+    if (!leases_.MarksAreStored()) return hold("A salvage waits until the controllers' disks have its marks.");
   }
   order.stage = Order::Stage::kDone;
   AdminReply reply = Verdict(outlook, order.stuck, options);

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/base64.h"
+#include "base/hash.h"
 #include "base/spelling.h"
 #include "control/etcd/http_client.h"
 
@@ -65,6 +66,11 @@ std::optional<std::string> WitnessOf(const HttpClient::Reply& reply, int64_t rev
   } catch (const std::exception&) {
     return std::nullopt;
   }
+}
+
+Result<uint64_t> IdentityIn(const Json& list) {
+  const Json& header = list.at("header");
+  return Hash(Json::array({header.at("cluster_id"), header.value("raft_term", ""), list.at("members")}).dump());
 }
 
 class Etcd : public Registry {
@@ -145,7 +151,11 @@ class Etcd : public Registry {
       };
       Call(members_[index].client, "maintenance/status", Json::object(), std::move(done), read);
     }
+    Callback<Result<uint64_t>> note = [this](const Result<uint64_t>& told) { identity_ = told.value_or(identity_); };
+    Call("cluster/member/list", Json::object(), std::move(note), IdentityIn);
   }
+
+  uint64_t identity() const override { return identity_; }
 
   // The members are counted by etcd, since --etcd may list only some, or one of them twice.
   void Attest(Expect key, Instant since, Callback<Result<>> done) override {
@@ -278,6 +288,7 @@ class Etcd : public Registry {
 
   Runtime& runtime_;
   size_t most_operations_ = kDefaultMostOperations;
+  uint64_t identity_ = 0;
   std::map<std::string, Repeats> repeats_;
   HttpClient client_;
   std::deque<Member> members_;  // In the order of the client's servers.

@@ -55,6 +55,9 @@ class Registry {
   // Asks each member how it is, and calls back once for each, with its address. kNoSpace means that etcd is full.
   using MemberState = std::function<void(const std::string&, const Result<>&)>;
   virtual void Survey(const MemberState& each) = 0;
+  // Tells this etcd from a copy of it, by its members' addresses and its last election. It is as of the last survey
+  // that was answered, and zero before the first.
+  virtual uint64_t identity() const = 0;
 };
 
 }  // namespace tercet

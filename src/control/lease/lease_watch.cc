@@ -226,6 +226,16 @@ LeaseWait LeaseWatch::WaitFor(const std::vector<ShardId>& ids) const {
   return wait;
 }
 
+bool LeaseWatch::MarksAreStored() const {
+  bool any = parts_.lessor.stored();
+  for (const auto& [address, colleague] : colleagues_) {
+    if (!colleague.last) continue;
+    if (colleague.last->marks_stamp != parts_.lessor.marks_stamp()) return false;
+    any = true;
+  }
+  return any;
+}
+
 void LeaseWatch::SeekSurvivors(Callback<std::vector<Survivor>> done) {
   std::vector<NodeInfo> silent = NodeList();
   std::erase_if(silent, [this](const NodeInfo& node) {

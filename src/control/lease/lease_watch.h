@@ -72,6 +72,8 @@ class LeaseWatch {
   // Gives up every epoch of these shards so far, seen or unseen.
   void Mark(const std::vector<ShardId>& ids);
   LeaseWait WaitFor(const std::vector<ShardId>& ids) const;
+  // Whether the marks are on the disks of all controllers that answer, and of one at least.
+  bool MarksAreStored() const;
   // Calls the write nodes that do not report.
   void SeekSurvivors(Callback<std::vector<Survivor>> done);
 

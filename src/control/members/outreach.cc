@@ -31,7 +31,7 @@ void Outreach::Tick() {
   for (size_t greeted = 0; greeted < kGreetedPerTick && !to_greet_.empty(); to_greet_.pop_back()) {
     const Process& process = to_greet_.back();
     if (roster_.Find(process.node) == nullptr || detector_.Reports(process.node)) continue;
-    peers_.Send(process.node, Introduction{process, term_});
+    peers_.Send(process.node, Introduction{process, term_, confirmed_ ? std::nullopt : std::optional(watch_.etcd())});
     ++greeted;
   }
 }

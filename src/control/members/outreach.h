@@ -26,6 +26,8 @@ class Outreach {
   void Tick();
   // How many nodes report, and can be dialled.
   size_t InTouch() const;
+  // An operator says that it leads no copy, so nodes follow it whatever etcd their last leader had.
+  void NoteConfirmed() { confirmed_ = true; }
 
  private:
   Runtime& runtime_;
@@ -37,6 +39,7 @@ class Outreach {
   const uint64_t term_;
   std::vector<Process> to_greet_;  // What is left of this round.
   Instant round_at_;
+  bool confirmed_ = false;
 };
 
 }  // namespace tercet::control

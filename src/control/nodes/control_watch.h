@@ -57,6 +57,7 @@ class ControlWatch {
   bool surveyed() const { return !mentions_.empty() && controllers_.size() >= mentions_.size(); }
 
   ControlState state() const;
+  uint64_t etcd() const { return registry_.identity(); }
   // Those that have failed several times in a row.
   std::vector<Finding> FailingControllers() const { return Failing(controllers_); }
   std::vector<Finding> FailingEtcdMembers() const { return Failing(members_); }
