@@ -19,6 +19,7 @@ and the ordinary epoch that followed would have cut a true disk's tail with no a
 | Storing a mark on a third machine before each acknowledgement | Every commit would wait for a second round of syncs, and a shard with one member down could not commit. |
 
 **Tests.** `AbsentMemberByDefault.*`, `AbsentMember.IsAwaitedOnceTheSettingIsTakenBack`, `LastCopyOfAWrite.*` and `Removal.AnEpochChangeStillWaitsForADeadMember`, with no pause and for five minutes; `NO_WAIT_BY_DEFAULT` in `models/absent.pml`.
+`models/check` finds no error in that model, in 56,425,482 states, and one without each of its eleven rules.
 
 Two tests asked for more than any rule can give, which 50 shifted seeds showed. One put all three members back on images at the instant of the reply, and failed 17 times. One ran a plain salvage over a write that was blanked at once, and failed 4 times.
 In those runs no trace of the write was left anywhere. Both cases are now expected failures, under D8 and D7.

@@ -12,7 +12,7 @@
 - A salvage takes the manifest back to before a lost run if any log has records of it, and replays from there (`Uncover` in `deep/common/rescue.cc`). It waits for every node with a log that is up, and not only for the parties.
 
 The first design held records only on the member that had the old ones. But a shard with missing files goes on handing writes over, and a replayed record would then hide the newer value in a later run.
-So the later runs are replayed too, every member withholds, and a run is dropped only if the logs have all of it. If a log runs short of room first, it sets the old records aside and trims.
+So the later runs are replayed too, every member withholds, and a run is dropped only if the logs have all of it. If a log runs short of room first, the shard [refuses writes](FK4-withheld-log-was-set-aside-needlessly.md).
 
 Two older habits would each have undone the fix. A salvage skipped all that any node had trimmed, since that node could not store it again; it can, once the salvage has committed, so it now calls its log incomplete until it has.
 And a new epoch dropped the records of every epoch that its lineage no longer named, though the lineage says nothing of covered ones.
@@ -27,5 +27,11 @@ That is [O26](O26-saved-manifests-lagged-with-many-shards.md), which we had thou
 
 **Tests.** `HoldersOnImages.*`, and `StaggeredImages.*`, which images the nodes in any order while writes go on.
 
-**Cost.** The first trim of an epoch comes a tick or two later, and each trim of a backup about a second later. A shard with missing files keeps its log until the node's reaches `debt_limit_bytes`. `Append` and `Ack` each have one more field, which release 0.4.0 ignores: its members still trim at once.
-A salvage may replay the last records of an old image though it can't prove that they committed, as it always could for the latest log. It does not use trimmed records in `set-aside/`.
+**Cost.** The first trim of an epoch comes a tick or two later, and each trim of a backup about a second later. `Append` and `Ack` each have one more field, which release 0.4.0 ignores: its members still trim at once.
+A salvage may replay the last records of an old image though it can't prove that they committed, as it always could for the latest log.
+
+**Trimmed records in `set-aside/`.** A salvage took back only those that the node had not trimmed, so none that could stand in for a lost run. It now takes them all, but for trimmed ones from before the last salvage, which may have been given up.
+They stay until the next trim, and the trim itself is not lowered, since the node would then tell of a log with a gap at its start. The test is `HoldersOnImages.LoseNothingThoughTheRecordsWereTrimmedAndLieOnlyInSetAside`.
+
+**What no salvage can do.** If every holder is imaged before a hand-off and every member of the log after its trim, no image has a byte of those writes. Images may be hours apart, so no delay of the trim would help.
+The salvage then takes `--accept-loss`, and says that writes may be missing. The runbook now has the write nodes imaged first: each write is then in their logs, or in files that the later images have.

@@ -11,8 +11,10 @@ Another restart did not help. After `salvage --accept-loss`, 1,402 of 1,500 keys
 
 **Test.** `LogDisk.AnOutageOfAWideStretchOfASegmentFailsTheStartAndCostsNothing`, which failed before the fix. The real case now reads every key.
 
-**Cost.** A node with 16 or more blocks of one segment that are really bad does not start until someone moves that file away. Its error says so, and the cluster goes on without it.
+**Cost (V8).** A node with 16 or more blocks of one segment that were really bad did not start until someone moved that file away. Only time tells those from an outage, so the first such start now notes the time in `node/unreadable-since`.
+Once starts have failed for ten minutes, the blocks count as damage, and the node catches up from the others. An outage that lasts longer, on too many members, costs a salvage and no data, since that reads the segment again.
+The test is `LogsSetAside.IncludeOneWithAWideStretchThatHasBeenUnreadableForTenMinutes`. A segment with no readable block still fails the start.
 
 **A narrower outage** still passes for damage. If it met so many members that a shard was stuck, a salvage gave up records that lay whole in `set-aside/`.
-Now each node reads the segments there again before it answers a salvage's seal, and takes back the records that it has not trimmed (`log/wal/gleaner`). That is safe since a record's name stands for one content for ever, and the lineage picks among them.
+Now each node reads the segments there again before it answers a salvage's seal, and takes back their records (`log/wal/gleaner`). That is safe since a record's name stands for one content for ever, and the lineage picks among them.
 Shards that ask together share one pass. The test is `LogsSetAside.AreReadAgainByASalvageOnceTheirErrorsHavePassed`. Such a shard still needs `--accept-loss`, since its members no longer vouch.

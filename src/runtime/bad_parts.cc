@@ -6,10 +6,8 @@
 
 namespace tercet {
 
-Result<std::vector<size_t>> FindBadParts(size_t count, Function<Result<>(size_t)> read) {
+Result<std::vector<size_t>> FindBadParts(size_t count, Function<Result<>(size_t)> read, size_t most_bad) {
   constexpr int kFruitlessRounds = 8;
-  // Bad sectors come in ones and twos. A volume that spans devices or servers loses wide stretches, and gets them back.
-  constexpr size_t kMostBadParts = 15;
   std::vector<size_t> unread(count);
   std::iota(unread.begin(), unread.end(), size_t{0});
   std::optional<size_t> sound;
@@ -32,7 +30,7 @@ Result<std::vector<size_t>> FindBadParts(size_t count, Function<Result<>(size_t)
     }
     unread = std::move(failed);
   }
-  if (unread.size() > kMostBadParts) return Fail(outcome.error());
+  if (unread.size() > most_bad) return Fail(outcome.error());
   return unread;
 }
 

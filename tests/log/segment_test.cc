@@ -276,11 +276,12 @@ TEST_F(LogEnd, AStreamOfWritesSyncsItsEndMarkOnlyOnceItHasEnded) {
   EXPECT_EQ(LoadEndMark(host.drive()), synced);
 }
 
-TEST_F(LogEnd, ALaterEpochSetsNothingAsideThatThisProcessSawHandedOver) {
+TEST_F(LogEnd, WithheldRecordsStayOutOfTheDebtWhileMoreArrive) {
   for (LogIndex index = 1; index <= 5; ++index) Sync(WriteAt(index, 100));
-  ASSERT_TRUE(store->Withhold(0, 2, 5));
-  store->SetAsideUpTo(0, 5);
-  EXPECT_EQ(world.counter("log.records_set_aside"), 2U);
+  const uint64_t each = store->bytes(0) / 5;
+  store->Withhold(0, 5);
+  Sync(WriteAt(7, 100));
+  EXPECT_EQ(store->bytes(0), each);
 }
 
 TEST_F(LogEnd, AnEndMarkWhoseSyncFailsIsReportedAndReplaced) {

@@ -1,5 +1,6 @@
 // Records that may be the last copy of their writes are kept, and a salvage uses them.
 
+#include "runtime/set_aside.h"
 #include "whole/harness/salvage_script.h"
 
 namespace tercet::whole {
@@ -102,7 +103,7 @@ TEST_P(HoldersOnImages, LoseNothingThoughWritesFollowAPlainSalvage) {
   ExpectASalvageToKeepEveryWrite();
 }
 
-TEST_P(HoldersOnImages, SetTheRecordsAsideWhenLaterWritesNeedTheirRoom) {
+TEST_P(HoldersOnImages, LoseNothingThoughLaterWritesWantTheRoomOfTheirRecords) {
   cluster.shape().settings.debt_limit_bytes = 256 * kKiB;
   Start(voter);
   world.RunFor(5s);
@@ -110,7 +111,21 @@ TEST_P(HoldersOnImages, SetTheRecordsAsideWhenLaterWritesNeedTheirRoom) {
   std::erase(holders, voter);
   StartAll(holders);
   HandOver();
-  EXPECT_TRUE(HasSetAside(voter, "{k}added"));
+  ExpectASalvageToKeepEveryWrite();
+}
+
+TEST_P(HoldersOnImages, LoseNothingThoughTheRecordsWereTrimmedAndLieOnlyInSetAside) {
+  const std::string owner = cluster.OwnerOf("k");
+  CutPowerOf(cluster.Nodes());
+  sim::DiskImage image = cluster.host(owner).drive().Save();
+  image.folders.insert(kSetAsideFolder);
+  for (const auto& [path, content] : cluster.host(voter).drive().Save().files) {
+    if (path.starts_with("log/")) image.files[SetAsidePath(path)] = content;
+  }
+  cluster.host(owner).drive().Restore(image);
+  Wipe(voter);
+  StartAll(cluster.Nodes());
+  ExpectASalvageToKeepEveryWrite();
 }
 
 INSTANTIATE_TEST_SUITE_P(Backups, HoldersOnImages, testing::Values(1, 2));
@@ -160,10 +175,58 @@ TEST_P(StaggeredImages, HaveEveryWriteFromBeforeTheFirst) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StaggeredImages, testing::Range<uint64_t>(0, 24));
 
+// Others take the hand-offs meanwhile, and can't get the older files.
+class HoldersAway : public SalvageScript {
+ protected:
+  HoldersAway() : SalvageScript(OneShard(1, 1s)) {}
+};
+
+TEST_F(HoldersAway, FillNoDiskWithLogAndLeaveNothingBehind) {
+  Put("{k}old", "old");
+  HandOver();
+  const std::vector<std::string> away{"merge-1", "backup-1"};
+  const std::vector<std::string> writers = cluster.Nodes(Role::kWrite);
+  constexpr uint64_t kRoom = 40 * kMiB;
+  const auto free_bytes = [this](const std::string& name) { return cluster.host(name).drive().Space()->free_bytes; };
+  for (const std::string& name : writers) {
+    sim::Drive& drive = cluster.host(name).drive();
+    drive.faults().capacity_bytes = drive.used_bytes() + kRoom;
+  }
+  CutPowerOf(away);
+  for (const Role role : {Role::kMerge, Role::kBackup}) cluster.Add(role);
+  world.RunFor(70s);
+  for (int i = 0; i < 600; ++i, world.RunFor(30ms)) client.Call(cluster.OwnerOf("k"), {"SET", "k", Noise(100'000)});
+  EXPECT_THAT(Client(cluster).Call(cluster.OwnerOf("k"), {"SET", "k", "v"}).ToString(),
+              testing::HasSubstr("until a holder has all its files"));
+  for (const std::string& name : writers) EXPECT_GT(free_bytes(name), kRoom / 4) << name;
+
+  StartAll(away);
+  world.RunFor(30s);
+  Put("k", "late");
+  EXPECT_EQ(Read("{k}old"), Values{"old"});
+  for (const std::string& name : cluster.Nodes()) EXPECT_FALSE(HasSetAside(name, "")) << name;
+}
+
 class LogsSetAside : public SalvageScript {
  protected:
   LogsSetAside() : SalvageScript(OneShard(1, 1h)) {}
 };
+
+TEST_F(LogsSetAside, IncludeOneWithAWideStretchThatHasBeenUnreadableForTenMinutes) {
+  const std::string value = Noise(160 * kKiB);
+  Put("k", value);
+  world.RunFor(1s);
+  cluster.host("backup-1").Kill();
+  sim::Drive& drive = cluster.host("backup-1").drive();
+  drive.faults().unreadable = "log/" + drive.List("log")->front();
+  drive.faults().unreadable_from = 64 * kKiB;
+  for (int minutes = 0; minutes < 10; minutes += 3, world.RunFor(3min)) ASSERT_FALSE(cluster.Start("backup-1"));
+  Start("backup-1");
+  world.RunFor(10s);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_TRUE(HasSetAside("backup-1", ""));
+  EXPECT_EQ(Read("k"), Values{value});
+}
 
 TEST_F(LogsSetAside, AreReadAgainByASalvageOnceTheirErrorsHavePassed) {
   Put("k", "old");

@@ -43,6 +43,7 @@ struct Ack {
   // The sender is not sealed for as long as its echoes have this stamp. Zero from a release that sends none.
   uint64_t stamp = 0;
   bool awaits_files = false;  // It keeps covered records until it hears that the files are found.
+  bool cramped = false;       // It has no room for many more of those.
 };
 
 // Answers a frame's `question` for all shards at once. See Echoes.

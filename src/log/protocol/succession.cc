@@ -51,13 +51,27 @@ Lineage LineageOf(const SealedEpoch& parent, const Account& account, LogIndex co
 
 using Finds = std::vector<std::pair<Extent, NodeId>>;
 
+// Trimmed records come from set-aside/, which may also hold those that an earlier salvage gave up.
+Extent LessGivenUp(Extent extent, LogIndex trimmed, const Checkpoint& checkpoint) {
+  if (extent.first > trimmed || extent.epoch >= checkpoint.salvaged) return extent;
+  const auto cut = std::ranges::find_if(checkpoint.cuts, [&](const SalvageCut& one) { return extent.epoch < one.by; });
+  if (cut != checkpoint.cuts.end() && NoLeapBetween(extent.first, cut->kept.index)) {
+    extent.last = std::min(extent.last, cut->kept.index);
+  } else {
+    extent.first = trimmed + 1;
+  }
+  return extent;
+}
+
 // The records that nodes have yet to trim. No lineage need tell of them, but an epoch ends where a later one begins.
 Finds CoveredRecords(const SealedEpoch& parent, const Account& account, LogIndex covered) {
   Finds found;
   std::vector<Span> starts = account.opening != nullptr ? account.opening->lineage.spans : std::vector<Span>();
+  const Checkpoint checkpoint = LastCheckpoint(parent);
   for (const auto& [node, reply] : parent.replies) {
-    for (const Extent& extent : reply.extents) {
-      if (!reply.memory.active || extent.epoch > reply.memory.active->epoch) continue;
+    for (const Extent& held : reply.extents) {
+      const Extent extent = LessGivenUp(held, reply.memory.trimmed, checkpoint);
+      if (!reply.memory.active || extent.epoch > reply.memory.active->epoch || extent.first > extent.last) continue;
       found.emplace_back(Extent{extent.epoch, extent.first, std::min(extent.last, covered)}, node);
       // An epoch that was trimmed began sooner. The gap that this leaves shows that an earlier one can't stand in for
       // it.

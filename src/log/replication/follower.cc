@@ -87,16 +87,10 @@ LogIndex Follower::Trimmable() {
 
 void Follower::RememberCommitted() {
   LogStore& store = context_.store;
-  bool withholds =
+  const bool withholds =
       files_ == DeepFiles::kSought && store.HasRecords(shard_) && track_.covered > store.memory(shard_).trimmed;
-  if (withholds) {
-    store.RememberCommitted(shard_, placement(), opening_.lineage, 0);
-    // What this epoch has handed over lies on two holders. It is kept only since a salvage would replay it too.
-    const LogIndex inherited = opening_.checkpoint.covered;
-    withholds = !starved() && store.Withhold(shard_, inherited, track_.covered);
-    if (!withholds) store.SetAsideUpTo(shard_, inherited);
-  }
-  if (!withholds) store.RememberCommitted(shard_, placement(), opening_.lineage, Trimmable());
+  store.RememberCommitted(shard_, placement(), opening_.lineage, withholds ? 0 : Trimmable());
+  store.Withhold(shard_, withholds ? track_.covered : 0);
   if (std::exchange(withholds_, withholds) != withholds) ack_.Request();
 }
 
@@ -120,8 +114,8 @@ void Follower::NoteIfNeeded() {
 
 void Follower::Tick() {
   NoteIfNeeded();
-  if (!sealed() && (withholds_ ? starved() : trim_wait_.has_value())) RememberCommitted();
-  if (spent() || told_spent_) ack_.Request();
+  if (!sealed() && trim_wait_) RememberCommitted();
+  if (spent() || told_spent_ || cramped() || told_cramped_) ack_.Request();
   if (!questions_.idle()) {
     // The question or its answer may have been lost, so it is asked anew.
     questions_.Wait([] {});
@@ -150,7 +144,8 @@ void Follower::Advance() {
   const LogIndex held = store.Reach(shard_, lineage, std::max(track_.held, store.synced_trim(shard_)), true);
   const bool was_complete = track_.whole >= track_.held;
   // A salvage takes the trim back when it commits.
-  const LogIndex needless = store.memory(shard_).salvaged == opening_.checkpoint.salvaged ? trimmed : 0;
+  const bool same_history = store.memory(shard_).salvaged == opening_.checkpoint.salvaged;
+  const LogIndex needless = same_history ? std::max(trimmed, starved_ && withholds_ ? track_.covered : 0) : 0;
   track_.whole = store.Reach(shard_, lineage, std::max({track_.whole, needless, opening_.checkpoint.covered}), true);
   if (held > track_.held || (track_.whole >= held) != was_complete) ack_.Request();
   track_.held = held;
@@ -245,9 +240,10 @@ void Follower::SendAck() {
   if (sealed()) return send_(Ack{.shard = shard_, .epoch = epoch(), .sealed_by = sealed_by_});
   questions_.Begin();
   told_spent_ = spent();
+  told_cramped_ = cramped();
   send_(Ack{shard_, epoch(), votes_ ? track_.held : 0, track_.commit, round_, questions_.begun(), 0,
             votes_ && track_.whole >= track_.held, readable_, fetching(), told_spent_,
-            std::exchange(most_debt_bytes_, 0), context_.epochs_stamp, withholds_});
+            std::exchange(most_debt_bytes_, 0), context_.epochs_stamp, withholds_, told_cramped_});
 }
 
 }  // namespace tercet

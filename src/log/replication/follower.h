@@ -59,6 +59,7 @@ class Follower {
   bool StandsAside() const;
   void NoteIfNeeded();
   bool spent() const { return votes_ && !owns_ && context_.store.wal().room().spent; }
+  bool cramped() const { return withholds_ && context_.store.WithholdsTooMuch(shard_); }
   void Advance();
   // The first records in (after, last] that are not here.
   std::optional<Extent> Gap(LogIndex after, LogIndex last) const;
@@ -77,6 +78,7 @@ class Follower {
   bool backfilling_ = false;
   bool starved_ = false;
   bool withholds_ = false;  // It has records that it would trim if the files were found.
+  bool told_cramped_ = false;
   DeepFiles files_ = DeepFiles::kUntold;
   const Epoch epoch_;
   const LogIndex opened_at_;

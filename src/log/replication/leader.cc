@@ -9,7 +9,8 @@
 namespace tercet {
 namespace {
 
-constexpr Duration kSpentIsToldEvery = 1s;  // At least.
+constexpr Duration kSpentIsToldEvery = 1s;     // At least.
+constexpr Duration kFilesAreFoundWithin = 2s;  // If a holder has them.
 constexpr Duration kLaggingAfter = 3s;
 // Followers that are silent, or only slow to become complete or readable, are asked on every so many ticks.
 constexpr uint64_t kSlowTicks = 8;
@@ -155,6 +156,8 @@ void Leader::OnAck(const Process& from, const Ack& ack) {
   if (ack.spent && HeldTwice(placement().members, has_room) == 0) {
     context_.members_spent_until = members_spent_until_ = context_.runtime.Now() + kSpentIsToldEvery;
   }
+  if (const Instant now = context_.runtime.Now(); ack.cramped && now - began_ >= kFilesAreFoundWithin)
+    context_.members_spent_until = cramped_until_ = now + kSpentIsToldEvery;
   if (ack.most_debt_bytes != 0) most_debt_bytes_ = std::min(most_debt_bytes_, ack.most_debt_bytes);
 
   sequencer_.Count(shard_, from, ack.held);

@@ -78,6 +78,10 @@ class Leader {
   bool members_spent() const {
     return members_spent_until_ != Instant() && context_.runtime.Now() < members_spent_until_;
   }
+  // Whether more writes would crowd a member's disk, as it can trim nothing until the files are found.
+  bool members_cramped() const {
+    return !files_found() && cramped_until_ != Instant() && context_.runtime.Now() < cramped_until_;
+  }
   // The debt above which a backup has asked for a hand-off since the last call.
   uint64_t TakeMostDebt() { return std::exchange(most_debt_bytes_, UINT64_MAX); }
   // Fills in what it knows of its followers.
@@ -125,6 +129,8 @@ class Leader {
   bool opened_ = false;
   DeepFiles files_ = DeepFiles::kSought;
   Instant members_spent_until_;
+  Instant cramped_until_;
+  const Instant began_ = context_.runtime.Now();
   Checkpoint checkpoint_;
 
   const Opening opening_;

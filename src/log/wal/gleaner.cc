@@ -40,13 +40,12 @@ void Gleaner::ReadNext(std::vector<SegmentId> segments) {
     for (auto& [shard, done] : std::exchange(in_pass_, {})) done();
     return BeginPass();
   }
-  std::map<ShardId, LogIndex> trimmed;
-  for (const auto& [shard, done] : in_pass_) trimmed[shard] = store_.memory(shard).trimmed;
-  auto read = [&disk = runtime_.log_disk(), id = segments.back(), trimmed = std::move(trimmed)] {
+  std::set<ShardId> shards;
+  for (const auto& [shard, done] : in_pass_) shards.insert(shard);
+  auto read = [&disk = runtime_.log_disk(), id = segments.back(), shards = std::move(shards)] {
     std::vector<Record> records;
     RecordSink collect = [&](Location, const Record& record) {
-      const auto shard = trimmed.find(record.shard());
-      if (shard != trimmed.end() && record.index() > shard->second) records.push_back(record.Detached());
+      if (shards.contains(record.shard()) && record.kind() != RecordKind::kMemory) records.push_back(record.Detached());
       return true;
     };
     return ScanFile(disk, SetAsidePath(SegmentPath(id)), id, collect).map([&] { return std::move(records); });
@@ -55,7 +54,7 @@ void Gleaner::ReadNext(std::vector<SegmentId> segments) {
   auto add = [this, rest = std::move(segments)](const Result<std::vector<Record>>& records) mutable {
     if (records) {
       runtime_.Count("log.records_gleaned", records->size());
-      for (const Record& record : *records) store_.Add(record);
+      for (const Record& record : *records) store_.TakeBack(record);
     } else {
       ReportDiskError(runtime_, records.error());
     }

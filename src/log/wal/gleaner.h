@@ -13,7 +13,7 @@ class Gleaner {
  public:
   Gleaner(Runtime& runtime, LogStore& store) : runtime_(runtime), store_(store) {}
 
-  // Adds the shard's records that lie there, and are not trimmed, to the store. Shards that ask together share a pass.
+  // Adds the shard's records that lie there to the store. Shards that ask together share a pass.
   void TakeBack(ShardId shard, Task done);
 
  private:

@@ -13,7 +13,11 @@ inline constexpr LogIndex kSalvageLeap = LogIndex{1} << 40;
 
 // A later one leaps only as far as its epoch's number makes room for. Otherwise indexes would run ahead of the clock
 // that ranks salvages.
-inline LogIndex LeapFrom(LogIndex index) { return index + (index < kSalvageLeap ? kSalvageLeap : LogIndex{1} << 30); }
+inline constexpr LogIndex kLeastSalvageLeap = LogIndex{1} << 30;
+inline LogIndex LeapFrom(LogIndex index) { return index + (index < kSalvageLeap ? kSalvageLeap : kLeastSalvageLeap); }
+
+// Whether no salvage can have leapt from `index` on to `later`.
+inline bool NoLeapBetween(LogIndex index, LogIndex later) { return later < index + kLeastSalvageLeap / 2; }
 
 // Consecutive records of a shard's history that one epoch made.
 struct Span {

@@ -23,6 +23,7 @@ constexpr uint64_t kBytesPerHeldRecord = 256;
 constexpr uint64_t kRecordOverhead = 128;
 // A shard that hands nothing over still covers its open and install records.
 constexpr uint64_t kFewWithheldBytes = 16 * kKiB;
+constexpr uint64_t kWithheldShareOfDebt = 2;
 constexpr uint64_t kReadBytes = 1 * kMiB;
 constexpr size_t kReadRecords = 1024;
 constexpr uint64_t kMostReadingBytes = 64 * kMiB;
@@ -133,7 +134,7 @@ Series& LogStore::Index(Shard& shard, Epoch epoch, LogIndex index, Location loca
   Series& series = shard.series[epoch];
   Drop(shard, series.Put(index, location));
   Tail& tail = *shard.tail;
-  tail = {epoch, index + 1, {}, tail.bytes + location.bytes + kRecordOverhead};
+  tail = {epoch, index + 1, {}, tail.bytes + location.bytes + kRecordOverhead, tail.withheld_bytes};
   return series;
 }
 
@@ -171,6 +172,13 @@ void LogStore::Add(const Record& record) {
     tail.room = shard.series.at(record.epoch()).RoomAfter(record.index());
   }
   TERCET_CHECK(unsynced_.empty() || unsynced_.back().location < location);
+  unsynced_.push_back({record.shard(), record.epoch(), record.index(), location});
+}
+
+void LogStore::TakeBack(const Record& record) {
+  if (FindSound(record.shard(), record.epoch(), record.index()) != nullptr) return;
+  const Location location = wal_.Append(record.bytes().view());
+  Index(Of(record.shard()), record, location);
   unsynced_.push_back({record.shard(), record.epoch(), record.index(), location});
 }
 
@@ -364,8 +372,6 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
     shard.memory.held = hold_for_ > 0s ? lineage : Lineage();
     Hold(id);
   }
-  shard.tail->withheld_bytes = 0;
-  if (!shard.handed_over.HasAny(shard.memory.trimmed, kNoEnd)) shard.handed_over = {};
   wal_.AtPace(later ? SyncPace::kNow : SyncPace::kLate, [&] { SaveMemory(id); });
   Trim(shard);
 }
@@ -380,13 +386,16 @@ uint64_t LogStore::BytesUpTo(ShardId id, LogIndex last) const {
   return bytes;
 }
 
-bool LogStore::Withhold(ShardId id, LogIndex inherited, LogIndex covered) {
-  const uint64_t bytes = BytesUpTo(id, covered);
-  const bool cramped = wal_.room().tight || wal_.disk_bytes() > debt_limit_bytes_;
-  if (cramped && bytes > BytesUpTo(id, inherited) + kFewWithheldBytes) return false;
-  tails_[id].withheld_bytes = bytes;
-  Of(id).handed_over.Add(inherited, covered);
-  return true;
+void LogStore::Withhold(ShardId id, LogIndex covered) {
+  tails_[id].withheld_bytes = covered == 0 ? 0 : BytesUpTo(id, covered);
+  if (covered == 0) pinned_bytes_ -= std::exchange(Of(id).pinned_bytes, 0);
+}
+
+bool LogStore::WithholdsTooMuch(ShardId id) {
+  const uint64_t bytes = tails_[id].bytes;
+  pinned_bytes_ += bytes - std::exchange(Of(id).pinned_bytes, bytes);
+  return bytes > kFewWithheldBytes &&
+         pinned_bytes_ > std::min(debt_limit_bytes_ / kWithheldShareOfDebt, wal_.room().spendable_bytes);
 }
 
 size_t LogStore::SetAside(Shard& shard, Function<bool(Epoch, LogIndex)> chosen) {
@@ -404,17 +413,6 @@ size_t LogStore::SetAside(Shard& shard, Function<bool(Epoch, LogIndex)> chosen) 
   for (const SegmentId segment : shard.memory.set_aside) wal_.SetAside(segment);
   if (count > 0) runtime_.Count("log.records_set_aside", count);
   return count;
-}
-
-void LogStore::SetAsideUpTo(ShardId id, LogIndex last) {
-  Shard& shard = Of(id);
-  const size_t count = SetAside(
-      shard, [&](Epoch, LogIndex index) { return index <= last && !shard.handed_over.HasAny(index - 1, index); });
-  if (count == 0) return;
-  SaveMemory(id);
-  runtime_.Log(Severity::kWarning, fmt::format("shard {}: no holder has all the files that cover {} log records of "
-                                               "this node. They are set aside in its folder {}/",
-                                               id, count, kSetAsideFolder));
 }
 
 void LogStore::NoteCommit(ShardId id, const Reached& reached) {
@@ -450,6 +448,7 @@ void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineag
   size_t doubtful = 0;
   const size_t count = SetAside(shard, [&](Epoch epoch, LogIndex index) {
     if (lineage.Includes(epoch, index) || (epoch == kept.epoch && index <= kept.index)) return false;
+    if (epoch < kept.epoch && NoLeapBetween(index, kept.index)) return false;  // In the deep files, or uncommitted.
     const bool unacknowledged = epoch == shard.last_commit.epoch && index > shard.last_commit.index;
     if (!unacknowledged && (epoch >= kept.epoch || may_have_missed_more)) ++doubtful;
     return true;
@@ -475,6 +474,7 @@ void LogStore::Trim(Shard& shard) {
 }
 
 void LogStore::Release(ShardId id, const Placement& active) {
+  Withhold(id, 0);
   Shard& shard = Of(id);
   if (!shard.memory.active || shard.memory.active->epoch < active.epoch) {
     Activate(shard, active);
@@ -495,7 +495,7 @@ EpochHolding LogStore::Holding(ShardId id, Epoch epoch) const {
   const Series& series = found->second;
 
   LogIndex start = shard.memory.trimmed + 1;
-  if (const auto first = series.landmarks.begin();
+  if (const auto first = series.landmarks.lower_bound(start);
       first != series.landmarks.end() && first->second.kind() == RecordKind::kOpen) {
     auto opening = Decode<Opening>(first->second.body());
     if (!opening || !opening->well_formed()) return holding;
@@ -517,7 +517,7 @@ EpochHolding LogStore::Holding(ShardId id, Epoch epoch) const {
   if (wal_.HasOverdueRead()) holding.damaged = end;
   holding.activated |= end > start;
   for (const auto& [index, record] : series.landmarks) {
-    if (index > end || record.kind() != RecordKind::kInstall) continue;
+    if (index < start || index > end || record.kind() != RecordKind::kInstall) continue;
     if (auto checkpoint = Decode<Checkpoint>(record.body())) {
       holding.checkpoint_index = index;
       holding.checkpoint = std::move(*checkpoint);

@@ -72,6 +72,8 @@ class LogStore {
 
   // Does nothing if the record is here already, or trimmed.
   void Add(const Record& record);
+  // As Add, for a salvage. A record that is trimmed stays until the next trim.
+  void TakeBack(const Record& record);
   // Brings what Add needs towards the processor. Step 0 should have had time to arrive before step 1.
   void Prefetch(ShardId shard, int step) const {
     step == 0 ? PrefetchLine(&tails_[shard]) : PrefetchLine(tails_[shard].room.data());
@@ -104,11 +106,11 @@ class LogStore {
   bool NoteOpened(ShardId shard, Epoch proposal);
   // `placement` has committed its active record, and a checkpoint that covers `covered`.
   void RememberCommitted(ShardId shard, const Placement& placement, const Lineage& lineage, LogIndex covered);
-  // The records up to `covered` stay for now, and are nobody's debt. Returns false, and does nothing, if the log has no
-  // room for those of them that follow `inherited`.
-  bool Withhold(ShardId shard, LogIndex inherited, LogIndex covered);
-  // Their segments are set aside once these records are dropped. It spares those that Withhold has seen handed over.
-  void SetAsideUpTo(ShardId shard, LogIndex last);
+  // The records up to `covered` stay for now, and are nobody's debt. Zero ends that.
+  void Withhold(ShardId shard, LogIndex covered);
+  // For such a shard, on each tick: whether the logs of all such shards, with their debt, take all the room that they
+  // may.
+  bool WithholdsTooMuch(ShardId shard);
   // To be called before RememberCommitted and Release. If `salvaged` is news, the records that `lineage` lacks may be
   // the only copy of what was lost, and their segments are set aside once they are dropped. A trim into the lineage is
   // taken back, since the checkpoint behind it may be lost too. Unless a loss was accepted, any that may have committed
@@ -153,7 +155,7 @@ class LogStore {
     ShardMemory memory;
     Reached commit;
     Reached last_commit;
-    IndexRanges handed_over;  // Withheld, though this process saw two holders take them.
+    uint64_t pinned_bytes = 0;  // Its part of `pinned_bytes_`.
     Location memory_location;
     std::map<Epoch, Series> series;
   };
@@ -187,6 +189,7 @@ class LogStore {
   Runtime& runtime_;
   Callback<ShardId, bool> on_change_;
   const uint64_t debt_limit_bytes_;
+  uint64_t pinned_bytes_ = 0;
   HeldLog held_;
   Duration hold_for_{};
   ByteBudget reading_;

@@ -13,7 +13,7 @@ constexpr size_t kSegmentsAtOnce = 8;
 constexpr size_t kWindowBytes = 512 * kKiB;  // It stays in the processor's cache while it is checked.
 
 // One bad sector must not cost a whole segment, so it reads as zeros. Returns whether there was none.
-Result<bool> ReadPastBadBlocks(File& file, std::span<char> content) {
+Result<bool> ReadPastBadBlocks(File& file, std::span<char> content, size_t most_bad) {
   if (file.Read(0, content)) return true;
   const auto block = [&](size_t number) {
     const std::span<char> rest = content.subspan(number * kDiskBlockBytes);
@@ -21,12 +21,13 @@ Result<bool> ReadPastBadBlocks(File& file, std::span<char> content) {
   };
   const size_t blocks = PaddedToBlock(content.size()) / kDiskBlockBytes;
   size_t calls = 0;
-  const auto bad = FindBadParts(blocks, [&](size_t number) {
+  const auto read = [&](size_t number) {
     // The first pass has nothing to gain from a drop for each block, which would undo the kernel's read-ahead.
     if (number == 0 || calls >= blocks) file.DropCache();
     ++calls;
     return file.Read(number * kDiskBlockBytes, block(number));
-  });
+  };
+  const auto bad = FindBadParts(blocks, read, most_bad);
   if (!bad) return Fail(bad.error());
   for (const size_t number : *bad) std::ranges::fill(block(number), '\0');
   return bad->empty();
@@ -70,9 +71,9 @@ std::optional<LoadedSegment> LoadInWindows(File& file, SegmentId id, size_t size
   return loaded;
 }
 
-Result<LoadedSegment> LoadWhole(File& file, SegmentId id, size_t size, uint32_t listed_end) {
+Result<LoadedSegment> LoadWhole(File& file, SegmentId id, size_t size, uint32_t listed_end, size_t most_bad) {
   std::string content(size, '\0');
-  const auto whole = ReadPastBadBlocks(file, content);
+  const auto whole = ReadPastBadBlocks(file, content, most_bad);
   if (!whole) return Fail(Unreadable(whole.error()));
   LoadedSegment loaded{.file_bytes = size, .partly_unread = !*whole};
   RecordSink collect = CollectorFor(loaded);
@@ -91,7 +92,7 @@ Result<> ScanFile(Disk& disk, const std::string& path, SegmentId id, RecordSink&
   const auto size = (*file)->Size();
   if (!size) return Fail(size.error());
   std::string content(*size, '\0');
-  return ReadPastBadBlocks(**file, content)
+  return ReadPastBadBlocks(**file, content, SIZE_MAX)
       .and_then([&](bool) { return ScanSegment(id, Bytes(nullptr, content), on_record); })
       .map([](const SegmentScan&) {});
 }
@@ -99,7 +100,8 @@ Result<> ScanFile(Disk& disk, const std::string& path, SegmentId id, RecordSink&
 // Whoever comes first does the reading, so a start never waits for a worker to be free.
 class SegmentLoader::Job {
  public:
-  Job(Disk& disk, SegmentId id, uint32_t listed_end) : disk_(disk), id_(id), listed_end_(listed_end) {}
+  Job(Disk& disk, SegmentId id, uint32_t listed_end, size_t most_bad)
+      : disk_(disk), id_(id), listed_end_(listed_end), most_bad_(most_bad) {}
 
   void ReadOnce() {
     std::call_once(once_, [this] { loaded_ = Read(); });
@@ -126,21 +128,26 @@ class SegmentLoader::Job {
     if (!size) return Fail(size.error());
     file_->DropCache();
     if (auto loaded = LoadInWindows(*file_, id_, *size, listed_end_)) return std::move(*loaded);
-    return LoadWhole(*file_, id_, *size, listed_end_);
+    return LoadWhole(*file_, id_, *size, listed_end_, most_bad_);
   }
 
   Disk& disk_;
   const SegmentId id_;
   const uint32_t listed_end_;
+  const size_t most_bad_;
   std::once_flag once_;
   std::unique_ptr<File> file_;
   Result<LoadedSegment> loaded_;
 };
 
+SegmentLoader::SegmentLoader(Runtime& runtime, SegmentEnds segments)
+    : runtime_(runtime), unstarted_(std::move(segments)), failed_starts_(runtime) {}
+
 Result<LoadedSegment> SegmentLoader::Next() {
+  const size_t most_bad = failed_starts_.lasting() ? SIZE_MAX : kMostBadParts;
   while (started_.size() < kSegmentsAtOnce && !unstarted_.empty()) {
     const auto segment = unstarted_.extract(unstarted_.begin());
-    started_.push_back(std::make_shared<Job>(runtime_.log_disk(), segment.key(), segment.mapped()));
+    started_.push_back(std::make_shared<Job>(runtime_.log_disk(), segment.key(), segment.mapped(), most_bad));
     if (started_.size() == 1) continue;
     const auto read = [weak = std::weak_ptr(started_.back())] {
       if (const auto job = weak.lock()) job->ReadOnce();
@@ -149,7 +156,10 @@ Result<LoadedSegment> SegmentLoader::Next() {
   }
   const std::shared_ptr<Job> job = std::move(started_.front());
   started_.pop_front();
-  return job->Finish();
+  Result<LoadedSegment> loaded = job->Finish();
+  if (!loaded && loaded.error().code == Code::kIo) failed_starts_.NoteFailure();
+  if (loaded && started_.empty() && unstarted_.empty()) failed_starts_.NoteSuccess();
+  return loaded;
 }
 
 }  // namespace tercet

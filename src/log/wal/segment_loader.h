@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "log/wal/failed_starts.h"
 #include "log/wal/segment.h"
 #include "log/wal/segment_list.h"
 #include "runtime/runtime.h"
@@ -35,7 +36,7 @@ Result<> ScanFile(Disk& disk, const std::string& path, SegmentId id, RecordSink&
 class SegmentLoader {
  public:
   // `segments` has the end that the list gives for each, or zero.
-  SegmentLoader(Runtime& runtime, SegmentEnds segments) : runtime_(runtime), unstarted_(std::move(segments)) {}
+  SegmentLoader(Runtime& runtime, SegmentEnds segments);
 
   // Blocks. Gives the segments in order. All that it has found is then synced.
   Result<LoadedSegment> Next();
@@ -45,6 +46,7 @@ class SegmentLoader {
 
   Runtime& runtime_;
   SegmentEnds unstarted_;
+  FailedStarts failed_starts_;
   std::deque<std::shared_ptr<Job>> started_;
 };
 

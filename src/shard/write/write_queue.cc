@@ -37,6 +37,11 @@ constexpr int kMostRangeLookups = 128;
 // A write that reads a range ends a record, and reads all that are uncommitted. With this many it waits for a commit.
 constexpr size_t kMostRecordsUnderARange = 256;
 
+Error LogIsCramped() {
+  return {Code::kNoSpace,
+          "this shard's log is full, and can't be trimmed until a holder has all its files; see `tercet status`"};
+}
+
 Error TooManyKeyBytes() { return {Code::kInvalid, "the keys to delete would pass 64 MiB: give a lower LIMIT"}; }
 
 }  // namespace
@@ -189,6 +194,10 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
   if (resting_slot_ == write.slot) {
     if (context_.node.runtime.Now() < rests_until_) return Step::kWaitsInLane;
     resting_slot_.reset();
+  }
+  if (const Leader* leader = log_.serving(); leader != nullptr && leader->members_cramped()) {
+    RefuseFirst(writes, LogIsCramped());
+    return Step::kGone;
   }
   const bool spent = members_spent();
   if (!context_.budget.Admits(write.only_deletes(), spent)) {
