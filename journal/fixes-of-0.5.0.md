@@ -26,4 +26,4 @@ So a fix that nobody else has tried should not be trusted. The second fixes, of 
 - A raise of `keep_versions_for` may be lost if the owner dies before its next manifest, and the setting is then lowered.
 - `FullCluster.RefusesGrowthAndDeletesItsWayOut/backup` failed on several commits, as the disks stopped being full after 8.5 s and not 8. It later passed 20 of 20 shifts. Neither was traced.
 - `Namesake.GivesTheNameBackToTheFolderThatShardsWaitFor` failed on 10 of 40 shifts, apparently by F1.
-- The edited `models/absent.pml` has no recorded result. Most new simulated tests of the archive were never run against the old code.
+- Most new simulated tests of the archive were never run against the old code.

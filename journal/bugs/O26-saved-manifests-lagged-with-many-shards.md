@@ -12,8 +12,21 @@
 
 **Cost.** While a backlog lasts and manifests go on changing, it is written again up to five times a second. Not measured.
 
-**What is left.** A hand-off of the last second or so is still named only by the log. If every member's disk is lost just then, the salvage gives it up, as it does the writes of that second, and sets its files aside.
-Closing that would take a sync on the holder between an install's commit and the trim of the log, for a case in which three disks are lost at once.
-That was looked at again, and not built. The log that it would keep is on the three disks that are lost, so the same writes would go, and only be counted as debt for a second longer.
-And a holder that can't save, as on a full disk, would then keep every member from freeing its log.
-A salvage could instead adopt whole files that follow the saved manifest, if each offer's description were stored beside them. Storing it before each install would only move the window, since a table does not say which records it covers; putting that into the table would close it, and has not been tried. `KnownLog.EveryLogIsLostJustAfterAHandOff` is expected to fail.
+## The last second
+
+A hand-off of the last second or so was still named only by the log. If every member's disk was lost just then, and the holder restarted, the salvage gave it up and set its files aside.
+
+**Fix.** Each table carries a label, which is its run's entry for a manifest. A holder that a salvage asks reads the labels of the files that its manifest does not name, and carries the manifest on with each whole run that continues the log (`Recollect`).
+The new owner does the same across the holders' answers. A run holds only committed records, so it does not matter whether it was ever installed.
+
+Two things would have brought old values back. A merge may have dropped tombstones, so its output takes the place of its inputs, and does not lie on top of them. And a run of a history that an earlier salvage gave up may seem to continue the log, so runs count only within their holder's history.
+
+| Not chosen | Why |
+|---|---|
+| A sync of the holder's manifest before the log is trimmed | The log that it keeps is on the disks that are lost. |
+| Saving each offer's description before its install | Two more syncs for each hand-off, and a holder with a full disk could take none. |
+| A new kind of block | Release 0.4.0 would take it for damage, in an archive too. It passes over a filter that nothing names. |
+
+**Tests.** `SalvageOfFiles.AHandOffThatOnlyTheLostLogsNamedIsKept` and `Extend.*`.
+
+**Cost.** Each table grows by its entry, from `tercet upgrade` to version 4 on. A salvage reads each table that it adopts once, for its hash. Speed was not measured. A shard that is being restored adopts nothing.

@@ -7,14 +7,21 @@ The manual said that such a salvage lets files be deleted as usual.
 
 **Cause.** A holder saves its manifest about a second late. After a crash it has files that neither that manifest nor the salvage's names.
 
-**What was done.** The behaviour is right, and the manual now describes it. Those files are mostly outputs of merges that never committed. But if two members have come back on old images, they are the last copy of a later
-manifest's data ([D9](D9-a-plain-salvage-left-no-mark.md)), and the holder can't tell which. The runbook already said when they can be deleted.
+**Why it stayed open.** Those files are mostly outputs of merges that never committed. But if two members have come back on old images, they are the last copy of a later
+manifest's data ([D9](D9-a-plain-salvage-left-no-mark.md)), and the holder could not tell which.
+
+**Fix.** Now it can. A table's [label](O26-saved-manifests-lagged-with-many-shards.md) says where in the log it ends, and the salvage's manifest says how much of the log was kept. If every such table ends within that, the files are deleted.
+If one reaches further, has no label or can't be read, all are set aside as before.
+
+The log had the same mistake: a returning node set aside its records of epochs before the one that the salvage kept, which the deep files have. It no longer does, unless another salvage may lie between.
 
 **Not chosen.** Keeping nothing on a holder that the salvage had asked. It answers from its saved manifest, so being asked proves nothing about these files.
 
-**Cost.** An operator deletes the folder before removing such a node. No code changed, so there is no new test.
+**Test.** `SalvageOfFiles.APlainOneSetsNoFileAsideThatEndsWithinTheLogThatItKept`.
+
+**Cost.** One field in the manifest. A member that returns with records past the kept end still keeps them, raises the alarm, and is not removed until an operator has looked.
 
 **When a shard went on by itself** the same happened, though no operator had run a salvage: in 42 of 500 seeds of faults that include an absent node. The simulated operator was taught to delete the folder.
 By default a shard [no longer does that](KN1-a-shard-went-on-without-the-last-copy.md), so no power cut leaves such files. `FaultRun` has lost that excuse, and a removal that meets files set aside fails it, unless its operator has run a salvage.
 
-After a salvage, or with `trust_disks`, they stay. We weighed deleting them once the absent member has returned with nothing more. But that member may be on an image too, and a wrong guess would delete a last copy to spare the operator one `rm`.
+We weighed deleting them once the absent member has returned with nothing more. But that member may be on an image too, and a wrong guess would delete a last copy to spare the operator one `rm`.

@@ -21,5 +21,8 @@ So a start first renames the newest finished file, which gives its sync somethin
 
 A rename that failed was passed over, so on a full disk the file counted all the same. It now borrows room from the reserve, and the start fails if it still can't be made. Half of that test's runs have a full disk.
 
-**What is left.** That rests on a model of the file system, and was not run on a real one. With no journal, a rename may write only its own block of the folder, and an older file's name could stay in doubt.
-If a power cut takes the name, the start after it misses the file and pulls it. Renaming every file would close that, but any tool that copies the folder by name would then copy all of it after each restart.
+**With no journal.** There a rename may write only its own block of the folder, so renaming the newest file left an older one's name in doubt.
+A start now renames, there and back, every file that no saved manifest shows to have been part of a whole tree, and every second copy of a file (`SecureNames`). Those are the files of about the last second, or of a copy that was under way.
+The test is `Receive.NorDoesAnOlderOneLoseItsNameInAFileSystemWithNoJournal`. It rests on a model of the file system, and was not run on a real one.
+
+We first meant to rename every file. But with no journal a rename is not atomic, so a power cut during a start would then have put every name at risk. The first start after release 0.4.0 does rename them all, since its saved manifests don't say that they were whole.

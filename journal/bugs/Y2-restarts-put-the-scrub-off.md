@@ -14,5 +14,6 @@ Each doubt errs toward scrubbing sooner: a damaged position starts a round at on
 
 **Cost.** A small file, which 0.2.0 ignores, and up to two syncs a second during a round.
 
-**What is left.** The position names a file and not a byte, since the hash's state would have to be saved too. A process that never lives long enough for one file, two minutes for 512 MiB at the least rate, stays at that file.
-Status does not show the age of the last round.
+**A file that takes longer than a process lives.** The position names a file and not a byte, so a node in a crash loop stayed at its first large file: two minutes for 512 MiB at the least rate.
+Saving the hash's state would tie a file format to the insides of a library. Instead, a start checks the file that it finds interrupted at the disk's full speed, and only that file.
+The test is `Scrubbing.GetsThroughAFileThatTakesLongerThanAnyProcessLives`. A process must still live long enough to read one file.

@@ -54,6 +54,9 @@ inline constexpr Feature kRestore{3};
 // A manifest may ask for the merges of a purge.
 inline constexpr Feature kPurge{3};
 
+// A table holds its run's entry for a manifest.
+inline constexpr Feature kRunLabels{4};
+
 // Each base and snapshot in an archive has a mark, which a sweep removes first.
 inline constexpr Feature kArchiveMarks{4};
 

@@ -313,6 +313,7 @@ class RunningNode final : public Node, ControlLink::Host {
 
   void OnVersion(Version version) override {
     identity_.version = version;
+    context_.OnVersion();
     StoreIdentity([](const Result<>&) {});
   }
 

@@ -197,7 +197,7 @@ Result<> Drive::SyncFolder(const std::string& path) {
   bool dirty = false;
   for (NameChange& change : unsynced_names_) {
     if (!inside(change.from) && !inside(change.to)) continue;
-    touched.insert(change.inode.get());
+    if (!change.tried || !faults_.no_journal) touched.insert(change.inode.get());
     dirty |= !std::exchange(change.tried, true);
   }
   if (Strikes(faults_.sync_fails_one_in)) return SyncFailure();

@@ -32,7 +32,8 @@ struct DiskFaults {
   uint64_t write_fails_one_in = 0;     // A failed write may have written a part.
   uint64_t read_fails_one_in = 0;
   uint64_t remove_fails_one_in = 0;
-  bool no_inodes = false;  // No file can be made, however many bytes are free.
+  bool no_inodes = false;   // No file can be made, however many bytes are free.
+  bool no_journal = false;  // A sync of a folder never writes a name that a failed one has tried to.
   bool no_direct_writes = false;
   std::string unopenable;        // The path of a file that gives an error whenever it is opened.
   std::string unreadable;        // Reads fail in the files whose paths start with this,

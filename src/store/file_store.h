@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,12 @@ class FileStore {
   static Result<std::shared_ptr<FileStore>> Open(Runtime& runtime, std::string folder, Kind kind,
                                                  std::shared_ptr<BlockCache> cache);
   virtual ~FileStore() = default;
+
+  // Blocks. Call it before any other use of a durable store. The last process may have failed to sync the name of any
+  // file but those that it is known to have `counted`, and no file is a copy until this has succeeded.
+  virtual Result<> SecureNames(const std::set<FileId>& counted) = 0;
+  // From now on, the tables that are written here have labels. See run_label.h.
+  virtual void LabelRuns() = 0;
 
   virtual std::shared_ptr<StoredFile> Find(ShardId shard, FileId id) const = 0;  // Null if absent.
   // The only handles of the files that a scratch store found when it was opened. They may be unfinished.

@@ -65,9 +65,13 @@ Result<> ExpandFrame(const LocalFile& file, std::string_view frame, std::span<ch
   return {};
 }
 
+bool IsFooter(const LocalFile& file, const Footer& footer) {
+  return IsStamped(file.id(), file.bytes() - sizeof(Footer), RawBytes(footer));
+}
+
 Result<uint64_t> RootOffsetIn(const LocalFile& file, const Footer& footer) {
   const uint64_t offset = file.bytes() - sizeof(Footer);
-  if (!IsStamped(file.id(), offset, RawBytes(footer))) return file.Damage("its footer fails its checksum");
+  if (!IsFooter(file, footer)) return file.Damage("its footer fails its checksum");
   if (footer.version == 0 || footer.version > kTableVersion) {
     return UnknownFormat(file.path(), footer.version, kTableVersion);
   }

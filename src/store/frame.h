@@ -42,6 +42,9 @@ uint32_t ChecksumAt(FileId file, uint64_t offset, std::string_view bytes);
 void AppendFrame(Buffer& out, FileId file, uint64_t offset, BlockKind kind, std::string_view block, bool compress);
 void AppendFooter(Buffer& out, FileId file, uint64_t offset, uint64_t root_offset);
 
+// Whether these last bytes of the file are a table's footer.
+bool IsFooter(const LocalFile& file, const Footer& footer);
+
 // These three mark `file` damaged if the bytes are bad.
 Result<FrameHeader> CheckFrame(const LocalFile& file, uint64_t offset, std::string_view frame);
 Result<> ExpandFrame(const LocalFile& file, std::string_view frame, std::span<char> block);

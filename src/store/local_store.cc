@@ -41,9 +41,9 @@ Result<> LocalStore::Recover() {
   }
   // A later copy replaces an earlier one, as it did before the restart.
   std::ranges::stable_sort(names, {}, &FileName::copy);
-  if (auto renamed = folder_->durable() ? RenameLastFinished(names) : Result<>(); !renamed) return renamed;
   for (const FileName& name : names) {
     next_copy_ = name.copy + 1;
+    if (folder_->durable() && name.stage == Stage::kFinished) inherited_.push_back(name);
     if (!folder_->durable() || name.stage != Stage::kDraft) {
       Adopt(name);
     } else {
@@ -54,18 +54,25 @@ Result<> LocalStore::Recover() {
   return folder_->durable() ? disk.SyncFolder(folder_->path()) : Result<>();
 }
 
-// If the last sync of the folder failed, the next writes nothing unless the folder has changed since. So no file counts
-// until this has succeeded.
-Result<> LocalStore::RenameLastFinished(std::vector<FileName>& names) {
-  const auto last = std::ranges::find(names.rbegin(), names.rend(), Stage::kFinished, &FileName::stage);
-  if (last == names.rend()) return {};
-  FileName renamed = *last;
-  renamed.copy = names.back().copy + 1;
-  const auto rename = [&] { return folder_->disk().Rename(folder_->PathOf(*last), folder_->PathOf(renamed)); };
-  if (auto done = BorrowingRoom(folder_->disk(), rename); !done) return done;
-  names.erase(std::next(last).base());
-  names.push_back(renamed);
-  return {};
+// After a failed sync of the folder, the next writes only the entries that have changed since. So each name in doubt is
+// changed, and changed back.
+Result<> LocalStore::SecureNames(const std::set<FileId>& counted) {
+  Disk& disk = folder_->disk();
+  const auto rename = [&](const FileName& from, const FileName& to) {
+    return BorrowingRoom(disk, [&] { return disk.Rename(folder_->PathOf(from), folder_->PathOf(to)); });
+  };
+  std::set<FileId> seen;
+  bool changed = false;
+  for (const FileName& name : std::exchange(inherited_, {})) {
+    // Of two copies, it may be the earlier that was counted.
+    if (counted.contains(name.id) && seen.insert(name.id).second) continue;
+    if (FindLocal(name.shard, name.id)->path() != folder_->PathOf(name)) continue;
+    FileName other = name;
+    other.copy = next_copy_++;
+    if (auto done = rename(name, other).and_then([&] { return rename(other, name); }); !done) return done;
+    changed = true;
+  }
+  return changed ? disk.SyncFolder(folder_->path()) : Result<>();
 }
 
 void LocalStore::Adopt(const FileName& name) {

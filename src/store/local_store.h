@@ -28,6 +28,8 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   // Blocks. Lists what the folder holds, and removes what is left over.
   Result<> Recover();
 
+  Result<> SecureNames(const std::set<FileId>& counted) override;
+  void LabelRuns() override { labels_runs_ = true; }
   std::shared_ptr<StoredFile> Find(ShardId shard, FileId id) const override { return FindLocal(shard, id); }
   std::vector<std::shared_ptr<StoredFile>> TakeLeftovers() override { return std::exchange(leftovers_, {}); }
   std::vector<ShardId> Shards() const override;
@@ -45,6 +47,7 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
   std::shared_ptr<LocalFile> FindLocal(ShardId shard, FileId id) const;
   // Set at times in the simulator, whose tables would otherwise seldom have more than one block.
   bool tiny_blocks() const { return tiny_blocks_; }
+  bool labels_runs() const { return labels_runs_; }
 
   // Does no I/O.
   std::shared_ptr<LocalFile> NewDraft(ShardId shard, uint64_t expected_bytes);
@@ -67,8 +70,6 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
     bool empty() const { return finished.expired() && !arrival; }
   };
 
-  // `names` are in the order of their copies, and stay so.
-  Result<> RenameLastFinished(std::vector<FileName>& names);
   void Adopt(const FileName& name);
   std::shared_ptr<Arrival> ArrivalOf(ShardId shard, const FileInfo& info);
   // These require the lock.
@@ -77,9 +78,11 @@ class LocalStore final : public FileStore, public std::enable_shared_from_this<L
 
   const std::shared_ptr<Folder> folder_;
   std::vector<std::shared_ptr<StoredFile>> leftovers_;
+  std::vector<FileName> inherited_;  // The finished files that a start found, in the order of their copies.
   const uint64_t maker_;
   const bool tiny_blocks_;
   std::atomic<uint64_t> next_copy_ = 1;
+  std::atomic<bool> labels_runs_ = false;
 
   mutable std::mutex mutex_;
   std::map<Key, Listing> listings_;

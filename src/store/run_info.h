@@ -63,6 +63,7 @@ struct RunInfo {
   uint64_t expiring_bytes = 0;
   std::vector<UnixMs> expiries;
   UnixMs remembers_expired_by = 0;  // The last State::expires_at of its tombstones.
+  bool merged = false;              // It has a label, and a holder made it of the runs from `after` on.
 
   ShardTime logged() const { return {time, wall, forgotten}; }
 

@@ -1,5 +1,6 @@
 #include "store/run_writer.h"
 
+#include "base/codec.h"
 #include "base/prefetch.h"
 
 namespace tercet {
@@ -105,13 +106,11 @@ std::vector<FileWriter*> RunWriter::Outputs() {
 }
 
 Result<std::shared_ptr<const Run>> RunWriter::Finish(LogIndex after, LogIndex upto) {
-  Result<> sealed = table_.Finish();
+  Result<> sealed = table_.EndEntries();
   for (auto& [cohort, values] : value_files_) {
     if (sealed) sealed = values.writer.Flush();
   }
-  if (sealed) sealed = store_.Seal(Outputs());
   if (!sealed) return Fail(sealed.error());
-  for (const FileWriter* output : Outputs()) store_.AddSealed(output->file());
 
   for (const auto& [cohort, values] : value_files_) {
     const FileInfo info = values.writer.info();
@@ -120,20 +119,26 @@ Result<std::shared_ptr<const Run>> RunWriter::Finish(LogIndex after, LogIndex up
   RunInfo info = std::move(info_);
   info.after = after;
   info.upto = upto;
-  info.table = table_file_.info();
   info.ceiling = std::move(ceiling_).Finish();
   info.entries = table_.entries();
   info.expiries = std::move(expiries_).Quantiles();
-  if (expiring_entry_bytes_ > 0) {
-    const double share = static_cast<double>(expiring_entry_bytes_) / static_cast<double>(entry_bytes_);
-    info.expiring_bytes += static_cast<uint64_t>(share * static_cast<double>(info.table.bytes));
-  }
   std::vector<ValueFile> values;
   for (auto& [id, use] : uses_) {
     // An input's value file may have been repaired since the input was opened.
     if (auto latest = store_.FindLocal(table_file_.file()->shard(), id)) use.values.file = std::move(latest);
     info.values.push_back({use.values.info, use.live_bytes, use.expires_by});
     values.push_back(std::move(use.values));
+  }
+
+  const bool labelled = store_.labels_runs();
+  info.merged = labelled && table_file_.file()->folder().durable();
+  sealed = table_.Finish(labelled ? Encode(info) : "").and_then([this] { return store_.Seal(Outputs()); });
+  if (!sealed) return Fail(sealed.error());
+  for (const FileWriter* output : Outputs()) store_.AddSealed(output->file());
+  info.table = table_file_.info();
+  if (expiring_entry_bytes_ > 0) {
+    const double share = static_cast<double>(expiring_entry_bytes_) / static_cast<double>(entry_bytes_);
+    info.expiring_bytes += static_cast<uint64_t>(share * static_cast<double>(info.table.bytes));
   }
   return std::make_shared<const LocalRun>(std::move(info), table_file_.file(), std::move(values),
                                           table_.WholeFilter().view());

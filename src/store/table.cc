@@ -82,6 +82,23 @@ Result<std::string> Table::KeyNear(uint64_t offset, Allowance& allowance) const 
   return child.map([&](FramePlace /*data*/) { return std::move(key); });
 }
 
+Result<Bytes> Table::Label(Allowance& allowance) const {
+  auto root = Root(allowance);
+  if (!root) return root;
+  BlockCursor cursor;
+  if (!cursor.Open(root->view()) || !cursor.Last()) return Malformed();
+  FramePlace index;
+  FramePlace filter;
+  if (cursor.valid()) {
+    std::string_view value = cursor.value();
+    if (!TakeExtent(value, index) || !TakeExtent(value, filter)) return Malformed();
+  }
+  return RootExtent(allowance).and_then([&, start = filter.offset + filter.bytes](FramePlace end) -> Result<Bytes> {
+    if (start >= end.offset) return Bytes();
+    return ReadBlock({start, end.offset - start}, BlockKind::kFilter, allowance, 0);
+  });
+}
+
 Result<Bytes> Table::ReadBlock(FramePlace extent, BlockKind kind, Allowance& allowance, size_t ahead) const {
   if (!file_->Holds(extent.offset, extent.bytes)) return file_->Damage("an index points outside the file");
   if (auto spent = allowance.Spend(extent.bytes); !spent) return Fail(spent.error());

@@ -41,6 +41,8 @@ class Table {
   tl::unexpected<Error> Malformed() const { return file_->Damage("a block is malformed"); }
   // The last key of the data block at `offset` in the file, or of one next to it. Empty if there are no keys.
   Result<std::string> KeyNear(uint64_t offset, Allowance& allowance) const;
+  // The block between the last filter and the root. Empty if there is none.
+  Result<Bytes> Label(Allowance& allowance) const;
 
  private:
   static constexpr uint64_t kUnread = UINT64_MAX;

@@ -64,11 +64,18 @@ Buffer TableWriter::WholeFilter() const {
   return filter;
 }
 
-Result<> TableWriter::Finish() {
+Result<> TableWriter::EndEntries() {
   if (!data_.empty()) {
     if (auto ended = EndBlock(); !ended) return ended;
   }
   if (index_.children > 0) EndPartition();
+  return {};
+}
+
+Result<> TableWriter::Finish(std::string_view label) {
+  if (auto ended = EndEntries(); !ended) return ended;
+  // Every release passes over a filter that the root does not name.
+  if (!label.empty()) Emit(BlockKind::kFilter, label);
   const FramePlace root = Emit(BlockKind::kRoot, root_.block.Finish());
   AppendFooter(out_.pending(), out_.file()->id(), out_.size(), root.offset);
   return out_.Flush();

@@ -30,7 +30,10 @@ class TableWriter {
     return data_.size() < options_.block_bytes ? Result<>() : EndBlock();
   }
 
-  Result<> Finish();
+  // Ends the entries, which leaves little to write.
+  Result<> EndEntries();
+  // An empty `label` is left out.
+  Result<> Finish(std::string_view label = {});
   // After Finish. Empty unless it is to be kept.
   Buffer WholeFilter() const;
   uint64_t entries() const { return entries_; }

@@ -111,6 +111,23 @@ TEST_F(Scrubbing, GoesOnWhereARestartStoppedIt) {
   EXPECT_THAT(rig_.world.counter("deep.scrub_rounds"), testing::AllOf(testing::Ge(1U), testing::Le(3U)));
 }
 
+TEST_F(Scrubbing, GetsThroughAFileThatTakesLongerThanAnyProcessLives) {
+  ASSERT_TRUE(rig_.HandOff(rig_.Values(1000, 4000, 4000)) && rig_.Settle());
+  rig_.world.RunFor(2s);
+  int damaged = 0;
+  for (const auto& [path, content] : drive("b1").Save().files) {
+    if (!path.ends_with(".data") || content.size() < 12 * kMiB) continue;
+    drive("b1").DamageBehindCache(path, content.size() - 100);
+    ++damaged;
+  }
+  ASSERT_EQ(damaged, 1);
+  for (int i = 0; i < 40; ++i) {
+    ScrubBackupEvery(20s);
+    rig_.world.RunFor(1500ms);
+  }
+  EXPECT_GE(rig_.world.counter("deep.scrub_found_damage"), 1U);
+}
+
 TEST_F(Scrubbing, APassingReadErrorOnEveryCopyNeedsNoOperator) {
   for (const char* name : {"m1", "b1"}) drive(name).faults().read_fails_one_in = 1;
   ASSERT_FALSE(rig_.ReadAll());

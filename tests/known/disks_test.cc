@@ -92,18 +92,6 @@ TEST_F(KnownDisk, PowerFailsAgainAndAgainWithNoByteFree) {
   Promised(Read("k") == Values{"v"}, "reads are refused");
 }
 
-TEST_F(KnownDisk, ABackupRestartsMoreOftenThanItScrubsOneFile) {
-  Put("k", Noise(15 * kMiB));
-  world.RunFor(20s);
-  for (const auto& [path, content] : drive("backup-1").Save().files) {
-    if (path.starts_with("deep/") && content.size() > 14 * kMiB) drive("backup-1").DamageBehindCache(path, 14 * kMiB);
-  }
-  cluster.shape().settings.scrub_every = 20s;
-  for (const Instant end = world.Now() + 1min; world.Now() < end; world.RunFor(Triggered() ? 1500ms : 15s))
-    Start("backup-1");
-  Promised(world.counter("deep.scrub_found_damage") > 0, "damage is not found in three times scrub_every");
-}
-
 TEST_F(KnownDisk, ABackupRestartsWhileItCopiesAndAgainAsItEnds) {
   Store("k", 4 * kMiB);
   HandOver();
@@ -125,21 +113,6 @@ class KnownDiskWithALog : public KnownDisk {
  protected:
   KnownDiskWithALog() : KnownDisk(OneOfEach(1, 1h)) {}
 };
-
-TEST_F(KnownDiskWithALog, SixteenBlocksOfASegmentAreUnreadable) {
-  Store("k", 160 * kKiB);
-  world.RunFor(1s);
-  cluster.host("backup-1").Kill();
-  sim::DiskFaults& faults = drive("backup-1").faults();
-  for (const auto& [path, content] : drive("backup-1").Save().files) {
-    if (!path.starts_with("log/") || content.size() < 160 * kKiB || !faults.unreadable.empty()) continue;
-    faults.unreadable = path;
-    faults.unreadable_from = content.size() - (Triggered() ? 128 : 32) * kKiB;
-  }
-  ASSERT_NE(faults.unreadable, "");
-  const testing::AssertionResult started = Succeeded(cluster.Start("backup-1"));
-  Promised(started, started.message());
-}
 
 class KnownDiskOfSomeShards : public KnownDisk {
  protected:

@@ -52,18 +52,6 @@ TEST_F(KnownLog, APlainSalvageFollowsAWriteThatWasBlankedWithItsEndMark) {
   PromisedNotToReadOld();
 }
 
-TEST_F(KnownLog, EveryLogIsLostJustAfterAHandOff) {
-  const uint64_t installs = world.counter("deep.install_accepted");
-  Put("k", "new");
-  ASSERT_TRUE(world.RunUntil([&] { return world.counter("deep.install_accepted") > installs; }, 60s));
-  for (const std::string& name : members) Wipe(name);
-  cluster.host("merge-1").CutPower();
-  StartAll(cluster.Nodes());
-  world.RunFor(10s);
-  SalvageOnceStuck();
-  PromisedNotToReadOld();
-}
-
 TEST_F(KnownLog, EveryCopyOfATableIsLost) {
   Put("k", "new");
   HandOver();

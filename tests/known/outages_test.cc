@@ -35,33 +35,6 @@ class KnownOutage : public SalvageScript {
   }
 };
 
-TEST_F(KnownOutage, AHolderIsRemovedAfterAPowerCutAndAPlainSalvage) {
-  StoreDeepKeys();
-  const std::string owner = cluster.OwnerOf("k");
-  const auto deep_files = [this] { return cluster.host("merge-1").drive().List("deep").value().size(); };
-  const size_t before = deep_files();
-  Cut("merge-1", "backup-1");  // So the next hand-off reaches one holder, and is not installed.
-  if (Triggered()) {
-    Put("k", Noise(300 * kKiB));
-    ASSERT_TRUE(world.RunUntil([&] { return deep_files() > before; }, 5s));
-    world.RunFor(50ms);
-  }
-  CutPowerOf(cluster.Nodes());
-  world.HealAll();
-  for (const std::string& name : cluster.Nodes()) {
-    if (name != owner) Start(name);
-  }
-  world.RunFor(10s);
-  SalvageOnceStuck({});
-  Start(owner);
-  cluster.Add(Role::kMerge);
-  world.RunFor(1min);
-  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-  const std::string refusal = Succeeded(cluster.Remove("merge-1")).message();
-  ASSERT_THAT(refusal, testing::AnyOf("", testing::HasSubstr("set-aside")));
-  Promised(refusal.empty(), refusal);
-}
-
 TEST_F(KnownOutage, AMembersLogFilesAreRemoved) {
   Put("k", "v");
   world.RunFor(100ms);
@@ -83,19 +56,6 @@ TEST_F(KnownOutage, ASalvageComesJustAfterACut) {
   const auto salvaged = cluster.Await<AdminClient::Salvaged>([this](auto done) { cluster.admin().Salvage({}, done); });
   ASSERT_NE(client.Run(Set("k", "w")).error, "");
   Promised(!salvaged || !salvaged->all_freed, "it succeeds, though the shard does not serve");
-}
-
-TEST_F(KnownOutage, MostNodesOfAHostNameAnotherZone) {
-  cluster.edit_flags = [](NodeOptions& options) {
-    options.zone = "hall-a";
-    if (!options.name.ends_with('1')) return;
-    options.machine = "shared";
-    if (Triggered() && options.name != "backup-1") options.zone = "hall-b";
-  };
-  CutPowerOf(cluster.Nodes());
-  StartAll(cluster.Nodes());
-  world.RunFor(30s);
-  Promised(cluster.Status().value().at("zones") == 1, "a machine whose zone is disputed counts as a second zone");
 }
 
 TEST_F(KnownOutage, EtcdAndTheControllersFolderReturnOnOneOldImage) {

@@ -4,11 +4,6 @@ from known.marks import known
 from known.test_simulated import simulate_with_control
 
 
-@known("X42", seconds=1, strict=True)
-def test_a_holder_can_be_removed_once_the_absent_member_is_back():
-    simulate_with_control("AHolderIsRemovedAfterAPowerCutAndAPlainSalvage")
-
-
 @known("X15", seconds=1, strict=True)
 def test_status_counts_no_log_whose_files_were_removed():
     simulate_with_control("AMembersLogFilesAreRemoved")
@@ -22,11 +17,6 @@ def test_status_counts_no_holder_that_has_just_died_in_silence():
 @known("F2", seconds=1, strict=True)
 def test_a_salvage_claims_no_success_in_the_first_second_of_a_cut():
     simulate_with_control("ASalvageComesJustAfterACut")
-
-
-@known("V25", seconds=1, strict=True)
-def test_a_machine_whose_nodes_disagree_makes_no_second_zone():
-    simulate_with_control("MostNodesOfAHostNameAnotherZone")
 
 
 @known("X17", seconds=1, strict=True)
@@ -87,16 +77,6 @@ def test_many_shards_serve_reads_after_a_power_cut_with_no_byte_free():
 @known("small-holders", seconds=2, strict=True)
 def test_overwrites_are_taken_by_disks_of_three_times_the_data():
     simulate_with_control("LargeValuesAreOverwrittenQuicklyOnDisksOfThreeTimesTheirSize")
-
-
-@known("Y2", seconds=2, strict=True)
-def test_a_scrub_gets_through_a_large_file_between_restarts():
-    simulate_with_control("ABackupRestartsMoreOftenThanItScrubsOneFile")
-
-
-@known("V8", seconds=1, strict=True)
-def test_a_node_starts_with_sixteen_unreadable_blocks_in_its_log():
-    simulate_with_control("SixteenBlocksOfASegmentAreUnreadable")
 
 
 @known("V12", seconds=6, strict=True)

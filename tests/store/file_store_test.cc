@@ -168,12 +168,36 @@ TEST(Receive, AFileThatARestartListsOutlastsAPowerCutThoughTheSyncOfItsFolderFai
     machine.drive().faults() = {};
     if (seed % 2 == 1) machine.drive().faults().capacity_bytes = machine.drive().used_bytes();
     machine.Restart();
+    ASSERT_TRUE(machine.store->SecureNames({}));
     if (!machine.store->Find(kShard, kId)) continue;
     ++listed;
     machine.host.CutPower();
     machine.Restart();
     ASSERT_NE(machine.store->Find(kShard, kId), nullptr) << seed;
     EXPECT_EQ(ContentOf(*machine.store, kId), kContent);
+  }
+  EXPECT_GT(listed, 10);
+}
+
+TEST(Receive, NorDoesAnOlderOneLoseItsNameInAFileSystemWithNoJournal) {
+  int listed = 0;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Machine machine(seed);
+    machine.drive().faults() = {.sync_fails_one_in = 2, .remove_fails_one_in = 1, .no_journal = true};
+    if (Deliver(*machine.store, Info(), kContent)) continue;
+    machine.drive().faults().sync_fails_one_in = 0;
+    FileInfo later = Info();
+    ++later.id.number;
+    Must(Deliver(*machine.store, later, kContent));
+    machine.host.Kill();
+    machine.drive().faults() = {.no_journal = true};
+    machine.Restart();
+    ASSERT_TRUE(machine.store->SecureNames({later.id}));
+    if (!machine.store->Find(kShard, kId)) continue;
+    ++listed;
+    machine.host.CutPower();
+    machine.Restart();
+    ASSERT_NE(machine.store->Find(kShard, kId), nullptr) << seed;
   }
   EXPECT_GT(listed, 10);
 }

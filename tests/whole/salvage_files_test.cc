@@ -49,6 +49,45 @@ class SalvageOfFiles : public SalvageScript {
   std::string value;
 };
 
+TEST_F(SalvageOfFiles, AHandOffThatOnlyTheLostLogsNamedIsKept) {
+  ASSERT_EQ(client.Insist(MSet({"{k}changed", "{k}deleted"}, {"old", "old"})).error, "");
+  HandOver();
+  const std::vector<std::string> keys{"{k}added", "{k}changed", "{k}deleted"};
+  const Values expected{Noise(5000), "new", std::nullopt};
+  const uint64_t handed_over = world.counter("deep.handed_over_bytes");
+  ASSERT_EQ(client.Insist(Multi(keys, expected)).error, "");
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("deep.handed_over_bytes") > handed_over; }, 60s));
+  LoseEveryDiskBut("merge-1");
+  SalvageOnceStuck();
+  EXPECT_EQ(client.Insist(MGet(keys)).found, expected);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  Wipe("merge-1");
+  EXPECT_EQ(client.Insist(MGet(keys)).found, expected);
+}
+
+TEST_F(SalvageOfFiles, APlainOneSetsNoFileAsideThatEndsWithinTheLogThatItKept) {
+  Put("k", "old");
+  HandOver();
+  const std::string owner = cluster.OwnerOf("k");
+  const auto deep_files = [this] { return cluster.host("merge-1").drive().List("deep").value().size(); };
+  const size_t before = deep_files();
+  Cut("merge-1", "backup-1");  // So the next hand-off reaches one holder, and is not installed.
+  Put("k", value = Noise(300 * kKiB));
+  ASSERT_TRUE(world.RunUntil([&] { return deep_files() > before; }, 5s));
+  world.RunFor(50ms);
+  CutPowerOf(cluster.Nodes());
+  world.HealAll();
+  for (const std::string& name : cluster.Nodes()) {
+    if (name != owner) Start(name);
+  }
+  world.RunFor(10s);
+  SalvageOnceStuck({});
+  cluster.Add(Role::kMerge);
+  world.RunFor(1min);
+  EXPECT_TRUE(Succeeded(cluster.Remove("merge-1")));
+  EXPECT_EQ(Read("k"), Values{value});
+}
+
 TEST_F(SalvageOfFiles, ALostLargeValueBringsNoOldValueBack) {
   cluster.host("merge-1").StallPool(Pool::kMerge, true);
   ASSERT_EQ(client.Insist(MSet({"{k}gone", "{k}large", "{k}set"}, {"old", "old", "old"})).error, "");

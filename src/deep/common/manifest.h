@@ -58,6 +58,7 @@ struct Manifest {
   Erasure erasure;
   // The least that the next owner must keep the versions of expired keys that `marks` leave out, whatever its setting.
   uint64_t keeps_ms = 0;
+  LogIndex kept_log = 0;  // If the last salvage accepted no loss, the last record that it kept.
 
   // The shard's times after the record `covered`.
   ShardTime logged() const { return {time, wall, forgotten}; }

@@ -138,6 +138,7 @@ struct Release {
   uint64_t salvaged = 0;
   uint64_t kept_from = 0;
   uint64_t kept_upto = 0;
+  LogIndex kept_log = 0;  // As in its manifest.
 };
 
 // To a manifest owner, from a node that wants to delete its last tree. An error means that the files are still needed.

@@ -1,6 +1,7 @@
 #include "deep/common/rescue.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace tercet::deep {
@@ -43,6 +44,23 @@ bool Uncover(Rescued& rescued, LogIndex after, LogIndex upto, const IndexRanges&
 }
 
 }  // namespace
+
+// A run has only committed records, whether or not it was ever installed.
+Manifest Extend(Manifest manifest, std::vector<RunInfo> runs) {
+  if (manifest.restoration.filling() || manifest.restoration.refilling()) return manifest;
+  std::ranges::sort(runs, {}, [](const RunInfo& run) { return std::tuple(run.upto, run.merged, run.table.id); });
+  std::vector<RunInfo>& listed = manifest.runs;
+  for (RunInfo& run : runs) {
+    if (!run.WellFormed() || run.after > manifest.covered || run.upto <= manifest.covered) continue;
+    // A merge may have dropped the tombstones that hid the keys of its inputs.
+    const auto oldest_input = std::ranges::find(listed.rbegin(), listed.rend(), run.after, &RunInfo::after);
+    if (run.merged) listed.erase(listed.begin(), oldest_input.base());
+    manifest.covered = manifest.handed_over = run.upto;
+    manifest.RaiseTimeTo(run.logged());
+    listed.insert(listed.begin(), std::move(run));
+  }
+  return manifest;
+}
 
 Rescued Rescue(Manifest newest, const std::vector<Manifest>& earlier, const std::set<FileId>& sound,
                const IndexRanges& left) {

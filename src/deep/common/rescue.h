@@ -8,6 +8,9 @@
 
 namespace tercet::deep {
 
+// Carries the manifest on with those of `runs` that continue its log with no gap. They must be of the same history.
+Manifest Extend(Manifest manifest, std::vector<RunInfo> runs);
+
 // The most that can be read of a manifest, some of whose files are gone.
 struct Rescued {
   Manifest manifest;

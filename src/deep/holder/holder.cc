@@ -5,11 +5,24 @@
 #include "deep/common/files.h"
 #include "deep/copy/file_server.h"
 #include "deep/holder/mirror.h"
+#include "deep/holder/recollection.h"
 #include "deep/read/read_server.h"
 #include "deep/scrub/doubts.h"
 #include "deep/scrub/scrub_rounds.h"
 
 namespace tercet {
+namespace {
+
+std::set<FileId> FilesOnceWhole(const std::map<ShardId, deep::SavedManifest>& loaded) {
+  std::set<FileId> ids;
+  for (const auto& [shard, saved] : loaded) {
+    if (!saved.whole && !saved.was_whole) continue;
+    for (const FileInfo& file : deep::FilesOf(saved.whole ? *saved.whole : saved.manifest)) ids.insert(file.id);
+  }
+  return ids;
+}
+
+}  // namespace
 
 class Holder::Impl {
  public:
@@ -40,8 +53,11 @@ class Holder::Impl {
         rounds_(runtime, store, settings.scrub_every,
                 {[this](ShardId shard) { return BeginScrub(shard); }, Refresher()}),
         ticker_(runtime, deep::kTick, [this] { Tick(); }) {
+    std::map<ShardId, deep::SavedManifest> loaded = saved_.Load();
+    if (const auto secured = store->SecureNames(FilesOnceWhole(loaded)); !secured)
+      runtime.Halt("can't make sure of the names of the deep files: " + secured.error().message);
     for (const ShardId shard : store->Shards()) MirrorOf(shard).Restore(std::nullopt);
-    for (auto& [shard, saved] : saved_.Load()) MirrorOf(shard).Restore(std::move(saved));
+    for (auto& [shard, saved] : loaded) MirrorOf(shard).Restore(std::move(saved));
     Listen(peers);
   }
 
@@ -53,6 +69,13 @@ class Holder::Impl {
   deep::ReadServer& reads() { return reads_; }
   deep::DiskRoom& room() { return room_; }
   deep::CopyRate& copy_rate() { return copy_rate_; }
+
+  void Recollect(ShardId shard, std::optional<Manifest> last, Callback<std::optional<Manifest>> done) {
+    parts_.runtime.Compute(
+        Pool::kRead,
+        [store = parts_.store, shard, last = std::move(last)] { return deep::Recollect(*store, shard, last); },
+        life_.Bind(std::move(done)));
+  }
 
   DeepLoad Load() const {
     DeepLoad load = parts_.totals;
@@ -258,6 +281,15 @@ uint64_t Holder::answered_bytes() const { return impl_->reads().answered_bytes()
 std::optional<Manifest> Holder::LastWholeManifest(ShardId shard) const {
   const deep::Mirror* mirror = impl_->Find(shard);
   return mirror != nullptr ? mirror->trees().LastWhole() : std::nullopt;
+}
+
+void Holder::Recall(ShardId shard, bool whole, Callback<std::optional<Manifest>> done) const {
+  const deep::Mirror* mirror = impl_->Find(shard);
+  if (mirror == nullptr) return done(std::nullopt);
+  std::optional<Manifest> last = whole ? LastWholeManifest(shard) : LastManifest(shard);
+  // Remnants are of another history.
+  if (mirror->has_remnants() || (whole && !last && mirror->manifest() != nullptr)) return done(std::move(last));
+  impl_->Recollect(shard, std::move(last), std::move(done));
 }
 
 DeepReader Holder::Reader(ShardId shard, const Descent& descent) {

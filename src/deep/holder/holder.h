@@ -37,6 +37,8 @@ class Holder {
   const Manifest* FindManifest(ShardId shard) const;  // The same, or null.
   // The newest whose files were all here.
   std::optional<Manifest> LastWholeManifest(ShardId shard) const;
+  // One of those two, with the later runs that lie here too. See Recollect.
+  void Recall(ShardId shard, bool whole, Callback<std::optional<Manifest>> done) const;
   // See SavedManifests::Covered.
   std::optional<LogIndex> SavedCovered(ShardId shard) const;
   // Reads whole trees here, and asks another holder when a file turns out to be damaged. May answer before it returns.

@@ -21,10 +21,11 @@ bool IsFirstMerger(const Placement& placement, const Process& process) {
   return !placement.mergers.empty() && placement.mergers.front() == process;
 }
 
-// An owner of release 0.2.0 drops what a salvage kept from a manifest, which is still the same one.
+// An owner of an earlier release drops what a salvage kept from a manifest, which is still the same one.
 bool SameTree(Manifest one, const Manifest& other) {
   one.kept_from = other.kept_from;
   one.kept_upto = other.kept_upto;
+  one.kept_log = other.kept_log;
   return one == other;
 }
 
@@ -139,17 +140,18 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
 }
 
 // Of a manifest that the salvage kept, nothing was given up. Other files here may be from a later one.
-void Mirror::NoteSalvage(const Descent& descent) {
+void Mirror::NoteSalvage(const Descent& descent, LogIndex kept_log) {
   if (descent.since == manifest_.salvaged) return;
-  remnants_.Note(manifest_);
+  const bool kept = descent.Includes(manifest_.version) && manifest_.version < descent.since;
+  remnants_.Note(manifest_, kept || (!has_manifest_ && descent.kept_from == 0) ? kept_log : 0);
   sweeper_.Doubt();
-  if (descent.Includes(manifest_.version) && manifest_.version < descent.since) remnants_.Forget(manifest_);
+  if (kept) remnants_.Forget(manifest_);
   if (!descent.Includes(trees_.whole_version().value_or(manifest_.version))) GiveUpLastTree();
   missing_files_.Reset();
 }
 
 void Mirror::SetManifest(Manifest manifest) {
-  NoteSalvage(manifest.descent());
+  NoteSalvage(manifest.descent(), manifest.kept_log);
   manifest_ = std::move(manifest);
   remnants_.Forget(manifest_);
   audit_.OnManifest(*duties_, manifest_);
@@ -162,7 +164,8 @@ void Mirror::Save() {
   if (remnants_.pending()) return;
   if (!has_manifest_) return parts_.saved.Set(shard_, std::nullopt);
   SavedManifest saved{manifest_epoch_, manifest_};
-  if (trees_.whole_version() != manifest_.version) saved.whole = trees_.LastWhole();
+  saved.was_whole = trees_.whole_version() == manifest_.version;
+  if (!saved.was_whole) saved.whole = trees_.LastWhole();
   parts_.saved.Set(shard_, std::move(saved));
 }
 
@@ -260,7 +263,7 @@ void Mirror::OnReleased(const Release& release) {
   }
   parts_.runtime.Count("deep.shards_released");
   highest_epoch_ = release.epoch;
-  NoteSalvage({release.salvaged, release.kept_from, release.kept_upto});
+  NoteSalvage({release.salvaged, release.kept_from, release.kept_upto}, release.kept_log);
   if (merger_) merger_->Resign();
   merger_.reset();
   duties_.reset();

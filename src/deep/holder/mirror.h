@@ -46,12 +46,13 @@ class Mirror {
   bool verified() const { return duties_ && !audit_.pending() && trees_.sound(); }
   bool stuck() const { return !duties_ || stuck_; }
   bool refuses_missing() const { return refuses_missing_; }
+  bool has_remnants() const { return remnants_.pending(); }
   Epoch manifest_epoch() const { return manifest_epoch_; }
   bool kept() const { return has_manifest_ || restored_ || sweeper_.has_files() || remnants_.pending(); }
 
  private:
   void BeginEpoch(const Placement& placement, const Manifest& manifest);
-  void NoteSalvage(const Descent& descent);
+  void NoteSalvage(const Descent& descent, LogIndex kept_log);
   void SetManifest(Manifest manifest);
   void NoteIfRestless();
   void AskForRelease();

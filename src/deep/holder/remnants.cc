@@ -7,17 +7,25 @@
 #include "runtime/damage.h"
 #include "runtime/set_aside.h"
 #include "runtime/small_file.h"
+#include "store/run_label.h"
 
 namespace tercet::deep {
 
-void Remnants::Note(const Manifest& last) {
+void Remnants::Note(const Manifest& last, LogIndex kept_log) {
+  kept_log_ = pending_ ? std::min(kept_log_, kept_log) : kept_log;
   if (!std::exchange(pending_, true)) last_ = last;
-  for (const FileId id : parts_.store->List(shard_)) files_.insert(id);
+  for (const FileId id : parts_.store->List(shard_)) {
+    files_.insert(id);
+    if (auto file = parts_.store->Find(shard_, id); file && kept_log_ != 0) unread_[id] = std::move(file);
+  }
 }
 
 void Remnants::Forget(const Manifest& manifest) {
   if (files_.empty()) return;
-  for (const FileInfo& file : FilesOf(manifest)) files_.erase(file.id);
+  for (const FileInfo& file : FilesOf(manifest)) {
+    files_.erase(file.id);
+    unread_.erase(file.id);
+  }
 }
 
 bool Remnants::Take(FileId id) {
@@ -26,8 +34,25 @@ bool Remnants::Take(FileId id) {
   return true;
 }
 
+// A file of values is of no use without a table.
+void Remnants::ReadLabels() {
+  moving_ = true;
+  auto read = [files = std::exchange(unread_, {}), kept_log = kept_log_] {
+    return std::ranges::all_of(files, [kept_log](const auto& file) {
+      const Result<RunLabel> label = ReadLabel(file.second);
+      return label && (!label->is_table || (label->run && label->run->upto <= kept_log));
+    });
+  };
+  parts_.runtime.Compute(Pool::kCopy, std::move(read), life_.Bind([this](bool all_kept) {
+    moving_ = false;
+    if (!all_kept) kept_log_ = 0;
+    Advance();
+  }));
+}
+
 void Remnants::Advance() {
   if (!pending_ || moving_) return;
+  if (!unread_.empty()) return ReadLabels();
   if (taken_.empty()) {
     std::erase_if(files_, [this](FileId id) { return !parts_.store->Find(shard_, id); });
     pending_ = !files_.empty();
@@ -35,27 +60,33 @@ void Remnants::Advance() {
     return;
   }
   moving_ = true;
-  auto move = [&disk = parts_.runtime.disk(), paths = taken_,
+  const bool needless = kept_log_ != 0;
+  auto move = [&disk = parts_.runtime.disk(), needless, paths = taken_,
                name = fmt::format("manifest-{}-{}", shard_, last_.version),
                manifest = Encode(SavedManifest{{}, last_})]() -> Result<> {
     for (const std::string& path : paths) {
-      if (auto moved = MoveAside(disk, path); !moved) return moved;
+      auto moved = needless ? disk.Remove(path) : MoveAside(disk, path);
+      if (!moved && moved.error().code != Code::kNotFound) return moved;
     }
+    if (needless) return {};
     // The tables can be read without it, so a full disk need not hold things up.
     std::ignore = WriteSmallFile(disk, kSetAsideFolder, name, SavedManifests::kFormatVersion, manifest);
     return {};
   };
-  parts_.runtime.Compute(Pool::kCopy, std::move(move), life_.Bind([this, count = taken_.size()](const Result<>& moved) {
-    moving_ = false;
-    if (!moved) return ReportDiskError(parts_.runtime, moved.error());
-    taken_.erase(taken_.begin(), taken_.begin() + static_cast<ptrdiff_t>(count));
-    parts_.runtime.Count("deep.files_set_aside", count);
-    parts_.runtime.Log(Severity::kWarning,
-                       fmt::format("shard {}: a salvage went on without {} deep files that this node had. They may be "
-                                   "the only copy, and are set aside in its folder {}/",
-                                   shard_, count, kSetAsideFolder));
-    Advance();
-  }));
+  parts_.runtime.Compute(
+      Pool::kCopy, std::move(move), life_.Bind([this, needless, count = taken_.size()](const Result<>& moved) {
+        moving_ = false;
+        if (!moved) return ReportDiskError(parts_.runtime, moved.error());
+        taken_.erase(taken_.begin(), taken_.begin() + static_cast<ptrdiff_t>(count));
+        if (needless) return Advance();
+        parts_.runtime.Count("deep.files_set_aside", count);
+        parts_.runtime.Log(
+            Severity::kWarning,
+            fmt::format("shard {}: a salvage went on without {} deep files that this node had. They may be "
+                        "the only copy, and are set aside in its folder {}/",
+                        shard_, count, kSetAsideFolder));
+        Advance();
+      }));
 }
 
 }  // namespace tercet::deep

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -8,7 +9,7 @@
 
 namespace tercet::deep {
 
-// The files that a holder had of one shard when it learned that a salvage had accepted a loss. Those that the shard
+// The files that a holder had of one shard when it learned of a salvage. Those that the shard
 // goes on without may be the only copy of what was lost, so they are set aside rather than deleted.
 class Remnants {
  public:
@@ -17,7 +18,8 @@ class Remnants {
       : parts_(parts), shard_(shard), on_done_(std::move(on_done)) {}
 
   // Notes every file that is here. `last` is the holder's manifest until now, and is set aside with them.
-  void Note(const Manifest& last);
+  // They are only deleted if the labels of their tables show them to end within the log that is kept, up to `kept_log`.
+  void Note(const Manifest& last, LogIndex kept_log = 0);
   // The shard goes on with these.
   void Forget(const Manifest& manifest);
   // If the file is a remnant, takes it out of the store and returns true.
@@ -28,11 +30,15 @@ class Remnants {
   bool pending() const { return pending_; }
 
  private:
+  void ReadLabels();
+
   HolderParts& parts_;
   const ShardId shard_;
   Task on_done_;
   Manifest last_;
   std::set<FileId> files_;
+  LogIndex kept_log_ = 0;  // Zero once they must be set aside.
+  std::map<FileId, std::shared_ptr<StoredFile>> unread_;
   std::vector<std::string> taken_;  // Paths.
   bool pending_ = false;
   bool moving_ = false;

@@ -17,6 +17,7 @@ struct SavedManifest {
   Epoch epoch;  // That published it.
   Manifest manifest;
   std::optional<Manifest> whole;  // The last whose files were all here, if that is an earlier one.
+  bool was_whole = false;         // All the files of `manifest` were here. Release 0.4.0 does not say.
 };
 
 // A holder's copy of each shard's last manifest, in one small file each. It lets a restarted holder answer reads at

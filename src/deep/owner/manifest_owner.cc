@@ -68,7 +68,8 @@ class ManifestOwners::Impl {
     if (manifest_owner == nullptr) return Fail(Code::kMoved, "this node does not own the shard");
     if (!manifest_owner->OnAskRelease(from, ask)) return Fail(Code::kUnavailable, "the shard's files are still needed");
     const Manifest& committed = manifest_owner->committed();
-    return deep::Release{manifest_owner->epoch(), committed.salvaged, committed.kept_from, committed.kept_upto};
+    return deep::Release{manifest_owner->epoch(), committed.salvaged, committed.kept_from, committed.kept_upto,
+                         committed.kept_log};
   }
 
   deep::RemoteReader reader_;

@@ -13,6 +13,7 @@ constexpr const char* kFolder = "node";
 constexpr const char* kName = "scrub";
 constexpr uint32_t kFormatVersion = 1;
 constexpr Duration kSaveEvery = 1s;
+constexpr uint64_t kHurriedBytesPerSecond = 1 * kGiB;
 
 bool Write(Disk& disk, const std::optional<ScrubPosition>& position) {
   if (!position) {
@@ -30,14 +31,13 @@ ScrubRounds::ScrubRounds(Runtime& runtime, std::shared_ptr<FileStore> store, Dur
       store_(std::move(store)),
       period_(std::max<Duration>(period, 1ms)),
       begin_shard_(std::move(hooks.begin_shard)),
-      scrubber_(runtime, store_, std::move(hooks.on_change), [this] {
-        return static_cast<uint64_t>(static_cast<double>(store_->total_bytes()) / std::max(Seconds(period_ / 2), 1.0));
-      }) {
+      scrubber_(runtime, store_, std::move(hooks.on_change), [this] { return BytesPerSecond(); }) {
   const UnixMs now = WallClock();
   const auto period_ms = static_cast<uint64_t>(period_ / 1ms);
   const auto read = ReadSmallFile(runtime.disk(), kFolder, kName, kFormatVersion).and_then(Decode<ScrubPosition>);
   if (read) {
     saved_ = position_ = *read;
+    if (!read->finished) interrupted_ = read->file;
   } else if (read.error().code == Code::kNotFound) {
     // At a random phase, so that nodes do not scrub together.
     position_ = {.began = now - std::min(now, runtime.Random() % period_ms), .finished = true};
@@ -50,6 +50,12 @@ ScrubRounds::ScrubRounds(Runtime& runtime, std::shared_ptr<FileStore> store, Dur
 }
 
 UnixMs ScrubRounds::WallClock() const { return static_cast<UnixMs>(std::max<int64_t>(runtime_.WallClock() / 1ms, 0)); }
+
+// A file's check can't be resumed, so at the usual pace a node that restarts often would never get through a large one.
+uint64_t ScrubRounds::BytesPerSecond() const {
+  if (job_ && !job_->files.empty() && job_->files.front().id == interrupted_) return kHurriedBytesPerSecond;
+  return static_cast<uint64_t>(static_cast<double>(store_->total_bytes()) / std::max(Seconds(period_ / 2), 1.0));
+}
 
 void ScrubRounds::Tick() {
   if (position_.finished && runtime_.Now() >= next_round_) {
@@ -77,6 +83,7 @@ void ScrubRounds::BeginShard() {
     return;
   }
   position_.finished = true;
+  interrupted_.reset();
   runtime_.Count("deep.scrub_rounds");
 }
 

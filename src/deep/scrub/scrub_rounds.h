@@ -33,6 +33,7 @@ class ScrubRounds {
 
  private:
   UnixMs WallClock() const;
+  uint64_t BytesPerSecond() const;
   void BeginShard();
   void Save();
 
@@ -42,6 +43,7 @@ class ScrubRounds {
   Function<const Manifest*(ShardId)> begin_shard_;
   Scrubber scrubber_;
   ScrubPosition position_;
+  std::optional<FileId> interrupted_;  // The last process ended within it.
   Instant next_round_;
   std::shared_ptr<const Scrubber::Job> job_;
 

@@ -174,9 +174,9 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
 }  // namespace
 
 Result<std::unique_ptr<RoleService>> MakeBackupNode(NodeContext& node) {
-  auto scratch = FileStore::Open(node.runtime, kTopFolder, FileStore::Kind::kScratch, node.cache);
+  auto scratch = node.OpenStore(kTopFolder, FileStore::Kind::kScratch);
   if (!scratch) return Fail(scratch.error());
-  auto durable = FileStore::Open(node.runtime, kDeepFolder, FileStore::Kind::kDurable, node.cache);
+  auto durable = node.OpenStore(kDeepFolder, FileStore::Kind::kDurable);
   if (!durable) return Fail(durable.error());
   return std::make_unique<BackupNode>(node, std::move(*scratch), std::move(*durable));
 }

@@ -32,7 +32,7 @@ class MergeNode final : public RoleService, LogListener {
 }  // namespace
 
 Result<std::unique_ptr<RoleService>> MakeMergeNode(NodeContext& node) {
-  auto durable = FileStore::Open(node.runtime, kDeepFolder, FileStore::Kind::kDurable, node.cache);
+  auto durable = node.OpenStore(kDeepFolder, FileStore::Kind::kDurable);
   if (!durable) return Fail(durable.error());
   return std::make_unique<MergeNode>(node, std::move(*durable));
 }

@@ -424,7 +424,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
 }  // namespace
 
 Result<std::unique_ptr<RoleService>> MakeWriteNode(NodeContext& node) {
-  const auto scratch = FileStore::Open(node.runtime, kTopFolder, FileStore::Kind::kScratch, node.cache);
+  const auto scratch = node.OpenStore(kTopFolder, FileStore::Kind::kScratch);
   if (!scratch) return Fail(scratch.error());
   return std::make_unique<WriteNode>(node, *scratch);
 }

@@ -68,6 +68,7 @@ class Recall : public std::enable_shared_from_this<Recall> {
   // Not by what they cover: a merge changes the files and covers no more.
   void OnManifest(NodeId node, bool whole, Manifest manifest) {
     remember_.insert(node);
+    std::ranges::copy(manifest.runs, std::back_inserter(runs_[manifest.salvaged]));
     if (whole) {
       earlier_.push_back(std::move(manifest));
     } else if (manifest.version > newest_.version) {
@@ -76,6 +77,7 @@ class Recall : public std::enable_shared_from_this<Recall> {
   }
 
   void AskForFiles() {
+    newest_ = deep::Extend(newest_, runs_[newest_.salvaged]);
     deep::ListFiles list{shard_, deep::FilesOf(newest_)};
     for (const Manifest& manifest : earlier_)
       std::ranges::copy(deep::FilesOf(manifest), std::back_inserter(list.files));
@@ -123,6 +125,7 @@ class Recall : public std::enable_shared_from_this<Recall> {
   std::vector<NodeId> holders_;
   std::set<NodeId> remember_;  // Those that have any manifest of the shard.
   std::vector<Manifest> earlier_;
+  std::map<uint64_t, std::vector<RunInfo>> runs_;  // That holders know of, by the salvage that began their history.
   std::set<FileId> sound_;
   size_t unanswered_ = 0;
   std::optional<uint64_t> draw_;
@@ -153,7 +156,9 @@ void ServeRecalls(Peers& peers, const Holder& holder, const Logs& logs) {
     respond(AskReached::Reply{reached.epoch, reached.index, logs.marks().Of(ask.parties)});
   });
   peers.Serve<RecallManifest>([&holder](const Process&, const RecallManifest& ask, Responder<RecallManifest> respond) {
-    respond(ask.whole ? holder.LastWholeManifest(ask.shard) : holder.LastManifest(ask.shard));
+    holder.Recall(ask.shard, ask.whole, [respond = std::move(respond)](std::optional<Manifest> manifest) mutable {
+      respond(std::move(manifest));
+    });
   });
   ServeRelay<RelayRecall>(peers);
   ServeRelay<RelayListing>(peers);
@@ -174,6 +179,7 @@ void MarkManifest(Checkpoint& checkpoint, Waiver waiver) {
   const bool keeps = waiver == Waiver::kSilence || waiver == Waiver::kUnaided;
   manifest.kept_from = keeps ? manifest.salvaged : 0;
   manifest.kept_upto = keeps ? manifest.version : 0;
+  manifest.kept_log = keeps && !checkpoint.cuts.empty() ? checkpoint.cuts.back().kept.index : 0;
   manifest.version = std::max(manifest.version + kVersionLeap, LeastVersionOfSalvage(checkpoint.salvaged));
   manifest.salvaged = manifest.version;
   manifest.erasure = {};  // Older runs may have been brought back.

@@ -7,6 +7,7 @@
 #include "base/settings.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/control_link.h"
+#include "cluster/features.h"
 #include "cluster/ownership.h"
 #include "cluster/purge.h"
 #include "log/logs.h"
@@ -40,6 +41,18 @@ struct NodeContext {
   bool leaving = false;
   bool closing = false;  // It is about to stop, whether or not it has handed its shards over.
   ReadMemory reads{runtime};
+  std::vector<std::shared_ptr<FileStore>> stores;
+
+  Result<std::shared_ptr<FileStore>> OpenStore(const char* folder, FileStore::Kind kind) {
+    auto store = FileStore::Open(runtime, folder, kind, cache);
+    if (store) stores.push_back(*store);
+    OnVersion();
+    return store;
+  }
+  void OnVersion() const {
+    if (!features::kRunLabels.In(control.version())) return;
+    for (const auto& store : stores) store->LabelRuns();
+  }
 
   const ClusterMap& map() const { return control.map(); }
   bool no_shard_has_room() const { return disk.full || no_room_for_files || no_room_for_log; }

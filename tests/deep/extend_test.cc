@@ -1,0 +1,37 @@
+// Which runs that no manifest names a salvage goes on with.
+
+#include <gmock/gmock.h>
+
+#include "deep/common/rescue.h"
+
+namespace tercet::deep {
+namespace {
+
+using testing::ElementsAre;
+
+RunInfo RunOf(LogIndex after, LogIndex upto, bool merged = false) {
+  return {.after = after, .upto = upto, .table = {{after, upto}, 1}, .merged = merged};
+}
+
+Manifest Saved() { return {.covered = 20, .runs = {RunOf(10, 20), RunOf(0, 10)}}; }
+
+TEST(Extend, TakesRunsInTheOrderOfTheLogAndStopsAtAGap) {
+  const Manifest extended = Extend(Saved(), {RunOf(41, 50), RunOf(30, 40), RunOf(15, 30), RunOf(0, 20, true)});
+  EXPECT_THAT(extended.runs, ElementsAre(RunOf(30, 40), RunOf(15, 30), RunOf(10, 20), RunOf(0, 10)));
+  EXPECT_EQ(extended.covered, 40U);
+}
+
+TEST(Extend, AMergeTakesThePlaceOfItsInputs) {
+  EXPECT_THAT(Extend(Saved(), {RunOf(10, 30, true)}).runs, ElementsAre(RunOf(10, 30, true), RunOf(0, 10)));
+  EXPECT_THAT(Extend(Saved(), {RunOf(0, 30, true)}).runs, ElementsAre(RunOf(0, 30, true)));
+  EXPECT_EQ(Extend(Saved(), {RunOf(20, 30, true)}).runs.size(), 3U);
+}
+
+TEST(Extend, LeavesAShardAloneThatIsBeingRestored) {
+  Manifest loading = Saved();
+  loading.restoration.stage = Restoration::Stage::kLoading;
+  EXPECT_EQ(Extend(loading, {RunOf(20, 30)}), loading);
+}
+
+}  // namespace
+}  // namespace tercet::deep
