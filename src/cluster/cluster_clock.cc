@@ -23,6 +23,8 @@ constexpr Duration kSplit = 10s;
 // The steady time follows a difference of up to kMostDrift, once that has stood for kSteadyLag.
 constexpr Duration kMostDrift = 2 * ClusterClock::kError;
 constexpr Duration kSteadyLag = 15min;
+// A node's steady time may be this far from most others'.
+constexpr Duration kMostStray = ClusterClock::kError / 4;
 constexpr Duration kRememberEvery = 5s;
 // For machines that are listed as down, and may yet be running behind a link that comes up late.
 constexpr Duration kLongestWait = 5min;
@@ -74,8 +76,7 @@ void ClusterClock::OnTrust() {
   if (runtime_.Now() - *ordered_at_ < kLongestRoundTrip) return;
   if (lacks_votes()) Begin(Voters::kAskedAnew);
   const Bounds clocks = Count(Voters::kAskedAnew).value();
-  if (Doubt() == 0s || times_->shown < clocks.reached - kMostDrift || times_->shown > clocks.not_passed + kMostDrift)
-    return;
+  if (Doubt() == 0s || !clocks.Holds(times_->shown, kMostDrift)) return;
   Believe();
   times_->provisional = false;
   ++times_->confirmations;
@@ -95,13 +96,16 @@ bool ClusterClock::ready() const {
 
 UnixMs ClusterClock::Earliest() const {
   if (!times_) return 0;
-  return ToNow(std::min(times_->steady, times_->shown) - BootClockLeap());
+  return ToNow(std::min(times_->steady, times_->shown) - std::max(BootClockLeap(), Unwitnessed()));
 }
 
-UnixMs ClusterClock::Steady() const { return Doubt() == 0s ? Earliest() : ToNow(times_->steady - BootClockLeap()); }
+UnixMs ClusterClock::Steady() const {
+  if (Unwitnessed() > 0s) return 0;
+  return Doubt() == 0s ? Earliest() : ToNow(times_->steady - BootClockLeap());
+}
 
 std::optional<UnixMs> ClusterClock::Latest() const {
-  if (!times_ || unbounded() || MayHaveStoodStill()) return std::nullopt;
+  if (!times_ || unbounded() || MayHaveStoodStill() || Unwitnessed() > 0s) return std::nullopt;
   return ToNow(std::max(times_->steady, times_->shown));
 }
 
@@ -109,7 +113,7 @@ UnixMs ClusterClock::UnsureUpTo() const {
   if (agreed()) {
     if (unbounded()) return UINT64_MAX;
     // After a step ahead the boot clocks still tell what has expired. In any other doubt either time may be right.
-    const bool torn = times_->resumed || Doubt() < 0s;
+    const bool torn = times_->resumed || Doubt() < 0s || Unwitnessed() > 0s;
     return std::max(torn ? ToNow(*latest_zero()) : 0, MayHaveStoodStill() ? ToNow(OwnWall()) : 0);
   }
   UnixMs latest = std::max({ToNow(OwnWall()), Latest().value_or(0), last_known_.saved()});
@@ -130,10 +134,21 @@ Duration ClusterClock::Doubt() const {
   return std::chrono::abs(lead) > kMostDrift && guards_expiry() ? lead : 0s;
 }
 
-// A poll that is long overdue means a pause, or a leap of the boot clock. The wall clock sees only the first.
-Duration ClusterClock::BootClockLeap() const {
+// A poll that is long overdue means a pause, or a leap of the boot clock.
+Duration ClusterClock::Silence() const {
   const Duration silence = runtime_.Now() - polled_at_;
-  if (silence < 2 * kPollEvery) return 0s;
+  return silence < 2 * kPollEvery ? 0s : silence;
+}
+
+// The wall clock may have leapt too. Then only another machine can tell whether that time has passed.
+Duration ClusterClock::Unwitnessed() const {
+  return machines_.empty() || !guards_expiry() ? 0s : unwitnessed_ + Silence();
+}
+
+// What the wall clock has not seen of the silence.
+Duration ClusterClock::BootClockLeap() const {
+  const Duration silence = Silence();
+  if (silence == 0s) return 0s;
   // A wall clock that has lost more than the whole silence was set back.
   const Duration unseen = own_wall_at_poll_ - OwnWall();
   return unseen > kError && unseen <= silence + kError ? std::min(unseen, silence) : 0s;
@@ -144,12 +159,46 @@ bool ClusterClock::MayHaveStoodStill() const {
   return !machines_.empty() && guards_expiry() && OwnWall() - own_wall_compared_ > kError;
 }
 
-// It takes two clocks that show this later time, since one may be wrong.
-bool ClusterClock::HasFallenBehind(Duration time) const {
-  if (!agreed() || !guards_expiry() || time <= std::max(times_->steady, times_->shown) + kError) return false;
-  const auto shows = [time](std::optional<Duration> own) { return own && std::chrono::abs(*own - time) <= kError / 2; };
-  return std::ranges::count_if(votes_, shows, [](const auto& each) { return each.second.earliest; }) >=
-         (shows(OwnWall()) ? 1 : 2);
+// This machine's wall clock shows the other's later time, so it is the boot clock that is wrong.
+bool ClusterClock::HasMissedPause(const Times& theirs) const {
+  const Duration time = std::min(theirs.steady, theirs.shown);
+  return agreed() && guards_expiry() && theirs.agreed && time > *latest_zero() + kError &&
+         std::chrono::abs(OwnWall() - time) <= kError / 2;
+}
+
+// Where a right steady time may lie, by this vote. Each node follows drift at a moment of its own.
+ClusterClock::Bounds ClusterClock::SteadyRange(const Vote& vote) {
+  const Duration steady = vote.times->steady;
+  const Duration next = std::chrono::abs(vote.times->shown - steady) <= kMostDrift ? vote.times->shown : steady;
+  return {std::min(steady, next) - vote.error, std::max(steady, next) + vote.error};
+}
+
+// In a large cluster, the machines that one poll can ask stand for all.
+void ClusterClock::YieldToMost() {
+  if (!settled() || !guards_expiry()) return;
+  const auto is_fresh = [now = runtime_.Now()](const Vote& vote) {
+    return now - vote.asked_at <= kPollEvery + kLongestRoundTrip;
+  };
+  std::vector<Bounds> steady{{times_->steady, times_->steady}};
+  std::vector<Bounds> shown{{times_->shown, times_->shown}};
+  for (const auto& [machine, vote] : votes_) {
+    if (!vote.times || !is_fresh(vote) || vote.times->confirmations != times_->confirmations) continue;
+    steady.push_back(SteadyRange(vote));
+    shown.push_back({vote.times->shown - vote.error, vote.times->shown + vote.error});
+  }
+  const size_t voters = std::max(std::min(machines_.size(), kContacts) + 1, steady.size());
+  const std::optional<Bounds> most = Tally(std::move(steady), voters);
+  if (!most || most->Holds(times_->steady, kMostStray)) return;
+  runtime_.Count("clock.strayed");
+  next_steady_ = times_->steady = std::clamp(times_->steady, most->reached, most->not_passed);
+  const Bounds most_shown = Tally(std::move(shown), voters).value();
+  times_->shown = std::clamp(times_->shown, most_shown.reached, most_shown.not_passed);
+  unwitnessed_ = 0s;
+  // Older votes have strayed with this boot clock.
+  last_count_.reset();
+  for (auto& [machine, vote] : votes_) {
+    if (!is_fresh(vote)) vote.wall = vote.level = std::nullopt;
+  }
 }
 
 bool ClusterClock::KeepsUpWith(MachineId machine, const ClockReading& reading) const {
@@ -178,6 +227,7 @@ void ClusterClock::OnMapChanged() {
 
 void ClusterClock::Poll() {
   if (times_ && guards_expiry() && BootClockLeap() > 0s) ForgetTime();
+  unwitnessed_ = Unwitnessed();
   polled_at_ = runtime_.Now();
   own_wall_at_poll_ = OwnWall();
   if (!seeking_since_) return;
@@ -245,7 +295,9 @@ void ClusterClock::AskUnheardNodes() {
 void ClusterClock::AskInTurn() {
   if (machines_.empty()) return;
   const auto machines = static_cast<double>(machines_.size());
-  for (asks_due_ += std::min(machines, kContacts * kContacts / machines); asks_due_ >= 1; --asks_due_) {
+  const bool in_question = std::exchange(asks_more_, false) || unwitnessed_ > 0s;
+  for (asks_due_ += std::min(machines, in_question ? kContacts : kContacts * kContacts / machines); asks_due_ >= 1;
+       --asks_due_) {
     const auto next = machines_.upper_bound(asked_last_);
     asked_last_ = (next == machines_.end() ? machines_.begin() : next)->first;
     Ask(asked_last_);
@@ -272,6 +324,7 @@ void ClusterClock::OnAnswer(const Process& from, const Result<ClockReading>& rea
   }
   if (!agreed()) Begin();
   if (agreed()) Settle();
+  YieldToMost();
 }
 
 // `own_wall` is from before the question, so that an answer that has lain through a pause shows no lead.
@@ -279,8 +332,9 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
   if (std::max({reading.wall, reading.steady, reading.shown, reading.last_known}) >
       static_cast<UnixMs>((kLatestReading + kLatestReading / 4) / 1ms))
     return;
+  const Duration half = (runtime_.Now() - asked) / 2;
   // A time that may be this machine's own is taken for that, so that delays don't move clocks that agree.
-  const auto here = [asked, own_wall, half = (runtime_.Now() - asked) / 2](UnixMs time) {
+  const auto here = [asked, own_wall, half](UnixMs time) {
     const Duration middle = static_cast<int64_t>(time) * 1ms - (asked + half).time_since_epoch();
     return std::chrono::abs(middle - own_wall) <= half + 1ms ? own_wall : middle;
   };
@@ -298,15 +352,20 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     on_lead_(Lead());
     own_wall_compared_ = own_wall;
     const Duration earliest = here(std::min(reading.steady, reading.shown));
-    vote.earliest = reading.agreed && !outranked ? std::optional(earliest) : std::nullopt;
+    vote.times = theirs.agreed && !theirs.resumed && !outranked ? std::optional(theirs) : std::nullopt;
+    vote.error = half;
+    if (times_ && theirs.agreed && times_->steady <= theirs.steady + kMostDrift) unwitnessed_ = 0s;
+    // One of the two has strayed, and the next poll asks enough machines to tell which.
+    if (settled() && vote.times && !SteadyRange(vote).Holds(times_->steady, kMostStray)) asks_more_ = true;
     if (reading.agreed && KeepsUpWith(machine, reading)) vote.level = earliest;
-    if (vote.earliest && HasFallenBehind(earliest)) ForgetTime();
+    if (!outranked && HasMissedPause(theirs)) ForgetTime();
   }
   if (outranked) return;
   if (agreed() && theirs.confirmations > times_->confirmations) ForgetTime();
   if (agreed()) return Weigh(theirs, here(reading.wall));
   if (reading.shown == 0 || (!reading.agreed && Count())) return;
   times_ = theirs;
+  unwitnessed_ = 0s;
   next_steady_ = times_->steady;
 }
 
@@ -336,17 +395,25 @@ bool ClusterClock::BelievesList() const {
 }
 
 std::optional<ClusterClock::Bounds> ClusterClock::Count(Voters voters) const {
-  std::vector<Duration> heard{OwnWall()};
+  const Duration own = OwnWall();
+  std::vector<Bounds> heard{{own, own}};
   uint32_t remembered = machine_count_.value();
   for (const auto& [machine, vote] : votes_) {
-    if (vote.wall && (voters == Voters::kAll || vote.asked_at >= ordered_at_)) heard.push_back(*vote.wall);
+    if (vote.wall && (voters == Voters::kAll || vote.asked_at >= ordered_at_))
+      heard.push_back({*vote.wall, *vote.wall});
     remembered = std::max(remembered, vote.machines);
   }
   const size_t all = BelievesList() ? machines_.size() + 1 : remembered;
-  const size_t majority = (voters == Voters::kAll ? all : heard.size()) / 2 + 1;
-  if (heard.size() < majority) return std::nullopt;
-  std::ranges::sort(heard);
-  return Bounds{heard[heard.size() - majority], heard[majority - 1]};
+  return Tally(heard, voters == Voters::kAll ? all : heard.size());
+}
+
+std::optional<ClusterClock::Bounds> ClusterClock::Tally(std::vector<Bounds> votes, size_t voters) {
+  const size_t majority = voters / 2 + 1;
+  if (votes.size() < majority) return std::nullopt;
+  std::ranges::sort(votes, std::greater(), &Bounds::reached);
+  const Duration reached = votes[majority - 1].reached;
+  std::ranges::sort(votes, {}, &Bounds::not_passed);
+  return Bounds{reached, votes[majority - 1].not_passed};
 }
 
 // A contact that has yet to answer may have run all along, and then knows better than the wall clocks.

@@ -45,6 +45,8 @@ struct TrustWallClocks {
 //  - The steady time follows it only once that has stood for as long as a deadline lasts. By then every deadline from
 //    before the move has passed, so no jump of any number of wall clocks ends one early.
 //
+// A boot clock may be slewed, or leap. So a node whose steady time most machines contradict takes their times.
+//
 // A node that starts takes both from one that runs. Only if there is none do the wall clocks decide alone. The list
 // may be incomplete then, so that takes most of as many machines as this node, or any that it hears, remembers.
 //
@@ -105,22 +107,25 @@ class ClusterClock {
     uint32_t confirmations = 0;  // How often an operator has moved it. A time with more replaces one with fewer.
   };
 
-  struct Vote {
-    std::optional<Duration> wall;
-    Instant asked_at{};                // For `wall`.
-    std::optional<Duration> earliest;  // The earlier of its two times, if they are agreed.
-    std::optional<Duration> level;     // The same, when this machine last kept up with it.
-    Duration lead{};                   // Of this machine's wall clock over that one's.
-    uint32_t machines = 0;
-    UnixMs last_known = 0;
-    bool asking = false;
-    bool tried = false;
-  };
-
   // Most machines have reached the first, and most have not passed the second, whatever the unheard ones show.
   struct Bounds {
     Duration reached{};
     Duration not_passed{};
+
+    bool Holds(Duration time, Duration slack) const { return time >= reached - slack && time <= not_passed + slack; }
+  };
+
+  struct Vote {
+    std::optional<Duration> wall;
+    std::optional<Times> times;  // If they are settled, and rank no lower than this node's.
+    Instant asked_at{};
+    Duration error{};               // Of the answer, from the delay of its link.
+    std::optional<Duration> level;  // The earlier of its two times, when this machine last kept up with it.
+    Duration lead{};                // Of this machine's wall clock over that one's.
+    uint32_t machines = 0;
+    UnixMs last_known = 0;
+    bool asking = false;
+    bool tried = false;
   };
 
   // Whose majority decides: that of all machines, or of those that were asked and heard since `ordered_at_`.
@@ -140,7 +145,10 @@ class ClusterClock {
   Duration Lead() const;
   bool BelievesList() const;
   bool MayHaveStoodStill() const;
-  bool HasFallenBehind(Duration time) const;
+  bool HasMissedPause(const Times& theirs) const;
+  static Bounds SteadyRange(const Vote& vote);
+  static std::optional<Bounds> Tally(std::vector<Bounds> votes, size_t voters);
+  void YieldToMost();
   void ForgetTime();
   std::optional<Bounds> Count(Voters voters = Voters::kAll) const;
   void Begin(Voters voters = Voters::kAll);
@@ -148,7 +156,9 @@ class ClusterClock {
   void Settle();
   void Believe();
   void Remember();
+  Duration Silence() const;
   Duration BootClockLeap() const;
+  Duration Unwitnessed() const;
   void WarnOfOwnClock();
   Duration OwnWall() const;
   UnixMs ToNow(Duration time) const;
@@ -169,6 +179,7 @@ class ClusterClock {
   MachineCount machine_count_;
   SavedNumber last_known_;
   Instant polled_at_;
+  Duration unwitnessed_{};  // As of that poll.
   Duration own_wall_at_poll_;
   Duration own_wall_compared_;  // When it last compared its time with another machine's.
   std::map<MachineId, Vote> votes_;
@@ -179,6 +190,7 @@ class ClusterClock {
   std::unique_ptr<Ticker> seeker_;
   MachineId asked_last_{};
   double asks_due_ = 0;
+  bool asks_more_ = false;
 
   std::optional<Times> times_;
   Instant waiting_since_;  // For the other machines, since it last had no time.

@@ -1,0 +1,27 @@
+# UC1, UC2, UC6, UC7, UC8, UC11, UC12. Each node trusted its own boot clock
+
+**Found by** a model acting as tester, with a preloaded library that moves both clocks of a process together. **Fixed.**
+
+We had assumed that only wall clocks go wrong. But a time daemon that slews the wall clock slews the boot clock too, by up to 8%, and a faulty clock source makes both leap.
+
+| Id | How it showed | Cause |
+|---|---|---|
+| UC1, UC11 | One clock of six was slewed right by 6 s. Its node served expired keys for good, and archived seconds were shifted. | The steady time runs on the boot clock, and nothing corrected it. The fix of V13 had made that last for ever. |
+| UC2 | After such a slew and a restart, every key with a deadline was refused. | That node saved a time 9 s ahead. |
+| UC6 | Two slewed machines came back from a partition, and locks of 8 s ended after one. | Any two later votes proved that a node had fallen behind. |
+| UC7 | With 120 machines, one slewed node expired keys 1.7 s early. | Votes are kept as offsets from the boot clock, so old ones strayed with it. |
+| UC8, UC12 | Both clocks of one owner leapt ten minutes. 98 of 200 keys were gone, and its shards' archives lay in the future. | A silence that the wall clock had seen too passed for a pause. |
+
+**Fix.** Two rules.
+
+- A node whose steady time lies over 250 ms outside that of most freshly asked machines takes their times, and drops its old votes. One answer that differs makes the next poll ask 14 machines. This replaces the rule of two votes.
+- The time of a silence counts only once another machine has confirmed it.
+
+**Options that lost.** Plainly following the median would stop the steady time from following drift: each node does that at its own moment, and the first would be pulled back. So a vote is the range between its two times.
+Correcting only the steady time fails in a large cluster, where the stale votes hold the shown time wrong for up to 43 minutes.
+
+**What is left.** With no majority in reach a slewed node is not corrected, and a leap of under 2 s is noticed only at the next poll.
+
+**Cost.** After a pause of 2 s, a node refuses relative expiries and overdue keys for one round trip. No format changed.
+
+**Tests.** `WrongBootClock*.*`, all of which fail without the fix.

@@ -1,0 +1,82 @@
+// A time daemon's slew, or a faulty clock source, moves a machine's boot clock along with its wall clock.
+
+#include "whole/harness/expiry_script.h"
+
+namespace tercet::whole {
+namespace {
+
+// The parameter is the number of merge nodes. With many, a node asks only a few machines in each poll.
+class WrongBootClock : public testing::WithParamInterface<uint32_t>, public Expiry {
+ protected:
+  WrongBootClock() : Expiry({.shards = 1, .writes = 1, .merges = GetParam()}) {}
+
+  void Move(const std::string& node, Duration by) {
+    sim::Host& host = cluster.host(node);
+    host.Pause(true);
+    host.LoseTime(-by);
+    host.SetWallClockError(errors[node] += by);
+    host.Pause(false);
+  }
+  // Their wall clocks are set wrong, and are then slewed right at chrony's highest rate.
+  void Slew(const std::vector<std::string>& nodes, Duration by) {
+    for (const std::string& node : nodes) errors[node] = -by;
+    SetClocks(nodes, -by);
+    for (int steps = 0; steps < 600; ++steps, world.RunFor(std::chrono::abs(by) / 50)) {
+      for (const std::string& node : nodes) Move(node, by / 600);
+    }
+  }
+  void ExpectTimelyExpiry() {
+    ASSERT_EQ(Say("SET absolute v PXAT " + UnixMsIn(3s)), "OK");
+    ASSERT_EQ(Say("SET relative v EX 3"), "OK");
+    world.RunFor(2s);
+    for (const char* key : {"absolute", "relative"}) ExpectValue(key, "v");
+    world.RunFor(2s);
+    for (const char* key : {"absolute", "relative"}) ExpectValue(key, std::nullopt);
+    EXPECT_EQ(Troubles(), "[]");
+  }
+
+  std::map<std::string, Duration> errors;
+};
+
+TEST_P(WrongBootClock, AnOwnerThatWasSlewedBackKeepsNoKeyTooLong) {
+  Slew({"write-1"}, -4s);
+  ExpectTimelyExpiry();
+}
+
+TEST_P(WrongBootClock, AnOwnerThatWasSlewedAheadExpiresNoKeyEarly) {
+  Slew({"write-1"}, 4s);
+  ExpectTimelyExpiry();
+}
+
+TEST_P(WrongBootClock, ALeapOfBothOfAnOwnersClocksExpiresNothing) {
+  ASSERT_EQ(Say("SET k v EX 300"), "OK");
+  Move("write-1", 10min);
+  for (int reads = 0; reads < 40; ++reads, world.RunFor(100ms)) ASSERT_NE(Say("GET k"), "nil");
+  ExpectValue("k", "v");
+  ExpectTimelyExpiry();
+}
+
+INSTANTIATE_TEST_SUITE_P(, WrongBootClock, testing::Values(4, 42));
+
+using WrongBootClocks = WrongBootClock;
+
+TEST_P(WrongBootClocks, OneThatWasSlewedAheadPutsNoRestartInDoubt) {
+  Slew({"merge-1"}, 12s);
+  StopAllFor(1s);
+  world.RunFor(kUntilClocksAreRead);
+  ExpectTimelyExpiry();
+}
+
+TEST_P(WrongBootClocks, TwoThatWereSlewedWhileCutOffMoveNobodyElse) {
+  const std::vector<std::string> two = {"merge-3", "merge-4"};
+  for (const std::string& node : two) CutFromCluster(node);
+  Slew(two, 9s);
+  ASSERT_EQ(Say("SET lock v NX EX 8"), "OK");
+  world.HealAll();
+  for (int reads = 0; reads < 65; ++reads, world.RunFor(100ms)) ASSERT_EQ(Say("GET lock"), "v");
+}
+
+INSTANTIATE_TEST_SUITE_P(, WrongBootClocks, testing::Values(4));
+
+}  // namespace
+}  // namespace tercet::whole
