@@ -12,6 +12,7 @@ the answer was "No shard is stuck, so nothing was changed", which exits with 0. 
 **Not chosen.** Waiting until every shard either serves or is stuck. In a large cluster some shard is always changing hands, so that wait would need a limit, and then this answer anyway.
 The price is that a salvage which meets an ordinary failover or move exits with 1, and has to be run again.
 
-**What is left.** In the first second or so of a cut, the leader still counts the shard as serving, and a salvage says that nothing is stuck.
+**The first second of a cut.** The leader then still counted the shard as serving. A salvage now begins with a [muster](D2-healthy-with-a-holder-down.md#the-first-second-of-a-fault), and counts a shard only if its owner and enough members answer.
+A cut between members that both still reach the leader shows only once they report it.
 
-**Test.** `Lease.ASalvageClaimsNoSuccessWhileItIsTooEarlyToTell`.
+**Tests.** `Lease.ASalvageClaimsNoSuccessWhileItIsTooEarlyToTell`, `ThreeHolders.ASalvageClaimsNoSuccessJustAfterACut`.

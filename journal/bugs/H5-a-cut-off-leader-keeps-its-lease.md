@@ -22,4 +22,8 @@ simulator gained `BlockDials` for the second. The three cases on real processes 
 - Yielding to any challenge, with a growing pause. A follower that reaches only the one missing node would then lead again and again, each time for about 10 s with no failover.
 - Letting every node that knocked start a canvass. A frozen leader that woke found old reports in its sockets, and wrote a challenge for nothing. A plea now ends when the node says that it has a leader.
 
-**What is left.** If every controller lacks as many nodes, the leader stays, and a shard whose only possible heir it lacks waits for the partition to end. Relaying through followers would cover that.
+**A tie.** If every controller lacked as many nodes, the leader stayed, and a shard whose only heir it lacked waited for the partition to end. While that is so, a leader that has led for 20 s now counts one node less, which breaks the tie.
+Relaying reports and maps through followers would be quicker, but is a second path for every message. If all controllers lack that heir and each also lacks a different node, they take turns every 20 s or so.
+The test is `ThreeControllers.ALeaderThatLacksTheHeirMakesWayOnceForOneThatLacksAnotherNode`.
+
+**What is left.** A leader that lacks the heir stays if every other controller lacks more nodes than it does.

@@ -12,4 +12,7 @@
 
 **Cost.** One request for status every 10 s while a holder is slow. A holder with a full disk that has all its files, and needs over 10 s for one shard, now fails the command where it would have passed in the end.
 
-**Limits.** If a holder can't go on and status finds nothing wrong with its disk, the command still waits, and its progress line names the node.
+**With no controller.** A status that could not be had counted as one that found nothing wrong, so the command waited for ever. It now fails once two searches for a leader have, and only if some node has stalled.
+The test is `test_verify_ends_if_a_holder_gets_no_further_and_no_controller_says_why`.
+
+**Limits.** While status finds nothing wrong with a holder that is slow, the command waits, and its progress line names the node.

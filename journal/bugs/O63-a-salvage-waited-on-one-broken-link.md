@@ -14,4 +14,6 @@
 
 **Cost.** Two new messages, which are sent only in a salvage beside a broken link. They need no new format version: a holder of 0.2.0 refuses them, and the owner tries again 2 s later.
 
-**Limits.** The shard still waits, and refuses writes, if no write node reaches all members that are up, or if neither the owner nor any holder that it reaches can reach some holder. Status then names the node. `ASalvageMeetsAMergeNodeThatOnlyTheControllerReaches`, in `tests/known`, shows the wait.
+**When no node reaches the holder.** Half of the attempts now go [through the leading controller](X24-an-owner-that-could-not-reach-a-holder.md). The test is `SalvageBesideABrokenLink.AsksAHolderThatNoNodeReachesThroughTheLeader`.
+
+**Limits.** The shard still waits, and refuses writes, if no write node reaches all members that are up. Status then names the node.

@@ -26,7 +26,8 @@ etcd needs a third machine in any case. Hosts are compared by the addresses that
 | Have the leader tell a majority of controllers before it activates on one machine's word | It also needs a controller on a third machine, and would outlast that one's restart too. But controllers have no agreed list of each other, so a majority is not defined, and a leader of 0.2.0 tells nobody. |
 | Keep the assurance in the controller's folder | That folder is restored along with etcd. |
 
-These were only reasoned about.
+These were only reasoned about. We went through them again once controllers had keepsakes. With one controller, a majority of keepsakes is its one folder, and an image of that machine takes the folder and etcd back together.
+Every process that is left then has the very state that it has in the run where the other machine has just died. No rule can go on in one run and wait in the other, so the wait stays.
 
 **Test.** `TwoMachinesAndAThirdController.GoOnWhenOneThatHadWonTheElectionDiesAndIsReplaced`, in the simulator. On real processes a tester saw 10 of 10 such clusters outlive a machine.
 

@@ -15,4 +15,4 @@ The same tester noted that emptying a file, as a log rotation does, escaped X11'
 
 **Cost.** One more `fstat` for each sync, and an `open` of each segment each second. Not measured.
 
-**What is left.** For up to 2 s after the files go, status still counts them. Since 0.4.0 [`tercet verify`](../verify.md), with which every replacement of a disk begins, reads the log itself.
+**The first seconds.** For up to 2 s after the files went, status still counted them. A node now looks for its files when the leader [calls it](D2-healthy-with-a-holder-down.md#the-first-second-of-a-fault), unless its disk takes over 0.1 s to say. `ThreeHolders.ALogWhoseFilesHaveJustBeenRemovedIsNoCopy` shows that. Since 0.4.0 [`tercet verify`](../verify.md), with which every replacement of a disk begins, reads the log itself.

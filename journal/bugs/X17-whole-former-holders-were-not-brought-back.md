@@ -23,4 +23,8 @@ the anchor took another node's place, and that node then became a candidate. So 
 and after a change of owner every deep key got `-CLUSTERDOWN` until the copy arrived, while status counted the shard as serving. Now a holder whose first report shows no deep file loses its claim (`Fleet::NoteEmptyDisk`).
 `EmptyReturningHolder.IsNotPreferredToOneWithTheFiles` has both orders. It needs no new field, and costs one pass over the shards for each such start.
 
-**What remains.** A holder that has lost only some of its files keeps its claim. So does an empty one that has begun to copy before a new leader takes over, though one such run ended well. Status still counts such a shard as serving.
+**A second hole.** A holder that had lost only some of its files kept its claim, and once it was listed it won every tie. The leader can't know which files a node has until it gives it a place. So it now notes each process that has had a place
+and has lacked files there, and prefers a claimant that it has not tried. That list only grows while the processes run, so anchors still come to rest. Taking the claim away would not do: with no claim left, all are supposed whole again, and two would take turns.
+The test is `EmptyReturningHolder.NorIsOneThatLacksOnlyItsLargeFiles`.
+
+**What remains.** If no single node has all of a shard's files, some reads are refused until one has copied the rest. Status then counts the shard as serving, though not as copied.

@@ -14,4 +14,8 @@ The condition is taken from which processes run, and not from the owner's report
 
 **Cost.** No change of format or message. After such a restart the shards concerned crowd on the write nodes that reach everyone. Not measured.
 
-**Limits.** A shard still waits for the link, or for a plain salvage, if no write node reaches all of them, or if the only one that does is draining, full or too slow to own shards. The controller could ask the holders itself and pass their answers on, but that needs a new exchange and was not tried. A test in `tests/known/test_simulated.py` shows the first case, and is expected to fail.
+**When no write node reaches the holder.** The shard still waited. The holder is awaited only because the leading controller hears it, so the owner now asks through that controller. The answer is the holder's own, and no rule of the epoch change is touched.
+The controller relays only three questions, which change nothing. Its refusal must not pass for the holder's, since that one means "release 0.2.0, nothing to tell", so every failure of a relay is a timeout. A leader of 0.4.0 refuses, and the shard waits as before.
+It costs one message. The test is `RestartBesideBrokenLinks.AMergerThatNoWriteNodeReachesIsAskedThroughTheLeader`.
+
+**Limits.** Seals are not relayed, since the owner may need that member's records next. So a shard still waits if no write node reaches one of its restarted *members*.

@@ -17,10 +17,14 @@ An owner that is relieved may alone have its last, uncommitted records, and the 
 
 The watch now sees reads of the log, and the read of [X35](X35-a-log-whose-reads-all-failed.md) finds the hang within seconds even if nothing replays. Other nodes ask one with a `hung-disk` last.
 
-**What still waits.** If an owner dies in the seconds before its partner is relieved, a shard's last acknowledged write may be only on the dead node and the unreadable log. That shard waits until either is back, and status says so.
+**What then still waited.** If an owner dies in the seconds before its partner is relieved, a shard's last acknowledged write may be only on the dead node and the unreadable log. That shard waited until either was back.
 Under load that was about every other run. It takes two faults, and to go on would lose the write. With the dead node started again, and the reads still hanging, every shard served in 17 runs of 19. In the one of the other two that was examined, the dead owner had never synced the record, and status asked for a salvage that loses nothing, as in R36.
 
+**Second fix.** The partner had that record in memory moments before. A node now keeps a copy of its last 512 KiB to 1 MiB of records, and gives them from there while a read is overdue. Using them always would be quicker, but reads are also what finds a damaged log.
+It costs up to 2 MiB or so, and one more copy of each record, which was not measured. The tester's case passes with the kill straight after the write. A record that is longer, or older, or from before the partner's restart, is still waited for.
+The test is `LostTail.ARecentRecordWhoseReadHangsComesFromMemory`.
+
 **Tests.** `Fence.AnOwnerWhoseReadsHangReplaysFromAnotherMember` and `LostTail.ARecordThatNoOtherMemberHadIsLeftOutIfItsReadHangs` fail without the fix. The test after each has its bound.
-On real processes, under load: `test_node_whose_reads_of_the_log_hang_does_not_keep_the_shards_that_it_takes_over`, and the case `hung-log` of `test_node_with_a_dead_disk_loses_its_duties`. The tester's idle case passes if the kill comes 0.2 s after the last write, and fails so without the fix. With the kill straight after the write, it met the wait above, so it stays in `tests/known` as it was.
+On real processes, under load: `test_node_whose_reads_of_the_log_hang_does_not_keep_the_shards_that_it_takes_over`, and the case `hung-log` of `test_node_with_a_dead_disk_loses_its_duties`. The tester's idle case passes if the kill comes 0.2 s after the last write, and fails so without the fix.
 
 **Cost.** A timer for each fetch. A disk whose reads take over 2 s has records fetched from others, and one whose reads take over 16 s replays only what others have. Reads that stay just under 2 s are treated as before.

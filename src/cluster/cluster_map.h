@@ -93,6 +93,7 @@ struct ClusterMap {
   ControlState control = ControlState::kOk;  // From the answers to reports, and not from steps.
   SharedSettings settings;                   // These alone never go backward. A node goes by ControlLink::settings().
   OwnerLease lease;  // This node's own. It is not from steps either, and a salvage's safety does rest on it.
+  NodeId leader{};   // The peer from which the last steps came.
 
   const NodeInfo* Find(NodeId node) const {
     const auto found = nodes.find(node);

@@ -58,7 +58,10 @@ class ControlLink::Impl {
     Impose(map_.settings, options_.settings);
     peers_.SetCluster(options_.cluster_id);
     peers_.SetDirectory([this](NodeId id) { return AddressOf(id); });
-    peers_.On<MapUpdate>(life_.Bind([this](const Process&, const MapUpdate& update) { OnUpdate(update); }));
+    peers_.On<MapUpdate>(life_.Bind([this](const Process& from, const MapUpdate& update) {
+      if (update.term == reporter_.term()) map_.leader = from.node;
+      OnUpdate(update);
+    }));
     peers_.On<Enactment>(life_.Bind([this](const Process&, const Enactment& enactment) { OnEnactment(enactment); }));
     peers_.OnSuspicion(life_.Bind([this](NodeId node, bool) {
       if (std::ranges::binary_search(watched_, node)) reporter_.Hurry();

@@ -94,10 +94,12 @@ struct Vitals {
   uint64_t disk_wait_us = 0;   // The age of the one that is under way.
   std::string disk_error;      // Why the last few have all failed.
   LoopStalls stalls;
+  bool log_syncs = false;  // The probe beside its log works, whatever else fails or hangs.
 };
 
+inline constexpr uint64_t kHungAfterUs = 2'000'000;
+
 inline Ailment DiskAilment(const Vitals& vitals) {
-  constexpr uint64_t kHungAfterUs = 2'000'000;
   if (vitals.disk_wait_us > kHungAfterUs) return Ailment::kHungDisk;
   return vitals.disk_error.empty() ? Ailment::kNone : Ailment::kFailingDisk;
 }

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/slot.h"
+#include "peer/process.h"
 
 namespace tercet {
 
@@ -43,6 +44,15 @@ struct VerifyFiles {
   static constexpr uint64_t kOnlyLook = 0;  // As the id. Nothing is read.
   using Reply = VerifyProgress;
   uint64_t id = 0;
+};
+
+// From the leader to each node, before it tells an operator how the cluster stands.
+struct AskPresence {
+  static constexpr std::string_view kName = "control.ask_presence";
+  struct Reply {
+    Process process;
+    bool lacks_log = false;  // A file of its log is gone or cut short.
+  };
 };
 
 }  // namespace tercet

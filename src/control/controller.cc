@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/map_step.h"
+#include "cluster/relay.h"
 #include "control/handover.h"
 #include "control/leader.h"
 #include "control/nodes/canvass.h"
@@ -69,6 +70,7 @@ class Service : public Controller {
       respond(leader_ ? leader_->OnAskEntry(from.node, ask)
                       : guard_.Objection().map([this] { return Admittance{Elsewhere()}; }));
     });
+    ServeRelayedQuestions(runtime, peers_);
     Operations::Serve(peers_, [this]() -> tl::expected<Operations*, Redirect> {
       if (leader_) return leader_->operations();
       return tl::unexpected(ForOperators(Elsewhere()));

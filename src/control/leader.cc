@@ -19,6 +19,8 @@ constexpr Duration kTick = 100ms;
 // Nodes that had a frozen leader need a timeout of 1 s to leave it.
 constexpr Duration kListenFor = 1500ms;
 constexpr Duration kAudienceSettlesAfter = 5s;
+// Controllers that all lack an heir take turns at most this often.
+constexpr Duration kLeastTurn = 20s;
 constexpr Duration kMapRequestInterval = 200ms;
 // Looking for moves takes 20 ms in a cluster of thousands, which is too much for every tick.
 constexpr Duration kBalanceGapPerNode = 200us;
@@ -333,8 +335,20 @@ std::optional<Address> Leader::AddressOf(NodeId id) const {
 }
 
 size_t Leader::audience() const {
-  return runtime_.Now() - members_.detector().grew_at() < kAudienceSettlesAfter ? std::numeric_limits<size_t>::max()
-                                                                                : outreach_.InTouch();
+  const Instant now = runtime_.Now();
+  if (now - members_.detector().grew_at() < kAudienceSettlesAfter) return std::numeric_limits<size_t>::max();
+  const size_t in_touch = outreach_.InTouch();
+  return in_touch > 0 && now - stage_since_ > kLeastTurn && LacksAnHeir() ? in_touch - 1 : in_touch;
+}
+
+bool Leader::LacksAnHeir() const {
+  const auto unheard = [this](const Process& member) {
+    return fleet_.Of(member.node).role == Role::kWrite && fleet_.Of(member.node).presence == Presence::kSilent;
+  };
+  return std::ranges::any_of(shards_.all(), [&](const Shard& shard) {
+    const std::optional<Placement>& active = shard.record.active;
+    return active && !fleet_.Runs(active->owner()) && std::ranges::any_of(active->members, unheard);
+  });
 }
 
 // Operators

@@ -38,7 +38,7 @@ class Leader {
 
   const std::string& Status(Format format) { return status_.Get(format); }
   std::optional<Address> AddressOf(NodeId node) const;
-  // How many nodes are in touch. All, while they are still arriving.
+  // How many nodes are in touch. All, while they are still arriving. Lacking an heir counts as one less.
   size_t audience() const;
   const Roster& roster() const { return members_.roster(); }
   const Fleet& fleet() const { return fleet_; }
@@ -59,6 +59,8 @@ class Leader {
   void Act();
   bool MayBalance() const;
   bool AllGaveEpochs() const;
+  // Whether a shard has no owner, and a member that could take it over is heard by other nodes but not by this leader.
+  bool LacksAnHeir() const;
 
   CheckInReply Answer(const CheckIn& check_in);
   std::optional<CheckInReply> Admit(const CheckIn& check_in);

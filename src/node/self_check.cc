@@ -45,6 +45,12 @@ std::string FindLostFile(Disk& disk, Disk& log_disk, Incarnation self) {
 SelfCheck::SelfCheck(NodeContext& node, RoleService& role) : node_(node), role_(role) {
   node.peers.Serve<VerifyFiles>(life_.Bind(
       [this](const Process&, const VerifyFiles& ask, Responder<VerifyFiles> respond) { respond(Answer(ask.id)); }));
+  node.peers.Serve<AskPresence>(life_.Bind([this](const Process&, AskPresence, Responder<AskPresence> respond) {
+    role_.logs().store().scrubber().Glance(
+        [self = node_.peers.self(), respond = std::move(respond)](bool missing) mutable {
+          respond(AskPresence::Reply{self, missing});
+        });
+  }));
 }
 
 Result<VerifyProgress> SelfCheck::Answer(uint64_t id) {

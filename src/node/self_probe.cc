@@ -72,9 +72,10 @@ Vitals SelfProbe::vitals() const {
   return {.loop_delay_us = loop_.lasting_us(),
           .link_delay_us = link_.lasting_us(),
           .disk_delay_us = disk_.lasting_us(),
-          .disk_wait_us = Microseconds(DiskWait()),
+          .disk_wait_us = Microseconds(std::max(ProbeWait(), work_wait_)),
           .disk_error = DiskError(),
-          .stalls = {Microseconds(stalls[0]), Microseconds(stalls[1])}};
+          .stalls = {Microseconds(stalls[0]), Microseconds(stalls[1])},
+          .log_syncs = log_disk_failures_.in_a_row == 0 && Microseconds(ProbeWait()) <= kHungAfterUs};
 }
 
 void SelfProbe::Failures::Note(const Result<>& written) {
@@ -95,9 +96,9 @@ std::string SelfProbe::DiskError() const {
   return failing_work_ ? "reads, writes or syncs of its files keep failing, and its log says how" : "";
 }
 
-Duration SelfProbe::DiskWait() const {
+Duration SelfProbe::ProbeWait() const {
   const Instant now = runtime_.Now();
-  return std::max(now - disk_probed_at_.value_or(now), work_wait_);
+  return now - disk_probed_at_.value_or(now);
 }
 
 bool SelfProbe::Recurred(std::string_view event, uint64_t& seen) const {

@@ -55,7 +55,7 @@ class SelfProbe {
   void JudgeRealWork();
   std::string ProbeError() const;
   std::string DiskError() const;
-  Duration DiskWait() const;
+  Duration ProbeWait() const;
   // Whether the event has been counted since `seen` was last set, which this does.
   bool Recurred(std::string_view event, uint64_t& seen) const;
   void PingPeers();

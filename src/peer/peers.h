@@ -19,11 +19,16 @@ enum class Lane : uint8_t { kLive, kBulk };
 // has `using Reply = ...`.
 enum class MessageType : uint32_t {};
 
+constexpr MessageType TypeNamed(std::string_view name) {
+  uint32_t hash = 2166136261U;  // FNV-1a
+  for (const char c : name) hash = (hash ^ static_cast<uint8_t>(c)) * 16777619U;
+  return MessageType{hash};
+}
+
 template <class M>
 constexpr MessageType TypeOf() {
-  uint32_t hash = 2166136261U;  // FNV-1a
-  for (const char c : M::kName) hash = (hash ^ static_cast<uint8_t>(c)) * 16777619U;
-  return MessageType{hash};
+  constexpr MessageType kType = TypeNamed(M::kName);
+  return kType;
 }
 
 // Answers one request, now or later. Dropping it leaves the caller to time out. Harmless once the link is gone.
@@ -108,6 +113,9 @@ class Peers {
 
   // Send, for a body that is already encoded: the concatenation of `parts`, which are not copied.
   void SendParts(NodeId to, Lane lane, MessageType type, std::vector<Bytes> parts);
+  // Call, likewise.
+  using RawReply = Callback<const Result<Bytes>&>;
+  void CallBytes(NodeId to, Lane lane, MessageType type, Bytes body, Duration timeout, RawReply done);
 
   // Closes the links to `node`. A later message makes a new one.
   void HangUp(NodeId node);
@@ -133,12 +141,10 @@ class Peers {
   void OnFirstRelease(Task listener);
 
  private:
-  using RawReply = Callback<const Result<Bytes>&>;
   // Returns false for a malformed body, which closes the link. The reply is null for a one-way message.
   using RawHandler = Function<bool(const Process&, const Bytes&, RawReply)>;
 
   void SendBytes(NodeId to, Lane lane, MessageType type, Bytes body);
-  void CallBytes(NodeId to, Lane lane, MessageType type, Bytes body, Duration timeout, RawReply done);
   void Handle(MessageType type, RawHandler handler);
 
   class Impl;

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
@@ -9,7 +10,7 @@ import pytest
 import redis
 
 from faults.rig import DEADLINE, Rig
-from support.cluster import Cluster, wait_until
+from support.cluster import TERCET, Cluster, wait_until
 from support.held_syncs import HeldSyncs
 from support.isolated import IsolatedCluster
 
@@ -131,6 +132,23 @@ def test_verify_names_a_holder_whose_disk_keeps_it_from_finishing(tmp_path, monk
             assert done.returncode == 1 and "backup-1 is not verified" in done.stderr and cause in done.stderr
             assert "backup-1" in done.stdout
             assert "is sound" in cluster.run("verify", "--without", "backup-1").stdout
+
+
+def test_verify_ends_if_a_holder_gets_no_further_and_no_controller_says_why(tmp_path, monkeypatch):
+    disks = HeldSyncs(tmp_path, monkeypatch)
+    with Cluster(tmp_path / "cluster", {"hand_off_after": "1s"}, write=2, merge=2, backup=2, shards=4) as cluster:
+        cluster.wait_settled()
+        with disks.spoiled(cluster.node("backup-1"), "full"):
+            redis.RedisCluster(cluster.host, cluster.port).set("key", os.urandom(200_000))
+            cluster.wait_status(lambda status: status["deep_bytes"] > 100_000, what="the hand-off")
+            with subprocess.Popen([TERCET, "verify", "--dir", cluster.dir], stdout=subprocess.PIPE,
+                                  stderr=subprocess.STDOUT, text=True) as verify:
+                try:
+                    assert "backup-1" in verify.stdout.readline()
+                    cluster.kill("control-1")
+                    assert verify.wait(60) == 1 and "is not verified" in verify.stdout.read()
+                finally:
+                    verify.kill()
 
 
 def test_the_only_holder_of_a_second_zone_keeps_its_files_on_a_full_disk(tmp_path, monkeypatch):

@@ -35,29 +35,6 @@ class KnownOutage : public SalvageScript {
   }
 };
 
-TEST_F(KnownOutage, AMembersLogFilesAreRemoved) {
-  Put("k", "v");
-  world.RunFor(100ms);
-  if (Triggered()) RemoveFiles("backup-1", [](const std::string& path, size_t) { return path.starts_with("log/"); });
-  Promised((Shards("fully_copied") == 0) == Triggered(), "status counts the copy that is gone");
-}
-
-TEST_F(KnownOutage, StatusIsAskedJustAfterAHolderLostItsPowerAndDisk) {
-  StoreDeepKeys();
-  Wipe("merge-1");
-  world.RunFor(Triggered() ? 200ms : 5s);
-  Promised(Shards("fully_copied") == 0, "status counts the copy that is gone");
-}
-
-TEST_F(KnownOutage, ASalvageComesJustAfterACut) {
-  Put("k", "v");
-  for (const std::string& name : cluster.Nodes(Role::kWrite)) CutFromCluster(name);
-  world.RunFor(Triggered() ? 200ms : 10s);
-  const auto salvaged = cluster.Await<AdminClient::Salvaged>([this](auto done) { cluster.admin().Salvage({}, done); });
-  ASSERT_NE(client.Run(Set("k", "w")).error, "");
-  Promised(!salvaged || !salvaged->all_freed, "it succeeds, though the shard does not serve");
-}
-
 TEST_F(KnownOutage, EtcdAndTheControllersFolderReturnOnOneOldImage) {
   cluster.edit_flags = [](NodeOptions& options) {
     options.machine = "db" + std::to_string(options.name.back() - '0' + (options.role == Role::kBackup));
@@ -82,59 +59,6 @@ TEST_F(KnownOutage, EtcdAndTheControllersFolderReturnOnOneOldImage) {
   StartAll(first_nodes);
   world.RunFor(1min);
   Promised(!cluster.Salvage() || Read("k") != Values{"old"}, "after a plain salvage, the key has its old value again");
-}
-
-class KnownWithOneBackupCopy : public KnownOutage {
- protected:
-  static Shape OneCopy() {
-    Shape shape{.shards = 1, .merges = 1, .backups = 1};
-    shape.settings.backup_copies = 1;
-    return shape;
-  }
-  KnownWithOneBackupCopy() : KnownOutage(OneCopy()) {}
-};
-
-TEST_F(KnownWithOneBackupCopy, AFormerHolderThatLacksSomeFilesReturnsBeforeAWholeOne) {
-  StoreDeepKeys();
-  CutPowerOf({"merge-1", "backup-1"});
-  for (const Role role : {Role::kMerge, Role::kBackup}) AddSlowCopier(role);
-  world.RunFor(75s);
-  RemoveFiles("backup-1", [](const std::string& path, size_t bytes) {
-    return Triggered() && path.starts_with("deep/") && bytes > 64 * kKiB;
-  });
-  for (const char* name : {"backup-1", "merge-1"}) {
-    Start(name);
-    world.RunFor(4s);
-  }
-  for (int i = 0; i < 3; ++i, HandOver()) Put("new", Noise(8 * kKiB));
-  Start(cluster.OwnerOf("k0"));
-  world.RunFor(5s);
-  std::string error;
-  for (int i = 0; i < 100 && error.empty(); ++i) error = client.Insist(Get("k" + std::to_string(i)), 5s).error;
-  Promised(error.empty() || Shards("serving") == 0, "status counts the shard as serving, and a read gets " + error);
-}
-
-class KnownWithThreeControllers : public KnownOutage {
- protected:
-  KnownWithThreeControllers() : KnownOutage({.shards = 1, .merges = 3, .backups = 1, .controllers = 3}) {}
-};
-
-TEST_F(KnownWithThreeControllers, EachLacksOneNodeAndTheLeaderLacksTheHeir) {
-  Put("k", "v");
-  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
-  std::vector<std::string> idle = cluster.Nodes(Role::kMerge);
-  std::erase(idle, cluster.MergerOf("k"));
-  const std::string leader = cluster.etcd().Snapshot().keys.at(std::string(control::kElectionPrefix) + "leader").bytes;
-  for (const std::string& controller : cluster.controllers()) {
-    if (leader.find(controller) != std::string::npos) {
-      Cut(controller, members[1]);
-    } else if (Triggered()) {
-      Cut(controller, idle.at(0));
-    }
-  }
-  cluster.Retire(members[0]);
-  world.RunFor(1min);
-  Promised(client.Run(Get("k"), members[1]).found == Values{"v"}, "nobody has taken the shard over");
 }
 
 class KnownWithManyWriteNodes : public KnownOutage {

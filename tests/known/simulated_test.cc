@@ -56,13 +56,6 @@ TEST_F(Known, ASecondMemberDiesBeforeTheFirstIsReplaced) {
   PromisedToServe();
 }
 
-TEST_F(Known, NoWriteNodeReachesTheMergerAfterARestart) {
-  for (const std::string& name : cluster.Nodes(Role::kWrite)) Cut(name, "merge-1");
-  CutPowerOf(cluster.Nodes());
-  StartAll(cluster.Nodes());
-  PromisedToServe();
-}
-
 class KnownWithTwoMembers : public Known {
  protected:
   KnownWithTwoMembers() : Known({.shards = 1, .writes = 1, .merges = 1, .backups = 1}) {}
@@ -89,27 +82,6 @@ TEST_F(KnownInTwoZones, TheZoneOfAMemberAndTheWitnessIsDestroyed) {
   world.RunFor(30s);
   ASSERT_TRUE(Succeeded(cluster.Salvage()));
   PromisedToServe();
-}
-
-class KnownWithASpareMerger : public Known {
- protected:
-  KnownWithASpareMerger() : Known({.shards = 1, .writes = 2, .merges = 2, .backups = 1}) {}
-};
-
-TEST_F(KnownWithASpareMerger, ASalvageMeetsAMergeNodeThatOnlyTheControllerReaches) {
-  HandOver();
-  const std::vector<std::string> holders = Names(cluster.PlacementOf("k").Holders());
-  for (const std::string& name : holders) Wipe(name);
-  StartAll(holders);
-  world.RunFor(20s);
-  const Placement active = cluster.node("write-1")->map().shards[0].active.value();
-  const std::string spare = Contains(Names(active.Holders()), std::string("merge-1")) ? "merge-2" : "merge-1";
-  for (const std::string& name : cluster.Nodes()) {
-    if (name != spare) Cut(name, spare);
-  }
-  SalvageOnceStuck();
-  world.RunFor(30s);
-  Promised(Stuck().empty(), "the shard waits for " + Stuck());
 }
 
 TEST_F(Known, AnOwnerDiesWhileNoControllerRuns) {

@@ -4,31 +4,6 @@ from known.marks import known
 from known.test_simulated import simulate_with_control
 
 
-@known("X15", seconds=1, strict=True)
-def test_status_counts_no_log_whose_files_were_removed():
-    simulate_with_control("AMembersLogFilesAreRemoved")
-
-
-@known("D2", seconds=1, strict=True)
-def test_status_counts_no_holder_that_has_just_died_in_silence():
-    simulate_with_control("StatusIsAskedJustAfterAHolderLostItsPowerAndDisk")
-
-
-@known("F2", seconds=1, strict=True)
-def test_a_salvage_claims_no_success_in_the_first_second_of_a_cut():
-    simulate_with_control("ASalvageComesJustAfterACut")
-
-
-@known("X17", seconds=1, strict=True)
-def test_a_shard_that_counts_as_serving_can_be_read_after_its_holders_return():
-    simulate_with_control("AFormerHolderThatLacksSomeFilesReturnsBeforeAWholeOne")
-
-
-@known("H5", seconds=1, strict=True)
-def test_a_shard_fails_over_though_each_controller_lacks_a_node():
-    simulate_with_control("EachLacksOneNodeAndTheLeaderLacksTheHeir")
-
-
 @known("V9", seconds=2, strict=True)
 def test_a_third_slow_node_loses_its_duties_too():
     simulate_with_control("ThreeOfEightAreSlow")

@@ -1,17 +1,14 @@
 """Outages and broken bounds that take real processes to show."""
 
 import contextlib
-import re
-import signal
 import subprocess
 import time
 
 from known.lab import SMALL, Lab, within
 from known.marks import known, promised
 from known.watch import meanwhile
-from known.wire import MIB, Link, ask, encode, names, tally, value_of
-from support.cluster import TERCET, Cluster, tercet, wait_until
-from support.held_syncs import HeldSyncs
+from known.wire import MIB, Link, ask, names, tally, value_of
+from support.cluster import TERCET, tercet, wait_until
 
 
 @contextlib.contextmanager
@@ -38,64 +35,6 @@ def test_a_backup_that_gets_no_large_packets_is_named_or_loses_its_files(tmp_pat
         assert within(30, lambda: lab.entries()["backup-1"]["state"] != "down")
         time.sleep(40)
         promised(lab.entries()["backup-1"]["ailment"] or lab.status()["shards"]["fully_copied"] == 8, lab.summary())
-
-
-@known("O62", seconds=55)
-def test_verify_ends_though_no_status_says_why_a_holder_can_not_go_on(tmp_path, monkeypatch):
-    disks = HeldSyncs(tmp_path, monkeypatch)
-    with Lab(tmp_path, {"hand_off_after": "1s"}, shards=4) as lab, disks.spoiled(lab.node("backup-1"), "full"):
-        lab.client.load(names("k", 100), 1000)
-        lab.wait_status(lambda status: status["deep_bytes"] > 100_000)
-        with killed_afterwards("verify", "--dir", lab.dir) as verify:
-            assert "backup-1" in verify.stdout.readline()
-            lab.kill("control-1")
-            promised(within(45, lambda: verify.poll() is not None), "it still waits after four times its patience")
-
-
-@known("O8", seconds=25)
-def test_status_is_not_healthy_while_etcd_would_refuse_the_controllers_certificate(tmp_path):
-    """The operator changes the authority, and does not restart etcd."""
-    def certify(path, *flags):
-        subprocess.run(["openssl", "req", "-x509", "-noenc", "-subj", f"/CN={path.name}", "-keyout", f"{path}.key",
-                        "-out", f"{path}.pem", *flags], check=True, capture_output=True)
-
-    with Cluster(tmp_path / "cluster", merge=1, backup=1, shards=4, tls=True) as cluster:
-        tls = cluster.dir / "tls"
-        certify(tls / "new")
-        (tls / "ca.pem").write_text((tls / "ca.pem").read_text() + (tls / "new.pem").read_text())
-        time.sleep(3)
-        certify(tls / "control-1", "-CA", tls / "new.pem", "-CAkey", tls / "new.key", "-addext",
-                f"subjectAltName=IP:{cluster.node('control-1')['host']}")
-        time.sleep(10)
-        before = cluster.run("status", check=False).stdout.partition("\n")[0]
-        cluster.kill("control-1", signal.SIGTERM)
-        cluster.run("local", "start", "control-1", check=False)
-        leads = within(5, lambda: cluster.run("status", check=False).returncode == 0)
-        promised(leads or not before.startswith("Healthy"), f"none can lead after a restart, and status said: {before}")
-
-
-@known("SU3", seconds=40)
-def test_a_surge_gets_no_sound_link_named_as_slow(tmp_path):
-    block = b"".join(encode("INCR", key) for key in names("m", 5000))
-
-    def pour(link):
-        with contextlib.suppress(BlockingIOError):
-            link.sent = (link.sent + link.socket.send(block[link.sent:])) % len(block)
-        with contextlib.suppress(BlockingIOError):
-            link.socket.recv(MIB)
-
-    def blamed():
-        return re.findall(r"(?:merge|backup)-\d loses duties: its network link is slow.*", lab.log("control-1"))
-
-    with Lab(tmp_path, shards=1024, write=3, gateway=1) as lab, contextlib.ExitStack() as stack:
-        links = [stack.enter_context(Link((lab.host, lab.port))) for _ in range(200)]
-        for link in links:
-            link.socket.setblocking(False)
-            link.sent = 0
-        with meanwhile(pour, links):
-            within(30, blamed)
-        lab.kill_together(lab.others())
-        promised(not blamed(), blamed())
 
 
 @known("S4", seconds=30)

@@ -55,11 +55,6 @@ def test_a_plain_salvage_frees_a_log_of_two_that_lost_the_zone_of_a_member_and_t
     simulate("TheZoneOfAMemberAndTheWitnessIsDestroyed")
 
 
-@known("O63", seconds=1, strict=True)
-def test_a_salvage_ends_though_only_the_controller_reaches_a_merge_node():
-    simulate("ASalvageMeetsAMergeNodeThatOnlyTheControllerReaches")
-
-
 @known("R35", seconds=1, strict=True)
 def test_a_shard_fails_over_though_no_controller_runs():
     simulate("AnOwnerDiesWhileNoControllerRuns")
@@ -88,8 +83,3 @@ def test_a_link_that_floods_at_once_is_named_within_six_seconds():
 @known("O52", seconds=3, strict=True)
 def test_a_backup_sheds_the_files_that_its_link_is_too_thin_for():
     simulate("ABackupsLinkHoldsButIsTooThinForItsFiles")
-
-
-@known("X24", seconds=1, strict=True)
-def test_a_shard_serves_after_a_restart_though_no_write_node_reaches_its_merger():
-    simulate("NoWriteNodeReachesTheMergerAfterARestart")

@@ -17,8 +17,21 @@ class LostTail : public LogTest {
     ASSERT_FALSE(Write('a', text));
     for (const char name : {'b', 'c'}) world.ResetConnections(host('a'), host(name));
   }
+  void MakeTextTooLongForMemory() {
+    text.resize(600 * kKiB);
+    for (char& byte : text) byte = static_cast<char>(world.random().Next());
+  }
+  void LeaveTheOnlyCopyOnAHungLog() {
+    world.Partition(host('a'), host('c'));
+    node('a').log().serving()->AppendWrites(text);
+    ASSERT_TRUE(world.RunUntil([&] { return !node('a').shown.empty(); }, 1s));
+    host('a').CutPower();
+    world.ResetConnections(host('c'), host('a'));
+    world.HealAll();
+    host('b').StallPool(Pool::kRead, true);
+  }
 
-  const std::string text = std::string(1000, 'x');
+  std::string text = std::string(1000, 'x');
 };
 
 TEST_F(LostTail, ADamagedRecordThatNoOtherMemberHadIsLeftOut) {
@@ -39,6 +52,7 @@ TEST_F(LostTail, ADamagedRecordThatNoOtherMemberHadIsLeftOut) {
 }
 
 TEST_F(LostTail, ARecordThatNoOtherMemberHadIsLeftOutIfItsReadHangs) {
+  MakeTextTooLongForMemory();
   const Placement first = Change("abc", {});
   ASSERT_TRUE(Write('a', "before"));
   WriteOnTheOwnerAlone();
@@ -53,15 +67,19 @@ TEST_F(LostTail, ARecordThatNoOtherMemberHadIsLeftOutIfItsReadHangs) {
   EXPECT_EQ(node('b').shown, (Texts{"before", "after"}));
 }
 
+TEST_F(LostTail, ARecentRecordWhoseReadHangsComesFromMemory) {
+  const Placement first = Change("abc", {});
+  LeaveTheOnlyCopyOnAHungLog();
+  const Placement second = Propose("cb", first);
+  world.RunFor(10s);
+  Activate(second);
+  EXPECT_EQ(node('c').shown, Texts{text});
+}
+
 TEST_F(LostTail, ARecordThatASilentMemberMayHaveIsWaitedForIfItsReadHangs) {
   const Placement first = Change("abc", {});
-  world.Partition(host('a'), host('c'));
-  node('a').log().serving()->AppendWrites(text);
-  ASSERT_TRUE(world.RunUntil([&] { return !node('a').shown.empty(); }, 1s));
-  host('a').CutPower();
-  world.ResetConnections(host('c'), host('a'));
-  world.HealAll();
-  host('b').StallPool(Pool::kRead, true);
+  MakeTextTooLongForMemory();
+  LeaveTheOnlyCopyOnAHungLog();
   Propose("cb", first);
   world.RunFor(10s);
   ASSERT_LT(node('b').log().follower()->commit(), 3U);

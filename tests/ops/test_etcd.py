@@ -102,3 +102,21 @@ def test_a_full_etcds_refusals_are_logged_and_counted(tmp_path):
         cluster.add("merge")
         wait_until(lambda: metric(cluster, "control-1", "tercet_controller_etcd_refusals_total") > 5, what="refusals")
         assert 1 <= log_of(cluster, "control-1").count("kv/txn: etcd is full") <= 3
+
+
+def test_status_says_so_while_etcd_would_refuse_the_controllers_new_certificate(tmp_path):
+    def certify(path, *flags):
+        subprocess.run(["openssl", "req", "-x509", "-noenc", "-subj", f"/CN={path.name}", "-keyout", f"{path}.key",
+                        "-out", f"{path}.pem", *flags], check=True, capture_output=True)
+
+    with Cluster(tmp_path / "cluster", merge=1, backup=1, shards=4, tls=True) as cluster:
+        tls = cluster.dir / "tls"
+        certify(tls / "new")
+        with (tls / "ca.pem").open("a") as authorities:
+            authorities.write((tls / "new.pem").read_text())
+        certify(tls / "control-1", "-CA", tls / "new.pem", "-CAkey", tls / "new.key", "-addext",
+                f"subjectAltName=IP:{cluster.node('control-1')['host']}")
+        cluster.wait_status(lambda status: status["degraded"] and "takes no new connection" in str(status["troubles"]))
+        cluster.kill("etcd-1")
+        cluster.start("etcd-1")
+        cluster.wait_status(lambda status: "etcd" not in [trouble["kind"] for trouble in status["troubles"]])

@@ -9,6 +9,25 @@ void LoseEtcdAndAllPower(Cluster& cluster) {
   cluster.etcd().Wipe();
 }
 
+class ThreeControllers : public Script {
+ protected:
+  ThreeControllers() : Script({.shards = 1, .merges = 3, .backups = 1, .controllers = 3}) {}
+};
+
+TEST_F(ThreeControllers, ALeaderThatLacksTheHeirMakesWayOnceForOneThatLacksAnotherNode) {
+  Put("k", "v");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  const std::string idle = cluster.MergerOf("k") == "merge-1" ? "merge-2" : "merge-1";
+  const std::string leader = cluster.etcd().Snapshot().keys.at("/tercet/election/leader").bytes;
+  for (const std::string& controller : cluster.controllers())
+    Cut(controller, leader.find(controller) != std::string::npos ? members[1] : idle);
+  cluster.Retire(members[0]);
+  world.RunFor(40s);
+  EXPECT_EQ(client.Run(Get("k"), members[1]).found, Values{"v"});
+  world.RunFor(1min);
+  EXPECT_EQ(world.counter("control.yielded"), 1);
+}
+
 // The parameter is how long after the first shard's opening that happens, in steps of 250 microseconds.
 class Creation : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Moments, Creation, testing::Range(0, 60, 3));

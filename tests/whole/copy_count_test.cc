@@ -65,6 +65,58 @@ TEST_F(ThreeHolders, EachDiskMayBeReplacedTheMomentThatStatusIsHealthy) {
   ExpectAllData();
 }
 
+TEST_F(ThreeHolders, OneThatHasJustDiedInSilenceIsNoCopy) {
+  Fill();
+  HandOver();
+  ASSERT_TRUE(AllClear());
+  Wipe("merge-1");
+  world.RunFor(5ms);
+  EXPECT_EQ(Shards("fully_copied"), 0);
+}
+
+TEST_F(ThreeHolders, NoShardServesJustAfterEveryNodeHasDiedInSilence) {
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
+  world.RunFor(50ms);
+  EXPECT_EQ(Shards("serving"), 0);
+}
+
+TEST_F(ThreeHolders, ALogWhoseFilesHaveJustBeenRemovedIsNoCopy) {
+  Fill();
+  world.RunFor(100ms);
+  ASSERT_TRUE(AllClear());
+  world.RunFor(5ms);
+  sim::Drive& drive = cluster.host("write-1").drive();
+  const std::vector<std::string> files = drive.List("log").value();
+  for (const std::string& file : files) ASSERT_TRUE(drive.Remove("log/" + file));
+  EXPECT_EQ(Shards("fully_copied"), 0);
+}
+
+TEST_F(ThreeHolders, AMemberThatCannotReadItsLogLetsShardsServeAndIsNoCopy) {
+  Fill();
+  sim::DiskFaults& faults = cluster.host("write-1").drive().faults();
+  faults.unreadable = "log/";
+  world.RunFor(15s);
+  for (const std::string& name : cluster.Nodes(Role::kBackup)) {
+    cluster.host(name).Kill();
+    world.RunFor(10s);
+  }
+  Fill();
+  world.RunFor(1s);
+  ASSERT_THAT(cluster.Status().value().at("troubles").dump(), HasSubstr("failing-disk"));
+  EXPECT_EQ(Shards("serving"), kShards);
+  EXPECT_EQ(Shards("single_copy"), kShards);
+  faults.hung = true;
+  world.RunFor(4s);
+  EXPECT_EQ(Shards("serving"), 0);
+}
+
+TEST_F(ThreeHolders, ASalvageClaimsNoSuccessJustAfterACut) {
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) CutFromCluster(name);
+  world.RunFor(50ms);
+  const auto salvaged = cluster.Await<AdminClient::Salvaged>([this](auto done) { cluster.admin().Salvage({}, done); });
+  EXPECT_FALSE(salvaged && salvaged->all_freed);
+}
+
 TEST_F(ThreeHolders, OneThatCannotGetNewFilesIsNoCopy) {
   Cut("backup-2", "merge-1");
   Cut("backup-2", "backup-1");

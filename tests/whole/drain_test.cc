@@ -156,7 +156,10 @@ TEST_F(ReplacedHolders, TheirFilesAreNotCalledLostOnceTheyAreBack) {
 }
 
 // The first that the parameter names returns empty, and then the second with its files.
-class EmptyReturningHolder : public ReplacedHolders, public testing::WithParamInterface<std::vector<std::string>> {};
+class EmptyReturningHolder : public ReplacedHolders, public testing::WithParamInterface<std::vector<std::string>> {
+ protected:
+  void ExpectTheSecondToBeUsed();
+};
 
 INSTANTIATE_TEST_SUITE_P(Each, EmptyReturningHolder,
                          testing::Values(std::vector<std::string>{"backup-1", "merge-1"},
@@ -164,6 +167,19 @@ INSTANTIATE_TEST_SUITE_P(Each, EmptyReturningHolder,
 
 TEST_P(EmptyReturningHolder, IsNotPreferredToOneWithTheFiles) {
   cluster.host(GetParam().front()).drive().Wipe();
+  ExpectTheSecondToBeUsed();
+}
+
+TEST_P(EmptyReturningHolder, NorIsOneThatLacksOnlyItsLargeFiles) {
+  sim::Drive& drive = cluster.host(GetParam().front()).drive();
+  for (const auto& [path, content] : drive.Save().files) {
+    if (!path.starts_with("deep/") || content.size() <= 64 * kKiB) continue;
+    ASSERT_TRUE(drive.Remove(path));
+  }
+  ExpectTheSecondToBeUsed();
+}
+
+void EmptyReturningHolder::ExpectTheSecondToBeUsed() {
   for (const std::string& name : GetParam()) {
     Start(name);
     world.RunFor(4s);

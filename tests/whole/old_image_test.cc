@@ -134,6 +134,7 @@ TEST_F(BothOnImagesWithAVotelessBackup, StopTheShardThatItFollowedFurther) {
 }
 
 TEST_F(BothOnImagesWithAVotelessBackup, WaitForItWhileItIsUpAndOutOfTheirReach) {
+  world.ForceChaos("control.relay_refused", true);  // As by a leader of release 0.4.0.
   const std::string bystander = Contains<std::string>(members, "backup-1") ? "backup-2" : "backup-1";
   cluster.host("control-1").Kill();
   Overwrite();
@@ -148,11 +149,14 @@ TEST_F(BothOnImagesWithAVotelessBackup, WaitForItWhileItIsUpAndOutOfTheirReach) 
   world.RunFor(10s);
   EXPECT_NE(client.Insist(Get("k"), 2s).error, "");
   EXPECT_THAT(Stuck(), testing::HasSubstr(bystander + " to answer"));
+  world.ForceChaos("control.relay_refused", false);
+  ExpectRefusal();
   world.HealAll();
   ExpectRefusal();
 }
 
 TEST_F(BothOnImagesWithAVotelessBackup, TrueDisksGoOnWithoutItOnTheOperatorsWord) {
+  world.ForceChaos("control.relay_refused", true);  // As by a leader of release 0.4.0.
   const std::string bystander = Contains<std::string>(members, "backup-1") ? "backup-2" : "backup-1";
   Overwrite();
   CutPowerOf(members);
@@ -186,6 +190,11 @@ class RestartBesideBrokenLinks : public SalvageScript {
 };
 
 TEST_F(RestartBesideBrokenLinks, ShardsGoToTheOwnerThatReachesTheirMerger) { ExpectEveryShardToServe("merge-1", 0s); }
+
+TEST_F(RestartBesideBrokenLinks, AMergerThatNoWriteNodeReachesIsAskedThroughTheLeader) {
+  Cut("write-3", "merge-1");
+  ExpectEveryShardToServe("merge-1", 0s);
+}
 
 TEST_F(RestartBesideBrokenLinks, ShardsGoToTheOwnerThatReachesTheirMember) { ExpectEveryShardToServe("backup-1", 0s); }
 

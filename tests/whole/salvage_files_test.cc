@@ -254,7 +254,18 @@ TEST_F(SalvageBesideABrokenLink, AsksAHolderThroughAnother) {
   ExpectToServe();
 }
 
+TEST_F(SalvageBesideABrokenLink, AsksAHolderThatNoNodeReachesThroughTheLeader) {
+  LoseTheHoldersDisks();
+  for (const std::string& name : cluster.Nodes()) {
+    if (name != stranger) Cut(name, stranger);
+  }
+  SalvageOnceStuck();
+  world.RunFor(30s);  // Each attempt draws its relay.
+  ExpectToServe();
+}
+
 TEST_F(SalvageBesideABrokenLink, NamesAHolderThatNobodyReachesAndWaitsForIt) {
+  world.ForceChaos("control.relay_refused", true);  // As by a leader of release 0.4.0.
   LoseTheHoldersDisks();
   for (const std::string& name : cluster.Nodes()) {
     if (name != stranger) Cut(name, stranger);

@@ -28,6 +28,7 @@ class OldImages : public SalvageScript {
   }
 
   void SalvageWithoutTheOwner() {
+    world.ForceChaos("control.relay_refused", true);  // As by a leader of release 0.4.0.
     CutPowerOf(others);
     world.Isolate(cluster.host(owner));
     for (const std::string& name : others) cluster.host(name).drive().Restore(images.at(name));

@@ -177,6 +177,18 @@ TEST_F(Ward, ThreeNodesThatAreSlowAtOnceAreEachBlamedForTheirOwnFault) {
   EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
 }
 
+// The merge node with the shard pings the write nodes, and the other mostly does not.
+class LopsidedWard : public Ward {
+ protected:
+  LopsidedWard() : Ward({.shards = 4, .writes = 3, .merges = 2, .backups = 2}) {}
+};
+
+TEST_F(LopsidedWard, NoLinkIsNamedWhenEveryWriteNodeIsBusy) {
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) Stutter(cluster.host(name), 3ms, 90ms);
+  world.RunFor(30s);
+  EXPECT_EQ(world.counter("control.ailment.slow-link"), 0);
+}
+
 // The seed decides whether the node's reports stop, come late, or are overtaken by a neighbour's suspicion.
 class ThinLink : public testing::TestWithParam<uint64_t> {};
 

@@ -207,9 +207,11 @@ class Verification {
   Result<> AllCanGoOn() {
     const auto stalled = [now = Now()](const Candidate& node) { return now - node.excused_at > kPatience; };
     if (std::ranges::none_of(nodes_, stalled)) return {};
-    const auto status = session_.Status();
+    // Twice, as one search may end just before an election does.
+    const auto status = session_.Status().or_else([this](const Error&) { return session_.Status(); });
+    const std::string unknown = status ? "" : "it gets no further, and " + status.error().message;
     for (Candidate& node : nodes_) {
-      const std::string_view hindrance = status ? Hindrance(*status, node) : "";
+      const std::string_view hindrance = status ? Hindrance(*status, node) : unknown;
       if (hindrance.empty()) {
         node.excused_at = Now();
       } else if (stalled(node)) {

@@ -16,7 +16,7 @@ class AdminServer : public Operation {
  public:
   explicit AdminServer(const OperationContext& context);
 
-  Result<AdminReply> Handle(const AdminRequest& request);
+  void Handle(const AdminRequest& request, Responder<AdminRequest> respond);
   Result<AdminReply> Handle(const KeepNode& request);
   Result<AdminReply> Handle(const GetSettings& request) { return context_.configurator.Handle(request); }
   Result<AdminReply> Handle(const ChangeSetting& request) { return context_.configurator.Handle(request); }
@@ -24,6 +24,7 @@ class AdminServer : public Operation {
   void Tick() override;
 
  private:
+  Result<AdminReply> Answer(const AdminRequest& request, const Absentees& absentees);
   Result<AdminReply> Remove(const std::string& name, uint64_t command);
   // Whether what was ordered about the node would outlast the loss of etcd, or of this controller.
   bool Recorded(NodeId node) const;
@@ -34,6 +35,7 @@ class AdminServer : public Operation {
   Membership& members_;
   Salvager salvages_;
   Emptier emptier_;
+  Muster muster_;
   // The commands that have asked for each drain, and those that must not begin theirs again by asking how far it is.
   std::map<NodeId, std::set<uint64_t>> commands_;
   std::set<uint64_t> called_off_;

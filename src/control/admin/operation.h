@@ -31,6 +31,7 @@ struct OperationContext {
 // Something that operators ask of the leading controller. It lives for one term, and has a row in operations.cc.
 //
 // It is made from an OperationContext, and has `Result<AdminReply> Handle(const Request&)` for each of its requests.
+// One that answers later takes a Responder too.
 // The client repeats a request until the reply says that it has finished, so repeating one must do no harm.
 class Operation {
  public:

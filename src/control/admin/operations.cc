@@ -21,7 +21,12 @@ void ServeRequest(Peers& peers, const Operations::Finder& find, size_t row) {
   peers.Serve<Request>([find, row](const Process&, const Request& request, Responder<Request> respond) {
     const auto found = find();
     if (!found) return respond(AdminReply{.redirect = found.error()});
-    respond(static_cast<Kind&>((**found)[row]).Handle(request));
+    Kind& operation = static_cast<Kind&>((**found)[row]);
+    if constexpr (requires { operation.Handle(request); }) {
+      respond(operation.Handle(request));
+    } else {
+      operation.Handle(request, std::move(respond));
+    }
   });
 }
 

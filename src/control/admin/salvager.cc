@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/status/copy_count.h"
 #include "control/status/rulings.h"
 
 namespace tercet::control {
@@ -15,7 +16,7 @@ constexpr Duration kSeekSurvivorsEvery = 3s;
 // A shard that is stuck does not show it in the first seconds of a new epoch, as after a change of leader.
 size_t IdleShardsBesides(const Outlook& outlook, const std::vector<StuckShard>& stuck) {
   std::vector<bool> idle(outlook.shards.all().size());
-  for (ShardId id = 0; id < idle.size(); ++id) idle[id] = !outlook.shards.Serves(id);
+  for (ShardId id = 0; id < idle.size(); ++id) idle[id] = !Commits(outlook, id, /*on_full_disks=*/true);
   for (const StuckShard& shard : stuck) idle[shard.id] = false;
   return static_cast<size_t>(std::count(idle.begin(), idle.end(), true));
 }

@@ -24,6 +24,7 @@ using control::HttpClient;
 
 // A request that meets an election in etcd hangs for 7 s. Its caller does better to ask again.
 constexpr Duration kTimeout = 1s;
+constexpr Duration kNewConnectionEvery = 3s;
 constexpr int kKeysPerPage = 1000;
 constexpr uint16_t kDefaultPort = 2379;
 constexpr size_t kQuotedBytes = 200;
@@ -144,10 +145,11 @@ class Etcd : public Registry {
       return {};
     };
     for (size_t index = 0; index < members_.size(); ++index) {
+      if (members_[index].server.tls) TryNewConnection(members_[index]);
       // A member answers this by itself, so an election does not make the living ones pass for dead.
       Callback<Result<>> done = [this, index, each](const Result<>& state) {
         client_.SetDown(index, !state && state.error().code == Code::kTimeout);
-        each(members_[index].address, state);
+        each(members_[index].address, state ? members_[index].admits : state);
       };
       Call(members_[index].client, "maintenance/status", Json::object(), std::move(done), read);
     }
@@ -170,11 +172,15 @@ class Etcd : public Registry {
 
  private:
   struct Member {
-    Member(Runtime& runtime, const HttpClient::Server& server)
-        : address(ToString(server.address)), client(runtime, {server}) {}
+    Member(Runtime& runtime, const HttpClient::Server& at)
+        : server(at), address(ToString(at.address)), client(runtime, {at}) {}
 
+    HttpClient::Server server;
     std::string address;
     HttpClient client;  // It reaches only this member, and the surveys keep its connection open.
+    std::unique_ptr<HttpClient> newcomer;
+    Instant newcomer_due;
+    Result<> admits;  // The last newcomer.
   };
 
   struct Page {
@@ -182,6 +188,24 @@ class Etcd : public Registry {
     bool more = false;
     int64_t revision = 0;
   };
+
+  // Certificates are checked only when a connection is made, so those that are open hide a refusal until a restart.
+  void TryNewConnection(Member& member) {
+    if (runtime_.Now() < member.newcomer_due) return;
+    member.newcomer_due = Instant::max();
+    member.newcomer = std::make_unique<HttpClient>(runtime_, std::vector{member.server});
+    const auto note = [this, &member](const Result<HttpClient::Reply>& reply) {
+      member.newcomer_due = runtime_.Now() + (reply ? kNewConnectionEvery : 0s);
+      member.admits = {};
+      if (reply) return;
+      member.admits = Fail(
+          Code::kUnavailable,
+          fmt::format("it takes no new connection ({}), so this controller could not lead after a restart. Check the "
+                      "certificates, and restart etcd if their authority has changed",
+                      reply.error().message));
+    };
+    member.newcomer->Post("/v3/maintenance/status", "{}", kNewConnectionEvery + 3 * read_time(), note);
+  }
 
   // etcd does not tell its limits, so they are found by halving.
   void Shrink(size_t refused, const Error& refusal) {

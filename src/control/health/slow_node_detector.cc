@@ -24,6 +24,9 @@ constexpr Duration kReportLife = 2 * kReportInterval;
 
 // A node is slow when a delay of its own is this many times the usual one, and above the floor for its kind.
 constexpr double kOutlier = 4;
+// A ping waits for a few turns of the loop that answers it, and a timer for half a turn. So where a whole role is busy,
+// a round trip of this many times its lateness says nothing of the link.
+constexpr double kRoundTripPerLateness = 8;
 // In a disturbed cluster a late loop must stand out this many times further.
 constexpr double kDisturbedLeeway = 3;
 // Slowness may cost a role this many shares, or this part of all if that is more.
@@ -199,8 +202,12 @@ void SlowNodeDetector::Tick() {
   disturbance_.Note(std::llround(Median(std::move(commits_us))) * 1us, elapsed);
   UpdateUsual(usual_disk_wait_us_, Median(std::move(disk_waits)), elapsed);
 
+  surge_us_ = 0;
   for (size_t role = 0; role < by_role.size(); ++role) {
     Survey(by_role[role], elapsed, norms_[role]);
+    if (norms_[role].nodes > 1) surge_us_ = std::max(surge_us_, norms_[role].delays_us[0]);
+  }
+  for (size_t role = 0; role < by_role.size(); ++role) {
     for (const Patient& patient : by_role[role]) {
       Diagnosis& diagnosis = patient.chart->diagnosis;
       const Ailment before = diagnosis.current();
@@ -298,7 +305,9 @@ SlowNodeDetector::Sign SlowNodeDetector::WorstSign(const Patient& patient, const
     const double us = patient.delays_us[i];
     const double leeway = std::pow(load, kind.load_exponent) * (replaying ? kOutlier : 1) *
                           (disturbance_.on() && kind.ailment == Ailment::kSlowCpu ? kDisturbedLeeway : 1);
-    const double excess = us / (leeway * std::max(Microseconds(kind.floor), kOutlier * norm.delays_us[i]));
+    const double explained = kind.ailment == Ailment::kSlowLink ? kRoundTripPerLateness * surge_us_ : 0;
+    const double excess =
+        us / std::max(explained, leeway * std::max(Microseconds(kind.floor), kOutlier * norm.delays_us[i]));
     if (excess > 1) {
       return {kind.ailment, excess, us > Microseconds(kind.severe),
               fmt::format(fmt::runtime(kind.words), Words(us), Words(norm.delays_us[i]))};

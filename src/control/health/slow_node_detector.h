@@ -125,6 +125,7 @@ class SlowNodeDetector {
   std::array<Norm, 3> norms_;  // By role.
   Disturbance disturbance_;
   double usual_disk_wait_us_ = 0;
+  double surge_us_ = 0;  // How late the loops of the busiest role run, of those that have several nodes.
   Instant ticked_at_;
 };
 

@@ -103,6 +103,13 @@ bool Fleet::NoteFiles(ShardId shard, Files files) {
   // A new leader never saw who was, but somebody must have been.
   if (files.roll_called && state.once_whole.empty()) state.once_whole = files.unreleased;
   state.files = std::move(files);
+  std::erase_if(state.tried, [&](const Process& holder) {
+    return !WasWhole(shard, holder.node) || IsWhole(shard, holder) || !Runs(holder);
+  });
+  for (const Process& holder : state.files.holders) {
+    if (WasWhole(shard, holder.node) && Lacks(shard, holder) && Runs(holder) && !Contains(state.tried, holder))
+      state.tried.push_back(holder);
+  }
   const auto drains = [this](NodeId node) { return Of(node).draining; };
   if (!state.files.unreleased.empty() || std::ranges::any_of(state.former_holders, drains)) return true;
   const auto may_go = [&](NodeId node) { return drains(node) || !Of(node).alive(); };

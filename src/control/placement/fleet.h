@@ -169,12 +169,15 @@ class Fleet {
   bool WasWhole(ShardId shard, NodeId node) const { return Contains(shards_[shard].once_whole, node); }
   // The node has started with no deep file, so what it once had no longer counts.
   void NoteEmptyDisk(NodeId node);
+  // Whether it was whole once, but this process has had a place since and has lacked files there.
+  bool FellShort(ShardId shard, const Process& holder) const { return Contains(shards_[shard].tried, holder); }
 
  private:
   struct Shard {
     std::optional<Placement> placement;
     std::vector<NodeId> former_holders;  // The latest last.
     Files files;
+    std::vector<Process> tried;  // See FellShort.
     std::vector<NodeId> once_whole;
   };
 

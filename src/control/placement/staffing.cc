@@ -114,8 +114,8 @@ class Staffing {
     std::vector<const Worker*> nodes = LeftOut();
     std::erase_if(nodes, [this](const Worker* node) { return !MayAnchor(*node); });
     const auto best = std::ranges::max_element(nodes, {}, [&](const Worker* node) {
-      return std::tuple(HasWholeTree(node->process), WasWhole(node->process), Names(old_.Holders(), node->id()),
-                        node->role == Role::kBackup);
+      return std::tuple(HasWholeTree(node->process), WasWhole(node->process), !fleet_.FellShort(shard_, node->process),
+                        Names(old_.Holders(), node->id()), node->role == Role::kBackup);
     });
     return best == nodes.end() ? nullptr : *best;
   }

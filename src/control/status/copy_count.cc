@@ -42,7 +42,8 @@ bool Copies::InTwoZones() const { return !newest_in_doubt && SpanTwoZones(on); }
 
 bool Present(const Outlook& outlook, const Process& process) {
   const Worker& worker = outlook.fleet.Of(process.node);
-  return worker.process == process && worker.presence == Presence::kUp && !worker.stalled && !worker.leaving;
+  return worker.process == process && worker.presence == Presence::kUp && !worker.stalled && !worker.leaving &&
+         !outlook.absentees.silent.contains(process.node);
 }
 
 CopyCount CountCopies(const Outlook& outlook, ShardId id) {
@@ -52,7 +53,10 @@ CopyCount CountCopies(const Outlook& outlook, ShardId id) {
   const Holdings& holdings = shard.holdings;
   const bool fresh = outlook.shards.Serves(id);
   const auto files = [&](const Holding& holding) { return Count(outlook, holding, active.Holders(), fresh); };
-  return {.log = Count(outlook, holdings.log(), active.members, fresh),
+  Copies log = Count(outlook, holdings.log(), active.members, fresh);
+  const auto lost = [&](const Process& member) { return outlook.absentees.without_log.contains(member.node); };
+  log.newest_in_doubt |= std::erase_if(log.on, lost) > 0;
+  return {.log = std::move(log),
           .files = holdings.overstates_files() ? files(ByTheirOwnWord(outlook, holdings.files(), active.owner()))
                                                : files(holdings.files())};
 }
@@ -65,6 +69,22 @@ bool FilesOutOfReach(const Outlook& outlook, ShardId id) {
   return std::ranges::none_of(shard.record.active->Holders(), [&](const Process& holder) {
     return outlook.fleet.Of(holder.node).alive() && owner.Reaches(holder.node);
   });
+}
+
+bool Commits(const Outlook& outlook, ShardId id, bool on_full_disks) {
+  if (!outlook.shards.Serves(id)) return false;
+  const Shard& shard = outlook.shards.all()[id];
+  const std::vector<Process>& members = shard.record.active->members;
+  const auto votes = [&](size_t i) -> LogIndex {
+    if (!outlook.fleet.Runs(members[i]) || outlook.absentees.silent.contains(members[i].node)) return 0;
+    const Worker& worker = outlook.fleet.Of(members[i].node);
+    const Node& node = *outlook.roster.Find(members[i].node);
+    // Of a member other than the owner, a commit needs nothing but syncs.
+    const bool syncs =
+        i != 0 && node.report.load.vitals.log_syncs && node.record.address_fault.empty() && !shard.serving()->stalled;
+    return (!worker.stalled || syncs) && (on_full_disks || !worker.disk_full) ? 1 : 0;
+  };
+  return votes(0) != 0 && HeldTwice(members, votes) != 0;
 }
 
 bool MembersOutOfReach(const Outlook& outlook, ShardId id) {

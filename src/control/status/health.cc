@@ -26,8 +26,11 @@ std::vector<std::string> WhyNotHealthy(const Outlook& outlook, const ShardTally&
 
   if (!outlook.acting) reasons.emplace_back("the leading controller has yet to hear from enough nodes to act");
   nodes([&](const NodeRow&, const Node& node) { return Blocks(outlook, node); }, "can't work, and writes depend on it");
-  nodes([&](const NodeRow&, const Node& node) { return outlook.detector.InDoubt(node.id()); },
-        "is late with its reports or its heartbeats");
+  nodes(
+      [&](const NodeRow&, const Node& node) {
+        return outlook.detector.InDoubt(node.id()) || outlook.absentees.silent.contains(node.id());
+      },
+      "is late with its reports or its heartbeats");
   nodes([&](const NodeRow& row,
             const Node& node) { return !row.down() && outlook.now < outlook.detector.Of(node.id()).shaky_until; },
         "was found down more than once, as on a starved machine, and gets its share back shortly");

@@ -10,6 +10,7 @@
 #include "control/nodes/roster.h"
 #include "control/shards/shards.h"
 #include "control/status/archive_view.h"
+#include "control/status/muster.h"
 
 namespace tercet::control {
 
@@ -33,6 +34,7 @@ struct Outlook {
   Version version = 0;
   Version attainable_version = 0;      // By `tercet upgrade`.
   std::optional<ArchiveView> archive;  // While it is on.
+  Absentees absentees;                 // If a muster has just ended.
 };
 
 }  // namespace tercet::control

@@ -57,8 +57,8 @@ class Tallier {
  private:
   bool TakesRequests(ShardId id, bool on_full_disks = false) const {
     const Shard& shard = outlook_.shards.all()[id];
-    return outlook_.shards.Serves(id) && CanCommit(fleet_, *shard.record.active, on_full_disks) &&
-           shard.serving()->waiting_for.empty() && !FilesOutOfReach(outlook_, id) && !MembersOutOfReach(outlook_, id);
+    return Commits(outlook_, id, on_full_disks) && shard.serving()->waiting_for.empty() &&
+           !FilesOutOfReach(outlook_, id) && !MembersOutOfReach(outlook_, id);
   }
 
   void CountRisks(const ShardRecord& record, const CopyCount& copies) {

@@ -13,6 +13,7 @@ class StatusCache {
   StatusCache(Runtime& runtime, Function<Outlook()> look) : runtime_(runtime), look_(std::move(look)) {}
 
   const std::string& Get(Format format);
+  bool Has(Format format) const { return runtime_.Now() < rendered_[static_cast<size_t>(format)].stale_at; }
 
  private:
   struct Rendered {

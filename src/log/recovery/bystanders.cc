@@ -1,5 +1,6 @@
 #include "log/recovery/bystanders.h"
 
+#include "cluster/relay.h"
 #include "log/protocol/succession.h"
 
 namespace tercet {
@@ -21,16 +22,19 @@ std::vector<NodeId> Bystanders::Awaited(const Placement& placement) const {
 
 void Bystanders::Ask(NodeId holder, const Placement& placement) {
   if (!asking_.insert(holder).second) return;
-  context_.peers.Call(holder, AskReached{shard_, IncarnationsIn(placement)}, kAskAgainAfter,
-                      life_.Bind([this, holder, epoch = placement.epoch](const Result<AskReached::Reply>& reply) {
-                        asking_.erase(holder);
-                        // That error comes from release 0.2.0, which does not know the question.
-                        if (!reply && reply.error().code != Code::kInvalid) return;
-                        const AskReached::Reply answer = reply.value_or(AskReached::Reply());
-                        answered_.emplace(holder, epoch);
-                        reached_ = std::max(reached_, Reached{answer.epoch, answer.index});
-                        on_answer_(holder, answer.marks);
-                      }));
+  const AskReached question{shard_, IncarnationsIn(placement)};
+  auto done = life_.Bind([this, holder, epoch = placement.epoch](const Result<AskReached::Reply>& reply) {
+    asking_.erase(holder);
+    // That error comes from release 0.2.0, which does not know the question.
+    if (!reply && reply.error().code != Code::kInvalid) return;
+    const AskReached::Reply answer = reply.value_or(AskReached::Reply());
+    answered_.emplace(holder, epoch);
+    reached_ = std::max(reached_, Reached{answer.epoch, answer.index});
+    on_answer_(holder, answer.marks);
+  });
+  if (context_.peers.Suspected(holder))
+    return CallThroughLeader(context_.peers, context_.map.leader, holder, question, kAskAgainAfter, std::move(done));
+  context_.peers.Call(holder, question, kAskAgainAfter, std::move(done));
 }
 
 Reached Bystanders::reached() const {

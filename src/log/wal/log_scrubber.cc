@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint32_t kStepBytes = 1 * kMiB;
 constexpr Duration kRest = 250ms;
+constexpr Duration kLongestGlance = 100ms;
 
 std::optional<uint32_t> VerifySome(Disk& disk, SegmentId segment, uint32_t offset, uint32_t end) {
   const auto file = disk.Open(SegmentPath(segment), OpenMode::kRead);
@@ -74,6 +75,24 @@ void LogScrubber::Look() {
     runtime_.Count(kDiskErrorEvent);
     if (was_readable) runtime_.Log(Severity::kWarning, "the disk gives errors: " + found.read.error().message);
   }));
+}
+
+void LogScrubber::Glance(Callback<bool> done) {
+  await_glance_.push_back(std::move(done));
+  runtime_.After(kLongestGlance, glance_timer_.Bind([this] { EndGlance(false); }));
+  if (std::exchange(glancing_, true)) return;
+  runtime_.Compute(
+      Pool::kCopy, [&disk = runtime_.log_disk(), segments = wal_.SyncedEnds()] { return FindMissing(disk, segments); },
+      life_.Bind([this](const std::vector<SegmentId>& missing) {
+        glancing_ = false;
+        const SegmentEnds kept = wal_.SyncedEnds();
+        EndGlance(std::ranges::any_of(missing, [&kept](SegmentId segment) { return kept.contains(segment); }));
+      }));
+}
+
+void LogScrubber::EndGlance(bool missing) {
+  glance_timer_.Reset();
+  for (Callback<bool>& done : std::exchange(await_glance_, {})) done(missing);
 }
 
 // A segment that was freed meanwhile can't be read either, but is no longer there to be condemned.

@@ -16,6 +16,8 @@ class LogScrubber {
   void Demand();
   // Whether that has been read, and no damaged segment is left in the log.
   bool verified() const { return !hurried_ && !wal_.HasCondemned(); }
+  // Looks at once whether a file is gone or cut short. If the disk is slow to say, `done` hears that none is.
+  void Glance(Callback<bool> done);
 
  private:
   struct Findings {
@@ -24,6 +26,7 @@ class LogScrubber {
   };
 
   void Look();
+  void EndGlance(bool missing);
   void Condemn(SegmentId segment, std::string_view fault);
   void Start();
   void Step(uint32_t offset);
@@ -34,9 +37,12 @@ class LogScrubber {
   bool demanded_ = false;  // Another round must follow the one that is under way.
   bool hurried_ = false;   // Until that has ended.
   bool looking_ = false;
+  bool glancing_ = false;
+  std::vector<Callback<bool>> await_glance_;
   bool readable_ = true;  // At the last look.
   Ticker ticker_;
   Ticker look_ticker_;
+  Lifetime glance_timer_;
   Lifetime life_;
 };
 

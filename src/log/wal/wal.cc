@@ -210,7 +210,9 @@ Location Wal::Append(std::string_view record) {
   RequestFlush();
   segments_.rbegin()->second.live_bytes += record.size();
   room_.spendable_bytes -= std::min<uint64_t>(room_.spendable_bytes, record.size());
-  return open_->Add(record);
+  const Location location = open_->Add(record);
+  last_records_.Add(location, record);
+  return location;
 }
 
 void Wal::AfterSync(Task task) {
@@ -470,6 +472,16 @@ void Wal::Remove(SegmentId id, bool set_aside) {
 }
 
 void Wal::Read(std::vector<Location> locations, Callback<Reading> done) {
+  // Only then, since a read of the disk is also what finds damage.
+  if (HasOverdueRead()) {
+    Reading kept;
+    for (const Location& location : locations) kept.push_back(last_records_.Find(location));
+    if (std::ranges::all_of(kept, [](const auto& record) { return record.has_value(); })) {
+      runtime_.Count("log.read_from_memory");
+      return runtime_.Post(
+          life_.Bind([kept = std::move(kept), done = std::move(done)]() mutable { done(std::move(kept)); }));
+    }
+  }
   auto read = [&disk = runtime_.log_disk(), locations = std::move(locations), last_old = last_of_version_1_] {
     return ReadRecords(disk, locations, last_old);
   };

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "log/wal/beats.h"
+#include "log/wal/last_records.h"
 #include "log/wal/segment.h"
 #include "log/wal/segment_list.h"
 #include "log/wal/segment_loader.h"
@@ -167,6 +168,7 @@ class Wal {
   uint32_t small_syncs_ = 0;
   Duration sync_latency_{};
   std::multiset<Instant> reads_;  // When each that is under way began.
+  LastRecords last_records_;
 
   Deferred flush_;
   Deferred retire_;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "cluster/relay.h"
 #include "cluster/salvage_rank.h"
 #include "deep/common/files.h"
 #include "deep/common/rescue.h"
@@ -24,7 +25,8 @@ class Recall : public std::enable_shared_from_this<Recall> {
         left_(std::move(left)),
         done_(std::move(done)) {}
 
-  void AskForManifests(std::vector<NodeId> holders) {
+  void AskForManifests(std::vector<NodeId> holders, NodeId leader) {
+    leader_ = leader;
     holders_ = std::move(holders);
     for (const NodeId node : holders_) {
       for (const bool whole : {false, true}) {
@@ -48,19 +50,21 @@ class Recall : public std::enable_shared_from_this<Recall> {
     };
     if (const std::optional<NodeId> relay = RelayTo(question.to)) {
       runtime_.Count("deep.recall_relayed");
+      if (*relay == leader_)
+        return CallThroughLeader(peers_, leader_, question.to, question.request, kTimeout, std::move(done));
       peers_.Call(*relay, question, kTimeout, std::move(done));
     } else {
       peers_.Call(question.to, question.request, kTimeout, std::move(done));
     }
   }
 
-  // A holder that is out of reach may have the only copy, so it is asked through another. That one may not reach it
-  // either, so each recall draws its own.
+  // A holder that is out of reach may have the only copy, so it is asked through another, or the leader. That one may
+  // not reach it either, so each recall draws its own.
   std::optional<NodeId> RelayTo(NodeId holder) {
     if (!peers_.Suspected(holder)) return std::nullopt;
     std::vector<NodeId> relays = holders_;
     std::erase_if(relays, [this](NodeId node) { return peers_.Suspected(node); });
-    if (relays.empty()) return std::nullopt;
+    relays.insert(relays.end(), std::max<size_t>(relays.size(), 1), leader_);  // Every other time.
     if (!draw_) draw_ = runtime_.Random();
     return relays[*draw_ % relays.size()];
   }
@@ -123,6 +127,7 @@ class Recall : public std::enable_shared_from_this<Recall> {
   const IndexRanges left_;
   Callback<Checkpoint> done_;
   std::vector<NodeId> holders_;
+  NodeId leader_{};
   std::set<NodeId> remember_;  // Those that have any manifest of the shard.
   std::vector<Manifest> earlier_;
   std::map<uint64_t, std::vector<RunInfo>> runs_;  // That holders know of, by the salvage that began their history.
@@ -171,7 +176,7 @@ void RecallCheckpoint(Runtime& runtime, Peers& peers, const ClusterMap& map, Sha
     if (node.up && node.role != Role::kWrite) holders.push_back(id);
   }
   std::make_shared<Recall>(runtime, peers, shard, ManifestOf(logged), left, std::move(done))
-      ->AskForManifests(std::move(holders));
+      ->AskForManifests(std::move(holders), map.leader);
 }
 
 void MarkManifest(Checkpoint& checkpoint, Waiver waiver) {

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/health/detector.h"
+#include "control/nodes/roster.h"
+
+namespace tercet::control {
+
+// Nodes that count as up, and that a muster has found wanting.
+struct Absentees {
+  std::set<NodeId> silent;
+  std::set<NodeId> without_log;
+
+  bool empty() const { return silent.empty() && without_log.empty(); }
+};
+
+// Asks every node that counts as up whether it still is. Reports leave a fault unseen for about a second, and an
+// operator's script may act on status straight after it has caused one. The outcome changes only what is said.
+class Muster {
+ public:
+  Muster(Runtime& runtime, Peers& peers, const Roster& roster, const Detector& detector)
+      : runtime_(runtime), peers_(peers), roster_(roster), detector_(detector) {}
+
+  // `done` runs within about a second, and maybe at once.
+  void Call(Callback<const Absentees&> done);
+  // To be called about ten times a second.
+  void Tick();
+
+ private:
+  struct Round {
+    Instant began;
+    std::map<NodeId, uint64_t> awaited;  // With the number of each one's last report before the round.
+    Absentees absentees;
+    Callback<const Absentees&> done;
+  };
+
+  void Ask(uint64_t round, const Process& process);
+  void EndIfDone(uint64_t round);
+
+  Runtime& runtime_;
+  Peers& peers_;
+  const Roster& roster_;
+  const Detector& detector_;
+  uint64_t last_round_ = 0;
+  std::map<uint64_t, Round> rounds_;
+  Lifetime life_;
+};
+
+}  // namespace tercet::control
