@@ -86,6 +86,8 @@ class Pairing {
       return Refuse("{} is no data folder: it holds the log of {}. Give that one to --data, and this one to --wal-dir",
                     data_path_.native(), (*misplaced)->other_path);
     }
+    // The other folder's disk may be why the move was given up.
+    if (!*ours) std::ignore = DropAbandonedMove();
     if (wal_path_.empty()) {
       if (!*ours) return nullptr;
       return Refuse("the data folder {} keeps its log in {}; give that folder to --wal-dir", data_path_.native(),
@@ -172,10 +174,36 @@ class Pairing {
     return (*begun ? Result<>() : DropFormerLog())
         .and_then([&] { return WriteNote(data_, data_path_ / kMoving, id, wal_path_); })
         .and_then([&] { return WriteNote(**wal, wal_path_ / kPair, id, data_path_); })
-        .and_then([&] { return CopySegments(**wal); })
+        .and_then([&] {
+          Result<> copied = CopySegments(**wal);
+          if (!copied) std::ignore = DropCopies(**wal, wal_path_);
+          return copied;
+        })
         .and_then([this] { return Exchange(); })
         .and_then([this] { return DropFormerLog(); })
         .and_then([&wal] { return std::move(wal); });
+  }
+
+  static Result<> DropCopies(Disk& wal, const fs::path& path) {
+    return RemoveAll(path / kLog).and_then([&wal] { return wal.SyncFolder("."); });
+  }
+
+  // No purge would find the copies that a move left in a folder which the node no longer names. If that folder is not
+  // mounted now, the note stays for a later start. One that a node has run on holds more than copies.
+  Result<> DropAbandonedMove() {
+    const std::optional<Note> begun = ReadNote(data_path_ / kMoving).value_or(std::nullopt);
+    if (!begun || SameFolder(begun->other_path, wal_path_)) return {};
+    const fs::path target = begun->other_path;
+    const std::optional<Note> theirs = ReadNote(target / kPair).value_or(std::nullopt);
+    std::error_code error;
+    if (!theirs || theirs->id != begun->id || !SameFolder(theirs->other_path, data_path_) ||
+        fs::exists(target / kUsedBy, error) || fs::exists(target / "node", error)) {
+      return {};
+    }
+    return OpenDataFolder(target, kWalFolder)
+        .and_then([&](const std::unique_ptr<Disk>& wal) { return DropCopies(*wal, target); })
+        .and_then([&] { return RemoveAll(target / kPair); })
+        .and_then([this] { return DropFormerLog(); });
   }
 
   Result<> CopySegments(Disk& wal) {

@@ -111,6 +111,21 @@ TEST_F(WalFolder, AMoveThatWasCutShortBeginsAgainFromTheLogAsItIsNow) {
   EXPECT_EQ(Content("wal/log/2.log"), "later");
 }
 
+TEST_F(WalFolder, AMoveThatFailsOrIsAbandonedLeavesNoCopies) {
+  fs::create_directory(root / "data/log/2.log");
+  ASSERT_THAT(Start("data", "wal"), HasSubstr("can't copy"));
+  EXPECT_EQ(Content("wal/log/1.log"), "none");
+
+  // As if it had been killed instead.
+  fs::create_directory(root / "wal/log");
+  ASSERT_TRUE(ReplaceFile(root / "wal/log/1.log", "records"));
+  fs::copy(root / "data", root / "trial", fs::copy_options::recursive);
+  EXPECT_EQ(Start("trial", ""), "");
+  EXPECT_EQ(Content("wal/log/1.log"), "records");
+  EXPECT_EQ(Start("data", ""), "");
+  EXPECT_TRUE(fs::is_empty(root / "wal"));
+}
+
 TEST_F(WalFolder, OneThatWasGivenUpIsRefusedIfItReturns) {
   ASSERT_EQ(Start("data", "wal"), "");
   fs::remove(root / "data/log");
