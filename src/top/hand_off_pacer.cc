@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/hand_off_period.h"
-
 namespace tercet {
 namespace {
 
@@ -12,6 +10,8 @@ namespace {
 constexpr uint64_t kLeastRoundBytes = 512 * kMiB;
 // A search for the largest looks at every top, so among many it picks several.
 constexpr size_t kTopsPerPick = 64;
+// However small, a hand-off costs each holder a file and several syncs. So no more than these may fall due together.
+constexpr size_t kMostAtOnce = 64;
 
 }  // namespace
 
@@ -19,6 +19,7 @@ void HandOffPacer::Account::Add(uint64_t bytes) {
   if (bytes_ == 0) {
     since_ = pacer_.runtime_.Now();
     place_ = pacer_.waiting_.insert(pacer_.waiting_.end(), this);
+    place_in_line_ = pacer_.waiting_.size();
     pacer_.AwaitTurn();
   }
   bytes_ += bytes;
@@ -60,16 +61,24 @@ void HandOffPacer::FindLargest() {
                                  &Account::ready_bytes);
 }
 
+// A long line starts early, and moves so that its last top is in time too.
 Instant HandOffPacer::NextTurn() const {
-  return std::max({turn_ends_, count_allows_, waiting_.front()->since_ + settings_.hand_off_after / 10 * 9});
+  const Duration longest = settings_.hand_off_after / 10 * 9;
+  Instant due = waiting_.front()->since_ + longest;
+  if (waiting_.size() > kMostAtOnce) {
+    const Instant last = std::max(turn_due_, waiting_.front()->since_);
+    due = std::min(due, last + longest / static_cast<int64_t>(waiting_.back()->place_in_line_));
+  }
+  return std::max(turn_ends_, due);
 }
 
-// The next turn never moves earlier, so one timer will do.
 void HandOffPacer::AwaitTurn() {
-  if (waiting_.empty() || std::exchange(awaiting_turn_, true)) return;
-  runtime_.After(std::max(NextTurn() - runtime_.Now(), Duration()), life_.Bind([this] {
+  if (waiting_.empty() || NextTurn() >= wakes_at_) return;
+  wakes_at_ = NextTurn();
+  life_.Reset();
+  runtime_.After(std::max(wakes_at_ - runtime_.Now(), Duration()), life_.Bind([this] {
     while (!waiting_.empty() && NextTurn() <= runtime_.Now()) TakeTurn(*waiting_.front());
-    awaiting_turn_ = false;
+    wakes_at_ = Instant::max();
     AwaitTurn();
   }));
 }
@@ -80,8 +89,9 @@ void HandOffPacer::TakeTurn(Account& account) {
   const Duration round = settings_.hand_off_after;
   const double share =
       static_cast<double>(account.bytes_) / static_cast<double>(std::max(2 * bytes_, kLeastRoundBytes));
-  turn_ends_ = now + std::chrono::duration_cast<Duration>(round * share);
-  if (!cramped_) count_allows_ = std::max(count_allows_, now - round) + round / kAgedHandOffs;
+  // A late timer costs the line no time.
+  turn_due_ = std::max(NextTurn(), now - round / int64_t{kMostAtOnce});
+  turn_ends_ = turn_due_ + std::chrono::duration_cast<Duration>(round * share);
   account.hand_over_();
 }
 

@@ -12,7 +12,7 @@ namespace tercet {
 // steady stream. Shards that began together would otherwise hand over together, every time.
 //
 // Past `top_bytes` the largest goes, which happens exactly as fast as writes arrive. Below that, tops whose writes have
-// grown old take turns. A turn is as long as its share of the bytes, and their number is bounded too.
+// grown old take turns. A turn is as long as its share of the bytes, and many tops spread theirs evenly.
 class HandOffPacer {
  public:
   // The writes of one top that are not yet meant for an offer.
@@ -41,15 +41,13 @@ class HandOffPacer {
     uint64_t bytes_ = 0;
     bool busy_ = false;
     Instant since_;
+    size_t place_in_line_ = 0;             // As it was then, from 1.
     std::list<Account*>::iterator place_;  // While it has bytes.
     Task hand_over_;
   };
 
   HandOffPacer(Runtime& runtime, const Settings& settings)
       : runtime_(runtime), settings_(settings), shed_(runtime, [this] { Shed(); }) {}
-
-  // While disks are full, turns are not bounded in number: each may carry the deletions that make room.
-  void SetCramped(bool cramped) { cramped_ = cramped; }
 
  private:
   void ChangeReady(uint64_t from, uint64_t to);
@@ -66,9 +64,8 @@ class HandOffPacer {
   uint64_t bytes_ = 0;
   uint64_t ready_bytes_ = 0;
   Instant turn_ends_ = Instant::min();
-  Instant count_allows_ = Instant::min();
-  bool cramped_ = false;
-  bool awaiting_turn_ = false;
+  Instant turn_due_ = Instant::min();  // The last one.
+  Instant wakes_at_ = Instant::max();
   Deferred shed_;
   Lifetime life_;
 };

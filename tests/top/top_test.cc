@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "base/hand_off_period.h"
 #include "top/rig.h"
 
 namespace tercet::test {
@@ -106,17 +105,15 @@ TEST(Top, ASmallOneWithALongLogIsOffered) {
   EXPECT_TRUE(shard.AwaitOffer(1s));
 }
 
-TEST(Top, ManyShardsThatBeganTogetherHandOverEvenly) {
-  Node node(1, {.hand_off_after = 1s});
+TEST(Top, ManyShardsThatBeganTogetherHandOverEvenlyAndInTime) {
+  Node node(1, {.hand_off_after = 30s});
   std::deque<Shard> shards;
   for (ShardId id = 0; id < 1000; ++id) shards.emplace_back(node, id, true).Write({{"k", "v"}});
-  node.world.RunFor(1s);
-  auto offered = std::ranges::count(shards, 1, &Shard::offers);
-  EXPECT_LE(offered, 72);
-  for (Duration passed = 1s; passed < HandOffPeriod(node.settings, 1000); passed += 1s) {
-    node.world.RunFor(1s);
+  ptrdiff_t offered = 0;
+  for (int tenth = 0; tenth < 10; ++tenth) {
+    node.world.RunFor(3s);
     const auto before = std::exchange(offered, std::ranges::count(shards, 1, &Shard::offers));
-    EXPECT_LE(offered - before, 66);
+    EXPECT_LE(offered - before, 1000 / 9 + 2);
   }
   EXPECT_EQ(offered, 1000);
 }
