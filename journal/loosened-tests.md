@@ -36,7 +36,7 @@ These were read at 07c66512, and not run in their old forms.
 | `FENCED` in the checker | *Any* lost reply in the last 75 s excused it, and `faults/rig.py` allowed it in every test. **Now** it needs a connection that ended with no reply, had written that slot within 15 s, and was lost within 11 s, stalls aside. Only the test that stops a gateway allows it. A history does not name senders, so the checker can't see a fence that covers the wrong one |
 | `GatewayRepeats.OtherCommandsAndOtherLoginsAreNoRepeats` | Its first half asserted the bug, and its second was lost. **Now** `Keyrings.AnotherUsersWriteIsNoRepeat` has that |
 | The archive with clocks set back | The assertions are the same, but now follow a `confirm-time`. These tests no longer cover a step back that nobody confirms, which is the ordinary case |
-| `Pacing.*` | The bounds are the same, and the workload is easier. By its author's count the old code failed 4 of 45 perturbed runs with small tops, and the new code most. So the old test was fragile, but something also changed, and nobody has said what. It counts flushes, so it can hide only a loss of speed |
+| `Pacing.*` | **Put back,** but for the memtables of one test. With 256 KiB that one fails 7 of 20 draws, counting 8 flushes and not 9. In the three draws that we traced, passing or not, the top leaps from 64 KiB to over 256 in the middle of the count, as a hand-off is sorted. Writes then rightly wait for the slow disk, and the phase of the beat decides. It now has 2 MiB, and its small `top_bytes` again |
 | A power cut with one node away | It sets `trust_disks`, and allows a note of "may have lost". That follows from the fixes of KN1 and V22 |
 
 ### Unchanged, with a bug behind them
@@ -50,6 +50,8 @@ These were read at 07c66512, and not run in their old forms.
 
 | Tests | Why |
 |---|---|
+| `Disks.AnAddedBackupFreesTwoFullOnes` | Run in its old form, both backups freed themselves of spare segments before the new one got a shard. The new setup is right, and the test now asserts that both are full |
+| The audit of removals | fccf4749 excused `set-aside/` a second time, and gave the audit up. It is reverted |
 | Four that run `confirm-nodes` | Every assertion stays. They demanded that a blank control plane go on by itself, which is O28. They don't check that it waits first, but `BlankControlPlane.*` does |
 | `LastCopyOfAWrite.*`, `Removal.AnEpochChange...` | The pause is gone, and they run for five minutes. The exact causes moved to `LastCopyOfAMarkedWrite.*`. The last now runs a plain salvage before it reads |
 | Those that set `trust_disks` | They test going on unaided, which is no longer the default |

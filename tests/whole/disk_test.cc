@@ -48,8 +48,9 @@ TEST_F(Disks, AnAddedBackupFreesTwoFullOnes) {
   }
   Workload workload(cluster);
   world.RunFor(5s);
-  const std::string added = cluster.Add(Role::kBackup);
   const auto freed = [&](const std::string& name) { return !cluster.node(name)->Report().load.disk_full; };
+  ASSERT_TRUE(std::ranges::none_of(full, freed));
+  const std::string added = cluster.Add(Role::kBackup);
   ASSERT_TRUE(world.RunUntil([&] { return std::ranges::all_of(full, freed); }, 20s));
   EXPECT_EQ(cluster.node(added)->Report().shards_kept, 2);
   EXPECT_TRUE(Succeeded(workload.AwaitWrites()));

@@ -7,13 +7,8 @@ namespace {
 
 class Pacing : public Script {
  protected:
-  Pacing() : Script(WithRoomyTops({.shards = 4, .writes = 1, .merges = 1, .backups = 2})) {}
-
-  // A top that fills while flushes are counted holds writes back for a reason of its own.
-  static Shape WithRoomyTops(Shape shape) {
-    shape.settings.memtable_bytes = shape.settings.top_bytes = 8 * kMiB;
-    return shape;
-  }
+  explicit Pacing(const Settings& settings = TinySettings())
+      : Script({.shards = 4, .writes = 1, .merges = 1, .backups = 2, .settings = settings}) {}
 
   // Runs clients that each wait for a reply, and gives the share of their writes that waited for a beat.
   double ShareHeldBack(int clients) {
@@ -47,7 +42,18 @@ TEST_F(Pacing, ASteadyStreamSharesOneFlushInEachBeat) {
   EXPECT_EQ(acknowledged, 7000U);
 }
 
-TEST_F(Pacing, AHeavyStreamFlushesLessOftenOnlyWhileCommitsAreBehind) {
+// Sorting a hand-off would fill tiny memtables, and writes would then wait for the slow disk and not for a beat.
+class PacingWithMemory : public Pacing {
+ protected:
+  static Settings Roomy() {
+    Settings settings = TinySettings();
+    settings.memtable_bytes = 2 * kMiB;
+    return settings;
+  }
+  PacingWithMemory() : Pacing(Roomy()) {}
+};
+
+TEST_F(PacingWithMemory, AHeavyStreamFlushesLessOftenOnlyWhileCommitsAreBehind) {
   const auto flushes_in_120ms = [&](Duration disk_delay) {
     for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = disk_delay;
     uint64_t before = 0;

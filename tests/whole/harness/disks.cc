@@ -145,14 +145,6 @@ bool HasFileOutOfReach(Cluster& cluster, ShardId shard) {
   return !std::ranges::includes(within, beyond);
 }
 
-// A salvage numbers its epoch by the time of day.
-bool HasBeenSalvaged(Cluster& cluster) {
-  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
-    if (cluster.PlacementOf(cluster.TagIn(shard)).epoch.number > UINT32_MAX) return true;
-  }
-  return false;
-}
-
 void DeleteSetAside(Cluster& cluster, const std::string& node) {
   sim::Drive& drive = cluster.host(node).drive();
   for (const std::string& path : drive.Files()) {
@@ -198,14 +190,12 @@ Result<> AuditRemoval(Cluster& cluster, const std::string& node, Duration limit,
         return removal.error().message.find(words) != std::string::npos;
       };
       const auto is_needed = says("least_zones") ? IsLastOfSecondZone : IsNeededHolder;
-      if ((says(kSetAsideFolder) && HasBeenSalvaged(cluster)) || is_needed(cluster, node, {})) return {};
+      if (is_needed(cluster, node, {})) return {};
       if (cluster.world().Now() > deadline || !is_needed(cluster, node, unable)) return Fail(removal.error());
       for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) from_before.insert(placement_of(shard).epoch);
       continue;
     }
     if (removal && removal->finished) break;
-    if (removal && removal->progress.find(kSetAsideFolder) != std::string::npos && HasBeenSalvaged(cluster))
-      DeleteSetAside(cluster, node);
     if (cluster.world().Now() > deadline) return Fail(Code::kTimeout, "the removal of " + node + " never ends");
     for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
       const Placement placement = placement_of(shard);

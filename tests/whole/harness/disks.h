@@ -45,7 +45,4 @@ Result<> AuditStatus(Cluster& cluster);
 // beside a free one only if the disks that run have each of its files on two machines. Then audits status.
 Result<> AuditWaits(Cluster& cluster);
 
-// Only after a salvage may files that are set aside hold a removal up.
-bool HasBeenSalvaged(Cluster& cluster);
-
 }  // namespace tercet::whole
