@@ -13,4 +13,4 @@ A budget that the operator set is never changed. A gateway's `--memory` defaults
 
 **Tests.** `MemoryFit.*`, `ControlGroups.*` and `tests/ops/test_memory_limit.py`. All use a mock of the control group's files, so none has met the kernel's killer.
 
-**What remains.** The [fixed limits](../docs/memory.md#limits) on requests and backlogs do not shrink, so huge requests or a frozen peer can still pass a small limit. A limit that changes is seen at the next start.
+**What remains.** The limits on requests and backlogs did not shrink at first, which was [a bug](bugs/memory-limit-huge-requests-passed-a-small-container.md). A limit that changes is seen at the next start.

@@ -41,5 +41,20 @@ were still counted against the deep ones, so the hand-off was taken. The merge o
 A thinning is a merge of one run that also reads the newer ones (`RunMerge::Options::masks`). To the steward it is an ordinary merge, so no format changed. It is planned only when a merge of all runs is due and might not fit,
 so it costs nothing on a disk with room. The first version trusted the planner's forecast of the output, which takes a tombstone to be as large as any entry. It expected 59 MiB for 92, and never thinned. Tests: `BacklogInOneTable.*`, `MergePolicy.RunsAreThinnedOneByOneWhereAllDoNotFit` and `RunMerge.MasksHideEntriesAndAddNone`; the seeds also choose it at random.
 
-**What is left.** What remains of some run must fit the room that is free, which may take deleting half of that run. Deletions reach the holders only with the writes before them. So if a shard's backlog is larger than the room that is free, deleting only older
-keys of that shard is not enough: some of the backlog must be deleted too, or keys of other shards, or room be added.
+**The backlog itself** was the last part. Deletions reach the holders only with the writes before them. With 32 MiB of old keys on a disk of 56 MiB and a backlog of 26 MiB, deleting seven old keys in eight freed nothing.
+
+| Option | Outcome |
+|---|---|
+| Let deletions overtake the backlog | Only reasoned. The deep levels would show a state that the log never had, to scans, lagging backups and the archive |
+| Install the backlog and the merge in one step | Only reasoned. Both trees must be on the disk at once, which is 62 MiB |
+| The controller works out a limit | Not built. It knows every disk, but its news takes half a second, and there may be no controller |
+| **Take no such backlog** | Chosen |
+
+The one rule is that **files and debt together stay within the line at which the holders count as full** (`shard/write/debt_room`). The room behind that line is then left for deletions and their merges. A write node asks its holders once a second, and
+25 times a second once it has used a quarter of its share. It adds the answers up as shards could be placed: on some merge node, and on two machines or zones. So one full disk beside others with room stops nothing.
+It counts its debt as it was *before* it asked, since what is handed over meanwhile is in neither figure. Test: `KeptRoom.NoBacklogIsTakenThatWouldKeepDeletionsFromAHolderThatIsDown`.
+
+It costs a message of version 4. A cluster whose holders have less room than `debt_limit_bytes` absorbs a smaller surge.
+
+**What is left.** A backlog can still be too large if a disk loses room after it was counted on, or if a write node starts while the holder is down. Some of the backlog must then be deleted too, or room be added.
+What remains of some run must also fit the room that is free.

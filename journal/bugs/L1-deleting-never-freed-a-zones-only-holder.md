@@ -21,3 +21,6 @@ The merger made the same mistake twice: in the room that it planned merges for, 
 
 The second is the price of keeping a last tree. The outputs of merges may use all the room, since they give it back, but a stale tree keeps their inputs. A margin for them would let the deletions in and then keep out the merge that they lead to, so we added none.
 Setting `least_zones=1`, emptying that disk and setting it to 2 again brought the cluster back to two zones.
+
+**The backlog** has since been bounded by [the rule for room](H14-deleting-never-frees-a-full-merge-disk.md), which counts zones. Writes now stop when the zone's only holder is full, and not at the debt limit, and deleting seven in eight is enough:
+`KeptRoomOfAZone.WritesStopWithItsOnlyHolderWhichDeletingThenFrees`. The table's second case was not run again.

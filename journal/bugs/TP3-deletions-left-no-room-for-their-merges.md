@@ -13,4 +13,10 @@ A larger margin for deletions would have kept them from a disk that is already t
 
 **Test.** `FullBackupOfManyShards.MergesGetInWhenDeletionsHaveTakenTheLastRoom`.
 
-**What is left.** Another program, or files of a backup's tops, can still take that quarter.
+**Another program** could still take that quarter, and deleting then freed nothing. So a holder keeps the room in a real file, `node/merge-reserve`, which counts as free wherever fullness is judged.
+To give it up as soon as the disk is full would hand it to a file that keeps growing. It goes only when files arrive that need it, and writes have stopped by then.
+A holder with few files keeps none, since deleting them could not get its disk back under the line. Test: `KeptRoom.DeletingFreesADiskWhoseLastByteAnotherProgramTook`.
+
+**Cost.** `df` shows up to 1.25 GiB and one shard's tables more in use. An older release ignores the file, and does not remove it.
+
+**What is left.** A program that is still writing takes the room when it is set free. A value file whose live part is larger than the reserve must wait for smaller ones.

@@ -19,12 +19,11 @@ std::string Size(uint64_t bytes) { return FormatSize(static_cast<double>(bytes))
 
 }  // namespace
 
-uint64_t DefaultMemtableBytes(uint64_t machine_bytes, uint64_t cores, uint64_t limit) {
-  constexpr uint64_t kLeastShares = 16;
-  constexpr uint64_t kMost = 4 * kGiB;  // A restart replays what was in memory.
-  const uint64_t step = Settings().memtable_bytes;
-  const uint64_t share = std::min(machine_bytes / std::max(cores, kLeastShares), limit / kLeastShares);
-  return std::clamp(share / step * step, step, kMost);
+uint64_t PerMilleOfLimits(const Settings& settings, Role role, uint64_t limit) {
+  constexpr uint64_t kForWholeLimits = 3 * kGiB;
+  constexpr uint64_t kForLargestValue = 33;
+  const uint64_t taken = kWorkBytes + settings.cache_bytes + (role == Role::kMerge ? 0 : settings.memtable_bytes);
+  return std::clamp<uint64_t>((limit - std::min(limit, taken)) / (kForWholeLimits / 1000), kForLargestValue, 1000);
 }
 
 std::string FitToMemory(Settings& settings, Role role, uint64_t limit) {

@@ -99,10 +99,9 @@ Result<bool> RunNodeOnce(NodeFlags flags) {
   PosixRuntime& runtime = **created;
   Settings& settings = flags.node.settings;
   const uint64_t limit = posix::MemoryLimit().value_or(UINT64_MAX);
-  if (std::ranges::count(settings.named, "memtable_bytes") == 0)
-    settings.memtable_bytes = DefaultMemtableBytes(posix::MachineMemoryBytes(), posix::MachineCores(), limit);
   const std::string fit = FitToMemory(settings, flags.node.role, limit);
   if (!fit.empty()) runtime.Log(Severity::kWarning, fit);
+  runtime.ShrinkLimits(PerMilleOfLimits(settings, flags.node.role, limit));
   std::unique_ptr<Node> node;
   const auto leave = [&] { node->Leave([&runtime] { runtime.Stop(); }); };
   // Asked twice, it does not wait for the hand-over.

@@ -60,6 +60,9 @@ inline constexpr Feature kRunLabels{4};
 // Each base and snapshot in an archive has a mark, which a sweep removes first.
 inline constexpr Feature kArchiveMarks{4};
 
+// Holders tell write nodes how much room they have.
+inline constexpr Feature kDebtRoom{4};
+
 // A cluster stops taking writes when it finds a standby's fence in its archive, and reports which demotions that has.
 inline constexpr Feature kSiteFences{4};
 

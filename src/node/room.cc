@@ -5,6 +5,7 @@
 
 #include "deep/holder/holder.h"
 #include "runtime/reserve.h"
+#include "shard/common/messages.h"
 #include "top/top.h"
 
 namespace tercet {
@@ -14,6 +15,8 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kMeasureEvery = 400ms;
 // From a measurement, through the controller, to the owners that write to this node's log.
 constexpr Duration kNewsTakes = 2s;
+constexpr Duration kGarbageGoesWithin = 1500ms;
+constexpr Duration kAskedLately = 120ms;
 
 uint64_t Margin(const DiskSpace& space) { return std::min(space.total_bytes / 10, 2 * kGiB); }
 
@@ -47,6 +50,14 @@ bool NoRoomForLog(const ClusterMap& map, MachineId self) {
 
 RoomWatch::RoomWatch(NodeContext& node, RoleService& role)
     : node_(node), role_(role), ticker_(node.runtime, kTick, [this] { Tick(); }) {
+  if (const Holder* holder = role.holder()) {
+    node.peers.Serve<AskRoom>(life_.Bind([this, holder](const Process&, AskRoom, Responder<AskRoom> respond) {
+      asked_at_ = node_.runtime.Now();
+      // For a moment a backup has each write in its log, its top and its files.
+      const uint64_t copies = role_.tops() != nullptr ? 3 : 1;
+      respond(AskRoom::Reply{node_.disk.full ? 0 : holder->room().spare_bytes() / copies});
+    }));
+  }
   Measure();
 }
 
@@ -108,7 +119,7 @@ void RoomWatch::OnMeasured(const DiskSpace& space, const DiskSpace& log_space) {
   const uint64_t for_log = RoomForLog(log_space, segment);
   const uint64_t kept_from_files = RoomForLog(space, segment);
   const bool starved = role_.holder() != nullptr && role_.holder()->room().starved();
-  const bool full = starved || wal.full() || FullWithout(0) || LogFullWithout(0);
+  const bool full = StaysPastItsLine() || starved || wal.full();
   if (std::exchange(node_.disk.full, full) != full) node_.control.ReportSoon();
   node_.disk.spent = log_space.free_bytes < for_log / 4 || space.free_bytes < kept_from_files / 4;
   node_.disk.free_bytes = space.free_bytes;
@@ -117,10 +128,24 @@ void RoomWatch::OnMeasured(const DiskSpace& space, const DiskSpace& log_space) {
   const uint64_t spendable = (log_space.free_bytes - std::min(log_space.free_bytes, for_log / 2)) / 2;
   wal.SetRoom({tight, tight ? std::min(spendable, for_log / 4) : spendable, node_.disk.spent});
   if (log_space.free_bytes < for_log || space.free_bytes < kept_from_files) {
-    reserve_whole_ = false;
-  } else if (!reserve_whole_) {
+    reserved_for_.reset();
+  } else if (reserved_for_ != node_.map().shards.size()) {
     RefillReserve();
   }
+}
+
+bool RoomWatch::StaysPastItsLine() {
+  // A log gives its last segment up when the disk is full, and begins another as soon as it is not.
+  const uint64_t slack = node_.disk.full ? std::min(node_.settings.log_segment_bytes, log_space_.total_bytes / 64) : 0;
+  if (node_.runtime.has_log_disk() && LogFullWithout(slack)) return true;
+  if (!FullWithout(slack)) {
+    had_room_at_ = measured_at_;
+    return false;
+  }
+  // Write nodes that ask this often wait at the line. Garbage, a merge or a log may be about to give room back.
+  const bool may_pass = asked_at_ > measured_at_ - kAskedLately &&
+                        space_.free_bytes > RoomKeptFrom(Claimant::kTopFile, space_, node_.settings.log_segment_bytes);
+  return !may_pass || node_.disk.full || measured_at_ - kGarbageGoesWithin > had_room_at_;
 }
 
 // What a backup has in its tops will arrive once more, as hand-offs, before the tops and their log can go.
@@ -151,15 +176,17 @@ bool RoomWatch::LogFullWithout(uint64_t bytes) const {
 
 void RoomWatch::RefillReserve() {
   if (std::exchange(refilling_, true)) return;
+  const size_t shards = node_.map().shards.size();
   node_.runtime.Compute(
       Pool::kCopy,
-      [&disk = node_.runtime.disk(), &log_disk = node_.runtime.log_disk(), segment = node_.settings.log_segment_bytes] {
-        const Result<> filled = FillReserve(disk, segment);
-        return filled && &log_disk != &disk ? FillReserve(log_disk, segment) : filled;
+      [&disk = node_.runtime.disk(), &log_disk = node_.runtime.log_disk(), segment = node_.settings.log_segment_bytes,
+       shards] {
+        const Result<> filled = FillReserve(disk, segment, shards);
+        return filled && &log_disk != &disk ? FillReserve(log_disk, segment, shards) : filled;
       },
-      life_.Bind([this](const Result<>& filled) {
+      life_.Bind([this, shards](const Result<>& filled) {
         refilling_ = false;
-        reserve_whole_ = filled.has_value();
+        if (filled) reserved_for_ = shards;
       }));
 }
 

@@ -25,6 +25,7 @@ class RoomWatch {
   void Tick();
   void Measure();
   void OnMeasured(const DiskSpace& space, const DiskSpace& log_space);
+  bool StaysPastItsLine();
   deep::Holdings Held() const;
   uint64_t KeptByWriteNode() const;
   bool FullWithout(uint64_t bytes) const;
@@ -36,12 +37,14 @@ class RoomWatch {
   DiskSpace space_;
   DiskSpace log_space_;  // The same, unless the log has a disk of its own.
   Instant measured_at_;
+  Instant asked_at_ = Instant::min();  // For its room.
+  Instant had_room_at_ = Instant::min();
   bool measuring_ = false;
   uint64_t log_bytes_ = 0;   // As of `measured_at_`.
   uint64_t log_growth_ = 0;  // What the log may gain before its writers hear that the disk is full.
   uint64_t debt_bytes_ = 0;
   uint64_t top_bytes_ = 0;
-  bool reserve_whole_ = false;
+  std::optional<size_t> reserved_for_;  // So many shards, if the reserve is whole.
   bool refilling_ = false;
   Ticker ticker_;
   Lifetime life_;

@@ -72,10 +72,6 @@ std::string HostName() {
   return name.data();
 }
 
-uint64_t MachineMemoryBytes() { return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE); }
-
-uint64_t MachineCores() { return sysconf(_SC_NPROCESSORS_ONLN); }
-
 Result<uint64_t> KernelId() {
   // LXC and systemd-nspawn mount an id of the container's own over the kernel's.
   if (FileSystemType(kBootId) != PROC_SUPER_MAGIC && access("/run/systemd/container", F_OK) == 0) {

@@ -10,9 +10,6 @@
 namespace tercet::posix {
 
 std::string HostName();
-// Of the whole machine, whatever this process may use.
-uint64_t MachineMemoryBytes();
-uint64_t MachineCores();
 
 // The same for all processes and containers on one kernel until it reboots, and never zero.
 Result<uint64_t> KernelId();

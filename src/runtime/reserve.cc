@@ -10,7 +10,10 @@ namespace {
 constexpr const char* kFolder = "reserve";
 constexpr int kPieces = 16;
 constexpr uint64_t kLeastPieceBytes = 16 * kKiB;
-constexpr uint64_t kLargestPieceBytes = kMiB;
+constexpr uint64_t kMostBytesForWrites = 16 * kMiB;
+// A new epoch logs the shard's manifest twice, and a process may use only half of the reserve.
+constexpr uint64_t kBytesPerShard = 8 * kKiB;
+constexpr const char* kMergeReserve = "node/merge-reserve";
 
 struct Piece {
   std::string path;
@@ -60,19 +63,32 @@ Result<> CheckRoom(Disk& disk, Claimant claimant, uint64_t log_segment_bytes, ui
   return {};
 }
 
-Result<> FillReserve(Disk& disk, uint64_t log_segment_bytes) {
+Result<> FillReserve(Disk& disk, uint64_t log_segment_bytes, size_t shards) {
   const auto space = disk.MakeFolder(kFolder).and_then([&] { return disk.Space(); });
   if (!space) return Fail(space.error());
-  const uint64_t share = RoomForLog(*space, log_segment_bytes) / 2 / kPieces / kDiskBlockBytes * kDiskBlockBytes;
-  const uint64_t bytes = std::clamp(share, kLeastPieceBytes, kLargestPieceBytes);
+  const uint64_t for_writes = std::min(RoomForLog(*space, log_segment_bytes) / 2, kMostBytesForWrites);
+  const uint64_t most = space->total_bytes / 10;
+  const uint64_t for_seals = std::min(shards * kBytesPerShard, most);
+  const uint64_t share = std::max(for_writes, for_seals) / kPieces / kDiskBlockBytes * kDiskBlockBytes;
+  const uint64_t bytes = std::max(share, kLeastPieceBytes);
   for (int piece = 0; piece < kPieces; ++piece) {
     if (auto room = CheckRoom(disk, Claimant::kTopFile, log_segment_bytes, bytes); !room) return room;
     const auto file = disk.Open(PathOf({static_cast<char>('a' + piece)}), OpenMode::kWrite);
     if (!file) return Fail(file.error());
-    if ((*file)->Size().value_or(0) >= bytes) continue;
+    const uint64_t had = (*file)->Size().value_or(0);
+    // The folder may have come from a larger disk.
+    if (had > bytes && for_seals == most) std::ignore = (*file)->Truncate(bytes);
+    if (had >= bytes) continue;
     if (auto made = (*file)->Allocate(bytes).and_then([&] { return (*file)->Sync(); }); !made) return made;
   }
   return disk.SyncFolder(kFolder);
+}
+
+uint64_t SizeMergeReserve(Disk& disk, std::optional<uint64_t> bytes) {
+  if (bytes == 0U) std::ignore = disk.Remove(kMergeReserve);
+  const auto file = disk.Open(kMergeReserve, bytes > 0U ? OpenMode::kWrite : OpenMode::kRead);
+  if (file && bytes > 0U) std::ignore = (*file)->Allocate(bytes.value_or(0));
+  return file ? (*file)->Size().value_or(0) : 0;
 }
 
 Result<> BorrowingRoom(Disk& disk, const Function<Result<>() const>& save) {

@@ -25,8 +25,12 @@ uint64_t RoomKeptFrom(Claimant claimant, const DiskSpace& space, uint64_t log_se
 // Fails with kNoSpace if writing `bytes` would eat into the room that is kept for the log.
 Result<> CheckRoom(Disk& disk, Claimant claimant, uint64_t log_segment_bytes, uint64_t bytes);
 
-// Makes whatever the reserve lacks, as far as CheckRoom allows.
-Result<> FillReserve(Disk& disk, uint64_t log_segment_bytes);
+// Makes whatever the reserve lacks, as far as CheckRoom allows. A start must seal the logs of `shards`.
+Result<> FillReserve(Disk& disk, uint64_t log_segment_bytes, size_t shards = 0);
+
+// A holder also keeps room for deletions and their merges in a file. This tries to give that `bytes`, unless they are
+// left out, and returns its size.
+uint64_t SizeMergeReserve(Disk& disk, std::optional<uint64_t> bytes);
 
 // Runs `save`, which replaces a small file. If the disk is full, it lends a piece of the reserve meanwhile.
 Result<> BorrowingRoom(Disk& disk, const Function<Result<>() const>& save);

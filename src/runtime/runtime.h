@@ -71,6 +71,10 @@ class Runtime {
   // False in production. The simulator makes it true at times, to send the caller down a rare but legal path.
   virtual bool Chaos(std::string_view site) = 0;
 
+  // What becomes of a limit on requests, replies or a backlog. They all shrink alike where memory is short.
+  uint64_t Fitted(uint64_t limit) const { return limit * memory_per_mille_ / 1000; }
+  void ShrinkLimits(uint64_t per_mille) { memory_per_mille_ = per_mille; }
+
   // Counts an event, for metrics and so that the simulator can tell which rare paths it reached.
   void Count(std::string_view name, uint64_t amount = 1) {
     auto found = counters_.find(name);
@@ -89,6 +93,7 @@ class Runtime {
   }
 
  private:
+  uint64_t memory_per_mille_ = 1000;
   Counters counters_;
   std::shared_ptr<DiskWatch> disk_watch_ = std::make_shared<DiskWatch>();
 };

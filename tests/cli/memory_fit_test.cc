@@ -7,12 +7,11 @@ namespace {
 
 using testing::HasSubstr;
 
-TEST(MemoryFit, TheDefaultForMemtablesFollowsTheMachine) {
-  EXPECT_EQ(DefaultMemtableBytes(2 * kGiB, 2, UINT64_MAX), 256 * kMiB);
-  EXPECT_EQ(DefaultMemtableBytes(16 * kGiB, 4, UINT64_MAX), 1 * kGiB);
-  EXPECT_EQ(DefaultMemtableBytes(128 * kGiB, 64, UINT64_MAX), 2 * kGiB);
-  EXPECT_EQ(DefaultMemtableBytes(1024 * kGiB, 16, UINT64_MAX), 4 * kGiB);
-  EXPECT_EQ(DefaultMemtableBytes(1024 * kGiB, 16, 8 * kGiB), 512 * kMiB);
+TEST(MemoryFit, RequestsAndBacklogsGetWhatTheBudgetsLeave) {
+  EXPECT_EQ(PerMilleOfLimits({}, Role::kWrite, UINT64_MAX), 1000U);
+  EXPECT_EQ(PerMilleOfLimits({}, Role::kWrite, 4 * kGiB), 1000U);
+  EXPECT_EQ(PerMilleOfLimits({}, Role::kWrite, 2 * kGiB), 468U);
+  EXPECT_EQ(PerMilleOfLimits({}, Role::kWrite, 256 * kMiB), 33U);
 }
 
 TEST(MemoryFit, WithRoomNothingChanges) {

@@ -63,7 +63,7 @@ using EncodedTypes = std::tuple<
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
     deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,
     scan::ReadShard, scan::RelayRead, scan::Locate, scan::Survey, scan::Cut, scan::Pin, scan::Check, scan::Fetch, scan::Release,
-    ReadForOwner, LendCeiling, ShortenLog, RecallManifest, RelayRecall, RelayListing, LogTime,
+    ReadForOwner, LendCeiling, ShortenLog, AskRoom, RecallManifest, RelayRecall, RelayListing, LogTime,
     // The archive.
     archive::Label, archive::Contents, archive::Receipt, archive::Base, archive::Snapshot, ArchiveLink::File, control::ArchiveRecord, control::StartArchive,
     control::StopArchive, control::TakeSnapshot, FetchCommitted,

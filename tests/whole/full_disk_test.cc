@@ -176,10 +176,10 @@ TEST_F(BacklogInOneTable, IsDeletedAwayTogetherWithOlderKeys) {
   constexpr size_t kOld = 22 * kMiB / kValueBytes;
   constexpr size_t kAll = kOld + 28 * kMiB / kValueBytes;
   const auto kept = [](size_t i) { return i * kOld / kAll != (i + 1) * kOld / kAll; };
-  Limit("merge-1", 56 * kMiB);
   for (size_t i = 0; i < kOld; ++i) Put(Key(i), Noise(kValueBytes));
   HandOver();
   cluster.host("merge-1").Kill();
+  Limit("merge-1", 56 * kMiB);
   for (size_t i = kOld; i < kAll; ++i) Put(Key(i), Noise(kValueBytes));
   Start("merge-1");
   ASSERT_TRUE(world.RunUntil([&] { return Full("merge-1"); }, 20s));
@@ -279,7 +279,6 @@ TEST_P(AnyFullDisk, IsFreedByExpiry) {
 INSTANTIATE_TEST_SUITE_P(, AnyFullDisk, testing::Values("merge-1", "backup-1"));
 
 TEST_F(OneOfEachRole, ABurstThatNoHolderHasRoomForExpiresAway) {
-  Limit("merge-1", 24 * kMiB);
   const auto write = [this](size_t first, size_t end) {
     for (size_t i = first; i < end; ++i)
       ASSERT_EQ(client.Call("write-1", {"SET", Key(i), Noise(kValueBytes), "EX", "120"}).text, "OK");
@@ -287,6 +286,7 @@ TEST_F(OneOfEachRole, ABurstThatNoHolderHasRoomForExpiresAway) {
   write(0, 1000);
   world.RunFor(10s);
   cluster.host("merge-1").Kill();
+  Limit("merge-1", 24 * kMiB);
   write(1000, 9000);
   Start("write-1");  // Each shard then offers all of its backlog at once.
   Start("merge-1");

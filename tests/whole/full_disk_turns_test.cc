@@ -8,7 +8,6 @@ constexpr size_t kKeysPerShard = 5;
 constexpr size_t kValueBytes = 8 * kKiB;
 constexpr Duration kHandOffAfter = 5s;
 
-// Age alone takes eight times `hand_off_after` to hand all of these shards over.
 class FullDiskOfManyShards : public Script {
  protected:
   static Shape OneOfEach() {

@@ -174,19 +174,16 @@ TEST_F(LastCopyInASecondZone, OnAFullDiskHoldsTheHandOffsUntilAnOperatorOrdersOt
   FillItsDisk();
   world.RunFor(10s);
   const std::set<FileId> listed = ListedFiles(cluster, 0);
-  const auto most = static_cast<int>(2 * cluster.shape().settings.debt_limit_bytes / (8 * kKiB));
-  int written = 0;
-  while (written < most && TakesWrite(written)) ++written;
-  EXPECT_GT(written, most / 4);
+  EXPECT_FALSE(TakesWrite(0));
   EXPECT_FALSE(LosesAFileWithin(5min));
-  EXPECT_FALSE(TakesWrite(written));
+  EXPECT_FALSE(TakesWrite(0));
   EXPECT_EQ(ListedFiles(cluster, 0), listed);
   EXPECT_EQ(cluster.Status().value()["healthy"], false);
   EXPECT_THAT(Troubles(), testing::AllOf(HasSubstr("blocking"), HasSubstr("least_zones=1")));
 
   AllowOneZone();
   EXPECT_FALSE(LosesAFileWithin(5min));
-  EXPECT_TRUE(TakesWrite(written));
+  EXPECT_TRUE(TakesWrite(0));
   EXPECT_THAT(Troubles(), HasSubstr("tercet remove backup-2"));
   EXPECT_TRUE(Succeeded(cluster.Remove("backup-2")));
 }

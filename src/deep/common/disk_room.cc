@@ -22,7 +22,8 @@ uint64_t RoomForSlices(const DiskSpace& space) { return std::min(space.total_byt
 }  // namespace
 
 uint64_t RoomForFiles(const DiskSpace& space, const Settings& settings, const Holdings& held) {
-  const uint64_t usable = Less(held.bytes + space.free_bytes, std::min(space.total_bytes / 8, 2 * kGiB));
+  const uint64_t usable =
+      Less(held.bytes + held.reserve_bytes + space.free_bytes, std::min(space.total_bytes / 8, 2 * kGiB));
   // A deletion frees nothing until the writes before it have been handed over, and its shard has been merged.
   const uint64_t to_drain = 2 * settings.debt_limit_bytes + 2 * held.bytes / std::max(held.shards, 1U);
   const uint64_t at_least = held.working_bytes == 0 ? 0 : held.working_bytes + std::min(usable / 16, kGiB);
@@ -58,7 +59,7 @@ DiskRoom::DiskRoom(Runtime& runtime, const Settings& settings, std::shared_ptr<F
       store_(std::move(store)),
       count_holdings_(std::move(holdings)),
       on_turn_(std::move(on_turn)),
-      holdings_{store_->total_bytes()},
+      holdings_{.bytes = store_->total_bytes(), .reserve_bytes = SizeMergeReserve(runtime.disk(), std::nullopt)},
       measured_(runtime.disk().Space().value_or(kUnmeasured)) {}
 
 bool DiskRoom::Book(ShardId shard, Use use, uint64_t bytes, uint64_t leave, bool optional) {
@@ -66,6 +67,8 @@ bool DiskRoom::Book(ShardId shard, Use use, uint64_t bytes, uint64_t leave, bool
   const auto old = bookings_.extract(key);
   const uint64_t had = old ? old.mapped() : 0;
   booked(use) -= had;
+  if (bytes > had && !optional && holdings_.reserve_bytes > 0)
+    needs_reserve_ |= bytes + std::max(leave, holdings_.reserve_bytes) > FreeFor(use);
   if (bytes > had && bytes + leave > FreeFor(use)) {
     const auto [waiter, fresh] = waiters_.try_emplace(key);
     if (fresh) runtime_.Count("deep.pulls_out_of_space");
@@ -96,18 +99,41 @@ void DiskRoom::Tick() {
 
 void DiskRoom::Measure() {
   measure_at_ = Instant::max();
+  struct Found {
+    uint64_t reserve_bytes;
+    Result<DiskSpace> space;
+    uint64_t held_bytes;
+  };
   runtime_.Compute(
-      Pool::kRead, [&disk = runtime_.disk(), store = store_] { return std::pair(disk.Space(), store->total_bytes()); },
-      life_.Bind([this](const std::pair<Result<DiskSpace>, uint64_t>& found) {
+      Pool::kRead,
+      [&disk = runtime_.disk(), store = store_, reserve = holdings_.reserve_bytes, next = NextReserve()] {
+        return Found{next ? SizeMergeReserve(disk, next) : reserve, disk.Space(), store->total_bytes()};
+      },
+      life_.Bind([this](const Found& found) {
         measure_at_ = runtime_.Now() + kMeasureEvery;
-        if (!found.first) return;
-        measured_ = *found.first;
+        if (!found.space) return;
+        measured_ = *found.space;
+        measured_log_bytes_ = log_bytes_;
         holdings_ = count_holdings_();
-        holdings_.bytes = found.second;
+        holdings_.bytes = found.held_bytes;
+        holdings_.reserve_bytes = found.reserve_bytes;
         for (const auto& [key, waiter] : waiters_) {
           if (runtime_.Now() - waiter.asked >= kAskAgainAfter) on_turn_(ShardId{key.first});
         }
       }));
+}
+
+// It must also cover the log's room, which files stay out of. Where the files are few, deleting them would not free a
+// disk that another program has filled, so there is none.
+std::optional<uint64_t> DiskRoom::NextReserve() {
+  const uint64_t for_log = RoomForLog(measured_, settings_.log_segment_bytes);
+  const uint64_t wanted = for_log + holdings_.working_bytes + std::min(holdings_.bytes / 6, RoomForSlices(measured_));
+  const uint64_t worth_from = std::min(measured_.total_bytes / 8, 8 * for_log);
+  const uint64_t has = holdings_.reserve_bytes;
+  if (std::exchange(needs_reserve_, false) || has > 2 * wanted || (has > 0 && holdings_.bytes < worth_from / 2))
+    return 0;
+  const bool grows = holdings_.bytes >= worth_from && wanted > has + has / 16;
+  return grows && waiters_.empty() && FreeFor(Use::kMissing) + has > 2 * wanted ? std::optional(wanted) : std::nullopt;
 }
 
 // Deletions must get through to a full disk, so they leave room only for what their own shard's merge will keep.
@@ -123,7 +149,8 @@ uint64_t DiskRoom::MarginForMissing() const { return RoomForSlices(measured_) / 
 
 // They stop well short of making the disk full.
 uint64_t DiskRoom::MarginForOptional() const {
-  return Less(holdings_.bytes + measured_.free_bytes, RoomForFiles(measured_, settings_, holdings_) / 4 * 3);
+  return Less(holdings_.bytes + holdings_.reserve_bytes + measured_.free_bytes,
+              RoomForFiles(measured_, settings_, holdings_) / 4 * 3);
 }
 
 DiskSpace DiskRoom::space() const {
@@ -140,7 +167,8 @@ uint64_t DiskRoom::free_bytes() const { return FreeFor(Use::kMerged); }
 
 uint64_t DiskRoom::spare_bytes() const {
   const uint64_t taken = std::accumulate(booked_.begin(), booked_.end(), store_->total_bytes());
-  return std::min(free_bytes(), Less(RoomForFiles(measured_, settings_, holdings_), taken));
+  const DiskSpace beside_log{measured_.total_bytes, Less(measured_.free_bytes + measured_log_bytes_, log_bytes_)};
+  return std::min(free_bytes() + holdings_.reserve_bytes, Less(RoomForFiles(beside_log, settings_, holdings_), taken));
 }
 
 bool DiskRoom::starved() const {

@@ -16,6 +16,7 @@ struct Holdings {
   uint64_t bytes = 0;
   uint32_t shards = 0;
   uint64_t working_bytes = 0;  // What may have to be written in one piece before anything is freed.
+  uint64_t reserve_bytes = 0;  // Held for merges, and so as good as free.
 };
 
 // The most deep files that a merge node or a backup should hold, those that it has included. Zero if it may hold none.
@@ -26,7 +27,8 @@ MergeNeed NeedOf(const Manifest& manifest, const RunInfo& offer);
 
 // Books room on a holder's disk for the files that it pulls. Half of a hand-off frees nothing and is in the way of all
 // others, so a set of files gets room for all of it or none. And what only adds data leaves room for merges, which are
-// the one thing that gives any back.
+// the one thing that gives any back. Other programs know nothing of that, so it also holds a reserve for merges, until
+// files come that need it.
 class DiskRoom {
  public:
   enum class Use : uint8_t {
@@ -75,6 +77,7 @@ class DiskRoom {
   };
 
   void Measure();
+  std::optional<uint64_t> NextReserve();
   DiskSpace space() const;
   uint64_t FreeFor(Use use) const;
   uint64_t& booked(Use use) { return booked_[static_cast<size_t>(use)]; }
@@ -88,6 +91,8 @@ class DiskRoom {
   DiskSpace measured_;
   Instant measure_at_;
   uint64_t log_bytes_ = 0;
+  uint64_t measured_log_bytes_ = 0;
+  bool needs_reserve_ = false;
   std::map<Key, uint64_t> bookings_;
   std::array<uint64_t, 3> booked_{};  // Their sums, by use.
   std::map<Key, Waiter> waiters_;

@@ -35,7 +35,7 @@ void FileServer::OnFetch(NodeId from, const FetchChunk& fetch, Responder<FetchCh
     return;
   }
   const Instant now = runtime_.Now();
-  if (reading_bytes_ + peers_.Backlog(from, Lane::kBulk) > kMaxQueuedBytes ||
+  if (reading_bytes_ + peers_.Backlog(from, Lane::kBulk) > runtime_.Fitted(kMaxQueuedBytes) ||
       (!fetch.live && history_.Backlog(now) > kMaxHistoryWait)) {
     runtime_.Count("deep.fetches_refused");
     respond(Fail(Code::kOverloaded, "this node is sending all that it may"));

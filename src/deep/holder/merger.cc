@@ -16,7 +16,8 @@ namespace {
 constexpr Duration kPauseAfterFailure = 2s;
 // A merge's inputs stay on the disks for some seconds, in which several more may begin.
 constexpr uint64_t kPurgeShareOfSpareRoom = 4;
-constexpr Duration kPurgeRest = 10s;
+constexpr Duration kShortestPurgeRest = 1s;
+constexpr Duration kLongestPurgeRest = 10s;
 constexpr Duration kLongWait = 1s;
 constexpr Duration kReplanEvery = 2s;  // Plans also depend on how long the shard has been idle.
 
@@ -130,16 +131,25 @@ void Merger::DropOffer() {
   parts_.room.Book(shard_, DiskRoom::Use::kHandOff, 0, 0);
 }
 
-bool Merger::Cramped() const {
+bool Merger::AnyHolderFull() const {
   return std::ranges::any_of(proposer_.placement().Holders(), [this](const Process& holder) {
     const NodeInfo* node = parts_.map.Find(holder.node);
     return node != nullptr && node->up && node->ailment == Ailment::kFullDisk;
   });
 }
 
-uint64_t Merger::PurgeBytes() const { return proposer_.least_spare_bytes() / kPurgeShareOfSpareRoom; }
+// It spares the room that writes need. A disk that is full takes none anyway.
+uint64_t Merger::PurgeBytes() const {
+  const uint64_t free = std::min(parts_.room.free_bytes(), proposer_.second_room_bytes());
+  return (AnyHolderFull() ? free : proposer_.least_spare_bytes()) / kPurgeShareOfSpareRoom;
+}
 
-bool Merger::PurgeRested() const { return parts_.runtime.Now() - parts_.purged_at >= kPurgeRest; }
+// The room that the last step took has come back, or others have used it.
+bool Merger::PurgeRested() const {
+  const Duration rested = parts_.runtime.Now() - parts_.purged_at;
+  return rested >= kLongestPurgeRest ||
+         (rested >= kShortestPurgeRest && parts_.merges.idle() && parts_.store->total_bytes() <= parts_.purged_beside);
+}
 
 bool Merger::Spaced() const { return parts_.runtime.Now() - admitted_at_ >= HandOffSpacing(runs_here_); }
 
@@ -178,7 +188,8 @@ void Merger::Replan() {
   ShardShape shape{.runs = committed_.runs, .idle = now - admitted_at_, .time = committed_.logged()};
   shape.room_bytes = std::min(parts_.room.free_bytes(), proposer_.second_room_bytes());
   if (parts_.runtime.Chaos("deep.no_room_to_merge")) shape.room_bytes = 0;
-  shape.cramped = Cramped();
+  // Garbage must go before it makes a disk full.
+  shape.cramped = AnyHolderFull() || parts_.merges.bulk().garbage_bytes > proposer_.least_spare_bytes();
   shape.erasure = committed_.erasure;
   shape.purge_bytes = PurgeBytes();
   shape.purge_rested = PurgeRested();
@@ -186,8 +197,7 @@ void Merger::Replan() {
   const SharedSetting* garbage = Find(parts_.map.settings, "garbage_percent");
   shape.steady_garbage =
       static_cast<double>(garbage != nullptr ? garbage->value : parts_.settings.garbage_percent) / 100;
-  // A shard may only be waiting for its turn to hand over, but a full disk can't wait to find out.
-  shape.settle_after = 2 * (shape.cramped ? parts_.settings.hand_off_after : parts_.hand_off_period);
+  shape.settle_after = 2 * parts_.settings.hand_off_after;
   runs_here_ = 0;
   const bool whole = trees_.sound() && trees_.newest()->mark.version == committed_.version;
   if (whole) shadows_.Follow(trees_.newest()->runs);
@@ -222,7 +232,10 @@ bool Merger::InUse(FileId table) const {
 void Merger::Start(MergePlan plan) {
   // Other shards may have used the room since this was planned.
   if (plan.purges && plan.work_bytes > PurgeBytes() && !PurgeRested()) return Replan();
-  if (plan.purges) parts_.purged_at = parts_.runtime.Now();
+  if (plan.purges) {
+    parts_.purged_at = parts_.runtime.Now();
+    parts_.purged_beside = parts_.store->total_bytes();
+  }
   TERCET_CHECK(plan.count > 0 && plan.first + plan.count <= committed_.runs.size());
   TERCET_CHECK(!plan.includes_oldest || plan.first + plan.count == committed_.runs.size());
   Running running{.edit = {.drops_tombstones = plan.includes_oldest}};

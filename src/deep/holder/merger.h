@@ -53,7 +53,7 @@ class Merger final : private MergePool::Client {
   uint64_t PurgeBytes() const;
   bool PurgeRested() const;
   bool Spaced() const;
-  bool Cramped() const;
+  bool AnyHolderFull() const;
   bool Replaced() const;
   bool InUse(FileId table) const;
 

@@ -100,9 +100,9 @@ ReadServer::ReadServer(Runtime& runtime, Peers& peers, RemoteReader& remote, Dur
       remote_(remote),
       timeout_(timeout),
       hooks_(std::move(hooks)),
-      queries_(runtime, kQueryBudget, Overloaded()),
-      small_(runtime, kSmallBudget, Overloaded()),
-      large_(runtime, kLargeBudget, Overloaded()),
+      queries_(runtime, runtime.Fitted(kQueryBudget), Overloaded()),
+      small_(runtime, runtime.Fitted(kSmallBudget), Overloaded()),
+      large_(runtime, runtime.Fitted(kLargeBudget), Overloaded()),
       cold_(runtime) {
   peers.Serve<DeepQueries>(life_.Bind([this](const Process& from, DeepQueries message, Responder<DeepQueries> respond) {
     if (message.queries.size() > DeepQueries::kMaxQueries) {
@@ -249,7 +249,8 @@ void ReadServer::Conclude(const std::shared_ptr<Request>& request) {
 }
 
 bool ReadServer::Backlogged(const Request& request, uint64_t reply_bytes) {
-  if (reply_bytes <= kSmallRoom || peers_.Backlog(request.asker.node) <= kMostBacklogBytes) return false;
+  if (reply_bytes <= kSmallRoom || peers_.Backlog(request.asker.node) <= runtime_.Fitted(kMostBacklogBytes))
+    return false;
   runtime_.Count("deep.replies_refused");
   return true;
 }

@@ -15,7 +15,7 @@ LogIndex Detours::FirstUnderWay(NodeId to, ShardId shard, Epoch epoch) const {
 }
 
 bool Detours::Send(NodeId to, const LogFrame& frame) {
-  if (peers_.Backlog(to, Lane::kBulk) > kMostLogBacklogForPeer) {
+  if (peers_.Backlog(to, Lane::kBulk) > runtime_.Fitted(kMostLogBacklogForPeer)) {
     runtime_.Count("log.appends_dropped");
     return false;
   }

@@ -33,7 +33,7 @@ void LogReader::Offer(const Record& record, const Follower& follower) {
   if (!fresh_.empty() && fresh_.back().index() >= record.index()) return;
   if (replaying_) credit_bytes_ = std::min(credit_bytes_, kMostCreditBytes) + record.bytes().size();
   const bool behind = consumer_.applied() < follower.commit();
-  if (context_.unapplied_bytes > (behind ? kMostFreshBytes / 2 : kMostFreshBytes) ||
+  if (context_.unapplied_bytes > context_.runtime.Fitted(behind ? kMostFreshBytes / 2 : kMostFreshBytes) ||
       context_.runtime.Chaos("log.forget_fresh_record"))
     return;
   context_.unapplied_bytes += record.bytes().size();

@@ -132,7 +132,7 @@ void Outbox::Flush(Queue& queue) {
   frame.early = queue.pace_ == SyncPace::kLate;
   frame.stream = std::exchange(queue.pace_, SyncPace::kLate) == SyncPace::kStream;
   queue.record_bytes_ = 0;
-  if (peers_.Backlog(queue.to_) > kMostLogBacklogForPeer || runtime_.Chaos("log.drop_appends")) {
+  if (peers_.Backlog(queue.to_) > runtime_.Fitted(kMostLogBacklogForPeer) || runtime_.Chaos("log.drop_appends")) {
     runtime_.Count("log.appends_dropped", frame.appends.size() + frame.records.size());
     frame = {.acks = std::move(frame.acks), .helds = std::move(frame.helds), .echo = frame.echo};
   }

@@ -71,6 +71,8 @@ struct Context {
   size_t request_bytes = 0;
   size_t reply_bytes = 0;
   size_t ring_bytes = 0;
+  const size_t most_request_bytes = runtime.Fitted(kNodeRequestBytes);
+  const size_t most_reply_bytes = runtime.Fitted(kNodeReplyBytes);
 
   std::vector<LogIndex> acknowledged;  // By shard: a position that covers the writes answered so far.
 
@@ -87,10 +89,13 @@ struct Context {
     pace.set_rate(rights.scan_rate);
     return pace;
   }
-  bool RequestFits(size_t bytes) const { return bytes <= kSmallBytes || request_bytes + bytes <= kNodeRequestBytes; }
-  bool ReplyFits(size_t bytes) const { return bytes <= kSmallBytes || reply_bytes + bytes <= kNodeReplyBytes; }
-  // Whether the largest request or reply might be refused.
-  bool short_of_memory() const { return !RequestFits(kMaxRequestBytes) || !ReplyFits(kMaxRequestBytes); }
+  bool RequestFits(size_t bytes) const { return bytes <= kSmallBytes || request_bytes + bytes <= most_request_bytes; }
+  bool ReplyFits(size_t bytes) const { return bytes <= kSmallBytes || reply_bytes + bytes <= most_reply_bytes; }
+  // Whether a large request or reply might be refused.
+  bool short_of_memory() const {
+    const size_t large = std::max<size_t>(runtime.Fitted(kMaxRequestBytes), kMaxValueBytes);
+    return !RequestFits(large) || !ReplyFits(large);
+  }
 };
 
 inline constexpr std::string_view kRequestsFull = "OVERLOADED this node's memory for requests is full";

@@ -67,7 +67,7 @@ void Sender::Detach() {
 Tenures& Sender::tenures() { return links_.tenures(); }
 
 bool Sender::has_room_to_wait() const {
-  return waiting_bytes_ < kMostWaitingBytes && context_.request_bytes < kNodeRequestBytes / 2;
+  return waiting_bytes_ < kMostWaitingBytes && context_.request_bytes < context_.most_request_bytes / 2;
 }
 
 void Sender::ChargeWaiting(int64_t bytes) {
@@ -88,7 +88,8 @@ size_t Sender::OnInput(const Bytes& input) {
   const size_t share = context_.door.Share(kBytesPerTurn);
   bool stopped = false;
   while (const std::optional<Frame> frame = PeekFrame(input.view().substr(consumed))) {
-    const bool full = stream_->queued_bytes() >= kMaxQueuedOutputBytes || context_.request_bytes >= kNodeRequestBytes;
+    const bool full =
+        stream_->queued_bytes() >= kMaxQueuedOutputBytes || context_.request_bytes >= context_.most_request_bytes;
     stopped = full || consumed >= share;
     if (stopped) {
       stream_->PauseInput(true);

@@ -345,7 +345,7 @@ void Pipeline::RestartParked(bool awaited) {
 
 bool Pipeline::HasRoomFor(size_t bytes) const {
   return reply_bytes_ + reserved_bytes_ + bytes <= kMaxHeldReplyBytes &&
-         context_.reply_bytes + bytes <= kNodeReplyBytes;
+         context_.reply_bytes + bytes <= context_.most_reply_bytes;
 }
 
 void Pipeline::Park(Job& job, size_t needed_bytes) {

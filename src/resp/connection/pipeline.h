@@ -44,7 +44,7 @@ class Pipeline {
     return empty() ||
            (tail_ - head_ < factor * kMaxCommandsInFlight && jobs_ + jobless_reads_ < factor * kMaxJobsInFlight &&
             !barrier_ && request_bytes_ < kMaxHeldRequestBytes && reply_bytes_ < kMaxHeldReplyBytes &&
-            context_.request_bytes < kNodeRequestBytes && context_.reply_bytes < kNodeReplyBytes);
+            context_.request_bytes < context_.most_request_bytes && context_.reply_bytes < context_.most_reply_bytes);
   }
   bool at_barrier() const { return barrier_; }
   uint64_t commands_taken() const { return tail_; }

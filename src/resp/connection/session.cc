@@ -223,7 +223,7 @@ size_t Session::AwaitRest(size_t size) {
 }
 
 bool Session::OutputFull() const {
-  const bool may_queue = context_.reply_bytes < kNodeReplyBytes && client_.permit;
+  const bool may_queue = context_.reply_bytes < context_.most_reply_bytes && client_.permit;
   return output_.bytes() >= (may_queue ? kMaxQueuedOutputBytes : kSmallBytes);
 }
 
@@ -243,7 +243,7 @@ void Session::Pause(bool paused) {
 
 bool Session::ReadsAhead() const {
   return (OutputFull() || queue_.ReadsAhead()) && !dropping() && client_.permit &&
-         input_.bytes() < kMaxReadAheadBytes && context_.request_bytes < kNodeRequestBytes / 2;
+         input_.bytes() < kMaxReadAheadBytes && context_.request_bytes < context_.most_request_bytes / 2;
 }
 
 void Session::OnDrained() {

@@ -36,4 +36,12 @@ struct ShortenLog {
   ShardId shard = 0;
 };
 
+// Write node to holder. The reply is how many more bytes of writes it can take before its disk counts as full.
+struct AskRoom {
+  static constexpr std::string_view kName = "write.ask_room";
+  struct Reply {
+    uint64_t spare_bytes = 0;
+  };
+};
+
 }  // namespace tercet

@@ -38,8 +38,8 @@ ShardTime DeadlinesIn(const Answer& answer, bool shows_versions) {
 }  // namespace
 
 ReadMemory::ReadMemory(Runtime& runtime)
-    : large(runtime, kLargeReadBytes, {Code::kOverloaded, "too many large reads are under way on this node"},
-            kSpareReadBytes) {}
+    : large(runtime, runtime.Fitted(kLargeReadBytes),
+            {Code::kOverloaded, "too many large reads are under way on this node"}, runtime.Fitted(kSpareReadBytes)) {}
 
 ReadQueue::ReadQueue(Runtime& runtime, Host& host, ReadMemory& memory)
     : runtime_(runtime), host_(host), memory_(memory), ask_(runtime, [this] {

@@ -25,6 +25,7 @@ WriteLimit Budget::Limit(bool only_deletes, bool members_spent) const {
     if (node_.disk.full) return WriteLimit::kFullDisk;
     if (node_.no_room_for_files) return WriteLimit::kNoRoomForFiles;
     if (node_.no_room_for_log || members_spent) return WriteLimit::kNoRoomForLog;
+    if (room_.exhausted()) return WriteLimit::kNoRoomForFiles;
   }
   if (!admission_.open()) return WriteLimit::kDebt;
   if (backlog_ != WriteLimit::kNone) return backlog_;
@@ -40,7 +41,7 @@ std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_
   if (RefusesAtOnce(limit)) return RefusalFor(limit);
   if (limit == WriteLimit::kDebt) throttled_until_ = now + kLimitLasts;
   if (!wait_limit_.PassedBy(now - *deadline + node_.settings.request_timeout, now)) return std::nullopt;
-  return RefusalFor(limit);
+  return RefusalFor(only_deletes || room_.open() ? limit : WriteLimit::kNoRoomForFiles);
 }
 
 WriteLimit Budget::recent_limit() const {
@@ -67,6 +68,7 @@ void Budget::Handle(uint64_t value_bytes) {
 void Budget::SetDebt(const Debt& debt) {
   debt_bytes_ = debt.bytes;
   admission_.Update(node_.runtime.Now(), debt.bytes, debt.log_bytes);
+  room_.Update(debt.bytes);
   const uint64_t limit = node_.settings.debt_limit_bytes;
   // A failover must not use up the deletions' share, or full disks could never be emptied.
   inherited_bytes_ = std::min(inherited_bytes_, std::max(debt.bytes, limit) - limit);

@@ -6,6 +6,7 @@
 #include "cluster/write_limit.h"
 #include "shard/common/role.h"
 #include "shard/write/admission.h"
+#include "shard/write/debt_room.h"
 
 namespace tercet {
 
@@ -18,21 +19,22 @@ class Budget {
   explicit Budget(const NodeContext& node) : node_(node), admission_(node.settings.debt_limit_bytes) {}
 
   // Whether more writes may wait.
-  bool accepting() const { return waiting_bytes_ < kMostWaitingBytes; }
+  bool accepting() const { return waiting_bytes_ < most_waiting_bytes_; }
   void BeginWait(uint64_t bytes) { waiting_bytes_ += bytes; }
   void EndWait(uint64_t bytes) { waiting_bytes_ -= bytes; }
 
   // Whether a write may enter the log now. Deleting is how users make room, so it goes on a little past the limits.
   // `members_spent` is of its shard's leader.
   bool Admits(bool only_deletes = false, bool members_spent = false) const {
-    if (uncommitted_bytes_ >= kMostUncommittedBytes || backlog_ != WriteLimit::kNone || node_.closing) return false;
+    if (uncommitted_bytes_ >= most_uncommitted_bytes_ || backlog_ != WriteLimit::kNone || node_.closing) return false;
     if (members_spent && (!only_deletes || members_lack_room())) return false;
-    return (admission_.open() && !node_.no_shard_has_room()) || (only_deletes && deletes_room_ > 0);
+    return (admission_.open() && room_.open() && !node_.no_shard_has_room()) || (only_deletes && deletes_room_ > 0);
   }
   // Why not, if it may not.
   WriteLimit Limit(bool only_deletes, bool members_spent) const;
   void Take(uint64_t bytes) {
     admission_.Take(bytes);
+    room_.Take(bytes);
     deletes_room_ -= static_cast<int64_t>(bytes);
     uncommitted_bytes_ += bytes;
   }
@@ -67,6 +69,7 @@ class Budget {
 
   // Whether the shards whose members are spent have too much debt to take even deletions.
   bool members_lack_room() const { return members_room_ <= 0; }
+  const DebtRoom& room() const { return room_; }
   uint64_t debt_bytes() const { return debt_bytes_; }
   // Whether a write has lately waited because of the debt.
   bool throttling() const { return node_.runtime.Now() < throttled_until_; }
@@ -79,7 +82,10 @@ class Budget {
   static constexpr uint64_t kMostTurnBytes = 16 * kMiB;
 
   const NodeContext& node_;
+  const uint64_t most_waiting_bytes_ = node_.runtime.Fitted(kMostWaitingBytes);
+  const uint64_t most_uncommitted_bytes_ = node_.runtime.Fitted(kMostUncommittedBytes);
   Admission admission_;
+  DebtRoom room_{node_};
   uint64_t waiting_bytes_ = 0;
   uint64_t uncommitted_bytes_ = 0;
   uint64_t turn_bytes_ = 0;

@@ -227,7 +227,7 @@ void OwnedShard::Tick() {
   Leader* leader = log_.serving();
   if (leader == nullptr || replaying()) return;
   loan_.reset();
-  if (debt_bytes() > leader->TakeMostDebt()) HandOverSoon();
+  if (debt_bytes() > leader->TakeMostDebt() || context_.budget.room().Hurries(debt_bytes())) HandOverSoon();
   HandOverForExpiry();
   // The next owner may find the setting lowered again, and learns of this value only from a manifest.
   const bool life_raised = features::kWallTime.In(context_.node.control.version()) &&

@@ -1,0 +1,16 @@
+# Huge requests took a node past a small container's limit
+
+**Found by** a model acting as tester.
+
+**How it showed.** Under a limit of 256 MiB, 16 clients that each set a value of 15 MiB took the write node past it.
+
+**Cause.** [Only the two budgets](../memory-limit.md) followed the limit. Requests and replies kept 512 MiB each, and every backlog its own fixed size.
+
+**Fix.** One factor, from what the budgets leave, scales those limits (`Runtime::Fitted`). They shrink alike because they depend on each other: what may be uncommitted must stay under what a peer may have queued.
+One shared pool would use the memory better, but each user would then have to be kept from starving the rest.
+
+**Test.** `test_nodes_fit_their_budgets_to_the_limit`, with a mock of the control group.
+
+**Cost.** Containers under 3.6 GiB pipeline less, and those under about 900 MiB refuse the largest requests.
+
+**What is left.** Scans across shards, receipts and arriving files keep their fixed limits.

@@ -1,0 +1,151 @@
+// Room that must be kept, for debt, for merges and for the log.
+
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t kValueBytes = 8 * kKiB;
+
+Shape OneOfEach(uint32_t shards, Duration hand_off_after = 1s) {
+  Shape shape{.shards = shards, .writes = 1, .merges = 1, .backups = 1};
+  shape.settings.debt_limit_bytes = shape.settings.top_bytes = shape.settings.memtable_bytes = 256 * kMiB;
+  shape.settings.hand_off_after = hand_off_after;
+  return shape;
+}
+
+class KeptRoom : public Script {
+ protected:
+  explicit KeptRoom(const Shape& shape = OneOfEach(1)) : Script(shape) {}
+
+  sim::Drive& drive(const std::string& name) { return cluster.host(name).drive(); }
+  void Limit(const std::string& name, uint64_t bytes) { drive(name).faults().capacity_bytes = bytes; }
+  bool Full(const std::string& name) { return cluster.node(name)->Report().load.disk_full; }
+  // Stops at the first refusal, and returns how many keys were taken.
+  size_t Store(const std::string& stem, size_t most_bytes) {
+    size_t keys = 0;
+    for (; keys < most_bytes / kValueBytes; ++keys) {
+      const std::string key = stem + std::to_string(keys);
+      const std::string reply = client.Call(cluster.OwnerOf(key), {"SET", key, Noise(kValueBytes)}).text;
+      if (reply == "OK") continue;
+      EXPECT_THAT(reply, HasSubstr("full; delete keys"));
+      break;
+    }
+    return keys;
+  }
+  void DeleteSevenInEight(const std::string& stem, size_t keys) {
+    for (size_t i = 0; i < keys; ++i) {
+      if (i % 8 == 0) continue;
+      ASSERT_EQ(client.Insist(Del({stem + std::to_string(i)})).error, "");
+    }
+  }
+  void ExpectFreed(const std::string& name) {
+    world.RunFor(30s);
+    EXPECT_FALSE(Full(name)) << drive(name).used_bytes();
+    EXPECT_EQ(cluster.Status().value().at("debt_bytes"), 0);
+    EXPECT_EQ(Store("more", kMiB), kMiB / kValueBytes);
+  }
+  void CutPowerAndStartWithNoByteFree() {
+    for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
+    for (const std::string& name : cluster.Nodes()) {
+      Limit(name, drive(name).used_bytes());
+      Start(name);
+    }
+    // Another program takes whatever comes free.
+    for (int i = 0; i < 1000; ++i, world.RunFor(10ms)) {
+      for (const std::string& name : cluster.Nodes()) Limit(name, drive(name).used_bytes());
+    }
+  }
+};
+
+TEST_F(KeptRoom, NoBacklogIsTakenThatWouldKeepDeletionsFromAHolderThatIsDown) {
+  Limit("merge-1", 56 * kMiB);
+  const size_t old = Store("old", 32 * kMiB);
+  ASSERT_EQ(old, 32 * kMiB / kValueBytes);
+  HandOver();
+  cluster.host("merge-1").Kill();
+  EXPECT_GT(Store("new", 26 * kMiB), 4 * kMiB / kValueBytes);
+  DeleteSevenInEight("old", old);
+  Start("merge-1");
+  ExpectFreed("merge-1");
+}
+
+TEST_F(KeptRoom, DeletingFreesADiskWhoseLastByteAnotherProgramTook) {
+  const size_t keys = Store("old", 32 * kMiB);
+  HandOver();
+  for (int i = 0; i < 100; ++i, world.RunFor(100ms)) Limit("merge-1", drive("merge-1").used_bytes());
+  Start("merge-1");
+  ASSERT_TRUE(world.RunUntil([this] { return Full("merge-1"); }, 20s));
+  DeleteSevenInEight("old", keys);
+  ExpectFreed("merge-1");
+}
+
+TEST_F(KeptRoom, AWriteThatTheOnlySecondMemberHasNoRoomForHoldsUpOnlyReadsOfItsOwnKeys) {
+  Put("k", "old");
+  Limit("backup-1", drive("backup-1").used_bytes());
+  const std::string large = Noise(2 * kMiB);
+  ASSERT_EQ(client.Run(Set("large", large)).error, "UNCERTAIN");
+  for (int i = 0; i < 10; ++i, world.RunFor(10s)) {
+    EXPECT_EQ(Client(cluster).Run(Get("k")).found, Values{"old"}) << i;
+    EXPECT_NE(Client(cluster).Run(Get("large")).error, "") << i;
+  }
+  drive("backup-1").faults() = {};
+  EXPECT_TRUE(Read("large") == Values{large});
+}
+
+class KeptRoomOfSomeShards : public KeptRoom {
+ protected:
+  KeptRoomOfSomeShards() : KeptRoom(OneOfEach(16)) {}
+};
+
+TEST_F(KeptRoomOfSomeShards, OverwritesAreTakenByDisksOfThreeTimesTheData) {
+  const size_t keys = Store("", 12 * kMiB);
+  HandOver();
+  for (const char* name : {"merge-1", "backup-1"}) Limit(name, 36 * kMiB);
+  world.RunFor(30s);
+  for (size_t i = 0; i < 4 * keys; ++i) {
+    ASSERT_EQ(client.Run(Set(std::to_string(world.random().Below(keys)), Noise(kValueBytes))).error, "") << i;
+  }
+}
+
+class KeptRoomOfManyShards : public KeptRoom {
+ protected:
+  KeptRoomOfManyShards() : KeptRoom(OneOfEach(1024, Settings().hand_off_after)) {}
+
+  void SetUp() override {
+    KeptRoom::SetUp();
+    for (int i = 0; i < 2000; ++i) Put(std::to_string(i), "v");
+  }
+};
+
+TEST_F(KeptRoomOfManyShards, AllServeReadsAfterAPowerCutWithNoByteFree) {
+  CutPowerAndStartWithNoByteFree();
+  for (int i = 0; i < 2000; ++i) ASSERT_EQ(Read(std::to_string(i)), Values{"v"}) << i;
+}
+
+TEST_F(KeptRoomOfManyShards, AllHandOverWithinTheirTime) {
+  world.RunFor(Settings().hand_off_after);
+  EXPECT_EQ(cluster.node("write-1")->Report().load.debt_bytes, 0U);
+}
+
+class KeptRoomOfAZone : public KeptRoom {
+ protected:
+  KeptRoomOfAZone()
+      : KeptRoom({.shards = 1, .writes = 4, .merges = 1, .backups = 2, .zones = 2, .settings = OneOfEach(1).settings}) {
+  }
+};
+
+TEST_F(KeptRoomOfAZone, WritesStopWithItsOnlyHolderWhichDeletingThenFrees) {
+  Limit("backup-2", 32 * kMiB);
+  world.RunFor(2s);
+  const size_t keys = Store("k", 104 * kMiB);
+  EXPECT_GT(keys, 16 * kMiB / kValueBytes);
+  ASSERT_TRUE(world.RunUntil([this] { return Full("backup-2"); }, 20s));
+  DeleteSevenInEight("k", keys);
+  ExpectFreed("backup-2");
+}
+
+}  // namespace
+}  // namespace tercet::whole
