@@ -51,7 +51,7 @@ so it costs nothing on a disk with room. The first version trusted the planner's
 | **Take no such backlog** | Chosen |
 
 The one rule is that **files and debt together stay within the line at which the holders count as full** (`shard/write/debt_room`). The room behind that line is then left for deletions and their merges. A write node asks its holders once a second, and
-25 times a second once it has used a quarter of its share. It adds the answers up as shards could be placed: on some merge node, and on two machines or zones. So one full disk beside others with room stops nothing.
+25 times a second once it has used a sixteenth of its share. It adds the answers up as shards could be placed: on some merge node, and on two machines or zones. So one full disk beside others with room stops nothing.
 It counts its debt as it was *before* it asked, since what is handed over meanwhile is in neither figure. Test: `KeptRoom.NoBacklogIsTakenThatWouldKeepDeletionsFromAHolderThatIsDown`.
 
 It costs a message of version 4. A cluster whose holders have less room than `debt_limit_bytes` absorbs a smaller surge.

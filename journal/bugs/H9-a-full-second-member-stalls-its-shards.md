@@ -28,8 +28,9 @@ answered no reads, since a write was in doubt. Its client has had `-UNCERTAIN`, 
 |---|---|
 | Withdraw the write | Only reasoned. That takes a new epoch, whose records must be synced on the stuck member, behind that very write |
 | A larger reserve, or asking for room before each large write | Only reasoned. The first moves the limit, and the second narrows the moment |
-| **Hold up only the reads that could tell** | Chosen. A read of other keys has the same answer before the write and after it (`Batches::LeavesInDoubt`) |
+| Hold up only reads of that write's keys | Wrong, as a seed's checker found. A connection's commands take effect in order within a whole slot |
+| **Hold up only reads of its slot** | Chosen. Nothing orders a read of another slot behind it (`Batches::LeavesInDoubt`) |
 
-We had long taken "the owner can't serve around that write" for a fact. Test: `KeptRoom.AWriteThatTheOnlySecondMemberHasNoRoomForHoldsUpOnlyReadsOfItsOwnKeys`.
+We had long taken "the owner can't serve around that write" for a fact. Test: `KeptRoom.AWriteThatTheOnlySecondMemberHasNoRoomForHoldsUpOnlyReadsOfItsOwnSlot`.
 
-**What is left.** Reads of that write's keys must wait. So do scans of its shard, and reads that happen to share a batch with one that waits. The error names the full disk.
+**What is left.** Reads of that write's slot must wait. So do scans of its shard, and reads that happen to share a batch with one that waits. The error names the full disk.

@@ -55,28 +55,6 @@ class KnownDisk : public SalvageScript {
   }
 };
 
-TEST_F(KnownDisk, OldKeysAreDeletedBehindABacklogThatDoesNotFit) {
-  Limit("merge-1", 56 * kMiB);
-  Store("old", 32 * kMiB);
-  HandOver();
-  cluster.host("merge-1").Kill();
-  if (Triggered()) Store("new", 26 * kMiB);
-  DeleteSevenInEight("old", 32 * kMiB);
-  Start("merge-1");
-  world.RunFor(30s);
-  if (!Triggered()) Store("new", 26 * kMiB);
-  PromisedToBeFreed("merge-1");
-}
-
-TEST_F(KnownDisk, AnotherProgramTakesTheRoomThatWasKeptForMerges) {
-  Store("old", 32 * kMiB);
-  HandOver();
-  Limit("merge-1", drive("merge-1").used_bytes() + (Triggered() ? 0 : 6 * kMiB));
-  ASSERT_TRUE(world.RunUntil([this] { return Full("merge-1"); }, 20s));
-  DeleteSevenInEight("old", 32 * kMiB);
-  PromisedToBeFreed("merge-1");
-}
-
 TEST_F(KnownDisk, AKeyExpiresWhileTheOnlyWriteNodeHasNoByteFree) {
   ASSERT_EQ(client.Insist(Expiring(Set("k", "v"), 20s)).error, "");
   if (Triggered()) Limit("write-1", 0);
@@ -107,70 +85,6 @@ TEST_F(KnownDisk, ABackupRestartsWhileItCopiesAndAgainAsItEnds) {
   world.RunFor(2min);
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   Promised(Files(backup, "deep/", ".part").empty(), "a .part file stays beside the finished copy");
-}
-
-class KnownDiskWithALog : public KnownDisk {
- protected:
-  KnownDiskWithALog() : KnownDisk(OneOfEach(1, 1h)) {}
-};
-
-class KnownDiskOfSomeShards : public KnownDisk {
- protected:
-  KnownDiskOfSomeShards() : KnownDisk(OneOfEach(16)) {}
-};
-
-TEST_F(KnownDiskOfSomeShards, LargeValuesAreOverwrittenQuicklyOnDisksOfThreeTimesTheirSize) {
-  constexpr size_t kKeys = 12 * kMiB / kValueBytes;
-  Store("", 12 * kMiB);
-  HandOver();
-  for (const char* name : {"merge-1", "backup-1"}) Limit(name, (Triggered() ? 36 : 360) * kMiB);
-  world.RunFor(30s);
-  ASSERT_FALSE(Full("merge-1") || Full("backup-1"));
-  std::string error;
-  for (size_t i = 0; i < 4 * kKeys && error.empty(); ++i)
-    error = client.Run(Set(std::to_string(world.random().Below(kKeys)), Noise(kValueBytes))).error;
-  Promised(error.empty(), "a write gets " + error);
-}
-
-class KnownDiskOfManyShards : public KnownDisk {
- protected:
-  KnownDiskOfManyShards() : KnownDisk(OneOfEach(Triggered() ? 1024 : 16, Settings().hand_off_after)) {}
-
-  void SetUp() override {
-    KnownDisk::SetUp();
-    for (int i = 0; i < 2000; ++i) Put(std::to_string(i), "v");
-  }
-};
-
-TEST_F(KnownDiskOfManyShards, PowerFailsOnceWithNoByteFree) {
-  CutPowerAndStartWithNoByteFree();
-  std::string error;
-  for (int i = 0; i < 2000 && error.empty(); ++i) error = client.Insist(Get(std::to_string(i))).error;
-  Promised(error.empty(), "a read gets " + error);
-}
-
-TEST_F(KnownDiskOfManyShards, EveryShardOfANodeHasAWriteToHandOver) {
-  world.RunFor(2 * Settings().hand_off_after);
-  const uint64_t debt = cluster.node("write-1")->Report().load.debt_bytes;
-  Promised(debt == 0, "after twice hand_off_after, the tops still hold bytes: " + std::to_string(debt));
-}
-
-class KnownDiskOfAZone : public KnownDisk {
- protected:
-  KnownDiskOfAZone()
-      : KnownDisk(
-            {.shards = 1, .writes = 4, .merges = 1, .backups = 2, .zones = 2, .settings = OneOfEach(1).settings}) {}
-};
-
-TEST_F(KnownDiskOfAZone, ItsOnlyHolderIsFullBehindALargeBacklog) {
-  const size_t bytes = (Triggered() ? 104 : 32) * kMiB;
-  Limit("backup-2", 32 * kMiB);
-  Store("k", bytes);
-  ASSERT_TRUE(world.RunUntil([this] { return Full("backup-2"); }, 20s));
-  DeleteSevenInEight("k", bytes);
-  world.RunFor(30s);
-  Store("rest", (104 * kMiB - bytes) / 8);  // So the control has as much to keep.
-  PromisedToBeFreed("backup-2");
 }
 
 }  // namespace

@@ -56,18 +56,6 @@ TEST_F(Known, ASecondMemberDiesBeforeTheFirstIsReplaced) {
   PromisedToServe();
 }
 
-class KnownWithTwoMembers : public Known {
- protected:
-  KnownWithTwoMembers() : Known({.shards = 1, .writes = 1, .merges = 1, .backups = 1}) {}
-};
-
-TEST_F(KnownWithTwoMembers, TheSecondsDiskFillsUnderAWriteThatIsLargerThanItsReserve) {
-  sim::Drive& drive = cluster.host("backup-1").drive();
-  drive.faults().capacity_bytes = drive.used_bytes();
-  ASSERT_EQ(client.Run(Set("large", Noise(2 * kMiB))).error, "UNCERTAIN");
-  Promised(Read("k") == Values{"old"}, "reads are refused");
-}
-
 class KnownInTwoZones : public Known {
  protected:
   KnownInTwoZones() : Known(OneShard(2, 0, 2)) {}

@@ -19,21 +19,6 @@ def test_a_rebuild_gets_no_sound_link_named_as_slow():
     simulate_with_control("ALostOneIsRebuiltOverThinLinks")
 
 
-@known("H14", seconds=4, strict=True)
-def test_deleting_old_keys_frees_a_disk_behind_a_backlog():
-    simulate_with_control("OldKeysAreDeletedBehindABacklogThatDoesNotFit")
-
-
-@known("TP3", seconds=2, strict=True)
-def test_deleting_frees_a_disk_whose_last_room_another_program_took():
-    simulate_with_control("AnotherProgramTakesTheRoomThatWasKeptForMerges")
-
-
-@known("L1", seconds=10, strict=True)
-def test_deleting_frees_the_only_holder_of_a_zone_behind_a_backlog():
-    simulate_with_control("ItsOnlyHolderIsFullBehindALargeBacklog")
-
-
 @known("H26", seconds=1, strict=True)
 def test_an_expired_key_can_be_read_with_no_byte_free():
     simulate_with_control("AKeyExpiresWhileTheOnlyWriteNodeHasNoByteFree")
@@ -42,21 +27,6 @@ def test_an_expired_key_can_be_read_with_no_byte_free():
 @known("H26", seconds=1, strict=True)
 def test_nodes_with_no_byte_free_serve_after_any_number_of_power_cuts():
     simulate_with_control("PowerFailsAgainAndAgainWithNoByteFree")
-
-
-@known("tiny-disks", seconds=10, strict=True)
-def test_many_shards_serve_reads_after_a_power_cut_with_no_byte_free():
-    simulate_with_control("PowerFailsOnceWithNoByteFree")
-
-
-@known("small-holders", seconds=2, strict=True)
-def test_overwrites_are_taken_by_disks_of_three_times_the_data():
-    simulate_with_control("LargeValuesAreOverwrittenQuicklyOnDisksOfThreeTimesTheirSize")
-
-
-@known("V12", seconds=6, strict=True)
-def test_each_of_a_thousand_shards_hands_over_in_time():
-    simulate_with_control("EveryShardOfANodeHasAWriteToHandOver")
 
 
 @known("part-files", seconds=1, strict=True)

@@ -6,8 +6,7 @@ import time
 
 from known.lab import SMALL, Lab, within
 from known.marks import known, promised
-from known.watch import meanwhile
-from known.wire import MIB, Link, ask, names, tally, value_of
+from known.wire import MIB, Link, names, tally
 from support.cluster import TERCET, tercet, wait_until
 
 
@@ -50,20 +49,6 @@ def test_some_of_many_large_scans_are_served(tmp_path):
         heads = [link.file.readline() for link in others]
         assert lab.times_found_down() == 0
         promised(b"*2400000\r\n" in heads, tally(heads))
-
-
-@known("memory-limit", seconds=15)
-def test_a_node_stays_within_a_small_limit_on_memory_under_huge_requests(tmp_path):
-    """The control group is a mock, so nothing is killed."""
-    limit, value = 256 * MIB, value_of("k", 15 * MIB)
-    lab = Lab(tmp_path, write=1, merge=1, backup=1)
-    lab.inside("sh", "-ec", f"mount -t tmpfs none /sys/fs/cgroup; echo {limit} > /sys/fs/cgroup/memory.max")
-    with lab:
-        assert "its memory is limited to 256 MiB" in lab.log("write-1")
-        with meanwhile(lambda key: ask(lab.address("write-1"), "SET", key, value), names("k", 16), every=0.5):
-            within(5, lambda: lab.resident_bytes("write-1", peak=True) > limit)
-        peak = lab.resident_bytes("write-1", peak=True)
-        promised(peak <= limit, f"write-1 took {peak // MIB} MiB")
 
 
 @known("scratch-folders", seconds=15)

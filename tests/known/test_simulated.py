@@ -45,11 +45,6 @@ def test_a_shard_serves_though_a_second_member_dies_before_the_first_is_replaced
     simulate("ASecondMemberDiesBeforeTheFirstIsReplaced")
 
 
-@known("H9", seconds=1, strict=True)
-def test_reads_go_on_though_the_only_second_member_fills_under_a_large_write():
-    simulate("TheSecondsDiskFillsUnderAWriteThatIsLargerThanItsReserve")
-
-
 @known("H2", seconds=1, strict=True)
 def test_a_plain_salvage_frees_a_log_of_two_that_lost_the_zone_of_a_member_and_the_witness():
     simulate("TheZoneOfAMemberAndTheWitnessIsDestroyed")

@@ -11,7 +11,7 @@ from known.wire import MIB
 def test_a_backup_of_thousands_of_shards_with_a_small_cache_stays_within_the_formula_for_memory(tmp_path):
     memtables, cache, in_flight = 16 * MIB, 4 * MIB, MIB
     most = memtables + memtables // 8 + cache + 96 * MIB + 4 * in_flight
-    settings = {"memtable_bytes": memtables, "cache_bytes": cache, "hand_off_after": "250ms"}
+    settings = {"memtable_bytes": memtables, "cache_bytes": cache, "hand_off_after": "5s"}
     with Lab(tmp_path, settings, shards=4096, merge=1, backup=1) as lab:
         with lab.surge("10k"):
             time.sleep(45)

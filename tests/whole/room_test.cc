@@ -82,14 +82,14 @@ TEST_F(KeptRoom, DeletingFreesADiskWhoseLastByteAnotherProgramTook) {
   ExpectFreed("merge-1");
 }
 
-TEST_F(KeptRoom, AWriteThatTheOnlySecondMemberHasNoRoomForHoldsUpOnlyReadsOfItsOwnKeys) {
+TEST_F(KeptRoom, AWriteThatTheOnlySecondMemberHasNoRoomForHoldsUpOnlyReadsOfItsOwnSlot) {
   Put("k", "old");
   Limit("backup-1", drive("backup-1").used_bytes());
   const std::string large = Noise(2 * kMiB);
   ASSERT_EQ(client.Run(Set("large", large)).error, "UNCERTAIN");
   for (int i = 0; i < 10; ++i, world.RunFor(10s)) {
     EXPECT_EQ(Client(cluster).Run(Get("k")).found, Values{"old"}) << i;
-    EXPECT_NE(Client(cluster).Run(Get("large")).error, "") << i;
+    EXPECT_NE(Client(cluster).Run(Get(i % 2 == 0 ? "large" : "{large}too")).error, "") << i;
   }
   drive("backup-1").faults() = {};
   EXPECT_TRUE(Read("large") == Values{large});

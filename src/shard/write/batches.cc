@@ -1,6 +1,7 @@
 #include "shard/write/batches.h"
 
 #include "base/check.h"
+#include "base/slot.h"
 
 namespace tercet {
 namespace {
@@ -78,12 +79,21 @@ std::optional<Batches::Uncommitted> Batches::Find(std::string_view key, uint64_t
   return std::nullopt;
 }
 
+// A connection's commands take effect in order within a slot, so the slot's other keys wait too.
 bool Batches::LeavesInDoubt(const Query& query) {
-  if (!in_doubt()) return false;
-  for (size_t i = 0; i < query.keys.size(); ++i) {
-    if (Find(query.keys[i], Hash(query.keys[i]))) return true;
+  if (!in_doubt() || query.range) return in_doubt();
+  constexpr size_t kMostLookedAt = 256;
+  std::vector<Slot> slots;
+  for (size_t i = 0; i < given_up_ - settled_; ++i) {
+    for (std::string_view rest = in_log_[i].entries; !rest.empty();) {
+      const auto note = [&slots](const Entry& entry) { slots.push_back(SlotOf(entry.key)); };
+      if (slots.size() == kMostLookedAt || !VisitFirst(rest, kSkipStamps, note)) return true;
+    }
   }
-  return query.range.has_value();
+  for (size_t i = 0; i < query.keys.size(); ++i) {
+    if (Contains(slots, SlotOf(query.keys[i]))) return true;
+  }
+  return false;
 }
 
 void Batches::Settle(const Batch& batch) {

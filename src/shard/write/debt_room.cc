@@ -36,7 +36,7 @@ uint64_t RoomForTwoCopies(const std::map<Place, uint64_t>& places) {
 void DebtRoom::Update(uint64_t debt_bytes) {
   const Instant now = node_.runtime.Now();
   if (open()) open_at_ = now;
-  const bool tight = debt_bytes >= share_ / 4 || taken_bytes_ - taken_then_ >= share_ / 4;
+  const bool tight = std::max(debt_bytes, taken_bytes_ - taken_then_) >= share_ / 16;
   hurry_from_ = debt_bytes > std::max(share_ / 4, kLeastShare / 2) ? debt_bytes / owned_ : UINT64_MAX;
   const Duration gap = exhausted() ? kAskEveryWhenExhausted : tight ? kAskEveryWhenTight : kAskEvery;
   if (unanswered_ == 0 && now - asked_at_ >= gap && features::kDebtRoom.In(node_.control.version())) Ask(debt_bytes);
