@@ -35,7 +35,7 @@ These were read at 07c66512, and not run in their old forms.
 | The libraries' crowd | go-redis was excused all refusals for 15 s after any call of 3 s. **Now** for the fence's 10 s and one more, counted from that call or from a stall under the fence |
 | `FENCED` in the checker | *Any* lost reply in the last 75 s excused it, and `faults/rig.py` allowed it in every test. **Now** it needs a connection that ended with no reply, had written that slot within 15 s, and was lost within 11 s, stalls aside. Only the test that stops a gateway allows it. A history does not name senders, so the checker can't see a fence that covers the wrong one |
 | `GatewayRepeats.OtherCommandsAndOtherLoginsAreNoRepeats` | Its first half asserted the bug, and its second was lost. **Now** `Keyrings.AnotherUsersWriteIsNoRepeat` has that |
-| The archive with clocks set back | The assertions are the same, but now follow a `confirm-time`. These tests no longer cover a step back that nobody confirms, which is the ordinary case |
+| The archive with clocks set back | The assertions are the same, but now follow a `confirm-time`. These tests no longer cover a step back that nobody confirms, which is the ordinary case. `ClocksSetBack.AndNotConfirmedChangeNothing` now does, for seconds, retention, snapshots and a standby |
 | `Pacing.*` | **Put back,** but for the memtables of one test. With 256 KiB that one fails 7 of 20 draws, counting 8 flushes and not 9. In the three draws that we traced, passing or not, the top leaps from 64 KiB to over 256 in the middle of the count, as a hand-off is sorted. Writes then rightly wait for the slow disk, and the phase of the beat decides. It now has 2 MiB, and its small `top_bytes` again |
 | A power cut with one node away | It sets `trust_disks`, and allows a note of "may have lost". That follows from the fixes of KN1 and V22 |
 

@@ -1,9 +1,31 @@
-# AR5: A standby waits for clocks that were set back
+# AR5: A standby waited for clocks that were set back
 
-**Open.** It was known when standbys were built.
+**Found by** the model that built standbys, which listed it as a limit.
 
-A standby's logged time of day is its position in the source's log, and it can't fall, since expiry rests on it. Once the source goes by an earlier time, the standby takes nothing until that has passed its own. Status shows the lag, and a plain `promote` does not open it. Create the standby anew.
+## How it showed
 
-A fix would follow by log position, and let a shard that is loaded again start from an earlier time. That changes the follower's protocol and its model, and has not been tried.
+The source's clocks were set back by an hour, and that was confirmed. The standby took no write for an hour.
 
-`test_a_standby_follows_a_source_whose_clocks_were_set_back` shows it.
+## Cause
+
+A standby's logged time of day is its position in the source's log, and it could not fall.
+
+## Fix
+
+A chain states the second from which the clocks last fell. If the standby stands at or before that, and no later chain has got as far, the archive's latest second is later than the standby whatever its name. The follower then loads the shard again, and the shard's time falls as that begins, while it serves nobody.
+
+The manifest names the record at which it fell, and each top forgets the times that it learnt up to there. A promotion that goes back to the old runs also goes back to their time.
+
+## Other ways, and wrong guesses
+
+We first planned to keep the position apart, and leave the logged time alone. But a key with ten minutes to live would then count as expired on the standby, and a planned switch would lose it. If the time fell only at the end of the load, merges would drop the same keys meanwhile.
+
+An archive that merely ends before the standby proves nothing, since it may be an old copy.
+
+## Cost
+
+The standby loads every shard again, and needs version 4 for it. It still waits if the clocks fall twice before it has followed the first step, or if the chain was begun by release 0.4.0.
+
+## Tests
+
+`ClocksSetBack.AndConfirmed*`.

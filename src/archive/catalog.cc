@@ -242,6 +242,15 @@ Result<UnixMs> Catalog::Choose(std::optional<UnixMs> wanted) const {
                                            FormatTime(*wanted), cause, FormatTime(nearest)));
 }
 
+bool Catalog::FollowsThoughEarlier(ShardId shard, UnixMs time, UnixMs earlier) const {
+  const UnixMs fell_from = BaseFor(shard, time).chain.fell_from;
+  const auto got_there = [&](const BaseInfo& base) {
+    return base.chain.fell_from == fell_from && LastOf(base) >= earlier;
+  };
+  return problems_.empty() && fell_from != 0 && !SetBack(earlier, fell_from) &&
+         std::ranges::none_of(bases_[shard], got_there);
+}
+
 // Of two chains that have the second, the one that goes further counts.
 const BaseInfo& Catalog::BaseFor(ShardId shard, UnixMs time) const {
   return *std::ranges::max_element(

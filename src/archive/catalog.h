@@ -31,6 +31,9 @@ class Catalog {
   Result<UnixMs> Choose(std::optional<UnixMs> wanted) const;
   // Requires: Choose has given `time`.
   const BaseInfo& BaseFor(ShardId shard, UnixMs time) const;
+  // Whether the second `time` comes after `earlier` in the shard's log, since its clocks were set back in between and
+  // have not got that far again.
+  bool FollowsThoughEarlier(ShardId shard, UnixMs time, UnixMs earlier) const;
 
  private:
   // A chain is known to go at least this far.

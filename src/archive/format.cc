@@ -45,6 +45,24 @@ std::string ArchivedFile::Path(ShardId shard) const {
 
 std::string BaseInfo::Path() const { return NameOf<3>(BasesFolder(shard), {version, archived, from}); }
 
+Fence Fence::Parse(std::string_view path) {
+  path.remove_prefix(std::min(path.size(), std::string_view(kFencePrefix).size()));
+  if (const auto numbers = NumbersIn<2>(path)) return {(*numbers)[0], (*numbers)[1]};
+  return {NumbersIn<1>(path).value_or(std::array<uint64_t, 1>())[0]};
+}
+
+std::string Fence::Path() const {
+  return kFencePrefix + (term ? NameOf<2>("", {standby, *term}) : NameOf<1>("", {standby})).substr(1);
+}
+
+uint64_t DigestOf(const std::vector<std::string>& fences) {
+  uint64_t digest = 0;
+  for (const std::string& path : fences) {
+    if (const Fence fence = Fence::Parse(path); !fence.term) digest += fence.standby | 1;
+  }
+  return digest;
+}
+
 // Not every file system allows a colon.
 std::string MinuteOf(UnixMs time) {
   const std::string text = FormatTime(time);

@@ -39,6 +39,7 @@ struct Chain {
   LogIndex previous_end = 0;  // Its last record. Another backup may have taken it further.
   UnixMs flawed_from = 0;     // Unless zero, it lacked an object that its seconds from here on need,
   UnixMs before_flaw = 0;     // and this is the last second before those that can be read.
+  UnixMs fell_from = 0;       // Unless zero, the clocks had shown this when they were last set back.
 };
 
 // A point in a chain.
@@ -51,6 +52,8 @@ struct Position {
   bool demoted = false;
   uint64_t round = 0;            // As in Restoration,
   uint64_t round_at_second = 0;  // and the same when `second` began.
+  uint64_t term = 0;             // As in Restoration.
+  uint64_t overruled = 0;        // The DigestOf Restoration::overruled.
 };
 
 // Of a log object. Along a chain the times rise.
@@ -132,11 +135,25 @@ struct Snapshot {
       unkept;  // Objects within `log` that it does not need, and that have log from before a purge. Sorted.
 };
 
+// A standby's word that it replaces the archive's cluster. Only the name counts, so that damage can't lift one.
+struct Fence {
+  uint64_t standby = 0;  // Its cluster's id.
+  // That of a planned switch rests on a demotion in this Restoration::term, and is void in later ones.
+  std::optional<uint64_t> term;
+
+  // A name that makes no sense is the take-over of an unknown standby.
+  static Fence Parse(std::string_view path);
+  std::string Path() const;
+  bool Binds(uint64_t present_term) const { return term.value_or(present_term) >= present_term; }
+};
+
+// Stands for those of the fences that are of take-overs.
+uint64_t DigestOf(const std::vector<std::string>& fences);
+
 inline constexpr const char* kSnapshotsFolder = "snapshots";
 inline constexpr const char* kLabelPath = "tercet-archive";
 inline constexpr const char* kLogFolder = "log";
 inline constexpr const char* kReceiptsFolder = "ends";
-// With a standby's cluster id, it names that standby's fence: the word that it has replaced the archive's cluster.
 inline constexpr const char* kFencePrefix = "taken-over-by-";
 // Has a mark under the path of each base and snapshot, so that one that is missing is told from one that was deleted.
 inline constexpr const char* kMarksFolder = "marks";

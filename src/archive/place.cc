@@ -94,11 +94,11 @@ Error Place::Forked(ShardId shard) const {
                                       Describe(kLogFolder), shard)};
 }
 
-Result<> Place::ForEach(size_t count, const std::function<Result<>(size_t)>& work) const {
+Result<> Place::ForEach(size_t count, const std::function<Result<>(size_t)>& work, size_t most_at_once) const {
   std::atomic<size_t> next = 0;
   std::atomic<bool> failed = false;
   Result<> outcome;
-  store_->SideBySide(std::min(count, store_->width()), [&] {
+  store_->SideBySide(std::min({count, store_->width(), most_at_once}), [&] {
     for (size_t i = next++; i < count && !failed; i = next++) {
       if (Result<> done = work(i); !done && !failed.exchange(true)) outcome = std::move(done);
     }
@@ -208,8 +208,8 @@ Result<> Place::WriteMark(const std::string& id, const Snapshot& snapshot) const
   return Write(MarkOf(SnapshotPath(id)), Encode(snapshot));
 }
 
-Result<> Place::RemoveSnapshot(const std::string& id) const {
-  return Remove(MarkOf(SnapshotPath(id))).and_then([&] { return Remove(SnapshotPath(id)); });
+Result<> Place::RemoveWithMark(const std::string& path) const {
+  return Remove(MarkOf(path)).and_then([&] { return Remove(path); });
 }
 
 Result<Snapshot> Place::ReadSnapshotAt(const std::string& path) const {
@@ -328,16 +328,18 @@ Result<std::vector<Receipt>> Place::ReadReceipts() const {
   const auto paths = ListReceipts();
   if (!paths) return Fail(paths.error());
   std::vector<Receipt> receipts;
-  for (const std::string& path : *paths) {
-    const Result<Receipt> receipt = ReadHead(path).and_then(Decode<Receipt>);
+  Result<> outcome;
+  const auto read = [this](const std::string& path) { return ReadHead(path).and_then(Decode<Receipt>); };
+  ReadAhead(*paths, read, [&](const std::string&, const Result<Receipt>& receipt) {
     if (receipt) receipts.push_back(*receipt);
-    if (!receipt && !IsOfObject(receipt.error())) return Fail(receipt.error());
-  }
-  return receipts;
+    if (!receipt && !IsOfObject(receipt.error())) outcome = Fail(receipt.error());
+    return outcome.has_value();
+  });
+  return outcome.map([&receipts] { return std::move(receipts); });
 }
 
-Result<bool> Place::WriteFence(uint64_t standby) const {
-  const std::string path = fmt::format("{}{:016x}", kFencePrefix, standby);
+Result<bool> Place::WriteFence(const Fence& fence) const {
+  const std::string path = fence.Path();
   return CheckLabel().and_then([&] { return ListFences(); }).and_then([&](const auto& fences) -> Result<bool> {
     if (Contains(fences, path)) return false;
     return Write(path, "").map([] { return true; });

@@ -43,7 +43,7 @@ class Place {
   void Insist(std::function<bool(const Error&, int)> wait) { wait_ = std::move(wait); }
 
   // Calls `work` with each number below `count`, side by side if the store gains by that, until a call fails.
-  Result<> ForEach(size_t count, const std::function<Result<>(size_t)>& work) const;
+  Result<> ForEach(size_t count, const std::function<Result<>(size_t)>& work, size_t most_at_once = SIZE_MAX) const;
   // Gives `take` each of `items` in order, with what `read` made of it, for as long as `take` returns true. It reads
   // some ahead, side by side.
   template <class Item, class Read, class Take>
@@ -74,6 +74,7 @@ class Place {
   // A snapshot's has a copy of it, which tells a sweep what to spare while the snapshot itself can't be read.
   Result<> WriteMark(const std::string& id, const Snapshot& snapshot) const;
   Result<Snapshot> ReadMark(const std::string& id) const { return ReadSnapshotAt(MarkOf(SnapshotPath(id))); }
+  Result<> RemoveWithMark(const std::string& path) const;
   // The paths in `folder` that have a mark, and no object.
   Result<std::vector<std::string>> ListMissing(const std::string& folder) const;
   // For an object whose content no rows depend on.
@@ -85,8 +86,6 @@ class Place {
   // Their ids, oldest first. Those that are missing are among them.
   Result<std::vector<std::string>> ListSnapshots() const;
   Result<Snapshot> ReadSnapshot(const std::string& id) const { return ReadSnapshotAt(SnapshotPath(id)); }
-  // With its mark.
-  Result<> RemoveSnapshot(const std::string& id) const;
 
   Result<> WriteBase(const Base& base) const;
   // Their paths, oldest first.
@@ -118,8 +117,8 @@ class Place {
   Result<std::vector<Receipt>> ReadReceipts() const;
 
   // Returns false if it was there already.
-  Result<bool> WriteFence(uint64_t standby) const;
-  // Their paths. Only the name counts, so that damage can't lift one.
+  Result<bool> WriteFence(const Fence& fence) const;
+  // Their paths.
   Result<std::vector<std::string>> ListFences() const;
 
   enum class Order : uint8_t { kOldestFirst, kNewestFirst };

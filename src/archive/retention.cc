@@ -1,6 +1,7 @@
 #include "archive/retention.h"
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -9,16 +10,18 @@ namespace {
 
 // Removes those of the folder's paths that sort before `bound` and are not `needed`. That takes in what crashes left.
 template <class Needed>
-Result<> RemoveBefore(const Place& place, const std::string& folder, const std::string& bound, const Needed& needed) {
+Result<> RemoveBefore(const Place& place, const std::string& folder, const std::string& bound, const Needed& needed,
+                      size_t most_at_once = 1) {
   const auto leaves = place.List(folder);
   if (!leaves) return Fail(leaves.error());
-  for (const std::string& leaf : *leaves) {
-    const std::string path = (folder + '/').append(leaf);
-    if (path >= bound || needed(leaf)) continue;
-    if (Result<> removed = place.Remove(path); !removed) return removed;
-  }
-  return {};
+  const auto remove = [&](size_t i) {
+    const std::string path = (folder + '/').append((*leaves)[i]);
+    return path >= bound || needed((*leaves)[i]) ? Result<>() : place.Remove(path);
+  };
+  return place.ForEach(leaves->size(), remove, most_at_once);
 }
+
+bool Within(const TimeSpan& span, const LogName& name) { return span.first <= name.time && name.time <= span.last; }
 
 class Sweeper {
  public:
@@ -27,6 +30,15 @@ class Sweeper {
       : place_(place), shards_(place.label().shard_count), log_from_(log_from.value_or(UINT64_MAX)), timed_(log_from) {}
 
   void NoteChainOf(const Base& base) { based_chains_.insert(base.info.chain.id); }
+  void NoteDeleted(const Snapshot& snapshot) {
+    for (const auto& [base, position] : snapshot.shards) {
+      NoteChainOf(base);
+      if (base.info.every_ms == 0) spent_chains_.emplace(base.info.chain.id, snapshot.log);
+    }
+  }
+  bool keeps_spent_chain() const {
+    return std::ranges::any_of(kept_chains_, [this](uint64_t chain) { return spent_chains_.contains(chain); });
+  }
 
   Result<> Run(uint64_t keep_for_ms) {
     const auto bases = [&](size_t shard) { return SweepBases(static_cast<ShardId>(shard), keep_for_ms); };
@@ -35,7 +47,8 @@ class Sweeper {
         .and_then([&] { return place_.ForEach(shards_.size(), bases); })
         .and_then([&] { return KeepSnapshots(); })
         .and_then([&] { return place_.ForEach(shards_.size(), files); })
-        .and_then([&] { return SweepLog(); });
+        .and_then([&] { return SweepLog(); })
+        .and_then([&] { return SweepSpentLog(); });
   }
 
   const Result<>& snapshots_sound() const { return snapshots_sound_; }
@@ -78,9 +91,17 @@ class Sweeper {
       return {};
     }
     const size_t expired = ExpiredBases(infos, keep_for_ms);
-    for (const Base& base : std::span(bases).subspan(expired)) {
-      KeepFilesOf(base);
-      log_from_ = std::min(log_from_, base.info.log_from);
+    std::vector<std::string> spent;
+    for (size_t i = expired; i < bases.size(); ++i) {
+      const BaseInfo& info = infos[i];
+      if (info.every_ms == 0 && info.chain.run != infos.back().chain.run) {
+        spent.push_back(info.Path());
+        spent_chains_.emplace(info.chain.id, TimeSpan{info.log_from, infos[i + 1].from});
+        continue;
+      }
+      KeepFilesOf(bases[i]);
+      kept_chains_.insert(info.chain.id);
+      log_from_ = std::min(log_from_, info.log_from);
     }
     shards_[shard].latest_version = infos.back().version;
     shards_[shard].latest_covered = infos.back().covered;
@@ -89,6 +110,9 @@ class Sweeper {
     const std::string bound = expired > 0 ? infos[expired - 1].Path() + '~' : "";
     if (!missing->empty() && missing->back() > bound) shards_[shard].latest_version = log_from_ = 0;
     lock.unlock();
+    for (const std::string& path : spent) {
+      if (Result<> removed = place_.RemoveWithMark(path); !removed) return removed;
+    }
     const auto none = [](const std::string&) { return false; };
     // One that came after the listing has a mark that stays.
     const auto unlisted = [&](const std::string& leaf) {
@@ -138,14 +162,39 @@ class Sweeper {
     });
   }
 
+  bool Pinned(const LogName& name) const {
+    return std::ranges::any_of(pinned_log_, [&name](const Pin& pin) {
+      return Within(pin.span, name) && !std::ranges::binary_search(pin.unkept, name);
+    });
+  }
+
+  // It may lie after log that is kept.
+  Result<> SweepSpentLog() {
+    const auto spent = [this](uint64_t chain) {
+      return spent_chains_.contains(chain) && !kept_chains_.contains(chain);
+    };
+    std::vector<TimeSpan> spans;
+    for (const auto& [chain, span] : spent_chains_) {
+      if (spent(chain)) spans.push_back(span);
+    }
+    Result<> removed;
+    for (const TimeSpan& span : Joined(std::move(spans))) {
+      const auto remove = [&](const LogName& name, const Result<std::vector<Piece>>& pieces) {
+        if (pieces && !Pinned(name) &&
+            std::ranges::all_of(*pieces, spent, [](const Piece& piece) { return piece.section.chain; }))
+          removed = place_.Remove(name.Path());
+        return removed && Within(span, name);
+      };
+      if (Result<> walked = place_.WalkLog(span.first, Place::Order::kOldestFirst, remove); !walked) return walked;
+      if (!removed) break;
+    }
+    return removed;
+  }
+
   Result<> SweepLog() {
     const auto pinned = [this](const std::string& leaf) {
       const std::optional<LogName> name = LogName::Parse(leaf);
-      const auto has = [&name](const Pin& pin) {
-        return pin.span.first <= name->time && name->time <= pin.span.last &&
-               !std::ranges::binary_search(pin.unkept, *name);
-      };
-      return name && (std::ranges::any_of(pinned_log_, has) || (!timed_ && MayAwaitBase(*name)));
+      return name && (Pinned(*name) || (!timed_ && MayAwaitBase(*name)));
     };
     const auto minutes = place_.List(kLogFolder);
     if (!minutes) return Fail(minutes.error());
@@ -153,7 +202,8 @@ class Sweeper {
     for (const std::string& minute : *minutes) {
       if (minute.size() != last.size() || minute > last) continue;
       const std::string folder = std::string(kLogFolder) + '/' + minute;
-      if (Result<> removed = RemoveBefore(place_, folder, LogName{log_from_}.Path(), pinned); !removed) return removed;
+      if (Result<> removed = RemoveBefore(place_, folder, LogName{log_from_}.Path(), pinned, SIZE_MAX); !removed)
+        return removed;
       // Some servers delete a folder with all that is in it.
       if (minute < last && place_.List(folder) == std::vector<std::string>()) std::ignore = place_.Remove(folder);
     }
@@ -166,6 +216,9 @@ class Sweeper {
   UnixMs log_from_;
   const bool timed_;
   std::set<uint64_t> based_chains_;
+  std::set<uint64_t> kept_chains_;
+  // Those that were written only for a snapshot, which has been taken. With the times of their log.
+  std::multimap<uint64_t, TimeSpan> spent_chains_;
   std::vector<Pin> pinned_log_;
   Result<> snapshots_sound_;
 };
@@ -196,23 +249,25 @@ Result<> DropSpareSnapshots(const Place& place, std::span<const TakenSnapshot> g
       if (!snapshot && !IsOfObject(snapshot.error())) return Fail(snapshot.error());
       if (!snapshot || snapshot->request == 0) continue;
       if (std::ranges::count(given, snapshot->request, &TakenSnapshot::request) == 0) continue;
-      if (Result<> removed = place.RemoveSnapshot(id); !removed) return removed;
+      if (Result<> removed = place.RemoveWithMark(SnapshotPath(id)); !removed) return removed;
     }
     return {};
   });
 }
 
-Result<> DeleteSnapshot(const Place& place, const std::string& id) {
+Result<bool> DeleteSnapshot(const Place& place, const std::string& id) {
   const Result<Snapshot> found = place.ReadSnapshot(id);
   const std::string mark = MarkOf(SnapshotPath(id));
   if (!found && (!IsOfObject(found.error()) || (found.error().code == Code::kNotFound && place.Lacks(mark))))
     return Fail(found.error());
   Sweeper sweeper(place, std::nullopt);
-  for (const Snapshot::Shard& shard : found.value_or(Snapshot()).shards) sweeper.NoteChainOf(shard.base);
-  return place.RemoveSnapshot(id).and_then([&] {
-    return sweeper.Run(ArchiveOrder::kForEver).map_error([](const Error& error) {
-      return Error{error.code, "the snapshot is deleted, but its room is not free yet: " + error.message};
-    });
+  if (found) sweeper.NoteDeleted(*found);
+  return place.RemoveWithMark(SnapshotPath(id)).and_then([&] {
+    return sweeper.Run(ArchiveOrder::kForEver)
+        .map([&sweeper] { return sweeper.keeps_spent_chain(); })
+        .map_error([](const Error& error) {
+          return Error{error.code, "the snapshot is deleted, but its room is not free yet: " + error.message};
+        });
   });
 }
 

@@ -21,7 +21,8 @@ Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now);
 // was replaced meanwhile may have left such.
 Result<> DropSpareSnapshots(const Place& place, std::span<const TakenSnapshot> given);
 
-// Also frees what only it needed. It works on a damaged or missing snapshot too.
-Result<> DeleteSnapshot(const Place& place, const std::string& id);
+// Also frees what only it needed. It works on a damaged or missing snapshot too. Returns whether the place
+// keeps bases that were written only for it, since they are the last.
+Result<bool> DeleteSnapshot(const Place& place, const std::string& id);
 
 }  // namespace tercet::archive

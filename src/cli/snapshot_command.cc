@@ -98,7 +98,13 @@ Result<> Verify(const Place& place, const SnapshotFlags& flags) {
 }
 
 Result<> Delete(const Place& place, const SnapshotFlags& flags) {
-  return archive::DeleteSnapshot(place, flags.id).map([&] { fmt::print("The snapshot {} is deleted.\n", flags.id); });
+  return archive::DeleteSnapshot(place, flags.id).map([&](bool data_stays) {
+    fmt::print("The snapshot {} is deleted.\n", flags.id);
+    if (data_stays)
+      PrintLine(
+          "Its data is the last that the place got, so it can still be read there. To erase it, take a newer snapshot "
+          "and delete any one, or remove the whole place.");
+  });
 }
 
 }  // namespace

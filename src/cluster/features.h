@@ -66,6 +66,9 @@ inline constexpr Feature kDebtRoom{4};
 // A cluster stops taking writes when it finds a standby's fence in its archive, and reports which demotions that has.
 inline constexpr Feature kSiteFences{4};
 
+// A standby's time of day may fall when it is loaded again.
+inline constexpr Feature kStandbySetBack{4};
+
 // Orders to drain are numbered, and controllers keep them in their folders too.
 inline constexpr Feature kNumberedDrains{4};
 

@@ -61,6 +61,7 @@ void ShardTop::Apply(LogIndex index, std::string_view batch) {
   const size_t with_stamps = batch.size();
   if (const ShardTime stamps = TakeStamps(batch); batch.size() < with_stamps) {
     time_.RaiseTo(stamps);
+    if (stamps.wall != 0) last_wall_ = {index, stamps.wall};
     // The time of day may be logged every second, and needs no hand-off: any later run or manifest records it.
     if (batch.empty() && stamps.measured == 0) return;
   }
@@ -86,6 +87,7 @@ void ShardTop::Inherit(Runs runs) {
   if (newest.upto <= floor_) return;
   applied_ = active_after_ = last_write_ = newest.upto;
   time_ = newest.logged();
+  last_wall_ = {newest.upto, time_.wall};
   unseen_ = {};
   SetRuns(std::move(runs));
   if (unoffered_) unoffered_->Add(disk_bytes_);
@@ -145,6 +147,13 @@ void ShardTop::NoteLoaded(LogIndex upto) {
   Forget(upto);
 }
 
+void ShardTop::NoteSetBack(LogIndex at) {
+  if (at <= set_back_at_) return;
+  set_back_at_ = at;
+  time_.wall = last_wall_.first > at ? last_wall_.second : 0;
+  if (time_.forgotten > time_.wall) time_.forgotten = 0;
+}
+
 bool ShardTop::Shed(LogIndex cut) {
   if (floor_ < cut) return false;
   if (active_after_ < cut) {
@@ -156,7 +165,8 @@ bool ShardTop::Shed(LogIndex cut) {
 
 ShardTime ShardTop::time() const {
   ShardTime time = time_;
-  if (beneath_.covered <= applied_) time.RaiseTo(beneath_.time);
+  if (beneath_.covered <= applied_)
+    time.RaiseTo(beneath_.covered >= set_back_at_ ? beneath_.time : ShardTime{beneath_.time.measured});
   return time;
 }
 

@@ -43,6 +43,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   void Apply(LogIndex index, std::string_view batch) override;
   void Forget(LogIndex covered) override;
   void NoteLoaded(LogIndex upto) override;
+  void NoteSetBack(LogIndex at) override;
   void SetBeneath(const Beneath& beneath) override;
   ShardTime time() const override;
   std::unique_ptr<ReadView> Pin(Query query, DeepReader deep) override;
@@ -124,6 +125,8 @@ class ShardTop final : public Top, private TopBudget::Member {
   LogIndex floor_;
   LogIndex knows_from_ = floor_;  // It has learnt nothing of the deep levels as they were before this.
   ShardTime time_;
+  LogIndex set_back_at_ = 0;
+  std::pair<LogIndex, UnixMs> last_wall_;           // The last stamp of the time of day, and its record.
   std::optional<HandOffPacer::Account> unoffered_;  // The writes after `wanted_upto_`. A backup has none.
   RowCache::Era era_ = context_.rows->NewEra();
   std::shared_ptr<DeepGaps> gaps_;  // Made by the first scan of an era.

@@ -44,6 +44,8 @@ class Top {
   virtual void Forget(LogIndex covered) = 0;
   // The same, where a restore has replaced all that lies up to there. It also drops what it has learnt of that.
   virtual void NoteLoaded(LogIndex upto) = 0;
+  // No time of day that was logged up to there counts any more. See Restoration::set_back_at.
+  virtual void NoteSetBack(LogIndex at) = 0;
   // Whether it has no memtable or run that begins before `cut`. If it has, the next hand-off will end them all.
   virtual bool Shed(LogIndex cut) = 0;
   // Tells of the deep levels. Reads require that `covered` is between floor() and applied().

@@ -32,11 +32,11 @@ TEST_F(KnownArchive, ASourceThatReachesNoPlaceIsTakenOver) {
   if (writer.Run(Set("k", "new")).error.empty()) std::cout << "BROKEN: both sites take writes\n";
 }
 
-TEST_F(KnownArchive, TheSourcesClocksAreSetBackAndConfirmed) {
-  SetAndConfirmClocks(source, -1h);
-  ASSERT_EQ(writer.Insist(Set("k", "new")).error, "");
-  world.RunFor(1min);
-  if (Client(target).Insist(Get("k")).found == Values{"old"}) std::cout << "BROKEN: the standby gets no writes\n";
+TEST_F(KnownArchive, TheOnlySnapshotOfAPlaceIsDeleted) {
+  ASSERT_TRUE(Succeeded(archive.Stop()));
+  ArchiveOperator other(source, "/other");
+  ASSERT_TRUE(Succeeded(other.DeleteSnapshot(other.TakeSnapshot().value())));
+  if (other.Export(std::nullopt)) std::cout << "BROKEN: the place still has its data\n";
 }
 
 }  // namespace

@@ -9,6 +9,6 @@ def test_a_source_stops_after_a_take_over_though_it_cannot_read_the_place():
     simulate("ASourceThatReachesNoPlaceIsTakenOver")
 
 
-@known("AR5", seconds=1, strict=True)
-def test_a_standby_follows_a_source_whose_clocks_were_set_back():
-    simulate("TheSourcesClocksAreSetBackAndConfirmed")
+@known("UO2", seconds=1, strict=True)
+def test_deleting_the_only_snapshot_erases_its_data():
+    simulate("TheOnlySnapshotOfAPlaceIsDeleted")

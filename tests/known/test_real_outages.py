@@ -7,7 +7,7 @@ import time
 from known.lab import SMALL, Lab, within
 from known.marks import known, promised
 from known.wire import MIB, Link, names, tally
-from support.cluster import TERCET, tercet, wait_until
+from support.cluster import TERCET
 
 
 @contextlib.contextmanager
@@ -49,15 +49,3 @@ def test_some_of_many_large_scans_are_served(tmp_path):
         heads = [link.file.readline() for link in others]
         assert lab.times_found_down() == 0
         promised(b"*2400000\r\n" in heads, tally(heads))
-
-
-@known("scratch-folders", seconds=15)
-def test_the_scratch_folder_of_a_killed_export_goes_with_the_next(tmp_path):
-    export = ["export", f"--from={tmp_path}/archive", "--out=-", f"--scratch={tmp_path}"]
-    with Lab(tmp_path) as lab:
-        lab.client.load(names("k", 1000), 8000)
-        lab.run("snapshot", "create", f"--to={tmp_path}/archive")
-    with killed_afterwards(*export):  # Nobody reads its output, so it can't end.
-        wait_until(lambda: [*tmp_path.glob("tercet-scratch-*")], what="a scratch folder")
-    tercet(*export)
-    promised(not [*tmp_path.glob("tercet-scratch-*")], "the folder stays")

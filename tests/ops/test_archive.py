@@ -214,3 +214,20 @@ def test_s3_takes_large_objects_and_outlasts_a_restart_with_new_credentials():
             assert "not trusted" in refusal("snapshot", "list", *(flag for flag in place if "-ca-" not in flag))
             Path("wrong").write_text("export AWS_ACCESS_KEY_ID=tester  # ours\rexport AWS_SECRET_ACCESS_KEY='other'\n")
             assert "SignatureDoesNotMatch" in refusal("snapshot", "list", *place[:-1], "--s3-credentials-file=wrong")
+
+
+def test_an_export_removes_the_scratch_folder_of_one_that_was_killed_and_not_of_one_that_runs():
+    with small_cluster() as cluster:
+        load(cluster, ROWS)
+        cluster.run("snapshot", "create", "--to=history")
+    # Nobody reads its output, so it can't end.
+    with subprocess.Popen([TERCET, "export", "--from=history", "--out=-", "--scratch=."],
+                          stdout=subprocess.PIPE) as blocked:
+        try:
+            wait_until(lambda: [*Path().glob("tercet-scratch-*/runs")], what="a scratch folder")
+            assert export("--from=history") == ROWS
+            assert len([*Path().glob("tercet-scratch-*")]) == 1
+        finally:
+            blocked.kill()
+    assert export("--from=history") == ROWS
+    assert not [*Path().glob("tercet-scratch-*")]

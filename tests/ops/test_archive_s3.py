@@ -71,3 +71,22 @@ def test_a_follower_outlasts_the_rewriting_of_its_credentials():
                 assert follower.poll() is None
             finally:
                 follower.kill()
+
+
+def test_a_follower_and_a_sweep_take_many_log_objects_at_once():
+    """Each backup writes one a second, so one at a time would never keep up with many."""
+    with archiving() as (cluster, s3, place), small_cluster("standby") as standby:
+        standby.run("restore", "--standby", "--at=latest", *place)
+        before = len(s3.objects)
+        wait_until(lambda: len(s3.objects) > before + 24, what="more log")
+        load(cluster, ROWS)
+        s3.delay = 0.03
+        s3.most_at_once.clear()
+        with subprocess.Popen([TERCET, "restore", "--dir=standby", "--follow", *place]) as follower:
+            try:
+                wait_until(lambda: export("--dir=standby") == ROWS, what="the rows")
+            finally:
+                follower.kill()
+        assert s3.most_at_once["records"] > 1
+        cluster.run("archive", "start", f"--to={s3.place}", "--keep-for=2s", "--base-every=2s", *s3.flags)
+        wait_until(lambda: s3.most_at_once["DELETE"] > 1, what="deletions side by side")

@@ -43,6 +43,7 @@ TEST_F(Promotion, APlainOneIsRefusedWhileTheSourceIsOpenAndADrillLeavesThatAlone
   ASSERT_TRUE(Succeeded(Tool(target).Promote({Aim::kDrill}).Await()));
   ASSERT_TRUE(Succeeded(follower->Await()));
   EXPECT_THAT(RefusalOf(Tool(target).TakeOver()), HasSubstr("can't fence its source now"));
+  EXPECT_THAT(RefusalOf(Tool(target).Promote()), HasSubstr("create the standby anew"));
   world.RunFor(10s);
   EXPECT_EQ(ShardsThatTakeWrites(target), 2);
   EXPECT_EQ(ShardsThatTakeWrites(source), 4);
@@ -85,7 +86,7 @@ TEST_F(Promotion, AFollowerThatStartsLongAfterTheDemotionStillProvesIt) {
   world.RunFor(30s);
   LoseSource();
   Follow();
-  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await(8s)));
+  for (int again = 0; again < 2; ++again) ASSERT_TRUE(Succeeded(Tool(target).Promote().Await(8s)));
   EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
 }
 
@@ -186,6 +187,62 @@ TEST_F(Promotion, ASwitchThatHasHappenedCannotBeCalledOffThoughTheSourceHearsOfI
   ASSERT_TRUE(Succeeded(Archived(recall)));
   EXPECT_THAT(RefusalOf(Tool(source).Promote()), HasSubstr("has been promoted"));
   EXPECT_EQ(ShardsThatTakeWrites(source), 0);
+}
+
+TEST_F(Promotion, TheLateFenceOfASwitchThatWasCalledOffBindsNobody) {
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  carries_fences = false;
+  {
+    Tool interrupted(target);
+    interrupted.Promote();
+    const auto is_fence = [](const std::string& path) { return path.starts_with(archive::kFencePrefix); };
+    ASSERT_TRUE(world.RunUntil([&] { return std::ranges::any_of(copy().Files(), is_fence); }, 10s));
+  }
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(Succeeded(Archived(Tool(source).Recall())));
+    ASSERT_TRUE(Succeeded(Tool(source).Promote().Await()));
+    carries_fences = true;
+    world.RunFor(5s);
+    ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+    ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  }
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
+  world.RunFor(3s);
+  EXPECT_THAT(RefusalOf(Tool(source).Recall()), HasSubstr("has been promoted"));
+}
+
+TEST_F(Promotion, AnotherStandbysFenceThatTheSourceHasOverruledBarsNoSwitch) {
+  ASSERT_TRUE(archive.store().Create(archive::Fence{1}.Path()).value()->Finish());
+  world.RunFor(5s);
+  ASSERT_EQ(ShardsThatTakeWrites(source), 0);
+  ASSERT_TRUE(Succeeded(Tool(source).TakeOver().Await()));
+  ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
+  EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
+}
+
+TEST_F(Promotion, AStandbyWhoseOwnFenceWasOverruledCannotRelyOnItAgain) {
+  const archive::Fence own{target.node("write-1")->map().cluster_id};
+  ASSERT_TRUE(archive.store().Create(own.Path()).value()->Finish());
+  world.RunFor(5s);
+  ASSERT_TRUE(Succeeded(Tool(source).TakeOver().Await()));
+  world.RunFor(3s);
+  LoseSource();
+  EXPECT_THAT(RefusalOf(Tool(target).TakeOver()), HasSubstr("heeds no fence"));
+}
+
+TEST(SnapshotOfAStandby, HasTheKeysThatItStillServes) {
+  TwoSites sites(1, {}, {});
+  ASSERT_EQ(Client(sites.source).Insist(Expiring(Set("brief", "v"), 20s)).error, "");
+  ASSERT_TRUE(Succeeded(sites.archive.TakeSnapshot()));
+  sites.CopyPlace();
+  ASSERT_TRUE(Succeeded(Tool(sites.target).Restore({.goal = restore::Stage::kStandby}).Await()));
+  sites.target.world().RunFor(30s);
+  ArchiveOperator own(sites.target, "/own");
+  EXPECT_TRUE(own.ExportSnapshot(own.TakeSnapshot().value()).value().contains("brief"));
+  ASSERT_TRUE(Succeeded(Tool(sites.target).Promote({Aim::kDrill}).Await()));
+  EXPECT_FALSE(own.ExportSnapshot(own.TakeSnapshot().value()).value().contains("brief"));
 }
 
 }  // namespace

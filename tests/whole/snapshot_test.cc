@@ -190,5 +190,35 @@ TEST_F(Snapshots, AMissingOneIsATroubleButStopsNoSweepAndCanBePutBack) {
   EXPECT_THAT(cluster.Status().value().at("troubles"), testing::IsEmpty());
 }
 
+TEST_F(Snapshots, ADeletedOneLeavesNothingBehindTheSecondsOfAnArchiveThatWasStopped) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  ASSERT_TRUE(Succeeded(archive.Stop()));
+  const UnixMs old = archive.Times().at(0).last;
+  const std::string value = Noise(100);
+  Put("in a file", value);
+  HandOver();
+  Put("in the log", value);
+  const std::string first = archive.TakeSnapshot().value();
+  for (const char* key : {"in a file", "in the log"}) Put(key, "overwritten");
+  ASSERT_TRUE(
+      Succeeded(cluster.Await<std::string>([this](auto done) { cluster.admin().Insist(control::Purge{1}, done); })));
+  const std::string second = archive.TakeSnapshot().value();
+  ASSERT_TRUE(Succeeded(archive.DeleteSnapshot(first)));
+  EXPECT_THAT(ObjectsWith(value), testing::IsEmpty());
+  EXPECT_EQ(archive.ExportSnapshot(second).value().size(), 2);
+  EXPECT_TRUE(Succeeded(archive.Export(old)));
+  EXPECT_EQ(archive.Verify(), "");
+}
+
+TEST_F(Snapshots, WithNoneTheLogExpiresThoughShardsAreIdle) {
+  ASSERT_TRUE(Succeeded(archive.Start(10s, 5s)));
+  const std::string value = Noise(100);
+  Put("key", value);
+  world.RunFor(5s);
+  ASSERT_THAT(ObjectsWith(value, "log/"), testing::Not(testing::IsEmpty()));
+  world.RunFor(40s);
+  EXPECT_THAT(ObjectsWith(value, "log/"), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tercet::whole

@@ -23,6 +23,8 @@ class Moment {
   static Result<Moment> Find(const Place& place, const Wish& wish);
 
   UnixMs time() const { return time_; }
+  // About when the last log object that it needs was written.
+  UnixMs log_time() const { return snapshot_ ? snapshot_->log.last : time_; }
   const std::string& snapshot_id() const { return snapshot_id_; }  // Empty for a second.
   Route RouteOf(ShardId shard) const;
   Result<Base> BaseOf(const Place& place, const Route& route) const;

@@ -12,7 +12,7 @@ Result<> ReadAt(const Place& place, const Moment& moment, const Selection& selec
   for (ShardId shard = ShardOf(selection.slots.first, place.label().shard_count); shard <= last; ++shard)
     routes.push_back(moment.RouteOf(shard));
   while (!routes.empty()) {
-    const auto plans = PlanSome(place, routes, moment.time());
+    const auto plans = PlanSome(place, routes, moment.log_time());
     if (!plans) return Fail(plans.error());
     for (const Plan& plan : *plans) {
       ShardImage image(scratch, plan.route.base().shard, selection.keys, buffer_bytes);

@@ -39,18 +39,23 @@ void Follower::Tick() {
   Read();
   for (const auto& [shard, target] : targets_) {
     // A promotion that was heard of long ago may have been given up.
-    if (target.state.fence && context_.runtime.Now() - target.answered_at < kLongestQuiet) Fence();
+    if (target.state.fence && context_.runtime.Now() - target.answered_at < kLongestQuiet)
+      Fence(FenceFor(target.state));
     if (!target.sending && context_.runtime.Now() - target.answered_at >= kLongestQuiet) Queue({.shard = shard});
   }
 }
 
-void Follower::Fence() {
-  if (fenced_at_ || std::exchange(fencing_, true)) return;
+archive::Fence Follower::FenceFor(const ShardState& state) const {
+  return {context_.owners.cluster_id(), state.planned ? std::optional(term_) : std::nullopt};
+}
+
+void Follower::Fence(const archive::Fence& fence) {
+  if (fenced_at_.contains(fence.Path()) || std::exchange(fencing_, true)) return;
   context_.runtime.Compute(
-      Pool::kArchive, [place = context_.place, id = context_.owners.cluster_id()] { return place->WriteFence(id); },
-      life_.Bind([this](const Result<bool>& written) {
+      Pool::kArchive, [place = context_.place, fence] { return place->WriteFence(fence); },
+      life_.Bind([this, fence](const Result<bool>& written) {
         fencing_ = false;
-        if (written) fenced_at_ = context_.runtime.Now();
+        if (written) fenced_at_[fence.Path()] = context_.runtime.Now();
         if (!written && std::exchange(fence_trouble_, written.error().message).empty())
           context_.notice("The promotion waits, since the source can't be fenced: " + fence_trouble_);
       }));
@@ -61,22 +66,14 @@ void Follower::Read() {
   std::map<ShardId, Ask> asks;
   for (const auto& [shard, target] : targets_) {
     const ShardState& state = target.state;
-    if (state.asked == 0 || state.asked == state.drained || (state.fence && !fenced_at_)) continue;
+    if (state.asked == 0 || state.asked == state.drained) continue;
+    const auto fenced = fenced_at_.find(FenceFor(state).Path());
+    if (state.fence && fenced == fenced_at_.end()) continue;
     asks[shard] = {state.asked,
-                   state.fence && context_.runtime.Now() - std::max(*fenced_at_, target.advanced_at) < kFenceTakes};
+                   state.fence && context_.runtime.Now() - std::max(fenced->second, target.advanced_at) < kFenceTakes};
   }
-  const auto read = [tail = tail_, now = context_.runtime.Now(), place = context_.place, asked = !asks.empty(),
-                     own = fmt::format("{:016x}", context_.owners.cluster_id())]() -> Result<Tail::News> {
-    const auto fences = asked ? place->ListFences() : std::vector<std::string>();
-    if (!fences) return Fail(fences.error());
-    Result<Tail::News> news = tail->Read(now);
-    // A demotion gives the right to take writes to only one standby.
-    if (news && !std::ranges::all_of(*fences, [&own](const std::string& fence) { return fence.ends_with(own); })) {
-      news->demoted.clear();
-      news->trouble = "another standby has been promoted";
-    }
-    return news;
-  };
+  const auto standby = asks.empty() ? std::nullopt : std::optional(context_.owners.cluster_id());
+  const auto read = [tail = tail_, now = context_.runtime.Now(), standby] { return tail->Read(now, standby); };
   context_.runtime.Compute(Pool::kArchive, read, life_.Bind([this, asks = std::move(asks)](Result<Tail::News> news) {
     reading_ = false;
     if (!news && !MayPass(news.error())) return End(Fail(news.error()));
@@ -94,11 +91,13 @@ void Follower::OnNews(Tail::News news, const std::map<ShardId, Ask>& asks) {
     Queue(std::move(step));
   }
   const SourceEnd open = news.heeds_fences ? SourceEnd::kOpen : SourceEnd::kDeaf;
+  // The fence that it had left would not bind the source in a new term.
+  const bool same_term = news.demoted.empty() || std::exchange(term_, news.term) == news.term;
   for (const auto& [shard, ask] : asks) {
     const Target& target = targets_.at(shard);
     const bool demoted = news.demoted.contains(shard);
     const bool may_write = ask.needs_demotion || (target.state.fence && target.advanced_at == now);
-    if (!news.drained || (may_write && !demoted && news.heeds_fences)) continue;
+    if (!news.drained || !same_term || (may_write && !demoted && news.heeds_fences && !target.state.planned)) continue;
     Queue({.shard = shard,
            .from = target.queued_upto,
            .to = target.queued_upto,

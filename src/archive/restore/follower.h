@@ -35,7 +35,8 @@ class Follower {
 
   void Tick();
   void Read();
-  void Fence();
+  archive::Fence FenceFor(const ShardState& state) const;
+  void Fence(const archive::Fence& fence);
   void OnNews(Tail::News news, const std::map<ShardId, Ask>& asks);
   void Queue(Apply step);
   void Send(ShardId shard);
@@ -47,7 +48,8 @@ class Follower {
   std::shared_ptr<Tail> tail_;
   bool reading_ = false;
   bool fencing_ = false;
-  std::optional<Instant> fenced_at_;
+  uint64_t term_ = 0;                         // That of the last demotion that it has found.
+  std::map<std::string, Instant> fenced_at_;  // By the fence's path.
   std::string fence_trouble_;
   uint64_t queued_bytes_ = 0;
   std::string trouble_;

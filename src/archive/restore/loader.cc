@@ -77,7 +77,7 @@ void Loader::Advance() {
 
 void Loader::Plan() {
   planning_ = true;
-  const auto plan = [place = context_.place, routes = unplanned_, time = moment_->time()] {
+  const auto plan = [place = context_.place, routes = unplanned_, time = moment_->log_time()] {
     return PlanSome(*place, *routes, time);
   };
   Persist(context_, life_, Pool::kArchive, plan, [this](Result<std::vector<archive::Plan>> plans) {

@@ -29,7 +29,7 @@ enum class SourceEnd : uint8_t {
   kUnknown,  // The follower or the owner is of release 0.4.0.
   kOpen,
   kDemoted,  // And the shard has every write before that.
-  kDeaf,     // It is open, and lacks features::kSiteFences.
+  kDeaf,     // It is open, and lacks features::kSiteFences or has overruled this standby's fence.
 };
 
 // The reply to each request below, whether or not that changed anything. All of it has committed.
@@ -44,14 +44,16 @@ struct ShardState {
   bool fence = false;                      // As in the Inspect of `asked`.
   SourceEnd source = SourceEnd::kUnknown;  // As in the Apply of `drained`.
   bool salvaged = false;  // With a loss, since it began to load. So it lacks some of what its time stands for.
+  bool planned = false;   // As in the Inspect of `asked`.
 };
 
 struct Inspect {
   static constexpr std::string_view kName = "restore.inspect";
   using Reply = ShardState;
   ShardId shard = 0;
-  uint64_t ask = 0;    // Unless zero, a promotion of this name waits for a follower to reach the archive's end.
-  bool fence = false;  // The follower must first fence the source, and wait until that has stopped.
+  uint64_t ask = 0;      // Unless zero, a promotion of this name waits for a follower to reach the archive's end.
+  bool fence = false;    // The follower must first fence the source, and wait until that has stopped.
+  bool planned = false;  // That fence is only for the demotion that the follower has found.
 };
 
 // Empties the shard, and makes it kLoading. An open shard must be unused. One that follows sets its runs aside.
@@ -61,6 +63,8 @@ struct Begin {
   ShardId shard = 0;
   uint64_t round = 0;
   Origin origin;
+  bool sets_back =
+      false;  // The source's clocks were set back, so the origin is later than the shard, whatever its time.
 };
 
 // Puts a run over the shard's others. The first merger pulls its files from the sender. The reply waits a moment for
@@ -87,6 +91,8 @@ struct Shift {
   uint64_t chains = 0;
   bool recalls = false;     // From kDemoted to kDemoted: sets Restoration::recalled.
   bool takes_over = false;  // To kOpen: in place of the other site. A demoted shard otherwise must have been recalled.
+  bool switches = false;    // To kOpen: sets Restoration::switched.
+  uint64_t term = 0;        // From kDemoted to kOpen: the highest of any shard so far.
 };
 
 // Writes of the source's second that ends at `to`, before which it had none from `from` on. A shard takes them only

@@ -84,13 +84,15 @@ void Restorer::OnSurvey(States states) {
   std::vector<ShardId> unfilled = own(Unfilled);
   // Another follower may have taken them further.
   std::erase_if(cut_off_, [&](const auto& entry) {
-    return states[entry.first].restoration.stage != Stage::kFollowing || states[entry.first].time.wall > entry.second;
+    const ShardState& state = states[entry.first];
+    return state.restoration.stage != Stage::kFollowing || state.time.wall > entry.second.time ||
+           (entry.second.set_back_in != 0 && entry.second.set_back_in != state.restoration.round);
   });
   if (!cut_off_.empty())
     context_.notice(fmt::format("The archive has a hole. Shards to load again: {}.", cut_off_.size()));
   const std::vector<ShardId> following = own([](const Restoration& shard) { return shard.stage == Stage::kFollowing; });
   for (const ShardId shard : following) {
-    if (states[shard].salvaged && order_.goal == Stage::kFollowing) cut_off_.emplace(shard, 0);
+    if (states[shard].salvaged && order_.goal == Stage::kFollowing) cut_off_.try_emplace(shard);
   }
   for (const auto& [shard, time] : cut_off_) unfilled.push_back(shard);
   const auto loaded = [&](ShardId shard) {
@@ -109,7 +111,7 @@ void Restorer::OnSurvey(States states) {
 
 // After a take-over that did not wait for a follower.
 void Restorer::Fence(States states) {
-  const auto fence = [place = context_.place, id = context_.owners.cluster_id()] { return place->WriteFence(id); };
+  const auto fence = [place = context_.place, id = context_.owners.cluster_id()] { return place->WriteFence({id}); };
   Persist(context_, life_, Pool::kArchive, fence, [this, states = std::move(states)](const Result<bool>& written) {
     if (!written) {
       return End(Fail(written.error().code, "the cluster has taken over, but its source may still take writes: " +
@@ -162,8 +164,10 @@ void Restorer::Fill(States states, std::vector<ShardId> unfilled) {
 
 // The first shard goes alone, so that of several commands that start together, one wins and the others join it.
 void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archive::Moment moment) {
-  // A shard's time can't fall, and the archive's slowest shard may be behind it.
-  const auto ahead = [&](const auto& entry) { return states[entry.first].time.wall > moment.time(); };
+  // The archive's slowest shard may be behind these.
+  const auto ahead = [&](const auto& entry) {
+    return entry.second.set_back_in == 0 && states[entry.first].time.wall > moment.time();
+  };
   if (std::ranges::any_of(cut_off_, ahead)) return context_.runtime.After(1s, life_.Bind([this] { TakeTurn(); }));
   const Origin origin{context_.place->label().id, moment.snapshot_id(), moment.time(), HowAsked(order_.wish)};
   if (std::exchange(begun_, origin) != origin) context_.notice(fmt::format("Restoring {}.", Name(origin)));
@@ -182,9 +186,11 @@ void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archiv
     return;
   }
   if (shards.front() == unfilled.front()) shards.resize(1);
-  const auto begin = [&owners = context_.owners, origin](ShardId shard, const ShardState& state,
-                                                         Callback<Result<ShardState>> answered) {
-    owners.Ask(restore::Begin{shard, state.restoration.round, origin}, std::move(answered));
+  const auto begin = [&owners = context_.owners, origin, cut_off = cut_off_](ShardId shard, const ShardState& state,
+                                                                             Callback<Result<ShardState>> answered) {
+    const uint64_t round = state.restoration.round;
+    const bool sets_back = cut_off.contains(shard) && cut_off.at(shard).set_back_in == round;
+    owners.Ask(restore::Begin{shard, round, origin, sets_back}, std::move(answered));
   };
   auto go_on = [this, shards, unfilled, origin, moment = std::move(moment)](Result<States> now) mutable {
     const auto begun = [&](ShardId shard) { return Fills((*now)[shard], origin); };

@@ -30,8 +30,17 @@ std::string Report(const States& states) {
 
 bool Follows(const ShardState& state) { return state.restoration.stage == Stage::kFollowing; }
 
+bool Demoted(const Restoration& shard) { return shard.stage == Stage::kDemoted; }
+
 bool AnySourceIs(const States& states, SourceEnd end) {
   return std::ranges::any_of(states, [end](const ShardState& state) { return Follows(state) && state.source == end; });
+}
+
+bool OpenedUnproven(const States& states) {
+  const auto unproven = [](const Restoration& shard) {
+    return shard.stage == Stage::kOpen && shard.time.wall != 0 && !shard.switched;
+  };
+  return !ShardsWhere(states, unproven).empty() && ShardsWhere(states, Demoted).empty();
 }
 
 Result<> CheckDemoted(const States& states) {
@@ -66,8 +75,7 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
     return Fail(Code::kInvalid,
                 fmt::format("{} of the shards are still loading: let `tercet restore` finish", filling.size()));
   }
-  const auto demoted = [](const Restoration& shard) { return shard.stage == Stage::kDemoted; };
-  if (promotion.aim == Aim::kDrill && !ShardsWhere(states, demoted).empty())
+  if (promotion.aim == Aim::kDrill && !ShardsWhere(states, Demoted).empty())
     return Fail(Code::kInvalid, "--drill is for a standby, and this cluster was demoted");
   if (promotion.now) return "";
   const auto still = [](const Restoration& shard) { return shard.stage == Stage::kStandby; };
@@ -96,7 +104,8 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
   if (promotion.aim == Aim::kTakeOver && AnySourceIs(states, SourceEnd::kDeaf)) {
     return Fail(
         Code::kInvalid,
-        "the source heeds no fence, since it has not had `tercet upgrade` to this release. The standby has all that "
+        "the source heeds no fence, since it has not had `tercet upgrade` to this release, or has overruled this "
+        "standby's. The standby has all that "
         "was archived: run `tercet demote` at the source, or see to it that it stays off and give --take-over --now");
   }
   if (promotion.aim == Aim::kTakeOver) {
@@ -107,7 +116,7 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
   // source has not taken its demotion back before it could find the fence.
   return CheckDemoted(states).and_then([&]() -> Result<std::string> {
     if (inspect_.fence) return "";
-    inspect_ = {.ask = runtime_.Random() | 1, .fence = true};
+    inspect_ = {.ask = runtime_.Random() | 1, .fence = true, .planned = true};
     return Awaited(promotion, states);
   });
 }
@@ -116,6 +125,11 @@ void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
   inspect_.fence |= promotion.aim == Aim::kTakeOver && !promotion.now;
   auto decide = [this, promotion, done = std::move(done)](Result<States> states) mutable {
     if (!states) return done(Fail(states.error()));
+    if (promotion.aim == Aim::kSwitch && !changed_ && OpenedUnproven(*states)) {
+      return done(Fail(Code::kInvalid,
+                       "the cluster takes writes already, after a drill, a take-over or a plain restore, so it lacks "
+                       "whatever its source has taken since. For a planned switch, create the standby anew"));
+    }
     std::vector<ShardId> closed = ShardsWhere(*states, [](const auto& shard) { return shard.stage != Stage::kOpen; });
     if (closed.empty()) {
       const bool was_standby = states->front().restoration.time.wall != 0;
@@ -133,7 +147,12 @@ void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
       return Wait(*awaited,
                   [this, promotion, done = std::move(done)]() mutable { Promote(promotion, std::move(done)); });
     changed_ = true;
-    const Shift open{.to = Stage::kOpen, .takes_over = promotion.aim == Aim::kTakeOver};
+    const Shift open{.to = Stage::kOpen,
+                     .takes_over = promotion.aim == Aim::kTakeOver,
+                     .switches = promotion.aim == Aim::kSwitch,
+                     .term = std::ranges::max(*states, {}, [](const ShardState& state) {
+                               return state.restoration.term;
+                             }).restoration.term};
     owners_.ShiftEach(std::move(*states), std::move(closed), open,
                       life_.Bind([this, promotion, done = std::move(done)](const Result<States>& shifted) mutable {
                         shifted ? Promote({promotion.aim, true}, std::move(done)) : done(Fail(shifted.error()));

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/read/batch.h"
 #include "archive/restore/context.h"
 #include "base/calendar.h"
 #include "log/wal/second.h"
@@ -61,14 +62,16 @@ Tail::Tail(std::shared_ptr<const archive::Place> place, std::span<const ShardSta
     : place_(std::move(place)), shard_count_(states.size()) {
   for (const ShardId shard : shards) {
     const UnixMs time = states[shard].time.wall;
-    targets_[shard] = {states[shard].restoration.chains, time};
+    targets_[shard] = {states[shard].restoration.chains, time, {}, states[shard].restoration.round};
     const Counterparts others(shard, shard_count_, place_->label().shard_count);
     for (ShardId source = others.first; source < others.end; ++source)
       sources_[source].wanted_from = std::min(sources_[source].wanted_from, time);
   }
 }
 
-Result<Tail::News> Tail::Read(Instant now) {
+Result<Tail::News> Tail::Read(Instant now, std::optional<uint64_t> standby) {
+  const auto fences = standby ? place_->ListFences() : std::vector<std::string>();
+  if (!fences) return Fail(fences.error());
   News news;
   Result<> read = routed_ ? Result<>() : FindRoutes();
   if (read) read = Walk(news);
@@ -76,7 +79,27 @@ Result<Tail::News> Tail::Read(Instant now) {
   if (!read) return Fail(read.error());
   for (auto& [shard, target] : targets_) CutSteps(shard, target, news);
   HoldBack();
+  for (const auto& [shard, source] : sources_) news.term = std::max(news.term, source.term);
+  if (standby) WeighFences(*fences, *standby, news);
   return news;
+}
+
+// A demotion gives the right to take writes to only one standby.
+void Tail::WeighFences(std::vector<std::string> fences, uint64_t standby, News& news) const {
+  using archive::Fence;
+  const uint64_t all = archive::DigestOf(fences);
+  std::erase_if(fences, [standby](const std::string& path) { return Fence::Parse(path).standby == standby; });
+  const uint64_t others = archive::DigestOf(fences);
+  for (const auto& [shard, source] : sources_) {
+    if (all != others && source.overruled == all) news.heeds_fences = false;
+    const auto switched = [term = source.term](const std::string& path) {
+      return Fence::Parse(path).term && Fence::Parse(path).Binds(term);
+    };
+    const bool taken_over = others != 0 && source.overruled != others && source.overruled != all;
+    if (!taken_over && std::ranges::none_of(fences, switched)) continue;
+    news.demoted.clear();
+    news.trouble = "another standby has been promoted";
+  }
 }
 
 Result<> Tail::FindRoutes() {
@@ -135,18 +158,34 @@ Result<> Tail::Walk(News& news) {
   used_up_.erase(used_up_.begin(), used_up_.lower_bound({from, 0}));
   taken_bytes_ = 0;
   bool all_sound = true;
-  Result<bool> taken = true;
+  const auto read = [this](const Object& object) -> Result<std::optional<Sections>> {
+    Sections sections = object.read.empty() ? Sections() : place_->ReadRecords(object.read);
+    if (!sections && !archive::IsOfObject(sections.error())) return Fail(sections.error());
+    return std::optional(std::move(sections));
+  };
+  const auto take = [this](const Object& object, const std::optional<Sections>& sections) {
+    return TakeObject(object, *sections).map([&](bool used_up) {
+      if (used_up) used_up_.emplace(object.name.time, object.name.nonce);
+    });
+  };
+  archive::Batch<Object, std::optional<Sections>> batch(*place_, read, take);
   const auto visit = [&](const LogName& name, const Result<std::vector<Piece>>& pieces) {
     all_sound = all_sound && pieces;
-    if (pieces) taken = TakeObject(*pieces);
-    if (pieces && taken.value_or(false)) used_up_.emplace(name.time, name.nonce);
+    if (!pieces) return true;
+    Object object{name, *pieces};
+    uint64_t bytes = 0;
+    for (const Piece& piece : *pieces) {
+      if (MayWant(piece.section)) object.read.push_back(piece);
+      bytes += kBytesForAPiece + piece.section.bytes;
+    }
+    const bool sound = batch.Add(std::move(object), bytes);
     news.more = taken_bytes_ >= kMostReadBytes;
-    return taken && !news.more;
+    return sound && !news.more;
   };
   const auto known = [this](const LogName& name) { return used_up_.contains({name.time, name.nonce}); };
   if (Result<> walked = place_->WalkLog(from, archive::Place::Order::kOldestFirst, visit, known); !walked)
     return walked;
-  if (!taken) return Fail(taken.error());
+  if (Result<> taken = batch.Finish(); !taken) return taken;
   news.drained = !news.more && all_sound && std::ranges::none_of(sources_, [](const auto& entry) {
     return entry.second.stuck() || entry.second.held_back;
   });
@@ -154,36 +193,39 @@ Result<> Tail::Walk(News& news) {
   return place_->CheckLabel();
 }
 
-Result<bool> Tail::TakeObject(const std::vector<Piece>& pieces) {
-  std::vector<Piece> wanted;
+bool Tail::MayWant(const archive::Section& section) const {
+  const auto found = sources_.find(section.shard);
+  if (found == sources_.end() || !found->second.route) return false;
+  const Source& source = found->second;
+  return !source.held_back && section.chain == source.route->base().chain.id &&
+         section.end.index > source.route->reached() && section.end.second >= source.wanted_from;
+}
+
+Result<bool> Tail::TakeObject(const Object& object, const Sections& sections) {
   bool used_up = true;
-  for (const Piece& piece : pieces) {
+  for (const Piece& piece : object.pieces) {
     const auto found = sources_.find(piece.section.shard);
     if (found == sources_.end() || !found->second.route) continue;
     Source& source = found->second;
     source.seen_upto = std::max(source.seen_upto, piece.section.end.index);
+    Result<> taken;
     if (source.held_back || !source.route->Leads(piece)) {
       used_up = used_up && (piece.section.chain != source.route->base().chain.id ||
                             piece.section.end.index <= source.route->reached());
-    } else if (piece.section.end.second >= source.wanted_from) {
-      wanted.push_back(piece);
-    } else if (const Result<> passed = TakePiece(source, piece, {}); !passed) {
-      return Fail(passed.error());
+    } else if (piece.section.end.second < source.wanted_from) {
+      taken = TakePiece(source, piece, {});
+    } else if (sections) {
+      const auto at =
+          std::ranges::find(object.read, piece.section.shard, [](const Piece& each) { return each.section.shard; });
+      taken = TakePiece(source, piece, sections->at(at - object.read.begin()));
+    } else {
+      source.damage = sections.error();
+      used_up = false;
     }
+    if (!taken) return Fail(taken.error());
     if (source.route->forked()) return Fail(place_->Forked(piece.section.shard));
   }
-  if (wanted.empty()) return used_up;
-  const auto sections = place_->ReadRecords(wanted);
-  if (!sections && !archive::IsOfObject(sections.error())) return Fail(sections.error());
-  for (size_t i = 0; i < wanted.size(); ++i) {
-    Source& source = sources_.at(wanted[i].section.shard);
-    if (!sections) {
-      source.damage = sections.error();
-    } else if (const Result<> taken = TakePiece(source, wanted[i], (*sections)[i]); !taken) {
-      return Fail(taken.error());
-    }
-  }
-  return used_up && sections;
+  return used_up;
 }
 
 Result<> Tail::TakePiece(Source& source, const Piece& piece, const std::vector<Record>& records) {
@@ -194,6 +236,8 @@ Result<> Tail::TakePiece(Source& source, const Piece& piece, const std::vector<R
   source.stuck_since.reset();
   taken_bytes_ += kBytesForAPiece;
   if (records.empty()) source.demoted = piece.section.end.demoted;
+  source.term = piece.section.end.term;
+  source.overruled = piece.section.end.overruled;
   for (const Record& stored : records) {
     if (Result<> sound = source.route->Check(*place_, stored); !sound) return sound;
     if (const auto manifest = archive::ManifestIn(stored)) source.demoted = manifest->restoration.gave_way();
@@ -257,13 +301,17 @@ Result<> Tail::LookIntoStuck(Instant now, News& news) {
   const std::vector<TimeSpan> times = catalog->Times();
   for (const ShardId shard : times.empty() ? std::vector<ShardId>() : stuck) {
     const Source& source = sources_.at(shard);
-    if (times.back().last <= std::max(source.second, source.wanted_from)) continue;
+    const UnixMs reached = std::max(source.second, source.wanted_from);
+    const bool set_back = catalog->FollowsThoughEarlier(shard, times.back().last, reached);
+    if (times.back().last <= reached && !set_back) continue;
     const archive::BaseInfo& base = catalog->BaseFor(shard, times.back().last);
     if (source.route && base.chain.id == source.route->base().chain.id && base.covered <= source.route->reached())
       return source.damage ? Fail(*source.damage) : source.route->Outcome(*place_);
     const Counterparts ours(shard, place_->label().shard_count, shard_count_);
     for (ShardId target = ours.first; target < ours.end; ++target) {
-      if (targets_.contains(target)) news.cut_off[target] = std::max(source.second, targets_.at(target).time);
+      const auto found = targets_.find(target);
+      if (found != targets_.end())
+        news.cut_off[target] = {std::max(source.second, found->second.time), set_back ? found->second.round : 0};
     }
   }
   for (const ShardId shard : stuck) {

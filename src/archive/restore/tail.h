@@ -10,7 +10,12 @@
 namespace tercet::restore {
 
 // How far each of some shards of a standby has come.
-using Times = std::map<ShardId, UnixMs>;
+struct Stranded {
+  UnixMs time = 0;
+  // Unless zero, the Restoration::round in which the archive's latest second came after it, though it is named earlier.
+  uint64_t set_back_in = 0;
+};
+using Times = std::map<ShardId, Stranded>;
 
 // Reads an archive's log as it grows, and turns each second that has ended into requests for a standby's shards.
 // Calls block, and come from one thread at a time.
@@ -25,12 +30,14 @@ class Tail {
     bool drained = false;       // They go as far as the archive went when the call began.
     std::set<ShardId> demoted;  // With the steps, these have all that their sources took before they were demoted.
     bool heeds_fences = false;  // As in Receipt.
+    uint64_t term = 0;          // The highest of the sources.
     // The log does not lead on for these, and the archive has a later base from which to load them again.
     Times cut_off;
     std::string trouble;  // Why some shard does not advance.
   };
-  // After an error that may pass, it can be called again.
-  Result<News> Read(Instant now);
+  // After an error that may pass, it can be called again. For a promotion it gets the `standby`'s id, and also looks at
+  // the fences.
+  Result<News> Read(Instant now, std::optional<uint64_t> standby);
 
  private:
   // A shard of the archive.
@@ -42,7 +49,9 @@ class Tail {
     LogIndex seen_upto = 0;  // In any section, taken or not.
     std::optional<Error> damage;
     std::optional<Instant> stuck_since;
-    bool demoted = false;    // As in Position.
+    bool demoted = false;  // These three are as in Position.
+    uint64_t term = 0;
+    uint64_t overruled = 0;
     bool held_back = false;  // It shares its target with one that is behind, and too many writes wait for that.
 
     bool stuck() const { return !route || (seen_upto > route->reached() && !held_back); }
@@ -52,14 +61,24 @@ class Tail {
     uint64_t chains = 0;                    // As in Restoration.
     UnixMs time = 0;                        // Once it has applied the steps so far.
     std::map<UnixMs, std::string> seconds;  // Later writes, by the start of their second.
+    uint64_t round = 0;                     // As in Restoration.
   };
 
+  struct Object {
+    archive::LogName name;
+    std::vector<archive::Piece> pieces;
+    std::vector<archive::Piece> read;  // Those whose records may be wanted.
+  };
+  using Sections = Result<std::vector<std::vector<Record>>>;  // Of those.
+
+  void WeighFences(std::vector<std::string> fences, uint64_t standby, News& news) const;
   Result<> FindRoutes();
   void DropForeignRoutes();
   void HoldBack();
   Result<> Walk(News& news);
   // Returns whether no source has a use for the object any more.
-  Result<bool> TakeObject(const std::vector<archive::Piece>& pieces);
+  Result<bool> TakeObject(const Object& object, const Sections& sections);
+  bool MayWant(const archive::Section& section) const;
   Result<> TakePiece(Source& source, const archive::Piece& piece, const std::vector<Record>& records);
   Result<> TakeBatch(ShardId source, UnixMs second, std::string_view batch);
   void CutSteps(ShardId shard, Target& target, News& news);

@@ -52,6 +52,8 @@ bool ChainWriter::Take(const Record& record) {
     if (manifest->restoration.loaded > chain_.after) return false;
     taken_.demoted = manifest->restoration.gave_way();
     taken_.round = manifest->restoration.round;
+    taken_.term = manifest->restoration.term;
+    taken_.overruled = DigestOf(manifest->restoration.overruled);
   }
   if (const std::optional<UnixMs> second = SecondOf(record); second && record.index() > chain_.timed_after) {
     const bool known = *second != kUnknownSecond;
@@ -89,6 +91,7 @@ std::optional<BaseInfo> ChainWriter::Complete(BaseInfo info, uint64_t every_ms) 
   info.epoch = archived_.epoch;
   info.chain = chain_;
   if (!base_) info.chain.first = info.from;
+  if (SetBack(chain_.previous_last, info.chain.first)) info.chain.fell_from = chain_.previous_last;
   // It takes in the object that has `archived`, since the next may never be written.
   info.log_from = waypoints_.front().time;
   for (const Waypoint& waypoint : waypoints_) {
@@ -107,6 +110,7 @@ void ChainWriter::Precede(Chain& next) const {
   next.previous = base_ ? chain_.id : chain_.previous;
   next.previous_last = base_ ? archived_.second : chain_.previous_last;
   next.previous_end = base_ ? archived_.index : chain_.previous_end;
+  next.fell_from = chain_.fell_from;
   next.flawed_from = base_ ? flawed_from_ : chain_.flawed_from;
   if (next.flawed_from != 0)
     next.before_flaw = flawed_from_ > chain_.first ? flawed_from_ - kSecondMs : BeforeHole(chain_);

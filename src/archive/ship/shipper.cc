@@ -440,7 +440,7 @@ void Shipper::TakeSnapshot() {
 void Shipper::DropSpareSnapshot() {
   const auto named = std::ranges::find(parts_.order.taken, snapshot_.request, &TakenSnapshot::request);
   if (named == parts_.order.taken.end() || named->id == snapshot_.id || !MayBegin(Job::kSnapshot)) return;
-  const auto remove = [id = snapshot_.id](const Place& place) { return place.RemoveSnapshot(id); };
+  const auto remove = [id = snapshot_.id](const Place& place) { return place.RemoveWithMark(SnapshotPath(id)); };
   Begin(Job::kSnapshot, remove, [this](const Result<>& removed) {
     if (removed) snapshot_ = {};
   });

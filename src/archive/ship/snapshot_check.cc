@@ -2,49 +2,22 @@
 
 #include <fmt/core.h>
 
+#include "archive/read/batch.h"
 #include "archive/read/route.h"
+#include "store/batch.h"
 
 namespace tercet::archive {
 namespace {
 
-constexpr uint64_t kMostBytesAtOnce = 16 * kMiB;
-
 using Sections = std::vector<std::vector<Record>>;
 
-// Reads items side by side, in bounded memory, and passes them on in order. Nothing is read after a failure.
-template <class Item, class Content>
-class Batch {
- public:
-  Batch(const Place& place, std::function<Result<Content>(const Item&)> read,
-        std::function<Result<>(const Item&, const Content&)> take)
-      : place_(place), read_(std::move(read)), take_(std::move(take)) {}
-
-  bool Add(Item item, uint64_t bytes) {
-    if (bytes_ + bytes > kMostBytesAtOnce) std::ignore = Finish();
-    items_.push_back(std::move(item));
-    bytes_ += bytes;
-    return outcome_.has_value();
-  }
-
-  Result<> Finish() {
-    const auto take = [this](const Item& item, const Result<Content>& content) {
-      outcome_ = content.and_then([&](const Content& sound) { return take_(item, sound); });
-      return outcome_.has_value();
-    };
-    if (outcome_) place_.ReadAhead(items_, read_, take);
-    items_.clear();
-    bytes_ = 0;
-    return outcome_;
-  }
-
- private:
-  const Place& place_;
-  const std::function<Result<Content>(const Item&)> read_;
-  const std::function<Result<>(const Item&, const Content&)> take_;
-  std::vector<Item> items_;
-  uint64_t bytes_ = 0;
-  Result<> outcome_;
-};
+// Follows the time of day of a standby's shard along its log. It is zero for any other shard.
+void NoteHeldTime(const Record& record, const std::optional<Manifest>& manifest, UnixMs& held_at) {
+  if (manifest) held_at = manifest->restoration.standby() ? std::max(held_at, manifest->wall) : 0;
+  if (held_at == 0) return;
+  const auto on_stamp = [&held_at](const ShardTime& stamp) { held_at = std::max(held_at, stamp.wall); };
+  std::ignore = TryVisitBatch(Record(record).batch(), on_stamp, [](const Entry&) {});
+}
 
 // Copies the records that follow the snapshot's bases. The copy sorts just before the object, so routes take it
 // instead.
@@ -96,6 +69,7 @@ Result<> SnapshotCheck::ReadLog(const Place& place, Snapshot& snapshot, uint32_t
   std::vector<Route> routes;
   routes.reserve(snapshot.shards.size());
   for (const auto& [base, position] : snapshot.shards) routes.emplace_back(base.info, Route::Goal{.index = position});
+  std::vector<UnixMs> held_at(routes.size());
   const auto take = [&](const Object& object, const Sections& sections) -> Result<> {
     for (const std::vector<Record>& records : sections) {
       for (const Record& record : records) {
@@ -103,6 +77,7 @@ Result<> SnapshotCheck::ReadLog(const Place& place, Snapshot& snapshot, uint32_t
         if (Result<> sound = route.Check(place, record); !sound) return sound;
         const std::optional<Manifest> manifest = ManifestIn(record);
         if (manifest && manifest->erasure.done_at != 0) erased_at_[route.base().chain.id] = manifest->erasure.done_at;
+        if (record.index() <= route.goal().index) NoteHeldTime(record, manifest, held_at[record.shard()]);
       }
     }
     return object.precedes_purge ? WriteCleanCopy(place, snapshot, object.needed, sections, nonce) : Result<>();
@@ -127,6 +102,7 @@ Result<> SnapshotCheck::ReadLog(const Place& place, Snapshot& snapshot, uint32_t
   Result<> outcome =
       place.WalkLog(snapshot.log.first, Place::Order::kOldestFirst, visit).and_then([&] { return batch.Finish(); });
   for (const Route& route : routes) outcome = outcome.and_then([&] { return route.Outcome(place); });
+  if (const UnixMs held = std::ranges::min(held_at); held != 0) snapshot.time = held;
   return outcome;
 }
 

@@ -12,7 +12,8 @@ namespace tercet::archive {
 class SnapshotCheck {
  public:
   // It also sees to it that the snapshot keeps nothing that a purge has erased. What that needs of a log object from
-  // before the purge is copied, under a name that the random `nonce` sets apart.
+  // before the purge is copied, under a name that the random `nonce` sets apart. A standby's snapshot gets the
+  // time by which its keys expire, and not that of the clocks.
   //
   // Fails with kCorrupt if an object is damaged, and with kStale if one has gone or a base precedes a purge.
   Result<> Run(const Place& place, Snapshot& snapshot, uint32_t nonce);

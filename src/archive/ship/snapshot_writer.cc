@@ -85,7 +85,7 @@ Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, 
         return marked ? place.WriteMark(id, snapshot) : Result<>();
       });
   if (written) return true;
-  return place.RemoveSnapshot(id).and_then([&]() -> Result<bool> { return Fail(written.error()); });
+  return place.RemoveWithMark(SnapshotPath(id)).and_then([&]() -> Result<bool> { return Fail(written.error()); });
 }
 
 }  // namespace tercet::archive

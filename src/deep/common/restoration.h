@@ -46,6 +46,7 @@ struct Restoration {
   // whole, so that a promotion can go back to them.
   LogIndex old_upto = 0;
   // Once it is loaded, the logged times with which it will open. After a promotion, `wall` is how far it got.
+  // While it is loaded again, they are those of its old runs.
   ShardTime time;
   uint64_t chains = 0;  // The sum of the ids of the archive's chains that it was loaded from. No others lead on.
   // While it is demoted:
@@ -55,6 +56,9 @@ struct Restoration {
   std::vector<std::string> overruled;  // The fences that it no longer heeds.
   bool took_over = false;              // It was promoted in place of its source, which a follower must therefore fence.
   uint64_t begun_in = 0;               // The version of the manifest with which it began to load.
+  bool switched = false;               // It was promoted on the proof of its source's demotion.
+  uint64_t term = 0;                   // Rises whenever it opens after a demotion.
+  LogIndex set_back_at = 0;  // Unless zero, its time of day fell after this record, as its source's clocks had.
 
   bool filling() const { return stage == Stage::kLoading || stage == Stage::kLoaded; }
   bool refilling() const { return old_upto != 0; }

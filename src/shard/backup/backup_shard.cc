@@ -73,6 +73,7 @@ void BackupShard::NoteManifest(const Manifest& manifest) {
   round_ = restoration.round;
   may_load_ = filling_ || restoration.standby() || manifest.runs.empty();
   top_->top().NoteLoaded(restoration.loaded);
+  top_->top().NoteSetBack(restoration.set_back_at);
 }
 
 void BackupShard::ReplayIfStillSkipped() {

@@ -22,7 +22,8 @@ class Batches {
 
   // Has the open batch, or one of its own, raise the shard's logged times. Requires: the log is serving.
   void Stamp(const ShardTime& time);
-  const ShardTime& stamped() const { return stamped_; }  // The highest so far in this epoch.
+  const ShardTime& stamped() const { return stamped_; }       // The highest so far in this epoch.
+  void ForgetTimeOfDay() { stamped_ = {stamped_.measured}; }  // For Restoration::set_back_at.
   // Brings the batches under way towards the processor.
   void PrefetchBatches() const { in_log_.Prefetch(); }
   // Appends the open batch to the log.

@@ -235,8 +235,15 @@ void OwnedShard::Tick() {
   if (life_raised) HandOverSoon();
   if (manifest_owner_->offer_lacks_room()) ShrinkOffer();
   if (!top_->top().empty()) return top_->top().SetLogBytes(log_bytes());
+  // The archive keeps the log of all shards from the oldest base's last record on. An idle log has a record each
+  // second.
+  constexpr uint64_t kFewRecords = 4;
+  const ArchiveOrder& archive = context_.node.control.archive().order();
+  const bool pins_archive =
+      archive.on() && !archive.only_for_snapshot() &&
+      commit_ > manifest_owner_->latest().covered + kFewRecords + archive.base_every_ms / kSecondMs / 2;
   if (top_->top().time().ReachesAnyOf(merge_deadlines_) || leader->covered() < leader->opening().index() ||
-      idle_log_is_long() || life_raised) {
+      idle_log_is_long() || life_raised || pins_archive) {
     if (receipts_.MayCover(top_->applied())) manifest_owner_->SkipTo(top_->applied(), top_->top().time());
   }
 }

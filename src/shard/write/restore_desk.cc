@@ -1,5 +1,6 @@
 #include "shard/write/restore_desk.h"
 
+#include "archive/format.h"
 #include "cluster/features.h"
 #include "deep/common/install_check.h"
 #include "top/recent_versions.h"
@@ -82,6 +83,8 @@ RestoreDesk::RestoreDesk(WriteContext& context, ShardId shard, Batches& batches,
 void RestoreDesk::OnManifest(const Manifest& manifest, Top& top) {
   const Restoration before = std::exchange(committed_, manifest.restoration);
   top.NoteLoaded(committed_.loaded);
+  top.NoteSetBack(committed_.set_back_at);
+  if (before.set_back_at != committed_.set_back_at) batches_.ForgetTimeOfDay();
   if (owner_ != nullptr && before == committed_) return;
   if (owner_ != nullptr && (before.filling() || committed_.filling())) {
     // None of what this epoch has learnt of the shard's keys and times still holds.
@@ -108,8 +111,9 @@ void RestoreDesk::SetManifestOwner(ManifestOwner* owner) {
 }
 
 bool RestoreDesk::Fenced(const Restoration& restoration) const {
-  const auto overruled = [&](const std::string& fence) { return Contains(restoration.overruled, fence); };
-  return !std::ranges::all_of(context_.fences.found(), overruled);
+  return std::ranges::any_of(context_.fences.found(), [&](const std::string& path) {
+    return archive::Fence::Parse(path).Binds(restoration.term) && !Contains(restoration.overruled, path);
+  });
 }
 
 void RestoreDesk::HeedFences() {
@@ -202,7 +206,11 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Begin& begin) {
   const bool replaceable =
       committed_.filling() || committed_.stage == Stage::kFollowing || (committed_.origin.label_id == 0 && !Used(top));
   if (begin.round != committed_.round || !replaceable) return {};
-  if (top.time().wall > begin.origin.time) return Fail(Code::kInvalid, "the cluster has reached a later time already");
+  const bool falls = top.time().wall > begin.origin.time;
+  if (falls && !begin.sets_back) return Fail(Code::kInvalid, "the cluster has reached a later time already");
+  if (falls && !features::kStandbySetBack.In(context_.node.control.version()))
+    return Fail(Code::kInvalid,
+                "the source's clocks were set back, and the standby needs `tercet upgrade` to follow them");
   // So that all that any top holds lies at or before `loaded`.
   batches_.Flush();
   if (leader().last() != leader().commit()) return Busy();
@@ -217,7 +225,13 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Begin& begin) {
   next.restoration = {.origin = begin.origin,
                       .loaded = next.covered,
                       .old_upto = follows ? next.covered : committed_.old_upto,
-                      .begun_in = next.version + 1};
+                      .time = follows ? top.time() : committed_.time,
+                      .begun_in = next.version + 1,
+                      .set_back_at = falls ? next.covered : committed_.set_back_at};
+  if (falls) {
+    next.wall = begin.origin.time;
+    next.forgotten = 0;
+  }
   SetStage(std::move(next), Stage::kLoading);
   return {};
 }
@@ -269,6 +283,8 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Shift& shift) {
   Manifest next = owner_->latest();
   next.restoration.recalled = shift.recalls;
   next.restoration.took_over |= committed_.standby() && shift.takes_over;
+  next.restoration.switched = committed_.standby() && shift.switches;
+  if (reopens && shift.to == Stage::kOpen) next.restoration.term = std::max(committed_.term, shift.term) + 1;
   if (reopens && shift.takes_over) {
     next.restoration.fenced = false;
     if (Fenced(committed_)) next.restoration.overruled = context_.fences.found();
@@ -296,6 +312,8 @@ void RestoreDesk::EndRefill(const restore::Shift& shift) {
   if (whole) {
     next.RaiseTimeTo(shift.time);
     next.restoration.chains = shift.chains;
+  } else {
+    next.RaiseTimeTo(committed_.time);
   }
   next.restoration.old_upto = 0;
   next.restoration.took_over = shift.takes_over;
@@ -376,7 +394,8 @@ void RestoreDesk::Confirm(Done done) {
                             drained_,
                             asked_.fence,
                             source_end_,
-                            !owner_->latest().descent().Includes(committed_.begun_in)};
+                            !owner_->latest().descent().Includes(committed_.begun_in),
+                            asked_.planned};
   leader().Confirm([state = std::move(state), done = std::move(done)]() mutable { done(std::move(state)); });
 }
 

@@ -100,7 +100,7 @@ Result<std::string> ArchiveOperator::TakeSnapshot() {
 
 Result<> ArchiveOperator::DeleteSnapshot(const std::string& id) {
   return archive::Place::Open(store_, name_).and_then([&](const auto& place) {
-    return archive::DeleteSnapshot(*place, id);
+    return archive::DeleteSnapshot(*place, id).map([](bool) {});
   });
 }
 

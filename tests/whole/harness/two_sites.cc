@@ -93,9 +93,10 @@ void TwoSites::CopyPlace() {
   };
   const std::vector<std::string> had = copy().Files();
   for (const std::string& path : had) {
-    if (path.starts_with(archive::kFencePrefix)) carry(path, reader_.store(), archive.store());
+    if (carries_fences && path.starts_with(archive::kFencePrefix)) carry(path, reader_.store(), archive.store());
   }
   std::set<std::string> gone(had.begin(), had.end());
+  std::erase_if(gone, [](const std::string& path) { return path.starts_with(archive::kFencePrefix); });
   for (const std::string& path : archive.drive().Files()) {
     if (gone.erase(path) != 0 && !path.starts_with(archive::kReceiptsFolder)) continue;
     carry(path, archive.store(), reader_.store());

@@ -64,6 +64,7 @@ class TwoSites {
   Cluster source;
   Cluster target;
   ArchiveOperator archive{source};
+  bool carries_fences = true;
 
  private:
   void KeepPace();

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "archive/place.h"
+
+namespace tercet::archive {
+
+// Reads items side by side, in bounded memory, and passes them on in order. Nothing is read after a failure.
+template <class Item, class Content>
+class Batch {
+ public:
+  Batch(const Place& place, std::function<Result<Content>(const Item&)> read,
+        std::function<Result<>(const Item&, const Content&)> take)
+      : place_(place), read_(std::move(read)), take_(std::move(take)) {}
+
+  bool Add(Item item, uint64_t bytes) {
+    if (bytes_ + bytes > kMostBytesAtOnce) std::ignore = Finish();
+    items_.push_back(std::move(item));
+    bytes_ += bytes;
+    return outcome_.has_value();
+  }
+
+  Result<> Finish() {
+    const auto take = [this](const Item& item, const Result<Content>& content) {
+      outcome_ = content.and_then([&](const Content& sound) { return take_(item, sound); });
+      return outcome_.has_value();
+    };
+    if (outcome_) place_.ReadAhead(items_, read_, take);
+    items_.clear();
+    bytes_ = 0;
+    return outcome_;
+  }
+
+ private:
+  static constexpr uint64_t kMostBytesAtOnce = 16 * kMiB;
+
+  const Place& place_;
+  const std::function<Result<Content>(const Item&)> read_;
+  const std::function<Result<>(const Item&, const Content&)> take_;
+  std::vector<Item> items_;
+  uint64_t bytes_ = 0;
+  Result<> outcome_;
+};
+
+}  // namespace tercet::archive
