@@ -25,6 +25,8 @@ under an id that nobody sends to. It can ask and be answered for as long as it l
 **What the tests' delay had also hidden.** With it gone, the name came back and two shards still waited for "a member's lost disk". The leader had given the name to the true folder at once, and the empty one ran for 20 ms more.
 In that time it answered the seal that was meant for the other. The leader now stops it first, and passes the name on when it no longer answers.
 
+**An older mistake beside it (GK6).** A folder that has lost its name can't take it back under the same leader. It was known by its first process, which an image shares with the true folder, so a tester got that one barred too. It is now known by the process that lost.
+
 **Cost.** A name returns about 0.2 s later. No message changes.
 
 **Tests.** `Namesake.IsStoppedThoughItIsFarFromTheLeader` and `GivesTheNameBackToAFolderThatIsFarFromTheLeader`. The other `Namesake.*` and `Resize.SecondProcessWithALiveNameIsRefused` have lost the 2 ms of delay that hid the bug.

@@ -11,7 +11,9 @@ No command ended a drain (O5).
 etcd and every controller's folder have the book, and wherever two copies meet, each entry's higher number wins. A number is the time of day, or one more than the last if that is higher.
 So the clock decides only between two leaders that knew nothing of each other. A removal and a cancel return once the book is in etcd and on the disk of each controller that answers, or after 3 s if a disk hangs.
 
-`remove` asks for its progress by repeating the order, so a command that was left running would have undone a cancel within 250 ms. Each command now has an id, and the leader fails those that it had seen before the cancel.
+`remove` asks for its progress by repeating the order, so a command that was left running would have undone a cancel within 250 ms. Each command now has an id, and a cancel fails those that came before it.
+At first only the leader remembered them, and we took the gap for 250 ms. A tester suspended the command and restarted the controller, and the node was removed after its cancel (GK2). The ids are now in the book too.
+A command of 0.4.0 has no id, and is refused for 10 s after a cancel.
 
 | Not chosen | Why |
 |---|---|
@@ -20,6 +22,6 @@ So the clock decides only between two leaders that knew nothing of each other. A
 
 **Cost.** One key in etcd, a field in the keepsake, and one message. Drains enter the book from version 4 on, since a leader of 0.4.0 would end one without a word in it. Before that, `--cancel` only clears the flag.
 
-**Limits.** If etcd and every controller's folder go back together, so does the order. A first order and a refusal are answered at once, and reach the folders about 0.1 s later. A `remove` that still runs outlives a cancel if it is of 0.4.0, or if the leader changes before it next asks.
+**Limits.** If etcd and every controller's folder go back together, so does the order. A first order and a refusal are answered at once, and reach the folders about 0.1 s later. A `remove` of 0.4.0 outlives a cancel if it is suspended for those 10 s, or the leader changes.
 
 **Tests.** `DrainOrder.*`, and `test_a_drain_can_be_called_off`.

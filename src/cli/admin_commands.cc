@@ -98,7 +98,23 @@ Result<> Salvage(AdminSession& session, const AdminFlags& flags) {
   });
 }
 
-Result<> Upgrade(AdminSession& session, const AdminFlags&) {
+// The leader knows only of the controllers that nodes name.
+Result<> CheckControllersAgree(AdminSession& session, const std::vector<Address>& controllers) {
+  std::map<Version, std::string> by_version;
+  for (const Address& address : controllers) {
+    if (const auto build = session.BuildOf(address))
+      by_version[build->versions.newest] = fmt::format("{} ({})", ToString(address), build->release);
+  }
+  if (by_version.size() < 2) return {};
+  return Fail(Code::kInvalid,
+              fmt::format("the cluster stays at its version, since the controller at {} speaks no later one. "
+                          "Start it on the new program, or stop it",
+                          by_version.begin()->second));
+}
+
+Result<> Upgrade(AdminSession& session, const AdminFlags& flags) {
+  const auto check = [&session](const auto& cluster) { return CheckControllersAgree(session, cluster.controllers); };
+  if (auto agreed = flags.cluster.Resolved().and_then(check); !agreed) return agreed;
   return session.Insist(AdminRequest{AdminRequest::Verb::kUpgrade}).map([](const std::string& outcome) {
     fmt::print("{}\n", outcome);
   });

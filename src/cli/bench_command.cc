@@ -309,6 +309,7 @@ Command BenchCommand() {
           {"--json", Switch(flags->json), "Print the result and its timeline as JSON, and all else on stderr."},
       }),
       .run = [flags] { return RunBench(*flags); },
+      .last_flag_wins = true,
       .footer =
           "It overwrites and deletes keys named {m00000000}:reg:00 and up. It exits with 1 if any answer is wrong.",
   };

@@ -129,6 +129,7 @@ Command GatewayCommand() {
           process.runtime),
       .run = [flags] { return RunGateway(*flags); },
       .takes_config = true,
+      .last_flag_wins = true,
   };
 }
 

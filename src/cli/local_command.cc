@@ -71,6 +71,7 @@ Command LocalCommand() {
           },
           shape.s3),
       .run = [flags] { return LocalUp(flags->dir, flags->shape, flags->settings, flags->patience); },
+      .last_flag_wins = true,
       .footer = SettingsHelp(),
   };
   const Command add{
@@ -84,6 +85,7 @@ Command LocalCommand() {
                 dir,
                 set},
       .run = [flags] { return LocalAdd(flags->dir, flags->role, flags->settings); },
+      .last_flag_wins = true,
       .footer = SettingsHelp(),
   };
   const Command start{
@@ -93,6 +95,7 @@ Command LocalCommand() {
           "its clients stay connected.",
       .flags = {{"NAME", Text(flags->name, "TEXT"), "The process, as DIR/nodes.json names it.", kRequired}, dir, set},
       .run = [flags] { return LocalStart(flags->dir, flags->name, flags->settings); },
+      .last_flag_wins = true,
       .footer = SettingsHelp(),
   };
   const Command down{

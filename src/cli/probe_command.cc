@@ -77,6 +77,7 @@ Command ProbeCommand() {
           },
           flags->cluster.tls, "--tls", "toward the cluster"),
       .run = [flags] { return RunProbe(*flags); },
+      .last_flag_wins = true,
       .footer = "It writes keys that start with probe:NAME: and probe-canary:, and leaves them there.",
   };
 }

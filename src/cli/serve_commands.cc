@@ -244,6 +244,7 @@ Command NodeCommand() {
           flags->runtime),
       .run = [flags] { return RunNode(*flags); },
       .takes_config = true,
+      .last_flag_wins = true,
       .footer = SettingsHelp(),
   };
 }
@@ -278,6 +279,7 @@ Command ControlCommand() {
           flags->runtime.etcd_tls, "--etcd", "toward https URLs"),
       .run = [flags] { return RunController(*flags); },
       .takes_config = true,
+      .last_flag_wins = true,
       .footer = SettingsHelp(),
   };
 }

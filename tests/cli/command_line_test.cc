@@ -68,6 +68,12 @@ TEST_F(CommandLineTest, AFlagWinsOverItsRivalInTheFile) {
   EXPECT_EQ(dir_, "other");
 }
 
+TEST_F(CommandLineTest, ASecondValueIsRefusedAndNotTakenInPlaceOfTheFirst) {
+  EXPECT_THAT(Run({"serve", "--data-dir=a", "--data-dir", "b"}), HasSubstr("--data-dir takes one value"));
+  EXPECT_THAT(Run({"serve", "--data-dir=a", "--config=another"}), HasSubstr("--config"));
+  EXPECT_EQ(Run({"serve", "--data-dir=a", "--data-dir=a"}), "");
+}
+
 TEST_F(CommandLineTest, ListsTakeCommasAndRepeats) {
   EXPECT_EQ(Run({"serve", "--data-dir=d", "--control", "a:1, [::1]:2", "--control=c:3"}), "");
   EXPECT_EQ(controllers_, (std::vector<Address>{{"a", 1}, {"::1", 2}, {"c", 3}}));

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from faults.rig import NODE_ROLES, Rig
-from support.cluster import TERCET, Cluster
+from support.cluster import TERCET, Cluster, wait_until
 
 
 @pytest.mark.parametrize("role", NODE_ROLES)
@@ -35,7 +35,8 @@ def test_a_drain_can_be_called_off(tmp_path):
             finally:
                 removal.send_signal(signal.SIGCONT)
             assert "called off" in removal.stdout.read()
-        assert removal.returncode == 1 and state() != "draining"
+        assert removal.returncode == 1
+        wait_until(lambda: state() == "up")
 
 
 def test_removal_that_would_break_a_promise_is_refused(tmp_path):

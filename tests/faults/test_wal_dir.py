@@ -106,6 +106,7 @@ def test_verify_fails_when_a_file_that_pairs_the_two_folders_is_lost(tmp_path):
             file.unlink()
             refused = cluster.run("verify", check=False)
             assert refused.returncode == 1 and f"its file {file.name} " in refused.stderr
+            assert f"tercet remove {NAME}" in refused.stderr and "Restart" not in refused.stderr
             file.write_bytes(content)
         cluster.run("verify")
 
@@ -115,5 +116,7 @@ def test_remove_waits_for_a_node_that_can_not_list_what_it_has_set_aside(tmp_pat
         (tmp_path / "wal/set-aside").symlink_to("set-aside")
         wait_until(lambda: "the disk gives errors" in (cluster.dir / "logs/by-hand.log").read_text(), 30)
         cluster.wait_status(lambda status: any(node.get("set_aside_files") for node in status["nodes"]), 30)
+        refused = cluster.run("verify", "--without", NAME, check=False)
+        assert refused.returncode == 1 and "set-aside/" in refused.stderr
         refused = cluster.run("remove", NAME, check=False)
         assert refused.returncode != 0 and "set-aside/" in refused.stderr

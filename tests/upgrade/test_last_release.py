@@ -10,7 +10,7 @@ import pytest
 
 from ops.test_archive import ROWS, export, listing, load, read, refusal, small_cluster
 from ops.test_gateway import Client
-from support.cluster import TERCET, Cluster, tercet
+from support.cluster import TERCET, Cluster, tercet, wait_until
 from upgrade.rolling import NEWEST_VERSION, in_upgrade_order, program_of, restart, upgrade
 
 
@@ -72,6 +72,21 @@ def test_a_client_and_the_archive_go_on_through_the_upgrade(cluster):
     assert export("--from=history", after) == export("--dir=cluster")
     assert len(listing("--from=history")["times"]) == 1
     tercet("snapshot", "verify", "--from=history")
+
+
+def test_upgrade_names_an_old_controller_that_only_the_command_lists(cluster, tmp_path):
+    for name in in_upgrade_order(cluster):
+        restart(cluster, name, TERCET)
+    leader, etcd = cluster.node("control-1"), cluster.node("etcd-1")
+    spare, secret = f"127.0.0.99:{leader['port']}", f"--secret-file={cluster.dir}/secret"
+    with subprocess.Popen([program_of("0.4.0"), "control", f"--listen={spare}", f"--data={tmp_path}/spare", secret,
+                           f"--etcd=http://{etcd['host']}:{etcd['port']}"]) as process:
+        try:
+            wait_until(lambda: tercet("status", f"--control={spare}", secret, check=False).returncode == 0)
+            refused = tercet("upgrade", f"--control={leader['host']}:{leader['port']},{spare}", secret, check=False)
+            assert refused.returncode == 1 and f"{spare} (0.4.0)" in refused.stderr
+        finally:
+            process.kill()
 
 
 def test_its_archive_and_its_export_fill_a_new_cluster(cluster):

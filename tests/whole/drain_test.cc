@@ -1,3 +1,4 @@
+#include "control/admin/purger.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -49,6 +50,22 @@ TEST_F(Drain, ABackupTakesItsWorkBackWhenItsSuccessorDies) {
   EXPECT_THAT(cluster.Status().value().at("troubles").dump(), HasSubstr("drain-suspended"));
 }
 
+TEST_F(Drain, APurgeNamesARemovedNodeWhoseReturnEtcdHasForgotten) {
+  cluster.host("write-1").Kill();
+  const control::AdminRequest removal{control::AdminRequest::Verb::kRemove, "write-1"};
+  ASSERT_TRUE(Succeeded(cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(removal, done); })));
+  const sim::FakeEtcd::Image image = cluster.etcd().Snapshot();
+  Start("write-1");
+  world.RunFor(10s);
+  cluster.host("write-1").Kill();
+  world.RunFor(20s);
+  cluster.host("control-1").Kill();
+  cluster.etcd().RollBack(image);
+  Start("control-1");
+  const auto purged = cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(control::Purge{1}, done); });
+  EXPECT_THAT(purged ? *purged : purged.error().message, HasSubstr("write-1"));  // It may wait for the node instead.
+}
+
 // merge-1 drains into a successor that copies slowly.
 class DrainOrder : public Drain {
  protected:
@@ -78,6 +95,9 @@ class DrainOrder : public Drain {
 };
 
 TEST_F(DrainOrder, OutlastsTheLossOfEtcdOrOfTheControllersFolder) {
+  cluster.etcd().RollBack({});  // Under the running controller.
+  world.RunFor(30s);
+  EXPECT_TRUE(Drains());
   for (const sim::FakeEtcd::Image& image : {unordered, sim::FakeEtcd::Image{}}) {
     LeadFrom(image);
     EXPECT_TRUE(Drains());
@@ -100,14 +120,16 @@ TEST_F(DrainOrder, IsOverruledByALaterRefusal) {
 
 TEST_F(DrainOrder, CanBeCalledOffForGoodWhileItsCommandStillRuns) {
   std::optional<Result<std::string>> outcome;
+  const control::AdminRequest command{.verb = control::AdminRequest::Verb::kRemove, .name = "merge-1", .command = 7};
   cluster.admin().Follow(
-      control::AdminRequest{.verb = control::AdminRequest::Verb::kRemove, .name = "merge-1", .command = 7},
-      [](const std::string&) {}, [&outcome](Result<std::string> end) { outcome = std::move(end); });
+      command, [](const std::string&) {}, [&outcome](Result<std::string> end) { outcome = std::move(end); });
   world.RunFor(1s);
   ASSERT_TRUE(Succeeded(CallOff("merge-1")));
   ASSERT_TRUE(world.RunUntil([&] { return outcome.has_value(); }, 1s));
   EXPECT_THAT(Succeeded(*outcome).message(), HasSubstr("called off"));
   LeadFrom(ordered);
+  const auto resumed = cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(command, done); });
+  EXPECT_THAT(Succeeded(resumed).message(), HasSubstr("called off"));
   EXPECT_FALSE(Drains());
   EXPECT_TRUE(Succeeded(cluster.Remove("merge-2")));
   EXPECT_THAT(Succeeded(CallOff("merge-2")).message(), HasSubstr("removed already"));

@@ -342,6 +342,7 @@ TEST_F(Namesake, IsStoppedThoughItIsFarFromTheLeader) {
   world.SlowLink(twin, cluster.host("control-1"), {.delay = 20ms});
   world.RunFor(5s);
   EXPECT_THAT(twin.halt_reason(), testing::HasSubstr("a node named write-1 is already running"));
+  EXPECT_TRUE(cluster.host("write-1").running());
   ExpectEveryKey();
 }
 
@@ -355,6 +356,7 @@ TEST_F(Namesake, GivesTheNameBackToAFolderThatIsFarFromTheLeader) {
   world.SlowLink(cluster.host("write-1"), cluster.host("control-1"), {.delay = 20ms});
   Start("write-1");
   world.RunFor(5s);
+  EXPECT_TRUE(cluster.host("write-1").running());
   EXPECT_THAT(newcomer.halt_reason(), testing::HasSubstr("a node named write-1 is already running"));
   ExpectEveryKey();
 }
@@ -398,6 +400,22 @@ TEST_F(Namesake, GivesTheNameBackBeforeAnyNodeHasToldWhatShardsNeed) {
   world.RunFor(3s);
   ASSERT_EQ(cluster.host("write-1").halt_reason(), "");
   StartAll();
+  ExpectEveryKey();
+}
+
+TEST_F(Namesake, GivesTheNameBackThoughAnImageOfTheTrueFolderHasLostIt) {
+  const sim::DiskImage old = cluster.host("write-1").drive().Save();
+  Start("write-1");
+  for (const sim::DiskImage& image : {old, sim::DiskImage{}}) {
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    CutAllPower();
+    cluster.StartTwin("write-1", image);
+    world.RunFor(5s);
+    Start("write-1");
+    world.RunFor(5s);
+    ASSERT_EQ(cluster.host("write-1").halt_reason(), "");
+    StartAll();
+  }
   ExpectEveryKey();
 }
 

@@ -48,6 +48,10 @@ Result<AdminClient::Salvaged> AdminSession::Salvage(control::SalvageOptions opti
   return Await<AdminClient::Salvaged>([&](auto done) { client_->Salvage(options, done, std::move(waiting)); });
 }
 
+Result<Build> AdminSession::BuildOf(const Address& controller) {
+  return Await<Build>([&](auto done) { client_->BuildOf(controller, done); });
+}
+
 Result<VerifyProgress> AdminSession::Verify(const Address& node, uint64_t id) {
   return Await<VerifyProgress>([&](auto done) { client_->Verify(node, id, done); });
 }

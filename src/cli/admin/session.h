@@ -33,6 +33,7 @@ class AdminSession {
   Result<nlohmann::ordered_json> Status();
   Result<AdminClient::Salvaged> Salvage(control::SalvageOptions options, Callback<const std::string&> waiting);
   Result<std::string> Create(uint32_t nodes);
+  Result<Build> BuildOf(const Address& controller);
   Result<VerifyProgress> Verify(const Address& node, uint64_t id);
   template <class Request>
   Result<std::string> Insist(const Request& request) {

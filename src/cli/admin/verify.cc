@@ -144,6 +144,14 @@ class Verification {
       const auto address = ParseAddress(row.value("address", ""));
       if (spared(row)) {
         if (!address || IsDown(row)) continue;
+        if (const uint64_t files = row.value("set_aside_files", uint64_t{0}); files > 0) {
+          return Fail(
+              Code::kUnavailable,
+              fmt::format("keep the disk of {}: the {} files in its folder set-aside/ may be the only copy of what a "
+                          "shard went on without. "
+                          "Move them elsewhere or delete them. If the node can't read that folder, stop the node",
+                          name, files));
+        }
         if (const auto progress = session_.Verify(*address, VerifyFiles::kOnlyLook)) RaiseGoals(*progress);
         continue;
       }
@@ -190,6 +198,13 @@ class Verification {
     if (progress && node.checks_log && progress->name != node.name)
       progress = Fail(Code::kUnavailable, fmt::format("another node answers at {}", ToString(node.address)));
     node.progress = progress ? std::optional(*progress) : std::nullopt;
+    // The others are those that pair the data folder with its --wal-dir.
+    if (progress && !progress->lost_file.empty() && !progress->lost_file.starts_with("node/")) {
+      return NotVerified(node.name,
+                         fmt::format("its file {} is missing or damaged, so it would not start again. While it "
+                                     "runs, drain it with `tercet remove {}`, and then start it on empty folders",
+                                     progress->lost_file, node.name));
+    }
     if (progress && !progress->lost_file.empty()) {
       return NotVerified(node.name, fmt::format("its file {} is missing or damaged, so after a crash its log would "
                                                 "count as lost. Restart that node, and wait for `Healthy`",

@@ -36,6 +36,8 @@ struct Command {
   std::vector<Flag> flags;
   std::function<Result<>()> run;
   bool takes_config = false;  // Flags may also come from a file named by --config.
+  // It starts processes or load, so scripts and units add flags to a common line. Any other refuses a second value.
+  bool last_flag_wins = false;
   std::string footer;
   std::vector<Command> children;
 };

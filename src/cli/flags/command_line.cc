@@ -30,6 +30,9 @@ struct Parsed {
 void Declare(const Command& command, CLI::App& app, const std::string& path, std::list<Parsed>& all) {
   Parsed& parsed = all.emplace_back(Parsed{&command, &app, path});
   app.allow_extras()->require_subcommand(0, 1)->footer(command.footer);
+  const auto policy = [&command](bool repeats) {
+    return command.last_flag_wins && !repeats ? CLI::MultiOptionPolicy::TakeLast : CLI::MultiOptionPolicy::TakeAll;
+  };
   for (const Flag& flag : command.flags) {
     auto& words = parsed.words[flag.name];
     if (flag.value.kind.empty()) {
@@ -46,8 +49,7 @@ void Declare(const Command& command, CLI::App& app, const std::string& path, std
     };
     CLI::Option* option = app.add_option(flag.name, keep, help)->option_text(flag.value.kind);
     if (flag.help.empty()) option->group("");
-    option->multi_option_policy(flag.value.repeats ? CLI::MultiOptionPolicy::TakeAll
-                                                   : CLI::MultiOptionPolicy::TakeLast);
+    option->multi_option_policy(policy(flag.value.repeats));
     if (flag.value.repeats && option->get_positional()) option->expected(1, -1)->allow_extra_args();
   }
   if (command.takes_config) {
@@ -94,8 +96,9 @@ Result<> FillFlags(Parsed& parsed, const std::list<Parsed>& all) {
     if (auto merged = MergeConfig(parsed, all); !merged) return merged;
   }
   for (const Flag& flag : parsed.command->flags) {
-    const auto& words = parsed.words[flag.name];
+    auto& words = parsed.words[flag.name];
     if (flag.required && words.empty()) return Fail(Code::kInvalid, fmt::format("{} is required", flag.name));
+    if (!flag.value.repeats) words.erase(std::unique(words.begin(), words.end()), words.end());
     if (!flag.value.repeats && words.size() > 1) return Fail(Code::kInvalid, flag.name + " takes one value");
     for (const std::string& word : words) {
       if (auto taken = flag.value.take(flag.value.verbatim ? word : Tidy(word)); !taken) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/leader_search.h"
+#include "control/nodes/control_watch.h"
 #include "peer/peers.h"
 
 namespace tercet {
@@ -92,6 +93,10 @@ class AdminClient::Impl {
         });
   }
 
+  void BuildOf(const Address& controller, Callback<Result<Build>> done) {
+    peers_.Call(peers_.Alias(controller), control::AskBuild{}, kAnswerTimeout, std::move(done));
+  }
+
   void Verify(const Address& node, uint64_t id, Callback<Result<VerifyProgress>> done) {
     peers_.Call(peers_.Alias(node), VerifyFiles{id}, kAnswerTimeout, std::move(done));
   }
@@ -171,6 +176,10 @@ void AdminClient::Salvage(control::SalvageOptions options, Callback<Result<Salva
 
 void AdminClient::Upgrade(Callback<Result<std::string>> done) {
   Insist(AdminRequest{AdminRequest::Verb::kUpgrade}, std::move(done));
+}
+
+void AdminClient::BuildOf(const Address& controller, Callback<Result<Build>> done) {
+  impl_->BuildOf(controller, std::move(done));
 }
 
 void AdminClient::Verify(const Address& node, uint64_t id, Callback<Result<VerifyProgress>> done) {

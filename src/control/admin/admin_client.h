@@ -41,6 +41,8 @@ class AdminClient {
   // Fails with kInvalid if some processes are ready for a later one and others are not.
   void Upgrade(Callback<Result<std::string>> done);
 
+  void BuildOf(const Address& controller, Callback<Result<Build>> done);
+
   // Creates a cluster of the nodes that have reported, unless there is one. The text says which it was.
   // Waits for that many `nodes`, or with zero for a pause in their arrivals.
   void Create(uint32_t nodes, Callback<Result<std::string>> done);

@@ -15,6 +15,8 @@ namespace {
 // Each node that is weighed takes a look at every shard.
 constexpr Duration kTidyInterval = 1s;
 constexpr size_t kTidiedAtOnce = 4;
+// A `remove` of release 0.4.0 has no id.
+constexpr Duration kOldCommandAsksWithin = 10s;
 constexpr const char* kStillHearing = "the controller is still hearing from the nodes";
 
 auto NoSuchNode(const std::string& name) {
@@ -71,7 +73,7 @@ Result<AdminReply> AdminServer::Handle(const KeepNode& request) {
   if (node == nullptr) return NoSuchNode(request.name);
   const std::string& name = node->info().name;
   if (node->record.draining) runtime_.Log(Severity::kInfo, fmt::format("the removal of {} is called off", name));
-  called_off_.merge(commands_[node->id()]);
+  called_off_at_[node->id()] = runtime_.Now();
   members_.Of(node->id()).drained_at.reset();
   emptier_.Forget(node->id());
   members_.SetDraining(node->id(), false);
@@ -85,13 +87,16 @@ bool AdminServer::Recorded(NodeId node) const {
 }
 
 Result<AdminReply> AdminServer::Remove(const std::string& name, uint64_t command) {
-  if (called_off_.contains(command))
-    return Fail(Code::kInvalid, fmt::format("the removal of {} was called off by `tercet remove --cancel`", name));
   const Outlook outlook = context_.look();
   const Node* node = outlook.roster.FindByName(name);
   if (node == nullptr) return RemoveUnlisted(outlook, name);
   const NodeId id = node->id();
-  if (command != 0) commands_[id].insert(command);
+  const bool called_off =
+      command != 0 ? outlook.roster.orders().commands.Stands(id, Incarnation{command}) == false
+                   : called_off_at_.contains(id) && runtime_.Now() - called_off_at_.at(id) < kOldCommandAsksWithin;
+  if (called_off)
+    return Fail(Code::kInvalid,
+                fmt::format("this removal of {} was called off, or has ended: see `tercet status`", name));
   // One that can't work may never finish deleting what it keeps, so the others' copies must speak for it.
   const bool dead = outlook.detector.Of(id).health == Detector::Health::kDown;
   const bool mute = dead || outlook.fleet.Of(id).stalled;
@@ -117,6 +122,7 @@ Result<AdminReply> AdminServer::Remove(const std::string& name, uint64_t command
   if (const Result<> allowed = CheckRemoval(outlook.fleet, node->info()); !allowed)
     return refuse(allowed.error().message, "the drain is suspended");
   members_.SetDraining(id, true);
+  if (command != 0) members_.NoteDrainCommand(id, command);
   if (std::string progress = mute ? StillNeeded(outlook, node->info()) : DrainProgress(outlook, *node);
       !progress.empty())
     return wait(std::move(progress));
@@ -130,7 +136,6 @@ Result<AdminReply> AdminServer::Remove(const std::string& name, uint64_t command
   if (files == Emptier::State::kUnderWay) return AdminReply{.text = fmt::format("{} is erasing its old files", name)};
   runtime_.Log(Severity::kInfo, fmt::format("{} is removed", name));
   emptier_.Forget(id);
-  commands_.erase(id);
   members_.Remove(id, files == Emptier::State::kEmpty);
   return RemoveUnlisted(outlook, name);
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 
 #include "control/admin/emptier.h"
@@ -36,9 +35,7 @@ class AdminServer : public Operation {
   Salvager salvages_;
   Emptier emptier_;
   Muster muster_;
-  // The commands that have asked for each drain, and those that must not begin theirs again by asking how far it is.
-  std::map<NodeId, std::set<uint64_t>> commands_;
-  std::set<uint64_t> called_off_;
+  std::map<NodeId, Instant> called_off_at_;
   Instant tidy_at_;
 };
 

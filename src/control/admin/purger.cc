@@ -156,9 +156,15 @@ std::string Purger::Outcome() const {
           ? "No node has files in set-aside/."
           : fmt::format("The files in set-aside/ on {} may still hold it. Delete them by hand.", Listed(setting_aside));
   std::set<std::string> unemptied;
-  for (const OrderBook::Entry& folder : outlook.roster.orders().unerased.entries) {
-    if (!folder.stands) continue;
-    unemptied.insert(folder.name + (outlook.roster.Find(folder.node) != nullptr ? " (an earlier one)" : ""));
+  const std::vector<OrderBook::Entry>& folders = outlook.roster.orders().unerased.entries;
+  for (const OrderBook::Entry& folder : folders) {
+    const bool listed = outlook.roster.Find(folder.node) != nullptr;
+    const auto later = [&folder](const auto& other) {
+      return other.node == folder.node && other.number > folder.number;
+    };
+    // An entry that has ended keeps its name if the folder joined again, which an old etcd may not know.
+    const bool missed = !listed && !folder.name.empty() && std::ranges::none_of(folders, later);
+    if (folder.stands || missed) unemptied.insert(folder.name + (listed ? " (an earlier one)" : ""));
   }
   const std::string removed =
       unemptied.empty()

@@ -44,6 +44,7 @@ class Membership {
   void ListAbsentees(const Placement& placement);
 
   void SetDraining(NodeId id, bool draining);
+  void NoteDrainCommand(NodeId id, uint64_t command) { roster_.NoteDrainCommand(id, command); }
   void TakeOrders(const OrderBook& orders, Version version);
   void Remove(NodeId id, bool emptied);
   void RecallRemoval(const NodeInfo& info);

@@ -44,6 +44,7 @@ void OrderBook::Page::Merge(const Page& other) {
 void OrderBook::Merge(const OrderBook& other) {
   drains.Merge(other.drains);
   unerased.Merge(other.unerased);
+  commands.Merge(other.commands);
 }
 
 }  // namespace tercet::control

@@ -35,6 +35,9 @@ struct OrderBook {
 
   Page drains;
   Page unerased;  // Removed processes whose folders may hold data.
+  // The `remove` commands of each drain, with their ids as the runs. They ask how far it is by repeating the order,
+  // which must not begin it again.
+  Page commands;
 
   void Merge(const OrderBook& other);
 

@@ -166,11 +166,11 @@ std::optional<CheckInReply> Roster::Admit(const CheckIn& check_in, const Needed&
 // the cluster needs and that folder has. It is then the twin.
 bool Roster::Ousts(const CheckIn& challenger, const Node& holder, const Needed& needed) {
   if (challenger.cluster_id == 0 || challenger.kept.empty() || holder.kept.empty()) return false;
-  if (ousted_.contains(challenger.kept.front())) return false;
+  if (std::ranges::any_of(challenger.kept, [this](Incarnation run) { return ousted_.contains(run); })) return false;
   const auto missed = [&](Incarnation run) { return !Contains(holder.kept, run) && needed(run); };
   const bool blank = holder.report.shards_kept == 0 && !Contains(challenger.kept, holder.kept.front());
   if (!blank && std::ranges::none_of(challenger.kept, missed)) return false;
-  if (!ousted_.insert(holder.kept.front()).second) return true;
+  if (!ousted_.insert(holder.info().process.incarnation).second) return true;
   runtime_.Count("control.name_returned");
   runtime_.Log(Severity::kWarning, fmt::format("the name {} goes back to the folder with its data, from the one at {}",
                                                holder.info().name, ToString(holder.info().address)));
@@ -230,7 +230,8 @@ void Roster::Describe(NodeId id, const CheckIn& check_in) {
   NodeRecord& record = nodes_.at(id).record;
   // A removed folder has joined again, so a purge reaches it.
   for (const Incarnation run : check_in.kept) {
-    if (orders_.unerased.Stands(id, run) == true) Enter(orders_.unerased, {id, run, NextNumber()});
+    if (orders_.unerased.Stands(id, run) == true)
+      Enter(orders_.unerased, {id, run, NextNumber(), false, record.info.name});
   }
   if (check_in.leased && !check_in.controllers.empty() && record.lessors != check_in.controllers) {
     record.lessors = check_in.controllers;
@@ -265,6 +266,17 @@ void Roster::SetDraining(NodeId id, bool draining) {
   if (ordered != draining && (numbers_drains_ || ordered)) Enter(orders_.drains, {id, {}, NextNumber(), draining});
   NodeRecord& record = nodes_.at(id).record;
   if (std::exchange(record.draining, draining) != draining) Store(record);
+  if (!draining) EndDrainCommands(id);
+}
+
+void Roster::NoteDrainCommand(NodeId id, uint64_t command) {
+  if (!orders_.commands.Stands(id, Incarnation{command})) Enter(orders_.commands, {id, Incarnation{command}, 0, true});
+}
+
+void Roster::EndDrainCommands(NodeId id) {
+  for (const OrderBook::Entry& command : std::vector(orders_.commands.entries)) {
+    if (command.node == id && command.stands) Enter(orders_.commands, {id, command.run, NextNumber()});
+  }
 }
 
 std::vector<NodeId> Roster::TakeOrders(const OrderBook& orders) {
@@ -320,6 +332,7 @@ void Roster::NoteRemoval(NodeRecord record, bool witnessed) {
   const NodeId id = record.info.process.node;
   record.removed = true;
   NoteErasure(record.info, record.emptied, witnessed);
+  EndDrainCommands(id);
   if (orders_.drains.Stands(id) == true) Enter(orders_.drains, {id, {}, NextNumber()});
   Expel(id);
   if (removed_.size() >= kRemovalsKept)

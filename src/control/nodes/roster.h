@@ -86,6 +86,7 @@ class Roster {
   void SetAddressFault(NodeId id, const std::string& fault);
   void SetAbsence(NodeId id, Duration absence);
   void SetDraining(NodeId id, bool draining);
+  void NoteDrainCommand(NodeId id, uint64_t command);
   // Adds another copy of the orders. Returns the nodes whose drains that has begun or ended.
   std::vector<NodeId> TakeOrders(const OrderBook& orders);
   // Once no controller of an older release can lead, which would begin and end drains without the book.
@@ -111,6 +112,7 @@ class Roster {
   void NoteRemoval(NodeRecord record, bool witnessed);
   std::vector<NodeId> ObeyOrders();
   void Enter(OrderBook::Page& page, OrderBook::Entry entry);
+  void EndDrainCommands(NodeId id);
   void NoteErasure(const NodeInfo& info, bool erased, bool witnessed);
   uint64_t NextNumber() const;
   void Enrol(NodeRecord record);

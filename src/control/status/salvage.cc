@@ -46,10 +46,10 @@ StuckShard Describe(const Outlook& outlook, ShardId id, std::string cause) {
 std::string AtStake(const Shard& shard) {
   if (!shard.record.active) return "every key that it had";
   if (!shard.record.proposal) return "the writes in what it waits for";
-  const std::string last_known = shard.of_active
-                                     ? fmt::format(" (at most {}, by its owner's last report)",
-                                                   FormatSize(static_cast<double>(shard.of_active->report.debt_bytes)))
-                                     : "";
+  const std::string last_known =
+      shard.of_active ? fmt::format(" ({} at its owner's last report, and all that was written after that)",
+                                    FormatSize(static_cast<double>(shard.of_active->report.debt_bytes)))
+                      : "";
   return fmt::format("recent writes that only its log had{}, and any deep files that no node that is up has",
                      last_known);
 }
