@@ -42,10 +42,12 @@ folder that was moved or restored changes them just as a copy does. It would hav
 **A copy that never overlaps.** An unprepared copy that first led while the original had no leader was still followed. We had held that it is, byte for byte, a control plane that was restored elsewhere.
 That is true, and beside the point: a restore elsewhere is rare and can wait for a person, while the common case, a new controller, has the *same* etcd.
 
-So a leader now tells nodes which etcd it has: a hash of that cluster's id, its list of members and its term. A restored snapshot has another id, members elsewhere have other addresses, and a copied data folder holds an election when it starts.
+So a leader now tells nodes which etcd it has: a hash of that cluster's id and its list of members, since members elsewhere have other addresses. If all are on localhost it has the host's boot and network namespace too.
 A node follows a caller with another etcd only after `tercet confirm-nodes`, and logs that. The test is `Copy.ThatMeetsNodesWithNoLeaderTakesNoneUnlessAnOperatorConfirmsIt`.
 
 Asking for that word for every unlisted controller would have been simpler. But an operator who adds one and stops the old one, as the runbook allows, would then lose failover and soon the leases.
-It costs each controller one more call to etcd a second. If etcd holds an election while no controller leads, and the next leader is in no node's `--control`, the operator must confirm it.
+It costs each controller one more call to etcd a second.
 
-**What is assumed.** A copy whose etcd has the original's very addresses, id and term passes for it. And a copy's node that is pointed to the original's leader while its twin is down is that node on a restored disk.
+The first version always hashed the term. A model acting as tester (GL1) rebooted a replaced controller together with its etcd, and no node followed it any more. And the clone of a stopped machine had the very term of its original (GL4).
+
+**What is assumed.** A copy whose etcd has the original's very addresses and id passes for it, unless those are on localhost. And a copy's node that is pointed to the original's leader while its twin is down is that node on a restored disk.

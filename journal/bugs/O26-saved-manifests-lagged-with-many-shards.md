@@ -29,4 +29,7 @@ Two things would have brought old values back. A merge may have dropped tombston
 
 **Tests.** `SalvageOfFiles.AHandOffThatOnlyTheLostLogsNamedIsKept` and `Extend.*`.
 
-**Cost.** Each table grows by its entry, from `tercet upgrade` to version 4 on. A salvage reads each table that it adopts once, for its hash. Speed was not measured. A shard that is being restored adopts nothing.
+**Cost.** Each table grows by its entry, from `tercet upgrade` to version 4 on. A salvage reads each table that it adopts once, for its hash. Speed was not measured.
+
+**What is left.** A restore copies tables as they are, with the labels of another log, as a model acting as tester pointed out. Adopting one would put old values on top. So a shard that was ever restored believes no label, and keeps both this bug and [X42](X42-a-plain-salvage-sets-files-aside.md).
+A label that names the restore after which it was written would close that. `KnownLog.EveryLogOfARestoredShardIsLostJustAfterAHandOff` is expected to fail.

@@ -6,7 +6,10 @@
 
 **Cause.** Since [N1](N1-one-machine-in-two-zones.md) the majority of a machine's nodes decided, even for a zone that nobody else had heard of.
 
-**Fix.** If a machine's nodes disagree, a zone that another machine is given comes before one that none is. The majority decides only among equals. So a dispute never adds a zone.
+**Fix.** Status takes such a machine to be in any zone that its nodes name. It adds no zone, and a shard counts as in a single zone if one of those could hold all its copies. Placement still goes by the majority, which is the best guess.
+
+**What failed.** We first moved the machine into the zone that other machines were in. A model acting as tester (GL3) then gave one new node of a second zone's only machine the wrong name.
+That took the whole machine out of its zone, copies stopped going there, and the loss of the first zone lost keys. Doubt must make status more careful, and placement no less.
 
 | Not chosen | Why |
 |---|---|
@@ -15,6 +18,4 @@
 
 **Test.** `SharedHost.AMachineWhoseNodesDisagreeMakesNoSecondZone`.
 
-**Cost.** The first machine of a new zone counts there only once all its nodes name it.
-
-**What is assumed.** Between two zones that both exist, nothing says which nodes are right. Status has the trouble `two-zones` until they agree.
+**Cost.** Until the nodes agree, status may count shards as in one zone that are in two.

@@ -33,5 +33,11 @@ TEST(Extend, LeavesAShardAloneThatIsBeingRestored) {
   EXPECT_EQ(Extend(loading, {RunOf(20, 30)}), loading);
 }
 
+TEST(Extend, BelievesNoLabelInAShardThatHasTablesOfAnotherCluster) {
+  Manifest restored = Saved();
+  restored.restoration.loaded = 10;
+  EXPECT_EQ(Extend(restored, {RunOf(0, 5000, true)}), restored);
+}
+
 }  // namespace
 }  // namespace tercet::deep

@@ -284,6 +284,16 @@ TEST_F(LogEnd, WithheldRecordsStayOutOfTheDebtWhileMoreArrive) {
   EXPECT_EQ(store->bytes(0), each);
 }
 
+TEST_F(LogEnd, ATrimmedRecordIsTakenBackOnlyIfItsIndexNeedsLittleMemory) {
+  constexpr LogIndex kLast = 50'000'000;
+  const Record last = WriteAt(kLast, 100);
+  Sync(last);
+  store->RememberCommitted(0, Placement{last.epoch()}, Lineage{{{last.epoch(), 1, {}}}}, kLast - 1);
+  for (const LogIndex index : {LogIndex{1}, kLast - 5}) store->TakeBack(WriteAt(index, 100));
+  ASSERT_EQ(store->Extents(0).size(), 2U);
+  EXPECT_EQ(store->Extents(0).front().first, kLast - 5);
+}
+
 TEST_F(LogEnd, AnEndMarkWhoseSyncFailsIsReportedAndReplaced) {
   store->wal().KeepEndMarks();
   Sync(WriteAt(1, 100));

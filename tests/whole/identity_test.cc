@@ -322,8 +322,11 @@ TEST_F(SharedHost, AMachineWhoseNodesDisagreeMakesNoSecondZone) {
   };
   StartAnew();
   world.RunFor(30s);
-  EXPECT_EQ(Shown("zone"), Shows{"hall-a"});
-  EXPECT_EQ(cluster.Status().value().at("zones"), 1);
+  // Most of them may be right, so copies are still kept apart.
+  EXPECT_EQ(Shown("zone"), Shows{"hall-b"});
+  const nlohmann::json status = cluster.Status().value();
+  EXPECT_EQ(status.at("zones"), 1);
+  EXPECT_EQ(status.at("shards").at("single_zone"), cluster.shape().shards);
 }
 
 // A new, empty folder offers the name of write-1, whose own folder then returns at another address.

@@ -82,10 +82,28 @@ TEST_F(SalvageOfFiles, APlainOneSetsNoFileAsideThatEndsWithinTheLogThatItKept) {
   }
   world.RunFor(10s);
   SalvageOnceStuck({});
+  Start(owner);
   cluster.Add(Role::kMerge);
   world.RunFor(1min);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   EXPECT_TRUE(Succeeded(cluster.Remove("merge-1")));
   EXPECT_EQ(Read("k"), Values{value});
+}
+
+TEST_F(SalvageOfFiles, AHolderThatStartsSecuresTheNameOfAFileThatNoSavedManifestCounts) {
+  sim::Host& host = cluster.host("merge-1");
+  for (int copy = 1000; copy < 1010; ++copy) {
+    host.Kill();
+    const std::string path =
+        "deep/0000-0000000000000001-" + std::to_string(copy) + "." + std::to_string(copy) + ".data";
+    ASSERT_TRUE(host.drive().Open(path, OpenMode::kWrite));
+    host.drive().faults() = {.sync_fails_one_in = 1, .no_journal = true};
+    ASSERT_FALSE(host.drive().SyncFolder("deep"));
+    host.drive().faults().sync_fails_one_in = 0;
+    Start("merge-1");
+    host.CutPower();
+    ASSERT_THAT(host.drive().Files(), testing::Contains(path));
+  }
 }
 
 TEST_F(SalvageOfFiles, ALostLargeValueBringsNoOldValueBack) {

@@ -6,6 +6,8 @@
 #include <fmt/core.h>
 
 #include <deque>
+#include <filesystem>
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <stdexcept>
@@ -69,9 +71,28 @@ std::optional<std::string> WitnessOf(const HttpClient::Reply& reply, int64_t rev
   }
 }
 
+// Any host has these addresses.
+bool OnlyOnLocalhost(const Json& member) {
+  const Json urls = member.value("clientURLs", Json::array());
+  return std::all_of(urls.begin(), urls.end(), [](const Json& url) {
+    const auto has = [&url](const char* host) { return url.get<std::string>().find(host) != std::string::npos; };
+    return has("//127.0.0.1:") || has("//localhost:") || has("//[::1]:") || has("//0.0.0.0:");
+  });
+}
+
+// Which localhost this is, since a clone of the machine has an etcd with the same id and addresses.
+std::string ThisLocalhost() {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  std::error_code ignored;
+  return fmt::format("{} {}", boot, std::filesystem::read_symlink("/proc/self/ns/net", ignored).string());
+}
+
 Result<uint64_t> IdentityIn(const Json& list) {
   const Json& header = list.at("header");
-  return Hash(Json::array({header.at("cluster_id"), header.value("raft_term", ""), list.at("members")}).dump());
+  const Json& members = list.at("members");
+  const bool local = std::all_of(members.begin(), members.end(), OnlyOnLocalhost);
+  return Hash(Json::array({header.at("cluster_id"), local ? ThisLocalhost() : "", members}).dump());
 }
 
 class Etcd : public Registry {

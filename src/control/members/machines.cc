@@ -99,12 +99,6 @@ const Node* Machines::FindModel(const NodeInfo& info, const Site& site, bool pla
   return nullptr;
 }
 
-bool Machines::NamedElsewhere(std::string_view zone, const std::string& machine, NodeId self) const {
-  return std::ranges::any_of(entries_, [&, likeness = Likeness(zone)](const auto& item) {
-    return item.first != self && item.second.place.machine != machine && Likeness(item.second.site.zone) == likeness;
-  });
-}
-
 Machines::Place Machines::DuePlace(NodeId id, const Site& site, std::string machine) const {
   if (site.machine.empty()) {
     std::vector<const Node*> given = Others(by_kernel_, site.kernel, id);
@@ -118,10 +112,7 @@ Machines::Place Machines::DuePlace(NodeId id, const Site& site, std::string mach
   std::map<std::string_view, size_t> votes{{site.zone, 1}};
   for (const Node* node : Others(by_machine_, machine, id)) ++votes[SiteOf(*node).zone];
   votes[""] = 0;
-  const bool disputed = votes.size() > 2;
-  const auto most = std::ranges::max_element(votes, {}, [&](const auto& vote) {
-    return std::pair(disputed && !vote.first.empty() && NamedElsewhere(vote.first, machine, id), vote.second);
-  });
+  const auto most = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; });
   return {machine, Spelled(zones_, std::string(most->first))};
 }
 

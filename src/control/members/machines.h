@@ -20,8 +20,7 @@ namespace tercet::control {
 //  2. the one that the node was on before, if other nodes are listed there and none of them runs;
 //  3. the one that was given to a node of the same host name that does not run;
 //  4. the one that it offers.
-// A machine is in one zone: the one that most of its nodes were given. If they disagree, a zone that another machine
-// was given comes first, so that a mistake makes no new one.
+// A machine is in one zone: the one that most of its nodes were given.
 //
 // Placements name a process together with its machine and zone, so a process that has had a map must start again to
 // change them.
@@ -65,7 +64,6 @@ class Machines {
   template <class Key>
   std::vector<const Node*> Others(const Index<Key>& index, const Key& key, NodeId self) const;
   const Site& SiteOf(const Node& node) const { return entries_.at(node.id()).site; }
-  bool NamedElsewhere(std::string_view zone, const std::string& machine, NodeId self) const;
   bool Runs(const Node& node) const;
   const Node* FindModel(const NodeInfo& info, const Site& site, bool placed) const;
   Place DuePlace(NodeId id, const Site& site, std::string machine) const;

@@ -29,9 +29,7 @@ class Tallier {
       if (!backup->draining && !backup->stalled) machines.insert(backup->process.machine);
     }
     backups_possible_ = std::min(machines.size(), fleet_.backup_copies());
-    std::set<ZoneId> zones;
-    for (const auto& [id, node] : outlook.roster.nodes()) zones.insert(node.info().process.zone);
-    tally_.zones = zones.size() - zones.count(ZoneId{});
+    TakeZones();
     leans_on_one_zone_ = tally_.zones > 0 && LeansOnOneZone(fleet_);
   }
 
@@ -55,6 +53,29 @@ class Tallier {
   }
 
  private:
+  // A machine whose nodes disagree may be in any zone that they name, so it adds none.
+  void TakeZones() {
+    for (const auto& [id, node] : outlook_.roster.nodes()) {
+      const NodeInfo& info = node.info();
+      for (const std::string& zone : {info.zone, node.record.site ? node.record.site->zone : ""}) {
+        if (!zone.empty()) named_zones_[info.process.machine].insert(Likeness(zone));
+      }
+    }
+    std::set<std::string> sure;
+    for (const auto& [machine, zones] : named_zones_)
+      (zones.size() == 1 ? sure : disputed_).insert(zones.begin(), zones.end());
+    tally_.zones = std::max<size_t>(sure.size(), disputed_.empty() ? 0 : 1);
+  }
+
+  bool SurelyInTwoZones(const Copies& copies) const {
+    const auto may_have_all = [&](const std::string& zone) {
+      return std::ranges::all_of(copies.on, [&](const Process& keeper) {
+        return named_zones_.contains(keeper.machine) && named_zones_.at(keeper.machine).contains(zone);
+      });
+    };
+    return copies.InTwoZones() && std::ranges::none_of(disputed_, may_have_all);
+  }
+
   bool TakesRequests(ShardId id, bool on_full_disks = false) const {
     const Shard& shard = outlook_.shards.all()[id];
     return Commits(outlook_, id, on_full_disks) && shard.serving()->waiting_for.empty() &&
@@ -64,7 +85,7 @@ class Tallier {
   void CountRisks(const ShardRecord& record, const CopyCount& copies) {
     if (!copies.log.OnTwoMachines() || !copies.files.OnTwoMachines()) ++tally_.single_copy;
     if (tally_.zones == 0) return;
-    const bool in_one_zone = !copies.log.InTwoZones() || !copies.files.InTwoZones();
+    const bool in_one_zone = !SurelyInTwoZones(copies.log) || !SurelyInTwoZones(copies.files);
     if (in_one_zone) ++tally_.single_zone;
     if (in_one_zone || leans_on_one_zone_ || OneZoneCouldStop(record)) ++tally_.zone_exposed;
   }
@@ -119,6 +140,8 @@ class Tallier {
   const Outlook& outlook_;
   const Fleet& fleet_;
   size_t backups_possible_ = 0;
+  std::map<MachineId, std::set<std::string>> named_zones_;
+  std::set<std::string> disputed_;
   bool leans_on_one_zone_ = false;
   ShardTally tally_;
 };

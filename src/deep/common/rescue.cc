@@ -45,9 +45,10 @@ bool Uncover(Rescued& rescued, LogIndex after, LogIndex upto, const IndexRanges&
 
 }  // namespace
 
-// A run has only committed records, whether or not it was ever installed.
+// A run has only committed records, whether or not it was ever installed. But a table that a restore has loaded may
+// have the label of another log.
 Manifest Extend(Manifest manifest, std::vector<RunInfo> runs) {
-  if (manifest.restoration.filling() || manifest.restoration.refilling()) return manifest;
+  if (manifest.restoration.filling() || manifest.restoration.loaded != 0) return manifest;
   std::ranges::sort(runs, {}, [](const RunInfo& run) { return std::tuple(run.upto, run.merged, run.table.id); });
   std::vector<RunInfo>& listed = manifest.runs;
   for (RunInfo& run : runs) {

@@ -24,6 +24,7 @@ constexpr uint64_t kRecordOverhead = 128;
 // A shard that hands nothing over still covers its open and install records.
 constexpr uint64_t kFewWithheldBytes = 16 * kKiB;
 constexpr uint64_t kWithheldShareOfDebt = 2;
+constexpr size_t kMostEmptyPlaces = size_t{1} << 20;
 constexpr uint64_t kReadBytes = 1 * kMiB;
 constexpr size_t kReadRecords = 1024;
 constexpr uint64_t kMostReadingBytes = 64 * kMiB;
@@ -176,6 +177,13 @@ void LogStore::Add(const Record& record) {
 }
 
 void LogStore::TakeBack(const Record& record) {
+  // A series has a place for every index, so one that lies far behind the trim would take memory without bound.
+  const LogIndex trimmed = Of(record.shard()).memory.trimmed;
+  if (const auto found = Get(record.shard()).series.find(record.epoch());
+      record.index() <= trimmed && found != Get(record.shard()).series.end()) {
+    const LogIndex most_gap = std::max(kMostEmptyPlaces / shards_.ids().size(), kReadRecords);
+    if (record.index() + most_gap < found->second.first() || record.index() > found->second.last() + most_gap) return;
+  }
   if (FindSound(record.shard(), record.epoch(), record.index()) != nullptr) return;
   const Location location = wal_.Append(record.bytes().view());
   Index(Of(record.shard()), record, location);

@@ -12,8 +12,13 @@ namespace {
 constexpr size_t kSegmentsAtOnce = 8;
 constexpr size_t kWindowBytes = 512 * kKiB;  // It stays in the processor's cache while it is checked.
 
+struct BadBlocks {
+  size_t most = SIZE_MAX;
+  bool others_read = false;  // So the disk answers.
+};
+
 // One bad sector must not cost a whole segment, so it reads as zeros. Returns whether there was none.
-Result<bool> ReadPastBadBlocks(File& file, std::span<char> content, size_t most_bad) {
+Result<bool> ReadPastBadBlocks(File& file, std::span<char> content, BadBlocks& allowed) {
   if (file.Read(0, content)) return true;
   const auto block = [&](size_t number) {
     const std::span<char> rest = content.subspan(number * kDiskBlockBytes);
@@ -25,9 +30,9 @@ Result<bool> ReadPastBadBlocks(File& file, std::span<char> content, size_t most_
     // The first pass has nothing to gain from a drop for each block, which would undo the kernel's read-ahead.
     if (number == 0 || calls >= blocks) file.DropCache();
     ++calls;
-    return file.Read(number * kDiskBlockBytes, block(number));
+    return file.Read(number * kDiskBlockBytes, block(number)).map([&] { allowed.others_read = true; });
   };
-  const auto bad = FindBadParts(blocks, read, most_bad);
+  const auto bad = FindBadParts(blocks, read, allowed.most);
   if (!bad) return Fail(bad.error());
   for (const size_t number : *bad) std::ranges::fill(block(number), '\0');
   return bad->empty();
@@ -71,9 +76,9 @@ std::optional<LoadedSegment> LoadInWindows(File& file, SegmentId id, size_t size
   return loaded;
 }
 
-Result<LoadedSegment> LoadWhole(File& file, SegmentId id, size_t size, uint32_t listed_end, size_t most_bad) {
+Result<LoadedSegment> LoadWhole(File& file, SegmentId id, size_t size, uint32_t listed_end, BadBlocks& allowed) {
   std::string content(size, '\0');
-  const auto whole = ReadPastBadBlocks(file, content, most_bad);
+  const auto whole = ReadPastBadBlocks(file, content, allowed);
   if (!whole) return Fail(Unreadable(whole.error()));
   LoadedSegment loaded{.file_bytes = size, .partly_unread = !*whole};
   RecordSink collect = CollectorFor(loaded);
@@ -92,7 +97,8 @@ Result<> ScanFile(Disk& disk, const std::string& path, SegmentId id, RecordSink&
   const auto size = (*file)->Size();
   if (!size) return Fail(size.error());
   std::string content(*size, '\0');
-  return ReadPastBadBlocks(**file, content, SIZE_MAX)
+  BadBlocks any;
+  return ReadPastBadBlocks(**file, content, any)
       .and_then([&](bool) { return ScanSegment(id, Bytes(nullptr, content), on_record); })
       .map([](const SegmentScan&) {});
 }
@@ -101,7 +107,9 @@ Result<> ScanFile(Disk& disk, const std::string& path, SegmentId id, RecordSink&
 class SegmentLoader::Job {
  public:
   Job(Disk& disk, SegmentId id, uint32_t listed_end, size_t most_bad)
-      : disk_(disk), id_(id), listed_end_(listed_end), most_bad_(most_bad) {}
+      : disk_(disk), id_(id), listed_end_(listed_end), bad_blocks_{most_bad} {}
+
+  bool partly_read() const { return bad_blocks_.others_read; }
 
   void ReadOnce() {
     std::call_once(once_, [this] { loaded_ = Read(); });
@@ -128,13 +136,13 @@ class SegmentLoader::Job {
     if (!size) return Fail(size.error());
     file_->DropCache();
     if (auto loaded = LoadInWindows(*file_, id_, *size, listed_end_)) return std::move(*loaded);
-    return LoadWhole(*file_, id_, *size, listed_end_, most_bad_);
+    return LoadWhole(*file_, id_, *size, listed_end_, bad_blocks_);
   }
 
   Disk& disk_;
   const SegmentId id_;
   const uint32_t listed_end_;
-  const size_t most_bad_;
+  BadBlocks bad_blocks_;
   std::once_flag once_;
   std::unique_ptr<File> file_;
   Result<LoadedSegment> loaded_;
@@ -157,7 +165,7 @@ Result<LoadedSegment> SegmentLoader::Next() {
   const std::shared_ptr<Job> job = std::move(started_.front());
   started_.pop_front();
   Result<LoadedSegment> loaded = job->Finish();
-  if (!loaded && loaded.error().code == Code::kIo) failed_starts_.NoteFailure();
+  if (!loaded && job->partly_read()) failed_starts_.NoteFailure();
   if (loaded && started_.empty() && unstarted_.empty()) failed_starts_.NoteSuccess();
   return loaded;
 }
