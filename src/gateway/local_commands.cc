@@ -11,6 +11,7 @@
 #include "resp/commands/keyless.h"
 #include "resp/commands/topology.h"
 #include "resp/connection/scan_commands.h"
+#include "runtime/schedule.h"
 
 namespace tercet::gateway {
 namespace {
@@ -106,6 +107,8 @@ bool WantsEstimate(Verb verb, Args args) {
   return verb == Verb::kInfo && (resp::WantsEverySection(args) || resp::NamesSection(args, "keycount"));
 }
 
+bool IsKill(const resp::Command& command, Args args) { return command.name == "client" && resp::Is(args[1], "kill"); }
+
 Errand AskANode(Args args, Caller& caller) {
   Question question{.words = {args.begin(), args.end()}, .protocol = caller.client().protocol};
   return [&caller, question = std::move(question)](Callback<Reply> done) {
@@ -142,10 +145,29 @@ class Commands final : public LocalCommands {
     if (const auto credential = resp::LoginIn(command, args)) return LogIn(*credential, {command, args}, caller);
     if (resp::NeedsUsers(command, args)) return AskANode(args, caller);
     if (command.verb == Verb::kReset) caller.LogOut();
-    return resp::RunKeyless(command, args, caller.client(), Pose(around_, caller));
+    Reply reply = resp::RunKeyless(command, args, caller.client(), Pose(around_, caller));
+    if (!IsKill(command, args) || around_.shared.activity.roster.pending_kills() == 0) return reply;
+    return AwaitKills(std::move(reply));
   }
 
  private:
+  // The reply promises that those clients have no further command run, and some are with another process.
+  Errand AwaitKills(Reply reply) {
+    return [this, reply = std::move(reply), ticker = std::unique_ptr<Ticker>()](Callback<Reply> done) mutable {
+      const Instant deadline = around_.runtime.Now() + around_.options.deadline;
+      ticker =
+          std::make_unique<Ticker>(around_.runtime, 20ms, [this, &reply, deadline, done = std::move(done)]() mutable {
+            const bool pending = around_.shared.activity.roster.pending_kills() > 0;
+            if (!done || (pending && around_.runtime.Now() < deadline)) return;
+            if (pending) {
+              reply.Clear();
+              reply.Error("UNCERTAIN another process of this gateway has clients to kill, and does not answer");
+            }
+            std::exchange(done, nullptr)(std::move(reply));
+          });
+    };
+  }
+
   Errand LogIn(const resp::Credential& credential, Kept command, Caller& caller) {
     std::vector<std::string> login;
     if (credential.user) login.emplace_back(*credential.user);

@@ -14,6 +14,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
+import redis
 
 from support.cluster import TERCET, Cluster, tercet, wait_until
 from support.isolated import IsolatedCluster
@@ -561,3 +562,20 @@ def test_a_stop_fences_a_writer_on_another_machine_and_nobody_else(tmp_path):
             cluster.launch("gateway", *flags)
             assert far.stdout.readline().startswith("-UNCERTAIN")
         assert write() == "OK\n"
+
+
+def test_a_tls_client_that_stays_with_the_old_process_can_be_listed_and_killed(tmp_path):
+    with Cluster(tmp_path / "cluster", tls=True, **SHAPE) as cluster:
+        def connect(name):
+            return redis.Redis(cluster.host, cluster.port, ssl=True, ssl_ca_certs=cluster.ca_file, client_name=name)
+
+        victim, bystander = connect("victim").connection_pool.get_connection("PING"), connect("bystander")
+        number = bystander.client_id()
+        cluster.start("gateway-1")
+        operator = wait_until(lambda: (each := connect("operator")).client_id() > number + 100_000 and each)
+        assert {"victim", "bystander"} < {client["name"] for client in operator.client_list()}
+        assert operator.execute_command("CLIENT", "KILL", "NAME", "victim") == 1
+        with pytest.raises(redis.ConnectionError):
+            victim.send_command("SET", "k", "v")
+            victim.read_response()
+        assert operator.get("k") is None and bystander.client_id() == number

@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "base/hash.h"
+#include "base/raw.h"
 #include "base/text.h"
 #include "posix/event_loop.h"
 #include "posix/host.h"
@@ -77,7 +78,7 @@ std::optional<int> Home::ServingPid(const std::string& path) {
 Result<> Home::Settle() {
   const std::string draft = path_ + "/marker.new";
   own_ = {fmt::format("{}/{}{}-{}", path_, kMarkerPrefix, posix::BootClock().time_since_epoch().count(), getpid()),
-          posix::Fd(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644))};
+          posix::Fd(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600))};
   if (!own_.file || flock(own_.file.get(), LOCK_EX | LOCK_NB) != 0) return posix::SystemFailure("can't write", draft);
   if (rename(draft.c_str(), own_.path.c_str()) != 0) return posix::SystemFailure("can't write", own_.path);
   if (auto written = WritePid(); !written) {
@@ -94,8 +95,27 @@ void Home::RemoveMarker() const { unlink(own_.path.c_str()); }
 
 void Home::MarkAsFenced() const { renameat(AT_FDCWD, own_.path.c_str(), folder_.get(), kFencedMarker); }
 
-void Home::LookAround() {
-  others_.clear();
+void Home::WriteNote(const std::string& note) {
+  if (!own_.file || note == note_) return;
+  const std::string text = std::string(RawBytes(Hash(note))) + note;
+  const bool written = pwrite(own_.file.get(), text.data(), text.size(), 0) == std::ssize(text);
+  note_ = ftruncate(own_.file.get(), written ? std::ssize(text) : 0) == 0 && written ? note : "";
+}
+
+std::optional<std::vector<std::string>> Home::ReadNotes() const {
+  std::vector<std::string> notes;
+  for (const Marker& marker : FindMarkers()) {
+    const std::string text = ReadWholeFile(marker.path).value_or("");
+    if (text.size() < sizeof(uint64_t) || flock(marker.file.get(), LOCK_SH | LOCK_NB) == 0) continue;
+    if (LoadRaw<uint64_t>(text.data()) != Hash(notes.emplace_back(text, sizeof(uint64_t)))) return std::nullopt;
+  }
+  return notes;
+}
+
+void Home::LookAround() { others_ = FindMarkers(); }
+
+std::vector<Home::Marker> Home::FindMarkers() const {
+  std::vector<Marker> markers;
   std::error_code unreadable;
   for (const fs::directory_entry& entry : fs::directory_iterator(path_, unreadable)) {
     const fs::path& found = entry.path();
@@ -104,8 +124,9 @@ void Home::LookAround() {
     const auto pid = ParseDecimal<int>(name.substr(name.rfind('-') + 1));
     if (std::ranges::find(crashed_, found.string()) != crashed_.end()) continue;
     if (posix::Fd file(open(found.c_str(), O_RDONLY | O_CLOEXEC)); file)
-      others_.push_back({found, std::move(file), pid.value_or(0)});
+      markers.push_back({found, std::move(file), pid.value_or(0)});
   }
+  return markers;
 }
 
 bool Home::TakeCrash() {

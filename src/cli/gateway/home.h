@@ -38,6 +38,12 @@ class Home {
   // In its place, for a stop that leaves fences. Release 0.4.0 knows none, and takes what this leaves for a crash.
   void MarkAsFenced() const;
 
+  // A marker also holds its process's note for the others.
+  void WriteNote(const std::string& note);
+  // Those of the others that run. Nothing if one is being written just now.
+  std::optional<std::vector<std::string>> ReadNotes() const;
+  bool alone() const { return others_.empty(); }
+
   // Finds the markers of other processes, for TakeCrash to watch.
   void LookAround();
   // Whether one of those has crashed since the last call. Its cluster does not matter, since a standby has the same
@@ -55,10 +61,12 @@ class Home {
   };
 
   Home() = default;
+  std::vector<Marker> FindMarkers() const;
 
   std::string path_;
   posix::Fd folder_;  // Locked until Settle.
   Marker own_;
+  std::string note_;
   std::vector<Marker> others_;
   std::vector<std::string> crashed_;
 };

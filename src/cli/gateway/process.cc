@@ -7,6 +7,7 @@
 #include <mutex>
 #include <ranges>
 
+#include "base/codec.h"
 #include "base/quantity.h"
 #include "base/version.h"
 #include "cli/flags/exposure.h"
@@ -192,10 +193,23 @@ class Process {
     Tally();
   }
 
+  // TLS connections can't move, so once a process `leaves`, the others must be able to list and kill them.
+  void ExchangeRosters(bool leaves) {
+    rosters_exchanged_ = runtime_.Now();
+    const auto texts = home_.alone() && !leaves ? std::vector<std::string>() : home_.ReadNotes();
+    if (!texts) return;
+    std::vector<resp::RosterNote> notes;
+    for (const std::string& text : *texts) {
+      if (auto note = Decode<resp::RosterNote>(Bytes::Copy(text))) notes.push_back(std::move(*note));
+    }
+    home_.WriteNote(Encode(shared_->activity.roster.Exchange(std::move(notes), leaves && options_.gateway.tls)));
+  }
+
   // One that comes while another's fate is open is hung up on, and asks again.
   void OnSuitor(posix::Fd socket) {
     auto channel = posix::Channel::Over(std::move(socket));
     if (!channel) return runtime_.Log(Severity::kWarning, "refused a hand-over: " + channel.error().message);
+    ExchangeRosters(true);
     const Offer offer{.last_client_id = shared_->connections_received, .cluster_id = shared_->cluster_id};
     if (suitor_ || !inheritance_.SendOffer(*channel, offer)) return;
     suitor_ = std::make_unique<Successor>(runtime_, std::move(*channel), Placer());
@@ -251,6 +265,7 @@ class Process {
       });
     }
     Tally();
+    if (now - rosters_exchanged_ >= kSweepEvery / 2) ExchangeRosters(suitor_ || phase_ > Phase::kServing);
     next_sweep_.Reset();
     const bool changing = phase_ == Phase::kStarting || orders.pass_on || orders.close;
     runtime_.After(changing ? kSweepEveryInAChange : kSweepEvery, next_sweep_.Bind([this] { Sweep(); }));
@@ -342,6 +357,7 @@ class Process {
   Phase phase_ = Phase::kStarting;
   std::optional<Instant> stop_began_;
   Duration crash_found_at_{};
+  Instant rosters_exchanged_;
 
   NoteSender note_sender_;
   Figures noted_;

@@ -31,12 +31,13 @@ struct Filter {
   bool skips_asker = false;
 
   bool Passes(const Card& card, const Client& asker) const {
-    const Face face = card.face();
+    return Passes(card.face(), card.age_seconds()) && !(skips_asker && &card == asker.card);
+  }
+  bool Passes(const Face& face, uint64_t age_seconds) const {
     for (size_t i = 0; i < texts.size(); ++i) {
       if (texts[i] && texts[i] != face.*kTextFields[i].member) return false;
     }
-    return normal && (ids.empty() || ids.contains(face.id)) && card.age_seconds() >= least_age &&
-           !(skips_asker && &card == asker.card);
+    return normal && (ids.empty() || ids.contains(face.id)) && age_seconds >= least_age;
   }
 };
 
@@ -79,6 +80,10 @@ void ListClients(const Request& request, Reply& reply) {
   request.host.activity().roster.ForEach([&](const Card& card) {
     if (filter->Passes(card, request.client)) lines += card.LineWithCounts() + '\n';
   });
+  request.host.activity().roster.ForEachElsewhere([&](const RosterNote::Sketch& sketch) {
+    if (filter->Passes(sketch.face, sketch.age_seconds)) lines += sketch.line + '\n';
+    return false;
+  });
   reply.Verbatim(lines);
 }
 
@@ -100,6 +105,11 @@ void KillClients(const Request& request, Reply& reply) {
     }
     card.Kill();
     ++killed;
+  });
+  request.host.activity().roster.ForEachElsewhere([&](const RosterNote::Sketch& sketch) {
+    const bool kills = filter->Passes(sketch.face, sketch.age_seconds);
+    killed += kills ? 1 : 0;
+    return kills;
   });
   request.client.quit |= request.client.card->killed();
   if (killed == 0 && met_link) {

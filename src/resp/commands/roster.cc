@@ -19,6 +19,9 @@ std::string AsField(std::string_view text) {
   return field;
 }
 
+// A process that took nothing over counts its ids anew.
+std::string KeyOf(const Card::Face& face) { return fmt::format("{} {}", face.id, face.address); }
+
 }  // namespace
 
 void Roster::ForEach(absl::FunctionRef<void(Card&)> visit) {
@@ -26,6 +29,43 @@ void Roster::ForEach(absl::FunctionRef<void(Card&)> visit) {
   for (const auto& [id, card] : cards_) {
     if (!card->killed()) visit(*card);
   }
+}
+
+void Roster::ForEachElsewhere(absl::FunctionRef<bool(const RosterNote::Sketch&)> kills) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [key, sketch] : elsewhere_) {
+    if (!to_kill_.contains(key) && kills(sketch)) to_kill_.insert(key);
+  }
+}
+
+size_t Roster::pending_kills() {
+  const std::lock_guard lock(mutex_);
+  return to_kill_.size();
+}
+
+RosterNote Roster::Exchange(std::vector<RosterNote> others, bool shows_connections) {
+  const std::lock_guard lock(mutex_);
+  RosterNote own;
+  if (others.empty() && elsewhere_.empty() && !shows_connections) return own;
+  elsewhere_.clear();
+  std::set<std::string> doomed = to_kill_;  // One may have moved here since.
+  for (RosterNote& note : others) {
+    doomed.insert(note.to_kill.begin(), note.to_kill.end());
+    for (RosterNote::Sketch& sketch : note.connections) {
+      std::string key = KeyOf(sketch.face);
+      elsewhere_.emplace(std::move(key), std::move(sketch));
+    }
+  }
+  for (const auto& [id, card] : cards_) {
+    const Card::Face face = card->face();
+    elsewhere_.erase(KeyOf(face));
+    if (doomed.contains(KeyOf(face))) card->Kill();
+    if (shows_connections && !card->killed())
+      own.connections.push_back({face, card->age_seconds(), card->LineWithCounts()});
+  }
+  std::erase_if(to_kill_, [this](const std::string& key) { return !elsewhere_.contains(key); });
+  own.to_kill.assign(to_kill_.begin(), to_kill_.end());
+  return own;
 }
 
 void Card::Enrol(Roster& roster, const Client& client, const Address& local) {

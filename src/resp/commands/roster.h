@@ -6,7 +6,9 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "resp/commands/client.h"
 
@@ -24,19 +26,8 @@ class Published {
   std::atomic<T> value_{};
 };
 
-// The open connections of a process, for CLIENT LIST and CLIENT KILL. Any thread may use it.
-class Roster {
- public:
-  // In the order of their ids. No connection opens or closes meanwhile.
-  void ForEach(absl::FunctionRef<void(Card&)> visit);
-
- private:
-  friend class Card;
-  using Cards = std::multimap<uint64_t, Card*>;
-
-  std::mutex mutex_;
-  Cards cards_;
-};
+class Roster;
+using Cards = std::multimap<uint64_t, Card*>;
 
 // What other threads may know of a connection. At a node, the clients of a gateway share the card of their link.
 class Card {
@@ -104,9 +95,42 @@ class Card {
   uint32_t ticks_since_kill_ = 0;
 
   Roster* roster_ = nullptr;
-  Roster::Cards::iterator place_;
+  Cards::iterator place_;
   mutable std::mutex mutex_;
   Face face_;
+};
+
+// What one process of a gateway tells the others, since TLS connections stay with the process that accepted them.
+struct RosterNote {
+  struct Sketch {
+    Card::Face face;
+    uint64_t age_seconds = 0;
+    std::string line;
+  };
+
+  std::vector<Sketch> connections;
+  std::vector<std::string> to_kill;  // The id and the address of each.
+};
+
+// The open connections of a process, for CLIENT LIST and CLIENT KILL. Any thread may use it.
+class Roster {
+ public:
+  // In the order of their ids. No connection opens or closes meanwhile.
+  void ForEach(absl::FunctionRef<void(Card&)> visit);
+  // Those of the other processes. `kills` says whether one is to be killed.
+  void ForEachElsewhere(absl::FunctionRef<bool(const RosterNote::Sketch&)> kills);
+  // How many of those are to be killed, and still open.
+  size_t pending_kills();
+  // Takes the notes of all other processes, and gives this one's.
+  RosterNote Exchange(std::vector<RosterNote> others, bool shows_connections);
+
+ private:
+  friend class Card;
+
+  std::mutex mutex_;
+  Cards cards_;
+  std::map<std::string, RosterNote::Sketch> elsewhere_;  // Keys are as in `to_kill`.
+  std::set<std::string> to_kill_;
 };
 
 }  // namespace tercet::resp
