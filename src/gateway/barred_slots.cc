@@ -7,6 +7,9 @@ namespace tercet::gateway {
 namespace {
 
 constexpr const char* kBecause = "; an earlier command of this connection and slot was refused\r\n";
+constexpr std::string_view kLeftOut =
+    "-UNCERTAIN this connection has not paused since a refusal, so its later writes to the slot will be run, and a "
+    "repeat of this one would land behind them; it was left out\r\n";
 
 }  // namespace
 
@@ -15,7 +18,8 @@ void BarredSlots::Raise(Slot slot, std::string_view error, uint64_t replies, Dur
   const std::string_view cause = error.substr(0, std::min(error.find('\r'), error.find(kBecause)));
   if (!latest_error_.view().starts_with(cause)) latest_error_ = Bytes(std::string(cause) + kBecause);
   bar.error = latest_error_;
-  latest_ = bar.replies = replies;
+  bar.cause_heard_at.reset();
+  latest_ = bar.replies = bar.cause = replies;
   if (linger == Duration()) return;
   ++bar.lingerers;
   unanswered_.push_back({slot, replies, linger});
@@ -33,9 +37,14 @@ const Bytes* BarredSlots::Find(Slot slot, Instant now) {
 
 // Only its own slot is renewed, so that a client of many slots need never pause in all of them at once.
 const Bytes* BarredSlots::Refuse(Slot slot, uint64_t replies, Instant now) {
-  const Bar* cause = Holding(slot, now);
+  Bar* cause = Holding(slot, now);
   if (cause == nullptr) cause = Holding(kEverySlot, now);
   if (cause == nullptr) return nullptr;
+  if (heard_ > cause->cause && !Lingers(*cause, now)) {
+    static const Bytes kReply(nullptr, kLeftOut);
+    if (!cause->cause_heard_at) cause->cause_heard_at = now;
+    if (now - std::max(*cause->cause_heard_at, overloaded_at_) >= kLongestRenewal) return &kReply;
+  }
   if (!Lingers(*cause, now) && now >= trial_until_ + kTrial) {
     trial_until_ = now + kTrial;
     waits_ = false;
@@ -59,11 +68,11 @@ void BarredSlots::OnQuiet(uint64_t replies) {
   quiet_ = replies + 1;
 }
 
-void BarredSlots::OnInput(bool afar, Instant now) {
+void BarredSlots::OnInput(Instant now) {
   input_at_ = now;
   if (quiet_ <= std::max(heard_, answered_) || read_ < quiet_) return;
   answered_ = quiet_;
-  if (afar || (std::exchange(waits_, false) && now < trial_until_ + kTrial)) heard_ = quiet_;
+  if (std::exchange(waits_, false) && now < trial_until_ + kTrial) heard_ = quiet_;
 }
 
 void BarredSlots::Expire(Instant now) {

@@ -19,6 +19,9 @@ namespace tercet::gateway {
 //
 // A client that writes as soon as it has read is never seen so. It only seems to *answer*, as does one whose write has
 // crossed the refusal. A trial tells them apart: the last reply is kept back, and only the former then falls silent.
+//
+// One that always has a refusal on its way would be refused for ever. In the end its writes are *left out*, with an
+// error that does not invite a repeat, and so renews nothing.
 class BarredSlots {
  public:
   // For a refusal whose slot is not known.
@@ -44,9 +47,10 @@ class BarredSlots {
   void OnRead(uint64_t replies) { read_ = std::max(read_, replies + 1); }
   // That many have left, and all that the client has sent has been dispatched.
   void OnQuiet(uint64_t replies);
-  // Call it before the input is dispatched. Another machine acknowledges replies with its next input, so from `afar` an
-  // answer is the only sign of hearing.
-  void OnInput(bool afar, Instant now);
+  // Call it before the input is dispatched.
+  void OnInput(Instant now);
+  // The door refuses, so there is no hurry to end a bar.
+  void OnOverload(Instant now) { overloaded_at_ = now; }
   // Input waits, and nobody can tell since when.
   void OnBacklog() { quiet_ = 0; }
 
@@ -60,12 +64,16 @@ class BarredSlots {
  private:
   // Less than any library's timeout. As long again passes before the next.
   static constexpr Duration kTrial = 100ms;
+  // From when a bar's cause is heard until its writes are left out.
+  static constexpr Duration kLongestRenewal = 2s;
 
   struct Bar {
     Bytes error;
     uint64_t replies = 0;
     uint32_t lingerers = 0;  // Its entries in `unanswered_`.
     Instant until;
+    uint64_t cause = 0;  // As `replies`, for the refusal that raised it.
+    std::optional<Instant> cause_heard_at;
   };
   struct Refusal {
     Slot slot = 0;
@@ -87,6 +95,7 @@ class BarredSlots {
   uint64_t heard_ = 0;
   uint64_t answered_ = 0;
   Instant input_at_;
+  Instant overloaded_at_;
   Instant trial_until_;
   bool waits_ = false;  // So the last trial found.
 };

@@ -20,6 +20,8 @@ constexpr std::string_view kOpenCluster =
     "DENIED the cluster has no password, so this gateway serves only its own machine; give the nodes a --users-file";
 constexpr std::string_view kOpenUser =
     "DENIED this user has no password, so only the gateway's own machine may use it; give it one in the users file";
+// Probes hold up all of a connection's commands, so after they have failed it stays with this process for a while.
+constexpr Duration kStayInDoubt = 60s;
 // A node takes no longer greeting from a stranger.
 constexpr size_t kLongestLogin = resp::kSmallBytes / 4;
 
@@ -393,7 +395,7 @@ void Dispatcher::Probe(Slot slot, Callback<Bytes> done) {
 }
 
 bool Dispatcher::MayLeave() {
-  const bool may = router_.ReachesDoubts();
+  const bool may = router_.doubts().empty() || (context_.now >= stays_until_ && router_.ReachesDoubts());
   probed_to_leave_ &= may;
   return may;
 }
@@ -402,7 +404,7 @@ bool Dispatcher::ReadyToLeave() {
   bars_.Expire(context_.now);
   const Doubts doubts = SettleDoubts(probed_to_leave_);
   if (doubts == Doubts::kLeft) {
-    client_.quit = true;
+    stays_until_ = context_.now + kStayInDoubt;
     context_.switchboard.Wake(session_);
   }
   return doubts == Doubts::kSettled;

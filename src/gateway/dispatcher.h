@@ -23,7 +23,6 @@ class Dispatcher final : public resp::Intake, Caller {
   const Orders& orders() const { return orders_; }
   resp::Client& client() override { return client_; }
   resp::Card& card() { return card_; }
-  bool from_afar() const { return from_afar_; }
   bool has_errand() const { return static_cast<bool>(errand_); }
   bool has_permit() const { return client_.permit != nullptr; }
   // Whether the nodes no longer take the login that it once gave.
@@ -38,7 +37,7 @@ class Dispatcher final : public resp::Intake, Caller {
   size_t queued_bytes() const { return queued_.bytes() + watched().bytes(); }
   // Only this process can have a node end a link that it has given up. Until then it keeps a client that wrote there.
   bool MayLeave();
-  // These two require that it is idle. If it is not ready, it has become busy, or must close.
+  // These two require that it is idle. If it is not ready, it has become busy, or stays.
   bool ReadyToLeave();
   ConnectionState Export();
 
@@ -139,6 +138,7 @@ class Dispatcher final : public resp::Intake, Caller {
   bool logging_out_ = false;
   bool login_failed_ = false;
   bool probed_to_leave_ = false;
+  Instant stays_until_;
   bool probed_for_login_ = false;
   Errand errand_;
   enum class Stage : uint8_t { kWaiting, kRunning, kDone } errand_stage_ = Stage::kWaiting;

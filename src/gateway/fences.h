@@ -25,8 +25,9 @@ class Fences {
   static constexpr Duration kLongestThought = 600s;
 
   // A call may begin, or a connection open, while the end of another is still being judged. Writes wait this long for
-  // that.
+  // a client that may be gone, and until the deadline for a thread that is only busy.
   static constexpr Duration kLongestWait = 2s;
+  static constexpr uint64_t kNoQuestion = 1;
 
   enum class Kind : uint8_t {
     kNone,
@@ -55,7 +56,7 @@ class Fences {
     std::atomic<Instant> until;
     std::atomic<uint64_t> watched_keys;
     std::atomic<uint64_t> client;    // For a doubt.
-    std::atomic<uint64_t> answered;  // For a doubt: its client was still there after this question.
+    std::atomic<uint64_t> answered;  // For a doubt: its client was still there after this question, unless zero.
     std::array<std::atomic<uint64_t>, SlotSet::kWords> slots;
   };
 
@@ -72,8 +73,8 @@ class Fences {
   bool Renew(Fence& doubt, uint64_t client, Instant now);
   static void Withdraw(Fence& doubt, uint64_t client);
   // Asks the threads of all doubts to look at their clients. Returns the question's number.
-  uint64_t Ask() { return ++questions_; }
-  uint64_t questions() const { return questions_; }
+  uint64_t Ask() { return kNoQuestion + ++questions_; }
+  uint64_t questions() const { return kNoQuestion + questions_; }
 
   // The process that accepts clients calls this several times a second. Libraries can repeat nothing while none does,
   // or while it can't `serve` them, so the fences begin anew after such a time.

@@ -37,11 +37,14 @@ std::string_view Gate::ErrorOf(Verdict verdict) {
 }
 
 Verdict Gate::Judge(const Write& write) {
+  awaits_client_ = false;
   const Verdict verdict = Decide(write);
   if (!std::exchange(waiting_, std::nullopt)) waiting_since_ = Instant::max();
   if (verdict != Verdict::kWait) return verdict;
   waiting_since_ = std::min(waiting_since_, context_.now);
-  out_of_patience_ |= context_.now - waiting_since_ >= Fences::kLongestWait;
+  out_of_patience_ |= awaits_client_
+                          ? context_.now - waiting_since_ >= Fences::kLongestWait
+                          : context_.now - std::max(waiting_since_, context_.ThawedAt()) >= context_.options.deadline;
   if (out_of_patience_) return Verdict::kMayRepeat;
   waiting_ = write;
   context_.switchboard.WakeSoon(session_);
@@ -51,15 +54,14 @@ Verdict Gate::Judge(const Write& write) {
 bool Gate::AwaitsHangUps() {
   Lookout& lookout = *context_.shared.lookout;
   if (!std::exchange(looked_, true)) {
-    hung_up_ = lookout.HungUp();
+    hang_up_ = lookout.LatestHangUp();
     question_ = 0;
     out_of_patience_ = false;
     after_crash_ = FollowsCrash({.guarded = true, .transaction = true});
-  } else if (!hung_up_.empty()) {
-    const std::vector<uint64_t> still = lookout.HungUp();
-    std::erase_if(hung_up_, [&still](uint64_t client) { return std::ranges::find(still, client) == still.end(); });
+  } else if (hang_up_ != 0 && !lookout.WatchesUpTo(hang_up_)) {
+    hang_up_ = 0;
   }
-  return !hung_up_.empty();
+  return hang_up_ != 0;
 }
 
 Verdict Gate::Decide(const Write& write) {
@@ -123,7 +125,10 @@ Verdict Gate::Meet(const Fences::Fence& fence, const Write& write) {
     const bool may_write = fence.has_input && !(trail_.may_be_gone() && trail_.client() < fence.client);
     if (!may_write && !(write.guarded && fence.Has(write.slot))) return Verdict::kRun;
     if (question_ == 0) question_ = fences_.Ask();
-    return fence.answered < question_ ? Verdict::kWait : Verdict::kRun;
+    if (fence.answered >= question_) return Verdict::kRun;
+    // A write must not outwait a doubt that is about to lapse.
+    awaits_client_ |= fence.answered == 0 || fence.until.load() - context_.now < Fences::kLongestWait;
+    return Verdict::kWait;
   }
   if (!fence.Has(write.slot)) return Verdict::kRun;
   if (kind == Kind::kInMulti) return Verdict::kMayContinue;

@@ -34,7 +34,7 @@ class Gate {
 
   // If so, any write may run.
   bool open() const {
-    return looked_ && hung_up_.empty() && near_.empty() && version_ == fences_.version() && !trail_.deserted() &&
+    return looked_ && hang_up_ == 0 && near_.empty() && version_ == fences_.version() && !trail_.deserted() &&
            !after_crash_;
   }
   Verdict Judge(const Write& write);
@@ -58,14 +58,15 @@ class Gate {
   const SessionId session_;
   Trail& trail_;
 
-  bool looked_ = false;            // For the present input.
-  std::vector<uint64_t> hung_up_;  // The clients that had by then, and whose threads have yet to notice.
+  bool looked_ = false;   // For the present input.
+  uint64_t hang_up_ = 0;  // The latest by then, until the threads have noticed all those.
   uint64_t question_ = 0;
   bool after_crash_ = false;
   uint64_t version_ = 0;
   std::vector<const Fences::Fence*> near_;  // Those that may matter, as of that version.
   std::optional<Write> waiting_;
   Instant waiting_since_;
+  bool awaits_client_ = false;    // And not just its thread.
   bool out_of_patience_ = false;  // The rest of the present input waits no more.
 };
 

@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "runtime/far_end.h"
 #include "runtime/network.h"
@@ -15,10 +14,14 @@ class Lookout {
  public:
   virtual ~Lookout() = default;
 
-  // HungUp covers the connection for as long as the result lives, which must not be longer than the stream.
+  // The next three cover the connection for as long as the result lives, which must not be longer than the stream.
   virtual std::shared_ptr<void> Watch(const Stream& /*stream*/, uint64_t /*client*/) { return nullptr; }
-  // The watched clients that have closed or lost their connections, whether or not their threads have noticed.
-  virtual std::vector<uint64_t> HungUp() { return {}; }
+  // Whether the client has closed or lost its connection, though its thread may not have noticed.
+  virtual bool HasHungUp(uint64_t /*client*/) { return false; }
+  // Hang-ups are numbered from 1. Zero if none is still watched.
+  virtual uint64_t LatestHangUp() { return 0; }
+  // Whether any up to that one is.
+  virtual bool WatchesUpTo(uint64_t /*hang_up*/) { return false; }
   virtual std::optional<FarEnd> FarEndOf(const Stream& /*stream*/) { return std::nullopt; }
   // Null if there is no way to find it.
   virtual std::shared_ptr<const FoundImage> FindImage(const Stream& /*stream*/) { return nullptr; }

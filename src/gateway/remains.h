@@ -14,6 +14,8 @@ struct Sender {
   uint64_t user = 0;
   uint64_t program = 0;  // As in FarEnd.
   uint64_t image = 0;    // As in FoundImage.
+
+  auto operator<=>(const Sender&) const = default;
 };
 
 // A transaction that a connection has begun.

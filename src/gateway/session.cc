@@ -57,7 +57,7 @@ size_t Session::OnInput(const Bytes& input) {
     dispatcher_.gate().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
     if (AwaitsProof() && consumed_ == received_) NoteReading();
-    dispatcher_.bars().OnInput(dispatcher_.from_afar(), context_.now);
+    dispatcher_.bars().OnInput(context_.now);
     if (call_.OnInput(input.view().substr(received_ - consumed_), consumed_ == received_, owes_replies(),
                       context_.now)) {
       if (orders().outlet().kept_from()) orders().outlet().Release(stream_.get());
@@ -91,6 +91,7 @@ size_t Session::Consume(const Bytes& input) {
   const bool may_show_pace = !orders().empty() && !dispatcher_.only_loads();
   refusing_ = queue_.Overdue(input.size(), may_show_pace, orders().WaitAtNode()) > 0 || behind_refusal;
   dispatcher_.set_overdue(refusing_);
+  if (refusing_) dispatcher_.bars().OnOverload(context_.now);
   paused_ = MustWait();
   if (dispatcher_.has_permit()) stream_->Trust();
   while (consumed_ < received && !closing_ && !paused_) {
@@ -242,6 +243,7 @@ void Session::OnDrained() {
 }
 
 bool Session::OnInputEnd() {
+  context_.now = context_.runtime.Now();
   input_ended_ = true;
   closing_ |= !paused_;
   dispatcher_.trail().OnHangUp(flow());
@@ -274,8 +276,10 @@ void Session::Step(bool news) {
   closing_ |= dispatcher_.card().killed() || dispatcher_.client().quit;
   if (closing_) {
     // Input that reaches a closed socket makes the kernel throw away the replies that it still holds.
-    if (idle() && ((input_ended_ && trail.settled()) || !dispatcher_.has_permit() || stream_->delivered())) Detach();
-  } else if (releasing() && (dropping_ ? idle() : dispatcher_.idle()) && dispatcher_.ReadyToLeave()) {
+    if (idle() && !trail.AwaitsReset() &&
+        ((input_ended_ && trail.settled()) || !dispatcher_.has_permit() || stream_->delivered()))
+      Detach();
+  } else if (releasing() && (dropping_ ? idle() : !owes_replies()) && dispatcher_.ReadyToLeave()) {
     ConnectionState state = dispatcher_.Export();
     stream_->SetHandler(nullptr);
     stream_->PauseInput(false);
@@ -308,7 +312,7 @@ void Session::Tick() {
   card.Tick(input_.bytes(), stream_->queued_bytes());
   if (card.must_close()) return Detach().reset();
   closing_ |= dispatcher_.is_revoked() || card.killed();
-  if (paused_ || closing_ || !dispatcher_.idle()) context_.switchboard.Wake(id_);
+  if (paused_ || closing_ || heir_ != nullptr || !dispatcher_.idle()) context_.switchboard.Wake(id_);
   // The kernel takes megabytes at a time, so the queue alone can stand still for long under a steady reader.
   const size_t unsent = stream_->queued_bytes() > 0 ? stream_->undelivered_bytes() : 0;
   const uint64_t progress = inputs_ + orders().replies_given() - dropped_ - unsent;

@@ -18,6 +18,7 @@ class Session final : StreamHandler {
   ~Session() override { Detach(); }
 
   Orders& orders() { return dispatcher_.orders(); }
+  const Sender& sender() const { return dispatcher_.trail().sender(); }
   // Null once the client is gone.
   const Stream* stream() const { return stream_.get(); }
   bool idle() const { return !owes_replies() && (!stream_ || (dropped_ == 0 && stream_->queued_bytes() == 0)); }
@@ -55,7 +56,7 @@ class Session final : StreamHandler {
   void Refuse(std::string_view error);
   // The rest of a refused command must be skipped by the process that has seen its start.
   bool releasing() const { return may_leave_ && !parser_.skipping(); }
-  bool MustWait() { return dispatcher_.AwaitsLogin() || dispatcher_.gate().Waits(); }
+  bool MustWait() { return dispatcher_.AwaitsLogin() || dispatcher_.trail().Hesitates() || dispatcher_.gate().Waits(); }
   bool HasRoom() const;
   bool OutputFull() const;
   // Whether input is still taken in while commands are not.

@@ -47,6 +47,7 @@ struct Shared {
   std::atomic<uint64_t> connections = 0;
   std::atomic<uint64_t> connections_received = 0;  // Also the id of the newest client.
   std::atomic<uint64_t> commands_received = 0;     // Each thread adds its own ten times a second.
+  std::atomic<bool> has_siblings = false;          // Other processes of the gateway serve too.
   // Until then, writes get -UNCERTAIN and are not sent: a library may be repeating what a crashed gateway had sent.
   std::atomic<Instant> refuse_writes_until{};
   // The same holds while this says that another process of the gateway has just crashed. Set before any thread starts.

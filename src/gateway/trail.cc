@@ -14,6 +14,7 @@ constexpr Duration kLongestPause = 5s;
 // It costs too much to find the process of each connection that lives no longer.
 constexpr Duration kShortLife = 50ms;
 constexpr Duration kReadWithin = 50ms;
+constexpr Duration kResetWithin = 100ms;
 constexpr Duration kShorterThanTimeouts = 250ms;
 // Libraries write a long pipeline in larger pieces.
 constexpr size_t kLeastPiece = 2 * kKiB;
@@ -73,10 +74,26 @@ Sender Trail::SenderOfWrites() const {
   return sender;
 }
 
-// A socket that is closed with input unread vanishes a moment before its reset comes.
+// A socket that is closed with input unread vanishes a moment before its reset comes. One that is closed in order
+// vanishes too, if the kernel's table of such sockets is full.
 std::optional<FarEnd> Trail::Look() const {
   const std::optional<FarEnd> far = lookout_.FarEndOf(*stream_);
-  return far || !visible_ ? far : FarEnd{.reset = true};
+  if (far || !visible_) return far;
+  return FarEnd{.reset = !hung_up_ || context_.now - hung_up_at_ < kResetWithin || !stream_->delivered()};
+}
+
+bool Trail::AwaitsReset() const {
+  return wrote_ && owed_ && visible_ && context_.now - hung_up_at_ < kResetWithin && !lookout_.FarEndOf(*stream_);
+}
+
+void Trail::LookForLostReplies() {
+  const Instant now = context_.now;
+  if (now - std::max(moved_at_, sounded_at_) < kStalledAfter / 2) return;
+  const bool again = std::exchange(sounded_at_, now) > moved_at_;
+  if (again && undelivered_ == 0) return;
+  const size_t before = std::exchange(undelivered_, stream_->undelivered_bytes());
+  cut_off_ =
+      again && before == undelivered_ && now - moved_at_ < Fences::kLongestCall && stream_->bytes_in_window() > 0;
 }
 
 bool Trail::HasUnread() const {
@@ -95,7 +112,10 @@ void Trail::OnInput(uint64_t received, bool at_rest) {
   const Instant now = context_.now;
   input_at_ = now;
   read_all_.reset();
-  pipelined_ = stalled_ = false;
+  pipelined_ = false;
+  // Another process may have run its repeat meanwhile. Over TLS, a hang-up may show only once the input is read on.
+  stalled_ = context_.StoodStill() > 2 * kStalledAfter && context_.shared.has_siblings;
+  if (stalled_) listens_until_ = now + kReadWithin;
   if (!at_rest) return;
   moved_at_ = now;
   call_offset_ = offset;
@@ -130,6 +150,7 @@ void Trail::OnQuit() {
 
 void Trail::OnHangUp(const Flow& flow) {
   if (std::exchange(hung_up_, true)) return;
+  hung_up_at_ = context_.now;
   owed_ = !flow.closing || !flow.answered || !flow.consumed || (wrote_ && (!stream_->delivered() || HasUnread()));
   replies_at_hang_up_ = Replies();
   // One that means to read on closes its sending side right behind its commands.
@@ -143,7 +164,7 @@ bool Trail::ReadsOn() const {
 
 // The end of a client's output may be stuck behind input that is not being read.
 bool Trail::FindsHangUp(bool thoroughly) const {
-  if (std::ranges::count(lookout_.HungUp(), client_.id) > 0) return true;
+  if (lookout_.HasHungUp(client_.id)) return true;
   const std::optional<FarEnd> far = thoroughly ? Look() : std::nullopt;
   return far && !far->reads;
 }
@@ -162,7 +183,7 @@ void Trail::Watch(const Flow& flow) {
   // Some libraries time a whole call, so a few replies do not end a stall.
   stalled_ = (!flow.answered || flow.paused) && (stalled_ || context_.now - moved_at_ >= kStalledAfter);
   // It is read before the look that answers it.
-  const uint64_t question = doubt_ != nullptr ? fences_.questions() : 0;
+  const uint64_t question = doubt_ != nullptr ? fences_.questions() : Fences::kNoQuestion;
   const bool asked = doubt_ != nullptr && doubt_->answered < question;
   if (!hung_up_ && (flow.paused || asked) && FindsHangUp(flow.paused && asked)) OnHangUp(flow);
 
@@ -170,7 +191,8 @@ void Trail::Watch(const Flow& flow) {
   deserted_ |= may_be_gone() && stalled_;
   const bool has_input = hung_up_ && !flow.closing && !deserted_;
   if (hung_up_ && !has_input && !ended_) Fence(false);
-  const bool doubtful = has_input || (wrote_ && (hung_up_ ? owed_ : stalled_));
+  cut_off_ = cut_off_ && stream_->undelivered_bytes() >= undelivered_;
+  const bool doubtful = has_input || (wrote_ && (hung_up_ ? owed_ : stalled_ || cut_off_));
   doubtful ? KeepDoubt(has_input, question) : WithdrawDoubt();
   if (stalled_) ProlongFences();
   if (hung_up_ && watched_ && doubtful && doubt_ == nullptr) {
@@ -208,7 +230,7 @@ void Trail::KeepDoubt(bool has_input, uint64_t question) {
   }
   if (std::exchange(doubted_orders_, orders_.taken()) != orders_.taken()) doubt_->Add(orders_.MayHaveWritten(true));
   doubt_->has_input = has_input;
-  doubt_->answered = may_be_gone() ? 0 : question;
+  doubt_->answered = may_be_gone() || cut_off_ ? 0 : question;
 }
 
 void Trail::WithdrawDoubt() {
@@ -218,7 +240,8 @@ void Trail::WithdrawDoubt() {
 void Trail::Tick(const Flow& flow) {
   if (context_.now - opened_at_ >= kShortLife) Identify();
   if (!wrote_) return;
-  if (!flow.answered || !flow.consumed) return Watch(flow);
+  if (!visible_) LookForLostReplies();
+  if (!flow.answered || !flow.consumed || cut_off_) return Watch(flow);
   const Duration quiet = context_.now - moved_at_;
   if (!read_all_ && quiet >= kReadWithin && client_.library.empty()) read_all_ = HasReadAll();
   if (hung_up_ || quiet < kLongestPause || context_.now - aged_at_ < kLongestPause) return;
@@ -270,7 +293,8 @@ Remains Trail::Export() {
           .written = orders_.MayHaveWritten(false).List(),
           .unfinished = unfinished_(),
           .has_written = has_written_,
-          .pipelines = Pipelines()};
+          .pipelines = Pipelines(),
+          .warned = warned_ || (warning_ && !Pipelines())};
 }
 
 }  // namespace tercet::gateway

@@ -43,8 +43,12 @@ class Trail {
   bool ReadsOn() const;
   // Whether it is known, after a hang-up, if the client gets its replies.
   bool settled() const { return !wrote_ || !owed_ || reads_ || closed_ || gave_up_; }
+  // Its socket has just vanished, and a reset may yet show that replies were unread.
+  bool AwaitsReset() const;
   // Whether input must be read though it can't be run, so that its end is seen.
   bool listening() const { return stalled_; }
+  // Whether it must wait for that.
+  bool Hesitates() const { return context_.now < listens_until_; }
 
   // Returns whether that changes the sender.
   bool SetUser(std::string_view user);
@@ -74,6 +78,7 @@ class Trail {
 
  private:
   std::optional<FarEnd> Look() const;
+  void LookForLostReplies();
   // Both are false where the kernel can't tell.
   bool HasUnread() const;
   bool HasReadAll() const;
@@ -116,6 +121,10 @@ class Trail {
   Instant aged_at_;
   Instant input_at_;
   Instant prolonged_at_;
+  Instant hung_up_at_;
+  Instant listens_until_;
+  Instant sounded_at_;
+  size_t undelivered_ = 0;  // As it was then.
   bool has_written_;
   bool warned_;
   bool warning_ = false;
@@ -126,6 +135,7 @@ class Trail {
   std::optional<bool> read_all_;  // As it was found soon after the last reply.
   bool stalled_ = false;          // It has waited long enough to give up.
   bool visible_ = false;          // The kernel has described its socket.
+  bool cut_off_ = false;  // Its machine has stopped acknowledging replies, so a hang-up would not arrive either.
   bool quit_ = false;
   bool hung_up_ = false;
   bool owed_ = false;  // When it hung up.

@@ -271,6 +271,14 @@ TEST(Checker, NoWriteIsAcceptedBehindOneThatWillBeSentAgain) {
   ExpectRight({Set(0, 5, "a").Sent(1).Refused("OVERLOADED"), Set(0, 5, "b").Sent(2)});
 }
 
+TEST(Checker, AWriteIsLeftOutOnlyBehindARefusal) {
+  const Op left_out = Set(1, 9, "b").Sent(2).Refused("LEFTOUT");
+  const Op refused = Set(0, 5, "a").Sent(1).Refused("CLUSTERDOWN");
+  ExpectRight({refused, left_out, Set(6, 10, "c").Sent(3)});
+  EXPECT_FALSE(Check({refused, left_out, Set(4, 10, "c").Sent(3)}).ok());
+  EXPECT_FALSE(Check({left_out}).ok());
+}
+
 TEST(Checker, ClockUncertaintyExcusesOnlyWhatItCovers) {
   const History history = {Set(0, 1, "a"), Get(5, 6, kAbsent)};
   ExpectRight(history, {.clock_uncertainty = 2ms});

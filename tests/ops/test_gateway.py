@@ -579,3 +579,28 @@ def test_a_tls_client_that_stays_with_the_old_process_can_be_listed_and_killed(t
             victim.send_command("SET", "k", "v")
             victim.read_response()
         assert operator.get("k") is None and bystander.client_id() == number
+
+
+def test_an_old_process_that_stands_still_lets_no_write_run_twice(tmp_path):
+    with Cluster(tmp_path / "cluster", tls=True, **SHAPE) as cluster:
+        def connect():
+            return Client((cluster.host, cluster.port), cluster.ca_file)
+
+        first, old = connect(), cluster.node("gateway-1")["pid"]
+        assert first.ask("SET n 0") == "+OK"
+        cluster.start("gateway-1")
+        repeat = wait_until(lambda: int((each := connect()).ask("CLIENT ID")[1:]) > 100_000 and each)
+        time.sleep(1)
+        os.kill(old, signal.SIGSTOP)
+        try:
+            first.send("INCR n\r\n")
+            time.sleep(3)
+            first.socket.setblocking(False)
+            with suppress(ssl.SSLWantReadError):  # As Ruby's library does, it leaves the socket open.
+                first.socket.unwrap()
+            assert repeat.ask("INCR n").startswith("-UNCERTAIN")
+            assert wait_until(lambda: (reply := repeat.ask("INCR n"))[0] == ":" and reply) == ":1"
+        finally:
+            os.kill(old, signal.SIGCONT)
+        time.sleep(1)
+        assert repeat.ask("GET n") == "1"

@@ -1,17 +1,21 @@
 """Which ends of a real socket fence its sender at a gateway, and whom the fence spares."""
 
 import os
+import resource
 import signal
 import socket
 import struct
 import subprocess
+import sys
 import time
+from pathlib import Path
 
 import pytest
 import redis
 
 from ops.test_gateway import SHAPE, Client, by_hand
 from support.cluster import Cluster, wait_until
+from support.isolated import IsolatedCluster
 
 USERS = "user default on nopass ~* +@all\nuser billing on >billing-password ~* +@all\n"
 WAYS = pytest.mark.parametrize("way", ["port", "socket"])
@@ -130,6 +134,50 @@ def test_a_crowd_that_hangs_up_and_reads_nothing_stops_no_write(gateway):
         each.shutdown(socket.SHUT_WR)
     time.sleep(1)
     assert connect(gateway).ask("INCR bystander") == ":1"
+
+
+def test_a_program_that_exits_with_many_connections_costs_other_writers_little(gateway):
+    def work():
+        tasks = Path(f"/proc/{gateway.pids[-1]}/task").glob("*/schedstat")
+        return sum(int(task.read_text().split()[0]) for task in tasks)
+
+    def cost_of_exit(writers):
+        idle = [connect(gateway, "socket") for _ in range(3000)]
+        assert all(client.ask("PING") == "+PONG" for client in idle + writers)
+        os.kill(gateway.pids[-1], signal.SIGSTOP)
+        before = work()
+        for number, client in enumerate(writers):
+            client.send(f"INCR {{beside-exit}}{number}\r\n")
+        for client in idle:
+            client.close()
+        os.kill(gateway.pids[-1], signal.SIGCONT)
+        assert {client.line() for client in writers} == {":1"}
+        return work() - before
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    alone = cost_of_exit([connect(gateway)])
+    assert connect(gateway).ask("DEL {beside-exit}0") == ":1"
+    together = cost_of_exit([connect(gateway) for _ in range(500)])
+    print(alone / 1e9, together / 1e9)
+    assert together < 3 * alone + 0.5e9
+
+
+def test_an_orderly_close_fences_nobody_though_the_kernel_forgets_the_socket_at_once(tmp_path):
+    script = """
+import os, signal, socket, sys, time
+host, port, pid = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+print(0, file=open("/proc/sys/net/ipv4/tcp_max_tw_buckets", "w"), flush=True)
+for count in 1, 2:
+    with socket.create_connection((host, port)) as client:
+        client.sendall(b"INCR n\\r\\n")
+        assert (reply := client.recv(999)) == b":%d\\r\\n" % count, reply
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(0.05)
+    time.sleep(0.25)
+    os.kill(pid, signal.SIGCONT)
+"""
+    with IsolatedCluster(tmp_path / "cluster", **SHAPE) as cluster:
+        cluster.inside(sys.executable, "-c", script, cluster.host, cluster.port, cluster.node("gateway-1")["pid"])
 
 
 def test_other_users_and_processes_are_spared(gateway):

@@ -38,6 +38,18 @@ TEST_F(GatewayBars, AClientThatAnswersEachRefusalAtOnceIsServedAgain) {
   while (app.Call({"SET", "k", "v"}) != "OK") ASSERT_LT(world.Now() - began, 1s);
 }
 
+TEST_F(GatewayBars, ARestartDropsNoReplyThatIsKeptBack) {
+  RaiseBar(app);
+  std::string reply = "-";
+  while (reply.starts_with('-')) {
+    app.Send({"SET", "k", "v"});
+    reply = app.Next(20ms);
+  }
+  ASSERT_EQ(reply, "(no reply)");
+  gateway.Restart();
+  EXPECT_THAT(app.Next(), StartsWith("-OVERLOADED"));
+}
+
 TEST_F(GatewayBars, AClientThatWritesByItsOwnClockIsServedAgain) {
   for (const Duration gap : {2ms, 30ms, 200ms}) {
     PlainClient client(cluster, gateway);
@@ -47,6 +59,27 @@ TEST_F(GatewayBars, AClientThatWritesByItsOwnClockIsServedAgain) {
     for (int64_t i = 1; i < writes; ++i) client.Next();
     EXPECT_EQ(client.Next(), "OK");
   }
+}
+
+TEST_F(GatewayBars, SoIsOneThatAlwaysHasARefusalOnItsWayAndNoWritePassesThat) {
+  const std::string slow = KeyElsewhere("k");
+  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf(slow)), {.delay = 10ms});
+  RaiseBar(app);
+  int answered = 0;
+  int sent_at_refusal = 0;
+  std::string reply;
+  for (int sent = 1; sent <= 2000; ++sent) {
+    app.Send({"GET", slow});
+    app.Send({"SET", "k", "v"});
+    world.RunFor(2ms);
+    while (app.replies_waiting() >= 2) {
+      app.Next();
+      reply = app.Next();
+      if (reply.starts_with("-OVERLOADED")) sent_at_refusal = sent;
+      ASSERT_TRUE(++answered > sent_at_refusal || reply != "OK");
+    }
+  }
+  EXPECT_EQ(reply, "OK");
 }
 
 }  // namespace

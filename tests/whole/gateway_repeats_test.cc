@@ -259,6 +259,33 @@ TEST_F(GatewayLosesAConnection, NoTransactionRunsWithoutItsWatchThoughItsProgram
   world.RunFor(90s);
   EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
   EXPECT_EQ(Transact(next), "[OK]");
+  gateway.Restart();
+  world.RunFor(1s);
+  EXPECT_EQ(Transact(next), "[OK]");
+}
+
+TEST_F(GatewayLosesAConnection, ARepeatDoesNotRunWhileTheFirstReplyIsLostOnTheWay) {
+  sim::Host& remote = world.AddHost("remote");
+  const std::unique_ptr<Stream> first = remote.Boot().network().Connect(gateway.address());
+  world.RunFor(1s);
+  world.PartitionOneWay(gateway.host(), remote);
+  first->Write("INCR n\r\n");
+  world.RunFor(15s);
+  EXPECT_EQ(app.Call({"INCR", "elsewhere"}), ":1");
+  EXPECT_THAT(app.Call({"INCR", "n"}), StartsWith("-UNCERTAIN"));
+  world.HealAll();
+  EXPECT_EQ(app.Call({"INCR", "n"}), ":2");
+}
+
+TEST_F(GatewayLosesAConnection, AThreadThatIsSlowToLookAtAStalledClientOnlyDelaysAWrite) {
+  gateway::Fences& fences = *gateway.shared().fences;
+  gateway::Fences::Fence& doubt = *fences.PostDoubt({}, 1000, gateway.runtime().Now());
+  doubt.has_input = true;
+  doubt.answered = fences.Ask();
+  app.Send({"INCR", "n"});
+  EXPECT_EQ(app.Next(5s), "(no reply)");
+  doubt.answered = fences.questions();
+  EXPECT_EQ(app.Next(), ":1");
 }
 
 TEST_F(GatewayLosesAConnection, NorWithOnlyAPartOfIt) {

@@ -53,11 +53,13 @@ TEST_F(GatewayInDoubt, AResetEndsTheConnection) {
   EXPECT_EQ(app.Call({"PING"}), "(closed)");
 }
 
-TEST_F(GatewayInDoubt, TheConnectionIsNotHandedOn) {
+TEST_F(GatewayInDoubt, TheConnectionIsHandedOnOnlyOnceThatIsSettled) {
   gateway.Restart();
   world.RunFor(30s);
   EXPECT_EQ(gateway.thread().connections(), 0);
-  EXPECT_TRUE(app.closed());
+  EXPECT_EQ(app.Call({"PING"}), "PONG");
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(false);
+  EXPECT_TRUE(world.RunUntil([this] { return gateway.thread().connections() == 1; }, 60s));
 }
 
 TEST_F(GatewayWaits, ALoneReadDoesNotWaitForThePacketsOfAStream) {

@@ -6,8 +6,8 @@
 #include <csignal>
 #include <mutex>
 #include <ranges>
+#include <set>
 
-#include "base/codec.h"
 #include "base/quantity.h"
 #include "base/version.h"
 #include "cli/flags/exposure.h"
@@ -16,6 +16,7 @@
 #include "cli/gateway/handover_ends.h"
 #include "cli/gateway/inheritance.h"
 #include "cli/gateway/note_sender.h"
+#include "cli/gateway/siblings.h"
 #include "cli/gateway/socket_lookout.h"
 #include "posix/huge_pages.h"
 #include "posix/tcp_network.h"
@@ -85,6 +86,7 @@ class Process {
     Lane::Census census;
     std::optional<Instant> asked;   // For a census that has yet to come.
     std::optional<uint64_t> as_of;  // The count of moves when the last one was asked for.
+    Instant awake;                  // When that was.
   };
 
   Result<> AddLane() {
@@ -193,23 +195,23 @@ class Process {
     Tally();
   }
 
-  // TLS connections can't move, so once a process `leaves`, the others must be able to list and kill them.
-  void ExchangeRosters(bool leaves) {
-    rosters_exchanged_ = runtime_.Now();
-    const auto texts = home_.alone() && !leaves ? std::vector<std::string>() : home_.ReadNotes();
-    if (!texts) return;
-    std::vector<resp::RosterNote> notes;
-    for (const std::string& text : *texts) {
-      if (auto note = Decode<resp::RosterNote>(Bytes::Copy(text))) notes.push_back(std::move(*note));
+  void TellSiblings(bool leaves) {
+    siblings_told_ = runtime_.Now();
+    if (!options_.gateway.tls || (!leaves && home_.alone())) return siblings_.Exchange(std::nullopt, siblings_told_);
+    std::set<gateway::Sender> senders;
+    Instant awake = siblings_told_;
+    for (const Seat& seat : seats_) {
+      senders.insert(seat.census.health.senders.begin(), seat.census.health.senders.end());
+      awake = std::min(awake, seat.awake);
     }
-    home_.WriteNote(Encode(shared_->activity.roster.Exchange(std::move(notes), leaves && options_.gateway.tls)));
+    siblings_.Exchange(SiblingNote{awake.time_since_epoch().count(), {senders.begin(), senders.end()}}, siblings_told_);
   }
 
   // One that comes while another's fate is open is hung up on, and asks again.
   void OnSuitor(posix::Fd socket) {
     auto channel = posix::Channel::Over(std::move(socket));
     if (!channel) return runtime_.Log(Severity::kWarning, "refused a hand-over: " + channel.error().message);
-    ExchangeRosters(true);
+    TellSiblings(true);
     const Offer offer{.last_client_id = shared_->connections_received, .cluster_id = shared_->cluster_id};
     if (suitor_ || !inheritance_.SendOffer(*channel, offer)) return;
     suitor_ = std::make_unique<Successor>(runtime_, std::move(*channel), Placer());
@@ -256,16 +258,17 @@ class Process {
     for (size_t i = 0; i < seats_.size(); ++i) {
       if (seats_[i].asked) continue;
       seats_[i].asked = now;
-      seats_[i].lane->Sweep(orders, [this, i, as_of = moves_](Lane::Census census) {
-        runtime_.Submit([this, i, as_of, census = std::move(census)] {
+      seats_[i].lane->Sweep(orders, [this, i, now, as_of = moves_](Lane::Census census) {
+        runtime_.Submit([this, i, now, as_of, census = std::move(census)] {
           seats_[i].census = census;
           seats_[i].asked.reset();
           seats_[i].as_of = as_of;
+          seats_[i].awake = now;
         });
       });
     }
     Tally();
-    if (now - rosters_exchanged_ >= kSweepEvery / 2) ExchangeRosters(suitor_ || phase_ > Phase::kServing);
+    if (now - siblings_told_ >= kSweepEvery / 2) TellSiblings(suitor_ || phase_ > Phase::kServing);
     next_sweep_.Reset();
     const bool changing = phase_ == Phase::kStarting || orders.pass_on || orders.close;
     runtime_.After(changing ? kSweepEveryInAChange : kSweepEvery, next_sweep_.Bind([this] { Sweep(); }));
@@ -357,7 +360,8 @@ class Process {
   Phase phase_ = Phase::kStarting;
   std::optional<Instant> stop_began_;
   Duration crash_found_at_{};
-  Instant rosters_exchanged_;
+  Siblings siblings_{home_, *shared_};
+  Instant siblings_told_;
 
   NoteSender note_sender_;
   Figures noted_;

@@ -1,10 +1,14 @@
 #include "cli/gateway/socket_lookout.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 
+#include <array>
 #include <atomic>
+#include <map>
 #include <mutex>
+#include <set>
 
 #include "posix/connection.h"
 #include "posix/far_end.h"
@@ -22,31 +26,40 @@ class SocketLookout final : public gateway::Lookout {
   Result<> Start() { return owners_.Start(); }
 
   std::shared_ptr<void> Watch(const Stream& stream, uint64_t client) override {
-    epoll_event event{.events = EPOLLRDHUP, .data = {.u64 = client}};
+    epoll_event event{.events = EPOLLRDHUP | EPOLLONESHOT, .data = {.u64 = client}};
     epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, Connection::SocketOf(stream), &event);
     // A socket that fails is closed, and so leaves the set, before its handler hears of that.
     Connection::BeforeFailure(stream, [this, client] {
       const std::lock_guard lock(mutex_);
-      failed_.push_back(client);
-      any_failed_ = true;
+      Note(client);
     });
     return {this, [this, &stream, client](void*) { Unwatch(stream, client); }};
   }
 
-  std::vector<uint64_t> HungUp() override {
-    thread_local std::vector<epoll_event> events(16);
-    int count = 0;
-    for (;; events.resize(2 * events.size())) {
-      count = epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()), 0);
-      if (count < std::ssize(events)) break;
+  bool HasHungUp(uint64_t client) override {
+    if (LatestHangUp() == 0) return false;
+    const std::lock_guard lock(mutex_);
+    return number_of_.contains(client);
+  }
+
+  // An end is always either in the epoll set or covered by `any_`, if those are asked in this order.
+  uint64_t LatestHangUp() override {
+    pollfd news{.fd = epoll_.get(), .events = POLLIN};
+    if (poll(&news, 1, 0) == 0 && !any_) return 0;
+    const std::lock_guard lock(mutex_);
+    any_ = true;
+    std::array<epoll_event, 64> events{};
+    for (int count = events.size(); count == std::ssize(events);) {
+      count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+      for (int i = 0; i < count; ++i) Note(events[i].data.u64);
     }
-    std::vector<uint64_t> clients;
-    if (any_failed_) {
-      const std::lock_guard lock(mutex_);
-      clients = failed_;
-    }
-    for (int i = 0; i < count; ++i) clients.push_back(uint64_t{events[i].data.u64});
-    return clients;
+    any_ = !numbers_.empty();
+    return any_ ? latest_ : 0;
+  }
+
+  bool WatchesUpTo(uint64_t hang_up) override {
+    const std::lock_guard lock(mutex_);
+    return !numbers_.empty() && *numbers_.begin() <= hang_up;
   }
 
   std::optional<FarEnd> FarEndOf(const Stream& stream) override { return posix::FarEndOf(stream); }
@@ -62,19 +75,27 @@ class SocketLookout final : public gateway::Lookout {
   }
 
  private:
+  // Requires: the mutex is held.
+  void Note(uint64_t client) {
+    any_ = true;
+    if (number_of_.emplace(client, latest_ + 1).second) numbers_.insert(++latest_);
+  }
+
   void Unwatch(const Stream& stream, uint64_t client) {
     Connection::BeforeFailure(stream, nullptr);
-    if (epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, Connection::SocketOf(stream), nullptr) == 0) return;
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, Connection::SocketOf(stream), nullptr);
     const std::lock_guard lock(mutex_);
-    std::erase(failed_, client);
-    any_failed_ = !failed_.empty();
+    if (const auto noted = number_of_.extract(client)) numbers_.erase(noted.mapped());
+    any_ = !numbers_.empty();
   }
 
   const posix::Fd epoll_;
   posix::SocketOwners owners_;
   std::mutex mutex_;
-  std::vector<uint64_t> failed_;
-  std::atomic<bool> any_failed_ = false;
+  std::map<uint64_t, uint64_t> number_of_;  // By client.
+  std::set<uint64_t> numbers_;
+  uint64_t latest_ = 0;
+  std::atomic<bool> any_ = false;
 };
 
 }  // namespace

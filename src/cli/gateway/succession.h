@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "gateway/connection_state.h"
+#include "resp/commands/roster.h"
 
 namespace tercet::cli {
 
@@ -28,6 +29,13 @@ struct Passenger {
   std::string input;
   std::string output;
   std::optional<gateway::ConnectionState> state;  // None if it has yet to send a command.
+};
+
+// It lies in a process's marker, for the others that still serve.
+struct SiblingNote {
+  int64_t awake_ns = 0;  // All its threads have run since then.
+  std::vector<gateway::Sender> senders;
+  resp::RosterNote roster;
 };
 
 }  // namespace tercet::cli

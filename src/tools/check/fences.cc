@@ -26,12 +26,15 @@ bool LacksReply(const Operation& operation) { return operation.error == "UNCERTA
 Fence FenceOf(const std::vector<const Operation*>& connection) {
   const Operation& last = *connection.back();
   Fence fence{last.end_ns, last.end_ns + kLength + kToNotice};
-  // Slots are forgotten only between calls.
+  // Slots are forgotten only between calls, so the time in stalls does not count.
   int64_t call_began = last.start_ns;
+  int64_t rested = 0;
   for (size_t i = connection.size(); i-- > 0;) {
     const Operation& operation = *connection[i];
-    if (operation.end_ns < call_began - kLately) continue;
-    if (operation.end_ns >= call_began) call_began = operation.start_ns;
+    const bool waited = operation.end_ns - operation.start_ns >= kOutage;
+    rested += std::max<int64_t>(0, call_began - (waited ? operation.end_ns : operation.start_ns));
+    if (rested > kLately) break;
+    call_began = operation.start_ns;
     if (const auto slot = SlotOf(operation); slot && !operation.is_read()) fence.slots.insert(*slot);
   }
   return fence;

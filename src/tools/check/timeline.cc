@@ -215,6 +215,8 @@ class Builder {
     Lane& lane = lanes_[slot];
     if (lane.number == kNone) lane.number = lane_count_++;
     if (operation.is_read()) return lane.number;
+    if (operation.error == "LEFTOUT" && lane.retried_write == nullptr)
+      findings_.Add(Breach::kEarlyDoubt, "a write was left out though none before it was refused", {&operation});
     if (operation.error == "MOVED" || operation.error == "CLUSTERDOWN" || operation.error == "TRYAGAIN" ||
         (operation.error == "OVERLOADED" && operation.through_gateway)) {
       lane.retried_write = &operation;

@@ -160,6 +160,7 @@ bool Interpret(const Reply& reply, Request& request) {
   check::Operation& operation = request.operation;
   operation.error = reply.error_code();
   if (operation.error == "UNCERTAIN" && reply.text.ends_with("; it was not sent")) operation.error = "FENCED";
+  if (operation.error == "UNCERTAIN" && reply.text.ends_with("; it was left out")) operation.error = "LEFTOUT";
   if (!operation.error.empty() || (request.watches && reply.type == Reply::Type::kNil)) {
     const bool unknown = operation.error == "UNCERTAIN" || operation.error == "ABANDONED";
     operation.outcome = unknown ? check::Outcome::kUncertain : check::Outcome::kRefused;
