@@ -25,4 +25,6 @@ Five seconds at rest end a pipeline or a repeat. The same clients then had no wr
 
 **Tests.** `GatewayRepeats.*`, `FreshGatewayRepeats.*` and `test_a_write_that_waited_behind_a_scan_is_left_to_the_repeat`.
 
+**A first sending that a broken link delivers late,** after its repeat has run, still runs. This comes from reading. It arrives with its close right behind it, just as `nc` on that machine sends a new write, and only its sender's kernel knows its age.
+
 **Since 0.5.0** [the sender's fence](../sender-fence.md) covers the three cases that were left, for clients on the gateway's machine. `tests/ops/test_sender_fence.py` has the first two, and `APieceThatWasAnswered*` the third.

@@ -6,6 +6,9 @@
 
 **Fix.** A killed connection closes, and is never handed over.
 
-**Still open.** TLS connections stay with the old process, and the new one can't list or kill them. Removing the user or its password does close them.
+**TLS connections** stay with the old process, where the new one could neither list nor kill them. Now each process writes its connections, and those of others that it wants killed, into its marker in `--data` five times a second.
+`CLIENT KILL` is answered once the other process has done that, and gets `-UNCERTAIN` at the deadline if it has not. Closing those connections at a reload would have been simpler, but a reload promises no error.
 
-**Test.** `Keyrings.ATakeOverDoesNotUndoAKill`.
+**Cost.** Such a kill takes about half a second. A process of 0.4.0 writes no list.
+
+**Tests.** `Keyrings.ATakeOverDoesNotUndoAKill`, `test_a_tls_client_that_stays_with_the_old_process_can_be_listed_and_killed`.

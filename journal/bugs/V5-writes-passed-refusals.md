@@ -25,12 +25,21 @@ A client that goes by its own clock writes meanwhile, and must give the proof. O
 | A bar that ends only with the connection, as at a node | It is the only complete rule. But no stock library sends `ASKING` to a gateway, and a close makes ioredis send the barred writes again on a new connection |
 | Letting a write pass that has the bytes of the refused one | A loop that writes a new value each time would be refused for ever |
 | Keeping back every barred refusal | A client with ten writes a second would always have one outstanding |
-| Demanding the proof from other machines | Their acknowledgement rides on their next write, so 25 writes a second would never give it |
+
+The trial caused a bug of its own, which 3 of 250 seeds found: a restart handed the connection on without the reply that was kept back, so each later reply went to the command before.
+
+## A bar that never ended (UL3)
+
+A model acting as tester had a library send a `SET` and an `INCR` of one counter every millisecond. After an outage of 12 s, all 17,828 `INCR`s of the next 20 s were refused. Each refusal waited behind a `SET`, so the next `INCR` was always sent before it came.
+The promise itself demands that: if a refusal is always on its way, no write may ever succeed. Closing the connection would end it, but ioredis then sends the writes again, and node-redis ends a program that has no listener for errors.
+
+The harm of passing a refusal lies in the repeat that it invites. So a bar that has been renewed for 2 s after its cause was heard now ends with another reply: `-UNCERTAIN ... it was left out`, which says that later writes will be run.
+That renews nothing. It lasts until the last true refusal is heard, so no write passes one of those. It also serves busy clients on other machines, whose acknowledgement rides on their next write and so proves nothing.
 
 ## V6
 
 A change of login, or a restart, moved a connection to other links after one round of probes, even if those had failed. A write in doubt could then land behind a later one.
-Now `AUTH` gets `-CLUSTERDOWN` in that case, and `RESET` or the hand-over closes the connection. A client whose password has been replaced must connect again, as it must anyway once the nodes revoke its login.
+Now `AUTH` gets `-CLUSTERDOWN` in that case, `RESET` closes the connection, and at a restart it stays with the old process. Closing it there too was our first try, and a seed showed that this fenced its sender. A client whose password has been replaced must connect again, as it must anyway once the nodes revoke its login.
 
 ## What can't be known
 

@@ -2,14 +2,10 @@
 
 import base64
 import json
-import time
 import urllib.request
-
-import redis
 
 from known.lab import Lab
 from known.marks import known, promised
-from support.cluster import Cluster
 
 
 def tell_etcd(lab, verb, **fields):
@@ -27,17 +23,3 @@ def test_a_writer_to_etcd_who_lacks_the_secret_cannot_stop_failovers(tmp_path):
         tell_etcd(lab, "deleterange", key=b"/tercet/election/", range_end=b"/tercet/election0")
         lab.kill(owner)
         promised(not lab.refused_writes(15), "two edits in etcd left a shard with no owner")
-
-
-@known("TL4", seconds=5, strict=True)
-def test_a_tls_client_can_be_killed_after_a_reload(tmp_path):
-    with Cluster(tmp_path / "cluster", tls=True, shards=1, gateway=1) as cluster:
-        def connect(name):
-            return redis.Redis(cluster.host, cluster.port, ssl=True, ssl_ca_certs=cluster.ca_file, client_name=name)
-
-        victim = connect("victim")
-        assert victim.ping()
-        cluster.start("gateway-1")
-        time.sleep(2)
-        killed = connect("operator").execute_command("CLIENT", "KILL", "NAME", "victim")
-        promised(killed == 1, "the new process can't see the connections that the old one still serves")

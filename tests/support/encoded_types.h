@@ -71,7 +71,7 @@ using EncodedTypes = std::tuple<
     // Between a gateway and a node.
     resp::link::Greeting, resp::link::Welcome, resp::link::Hail, Settled, resp::Chart,
     // Between a gateway's old and new process.
-    cli::Offer, cli::Passenger>;
+    cli::Offer, cli::Passenger, cli::SiblingNote>;
 // clang-format on
 
 template <class T>
