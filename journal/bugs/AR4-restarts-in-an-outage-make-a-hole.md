@@ -25,3 +25,5 @@ Some 30 bytes for each trim while the archive is on. Release 0.4.0 ignores the f
 ## Tests
 
 `ArchiveRestart.*`. All three failed without the fix.
+
+`ArchiveRestartInHaste.*` is the case that first showed the bug, with twice its limit of debt. With the first limit of 16 MiB, four of six seeds still have a hole, and with 24 MiB none. So that outage outgrows the 4 MiB that a node may hold. It has no hole without restarts, since a backup also keeps records in its RAM, and those a restart still loses.

@@ -22,11 +22,13 @@ Each backup's receipt in the place says whether its cluster heeds fences. Unless
 
 We first took `--standby` for a look at the past, which replaces no source. But the command can't know what the operator means by it.
 
+A model acting as tester found two faults in our first fix. The refused take-over had left its fence, so the source closed at its later upgrade (GK1). The follower now writes none for such a source. And `--take-over --now` said that the other site stops once a follower has ended (GK5). It now says to keep clients away, as does a repeated take-over.
+
 Marks on bases also show version 4, but only up to an hour after the upgrade. New nodes could heed fences at version 3, but one old node would leave its shards open.
 
 ## Cost
 
-Scripts that promote a cluster which was restored with `--standby` must add `--drill`. A refused take-over has left its fence, so the source closes if it is upgraded later. The `promote` of release 0.4.0 can still open a demoted source at version 3.
+Scripts that promote a cluster which was restored with `--standby` must add `--drill`. The `promote` of release 0.4.0 can still open a demoted source at version 3.
 
 ## Tests
 

@@ -22,7 +22,7 @@ We could have waited until each shard's deep levels cover the last shard's cut, 
 
 ## Cost
 
-The first snapshot after a purge waits for new bases, which copy every rewritten file. Release 0.4.0's sweep keeps the originals too.
+The first snapshot after a purge waits for new bases, which copy every rewritten file. Release 0.4.0's sweep keeps the originals too. Its backups write no early base, so during an upgrade such a snapshot may wait for `--base-every`. A model acting as tester found that wait unexplained (GK3), and the command now names its cause and its cure.
 
 ## Tests
 

@@ -189,7 +189,9 @@ Result<> Promote(const RestoreFlags& flags) {
       .map([&](const std::string& report) {
         PrintLines(report);
         if (flags.take_over && flags.now)
-          PrintLine("The other site may take writes too, until `tercet restore --follow` has fenced it and ended.");
+          PrintLine(
+              "The other site may take writes too, so keep clients away from it. `tercet restore --follow` will leave "
+              "a fence, but that stops only a source that reads the place and has had `tercet upgrade`.");
       });
 }
 

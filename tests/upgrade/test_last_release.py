@@ -108,6 +108,7 @@ def test_no_promotion_relies_on_a_fence_that_its_cluster_would_ignore(cluster):
             try:
                 standby.wait_status(lambda status: status["restore"] and status["restore"]["following"] == 4)
                 assert "heeds no fence" in refusal("promote", "--dir=standby", "--take-over")
+                assert not [*Path("history").glob("taken-over-by-*")]
                 cluster.run("demote")
                 standby.run("promote")
             finally:

@@ -87,5 +87,25 @@ TEST(ArchiveRestartWithManyShards, EndsWithEachBackupOnItsOwnShardsThoughThePlac
   }
 }
 
+TEST(ArchiveRestartInHaste, LeavesNoHoleThoughNoneWaitsForTheLast) {
+  Shape shape;
+  shape.settings.debt_limit_bytes = 32 * kMiB;  // The log of this outage is over 4 MiB.
+  Cluster cluster(1, shape);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  ArchiveOperator archive(cluster);
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  archive.drive().faults().open_fails = true;
+  const Diary diary(cluster, 10);
+  cluster.world().RunFor(5s);
+  for (const std::string& name : cluster.Nodes()) {
+    cluster.host(name).Kill();
+    ASSERT_TRUE(Succeeded(cluster.Start(name)));
+    cluster.world().RunFor(1s);
+  }
+  archive.drive().faults() = {};
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  EXPECT_EQ(archive.Times().size(), 1);
+}
+
 }  // namespace
 }  // namespace tercet::whole

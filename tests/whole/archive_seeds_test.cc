@@ -47,11 +47,13 @@ TEST_P(ArchiveSeeds, EverySecondThatIsListedIsRightAndTheArchiveHeals) {
     archive.drive().faults() = AnyFault(random, archive.drive());
     if (GetParam() >= kFirstWithCutOffs) cut_off_backups([&] { return random.OneIn(3); });
     cluster.world().RunFor(random.Between(500ms, 4s));
-    // Whatever status calls archived can be read.
+    // Whatever status calls archived can be read, and has the writes of its time.
     const auto status = cluster.Status();
     if (!status || !status->at("archive").is_object() || status->at("archive").at("latest").is_null()) continue;
     archive.drive().faults() = {};
-    EXPECT_TRUE(Succeeded(archive.Export(ParseTime(status->at("archive").at("latest").get<std::string>()).value())));
+    const UnixMs latest = ParseTime(status->at("archive").at("latest").get<std::string>()).value();
+    EXPECT_TRUE(Succeeded(archive.Export(latest).and_then(
+        [&](const auto& rows) { return diary.Check(rows, latest, ClusterClock::kError); })));
   }
   archive.drive().faults() = {};
   cut_off_backups([] { return false; });

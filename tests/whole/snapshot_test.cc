@@ -1,5 +1,6 @@
 // Snapshots: each is one instant, and stays until it is deleted.
 
+#include "control/admin/archive_messages.h"
 #include "control/admin/purger.h"
 #include "whole/harness/chain.h"
 #include "whole/harness/nemesis.h"
@@ -157,6 +158,7 @@ TEST_F(Snapshots, OneThatFollowsAPurgeKeepsNoErasedValue) {
 }
 
 TEST_F(Snapshots, ABackupThatDiesJustAsItTookOneLeavesNoSecond) {
+  ASSERT_TRUE(Succeeded(archive.Start(1h, 4s)));
   sim::Host& first = cluster.host(cluster.NameOf(cluster.PlacementOf(cluster.TagIn(0)).backups.front()));
   bool killed = false;
   std::function<void()> watch = [&] {
@@ -164,8 +166,10 @@ TEST_F(Snapshots, ABackupThatDiesJustAsItTookOneLeavesNoSecond) {
     killed ? first.Kill() : world.After(100us, watch);
   };
   watch();
-  const std::string id = archive.TakeSnapshot().value();
+  const control::TakeSnapshot request{1, "/archive", archive.Claim().value()};
+  const std::string id = cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(request, done); }).value();
   ASSERT_TRUE(killed);
+  world.RunFor(5s);  // For a sweep.
   EXPECT_THAT(ObjectsWith("", "snapshots/"), testing::ElementsAre(archive::SnapshotPath(id)));
 }
 

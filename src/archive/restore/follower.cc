@@ -39,7 +39,9 @@ void Follower::Tick() {
   Read();
   for (const auto& [shard, target] : targets_) {
     // A promotion that was heard of long ago may have been given up.
-    if (target.state.fence && context_.runtime.Now() - target.answered_at < kLongestQuiet)
+    // A take-over from a source that heeds no fence is refused, and must not close that at its upgrade.
+    if (target.state.fence && (heeded_ || target.state.planned) &&
+        context_.runtime.Now() - target.answered_at < kLongestQuiet)
       Fence(FenceFor(target.state));
     if (!target.sending && context_.runtime.Now() - target.answered_at >= kLongestQuiet) Queue({.shard = shard});
   }
@@ -68,7 +70,10 @@ void Follower::Read() {
     const ShardState& state = target.state;
     if (state.asked == 0 || state.asked == state.drained) continue;
     const auto fenced = fenced_at_.find(FenceFor(state).Path());
-    if (state.fence && fenced == fenced_at_.end()) continue;
+    if (state.fence && fenced == fenced_at_.end()) {
+      if (!state.planned) asks[shard] = {.id = state.asked, .lacks_fence = true};
+      continue;
+    }
     asks[shard] = {state.asked,
                    state.fence && context_.runtime.Now() - std::max(fenced->second, target.advanced_at) < kFenceTakes};
   }
@@ -93,7 +98,9 @@ void Follower::OnNews(Tail::News news, const std::map<ShardId, Ask>& asks) {
   const SourceEnd open = news.heeds_fences ? SourceEnd::kOpen : SourceEnd::kDeaf;
   // The fence that it had left would not bind the source in a new term.
   const bool same_term = news.demoted.empty() || std::exchange(term_, news.term) == news.term;
+  heeded_ = news.heeds_fences;
   for (const auto& [shard, ask] : asks) {
+    if (ask.lacks_fence && heeded_) continue;
     const Target& target = targets_.at(shard);
     const bool demoted = news.demoted.contains(shard);
     const bool may_write = ask.needs_demotion || (target.state.fence && target.advanced_at == now);

@@ -31,6 +31,7 @@ class Follower {
   struct Ask {
     uint64_t id = 0;
     bool needs_demotion = false;  // The source may not have found the fence yet.
+    bool lacks_fence = false;
   };
 
   void Tick();
@@ -48,6 +49,7 @@ class Follower {
   std::shared_ptr<Tail> tail_;
   bool reading_ = false;
   bool fencing_ = false;
+  bool heeded_ = false;                       // As Tail::News::heeds_fences.
   uint64_t term_ = 0;                         // That of the last demotion that it has found.
   std::map<std::string, Instant> fenced_at_;  // By the fence's path.
   std::string fence_trouble_;

@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kAskEvery = 100ms;
 constexpr Duration kTellEvery = 4s;
 constexpr const char* kUnconfirmed =
-    "\nThe source has not confirmed that it has stopped. If it runs and can't read the place, it still takes writes, "
+    "\nThe source has not confirmed that it has stopped. If it runs and can't read the place or heeds no fence, it "
+    "still takes writes, "
     "so keep clients away from it.";
 
 // How far the shards of a former standby got.
@@ -138,6 +139,7 @@ void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
                          "the cluster takes writes already, and can't fence its source now. If that is still open, run "
                          "`tercet demote` there"));
       }
+      source_silent_ |= !changed_ && promotion.aim == Aim::kTakeOver;
       if (changed_ || was_standby) return done(Report(*states) + (source_silent_ ? kUnconfirmed : ""));
       return done(Fail(Code::kInvalid, "the cluster is neither a standby nor demoted, and takes writes already"));
     }

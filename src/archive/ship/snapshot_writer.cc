@@ -62,7 +62,11 @@ Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, 
     // A salvage after the cut may have given up some of what it has.
     if (chain.run != run || chain.salvaged > cut.positions[shard].epoch) return NoBase(shard);
     if (found->second.end.section.end.index < cut.positions[shard].index) return false;
-    if (check.PrecedesPurge(found->second.base.info)) return false;
+    if (!check.PrecedesPurge(found->second.base.info)) continue;
+    if (marked) return false;
+    return Fail(Code::kUnavailable,
+                "the snapshot waits for bases from after the last purge, and a backup of release 0.4.0 writes them "
+                "only once in --base-every: restart any such with this release");
   }
   const Result<> based = place.ForEach(
       shards.size(), [&](size_t shard) { return StepBack(place, standings->at(shards[shard]), cut.positions[shard]); });
