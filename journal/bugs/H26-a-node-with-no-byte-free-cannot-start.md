@@ -20,5 +20,9 @@ on every member at once it would have taken an accepted loss. The list is now al
 
 **Cost.** Up to 16 MiB of each disk, and 17 syncs in the background at a first start. Release 0.2.0 ignores the folder.
 
-**What is left.** The fifth start in a row with no byte free has nothing left for seals. A folder of an older release has no reserve until it has once run with room.
+**Each start used a piece up,** though the log was no longer for it: the last start's segment was removed, and the other program took that room. The tenth start in a row served nothing. Now a removed segment's room goes straight to a missing piece,
+and the log takes seven eighths of a piece at least. Test: `KeptRoom.NodesWithNoByteFreeServeAfterTwentyPowerCuts`.
+
+**What is left.** Each start still loses what it leaves for small files. An only write node whose disk gives nothing back can't log the time, so it refuses to read a key that has expired.
+To answer "gone" with no record would let the key return under a clock that is set back. `test_an_expired_key_can_be_read_with_no_byte_free` is expected to fail. A folder of an older release has no reserve until it has once run with room.
 On a file system that keeps removed files in snapshots, the reserve frees nothing.

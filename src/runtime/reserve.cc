@@ -24,13 +24,19 @@ std::string PathOf(const std::string& name) { return std::string(kFolder) + "/" 
 
 std::vector<std::string> Pieces(Disk& disk) { return disk.List(kFolder).value_or(std::vector<std::string>()); }
 
+std::string NameOf(int piece) { return {static_cast<char>('a' + piece)}; }
+
+uint64_t SizeOf(Disk& disk, const std::string& path) {
+  return disk.Open(path, OpenMode::kRead).and_then([](const auto& file) { return file->Size(); }).value_or(0);
+}
+
 // Removes the last piece, if there are more than `kept`.
 std::optional<Piece> GiveUp(Disk& disk, size_t kept) {
   std::vector<std::string> names = Pieces(disk);
   for (; names.size() > kept; names.pop_back()) {
     const std::string path = PathOf(names.back());
-    const auto bytes = disk.Open(path, OpenMode::kRead).and_then([](const auto& file) { return file->Size(); });
-    if (disk.Remove(path)) return Piece{path, bytes.value_or(0)};
+    const uint64_t bytes = SizeOf(disk, path);
+    if (disk.Remove(path)) return Piece{path, bytes};
   }
   return std::nullopt;
 }
@@ -73,7 +79,7 @@ Result<> FillReserve(Disk& disk, uint64_t log_segment_bytes, size_t shards) {
   const uint64_t bytes = std::max(share, kLeastPieceBytes);
   for (int piece = 0; piece < kPieces; ++piece) {
     if (auto room = CheckRoom(disk, Claimant::kTopFile, log_segment_bytes, bytes); !room) return room;
-    const auto file = disk.Open(PathOf({static_cast<char>('a' + piece)}), OpenMode::kWrite);
+    const auto file = disk.Open(PathOf(NameOf(piece)), OpenMode::kWrite);
     if (!file) return Fail(file.error());
     const uint64_t had = (*file)->Size().value_or(0);
     // The folder may have come from a larger disk.
@@ -103,6 +109,16 @@ Result<> BorrowingRoom(Disk& disk, const Function<Result<>() const>& save) {
   }
   for (; !borrowed.empty(); borrowed.pop_back()) PutBack(disk, borrowed.back());
   return saved;
+}
+
+Result<> RemoveForReserve(Disk& disk, const std::string& path) {
+  const std::vector<std::string> names = Pieces(disk);
+  int missing = 0;
+  while (std::ranges::binary_search(names, NameOf(missing))) ++missing;
+  if (missing >= kPieces) return disk.Remove(path);
+  const Piece piece{PathOf(NameOf(missing)),
+                    std::min(SizeOf(disk, path), std::max(SizeOf(disk, PathOf(NameOf(0))), kLeastPieceBytes))};
+  return disk.Remove(path).map([&] { PutBack(disk, piece); });
 }
 
 std::optional<uint64_t> ReserveShare::Draw(Disk& disk) {

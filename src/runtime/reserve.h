@@ -35,6 +35,9 @@ uint64_t SizeMergeReserve(Disk& disk, std::optional<uint64_t> bytes);
 // Runs `save`, which replaces a small file. If the disk is full, it lends a piece of the reserve meanwhile.
 Result<> BorrowingRoom(Disk& disk, const Function<Result<>() const>& save);
 
+// Removes a file. If the reserve lacks a piece, that takes the room before another program can.
+Result<> RemoveForReserve(Disk& disk, const std::string& path);
+
 // What one process's log may use up of the reserve: half of the most that it has seen there, and never the last piece.
 // So a process that fills its disk leaves the next one enough to start and be sealed.
 class ReserveShare {

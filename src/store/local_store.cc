@@ -96,6 +96,8 @@ void LocalStore::Adopt(const FileName& name) {
     SetArrival(listing, file);
     listing.arrival->inherited = true;
   }
+  // Nothing would ever finish or remove a part of a file that is here.
+  if (listing.kept) SetArrival(listing, nullptr);
 }
 
 void LocalStore::SetFinished(Listing& listing, const std::shared_ptr<LocalFile>& file) {

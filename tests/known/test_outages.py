@@ -24,14 +24,9 @@ def test_an_expired_key_can_be_read_with_no_byte_free():
     simulate_with_control("AKeyExpiresWhileTheOnlyWriteNodeHasNoByteFree")
 
 
-@known("H26", seconds=1, strict=True)
-def test_nodes_with_no_byte_free_serve_after_any_number_of_power_cuts():
-    simulate_with_control("PowerFailsAgainAndAgainWithNoByteFree")
-
-
-@known("part-files", seconds=1, strict=True)
-def test_no_part_file_stays_beside_its_finished_copy():
-    simulate_with_control("ABackupRestartsWhileItCopiesAndAgainAsItEnds")
+@known("H14", seconds=4, strict=True)
+def test_deleting_old_keys_frees_a_disk_that_lost_room_while_its_node_was_down():
+    simulate_with_control("OldKeysAreDeletedBehindABacklogWhoseHolderLostRoomWhileDown")
 
 
 @known("OV1", seconds=4, strict=True)

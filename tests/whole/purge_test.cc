@@ -390,6 +390,23 @@ TEST_F(PurgeOfOneShard, MovesMoreValuesThanItsDisksHaveRoomFor) {
   EXPECT_EQ(diary.failures(), 0U);
 }
 
+struct PurgeOfSomeShards : Purge {
+  PurgeOfSomeShards() : Purge({.shards = 32, .writes = 1, .merges = 1, .backups = 1}) {}
+};
+
+TEST_F(PurgeOfSomeShards, DoesNotCrawlOnAFullDisk) {
+  const std::string secret = secrets.New(300);
+  for (int i = 0; i < 400; ++i) Put(std::to_string(i), i % 2 == 0 ? secret : Noise(32 * kKiB));
+  HandOver();
+  sim::Drive& drive = cluster.host("merge-1").drive();
+  drive.faults().capacity_bytes = drive.used_bytes() + 2 * kMiB;
+  for (int i = 0; i < 400; i += 2) ASSERT_EQ(client.Insist(Del({std::to_string(i)})).error, "");
+  ASSERT_TRUE(world.RunUntil([this] { return cluster.node("merge-1")->Report().load.disk_full; }, 5s));
+  PurgeCommand purge(cluster);
+  EXPECT_TRUE(purge.Ends(1min));
+  ExpectErased(purge);
+}
+
 Shape WithTopsOnDisk() {
   Shape shape;
   shape.settings.memtable_bytes = 32 * kKiB;

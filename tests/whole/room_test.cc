@@ -95,6 +95,36 @@ TEST_F(KeptRoom, AWriteThatTheOnlySecondMemberHasNoRoomForHoldsUpOnlyReadsOfItsO
   EXPECT_TRUE(Read("large") == Values{large});
 }
 
+TEST_F(KeptRoom, NodesWithNoByteFreeServeAfterTwentyPowerCuts) {
+  Put("k", "v");
+  HandOver();
+  for (int cuts = 0; cuts < 20; ++cuts) {
+    ASSERT_NO_FATAL_FAILURE(CutPowerAndStartWithNoByteFree());
+    ASSERT_EQ(Read("k"), Values{"v"}) << cuts;
+  }
+}
+
+TEST_F(KeptRoom, NoPartOfAFileStaysBesideItsFinishedCopy) {
+  const auto count = [this](const std::string& name, std::string_view suffix) {
+    return std::ranges::count_if(drive(name).Files(), [suffix](const std::string& path) {
+      return path.starts_with("deep/") && path.ends_with(suffix);
+    });
+  };
+  Store("k", 4 * kMiB);
+  HandOver();
+  cluster.shape().settings.copy_bytes_per_second = kMiB;
+  const std::string backup = cluster.Add(Role::kBackup);
+  ASSERT_TRUE(world.RunUntil([&] { return count(backup, ".part") > 0; }, 30s));
+  world.RunFor(1s);
+  cluster.shape().settings.copy_bytes_per_second = kGiB;
+  Start(backup);
+  ASSERT_TRUE(world.RunUntil([&] { return count(backup, ".data") == count("merge-1", ".data"); }, 30s));
+  Start(backup);
+  world.RunFor(10s);
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  EXPECT_EQ(count(backup, ".part"), 0);
+}
+
 class KeptRoomOfSomeShards : public KeptRoom {
  protected:
   KeptRoomOfSomeShards() : KeptRoom(OneOfEach(16)) {}

@@ -1,7 +1,6 @@
 #include "deep/holder/holder.h"
 
 #include "base/by_shard.h"
-#include "base/hand_off_period.h"
 #include "deep/common/files.h"
 #include "deep/copy/file_server.h"
 #include "deep/holder/mirror.h"
@@ -188,14 +187,7 @@ class Holder::Impl {
     return held;
   }
 
-  int64_t ShardsOfAnOwner() const {
-    const auto owners = std::ranges::count_if(
-        parts_.map.nodes, [](const auto& node) { return node.second.role == Role::kWrite && node.second.up; });
-    return std::ssize(parts_.map.shards) / std::max<int64_t>(owners, 1);
-  }
-
   void Tick() {
-    parts_.hand_off_period = HandOffPeriod(settings_, ShardsOfAnOwner());
     copy_rate_.Adjust();
     room_.Tick();
     puller_.Tick();

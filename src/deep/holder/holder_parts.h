@@ -31,9 +31,8 @@ struct HolderParts {
   Callback<ShardId> on_tree;
   DeepLoad totals;             // Only the counts of installs.
   std::set<ShardId> restless;  // Those that need the next tick. The others may wait for their turn.
-  Duration hand_off_period = settings.hand_off_after;  // Of a shard that is being written.
-  Instant purged_at;                                   // When the last merge for a purge began.
-  uint64_t purged_beside = 0;                          // The bytes of all files then.
+  Instant purged_at;           // When the last merge for a purge began.
+  uint64_t purged_beside = 0;  // The bytes of all files then.
 };
 
 }  // namespace tercet::deep

@@ -13,7 +13,8 @@ constexpr Duration kNeededAfter = 800ms;  // Before the owner gives up on a writ
 }  // namespace
 
 void StoreOrShed(LogContext& context, const Record& record) {
-  if (context.store.wal().backlog_bytes() >= kMostBacklogBytes || context.runtime.Chaos("log.shed_record"))
+  if (context.store.wal().backlog_bytes() >= context.runtime.Fitted(kMostBacklogBytes) ||
+      context.runtime.Chaos("log.shed_record"))
     return context.runtime.Count("log.records_shed");
   context.tracks[record.shard()].Store(context.store, record);
 }

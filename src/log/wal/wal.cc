@@ -57,7 +57,8 @@ struct Wal::Writer {
     if (file->Size().value_or(size) < chunk.offset())
       return Fail(Code::kIo, SegmentPath(segment) + " has been cut short");
     // Whatever has filled the disk would soon have the rest of the piece too. A little is left for small files.
-    if (drawn > 0) std::ignore = file->Allocate(chunk.offset() + drawn / 4 * 3 / kDiskBlockBytes * kDiskBlockBytes);
+    const uint64_t taken = drawn - std::min(drawn / 8, 64 * kKiB);
+    if (drawn > 0) std::ignore = file->Allocate(chunk.offset() + taken / kDiskBlockBytes * kDiskBlockBytes);
     if (auto written = file->Write(chunk.offset(), chunk.Finish()); !written) return Fail(written.error());
     if (chunk.end_offset() >= size && blank_until > chunk.end_offset()) Blank(chunk.end_offset(), blank_until);
     // Whatever the cause, a failed sync must not be taken for a full disk and tried again.
@@ -461,8 +462,9 @@ void Wal::Remove(SegmentId id, bool set_aside) {
   runtime_.Compute(
       Pool::kCopy,
       [&disk = runtime_.log_disk(), id, set_aside] {
-        return set_aside ? MoveAside(disk, SegmentPath(id))
-                         : disk.Remove(SegmentPath(id)).and_then([&] { return disk.SyncFolder(kLogFolder); });
+        return set_aside
+                   ? MoveAside(disk, SegmentPath(id))
+                   : RemoveForReserve(disk, SegmentPath(id)).and_then([&] { return disk.SyncFolder(kLogFolder); });
       },
       life_.Bind([this, id, set_aside](const Result<>& removed) {
         if (removed || removed.error().code == Code::kNotFound) return;

@@ -341,7 +341,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
 
   void MeasureBacklog() {
-    const bool log_behind = logs_.store().wal().backlog_bytes() > kMostLogBacklogBytes;
+    const bool log_behind = logs_.store().wal().backlog_bytes() > node_.runtime.Fitted(kMostLogBacklogBytes);
     budget_.SetBacklog(log_behind         ? WriteLimit::kLogDisk
                        : tops_.has_room() ? WriteLimit::kNone
                                           : WriteLimit::kMemtables);
