@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "api/receipts.h"
-#include "api/time_of_day.h"
 #include "api/watches.h"
+#include "base/time_of_day.h"
 #include "base/units.h"
 #include "store/batch.h"
 #include "store/query.h"

@@ -70,8 +70,9 @@ struct ShardReport {
   bool needs_no_operator = false;
   uint64_t confirmed_ms = 0;  // For how long that has been so.
   Closure closure = Closure::kNone;
-  uint64_t behind_ms = 0;  // With kFollowing: the age of the source's second that it has reached.
-  bool fenced = false;     // As in Restoration.
+  uint64_t behind_ms = 0;            // With kFollowing: the age of the source's second that it has reached.
+  bool fenced = false;               // As in Restoration.
+  std::optional<uint64_t> keeps_ms;  // Of the committed manifest. Release 0.4.0 leaves it out.
 };
 
 struct HotTag {

@@ -115,6 +115,22 @@ TEST_F(Deadline, NoReadShowsTheOldValueWhileASlowCommitUsesUpTheNewOnesLife) {
   }
 }
 
+TEST_F(Expiry, AScanThatIsRepeatedForExpiredKeysStillEndsInItsTime) {
+  // Once the directory lists the few tags, the scan needs no survey, which would log the time itself.
+  ASSERT_EQ(client.Insist(Prefix("{")).error, "");
+  world.RunFor(2s);
+  for (ShardId shard = 0; shard < 4; ++shard) ASSERT_EQ(Say("SET " + cluster.TagIn(shard) + " v PX 100"), "OK");
+  for (const char* name : {"control-1", "write-2"}) cluster.host(name).Pause(true);
+  const Instant began = world.Now();
+  const auto scan = Begin(client, Prefix("{"), "write-1");
+  world.RunFor(2s);
+  cluster.host("write-2").Pause(false);
+  ASSERT_TRUE(world.RunUntil([this] { return world.counter("time.asked_by_read") > 0; }, 3s));
+  cluster.host("write-2").Pause(true);
+  ASSERT_TRUE(world.RunUntil([&scan] { return scan->has_value(); }, 1min));
+  EXPECT_LE((world.Now() - began) / 1ms, 4 * cluster.shape().settings.request_timeout / 1ms + 50);
+}
+
 class LoweredKeep : public Expiry {
  protected:
   LoweredKeep() : Expiry({.shards = 1}) {}
@@ -149,6 +165,18 @@ TEST_F(LoweredKeep, LeavesItUnderANewOwnerThatNeverSawTheHigherValue) {
   ExpectKeptUntil(end);
   world.RunFor(kKeep);
   ExpectVersion("k", std::nullopt);
+}
+
+TEST_F(LoweredKeep, LeavesItThoughTheOwnerDiesBeforeItHasLoggedTheHigherValue) {
+  sim::Host& owner = cluster.host(cluster.OwnerOf("k"));
+  for (const Pool pool : {Pool::kFlush, Pool::kMerge, Pool::kCopy}) owner.StallPool(pool, true);
+  Put("plain", "v");
+  Keep(5 * kKeep);
+  LetAKeyExpire();
+  const Instant end = world.Now() + 5 * kKeep;
+  world.After(1s, [&owner] { owner.Kill(); });
+  Keep(0s);
+  ExpectKeptUntil(end);
 }
 
 TEST_F(LoweredKeep, AppliesAtOnceInAShardWithNoDeadlines) {

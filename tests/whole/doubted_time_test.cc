@@ -211,6 +211,14 @@ TEST_F(DoubtedTime, AStopCountsUnaidedThoughAMachineNeverReturns) {
   ExpectValue("k", std::nullopt);
 }
 
+TEST_F(Expiry, APageOfKeysWithNoDeadlineIsServedThoughDoubtfulOnesFollowIt) {
+  Load("a", 1000, 1, std::nullopt);
+  Load("b", 1000, 1, 1h);
+  StopAllWithClocksAt(3 * kDay);
+  const Reply page = client.Call("write-1", {"RANGE", "a", "", "LIMIT", "1000"});
+  EXPECT_EQ(page.items.size(), 2000) << page.text;
+}
+
 struct DoubtedTimeOnTwoMachines : Expiry {
   DoubtedTimeOnTwoMachines() : Expiry({.shards = 1}) {
     cluster.edit_flags = [](NodeOptions& options) { options.machine = std::string("host-") + options.name.back(); };

@@ -124,6 +124,17 @@ Result<AdminReply> Configurator::Handle(const GetSettings& /*request*/) const {
   return AdminReply{.finished = true, .text = all.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }
 
+// Once the setting is lower, a new owner learns only from the manifest how long expired keys keep their versions.
+std::optional<ShardId> Configurator::FindUnreadyForLowering(const ChangeSetting& request) const {
+  const SharedSetting* known = Find(cluster_.settings, "keep_versions_for");
+  if (known == nullptr || request.name != known->name || request.value >= known->value) return std::nullopt;
+  for (ShardId shard = 0; shard < parts_.shards.all().size(); ++shard) {
+    const ShardReport* report = parts_.shards.all()[shard].serving();
+    if (report == nullptr || report->keeps_ms.value_or(UINT64_MAX) < known->value / Duration(1ms).count()) return shard;
+  }
+  return std::nullopt;
+}
+
 Result<AdminReply> Configurator::Handle(const ChangeSetting& request) {
   if (cluster_.cluster_id == 0) return Fail(NoCluster());
   const Setting* setting = FindSetting(request.name);
@@ -139,6 +150,8 @@ Result<AdminReply> Configurator::Handle(const ChangeSetting& request) {
     return Fail(Code::kInvalid, "the cluster has no settings of its own yet: run `tercet upgrade` first" +
                                     (by_flag ? ", or restart its processes with --set " + assignment : ""));
   }
+  if (const std::optional<ShardId> shard = FindUnreadyForLowering(request))
+    return AdminReply{.text = fmt::format("waiting for shard {} to serve, and to log the present value", *shard)};
   const SharedSetting* known = Find(cluster_.settings, request.name);
   if (known == nullptr || known->value != request.value || known->revision == kFirstRevision) {
     // The time of day puts this change after any that etcd has lost, and that only absent nodes know of.

@@ -7,6 +7,7 @@
 #include "control/admin/settings_messages.h"
 #include "control/members/membership.h"
 #include "control/nodes/control_watch.h"
+#include "control/shards/shards.h"
 
 namespace tercet::control {
 
@@ -22,6 +23,7 @@ class Configurator {
     Publisher& publisher;
     const Membership& members;
     const ControlWatch& watch;
+    const Shards& shards;
   };
 
   // `own` are this controller's. `cluster` is the leader's, and has no id until the cluster is found or founded.
@@ -40,6 +42,7 @@ class Configurator {
 
  private:
   std::vector<Opinion> Opinions() const;
+  std::optional<ShardId> FindUnreadyForLowering(const ChangeSetting& request) const;
   void Store(const SharedSettings& changes);
   void Enforce(const SharedSettings& changes);
 

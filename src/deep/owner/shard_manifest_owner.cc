@@ -84,6 +84,7 @@ void ShardManifestOwner::Describe(ShardReport& report) const {
   for (const Process& holder : placement_.Holders()) std::erase(report.former_holders, holder.node);
   if (report.gaps) report.gaps->files = publisher_.FileGaps();
   report.deep_bytes = deep_bytes_;
+  report.keeps_ms = publisher_.committed().keeps_ms;
   if (const uint64_t bytes = publisher_.UnfindableBytes(); bytes > 0) {
     report.waiting_for = fmt::format("{} bytes of deep files, some of which no node that is up can give", bytes);
   }

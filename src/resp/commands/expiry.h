@@ -2,7 +2,7 @@
 
 // The deadlines that commands name, with the errors that Valkey has for them.
 
-#include "api/time_of_day.h"
+#include "base/time_of_day.h"
 #include "resp/commands/command.h"
 
 namespace tercet::resp {

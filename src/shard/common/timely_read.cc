@@ -24,6 +24,7 @@ class TimelyGather : public std::enable_shared_from_this<TimelyGather> {
         deadline_(node.runtime.Now() + kTimeoutsPerScan * node.settings.request_timeout) {}
 
   void Read() {
+    if (!done_) return;
     scans_.Gather(
         query_, [self = shared_from_this()](Result<Answer> answer) { self->OnAnswer(std::move(answer)); },
         [this] {
@@ -35,10 +36,22 @@ class TimelyGather : public std::enable_shared_from_this<TimelyGather> {
  private:
   static constexpr int kChoosyRounds = 2;
 
+  void Finish(Result<Answer> answer) {
+    if (done_) std::exchange(done_, nullptr)(std::move(answer));
+  }
+
+  // Each round would take a scan's whole time.
+  void LimitRounds(Error error) {
+    node_.runtime.After(deadline_ - std::min(deadline_, node_.runtime.Now()),
+                        life_.Bind([weak = weak_from_this(), error = std::move(error)] {
+                          if (const auto self = weak.lock()) self->Finish(Fail(error));
+                        }));
+  }
+
   void OnAnswer(Result<Answer> answer) {
     const auto overdue = [this](const Row& row) { return row.live && HasPassed(row.expires_at, cut_wall_); };
     // Expired keys may be what made it too large.
-    if (answer ? std::ranges::none_of(answer->rows, overdue) : !IsTooLarge(answer)) return done_(std::move(answer));
+    if (answer ? std::ranges::none_of(answer->rows, overdue) : !IsTooLarge(answer)) return Finish(std::move(answer));
     logged_at_.resize(node_.map().shards.size());
     std::vector<ShardId> shards;
     const auto ask = [&](ShardId shard) {
@@ -52,11 +65,11 @@ class TimelyGather : public std::enable_shared_from_this<TimelyGather> {
       if (overdue(row)) row.bundled > 0 ? void(all = true) : ask(ShardOf(SlotOf(row.key), logged_at_.size()));
     }
     for (size_t shard = 0; all && shard < logged_at_.size(); ++shard) ask(static_cast<ShardId>(shard));
-    if (!shards.empty() && node_.runtime.Now() > deadline_)
-      return done_(answer ? Fail(Code::kOverloaded, "keys kept expiring while the scan waited") : std::move(answer));
+    if (rounds_ == 1)
+      LimitRounds(answer ? Error{Code::kOverloaded, "the scan ran out of time while keys expired"} : answer.error());
     if (!shards.empty()) return LogTimes(std::move(shards));
     // Unless an owner could not say, what is left is not yet due by its owner's clock.
-    done_(refusal_ && answer ? Fail(Code::kUnavailable, refusal_->message) : std::move(answer));
+    Finish(refusal_ && answer ? Fail(Code::kUnavailable, refusal_->message) : std::move(answer));
   }
 
   void LogTimes(std::vector<ShardId> shards) {
