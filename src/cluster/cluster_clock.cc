@@ -94,6 +94,14 @@ bool ClusterClock::ready() const {
   return times_ || (seeking_since_ && runtime_.Now() - *seeking_since_ > kLongestRoundTrip + kSeekEvery);
 }
 
+bool ClusterClock::lacks_votes() const {
+  return ready() && guards_expiry() && (!agreed() || (unwitnessed_ > 0s && !awaits_witnesses()));
+}
+
+bool ClusterClock::awaits_witnesses() const {
+  return Unwitnessed() > 0s && (Silence() > 0s || runtime_.Now() - woke_at_ <= kLongestRoundTrip);
+}
+
 UnixMs ClusterClock::Earliest() const {
   if (!times_) return 0;
   return ToNow(std::min(times_->steady, times_->shown) - std::max(BootClockLeap(), Unwitnessed()));
@@ -140,7 +148,7 @@ Duration ClusterClock::Silence() const {
   return silence < 2 * kPollEvery ? 0s : silence;
 }
 
-// The wall clock may have leapt too. Then only another machine can tell whether that time has passed.
+// The wall clock may have leapt too. Then only most machines can tell whether that time has passed.
 Duration ClusterClock::Unwitnessed() const {
   return machines_.empty() || !guards_expiry() ? 0s : unwitnessed_ + Silence();
 }
@@ -173,7 +181,7 @@ ClusterClock::Bounds ClusterClock::SteadyRange(const Vote& vote) {
   return {std::min(steady, next) - vote.error, std::max(steady, next) + vote.error};
 }
 
-// In a large cluster, the machines that one poll can ask stand for all.
+// The machines that are up vote. In a large cluster, those that one poll can ask stand for all.
 void ClusterClock::YieldToMost() {
   if (!settled() || !guards_expiry()) return;
   const auto is_fresh = [now = runtime_.Now()](const Vote& vote) {
@@ -186,14 +194,15 @@ void ClusterClock::YieldToMost() {
     steady.push_back(SteadyRange(vote));
     shown.push_back({vote.times->shown - vote.error, vote.times->shown + vote.error});
   }
-  const size_t voters = std::max(std::min(machines_.size(), kContacts) + 1, steady.size());
+  const size_t voters = std::max(std::min(std::max<size_t>(others_up_, 1), kContacts) + 1, steady.size());
   const std::optional<Bounds> most = Tally(std::move(steady), voters);
-  if (!most || most->Holds(times_->steady, kMostStray)) return;
+  if (!most) return;
+  if (std::min(times_->steady, most->not_passed) <= most->reached + kError) unwitnessed_ = 0s;
+  if (most->Holds(times_->steady, kMostStray)) return;
   runtime_.Count("clock.strayed");
   next_steady_ = times_->steady = std::clamp(times_->steady, most->reached, most->not_passed);
   const Bounds most_shown = Tally(std::move(shown), voters).value();
   times_->shown = std::clamp(times_->shown, most_shown.reached, most_shown.not_passed);
-  unwitnessed_ = 0s;
   // Older votes have strayed with this boot clock.
   last_count_.reset();
   for (auto& [machine, vote] : votes_) {
@@ -227,6 +236,7 @@ void ClusterClock::OnMapChanged() {
 
 void ClusterClock::Poll() {
   if (times_ && guards_expiry() && BootClockLeap() > 0s) ForgetTime();
+  if (Silence() > 0s) woke_at_ = runtime_.Now();
   unwitnessed_ = Unwitnessed();
   polled_at_ = runtime_.Now();
   own_wall_at_poll_ = OwnWall();
@@ -248,6 +258,7 @@ void ClusterClock::ListMachines() {
     if (node.up || !machines_.contains(node.process.machine)) machines_[node.process.machine] = id;
   }
   machines_.erase(peers_.self().machine);
+  others_up_ = std::ranges::count_if(machines_, [this](const auto& each) { return map_.Find(each.second)->up; });
   machine_count_.OnListed(static_cast<uint32_t>(machines_.size() + 1), BelievesList());
   std::erase_if(votes_, [this](const auto& entry) { return !machines_.contains(entry.first); });
   if (!settled()) contacts_ = Contacts();
@@ -354,7 +365,6 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     const Duration earliest = here(std::min(reading.steady, reading.shown));
     vote.times = theirs.agreed && !theirs.resumed && !outranked ? std::optional(theirs) : std::nullopt;
     vote.error = half;
-    if (times_ && theirs.agreed && times_->steady <= theirs.steady + kMostDrift) unwitnessed_ = 0s;
     // One of the two has strayed, and the next poll asks enough machines to tell which.
     if (settled() && vote.times && !SteadyRange(vote).Holds(times_->steady, kMostStray)) asks_more_ = true;
     if (reading.agreed && KeepsUpWith(machine, reading)) vote.level = earliest;
@@ -426,6 +436,7 @@ void ClusterClock::Begin(Voters voters) {
   UnixMs last_known = last_known_.saved();
   for (const auto& [machine, vote] : votes_) last_known = std::max(last_known, vote.last_known);
   times_ = Times{bounds->reached, bounds->not_passed, agree, agree && last_known != 0, true};
+  unwitnessed_ = 0s;
   // However the clocks are split, nothing expires by them yet.
   const Duration saved = static_cast<int64_t>(last_known) * 1ms - runtime_.Now().time_since_epoch();
   if (last_known != 0) times_->steady = saved;

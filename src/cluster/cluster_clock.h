@@ -82,7 +82,9 @@ class ClusterClock {
   // After the clocks went back: the later time, which may be the wrong one. Otherwise zero.
   UnixMs SetBackFrom() const { return Doubt() < 0s ? Steady() : 0; }
   // Whether expiry waits for more machines, or for an operator.
-  bool lacks_votes() const { return ready() && !agreed() && guards_expiry(); }
+  bool lacks_votes() const;
+  // It has just come out of a silence, and should know the time again within a round trip.
+  bool awaits_witnesses() const;
   // How far the wall clocks are ahead of the steady time, if that is too far to be believed. Otherwise zero.
   Duration Doubt() const;
   void OnMapChanged();
@@ -176,10 +178,12 @@ class ClusterClock {
   Callback<Duration> on_lead_;
 
   std::map<MachineId, NodeId> machines_;  // The other listed ones, each with a node to ask.
+  size_t others_up_ = 0;
   MachineCount machine_count_;
   SavedNumber last_known_;
   Instant polled_at_;
   Duration unwitnessed_{};  // As of that poll.
+  Instant woke_at_;
   Duration own_wall_at_poll_;
   Duration own_wall_compared_;  // When it last compared its time with another machine's.
   std::map<MachineId, Vote> votes_;

@@ -115,7 +115,11 @@ TEST_F(Deadline, NoReadShowsTheOldValueWhileASlowCommitUsesUpTheNewOnesLife) {
   }
 }
 
-TEST_F(Expiry, AScanThatIsRepeatedForExpiredKeysStillEndsInItsTime) {
+struct BriefScans : Expiry {
+  BriefScans() : Expiry({.settings = {.request_timeout = 500ms, .direct_clients = true}}) {}
+};
+
+TEST_F(BriefScans, OneThatIsRepeatedForExpiredKeysStillEndsInItsTime) {
   // Once the directory lists the few tags, the scan needs no survey, which would log the time itself.
   ASSERT_EQ(client.Insist(Prefix("{")).error, "");
   world.RunFor(2s);
@@ -123,7 +127,7 @@ TEST_F(Expiry, AScanThatIsRepeatedForExpiredKeysStillEndsInItsTime) {
   for (const char* name : {"control-1", "write-2"}) cluster.host(name).Pause(true);
   const Instant began = world.Now();
   const auto scan = Begin(client, Prefix("{"), "write-1");
-  world.RunFor(2s);
+  world.RunFor(500ms);
   cluster.host("write-2").Pause(false);
   ASSERT_TRUE(world.RunUntil([this] { return world.counter("time.asked_by_read") > 0; }, 3s));
   cluster.host("write-2").Pause(true);

@@ -68,7 +68,8 @@ TEST_F(DoubtedTime, RefusesEverySpanThatItWouldChangeByOverAThousandth) {
   ASSERT_EQ(Say("SET k v EX 600"), "OK");
   for (const Duration step : {Duration(60s), Duration(-60s)}) {
     SetClocks(cluster.Nodes(), step);
-    for (const char* line : {"SET k new EX 30", "SET lock v NX PX 30000", "EXPIRE k 30", "GETEX k EX 30", "TTL k"})
+    for (const char* line : {"SET k new EX 30", "SET lock v NX PX 30000", "EXPIRE k 30", "EXPIRE k 560 LT",
+                             "EXPIRE k 5 GT", "GETEX k EX 30", "TTL k"})
       ExpectRefused(line);
     EXPECT_EQ(Say("SET reading v EX 86400"), "OK");
     EXPECT_EQ(Say("EXPIRE reading 86400"), "1");
@@ -98,7 +99,7 @@ TEST_F(DoubtedTime, AStepBackDuringAPauseIsNoStop) {
   world.RunFor(10s);
   ExpectValue("k", "v");
   ASSERT_EQ(Say("SET lasting v EX 31536000"), "OK");
-  ExpectValue("lasting", "v");
+  EXPECT_NEAR(std::stod(Say("PEXPIRETIME lasting")), std::stod(UnixMsIn(kYear)), 1000);
 }
 
 TEST_F(DoubtedTime, AStartBehindTheSavedTimeRevivesNothingAndLosesNothing) {
@@ -215,7 +216,7 @@ TEST_F(Expiry, APageOfKeysWithNoDeadlineIsServedThoughDoubtfulOnesFollowIt) {
   Load("a", 1000, 1, std::nullopt);
   Load("b", 1000, 1, 1h);
   StopAllWithClocksAt(3 * kDay);
-  const Reply page = client.Call("write-1", {"RANGE", "a", "", "LIMIT", "1000"});
+  const Reply page = Client(cluster).Call("write-1", {"RANGE", "a", "", "LIMIT", "1000"});
   EXPECT_EQ(page.items.size(), 2000) << page.text;
 }
 

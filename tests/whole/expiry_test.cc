@@ -142,6 +142,7 @@ TEST_F(Expiry, AShortStopCountsAtOnceAndALongOneOnceItIsConfirmed) {
   ConfirmTime(cluster);
   ExpectValue("day", std::nullopt);
   ExpectValue("meanwhile", "v");
+  EXPECT_NEAR(std::stod(Say("TTL meanwhile")), 315360000, 5);
   world.RunFor(2s);
   StopAllFor(1s);
   EXPECT_THAT(Troubles(), Not(HasSubstr("confirm-time")));

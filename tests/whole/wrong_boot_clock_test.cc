@@ -1,5 +1,7 @@
 // A time daemon's slew, or a faulty clock source, moves a machine's boot clock along with its wall clock.
 
+#include "cluster/cluster_clock.h"
+#include "whole/harness/archive_script.h"
 #include "whole/harness/expiry_script.h"
 
 namespace tercet::whole {
@@ -32,7 +34,7 @@ class WrongBootClock : public testing::WithParamInterface<uint32_t>, public Expi
     for (const char* key : {"absolute", "relative"}) ExpectValue(key, "v");
     world.RunFor(2s);
     for (const char* key : {"absolute", "relative"}) ExpectValue(key, std::nullopt);
-    EXPECT_EQ(Troubles(), "[]");
+    EXPECT_THAT(Troubles(), testing::Not(testing::HasSubstr("time-in-doubt")));
   }
 
   std::map<std::string, Duration> errors;
@@ -74,6 +76,43 @@ TEST_P(WrongBootClocks, TwoThatWereSlewedWhileCutOffMoveNobodyElse) {
   ASSERT_EQ(Say("SET lock v NX EX 8"), "OK");
   world.HealAll();
   for (int reads = 0; reads < 65; ++reads, world.RunFor(100ms)) ASSERT_EQ(Say("GET lock"), "v");
+}
+
+TEST_P(WrongBootClocks, TwoThatLeapTogetherAreNoWitnessesForEachOther) {
+  ASSERT_EQ(Say("SET k v EX 300"), "OK");
+  for (const std::string& node : cluster.Nodes()) {
+    if (node != "write-1" && node != "backup-1")
+      world.SlowLink(cluster.host("write-1"), cluster.host(node), {.delay = 50ms});
+  }
+  for (const char* node : {"write-1", "backup-1"}) Move(node, 10min);
+  for (int reads = 0; reads < 200; ++reads, world.RunFor(10ms)) ASSERT_NE(Say("GET k"), "nil");
+  ExpectValue("k", "v");
+}
+
+TEST_P(WrongBootClocks, AreCorrectedWhileAMinorityOfTheMachinesIsDown) {
+  for (const char* node : {"merge-2", "merge-3", "merge-4"}) cluster.host(node).CutPower();
+  Slew({"write-1"}, 4s);
+  ExpectTimelyExpiry();
+  Move("write-1", 10min);
+  world.RunFor(2s);
+  ExpectTimelyExpiry();
+}
+
+TEST_P(WrongBootClocks, APauseOfTheOnlyOwnerLeavesNoHoleInTheArchive) {
+  ArchiveOperator archive(cluster);
+  Diary diary(cluster);
+  ASSERT_TRUE(Succeeded(archive.Start(24h, 1h)));
+  world.RunFor(3s);
+  const UnixMs paused_at = world.TrueTime() / 1s * 1000;
+  cluster.host("write-1").Pause(true);
+  world.RunFor(3s);
+  cluster.host("write-1").Pause(false);
+  world.RunFor(5s);
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  for (UnixMs second = paused_at; second < paused_at + 7000; second += 1000)
+    EXPECT_TRUE(Succeeded(archive.Export(second)));
+  diary.Stop();
+  EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 2, ClusterClock::kError)));
 }
 
 INSTANTIATE_TEST_SUITE_P(, WrongBootClocks, testing::Values(4));

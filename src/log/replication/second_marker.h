@@ -25,6 +25,8 @@ class SecondMarker {
     const UnixMs second = clock_->Certain() / kSecondMs * kSecondMs;
     if (shard >= marks_.size()) marks_.resize(shard + 1);
     Mark& last = marks_[shard];
+    // New writes wait meanwhile, so these came before the silence.
+    if (last.epoch == epoch && second == kUnknownSecond && clock_->awaits_witnesses()) return std::nullopt;
     if (last.epoch == epoch && second <= last.second && !SetBack(last.second, second)) return std::nullopt;
     if (second == kUnknownSecond && occasion == Occasion::kTick) return std::nullopt;
     last = {epoch, second};

@@ -51,12 +51,16 @@ Parse<Plan> PlanExpire(Args args) {
       [](const ExpireOptions& options) { return Plan{.needs = Needs::kValue, .timing = options.expiry.timing()}; });
 }
 
+void RefuseInDoubt(Reply& reply) { reply.Error("CLUSTERDOWN\t" + TimeUnknown().message); }
+
 template <TimeForm Form>
 void Expire(const Call& call, Reply& reply) {
   const ExpireOptions options = *ParseExpire<Form>(call.args);
   const std::optional<int64_t> deadline = options.expiry.Deadline(call.now);
   if (!deadline) return reply.Error(InvalidExpiry(call.args[0]));
   Cell& cell = call.key();
+  if ((options.gt || options.lt) && options.expiry.relative && !call.now.Measures(options.expiry.ms))
+    return RefuseInDoubt(reply);
   const bool applies = cell.live && options.Allow(static_cast<int64_t>(cell.expires_at), *deadline);
   if (applies) cell.Expire(options.expiry, call.now);
   reply.Integer(applies ? 1 : 0);
@@ -73,7 +77,7 @@ void ShowDeadline(const Call& call, Reply& reply) {
   if (!cell.live) return reply.Integer(-2);
   if (cell.expires_at == 0) return reply.Integer(-1);
   const UnixMs ms = cell.expires_at - (Form.relative ? std::min(call.now.latest, cell.expires_at) : 0);
-  if (Form.relative && !call.now.Measures(ms)) return reply.Error("CLUSTERDOWN\t" + TimeUnknown().message);
+  if (Form.relative && !call.now.Measures(ms)) return RefuseInDoubt(reply);
   reply.Integer(static_cast<int64_t>((ms + Form.unit_ms / 2) / Form.unit_ms));
 }
 

@@ -13,6 +13,11 @@ Duration VersionLife(const Settings& settings);
 // Answers Backend::Time.
 std::optional<TimeOfDay> TimeOfDayAt(const NodeContext& node);
 
+// Whether new writes wait a moment, since the archive needs to know their second.
+inline bool AwaitsSecond(const NodeContext& node) {
+  return node.control.archive().order().on() && node.clock.awaits_witnesses();
+}
+
 // The times that a shard's owner would log now. The time of day is the cluster's.
 //
 // Keys that are gone forget their versions by the measured time. In each epoch it starts
@@ -30,7 +35,7 @@ class ShardClock {
   ShardClock(NodeContext& node, const ShardTime& stamped) : node_(node), stamped_(stamped) {}
 
   // Whether writes need not wait for the time of day.
-  bool ready() const { return measured() || node_.clock.ready(); }
+  bool ready() const { return (measured() || node_.clock.ready()) && !AwaitsSecond(node_); }
   // Does nothing if it has started. Requires: `logged` is the shard's time after all that has committed.
   void Start(const ShardTime& logged);
   bool started() const { return started_at_.has_value(); }
