@@ -61,3 +61,17 @@ These stay weaker, as the price of a fix or because the old words were never tru
 
 sizing.md advised 4,096 shards beside a cost of 5.4 µs a write, which was measured with 8. It now gives that, an earlier pair of runs with 64 and 4,096 shards (19 and 27 µs, from
 [cheap-shards.md](cheap-shards.md)), and the 25 to 45 µs that a model saw while testing 0.2.0 on shared cores. Nothing was measured anew, as the machine was too busy. `benchmarks/unit_costs.sh` with 4,096 shards on a quiet one is still owed.
+
+## Those of 0.4.0
+
+A model that listed the promises of 0.4.0 found 26 contradictions, and 25 promises that read more weakly than in 0.3.0. The stronger wording is the promise. These verdicts come from reading; each fix's own page says what was run.
+
+| Ids | Outcome |
+|---|---|
+| K1, K26, K30, K33, K35, K38; V3, V6, V12, V13, V17, V19, V22, V24, V25 | The program was fixed, and the weaker sentence is gone |
+| K9, K10, K29, K31, K34, K40, K42 | The program is right, and a sentence said too much. It is mended |
+| K2, K5, K25, K27, K28, K32, K39; V5, V7 to V10, V16, V20 | Each has a page among [the bugs](bugs/README.md), which says how far it is fixed. The README lists what is left |
+| K6; V1, V2, V4, V14, V15, V18, V21 | The price of a fix, which the manual states once |
+| K41; V11 | Limits of speed, in sizing.md |
+| K43 | No conflict: the runbook gives the rule, and the changelog one exception |
+| K13, K36, K37; V23 | **Open,** and not yet tried |

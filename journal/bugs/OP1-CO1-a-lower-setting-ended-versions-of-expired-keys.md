@@ -14,6 +14,7 @@ A record of the lowering in the cluster's settings was the other option. It woul
 An owner can see that its shard has no deadlines, and then applies the lower value at once.
 
 **Cost.** One logged time stands for all that is forgotten, so keys that expire after a lowering may keep their versions until the old life is over.
-Two fields were added, which older programs may drop. A raise costs each shard a hand-off. If its owner dies before that, and the setting is lowered again before the next one serves, the raise is lost.
+Two fields were added, which older programs may drop. A raise costs each shard a hand-off. At first the raise was lost if the owner died before that and the setting was lowered again.
+So owners now report the life in their manifest, and a lowering waits for every shard. It can't be made while a shard is down.
 
 **Tests.** `LoweredKeep.*`.

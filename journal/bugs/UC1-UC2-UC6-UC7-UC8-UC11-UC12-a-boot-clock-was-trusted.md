@@ -15,13 +15,21 @@ We had assumed that only wall clocks go wrong. But a time daemon that slews the 
 **Fix.** Two rules.
 
 - A node whose steady time lies over 250 ms outside that of most freshly asked machines takes their times, and drops its old votes. One answer that differs makes the next poll ask 14 machines. This replaces the rule of two votes.
-- The time of a silence counts only once another machine has confirmed it.
+- The time of a silence counts only once most of those machines have confirmed it.
 
 **Options that lost.** Plainly following the median would stop the steady time from following drift: each node does that at its own moment, and the first would be pulled back. So a vote is the range between its two times.
 Correcting only the steady time fails in a large cluster, where the stale votes hold the shown time wrong for up to 43 minutes.
 
-**What is left.** With no majority in reach a slewed node is not corrected, and a leap of under 2 s is noticed only at the next poll.
+**What the first version got wrong.** Another model, acting as tester, found these within half an hour.
+
+| Id | How it showed | Fix |
+|---|---|---|
+| GT1 | An owner that was paused for 3 s, and kept its shards, left a hole in the archive: the waiting writes were logged under an unknown second. | They wait for the witnesses. A batch from before the pause keeps its old second. |
+| GT2 | Two machines that leapt together were each other's witness, and 76 of 200 keys went. | It takes a majority. We also weighed believing only machines that had no silence, but a frozen one has none and is wrong. |
+| GT3, GT5 | With two of six machines down nobody was corrected, and status did not say why keys were refused. | The machines that are up vote. A node with no witnesses shows `time-in-doubt`. |
+
+**What is left.** With fewer than two other machines in reach a slewed node is not corrected, and a leap of under 2 s is noticed only at the next poll.
 
 **Cost.** After a pause of 2 s, a node refuses relative expiries and overdue keys for one round trip. No format changed.
 
-**Tests.** `WrongBootClock*.*`, all of which fail without the fix.
+**Tests.** `WrongBootClock*.*`, each of which fails without its fix.

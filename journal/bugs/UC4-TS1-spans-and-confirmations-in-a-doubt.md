@@ -12,6 +12,8 @@ In a doubt there are two times, and nobody yet knows which will stay. So a relat
 | Mark such rows, and move their deadlines when the doubt ends | It is exact, but changes the format of every entry. |
 | Refuse every relative expiry | A step of 3 s would stop all readings that expire, until an operator comes. A thousandth is what a boot clock may be off by anyway. |
 
+The first version looked only at what a command wrote, so `EXPIRE` with `LT` answered 0 by the doubted time (GT4, from a model acting as tester).
+
 **TS1.** An operator put fast clocks right and ran `confirm-time` within two seconds. The nodes had not yet polled, so they confirmed the fast time, and every key expired. In a large cluster that window is minutes.
 A node now asks the other machines again when the order comes, and obeys only once the time that it shows agrees with those answers.
 
