@@ -106,6 +106,8 @@ TEST_F(KnownInAWard, TheLeaderChangesWhileANodeIsSlowOnlyUnderLoad) {
   world.RunFor(10s);
   ASSERT_EQ(ShardsOf("write-1"), 0U);
   world.HealAll();
+  world.RunFor(2s);  // Until then its reports still tell of the delay.
+  ASSERT_EQ(ShardsOf("write-1"), 0U);
   Start("control-1");
   ASSERT_TRUE(world.RunUntil([&] { return cluster.Status().has_value(); }, 10s));
   world.RunFor(4s);

@@ -51,19 +51,21 @@ TEST_F(Drain, ABackupTakesItsWorkBackWhenItsSuccessorDies) {
 }
 
 TEST_F(Drain, APurgeNamesARemovedNodeWhoseReturnEtcdHasForgotten) {
-  cluster.host("write-1").Kill();
-  const control::AdminRequest removal{control::AdminRequest::Verb::kRemove, "write-1"};
+  const std::string spare = cluster.Add(Role::kMerge);  // No epoch names it, which would list it again.
+  world.RunFor(5s);
+  cluster.host(spare).Kill();
+  const control::AdminRequest removal{control::AdminRequest::Verb::kRemove, spare};
   ASSERT_TRUE(Succeeded(cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(removal, done); })));
   const sim::FakeEtcd::Image image = cluster.etcd().Snapshot();
-  Start("write-1");
+  Start(spare);
   world.RunFor(10s);
-  cluster.host("write-1").Kill();
+  cluster.host(spare).Kill();
   world.RunFor(20s);
   cluster.host("control-1").Kill();
   cluster.etcd().RollBack(image);
   Start("control-1");
   const auto purged = cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(control::Purge{1}, done); });
-  EXPECT_THAT(purged ? *purged : purged.error().message, HasSubstr("write-1"));  // It may wait for the node instead.
+  EXPECT_THAT(purged ? *purged : purged.error().message, HasSubstr(spare));  // It may wait for the node instead.
 }
 
 // merge-1 drains into a successor that copies slowly.

@@ -126,7 +126,7 @@ class Roster {
   OrderBook orders_;
   bool numbers_drains_ = false;
   std::map<NodeId, Dispute> disputes_;  // At most one for each node.
-  // The first processes of the folders that have lost their name in this term, so that two can't take it by turns.
+  // The processes that have lost their name in this term, so that two folders can't take it by turns.
   std::set<Incarnation> ousted_;
   Spellings names_;
   Lifetime life_;
