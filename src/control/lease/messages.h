@@ -7,7 +7,7 @@
 
 #include "cluster/cluster_map.h"
 #include "cluster/owner_lease.h"
-#include "control/nodes/order_book.h"
+#include "control/state/order_book.h"
 
 namespace tercet::control {
 

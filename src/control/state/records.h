@@ -14,7 +14,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/site.h"
 #include "control/etcd/registry.h"
-#include "control/nodes/order_book.h"
+#include "control/state/order_book.h"
 
 namespace tercet::control {
 

@@ -1,4 +1,4 @@
-#include "control/nodes/order_book.h"
+#include "control/state/order_book.h"
 
 #include <algorithm>
 #include <functional>
