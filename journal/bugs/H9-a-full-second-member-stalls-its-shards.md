@@ -33,4 +33,4 @@ answered no reads, since a write was in doubt. Its client has had `-UNCERTAIN`, 
 
 We had long taken "the owner can't serve around that write" for a fact. Test: `KeptRoom.AWriteThatTheOnlySecondMemberHasNoRoomForHoldsUpOnlyReadsOfItsOwnSlot`.
 
-**What is left.** Reads of that write's slot must wait. So do scans of its shard, and reads that happen to share a batch with one that waits. The error names the full disk.
+**What is left.** Reads of that write's slot must wait. So do scans of its shard, and reads that happen to share a batch with one that waits. If over 256 keys are in doubt, all reads wait, since each would have to look through them. The error names the full disk.

@@ -20,6 +20,8 @@ All of that was about to go. But nothing slowed writers before the line at which
 
 **Cost.** That load runs at about 3 MiB a second in the simulator, where it began at 6. Status names a full holder up to 2 s later, unless half of the log's room has gone too.
 
+**What is left.** A write still waits only for `request_timeout`. In 1 of 12 draws of filling a backup of 32 MiB at full speed, one was refused at 15 MiB of the 21 that fit. The backup's log had probably been slow to go.
+
 ## A full backup flapped
 
 `FullCluster.RefusesGrowthAndDeletesItsWayOut/backup` failed 1 of 40 draws. With no write taken, both backups went from full to well and back every 3.5 s, and status was asked in between.

@@ -28,3 +28,6 @@ With one merge node, 4,096 shards, `cache_bytes=16MiB` and 25,000 writes/s, it m
 
 A backup passes the formula far sooner, as its shards alone take 32 MiB more than their allowance. With 4,096 shards, a cache of 4 MiB and memtables of 16 MiB, it held 145 MiB after 45 s of the rollout mix at 10,000 a second, with the load over and no lag. The formula gives 122 MiB.
 That is still open, and a test in `tests/known/test_surge.py` is expected to fail.
+
+We looked for one part to shrink. With `hand_off_after` back at 5 s the backup held 172 MiB. A profile of 130 MiB on its heap had 23 in the shards' own objects, 21 in what each log joins its epoch with, 17 in mirrors and trees, and 11 in the log's index.
+No part is as large as the excess, and the budgets that it could borrow from come to 20 MiB. Nothing was changed.

@@ -16,7 +16,7 @@ constexpr Duration kMeasureEvery = 400ms;
 // From a measurement, through the controller, to the owners that write to this node's log.
 constexpr Duration kNewsTakes = 2s;
 constexpr Duration kGarbageGoesWithin = 1500ms;
-constexpr Duration kAskedLately = 120ms;
+constexpr Duration kAskedLately = 250ms;
 
 uint64_t Margin(const DiskSpace& space) { return std::min(space.total_bytes / 10, 2 * kGiB); }
 

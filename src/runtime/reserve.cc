@@ -117,7 +117,7 @@ Result<> RemoveForReserve(Disk& disk, const std::string& path) {
   while (std::ranges::binary_search(names, NameOf(missing))) ++missing;
   if (missing >= kPieces) return disk.Remove(path);
   const Piece piece{PathOf(NameOf(missing)),
-                    std::min(SizeOf(disk, path), std::max(SizeOf(disk, PathOf(NameOf(0))), kLeastPieceBytes))};
+                    std::min(SizeOf(disk, path), 2 * std::max(SizeOf(disk, PathOf(NameOf(0))), kLeastPieceBytes))};
   return disk.Remove(path).map([&] { PutBack(disk, piece); });
 }
 

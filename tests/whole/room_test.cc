@@ -170,10 +170,13 @@ class KeptRoomOfAZone : public KeptRoom {
 TEST_F(KeptRoomOfAZone, WritesStopWithItsOnlyHolderWhichDeletingThenFrees) {
   Limit("backup-2", 32 * kMiB);
   world.RunFor(2s);
-  const size_t keys = Store("k", 104 * kMiB);
-  EXPECT_GT(keys, 16 * kMiB / kValueBytes);
-  ASSERT_TRUE(world.RunUntil([this] { return Full("backup-2"); }, 20s));
-  DeleteSevenInEight("k", keys);
+  // A backup takes more once its log has gone.
+  std::vector<size_t> rounds;
+  for (; rounds.empty() || rounds.back() > 0; world.RunFor(5s))
+    rounds.push_back(Store(std::to_string(rounds.size()) + "k", 104 * kMiB));
+  ASSERT_TRUE(Full("backup-2"));
+  EXPECT_GT(drive("backup-2").used_bytes(), 20 * kMiB);
+  for (size_t i = 0; i < rounds.size(); ++i) DeleteSevenInEight(std::to_string(i) + "k", rounds[i]);
   ExpectFreed("backup-2");
 }
 
