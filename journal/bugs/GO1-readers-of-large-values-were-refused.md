@@ -22,5 +22,6 @@ reply at a time, and only once it has taken the last. A reply that does not fit 
 
 **What is left.** A request that finds no memory is still refused at once, since waiting with half of it read could deadlock. The process peaked at 1.95 GB in the last row, under its `--memory` of 2 GiB
 only because no requests were held. A reply that is partly sent counts for less than its buffer, which may be part of the cause.
+With requests held too, it reached 695 MiB under `--memory=512MiB`. No fix was tried, and `tests/known/test_gateway.py` shows it.
 
 **Tests.** `GatewayCrowd.*` and `GatewayWaits.ANodesLackOfMemoryForAReplyIsAPause`.

@@ -26,3 +26,14 @@ and failed the calls on them. Instead each end proves its new secret on the open
 `Keyrings.RemovingASecretEndsOnlyTheLinksOfThoseWhoKnowNoOther` checks both halves. The price is that a secret file which is replaced outright now cuts its process off at once, where it used to do so at the next broken link.
 
 **What is left.** The secret with which every node joins still allows every admin command (R50). A test in `tests/known/test_access.py` removes a node with it, and is expected to fail. Whoever may write to etcd can still stop shards (R48), which `tests/known/test_guards.py` shows.
+
+**An attempt at R50.** [A patch](../patches/admin-key.patch) gives controllers and operators a line `admin KEY` in their secret file, which nodes lack. With it, `tercet remove` with a node's file was refused, and `tercet status` worked with the key. It was set aside:
+
+- The same file still joined a new write node in that trial. Such a node is given shards, and with them their data.
+- The runbook's machines each run a controller beside their nodes, as the same user, so they would all have the key.
+- It can't be the default. The manual gives an admin command nothing that a node lacks, so any rule that refuses the one refuses every script that follows the manual.
+
+A fix needs an identity for each node that an operator admits, and a check of the sender's role for each message.
+
+**Why R48 has no fix.** A failover needs a write to etcd under the election key, since that is what keeps two leaders apart. Whoever may write there can delete that key again and again, and a deletion carries nothing that could be signed.
+With one deletion every 50 ms, a killed owner's shard stayed down for all 12 s of a trial, and served again unaided once they stopped. Signed records would heal a single edit, but not that. So only controllers should be admitted to etcd.

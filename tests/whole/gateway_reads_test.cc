@@ -38,6 +38,17 @@ TEST_F(GatewayReads, ALocalReadAsksOnlyABackup) {
   EXPECT_EQ(ReadsOfBackups() - before, 10);
 }
 
+TEST_F(GatewayReads, ABackupThatIsCutOffAnswersUntilItWouldBeTwoSecondsStale) {
+  const std::vector<std::string> backups = Backups();
+  for (const std::string& controller : cluster.controllers()) cluster.host(controller).Pause(true);
+  for (const std::string& backup : backups) CutFromCluster(backup);
+  Put("k", "1");
+  world.RunFor(1s);
+  EXPECT_EQ(one.Call({"GET", "k"}), "0");
+  world.RunFor(1s);
+  EXPECT_EQ(one.Call({"GET", "k"}), "1");
+}
+
 TEST_F(GatewayReads, EveryConnectionSeesAWriteOfAnother) {
   for (const std::string& backup : Backups()) {
     world.SlowLink(cluster.host(cluster.OwnerOf("k")), cluster.host(backup), {.delay = 10ms});

@@ -84,9 +84,13 @@ async function main() {
     const old = Number(await db.call(['GET', key]));
     return (await db.trySet(key, String(old + 1))) ? 'OK' : addOne(key);
   };
+  let mayWatch = false; // A loop that has timed out leaves its watch, and one of another slot would be refused.
   const watch = async (keys) => {
     const replies = [];
+    if (mayWatch) await db.call(['UNWATCH']);
+    mayWatch = true;
     for (const [key] of keys) replies.push(await addOne(key));
+    mayWatch = false;
     return replies;
   };
   const scan = ([[match]]) => db.scan(match);
