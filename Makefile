@@ -54,7 +54,7 @@ test: export TERCET := $(TERCET)
 test: test-programs
 	@$(INSTALL) run test package
 	scripts/timed.sh "C++ tests" ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress
-	scripts/timed.sh "real processes" pytest tests --ignore tests/faults --numprocesses $$(( ($(JOBS) + 3) / 4 )) --dist loadfile
+	scripts/timed.sh "real processes" pytest tests --ignore tests/faults --numprocesses $$(( ($(JOBS) + 2) / 3 )) --dist loadfile
 	scripts/timed.sh "fault suite" pytest tests/faults --numprocesses $$(( (2 * $(JOBS) + 2) / 3 ))
 
 known-issues: all

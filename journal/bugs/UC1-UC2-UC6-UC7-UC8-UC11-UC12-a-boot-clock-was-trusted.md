@@ -25,7 +25,7 @@ Correcting only the steady time fails in a large cluster, where the stale votes 
 | Id | How it showed | Fix |
 |---|---|---|
 | GT1 | An owner that was paused for 3 s, and kept its shards, left a hole in the archive: the waiting writes were logged under an unknown second. | They wait for the witnesses. A batch from before the pause keeps its old second. |
-| GT2 | Two machines that leapt together were each other's witness, and 76 of 200 keys went. | It takes a majority. We also weighed believing only machines that had no silence, but a frozen one has none and is wrong. |
+| GT2 | Two machines that leapt together were each other's witness, and 76 of 200 keys went. | It takes a majority. That passed in the simulator, but real processes still lost the keys: once corrected, one saw that its own wall clock agreed with the other's time, and concluded that it had missed a pause. That now needs a wall clock that has jumped against the boot clock. We also weighed believing only machines that had no silence, but a frozen one has none and is wrong. |
 | GT3, GT5 | With two of six machines down nobody was corrected, and status did not say why keys were refused. | The machines that are up vote. A node with no witnesses shows `time-in-doubt`. |
 
 **What is left.** With fewer than two other machines in reach a slewed node is not corrected, and a leap of under 2 s is noticed only at the next poll.

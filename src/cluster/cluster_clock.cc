@@ -167,10 +167,10 @@ bool ClusterClock::MayHaveStoodStill() const {
   return !machines_.empty() && guards_expiry() && OwnWall() - own_wall_compared_ > kError;
 }
 
-// This machine's wall clock shows the other's later time, so it is the boot clock that is wrong.
+// This machine's wall clock has jumped to the other's later time, so it is the boot clock that is wrong.
 bool ClusterClock::HasMissedPause(const Times& theirs) const {
   const Duration time = std::min(theirs.steady, theirs.shown);
-  return agreed() && guards_expiry() && theirs.agreed && time > *latest_zero() + kError &&
+  return agreed() && MayHaveStoodStill() && theirs.agreed && time > *latest_zero() + kError &&
          std::chrono::abs(OwnWall() - time) <= kError / 2;
 }
 
@@ -361,7 +361,6 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     vote.machines = reading.machines;
     vote.lead = own_wall - here(reading.wall);
     on_lead_(Lead());
-    own_wall_compared_ = own_wall;
     const Duration earliest = here(std::min(reading.steady, reading.shown));
     vote.times = theirs.agreed && !theirs.resumed && !outranked ? std::optional(theirs) : std::nullopt;
     vote.error = half;
@@ -369,6 +368,7 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     if (settled() && vote.times && !SteadyRange(vote).Holds(times_->steady, kMostStray)) asks_more_ = true;
     if (reading.agreed && KeepsUpWith(machine, reading)) vote.level = earliest;
     if (!outranked && HasMissedPause(theirs)) ForgetTime();
+    own_wall_compared_ = own_wall;
   }
   if (outranked) return;
   if (agreed() && theirs.confirmations > times_->confirmations) ForgetTime();

@@ -89,6 +89,20 @@ TEST_P(WrongBootClocks, TwoThatLeapTogetherAreNoWitnessesForEachOther) {
   ExpectValue("k", "v");
 }
 
+TEST_P(WrongBootClocks, OneThatWasCorrectedDoesNotGoBackToTheTimeOfAnotherThatLeapt) {
+  ASSERT_EQ(Say("SET k v EX 300"), "OK");
+  for (const std::string& node : cluster.Nodes()) {
+    if (node != "write-1" && node != "merge-4") Cut("merge-4", node);
+  }
+  for (const char* node : {"write-1", "merge-4"}) Move(node, 10min);
+  for (const std::string& node : cluster.Nodes()) {
+    if (node != "write-1")
+      world.SlowLink(cluster.host("write-1"), cluster.host(node), {.delay = node == "merge-4" ? 1ms : 20ms});
+  }
+  for (int reads = 0; reads < 200; ++reads) ASSERT_NE(Say("GET k"), "nil");
+  ExpectValue("k", "v");
+}
+
 TEST_P(WrongBootClocks, AreCorrectedWhileAMinorityOfTheMachinesIsDown) {
   for (const char* node : {"merge-2", "merge-3", "merge-4"}) cluster.host(node).CutPower();
   Slew({"write-1"}, 4s);
