@@ -25,5 +25,7 @@ These are single runs on a busy machine.
 We did not cap the calm delay outright, since busy loops would then starve a copy. We only reasoned about that.
 
 **What is left.** On such links a backup can still lose its votes for a while as `slow-link`. New files have no window at all.
+We looked at whether that is a wrong verdict, as in [SU3](SU3-a-surge-blamed-a-sound-link.md). It is not: in the simulator, on links of 500 KiB/s, the three backups that are named have round trips of 74 to 304 ms, against 0.5 ms for the others.
+Excusing them would leave votes behind those queues. The cure is to stop the flood, probably by pacing at the source, which was not tried.
 
 **Test.** `FillOfMany.DoNotTakeEachOthersQueueForCalm`, for the first cause.
