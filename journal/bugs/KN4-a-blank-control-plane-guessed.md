@@ -26,5 +26,9 @@ The first version also put the first keepsake of a new cluster off by a second, 
 Four scripted tests that lose everything now confirm, and one copy takes its controller's folder along.
 
 **What is left.** A cluster below version 3 has no keepsakes, and goes on as before. If etcd and every controller that answers go back to the same earlier moment, and every node that knows better is away, the run is exactly that of the earlier moment. The same tester showed that on two machines with a lost disk (FC3), and it is an expected failure.
+We tried the one rule that closes it: a leader never assures that it has heard all nodes. `ThreeMachines.ServeAfterAnOrderlyStopAndTheLossOfOnesDisk` then failed, as it must, since everyone who answers has the same bytes there.
+That would make an orderly stop and one lost disk need `--accept-loss` ([H2](H2-an-orderly-stop-and-a-lost-disk.md)), to guard against four faults at once, so it was not kept.
+Instead, that assurance now counts only beside a member that knows its log. So the tester's case, in which that member had crashed, takes `--accept-loss` (`TwoMachines.ShowNoOldValueAfterAPlainSalvage...`), as does any power cut that costs a log of two members one machine's disks.
+Its twin with an orderly stop stays the expected failure.
 
 **Tests.** `BlankControlPlane.*` and `BlankControlPlaneOfTwoMachines.*`, three of which were the expected failures.

@@ -49,4 +49,9 @@ With `--switched-off` it waits while such a node answers at all, or while other 
 
 **What is left.** A node that no controller of the salvaging side can reach looks exactly like one that is switched off, so the operator's word and one etcd for each cluster are assumptions.
 `KnownWithNoMemory.ASecondControlPlaneSalvagesBesideALivingFirstThatItCannotReach` and `NodesThatNobodyReachesAreSaidToBeSwitchedOff` (KN3) are expected to fail.
-The one fix for the second is to drop the flag, so that every such salvage waits up to 17 minutes. We have not done that.
+For the second, take a run in which the nodes are off and one in which they are cut off. The leader sees the same in both, and the flag promises to go on at once in the first.
+The cut-off nodes see what they would if every controller were down, when they must serve for 15 minutes. So one of those two promises would have to go.
+Believing the flag only where the host refuses connections would gain nothing: a machine that is switched off refuses none, and a firewall can.
+
+**The marks.** `--switched-off` also skipped the wait until the controllers had stored the salvage's marks, which was part of the same wait. A power cut just then, with a loss of etcd, could let the old history go on.
+The salvage now waits until every controller that answers has them. The test is `Lease.EvenWithNoLeaseToWaitForASalvageWaitsUntilItsMarksAreStored`.

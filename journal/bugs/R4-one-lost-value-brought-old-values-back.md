@@ -22,3 +22,7 @@
 
 A salvage now [replays a lost table's records](OP6-a-copy-lost-writes-that-an-image-had.md) if any log has them. If none has, two histories that differ only in that table's keys leave the same bytes. Refusing reads in the table's range was weighed:
 a manifest has no such range, and a hand-off's keys nearly always span the whole shard. So this stays the meaning of `--accept-loss`, and `KnownLog.EveryCopyOfATableIsLost` is expected to fail.
+
+**The attempt.** We then built the only rule that shows no old value: a salvage that gives up a table gives up every older run too. 21 of the 24 seeds of `StaggeredImages` failed.
+A copy from images of a running cluster nearly always lacks one late table, so the rule emptied the shards of the very backup that was being restored. Refusing those keys would fail the same reads.
+That follows from the two histories: a rule that hides the old value in one hides a current value in the other, and a salvage promises to give up only what no node has. So it was not kept.

@@ -46,7 +46,8 @@ TEST_F(KnownOutage, EtcdAndTheControllersFolderReturnOnOneOldImage) {
   world.RunFor(1s);
   const sim::FakeEtcd::Image etcd = cluster.etcd().Snapshot();
   const sim::DiskImage folder = cluster.host("control-1").drive().Save();
-  CutPowerOf({"write-2", "backup-1"});
+  for (const char* name : {"write-2", "backup-1"}) cluster.Stop(name);
+  world.RunFor(30s);
   const std::vector<std::string> third = {cluster.Add(Role::kWrite), cluster.Add(Role::kBackup)};
   Put("k", "new");
   world.RunFor(1s);

@@ -306,6 +306,29 @@ TEST_F(TwoMachines, WaitForASilentOneThatAnOldEtcdDoesNotList) {
     EXPECT_NE(client.Insist(Get(cluster.TagIn(shard)), 1s).found, Values{"old"});
 }
 
+TEST_F(TwoMachines, ShowNoOldValueAfterAPlainSalvageThoughTheControllerIsOnAnOldImageToo) {
+  PutAll("old");
+  world.RunFor(1s);
+  const auto backup = cluster.etcd().Snapshot();
+  const sim::DiskImage folder = cluster.host("control-1").drive().Save();
+  for (const std::string& name : On('2')) cluster.host(name).CutPower();
+  AddMachine();
+  PutAll("new");
+  for (const std::string& name : On('3')) cluster.host(name).CutPower();
+  for (const std::string& name : On('1')) Wipe(name);
+  Wipe("control-1");
+  cluster.host("control-1").drive().Restore(folder);
+  cluster.etcd().RollBack(backup);
+  Start("control-1");
+  for (const std::string& name : cluster.Nodes()) {
+    if (!Contains(On('3'), name)) Start(name);
+  }
+  world.RunFor(1min);
+  EXPECT_THAT(cluster.Salvage().value(), testing::HasSubstr("--accept-loss"));
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard)
+    EXPECT_NE(client.Insist(Get(cluster.TagIn(shard)), 5s).found, Values{"old"});
+}
+
 TEST_F(TwoMachines, DoNotForkWhenEtcdForgetsThatOneWasReplaced) {
   PutAll("old");
   const auto backup = cluster.etcd().Snapshot();

@@ -244,7 +244,10 @@ bool IsFenced(const SealedEpoch& sealed) {
 }
 
 bool IsFencedIfDisksAreTrue(const SealedEpoch& sealed) {
-  const Assurance needed = Silent(sealed).empty() ? Assurance::kAllHeard : Assurance::kUnbroken;
+  // A leader that has heard all may be on an old image, so that counts only beside a member that knows its log.
+  const auto knows = [&](const Process& member) { return Says(sealed, member, KnowsItsLog); };
+  const bool all_heard_counts = Silent(sealed).empty() && std::ranges::any_of(sealed.placement.members, knows);
+  const Assurance needed = all_heard_counts ? Assurance::kAllHeard : Assurance::kUnbroken;
   return TwoMachinesSay(sealed, &SealReply::vouches) || OneOfTwoMachinesSays(sealed, &SealReply::vouches, needed);
 }
 
