@@ -54,6 +54,8 @@ The one rule is that **files and debt together stay within the line at which the
 25 times a second once it has used a sixteenth of its share. It adds the answers up as shards could be placed: on some merge node, and on two machines or zones. So one full disk beside others with room stops nothing.
 It counts its debt as it was *before* it asked, since what is handed over meanwhile is in neither figure. Test: `KeptRoom.NoBacklogIsTakenThatWouldKeepDeletionsFromAHolderThatIsDown`.
 
+A tester then saw empty disks called full for a second after a failover. A node with no shards had the largest number as its share, and the sum overflowed (`KeptRoomOfTwoOwners.*`).
+
 It costs a message of version 4. A cluster whose holders have less room than `debt_limit_bytes` absorbs a smaller surge.
 
 **What is left.** A backlog can still be too large if a disk loses room after it was counted on, or if a write node starts while the holder is down. Some of the backlog must then be deleted too, or room be added.

@@ -9,4 +9,4 @@ It must never remove a real log, as an old image or a copy of the data folder mi
 
 **Test.** `WalFolder.AMoveThatFailsOrIsAbandonedLeavesNoCopies`.
 
-**What is left.** After a kill, a folder that is not mounted keeps the copies until a start finds it.
+**What is left.** After a kill, a folder that is not mounted keeps the copies until a start finds it, and one whose device hangs holds the start up. At first a move that merely failed kept its note too, which a tester found to have that effect.

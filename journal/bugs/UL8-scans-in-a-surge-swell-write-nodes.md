@@ -9,7 +9,8 @@
 | Attempt | Outcome |
 |---|---|
 | Each small scan reserves 256 KiB of the node's budget for large reads, in place of 256 turns for each shard | No change: peaks of 1,932, 2,699 and 2,382 MiB. Undone |
+| Replies copy values under 256 KiB, so that none keeps a block of input alive | Peaks of 1,698 and 1,750 MiB, which is within the spread. Undone |
 
-So scans under way do not hold the memory. Our next guess is replies that wait behind a slow scan. They may take 512 MiB by their own size, and a shared value also keeps alive the whole block in which a holder's answer came.
+Our next guess is replies that wait behind a slow scan, which may take 512 MiB by their own size. What keeps the blocks of input alive is not known.
 
-**Test.** `test_scans_in_a_surge_with_a_failover_leave_write_nodes_small`, in `tests/known/test_surge.py`.
+**Test.** `test_scans_in_a_surge_with_a_failover_leave_write_nodes_small`, in `tests/known/test_surge.py`, follows the tester's script. It did not show the bug in five runs, though the script did in six of seven, and we don't know why.

@@ -184,8 +184,12 @@ class Pairing {
         .and_then([&wal] { return std::move(wal); });
   }
 
-  static Result<> DropCopies(Disk& wal, const fs::path& path) {
-    return RemoveAll(path / kLog).and_then([&wal] { return wal.SyncFolder("."); });
+  Result<> DropCopies(Disk& wal, const fs::path& path) {
+    return RemoveAll(path / kLog)
+        .and_then([&wal] { return wal.SyncFolder("."); })
+        .and_then([&] { return RemoveAll(path / kPair); })
+        .and_then([&wal] { return wal.SyncFolder("."); })
+        .and_then([this] { return DropFormerLog(); });
   }
 
   // No purge would find the copies that a move left in a folder which the node no longer names. If that folder is not
@@ -200,10 +204,9 @@ class Pairing {
         fs::exists(target / kUsedBy, error) || fs::exists(target / "node", error)) {
       return {};
     }
-    return OpenDataFolder(target, kWalFolder)
-        .and_then([&](const std::unique_ptr<Disk>& wal) { return DropCopies(*wal, target); })
-        .and_then([&] { return RemoveAll(target / kPair); })
-        .and_then([this] { return DropFormerLog(); });
+    return OpenDataFolder(target, kWalFolder).and_then([&](const std::unique_ptr<Disk>& wal) {
+      return DropCopies(*wal, target);
+    });
   }
 
   Result<> CopySegments(Disk& wal) {

@@ -44,7 +44,8 @@ def test_scans_in_a_surge_with_a_failover_leave_write_nodes_small(tmp_path, requ
     os.sched_setaffinity(0, sorted(cores)[-3:])
     settings = {"memtable_bytes": "64MiB", "cache_bytes": "32MiB", "debt_limit_bytes": "200MiB"}
     with Lab(tmp_path, settings, shards=16, write=3, gateway=1) as lab:
-        load = lab.spawn("bench", "--ops=set=28,del=2,ifnewer=60,mset=1.667,get=2,get-hot=1.4,mget=0.4,scan=0.2",
+        load = lab.spawn("bench", "--ops=set=28,del=2,ifnewer=60,mset=1.667,get=2,get-hot=1.4,get-absent=0.2,"
+                         "mget=0.4,scan=0.2,range=0.0025", f"--connect={lab.host}:{lab.port}",
                          "--mix=history", "--meters=300", "--large-share=0.01", "--rate=100k", "--surge=contiguous",
                          "--timeout=1s", "--duration=600s", "--no-read-back")
         for seconds, victim in (10, "backup-1"), (6, "write-3"):

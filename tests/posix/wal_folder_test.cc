@@ -114,11 +114,16 @@ TEST_F(WalFolder, AMoveThatWasCutShortBeginsAgainFromTheLogAsItIsNow) {
 TEST_F(WalFolder, AMoveThatFailsOrIsAbandonedLeavesNoCopies) {
   fs::create_directory(root / "data/log/2.log");
   ASSERT_THAT(Start("data", "wal"), HasSubstr("can't copy"));
-  EXPECT_EQ(Content("wal/log/1.log"), "none");
+  EXPECT_TRUE(fs::is_empty(root / "wal"));
+  EXPECT_FALSE(fs::exists(root / "data/log.moving"));
 
   // As if it had been killed instead.
-  fs::create_directory(root / "wal/log");
-  ASSERT_TRUE(ReplaceFile(root / "wal/log/1.log", "records"));
+  fs::remove(root / "data/log/2.log");
+  ASSERT_EQ(Start("data", "wal"), "");
+  fs::rename(root / "data/log", root / "data/log.moving");
+  fs::create_directory(root / "data/log");
+  fs::remove(root / "wal/used-by");
+  fs::remove_all(root / "wal/node");
   fs::copy(root / "data", root / "trial", fs::copy_options::recursive);
   EXPECT_EQ(Start("trial", ""), "");
   EXPECT_EQ(Content("wal/log/1.log"), "records");

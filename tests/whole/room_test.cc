@@ -160,6 +160,24 @@ TEST_F(KeptRoomOfManyShards, AllHandOverWithinTheirTime) {
   EXPECT_EQ(cluster.node("write-1")->Report().load.debt_bytes, 0U);
 }
 
+class KeptRoomOfTwoOwners : public KeptRoom {
+ protected:
+  KeptRoomOfTwoOwners() : KeptRoom({.shards = 1}) {}
+};
+
+TEST_F(KeptRoomOfTwoOwners, OneThatHadLostAllItsShardsTakesWritesAtOnce) {
+  for (int turn = 0; turn < 4; ++turn) {
+    Put("k", "v");
+    const std::string owner = cluster.OwnerOf("k");
+    cluster.host(owner).Pause(true);
+    const std::string next = owner == "write-1" ? "write-2" : "write-1";
+    for (int i = 0; i < 100; ++i, world.RunFor(20ms))
+      ASSERT_THAT(Client(cluster).Call(next, {"SET", "k", "v"}).text, testing::Not(HasSubstr("full")));
+    cluster.host(owner).Pause(false);
+    world.RunFor(8s);
+  }
+}
+
 class KeptRoomOfAZone : public KeptRoom {
  protected:
   KeptRoomOfAZone()

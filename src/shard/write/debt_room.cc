@@ -37,7 +37,8 @@ void DebtRoom::Update(uint64_t debt_bytes) {
   const Instant now = node_.runtime.Now();
   if (open()) open_at_ = now;
   const bool tight = std::max(debt_bytes, taken_bytes_ - taken_then_) >= share_ / 16;
-  hurry_from_ = debt_bytes > std::max(share_ / 4, kLeastShare / 2) ? debt_bytes / owned_ : UINT64_MAX;
+  hurry_from_ =
+      debt_bytes > std::max(share_ / 4, kLeastShare / 2) ? debt_bytes / std::max<size_t>(owned_, 1) : UINT64_MAX;
   const Duration gap = exhausted() ? kAskEveryWhenExhausted : tight ? kAskEveryWhenTight : kAskEvery;
   if (unanswered_ == 0 && now - asked_at_ >= gap && features::kDebtRoom.In(node_.control.version())) Ask(debt_bytes);
 }
@@ -77,7 +78,7 @@ void DebtRoom::Conclude() {
 
 // A cluster that lacks a merge node, or a second machine, is not short of room for that.
 uint64_t DebtRoom::Share(uint64_t unheard_bytes) const {
-  if (owned_ == 0) return UINT64_MAX;
+  if (owned_ == 0) return kBoundless;
   std::optional<uint64_t> mergers;
   std::map<MachineId, uint64_t> machines;
   std::map<std::pair<ZoneId, MachineId>, uint64_t> zones;
@@ -90,7 +91,7 @@ uint64_t DebtRoom::Share(uint64_t unheard_bytes) const {
     machines[at.machine] += bytes;
     zones[{at.zone, at.zone == ZoneId{} ? at.machine : MachineId{}}] += bytes;
   }
-  uint64_t room = std::min(mergers.value_or(kBoundless), RoomForTwoCopies(machines));
+  uint64_t room = std::min({kBoundless, mergers.value_or(kBoundless), RoomForTwoCopies(machines)});
   if (node_.control.settings().least_zones > 1) room = std::min(room, RoomForTwoCopies(zones));
   return room == 0 ? 0 : std::max(room * owned_ / std::max(node_.map().shards.size(), owned_), kLeastShare);
 }
