@@ -9,6 +9,7 @@ Most tests of the archive's first fixes were written after them. So we switched 
 | BK6, RV2 | A backup proves that its log has a chain's last record | `ArchiveHistory.AClusterThatWentBackToAColdCopy*`, `ArchiveHistory.ASalvagedCopy*` |
 | RV2 | Readers notice two histories | `ArchiveHistory.TwoHistoriesInOneChain*` |
 | RV3 | A plain `promote` needs the demotion | `Promotion.APlainOne*`, `Promotion.ASwitchThatIsCalledOff*` |
+| BK5 | Requests to S3 go side by side | `test_with_many_shards_and_slow_requests_*` |
 
 ## S3 and HTTP
 

@@ -24,4 +24,4 @@ If only the search hangs, the next backup stands in after a request's timeout, a
 
 ## Tests
 
-`ArchiveRestartWithManyShards.*`. On a busy machine the tester's case took 54 s before and 24 s after, in one run each, and the count no longer fell.
+`test_a_demotion_stays_archived_while_slow_backups_stand_in`, in which the count fell before the fix. It does not tell the fix's two parts apart, and the turns of the backups come from reading the code. A first test in the simulator passed without the fix, since the simulator delays each job and not each request. On a busy machine the tester's case took 54 s before and 24 s after, in one run each, and the count no longer fell.

@@ -90,3 +90,15 @@ def test_a_follower_and_a_sweep_take_many_log_objects_at_once():
         assert s3.most_at_once["records"] > 1
         cluster.run("archive", "start", f"--to={s3.place}", "--keep-for=2s", "--base-every=2s", *s3.flags)
         wait_until(lambda: s3.most_at_once["DELETE"] > 1, what="deletions side by side")
+
+
+def test_a_demotion_stays_archived_while_slow_backups_stand_in():
+    with archiving(shards=128) as (cluster, s3, _):
+        cluster.run("demote")
+        rounds = cluster.status()["archive"]["rounds"]
+        s3.delay = 0.3
+        cluster.kill("backup-1")
+        cluster.start("backup-1")
+        for _ in range(40):
+            time.sleep(0.5)
+            assert cluster.status()["archive"]["rounds"] == rounds

@@ -1,7 +1,7 @@
 // Nodes that restart while the archive is behind.
 
+#include "whole/harness/archive_script.h"
 #include "whole/harness/salvage_script.h"
-#include "whole/harness/two_sites.h"
 
 namespace tercet::whole {
 namespace {
@@ -67,24 +67,6 @@ TEST_F(ArchiveRestart, OfBackupsOnEmptyDisksLeavesNoHoleThoughOnlyFormerMembersH
     world.RunFor(5s);
   }
   ExpectNoHole();
-}
-
-TEST(ArchiveRestartWithManyShards, EndsWithEachBackupOnItsOwnShardsThoughThePlaceIsSlow) {
-  Cluster cluster(1, {.shards = 64});
-  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-  ArchiveOperator archive(cluster);
-  ASSERT_TRUE(Succeeded(archive.Start()));
-  archive.drive().faults().delay = 40ms;
-  cluster.host("backup-1").Kill();
-  ASSERT_TRUE(Succeeded(cluster.Start("backup-1")));
-  const uint64_t rounds = std::stoull(Tool(cluster).Demote().Await().value());
-  cluster.world().RunFor(60s);
-  for (int i = 0; i < 30; ++i) {
-    cluster.world().RunFor(1s);
-    const nlohmann::json status = cluster.Status().value().at("archive");
-    ASSERT_EQ(status.at("rounds"), rounds);
-    ASSERT_LT(status.at("lag_ms"), 4000);
-  }
 }
 
 TEST(ArchiveRestartInHaste, LeavesNoHoleThoughNoneWaitsForTheLast) {
