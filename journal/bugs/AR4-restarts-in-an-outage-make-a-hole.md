@@ -27,3 +27,7 @@ Some 30 bytes for each trim while the archive is on. Release 0.4.0 ignores the f
 `ArchiveRestart.*`. All three failed without the fix.
 
 `ArchiveRestartInHaste.*` is the case that first showed the bug, with twice its limit of debt. With the first limit of 16 MiB, four of six seeds still have a hole, and with 24 MiB none. So that outage outgrows the 4 MiB that a node may hold. It has no hole without restarts, since a backup also keeps records in its RAM, and those a restart still loses.
+
+## Two quick epochs
+
+BK5's test, which restarts both backups of 1,024 shards, then had a hole in two runs of five. In the one whose logs we read, no node held the log of three shards. An opening leaves out the spans that its checkpoint covers. If a node first learnt of that checkpoint from the opening, it trimmed the earlier epoch's records without holding them. It now keeps those spans from the lineage that it knew before, if both have an epoch in common.

@@ -43,6 +43,16 @@ bool Decodes(const Record& record) {
   return record.kind() != RecordKind::kOpen || Decode<Opening>(record.body()).value_or(Opening{}).well_formed();
 }
 
+// An opening leaves out the spans that its checkpoint covers, though this node may not have trimmed them yet.
+Lineage ReachingBack(Lineage lineage, const Lineage& earlier, LogIndex from) {
+  const auto shared = std::ranges::find(earlier.spans, lineage.spans.front().epoch, &Span::epoch);
+  if (shared == earlier.spans.end() || shared->lost()) return lineage;
+  const auto first = earlier.spans.begin() + static_cast<ptrdiff_t>(earlier.SpanAt(from));
+  lineage.spans.front() = *shared;
+  lineage.spans.insert(lineage.spans.begin(), std::min(first, shared), shared);
+  return lineage;
+}
+
 std::string DescribeLoss(ShardId shard, const Reached& commit, const Reached& kept, size_t doubtful) {
   const std::string finding = kept < commit
                                   ? fmt::format(
@@ -375,9 +385,9 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
       series.KeepOnly(0, last, [&](Location location) { Drop(shard, location); });
     }
   }
+  shard.memory.held = hold_for_ > 0s ? ReachingBack(lineage, shard.memory.held, shard.memory.trimmed + 1) : Lineage();
   if (covered > shard.memory.trimmed) {
     shard.memory.trimmed = covered;
-    shard.memory.held = hold_for_ > 0s ? lineage : Lineage();
     Hold(id);
   }
   wal_.AtPace(later ? SyncPace::kNow : SyncPace::kLate, [&] { SaveMemory(id); });
