@@ -24,8 +24,11 @@ A wrong guess: the wait first lasted until 3 s after the deadline. That delayed 
 
 Closing every stalled pipeline, with no outlet, would have been shorter. But hiredis and Debian's redis-py give no name either, and sit out such outages today.
 
-**Cost.** A client with no name gets nothing from its first nil on until its pipeline is done, for up to the deadline. One with over 32 MiB of replies behind a nil loses its connection in a long outage.
+A model acting as tester then found three bugs in that fix, all with slow pipelines on a healthy cluster. The silence made phpredis time out (GG1). And since no reply left, the pipeline passed for stalled: it was closed (GG4), or the writes of a client that had closed its sending side were refused (GG5).
+So a reply that is kept back now counts as progress, a pipeline that makes progress gets its nil after 0.8 s, and only an outage leads to a close. `GatewayWaits.ANilNeitherSilences*` covers the first.
 
-**What remains.** A pipeline with more replies than that, which times out while they flow. Replies are then in the library's socket whenever it gives up, as with any server. Only closing every such pipeline after 2.6 s would help, and that would end all bulk reads by hiredis.
+**Cost.** In an outage, a client with no name gets nothing from its first nil on until its pipeline is done. If the nil had already left, it may lose its connection.
+
+**What remains.** A pipeline that times out while its replies flow. Replies are then in the library's socket whenever it gives up, as with any server. Only closing every such pipeline after 2.6 s would help, and that would end all bulk reads by hiredis.
 
 **Tests.** `test_a_pipeline_that_timed_out_leaves_no_reply_to_a_later_command`, `GatewayWaits.ANilWaits*`, `GatewayCrowd.APipelineThatStalls*`; for what remains, `tests/known/test_go_redis.py`.

@@ -18,13 +18,15 @@ The gateway took its two looks in the wrong order. It saw an empty socket, and l
 The order that proves something is the other: the refusal is seen to be read, and *after that* no input is on its way. All later input was then sent later. The kernel gives no event for a read, so the gateway looks after 0.25 ms, and then at doubling gaps.
 
 A client that writes as soon as it has read is seldom seen between the two, and in the simulator never. With proof alone it would be refused for ever. So the gateway makes a **trial**. It keeps the connection's last reply back for 100 ms.
-A client that goes by its own clock writes meanwhile, and must give the proof. One that falls silent is waiting for that reply, and its next write is taken if the socket was empty once the reply had left.
+A client that goes by its own clock writes meanwhile, and must give the proof. One that falls silent is waiting for that reply, and its next write is taken if it comes within 20 ms, and the socket was empty once the reply had left.
 
 | Set aside | Why |
 |---|---|
 | A bar that ends only with the connection, as at a node | It is the only complete rule. But no stock library sends `ASKING` to a gateway, and a close makes ioredis send the barred writes again on a new connection |
 | Letting a write pass that has the bytes of the refused one | A loop that writes a new value each time would be refused for ever |
 | Keeping back every barred refusal | A client with ten writes a second would always have one outstanding |
+
+That window was first 100 ms, and a tester's client that wrote every 150 ms, before it read, passed through it (GG2).
 
 The trial caused a bug of its own, which 3 of 250 seeds found: a restart handed the connection on without the reply that was kept back, so each later reply went to the command before.
 

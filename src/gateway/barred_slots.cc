@@ -72,7 +72,7 @@ void BarredSlots::OnInput(Instant now) {
   input_at_ = now;
   if (quiet_ <= std::max(heard_, answered_) || read_ < quiet_) return;
   answered_ = quiet_;
-  if (std::exchange(waits_, false) && now < trial_until_ + kTrial) heard_ = quiet_;
+  if (std::exchange(waits_, false) && now < trial_until_ + kTrial / 5) heard_ = quiet_;
 }
 
 void BarredSlots::Expire(Instant now) {

@@ -43,6 +43,7 @@ class Orders {
   bool cramped() const { return !cramped_.empty(); }
   uint64_t taken() const { return tail_; }
   uint64_t replies_given() const { return head_; }
+  Outlet::Counts given() const { return {head_, head_ - questions_answered_}; }
   // Those of them that are not kept back.
   Outlet::Counts written_replies() const { return outlet_.kept_from().value_or(given()); }
   Outlet& outlet() { return outlet_; }
@@ -176,7 +177,6 @@ class Orders {
   void GiveUp(Slot slot, Lane& lane, const Bytes& error);
   void Retry(bool news);
   void Uncramp();
-  Outlet::Counts given() const { return {head_, head_ - questions_answered_}; }
   void Deliver(Stream* output);
 
   Context& context_;

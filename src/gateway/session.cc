@@ -171,8 +171,10 @@ void Session::ReleaseReplies() {
                    [this] { return context_.shared.lookout->HasInput(*stream_); });
   const bool only_last = !outlet.keeps_nil() && dispatcher_.idle();
   const bool tried = only_last && dispatcher_.bars().InTrial(context_.now) && !closing_;
-  if ((goes_on || tried) && !dropping_ && orders().HasRoomToKeep()) return context_.switchboard.LookAgain(id_);
-  if (goes_on) call_.Expose();
+  const bool only_slow = !dispatcher_.trail().listening() && call_.IsOnlySlow(orders().outage_at(), context_.now);
+  if (((goes_on && !only_slow && !input_ended_) || tried) && !dropping_ && orders().HasRoomToKeep())
+    return context_.switchboard.LookAgain(id_);
+  if (goes_on && !input_ended_) call_.Expose();
   if (only_last) dispatcher_.bars().OnTrialOver(orders().written_replies().all, context_.now);
   outlet.Release(stream_.get());
 }
@@ -294,7 +296,8 @@ void Session::Step(bool news) {
 void Session::TickOften() {
   if (!stream_) return;
   dispatcher_.trail().Tick(flow());
-  if (call_.MustClose(context_.now) && dispatcher_.trail().listening() && stream_->queued_bytes() == 0) {
+  if (call_.MustClose(orders().outage_at(), context_.now) && dispatcher_.trail().listening() &&
+      stream_->queued_bytes() == 0) {
     context_.runtime.Count("gateway.pipeline_cut_off");
     return Detach().reset();
   }

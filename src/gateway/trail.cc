@@ -179,7 +179,7 @@ void Trail::LookAfterHangUp(const Flow& flow) {
 }
 
 void Trail::Watch(const Flow& flow) {
-  if (std::exchange(replies_, Replies()) != Replies()) moved_at_ = context_.now;
+  if (std::exchange(replies_, orders_.given().for_client) != orders_.given().for_client) moved_at_ = context_.now;
   // Some libraries time a whole call, so a few replies do not end a stall.
   stalled_ = (!flow.answered || flow.paused) && (stalled_ || context_.now - moved_at_ >= kStalledAfter);
   // It is read before the look that answers it.

@@ -49,11 +49,17 @@ class WholeCall {
   }
   bool streams() const { return streams_; }
 
-  // A nil has had to leave early, for want of memory.
+  // Other libraries time each read, so a pipeline that meets no outage must not fall silent for long.
+  bool IsOnlySlow(Instant outage_at, Instant now) const {
+    return now - outage_at > kLongestGap && now - began_at_ > 2 * kLongestGap;
+  }
+
+  // A nil has had to leave early, for that or for want of memory.
   void Expose() { exposed_ = true; }
   // If the pipeline has then stalled, only a close before the library's timeout keeps it from taking late replies.
-  bool MustClose(Instant now) const {
-    return exposed_ && !streams_ && now - input_at_ >= kTimeout - kLongestGap && now - input_at_ < kTimeout;
+  bool MustClose(Instant outage_at, Instant now) const {
+    return exposed_ && !streams_ && now - outage_at <= kLongestGap && now - input_at_ >= kTimeout - kLongestGap &&
+           now - input_at_ < kTimeout;
   }
 
  private:

@@ -109,6 +109,16 @@ TEST_F(GatewayWaits, ANilWaitsForACountAndForALongPipeline) {
   for (int i = 0; i <= kReads; ++i) ASSERT_EQ(app.Next(), "(nil)");
 }
 
+TEST_F(GatewayWaits, ANilNeitherSilencesNorEndsAPipelineThatIsOnlySlow) {
+  ASSERT_EQ(app.Call({"GET", "{n}absent"}), "(nil)");
+  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf("n")), {.delay = 2ms});
+  constexpr int kRounds = 2000;
+  app.stream().Write("GET {n}absent\r\n" + Times(kRounds, "INCR n\r\nGET n\r\n"));
+  EXPECT_EQ(app.Next(1s), "(nil)");
+  for (int i = 1; i < 2 * kRounds; ++i) app.Next();
+  EXPECT_EQ(app.Next(), std::to_string(kRounds));
+}
+
 TEST_F(GatewayWaits, AMalformedWriteVouchesForNoBackup) {
   ASSERT_EQ(app.Call({"SET", "k", "v"}), "OK");
   ASSERT_EQ(app.Call({"READONLY", "LOCAL"}), "OK");

@@ -197,7 +197,8 @@ class Process {
 
   void TellSiblings(bool leaves) {
     siblings_told_ = runtime_.Now();
-    if (!options_.gateway.tls || (!leaves && home_.alone())) return siblings_.Exchange(std::nullopt, siblings_told_);
+    const bool stays = options_.gateway.tls || (replaced_at_ && siblings_told_ - *replaced_at_ > kHurryAfter);
+    if (!stays || (!leaves && home_.alone())) return siblings_.Exchange(std::nullopt, siblings_told_);
     std::set<gateway::Sender> senders;
     Instant awake = siblings_told_;
     for (const Seat& seat : seats_) {
@@ -221,6 +222,7 @@ class Process {
   void Retire() {
     runtime_.Log(Severity::kInfo, "another process takes over");
     phase_ = Phase::kReplaced;
+    replaced_at_ = runtime_.Now();
     successor_ = std::move(suitor_);
     ++moves_;
     CloseDoors();
@@ -359,6 +361,7 @@ class Process {
   std::shared_ptr<gateway::Shared> shared_;
   Phase phase_ = Phase::kStarting;
   std::optional<Instant> stop_began_;
+  std::optional<Instant> replaced_at_;
   Duration crash_found_at_{};
   Siblings siblings_{home_, *shared_};
   Instant siblings_told_;
