@@ -30,4 +30,4 @@ Some 30 bytes for each trim while the archive is on. Release 0.4.0 ignores the f
 
 ## Two quick epochs
 
-BK5's test, which restarts both backups of 1,024 shards, then had a hole in two runs of five. In the one whose logs we read, no node held the log of three shards. An opening leaves out the spans that its checkpoint covers. If a node first learnt of that checkpoint from the opening, it trimmed the earlier epoch's records without holding them. It now keeps those spans from the lineage that it knew before, if both have an epoch in common.
+BK5's test, which restarts both backups of 1,024 shards, then had a hole in two runs of five. In the one whose logs we read, no node held the log of three shards. An opening leaves out the spans that its checkpoint covers. If a node first learnt of that checkpoint from the opening, it trimmed the earlier epoch's records without holding them. It now keeps those spans from the lineage that it knew before, if both have an epoch in common. `HeldForTheArchive.*` shows it. We inferred this cause from the code, and the hole has not come back since.

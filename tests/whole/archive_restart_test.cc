@@ -1,5 +1,6 @@
 // Nodes that restart while the archive is behind.
 
+#include "log/wal/log_store.h"
 #include "whole/harness/archive_script.h"
 #include "whole/harness/salvage_script.h"
 
@@ -87,6 +88,22 @@ TEST(ArchiveRestartInHaste, LeavesNoHoleThoughNoneWaitsForTheLast) {
   archive.drive().faults() = {};
   ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
   EXPECT_EQ(archive.Times().size(), 1);
+}
+
+TEST(HeldForTheArchive, AreTheCommittedRecordsOfAnEpochThatTheNextOpeningLeavesOut) {
+  sim::World world(1);
+  LogStore store(world.AddHost("node").Boot(), Settings(), [](ShardId, bool) {});
+  ASSERT_TRUE(Succeeded(store.Recover()));
+  store.HoldTrimmed(1h);
+  for (const auto& [epoch, index] : {std::pair{1U, 1U}, {1U, 2U}, {1U, 3U}, {2U, 3U}, {2U, 4U}})
+    store.Add(Record::Finish(Record::Draft(), 0, RecordKind::kWrites, {epoch}, index));
+  store.RememberCommitted(0, {{2}}, {{{{1}, 1}, {{2}, 3}}}, 0);
+  store.RememberCommitted(0, {{3}}, {{{{2}, 3}, {{3}, 5}}}, 3);
+  world.RunFor(1s);
+  std::vector<Record> held;
+  store.ReadHeld(0, 1, [&held](std::vector<Record> records) { held = std::move(records); });
+  world.RunFor(1s);
+  EXPECT_EQ(held.size(), 2);
 }
 
 }  // namespace
