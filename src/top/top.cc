@@ -60,7 +60,7 @@ ScanPace& Tops::scan_pace() { return impl_->searches.scan_pace(); }
 SavedTops& Tops::saved() { return impl_->saved; }
 RecentVersions& Tops::versions() { return impl_->versions; }
 
-void Tops::SetDebt(uint64_t bytes, bool /*cramped*/) { impl_->budget.SetDebt(bytes); }
+void Tops::SetDebt(uint64_t bytes) { impl_->budget.SetDebt(bytes); }
 
 bool Tops::has_spare_room() const { return impl_->budget.has_spare_room(); }
 bool Tops::has_room() const { return impl_->budget.has_room(); }

@@ -118,8 +118,8 @@ class Tops {
   // A range that is read whole must wait here before it is pinned. Its later steps wait by themselves.
   ScanPace& scan_pace();
   RecentVersions& versions();
-  // Only a write node tells of its debt, and of whether full disks leave it only deletions to take.
-  void SetDebt(uint64_t bytes, bool cramped);
+  // Only a write node tells of its debt.
+  void SetDebt(uint64_t bytes);
 
   // False while the memtables are over budget. Apply still works, but callers stop feeding them.
   bool has_room() const;

@@ -336,7 +336,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
       debt.spent_bytes += shard.debt_bytes();
     }
     budget_.SetDebt(debt);
-    tops_.SetDebt(debt.bytes, node_.no_shard_has_room());
+    tops_.SetDebt(debt.bytes);
     MeasureBacklog();
   }
 
