@@ -73,3 +73,19 @@ def test_a_write_whose_reply_a_proxy_has_dropped_is_not_run_again(tmp_path):
             proxy.sendall(b"INCR n\r\n")
             assert proxy.recv(100) == b":1\r\n"
         promised(Client((cluster.host, cluster.port)).ask("INCR n") != ":2", "one INCR counted twice")
+
+
+@known("GG6", seconds=10)
+def test_an_old_process_can_kill_a_client_that_has_just_connected_to_the_new_one(tmp_path):
+    with Cluster(tmp_path / "cluster", tls=True, **SHAPE) as cluster:
+        def connect():
+            return Client((cluster.host, cluster.port), cluster.ca_file)
+
+        operator = connect()
+        assert operator.ask("PING") == "+PONG"
+        cluster.start("gateway-1")
+        time.sleep(1)
+        for _ in range(10):
+            victim = connect()
+            assert victim.ask("CLIENT SETNAME victim") == "+OK"
+            promised(operator.ask("CLIENT KILL NAME victim") == ":1", "the client was not found")
