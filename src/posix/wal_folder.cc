@@ -217,10 +217,13 @@ class Pairing {
     if (!names) return Fail(names.error());
     for (const std::string& name : *names) {
       const fs::path segment = fs::path(kLog) / name;
-      if (std::error_code error; !fs::copy_file(data_path_ / segment, wal_path_ / segment, error))
-        return Fail(SystemError(error.value(), "can't copy the log to", (wal_path_ / segment).native()));
-      auto synced = wal.Open(segment, OpenMode::kWrite).and_then([](const auto& file) { return file->Sync(); });
-      if (!synced) return synced;
+      // std::filesystem::copy_file may take a copy that ran out of room for a whole one.
+      const Result<> copied = ReadWholeFile(data_path_ / segment, 2 * kGiB).and_then([&](const std::string& bytes) {
+        return wal.Open(segment, OpenMode::kWrite).and_then([&](const auto& file) {
+          return file->Write(0, bytes).and_then([&] { return file->Sync(); });
+        });
+      });
+      if (!copied) return Fail(copied.error().code, "can't copy the log to --wal-dir: " + copied.error().message);
     }
     return wal.SyncFolder(kLog);
   }

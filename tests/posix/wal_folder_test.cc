@@ -1,7 +1,9 @@
 #include "posix/wal_folder.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <filesystem>
 
 #include "posix/data_folder.h"
@@ -129,6 +131,21 @@ TEST_F(WalFolder, AMoveThatFailsOrIsAbandonedLeavesNoCopies) {
   EXPECT_EQ(Content("wal/log/1.log"), "records");
   EXPECT_EQ(Start("data", ""), "");
   EXPECT_TRUE(fs::is_empty(root / "wal"));
+}
+
+TEST_F(WalFolder, AMoveThatRunsOutOfRoomInsideASegmentKeepsTheLog) {
+  const std::string records(kMiB, 'r');
+  ASSERT_TRUE(ReplaceFile(root / "data/log/1.log", records));
+  rlimit usual{};
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit small{kMiB / 2, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small);
+  const std::string refusal = Start("data", "wal");
+  setrlimit(RLIMIT_FSIZE, &usual);
+  std::ignore = std::signal(SIGXFSZ, handler);
+  EXPECT_THAT(refusal, HasSubstr("can't copy"));
+  EXPECT_TRUE(Content("data/log/1.log") == records);
 }
 
 TEST_F(WalFolder, OneThatWasGivenUpIsRefusedIfItReturns) {

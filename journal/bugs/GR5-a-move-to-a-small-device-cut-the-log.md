@@ -1,0 +1,9 @@
+# GR5. A move to a `--wal-dir` that was too small cut the log short
+
+**Found by** a model acting as tester. Three nodes moved 24 MB of log to devices of 20 MiB. Each move succeeded, and no shard served again.
+
+**Cause.** `std::filesystem::copy_file` reported success for a copy that had run out of room. The move then removed the original.
+
+**Fix.** The move writes each segment through our own file layer, which reports a short write.
+
+**Test.** `WalFolder.AMoveThatRunsOutOfRoomInsideASegmentKeepsTheLog`.
