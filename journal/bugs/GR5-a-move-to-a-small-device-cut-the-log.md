@@ -6,4 +6,5 @@
 
 **Fix.** The move writes each segment through our own file layer, which reports a short write.
 
-**Test.** `WalFolder.AMoveThatRunsOutOfRoomInsideASegmentKeepsTheLog`.
+**Test.** `WalFolder.AMoveThatRunsOutOfRoomInsideASegmentKeepsTheLog` guards the new code, but passed before the fix too: a limit on a file's size does not fool `copy_file` as a full ext4 does.
+Only the tester's script, on real ext4 devices, shows the difference. It now finds all 800 keys.
