@@ -10,20 +10,15 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 
 | Id | Page |
 |---|---|
-| F1 | [A folder that is far from the leader never gets to claim its name](F1-a-far-folder-never-gets-to-claim-its-name.md) |
-| H60 | [Status says that no shard serves while all do, if they rest on a node that can't read its log](H60-status-counts-no-shard-beside-an-unreadable-log.md) |
 | O52 | [A backup whose link is too thin for its files never sheds them](O52-a-thin-backup-keeps-its-files.md) |
 | R32, R47 | [A start in debt, and failures that were never explained](R32-R47-a-slow-start-and-failures-never-explained.md) |
 | R35, R38, R40 | [What the controller can't do, or can't see](R35-R38-R40-what-the-controller-cannot-do.md) |
 | R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
-| AR4 | [Restarts during an outage of the place make a hole](AR4-restarts-in-an-outage-make-a-hole.md) |
-| AR5 | [A standby waits for clocks that were set back](AR5-a-standby-waits-for-clocks-that-were-set-back.md) |
-| FK2 | [Many ranges beside a large write in them get nodes found down (FK2, FK3)](FK2-ranges-beside-a-large-write-fell-nodes.md) |
-| FK4 | [Withheld log was set aside needlessly, and kept disks full](FK4-withheld-log-was-set-aside-needlessly.md) |
 | TL10 | [A client that has a thread to itself is never refused](TL10-a-lone-client-is-never-refused.md) |
-| TO4 | [A snapshot that follows a purge keeps the erased values](TO4-a-snapshot-after-a-purge-keeps-erased-values.md) |
 | W42 | [redis-py's cluster client sends a transaction again without its watch](W42-redis-py-resends-a-transaction-unwatched.md) |
+| UC3 | [The loss of one of two zones can stop the reads that should go on](UC3-the-loss-of-a-zone-stops-reads.md) |
+| UL8 | [Scans of one tag, in a surge with a failover, take write nodes to 2 or 3 GiB](UL8-scans-in-a-surge-swell-write-nodes.md) |
 
 ## Fixed in part
 
@@ -74,8 +69,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | W41 | [A library's default timeout repeated a pipeline that the gateway held](W41-a-default-timeout-repeated-a-pipeline.md) |
 | X24 | [After a restart, shards waited for a holder that only their proposed owner could not reach](X24-an-owner-that-could-not-reach-a-holder.md) |
 | X31 | [A new owner whose reads of the log hung kept its shards, and scans failed](X31-a-new-owner-whose-log-reads-hung.md) |
-| BK2 | [`snapshot create` gave a snapshot that could not be read](BK2-a-snapshot-that-was-never-readable.md) |
-| BK4 | [A missing base passed as sound](BK4-a-missing-base-passed-as-sound.md) |
 | FA1 | [Two standbys of one source both opened](FA1-two-standbys-both-opened.md) |
 | HW7, HW2, HW12, V13 | [A time in doubt was believed](HW7-HW2-HW12-V13-a-time-in-doubt-was-believed.md) |
 | KN2 | [Two sites took writes after an unplanned promotion](KN2-two-sites-took-writes.md) |
@@ -83,6 +76,13 @@ The case that first showed each of these no longer does, or only a part of it. I
 | OP6 | [A copy from disk images lost writes that a backup's image had](OP6-a-copy-lost-writes-that-an-image-had.md) |
 | TL4 | [A reload undid `CLIENT KILL`](TL4-a-reload-undid-client-kill.md) |
 | V5 | [Writes passed refusals (also V6, SU4, SU5 and HI3)](V5-writes-passed-refusals.md) |
+| AR5 | [A standby waits for clocks that were set back](AR5-a-standby-waits-for-clocks-that-were-set-back.md) |
+| OX1 | [Holders of three times the data refused overwrites half of the time](OX1-small-holders-refused-overwrites.md) |
+| UC10 | [A failed move to `--wal-dir` kept values that a purge should erase](UC10-a-failed-move-left-copies-of-the-log.md) |
+| UC5, UC9 | [Deadlines beside a page refused it, and expiry stretched a scan past its limit](UC5-UC9-scans-beside-deadlines.md) |
+| UO2, UO10 | [The place kept erased data that nothing needed](UO2-UO10-the-place-kept-erased-data.md) |
+| V19 | [A client that had closed its sending side got `-UNCERTAIN` early](V19-a-half-closed-client-got-uncertain-early.md) |
+| memory-limit | [Huge requests took a node past a small container's limit](memory-limit-huge-requests-passed-a-small-container.md) |
 
 ## With no page of their own
 
@@ -481,3 +481,36 @@ Many of these pages end with a narrower case that is left.
 | V17 | [Strangers could add lines to status](V17-strangers-added-gateways-to-status.md) |
 | V22 | [A returning member's last half second was set aside with no alarm](V22-the-last-half-second-raised-no-alarm.md) |
 | V24 | [`snapshot verify` passed over damaged receipts](V24-verify-passed-over-damaged-receipts.md) |
+| F1 | [A folder that is far from the leader never gets to claim its name](F1-a-far-folder-never-gets-to-claim-its-name.md) |
+| H60 | [Status says that no shard serves while all do, if they rest on a node that can't read its log](H60-status-counts-no-shard-beside-an-unreadable-log.md) |
+| AR4 | [Restarts during an outage of the place make a hole](AR4-restarts-in-an-outage-make-a-hole.md) |
+| FK2 | [Many ranges beside a large write in them get nodes found down (FK2, FK3)](FK2-ranges-beside-a-large-write-fell-nodes.md) |
+| FK4 | [Withheld log was set aside needlessly, and kept disks full](FK4-withheld-log-was-set-aside-needlessly.md) |
+| TO4 | [A snapshot that follows a purge keeps the erased values](TO4-a-snapshot-after-a-purge-keeps-erased-values.md) |
+| BK2 | [`snapshot create` gave a snapshot that could not be read](BK2-a-snapshot-that-was-never-readable.md) |
+| BK4 | [A missing base passed as sound](BK4-a-missing-base-passed-as-sound.md) |
+| FA2, FA4 | [Promotions with no proof, or with a fence that nobody read](FA2-FA4-promotions-with-no-proof-or-no-fence.md) |
+| FA9 | [Two backups stood in for each other, and `demote` waited](FA9-two-backups-stood-in-for-each-other.md) |
+| FK1 | [After a loss of etcd, a purge no longer named a node that was removed with its data](FK1-a-purge-forgot-a-removed-node.md) |
+| OP8, R60, O5 | [A drain was dropped, revived, or could not be called off](OP8-R60-O5-one-rule-for-drain-orders.md) |
+| SU3 | [A surge got a sound link named as slow](SU3-a-surge-blamed-a-sound-link.md) |
+| UC1, UC2, UC6, UC7, UC8, UC11, UC12 | [Each node trusted its own boot clock](UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) |
+| UC4, TS1 | [A doubt about the time changed new deadlines, and `confirm-time` could confirm the wrong clocks](UC4-TS1-spans-and-confirmations-in-a-doubt.md) |
+| UL1 | [Each reload refused a warned connection again](UL1-a-reload-forgot-a-warning.md) |
+| UL2 | [An orderly close passed for a reset](UL2-an-orderly-close-passed-for-a-reset.md) |
+| UL4 | [After a cut link, a repeat came before the close](UL4-a-repeat-overtook-a-close-on-a-cut-link.md) |
+| UL5, UL7 | [A busy gateway refused innocent writes](UL5-UL7-a-busy-gateway-refused-innocent-writes.md) |
+| UL6 | [A frozen earlier process counted twice](UL6-a-frozen-old-process-counted-twice.md) |
+| UO1, UO5, UO7 | [Switches that followed an earlier promotion](UO1-UO5-UO7-switches-that-followed-an-earlier-one.md) |
+| UO11 | [`tercet upgrade` passed over an old controller](UO11-an-old-controller-passed-for-a-spare.md) |
+| UO3, UO4 | [One request at a time never caught up](UO3-UO4-one-request-at-a-time-never-caught-up.md) |
+| UO6 | [A repeated flag silently dropped all but its last value](UO6-a-repeated-flag-dropped-a-value.md) |
+| UO8 | [A snapshot of a standby dropped keys](UO8-a-snapshot-of-a-standby-dropped-keys.md) |
+| UO9 | [The advice of `verify` took a node down](UO9-verifys-advice-took-a-node-down.md) |
+| V12 | [With a thousand shards, hand-offs came minutes late](V12-hand-offs-came-late-with-many-shards.md) |
+| V16 | [With default settings, memtables took up to 4 GiB](V16-memtables-took-up-to-4-gib.md) |
+| V25 | [A machine whose nodes disagreed made a second zone](V25-a-disputed-machine-made-a-second-zone.md) |
+| part-files | [`.part` files stayed beside their finished copies](part-files-stayed-beside-their-copies.md) |
+| purge-crawled | [A purge crawled on a full disk](purge-crawled-on-a-full-disk.md) |
+| scratch-folders | [Scratch folders of killed commands stayed](scratch-folders-of-killed-commands-stayed.md) |
+| tiny-disks | [Many shards on a tiny disk served no reads after a power cut](tiny-disks-the-reserve-was-too-small-for-the-seals.md) |
