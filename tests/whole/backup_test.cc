@@ -1,3 +1,4 @@
+#include "whole/harness/gateway_host.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -197,22 +198,23 @@ TEST_F(Backup, ALocalReadDoesNotGoBackwardWhenTheTopIsRebuilt) {
   Put("k", "old");
   for (int i = 0; i < 40; ++i) Put("{k}" + std::to_string(i), Noise(8 * kKiB));
   world.RunFor(100ms);
-  Client reader(cluster, Source::kLocal);
-  ASSERT_EQ(reader.Run(Get("k"), "backup-1").found, Values{"old"});
+  GatewayHost gateway(cluster, {});
+  Client reader(cluster, Source::kLocal, &gateway);
+  ASSERT_EQ(reader.Run(Get("k")).found, Values{"old"});
   for (int i = 0; i < 140; ++i) Put("filler", Noise(8 * kKiB));
   Put("k", "new");
   Put("filler", "carries the commit position");
   world.RunFor(20ms);
-  ASSERT_EQ(reader.Run(Get("k"), "backup-1").found, Values{"new"});
+  ASSERT_EQ(reader.Run(Get("k")).found, Values{"new"});
 
   sim::Drive& drive = cluster.host("backup-1").drive();
   for (const std::string& path : drive.Files()) {
     if (path.starts_with("top/")) drive.Damage(path, 100);
   }
   drive.faults().delay = 10ms;
-  Begin(reader, Prefix("{k}"), "backup-1");
+  Begin(reader, Prefix("{k}"), "");
   ASSERT_TRUE(world.RunUntil([&] { return world.counter("top.rebuilt") > 0; }, 1s));
-  Begin(reader, Get("k"), "backup-1");
+  Begin(reader, Get("k"), "");
   world.RunFor(1s);
   EXPECT_TRUE(EveryAnswerRight(cluster));
 }

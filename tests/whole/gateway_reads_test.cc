@@ -61,11 +61,15 @@ TEST_F(GatewayReads, EveryConnectionSeesAWriteOfAnother) {
 
 TEST_F(GatewayReads, ALocalReadShowsWhatAScanAcrossShardsHasShown) {
   world.SlowLink(cluster.host(cluster.OwnerOf("k")), cluster.host(Backups().back()), {.delay = 30ms});
-  for (int i = 1; i <= 10; ++i) {
-    const std::string value = std::to_string(i);
-    Put("k", value);  // Not through the gateway.
-    ASSERT_EQ(app.Call({"RANGE", "a", "z"}), "[k, " + value + "]");
-    for (PlainClient* reader : {&one, &other}) ASSERT_EQ(reader->Call({"GET", "k"}), value);
+  int keys = 1;
+  for (const Command& scan :
+       std::vector<Command>{{"RANGE", "a", "z"}, {"PREFIX", "k"}, {"SCAN", "0", "COUNT", "100"}, {"DBSIZE"}}) {
+    for (int i = 0; i < 10; ++i) {
+      const std::string key = "k" + std::to_string(++keys);
+      Put(key, "v");  // Not through the gateway.
+      ASSERT_THAT(app.Call(scan), testing::HasSubstr(scan[0] == "DBSIZE" ? std::to_string(keys) : key));
+      for (PlainClient* reader : {&one, &other}) ASSERT_EQ(reader->Call({"GET", key}), "v") << scan[0];
+    }
   }
 }
 
