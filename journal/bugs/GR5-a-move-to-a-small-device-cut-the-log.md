@@ -7,4 +7,4 @@
 **Fix.** The move writes each segment through our own file layer, which reports a short write.
 
 **Test.** `WalFolder.AMoveThatRunsOutOfRoomInsideASegmentKeepsTheLog` guards the new code, but passed before the fix too: a limit on a file's size does not fool `copy_file` as a full ext4 does.
-Only the tester's script, on real ext4 devices, shows the difference. It now finds all 800 keys.
+`test_a_move_to_a_device_that_is_too_small*` uses a real ext4, and fails without the fix. The tester's script now finds all 800 keys.

@@ -514,3 +514,4 @@ Many of these pages end with a narrower case that is left.
 | purge-crawled | [A purge crawled on a full disk](purge-crawled-on-a-full-disk.md) |
 | scratch-folders | [Scratch folders of killed commands stayed](scratch-folders-of-killed-commands-stayed.md) |
 | tiny-disks | [Many shards on a tiny disk served no reads after a power cut](tiny-disks-the-reserve-was-too-small-for-the-seals.md) |
+| GR5 | [A move to a `--wal-dir` that was too small cut the log short](GR5-a-move-to-a-small-device-cut-the-log.md) |

@@ -4,6 +4,8 @@ import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
+import pytest
+
 from faults.rig import DEADLINE
 from support.cluster import TERCET, wait_until
 from support.isolated import IsolatedCluster
@@ -80,6 +82,30 @@ def test_the_log_moves_there_and_outlasts_a_missing_a_full_and_a_lost_device(tmp
             for key, value in (("before", "1"), ("after", "a value to find"), ("key", "last")):
                 await_reply(cluster, value, "GET", key)
             assert damaged(cluster) > 0
+
+
+def test_a_move_to_a_device_that_is_too_small_fails_and_keeps_the_log(tmp_path):
+    with IsolatedCluster(tmp_path / "cluster", {"hand_off_after": "1h"}, write=1, merge=1, backup=2,
+                         shards=2) as cluster:
+        await_reply(cluster, "OK", "SET", "first", "1")
+        node = cluster.node(NAME)
+        cluster.inside("redis-benchmark", "-h", node["host"], "-p", node["port"], *"-t set -d 30000 -n 800 -q".split())
+        cluster.kill(NAME)
+        log = Path(node["data_dir"], "log")
+        before = {segment.name: segment.stat().st_size for segment in log.glob("*.log")}
+        assert max(before.values()) > 20 << 20
+
+        device, image = tmp_path / "device", tmp_path / "image"
+        device.mkdir()
+        # A full ext4 takes a little more after it has refused a write.
+        subprocess.run(["mkfs.ext4", "-q", "-m0", "-b4096", "-N8000", image, "20M"], check=True)
+        cluster.inside("mount", "-o", "loop", image, device, check=False)
+        if not cluster.inside("ls", device):
+            pytest.skip("this test needs a loop device")
+        refused = subprocess.run(command(cluster, f"--wal-dir={device}/wal"), capture_output=True, text=True,
+                                 timeout=60)
+        assert refused.returncode != 0 and "No space left" in refused.stderr
+        assert {segment.name: segment.stat().st_size for segment in log.glob("*.log")} == before
 
 
 @contextmanager
