@@ -9,12 +9,13 @@
 
 namespace tercet::whole {
 
-// One connection to a gateway, as a client makes that knows nothing of clusters. It has no timeout, and records
-// nothing.
+// One connection to a gateway or a node, as a client makes that knows nothing of clusters. It has no timeout, and
+// records nothing.
 class PlainClient final : StreamHandler {
  public:
-  PlainClient(Cluster& cluster, GatewayHost& gateway)
-      : world_(cluster.world()), stream_(gateway.runtime().network().Connect(gateway.address())) {
+  PlainClient(Cluster& cluster, GatewayHost& gateway) : PlainClient(cluster, gateway.runtime(), gateway.address()) {}
+  PlainClient(Cluster& cluster, Runtime& from, const Address& to)
+      : world_(cluster.world()), stream_(from.network().Connect(to)) {
     stream_->SetHandler(this);
   }
 

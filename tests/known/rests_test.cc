@@ -1,0 +1,285 @@
+// What the fixes of other bugs have left open. test_rests.py runs each, with and without its trigger.
+
+#include <fmt/core.h>
+
+#include "control/admin/purger.h"
+#include "known/promised.h"
+#include "whole/harness/disks.h"
+#include "whole/harness/expiry_script.h"
+#include "whole/harness/plain_client.h"
+#include "whole/harness/salvage_script.h"
+#include "whole/harness/two_sites.h"
+
+namespace tercet::whole {
+namespace {
+
+using testing::HasSubstr;
+
+// The error of a scan, or nothing. A Client would hang up before a scan's time is over.
+std::string RefusalOf(Cluster& cluster, const std::string& node, const Command& scan) {
+  Runtime& runtime = cluster.world().AddHost(fmt::format("scanner-{}", cluster.NextNumber())).Boot();
+  const std::string reply = PlainClient(cluster, runtime, cluster.AddressOf(node)).Call(scan);
+  return reply.starts_with('[') ? "" : reply;
+}
+
+class KnownRest : public SalvageScript {
+ protected:
+  explicit KnownRest(const Settings& settings = TinySettings(), uint32_t writes = 2)
+      : SalvageScript({.shards = 1, .writes = writes, .merges = 1, .backups = 1, .settings = settings}) {}
+
+  const std::vector<std::string> holders{"merge-1", "backup-1"};
+};
+
+TEST_F(KnownRest, APurgeRunsDuringAnOutageOfTheArchivesPlace) {
+  ArchiveOperator archive(cluster);
+  ASSERT_TRUE(archive.Start() && archive.AwaitPresent());
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).CutOffPlaces(true);
+  // Far under the quarter of the debt limit that a node holds for the archive.
+  for (int i = 0; i < 20; ++i, world.RunFor(1s)) Put("k", Noise(10 * kKiB));
+  const control::Purge purge{cluster.NextNumber()};
+  const auto ignore = [](const auto&) {};
+  if (Triggered()) cluster.admin().Follow(purge, ignore, ignore);
+  world.RunFor(1min);
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).CutOffPlaces(false);
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent(5min)));
+  Promised(archive.Times().size() == 1, "the archive has a hole");
+}
+
+// The write nodes can commit without the backup, so it may lag.
+struct KnownImages : KnownRest {
+  KnownImages() : KnownRest(TinySettings(), 3) {}
+};
+
+TEST_F(KnownImages, HoldersAreImagedBeforeAHandOffAndMembersAfterItsTrim) {
+  Put("k", "old");
+  HandOver();
+  const std::vector<std::string> writers = cluster.Nodes(Role::kWrite);
+  std::map<std::string, sim::DiskImage> images;
+  cluster.host("backup-1").Pause(true);
+  Put("k", "new");
+  for (const std::string& name : Triggered() ? holders : writers) images[name] = cluster.host(name).drive().Save();
+  cluster.host("backup-1").Pause(false);
+  world.RunFor(30s);
+  for (const std::string& name : Triggered() ? writers : holders) images[name] = cluster.host(name).drive().Save();
+  CutPowerOf(cluster.Nodes());
+  for (const auto& [name, image] : images) cluster.host(name).drive().Restore(image);
+  StartAll(cluster.Nodes());
+  world.RunFor(30s);
+  for (int tries = 0; tries < 3 && !cluster.AwaitHealthy(30s); ++tries) SalvageOnceStuck();
+  const check::Operation read = client.Insist(Get("k"));
+  ASSERT_EQ(read.error, "");
+  Promised(read.found == Values{"new"}, "a write that was acknowledged before the first image is lost");
+}
+
+struct KnownRestore : testing::Test, TwoSites {
+  KnownRestore() : TwoSites(1, {}, {}) {}
+};
+
+TEST_F(KnownRestore, ARestoreIsStoppedForLongerThanTheArchiveKeepsItsSecond) {
+  const Diary diary(source);
+  ASSERT_TRUE(Succeeded(archive.Start(Triggered() ? 5s : 5min, 2s)));
+  const UnixMs second = archive.AwaitPresent().value();
+  const auto rows = archive.Export(second);
+  const restore::Restorer::Order order{{"", true, second}};
+  CopyPlace();
+  {
+    Tool first(target);
+    first.host().StallPool(Pool::kMerge, true);
+    ASSERT_TRUE(Succeeded(first.Restore(order).AwaitOutput("Loaded 0")));
+  }
+  target.world().RunFor(30s);
+  const Result<std::string> outcome = Tool(target).Restore(order).Await();
+  if (!outcome) return Promised(false, "the second command fails: " + outcome.error().message);
+  EXPECT_TRUE(Succeeded(TargetHolds(rows)));
+}
+
+struct KnownLogOfTwo : KnownRest {
+  KnownLogOfTwo() : KnownRest(TinySettings(), 1) {}
+};
+
+TEST_F(KnownLogOfTwo, AScanRunsBesideAWriteInDoubtOnAFullDisk) {
+  Put("{t}k", "v");
+  sim::Drive& drive = cluster.host("backup-1").drive();
+  drive.faults().capacity_bytes = drive.used_bytes();
+  if (Triggered()) {
+    ASSERT_EQ(client.Run(Set("large", Noise(2 * kMiB))).error, "UNCERTAIN");
+  }
+  world.RunFor(10s);
+  ASSERT_EQ(Client(cluster).Run(Get("{t}k")).found, Values{"v"});
+  const check::Operation scan = Client(cluster).Insist(Prefix("{t}"));
+  Promised(scan.found == Values{"v"}, "a scan of another slot gets " + scan.error);
+}
+
+TEST_F(KnownRest, NoHolderHasAllOfAShardsFiles) {
+  constexpr int kKeys = 4000;
+  cluster.host("merge-1").StallPool(Pool::kMerge, true);  // So a read must look into several tables.
+  for (int run = 0; run < 4; ++run, HandOver()) {
+    for (int i = run; i < kKeys; i += 4) Put(std::to_string(i), Noise(200));
+  }
+  const std::set<FileId> files = ListedFiles(cluster, 0);
+  CutPowerOf(cluster.Nodes());
+  size_t turn = 0;
+  for (const std::string& path : cluster.host("merge-1").drive().Files()) {
+    if (!path.starts_with("deep/") || !path.ends_with(".data")) continue;
+    sim::Drive& drive = cluster.host(holders[Triggered() ? turn++ % 2 : 0]).drive();
+    for (const std::string& copy : drive.Files()) {
+      if (!copy.ends_with(path.substr(path.rfind('/')))) continue;
+      ASSERT_TRUE(drive.Remove(copy));
+    }
+  }
+  std::set<FileId> left = FilesOnDisk(cluster, "merge-1", 0);
+  ASSERT_THAT(left, testing::Not(testing::IsSupersetOf(files)));
+  left.merge(FilesOnDisk(cluster, "backup-1", 0));
+  ASSERT_THAT(left, testing::IsSupersetOf(files));
+  // So neither has copied the rest yet.
+  world.SlowLink(cluster.host("merge-1"), cluster.host("backup-1"), {.bytes_per_second = 4 * kKiB});
+  StartAll(cluster.Nodes());
+  world.RunFor(10s);
+  for (int i = 0; i < 100; ++i) {
+    const std::string error = client.Insist(Get(std::to_string(i)), 5s).error;
+    if (error.empty()) continue;
+    return Promised(cluster.Status().value().at("shards").at("serving") == 0,
+                    "the shard counts as serving, and a read gets " + error);
+  }
+}
+
+TEST_F(KnownRest, NoWriteNodeReachesARestartedMember) {
+  Put("k", "v");
+  cluster.Add(Role::kBackup);
+  world.RunFor(10s);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  const std::string member = cluster.NameOf(cluster.PlacementOf("k").members.back());
+  const std::string voteless = member == "backup-1" ? "backup-2" : "backup-1";
+  CutPowerOf(cluster.Nodes());
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) Cut(name, Triggered() ? member : voteless);
+  StartAll(cluster.Nodes());
+  world.RunFor(2min);
+  if (Read("k") == Values{"v"}) return;
+  ASSERT_THAT(Stuck(), HasSubstr(member));
+  Promised(false, "every node is up, and the shard waits for " + Stuck());
+}
+
+// Each step of a scan takes a round trip to a holder, and those are far away.
+struct KnownLongScan : Script {
+  explicit KnownLongScan(const Settings& settings)
+      : Script({.shards = 1, .writes = 3, .backups = 0, .settings = settings}) {}
+
+  void MoveHoldersAway(const sim::Slowness& slowness) {
+    for (const std::string& holder : cluster.Nodes(Role::kMerge)) {
+      for (const std::string& name : cluster.Nodes(Role::kWrite))
+        world.SlowLink(cluster.host(holder), cluster.host(name), slowness);
+    }
+  }
+  void WriteAnotherKeyEvery(Duration pause) {
+    for (Duration at{}; at < 20s; at += pause)
+      world.After(at, [this] { client.Submit(Set("other", "v"), [](const auto&) {}); });
+  }
+  void PromisedToBeAnswered(const std::string& known_refusal) {
+    const std::string refusal = RefusalOf(cluster, cluster.OwnerOf("{t}"), {"PREFIX", "{t}"});
+    ASSERT_THAT(refusal, testing::AnyOf("", HasSubstr(known_refusal)));
+    Promised(refusal.empty(), "the scan gets " + refusal);
+  }
+  void InBatches(const std::string& verb, int runs) {
+    constexpr int kBatchesPerRun = 7;
+    for (int batch = 0; batch < runs * kBatchesPerRun; ++batch) {
+      Command command{verb};
+      for (int i = 0; i < 10'000; ++i) {
+        command.push_back(fmt::format("{{t}}{:02}:{}{}", batch / kBatchesPerRun, batch % kBatchesPerRun, i));
+        if (verb == "MSET") command.emplace_back("v");
+      }
+      const Reply reply = client.Call(cluster.OwnerOf("{t}"), command);
+      ASSERT_NE(reply.type, Reply::Type::kError) << reply.text;
+    }
+  }
+};
+
+struct KnownScanOfManyKeys : KnownLongScan {
+  explicit KnownScanOfManyKeys(Duration hand_off_after = Settings().hand_off_after)
+      : KnownLongScan({.hand_off_after = hand_off_after, .direct_clients = true}) {}
+
+  void SetUp() override {
+    KnownLongScan::SetUp();
+    InBatches("MSET", 4);
+    world.RunFor(2min);
+    MoveHoldersAway({.delay = 20ms});
+  }
+};
+
+// Writes make the scan read short pages, so it takes many more round trips.
+TEST_F(KnownScanOfManyKeys, AnotherKeyGetsFiftyWritesASecondDuringALongScan) {
+  if (Triggered()) WriteAnotherKeyEvery(20ms);
+  PromisedToBeAnswered("too much to read");
+}
+
+struct KnownScanWithLittleTime : KnownLongScan {
+  KnownScanWithLittleTime() : KnownLongScan({.hand_off_after = 1s, .request_timeout = 500ms, .direct_clients = true}) {}
+};
+
+TEST_F(KnownScanWithLittleTime, APageSpansManyRunsOfDeletedKeys) {
+  constexpr int kRuns = 24;
+  InBatches("MSET", kRuns);
+  // Without the trigger, the live keys come last, and the deletions make one run.
+  for (int run = 0; run < kRuns; ++run) Put(fmt::format("{{t}}{:02}", Triggered() ? run : 50 + run), "live");
+  world.RunFor(10s);
+  cluster.host(cluster.MergerOf("{t}")).StallPool(Pool::kMerge, true);  // So no merge drops the deletions.
+  InBatches("DEL", kRuns);
+  HandOver();
+  MoveHoldersAway({.delay = 80ms});
+  Reply reply;
+  for (int tries = 0; tries < 30; ++tries) {
+    reply = Client(cluster).Call(cluster.OwnerOf("{t}"), {"PREFIX", "{t}", "LIMIT", std::to_string(kRuns)});
+    if (reply.type == Reply::Type::kArray) return;
+  }
+  ASSERT_THAT(reply.text, HasSubstr("too much to read"));
+  Promised(false, "every try of a small page gets " + reply.text);
+}
+
+struct KnownExpiry : Expiry {
+  KnownExpiry() : Expiry({.shards = 16, .writes = 3}) {}
+};
+
+TEST_F(KnownExpiry, KeysExpireInTheRangeOfAScanOverSlowLinks) {
+  const Instant first = world.Now() + 1min;
+  for (int i = 0; i < 4000; ++i) {
+    const Duration ttl = std::chrono::floor<std::chrono::milliseconds>(first + i * 10ms - world.Now());
+    const Request set = Set(fmt::format("{}{}", cluster.TagIn(i % cluster.shape().shards), i), "v");
+    ASSERT_EQ(client.Insist(Expiring(set, Triggered() ? ttl : kDay)).error, "");
+  }
+  for (const std::string& a : cluster.Nodes()) {
+    for (const std::string& b : cluster.Nodes()) {
+      if (a < b) world.SlowLink(cluster.host(a), cluster.host(b), {.delay = 100ms});
+    }
+  }
+  world.RunFor(first + 1s - world.Now());
+  for (int scans = 0; scans < 10; ++scans) {
+    const std::string refusal = RefusalOf(cluster, "write-1", {"PREFIX", "{", "LIMIT", "1000"});
+    if (!refusal.empty()) return Promised(false, "nobody writes, and a scan gets " + refusal);
+  }
+}
+
+TEST_F(KnownExpiry, TheWholeClusterStartsWithEveryClockAnHourAhead) {
+  ASSERT_EQ(Say("SET k v EX 1800"), "OK");
+  StopAllWithClocksAt(Triggered() ? 1h : 0h);
+  world.RunFor(10s);
+  SetClocks(cluster.Nodes(), 0s);
+  Promised(Read("k") != Values{std::nullopt}, "a key with half an hour to live is gone");
+}
+
+struct KnownOrderlyStop : Script {
+  KnownOrderlyStop() : Script({.shards = 2048, .writes = 3, .settings = {.direct_clients = true}}) {}
+};
+
+TEST_F(KnownOrderlyStop, AScanRunsWhileAWriteNodeStops) {
+  for (int i = 0; i < 10; ++i) Put(fmt::format("{{m{}}}", i), "v");
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 100ms;
+  if (Triggered()) cluster.Stop("write-2");
+  for (const Instant end = world.Now() + 15s; world.Now() < end; world.RunFor(100ms)) {
+    const std::string refusal = RefusalOf(cluster, "write-1", {"PREFIX", "{m"});
+    if (refusal.empty()) continue;
+    ASSERT_THAT(refusal, HasSubstr("no snapshot of all shards"));
+    return Promised(false, "a scan gets " + refusal);
+  }
+}
+
+}  // namespace
+}  // namespace tercet::whole

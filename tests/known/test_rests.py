@@ -1,0 +1,59 @@
+"""Runs the cases of rests_test.cc."""
+
+from known.marks import known
+from known.test_simulated import simulate_with_control
+
+
+@known("K36", seconds=1, strict=True)
+def test_a_purge_leaves_no_hole_in_an_archive_that_lags():
+    simulate_with_control("APurgeRunsDuringAnOutageOfTheArchivesPlace")
+
+
+@known("OP6", seconds=1, strict=True)
+def test_a_copy_from_images_has_every_write_from_before_the_first():
+    simulate_with_control("HoldersAreImagedBeforeAHandOffAndMembersAfterItsTrim")
+
+
+@known("K37", seconds=2, strict=True)
+def test_a_restore_goes_on_with_its_second_however_long_it_was_stopped():
+    simulate_with_control("ARestoreIsStoppedForLongerThanTheArchiveKeepsItsSecond")
+
+
+@known("H9", seconds=1, strict=True)
+def test_a_write_in_doubt_holds_up_no_scan_of_another_slot():
+    simulate_with_control("AScanRunsBesideAWriteInDoubtOnAFullDisk")
+
+
+@known("X17", seconds=1, strict=True)
+def test_a_shard_whose_reads_are_refused_does_not_count_as_serving():
+    simulate_with_control("NoHolderHasAllOfAShardsFiles")
+
+
+@known("X24", seconds=1, strict=True)
+def test_a_shard_serves_though_no_write_node_reaches_a_restarted_member():
+    simulate_with_control("NoWriteNodeReachesARestartedMember")
+
+
+@known("writes starve a long scan", seconds=3, strict=True)
+def test_a_few_writes_of_another_key_make_no_long_scan_fail():
+    simulate_with_control("AnotherKeyGetsFiftyWritesASecondDuringALongScan")
+
+
+@known("H25", seconds=20, strict=True)
+def test_a_page_gets_past_any_number_of_runs_of_deletions():
+    simulate_with_control("APageSpansManyRunsOfDeletedKeys")
+
+
+@known("UC9", seconds=2, strict=True)
+def test_expiring_keys_starve_no_scan_over_slow_links():
+    simulate_with_control("KeysExpireInTheRangeOfAScanOverSlowLinks")
+
+
+@known("V13", seconds=1, strict=True)
+def test_a_start_with_every_clock_ahead_expires_no_key_early():
+    simulate_with_control("TheWholeClusterStartsWithEveryClockAnHourAhead")
+
+
+@known("K13", seconds=10, strict=True)
+def test_no_scan_is_refused_during_an_orderly_stop():
+    simulate_with_control("AScanRunsWhileAWriteNodeStops")
