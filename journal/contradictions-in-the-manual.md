@@ -74,4 +74,5 @@ A model that listed the promises of 0.4.0 found 26 contradictions, and 25 promis
 | K6; V1, V2, V4, V14, V15, V18, V21 | The price of a fix, which the manual states once |
 | K41; V11 | Limits of speed, in sizing.md |
 | K43 | No conflict: the runbook gives the rule, and the changelog one exception |
-| K13, K36, K37; V23 | **Open,** and not yet tried |
+| V23 | It seems to have ended with V12: one seed with 1,024 shards had its space back within 70 s |
+| K13, K36, K37 | **Open,** with expected failures. No fix has been tried |

@@ -15,15 +15,25 @@ benchmarks/compare.py --dir scratch --up='--write 3 --merge 1 --backup 2' --no-r
 
 The medians are 11% and 2% lower, and both lie within the old range. Runs this short would not show a loss of a tenth. Each bug's page has its cost in availability.
 
+The later fixes have not been timed. Those most likely to cost are the smaller default of `memtable_bytes`, hand-offs of every shard within `hand_off_after`, and the extra copy of each log record for X31.
+
 ## Testing
 
-Three models tested 0.4.0 and reported 32 finds. Four more tried to break the fixes and reported 30, about a third of them caused by a fix.
-So a fix that nobody else has tried should not be trusted. The second fixes, of those 30, have had no such try, and nor have those of CO2, SU1, SU2, V5, HI1, HI2, HW8 and HW13.
+| Code | Testers, all models | Finds |
+|---|---|---|
+| 0.4.0 | 3 | 32 |
+| The first fixes | 4 | 30, a third of them caused by a fix |
+| b01d0733 | 3 | 31. Four records with 5.1 million requests broke no rule; a fifth, on an overloaded machine, broke two of recovery |
+| The fixes after b01d0733 | 6 | 30, 13 of them caused by a fix |
+
+So a fix that nobody else has tried should not be trusted. The fixes of those last 30 have had no such try. X31, X24, O63, H5, X42, Y1, V8, Y2, W8, H9, H26 and tiny-disks were only read, and most of UL1 to UL7 not even that.
 
 ## Leads
 
-- With 1,024 shards, 30 ms for each request to S3 and a restarted backup, `demote` had not returned after a minute, in 2 of 2 runs on a very busy machine. Its new audit may start again and again.
-- A raise of `keep_versions_for` may be lost if the owner dies before its next manifest, and the setting is then lowered.
-- `FullCluster.RefusesGrowthAndDeletesItsWayOut/backup` failed on several commits, as the disks stopped being full after 8.5 s and not 8. It later passed 20 of 20 shifts. Neither was traced.
-- `Namesake.GivesTheNameBackToTheFolderThatShardsWaitFor` failed on 10 of 40 shifts, apparently by F1.
-- Most new simulated tests of the archive were never run against the old code.
+- An older case that restarts the nodes of 16,384 shards failed once on an overloaded machine, with 15 of 64 sampled shards taking no write. No rerun finished; on that machine 0.4.0 did not even start. It needs a quiet one.
+- Under such load, a new cluster's `local up` once asked for `confirm-nodes`.
+- `Pacing.ClientsThatWait*` fails on 5 to 10% of draws. About one gateway seed in 800 gets the `-UNCERTAIN` of a third owner, which the checker does not allow.
+- `BackupShard::Pin` does not check whether a standby is being loaded again.
+- `Restoration::switched` stays set, so a second `promote` may report success after the source was forced open.
+- `Series::Put` may allocate for every record since an old one that a salvage takes back.
+- Seed 615 can no longer be replayed. `TimeSeeds` now judges deadlines by the true time.

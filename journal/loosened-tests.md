@@ -59,3 +59,19 @@ These were read at 07c66512, and not run in their old forms.
 | Repeats at a gateway | A write that never left may now run in the repeat, and each count is still at most once. W41's outage of 8 s still outlasts the library's timeout |
 | Promotions and damaged objects | They name their aim, and verify must name more |
 | Upgrades | The two old tests moved to `test_earlier_releases.py` |
+
+## The later changes for 0.5.0
+
+Six models that had written none of them read these. We then mended what they found in the tests of expiry, of local reads and of thousands of shards, and the authors did so for drains and twins. Nobody has confirmed a mend of these.
+
+| Test | What is lost |
+|---|---|
+| `LEFTOUT` in the checker | Every fault test allows it, and one earlier refusal on the connection and slot excuses it for good |
+| `FENCED` in the checker, and go-redis's crowd | The excuse is now 11 s, but any call of 0.4 s renews it, with no cap |
+| AR4's hasty restarts | The debt limit is 32 MiB and not 16, at which 4 of 6 seeds passed the quarter that the archive may hold |
+| X31, H60, TO4 | Simulated tests replace those of real processes. Two older tests of a hung log now use records of 600 KiB |
+| X42 | The absent member no longer returns |
+| V8 | Starts may fail for ten minutes, where the expected failure demanded that the first succeed |
+| Y1 | The tests call `SecureNames` themselves, so they don't show that a start does |
+| `Pacing.*` | One test keeps its larger memtables |
+| UL8's expected failure | It showed the bug in 0 of 5 runs |

@@ -34,7 +34,7 @@ def test_a_shard_serves_though_no_write_node_reaches_a_restarted_member():
     simulate_with_control("NoWriteNodeReachesARestartedMember")
 
 
-@known("writes starve a long scan", seconds=3, strict=True)
+@known("SP1", seconds=3, strict=True)
 def test_a_few_writes_of_another_key_make_no_long_scan_fail():
     simulate_with_control("AnotherKeyGetsFiftyWritesASecondDuringALongScan")
 
