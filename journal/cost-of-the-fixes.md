@@ -28,7 +28,7 @@ Commit a7fd9ac also has the bounds on requests and the fixes of full disks. It t
 
 The cost of a write is again within the spread. The median rate is 6% lower and the median p99 twice as high, but the runs overlap, and three can't tell that from noise.
 
-Commit c29cd87 has all the fixes. The manual has its [runs of the mix](#the-runs-of-030-that-the-manual-showed) and its [pauses](../docs/failover.md#this-version-against-020), each in turn with 0.2.0.
+Commit c29cd87 has all the fixes. The manual has its [runs of the mix](#the-runs-of-030-that-the-manual-showed) and its [pauses](#failover-against-020), each in turn with 0.2.0.
 Its medians are 4% lower in writes per core-second and 3% lower in rate, and the runs overlap. But all three series put the median rate at or below that of 0.2.0, so a cost of a few percent is likely.
 Of the pauses, only that of a frozen standby looks longer: 122 ms against 94 at the median.
 
@@ -50,3 +50,20 @@ The fixes were measured only together. The runs are short, and have no move or T
 
 Marks, the log's end mark, the lease and measured time were timed only together ([figures](figures-of-0.2.0.md#the-fixes-of-040-against-030)). Each of three runs was 2 to 6% behind its neighbour of 0.3.0
 in writes per core-second, and 17 to 24% behind in `RANGE`'s p99. The medians lie inside 0.3.0's range, so a cost of about 3% is likely but not shown.
+
+## Failover against 0.2.0
+
+```sh
+benchmarks/failover.py --dir /srv/scratch --server-cores 0-15 --load-cores 16-27 --probe-cores 28-31 --write 6 --rate 400k \
+  --warmup 5 --settle 1 --hold 2.5 --trials 2 --events write-killed write-frozen backup-killed -- --meters 40k
+```
+
+The two programs took turns at this command, on an idle guest with 32 AMD EPYC vCPUs. Each figure is the longest pause of writes in one run, in milliseconds. Every answer was right.
+
+| Event | c29cd87 | Release 0.2.0 (ee9ffea) |
+|---|---|---|
+| Owner killed | 90, 71, 68 | 84, 63, 94 |
+| Owner frozen | 660, 661, 657 | 661, 655, 675 |
+| Standby killed | 44, 85, 50 | 69, 94, 40 |
+| Standby frozen | 110, 167, 122 | 92, 111, 94 |
+| Backup killed | 26, 25, 27 | 32, 25, 30 |
