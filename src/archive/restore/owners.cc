@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "peer/command_options.h"
 #include "scan/fan_out.h"
 
 namespace tercet::restore {
@@ -18,7 +19,7 @@ constexpr Duration kPatience = 3min;
 
 Owners::Owners(Runtime& runtime, std::vector<Address> nodes, std::string secret)
     : runtime_(runtime),
-      peers_(runtime, {.self = {NodeId{runtime.Random()}, Incarnation{runtime.Random()}}, .secret = std::move(secret)}),
+      peers_(runtime, OptionsOfCommand(runtime, std::move(secret))),
       informants_(std::move(nodes)),
       ticker_(runtime, kChartEvery, [this] {
         if (std::exchange(chart_doubted_, false)) FetchChart([](const Result<>&) {});

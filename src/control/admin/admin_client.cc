@@ -6,7 +6,7 @@
 
 #include "cluster/leader_search.h"
 #include "control/nodes/control_watch.h"
-#include "peer/peers.h"
+#include "peer/command_options.h"
 
 namespace tercet {
 namespace {
@@ -30,8 +30,7 @@ class AdminClient::Impl {
  public:
   Impl(Runtime& runtime, std::vector<Address> controllers, std::string secret)
       : runtime_(runtime),
-        peers_(runtime,
-               {.self = {NodeId{runtime.Random()}, Incarnation{runtime.Random()}}, .secret = std::move(secret)}),
+        peers_(runtime, OptionsOfCommand(runtime, std::move(secret))),
         search_(runtime, std::move(controllers)) {}
 
   void Ask(const AdminRequest& request, Callback<Result<AdminReply>> done) { Send(SenderOf(request), std::move(done)); }
