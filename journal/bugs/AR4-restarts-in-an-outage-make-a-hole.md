@@ -26,7 +26,7 @@ Some 30 bytes for each trim while the archive is on. Release 0.4.0 ignores the f
 
 `ArchiveRestart.*`. All three failed without the fix.
 
-`ArchiveRestartInHaste.*` is the case that first showed the bug, with twice its limit of debt. With the first limit of 16 MiB, four of six seeds still have a hole, and with 24 MiB none. So that outage outgrows the 4 MiB that a node may hold. It has no hole without restarts, since a backup also keeps records in its RAM, and those a restart still loses.
+`ArchiveRestartInHaste.*` is the case that first showed the bug, with twice its limit of debt. With the first limit of 16 MiB, four of six seeds still have a hole, and with 24 MiB none. So that outage outgrows the 4 MiB that a node may hold. It has no hole without restarts, since a backup also keeps records in its RAM, and those a restart still loses. The test now runs with both limits. With the first, 7 of 30 draws have a hole, which it allows only if a node's log had passed 4 MiB and status shows the hole.
 
 ## Two quick epochs
 

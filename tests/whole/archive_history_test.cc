@@ -91,11 +91,16 @@ TEST_F(ArchiveHistory, AChainThatGoesOnBesideAStandInsIsReadToItsEndAndResumedTh
   for (const char* name : {"backup-1", "backup-2"}) cluster.host(name).CutOffPlaces(true);
   PutAll("in the outage");
   HandOver();
-  // A purge ends the hold on the log, so that only backup-1's memory has those records.
-  ASSERT_TRUE(Succeeded(cluster.Await<std::string>([this](auto done) {
-    cluster.admin().Follow(
-        control::Purge{1}, [](const std::string&) {}, done);
-  })));
+  // A purge empties the log's segments, and backup-2's shards outgrow the hold on them. So only backup-1's memory has
+  // those records.
+  bool purged = false;
+  cluster.admin().Follow(
+      control::Purge{1}, [](const std::string&) {}, [&purged](const auto& outcome) { purged = outcome.has_value(); });
+  for (uint32_t turn = 0; !purged; ++turn, world.RunFor(100ms)) {
+    ASSERT_LT(turn, 600);
+    const std::string key = cluster.TagIn(turn % cluster.shape().shards);
+    if (cluster.NameOf(cluster.PlacementOf(key).backups.front()) == "backup-2") Put(key, Noise(200 * kKiB));
+  }
   cluster.host("backup-2").Kill();
   Start("backup-2");
   cluster.host("backup-2").CutOffPlaces(true);

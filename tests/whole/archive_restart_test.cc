@@ -70,9 +70,14 @@ TEST_F(ArchiveRestart, OfBackupsOnEmptyDisksLeavesNoHoleThoughOnlyFormerMembersH
   ExpectNoHole();
 }
 
-TEST(ArchiveRestartInHaste, LeavesNoHoleThoughNoneWaitsForTheLast) {
+class ArchiveRestartInHaste : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(DebtLimitInMiB, ArchiveRestartInHaste, testing::Values(16, 32),
+                         testing::PrintToStringParamName());
+
+// The log of this outage is about as much as a node holds under the lower limit.
+TEST_P(ArchiveRestartInHaste, LeavesNoHoleUnlessTheLogOutgrowsItsHold) {
   Shape shape;
-  shape.settings.debt_limit_bytes = 32 * kMiB;  // The log of this outage is over 4 MiB.
+  shape.settings.debt_limit_bytes = GetParam() * kMiB;
   Cluster cluster(1, shape);
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   ArchiveOperator archive(cluster);
@@ -85,9 +90,20 @@ TEST(ArchiveRestartInHaste, LeavesNoHoleThoughNoneWaitsForTheLast) {
     ASSERT_TRUE(Succeeded(cluster.Start(name)));
     cluster.world().RunFor(1s);
   }
+  uint64_t longest_log = 0;
+  for (const std::string& name : cluster.Nodes()) {
+    uint64_t bytes = 0;
+    for (const auto& [path, content] : cluster.host(name).drive().Save().files)
+      bytes += path.starts_with(kLogFolder) ? content.size() : 0;
+    longest_log = std::max(longest_log, bytes);
+  }
   archive.drive().faults() = {};
   ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
-  EXPECT_EQ(archive.Times().size(), 1);
+  EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 3, 2s)));
+  if (archive.Times().size() == 1) return;
+  EXPECT_GT(longest_log, shape.settings.debt_limit_bytes / 4);
+  cluster.world().RunFor(1s);  // For the backups' reports.
+  EXPECT_THAT(cluster.Status().value().at("archive").at("holes"), testing::Not(testing::IsEmpty()));
 }
 
 TEST(HeldForTheArchive, AreTheCommittedRecordsOfAnEpochThatTheNextOpeningLeavesOut) {

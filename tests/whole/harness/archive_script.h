@@ -12,6 +12,11 @@
 
 namespace tercet::whole {
 
+template <class T>
+std::string ErrorOf(const Result<T>& result) {
+  return result ? "no error" : result.error().message;
+}
+
 // The operator's commands, on a host of their own.
 class ArchiveOperator {
  public:
