@@ -17,6 +17,6 @@ The deadline is in the record by then, and can't be moved. So once such a batch 
 To make every read wait for every such batch would add a sync to all reads of a session store.
 
 **Cost.** The entry is copied once more. A blind transaction with a relative expiry goes through its shard's queue. Neither was timed. While syncs take over 200 ms, so do reads of shards with expiring writes.
-After clocks were ahead, a shard that logged their time keeps new keys until they have caught up, as before.
+After clocks were ahead, a shard that logged their time still kept new keys too long, until the fix of [V13](V13-keys-expired-late-after-fast-clocks.md).
 
 **Tests.** `Deadline.*`.

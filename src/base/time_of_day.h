@@ -15,6 +15,11 @@ struct TimeOfDay {
   bool known() const { return latest != 0; }
   // Whether a span from now is good to a thousandth, as on a boot clock, however the doubt ends.
   bool Measures(uint64_t span_ms) const { return known() && doubt_ms <= span_ms / 1000; }
+  // Where a span begins in a shard that has logged this time. Right clocks may have put that a little ahead.
+  UnixMs StartIn(UnixMs logged) const {
+    constexpr UnixMs kMostLeadMs = 3000;
+    return logged > latest && logged <= latest + kMostLeadMs ? logged : latest;
+  }
 };
 
 inline Error TimeUnknown() {
@@ -25,7 +30,7 @@ inline Error TimeUnknown() {
 inline Error DeadlineBehindLog() {
   return {Code::kInvalid,
           "this key's shard logged a time past that deadline while the clocks were ahead, so the key would expire at "
-          "once: give a later deadline, or one that counts from now"};
+          "once: give a later deadline, or wait until the clocks have caught up"};
 }
 
 }  // namespace tercet

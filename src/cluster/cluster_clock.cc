@@ -21,7 +21,6 @@ constexpr size_t kCountingMachines = 3;
 // Clocks that differ by more are not just a little off.
 constexpr Duration kSplit = 10s;
 // The steady time follows a difference of up to kMostDrift, once that has stood for kSteadyLag.
-constexpr Duration kMostDrift = 2 * ClusterClock::kError;
 constexpr Duration kSteadyLag = 15min;
 // A node's steady time may be this far from most others'.
 constexpr Duration kMostStray = ClusterClock::kError / 4;

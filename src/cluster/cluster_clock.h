@@ -64,6 +64,7 @@ class ClusterClock {
 
   // Two nodes' readings of the same clocks may differ by this much.
   static constexpr Duration kError = 1s;
+  static constexpr Duration kMostDrift = 2 * kError;  // A larger difference is a step.
   static constexpr Duration kMostBelievedLeap = 24h;
 
   // False for the first moments, in which it is worth waiting for other machines' answers.

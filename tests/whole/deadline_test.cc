@@ -17,8 +17,8 @@ class Deadline : public Expiry {
     SetClocks(cluster.Nodes(), 0s);
     ConfirmTime(cluster);
   }
-  void LogATimeTwoHoursAhead() {
-    StopAllWithClocksAt(2h);
+  void LogATimeAhead(Duration by) {
+    StopAllWithClocksAt(by);
     ASSERT_EQ(Say("SET brief v PX 1"), "OK");
     world.RunFor(10ms);
     ASSERT_EQ(Say("GET brief"), "nil");
@@ -39,8 +39,8 @@ TEST_F(Deadline, ATimeThatWasReadButNeverLoggedEndsNone) {
   for (const char* key : {"absolute", "relative", "lock"}) ExpectValue(key, std::nullopt);
 }
 
-TEST_F(Deadline, OfAWriteThatWaitsForANewOwnerCountsFromTheLoggedTime) {
-  LogATimeTwoHoursAhead();
+TEST_F(Deadline, OfAWriteThatWaitsForANewOwnerIsNeverBehindTheLoggedTime) {
+  LogATimeAhead(2h);
   for (const std::string& node : cluster.Nodes(Role::kWrite)) {
     Start(node);
     ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
@@ -51,7 +51,8 @@ TEST_F(Deadline, OfAWriteThatWaitsForANewOwnerCountsFromTheLoggedTime) {
   std::list<Client> clients;
   std::vector<std::shared_ptr<std::optional<check::Operation>>> writes;
   for (int i = 0; i < 600; ++i, world.RunFor(1ms))
-    writes.push_back(Begin(clients.emplace_back(cluster), Expiring(Set(fmt::format("k{}", i), "v"), 1h), heir));
+    writes.push_back(
+        Begin(clients.emplace_back(cluster), Expiring(Set(fmt::format("k{}", i), "v"), i % 2 == 0 ? 1h : 3h), heir));
   world.RunFor(10s);
   const auto acknowledged = std::ranges::count_if(
       writes, [](const auto& write) { return *write && (*write)->outcome == check::Outcome::kOk; });
@@ -59,8 +60,24 @@ TEST_F(Deadline, OfAWriteThatWaitsForANewOwnerCountsFromTheLoggedTime) {
   EXPECT_EQ(client.Insist(Prefix("k")).keys.size(), acknowledged);
 }
 
+TEST_F(Deadline, ThatCountsFromNowIsExactOrRefusedThoughTheLoggedTimeIsAhead) {
+  LogATimeAhead(2min);
+  Put("k", "old");
+  for (const char* line : {"SET k new EX 60", "SET lock v NX EX 60", "SET k new IFNEWER 5 EX 60", "EXPIRE k 60"})
+    EXPECT_THAT(Say(line), HasSubstr("clocks were ahead")) << line;
+  ExpectValue("k", "old");
+  for (const char* line : {"SET plain v EX 150", "SET lock v NX EX 150", "SET k v XX EX 150"})
+    ASSERT_EQ(Say(line), "OK");
+  EXPECT_EQ(Say("TTL plain"), "150");
+  world.RunFor(149s);
+  for (const char* key : {"plain", "lock", "k"}) ExpectValue(key, "v");
+  world.RunFor(2s);
+  for (const char* key : {"plain", "lock", "k", "brief"}) ExpectValue(key, std::nullopt);
+  EXPECT_EQ(Say("SET lock v NX EX 1"), "OK");
+}
+
 TEST_F(Deadline, ThatOnlyTheLoggedTimeHasPassedIsRefused) {
-  LogATimeTwoHoursAhead();
+  LogATimeAhead(2h);
   Put("k", "old");
   for (const char* command : {"SET k new PXAT ", "SET k new XX PXAT ", "SET k new IFNEWER 5 PXAT ", "PEXPIREAT k "}) {
     EXPECT_THAT(Say(command + UnixMsIn(1h)), HasSubstr("clocks were ahead")) << command;

@@ -64,6 +64,15 @@ TEST_F(DoubtedTime, AConfirmationJustAfterTheClocksWerePutRightDoesNotConfirmThe
   ExpectValue("k", "v");
 }
 
+TEST_F(DoubtedTime, AConfirmationJustAfterAStepConfirmsThatStep) {
+  for (const Duration error : {Duration(2h), Duration(1h)}) {
+    for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(error);
+    ConfirmTime(cluster);
+    world.RunFor(kUntilClocksAreRead);
+    EXPECT_EQ(Troubles(), "[]");
+  }
+}
+
 TEST_F(DoubtedTime, RefusesEverySpanThatItWouldChangeByOverAThousandth) {
   ASSERT_EQ(Say("SET k v EX 600"), "OK");
   for (const Duration step : {Duration(60s), Duration(-60s)}) {

@@ -83,7 +83,8 @@ TEST_F(Expiry, AKeyThatWasSeenExpiredStaysGoneWhenEveryClockGoesBack) {
   ExpectValue("read", std::nullopt);
   ExpectValue("tested", std::nullopt);
   ConfirmTime(cluster);
-  ASSERT_EQ(Say("SET read new EX 100"), "OK");
+  EXPECT_THAT(Say("SET read new EX 100"), HasSubstr("clocks were ahead"));
+  ASSERT_EQ(Say("SET read new EX 3700"), "OK");
   ExpectValue("read", "new");
 }
 

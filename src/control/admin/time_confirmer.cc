@@ -1,8 +1,46 @@
 #include "control/admin/time_confirmer.h"
 
-#include "cluster/cluster_clock.h"
+#include <set>
+
+#include "cluster/features.h"
 
 namespace tercet::control {
+
+void TimeConfirmer::ReadClocks(const Outlook& outlook) {
+  readings_ = std::make_unique<Readings>();
+  readings_->asked_at = context_.runtime.Now();
+  for (const auto& [id, node] : outlook.roster.nodes()) {
+    if (outlook.detector.SeemsDown(id)) continue;
+    ++readings_->unanswered;
+    context_.peers.Call(
+        id, AskWallClock{}, ClusterClock::kError,
+        readings_->life.Bind([this, machine = node.info().process.machine](const Result<ClockReading>& reading) {
+          --readings_->unanswered;
+          if (reading && reading->agreed) readings_->by_machine[machine] = *reading;
+        }));
+  }
+}
+
+// Each round of readings is judged once.
+bool TimeConfirmer::ClocksAreBelieved(const Outlook& outlook) {
+  if (!features::kWallTime.In(context_.cluster.version)) return true;
+  if (!readings_ || context_.runtime.Now() - readings_->asked_at > 3 * ClusterClock::kError) ReadClocks(outlook);
+  if (readings_->unanswered > 0) return false;
+  const std::unique_ptr<Readings> readings = std::exchange(readings_, nullptr);
+  // The margin keeps it from waiting for a doubt that never comes.
+  const auto leads = [](UnixMs time, UnixMs other) {
+    return time > other + (ClusterClock::kMostDrift + ClusterClock::kError / 2) / 1ms;
+  };
+  size_t ahead = 0;
+  size_t behind = 0;
+  for (const auto& [machine, reading] : readings->by_machine) {
+    ahead += leads(reading.wall, reading.steady) ? 1 : 0;
+    behind += leads(reading.steady, reading.wall) ? 1 : 0;
+  }
+  std::set<MachineId> machines;
+  for (const auto& [id, node] : outlook.roster.nodes()) machines.insert(node.info().process.machine);
+  return 2 * std::max(ahead, behind) <= machines.size();
+}
 
 Result<AdminReply> TimeConfirmer::Handle(const ConfirmTime& /*request*/) {
   const Outlook outlook = context_.look();
@@ -12,7 +50,9 @@ Result<AdminReply> TimeConfirmer::Handle(const ConfirmTime& /*request*/) {
     context_.peers.Send(id, TrustWallClocks{});
     finished = false;
   }
-  if (!finished) return AdminReply{.text = "Waiting for the nodes, most of whose clocks must agree."};
+  if (!finished) readings_.reset();
+  if (!finished || !ClocksAreBelieved(outlook))
+    return AdminReply{.text = "Waiting for the nodes, most of whose clocks must agree."};
   return AdminReply{.finished = true, .text = "The cluster goes by the time that its machines' clocks show."};
 }
 

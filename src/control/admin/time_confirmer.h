@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/cluster_clock.h"
 #include "control/admin/operation.h"
 
 namespace tercet::control {
@@ -18,8 +19,20 @@ class TimeConfirmer final : public Operation {
   void Tick() override { heard_nodes_ = true; }
 
  private:
+  // What the nodes' clocks show. A node doubts a step only some polls after it, so its report is not enough.
+  struct Readings {
+    Instant asked_at;
+    size_t unanswered = 0;
+    std::map<MachineId, ClockReading> by_machine;
+    Lifetime life;
+  };
+
+  void ReadClocks(const Outlook& outlook);
+  bool ClocksAreBelieved(const Outlook& outlook);
+
   const OperationContext& context_;
   bool heard_nodes_ = false;
+  std::unique_ptr<Readings> readings_;
 };
 
 }  // namespace tercet::control

@@ -45,8 +45,7 @@ class KeyJob : public Job {
   Outcome Run(std::span<const Row> rows, std::vector<Mutation>& changes) override {
     if (clock_ != nullptr) {
       ReadClock();
-      if (now_.known())
-        transaction_.SetTime({now_.earliest, std::max(now_.latest, clock_->LoggedWall(slot)), now_.doubt_ms});
+      if (now_.known()) transaction_.SetTime({now_.earliest, now_.StartIn(clock_->LoggedWall(slot)), now_.doubt_ms});
     }
     if (watches_ != nullptr && !transaction_.RunGuards(rows, *watches_)) {
       reply.NullArray();

@@ -349,7 +349,12 @@ std::optional<Error> WriteQueue::RefusalOfDeadline(UnixMs expires_at) const {
 // A decision holds only at this place in the log, so it enters the log at once. One that changes nothing still joins
 // the batch, whose commit confirms what it read.
 Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const TimeOfDay& now) {
-  const UnixMs start = std::max(now.latest, clock_.LoggedWall());
+  const UnixMs start = now.StartIn(clock_.LoggedWall());
+  const auto refusal_of_span = [&](UnixMs deadline) -> std::optional<Error> {
+    if (!write.counts_from_now() || deadline <= start) return std::nullopt;
+    if (!now.Measures(deadline - start)) return TimeUnknown();
+    return deadline <= clock_.LoggedWall() ? std::optional(DeadlineBehindLog()) : std::nullopt;
+  };
   if (!write.reads_range()) AgeRows();
   if (write.change) {
     const Instant began = context_.node.runtime.Now();
@@ -363,8 +368,7 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const TimeOfDay& now) 
     }
     for (Mutation& mutation : mutations) {
       if (const auto refusal = RefusalOfDeadline(mutation.expires_at)) return Fail(*refusal);
-      if (write.counts_from_now() && mutation.expires_at > start && !now.Measures(mutation.expires_at - start))
-        return Fail(TimeUnknown());
+      if (const auto refusal = refusal_of_span(mutation.expires_at)) return Fail(*refusal);
       if (!mutation.value && mutation.version) {
         mutation.forget_at = clock_.NewDeadline();
         Stamp();
@@ -381,7 +385,7 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const TimeOfDay& now) 
     write.batch.Clear();
     context_.outcomes.listener().OnTooOld(write.ticket);
   } else if (write.from_now) {
-    if (!now.Measures(write.expires_at)) return Fail(TimeUnknown());
+    if (const auto refusal = refusal_of_span(write.DeadlineFrom(start))) return Fail(*refusal);
     Buffer dated;
     AppendExpiring(dated, FirstEntry(write.batch.view()), write.DeadlineFrom(start));
     write.batch = std::move(dated);
