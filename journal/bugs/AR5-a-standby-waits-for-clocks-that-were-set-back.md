@@ -24,7 +24,7 @@ An archive that merely ends before the standby proves nothing, since it may be a
 
 ## Cost
 
-The standby loads every shard again, and needs version 4 for it. It still waits if the clocks fall twice before it has followed the first step, or if the chain was begun by release 0.4.0.
+The standby loads every shard again, and needs version 4 for it. It still waits if release 0.4.0 began the chain after the step, since that states no fall. Two steps in a row were [HL2](HL2-a-standby-stalled-after-two-steps-back.md).
 
 ## Tests
 

@@ -16,7 +16,7 @@ Our first try named the source's latest term. The interrupted command's request 
 
 A take-over's fence can't name a term: a standby that lags has not heard of the last one, and must stop the source all the same. The source can't delete a fence that it has overruled, since a late write brings it back.
 
-While testing this we found that a standby could take over with a fence of its own that the source had overruled. That is refused now.
+While testing this we found that a standby could take over with a fence of its own that the source had overruled. Refusing that left a gap, [HL1](HL1-a-take-over-relied-on-an-overruled-fence.md).
 
 ## Cost
 

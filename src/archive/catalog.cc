@@ -243,11 +243,11 @@ Result<UnixMs> Catalog::Choose(std::optional<UnixMs> wanted) const {
 }
 
 bool Catalog::FollowsThoughEarlier(ShardId shard, UnixMs time, UnixMs earlier) const {
-  const UnixMs fell_from = BaseFor(shard, time).chain.fell_from;
+  const Chain& chain = BaseFor(shard, time).chain;
   const auto got_there = [&](const BaseInfo& base) {
-    return base.chain.fell_from == fell_from && LastOf(base) >= earlier;
+    return base.chain.fell_from == chain.fell_from && LastOf(base) >= earlier;
   };
-  return problems_.empty() && fell_from != 0 && !SetBack(earlier, fell_from) &&
+  return problems_.empty() && chain.fell_from != 0 && !SetBack(earlier, chain.highest_fall) &&
          std::ranges::none_of(bases_[shard], got_there);
 }
 

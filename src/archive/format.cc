@@ -48,11 +48,13 @@ std::string BaseInfo::Path() const { return NameOf<3>(BasesFolder(shard), {versi
 Fence Fence::Parse(std::string_view path) {
   path.remove_prefix(std::min(path.size(), std::string_view(kFencePrefix).size()));
   if (const auto numbers = NumbersIn<2>(path)) return {(*numbers)[0], (*numbers)[1]};
+  if (const auto numbers = NumbersIn<3>(path)) return {.standby = (*numbers)[0], .attempt = (*numbers)[2]};
   return {NumbersIn<1>(path).value_or(std::array<uint64_t, 1>())[0]};
 }
 
 std::string Fence::Path() const {
-  return kFencePrefix + (term ? NameOf<2>("", {standby, *term}) : NameOf<1>("", {standby})).substr(1);
+  if (term) return kFencePrefix + NameOf<2>("", {standby, *term}).substr(1);
+  return kFencePrefix + (attempt != 0 ? NameOf<3>("", {standby, 0, attempt}) : NameOf<1>("", {standby})).substr(1);
 }
 
 uint64_t DigestOf(const std::vector<std::string>& fences) {

@@ -39,7 +39,8 @@ struct Chain {
   LogIndex previous_end = 0;  // Its last record. Another backup may have taken it further.
   UnixMs flawed_from = 0;     // Unless zero, it lacked an object that its seconds from here on need,
   UnixMs before_flaw = 0;     // and this is the last second before those that can be read.
-  UnixMs fell_from = 0;       // Unless zero, the clocks had shown this when they were last set back.
+  UnixMs fell_from = 0;       // Unless zero, the clocks had shown this when they were last set back,
+  UnixMs highest_fall = 0;    // and this is the most that they had shown before any such step.
 };
 
 // A point in a chain.
@@ -140,6 +141,8 @@ struct Fence {
   uint64_t standby = 0;  // Its cluster's id.
   // That of a planned switch rests on a demotion in this Restoration::term, and is void in later ones.
   std::optional<uint64_t> term;
+  // Sets a take-over's apart from those that the source may have overruled. Zero once the standby is open.
+  uint64_t attempt = 0;
 
   // A name that makes no sense is the take-over of an unknown standby.
   static Fence Parse(std::string_view path);
@@ -147,7 +150,7 @@ struct Fence {
   bool Binds(uint64_t present_term) const { return term.value_or(present_term) >= present_term; }
 };
 
-// Stands for those of the fences that are of take-overs.
+// Stands for those of the fences that are of take-overs. It is a sum, to which each of one standby adds the same.
 uint64_t DigestOf(const std::vector<std::string>& fences);
 
 inline constexpr const char* kSnapshotsFolder = "snapshots";

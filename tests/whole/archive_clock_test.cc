@@ -70,6 +70,19 @@ TEST_P(ClocksSetBack, AndConfirmedDoNotStallAStandby) {
   ExpectSwitch();
 }
 
+TEST_P(ClocksSetBack, AndConfirmedTwiceWhileTheFollowerIsAwayDoNotStallIt) {
+  follower.reset();
+  for (const Duration error : {-1h, -2h}) {
+    SetAndConfirmClocks(source, error);
+    world.RunFor(10s);
+  }
+  Follow();
+  ASSERT_NO_FATAL_FAILURE(ExpectFollowed("after two", 30s));
+  SetAndConfirmClocks(source, -3h);
+  ASSERT_NO_FATAL_FAILURE(ExpectFollowed("after a third", 30s));
+  ExpectSwitch();
+}
+
 TEST_P(ClocksSetBack, AndConfirmedAreFollowedUntilTheyPassTheStandbysTime) {
   SetAndConfirmClocks(source, -60s);
   ASSERT_NO_FATAL_FAILURE(ExpectFollowed("loaded", 30s));

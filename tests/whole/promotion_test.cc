@@ -33,6 +33,26 @@ class Promotion : public testing::Test, protected TwoSites {
     for (const std::string& name : source.Nodes(Role::kBackup)) source.host(name).CutOffPlaces(cut);
   }
 
+  void OverruleAnInterruptedTakeOver() {
+    {
+      Tool interrupted(target);
+      interrupted.TakeOver();
+      AwaitFence();
+    }
+    world.RunFor(6s);
+    Overrule();
+  }
+  void AwaitFence() {
+    const auto is_fence = [](const std::string& path) { return path.starts_with(archive::kFencePrefix); };
+    ASSERT_TRUE(world.RunUntil([&] { return std::ranges::any_of(copy().Files(), is_fence); }, 10s));
+  }
+  void Overrule() {
+    ASSERT_EQ(ShardsThatTakeWrites(source), 0);
+    ASSERT_TRUE(Succeeded(Tool(source).TakeOver().Await()));
+    ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+    world.RunFor(3s);
+  }
+
   sim::World& world = target.world();
   std::optional<Tool> follower;
 };
@@ -86,7 +106,7 @@ TEST_F(Promotion, AFollowerThatStartsLongAfterTheDemotionStillProvesIt) {
   world.RunFor(30s);
   LoseSource();
   Follow();
-  for (int again = 0; again < 2; ++again) ASSERT_TRUE(Succeeded(Tool(target).Promote().Await(8s)));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await(8s)));
   EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
 }
 
@@ -195,8 +215,7 @@ TEST_F(Promotion, TheLateFenceOfASwitchThatWasCalledOffBindsNobody) {
   {
     Tool interrupted(target);
     interrupted.Promote();
-    const auto is_fence = [](const std::string& path) { return path.starts_with(archive::kFencePrefix); };
-    ASSERT_TRUE(world.RunUntil([&] { return std::ranges::any_of(copy().Files(), is_fence); }, 10s));
+    AwaitFence();
   }
   for (int round = 0; round < 2; ++round) {
     ASSERT_TRUE(Succeeded(Archived(Tool(source).Recall())));
@@ -222,14 +241,85 @@ TEST_F(Promotion, AnotherStandbysFenceThatTheSourceHasOverruledBarsNoSwitch) {
   EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
 }
 
-TEST_F(Promotion, AStandbyWhoseOwnFenceWasOverruledCannotRelyOnItAgain) {
-  const archive::Fence own{target.node("write-1")->map().cluster_id};
-  ASSERT_TRUE(archive.store().Create(own.Path()).value()->Finish());
-  world.RunFor(5s);
-  ASSERT_TRUE(Succeeded(Tool(source).TakeOver().Await()));
+TEST_F(Promotion, AStandbyWhoseOwnFenceWasOverruledFencesTheSourceAnew) {
+  OverruleAnInterruptedTakeOver();
+  const Diary diary(source);
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  EXPECT_EQ(ShardsThatTakeWrites(source), 0);
+  EXPECT_TRUE(ContentsOf(target).value() == ContentsOf(source).value());
+}
+
+TEST_F(Promotion, AStandbyWhoseOwnFenceWasOverruledKeepsADemotedSourceClosed) {
+  OverruleAnInterruptedTakeOver();
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  follower.reset();
   world.RunFor(3s);
-  LoseSource();
-  EXPECT_THAT(RefusalOf(Tool(target).TakeOver()), HasSubstr("heeds no fence"));
+  EXPECT_THAT(RefusalOf(Tool(source).Recall()), HasSubstr("has been promoted"));
+}
+
+TEST_F(Promotion, AStandbyWhoseOwnFenceWasOverruledFencesTheSourceAfterATakeOverThatDidNotWait) {
+  OverruleAnInterruptedTakeOver();
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver(true).Await()));
+  ASSERT_TRUE(Succeeded(follower->Await()));
+  world.RunFor(3s);
+  EXPECT_EQ(ShardsThatTakeWrites(source), 0);
+}
+
+TEST_F(Promotion, AStandbyWhoseOwnFenceWasOverruledCanStillBeSwitchedTo) {
+  OverruleAnInterruptedTakeOver();
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
+  EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
+}
+
+TEST_F(Promotion, ATakeOverThatIsOverruledWhileItWaitsIsRefusedThoughTheSourceIsDemotedThen) {
+  Tool patient(target);
+  patient.TakeOver();
+  AwaitFence();
+  follower.reset();
+  world.RunFor(5s);
+  Overrule();
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  Follow();
+  EXPECT_THAT(RefusalOf(patient), HasSubstr("heeds no fence"));
+}
+
+TEST_F(Promotion, ARepeatedSwitchIsRefusedSinceTheSourceMayHaveBeenForcedOpen) {
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
+  Overrule();
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  EXPECT_THAT(RefusalOf(Tool(target).Promote()), HasSubstr("takes writes already"));
+}
+
+class HalfASwitch : public Promotion {
+ protected:
+  void SetUp() override {
+    Promotion::SetUp();
+    ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+    Tool interrupted(target);
+    sim::Host& late = target.host(target.OwnerOf(target.TagIn(1)));
+    world.SlowLink(interrupted.host(), late, {.delay = 80ms});
+    interrupted.Promote();
+    ASSERT_EQ(Client(target).Insist(Get(target.TagIn(0))).error, "");
+    for (Client client(target); !client.Run(Del({target.TagIn(0)})).error.empty(); world.RunFor(10ms))
+      ASSERT_FALSE(interrupted.ended()) << ErrorOf(interrupted.Await());
+    world.Isolate(interrupted.host(), true);
+  }
+};
+
+TEST_F(HalfASwitch, IsFinishedByTheNextCommand) {
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
+  EXPECT_EQ(ShardsThatTakeWrites(target), 2);
+}
+
+TEST_F(HalfASwitch, IsNotFinishedOnceTheSourceHasBeenOpenAgain) {
+  ASSERT_EQ(ShardsThatTakeWrites(target), 1);
+  world.RunFor(6s);
+  Overrule();
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  EXPECT_THAT(RefusalOf(Tool(target).Promote()), HasSubstr("create the standby anew"));
 }
 
 TEST(SnapshotOfAStandby, HasTheKeysThatItStillServes) {

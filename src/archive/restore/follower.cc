@@ -48,7 +48,8 @@ void Follower::Tick() {
 }
 
 archive::Fence Follower::FenceFor(const ShardState& state) const {
-  return {context_.owners.cluster_id(), state.planned ? std::optional(term_) : std::nullopt};
+  if (state.planned) return {.standby = context_.owners.cluster_id(), .term = term_};
+  return {.standby = context_.owners.cluster_id(), .attempt = state.asked};
 }
 
 void Follower::Fence(const archive::Fence& fence) {
@@ -95,21 +96,25 @@ void Follower::OnNews(Tail::News news, const std::map<ShardId, Ask>& asks) {
     targets_.at(step.shard).advanced_at = now;
     Queue(std::move(step));
   }
-  const SourceEnd open = news.heeds_fences ? SourceEnd::kOpen : SourceEnd::kDeaf;
+  const SourceEnd open = news.heeds_fences && !news.overruled ? SourceEnd::kOpen : SourceEnd::kDeaf;
   // The fence that it had left would not bind the source in a new term.
   const bool same_term = news.demoted.empty() || std::exchange(term_, news.term) == news.term;
-  heeded_ = news.heeds_fences;
+  heeded_ = news.heeds_fences || news.demoted.size() == targets_.size();
   for (const auto& [shard, ask] : asks) {
     if (ask.lacks_fence && heeded_) continue;
     const Target& target = targets_.at(shard);
-    const bool demoted = news.demoted.contains(shard);
+    // With no fence that binds it, the source could take its demotion back.
+    const bool unbound = news.overruled && target.state.fence && !target.state.planned;
+    const bool demoted = news.demoted.contains(shard) && !unbound;
     const bool may_write = ask.needs_demotion || (target.state.fence && target.advanced_at == now);
-    if (!news.drained || !same_term || (may_write && !demoted && news.heeds_fences && !target.state.planned)) continue;
+    if (!news.drained || !same_term || (may_write && !demoted && open == SourceEnd::kOpen && !target.state.planned))
+      continue;
     Queue({.shard = shard,
            .from = target.queued_upto,
            .to = target.queued_upto,
            .drained = ask.id,
-           .source = demoted ? SourceEnd::kDemoted : open});
+           .source = demoted ? SourceEnd::kDemoted : open,
+           .term = term_});
   }
   if (news.more) Read();
 }

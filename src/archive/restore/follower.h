@@ -49,7 +49,7 @@ class Follower {
   std::shared_ptr<Tail> tail_;
   bool reading_ = false;
   bool fencing_ = false;
-  bool heeded_ = false;                       // As Tail::News::heeds_fences.
+  bool heeded_ = false;                       // The source heeds fences, or is closed until it does.
   uint64_t term_ = 0;                         // That of the last demotion that it has found.
   std::map<std::string, Instant> fenced_at_;  // By the fence's path.
   std::string fence_trouble_;

@@ -45,6 +45,7 @@ struct ShardState {
   SourceEnd source = SourceEnd::kUnknown;  // As in the Apply of `drained`.
   bool salvaged = false;  // With a loss, since it began to load. So it lacks some of what its time stands for.
   bool planned = false;   // As in the Inspect of `asked`.
+  uint64_t term = 0;      // As in the Apply of `drained`.
 };
 
 struct Inspect {
@@ -92,7 +93,7 @@ struct Shift {
   bool recalls = false;     // From kDemoted to kDemoted: sets Restoration::recalled.
   bool takes_over = false;  // To kOpen: in place of the other site. A demoted shard otherwise must have been recalled.
   bool switches = false;    // To kOpen: sets Restoration::switched.
-  uint64_t term = 0;        // From kDemoted to kOpen: the highest of any shard so far.
+  uint64_t term = 0;        // To kOpen: the highest of any shard so far, or for a standby, of its source.
 };
 
 // Writes of the source's second that ends at `to`, before which it had none from `from` on. A shard takes them only
@@ -109,6 +110,7 @@ struct Apply {
   bool last = false;     // The second's other parts have committed, so the shard's time becomes `to`.
   uint64_t drained = 0;  // The sender has applied all that was archived when it had heard of this Inspect::ask.
   SourceEnd source = SourceEnd::kUnknown;
+  uint64_t term = 0;  // The source's Restoration::term, if it is demoted.
 };
 
 // From a write node to a backup. Requires features::kSiteFences.

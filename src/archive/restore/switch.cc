@@ -37,6 +37,8 @@ bool AnySourceIs(const States& states, SourceEnd end) {
   return std::ranges::any_of(states, [end](const ShardState& state) { return Follows(state) && state.source == end; });
 }
 
+uint64_t TermOf(const ShardState& state) { return Follows(state) ? state.term : state.restoration.term; }
+
 bool OpenedUnproven(const States& states) {
   const auto unproven = [](const Restoration& shard) {
     return shard.stage == Stage::kOpen && shard.time.wall != 0 && !shard.switched;
@@ -47,6 +49,13 @@ bool OpenedUnproven(const States& states) {
 Result<> CheckDemoted(const States& states) {
   const auto open = std::ranges::count_if(
       states, [](const ShardState& state) { return Follows(state) && state.source != SourceEnd::kDemoted; });
+  const uint64_t term = TermOf(std::ranges::max(states, {}, TermOf));
+  if (std::ranges::any_of(states,
+                          [term](const ShardState& state) { return !Follows(state) && TermOf(state) < term; })) {
+    return Fail(Code::kInvalid,
+                "an earlier `promote` opened some of the shards, and they lack what the source has taken since it was "
+                "opened again. For a planned switch, create the standby anew");
+  }
   if (open == 0) return {};
   return Fail(Code::kInvalid,
               fmt::format("in {} of the shards, the follower's archive does not end with the source's demotion, or "
@@ -139,6 +148,14 @@ void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
                          "the cluster takes writes already, and can't fence its source now. If that is still open, run "
                          "`tercet demote` there"));
       }
+      // Nothing here tells whether the source has been forced open since.
+      if (!changed_ && was_standby && promotion.aim == Aim::kSwitch) {
+        return done(
+            Fail(Code::kInvalid,
+                 fmt::format("the cluster takes writes already, since a switch at {}. If its source was opened again "
+                             "after that, it lacks those writes",
+                             FormatTime(states->front().restoration.time.wall))));
+      }
       source_silent_ |= !changed_ && promotion.aim == Aim::kTakeOver;
       if (changed_ || was_standby) return done(Report(*states) + (source_silent_ ? kUnconfirmed : ""));
       return done(Fail(Code::kInvalid, "the cluster is neither a standby nor demoted, and takes writes already"));
@@ -152,9 +169,7 @@ void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
     const Shift open{.to = Stage::kOpen,
                      .takes_over = promotion.aim == Aim::kTakeOver,
                      .switches = promotion.aim == Aim::kSwitch,
-                     .term = std::ranges::max(*states, {}, [](const ShardState& state) {
-                               return state.restoration.term;
-                             }).restoration.term};
+                     .term = TermOf(std::ranges::max(*states, {}, TermOf))};
     owners_.ShiftEach(std::move(*states), std::move(closed), open,
                       life_.Bind([this, promotion, done = std::move(done)](const Result<States>& shifted) mutable {
                         shifted ? Promote({promotion.aim, true}, std::move(done)) : done(Fail(shifted.error()));

@@ -87,15 +87,18 @@ Result<Tail::News> Tail::Read(Instant now, std::optional<uint64_t> standby) {
 // A demotion gives the right to take writes to only one standby.
 void Tail::WeighFences(std::vector<std::string> fences, uint64_t standby, News& news) const {
   using archive::Fence;
-  const uint64_t all = archive::DigestOf(fences);
-  std::erase_if(fences, [standby](const std::string& path) { return Fence::Parse(path).standby == standby; });
-  const uint64_t others = archive::DigestOf(fences);
+  const auto own =
+      std::ranges::partition(fences, [standby](const auto& path) { return Fence::Parse(path).standby != standby; });
+  // What a source states that has overruled all other standbys' fences, and any number of this one's.
+  std::vector<uint64_t> digests{archive::DigestOf({fences.begin(), own.begin()})};
+  for (const std::string& path : own) digests.push_back(digests.back() + archive::DigestOf({path}));
+  fences.erase(own.begin(), own.end());
   for (const auto& [shard, source] : sources_) {
-    if (all != others && source.overruled == all) news.heeds_fences = false;
+    news.overruled |= digests.back() != digests.front() && source.overruled == digests.back();
     const auto switched = [term = source.term](const std::string& path) {
       return Fence::Parse(path).term && Fence::Parse(path).Binds(term);
     };
-    const bool taken_over = others != 0 && source.overruled != others && source.overruled != all;
+    const bool taken_over = digests.front() != 0 && !Contains(digests, source.overruled);
     if (!taken_over && std::ranges::none_of(fences, switched)) continue;
     news.demoted.clear();
     news.trouble = "another standby has been promoted";

@@ -30,6 +30,7 @@ class Tail {
     bool drained = false;       // They go as far as the archive went when the call began.
     std::set<ShardId> demoted;  // With the steps, these have all that their sources took before they were demoted.
     bool heeds_fences = false;  // As in Receipt.
+    bool overruled = false;     // The source was opened in spite of each fence of this standby's take-overs.
     uint64_t term = 0;          // The highest of the sources.
     // The log does not lead on for these, and the archive has a later base from which to load them again.
     Times cut_off;

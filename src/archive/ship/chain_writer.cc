@@ -92,6 +92,7 @@ std::optional<BaseInfo> ChainWriter::Complete(BaseInfo info, uint64_t every_ms) 
   info.chain = chain_;
   if (!base_) info.chain.first = info.from;
   if (SetBack(chain_.previous_last, info.chain.first)) info.chain.fell_from = chain_.previous_last;
+  info.chain.highest_fall = std::max(chain_.highest_fall, info.chain.fell_from);
   // It takes in the object that has `archived`, since the next may never be written.
   info.log_from = waypoints_.front().time;
   for (const Waypoint& waypoint : waypoints_) {
@@ -111,6 +112,7 @@ void ChainWriter::Precede(Chain& next) const {
   next.previous_last = base_ ? archived_.second : chain_.previous_last;
   next.previous_end = base_ ? archived_.index : chain_.previous_end;
   next.fell_from = chain_.fell_from;
+  next.highest_fall = chain_.highest_fall;
   next.flawed_from = base_ ? flawed_from_ : chain_.flawed_from;
   if (next.flawed_from != 0)
     next.before_flaw = flawed_from_ > chain_.first ? flawed_from_ - kSecondMs : BeforeHole(chain_);

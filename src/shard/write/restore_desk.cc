@@ -284,6 +284,7 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Shift& shift) {
   next.restoration.recalled = shift.recalls;
   next.restoration.took_over |= committed_.standby() && shift.takes_over;
   next.restoration.switched = committed_.standby() && shift.switches;
+  if (next.restoration.switched) next.restoration.term = shift.term;
   if (reopens && shift.to == Stage::kOpen) next.restoration.term = std::max(committed_.term, shift.term) + 1;
   if (reopens && shift.takes_over) {
     next.restoration.fenced = false;
@@ -327,6 +328,7 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Apply& apply) {
   if (apply.drained != 0 && reached >= apply.to) {
     drained_ = apply.drained;
     source_end_ = apply.source;
+    source_term_ = apply.term;
   }
   if (reached < apply.from || reached >= apply.to) return {};
   if (const bool spent = queue_.members_spent(); !context_.budget.Admits(false, spent))
@@ -395,7 +397,8 @@ void RestoreDesk::Confirm(Done done) {
                             asked_.fence,
                             source_end_,
                             !owner_->latest().descent().Includes(committed_.begun_in),
-                            asked_.planned};
+                            asked_.planned,
+                            source_term_};
   leader().Confirm([state = std::move(state), done = std::move(done)]() mutable { done(std::move(state)); });
 }
 

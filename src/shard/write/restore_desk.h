@@ -88,6 +88,7 @@ class RestoreDesk {
   Instant asked_at_;
   uint64_t drained_ = 0;
   restore::SourceEnd source_end_ = restore::SourceEnd::kUnknown;
+  uint64_t source_term_ = 0;
   std::optional<Instant> reopening_since_;
   Lifetime life_;
 };
