@@ -45,11 +45,11 @@ stopping now holds `healthy` back. It also counted nothing while a leader had no
 
 For about a second after a machine fell silent, status still counted its copies. A script that cuts the power and then asks is quicker than that. [F2](F2-a-salvage-that-came-too-early-exited-with-0.md) and [X15](X15-a-lost-segment-came-back-a-record-a-second.md) had the same gap.
 
-**Fix.** Before it answers `status` or `salvage`, the leader holds a *muster*: it calls each node that counts as up. One that has neither answered nor reported within 0.9 s has no copy and no vote in that answer. The muster changes nothing else,
+**Fix.** Before it answers `status` or `salvage`, the leader holds a *muster*: it calls each node that counts as up. One that has not answered within 0.9 s has no copy and no vote in that answer. The muster changes nothing else,
 so looking at a cluster can't cause a failover. That is why it does not use the detector's probes. Waiting for each node's next report would need no message, but would make every status take half a second.
 
 **Cost.** One small call to each node, and an `open` of each of its segments, for each status. Just after a silent fault the answer takes up to 1 s. A status that is still in the cache is given again, which is for 0.1 ms for each node and at most 0.4 s.
-Pages over HTTP hold no muster, since they are answered at once and anyone may be allowed to ask. A node of 0.4.0 answers that it does not know the question, which counts.
+The first muster had [four gaps](HL3-a-false-all-clear-after-a-stall.md). A node of 0.4.0 answers that it does not know the question, which counts.
 
 **Tests.** `ThreeHolders.OneThatHasJustDiedInSilenceIsNoCopy` and `NoShardServesJustAfterEveryNodeHasDiedInSilence`.
 

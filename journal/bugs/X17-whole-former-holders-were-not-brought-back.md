@@ -27,4 +27,5 @@ and after a change of owner every deep key got `-CLUSTERDOWN` until the copy arr
 and has lacked files there, and prefers a claimant that it has not tried. That list only grows while the processes run, so anchors still come to rest. Taking the claim away would not do: with no claim left, all are supposed whole again, and two would take turns.
 The test is `EmptyReturningHolder.NorIsOneThatLacksOnlyItsLargeFiles`.
 
-**What remains.** If no single node has all of a shard's files, some reads are refused until one has copied the rest. Status then counts the shard as serving, though not as copied.
+**With no whole holder.** If no single node has all of a shard's files, some reads are refused until one has copied the rest. Status counted such a shard as serving, since it asked only whether a holder was up. It now needs one that the owner does not call lacking,
+and `salvage` claims no success without one. The first second of an epoch is excused, as its owner has yet to hear the holders. `ReplacedHolders.AShardDoesNotServeWhileEachHasOnlySomeOfItsFiles` failed before.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <limits>
+#include <list>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -80,6 +81,7 @@ class Service : public Controller {
   Result<> Open() {
     if (auto opened = keyring_.Open(); !opened) return opened;
     http_.Guard(keyring_, [this] { return MetricsAreOpen(); });
+    http_.ServeLater("/status.json", [this](Callback<HttpResponse> answer) { StatusJson(std::move(answer)); });
     auto door = FrontDoor::Open(runtime_, options_.listen,
                                 {.is_peer = &Peers::IsPeerGreeting,
                                  .peer = [this](std::unique_ptr<Stream> stream) { peers_.Accept(std::move(stream)); },
@@ -190,6 +192,7 @@ class Service : public Controller {
     if (leader_ && leader_->acting()) legacy_.Leave(leader_->OwnEpochs(), election_.renewed_at());
     leader_.reset();
     metadata_store_.reset();
+    for (auto& answer : std::exchange(await_status_, {})) answer(NoStatus());
   }
 
   Redirect Elsewhere() const { return elected_ ? Redirect{.why = "it is reading etcd"} : election_.redirect(); }
@@ -219,24 +222,31 @@ class Service : public Controller {
       metrics.Certificates(runtime_.network());
       metrics.Events(runtime_);
       HttpResponse response = metrics.Response();
-      if (leader_) response.body += leader_->Status(Format::kMetrics);
+      if (leader_) response.body += leader_->status().Get(Format::kMetrics);
       return response;
     }
     if (path == "/health") return Health();
-    if (path == "/status.json") return StatusJson();
     return {.status = 404, .body = "not found; try /, /status.json, /metrics or /health\n"};
   }
 
   HttpResponse Health() {
-    const std::string problems = leader_ ? leader_->Status(Format::kHealth) : RenderHealth(ListTroubles(watch_));
+    const std::string problems = leader_ ? leader_->status().Get(Format::kHealth) : RenderHealth(ListTroubles(watch_));
     if (!problems.empty()) return {.status = 503, .body = problems};
     if (leader_) return {.body = "ok: leading\n"};
     const bool ok = election_.following();
     return {.status = ok ? 200U : 503U, .body = fmt::format("{}{}\n", ok ? "ok: " : "", Elsewhere().why)};
   }
 
-  HttpResponse StatusJson() {
-    if (leader_) return {.content_type = "application/json", .body = leader_->Status(Format::kPublicJson)};
+  void StatusJson(Callback<HttpResponse> answer) {
+    if (!leader_) return answer(NoStatus());
+    const auto waiting = await_status_.insert(await_status_.end(), std::move(answer));
+    leader_->status().GetMustered(Format::kPublicJson, [this, waiting](const std::string& text) {
+      (*waiting)({.content_type = "application/json", .body = text});
+      await_status_.erase(waiting);
+    });
+  }
+
+  HttpResponse NoStatus() const {
     const Redirect redirect = ForOperators(Elsewhere());
     nlohmann::json body = {{"error", redirect.why}};
     if (redirect.leader) body["leader"] = ToString(*redirect.leader);
@@ -255,6 +265,7 @@ class Service : public Controller {
   Legacy legacy_;
   FirstReleaseGuard guard_;
   HttpServer http_;
+  std::list<Callback<HttpResponse>> await_status_;
   std::unique_ptr<FrontDoor> door_;
   bool elected_ = false;
   std::unique_ptr<MetadataStore> metadata_store_;

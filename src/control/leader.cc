@@ -55,7 +55,8 @@ Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options,
       upgrader_(runtime, metadata_store, members_.roster(), watch, configurator_, options.build, cluster_),
       leases_(runtime, peers, {lessor, election, members_.roster(), fleet_, shards_, cluster_},
               [this](const NodeInfo& node) { members_.ListAbsent(node); }),
-      status_(runtime, [this] { return Look(); }),
+      muster_(runtime, peers, members_.roster(), members_.detector()),
+      status_(runtime, muster_, [this] { return Look(); }),
       operations_({runtime, peers, options.secret, metadata_store, cluster_, members_, shards_, leases_, configurator_,
                    upgrader_, status_, [this] { return Look(); }, [this](uint32_t nodes) { return Create({nodes}); },
                    [this] { return ConfirmNodes(); }}),
@@ -87,6 +88,7 @@ void Leader::Tick() {
     balancer_.Run();
   }
   shards_.Tick();
+  muster_.Tick();
   operations_.Tick();
 }
 
@@ -172,6 +174,7 @@ void Leader::Act() {
   for (ShardId id = 0; id < cluster_.shard_count; ++id) map.shards.push_back(shards_.EntryOf(id));
   publisher_.Start(map);
   shards_.Start();
+  muster_.Tick();
 }
 
 // Every move adds to what every node must be sent. And shards that wait for the map would pass for a skew.

@@ -36,7 +36,7 @@ class Leader {
   void SignCluster();
   bool acting() const { return stage_ == Stage::kActing; }
 
-  const std::string& Status(Format format) { return status_.Get(format); }
+  StatusCache& status() { return status_; }
   std::optional<Address> AddressOf(NodeId node) const;
   // How many nodes are in touch. All, while they are still arriving. Lacking an heir counts as one less.
   size_t audience() const;
@@ -100,6 +100,7 @@ class Leader {
   Configurator configurator_;
   Upgrader upgrader_;
   LeaseWatch leases_;
+  Muster muster_;
   StatusCache status_;
   Operations operations_;
   Ticker ticker_;

@@ -6,6 +6,7 @@
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/status.hpp>
 #include <list>
+#include <map>
 
 #include "base/base64.h"
 #include "runtime/descriptor_shares.h"
@@ -52,6 +53,8 @@ class HttpServer::Impl {
     open_metrics_ = std::move(open_metrics);
   }
 
+  void ServeLater(const std::string& path, Callback<Callback<HttpResponse>> page) { later_[path] = std::move(page); }
+
   void Accept(std::unique_ptr<Stream> stream) {
     // The oldest makes room, so that stalled connections can't lock a health check out.
     if (!exchanges_.empty() && exchanges_.size() >= DescriptorShares(runtime_).http) {
@@ -77,47 +80,56 @@ class HttpServer::Impl {
 
    private:
     size_t OnInput(const Bytes& input) override {
-      if (answered_) return input.size();
+      if (asked_) return input.size();
       boost::beast::error_code error;
       // The parser is shown a whole header or nothing, as its own limit counts only what it has not yet consumed.
       const size_t end = input.view().substr(0, kMaxHeaderBytes).find("\r\n\r\n");
       if (end != std::string_view::npos) {
         parser_.put(boost::asio::const_buffer(input.data(), end + 4), error);
-        Answer(error ? Refusal(400, "malformed request: " + error.message()) : Serve());
+        asked_ = true;
+        error ? Answer(Refusal(400, "malformed request: " + error.message())) : Serve();
       } else if (input.size() >= kMaxHeaderBytes) {
         Answer(Refusal(431, "the request is too long"));
       } else if (input.view().find("\n\n") != std::string_view::npos) {
         Answer(Refusal(400, "malformed request: lines must end in CR LF"));
       }
-      return answered_ ? input.size() : 0;
+      return asked_ ? input.size() : 0;
     }
 
     void OnDrained() override { Close(); }
-    bool OnInputEnd() override { return answered_; }
+    bool OnInputEnd() override { return asked_; }
     void OnClosed(const Error& /*why*/) override { Close(); }
 
-    HttpResponse Serve() {
+    void Serve() {
       const auto& request = parser_.get();
       if (request.method() != http::verb::get && request.method() != http::verb::head) {
-        return Refusal(405, "only GET and HEAD are served");
+        return Answer(Refusal(405, "only GET and HEAD are served"));
       }
       const std::string_view target(request.target().data(), request.target().size());
       const std::string_view path = target.substr(0, target.find('?'));
-      if (server_.IsOpen(path)) return server_.handler_(path);
+      if (server_.IsOpen(path)) return Show(path);
       const auto sight = server_.keyring_->MayLook(stream_->remote(), LoginIn(request[http::field::authorization]));
       if (path == "/health" && sight != auth::Keyring::Sight::kAllowed) {
         const unsigned status = server_.handler_(path).status;
-        return {.status = status, .body = status == 200 ? "ok\n" : "not ok; a user who has +status is told why\n"};
+        return Answer(
+            {.status = status, .body = status == 200 ? "ok\n" : "not ok; a user who has +status is told why\n"});
       }
       switch (sight) {
         case auth::Keyring::Sight::kUnknownUser:
-          return Refusal(401, "give the name and password of a user who has +status in this process's --users-file");
+          return Answer(
+              Refusal(401, "give the name and password of a user who has +status in this process's --users-file"));
         case auth::Keyring::Sight::kDenied:
-          return Refusal(403, "this user lacks +status");
+          return Answer(Refusal(403, "this user lacks +status"));
         case auth::Keyring::Sight::kAllowed:
           break;
       }
-      return server_.handler_(path);
+      Show(path);
+    }
+
+    void Show(std::string_view path) {
+      const auto page = server_.later_.find(path);
+      if (page == server_.later_.end()) return Answer(server_.handler_(path));
+      page->second(life_.Bind([this](HttpResponse response) { Answer(std::move(response)); }));
     }
 
     HttpResponse Refusal(unsigned status, const std::string& why) {
@@ -126,7 +138,7 @@ class HttpServer::Impl {
     }
 
     void Answer(HttpResponse response) {
-      answered_ = true;
+      asked_ = true;
       stream_->Write(Head(response));
       if (parser_.get().method() != http::verb::head) stream_->WriteShared(Bytes(std::move(response.body)));
       // OnDrained is certain only for output that backs up.
@@ -142,7 +154,7 @@ class HttpServer::Impl {
     Impl& server_;
     std::unique_ptr<Stream> stream_;
     http::request_parser<http::empty_body> parser_;
-    bool answered_ = false;
+    bool asked_ = false;  // No more input counts.
     Lifetime life_;
   };
 
@@ -150,6 +162,7 @@ class HttpServer::Impl {
 
   Runtime& runtime_;
   Function<HttpResponse(std::string_view)> handler_;
+  std::map<std::string, Callback<Callback<HttpResponse>>, std::less<>> later_;
   const auth::Keyring* keyring_ = nullptr;
   Function<bool()> open_metrics_;
   std::list<Exchange> exchanges_;  // Oldest first.
@@ -161,6 +174,10 @@ HttpServer::~HttpServer() = default;
 
 void HttpServer::Guard(const auth::Keyring& keyring, Function<bool()> open_metrics) {
   impl_->Guard(keyring, std::move(open_metrics));
+}
+
+void HttpServer::ServeLater(const std::string& path, Callback<Callback<HttpResponse>> page) {
+  impl_->ServeLater(path, std::move(page));
 }
 
 void HttpServer::Accept(std::unique_ptr<Stream> stream) { impl_->Accept(std::move(stream)); }

@@ -25,6 +25,8 @@ class HttpServer {
   // From now on, the keyring says who may see a page. All may see the code of /health, and /metrics while
   // `open_metrics`.
   void Guard(const auth::Keyring& keyring, Function<bool()> open_metrics);
+  // From now on `page` answers for this path, when it likes.
+  void ServeLater(const std::string& path, Callback<Callback<HttpResponse>> page);
   void Accept(std::unique_ptr<Stream> stream);
 
  private:

@@ -22,6 +22,13 @@ class Counted : public Script {
       Put(key, data[key] = Noise(bytes));
     }
   }
+  // The leader is then slow to find a node down.
+  void StallAll() {
+    for (const bool paused : {true, false}) {
+      for (const std::string& name : cluster.Nodes()) cluster.host(name).Pause(paused);
+      world.RunFor(paused ? 2s : 4s);
+    }
+  }
   void ExpectAllData() {
     for (const auto& [key, value] : data) ASSERT_TRUE(Read(key) == Values{value}) << key << ": " << Stuck();
   }
@@ -115,6 +122,32 @@ TEST_F(ThreeHolders, ASalvageClaimsNoSuccessJustAfterACut) {
   world.RunFor(50ms);
   const auto salvaged = cluster.Await<AdminClient::Salvaged>([this](auto done) { cluster.admin().Salvage({}, done); });
   EXPECT_FALSE(salvaged && salvaged->all_freed);
+}
+
+TEST_F(ThreeHolders, NeitherStatusNorASalvageGivesAnAllClearWhenAllStopSoonAfterAStall) {
+  Fill();
+  HandOver();
+  StallAll();
+  ASSERT_EQ(Shards("serving"), kShards);
+  for (const char* name : {"merge-1", "backup-1", "backup-2"}) cluster.host(name).Pause(true);
+  for (int look = 0; look < 4; ++look) {
+    world.RunFor(50ms);
+    EXPECT_EQ(Shards("serving"), 0) << look;
+    const auto salvaged = cluster.Await<AdminClient::Salvaged>([&](auto done) { cluster.admin().Salvage({}, done); });
+    EXPECT_FALSE(salvaged && salvaged->all_freed) << look;
+  }
+}
+
+TEST_F(ThreeHolders, AReportThatWasOnItsWayDoesNotSpeakForADeadNode) {
+  Fill();
+  HandOver();
+  world.SlowLink(cluster.host("control-1"), cluster.host("merge-1"), {.delay = 40ms});
+  for (int round = 0; round < 40; ++round) {
+    StallAll();
+    world.RunFor(round * 13ms);
+    cluster.host("merge-1").Pause(true);
+    ASSERT_EQ(Shards("fully_copied"), 0) << round;
+  }
 }
 
 TEST_F(ThreeHolders, OneThatCannotGetNewFilesIsNoCopy) {

@@ -179,6 +179,25 @@ TEST_F(ReplacedHolders, TheirFilesAreNotCalledLostOnceTheyAreBack) {
   EXPECT_EQ(cluster.node(cluster.OwnerOf("k0"))->Report().shards.at(0).waiting_for, "");
 }
 
+TEST_F(ReplacedHolders, AShardDoesNotServeWhileEachHasOnlySomeOfItsFiles) {
+  for (const std::string name : {"merge-1", "backup-1"}) {
+    sim::Drive& drive = cluster.host(name).drive();
+    bool lost = name == "merge-1";
+    for (const auto& [path, content] : drive.Save().files) {
+      if (!path.starts_with("deep/") || content.size() <= 64 * kKiB || !std::exchange(lost, !lost)) continue;
+      ASSERT_TRUE(drive.Remove(path));
+    }
+    Start(name);
+  }
+  Start(cluster.OwnerOf("k0"));
+  world.RunFor(10s);
+  const uint64_t serving = cluster.Status().value().at("shards").at("serving");
+  bool refused = false;
+  for (int i = 0; i < 100 && !refused; ++i) refused = !client.Insist(Get("k" + std::to_string(i)), 2s).error.empty();
+  ASSERT_TRUE(refused);
+  EXPECT_LT(serving, cluster.shape().shards);
+}
+
 // The first that the parameter names returns empty, and then the second with its files.
 class EmptyReturningHolder : public ReplacedHolders, public testing::WithParamInterface<std::vector<std::string>> {
  protected:

@@ -355,6 +355,14 @@ TEST_F(Keyrings, AFileThatIsSeenHalfWrittenEndsNoConnection) {
   ExpectService(app);
 }
 
+TEST_F(Keyrings, AUserWhoMayLookSeesAFaultThatHasJustStruck) {
+  Spread(users, "user eye on >p +status");
+  const std::string ask = "GET /status.json HTTP/1.1\r\nAuthorization: Basic " + ToBase64("eye:p") + "\r\n\r\n";
+  ASSERT_THAT(Exchange("control-1", ask), HasSubstr("\"healthy\":true"));
+  cluster.host("merge-1").CutPower();
+  EXPECT_THAT(Exchange("control-1", ask), HasSubstr("\"healthy\":false"));
+}
+
 TEST_F(Keyrings, StatusNeedsAUserWhoMayLook) {
   Spread(users, "user app on >old ~* +@all -@admin\nuser eye on >p:q +status");
   const std::vector<std::pair<std::string, std::string>> pages = {{"control-1", "/"},

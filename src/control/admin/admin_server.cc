@@ -30,39 +30,27 @@ AdminServer::AdminServer(const OperationContext& context)
       runtime_(context.runtime),
       members_(context.members),
       salvages_(context.runtime, context.shards, context.leases),
-      emptier_(context.runtime, context.peers),
-      muster_(context.runtime, context.peers, members_.roster(), members_.detector()) {}
+      emptier_(context.runtime, context.peers) {}
 
 void AdminServer::Handle(const AdminRequest& request, Responder<AdminRequest> respond) {
-  using enum AdminRequest::Verb;
-  const bool judges = request.verb == kStatus ? !context_.status.Has(Format::kOperatorJson)
-                                              : request.verb == kSalvage && request.salvage.order == 0;
-  if (!judges || !context_.look().acting) return respond(Answer(request, {}));
-  muster_.Call([this, request, respond = std::move(respond)](const Absentees& absentees) mutable {
-    respond(Answer(request, absentees));
-  });
-}
-
-Result<AdminReply> AdminServer::Answer(const AdminRequest& request, const Absentees& absentees) {
-  const auto look = [&] {
-    Outlook outlook = context_.look();
-    outlook.absentees = absentees;
-    return outlook;
-  };
   switch (request.verb) {
     case AdminRequest::Verb::kStatus:
-      return AdminReply{.text = absentees.empty() ? context_.status.Get(Format::kOperatorJson)
-                                                  : RenderStatus(look(), Format::kOperatorJson)};
+      return context_.status.GetMustered(
+          Format::kOperatorJson,
+          [respond = std::move(respond)](const std::string& text) mutable { respond(AdminReply{.text = text}); });
     case AdminRequest::Verb::kRemove:
-      return Remove(request.name, request.command);
+      return respond(Remove(request.name, request.command));
     case AdminRequest::Verb::kSalvage:
-      return salvages_.OnRequest(look(), request.salvage);
+      if (request.salvage.order != 0) return respond(salvages_.OnRequest(context_.look(), request.salvage));
+      return context_.status.LookMustered([this, request, respond = std::move(respond)](const Outlook& seen) mutable {
+        respond(salvages_.OnRequest(seen, request.salvage));
+      });
     case AdminRequest::Verb::kUpgrade:
-      return context_.upgrader.Upgrade();
+      return respond(context_.upgrader.Upgrade());
     case AdminRequest::Verb::kCreate:
-      return context_.create(request.nodes);
+      return respond(context_.create(request.nodes));
   }
-  return Fail(Code::kInvalid, "the controller does not know this request: upgrade it");
+  respond(Fail(Code::kInvalid, "the controller does not know this request: upgrade it"));
 }
 
 Result<AdminReply> AdminServer::Handle(const KeepNode& request) {
@@ -156,7 +144,6 @@ Result<AdminReply> AdminServer::RemoveUnlisted(const Outlook& outlook, const std
 }
 
 void AdminServer::Tick() {
-  muster_.Tick();
   if (runtime_.Now() < tidy_at_) return;
   tidy_at_ = runtime_.Now() + kTidyInterval;
   std::vector<NodeId> placeholders;

@@ -23,7 +23,6 @@ class AdminServer : public Operation {
   void Tick() override;
 
  private:
-  Result<AdminReply> Answer(const AdminRequest& request, const Absentees& absentees);
   Result<AdminReply> Remove(const std::string& name, uint64_t command);
   // Whether what was ordered about the node would outlast the loss of etcd, or of this controller.
   bool Recorded(NodeId node) const;
@@ -34,7 +33,6 @@ class AdminServer : public Operation {
   Membership& members_;
   Salvager salvages_;
   Emptier emptier_;
-  Muster muster_;
   std::map<NodeId, Instant> called_off_at_;
   Instant tidy_at_;
 };

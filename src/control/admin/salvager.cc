@@ -16,7 +16,8 @@ constexpr Duration kSeekSurvivorsEvery = 3s;
 // A shard that is stuck does not show it in the first seconds of a new epoch, as after a change of leader.
 size_t IdleShardsBesides(const Outlook& outlook, const std::vector<StuckShard>& stuck) {
   std::vector<bool> idle(outlook.shards.all().size());
-  for (ShardId id = 0; id < idle.size(); ++id) idle[id] = !Commits(outlook, id, /*on_full_disks=*/true);
+  for (ShardId id = 0; id < idle.size(); ++id)
+    idle[id] = !Commits(outlook, id, /*on_full_disks=*/true) || !FilesReadable(outlook, id);
   for (const StuckShard& shard : stuck) idle[shard.id] = false;
   return static_cast<size_t>(std::count(idle.begin(), idle.end(), true));
 }

@@ -67,6 +67,7 @@ class Detector {
   bool InDoubt(NodeId node) const;
   // Its neighbours hear it, but their pings do not come back in time. Its own reports are then stale, if any arrive.
   bool Choked(NodeId node) const { return Choked(subjects_.at(node)); }
+  bool HeardByOthers(NodeId node) const { return Vouched(subjects_.at(node)) && !Accused(subjects_.at(node)); }
   bool Reports(NodeId node) const { return Reports(subjects_.at(node)); }
   // When the number of nodes that do last reached a new high.
   Instant grew_at() const { return grew_at_; }

@@ -35,6 +35,15 @@ Copies Count(const Outlook& outlook, const Holding& holding, const std::vector<P
   return copies;
 }
 
+// A holder that has restarted answers reads before an epoch names its new process.
+std::vector<Process> HoldersInReach(const Outlook& outlook, const Placement& active) {
+  const Worker& owner = outlook.fleet.Of(active.owner().node);
+  std::vector<Process> holders = active.Holders();
+  std::erase_if(holders,
+                [&](const Process& each) { return !outlook.fleet.Of(each.node).alive() || !owner.Reaches(each.node); });
+  return holders;
+}
+
 }  // namespace
 
 bool Copies::OnTwoMachines() const { return !newest_in_doubt && SpanTwoMachines(on); }
@@ -63,11 +72,16 @@ CopyCount CountCopies(const Outlook& outlook, ShardId id) {
 
 bool FilesOutOfReach(const Outlook& outlook, ShardId id) {
   const Shard& shard = outlook.shards.all()[id];
-  if (!shard.record.active || !shard.holdings.has_files()) return false;
-  const Worker& owner = outlook.fleet.Of(shard.record.active->owner().node);
-  // A holder that has restarted answers reads before an epoch names its new process.
-  return std::ranges::none_of(shard.record.active->Holders(), [&](const Process& holder) {
-    return outlook.fleet.Of(holder.node).alive() && owner.Reaches(holder.node);
+  return shard.record.active && shard.holdings.has_files() && HoldersInReach(outlook, *shard.record.active).empty();
+}
+
+bool FilesReadable(const Outlook& outlook, ShardId id) {
+  const Shard& shard = outlook.shards.all()[id];
+  if (!shard.record.active || !shard.holdings.has_files()) return true;
+  const Holding& files = shard.holdings.files();
+  return std::ranges::any_of(HoldersInReach(outlook, *shard.record.active), [&](const Process& holder) {
+    const bool has_all = Names(files.whole, holder.node) || Names(files.trailing, holder.node);
+    return (has_all || !shard.holdings.roll_called()) && !outlook.absentees.silent.contains(holder.node);
   });
 }
 

@@ -32,6 +32,8 @@ CopyCount CountCopies(const Outlook& outlook, ShardId id);
 
 // Whether it has deep files, and none of the nodes that are to hold them is up and reached by its owner.
 bool FilesOutOfReach(const Outlook& outlook, ShardId id);
+// Whether it has none, or one such node has them all and has not just failed a muster. Reads need that.
+bool FilesReadable(const Outlook& outlook, ShardId id);
 // Whether its owner serves, and enough of its members are there and can sync.
 bool Commits(const Outlook& outlook, ShardId id, bool on_full_disks);
 // Whether broken links leave its owner too few members to commit.

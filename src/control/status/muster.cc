@@ -7,16 +7,20 @@
 namespace tercet::control {
 namespace {
 
-// Well over the time between two reports, and well under the time for which a command waits for its answer.
+// Well under the time for which a command waits for its answer.
 constexpr Duration kPatience = 900ms;
+constexpr Duration kAskAgainAfter = 200ms;
 
 }  // namespace
 
 void Muster::Call(Callback<const Absentees&> done) {
+  if (!ticking_) return done({});
   Round& round = rounds_[++last_round_] = {.began = runtime_.Now(), .done = std::move(done)};
   for (const auto& [id, node] : roster_.nodes()) {
-    if (detector_.Of(id).health != Detector::Health::kUp) continue;
-    round.awaited[id] = node.sequence;
+    const Detector::Health health = detector_.Of(id).health;
+    if (health == Detector::Health::kSilent && !detector_.HeardByOthers(id)) round.absentees.silent.insert(id);
+    if (health != Detector::Health::kUp) continue;
+    round.awaited.insert(id);
     Ask(last_round_, node.info().process);
   }
   EndIfDone(last_round_);
@@ -25,8 +29,10 @@ void Muster::Call(Callback<const Absentees&> done) {
 void Muster::Ask(uint64_t round, const Process& process) {
   const auto take = [this, round, process](const Result<AskPresence::Reply>& reply) {
     const auto found = rounds_.find(round);
+    if (found == rounds_.end()) return;
     // That error is the answer of release 0.4.0, which does not know the question.
-    if (found == rounds_.end() || (!reply && reply.error().code != Code::kInvalid)) return;
+    if (!reply && reply.error().code != Code::kInvalid)
+      return runtime_.After(kAskAgainAfter, life_.Bind([this, round, process] { Ask(round, process); }));
     Absentees& absentees = found->second.absentees;
     if (reply && reply->process != process) absentees.silent.insert(process.node);
     if (reply && reply->lacks_log) absentees.without_log.insert(process.node);
@@ -37,15 +43,15 @@ void Muster::Ask(uint64_t round, const Process& process) {
 }
 
 void Muster::Tick() {
+  ticking_ = true;
   for (auto next = rounds_.begin(); next != rounds_.end();) {
     const uint64_t number = next->first;
     Round& round = next++->second;
     const bool overdue = runtime_.Now() - round.began >= kPatience;
-    std::erase_if(round.awaited, [&](const auto& entry) {
-      const Node* node = roster_.Find(entry.first);
-      if (node == nullptr || detector_.Of(entry.first).health == Detector::Health::kDown) return true;
-      // A later report makes up for a question that was lost.
-      if (overdue && node->sequence <= entry.second) round.absentees.silent.insert(entry.first);
+    std::erase_if(round.awaited, [&](NodeId node) {
+      if (roster_.Find(node) == nullptr || detector_.Of(node).health == Detector::Health::kDown) return true;
+      // A report that has come meanwhile is no answer, as it may have left before the fault.
+      if (overdue) round.absentees.silent.insert(node);
       return overdue;
     });
     EndIfDone(number);

@@ -8,7 +8,7 @@
 
 namespace tercet::control {
 
-// Nodes that count as up, and that a muster has found wanting.
+// Nodes that are not known to be down, and that a muster has found wanting.
 struct Absentees {
   std::set<NodeId> silent;
   std::set<NodeId> without_log;
@@ -16,14 +16,14 @@ struct Absentees {
   bool empty() const { return silent.empty() && without_log.empty(); }
 };
 
-// Asks every node that counts as up whether it still is. Reports leave a fault unseen for about a second, and an
+// Asks every node that counts as up whether it still is. Reports leave a fault unseen for seconds, and an
 // operator's script may act on status straight after it has caused one. The outcome changes only what is said.
 class Muster {
  public:
   Muster(Runtime& runtime, Peers& peers, const Roster& roster, const Detector& detector)
       : runtime_(runtime), peers_(peers), roster_(roster), detector_(detector) {}
 
-  // `done` runs within about a second, and maybe at once.
+  // `done` runs within about a second. Before the first Tick it runs at once, and nobody is asked.
   void Call(Callback<const Absentees&> done);
   // To be called about ten times a second.
   void Tick();
@@ -31,7 +31,7 @@ class Muster {
  private:
   struct Round {
     Instant began;
-    std::map<NodeId, uint64_t> awaited;  // With the number of each one's last report before the round.
+    std::set<NodeId> awaited;
     Absentees absentees;
     Callback<const Absentees&> done;
   };
@@ -43,6 +43,7 @@ class Muster {
   Peers& peers_;
   const Roster& roster_;
   const Detector& detector_;
+  bool ticking_ = false;
   uint64_t last_round_ = 0;
   std::map<uint64_t, Round> rounds_;
   Lifetime life_;

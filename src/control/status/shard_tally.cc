@@ -79,7 +79,7 @@ class Tallier {
   bool TakesRequests(ShardId id, bool on_full_disks = false) const {
     const Shard& shard = outlook_.shards.all()[id];
     return Commits(outlook_, id, on_full_disks) && shard.serving()->waiting_for.empty() &&
-           !FilesOutOfReach(outlook_, id) && !MembersOutOfReach(outlook_, id);
+           FilesReadable(outlook_, id) && !MembersOutOfReach(outlook_, id);
   }
 
   void CountRisks(const ShardRecord& record, const CopyCount& copies) {

@@ -22,4 +22,22 @@ const std::string& StatusCache::Get(Format format) {
   return rendered.text;
 }
 
+void StatusCache::GetMustered(Format format, Callback<const std::string&> done) {
+  if (runtime_.Now() < rendered_[static_cast<size_t>(format)].stale_at) return done(Get(format));
+  muster_.Call([this, format, done = std::move(done)](const Absentees& absentees) mutable {
+    if (absentees.empty()) return done(Get(format));
+    done(RenderStatus(LookWithout(absentees), format));
+  });
+}
+
+void StatusCache::LookMustered(Callback<const Outlook&> done) {
+  muster_.Call([this, done = std::move(done)](const Absentees& absentees) mutable { done(LookWithout(absentees)); });
+}
+
+Outlook StatusCache::LookWithout(const Absentees& absentees) {
+  Outlook outlook = look_();
+  outlook.absentees = absentees;
+  return outlook;
+}
+
 }  // namespace tercet::control

@@ -10,10 +10,13 @@ namespace tercet::control {
 // Gives a large cluster's recent status again, so that watchers can't keep the leader busy.
 class StatusCache {
  public:
-  StatusCache(Runtime& runtime, Function<Outlook()> look) : runtime_(runtime), look_(std::move(look)) {}
+  StatusCache(Runtime& runtime, Muster& muster, Function<Outlook()> look)
+      : runtime_(runtime), muster_(muster), look_(std::move(look)) {}
 
   const std::string& Get(Format format);
-  bool Has(Format format) const { return runtime_.Now() < rendered_[static_cast<size_t>(format)].stale_at; }
+  // These two hold a muster first.
+  void GetMustered(Format format, Callback<const std::string&> done);
+  void LookMustered(Callback<const Outlook&> done);
 
  private:
   struct Rendered {
@@ -21,7 +24,10 @@ class StatusCache {
     Instant stale_at;
   };
 
+  Outlook LookWithout(const Absentees& absentees);
+
   Runtime& runtime_;
+  Muster& muster_;
   Function<Outlook()> look_;
   std::array<Rendered, 4> rendered_;
 };
