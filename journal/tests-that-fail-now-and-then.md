@@ -45,10 +45,19 @@ They now lose all of it, and the test notices on 20 of 20.
 | Test | Failed | What we know |
 |---|---|---|
 | `ThinLink.*` | 1 of 120 runs, so about one redraw in 15 | The open bug [R71](bugs/R71-a-thin-link-may-first-pass-for-an-outage.md). Here the node was found down after nearly 3 s. The fault is the system's, so the test stays as it is, and its message names the bug. |
-| `Pacing.ClientsThatWait…` | 1 of 50, with 10% held back against 5% | Not traced. `StreamGauge` forgets its backoff when a trial survives one sample by chance, which would explain it. |
 | `AbsentMember.APlainSalvageDoesNotGoOn…` | 2 of 60 | It cuts the power as the reply arrives, and so meets the limit of marks that is described above. The old value is then read. |
 
 A test that fails on one draw in a hundred has most likely not been found. The slower tests have had ten shifts only, and those of scale and of the other folders none.
+
+## A second sweep
+
+Shifts 101 to 104 of `whole`, `log`, `deep`, `control`, `top` and `scan` had 10 failures, in 8 tests.
+
+| Test | Cause | Now |
+|---|---|---|
+| `Pacing.ClientsThatWait…`, from the first sweep | A bug, [PG1](bugs/PG1-one-slow-sample-held-waiting-clients-back.md). | The test is unchanged. |
+| `Flow.AMergeKeepsToItsNodesPace` | It looked for the merge in the instant of the commit, before the merger could hear of that. | It allows 10 ms. |
+| `Top.AFullDiskLosesNothing…` | The offer and the news of room come in either order. | It allows 1 ms. |
 
 ## A memory bound that held only by luck
 

@@ -78,7 +78,8 @@ TEST(Flow, AMergeKeepsToItsNodesPace) {
   Rig rig;
   rig.Place({"m1"}, {"b1"});
   for (int i = 0; i < 6; ++i) ASSERT_TRUE(rig.HandOff(rig.Values(5000 * i, 5000, 900)));
-  ASSERT_EQ(rig.world.counter("deep.merges_started"), 1U);
+  // The merger hears of the last hand-off a moment after it has committed.
+  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.world.counter("deep.merges_started") == 1; }, 10ms));
   const Instant began = rig.world.Now();
   ASSERT_TRUE(rig.world.RunUntil([&] { return rig.committed().runs.size() == 1; }, 2s));
   EXPECT_GT(rig.world.Now() - began, 500ms);

@@ -247,6 +247,7 @@ TEST(Top, AFullDiskLosesNothingAndRoomReturns) {
 
   node.host.drive().faults().capacity_bytes = kGiB;
   ASSERT_TRUE(shard.AwaitOffer(1s));
+  node.world.RunFor(1ms);  // The two are told in either order.
   EXPECT_EQ(node.rooms, 1);
   shard.AcceptOffer();
 }

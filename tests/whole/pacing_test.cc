@@ -1,5 +1,6 @@
 // When writes wait for company.
 
+#include "shard/write/stream_gauge.h"
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -71,6 +72,20 @@ TEST_F(PacingWithMemory, AHeavyStreamFlushesLessOftenOnlyWhileCommitsAreBehind) 
 TEST_F(Pacing, ALoneClientNeverWaits) { EXPECT_EQ(ShareHeldBack(1), 0); }
 
 TEST_F(Pacing, ClientsThatWaitForTheirRepliesAreSeldomHeldBack) { EXPECT_LT(ShareHeldBack(16), 0.05); }
+
+TEST(StreamGauge, OneSlowSampleDoesNotMakeWaitingClientsPassForAStream) {
+  for (int slow = 16; slow < 1000; slow += 8) {
+    StreamGauge gauge;
+    Instant now;
+    int held_back = 0;
+    for (int flush = 0; flush < 2000; ++flush) {
+      held_back += gauge.streaming() ? 1 : 0;
+      now += gauge.streaming() ? 4ms : flush == slow ? 14ms : 2ms;
+      gauge.OnFlush(now, 16, true);
+    }
+    ASSERT_LT(held_back, 100) << slow;
+  }
+}
 
 class PacingOfManyShards : public Script {
  protected:

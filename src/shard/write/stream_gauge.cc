@@ -1,6 +1,7 @@
 #include "shard/write/stream_gauge.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tercet {
 namespace {
@@ -10,6 +11,7 @@ constexpr uint64_t kSampleWrites = 128;
 constexpr Duration kSampleTime = 16ms;
 constexpr double kLeastRate = 600;  // Below it, a write would seldom find company.
 constexpr double kLeastShareKept = 0.75;
+constexpr double kWeightOfSlowerSample = 0.25;
 constexpr uint32_t kSamplesPerTry = 64;
 constexpr uint32_t kLongestBackoff = 256;
 
@@ -23,9 +25,11 @@ void StreamGauge::OnFlush(Instant now, uint64_t writes, bool overlapped) {
   const bool whole = writes_ >= kSampleWrites;
   if (!streaming_) {
     if (!whole) return;
-    eager_rate_ = static_cast<double>(writes_) / seconds;
+    const double rate = static_cast<double>(writes_) / seconds;
+    // Beside one sample that a slow sync has drawn out, clients that wait would seem to lose nothing.
+    eager_rate_ = streamed_ > 0 ? rate : std::max(rate, std::lerp(eager_rate_, rate, kWeightOfSlowerSample));
     streamed_ = 0;
-    return Begin(now, overlaps_ > 0 && eager_rate_ >= kLeastRate && rested_++ >= backoff_);
+    return Begin(now, overlaps_ > 0 && rate >= kLeastRate && rested_++ >= backoff_);
   }
   if (static_cast<double>(std::max(writes_, kSampleWrites)) < kLeastShareKept * eager_rate_ * seconds) {
     // Failing at once is the mark of clients that wait. Later it is chance, or the load has changed.

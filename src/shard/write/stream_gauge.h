@@ -21,7 +21,7 @@ class StreamGauge {
   Instant began_;  // Of this sample.
   uint64_t writes_ = 0;
   uint64_t overlaps_ = 0;
-  double eager_rate_ = 0;  // Writes a second, in the last sample in which none waited.
+  double eager_rate_ = 0;  // Writes a second, in the last samples in which none waited.
   uint32_t streamed_ = 0;  // Samples since then.
   uint32_t backoff_ = 0;   // Samples between two tries.
   uint32_t rested_ = 0;
