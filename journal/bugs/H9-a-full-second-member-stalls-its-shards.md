@@ -33,4 +33,11 @@ answered no reads, since a write was in doubt. Its client has had `-UNCERTAIN`, 
 
 We had long taken "the owner can't serve around that write" for a fact. Test: `KeptRoom.AWriteThatTheOnlySecondMemberHasNoRoomForHoldsUpOnlyReadsOfItsOwnSlot`.
 
-**What is left.** Reads of that write's slot must wait. So do scans of its shard, and reads that happen to share a batch with one that waits. If over 256 keys are in doubt, all reads wait, since each would have to look through them. The error names the full disk.
+**The fourth step.** Scans of one tag waited too, as did reads that shared a batch with one that waited, and all reads if over 256 keys were in doubt. The owner now notes the slots once, when it gives a batch up. A scan inside a tag goes by that tag's slot, and a read that must wait joins no batch.
+A backup's log may also [use the room for merges](TP3-deletions-left-no-room-for-their-merges.md), which on a large disk is more than can be under way. Test: `KeptRoom.AWriteInDoubtHoldsUpNoScanOfAnotherSlotAndNoReadBesideOneThatWaits`.
+
+**What is left.** Reads of that write's slot must wait, and so must scans across slots. The error names the full disk.
+
+A read of the key itself can have no answer: the write's connection must see it unless it is never applied, and only the stuck member can settle that. For the slot's other keys, a gateway takes any answer from the owner as the end of the doubt, and lets backups answer again.
+A scan across slots is ordered behind every write of its connection. If it were answered, a later read on a backup could still show the old value. Holding up the backups' reads instead would only move the outage. These three were reasoned, not run.
+`tests/known/test_rests.py` shows the scan.

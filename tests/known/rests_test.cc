@@ -106,8 +106,8 @@ TEST_F(KnownLogOfTwo, AScanRunsBesideAWriteInDoubtOnAFullDisk) {
   }
   world.RunFor(10s);
   ASSERT_EQ(Client(cluster).Run(Get("{t}k")).found, Values{"v"});
-  const check::Operation scan = Client(cluster).Insist(Prefix("{t}"));
-  Promised(scan.found == Values{"v"}, "a scan of another slot gets " + scan.error);
+  const check::Operation scan = Client(cluster).Insist(Prefix("{t"));
+  Promised(scan.found == Values{"v"}, "a scan across slots gets " + scan.error);
 }
 
 TEST_F(KnownRest, NoHolderHasAllOfAShardsFiles) {

@@ -20,7 +20,7 @@ def test_a_restore_goes_on_with_its_second_however_long_it_was_stopped():
 
 
 @known("H9", seconds=1, strict=True)
-def test_a_write_in_doubt_holds_up_no_scan_of_another_slot():
+def test_a_write_in_doubt_holds_up_no_scan_across_slots_that_leaves_its_key_out():
     simulate_with_control("AScanRunsBesideAWriteInDoubtOnAFullDisk")
 
 

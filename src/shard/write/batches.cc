@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/slot.h"
+#include "top/entry_index.h"
 
 namespace tercet {
 namespace {
@@ -80,20 +81,24 @@ std::optional<Batches::Uncommitted> Batches::Find(std::string_view key, uint64_t
 }
 
 // A connection's commands take effect in order within a slot, so the slot's other keys wait too.
-bool Batches::LeavesInDoubt(const Query& query) {
-  if (!in_doubt() || query.range) return in_doubt();
-  constexpr size_t kMostLookedAt = 256;
-  std::vector<Slot> slots;
-  for (size_t i = 0; i < given_up_ - settled_; ++i) {
-    for (std::string_view rest = in_log_[i].entries; !rest.empty();) {
-      const auto note = [&slots](const Entry& entry) { slots.push_back(SlotOf(entry.key)); };
-      if (slots.size() == kMostLookedAt || !VisitFirst(rest, kSkipStamps, note)) return true;
-    }
+bool Batches::LeavesInDoubt(std::string_view key) const { return in_doubt() && doubted_slots_.contains(SlotOf(key)); }
+
+bool Batches::LeavesInDoubt(const Query& query) const {
+  if (!in_doubt()) return false;
+  if (query.range) {
+    const std::optional<std::string_view> tag = EntryIndex::GroupOf(*query.range);
+    return !tag || LeavesInDoubt(*tag);
   }
   for (size_t i = 0; i < query.keys.size(); ++i) {
-    if (Contains(slots, SlotOf(query.keys[i]))) return true;
+    if (LeavesInDoubt(query.keys[i])) return true;
   }
   return false;
+}
+
+void Batches::Doubt(const Batch& batch, uint64_t number) {
+  if (!in_doubt()) doubted_slots_.clear();
+  given_up_ = number;
+  VisitBatch(batch.entries, kSkipStamps, [this](const Entry& entry) { doubted_slots_.insert(SlotOf(entry.key)); });
 }
 
 void Batches::Settle(const Batch& batch) {
@@ -183,7 +188,7 @@ void Batches::Tick() {
     if (now - batch.opened < timeout) break;
     stalled_ = true;
     if (now - batch.opened <= 2 * timeout) break;
-    given_up_ = std::max(given_up_, number);
+    if (number > given_up_) Doubt(batch, number);
     GiveUp(batch);
   }
   for (; !orphans_.empty() && now - orphans_.front().opened > 2 * timeout; orphans_.pop_front())

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,7 +53,8 @@ class Batches {
   // Whether a write that was answered as uncertain may still commit in this epoch.
   bool in_doubt() const { return given_up_ > settled_; }
   // Whether the answer may depend on that. The read must then wait, as it may follow the write on a connection.
-  bool LeavesInDoubt(const Query& query);
+  bool LeavesInDoubt(const Query& query) const;
+  bool LeavesInDoubt(std::string_view key) const;
   // Whether a deadline that counts from now has long waited for its commit. The new value's life is running, so a read
   // that arrives now must not show the old one.
   bool overdue() const { return overdue_ > settled_; }
@@ -81,6 +83,7 @@ class Batches {
   // Null if a flush would append nothing.
   OpenBatch* Unflushed() const;
   void Settle(const Batch& batch);
+  void Doubt(const Batch& batch, uint64_t number);
   void GiveUp(Batch& batch);
   void AskSuccessor();
 
@@ -103,6 +106,7 @@ class Batches {
   ShardLog& log_;
   ShardTime stamped_;
   uint64_t given_up_ = 0;
+  std::set<Slot> doubted_slots_;  // Since in_doubt() last became true.
   uint64_t overdue_ = 0;
   Ring<Batch> orphans_;  // Of epochs that have ended.
   WaitList waiting_;

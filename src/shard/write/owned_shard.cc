@@ -4,6 +4,7 @@
 #include "shard/common/messages.h"
 #include "shard/common/recall.h"
 #include "shard/write/merge_deadlines.h"
+#include "store/room.h"
 
 namespace tercet {
 namespace {
@@ -265,6 +266,9 @@ void OwnedShard::CountRead() {
 
 void OwnedShard::Read(Query query, AnswerCallback done) {
   CountRead();
+  // One that must wait joins no batch, whose other reads would wait with it.
+  if (!batches_.overdue() && batches_.LeavesInDoubt(query))
+    return read_queue_.Add({std::move(query), context_.Deadline()}, std::move(done));
   if (!batches_.overdue()) return readers_.Read(std::move(query), std::move(done));
   AfterCommit([this, query = std::move(query), done = std::move(done)](const Result<>& ready) mutable {
     ready ? readers_.Read(std::move(query), std::move(done)) : done(Fail(ready.error()));
@@ -281,6 +285,11 @@ void OwnedShard::AfterCommit(Callback<Result<>> read) {
 }
 
 void OwnedShard::Get(std::string_view key, ReadListener& listener, Ticket ticket) {
+  if (batches_.LeavesInDoubt(key)) {
+    return Read({.keys = {key}, .room = kSmallRoom}, [&listener, ticket](const Result<Answer>& answer) {
+      listener.OnRead({&ticket, 1}, answer);
+    });
+  }
   CountRead();
   if (!batches_.overdue()) return context_.gets.Add(*this, key, listener, ticket);
   AfterCommit([this, key = std::string(key), &listener, ticket](const Result<>& ready) {
