@@ -23,6 +23,10 @@ on every member at once it would have taken an accepted loss. The list is now al
 **Each start used a piece up,** though the log was no longer for it: the last start's segment was removed, and the other program took that room. The tenth start in a row served nothing. Now a removed segment's room goes straight to a missing piece,
 and the log takes seven eighths of a piece at least. Test: `KeptRoom.NodesWithNoByteFreeServeAfterTwentyPowerCuts`.
 
+**The reserve leaked while the node ran.** Each read of a key that had just expired logs the time. With ten a second, and another program taking every free block, such reads failed for good after 110 s. The log left an eighth of *every* piece for small files, and a removed segment
+gave its room to only one missing piece. Now only a process's first piece leaves anything, and a segment refills as many as it can. With only the second change it lasted 425 s. With both, the node had the same 576 KiB after 5,000 keys. Test: `KeptRoom.KeysGoOnExpiringWithNoByteFree`.
+Its other program takes whole blocks, as on a real disk. One that takes single bytes, as in the two figures above, still wins after 490 s.
+
 **What is left.** Each start still loses what it leaves for small files. An only write node whose disk gives nothing back can't log the time, so it refuses to read a key that has expired.
 To answer "gone" with no record would let the key return under a clock that is set back. `test_an_expired_key_can_be_read_with_no_byte_free` is expected to fail. A folder of an older release has no reserve until it has once run with room.
 On a file system that keeps removed files in snapshots, the reserve frees nothing.

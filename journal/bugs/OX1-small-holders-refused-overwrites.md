@@ -20,7 +20,24 @@ All of that was about to go. But nothing slowed writers before the line at which
 
 **Cost.** That load runs at about 3 MiB a second in the simulator, where it began at 6. Status names a full holder up to 2 s later, unless half of the log's room has gone too.
 
-**What is left.** A write still waits only for `request_timeout`. In 1 of 12 draws of filling a backup of 32 MiB at full speed, one was refused at 15 MiB of the 21 that fit. The backup's log had probably been slow to go.
+## Pipelined overwrites were still refused
+
+Pipelines of 100 overwrites on the same disks were refused within ten rounds. We had blamed the backup's log for being slow to go. The refusals came after 0.3 s, not after `request_timeout`, and had two causes in `DebtRoom`:
+
+- Writes are refused at once when the room has been closed for `request_timeout`. It was only *seen* to be open in `Update`, and waiting writes used up each new allowance before the next one. So a cluster that took megabytes a second passed for one that had taken nothing. An answer that opens the room now counts.
+- A node whose debt had drained asked only once a second, even while its writes waited for the answer. It now asks often whenever the room is closed.
+
+The holder made the first mistake too, in 2 of 60 draws: four measurements running each met another wave of merges, and it called itself full. An answer that offers room now counts there as well.
+A holder's bookings also count its log's growth since the last measurement now, and it gives up its reserve at the next tick.
+
+| Tried first | Outcome |
+|---|---|
+| Saving manifests after 100 ms on a disk with under 1 GiB free, so that a merge's inputs and the log go sooner | The longest waits fell from about 1 s to 0.5 s, and 12 of 12 draws still failed |
+| Also letting writes wait for a member that has only just become spent | 12 of 12 still failed |
+
+With the causes mended, 20 of 20 draws passed with or without those two, so they are only in `journal/patches/quicker-room.patch`. Test: `KeptRoomOfSomeShards.PipelinedOverwritesAreTakenByDisksOfThreeTimesTheData`.
+
+`DebtRoom` also walked all shards at each question, 25 times a second. It now does so only when the map has changed.
 
 ## A full backup flapped
 

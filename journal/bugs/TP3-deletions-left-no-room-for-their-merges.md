@@ -19,4 +19,15 @@ A holder with few files keeps none, since deleting them could not get its disk b
 
 **Cost.** `df` shows up to 1.25 GiB and one shard's tables more in use. An older release ignores the file, and does not remove it.
 
+**A holder that its own files had filled had no reserve,** if one shard's tables were a large part of its disk. That is just when another program takes the rest. A test of that order of events found four causes:
+
+| Cause | Now |
+|---|---|
+| The reserve was made whole or not at all, and only from twice its size | It takes half of what is free if that is less. Merges count on it and get it back, unless another program presses on it |
+| A hand-off that waited for room removed it, even one that would not fit with it, and kept it from being made again | It goes only for files that then fit |
+| A full backup's log used up its own reserve and stuck, beside 9 MiB that were kept for merges | The log cuts pieces off that file too |
+| Each lone `DEL` takes a block of the log, and sparse segments are emptied only once a second. Quick deletions outran that, and a log that can't write can't free anything | While a disk is spent, the owner flushes only at the beat of 4 ms |
+
+Pieces of 1 MiB made it worse: each went into a segment that was closed at once, and 11 of 12 draws of a case that had passed then failed. They now have the size of the reserve's own. A lone client deletes at most 250 keys a second on a spent disk. Test: `FilledHolder.*`.
+
 **What is left.** A program that is still writing takes the room when it is set free. A value file whose live part is larger than the reserve must wait for smaller ones.

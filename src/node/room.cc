@@ -55,7 +55,10 @@ RoomWatch::RoomWatch(NodeContext& node, RoleService& role)
       asked_at_ = node_.runtime.Now();
       // For a moment a backup has each write in its log, its top and its files.
       const uint64_t copies = role_.tops() != nullptr ? 3 : 1;
-      respond(AskRoom::Reply{node_.disk.full ? 0 : holder->room().spare_bytes() / copies});
+      const uint64_t spare = node_.disk.full ? 0 : holder->room().spare_bytes();
+      // Each measurement may fall into another wave of merges.
+      if (spare > 2 * top_bytes_) had_room_at_ = asked_at_;
+      respond(AskRoom::Reply{spare / copies});
     }));
   }
   Measure();

@@ -30,6 +30,8 @@ uint64_t SizeOf(Disk& disk, const std::string& path) {
   return disk.Open(path, OpenMode::kRead).and_then([](const auto& file) { return file->Size(); }).value_or(0);
 }
 
+uint64_t UsualPieceBytes(Disk& disk) { return std::max(SizeOf(disk, PathOf(NameOf(0))), kLeastPieceBytes); }
+
 // Removes the last piece, if there are more than `kept`.
 std::optional<Piece> GiveUp(Disk& disk, size_t kept) {
   std::vector<std::string> names = Pieces(disk);
@@ -48,6 +50,13 @@ void PutBack(Disk& disk, const Piece& piece) {
   uint64_t bytes = piece.bytes;
   while (bytes >= kDiskBlockBytes && !(*file)->Allocate(bytes)) bytes -= std::max<uint64_t>(bytes / 8, kDiskBlockBytes);
   std::ignore = (*file)->Sync().and_then([&] { return disk.SyncFolder(kFolder); });
+}
+
+std::optional<uint64_t> CutMergeReserve(Disk& disk) {
+  const uint64_t had = SizeOf(disk, kMergeReserve);
+  const uint64_t bytes = std::min(had, UsualPieceBytes(disk));
+  const auto cut = [&](const auto& file) { return file->Truncate(had - bytes); };
+  return bytes > 0 && disk.Open(kMergeReserve, OpenMode::kWrite).and_then(cut) ? std::optional(bytes) : std::nullopt;
 }
 
 }  // namespace
@@ -113,18 +122,25 @@ Result<> BorrowingRoom(Disk& disk, const Function<Result<>() const>& save) {
 
 Result<> RemoveForReserve(Disk& disk, const std::string& path) {
   const std::vector<std::string> names = Pieces(disk);
-  int missing = 0;
-  while (std::ranges::binary_search(names, NameOf(missing))) ++missing;
-  if (missing >= kPieces) return disk.Remove(path);
-  const Piece piece{PathOf(NameOf(missing)),
-                    std::min(SizeOf(disk, path), 2 * std::max(SizeOf(disk, PathOf(NameOf(0))), kLeastPieceBytes))};
-  return disk.Remove(path).map([&] { PutBack(disk, piece); });
+  if (names.size() >= kPieces) return disk.Remove(path);
+  const uint64_t usual = UsualPieceBytes(disk);
+  uint64_t freed = SizeOf(disk, path);
+  return disk.Remove(path).map([&] {
+    uint64_t missing = kPieces - names.size();
+    for (int piece = 0; piece < kPieces && freed > 0; ++piece) {
+      if (std::ranges::binary_search(names, NameOf(piece))) continue;
+      // The last takes the remainder too.
+      const uint64_t bytes = --missing == 0 || freed < 2 * usual ? std::min(freed, 2 * usual) : usual;
+      PutBack(disk, {PathOf(NameOf(piece)), bytes});
+      freed -= bytes;
+    }
+  });
 }
 
 std::optional<uint64_t> ReserveShare::Draw(Disk& disk) {
   kept_pieces_ = std::max(kept_pieces_, Pieces(disk).size() / 2);
   const auto piece = GiveUp(disk, kept_pieces_);
-  return piece ? std::optional(piece->bytes) : std::nullopt;
+  return piece ? std::optional(piece->bytes) : CutMergeReserve(disk);
 }
 
 }  // namespace tercet

@@ -35,14 +35,14 @@ uint64_t SizeMergeReserve(Disk& disk, std::optional<uint64_t> bytes);
 // Runs `save`, which replaces a small file. If the disk is full, it lends a piece of the reserve meanwhile.
 Result<> BorrowingRoom(Disk& disk, const Function<Result<>() const>& save);
 
-// Removes a file. If the reserve lacks a piece, that takes the room before another program can.
+// Removes a file. If the reserve lacks pieces, they take the room before another program can.
 Result<> RemoveForReserve(Disk& disk, const std::string& path);
 
 // What one process's log may use up of the reserve: half of the most that it has seen there, and never the last piece.
 // So a process that fills its disk leaves the next one enough to start and be sealed.
 class ReserveShare {
  public:
-  // Gives up one piece, and returns its size.
+  // Gives up one piece, or else as much of a holder's room for merges, and returns its size.
   std::optional<uint64_t> Draw(Disk& disk);
 
  private:

@@ -1,5 +1,7 @@
 // Room that must be kept, for debt, for merges and for the log.
 
+#include <fmt/core.h>
+
 #include "whole/harness/script.h"
 
 namespace tercet::whole {
@@ -24,11 +26,13 @@ class KeptRoom : public Script {
   void Limit(const std::string& name, uint64_t bytes) { drive(name).faults().capacity_bytes = bytes; }
   bool Full(const std::string& name) { return cluster.node(name)->Report().load.disk_full; }
   // Stops at the first refusal, and returns how many keys were taken.
-  size_t Store(const std::string& stem, size_t most_bytes) {
+  size_t Store(const std::string& stem, size_t most_bytes, const Command& options = {}) {
     size_t keys = 0;
     for (; keys < most_bytes / kValueBytes; ++keys) {
       const std::string key = stem + std::to_string(keys);
-      const std::string reply = client.Call(cluster.OwnerOf(key), {"SET", key, Noise(kValueBytes)}).text;
+      Command set{"SET", key, Noise(kValueBytes)};
+      set.insert(set.end(), options.begin(), options.end());
+      const std::string reply = client.Call(cluster.OwnerOf(key), set).text;
       if (reply == "OK") continue;
       EXPECT_THAT(reply, HasSubstr("full; delete keys"));
       break;
@@ -80,6 +84,83 @@ TEST_F(KeptRoom, DeletingFreesADiskWhoseLastByteAnotherProgramTook) {
   ASSERT_TRUE(world.RunUntil([this] { return Full("merge-1"); }, 20s));
   DeleteSevenInEight("old", keys);
   ExpectFreed("merge-1");
+}
+
+// Which holder is short of room.
+struct Tight {
+  std::string holder;
+  uint32_t shards = 1;
+  bool values_in_tables = false;
+
+  std::string Name() const { return fmt::format("{}{}{}", holder[0], shards, values_in_tables ? "InTables" : ""); }
+  Shape shape() const {
+    Shape shape = OneOfEach(shards);
+    if (values_in_tables) shape.settings.large_value_bytes = 2 * kValueBytes;
+    return shape;
+  }
+};
+void PrintTo(const Tight& tight, std::ostream* out) { *out << tight.Name(); }
+
+class FilledHolder : public KeptRoom, public testing::WithParamInterface<Tight> {
+ protected:
+  FilledHolder() : KeptRoom(GetParam().shape()) {}
+};
+
+TEST_P(FilledHolder, IsFreedByDeletingAfterAnotherProgramTookTheRest) {
+  const std::string& holder = GetParam().holder;
+  Limit(holder, 32 * kMiB);
+  world.RunFor(2s);
+  std::vector<size_t> rounds;
+  for (; rounds.empty() || rounds.back() > 0; world.RunFor(5s))
+    rounds.push_back(Store(std::to_string(rounds.size()) + "k", 32 * kMiB));
+  world.RunFor(30s);
+  // Another program takes the rest.
+  const auto file = drive(holder).Open("other", OpenMode::kWrite).value();
+  ASSERT_TRUE(file->Allocate(32 * kMiB - drive(holder).used_bytes()));
+  world.RunFor(10s);
+  for (size_t i = 0; i < rounds.size(); ++i) DeleteSevenInEight(std::to_string(i) + "k", rounds[i]);
+  ExpectFreed(holder);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FilledHolder,
+                         testing::Values(Tight{"backup-1", 16}, Tight{"merge-1", 1, true}, Tight{"backup-1", 1, true}),
+                         testing::PrintToStringParamName());
+
+TEST_F(KeptRoom, AWriteInDoubtHoldsUpNoScanOfAnotherSlotAndNoReadBesideOneThatWaits) {
+  Put("{t}k", "v");
+  Limit("backup-1", drive("backup-1").used_bytes());
+  Command many{"MSET"};
+  for (int i = 0; i < 300; ++i) many.insert(many.end(), {"{large}" + std::to_string(i), Noise(kValueBytes)});
+  ASSERT_THAT(client.Call("write-1", many).text, HasSubstr("UNCERTAIN"));
+  world.RunFor(10s);
+  EXPECT_EQ(Client(cluster).Run(Prefix("{t}")).found, Values{"v"});
+  EXPECT_NE(Client(cluster).Run(Prefix("{large}")).error, "");
+
+  Client other(cluster);
+  ASSERT_EQ(other.Run(Get("{t}k")).found, Values{"v"});
+  cluster.host("write-1").Pause(true);
+  const auto waiting = Begin(client, Get("{large}0"), "write-1");
+  const auto beside = Begin(other, Get("{t}k"), "write-1");
+  world.RunFor(5ms);
+  cluster.host("write-1").Pause(false);
+  world.RunFor(100ms);
+  EXPECT_FALSE(waiting->has_value());
+  EXPECT_EQ(beside->value_or(check::Operation()).found, Values{"v"});
+}
+
+TEST_F(KeptRoom, KeysGoOnExpiringWithNoByteFree) {
+  constexpr int kKeys = 5000;
+  for (int i = 0; i < kKeys; ++i)
+    ASSERT_EQ(client.Insist(Expiring(Set(std::to_string(i), "v"), 10s + i * 100ms)).error, "");
+  world.RunFor(11s);
+  for (int i = 0; i < kKeys; ++i) {
+    // Another program takes each block that comes free.
+    for (int step = 0; step < 10; ++step, world.RunFor(10ms)) {
+      drive("write-1").faults().capacity_bytes -=
+          drive("write-1").Space().value().free_bytes / kDiskBlockBytes * kDiskBlockBytes;
+    }
+    ASSERT_EQ(client.Run(Get(std::to_string(i))).found, Values{std::nullopt}) << i;
+  }
 }
 
 TEST_F(KeptRoom, AWriteThatTheOnlySecondMemberHasNoRoomForHoldsUpOnlyReadsOfItsOwnSlot) {
@@ -137,6 +218,22 @@ TEST_F(KeptRoomOfSomeShards, OverwritesAreTakenByDisksOfThreeTimesTheData) {
   world.RunFor(30s);
   for (size_t i = 0; i < 4 * keys; ++i) {
     ASSERT_EQ(client.Run(Set(std::to_string(world.random().Below(keys)), Noise(kValueBytes))).error, "") << i;
+  }
+}
+
+TEST_F(KeptRoomOfSomeShards, PipelinedOverwritesAreTakenByDisksOfThreeTimesTheData) {
+  const size_t keys = Store("", 12 * kMiB);
+  HandOver();
+  for (const char* name : {"merge-1", "backup-1"}) Limit(name, 36 * kMiB);
+  world.RunFor(30s);
+  for (int round = 0; round < 60; ++round) {
+    std::vector<std::string> errors;
+    for (int i = 0; i < 100; ++i) {
+      client.Submit(Set(std::to_string(world.random().Below(keys)), Noise(kValueBytes)),
+                    [&errors](const check::Operation& done) { errors.push_back(done.error); });
+    }
+    ASSERT_TRUE(world.RunUntil([&errors] { return errors.size() == 100; }, 10s));
+    ASSERT_THAT(errors, testing::Each("")) << round;
   }
 }
 

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kMeasureEvery = 500ms;
 constexpr Duration kAskAgainAfter = 1s;  // Margins change too.
 constexpr Duration kStarvedAfter = 2s;
+constexpr Duration kReserveStaysFreeFor = 20s;
 constexpr DiskSpace kUnmeasured{1024 * kGiB, 1024 * kGiB};
 
 uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
@@ -67,11 +68,15 @@ bool DiskRoom::Book(ShardId shard, Use use, uint64_t bytes, uint64_t leave, bool
   const auto old = bookings_.extract(key);
   const uint64_t had = old ? old.mapped() : 0;
   booked(use) -= had;
-  if (bytes > had && !optional && holdings_.reserve_bytes > 0)
+  if (bytes > had && !optional && holdings_.reserve_bytes > 0 &&
+      bytes + leave <= FreeFor(use) + holdings_.reserve_bytes)
     needs_reserve_ |= bytes + std::max(leave, holdings_.reserve_bytes) > FreeFor(use);
   if (bytes > had && bytes + leave > FreeFor(use)) {
     const auto [waiter, fresh] = waiters_.try_emplace(key);
-    if (fresh) runtime_.Count("deep.pulls_out_of_space");
+    if (fresh) {
+      runtime_.Count("deep.pulls_out_of_space");
+      needed_at_ = runtime_.Now();
+    }
     waiter->second = {bytes, leave, optional, fresh ? runtime_.Now() : waiter->second.since, runtime_.Now()};
     return false;
   }
@@ -88,7 +93,7 @@ void DiskRoom::Revoke(ShardId shard) {
 }
 
 void DiskRoom::Tick() {
-  if (runtime_.Now() >= measure_at_) Measure();
+  if (runtime_.Now() >= measure_at_ || (needs_reserve_ && measure_at_ != Instant::max())) Measure();
   uint64_t promised = 0;
   for (const auto& [key, waiter] : waiters_) {
     if (promised + waiter.bytes + waiter.leave > FreeFor(key.second)) continue;
@@ -107,7 +112,7 @@ void DiskRoom::Measure() {
   runtime_.Compute(
       Pool::kRead,
       [&disk = runtime_.disk(), store = store_, reserve = holdings_.reserve_bytes, next = NextReserve()] {
-        return Found{next ? SizeMergeReserve(disk, next) : reserve, disk.Space(), store->total_bytes()};
+        return Found{next || reserve > 0 ? SizeMergeReserve(disk, next) : 0, disk.Space(), store->total_bytes()};
       },
       life_.Bind([this](const Found& found) {
         measure_at_ = runtime_.Now() + kMeasureEvery;
@@ -130,10 +135,14 @@ std::optional<uint64_t> DiskRoom::NextReserve() {
   const uint64_t wanted = for_log + holdings_.working_bytes + std::min(holdings_.bytes / 6, RoomForSlices(measured_));
   const uint64_t worth_from = std::min(measured_.total_bytes / 8, 8 * for_log);
   const uint64_t has = holdings_.reserve_bytes;
+  if (needs_reserve_) needed_at_ = runtime_.Now();
   if (std::exchange(needs_reserve_, false) || has > 2 * wanted || (has > 0 && holdings_.bytes < worth_from / 2))
     return 0;
-  const bool grows = holdings_.bytes >= worth_from && wanted > has + has / 16;
-  return grows && waiters_.empty() && FreeFor(Use::kMissing) + has > 2 * wanted ? std::optional(wanted) : std::nullopt;
+  const uint64_t next = std::min(wanted, (FreeFor(Use::kMissing) + has) / 2);
+  // Where room is short, merges and the files that wait have their turn first.
+  if ((next < wanted || !waiters_.empty()) && needed_at_ > runtime_.Now() - kReserveStaysFreeFor) return std::nullopt;
+  const bool grows = holdings_.bytes >= worth_from && next > has + has / 16;
+  return grows ? std::optional(next) : std::nullopt;
 }
 
 // Deletions must get through to a full disk, so they leave room only for what their own shard's merge will keep.
@@ -154,7 +163,8 @@ uint64_t DiskRoom::MarginForOptional() const {
 }
 
 DiskSpace DiskRoom::space() const {
-  return {measured_.total_bytes, Less(measured_.free_bytes + holdings_.bytes, store_->total_bytes())};
+  const uint64_t log_growth = Less(log_bytes_, measured_log_bytes_);
+  return {measured_.total_bytes, Less(measured_.free_bytes + holdings_.bytes, store_->total_bytes() + log_growth)};
 }
 
 uint64_t DiskRoom::FreeFor(Use use) const {
@@ -163,12 +173,22 @@ uint64_t DiskRoom::FreeFor(Use use) const {
   return Less(space().free_bytes, RoomKeptFrom(claimant, measured_, settings_.log_segment_bytes) + taken);
 }
 
-uint64_t DiskRoom::free_bytes() const { return FreeFor(Use::kMerged); }
+uint64_t DiskRoom::free_bytes() const {
+  const uint64_t free = FreeFor(Use::kMerged);
+  return free + (free >= holdings_.reserve_bytes / 2 ? holdings_.reserve_bytes : 0);
+}
+
+void DiskRoom::MakeRoom(uint64_t bytes) {
+  const uint64_t free = FreeFor(Use::kMerged);
+  needs_reserve_ |= std::min(bytes, free_bytes()) > free;
+  if (bytes > free / 2) needed_at_ = runtime_.Now();
+}
 
 uint64_t DiskRoom::spare_bytes() const {
   const uint64_t taken = std::accumulate(booked_.begin(), booked_.end(), store_->total_bytes());
   const DiskSpace beside_log{measured_.total_bytes, Less(measured_.free_bytes + measured_log_bytes_, log_bytes_)};
-  return std::min(free_bytes() + holdings_.reserve_bytes, Less(RoomForFiles(beside_log, settings_, holdings_), taken));
+  return std::min(FreeFor(Use::kMerged) + holdings_.reserve_bytes,
+                  Less(RoomForFiles(beside_log, settings_, holdings_), taken));
 }
 
 bool DiskRoom::starved() const {

@@ -46,6 +46,8 @@ class DiskRoom {
   bool Book(ShardId shard, Use use, uint64_t bytes, uint64_t leave, bool optional = false);
   // A write found no room after all.
   void Revoke(ShardId shard);
+  // A merge runs here, and may write so much more.
+  void MakeRoom(uint64_t bytes);
   // A backup's log goes once its hand-offs have arrived, so they may count on that room for later merges.
   void SetLogBytes(uint64_t bytes) { log_bytes_ = runtime_.has_log_disk() ? 0 : bytes; }
   // Call it every kTick.
@@ -56,7 +58,7 @@ class DiskRoom {
   uint64_t MarginForMissing() const;
   uint64_t MarginForOptional() const;
 
-  // What is neither used nor booked, besides the log's room.
+  // What is neither used nor booked, besides the log's room. The reserve counts, unless other programs press on it.
   uint64_t free_bytes() const;
   // The part of that which can be used before the disk counts as full.
   uint64_t spare_bytes() const;
@@ -93,6 +95,7 @@ class DiskRoom {
   uint64_t log_bytes_ = 0;
   uint64_t measured_log_bytes_ = 0;
   bool needs_reserve_ = false;
+  Instant needed_at_ = Instant::min();
   std::map<Key, uint64_t> bookings_;
   std::array<uint64_t, 3> booked_{};  // Their sums, by use.
   std::map<Key, Waiter> waiters_;

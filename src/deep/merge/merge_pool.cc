@@ -20,7 +20,7 @@ uint64_t CostOf(const MergePool::Job& job, uint64_t step_bytes) {
 
 }  // namespace
 
-MergePool::MergePool(Runtime& runtime, const Settings& settings, const DiskRoom& room, Callback<ShardId> on_end)
+MergePool::MergePool(Runtime& runtime, const Settings& settings, DiskRoom& room, Callback<ShardId> on_end)
     : runtime_(runtime),
       settings_(settings),
       room_(room),
@@ -123,6 +123,7 @@ void MergePool::Step(const std::shared_ptr<Job>& job, uint64_t bytes) {
   }
   progress_bytes_ += CostOf(*job, bytes);
   job->begun = true;
+  room_.MakeRoom(job->bytes_left);
   job->bytes_left -= std::min(job->bytes_left, bytes);
   runtime_.Compute(
       Pool::kMerge,

@@ -39,7 +39,7 @@ class MergePool {
   };
 
   // `on_end` runs when a job of the shard has ended in any way, and left the files alone.
-  MergePool(Runtime& runtime, const Settings& settings, const DiskRoom& room, Callback<ShardId> on_end);
+  MergePool(Runtime& runtime, const Settings& settings, DiskRoom& room, Callback<ShardId> on_end);
 
   // The shard's plans are the client's, until Withdraw, and its part in bulk() is now `bulk`.
   void Update(ShardId shard, Client& client, const Bulk& bulk);
@@ -68,7 +68,7 @@ class MergePool {
 
   Runtime& runtime_;
   const Settings& settings_;
-  const DiskRoom& room_;
+  DiskRoom& room_;
   size_t threads_;
   Callback<ShardId> on_end_;
   std::map<ShardId, Client*> clients_;  // Those that have plans.

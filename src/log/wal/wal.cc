@@ -44,7 +44,8 @@ struct Wal::Writer {
       if (links || links.error().code != Code::kNoSpace) return links;
       const auto piece = reserve.Draw(disk);
       if (!piece) return links;
-      drawn = *piece;
+      // A little of the first piece is left for the small files of a start.
+      drawn = *piece - (std::exchange(drew_before, true) ? 0 : std::min(*piece / 8, 64 * kKiB));
       drew = true;
     }
   }
@@ -56,9 +57,8 @@ struct Wal::Writer {
     // A write would hide the loss behind a hole.
     if (file->Size().value_or(size) < chunk.offset())
       return Fail(Code::kIo, SegmentPath(segment) + " has been cut short");
-    // Whatever has filled the disk would soon have the rest of the piece too. A little is left for small files.
-    const uint64_t taken = drawn - std::min(drawn / 8, 64 * kKiB);
-    if (drawn > 0) std::ignore = file->Allocate(chunk.offset() + taken / kDiskBlockBytes * kDiskBlockBytes);
+    // Whatever has filled the disk would soon have the rest of the piece too.
+    if (drawn > 0) std::ignore = file->Allocate(chunk.offset() + drawn / kDiskBlockBytes * kDiskBlockBytes);
     if (auto written = file->Write(chunk.offset(), chunk.Finish()); !written) return Fail(written.error());
     if (chunk.end_offset() >= size && blank_until > chunk.end_offset()) Blank(chunk.end_offset(), blank_until);
     // Whatever the cause, a failed sync must not be taken for a full disk and tried again.
@@ -112,6 +112,7 @@ struct Wal::Writer {
   std::unique_ptr<File> file;
   EndMarkWriter end_mark;
   ReserveShare reserve;
+  bool drew_before = false;
   // The loop looks at these between writes.
   bool drew = false;
   Result<> marked;

@@ -336,6 +336,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
       debt.spent_bytes += shard.debt_bytes();
     }
     budget_.SetDebt(debt);
+    group_commit_.SetSparing(node_.members_spent || node_.disk.spent);
     tops_.SetDebt(debt.bytes);
     MeasureBacklog();
   }

@@ -29,7 +29,7 @@ WriteLimit Budget::Limit(bool only_deletes, bool members_spent) const {
   }
   if (!admission_.open()) return WriteLimit::kDebt;
   if (backlog_ != WriteLimit::kNone) return backlog_;
-  return uncommitted_bytes_ >= kMostUncommittedBytes ? WriteLimit::kCommits : WriteLimit::kDebt;
+  return uncommitted_bytes_ >= most_uncommitted_bytes_ ? WriteLimit::kCommits : WriteLimit::kDebt;
 }
 
 std::optional<Error> Budget::Refusal(std::optional<Instant> deadline, bool only_deletes, bool members_spent) {

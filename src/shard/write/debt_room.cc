@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <optional>
-#include <set>
+#include <utility>
 
 #include "cluster/features.h"
 #include "shard/common/messages.h"
@@ -36,31 +36,36 @@ uint64_t RoomForTwoCopies(const std::map<Place, uint64_t>& places) {
 void DebtRoom::Update(uint64_t debt_bytes) {
   const Instant now = node_.runtime.Now();
   if (open()) open_at_ = now;
-  const bool tight = std::max(debt_bytes, taken_bytes_ - taken_then_) >= share_ / 16;
+  const bool tight = !open() || std::max(debt_bytes, taken_bytes_ - taken_then_) >= share_ / 16;
   hurry_from_ =
       debt_bytes > std::max(share_ / 4, kLeastShare / 2) ? debt_bytes / std::max<size_t>(owned_, 1) : UINT64_MAX;
   const Duration gap = exhausted() ? kAskEveryWhenExhausted : tight ? kAskEveryWhenTight : kAskEvery;
   if (unanswered_ == 0 && now - asked_at_ >= gap && features::kDebtRoom.In(node_.control.version())) Ask(debt_bytes);
 }
 
-void DebtRoom::Ask(uint64_t debt_bytes) {
+void DebtRoom::FollowMap() {
   const ClusterMap& map = node_.map();
-  asked_at_ = node_.runtime.Now();
-  debt_then_ = debt_bytes;
-  taken_then_ = taken_bytes_;
+  if (std::exchange(map_version_, map.version) == map.version) return;
   std::erase_if(spare_bytes_, [&map](const auto& holder) { return map.Find(holder.first) == nullptr; });
-  std::set<NodeId> own_holders;
+  own_holders_.clear();
   owned_ = 0;
   for (const ShardEntry& shard : map.shards) {
     if (!shard.active || shard.active->owner().node != node_.peers.self().node) continue;
     ++owned_;
-    for (const Process& holder : shard.active->mergers) own_holders.insert(holder.node);
-    for (const Process& holder : shard.active->backups) own_holders.insert(holder.node);
+    for (const Process& holder : shard.active->mergers) own_holders_.insert(holder.node);
+    for (const Process& holder : shard.active->backups) own_holders_.insert(holder.node);
   }
+}
+
+void DebtRoom::Ask(uint64_t debt_bytes) {
+  asked_at_ = node_.runtime.Now();
+  debt_then_ = debt_bytes;
+  taken_then_ = taken_bytes_;
+  FollowMap();
   // Shards move to the others only as their own holders fill.
   const bool asks_all = debt_bytes >= Share(0) / 4;
-  for (const auto& [id, info] : map.nodes) {
-    if (info.role == Role::kWrite || !info.up || !(asks_all || own_holders.contains(id))) continue;
+  for (const auto& [id, info] : node_.map().nodes) {
+    if (info.role == Role::kWrite || !info.up || !(asks_all || own_holders_.contains(id))) continue;
     if (node_.peers.Suspected(id)) continue;
     ++unanswered_;
     node_.peers.Call(id, AskRoom{}, kAnswerWithin, life_.Bind([this, id = id](const Result<AskRoom::Reply>& reply) {
@@ -74,6 +79,8 @@ void DebtRoom::Ask(uint64_t debt_bytes) {
 void DebtRoom::Conclude() {
   share_ = Share(kBoundless);
   may_take_bytes_ = taken_then_ + share_ - std::min(share_, debt_then_);
+  // Writes that wait may use all of it before the next Update.
+  if (open()) open_at_ = node_.runtime.Now();
 }
 
 // A cluster that lacks a merge node, or a second machine, is not short of room for that.

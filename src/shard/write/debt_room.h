@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "shard/common/role.h"
 
@@ -23,6 +24,7 @@ class DebtRoom {
   bool Hurries(uint64_t shard_bytes) const { return shard_bytes >= hurry_from_; }
 
  private:
+  void FollowMap();
   void Ask(uint64_t debt_bytes);
   void Conclude();
   // This node's part of the room, if holders that run and have never answered have `unheard_bytes` each.
@@ -30,6 +32,8 @@ class DebtRoom {
 
   const NodeContext& node_;
   std::map<NodeId, uint64_t> spare_bytes_;  // Each holder's last answer, which stands while it is down.
+  uint64_t map_version_ = 0;                // Of the next two.
+  std::set<NodeId> own_holders_;
   size_t owned_ = 0;
   uint64_t taken_bytes_ = 0;  // Ever.
   uint64_t may_take_bytes_ = UINT64_MAX;

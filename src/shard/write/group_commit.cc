@@ -22,7 +22,7 @@ void GroupCommit::Begin() {
   stream_ &= now - began_ < 4 * kLongestStreamWait;
   began_ = now;
   overlapped_ = in_flight_ > 0;
-  if (stream_) return AtNextBeat(runtime_, kFlushBeat, wait_.Bind([this] { OnBeat(); }));
+  if (stream_ || sparing_) return AtNextBeat(runtime_, kFlushBeat, wait_.Bind([this] { OnBeat(); }));
   runtime_.Post(wait_.Bind([this] { OnDue(); }));
 }
 

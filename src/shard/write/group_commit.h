@@ -23,6 +23,8 @@ class GroupCommit {
   void OnSettled();
   // This many batches are synced and wait only for a scan, so later writes need not wait for them.
   void SetPutOff(size_t batches);
+  // Each flush takes a block of the log's disks. While one of those is spent, all writes wait for a beat.
+  void SetSparing(bool sparing) { sparing_ = sparing; }
   void Flush();
 
   // Whether the writes that wait are a stream's.
@@ -52,6 +54,7 @@ class GroupCommit {
   bool overlapped_ = false;
   bool stream_ = false;
   bool heavy_ = false;
+  bool sparing_ = false;
   StreamGauge gauge_;
   Instant began_;
   Lifetime wait_;
