@@ -31,5 +31,21 @@ Two things would have brought old values back. A merge may have dropped tombston
 
 **Cost.** Each table grows by its entry, from `tercet upgrade` to version 4 on. A salvage reads each table that it adopts once, for its hash. Speed was not measured.
 
-**What is left.** A restore copies tables as they are, with the labels of another log, as a model acting as tester pointed out. Adopting one would put old values on top. So a shard that was ever restored believes no label, and keeps both this bug and [X42](X42-a-plain-salvage-sets-files-aside.md).
-A label that names the restore after which it was written would close that. `KnownLog.EveryLogOfARestoredShardIsLostJustAfterAHandOff` is expected to fail.
+## Restored shards
+
+A restore copies tables as they are, with the labels of another log, as a model acting as tester pointed out. Adopting one would put old values on top. So at first a shard that was ever restored believed no label, and kept both this bug and [X42](X42-a-plain-salvage-sets-files-aside.md).
+
+**Fix.** A label has a stamp, which is a hash of the archive and the moment that its shard was last restored from, or zero. A run counts only with its manifest's stamp. No table in a state of an archive can have been made after a restore of that very state, so a loaded one never has it.
+
+| Not chosen as the stamp | Why |
+|---|---|
+| The cluster's id | `prepare-image --copy` changes it, and a copy from images is where labels matter most. |
+| The index at which the load ended | It is a small number, and much the same in a cluster that is restored from a restored one. |
+
+Writing that down showed a hole in the first rule. A holder that had the loaded tables, and no manifest of the restore yet, believed their labels, and its tree could then stand in for a lost run. `Rescue` now passes such a tree over.
+
+A manifest that is still being filled is not extended. Its shard answers nobody, and the later files are set aside.
+
+**Tests.** `SalvageOfARestoredShard.KeepsAHandOffThatOnlyTheLostLogsNamed`, `Extend.TakesWhatARestoredShardHasMadeSinceItsLastRestore` and `Extend.OnAHolderThatMissedTheRestoreGivesNoStandIn`.
+
+**Cost.** About 12 bytes for each run of a restored shard, from version 4 on.

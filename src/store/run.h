@@ -43,6 +43,7 @@ struct WriteOptions {
   // The Run that is returned keeps one filter of all its keys in memory, unless they are very many. A read then passes
   // it by with one cache miss.
   bool keep_filter = false;
+  uint64_t stamp = 0;  // See RunInfo.
 };
 
 // Blocks. `entries` are sorted by key and distinct, and may be none. A failure leaves no file behind.

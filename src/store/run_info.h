@@ -64,6 +64,7 @@ struct RunInfo {
   std::vector<UnixMs> expiries;
   UnixMs remembers_expired_by = 0;  // The last State::expires_at of its tombstones.
   bool merged = false;              // It has a label, and a holder made it of the runs from `after` on.
+  uint64_t stamp = 0;               // If it has a label, the Manifest::Stamp of the shard that made it.
 
   ShardTime logged() const { return {time, wall, forgotten}; }
 

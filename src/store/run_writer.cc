@@ -42,7 +42,10 @@ RunWriter::RunWriter(LocalStore& store, const WriteOptions& options, const Forec
       store_(store),
       large_value_bytes_(std::max<uint64_t>(options.large_value_bytes, 1)),
       expected_value_bytes_(forecast.value_bytes),
-      info_{.time = options.time.measured, .wall = options.time.wall, .forgotten = options.time.forgotten},
+      info_{.time = options.time.measured,
+            .wall = options.time.wall,
+            .forgotten = options.time.forgotten,
+            .stamp = options.stamp},
       table_(table_file_, ShapedFor(store, options)) {}
 
 Result<> RunWriter::AddValue(std::string_view key, State state) {
@@ -132,6 +135,7 @@ Result<std::shared_ptr<const Run>> RunWriter::Finish(LogIndex after, LogIndex up
 
   const bool labelled = store_.labels_runs();
   info.merged = labelled && table_file_.file()->folder().durable();
+  if (!labelled) info.stamp = 0;
   sealed = table_.Finish(labelled ? Encode(info) : "").and_then([this] { return store_.Seal(Outputs()); });
   if (!sealed) return Fail(sealed.error());
   for (const FileWriter* output : Outputs()) store_.AddSealed(output->file());

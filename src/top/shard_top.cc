@@ -138,7 +138,8 @@ void ShardTop::Forget(LogIndex covered) {
   Advance();
 }
 
-void ShardTop::NoteLoaded(LogIndex upto) {
+void ShardTop::NoteLoaded(LogIndex upto, uint64_t stamp) {
+  stamp_ = stamp;
   if (upto <= knows_from_) return;
   knows_from_ = upto;
   dead_ = nullptr;
@@ -333,7 +334,8 @@ WriteOptions ShardTop::Options(bool for_offer) const {
   return {.shard = shard_,
           .large_value_bytes = context_.settings.large_value_bytes,
           .compress = for_offer,
-          .keep_filter = context_.budget.has_room_for_filters()};
+          .keep_filter = context_.budget.has_room_for_filters(),
+          .stamp = stamp_};
 }
 
 uint64_t ShardTop::flushable_bytes() const {

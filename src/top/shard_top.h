@@ -42,7 +42,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   LogIndex applied() const override { return applied_; }
   void Apply(LogIndex index, std::string_view batch) override;
   void Forget(LogIndex covered) override;
-  void NoteLoaded(LogIndex upto) override;
+  void NoteLoaded(LogIndex upto, uint64_t stamp) override;
   void NoteSetBack(LogIndex at) override;
   void SetBeneath(const Beneath& beneath) override;
   ShardTime time() const override;
@@ -125,6 +125,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   LogIndex floor_;
   LogIndex knows_from_ = floor_;  // It has learnt nothing of the deep levels as they were before this.
   ShardTime time_;
+  uint64_t stamp_ = 0;
   LogIndex set_back_at_ = 0;
   std::pair<LogIndex, UnixMs> last_wall_;           // The last stamp of the time of day, and its record.
   std::optional<HandOffPacer::Account> unoffered_;  // The writes after `wanted_upto_`. A backup has none.

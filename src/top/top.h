@@ -43,7 +43,8 @@ class Top {
   // The deep levels now cover `covered`. Raises floor(), and applied() too if it is behind, and drops what is covered.
   virtual void Forget(LogIndex covered) = 0;
   // The same, where a restore has replaced all that lies up to there. It also drops what it has learnt of that.
-  virtual void NoteLoaded(LogIndex upto) = 0;
+  // Its later runs get `stamp`.
+  virtual void NoteLoaded(LogIndex upto, uint64_t stamp) = 0;
   // No time of day that was logged up to there counts any more. See Restoration::set_back_at.
   virtual void NoteSetBack(LogIndex at) = 0;
   // Whether it has no memtable or run that begins before `cut`. If it has, the next hand-off will end them all.

@@ -39,5 +39,24 @@ TEST(Extend, BelievesNoLabelInAShardThatHasTablesOfAnotherCluster) {
   EXPECT_EQ(Extend(restored, {RunOf(0, 5000, true)}), restored);
 }
 
+TEST(Extend, TakesWhatARestoredShardHasMadeSinceItsLastRestore) {
+  Manifest restored = Saved();
+  restored.restoration = {.origin = {.label_id = 7, .time = 1000}, .loaded = 10};
+  RunInfo own = RunOf(20, 30);
+  own.stamp = restored.Stamp();
+  EXPECT_EQ(Extend(restored, {own, RunOf(0, 5000, true)}).covered, 30U);
+  restored.restoration.loaded = 25;  // As when the tree is from before the restore's end.
+  EXPECT_EQ(Extend(restored, {own}), restored);
+  restored.restoration = {.origin = {.label_id = 7, .time = 2000}, .loaded = 10};
+  EXPECT_EQ(Extend(restored, {own}), restored);
+}
+
+TEST(Extend, OnAHolderThatMissedTheRestoreGivesNoStandIn) {
+  const Manifest misled = Extend({.version = 1}, {RunOf(0, 25)});
+  const Manifest newest{.version = 9, .covered = 30, .runs = {RunOf(10, 30)}, .restoration = {.loaded = 10}};
+  const Rescued rescued = Rescue(newest, {misled}, {misled.runs.at(0).table.id}, {});
+  EXPECT_THAT(rescued.manifest.runs, ElementsAre());
+}
+
 }  // namespace
 }  // namespace tercet::deep

@@ -1,6 +1,5 @@
 // Open bugs in which every trace of a write is gone. test_log.py runs each.
 
-#include "deep/common/rescue.h"
 #include "known/promised.h"
 #include "whole/harness/salvage_script.h"
 
@@ -51,14 +50,6 @@ TEST_F(KnownLog, APlainSalvageFollowsAWriteThatWasBlankedWithItsEndMark) {
   world.RunFor(10s);
   SalvageOnceStuck({});
   PromisedNotToReadOld();
-}
-
-TEST_F(KnownLog, EveryLogOfARestoredShardIsLostJustAfterAHandOff) {
-  Manifest saved{.covered = 20};
-  const RunInfo handed_over{.after = 20, .upto = 30};
-  ASSERT_EQ(deep::Extend(saved, {handed_over}).covered, 30U);
-  saved.restoration.loaded = 10;
-  Promised(deep::Extend(saved, {handed_over}).covered == 30, "a salvage leaves the hand-off out");
 }
 
 TEST_F(KnownLog, EveryCopyOfATableIsLost) {

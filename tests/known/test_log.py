@@ -14,11 +14,6 @@ def test_a_plain_salvage_notices_a_write_that_has_left_no_trace():
     simulate("APlainSalvageFollowsAWriteThatWasBlankedWithItsEndMark")
 
 
-@known("O26", seconds=1, strict=True)
-def test_a_salvage_of_a_restored_shard_keeps_a_hand_off_that_only_the_lost_logs_named():
-    simulate("EveryLogOfARestoredShardIsLostJustAfterAHandOff")
-
-
 @known("R4", seconds=1, strict=True)
 def test_a_lost_table_brings_no_older_value_back():
     simulate("EveryCopyOfATableIsLost")

@@ -2,7 +2,14 @@
 
 #include <set>
 
+#include "base/hash.h"
+#include "base/raw.h"
+
 namespace tercet {
+
+uint64_t Manifest::Stamp() const {
+  return restoration.loaded == 0 ? 0 : Hash(RawBytes(restoration.origin.time), restoration.origin.label_id) | 1;
+}
 
 bool Manifest::WellFormed() const {
   std::set<FileId> tables;

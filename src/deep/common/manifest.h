@@ -69,6 +69,9 @@ struct Manifest {
     forgotten = later.forgotten;
   }
   Descent descent() const { return {salvaged, kept_from, kept_upto}; }
+  // Stands for the last restore, and is zero if there was none. The tables that a restore loads have labels that tell
+  // of another log, and only those that the shard has made since have this stamp.
+  uint64_t Stamp() const;
 
   // Whether the runs are distinct, in order and within `covered`. One from a peer or a disk may not be.
   bool WellFormed() const;

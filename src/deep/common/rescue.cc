@@ -45,10 +45,11 @@ bool Uncover(Rescued& rescued, LogIndex after, LogIndex upto, const IndexRanges&
 
 }  // namespace
 
-// A run has only committed records, whether or not it was ever installed. But a table that a restore has loaded may
-// have the label of another log.
+// A run has only committed records, whether or not it was ever installed. What a restore loads is in no
+// record, so the manifest must have all of that already.
 Manifest Extend(Manifest manifest, std::vector<RunInfo> runs) {
-  if (manifest.restoration.filling() || manifest.restoration.loaded != 0) return manifest;
+  if (manifest.restoration.filling() || manifest.covered < manifest.restoration.loaded) return manifest;
+  std::erase_if(runs, [stamp = manifest.Stamp()](const RunInfo& run) { return run.stamp != stamp; });
   std::ranges::sort(runs, {}, [](const RunInfo& run) { return std::tuple(run.upto, run.merged, run.table.id); });
   std::vector<RunInfo>& listed = manifest.runs;
   for (RunInfo& run : runs) {
@@ -67,7 +68,9 @@ Rescued Rescue(Manifest newest, const std::vector<Manifest>& earlier, const std:
                const IndexRanges& left) {
   std::vector<Manifest> ancestors = earlier;
   std::erase_if(ancestors, [&newest](const Manifest& manifest) {
-    return manifest.version >= newest.version || !newest.descent().Includes(manifest.version);
+    // A holder that has no note of a restore may have extended its tree with the tables that were loaded.
+    const bool misled = manifest.handed_over != 0 && manifest.Stamp() != newest.Stamp();
+    return misled || manifest.version >= newest.version || !newest.descent().Includes(manifest.version);
   });
   const std::vector<RunInfo> runs = std::exchange(newest.runs, {});
   Rescued rescued{std::move(newest)};

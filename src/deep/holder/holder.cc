@@ -279,6 +279,7 @@ void Holder::Recall(ShardId shard, bool whole, Callback<std::optional<Manifest>>
   const deep::Mirror* mirror = impl_->Find(shard);
   if (mirror == nullptr) return done(std::nullopt);
   std::optional<Manifest> last = whole ? LastWholeManifest(shard) : LastManifest(shard);
+  if (last && mirror->manifest() != nullptr) last->restoration = mirror->manifest()->restoration;
   // Remnants are of another history.
   if (mirror->has_remnants() || (whole && !last && mirror->manifest() != nullptr)) return done(std::move(last));
   impl_->Recollect(shard, std::move(last), std::move(done));

@@ -255,12 +255,14 @@ void Merger::Start(MergePlan plan) {
     running.inputs.push_back(info);
     running.edit.inputs.push_back(info.table.id);
   }
-  RunMerge::Options options{
-      {.shard = shard_, .large_value_bytes = parts_.settings.large_value_bytes, .time = committed_.logged()},
-      plan.includes_oldest,
-      std::move(plan.reclaim),
-      masks,
-      std::move(plan.cohorts)};
+  RunMerge::Options options{{.shard = shard_,
+                             .large_value_bytes = parts_.settings.large_value_bytes,
+                             .time = committed_.logged(),
+                             .stamp = committed_.Stamp()},
+                            plan.includes_oldest,
+                            std::move(plan.reclaim),
+                            masks,
+                            std::move(plan.cohorts)};
   if (plan.thins) parts_.runtime.Count("deep.thinnings_started");
   const auto job = std::make_shared<MergePool::Job>();
   job->shard = shard_;

@@ -140,10 +140,10 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
 }
 
 // Of a manifest that the salvage kept, nothing was given up. Other files here may be from a later one.
-void Mirror::NoteSalvage(const Descent& descent, LogIndex kept_log) {
+void Mirror::NoteSalvage(const Descent& descent, LogIndex kept_log, uint64_t stamp) {
   if (descent.since == manifest_.salvaged) return;
   const bool kept = descent.Includes(manifest_.version) && manifest_.version < descent.since;
-  remnants_.Note(manifest_, kept || (!has_manifest_ && descent.kept_from == 0) ? kept_log : 0);
+  remnants_.Note(manifest_, kept || (!has_manifest_ && descent.kept_from == 0) ? kept_log : 0, stamp);
   sweeper_.Doubt();
   if (kept) remnants_.Forget(manifest_);
   if (!descent.Includes(trees_.whole_version().value_or(manifest_.version))) GiveUpLastTree();
@@ -151,7 +151,7 @@ void Mirror::NoteSalvage(const Descent& descent, LogIndex kept_log) {
 }
 
 void Mirror::SetManifest(Manifest manifest) {
-  NoteSalvage(manifest.descent(), manifest.kept_log);
+  NoteSalvage(manifest.descent(), manifest.kept_log, manifest.Stamp());
   manifest_ = std::move(manifest);
   remnants_.Forget(manifest_);
   audit_.OnManifest(*duties_, manifest_);
@@ -263,7 +263,7 @@ void Mirror::OnReleased(const Release& release) {
   }
   parts_.runtime.Count("deep.shards_released");
   highest_epoch_ = release.epoch;
-  NoteSalvage({release.salvaged, release.kept_from, release.kept_upto}, release.kept_log);
+  NoteSalvage({release.salvaged, release.kept_from, release.kept_upto}, release.kept_log, manifest_.Stamp());
   if (merger_) merger_->Resign();
   merger_.reset();
   duties_.reset();

@@ -52,7 +52,7 @@ class Mirror {
 
  private:
   void BeginEpoch(const Placement& placement, const Manifest& manifest);
-  void NoteSalvage(const Descent& descent, LogIndex kept_log);
+  void NoteSalvage(const Descent& descent, LogIndex kept_log, uint64_t stamp);
   void SetManifest(Manifest manifest);
   void NoteIfRestless();
   void AskForRelease();

@@ -11,7 +11,8 @@
 
 namespace tercet::deep {
 
-void Remnants::Note(const Manifest& last, LogIndex kept_log) {
+void Remnants::Note(const Manifest& last, LogIndex kept_log, uint64_t stamp) {
+  stamp_ = stamp;
   kept_log_ = pending_ ? std::min(kept_log_, kept_log) : kept_log;
   if (!std::exchange(pending_, true)) last_ = last;
   for (const FileId id : parts_.store->List(shard_)) {
@@ -37,10 +38,10 @@ bool Remnants::Take(FileId id) {
 // A file of values is of no use without a table.
 void Remnants::ReadLabels() {
   moving_ = true;
-  auto read = [files = std::exchange(unread_, {}), kept_log = kept_log_] {
-    return std::ranges::all_of(files, [kept_log](const auto& file) {
+  auto read = [files = std::exchange(unread_, {}), kept_log = kept_log_, stamp = stamp_] {
+    return std::ranges::all_of(files, [&](const auto& file) {
       const Result<RunLabel> label = ReadLabel(file.second);
-      return label && (!label->is_table || (label->run && label->run->upto <= kept_log));
+      return label && (!label->is_table || (label->run && label->run->stamp == stamp && label->run->upto <= kept_log));
     });
   };
   parts_.runtime.Compute(Pool::kCopy, std::move(read), life_.Bind([this](bool all_kept) {

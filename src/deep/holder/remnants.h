@@ -19,7 +19,8 @@ class Remnants {
 
   // Notes every file that is here. `last` is the holder's manifest until now, and is set aside with them.
   // They are only deleted if the labels of their tables show them to end within the log that is kept, up to `kept_log`.
-  void Note(const Manifest& last, LogIndex kept_log = 0);
+  // Only labels with `stamp` tell of that log.
+  void Note(const Manifest& last, LogIndex kept_log = 0, uint64_t stamp = 0);
   // The shard goes on with these.
   void Forget(const Manifest& manifest);
   // If the file is a remnant, takes it out of the store and returns true.
@@ -38,6 +39,7 @@ class Remnants {
   Manifest last_;
   std::set<FileId> files_;
   LogIndex kept_log_ = 0;  // Zero once they must be set aside.
+  uint64_t stamp_ = 0;
   std::map<FileId, std::shared_ptr<StoredFile>> unread_;
   std::vector<std::string> taken_;  // Paths.
   bool pending_ = false;

@@ -72,7 +72,7 @@ void BackupShard::NoteManifest(const Manifest& manifest) {
   filling_ = restoration.filling();
   round_ = restoration.round;
   may_load_ = filling_ || restoration.standby() || manifest.runs.empty();
-  top_->top().NoteLoaded(restoration.loaded);
+  top_->top().NoteLoaded(restoration.loaded, manifest.Stamp());
   top_->top().NoteSetBack(restoration.set_back_at);
 }
 

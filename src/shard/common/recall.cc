@@ -161,10 +161,6 @@ void ServeRecalls(Peers& peers, const Holder& holder, const Logs& logs) {
     respond(AskReached::Reply{reached.epoch, reached.index, logs.marks().Of(ask.parties)});
   });
   peers.Serve<RecallManifest>([&holder](const Process&, const RecallManifest& ask, Responder<RecallManifest> respond) {
-    // The outline of a tree does not tell whether the shard was restored, which Extend must know.
-    if (const Manifest* last = holder.FindManifest(ask.shard);
-        ask.whole && (last == nullptr || last->restoration.loaded != 0))
-      return respond(holder.LastWholeManifest(ask.shard));
     holder.Recall(ask.shard, ask.whole, [respond = std::move(respond)](std::optional<Manifest> manifest) mutable {
       respond(std::move(manifest));
     });
@@ -188,8 +184,7 @@ void MarkManifest(Checkpoint& checkpoint, Waiver waiver) {
   const bool keeps = waiver == Waiver::kSilence || waiver == Waiver::kUnaided;
   manifest.kept_from = keeps ? manifest.salvaged : 0;
   manifest.kept_upto = keeps ? manifest.version : 0;
-  manifest.kept_log =
-      keeps && !checkpoint.cuts.empty() && manifest.restoration.loaded == 0 ? checkpoint.cuts.back().kept.index : 0;
+  manifest.kept_log = keeps && !checkpoint.cuts.empty() ? checkpoint.cuts.back().kept.index : 0;
   manifest.version = std::max(manifest.version + kVersionLeap, LeastVersionOfSalvage(checkpoint.salvaged));
   manifest.salvaged = manifest.version;
   manifest.erasure = {};  // Older runs may have been brought back.

@@ -82,7 +82,7 @@ RestoreDesk::RestoreDesk(WriteContext& context, ShardId shard, Batches& batches,
 
 void RestoreDesk::OnManifest(const Manifest& manifest, Top& top) {
   const Restoration before = std::exchange(committed_, manifest.restoration);
-  top.NoteLoaded(committed_.loaded);
+  top.NoteLoaded(committed_.loaded, manifest.Stamp());
   top.NoteSetBack(committed_.set_back_at);
   if (before.set_back_at != committed_.set_back_at) batches_.ForgetTimeOfDay();
   if (owner_ != nullptr && before == committed_) return;

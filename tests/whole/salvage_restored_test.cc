@@ -1,0 +1,74 @@
+// A salvage of a shard that has tables of another cluster.
+
+#include "whole/harness/script.h"
+#include "whole/harness/two_sites.h"
+
+namespace tercet::whole {
+namespace {
+
+class SalvageOfARestoredShard : public testing::Test, protected TwoSites {
+ protected:
+  SalvageOfARestoredShard() : TwoSites(1, {.shards = 1}, {.shards = 1, .merges = 1, .backups = 1}) {}
+
+  void SetUp() override {
+    Client writer(source);
+    // So the source's labels reach further than this log.
+    for (int i = 0; i < 200; ++i) ASSERT_EQ(writer.Insist(MSet(keys, {"old", "old", "old"})).error, "");
+    source.world().RunFor(8s);
+    ASSERT_TRUE(Succeeded(archive.Start()));
+    const UnixMs second = archive.AwaitPresent().value();
+    CopyPlace();
+    ASSERT_TRUE(Succeeded(Tool(target).Restore({{"", true, second}}).Await()));
+    LoseSource();
+    world.RunFor(10s);
+    for (char& byte : large) byte = static_cast<char>(world.random().Next());
+  }
+  void Overwrite() { ASSERT_EQ(client.Insist(Multi({keys[0], keys[1]}, {large, std::nullopt})).error, ""); }
+  void ExpectEveryWrite() { EXPECT_TRUE(client.Insist(MGet(keys)).found == (Values{large, std::nullopt, "old"})); }
+  void StartAllBut(const std::string& absent) {
+    for (const std::string& name : target.Nodes()) ASSERT_TRUE(name == absent || target.Start(name));
+    world.RunFor(20s);
+  }
+
+  sim::World& world = target.world();
+  Client client{target};
+  const std::vector<std::string> keys{"{k}changed", "{k}deleted", "{k}kept"};
+  std::string large = std::string(300 * kKiB, '\0');
+};
+
+TEST_F(SalvageOfARestoredShard, KeepsAHandOffThatOnlyTheLostLogsNamed) {
+  const uint64_t handed_over = world.counter("deep.handed_over_bytes");
+  Overwrite();
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("deep.handed_over_bytes") > handed_over; }, 60s));
+  for (const std::string& name : target.Nodes()) {
+    target.host(name).CutPower();
+    if (name != "merge-1") target.host(name).drive().Wipe();
+  }
+  StartAllBut("");
+  ASSERT_THAT(target.Salvage({.accept_loss = true}).value(), testing::HasSubstr("shard 0 "));
+  ExpectEveryWrite();
+}
+
+TEST_F(SalvageOfARestoredShard, SetsNoFileAsideThatEndsWithinTheLogThatItKept) {
+  const std::string owner = target.OwnerOf("k");
+  const auto deep_files = [this] { return target.host("merge-1").drive().List("deep").value().size(); };
+  const size_t before = deep_files();
+  // So the hand-off reaches one holder, and is not installed.
+  world.Partition(target.host("merge-1"), target.host("backup-1"));
+  Overwrite();
+  ASSERT_TRUE(world.RunUntil([&] { return deep_files() > before; }, 5s));
+  world.RunFor(50ms);
+  for (const std::string& name : target.Nodes()) target.host(name).CutPower();
+  world.HealAll();
+  StartAllBut(owner);
+  ASSERT_THAT(target.Salvage().value(), testing::HasSubstr("shard 0 "));
+  ASSERT_TRUE(Succeeded(target.Start(owner)));
+  target.Add(Role::kMerge);
+  world.RunFor(1min);
+  ASSERT_TRUE(Succeeded(target.AwaitHealthy()));
+  EXPECT_TRUE(Succeeded(target.Remove("merge-1")));
+  ExpectEveryWrite();
+}
+
+}  // namespace
+}  // namespace tercet::whole
