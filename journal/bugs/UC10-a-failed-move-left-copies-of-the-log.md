@@ -9,4 +9,15 @@ It must never remove a real log, as an old image or a copy of the data folder mi
 
 **Test.** `WalFolder.AMoveThatFailsOrIsAbandonedLeavesNoCopies`.
 
-**What is left.** After a kill, a folder that is not mounted keeps the copies until a start finds it, and one whose device hangs holds the start up. At first a move that merely failed kept its note too, which a tester found to have that effect.
+**What that left.** After a kill, a purge still missed the copies on a device that was not mounted, a move to another folder overwrote the note, and a device that hung held up the start. Testers found the last, which the fix had caused.
+
+**Second fix.** The note stays until the copies are gone, under another name if a later move needs its own. A purge waits while a node has such a note, and says what to do. A drain names that node among those that could not erase their folders.
+A thread of its own looks for the folder every 2 s, and the start waits for it for 2 s at most.
+
+An empty mount point looks like a folder that the operator has emptied, so whoever erases the device must remove the note too.
+
+**Not chosen.** One of the node's pools of workers. A hung device would keep that worker for good, and the node would be judged sick.
+
+**Tests.** `WalFolder.OneThatWasAbandonedAndHangsHoldsUpNoStart`, `WalFolder.CopiesOnAnUnmountedDevice*` and `Purge.WaitsForTheCopiesOfAnAbandonedMoveOfTheLog`.
+
+**Cost.** One field in a node's answer to a purge.

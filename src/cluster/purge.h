@@ -26,7 +26,8 @@ struct PurgeProgress {
   std::vector<PurgeGoal> merged;  // Those of the shards that it serves whose manifests are clean.
   std::vector<ShardId> kept;      // It needs the goals of these.
   PurgeStep step = PurgeStep::kUnknown;
-  uint64_t set_aside_files = 0;  // With kDone.
+  uint64_t set_aside_files = 0;    // With kDone.
+  bool awaits_wal_folder = false;  // An abandoned move has left copies of the log there.
 };
 
 // Leader to node, a few times a second. A node takes its next steps only when it is asked.

@@ -1,6 +1,7 @@
 #include "node/old_files.h"
 
 #include "deep/holder/holder.h"
+#include "runtime/move_note.h"
 #include "runtime/set_aside.h"
 #include "store/file_name.h"
 #include "top/top.h"
@@ -45,6 +46,9 @@ Result<OldFiles::Listing> OldFiles::List(Disk& disk, Disk& log_disk, SegmentId l
                     const std::optional<SegmentId> id = SegmentNamed(name);
                     return id && *id <= last_old;
                   })};
+  const Result<bool> has_move_note = HasMoveNote(disk);
+  if (!has_move_note) return Fail(has_move_note.error());
+  listing.has_move_note = *has_move_note;
   for (const char* folder : {kTopFolder, kDeepFolder}) {
     const Result<Texts> names = NamesIn(disk, folder);
     if (!names) return Fail(names.error());
@@ -87,7 +91,8 @@ PurgeStep OldFiles::Advance(const std::vector<ShardId>& shards) {
 }
 
 void OldFiles::Compare(Listing listing, const std::vector<ShardId>& shards) {
-  if (listing.has_old_segment) return;
+  awaits_wal_folder_ = listing.has_move_note;
+  if (listing.has_old_segment || listing.has_move_note) return;
   step_ = PurgeStep::kFiles;
   if (awaited_.empty()) {
     awaited_.swap(listing.files);

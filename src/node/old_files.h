@@ -21,6 +21,7 @@ class OldFiles {
   // `shards` are all that the node keeps.
   PurgeStep Advance(const std::vector<ShardId>& shards);
   uint64_t set_aside_files() const { return set_aside_files_; }
+  bool awaits_wal_folder() const { return awaits_wal_folder_; }
 
  private:
   // It stays the same when the file becomes a spare.
@@ -36,6 +37,7 @@ class OldFiles {
     std::set<Name> files;
     std::set<Name> drafts;  // Deep files that may be spares, and so need not hold what their ids say.
     bool has_old_segment = false;
+    bool has_move_note = false;
   };
 
   static Result<Listing> List(Disk& disk, Disk& log_disk, SegmentId last_old);
@@ -52,6 +54,7 @@ class OldFiles {
   std::set<Name> awaited_;  // Empty between two passes.
   std::optional<Listing> listing_;
   bool working_ = false;
+  bool awaits_wal_folder_ = false;
   uint64_t set_aside_files_ = 0;
   Lifetime life_;
 };

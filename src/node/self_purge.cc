@@ -35,6 +35,7 @@ Result<PurgeProgress> SelfPurge::Answer(const PurgeNode& ask) {
   if (progress.step != PurgeStep::kOtherNodes || ask.sweep == 0) return progress;
   progress.step = Advance(for_purge_, ask.sweep, progress.kept);
   progress.set_aside_files = for_purge_.old_files->set_aside_files();
+  progress.awaits_wal_folder = for_purge_.old_files->awaits_wal_folder();
   return progress;
 }
 

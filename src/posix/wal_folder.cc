@@ -6,12 +6,15 @@
 
 #include <cstdio>
 #include <filesystem>
+#include <future>
 #include <optional>
 #include <random>
 
 #include "posix/data_folder.h"
 #include "posix/fd.h"
+#include "posix/threads.h"
 #include "posix/whole_file.h"
+#include "runtime/move_note.h"
 
 namespace tercet::posix {
 namespace {
@@ -22,7 +25,7 @@ constexpr const char* kLog = "log";
 constexpr const char* kPair = "pair";
 constexpr const char* kUsedBy = "used-by";
 // In the data folder. It is the future `log` during a move, and the former one just after it.
-constexpr const char* kMoving = "log.moving";
+constexpr const char* kMoving = kMoveNote;
 constexpr std::string_view kMagic = "tercet pair ";
 
 struct Note {
@@ -73,6 +76,51 @@ std::string BirthOf(const fs::path& path) {
   return fmt::format("{} {}.{}\n", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
+Result<> DropCopies(Disk& wal, const fs::path& path) {
+  return RemoveAll(path / kLog)
+      .and_then([&wal] { return wal.SyncFolder("."); })
+      .and_then([&] { return RemoveAll(path / kPair); })
+      .and_then([&wal] { return wal.SyncFolder("."); });
+}
+
+// Returns whether the copies are gone. A folder with no `pair` may only be unmounted. One that names another data
+// folder, or that a node has run on, may hold more than copies.
+bool DropAbandonedMove(const fs::path& data_path, const Note& move) {
+  const fs::path target = move.other_path;
+  const std::optional<Note> theirs = ReadNote(target / kPair).value_or(std::nullopt);
+  if (!theirs || theirs->id != move.id) return theirs.has_value();
+  std::error_code error;
+  if (!SameFolder(theirs->other_path, data_path) || fs::exists(target / kUsedBy, error) ||
+      fs::exists(target / "node", error))
+    return false;
+  const auto wal = OpenDataFolder(target, kWalFolder);
+  return wal && DropCopies(**wal, target);
+}
+
+// Returns how many notes are left.
+size_t DropAbandonedMoves(const fs::path& data_path) {
+  size_t left = 0;
+  for (const std::string& name : OpenSharedFolder(data_path)->List(".").value_or(std::vector<std::string>())) {
+    const auto move = name.starts_with(kMoveNote) ? ReadNote(data_path / name).value_or(std::nullopt) : std::nullopt;
+    if (move && !(DropAbandonedMove(data_path, *move) && RemoveAll(data_path / name))) ++left;
+  }
+  return left;
+}
+
+// The other folder's device may be why the move was given up, so nothing waits long for it.
+void KeepDroppingAbandonedMoves(const fs::path& data_path) {
+  std::promise<void> tried;
+  const std::future<void> first_try = tried.get_future();
+  auto thread = StartThread("tercet-old-wal", [data_path, tried = std::move(tried)]() mutable {
+    size_t left = DropAbandonedMoves(data_path);
+    tried.set_value();
+    for (; left > 0; left = DropAbandonedMoves(data_path)) std::this_thread::sleep_for(2s);
+  });
+  if (!thread) return;
+  thread->detach();
+  first_try.wait_for(2s);
+}
+
 class Pairing {
  public:
   Pairing(Disk& data, fs::path data_path, fs::path wal_path)
@@ -86,8 +134,6 @@ class Pairing {
       return Refuse("{} is no data folder: it holds the log of {}. Give that one to --data, and this one to --wal-dir",
                     data_path_.native(), (*misplaced)->other_path);
     }
-    // The other folder's disk may be why the move was given up.
-    if (!*ours) std::ignore = DropAbandonedMove();
     if (wal_path_.empty()) {
       if (!*ours) return nullptr;
       return Refuse("the data folder {} keeps its log in {}; give that folder to --wal-dir", data_path_.native(),
@@ -153,11 +199,11 @@ class Pairing {
   Result<std::unique_ptr<Disk>> MoveLog() {
     auto wal = OpenDataFolder(wal_path_, kWalFolder);
     if (!wal) return wal;
-    const auto begun = ReadNote(data_path_ / kMoving);
-    const auto theirs = begun.and_then([this](const auto&) { return ReadNote(wal_path_ / kPair); });
-    const auto names = theirs.and_then([&wal](const auto&) { return (*wal)->List("."); });
+    const auto theirs = ReadNote(wal_path_ / kPair);
+    const auto begun = theirs.and_then([this](const std::optional<Note>& pair) { return TurnTo(pair); });
+    const auto names = begun.and_then([&wal](bool) { return (*wal)->List("."); });
     if (!names) return Fail(names.error());
-    if (*theirs && (!*begun || (*begun)->id != (*theirs)->id)) {
+    if (*theirs && !*begun) {
       return Refuse(
           "--wal-dir {} holds the log of another data folder, which was at {}: check both paths, and that the right "
           "devices are mounted. If that data folder is lost for good, empty this one",
@@ -176,7 +222,7 @@ class Pairing {
         .and_then([&] { return WriteNote(**wal, wal_path_ / kPair, id, data_path_); })
         .and_then([&] {
           Result<> copied = CopySegments(**wal);
-          if (!copied) std::ignore = DropCopies(**wal, wal_path_);
+          if (!copied) std::ignore = DropCopies(**wal, wal_path_).and_then([this] { return DropFormerLog(); });
           return copied;
         })
         .and_then([this] { return Exchange(); })
@@ -184,29 +230,16 @@ class Pairing {
         .and_then([&wal] { return std::move(wal); });
   }
 
-  Result<> DropCopies(Disk& wal, const fs::path& path) {
-    return RemoveAll(path / kLog)
-        .and_then([&wal] { return wal.SyncFolder("."); })
-        .and_then([&] { return RemoveAll(path / kPair); })
-        .and_then([&wal] { return wal.SyncFolder("."); })
-        .and_then([this] { return DropFormerLog(); });
-  }
-
-  // No purge would find the copies that a move left in a folder which the node no longer names. If that folder is not
-  // mounted now, the note stays for a later start. One that a node has run on holds more than copies.
-  Result<> DropAbandonedMove() {
-    const std::optional<Note> begun = ReadNote(data_path_ / kMoving).value_or(std::nullopt);
-    if (!begun || SameFolder(begun->other_path, wal_path_)) return {};
-    const fs::path target = begun->other_path;
-    const std::optional<Note> theirs = ReadNote(target / kPair).value_or(std::nullopt);
-    std::error_code error;
-    if (!theirs || theirs->id != begun->id || !SameFolder(theirs->other_path, data_path_) ||
-        fs::exists(target / kUsedBy, error) || fs::exists(target / "node", error)) {
-      return {};
+  // Puts by the note of a move to any other folder than the one with `pair`. Returns whether a move to that was begun.
+  Result<bool> TurnTo(const std::optional<Note>& pair) {
+    const auto put_by = [](const Note& note) { return fmt::format("{}-{}", kMoving, note.id.substr(kMagic.size())); };
+    const auto last = ReadNote(data_path_ / kMoving);
+    if (!last) return Fail(last.error());
+    if (*last) {
+      if (pair && pair->id == (*last)->id) return true;
+      if (auto kept = data_.Rename(kMoving, put_by(**last)); !kept) return Fail(kept.error());
     }
-    return OpenDataFolder(target, kWalFolder).and_then([&](const std::unique_ptr<Disk>& wal) {
-      return DropCopies(*wal, target);
-    });
+    return pair && data_.Rename(put_by(*pair), kMoving);
   }
 
   Result<> CopySegments(Disk& wal) {
@@ -246,7 +279,9 @@ class Pairing {
 }  // namespace
 
 Result<std::unique_ptr<Disk>> OpenWalFolder(Disk& data, const std::string& data_path, const std::string& wal_path) {
-  return Pairing(data, data_path, wal_path).Open();
+  auto wal = Pairing(data, data_path, wal_path).Open();
+  if (wal && HasMoveNote(data).value_or(true)) KeepDroppingAbandonedMoves(data_path);
+  return wal;
 }
 
 Result<> MarkPairAsCopy(Disk& data, const std::string& data_path) {

@@ -1,14 +1,18 @@
 #include "posix/wal_folder.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
 #include <csignal>
 #include <filesystem>
+#include <thread>
 
 #include "posix/data_folder.h"
+#include "posix/fd.h"
 #include "posix/fixture.h"
 #include "posix/whole_file.h"
+#include "runtime/move_note.h"
 
 namespace tercet::posix {
 namespace {
@@ -28,6 +32,19 @@ class WalFolder : public testing::Test {
     const auto disk = OpenDataFolder(root / data).value();
     const auto opened = OpenWalFolder(*disk, root / data, wal.empty() ? fs::path() : root / wal);
     return opened ? "" : opened.error().message;
+  }
+  void KillAMove() {
+    ASSERT_EQ(Start("data", "wal"), "");
+    fs::rename(root / "data/log", root / "data/log.moving");
+    fs::create_directory(root / "data/log");
+    fs::remove(root / "wal/used-by");
+    fs::remove_all(root / "wal/node");
+  }
+  bool HoldsUpAPurge() { return HasMoveNote(*OpenSharedFolder(root / "data")).value(); }
+  void ExpectTheCopiesToGo() {
+    for (int i = 0; i < 1000 && HoldsUpAPurge(); ++i) std::this_thread::sleep_for(20ms);
+    EXPECT_FALSE(HoldsUpAPurge());
+    EXPECT_TRUE(fs::is_empty(root / "wal"));
   }
   std::string Content(const std::string& path) { return ReadWholeFile(root / path).value_or("none"); }
 
@@ -121,16 +138,35 @@ TEST_F(WalFolder, AMoveThatFailsOrIsAbandonedLeavesNoCopies) {
 
   // As if it had been killed instead.
   fs::remove(root / "data/log/2.log");
-  ASSERT_EQ(Start("data", "wal"), "");
-  fs::rename(root / "data/log", root / "data/log.moving");
-  fs::create_directory(root / "data/log");
-  fs::remove(root / "wal/used-by");
-  fs::remove_all(root / "wal/node");
+  KillAMove();
   fs::copy(root / "data", root / "trial", fs::copy_options::recursive);
   EXPECT_EQ(Start("trial", ""), "");
   EXPECT_EQ(Content("wal/log/1.log"), "records");
   EXPECT_EQ(Start("data", ""), "");
   EXPECT_TRUE(fs::is_empty(root / "wal"));
+}
+
+TEST_F(WalFolder, CopiesOnAnUnmountedDeviceAreRememberedThroughAnotherMoveAndGoOnceItIsBack) {
+  KillAMove();
+  fs::rename(root / "wal", root / "unmounted");
+  ASSERT_EQ(Start("data", "other"), "");
+  EXPECT_TRUE(HoldsUpAPurge());
+  fs::rename(root / "unmounted", root / "wal");
+  ExpectTheCopiesToGo();
+}
+
+TEST_F(WalFolder, OneThatWasAbandonedAndHangsHoldsUpNoStart) {
+  KillAMove();
+  // Whoever opens a file waits while another has a lease on it, for 45 s at most.
+  const auto handler = std::signal(SIGIO, SIG_IGN);
+  {
+    const Fd pair(open((root / "wal/pair").c_str(), O_RDWR));
+    ASSERT_EQ(fcntl(pair.get(), F_SETLEASE, F_WRLCK), 0);
+    EXPECT_EQ(Start("data", ""), "");
+    EXPECT_TRUE(HoldsUpAPurge());
+  }
+  ExpectTheCopiesToGo();
+  std::ignore = std::signal(SIGIO, handler);
 }
 
 TEST_F(WalFolder, AMoveThatRunsOutOfRoomInsideASegmentKeepsTheLog) {

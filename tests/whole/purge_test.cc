@@ -161,6 +161,16 @@ TEST_F(Purge, WaitsWhileItIsNotKnownWhatHasExpired) {
   ExpectErased(purge);
 }
 
+TEST_F(Purge, WaitsForTheCopiesOfAnAbandonedMoveOfTheLog) {
+  sim::Drive& drive = cluster.host("write-1").drive();
+  ASSERT_TRUE(drive.Open("log.moving", OpenMode::kWrite));
+  PurgeCommand purge(cluster);
+  ASSERT_FALSE(purge.Ends(30s));
+  EXPECT_THAT(purge.text(), HasSubstr("write-1 to erase the copies"));
+  ASSERT_TRUE(drive.Remove("log.moving"));
+  EXPECT_TRUE(purge.Ends());
+}
+
 TEST_F(Purge, ErasesWhatTimeAloneDoesNotAndAPowerCutBringsNothingBack) {
   PlantAndErase();
   world.RunFor(30s);

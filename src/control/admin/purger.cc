@@ -33,6 +33,10 @@ std::string_view WhatIsLeft(PurgeStep step) {
   return "";
 }
 
+constexpr const char* kAwaitsWalFolder =
+    "to erase the copies that an unfinished move to --wal-dir has left. The file log.moving* in its data folder names "
+    "that folder: mount it, or erase it yourself and remove the file";
+
 std::string Listed(std::vector<std::string> names) {
   std::ranges::sort(names);
   if (names.size() <= kMostNames) return fmt::format("{}", fmt::join(names, ", "));
@@ -130,6 +134,7 @@ std::string Purger::Describe(size_t merged) const {
     const std::string_view what =
         answer == run_->answers.end()
             ? "to answer. Start a node that is down, or run `tercet remove` and erase its disk"
+        : answer->second.awaits_wal_folder              ? kAwaitsWalFolder
         : merged < shards && node.report.load.disk_full ? "to have room on the disk for merges"
                                                         : WhatIsLeft(answer->second.step);
     if (!what.empty()) awaited[what].push_back(node.info().name);
