@@ -15,7 +15,14 @@ The condition is taken from which processes run, and not from the owner's report
 **Cost.** No change of format or message. After such a restart the shards concerned crowd on the write nodes that reach everyone. Not measured.
 
 **When no write node reaches the holder.** The shard still waited. The holder is awaited only because the leading controller hears it, so the owner now asks through that controller. The answer is the holder's own, and no rule of the epoch change is touched.
-The controller relays only three questions, which change nothing. Its refusal must not pass for the holder's, since that one means "release 0.2.0, nothing to tell", so every failure of a relay is a timeout. A leader of 0.4.0 refuses, and the shard waits as before.
+The controller relays only the questions of a short list. Its refusal must not pass for the holder's, since that one means "release 0.2.0, nothing to tell", so every failure of a relay is a timeout. A leader of 0.4.0 refuses, and the shard waits as before.
 It costs one message. The test is `RestartBesideBrokenLinks.AMergerThatNoWriteNodeReachesIsAskedThroughTheLeader`.
 
-**Limits.** Seals are not relayed, since the owner may need that member's records next. So a shard still waits if no write node reaches one of its restarted *members*.
+**When no write node reaches a member.** Seals were not relayed, since the owner may need that member's records next. Now both are (`log/replication/relays`), and records go on the bulk lane. The other members then fetch them from the owner.
+A seal does change something, and an owner that is itself cut off could end a sound epoch that way. So it is relayed only after 2 s, and only if the active epoch can't commit anyway, or an operator has given it up.
+
+The first version relayed only to nodes that the map called up. But a node that all its peers have lost is called down, though the leader hears it, and that is the very case. So one call a second tries each silent node, and the others follow once it has answered.
+
+**Tests.** `RestartBesideBrokenLinks.AMemberThatNoWriteNodeReachesIsSealedThroughTheLeader` and `SuchAMemberGivesItsLastRecordThroughTheLeader`.
+
+**Cost.** Records may pass through the leading controller's memory. No message is new, and a leader of 0.4.0 refuses as before.

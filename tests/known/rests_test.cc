@@ -143,22 +143,6 @@ TEST_F(KnownRest, NoHolderHasAllOfAShardsFiles) {
   }
 }
 
-TEST_F(KnownRest, NoWriteNodeReachesARestartedMember) {
-  Put("k", "v");
-  cluster.Add(Role::kBackup);
-  world.RunFor(10s);
-  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-  const std::string member = cluster.NameOf(cluster.PlacementOf("k").members.back());
-  const std::string voteless = member == "backup-1" ? "backup-2" : "backup-1";
-  CutPowerOf(cluster.Nodes());
-  for (const std::string& name : cluster.Nodes(Role::kWrite)) Cut(name, Triggered() ? member : voteless);
-  StartAll(cluster.Nodes());
-  world.RunFor(2min);
-  if (Read("k") == Values{"v"}) return;
-  ASSERT_THAT(Stuck(), HasSubstr(member));
-  Promised(false, "every node is up, and the shard waits for " + Stuck());
-}
-
 // Each step of a scan takes a round trip to a holder, and those are far away.
 struct KnownLongScan : Script {
   explicit KnownLongScan(const Settings& settings)

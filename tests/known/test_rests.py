@@ -29,11 +29,6 @@ def test_a_shard_whose_reads_are_refused_does_not_count_as_serving():
     simulate_with_control("NoHolderHasAllOfAShardsFiles")
 
 
-@known("X24", seconds=1, strict=True)
-def test_a_shard_serves_though_no_write_node_reaches_a_restarted_member():
-    simulate_with_control("NoWriteNodeReachesARestartedMember")
-
-
 @known("SP1", seconds=3, strict=True)
 def test_a_few_writes_of_another_key_make_no_long_scan_fail():
     simulate_with_control("AnotherKeyGetsFiftyWritesASecondDuringALongScan")

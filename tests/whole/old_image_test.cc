@@ -196,6 +196,33 @@ TEST_F(RestartBesideBrokenLinks, AMergerThatNoWriteNodeReachesIsAskedThroughTheL
   ExpectEveryShardToServe("merge-1", 0s);
 }
 
+TEST_F(RestartBesideBrokenLinks, AMemberThatNoWriteNodeReachesIsSealedThroughTheLeader) {
+  for (int i = 0; i < kKeys; ++i) Put(std::to_string(i), "kept");
+  CutPowerOf(cluster.Nodes());
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) Cut(name, "backup-1");
+  StartAll(cluster.Nodes());
+  world.RunFor(15s);
+  ASSERT_EQ(Stuck(), "");
+  for (int i = 0; i < kKeys; ++i) EXPECT_EQ(Read(std::to_string(i)), Values{"kept"});
+}
+
+TEST_F(RestartBesideBrokenLinks, SuchAMemberGivesItsLastRecordThroughTheLeader) {
+  Put("k", "old");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  for (const std::string& name : {members[0], members[1]}) cluster.host(name).StallPool(Pool::kLog, true);
+  const std::string value = Noise(2 * kMiB);
+  Begin(client, Set("k", value), members[0]);
+  world.RunFor(200ms);
+  CutPowerOf(cluster.Nodes());
+  for (const std::string& name : cluster.Nodes()) {
+    if (name != members[2]) Cut(name, members[2]);
+  }
+  StartAll(cluster.Nodes());
+  world.RunFor(15s);
+  ASSERT_EQ(Stuck(), "");
+  EXPECT_TRUE(Read("k") == Values{value});
+}
+
 TEST_F(RestartBesideBrokenLinks, ShardsGoToTheOwnerThatReachesTheirMember) { ExpectEveryShardToServe("backup-1", 0s); }
 
 TEST_F(RestartBesideBrokenLinks, ShardsGoToTheOwnerThatReachesTheirVotelessBackup) {

@@ -12,6 +12,7 @@ namespace {
 // A seal waits for a sync, which may be slow. So it is repeated in case it was lost, but any answer counts.
 constexpr Duration kRepeatSealAfter = 500ms;
 constexpr Duration kSealTimeout = 30s;
+constexpr Duration kRelayAfter = 2s;
 constexpr Duration kUsefulAnswerWait = 1s;
 // A member that comes back has log and top that others would have to copy and replay. The controller gets this long to
 // give it its place again.
@@ -108,15 +109,34 @@ void Candidate::SendSeal(Epoch epoch, const Process& member) {
   seal.parties = IncarnationsIn(epochs_.at(epoch).placement);
   for (const Epoch old : abandoned_ | std::views::reverse | std::views::take(kAbandonedPerSeal))
     seal.abandoned.push_back(old);
-  context_.peers.Call(member.node, seal, kSealTimeout,
-                      life_.Bind([this, epoch, node = member.node](Result<SealReply> reply) {
-                        ask_at_.erase({epoch, node});
-                        if (reply && epochs_.contains(epoch) && !epochs_.at(epoch).replies.contains(node))
-                          OnReply(epoch, node, std::move(*reply));
-                      }));
+  const NodeId node = member.node;
+  context_.peers.Call(node, seal, kSealTimeout, life_.Bind([this, epoch, node](Result<SealReply> reply) {
+    ask_at_.erase({epoch, node});
+    if (reply) OnReply(epoch, node, std::move(*reply));
+  }));
+  Instant& relay_at = relay_at_.try_emplace({epoch, node}, now + kRelayAfter).first->second;
+  Relays& relays = context_.fetcher.relays();
+  if (now < relay_at || !MayRelaySeals() || !relays.WorthTrying(node)) return;
+  relay_at = now + kRelayAfter;
+  relays.Call(node, seal, kSealTimeout, life_.Bind([this, epoch, node](Result<SealReply> reply) {
+    if (reply) OnReply(epoch, node, std::move(*reply));
+  }));
+}
+
+// An owner that reaches too few nodes to serve must not end an epoch that still can, unless an operator has given it
+// up.
+bool Candidate::MayRelaySeals() const {
+  if (salvages()) return true;
+  const SealedEpoch& active = parent()->second;
+  const auto takes_part = [&](const Process& process) {
+    const NodeInfo* node = context_.map.Find(process.node);
+    return node != nullptr && node->up && node->process == process && !active.replies.contains(process.node);
+  };
+  return !takes_part(active.placement.owner()) || std::ranges::count_if(active.placement.members, takes_part) < 2;
 }
 
 void Candidate::OnReply(Epoch epoch, NodeId node, SealReply reply) {
+  if (!epochs_.contains(epoch) || epochs_.at(epoch).replies.contains(node)) return;
   if (reply.promised > proposal_.next.epoch) outbid_by_ = std::max(outbid_by_, reply.promised.number);
   const size_t known = epochs_.size();
   if (reply.memory.active) Learn(*reply.memory.active, true);

@@ -55,6 +55,7 @@ class Candidate {
   void StopPreparing();
   void SendSeals();
   void SendSeal(Epoch epoch, const Process& member);
+  bool MayRelaySeals() const;
   void OnReply(Epoch epoch, NodeId node, SealReply reply);
   void HearMarks(NodeId keeper, const std::vector<SyncedMark>& marks);
   void DropAbandoned();
@@ -89,6 +90,7 @@ class Candidate {
   std::set<Epoch> abandoned_;
   std::map<NodeId, std::vector<Epoch>> remembered_;  // The proposals that each node last listed.
   std::map<std::pair<Epoch, NodeId>, Instant> ask_at_;
+  std::map<std::pair<Epoch, NodeId>, Instant> relay_at_;
   std::optional<Epoch> recalled_for_;
   Instant recall_at_;
   std::optional<Checkpoint> recalled_;

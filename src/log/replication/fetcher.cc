@@ -195,7 +195,10 @@ void Fetcher::Ask(NodeId node, std::unique_ptr<Job> job) {
   }
   call->second.waiting.push_back(std::move(job));
   if (!first) return;
-  const Duration timeout = peers_.Suspected(node) ? kTimeout / 10 : std::max(kTimeout, patience_[node]);
+  const bool relayed = relays_.Works(node);
+  const Duration timeout = relayed                  ? kLongestTimeout
+                           : peers_.Suspected(node) ? kTimeout / 10
+                                                    : std::max(kTimeout, patience_[node]);
   auto on_reply = [this, node, lane, timeout, request, at = call,
                    asked = runtime_.Now()](const Result<std::vector<Bytes>>& reply) {
     patience_[node] = reply || peers_.Suspected(node) ? Duration() : std::min(2 * timeout, kLongestTimeout);
@@ -210,6 +213,7 @@ void Fetcher::Ask(NodeId node, std::unique_ptr<Job> job) {
     for (std::unique_ptr<Job>& each : jobs)
       records.empty() ? TryNextSource(std::move(each)) : Finish(std::move(each), records);
   };
+  if (relayed) return relays_.Call(node, request, timeout, life_.Bind(std::move(on_reply)));
   peers_.Call(node, request, timeout, life_.Bind(std::move(on_reply)), lane);
 }
 

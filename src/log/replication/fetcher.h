@@ -9,6 +9,7 @@
 
 #include "cluster/cluster_map.h"
 #include "log/protocol/messages.h"
+#include "log/replication/relays.h"
 #include "peer/peers.h"
 
 namespace tercet {
@@ -32,6 +33,7 @@ class Fetcher {
 
   // Gives consecutive records from the start of `wanted`, or none if neither this node nor any of `sources` did.
   void Fetch(ShardId shard, const Extent& wanted, const std::vector<NodeId>& sources, Purpose purpose, Done done);
+  Relays& relays() { return relays_; }
 
  private:
   struct Job {
@@ -74,6 +76,7 @@ class Fetcher {
   std::set<ShardId> starved_;             // Those whose last replay got nothing.
   std::optional<uint64_t> record_bytes_;  // About the largest that it has lately fetched.
   std::map<NodeId, Duration> patience_;
+  Relays relays_{runtime_, peers_, map_};
   std::map<std::tuple<NodeId, Lane, std::string>, Call> calls_;  // The string is the encoded request.
   std::vector<std::unique_ptr<Job>> to_sweep_;
   bool in_stretch_ = false;  // Until its records have been used.
