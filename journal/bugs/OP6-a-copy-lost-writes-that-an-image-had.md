@@ -31,11 +31,8 @@ That is [O26](O26-saved-manifests-lagged-with-many-shards.md), which we had thou
 A salvage may replay the last records of an old image though it can't prove that they committed, as it always could for the latest log.
 
 **Trimmed records in `set-aside/`.** A salvage took back only those that the node had not trimmed, so none that could stand in for a lost run. It now takes them all, but for trimmed ones from before the last salvage, which may have been given up.
-They stay until the next trim, and the trim itself is not lowered, since the node would then tell of a log with a gap at its start. The test is `HoldersOnImages.LoseNothingThoughTheRecordsWereTrimmedAndLieOnlyInSetAside`.
-A model acting as tester saw that the index has a place for every record in between. So a trimmed record is left out if it lies further from the rest of its epoch than the shard's share of a million places.
-
-**Still open (GL2).** Those records are appended to the log with no check for room, and the salvage then sets the copies aside. So each salvage that accepts a loss copies the log in `set-aside/` once more: 25, 51 and 76 MiB after three.
-Nothing is lost by it. The fix to try is that `RememberSalvage` sets no record aside that was trimmed before it, and that none is taken back on a tight disk.
+The trim itself is not lowered, since the node would then tell of a log with a gap at its start. The test is `HoldersOnImages.LoseNothingThoughTheRecordsWereTrimmedAndLieOnlyInSetAside`.
+At first they were [copied into the log](GL2-each-salvage-copied-the-log-in-set-aside-again.md).
 
 **What no salvage can do.** If every holder is imaged before a hand-off and every member of the log after its trim, no image has a byte of those writes. Images may be hours apart, so no delay of the trim would help.
 The salvage then takes `--accept-loss`, and says that writes may be missing. The runbook now has the write nodes imaged first: each write is then in their logs, or in files that the later images have.

@@ -15,6 +15,11 @@ Another restart did not help. After `salvage --accept-loss`, 1,402 of 1,500 keys
 Once starts have failed for ten minutes, the blocks count as damage, and the node catches up from the others. An outage that lasts longer, on too many members, costs a salvage and no data, since that reads the segment again.
 The test is `LogsSetAside.IncludeOneWithAWideStretchThatHasBeenUnreadableForTenMinutes`. A segment with no readable block still fails the start.
 
+That time was first the wall clock's, and a clock that is set just after a boot made any outage look long. It is now the boot clock's, which a reboot can only set back, and lies in a `SavedNumber`. The test is `LogsSetAside.IncludeNoneWhoseOutageOnlySeemsLongByTheWallClock`.
+
+The wait itself has no fix. At the first start, an outage and bad blocks give the same errors. A node that goes on at once stops vouching in both cases, so one outage under all members would need `--accept-loss`, which is this bug.
+Meanwhile the cluster treats the node as dead and restores its copies, and the packaged unit starts it again every 2 s, so no operator is needed.
+
 **A narrower outage** still passes for damage. If it met so many members that a shard was stuck, a salvage gave up records that lay whole in `set-aside/`.
 Now each node reads the segments there again before it answers a salvage's seal, and takes back their records (`log/wal/gleaner`). That is safe since a record's name stands for one content for ever, and the lineage picks among them.
 Shards that ask together share one pass. The test is `LogsSetAside.AreReadAgainByASalvageOnceTheirErrorsHavePassed`. Such a shard still needs `--accept-loss`, since its members no longer vouch.

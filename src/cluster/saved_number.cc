@@ -12,6 +12,10 @@ namespace {
 constexpr const char* kFolder = "node";
 constexpr uint32_t kFormatVersion = 1;
 
+Result<> Write(Disk& disk, const char* file, uint64_t number) {
+  return WriteSmallFile(disk, kFolder, file, kFormatVersion, Encode(number));
+}
+
 }  // namespace
 
 SavedNumber::SavedNumber(Runtime& runtime, const char* file)
@@ -22,15 +26,16 @@ SavedNumber::SavedNumber(Runtime& runtime, const char* file)
 void SavedNumber::Save(uint64_t number) {
   if (number == saved_ || std::exchange(saving_, true)) return;
   runtime_.Compute(
-      Pool::kCopy,
-      [&disk = runtime_.disk(), file = file_, number] {
-        return WriteSmallFile(disk, kFolder, file, kFormatVersion, Encode(number));
-      },
+      Pool::kCopy, [&disk = runtime_.disk(), file = file_, number] { return Write(disk, file, number); },
       life_.Bind([this, number](const Result<>& written) {
         saving_ = false;
         if (!written) return ReportDiskError(runtime_, written.error());
         saved_ = number;
       }));
+}
+
+Result<> SavedNumber::SaveNow(uint64_t number) {
+  return number == saved_ ? Result<>() : Write(runtime_.disk(), file_, number).map([&] { saved_ = number; });
 }
 
 }  // namespace tercet

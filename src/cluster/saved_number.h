@@ -15,6 +15,7 @@ class SavedNumber {
   uint64_t saved() const { return saved_; }
   // Starts to save a number that the disk lacks. Call it again and again, since a save may fail.
   void Save(uint64_t number);
+  Result<> SaveNow(uint64_t number);  // Blocks, and so is only for a start.
 
  private:
   Runtime& runtime_;

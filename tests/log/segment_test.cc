@@ -284,14 +284,19 @@ TEST_F(LogEnd, WithheldRecordsStayOutOfTheDebtWhileMoreArrive) {
   EXPECT_EQ(store->bytes(0), each);
 }
 
-TEST_F(LogEnd, ATrimmedRecordIsTakenBackOnlyIfItsIndexNeedsLittleMemory) {
+TEST_F(LogEnd, TrimmedRecordsThatAreTakenBackAreNotCopied) {
   constexpr LogIndex kLast = 50'000'000;
   const Record last = WriteAt(kLast, 100);
   Sync(last);
   store->RememberCommitted(0, Placement{last.epoch()}, Lineage{{{last.epoch(), 1, {}}}}, kLast - 1);
-  for (const LogIndex index : {LogIndex{1}, kLast - 5}) store->TakeBack(WriteAt(index, 100));
-  ASSERT_EQ(store->Extents(0).size(), 2U);
-  EXPECT_EQ(store->Extents(0).front().first, kLast - 5);
+  const uint64_t bytes = store->bytes(0);
+  for (const LogIndex index : {LogIndex{1}, kLast - 5})
+    store->TakeBack(WriteAt(index, 100), {.segment = 9}, kLogFormatVersion);
+  store->EndTakingBack(0);
+  std::set<LogIndex> firsts;
+  for (const Extent& extent : store->Extents(0)) firsts.insert(extent.first);
+  EXPECT_EQ(firsts, (std::set<LogIndex>{1, kLast - 5, kLast}));
+  EXPECT_EQ(store->bytes(0), bytes);
 }
 
 TEST_F(LogEnd, AnEndMarkWhoseSyncFailsIsReportedAndReplaced) {

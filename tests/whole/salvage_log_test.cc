@@ -210,22 +210,65 @@ TEST_F(HoldersAway, FillNoDiskWithLogAndLeaveNothingBehind) {
 class LogsSetAside : public SalvageScript {
  protected:
   LogsSetAside() : SalvageScript(OneShard(1, 1h)) {}
+
+  void SpoilAWideStretchOfTheBackupsLog() {
+    world.RunFor(1s);
+    cluster.host("backup-1").Kill();
+    sim::Drive& drive = cluster.host("backup-1").drive();
+    drive.faults().unreadable = "log/" + drive.List("log")->front();
+    drive.faults().unreadable_from = 64 * kKiB;
+  }
 };
 
 TEST_F(LogsSetAside, IncludeOneWithAWideStretchThatHasBeenUnreadableForTenMinutes) {
   const std::string value = Noise(160 * kKiB);
   Put("k", value);
-  world.RunFor(1s);
-  cluster.host("backup-1").Kill();
-  sim::Drive& drive = cluster.host("backup-1").drive();
-  drive.faults().unreadable = "log/" + drive.List("log")->front();
-  drive.faults().unreadable_from = 64 * kKiB;
+  SpoilAWideStretchOfTheBackupsLog();
   for (int minutes = 0; minutes < 10; minutes += 3, world.RunFor(3min)) ASSERT_FALSE(cluster.Start("backup-1"));
   Start("backup-1");
   world.RunFor(10s);
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   EXPECT_TRUE(HasSetAside("backup-1", ""));
   EXPECT_EQ(Read("k"), Values{value});
+}
+
+TEST_F(LogsSetAside, IncludeNoneWhoseOutageOnlySeemsLongByTheWallClock) {
+  Put("k", Noise(160 * kKiB));
+  SpoilAWideStretchOfTheBackupsLog();
+  ASSERT_FALSE(cluster.Start("backup-1"));
+  cluster.host("backup-1").SetWallClockError(1h);
+  EXPECT_FALSE(cluster.Start("backup-1"));
+}
+
+TEST_F(LogsSetAside, AreNotCopiedAgainByLaterSalvages) {
+  Put("k", "given up" + Noise(100 * kKiB));
+  const auto salvage_without_files = [this] {
+    Put("other", Noise(300 * kKiB));
+    world.RunFor(10s);
+    for (const char* name : {"merge-1", "backup-1"}) Wipe(name);
+    StartAll({"merge-1", "backup-1"});
+    world.RunFor(20s);
+    SalvageOnceStuck();
+    world.RunFor(20s);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  };
+  const auto copies = [this] {
+    return std::ranges::count_if(cluster.host("write-1").drive().Save().files,
+                                 [](const auto& file) { return file.second.find("given up") != std::string::npos; });
+  };
+  world.RunFor(1s);
+  CutPowerOf({"write-1"});
+  for (const char* name : {"write-2", "backup-1"}) Wipe(name);
+  StartAll({"write-2", "backup-1"});
+  world.RunFor(10s);
+  SalvageOnceStuck({.accept_loss = true, .switched_off = true});
+  world.RunFor(10s);
+  Start("write-1");
+  world.RunFor(1min);
+  ASSERT_TRUE(HasSetAside("write-1", "given up"));
+  const auto before = copies();
+  for (int salvages = 0; salvages < 2; ++salvages) salvage_without_files();
+  EXPECT_EQ(copies(), before);
 }
 
 TEST_F(LogsSetAside, AreReadAgainByASalvageOnceTheirErrorsHavePassed) {

@@ -7,6 +7,11 @@
 namespace tercet {
 namespace {
 
+struct Gleaning {
+  uint32_t version = 0;
+  std::vector<std::pair<Record, Location>> records;
+};
+
 // The oldest comes last.
 std::vector<SegmentId> SegmentsAmong(const std::vector<std::string>& names) {
   std::vector<SegmentId> segments;
@@ -36,27 +41,32 @@ void Gleaner::BeginPass() {
 }
 
 void Gleaner::ReadNext(std::vector<SegmentId> segments) {
+  std::set<ShardId> shards;
+  for (const auto& [shard, done] : in_pass_) shards.insert(shard);
   if (segments.empty()) {
+    for (const ShardId shard : shards) store_.EndTakingBack(shard);
     for (auto& [shard, done] : std::exchange(in_pass_, {})) done();
     return BeginPass();
   }
-  std::set<ShardId> shards;
-  for (const auto& [shard, done] : in_pass_) shards.insert(shard);
   auto read = [&disk = runtime_.log_disk(), id = segments.back(), shards = std::move(shards)] {
-    std::vector<Record> records;
-    RecordSink collect = [&](Location, const Record& record) {
-      if (shards.contains(record.shard()) && record.kind() != RecordKind::kMemory) records.push_back(record.Detached());
+    Gleaning gleaning;
+    RecordSink collect = [&](Location location, const Record& record) {
+      if (shards.contains(record.shard()) && record.kind() != RecordKind::kMemory)
+        gleaning.records.emplace_back(record.Detached(), location);
       return true;
     };
-    return ScanFile(disk, SetAsidePath(SegmentPath(id)), id, collect).map([&] { return std::move(records); });
+    return ScanFile(disk, SetAsidePath(SegmentPath(id)), id, collect).map([&](const SegmentScan& scan) {
+      gleaning.version = scan.version;
+      return std::move(gleaning);
+    });
   };
   segments.pop_back();
-  auto add = [this, rest = std::move(segments)](const Result<std::vector<Record>>& records) mutable {
-    if (records) {
-      runtime_.Count("log.records_gleaned", records->size());
-      for (const Record& record : *records) store_.TakeBack(record);
+  auto add = [this, rest = std::move(segments)](const Result<Gleaning>& gleaning) mutable {
+    if (gleaning) {
+      runtime_.Count("log.records_gleaned", gleaning->records.size());
+      for (const auto& [record, location] : gleaning->records) store_.TakeBack(record, location, gleaning->version);
     } else {
-      ReportDiskError(runtime_, records.error());
+      ReportDiskError(runtime_, gleaning.error());
     }
     store_.wal().AfterSync(life_.Bind([this, rest = std::move(rest)]() mutable { ReadNext(std::move(rest)); }));
   };

@@ -13,7 +13,7 @@ class Gleaner {
  public:
   Gleaner(Runtime& runtime, LogStore& store) : runtime_(runtime), store_(store) {}
 
-  // Adds the shard's records that lie there to the store. Shards that ask together share a pass.
+  // Tells the store of the shard's records that lie there. Shards that ask together share a pass.
   void TakeBack(ShardId shard, Task done);
 
  private:

@@ -1,15 +1,12 @@
 #include "log/wal/log_store.h"
 
-#include <fmt/core.h>
-
 #include <limits>
-#include <ranges>
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "log/wal/loss_note.h"
+#include "log/wal/given_up.h"
+#include "log/wal/log_compactor.h"
 #include "runtime/damage.h"
-#include "runtime/set_aside.h"
 
 namespace tercet {
 namespace {
@@ -24,15 +21,11 @@ constexpr uint64_t kRecordOverhead = 128;
 // A shard that hands nothing over still covers its open and install records.
 constexpr uint64_t kFewWithheldBytes = 16 * kKiB;
 constexpr uint64_t kWithheldShareOfDebt = 2;
-constexpr size_t kMostEmptyPlaces = size_t{1} << 20;
 constexpr uint64_t kReadBytes = 1 * kMiB;
 constexpr size_t kReadRecords = 1024;
 constexpr uint64_t kMostReadingBytes = 64 * kMiB;
 constexpr uint64_t kLeastReadBytes = 64 * kKiB;  // So the budget bounds the number of reads too.
 constexpr Duration kLongestWaitToRead = 4s;
-constexpr uint64_t kMoveBytes = 256 * kKiB;
-constexpr uint64_t kSearchedAtOnce = 32'768;  // Records.
-constexpr Duration kSearchPause = 1ms;
 // Each proposal tells the parties to forget the owner's earlier ones, so only the last few notes can be of use.
 constexpr size_t kMostUnopened = 8;
 
@@ -53,20 +46,16 @@ Lineage ReachingBack(Lineage lineage, const Lineage& earlier, LogIndex from) {
   return lineage;
 }
 
-std::string DescribeLoss(ShardId shard, const Reached& commit, const Reached& kept, size_t doubtful) {
-  const std::string finding = kept < commit
-                                  ? fmt::format(
-                                        "has lost writes that were acknowledged. This node saw it commit up to record "
-                                        "{} of epoch {}, so the disk of another member must have gone back",
-                                        commit.index, commit.epoch.number)
-                                  : fmt::format(
-                                        "may have lost writes. This node has {} records that the shard lacks. They "
-                                        "were never acknowledged, unless the disk of another member has gone back",
-                                        doubtful);
-  return fmt::format(
-      "shard {} {}. It went on from record {} of epoch {}. What this node has of those writes is set aside in its "
-      "folder {}/",
-      shard, finding, kept.index, kept.epoch.number, kSetAsideFolder);
+std::vector<Location> LocationsOf(const std::vector<LogStore::Place>& places) {
+  std::vector<Location> locations;
+  locations.reserve(places.size());
+  for (const LogStore::Place& place : places) locations.push_back(place.location);
+  return locations;
+}
+
+// A segment may have been reused during the read, and then holds other records.
+bool IsOf(const LogStore::Place& place, const std::optional<Record>& record) {
+  return record && record->shard() == place.shard && record->epoch() == place.epoch && record->index() == place.index;
 }
 
 }  // namespace
@@ -79,7 +68,9 @@ LogStore::LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId,
       reading_(runtime, kMostReadingBytes, {Code::kOverloaded}),
       wal_(runtime, settings.log_segment_bytes, [this] { AnnounceSynced(); }),
       scrubber_(runtime, wal_, settings.scrub_every),
-      ticker_(runtime, 1s, [this] { EmptySparseSegments(); }) {}
+      compactor_(std::make_unique<LogCompactor>(runtime, *this, debt_limit_bytes_)) {}
+
+LogStore::~LogStore() = default;
 
 Result<bool> LogStore::Recover(bool used) {
   auto damaged = wal_.Recover(used, [this](const FoundRecord& found) {
@@ -137,7 +128,10 @@ const Location* LogStore::FindSound(ShardId shard, Epoch epoch, LogIndex index) 
 }
 
 const Location* LogStore::FindReadable(ShardId shard, Epoch epoch, LogIndex index) const {
-  const Location* location = FindSound(shard, epoch, index);
+  return IfSynced(FindSound(shard, epoch, index));
+}
+
+const Location* LogStore::IfSynced(const Location* location) const {
   return location != nullptr && wal_.Synced(*location) ? location : nullptr;
 }
 
@@ -186,18 +180,11 @@ void LogStore::Add(const Record& record) {
   unsynced_.push_back({record.shard(), record.epoch(), record.index(), location});
 }
 
-void LogStore::TakeBack(const Record& record) {
-  // A series has a place for every index, so one that lies far behind the trim would take memory without bound.
-  const LogIndex trimmed = Of(record.shard()).memory.trimmed;
-  if (const auto found = Get(record.shard()).series.find(record.epoch());
-      record.index() <= trimmed && found != Get(record.shard()).series.end()) {
-    const LogIndex most_gap = std::max(kMostEmptyPlaces / shards_.ids().size(), kReadRecords);
-    if (record.index() + most_gap < found->second.first() || record.index() > found->second.last() + most_gap) return;
-  }
-  if (FindSound(record.shard(), record.epoch(), record.index()) != nullptr) return;
-  const Location location = wal_.Append(record.bytes().view());
-  Index(Of(record.shard()), record, location);
-  unsynced_.push_back({record.shard(), record.epoch(), record.index(), location});
+// A seal's answer tells of the present log as a whole, so what a start has set aside of that is copied back.
+void LogStore::TakeBack(const Record& record, Location location, uint32_t version) {
+  const ShardMemory& known = memory(record.shard());
+  const bool present = record.index() > known.trimmed && (!known.active || record.epoch() >= known.active->epoch);
+  present ? Add(record) : set_aside_.Note(record, location, version);
 }
 
 void LogStore::AnnounceSynced() {
@@ -229,34 +216,50 @@ LogIndex LogStore::FirstHeld(ShardId shard, const Extent& wanted) const {
 }
 
 template <class Finder>
-void LogStore::ReadFound(ShardId shard, const Extent& wanted, const Finder& find, Callback<std::vector<Record>> done) {
+void LogStore::ReadFound(ShardId shard, const Extent& wanted, const Finder& find, Reader reader,
+                         Callback<std::vector<Record>> done) {
   std::vector<Place> places;
   uint64_t bytes = 0;
   for (LogIndex index = wanted.first; index <= wanted.last && places.size() < kReadRecords; ++index) {
     const Location* location = find(index);
-    if (location == nullptr || !wal_.Synced(*location)) break;
-    if (bytes + location->bytes > kReadBytes && !places.empty()) break;
+    if (location == nullptr || (bytes + location->bytes > kReadBytes && !places.empty())) break;
     bytes += location->bytes;
     places.push_back({shard, wanted.epoch, index, *location});
   }
   if (places.empty()) return runtime_.Post(life_.Bind([done = std::move(done)]() mutable { done({}); }));
-  auto read = [this, places = std::move(places), done = std::move(done)](Result<ByteBudget::Grant> grant) mutable {
+  auto read = [this, reader, places = std::move(places),
+               done = std::move(done)](Result<ByteBudget::Grant> grant) mutable {
     if (!grant) return done({});
-    ReadPlaces(std::move(places), [grant = std::move(*grant), done = std::move(done)](Wal::Reading reading) mutable {
-      std::vector<Record> records;
-      for (std::optional<Record>& record : reading) {
-        if (!record) break;
-        records.push_back(std::move(*record));
-      }
-      done(std::move(records));
-    });
+    (this->*reader)(std::move(places),
+                    [grant = std::move(*grant), done = std::move(done)](Wal::Reading reading) mutable {
+                      std::vector<Record> records;
+                      for (std::optional<Record>& record : reading) {
+                        if (!record) break;
+                        records.push_back(std::move(*record));
+                      }
+                      done(std::move(records));
+                    });
   };
   reading_.Reserve(std::max(bytes, kLeastReadBytes), runtime_.Now() + kLongestWaitToRead, std::move(read));
 }
 
 void LogStore::Read(ShardId shard, const Extent& wanted, Callback<std::vector<Record>> done) {
-  const auto find = [&](LogIndex index) { return Find(shard, wanted.epoch, index); };
-  ReadFound(shard, wanted, find, std::move(done));
+  const auto in_log = [&](LogIndex index) { return IfSynced(Find(shard, wanted.epoch, index)); };
+  const auto aside = [&](LogIndex index) { return set_aside_.Find(shard, wanted.epoch, index); };
+  if (FindReadable(shard, wanted.epoch, wanted.first) == nullptr && aside(wanted.first) != nullptr)
+    return ReadFound(shard, wanted, aside, &LogStore::ReadSetAside, std::move(done));
+  ReadFound(shard, wanted, in_log, &LogStore::ReadPlaces, std::move(done));
+}
+
+void LogStore::ReadSetAside(std::vector<Place> places, Callback<Wal::Reading> done) {
+  std::vector<Location> locations = LocationsOf(places);
+  set_aside_.Read(std::move(locations),
+                  [places = std::move(places), done = std::move(done)](Wal::Reading reading) mutable {
+                    for (size_t i = 0; i < reading.size(); ++i) {
+                      if (!IsOf(places[i], reading[i])) reading[i].reset();
+                    }
+                    done(std::move(reading));
+                  });
 }
 
 void LogStore::HoldTrimmed(Duration hold_for) {
@@ -276,9 +279,9 @@ void LogStore::ReadHeld(ShardId shard, LogIndex first, Callback<std::vector<Reco
   const HeldLog::Found found = held_.Find(shard, first);
   const auto find = [&](LogIndex index) {
     const size_t at = index - first;
-    return at < found.locations.size() && found.locations[at].segment != 0 ? &found.locations[at] : nullptr;
+    return at < found.locations.size() && found.locations[at].segment != 0 ? IfSynced(&found.locations[at]) : nullptr;
   };
-  ReadFound(shard, {found.epoch, first, kNoEnd}, find, std::move(done));
+  ReadFound(shard, {found.epoch, first, kNoEnd}, find, &LogStore::ReadPlaces, std::move(done));
 }
 
 bool LogStore::StillAt(const Place& place) const {
@@ -287,17 +290,13 @@ bool LogStore::StillAt(const Place& place) const {
 }
 
 void LogStore::ReadPlaces(std::vector<Place> places, Callback<Wal::Reading> done) {
-  std::vector<Location> locations;
-  locations.reserve(places.size());
-  for (const Place& place : places) locations.push_back(place.location);
+  std::vector<Location> locations = LocationsOf(places);
   auto judge = [this, places = std::move(places), done = std::move(done)](Wal::Reading reading) mutable {
     std::set<ShardId> harmed;
     for (size_t i = 0; i < reading.size(); ++i) {
       const Place& place = places[i];
       std::optional<Record>& record = reading[i];
-      // A segment may have been reused during the read, and then holds other records.
-      if (record && record->shard() == place.shard && record->epoch() == place.epoch && record->index() == place.index)
-        continue;
+      if (IsOf(place, record)) continue;
       record.reset();
       if (!StillAt(place) || !unreadable_.insert(place.location).second) continue;
       runtime_.Count("log.damaged_record");
@@ -389,6 +388,7 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
   if (covered > shard.memory.trimmed) {
     shard.memory.trimmed = covered;
     Hold(id);
+    set_aside_.Forget(id, covered);
   }
   wal_.AtPace(later ? SyncPace::kNow : SyncPace::kLate, [&] { SaveMemory(id); });
   Trim(shard);
@@ -396,11 +396,8 @@ void LogStore::RememberCommitted(ShardId id, const Placement& placement, const L
 
 uint64_t LogStore::BytesUpTo(ShardId id, LogIndex last) const {
   uint64_t bytes = 0;
-  for (const auto& [epoch, series] : Get(id).series) {
-    for (LogIndex index = series.first(); index <= std::min(last, series.last()); ++index) {
-      if (const Location* location = series.Find(index)) bytes += location->bytes + kRecordOverhead;
-    }
-  }
+  ForEachRecord(Get(id),
+                [&](Epoch, LogIndex index, Location at) { bytes += index <= last ? at.bytes + kRecordOverhead : 0; });
   return bytes;
 }
 
@@ -414,23 +411,6 @@ bool LogStore::WithholdsTooMuch(ShardId id) {
   pinned_bytes_ += bytes - std::exchange(Of(id).pinned_bytes, bytes);
   return bytes > kFewWithheldBytes &&
          pinned_bytes_ > std::min(debt_limit_bytes_ / kWithheldShareOfDebt, wal_.room().spendable_bytes);
-}
-
-size_t LogStore::SetAside(Shard& shard, Function<bool(Epoch, LogIndex)> chosen) {
-  size_t count = 0;
-  for (const auto& [epoch, series] : shard.series) {
-    for (LogIndex index = series.first(); index <= series.last(); ++index) {
-      const Location* location = series.Find(index);
-      const bool writes =
-          location != nullptr && location->bytes > sizeof(RecordHeader) && !series.landmarks.contains(index);
-      if (!writes || !chosen(epoch, index)) continue;
-      ++count;
-      if (!Contains(shard.memory.set_aside, location->segment)) shard.memory.set_aside.push_back(location->segment);
-    }
-  }
-  for (const SegmentId segment : shard.memory.set_aside) wal_.SetAside(segment);
-  if (count > 0) runtime_.Count("log.records_set_aside", count);
-  return count;
 }
 
 void LogStore::NoteCommit(ShardId id, const Reached& reached) {
@@ -452,35 +432,21 @@ void LogStore::RememberSalvage(ShardId id, Epoch salvaged, const Lineage& lineag
                                const std::vector<SalvageCut>& cuts) {
   if (memory(id).salvaged == salvaged) return;
   held_.Forget(id);
-  const Reached commit = KnownCommit(id);
-  const auto cut = std::ranges::find_if(cuts, [&](const SalvageCut& each) { return commit.epoch < each.by; });
-  const Reached kept = cut != cuts.end() ? cut->kept : Reached{};
-  const bool missed_cut = cut != cuts.end() && memory(id).salvaged < cuts.back().by;
-  // An earlier cut may have dropped off the list, and nothing then says what that one kept.
-  const bool may_have_missed_more = cuts.size() >= kMostCuts && cut == cuts.begin();
   Shard& shard = Of(id);
+  GivenUp given_up({shard.memory.salvaged, KnownCommit(id), shard.last_commit}, lineage, cuts);
   shard.memory.salvaged = salvaged;
   shard.memory.held = {};
   shard.memory.trimmed = std::min(shard.memory.trimmed, lineage.spans.front().first - 1);
   shard.synced_trim = std::min(shard.synced_trim, shard.memory.trimmed);
-  size_t doubtful = 0;
-  const size_t count = SetAside(shard, [&](Epoch epoch, LogIndex index) {
-    if (lineage.Includes(epoch, index) || (epoch == kept.epoch && index <= kept.index)) return false;
-    if (epoch < kept.epoch && NoLeapBetween(index, kept.index)) return false;  // In the deep files, or uncommitted.
-    const bool unacknowledged = epoch == shard.last_commit.epoch && index > shard.last_commit.index;
-    if (!unacknowledged && (epoch >= kept.epoch || may_have_missed_more)) ++doubtful;
-    return true;
+  std::vector<SegmentId>& segments = shard.memory.set_aside;
+  ForEachRecord(shard, [&](Epoch epoch, LogIndex index, Location at) {
+    const bool writes = at.bytes > sizeof(RecordHeader) && !shard.series.at(epoch).landmarks.contains(index);
+    if (writes && given_up.Count(epoch, index) && !Contains(segments, at.segment)) segments.push_back(at.segment);
   });
-  // The note goes to the disk before the memory that ends the search for it.
-  if (const bool certain = kept < commit; missed_cut && (certain || doubtful > 0)) {
-    runtime_.Count(certain ? "log.lost_commits" : "log.doubtful_records");
-    RaiseAlarm(runtime_, id, DescribeLoss(id, commit, kept, doubtful));
-  }
+  for (const SegmentId segment : segments) wal_.SetAside(segment);
+  // The alarm's note goes to the disk before the memory that ends the search for it.
+  given_up.Report(runtime_, id);
   SaveMemory(id);
-  if (count == 0) return;
-  runtime_.Log(Severity::kWarning, fmt::format("shard {}: a salvage went on without {} log records that this node has. "
-                                               "They may be the only copy, and are set aside in its folder {}/",
-                                               id, count, kSetAsideFolder));
 }
 
 void LogStore::Trim(Shard& shard) {
@@ -493,6 +459,7 @@ void LogStore::Trim(Shard& shard) {
 
 void LogStore::Release(ShardId id, const Placement& active) {
   Withhold(id, 0);
+  set_aside_.Forget(id, kNoEnd);
   Shard& shard = Of(id);
   if (!shard.memory.active || shard.memory.active->epoch < active.epoch) {
     Activate(shard, active);
@@ -546,83 +513,31 @@ EpochHolding LogStore::Holding(ShardId id, Epoch epoch) const {
 
 std::vector<Extent> LogStore::Extents(ShardId shard) const {
   std::vector<Extent> extents;
-  for (const auto& [epoch, series] : Get(shard).series) {
-    for (LogIndex index = series.first(); index <= series.last(); ++index) {
-      if (FindSound(shard, epoch, index) == nullptr) continue;
-      if (extents.empty() || extents.back().epoch != epoch || extents.back().last + 1 != index) {
-        extents.push_back({epoch, index, index});
-      }
-      extents.back().last = index;
-    }
-  }
+  ForEachRecord(Get(shard), [&](Epoch epoch, LogIndex index, Location at) {
+    if (!unreadable_.contains(at)) AddToExtents(extents, epoch, index);
+  });
+  std::ranges::copy(set_aside_.Extents(shard), std::back_inserter(extents));
   return extents;
 }
 
 std::vector<ShardId> LogStore::Shards() const { return shards_.ids(); }
 
-// An idle or stuck shard must not pin the log, so its few records are copied to the head.
-void LogStore::EmptySparseSegments() {
-  if (moving_ || wal_.full()) return;
-  std::set<SegmentId> sparse = wal_.SparseSegments(debt_limit_bytes_);
-  if (!sparse.empty()) FindRecordsIn(std::move(sparse), 0, {});
-}
-
-// It looks at every record of the node, and millions would hold up the loop.
-void LogStore::FindRecordsIn(std::set<SegmentId> segments, ShardId from, std::deque<Place> places) {
-  moving_ = true;
+uint64_t LogStore::Vacate(ShardId id, const std::set<SegmentId>& segments, std::deque<Place>& places) {
+  const Shard& shard = Get(id);
+  if (segments.contains(shard.memory_location.segment)) SaveMemory(id);
   const SegmentId newest = *segments.rbegin();
   uint64_t seen = 0;
-  const std::vector<ShardId>& ids = shards_.ids();
-  for (const ShardId id : std::ranges::subrange(std::ranges::lower_bound(ids, from), ids.end())) {
-    if (seen >= kSearchedAtOnce) {
-      runtime_.Count("log.search_paused");
-      auto go_on = [this, id, segments = std::move(segments), places = std::move(places)]() mutable {
-        FindRecordsIn(std::move(segments), id, std::move(places));
-      };
-      return runtime_.After(kSearchPause, life_.Bind(std::move(go_on)));
-    }
-    const Shard& shard = Get(id);
-    if (segments.contains(shard.memory_location.segment)) SaveMemory(id);
-    for (const auto& [epoch, series] : shard.series) {
-      for (LogIndex index = series.first(); index <= series.last(); ++index, ++seen) {
-        const Location* at = series.Find(index);
-        if (at != nullptr && at->segment <= newest && segments.contains(at->segment) && !unreadable_.contains(*at))
-          places.push_back({id, epoch, index, *at});
-      }
-    }
-  }
-  auto sort = [places = std::move(places)]() mutable {
-    std::ranges::sort(places, {}, &Place::location);
-    return std::move(places);
-  };
-  runtime_.Compute(Pool::kRead, std::move(sort),
-                   life_.Bind([this](std::deque<Place> sorted) { Move(std::move(sorted)); }));
+  ForEachRecord(shard, [&](Epoch epoch, LogIndex index, Location at) {
+    ++seen;
+    if (at.segment <= newest && segments.contains(at.segment) && !unreadable_.contains(at))
+      places.push_back({id, epoch, index, at});
+  });
+  return seen;
 }
 
-// A piece for each sync, since live records wait for the copying and then for the disk.
-void LogStore::Move(std::deque<Place> rest) {
-  moving_ = !rest.empty();
-  if (!moving_) return;
-  std::vector<Place> places;
-  for (uint64_t bytes = 0; !rest.empty() && bytes < kMoveBytes; rest.pop_front()) {
-    if (StillAt(rest.front())) bytes += places.emplace_back(rest.front()).location.bytes;
-  }
-  ReadPlaces(places, [this, places, rest = std::move(rest)](const Wal::Reading& reading) mutable {
-    std::vector<std::pair<Place, Location>> copies;
-    for (size_t i = 0; i < reading.size(); ++i) {
-      if (const std::optional<Record>& record = reading[i])
-        copies.emplace_back(places[i], wal_.Append(record->bytes().view()));
-    }
-    if (copies.empty()) return Move(std::move(rest));
-    wal_.AfterSync([this, rest = std::move(rest), copies = std::move(copies)]() mutable {
-      runtime_.Count("log.records_moved", copies.size());
-      for (const auto& [place, copy] : copies) {
-        tails_[place.shard].room = {};
-        wal_.Release(StillAt(place) ? Of(place.shard).series.at(place.epoch).Put(place.index, copy) : copy);
-      }
-      Move(std::move(rest));
-    });
-  });
+void LogStore::Relocate(const Place& place, Location copy) {
+  tails_[place.shard].room = {};
+  wal_.Release(StillAt(place) ? Of(place.shard).series.at(place.epoch).Put(place.index, copy) : copy);
 }
 
 }  // namespace tercet

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -16,6 +17,7 @@
 #include "log/wal/lineage.h"
 #include "log/wal/log_scrubber.h"
 #include "log/wal/series.h"
+#include "log/wal/set_aside_log.h"
 #include "log/wal/wal.h"
 #include "runtime/byte_budget.h"
 
@@ -33,13 +35,6 @@ struct ShardMemory {
   Lineage held;  // Unless empty, the records of the last trim that it includes are held for the archive.
 };
 
-// Consecutive records of one epoch.
-struct Extent {
-  Epoch epoch;
-  LogIndex first = 0;
-  LogIndex last = 0;
-};
-
 // What a node's disk holds of one epoch's log, with no gap from its start.
 struct EpochHolding {
   LogIndex end = 0;  // Zero if it holds none.
@@ -49,6 +44,8 @@ struct EpochHolding {
   Checkpoint checkpoint;
   LogIndex damaged = 0;  // The last record up to `end` whose read has failed, or may hang; zero if there is none.
 };
+
+class LogCompactor;
 
 // The records that a node holds, by shard, epoch and index. Nothing is overwritten: a record goes only when a committed
 // checkpoint covers it, a committed epoch rules it out, or the node is released.
@@ -63,6 +60,7 @@ class LogStore {
 
   // `on_change` runs when a shard's memory has been synced, or one of its records is found unreadable.
   LogStore(Runtime& runtime, const Settings& settings, Callback<ShardId, bool /*damage*/> on_change);
+  ~LogStore();
   // The listener hears of the records that each sync has made durable, in the order of their adding.
   void OnSynced(Callback<std::span<const Place>> listener) { on_synced_ = std::move(listener); }
 
@@ -72,8 +70,10 @@ class LogStore {
 
   // Does nothing if the record is here already, or trimmed.
   void Add(const Record& record);
-  // As Add, for a salvage. A record that is trimmed stays until the next trim.
-  void TakeBack(const Record& record);
+  // For a salvage: the record lies in a segment of that version in set-aside/. From EndTakingBack on, Extents and Read
+  // know of it, at least until the next trim.
+  void TakeBack(const Record& record, Location location, uint32_t version);
+  void EndTakingBack(ShardId shard) { set_aside_.EndPass(shard); }
   // Brings what Add needs towards the processor. Step 0 should have had time to arrive before step 1.
   void Prefetch(ShardId shard, int step) const {
     step == 0 ? PrefetchLine(&tails_[shard]) : PrefetchLine(tails_[shard].room.data());
@@ -137,6 +137,12 @@ class LogStore {
     return tail.bytes - std::min(tail.bytes, tail.withheld_bytes);
   }
 
+  // The steps of emptying segments. The first saves the shard's memory again if it lies there, adds the sound records
+  // that do to `places`, and returns how many it has looked at.
+  uint64_t Vacate(ShardId shard, const std::set<SegmentId>& segments, std::deque<Place>& places);
+  bool StillAt(const Place& place) const;
+  void Relocate(const Place& place, Location copy);
+
   Wal& wal() { return wal_; }
   LogScrubber& scrubber() { return scrubber_; }
 
@@ -164,6 +170,7 @@ class LogStore {
   const Shard& Get(ShardId id) const;
   const Location* Find(ShardId shard, Epoch epoch, LogIndex index) const;
   const Location* FindSound(ShardId shard, Epoch epoch, LogIndex index) const;
+  const Location* IfSynced(const Location* location) const;
   Series& Index(Shard& shard, Epoch epoch, LogIndex index, Location location);
   void Index(Shard& shard, const Record& record, Location location);
   void Drop(Shard& shard, Location location);
@@ -173,18 +180,19 @@ class LogStore {
   void Trim(Shard& shard);
   void SaveMemory(ShardId id);
   uint64_t BytesUpTo(ShardId id, LogIndex last) const;
-  // Returns the number of the records of writes that `chosen` picks. The caller saves the memory.
-  size_t SetAside(Shard& shard, Function<bool(Epoch, LogIndex)> chosen);
   void AnnounceSynced();
-  void EmptySparseSegments();
-  // Adds those of the shards `from` on to `places`, and then moves them all.
-  void FindRecordsIn(std::set<SegmentId> segments, ShardId from, std::deque<Place> places);
+  template <class Visit>
+  static void ForEachRecord(const Shard& shard, const Visit& visit) {
+    for (const auto& entry : shard.series)
+      entry.second.ForEach([&](LogIndex index, Location location) { visit(entry.first, index, location); });
+  }
 
+  using Reader = void (LogStore::*)(std::vector<Place>, Callback<Wal::Reading>);
   // `find` gives the location of an index, or null.
   template <class Finder>
-  void ReadFound(ShardId shard, const Extent& wanted, const Finder& find, Callback<std::vector<Record>> done);
-  bool StillAt(const Place& place) const;
-  void Move(std::deque<Place> rest);
+  void ReadFound(ShardId shard, const Extent& wanted, const Finder& find, Reader reader,
+                 Callback<std::vector<Record>> done);
+  void ReadSetAside(std::vector<Place> places, Callback<Wal::Reading> done);
 
   Runtime& runtime_;
   Callback<ShardId, bool> on_change_;
@@ -202,8 +210,8 @@ class LogStore {
   Callback<std::span<const Place>> on_synced_ = [](auto) {};
   // Records whose read has failed. They are fetched again, but kept meanwhile: the failure may pass.
   std::set<Location> unreadable_;
-  bool moving_ = false;
-  Ticker ticker_;
+  SetAsideLog set_aside_{runtime_};
+  std::unique_ptr<LogCompactor> compactor_;
   Lifetime life_;
 };
 

@@ -91,7 +91,8 @@ class SegmentReader {
 
 }  // namespace
 
-LogReading ReadRecords(Disk& disk, std::span<const Location> locations, SegmentId last_of_version_1) {
+LogReading ReadRecords(Disk& disk, std::span<const Location> locations, SegmentId last_of_version_1,
+                       std::string (*path_of)(SegmentId)) {
   size_t total_bytes = 0;
   for (const Location& location : locations) total_bytes += location.bytes;
   const FreshBytes buffer(total_bytes);
@@ -106,7 +107,7 @@ LogReading ReadRecords(Disk& disk, std::span<const Location> locations, SegmentI
     const SegmentId segment = first->location.segment;
     const auto end =
         std::find_if(first, wanted.end(), [&](const auto& each) { return each.location.segment > segment; });
-    const auto file = disk.Open(SegmentPath(segment), OpenMode::kRead);
+    const auto file = disk.Open(path_of(segment), OpenMode::kRead);
     if (!file && file.error().code == Code::kOverloaded) {
       reading.resize(std::ranges::min_element(first, wanted.end(), {}, &Wanted::entry)->entry);
       break;

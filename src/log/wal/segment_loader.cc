@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kSegmentsAtOnce = 8;
 constexpr size_t kWindowBytes = 512 * kKiB;  // It stays in the processor's cache while it is checked.
+constexpr uint64_t kLongestOutageMs = 10min / 1ms;
 
 struct BadBlocks {
   size_t most = SIZE_MAX;
@@ -91,16 +92,16 @@ Result<LoadedSegment> LoadWhole(File& file, SegmentId id, size_t size, uint32_t 
 
 }  // namespace
 
-Result<> ScanFile(Disk& disk, const std::string& path, SegmentId id, RecordSink& on_record) {
+Result<SegmentScan> ScanFile(Disk& disk, const std::string& path, SegmentId id, RecordSink& on_record) {
   const auto file = disk.Open(path, OpenMode::kRead);
   if (!file) return Fail(file.error());
   const auto size = (*file)->Size();
   if (!size) return Fail(size.error());
   std::string content(*size, '\0');
   BadBlocks any;
-  return ReadPastBadBlocks(**file, content, any)
-      .and_then([&](bool) { return ScanSegment(id, Bytes(nullptr, content), on_record); })
-      .map([](const SegmentScan&) {});
+  return ReadPastBadBlocks(**file, content, any).and_then([&](bool) {
+    return ScanSegment(id, Bytes(nullptr, content), on_record);
+  });
 }
 
 // Whoever comes first does the reading, so a start never waits for a worker to be free.
@@ -149,10 +150,14 @@ class SegmentLoader::Job {
 };
 
 SegmentLoader::SegmentLoader(Runtime& runtime, SegmentEnds segments)
-    : runtime_(runtime), unstarted_(std::move(segments)), failed_starts_(runtime) {}
+    : runtime_(runtime),
+      unstarted_(std::move(segments)),
+      unreadable_since_(runtime, "unreadable-since"),
+      now_ms_(runtime.Now().time_since_epoch() / 1ms + 1) {}
 
 Result<LoadedSegment> SegmentLoader::Next() {
-  const size_t most_bad = failed_starts_.lasting() ? SIZE_MAX : kMostBadParts;
+  const uint64_t since_ms = unreadable_since_.saved() != 0 ? std::min(unreadable_since_.saved(), now_ms_) : now_ms_;
+  const size_t most_bad = now_ms_ - since_ms >= kLongestOutageMs ? SIZE_MAX : kMostBadParts;
   while (started_.size() < kSegmentsAtOnce && !unstarted_.empty()) {
     const auto segment = unstarted_.extract(unstarted_.begin());
     started_.push_back(std::make_shared<Job>(runtime_.log_disk(), segment.key(), segment.mapped(), most_bad));
@@ -165,8 +170,8 @@ Result<LoadedSegment> SegmentLoader::Next() {
   const std::shared_ptr<Job> job = std::move(started_.front());
   started_.pop_front();
   Result<LoadedSegment> loaded = job->Finish();
-  if (!loaded && job->partly_read()) failed_starts_.NoteFailure();
-  if (loaded && started_.empty() && unstarted_.empty()) failed_starts_.NoteSuccess();
+  if (!loaded && job->partly_read()) std::ignore = unreadable_since_.SaveNow(since_ms);
+  if (loaded && started_.empty() && unstarted_.empty()) std::ignore = unreadable_since_.SaveNow(0);
   return loaded;
 }
 

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "log/wal/failed_starts.h"
+#include "cluster/saved_number.h"
 #include "log/wal/segment.h"
 #include "log/wal/segment_list.h"
 #include "runtime/runtime.h"
@@ -30,7 +30,7 @@ struct LoadedSegment {
 };
 
 // Blocks. Passes on all records that can be read of a segment that lies at `path`.
-Result<> ScanFile(Disk& disk, const std::string& path, SegmentId id, RecordSink& on_record);
+Result<SegmentScan> ScanFile(Disk& disk, const std::string& path, SegmentId id, RecordSink& on_record);
 
 // Reads and checks every byte of a starting node's segments. Workers do that for several at once, ahead of the caller.
 class SegmentLoader {
@@ -46,7 +46,10 @@ class SegmentLoader {
 
   Runtime& runtime_;
   SegmentEnds unstarted_;
-  FailedStarts failed_starts_;
+  // Unless zero, read errors have failed every start since this millisecond of the boot clock. An outage passes, and
+  // bad blocks don't. A reboot sets that clock back, so it never shows more time than has passed.
+  SavedNumber unreadable_since_;
+  const uint64_t now_ms_;
   std::deque<std::shared_ptr<Job>> started_;
 };
 
