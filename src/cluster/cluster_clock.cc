@@ -59,7 +59,8 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& co
     reading.last_known = last_known_.saved();
     reading.resumed = times_ && times_->resumed;
     reading.provisional = times_ && times_->provisional;
-    reading.confirmations = times_ ? times_->confirmations : 0;
+    reading.may_lead_ms = times_ ? MayLead() / 1ms : 0;
+    reading.may_lag_ms = times_ ? times_->dissent.not_passed / 1ms : 0;
     respond(reading);
   }));
   peers.On<TrustWallClocks>(life_.Bind([this](const Process&, const TrustWallClocks&) { OnTrust(); }));
@@ -74,11 +75,12 @@ void ClusterClock::OnTrust() {
   }
   if (runtime_.Now() - *ordered_at_ < kLongestRoundTrip) return;
   if (lacks_votes()) Begin(Voters::kAskedAnew);
-  const Bounds clocks = Count(Voters::kAskedAnew).value();
-  if (Doubt() == 0s || !clocks.Holds(times_->shown, kMostDrift)) return;
+  const std::optional<Bounds> clocks = Count(Voters::kAskedAnew);
+  if (Doubt() == 0s || !clocks || !clocks->Holds(times_->shown, kMostDrift)) return;
   Believe();
   times_->provisional = false;
-  ++times_->confirmations;
+  // The others obey at moments of their own.
+  votes_count_from_ = runtime_.Now() + kOrderLasts;
 }
 
 bool ClusterClock::guards_expiry() const { return features::kWallTime.In(control_.version()); }
@@ -94,7 +96,7 @@ bool ClusterClock::ready() const {
 }
 
 bool ClusterClock::lacks_votes() const {
-  return ready() && guards_expiry() && (!agreed() || (unwitnessed_ > 0s && !awaits_witnesses()));
+  return ready() && guards_expiry() && (!agreed() || Dispute() > 0s || (unwitnessed_ > 0s && !awaits_witnesses()));
 }
 
 bool ClusterClock::awaits_witnesses() const {
@@ -103,25 +105,26 @@ bool ClusterClock::awaits_witnesses() const {
 
 UnixMs ClusterClock::Earliest() const {
   if (!times_) return 0;
-  return ToNow(std::min(times_->steady, times_->shown) - std::max(BootClockLeap(), Unwitnessed()));
+  return ToNow(std::min(times_->steady, times_->shown) - MayLead());
 }
 
 UnixMs ClusterClock::Steady() const {
-  if (Unwitnessed() > 0s) return 0;
+  if (Unwitnessed() > 0s || Dispute() > 0s) return 0;
   return Doubt() == 0s ? Earliest() : ToNow(times_->steady - BootClockLeap());
 }
 
 std::optional<UnixMs> ClusterClock::Latest() const {
   if (!times_ || unbounded() || MayHaveStoodStill() || Unwitnessed() > 0s) return std::nullopt;
-  return ToNow(std::max(times_->steady, times_->shown));
+  return ToNow(*latest_zero() + times_->dissent.not_passed);
 }
 
 UnixMs ClusterClock::UnsureUpTo() const {
   if (agreed()) {
     if (unbounded()) return UINT64_MAX;
     // After a step ahead the boot clocks still tell what has expired. In any other doubt either time may be right.
-    const bool torn = times_->resumed || Doubt() < 0s || Unwitnessed() > 0s;
-    return std::max(torn ? ToNow(*latest_zero()) : 0, MayHaveStoodStill() ? ToNow(OwnWall()) : 0);
+    const bool torn = times_->resumed || Doubt() < 0s || Unwitnessed() > 0s || Dispute() > 0s;
+    return std::max(torn ? ToNow(*latest_zero() + times_->dissent.not_passed) : 0,
+                    MayHaveStoodStill() ? ToNow(OwnWall()) : 0);
   }
   UnixMs latest = std::max({ToNow(OwnWall()), Latest().value_or(0), last_known_.saved()});
   size_t heard = 1;
@@ -140,6 +143,13 @@ Duration ClusterClock::Doubt() const {
   const Duration lead = agreed() ? times_->shown - times_->steady : 0s;
   return std::chrono::abs(lead) > kMostDrift && guards_expiry() ? lead : 0s;
 }
+
+Duration ClusterClock::Dispute() const {
+  const Duration width = times_ ? times_->dissent.not_passed - times_->dissent.reached : 0s;
+  return width > kMostDrift ? width : 0s;
+}
+
+Duration ClusterClock::MayLead() const { return std::max(BootClockLeap(), Unwitnessed()) - times_->dissent.reached; }
 
 // A poll that is long overdue means a pause, or a leap of the boot clock.
 Duration ClusterClock::Silence() const {
@@ -180,28 +190,45 @@ ClusterClock::Bounds ClusterClock::SteadyRange(const Vote& vote) {
   return {std::min(steady, next) - vote.error, std::max(steady, next) + vote.error};
 }
 
-// The machines that are up vote. In a large cluster, those that one poll can ask stand for all.
+// In a large cluster, those that one poll can ask stand for all.
+size_t ClusterClock::MachinesUp() const { return std::min(others_up_, kContacts) + 1; }
+
 void ClusterClock::YieldToMost() {
   if (!settled() || !guards_expiry()) return;
-  const auto is_fresh = [now = runtime_.Now()](const Vote& vote) {
-    return now - vote.asked_at <= kPollEvery + kLongestRoundTrip;
+  const auto is_fresh = [this, now = runtime_.Now()](const Vote& vote) {
+    return now - vote.asked_at <= kPollEvery + kLongestRoundTrip && vote.asked_at >= votes_count_from_;
   };
-  std::vector<Bounds> steady{{times_->steady, times_->steady}};
+  const Duration own = times_->steady;
+  std::vector<Bounds> steady{{own, own}};
   std::vector<Bounds> shown{{times_->shown, times_->shown}};
+  std::vector<Bounds> walls{{OwnWall(), OwnWall()}};
   for (const auto& [machine, vote] : votes_) {
-    if (!vote.times || !is_fresh(vote) || vote.times->confirmations != times_->confirmations) continue;
+    if (!vote.times || !is_fresh(vote) || Outranks(*vote.times)) continue;
     steady.push_back(SteadyRange(vote));
     shown.push_back({vote.times->shown - vote.error, vote.times->shown + vote.error});
+    walls.push_back({*vote.wall, *vote.wall});
   }
-  const size_t voters = std::max(std::min(std::max<size_t>(others_up_, 1), kContacts) + 1, steady.size());
-  const std::optional<Bounds> most = Tally(std::move(steady), voters);
+  const size_t voters = std::max({MachinesUp(), size_t{2}, steady.size()});
+  const std::optional<Bounds> most = TallyClocks(steady, voters);
   if (!most) return;
-  if (std::min(times_->steady, most->not_passed) <= most->reached + kError) unwitnessed_ = 0s;
-  if (most->Holds(times_->steady, kMostStray)) return;
+  Duration best = most->Holds(own, kMostStray) ? own : most->Nearest(own);
+  // The wall clocks break a tie, if they all but agree with the other side.
+  const Bounds tie = DissentFrom(best, steady);
+  const Duration by_walls = TallyClocks(walls, voters).value().Nearest(best);
+  for (const Duration side : {tie.reached, tie.not_passed}) {
+    if (std::chrono::abs(side) > kMostStray && std::chrono::abs(best + side - by_walls) <= kMostStray / 2) {
+      best += side;
+      break;
+    }
+  }
+  steady.front() = {best, best};
+  times_->dissent = DissentFrom(best, steady);
+  unwitnessed_ = 0s;
+  if (best == own) return;
   runtime_.Count("clock.strayed");
-  next_steady_ = times_->steady = std::clamp(times_->steady, most->reached, most->not_passed);
-  const Bounds most_shown = Tally(std::move(shown), voters).value();
-  times_->shown = std::clamp(times_->shown, most_shown.reached, most_shown.not_passed);
+  next_steady_ = times_->steady = best;
+  shown.front().reached = shown.front().not_passed = times_->shown + best - own;
+  times_->shown = TallyClocks(shown, voters).value().Nearest(times_->shown);
   // Older votes have strayed with this boot clock.
   last_count_.reset();
   for (auto& [machine, vote] : votes_) {
@@ -322,6 +349,8 @@ void ClusterClock::Ask(MachineId machine) {
     votes_[machine].asking = false;
     votes_[machine].tried = true;
     OnAnswer({.node = node, .machine = machine}, reading, asked, own_wall);
+    // The others have closed their links during the silence, and writes can't wait for the next poll.
+    if (!reading && awaits_witnesses()) Ask(machine);
   };
   peers_.Call(machines_.at(machine), AskWallClock{}, kLongestRoundTrip, life_.Bind(std::move(on_reply)));
 }
@@ -339,8 +368,8 @@ void ClusterClock::OnAnswer(const Process& from, const Result<ClockReading>& rea
 
 // `own_wall` is from before the question, so that an answer that has lain through a pause shows no lead.
 void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant asked, Duration own_wall) {
-  if (std::max({reading.wall, reading.steady, reading.shown, reading.last_known}) >
-      static_cast<UnixMs>((kLatestReading + kLatestReading / 4) / 1ms))
+  if (std::max({reading.wall, reading.steady, reading.shown, reading.last_known, reading.may_lead_ms,
+                reading.may_lag_ms}) > static_cast<UnixMs>((kLatestReading + kLatestReading / 4) / 1ms))
     return;
   const Duration half = (runtime_.Now() - asked) / 2;
   // A time that may be this machine's own is taken for that, so that delays don't move clocks that agree.
@@ -348,10 +377,10 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     const Duration middle = static_cast<int64_t>(time) * 1ms - (asked + half).time_since_epoch();
     return std::chrono::abs(middle - own_wall) <= half + 1ms ? own_wall : middle;
   };
+  const Bounds doubts{-static_cast<int64_t>(reading.may_lead_ms) * 1ms, static_cast<int64_t>(reading.may_lag_ms) * 1ms};
   const Times theirs{here(reading.steady), here(reading.shown), reading.agreed,
-                     reading.resumed,      reading.provisional, reading.confirmations};
-  const bool outranked = settled() && std::pair(theirs.confirmations, !theirs.provisional) <
-                                          std::pair(times_->confirmations, !times_->provisional);
+                     reading.resumed,      reading.provisional, doubts};
+  const bool outranked = Outranks(theirs);
   if (machines_.contains(machine)) {
     Vote& vote = votes_[machine];
     vote.last_known = reading.last_known;
@@ -369,23 +398,31 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     if (!outranked && HasMissedPause(theirs)) ForgetTime();
     own_wall_compared_ = own_wall;
   }
-  if (outranked) return;
-  if (agreed() && theirs.confirmations > times_->confirmations) ForgetTime();
-  if (agreed()) return Weigh(theirs, here(reading.wall));
-  if (reading.shown == 0 || (!reading.agreed && Count())) return;
-  times_ = theirs;
-  unwitnessed_ = 0s;
+  if (!outranked && reading.shown != 0) Learn(theirs, here(reading.wall), own_wall);
+}
+
+void ClusterClock::Learn(Times theirs, Duration their_wall, Duration own_wall) {
+  const Bounds doubts = std::exchange(theirs.dissent, {});
+  const Duration correction = doubts.Nearest(own_wall - theirs.steady);
+  theirs.steady += correction;
+  theirs.shown += doubts.Nearest(own_wall - theirs.shown);
+  if (agreed() ? !Weigh(theirs, their_wall) : !theirs.agreed && Count()) return;
+  if (!agreed()) times_ = theirs;
   next_steady_ = times_->steady;
+  // This wall clock may be as wrong as that boot clock, as it is on the same machine.
+  unwitnessed_ = correction - doubts.reached > kError ? correction - doubts.reached : 0s;
+  woke_at_ = runtime_.Now();
 }
 
 // Only a time that came from the wall clocks yields. One that has kept running is moved by no other node's guess.
-void ClusterClock::Weigh(const Times& theirs, Duration their_wall) {
-  if (!guards_expiry() || !theirs.agreed || theirs.resumed) return;
+bool ClusterClock::Weigh(const Times& theirs, Duration their_wall) {
+  if (!guards_expiry() || !theirs.agreed || theirs.resumed) return false;
   const auto is_theirs = [&theirs](Duration time) { return std::chrono::abs(time - theirs.steady) <= kError; };
-  if (!times_->resumed && (!times_->provisional || theirs.provisional || !is_theirs(their_wall))) return;
-  next_steady_ = times_->steady = is_theirs(times_->shown) ? times_->shown : theirs.steady;
+  if (!times_->resumed && (!times_->provisional || theirs.provisional || !is_theirs(their_wall))) return false;
+  times_->steady = is_theirs(times_->shown) ? times_->shown : theirs.steady;
   times_->resumed = false;
   times_->provisional = theirs.provisional;
+  return true;
 }
 
 Duration ClusterClock::Lead() const {
@@ -413,16 +450,7 @@ std::optional<ClusterClock::Bounds> ClusterClock::Count(Voters voters) const {
     remembered = std::max(remembered, vote.machines);
   }
   const size_t all = BelievesList() ? machines_.size() + 1 : remembered;
-  return Tally(heard, voters == Voters::kAll ? all : heard.size());
-}
-
-std::optional<ClusterClock::Bounds> ClusterClock::Tally(std::vector<Bounds> votes, size_t voters) {
-  const size_t majority = voters / 2 + 1;
-  if (votes.size() < majority) return std::nullopt;
-  std::ranges::sort(votes, std::greater(), &Bounds::reached);
-  const Duration reached = votes[majority - 1].reached;
-  std::ranges::sort(votes, {}, &Bounds::not_passed);
-  return Bounds{reached, votes[majority - 1].not_passed};
+  return TallyClocks(heard, voters == Voters::kAll ? all : std::max(heard.size(), MachinesUp()));
 }
 
 // A contact that has yet to answer may have run all along, and then knows better than the wall clocks.
@@ -467,7 +495,7 @@ void ClusterClock::Believe() {
 }
 
 void ClusterClock::Remember() {
-  const UnixMs steady = ToNow(times_->steady);
+  const UnixMs steady = ToNow(times_->steady - MayLead());
   const UnixMs age = std::max(steady, last_known_.saved()) - std::min(steady, last_known_.saved());
   if (guards_expiry() && age >= kRememberEvery / 1ms) last_known_.Save(steady);
 }

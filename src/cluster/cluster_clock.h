@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/clock_tally.h"
 #include "cluster/control_link.h"
 #include "cluster/machine_count.h"
 #include "peer/peers.h"
@@ -23,7 +24,9 @@ struct ClockReading {
   UnixMs last_known = 0;  // The steady time that it last saved.
   bool resumed = false;
   bool provisional = false;
-  uint32_t confirmations = 0;
+  // How far its boot clock may have gained or lost, for all that it knows.
+  uint64_t may_lead_ms = 0;
+  uint64_t may_lag_ms = 0;
 };
 
 struct AskWallClock {
@@ -46,9 +49,11 @@ struct TrustWallClocks {
 //    before the move has passed, so no jump of any number of wall clocks ends one early.
 //
 // A boot clock may be slewed, or leap. So a node whose steady time most machines contradict takes their times.
+// If only half do, either side may be right, and the bounds cover both.
 //
-// A node that starts takes both from one that runs. Only if there is none do the wall clocks decide alone. The list
-// may be incomplete then, so that takes most of as many machines as this node, or any that it hears, remembers.
+// A node that starts takes both from one that runs, and settles that node's doubts by its own wall clock, so that its
+// vote is no mere copy. Only if none runs do the wall clocks decide alone. The list may be incomplete then, so that
+// takes most of as many machines as this node, or any that it hears, remembers.
 //
 // With features::kWallTime, values expire by it and deadlines may lie years ahead. The steady time then follows only
 // drift. A step of the clocks is a doubt, which lasts until they are set right or an operator confirms them. After a
@@ -88,6 +93,8 @@ class ClusterClock {
   bool awaits_witnesses() const;
   // How far the wall clocks are ahead of the steady time, if that is too far to be believed. Otherwise zero.
   Duration Doubt() const;
+  // How far half of the machines are from this one's steady time, if that is more than drift. Otherwise zero.
+  Duration Dispute() const;
   void OnMapChanged();
 
   // For ClockCheck. Each listed machine but this one, with a node to ask.
@@ -100,22 +107,16 @@ class ClusterClock {
   bool KeepsUpWith(MachineId machine, const ClockReading& reading) const;
 
  private:
+  using Bounds = TimeBounds;
+
   // Every time here is kept as the time of day at which it puts the zero of this machine's boot clock.
   struct Times {
     Duration steady{};
     Duration shown{};
     bool agreed = false;   // If not, the clocks were split at the start, and these are only the bounds of the split.
     bool resumed = false;  // The steady time goes on from before a stop, whose length is not known.
-    bool provisional = false;    // It is from wall clocks alone, and a machine that was not heard may know better.
-    uint32_t confirmations = 0;  // How often an operator has moved it. A time with more replaces one with fewer.
-  };
-
-  // Most machines have reached the first, and most have not passed the second, whatever the unheard ones show.
-  struct Bounds {
-    Duration reached{};
-    Duration not_passed{};
-
-    bool Holds(Duration time, Duration slack) const { return time >= reached - slack && time <= not_passed + slack; }
+    bool provisional = false;  // It is from wall clocks alone, and a machine that was not heard may know better.
+    Bounds dissent;            // From the steady time, by half of the machines.
   };
 
   struct Vote {
@@ -131,7 +132,7 @@ class ClusterClock {
     bool tried = false;
   };
 
-  // Whose majority decides: that of all machines, or of those that were asked and heard since `ordered_at_`.
+  // Whose majority decides: that of all machines, or of those that are up, as heard since `ordered_at_`.
   enum class Voters : uint8_t { kAll, kAskedAnew };
 
   void OnTrust();
@@ -144,13 +145,14 @@ class ClusterClock {
   void AskUnheardNodes();
   void OnAnswer(const Process& from, const Result<ClockReading>& reading, Instant asked, Duration own_wall);
   void Hear(MachineId machine, const ClockReading& reading, Instant asked, Duration own_wall);
-  void Weigh(const Times& theirs, Duration their_wall);
+  void Learn(Times theirs, Duration their_wall, Duration own_wall);
+  bool Weigh(const Times& theirs, Duration their_wall);
   Duration Lead() const;
   bool BelievesList() const;
   bool MayHaveStoodStill() const;
   bool HasMissedPause(const Times& theirs) const;
   static Bounds SteadyRange(const Vote& vote);
-  static std::optional<Bounds> Tally(std::vector<Bounds> votes, size_t voters);
+  size_t MachinesUp() const;
   void YieldToMost();
   void ForgetTime();
   std::optional<Bounds> Count(Voters voters = Voters::kAll) const;
@@ -162,11 +164,13 @@ class ClusterClock {
   Duration Silence() const;
   Duration BootClockLeap() const;
   Duration Unwitnessed() const;
+  Duration MayLead() const;
   void WarnOfOwnClock();
   Duration OwnWall() const;
   UnixMs ToNow(Duration time) const;
   bool guards_expiry() const;
   bool settled() const { return agreed() && !times_->resumed; }
+  bool Outranks(const Times& theirs) const { return settled() && theirs.provisional && !times_->provisional; }
   // The clocks are behind the saved time, so nothing bounds the length of the stop.
   bool unbounded() const { return times_->resumed && Doubt() < 0s; }
 
@@ -203,6 +207,7 @@ class ClusterClock {
   Duration next_steady_{};  // The nearest to the steady time that the shown one has been since `watched_since_`.
   Instant watched_since_;
   std::optional<Instant> ordered_at_;  // When an operator's confirmation first came.
+  Instant votes_count_from_;           // Against the steady time.
   bool warned_ = false;
   Ticker ticker_;
   Lifetime life_;

@@ -2,42 +2,15 @@
 
 #include "cluster/cluster_clock.h"
 #include "whole/harness/archive_script.h"
-#include "whole/harness/expiry_script.h"
+#include "whole/harness/moved_clocks.h"
 
 namespace tercet::whole {
 namespace {
 
 // The parameter is the number of merge nodes. With many, a node asks only a few machines in each poll.
-class WrongBootClock : public testing::WithParamInterface<uint32_t>, public Expiry {
+class WrongBootClock : public testing::WithParamInterface<uint32_t>, public MovedClocks {
  protected:
-  WrongBootClock() : Expiry({.shards = 1, .writes = 1, .merges = GetParam()}) {}
-
-  void Move(const std::string& node, Duration by) {
-    sim::Host& host = cluster.host(node);
-    host.Pause(true);
-    host.LoseTime(-by);
-    host.SetWallClockError(errors[node] += by);
-    host.Pause(false);
-  }
-  // Their wall clocks are set wrong, and are then slewed right at chrony's highest rate.
-  void Slew(const std::vector<std::string>& nodes, Duration by) {
-    for (const std::string& node : nodes) errors[node] = -by;
-    SetClocks(nodes, -by);
-    for (int steps = 0; steps < 600; ++steps, world.RunFor(std::chrono::abs(by) / 50)) {
-      for (const std::string& node : nodes) Move(node, by / 600);
-    }
-  }
-  void ExpectTimelyExpiry() {
-    ASSERT_EQ(Say("SET absolute v PXAT " + UnixMsIn(3s)), "OK");
-    ASSERT_EQ(Say("SET relative v EX 3"), "OK");
-    world.RunFor(2s);
-    for (const char* key : {"absolute", "relative"}) ExpectValue(key, "v");
-    world.RunFor(2s);
-    for (const char* key : {"absolute", "relative"}) ExpectValue(key, std::nullopt);
-    EXPECT_THAT(Troubles(), testing::Not(testing::HasSubstr("time-in-doubt")));
-  }
-
-  std::map<std::string, Duration> errors;
+  WrongBootClock() : MovedClocks({.shards = 1, .writes = 1, .merges = GetParam()}) {}
 };
 
 TEST_P(WrongBootClock, AnOwnerThatWasSlewedBackKeepsNoKeyTooLong) {
@@ -127,6 +100,19 @@ TEST_P(WrongBootClocks, APauseOfTheOnlyOwnerLeavesNoHoleInTheArchive) {
     EXPECT_TRUE(Succeeded(archive.Export(second)));
   diary.Stop();
   EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 2, ClusterClock::kError)));
+}
+
+TEST_P(WrongBootClocks, AWokenOwnerWhoseFirstQuestionsAreLostAsksAgainAtOnce) {
+  sim::Host& owner = cluster.host("write-1");
+  owner.Pause(true);
+  world.RunFor(3s);
+  owner.Pause(false);
+  for (const std::string& node : cluster.Nodes(Role::kMerge)) world.SlowLink(owner, cluster.host(node), {.delay = 5ms});
+  for (int resets = 0; resets < 20; ++resets, world.RunFor(5ms)) {
+    for (const std::string& node : cluster.Nodes(Role::kMerge)) world.ResetConnections(owner, cluster.host(node));
+  }
+  world.RunFor(500ms);
+  EXPECT_EQ(Say("SET k v EX 300"), "OK");
 }
 
 INSTANTIATE_TEST_SUITE_P(, WrongBootClocks, testing::Values(4));

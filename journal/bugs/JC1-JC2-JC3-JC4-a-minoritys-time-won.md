@@ -1,0 +1,26 @@
+# JC1 to JC4. A minority's time won
+
+**Found by** a model acting as tester. **Fixed.** JC2 and JC4 came from our fix of FC2, and the others were gaps in that of UC1.
+
+| Id | How it showed | Cause |
+|---|---|---|
+| JC3 | Both clocks of one machine of three leapt two hours. Another rebooted, and 200 of 200 keys with an hour to live were gone. | The first did not believe its own time, but handed it out. The copy then counted as a second vote. |
+| JC1 | With one machine of three down and one slewed, 99 of 200 locks were granted twice. | The bounds of two votes always hold a node's own time. |
+| JC2 | `confirm-time` met two cut-off machines of nine with wrong clocks. All took their time. | They counted only the machines that they heard, and a time with more confirmations replaced any other. |
+| JC4 | A woken virtual machine set all times back by 40 s. | The others had restarted, and forgotten their count of confirmations. |
+
+**Fix.** Only a majority of the machines that are up moves a time.
+
+- The count of confirmations is gone. A confirmation needs such a majority, which then draws the rest along as it does a slewed clock. For three seconds after it obeys, a node ignores the votes of those that have yet to.
+- In a tie, deadlines pass by the earlier side and are set by the later. Past 2 s that is a doubt. If the wall clocks agree with one side, it wins.
+- A reading says how far its time may be off. A node that takes it goes by its own wall clock within that range, and still waits for witnesses. Only a time that a node is sure of is saved.
+
+**Options that lost.** We could have refused to hand out a doubted time. But machines that kept running would then lose to rebooted ones with wrong clocks after any pause of 2 s.
+And in a tie, the side that had no silence could have stayed sure. But it can't tell the other's leap from a pause that its own clocks missed.
+
+**Also found.** `WrongBootClocks.APauseOfTheOnlyOwner...` failed on 5 of 41 draws, before this change too. The woken node's first questions went into links that the others had closed, and the next poll came after the writes had stopped waiting.
+It now asks again at once, as `WrongBootClocks.AWokenOwner...` shows.
+
+**Cost.** While two machines are up and over 2 s apart, both refuse the keys between their times, where one used to answer rightly and the other wrongly.
+
+**Tests.** `OneClockOfThree.*` and `AMinorityOfClocks.*`, all of which failed before the fix.

@@ -1,0 +1,112 @@
+// A minority's wrong time must not spread to the machines that start beside it, nor win by an operator's order.
+
+#include "whole/harness/moved_clocks.h"
+
+namespace tercet::whole {
+namespace {
+
+using testing::HasSubstr;
+
+class OneClockOfThree : public MovedClocks {
+ protected:
+  OneClockOfThree() : MovedClocks({.shards = 1, .writes = 1, .merges = 1, .backups = 1}) {}
+
+  void SetUp() override {
+    MovedClocks::SetUp();
+    cluster.host("merge-1").CutPower();
+    world.RunFor(5s);
+  }
+
+  void ReturnNear(const std::string& node) {
+    for (const char* other : {"write-1", "backup-1"}) {
+      if (other != node) world.SlowLink(cluster.host("merge-1"), cluster.host(other), {.delay = 50ms});
+    }
+    Start("merge-1");
+  }
+};
+
+TEST_F(OneClockOfThree, ALeapDoesNotSpreadToAMachineThatStarts) {
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  Move("write-1", 2h);
+  world.RunFor(10s);
+  ReturnNear("write-1");
+  for (int reads = 0; reads < 100; ++reads, world.RunFor(100ms)) ASSERT_NE(Say("GET k"), "nil");
+  ExpectValue("k", "v");
+  ExpectTimelyExpiry();
+}
+
+TEST_F(OneClockOfThree, ALeapPutsNoRestartInDoubt) {
+  Move("write-1", 2h);
+  world.RunFor(10s);
+  StopAllFor(1s);
+  world.RunFor(kUntilClocksAreRead);
+  ExpectTimelyExpiry();
+}
+
+TEST_F(OneClockOfThree, AnOwnerThatIsSlewedAheadEndsNoLockEarly) {
+  ASSERT_EQ(Say("SET lock v NX EX 75"), "OK");
+  Slew({"write-1"}, 6s, Wall::kEndsWrong);  // It takes 72 s.
+  EXPECT_THAT(Say("GET lock"), HasSubstr("CLUSTERDOWN"));
+  EXPECT_THAT(Troubles(), HasSubstr("time-in-doubt"));
+
+  ASSERT_EQ(Say("SET k v PXAT " + UnixMsIn(5s)), "OK");
+  ReturnNear("write-1");
+  for (int reads = 0; reads < 35; ++reads, world.RunFor(100ms)) ASSERT_NE(Say("GET k"), "nil");
+  world.RunFor(kUntilClocksAreRead);
+  ExpectTimelyExpiry();
+}
+
+TEST_F(OneClockOfThree, AnOwnerThatIsSlewedBackShowsNoExpiredKey) {
+  ASSERT_EQ(Say("SET k v EX 69"), "OK");
+  Slew({"write-1"}, -6s, Wall::kEndsWrong);
+  EXPECT_THAT(Say("GET k"), HasSubstr("CLUSTERDOWN"));
+}
+
+TEST_F(OneClockOfThree, TheDisputeEndsOnceTheWallClocksAgree) {
+  Slew({"write-1"}, 6s);
+  world.RunFor(kUntilClocksAreRead);
+  ExpectTimelyExpiry();
+}
+
+class AMinorityOfClocks : public MovedClocks {
+ protected:
+  AMinorityOfClocks() : MovedClocks({.shards = 1, .writes = 1, .merges = 4}) {}
+};
+
+TEST_F(AMinorityOfClocks, IsNotConfirmedWhileItIsCutOff) {
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  world.RunFor(6s);
+  const std::vector<std::string> two = {"merge-3", "merge-4"};
+  for (const std::string& node : two) {
+    cluster.host(node).CutPower();
+    cluster.host(node).SetWallClockError(2h);
+    for (const std::string& other : cluster.Nodes()) {
+      if (!Contains(two, other)) Cut(node, other);
+    }
+  }
+  for (const std::string& node : two) Start(node);
+  world.RunFor(8s);
+  EXPECT_FALSE(cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(control::ConfirmTime{}, done); }));
+  world.HealAll();
+  for (int reads = 0; reads < 100; ++reads, world.RunFor(100ms)) ASSERT_NE(Say("GET k"), "nil");
+  ExpectTimelyExpiry();
+}
+
+TEST_F(AMinorityOfClocks, GainsNothingByAConfirmationThatTheOthersHaveForgotten) {
+  SetAndConfirmClocks(cluster, -5s);
+  SetAndConfirmClocks(cluster, 0s);
+  sim::Host& sleeper = cluster.host("merge-4");
+  sleeper.Pause(true);
+  std::vector<std::string> others = cluster.Nodes();
+  std::erase(others, "merge-4");
+  for (const std::string& node : others) cluster.host(node).Kill();
+  for (const std::string& node : others) Start(node);
+  world.RunFor(40s);
+  sleeper.LoseTime(40s);
+  sleeper.Pause(false);
+  world.RunFor(20s);
+  ExpectTimelyExpiry();
+}
+
+}  // namespace
+}  // namespace tercet::whole
