@@ -1,6 +1,6 @@
-# JC1 to JC4. A minority's time won
+# JC1 to JC4, JC7. A minority's time won
 
-**Found by** a model acting as tester. **Fixed.** JC2 and JC4 came from our fix of FC2, and the others were gaps in that of UC1.
+**Found by** a model acting as tester. **Fixed.** JC2, JC4 and JC7 came from our fix of FC2, and the others were gaps in that of UC1.
 
 | Id | How it showed | Cause |
 |---|---|---|
@@ -8,6 +8,7 @@
 | JC1 | With one machine of three down and one slewed, 99 of 200 locks were granted twice. | The bounds of two votes always hold a node's own time. |
 | JC2 | `confirm-time` met two cut-off machines of nine with wrong clocks. All took their time. | They counted only the machines that they heard, and a time with more confirmations replaced any other. |
 | JC4 | A woken virtual machine set all times back by 40 s. | The others had restarted, and forgotten their count of confirmations. |
+| JC7 | In a half-upgraded cluster, a node that paused after `confirm-time` refused every expiry. | Nodes of 0.4.0 have no such count, so none was its witness. |
 
 **Fix.** Only a majority of the machines that are up moves a time.
 

@@ -1,0 +1,24 @@
+"""The longest files start first, so that no worker is left to run one alone at the end."""
+
+LONGEST = [
+    "ops/test_runbook.py",
+    "ops/test_archive_s3.py",
+    "ops/test_memory.py",
+    "clients/gateway/test_libraries.py",
+    "clients/test_changes.py",
+    "upgrade/test_earlier_releases.py",
+    "clients/test_advice.py",
+    "clients/test_ignored_asks.py",
+    "ops/test_archive.py",
+    "ops/test_restore.py",
+    "ops/test_hosts.py",
+    "upgrade/test_first_release.py",
+    "upgrade/test_last_release.py",
+]
+
+
+def pytest_collection_modifyitems(items):
+    def rank(item):
+        return next((at for at, name in enumerate(LONGEST) if item.path.match(name)), len(LONGEST))
+
+    items.sort(key=rank)
