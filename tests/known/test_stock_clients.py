@@ -159,7 +159,8 @@ def test_a_long_pipeline_counts_once_through_an_orderly_stop(tmp_path):
 @known("W15", seconds=15)
 def test_the_asyncio_client_counts_once_through_a_resize(tmp_path):
     python = installs.python_with_current_redis_py()
-    with Lab(tmp_path, shards=16) as lab, running(python, PROGRAMS / "tasks.py", lab.host, lab.port) as sender:
+    program = PROGRAMS / "tasks.py"
+    with Lab(tmp_path, shards=16) as lab, running(python, program, lab.host, lab.port, "--past-errors") as sender:
         next_line(sender)
         for _ in range(2):
             lab.add("write")

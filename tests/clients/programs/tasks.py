@@ -1,19 +1,25 @@
 """80 tasks count through one asyncio client of redis-py until the input ends. It then prints how many counted twice.
 
-Usage: tasks.py HOST PORT
+Usage: tasks.py HOST PORT [--past-errors]
 """
 
 import asyncio
+import contextlib
 import sys
 
 from redis.asyncio.cluster import RedisCluster
 
+PASSED_OVER = [Exception] if "--past-errors" in sys.argv else []
+
 
 async def count(db, key, ended):
-    sent = last = 0
+    sent = twice = 0
     while not ended.done():
-        sent, last = sent + 1, await db.incr(key)
-    return last - sent
+        sent += 1
+        with contextlib.suppress(*PASSED_OVER):  # A write that fails may count once.
+            last = await db.incr(key)
+            twice, sent = twice + max(0, last - sent), last
+    return twice
 
 
 async def main():
