@@ -37,5 +37,12 @@ The first version passed both cases and then failed a harder trial: ten clients 
 
 **Cost.** Each write is compared with up to 16 dead ranges, not 8. A scan of one tag now has the same time limit as one across shards. Not measured.
 
-**What is left.** Dead ranges are in memory, so a new owner pays again. A page that spans more than eight runs, which together take longer than a scan may, needs a smaller `LIMIT`;
+**What is left.** Dead ranges are in memory, so a new owner pays again. A page that spans more than 256 long runs, or very many short ones, which together take longer than a scan may, needs a smaller `LIMIT`;
 the error says so. A write into a dead range gives up the part behind it.
+
+## Many runs in one page
+
+A page over 24 long runs was refused at every try: the ninth run pushed out the first. More places alone would not do with far holders, as each stretch between two runs costs a round trip.
+A shard now keeps 256, sorted, so a write costs a binary search. And a scan asks for the next 32 stretches together, 16 rows of each. `ScanWithLittleTime.*` shows it.
+
+Some bound must stay. A scan ends within 6 s, its reply is whole, and memory is finite, so some page is always too costly. `LIMIT 1` spans one run, and so always gets on.

@@ -36,3 +36,8 @@ The loads differ, but both are above that at which the bug first showed. If the 
 which 0.2.0 ignores; its nodes ask for no lull.
 
 **What was set aside.** Not counting the time of moves against a scan is simpler, but a scan is promised to end within 6 s. Fixed gaps would slow every cluster, and no length suits both a quiet machine and a starved one.
+
+## In an orderly stop
+
+With 2,048 shards and syncs of 100 ms, scans were still refused while a write node stopped. Every shard of which it was a member must change, no lull holds those changes, and at 64 for each owner at a time they outlasted a scan.
+Holding them would leave logs with two members for longer. So in a lull they go the other way: they get the 512 places of a failover, and are over sooner. Their turns still apply. `ScanInOrderlyStop.*` shows it.

@@ -31,3 +31,8 @@ away a scan of a million keys took 4.0 s, against 0.6 s in 0.2.0.
 
 **Considered and dropped.** Keeping a tree only when an answer stops short would spare the short scans. But a deep page that ends its range is
 read again in each step while the top has rows before it, so such a scan would be left without its tree.
+
+## The holder that fails
+
+Once one holder has answered a step from a tree, the reader asks each other whole holder for an empty step, which makes it keep its tree too. That happens once for each tree, and needs no new message.
+So a scan goes on if its holder fails, and all holders pay the cost above. `Reads.AScanKeepsItsTreeThoughTheHolderThatItReadFails` shows it. In the other cases above, the scan starts again.

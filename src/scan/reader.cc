@@ -1,6 +1,5 @@
 #include "scan/reader.h"
 
-#include "base/time_of_day.h"
 #include "scan/fan_out.h"
 #include "scan/limits.h"
 
@@ -55,13 +54,9 @@ void ScanReader::Survey(scan::Survey survey, Responder<scan::Survey> respond) {
                   .limit = survey.limit,
                   .reverse = survey.reverse,
                   .keys_only = true,
-                  .step = survey.may_stop ? std::optional(size) : std::nullopt},
-                 [reply, i, may_stop = survey.may_stop, done = std::move(done)](Result<Answer> answer) mutable {
-                   // The key that may have expired need not be on the page.
-                   if (!answer && may_stop && answer.error().message == TimeUnknown().message) {
-                     reply->stopped = true;
-                     return done({});
-                   }
+                  .step = survey.may_stop ? std::optional(size) : std::nullopt,
+                  .as_logged = true},
+                 [reply, i, done = std::move(done)](Result<Answer> answer) mutable {
                    if (!answer) return done(Fail(answer.error()));
                    reply->stopped |= TakeStop(answer->rows).has_value();
                    for (Row& row : answer->rows) reply->parts[i].push_back({std::move(row.key), row.size});

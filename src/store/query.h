@@ -62,6 +62,7 @@ struct Query {
   UnixMs wall = 0;
   // A range's answer also gets a row for each key that is gone and may remember a version. They count toward `limit`.
   bool with_deletions = false;
+  bool as_logged = false;  // The shard's logged time will do, though a deadline in the answer has passed since.
 
   bool WantsValue(size_t key) const { return !keys_only && (key >= spares_value.size() || spares_value[key] == 0); }
 };

@@ -10,7 +10,8 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMostRanges = 8;  // Of those that took steps, and of the others.
+constexpr size_t kMostLongRanges = 256;  // Those that took steps.
+constexpr size_t kMostShortRanges = 8;
 constexpr size_t kMostWrittenKeys = 1024;
 constexpr size_t kMostKeysOfABatch = 16 * kMostWrittenKeys;  // That all watches together take note of.
 // With more, it is cheaper to sort a whole batch than to compare each key with each watch.
@@ -96,7 +97,7 @@ std::shared_ptr<DeadRanges::Watch> DeadRanges::BeginWatch(const KeyRange& range,
 }
 
 void DeadRanges::Learn(const KeyRange& range, const Watch& watch, Run run) {
-  Dead learned{Overlap(range, watch.range), watch.reverse, run != Run::kInOneStep, run == Run::kUnfinished};
+  Dead learned{Overlap(range, watch.range), watch.reverse, run != Run::kInOneStep, run == Run::kUnfinished, ++learned_};
   for (const std::string& key : watch.written) {
     if (learned.range.Contains(key)) CutAt(learned.range, key, watch.reverse);
   }
@@ -109,20 +110,33 @@ void DeadRanges::Learn(const KeyRange& range, const Watch& watch, Run run) {
     learned.took_steps |= known.took_steps;
     return true;
   });
-  if (std::ranges::count(dead_, learned.took_steps, &Dead::took_steps) == kMostRanges) {
-    dead_.erase(std::ranges::find(dead_, learned.took_steps, &Dead::took_steps));
+  if (std::ranges::count(dead_, learned.took_steps, &Dead::took_steps) ==
+      static_cast<ptrdiff_t>(learned.took_steps ? kMostLongRanges : kMostShortRanges)) {
+    dead_.erase(std::ranges::min_element(dead_, {}, [&learned](const Dead& dead) {
+      return std::pair(dead.took_steps != learned.took_steps, dead.number);
+    }));
   }
-  dead_.push_back(std::move(learned));
+  const auto place = std::ranges::partition_point(
+      dead_, [&learned](const Dead& dead) { return dead.range.start < learned.range.start; });
+  dead_.insert(place, std::move(learned));
   bytes_since_use_ = 0;
+}
+
+std::span<const DeadRanges::Dead> DeadRanges::In(const KeyRange& range) const {
+  const auto before = [](const KeyRange& a, const KeyRange& b) { return !a.end.empty() && a.end <= b.start; };
+  const auto first = std::ranges::partition_point(dead_, [&](const Dead& dead) { return before(dead.range, range); });
+  if (IsEmpty(range)) return {};
+  return {first,
+          std::partition_point(first, dead_.end(), [&](const Dead& dead) { return !before(range, dead.range); })};
 }
 
 // A key that was live when the watch began, and is not now, has been deleted since.
 std::optional<KeyRange> DeadRanges::Ahead(const KeyRange& unread, const Watch& watch) const {
-  for (const Dead& dead : dead_) {
-    KeyRange gap = Overlap(dead.range, unread);
-    if (IsEmpty(gap) || ScanPlace::Of(gap, watch.reverse).key != ScanPlace::Of(unread, watch.reverse).key) continue;
-    if (!watch.deleted || IsEmpty(Overlap(gap, *watch.deleted))) return gap;
-  }
+  const std::span<const Dead> ahead = In(unread);
+  if (ahead.empty()) return std::nullopt;
+  KeyRange gap = Overlap((watch.reverse ? ahead.back() : ahead.front()).range, unread);
+  if (ScanPlace::Of(gap, watch.reverse).key != ScanPlace::Of(unread, watch.reverse).key) return std::nullopt;
+  if (!watch.deleted || IsEmpty(Overlap(gap, *watch.deleted))) return gap;
   return std::nullopt;
 }
 
@@ -140,15 +154,11 @@ bool DeadRanges::UnderWay(std::string_view bound, bool reverse) const {
 }
 
 std::vector<KeyRange> DeadRanges::Rest(const KeyRange& range) {
-  std::vector<KeyRange> gaps;
-  for (const Dead& dead : dead_) {
-    if (KeyRange gap = Overlap(dead.range, range); !IsEmpty(gap)) gaps.push_back(std::move(gap));
-  }
-  if (!gaps.empty()) bytes_since_use_ = 0;
-  std::ranges::sort(gaps, {}, &KeyRange::start);
   std::vector<KeyRange> rest;
   std::string start = range.start;
-  for (KeyRange& gap : gaps) {
+  for (const Dead& dead : In(range)) {
+    bytes_since_use_ = 0;
+    KeyRange gap = Overlap(dead.range, range);
     if (start < gap.start) rest.push_back({std::move(start), std::move(gap.start)});
     if (gap.end == range.end) return rest;
     start = std::move(gap.end);
@@ -170,11 +180,13 @@ void DeadRanges::OnApplied(std::string_view batch) {
   bytes_since_use_ += batch.size();
   VisitBatch(batch, kSkipStamps, [&](const Entry& entry) {
     if (IsTombstone(entry.state)) return;
-    for (Dead& dead : dead_) {
-      if (dead.range.Contains(entry.key)) CutAt(dead.range, entry.key, dead.reverse);
-    }
+    const auto after =
+        std::ranges::partition_point(dead_, [&entry](const Dead& dead) { return dead.range.start <= entry.key; });
+    if (after == dead_.begin() || !after[-1].range.Contains(entry.key)) return;
+    CutAt(after[-1].range, entry.key, after[-1].reverse);
+    if (IsEmpty(after[-1].range)) dead_.erase(after - 1);
   });
-  std::erase_if(dead_, [this](const Dead& dead) { return IsEmpty(dead.range) || bytes_since_use_ > kMostBytesUnused; });
+  if (bytes_since_use_ > kMostBytesUnused) dead_ = {};
 }
 
 }  // namespace tercet

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <set>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -9,7 +10,7 @@
 
 namespace tercet {
 
-// The few ranges of one shard in which scans have stepped over many tombstones and found no live key. Later scans leave
+// The ranges of one shard in which scans have stepped over many tombstones and found no live key. Later scans leave
 // them out, so the head of a queue is passed once and not by every consumer. Use it on the loop only.
 //
 // Invariant: no key in such a range is live at the top's applied position.
@@ -53,9 +54,14 @@ class DeadRanges {
     bool reverse = false;  // A write that lands in it cuts off the end that a scan in this direction comes to last.
     bool took_steps = false;
     bool unfinished = false;
+    uint64_t number = 0;  // They rise in the order of learning.
   };
 
-  std::vector<Dead> dead_;  // Disjoint, the oldest first.
+  // Those that overlap `range`.
+  std::span<const Dead> In(const KeyRange& range) const;
+
+  std::vector<Dead> dead_;  // Disjoint, not empty, and in the order of the keys.
+  uint64_t learned_ = 0;
   std::vector<std::weak_ptr<Watch>> watches_;
   uint64_t bytes_since_use_ = 0;
 };

@@ -23,6 +23,12 @@ constexpr uint64_t kUsualPageRows = 64;
 // Rows that are gathered from many shards are also merged twice, and sent once more, by write nodes.
 constexpr uint64_t kGatheredRowWeight = 3;
 constexpr uint32_t kTinyStepBytes = 1 * kKiB;
+// Short pages take more round trips. So a scan reads them only until those have cost this part of `request_timeout`.
+constexpr int kTimeoutsPerYield = 8;
+// Each stretch would cost a round trip, so the first rows of this many are asked for together.
+constexpr size_t kStretchesAtOnce = 32;
+constexpr uint64_t kRowsAhead = 16;
+constexpr uint32_t kBytesAhead = 8 * kKiB;
 
 // The rows of the top or of the deep levels, a page at a time.
 class Pages {
@@ -31,6 +37,7 @@ class Pages {
   Pages(const KeyRange& range, bool reverse) : range_(range), unread_(range), reverse_(reverse) {}
 
   bool ended() const { return next_ == rows_.size() && !unread_; }
+  bool whole() const { return !unread_; }
   const KeyRange& unread() const { return *unread_; }  // Requires: no rows, and not ended().
   Row* front() { return next_ < rows_.size() ? &rows_[next_] : nullptr; }
   size_t size() const { return rows_.size() - next_; }
@@ -227,6 +234,8 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
     top_ = Pages(stretch, query_.reverse);
     const bool known_empty = !query_.with_deletions && lower_.gaps && lower_.gaps->Covers(stretch, lower_.position);
     deep_ = lower_.needs_deep() && !known_empty ? Pages(stretch, query_.reverse) : Pages();
+    auto ahead = ahead_.extract(stretches_.size());
+    if (ahead) deep_ = std::move(ahead.mapped());
     // The dead range before it grows by the tombstones that follow, however few.
     if (query_.reverse ? stretch.end != query_.range->end : stretch.start != query_.range->start) {
       passed_ += Found::kMarkedGap;
@@ -278,7 +287,8 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
   Query QueryFor(Pages& pages, uint64_t rows) {
     const StepSize size{runtime_.Chaos("top.tiny_step") ? std::min(size_.bytes, kTinyStepBytes) : size_.bytes,
                         size_.leads && pages.place().key == step_start_};
-    return pages.NextQuery(query_, std::min(rows, pace().most_page_rows()), size);
+    const bool yields = waited_for_deep_ < lower_.request_timeout / kTimeoutsPerYield;
+    return pages.NextQuery(query_, yields ? std::min(rows, pace().most_page_rows()) : rows, size);
   }
 
   void AskTop() {
@@ -299,10 +309,28 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
         [self = shared_from_this()](Result<Found> page) { self->OnPage(self->top_, std::move(page)); });
   }
 
+  // The last stretch is left out, since it may begin with more tombstones. Only whole stretches are of use.
+  void AskAhead() {
+    if (stretches_.size() > asked_ahead_from_) return;
+    asked_ahead_from_ = stretches_.size() - std::min<uint64_t>({stretches_.size(), kStretchesAtOnce, needed_});
+    for (size_t i = std::max<size_t>(asked_ahead_from_, 1); i < stretches_.size(); ++i) {
+      Pages pages(stretches_[i], query_.reverse);
+      Query query = pages.NextQuery(query_, kRowsAhead, {kBytesAhead});
+      lower_.deep(std::move(query), lower_.floor, lower_.position,
+                  [weak = weak_from_this(), i, pages = std::move(pages)](Result<Answer> page) mutable {
+                    const auto self = weak.lock();
+                    if (self && page && pages.Accept(Found{std::move(page->rows)}) && pages.whole())
+                      self->ahead_.emplace(i, std::move(pages));
+                  });
+    }
+  }
+
   void AskDeep() {
     waiting_ = true;
+    AskAhead();
     lower_.deep(QueryFor(deep_, needed_ + std::min(top_.Tombstones(), kMostSpareRows)), lower_.floor, lower_.position,
-                [self = shared_from_this()](Result<Answer> page) {
+                [self = shared_from_this(), asked_at = runtime_.Now()](Result<Answer> page) {
+                  self->waited_for_deep_ += self->runtime_.Now() - asked_at;
                   // Later steps would only push out the gaps that other scans begin in.
                   if (const LowerLevels& lower = self->lower_; page && lower.gaps && !self->stopped_before_)
                     lower.gaps->Learn(self->deep_.unread(), self->query_.reverse, page->rows, lower.position);
@@ -387,6 +415,9 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
   uint64_t needed_;
   std::shared_ptr<DeadRanges::Watch> watch_;
   std::vector<KeyRange> stretches_;  // Those not yet begun, the next one last.
+  std::map<size_t, Pages> ahead_;    // The deep rows of some of those, by their places.
+  size_t asked_ahead_from_ = SIZE_MAX;
+  Duration waited_for_deep_{};
   Pages top_;
   Pages deep_;
   uint64_t passed_ = 0;                // About how many tombstones have followed the last row.

@@ -82,6 +82,17 @@ TEST_F(Reads, AScanWaitsForTheHolderThatKeptItsTree) {
   EXPECT_GE(rig_.world.counter("deep.reads_hedged"), 1U);
 }
 
+TEST_F(Reads, AScanKeepsItsTreeThoughTheHolderThatItReadFails) {
+  const Query step{.range = KeyRange{}, .step = StepSize{kKiB, true}};
+  ASSERT_TRUE(rig_.Await(reader_, step, 10, 15));
+  ASSERT_TRUE(rig_.HandOff(Rig::Deletions(0, 1)));
+  rig_.world.RunFor(3s);
+  rig_.host("m1").Pause(true);
+  const auto later = rig_.Await(reader_, step, 10, 15);
+  ASSERT_TRUE(later) << later.error().message;
+  EXPECT_EQ(later->rows.at(0).key, Rig::Key(0));
+}
+
 TEST_F(Reads, AHolderTriesFewLongRangesInOneTurnOfItsLoop) {
   ASSERT_TRUE(rig_.HandOff(rig_.Values(1000, 3000, 8)));
   const Query query{.range = KeyRange{}, .keys_only = true, .step = StepSize{kMiB, true}};

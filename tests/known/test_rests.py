@@ -29,16 +29,6 @@ def test_a_shard_whose_reads_are_refused_does_not_count_as_serving():
     simulate_with_control("NoHolderHasAllOfAShardsFiles")
 
 
-@known("SP1", seconds=3, strict=True)
-def test_a_few_writes_of_another_key_make_no_long_scan_fail():
-    simulate_with_control("AnotherKeyGetsFiftyWritesASecondDuringALongScan")
-
-
-@known("H25", seconds=20, strict=True)
-def test_a_page_gets_past_any_number_of_runs_of_deletions():
-    simulate_with_control("APageSpansManyRunsOfDeletedKeys")
-
-
 @known("UC9", seconds=2, strict=True)
 def test_expiring_keys_starve_no_scan_over_slow_links():
     simulate_with_control("KeysExpireInTheRangeOfAScanOverSlowLinks")
@@ -47,8 +37,3 @@ def test_expiring_keys_starve_no_scan_over_slow_links():
 @known("V13", seconds=1, strict=True)
 def test_a_start_with_every_clock_ahead_expires_no_key_early():
     simulate_with_control("TheWholeClusterStartsWithEveryClockAnHourAhead")
-
-
-@known("K13", seconds=10, strict=True)
-def test_no_scan_is_refused_during_an_orderly_stop():
-    simulate_with_control("AScanRunsWhileAWriteNodeStops")

@@ -374,7 +374,9 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
   }
   const bool its_turn = priority == Priority::kNow || pace_.Allows(*active, *next, priority, runtime_.Now());
   const bool gives_way = priority == Priority::kAtLeisure && lull_.on();
-  if (!its_turn || gives_way || !window_.Admit(id, next->owner().node, priority, runtime_.Now()))
+  // Those that can't give way to a scan get out of its way sooner.
+  const Priority width = lull_.on() ? Priority::kNow : priority;
+  if (!its_turn || gives_way || !window_.Admit(id, next->owner().node, width, runtime_.Now()))
     return runtime_.Count("control.change_put_off");
   if (priority != Priority::kNow) TakeTurn(shard, *next, priority);
   if (unreported) runtime_.Count("control.shard_unreported");

@@ -291,7 +291,23 @@ void RemoteReader::Hedge(NodeId node, const std::vector<Attempt>& attempts) {
   }
 }
 
-// Only the holders that a scan has asked keep its tree.
+// Only the holders that a scan has asked keep its tree, so they are asked for a step that can hold nothing.
+void RemoteReader::HaveOthersKeepTree(const DeepQuery& step, NodeId server, LogIndex position) {
+  const ShardId shard = step.shard;
+  for (const NodeId node : routes_.Get(shard).whole) {
+    if (node == peers_.self().node || peers_.Suspected(node)) continue;
+    if (std::exchange(targets_[node].keeps[shard], position) == position || node == server) continue;
+    DeepQueries message{{step}};
+    message.queries[0].id = ++last_id_;
+    message.queries[0].query = {.range = KeyRange{"", std::string(1, '\0')}, .keys_only = true, .step = StepSize{kKiB}};
+    peers_.Call(node, message, timeout_,
+                life_.Bind([this, node, shard, position](const Result<std::vector<DeepAnswer>>& answers) {
+                  if (!answers || answers->empty() || answers->front().answer.position != position)
+                    targets_[node].keeps.erase(shard);
+                }));
+  }
+}
+
 bool RemoteReader::AnotherMayKeepTree(const Pending& read, NodeId asked) {
   const auto may = [&](NodeId node) {
     return node != asked && node != peers_.self().node && !Contains(read.moved_on, node) && !peers_.Suspected(node);
@@ -319,6 +335,7 @@ void RemoteReader::OnAnswer(NodeId node, const Attempt& attempt, DeepAnswer answ
       targets_[node].slow_until = runtime_.Now() + kAvoidSlowFor;
     }
   } else {
+    if (read.query.query.step) HaveOthersKeepTree(read.query, node, answer.answer.position);
     Finish(read, std::move(answer.answer));
   }
   if (attempt.IsLatest()) Dispatch(attempt.read);

@@ -67,6 +67,7 @@ class RemoteReader {
     HolderPace pace;
     Instant slow_until;
     std::deque<std::shared_ptr<Pending>> line;  // They wait for the window, and have no ask under way.
+    std::map<ShardId, LogIndex> keeps;          // The latest tree that it keeps for scans, or has been asked to.
   };
 
   void Dispatch(std::shared_ptr<Pending> read);
@@ -85,6 +86,8 @@ class RemoteReader {
   void OnReply(NodeId node, const Batch& batch, Instant sent_at, Result<std::vector<DeepAnswer>> answers);
   void HedgeAfter(Duration wait, NodeId node, Instant sent_at, std::shared_ptr<Batch> batch);
   void Hedge(NodeId node, const std::vector<Attempt>& attempts);
+  // So that a scan can go on with any of them. `server` has just answered a step from its tree at `position`.
+  void HaveOthersKeepTree(const DeepQuery& step, NodeId server, LogIndex position);
   bool AnotherMayKeepTree(const Pending& read, NodeId asked);
   void OnAnswer(NodeId node, const Attempt& attempt, DeepAnswer answer);
   void Finish(Pending& read, Result<Answer> result);

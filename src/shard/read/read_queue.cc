@@ -48,6 +48,7 @@ ReadQueue::ReadQueue(Runtime& runtime, Host& host, ReadMemory& memory)
 
 void ReadQueue::Add(Read read, AnswerCallback done) {
   const bool needs_confirmation = !read.position;
+  read.as_logged |= read.query.as_logged;
   const auto added =
       reads_.emplace_hint(reads_.end(), ++newest_, Entry{std::move(read), std::move(done), needs_confirmation});
   if (needs_confirmation) AwaitConfirmation(added->first, added->second);
