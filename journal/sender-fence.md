@@ -38,3 +38,11 @@ Four programs of redis-py each sent pipelines of 100 writes over 100,000 meters 
 
 A repeat runs if it comes after the fence, from another sender or at another gateway, or if the last reply was taken by a proxy or a remote machine that then closed in order.
 Each is the case of the proof above. A repeated `IFNEWER` changes nothing, but gets the reply of a write that lost.
+
+## How long a fence lasts
+
+Each stall of a call began the ten seconds anew, since a library that is kept waiting has yet to get to its repeat. So one slow call in every ten seconds fenced a program for good, and the history checker had been given the same rule.
+Now the fence's time only stands still while a call waits, and begins anew when a client gives up on one. A library still has ten seconds of its own. A cap on the whole would have let a repeat run in a long outage.
+
+The checker demands that too. It also allows "left out" only after half a second of refusals with no success between, and only until the gateway must know that the last was read. No fault test on real processes allows it.
+`GatewayLosesAConnection.SlowCalls*` and `Checker.*` hold these.

@@ -28,3 +28,17 @@ Five seconds at rest end a pipeline or a repeat. The same clients then had no wr
 **A first sending that a broken link delivers late,** after its repeat has run, still runs. This comes from reading. It arrives with its close right behind it, just as `nc` on that machine sends a new write, and only its sender's kernel knows its age.
 
 **Since 0.5.0** [the sender's fence](../sender-fence.md) covers the three cases that were left, for clients on the gateway's machine. `tests/ops/test_sender_fence.py` has the first two, and `APieceThatWasAnswered*` the third.
+
+## Why the rest has no fix
+
+Each case has a twin in which the second write is new and must run, and in which the gateway that gets it has seen the same bytes at the same times.
+
+| The repeat comes | Its twin |
+|---|---|
+| After a proxy took the reply and closed in order | A script that reads its reply, exits, and is run again |
+| After the fence | A program that was told of a timeout, and later counts something else. A fence with no end would refuse it for good |
+| At another gateway | A program that moves to its second gateway between two calls, while the first is dead or cut off and can tell nobody |
+| Before its first sending, whose close may be delayed still longer | Two connections of a pool, with one write each |
+| From Jedis, after a reset took the reply | Jedis reads the reply and closes, which it always does with a reset ([JL1](JL1-JL3-JL11-replies-were-taken-for-read.md)) |
+
+Only a name for each write, given by its client, tells them apart. `IFNEWER` is one.

@@ -27,8 +27,19 @@ Closing every stalled pipeline, with no outlet, would have been shorter. But hir
 A model acting as tester then found three bugs in that fix, all with slow pipelines on a healthy cluster. The silence made phpredis time out (GG1). And since no reply left, the pipeline passed for stalled: it was closed (GG4), or the writes of a client that had closed its sending side were refused (GG5).
 So a reply that is kept back now counts as progress, a pipeline that makes progress gets its nil after 0.8 s, and only an outage leads to a close. `GatewayWaits.ANilNeitherSilences*` covers the first.
 
+One gateway seed in 500 then showed that close for a client that plainly streamed, in pieces of over 1 KiB. One that begins three pipelines while it is owed replies now counts as streaming, whatever their size.
+
 **Cost.** In an outage, a client with no name gets nothing from its first nil on until its pipeline is done. If the nil had already left, it may lose its connection.
 
 **What remains.** A pipeline that times out while its replies flow. Replies are then in the library's socket whenever it gives up, as with any server. Only closing every such pipeline after 2.6 s would help, and that would end all bulk reads by hiredis.
 
 **Tests.** `test_a_pipeline_that_timed_out_leaves_no_reply_to_a_later_command`, `GatewayWaits.ANilWaits*`, `GatewayCrowd.APipelineThatStalls*`; for what remains, `tests/known/test_go_redis.py`.
+
+## Why the rest has no fix
+
+Take a pipeline whose first reply is a nil, and whose replies are longer than the library's buffer. Let the server send them all at once, which is the most that it can do. The program reads the nil, stands still past its timeout, and later takes the connection from its pool.
+The stale replies are in its own socket, and it can read them before the server learns of the new command. So only a server that has closed the connection beforehand is safe, and it must do so after every such pipeline, of every client that gives no name.
+
+We also weighed falling silent around the third second, and then sending one byte to see whether anybody reads it. That needs a local client, the default timeout and a known start of it, so it would be one more guess.
+
+`test_a_nil_does_not_make_a_slow_pipeline_pass_for_one_that_was_given_up` covers GG5.

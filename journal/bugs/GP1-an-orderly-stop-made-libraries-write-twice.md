@@ -31,7 +31,7 @@ The second itself stays, since the kernel's answer does not help a library that 
 **What remains.** This is reasoned, and has not been seen. Such a library could stand still for over a second exactly between two commands of a pipeline, with every reply read. It then looks like an idle client.
 So does a stalled client behind a proxy on the gateway's machine, since the proxy reads for it.
 
-**Tests.** In `tests/ops/test_gateway.py`: `test_a_stop_does_not_cut_a_pipeline_whose_sender_is_held_up`, `test_a_client_that_stands_still_through_a_stop_can_not_repeat_its_pipeline`,
+**Tests.** In `tests/ops/gateway`: `test_a_stop_does_not_cut_a_pipeline_whose_sender_is_held_up`, `test_a_client_that_stands_still_through_a_stop_can_not_repeat_its_pipeline`,
 `test_a_stop_counts_as_a_crash_if_a_client_on_another_machine_stays` and `test_a_stop_is_no_crash_if_every_client_has_read_its_replies`.
 
 **A third fix.** A client that is not seen to finish now gets [the sender's fence](../sender-fence.md), and the stop is no crash, so one remote client no longer costs everybody ten seconds. A recent writer whose last call had several commands and 2 KiB is fenced too, as it may be stalled behind a proxy.

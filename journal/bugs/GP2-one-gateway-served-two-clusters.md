@@ -13,4 +13,4 @@ that another cluster's password is not taken for a wrong one. To change clusters
 
 **What remains.** A gateway that starts afresh can't know which of two clusters is meant, and takes the first that answers. If the two have different passwords, its clients are then denied.
 
-**Test.** `test_it_serves_one_cluster_though_another_has_taken_an_address`, in `tests/ops/test_gateway.py`.
+**Test.** `test_it_serves_one_cluster_though_another_has_taken_an_address`, in `tests/ops/gateway`.

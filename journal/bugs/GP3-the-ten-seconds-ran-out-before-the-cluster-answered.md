@@ -8,4 +8,4 @@
 
 **Fix.** They begin again for as long as the gateway has no answer from the cluster.
 
-**Test.** `test_the_ten_seconds_after_a_crash_begin_when_the_cluster_answers`, in `tests/ops/test_gateway.py`.
+**Test.** `test_the_ten_seconds_after_a_crash_begin_when_the_cluster_answers`, in `tests/ops/gateway`.

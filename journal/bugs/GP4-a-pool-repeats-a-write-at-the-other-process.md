@@ -15,4 +15,4 @@ Hence the file. It can't replace the markers: after a reboot its mutexes look he
 
 A stop that runs out of time closes its sockets while it still lives, so it sets the deadline itself before that.
 
-**Test.** `test_a_pool_can_not_repeat_a_write_at_another_process`, in `tests/ops/test_gateway.py`, repeats the write as soon as the connection closes, for four kinds of end.
+**Test.** `test_a_pool_can_not_repeat_a_write_at_another_process`, in `tests/ops/gateway`, repeats the write as soon as the connection closes, for four kinds of end.

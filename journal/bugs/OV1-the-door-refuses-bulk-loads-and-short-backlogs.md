@@ -19,6 +19,9 @@
 - A connection that has only written starts no refusals, and neither do inputs in blocks. The size of inputs alone was our first try: an unbuffered generator sends single commands, and 696,109 were still refused.
 - A door that has stood still for its timeout starts counting anew.
 
-**What remains.** A bulk load is refused while other clients are. A surge that comes only from connections that look like bulk loads is slowed at the door, and not refused.
+**Later.** A bulk load was still refused while other clients were. Now the door never refuses a connection that has only written. While it refuses others, a gateway lets such a connection have 64 commands under way, so that its queue at the nodes does not get all others refused.
+
+**What can't be had as well.** A surge of nothing but writes, from clients that give no name, is slowed and not refused. `Overload.BulkLoadsThatComeLineByLineAreOnlySlowed` sends exactly the bytes of such a surge, at the same times, and must get no error.
+Waiting keeps the promise for both, and refusing ruins the load. So the expected failure that demanded a refusal contradicted that test, and is gone. A client chooses refusals with one `PING`.
 
 **Tests.** `Clients/OverloadedGateway.*`, `Clients/Overload.*AreOnlySlowed`, `AtTheDoor.AFreezeIsNoOverload`.

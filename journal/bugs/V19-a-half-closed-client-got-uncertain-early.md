@@ -8,9 +8,10 @@
 
 **Fix.** It does so only if the client does not read on. For its own machine the kernel tells that. For another, a close within 0.4 s of the last command counts as reading on.
 
-**What can't be known.** Another machine sends the same packet for both kinds of close, and shows the difference only when it gets a reply. If it closes after a longer wait, it is taken to have given up.
-Its reply is then early, but true. Waiting for it too would send the writes of every remote client that has timed out up to 9 s later.
+**The rest.** Another machine sends the same packet for both kinds of close, so one that closed after a longer wait still got `-UNCERTAIN` after 1 s. We had taken that for the price of not sending a timed-out client's writes up to 9 s late.
+But asking is not sending. Such a write is now *withheld*: until the deadline, owners are asked for its receipt, with no command, as for [a third owner](CM1-one-transaction-felled-every-write-node.md). It gets its true reply, or `-CLUSTERDOWN` if it never ran.
+Its sender is fenced as soon as nothing of the connection can run any more, so that other connections need not wait for that.
 
 **Cost.** The writes of a remote client that gives up within 0.4 s wait out the whole deadline, and its sender's writes to those slots are refused meanwhile.
 
-**Test.** `test_a_client_that_has_closed_its_sending_side_gets_the_true_reply_of_a_write_in_doubt`.
+**Tests.** `test_a_client_on_another_machine_that_closes_its_sending_side_late_gets_the_true_reply`, `test_a_client_that_has_closed_its_sending_side_gets_the_true_reply_of_a_write_in_doubt`.

@@ -45,12 +45,8 @@ const Bytes* BarredSlots::Refuse(Slot slot, uint64_t replies, Instant now) {
     if (!cause->cause_heard_at) cause->cause_heard_at = now;
     if (now - std::max(*cause->cause_heard_at, overloaded_at_) >= kLongestRenewal) return &kReply;
   }
-  if (!Lingers(*cause, now) && now >= trial_until_ + kTrial) {
-    trial_until_ = now + kTrial;
-    waits_ = false;
-  }
   Bar& bar = bars_[slot];
-  if (&bar != cause) bar.error = cause->error;
+  if (&bar != cause) bar = {.error = cause->error, .cause = replies};
   latest_ = bar.replies = replies;
   return &bar.error;
 }
@@ -68,11 +64,8 @@ void BarredSlots::OnQuiet(uint64_t replies) {
   quiet_ = replies + 1;
 }
 
-void BarredSlots::OnInput(Instant now) {
-  input_at_ = now;
-  if (quiet_ <= std::max(heard_, answered_) || read_ < quiet_) return;
-  answered_ = quiet_;
-  if (std::exchange(waits_, false) && now < trial_until_ + kTrial / 5) heard_ = quiet_;
+void BarredSlots::OnInput() {
+  if (read_ >= quiet_) answered_ = std::max(answered_, quiet_);
 }
 
 void BarredSlots::Expire(Instant now) {

@@ -17,11 +17,9 @@ namespace tercet::gateway {
 // A bar ends once the client has *heard* its latest refusal: it was seen to have read that, and after that to have no
 // input on its way. So all that comes later was sent later. Replies are known by their count.
 //
-// A client that writes as soon as it has read is never seen so. It only seems to *answer*, as does one whose write has
-// crossed the refusal. A trial tells them apart: the last reply is kept back, and only the former then falls silent.
-//
-// One that always has a refusal on its way would be refused for ever. In the end its writes are *left out*, with an
-// error that does not invite a repeat, and so renews nothing.
+// A client that writes as soon as it has read, or always has a refusal on its way, is never seen so, and would be
+// refused for ever. In the end its writes are *left out*, with an error that does not invite a repeat, and so renews
+// nothing.
 class BarredSlots {
  public:
   // For a refusal whose slot is not known.
@@ -48,24 +46,18 @@ class BarredSlots {
   // That many have left, and all that the client has sent has been dispatched.
   void OnQuiet(uint64_t replies);
   // Call it before the input is dispatched.
-  void OnInput(Instant now);
+  void OnInput();
   // The door refuses, so there is no hurry to end a bar.
   void OnOverload(Instant now) { overloaded_at_ = now; }
   // Input waits, and nobody can tell since when.
   void OnBacklog() { quiet_ = 0; }
 
-  bool InTrial(Instant now) const { return now < trial_until_; }
-  // A trial has kept back all but that many replies to its end.
-  void OnTrialOver(uint64_t replies, Instant now) { waits_ = !AwaitsProof(replies) && now - input_at_ >= kTrial / 2; }
-
   void Expire(Instant now);
   std::vector<ConnectionState::Barred> Export() const;
 
  private:
-  // Less than any library's timeout. As long again passes before the next.
-  static constexpr Duration kTrial = 100ms;
   // From when a bar's cause is heard until its writes are left out.
-  static constexpr Duration kLongestRenewal = 2s;
+  static constexpr Duration kLongestRenewal = 500ms;
 
   struct Bar {
     Bytes error;
@@ -93,11 +85,8 @@ class BarredSlots {
   uint64_t read_ = 0;
   uint64_t quiet_ = 0;
   uint64_t heard_ = 0;
-  uint64_t answered_ = 0;
-  Instant input_at_;
+  uint64_t answered_ = 0;  // The client has read so many, and may have done that before its latest input.
   Instant overloaded_at_;
-  Instant trial_until_;
-  bool waits_ = false;  // So the last trial found.
 };
 
 }  // namespace tercet::gateway

@@ -50,6 +50,8 @@ Dispatcher::Dispatcher(Context& context, SessionId session, Accounts& accounts, 
   };
   Import(state);
   card_.Enrol(context.shared.activity.roster, client_, dialled_);
+  card_.Inherit(state.login.size() == 2 ? std::optional(state.login[0]) : std::nullopt,
+                state.remains.opened_ns != 0 ? context.now - trail_.opened_at() : Duration());
 }
 
 void Dispatcher::Import(const ConnectionState& state) {
@@ -108,8 +110,14 @@ Unfinished Dispatcher::Begun() const {
   return begun;
 }
 
+void Dispatcher::FollowAccount() {
+  if (logging_out_ || client_.permit == account_->permit()) return;
+  client_.permit = account_->permit();
+  if (client_.permit) card_.Show(client_);
+}
+
 bool Dispatcher::AwaitsLogin() {
-  if (!logging_out_ && client_.permit != account_->permit()) client_.permit = account_->permit();
+  FollowAccount();
   if (account_->standing() != Account::Standing::kUnchecked || account_->hopeless()) return false;
   if (!unchecked_since_) unchecked_since_ = context_.now;
   if (Overdue(*unchecked_since_)) return false;

@@ -41,9 +41,11 @@ class Dispatcher final : public resp::Intake, Caller {
   bool ReadyToLeave();
   ConnectionState Export();
 
+  // Takes what the nodes now say of its login.
+  void FollowAccount();
   // Whether commands must wait for a node to say what the login is worth. Call it before each run of commands.
   bool AwaitsLogin();
-  bool has_room() const { return !errand_ && !logging_out_ && orders_.has_room(); }
+  bool has_room() const { return !errand_ && !logging_out_ && orders_.has_room() && !makes_way(); }
   // `text` is the command in RESP, and lies in `input`. Returns false, having done nothing, if it waits at the gate.
   [[nodiscard]] bool Dispatch(resp::Args args, std::string_view text, const Bytes& input);
   // Call it just before a passing refusal of a command whose slot is not known.
@@ -65,6 +67,13 @@ class Dispatcher final : public resp::Intake, Caller {
     Instant since;
     Callback<std::optional<std::string>> done;
   };
+
+  // The door never refuses a bulk load. So while it refuses others, the load must leave no queue at the nodes.
+  bool makes_way() const {
+    constexpr uint64_t kFewCommands = 64;
+    return only_loads() && orders_.taken() - orders_.replies_given() >= kFewCommands &&
+           context_.door.refusing(context_.now);
+  }
 
   bool judges_last() const override { return false; }
   bool accepting() const override { return true; }

@@ -9,13 +9,18 @@ using Kind = Fences::Kind;
 
 // The first places are one for each kind, and hold for every sender what has found no room.
 constexpr size_t kOverflows = 5;
+// One place in this many is for doubts, and no other, so that a crowd of them displaces no fence.
+constexpr size_t kPlacesPerDoubt = 3;
 // One sender's fences of such a span share a place, so that it can't use up the others'.
 constexpr Duration kSharedFor = 1s;
 constexpr Duration kLongestTick = 1s;
 
+// Returns what it was.
 template <class T>
-void RaiseTo(std::atomic<T>& value, T least) {
-  for (T seen = value; seen < least && !value.compare_exchange_weak(seen, least);) continue;
+T RaiseTo(std::atomic<T>& value, T least) {
+  T seen = value;
+  while (seen < least && !value.compare_exchange_weak(seen, least)) continue;
+  return seen;
 }
 
 SlotSet SetOf(std::span<const Slot> slots) {
@@ -56,10 +61,7 @@ void Fences::Raise(Kind kind, const Remains& remains, const SlotSet& slots, Inst
   const Sender& sender = remains.sender;
   const Instant opened{Duration(remains.opened_ns)};
   for (Fence& fence : all()) {
-    if (fence.kind != kind || now - fence.raised.load() >= kSharedFor || fence.host != sender.host ||
-        fence.user != sender.user || fence.program != sender.program || fence.image != sender.image) {
-      continue;
-    }
+    if (fence.kind != kind || now - fence.raised.load() >= kSharedFor || !fence.IsOf(sender)) continue;
     fence.Add(slots);
     for (Instant seen = fence.opened; seen > opened && !fence.opened.compare_exchange_weak(seen, opened);) continue;
     if (fence.watched_keys != remains.unfinished.watched_keys) fence.watched_keys = 0;
@@ -67,25 +69,48 @@ void Fences::Raise(Kind kind, const Remains& remains, const SlotSet& slots, Inst
     ++version_;
     return;
   }
-  Fence* fence = Claim(kMost, sender, now);
+  Fence* fence = Claim(kind, sender, now);
   if (fence != nullptr) {
     fence->opened = opened;
     fence->watched_keys = remains.unfinished.watched_keys;
   } else {
-    fence = &fences_[static_cast<size_t>(kind)];
-    RaiseTo(fence->until, now + kLength);
+    fence = &Overflow(kind, sender, now);
   }
   fence->Add(slots);
   Publish(*fence, kind);
 }
 
-void Fences::Prolong(const Sender& sender, Instant call_began, Slot slot, Instant now) {
+Fences::Fence& Fences::Overflow(Kind kind, const Sender& sender, Instant now) {
+  const auto kin = std::ranges::find_if(fences_, [&](const Fence& fence) {
+    return fence.kind == kind && fence.host == sender.host && fence.user == sender.user &&
+           fence.until.load() > now + kLongestTick;
+  });
+  Fence& fence = kin != fences_.end() ? *kin : fences_[static_cast<size_t>(kind)];
+  RaiseTo(fence.until, now + kLength);
+  fence.program = fence.image = fence.watched_keys = 0;
+  fence.opened = Instant();
+  return fence;
+}
+
+bool Fences::Covers(const Fence& fence, const Sender& sender, Instant call_began, Instant now) const {
+  return fence.kind == Kind::kWrote && TimeAt(now) < fence.until.load() &&
+         call_began >= fence.raised.load() - kLongestWait && fence.MayBeOf(sender);
+}
+
+// Calls that wait side by side add their time once.
+void Fences::Prolong(const Sender& sender, Instant call_began, Slot slot, Instant since, Instant now) {
   for (Fence& fence : all()) {
-    if (fence.kind == Kind::kWrote && TimeAt(now) < fence.until.load() &&
-        call_began >= fence.raised.load() - kLongestWait && fence.MayBeOf(sender) &&
-        (slot == kSlotCount || fence.Has(slot))) {
-      RaiseTo(fence.until, now + kLength);
-    }
+    if (!Covers(fence, sender, call_began, now) || (slot != kSlotCount && !fence.Has(slot))) continue;
+    const Instant from = std::max({since, fence.raised.load(), RaiseTo(fence.stood_until, now)});
+    if (from >= now) continue;
+    const auto longer = [&](Instant until) { return std::max(until, std::min(until + (now - from), now + kLength)); };
+    for (Instant seen = fence.until; !fence.until.compare_exchange_weak(seen, longer(seen));) continue;
+  }
+}
+
+void Fences::Restart(const Sender& sender, Instant call_began, Instant now) {
+  for (Fence& fence : all()) {
+    if (Covers(fence, sender, call_began, now)) RaiseTo(fence.until, now + kLength);
   }
 }
 
@@ -94,33 +119,38 @@ bool Fences::AnyStands(Instant now) {
       all(), [now](const Fence& fence) { return fence.kind > Kind::kDoubt && now < fence.until.load(); });
 }
 
-// A place that is only remembered is taken when there is no other.
-Fences::Fence* Fences::Claim(size_t most, const Sender& sender, Instant now) {
+// A fence that is only remembered makes way if there is no other place: one of the same sender, or else the oldest.
+Fences::Fence* Fences::Claim(Kind kind, const Sender& sender, Instant now) {
   const Instant time = TimeAt(now);
-  for (const bool crowded : {false, true}) {
-    for (size_t i = kOverflows; i < most; ++i) {
+  const auto over = [time](const Fence& fence) { return fence.kind == Kind::kNone || fence.until.load() <= time; };
+  const auto worth = [&sender](const Fence& fence) { return std::pair(!fence.IsOf(sender), fence.forgotten_at()); };
+  for (;;) {
+    Fence* best = nullptr;
+    for (size_t i = kOverflows; i < kMost && (best == nullptr || best->forgotten_at() > time); ++i) {
       Fence& fence = fences_[i];
-      const auto vacant = [&] { return fence.forgotten_at() <= time || (crowded && fence.until.load() <= time); };
-      if (!vacant() || fence.claimed.exchange(true)) continue;
-      if (!vacant()) {
-        fence.claimed = false;
-        continue;
-      }
-      fence.kind = Kind::kNone;
-      fence.has_input = false;
-      fence.host = sender.host;
-      fence.user = sender.user;
-      fence.program = sender.program;
-      fence.image = sender.image;
-      fence.raised = now;
-      fence.until = now + kLength;
-      fence.client = fence.answered = 0;
-      for (std::atomic<uint64_t>& word : fence.slots) word.store(0, std::memory_order_relaxed);
-      RaiseTo(used_, i + 1);
-      return &fence;
+      if ((i % kPlacesPerDoubt == 0) != (kind == Kind::kDoubt) || fence.claimed || !over(fence)) continue;
+      if (best == nullptr || fence.forgotten_at() <= time || worth(fence) < worth(*best)) best = &fence;
     }
+    if (best == nullptr) return nullptr;
+    Fence& fence = *best;
+    if (fence.claimed.exchange(true)) continue;
+    if (!over(fence)) {
+      fence.claimed = false;
+      continue;
+    }
+    fence.kind = Kind::kNone;
+    fence.has_input = false;
+    fence.host = sender.host;
+    fence.user = sender.user;
+    fence.program = sender.program;
+    fence.image = sender.image;
+    fence.raised = fence.stood_until = now;
+    fence.until = now + kLength;
+    fence.client = fence.answered = 0;
+    for (std::atomic<uint64_t>& word : fence.slots) word.store(0, std::memory_order_relaxed);
+    RaiseTo(used_, static_cast<size_t>(best - fences_.data()) + 1);
+    return best;
   }
-  return nullptr;
 }
 
 void Fences::Publish(Fence& fence, Kind kind) {
@@ -130,7 +160,7 @@ void Fences::Publish(Fence& fence, Kind kind) {
 }
 
 Fences::Fence* Fences::PostDoubt(const Sender& sender, uint64_t client, Instant now) {
-  Fence* doubt = Claim(kMost / 2, sender, now);
+  Fence* doubt = Claim(Kind::kDoubt, sender, now);
   if (doubt == nullptr) return nullptr;
   doubt->client = client;
   Publish(*doubt, Kind::kDoubt);
@@ -155,7 +185,7 @@ void Fences::KeepTime(Instant now, bool serves) {
       const bool rebooted = !serves && now < last;
       if (fence.kind != Kind::kDoubt && fence.until.load() > last) {
         fence.until = now + kLength;
-        if (!serves) fence.opened = fence.raised = Instant();
+        if (!serves) fence.opened = fence.raised = fence.stood_until = Instant();
       } else if (rebooted) {
         fence.kind = Kind::kNone;
         fence.until = Instant();
@@ -164,6 +194,12 @@ void Fences::KeepTime(Instant now, bool serves) {
     ++version_;
   }
   kept_at_ = now;
+  for (Fence& fence : std::span(fences_).first(kOverflows)) {
+    const Instant until = fence.until;
+    if (fence.kind == Kind::kNone || now < fence.forgotten_at()) continue;
+    std::ranges::fill(fence.slots, 0);
+    if (fence.until.load() != until) std::ranges::fill(fence.slots, UINT64_MAX);  // One was raised meanwhile.
+  }
 }
 
 Instant Fences::TimeAt(Instant now) const { return std::min(now, kept_at_.load() + kLongestTick); }

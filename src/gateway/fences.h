@@ -38,6 +38,7 @@ class Fences {
   };
 
   struct Fence {
+    bool IsOf(const Sender& sender) const { return Sender{host, user, program, image} == sender; }
     bool MayBeOf(const Sender& sender) const;
     bool Has(Slot slot) const { return (slots[SlotSet::WordOf(slot)] & SlotSet::BitOf(slot)) != 0; }
     void Add(const SlotSet& more);
@@ -54,6 +55,7 @@ class Fences {
     std::atomic<Instant> opened;  // The connection was.
     std::atomic<Instant> raised;
     std::atomic<Instant> until;
+    std::atomic<Instant> stood_until;  // Its time last stood still until then.
     std::atomic<uint64_t> watched_keys;
     std::atomic<uint64_t> client;    // For a doubt.
     std::atomic<uint64_t> answered;  // For a doubt: its client was still there after this question, unless zero.
@@ -62,9 +64,11 @@ class Fences {
 
   // Returns whether there was anything to fence.
   bool Raise(const Remains& remains, Instant now);
-  // Starts the time anew of those that were raised for writes, and under which this call began. Only those of `slot`
-  // count, unless that is kSlotCount.
-  void Prolong(const Sender& sender, Instant call_began, Slot slot, Instant now);
+  // These two are for those that were raised for writes, and under which this call began.
+  // The call has waited `since` then, which does not count. Only for those of `slot`, unless that is kSlotCount.
+  void Prolong(const Sender& sender, Instant call_began, Slot slot, Instant since, Instant now);
+  // The call was given up, so their time begins anew.
+  void Restart(const Sender& sender, Instant call_began, Instant now);
   bool AnyStands(Instant now);
 
   // A doubt lapses unless it is renewed within kLength, as its process may have died. Null if there is no room.
@@ -86,11 +90,18 @@ class Fences {
   uint64_t version() const { return version_; }
   std::span<Fence> all() { return {fences_.data(), used_}; }
 
- private:
-  static constexpr size_t kMost = 512;
+  // Until then, no write is sent: a library may be repeating what a crashed gateway had sent.
+  std::atomic<Instant> refuse_writes_until;
 
+ private:
+  static constexpr size_t kMost = 768;
+
+  bool Covers(const Fence& fence, const Sender& sender, Instant call_began, Instant now) const;
   void Raise(Kind kind, const Remains& remains, const SlotSet& slots, Instant now);
-  Fence* Claim(size_t most, const Sender& sender, Instant now);
+  // For a sender that has found no place: one of its user, which then holds for all programs, or else one for
+  // everybody.
+  Fence& Overflow(Kind kind, const Sender& sender, Instant now);
+  Fence* Claim(Kind kind, const Sender& sender, Instant now);
   void Publish(Fence& fence, Kind kind);
 
   std::atomic<uint64_t> version_;

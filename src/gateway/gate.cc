@@ -99,7 +99,7 @@ bool Gate::CoversConnection(Instant raised, Instant until, Instant now) const {
 }
 
 bool Gate::FollowsCrash(const Write& write) const {
-  const Instant until = context_.shared.refuse_writes_until.load(std::memory_order_relaxed);
+  const Instant until = context_.shared.fences->refuse_writes_until.load(std::memory_order_relaxed);
   return context_.shared.RefusesWrites(context_.now) ||
          (write.guarded && CoversCall(until - Fences::kLength, until, context_.now)) ||
          (write.transaction && write.watched_keys == 0 && !trail_.has_written() &&

@@ -38,6 +38,7 @@ class Gate {
            !after_crash_;
   }
   Verdict Judge(const Write& write);
+  bool waiting() const { return waiting_.has_value(); }
   // Whether the write that last had to wait still has to.
   bool Waits() { return waiting_ && Judge(Write(*waiting_)) == Verdict::kWait; }
   // Requires: it is a refusal.

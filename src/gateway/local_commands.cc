@@ -20,6 +20,9 @@ using resp::Args;
 using resp::Reply;
 using resp::Verb;
 
+// A process of release 0.4.0 never lists its clients, and those of the others must be killed all the same.
+constexpr Duration kListsComeWithin = 2500ms;
+
 struct Surroundings {
   Runtime& runtime;
   const Options& options;
@@ -145,26 +148,36 @@ class Commands final : public LocalCommands {
     if (const auto credential = resp::LoginIn(command, args)) return LogIn(*credential, {command, args}, caller);
     if (resp::NeedsUsers(command, args)) return AskANode(args, caller);
     if (command.verb == Verb::kReset) caller.LogOut();
-    Reply reply = resp::RunKeyless(command, args, caller.client(), Pose(around_, caller));
-    if (!IsKill(command, args) || around_.shared.activity.roster.pending_kills() == 0) return reply;
-    return AwaitKills(std::move(reply));
+    if (IsKill(command, args) && roster().known_as_of.get() != Instant::max())
+      return KillEverywhere({command, args}, caller);
+    return resp::RunKeyless(command, args, caller.client(), Pose(around_, caller));
   }
 
  private:
-  // The reply promises that those clients have no further command run, and some are with another process.
-  Errand AwaitKills(Reply reply) {
-    return [this, reply = std::move(reply), ticker = std::unique_ptr<Ticker>()](Callback<Reply> done) mutable {
-      const Instant deadline = around_.runtime.Now() + around_.options.deadline;
-      ticker =
-          std::make_unique<Ticker>(around_.runtime, 20ms, [this, &reply, deadline, done = std::move(done)]() mutable {
-            const bool pending = around_.shared.activity.roster.pending_kills() > 0;
-            if (!done || (pending && around_.runtime.Now() < deadline)) return;
-            if (pending) {
-              reply.Clear();
-              reply.Error("UNCERTAIN another process of this gateway has clients to kill, and does not answer");
-            }
-            std::exchange(done, nullptr)(std::move(reply));
-          });
+  resp::Roster& roster() const { return around_.shared.activity.roster; }
+
+  // The reply promises that no client which matched at the call has a further command run. So the other processes must
+  // first list theirs anew, and then be rid of those.
+  Errand KillEverywhere(Kept kill, Caller& caller) {
+    return [this, &caller, kill = std::move(kill), ticker = std::unique_ptr<Ticker>()](Callback<Reply> done) mutable {
+      auto look = [this, &caller, &kill, began = around_.runtime.Now(), reply = std::optional<Reply>(), listed = false,
+                   done = std::move(done)]() mutable {
+        if (!done) return;
+        const Duration waited = around_.runtime.Now() - began;
+        if (!reply) {
+          listed = roster().known_as_of.get() >= began;
+          if (!listed && waited < kListsComeWithin) return;
+          reply = kill.Run(caller, Pose(around_, caller));
+        }
+        const bool pending = roster().pending_kills() > 0;
+        if (pending && listed && waited < around_.options.deadline) return;
+        if (pending || !listed) {
+          reply->Clear();
+          reply->Error("UNCERTAIN another process of this gateway may have clients to kill, and does not answer");
+        }
+        std::exchange(done, nullptr)(std::move(*reply));
+      };
+      ticker = std::make_unique<Ticker>(around_.runtime, 20ms, std::move(look));
     };
   }
 

@@ -22,11 +22,14 @@ constexpr size_t kShares = 8;
 constexpr std::string_view kLost =
     "UNCERTAIN the write may or may not be applied: no owner of the slot could tell the gateway in time";
 
-// It may be what stopped them. The short commands that were under way beside it are only its victims.
+const Bytes kNoText;
+constexpr const char* kHurried = "this client closed its sending side while the slot had no owner that answered";
+constexpr const char* kFelledOwners = "two owners of the slot failed while they held a request of this client";
+
+// It may be what stopped them. Short commands and transactions that were under way beside it are only its victims.
 bool MayFellOwners(const Order& order, const Router::Route& route) {
   if ((route.flags & link::kFromBackup) != 0 || order.OwnersOutlived(route.mark) < 2) return false;
-  return order.sort == Order::Sort::kTransaction || order.sort == Order::Sort::kScan ||
-         order.text.size() > resp::kSmallBytes;
+  return order.sort == Order::Sort::kScan || order.text.size() > resp::kSmallBytes;
 }
 
 // After one of these words and a space, some library sends its whole pipeline again, with the writes that were applied.
@@ -40,6 +43,9 @@ void WriteError(Outlet& outlet, Stream& output, std::string_view error) {
   }
   outlet.Write(output, error);
 }
+
+// Nodes send these as plain replies.
+bool TakesNoWrites(Code code) { return code == Code::kReadOnly || code == Code::kLoading; }
 
 bool IsNilOrError(std::string_view reply) { return reply.starts_with('-') || reply == "$-1\r\n" || reply == "*-1\r\n"; }
 
@@ -135,7 +141,7 @@ void Orders::Add(Bytes text, Slot slot, Order::Sort sort, uint8_t flags, std::un
   order.room = 0;
   order.needed_bytes = 0;
   order.waited_ms = static_cast<uint32_t>(outage_clock_.Waited(context_.now) / 1ms);
-  order.in_doubt = order.lost = order.guarded = false;
+  order.in_doubt = order.lost = order.guarded = order.withheld = false;
   order.owners_outlived = 0;
   if (order.writes()) ++context_.next_number;
 
@@ -280,7 +286,8 @@ bool Orders::AdvanceLane(Slot slot, Lane& lane) {
   }
   if (lane.troubled && lane.under_way == 0) {
     const Trouble& trouble = troubles_.at(slot);
-    if ((hurried_ || !trouble.refusal.empty()) && Overdue(trouble)) {
+    if (hurried_ && Waited(trouble) >= kHurriedDeadline) Withhold(lane);
+    if ((hurried_ || !trouble.refusal.empty()) && Overdue(trouble, At(lane.first))) {
       GiveUp(slot, lane, trouble.refusal.empty() ? ErrorReply(router_.Obstacle({})) : Bytes(trouble.refusal));
       return true;
     }
@@ -289,20 +296,27 @@ bool Orders::AdvanceLane(Slot slot, Lane& lane) {
   while (lane.next_to_send != kNone) {
     const uint64_t sequence = lane.next_to_send;
     Order& order = At(sequence);
-    if (order.writes() && lane.reads_under_way > 0) break;
+    if (lane.under_way > 0 &&
+        ((order.writes() && lane.reads_under_way > 0) || order.withheld || At(lane.first).withheld))
+      break;
     const Router::Route route = router_.Choose(order, lane.link);
     if (lane.under_way > 0 && route.link != lane.link) break;
     if (route.link == nullptr) {
       Trouble& trouble = Troubled(slot, lane);
       Backdate(trouble, order, context_.now);
       trouble.refusal = {};
-      if (Overdue(trouble) || router_.Hopeless(route)) GiveUp(slot, lane, ErrorReply(router_.Obstacle(route)));
+      if (Overdue(trouble, order) || router_.Hopeless(route)) GiveUp(slot, lane, ErrorReply(router_.Obstacle(route)));
       break;
     }
-    if (MayFellOwners(order, route)) {
+    if (!order.withheld && MayFellOwners(order, route)) {
       if (lane.under_way > 0) break;
       context_.runtime.Count("gateway.kept_from_third_owner");
-      GiveUp(slot, lane, ErrorReply(Outage("two owners of the slot failed while they held a request of this client")));
+      order.withheld = true;
+    }
+    if (order.withheld && !order.in_doubt) {
+      // Nothing is applied behind a write that was not.
+      for (uint64_t i = sequence; order.writes() && i != lane.last;) At(i += At(i).next).in_doubt = false;
+      GiveUp(slot, lane, ErrorReply(Outage(hurried_ ? kHurried : kFelledOwners)));
       break;
     }
     const uint8_t least_room = order.room;
@@ -348,7 +362,7 @@ void Orders::Send(uint64_t sequence, const Router::Route& route, bool leads) {
                     .slot = order.slot,
                     .mark = route.mark,
                     .number = order.number},
-                   order.text, order.in_doubt ? RawBytes(first_sent) : "", in_stream);
+                   order.withheld ? kNoText : order.text, order.in_doubt ? RawBytes(first_sent) : "", in_stream);
 }
 
 // A link's replies come in the order of the commands, and what they need has left the cache meanwhile.
@@ -378,8 +392,10 @@ bool Orders::OnReply(Link& link, const link::Header& header, std::string_view bo
   PrefetchAfter(sequence);
   if (order.link != &link) return false;
   link.OnAnswered(order.sent);
+  const bool refused = header.kind == link::Kind::kRefusal || (order.writes() && TakesNoWrites(header.code));
   if (sequence >= laned_) {
-    if (header.kind == link::Kind::kReply && context_.ReplyFits(body.size()) && router_.Accepts(order, header)) {
+    if (header.kind == link::Kind::kReply && !refused && context_.ReplyFits(body.size()) &&
+        router_.Accepts(order, header)) {
       Land(order);
       TakeReply(order, body, input);
       Wake(InStream(order));
@@ -394,11 +410,13 @@ bool Orders::OnReply(Link& link, const link::Header& header, std::string_view bo
 
   if (header.kind == link::Kind::kNeedsRoom) {
     OnLackedRoom(lane, order, header.mark);
-  } else if (lane.stopped && (header.kind == link::Kind::kRefusal || !order.writes())) {
+  } else if (lane.stopped && (refused || !order.writes())) {
     // A read that has passed the one turned back might show an older state than that will.
-  } else if (header.kind == link::Kind::kRefusal) {
+  } else if (refused) {
     if (header.code == Code::kMoved) link.AskForChart();
     TurnBack(lane, order, Bytes::Copy(body), header.code);
+  } else if (order.withheld && !order.in_doubt) {
+    lane.stopped = true;
   } else if (!router_.Accepts(order, header)) {
     context_.runtime.Count("gateway.read_too_old");
     TurnBack(lane, order, {});
@@ -424,7 +442,8 @@ void Orders::TurnBack(Lane& lane, Order& order, Bytes refusal, Code code) {
   Backdate(trouble, order, order.sent);
   // The bar was against writes that were under way, and goes with the next that leads.
   trouble.retry_at = has_other_way || (order.writes() && code == kBarred) ? context_.now : context_.now + pause;
-  trouble.final = code == Code::kNoSpace && !has_other_way;
+  trouble.final = (code == Code::kNoSpace && !has_other_way) || TakesNoWrites(code);
+  trouble.spares_reads = TakesNoWrites(code);
   trouble.refusal = std::move(refusal);
 }
 
@@ -480,16 +499,37 @@ void Orders::Backdate(Trouble& trouble, const Order& order, Instant since) {
   if (!trouble.overloaded) outage_clock_.Count(trouble.since, context_.now);
 }
 
-bool Orders::Overdue(const Trouble& trouble) const {
-  const Duration waited = context_.now - std::max(trouble.since, context_.ThawedAt());
+bool Orders::Overdue(const Trouble& trouble, const Order& first) const {
+  const Duration waited = Waited(trouble);
   if (trouble.overloaded && !hurried_) return context_.retries.PassedBy(waited, context_.now);
-  return trouble.final || waited >= (hurried_ || trouble.brief ? kHurriedDeadline : context_.options.deadline);
+  const bool brief = trouble.brief || (hurried_ && !first.in_doubt);
+  return trouble.final || waited >= (brief ? kHurriedDeadline : context_.options.deadline);
+}
+
+void Orders::Withhold(const Lane& lane) {
+  if (At(lane.first).withheld && At(lane.last).withheld) return;
+  for (uint64_t i = lane.first; i != lane.last; i += At(i).next) At(i).withheld = true;
+  At(lane.last).withheld = true;
+}
+
+bool Orders::OnlyAsks() {
+  bool asks = false;
+  for (uint64_t i = head_; i < tail_; ++i) {
+    if (At(i).state == State::kDone) continue;
+    if (!At(i).withheld) return false;
+    asks = true;
+  }
+  return asks;
 }
 
 void Orders::GiveUp(Slot slot, Lane& lane, const Bytes& error) {
   if (lane.troubled && !troubles_.at(slot).overloaded) outage_clock_.Count(troubles_.at(slot).since, context_.now);
-  for (uint64_t sequence = lane.first; sequence != kNone; sequence = Unfinished(sequence)) {
+  const bool spares_reads = lane.troubled && troubles_.at(slot).spares_reads;
+  if (std::exchange(lane.troubled, false)) troubles_.erase(slot);
+  for (uint64_t sequence = lane.first; sequence != kNone;) {
     Order& order = At(sequence);
+    sequence = order.next == 0 ? kNone : Unfinished(sequence + order.next);
+    if (spares_reads && !order.writes()) continue;
     if (!abandoned_) context_.runtime.Count(order.in_doubt ? "gateway.write_uncertain" : "gateway.given_up");
     if (order.in_doubt) router_.doubts().insert(slot);
     if (order.in_doubt && order.guarded) written_.Add(slot);
@@ -551,20 +591,13 @@ void Orders::Deliver(Stream* output) {
   while (!empty() && At(head_).state == State::kDone) {
     Order& order = At(head_);
     const bool for_client = output != nullptr && !order.question;
-    const bool kept_as_last = keeps_last_ && head_ + 1 == tail_ && for_client;
-    if (kept_as_last) {
-      outlet_.WriteOks(output, std::exchange(oks, 0));
-      outlet_.Release(output);
-      outlet_.Keep(given(), false);
-    }
     if (order.text.empty() && !order.question) {
       ++oks;
       ++head_;
       continue;
     }
     outlet_.WriteOks(output, std::exchange(oks, 0));
-    if (for_client && !kept_as_last && head_ >= whole_from_ && IsNilOrError(order.text.view()))
-      outlet_.Keep(given(), true);
+    if (for_client && head_ >= whole_from_ && IsNilOrError(order.text.view())) outlet_.Keep(given());
     // Left in the ring, replies stay under its bound.
     if (output != nullptr && output->queued_bytes() >= context_.most_client_reply_bytes) return;
     Bytes reply = std::exchange(order.text, {});

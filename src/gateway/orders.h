@@ -76,10 +76,10 @@ class Orders {
   void AddReply(Bytes reply);
   // The next commands are a new pipeline. If it is to be answered `whole`, the outlet keeps its first nil or error.
   void BeginPipeline(bool whole) { whole_from_ = whole ? tail_ : kNone; }
-  // Whether the outlet keeps the reply to the newest order, and no other. Requires: that ends its pipeline.
-  void set_keeps_last(bool keeps) { keeps_last_ = keeps; }
-  // The client may have given up, and be about to send its commands again. So they wait only a moment longer.
+  // The client may have given up, and be about to send its commands again. So those that wait are soon withheld.
   void Hurry() { hurried_ = true; }
+  // Whether it waits for receipts, and will run nothing more.
+  bool OnlyAsks();
   // The client is gone. What has not been sent never will be.
   void Abandon();
   // Runs when an order fails that later writes of its slot should not pass. Gets the slot and the error.
@@ -123,6 +123,7 @@ class Orders {
     Instant retry_at;
     bool final = false;  // Waiting is of no use.
     bool overloaded = false;
+    bool spares_reads = false;
     bool brief = false;  // It waits for one node, whose place no other can take.
     Bytes refusal;       // The latest from a node.
   };
@@ -172,7 +173,10 @@ class Orders {
   Trouble& Troubled(Slot slot, Lane& lane, bool overloaded = false);
   // Dates the trouble from when the order began to wait.
   void Backdate(Trouble& trouble, const Order& order, Instant since);
-  bool Overdue(const Trouble& trouble) const;
+  Duration Waited(const Trouble& trouble) const { return context_.now - std::max(trouble.since, context_.ThawedAt()); }
+  bool Overdue(const Trouble& trouble, const Order& first) const;
+  // Requires: none of the lane is under way.
+  void Withhold(const Lane& lane);
   // Fails all that the lane holds, and erases it. Requires: none is under way.
   void GiveUp(Slot slot, Lane& lane, const Bytes& error);
   void Retry(bool news);
@@ -194,7 +198,6 @@ class Orders {
   uint64_t whole_from_ = kNone;
   uint64_t questions_answered_ = 0;
   Outlet outlet_{context_.reply_bytes};
-  bool keeps_last_ = false;
   SlotMap<Lane> lanes_;
   std::map<Slot, Trouble> troubles_;
   Instant retry_at_;

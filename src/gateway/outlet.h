@@ -24,12 +24,10 @@ class Outlet {
   // As they were when it began to keep replies back. Empty if it does not.
   const std::optional<Counts>& kept_from() const { return kept_from_; }
   size_t kept_bytes() const { return charge_.bytes(); }
-  bool keeps_nil() const { return keeps_nil_; }
 
-  // The next reply, and all after it, wait for Release. An error counts as a `nil`.
-  void Keep(Counts given, bool nil) {
+  // The next reply, and all after it, wait for Release.
+  void Keep(Counts given) {
     if (!kept_from_) kept_from_ = given;
-    keeps_nil_ |= nil;
   }
   // They are dropped if `stream` is null.
   void Release(Stream* stream) {
@@ -41,7 +39,6 @@ class Outlet {
     std::string().swap(tail_);
     charge_.Clear();
     kept_from_.reset();
-    keeps_nil_ = false;
   }
 
   void Write(Stream& stream, std::string_view bytes) {
@@ -69,7 +66,6 @@ class Outlet {
 
   size_t& memory_;
   std::optional<Counts> kept_from_;
-  bool keeps_nil_ = false;
   std::vector<Bytes> pieces_;
   std::string tail_;
   resp::Charge charge_;

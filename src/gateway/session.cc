@@ -57,7 +57,7 @@ size_t Session::OnInput(const Bytes& input) {
     dispatcher_.gate().OnInput();
     orders().outage_clock().OnArrival(received, context_.now);
     if (AwaitsProof() && consumed_ == received_) NoteReading();
-    dispatcher_.bars().OnInput(context_.now);
+    dispatcher_.bars().OnInput();
     if (call_.OnInput(input.view().substr(received_ - consumed_), consumed_ == received_, owes_replies(),
                       context_.now)) {
       if (orders().outlet().kept_from()) orders().outlet().Release(stream_.get());
@@ -70,13 +70,16 @@ size_t Session::OnInput(const Bytes& input) {
   const size_t consumed = closing_ ? 0 : Consume(input);
   using enum resp::Door::Stop;
   const bool waits = paused_ && !closing_ && heir_ == nullptr && !OutputFull();
+  // In an overload every connection stalls, and so makes its sender's others wait at the gate.
+  const bool has_room = orders().has_room() && !dispatcher_.gate().waiting();
   queue_.OnConsumed(input.size(), consumed,
-                    !waits                                                        ? kNone
-                    : orders().has_room() || dispatcher_.client().has_scan_rate() ? kOwnCommand
-                                                                                  : kLoad);
+                    !waits                                             ? kNone
+                    : has_room || dispatcher_.client().has_scan_rate() ? kOwnCommand
+                                                                       : kLoad);
   if (input_ended_ && !paused_) OnInputEnd();
   if (closing_) return input.size();
   if (input_.bytes() == 0) input_.Set(context_.request_bytes, input.size() - consumed);
+  NoteQuiet();  // A client that waits for each reply is sure to be quiet only until that leaves.
   KeepBeat();
   if (paused_) stream_->PauseInput(!ReadsAhead());
   if (paused_) context_.switchboard.LookAgain(id_);
@@ -88,8 +91,8 @@ size_t Session::Consume(const Bytes& input) {
   const uint64_t received = before + input.size();
   queue_.Excuse(orders().outage_at());
   const bool behind_refusal = before < refused_end_ || (refusing_ && !orders().empty());
-  const bool may_show_pace = !orders().empty() && !dispatcher_.only_loads();
-  refusing_ = queue_.Overdue(input.size(), may_show_pace, orders().WaitAtNode()) > 0 || behind_refusal;
+  refusing_ = queue_.Overdue(input.size(), {!orders().empty(), dispatcher_.only_loads()}, orders().WaitAtNode()) > 0 ||
+              behind_refusal;
   dispatcher_.set_overdue(refusing_);
   if (refusing_) dispatcher_.bars().OnOverload(context_.now);
   paused_ = MustWait();
@@ -163,20 +166,14 @@ void Session::LookLater() {
 }
 
 void Session::ReleaseReplies() {
-  Outlet& outlet = orders().outlet();
-  const bool goes_on =
-      outlet.keeps_nil() &&
-      call_.GoesOn({dispatcher_.idle(), consumed_ == received_ || closing_, paused_ || dispatcher_.has_errand()},
-                   context_.options.deadline, context_.now,
-                   [this] { return context_.shared.lookout->HasInput(*stream_); });
-  const bool only_last = !outlet.keeps_nil() && dispatcher_.idle();
-  const bool tried = only_last && dispatcher_.bars().InTrial(context_.now) && !closing_;
+  const bool goes_on = call_.GoesOn(
+      {dispatcher_.idle(), consumed_ == received_ || closing_, paused_ || dispatcher_.has_errand()},
+      context_.options.deadline, context_.now, [this] { return context_.shared.lookout->HasInput(*stream_); });
   const bool only_slow = !dispatcher_.trail().listening() && call_.IsOnlySlow(orders().outage_at(), context_.now);
-  if (((goes_on && !only_slow && !input_ended_) || tried) && !dropping_ && orders().HasRoomToKeep())
+  if (goes_on && !only_slow && !input_ended_ && !dropping_ && orders().HasRoomToKeep())
     return context_.switchboard.LookAgain(id_);
   if (goes_on && !input_ended_) call_.Expose();
-  if (only_last) dispatcher_.bars().OnTrialOver(orders().written_replies().all, context_.now);
-  outlet.Release(stream_.get());
+  orders().outlet().Release(stream_.get());
 }
 
 Trail::Flow Session::flow() const { return {idle(), consumed_ == received_, paused_, closing_}; }
@@ -255,8 +252,6 @@ bool Session::OnInputEnd() {
 }
 
 void Session::Step(bool news) {
-  orders().set_keeps_last(dispatcher_.bars().InTrial(context_.now) && consumed_ == received_ &&
-                          !dispatcher_.has_errand());
   dispatcher_.Advance(stream_.get(), news);
   if (!stream_) return;
   if (orders().outlet().kept_from()) ReleaseReplies();
@@ -265,9 +260,15 @@ void Session::Step(bool news) {
   if (trail.gone()) return Detach().reset();
   if (!dispatcher_.bars().empty()) SeekProof();
   KeepBeat();
-  may_leave_ = heir_ != nullptr && (!orders().outlet().keeps_nil() || call_.streams()) && dispatcher_.MayLeave();
+  may_leave_ = heir_ != nullptr && (!orders().outlet().kept_from() || call_.streams()) && dispatcher_.MayLeave();
   for (; dropped_ > 0 && dispatcher_.idle() && stream_->queued_bytes() < kErrorBytesAtOnce; --dropped_) {
-    stream_->Write(resp::kNotReading);
+    if (dropped_ > 1) {
+      stream_->Write(resp::kNotReading);
+    } else {
+      // The last is counted among the replies, so that a bar can wait until it is read.
+      orders().AddReply(Bytes(nullptr, resp::kNotReading));
+      dispatcher_.bars().Raise(BarredSlots::kEverySlot, resp::kNotReading, orders().taken());
+    }
   }
   const size_t queued = stream_->queued_bytes();
   output_.Set(context_.reply_bytes, queued >= kSmallBytes ? queued : 0);
@@ -311,6 +312,7 @@ void Session::Tick() {
   if (!stream_) return;
   const Instant now = context_.now;
   if (!dispatcher_.is_stranger()) trusted_at_ = now;
+  dispatcher_.FollowAccount();
   resp::Card& card = dispatcher_.card();
   card.Tick(input_.bytes(), stream_->queued_bytes());
   if (card.must_close()) return Detach().reset();

@@ -32,7 +32,8 @@ struct Shared {
   }
 
   bool RefusesWrites(Instant now) const {
-    return now < refuse_writes_until.load(std::memory_order_relaxed) || (sibling_crashed && sibling_crashed(now));
+    return now < fences->refuse_writes_until.load(std::memory_order_relaxed) ||
+           (sibling_crashed && sibling_crashed(now));
   }
 
   const uint64_t id;
@@ -48,9 +49,7 @@ struct Shared {
   std::atomic<uint64_t> connections_received = 0;  // Also the id of the newest client.
   std::atomic<uint64_t> commands_received = 0;     // Each thread adds its own ten times a second.
   std::atomic<bool> has_siblings = false;          // Other processes of the gateway serve too.
-  // Until then, writes get -UNCERTAIN and are not sent: a library may be repeating what a crashed gateway had sent.
-  std::atomic<Instant> refuse_writes_until{};
-  // The same holds while this says that another process of the gateway has just crashed. Set before any thread starts.
+  // Whether another process of the gateway has just crashed. Set before any thread starts.
   std::function<bool(Instant now)> sibling_crashed;
   // What INFO tells of the use of memory and CPU. Likewise set first.
   std::function<resp::InfoSections()> usage = [] { return resp::InfoSections(); };

@@ -36,6 +36,7 @@ class RecentSlots {
     newer_->Add(slot);
   }
   void Age() { older_ = std::move(newer_); }
+  void DropOlder() { older_.reset(); }
   bool empty() const { return !newer_ && !older_; }
   SlotSet All() const {
     SlotSet all = newer_ ? *newer_ : SlotSet();

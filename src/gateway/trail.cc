@@ -19,6 +19,8 @@ constexpr Duration kShorterThanTimeouts = 250ms;
 // Libraries write a long pipeline in larger pieces.
 constexpr size_t kLeastPiece = 2 * kKiB;
 
+bool IsJedis(const resp::Client& client) { return client.library.starts_with("jedis"); }
+
 }  // namespace
 
 Trail::Trail(Context& context, SessionId session, const ConnectionState& state, const Stream& stream,
@@ -83,6 +85,7 @@ std::optional<FarEnd> Trail::Look() const {
 }
 
 bool Trail::AwaitsReset() const {
+  if (quit_ && wrote_ && !hung_up_) return visible_ ? HasUnread() : context_.now - moved_at_ < kStalledAfter;
   return wrote_ && owed_ && visible_ && context_.now - hung_up_at_ < kResetWithin && !lookout_.FarEndOf(*stream_);
 }
 
@@ -117,7 +120,7 @@ void Trail::OnInput(uint64_t received, bool at_rest) {
   stalled_ = context_.StoodStill() > 2 * kStalledAfter && context_.shared.has_siblings;
   if (stalled_) listens_until_ = now + kReadWithin;
   if (!at_rest) return;
-  moved_at_ = now;
+  const bool paused = now - std::exchange(moved_at_, now) >= kLongestPause;
   call_offset_ = offset;
   call_orders_ = orders_.taken();
   const bool ages = now - aged_at_ >= kLongestPause;
@@ -127,6 +130,7 @@ void Trail::OnInput(uint64_t received, bool at_rest) {
   warned_ |= warning_;
   if (!ages) return;
   aged_at_ = now;
+  older_precede_pause_ = paused;
   orders_.written().Age();
   if (orders_.written().empty()) Forget();
 }
@@ -151,6 +155,9 @@ void Trail::OnQuit() {
 void Trail::OnHangUp(const Flow& flow) {
   if (std::exchange(hung_up_, true)) return;
   hung_up_at_ = context_.now;
+  RestartFences();
+  // Had their replies been left unread, it would have ended with a reset.
+  if (older_precede_pause_ && !HasUnread()) orders_.written().DropOlder();
   owed_ = !flow.closing || !flow.answered || !flow.consumed || (wrote_ && (!stream_->delivered() || HasUnread()));
   replies_at_hang_up_ = Replies();
   // One that means to read on closes its sending side right behind its commands.
@@ -180,6 +187,7 @@ void Trail::LookAfterHangUp(const Flow& flow) {
 
 void Trail::Watch(const Flow& flow) {
   if (std::exchange(replies_, orders_.given().for_client) != orders_.given().for_client) moved_at_ = context_.now;
+  if (!stalled_) prolonged_at_ = moved_at_;
   // Some libraries time a whole call, so a few replies do not end a stall.
   stalled_ = (!flow.answered || flow.paused) && (stalled_ || context_.now - moved_at_ >= kStalledAfter);
   // It is read before the look that answers it.
@@ -191,10 +199,15 @@ void Trail::Watch(const Flow& flow) {
   deserted_ |= may_be_gone() && stalled_;
   const bool has_input = hung_up_ && !flow.closing && !deserted_;
   if (hung_up_ && !has_input && !ended_) Fence(false);
+  if (deserted_ && wrote_ && orders_.OnlyAsks()) {
+    // It may yet get true replies, but its sender must not wait for that.
+    Fence(true);
+    Forget();
+  }
   cut_off_ = cut_off_ && stream_->undelivered_bytes() >= undelivered_;
   const bool doubtful = has_input || (wrote_ && (hung_up_ ? owed_ : stalled_ || cut_off_));
   doubtful ? KeepDoubt(has_input, question) : WithdrawDoubt();
-  if (stalled_) ProlongFences();
+  if (stalled_ && !deserted_) ProlongFences();
   if (hung_up_ && watched_ && doubtful && doubt_ == nullptr) {
     // There is no room for a doubt, and others must not wait.
     deserted_ = closed_ = true;
@@ -204,16 +217,21 @@ void Trail::Watch(const Flow& flow) {
   if (doubtful || flow.paused) context_.switchboard.LookAgain(session_);
 }
 
-// A library that is kept waiting has yet to get to its repeat, or will make another.
+// A library that is kept waiting has yet to get to its repeat.
 void Trail::ProlongFences() {
-  if (context_.now - prolonged_at_ < kStalledAfter && !(deserted_ && watched_)) return;
-  prolonged_at_ = context_.now;
+  if (context_.now - prolonged_at_ < kStalledAfter) return;
+  const Instant since = std::max(std::exchange(prolonged_at_, context_.now), call_began_at_);
   const std::optional<Slot> awaited = orders_.AwaitedSlot();
-  if ((deserted_ && watched_) || (awaited && context_.now - orders_.outage_at() < kStalledAfter)) {
-    fences_.Prolong(sender_, call_began_at_, kSlotCount, context_.now);
+  if (awaited && context_.now - orders_.outage_at() < kStalledAfter) {
+    fences_.Prolong(sender_, call_began_at_, kSlotCount, since, context_.now);
   } else if (awaited && awaited != link::kNoSlot) {
-    fences_.Prolong(sender_, call_began_at_, *awaited, context_.now);
+    fences_.Prolong(sender_, call_began_at_, *awaited, since, context_.now);
   }
+}
+
+// One that gives up waiting will make another.
+void Trail::RestartFences() {
+  if (stalled_) fences_.Restart(sender_, call_began_at_, context_.now);
 }
 
 void Trail::OnResume(const Flow& flow) {
@@ -243,18 +261,17 @@ void Trail::Tick(const Flow& flow) {
   if (!visible_) LookForLostReplies();
   if (!flow.answered || !flow.consumed || cut_off_) return Watch(flow);
   const Duration quiet = context_.now - moved_at_;
-  if (!read_all_ && quiet >= kReadWithin && client_.library.empty()) read_all_ = HasReadAll();
+  // Another machine takes replies for a program that stands still, so only its next calls let the slots age.
+  if (!visible_) return;
+  if (!read_all_ && quiet >= kReadWithin && (client_.library.empty() || IsJedis(client_))) read_all_ = HasReadAll();
   if (hung_up_ || quiet < kLongestPause || context_.now - aged_at_ < kLongestPause) return;
   aged_at_ = context_.now;
-  if (!HasUnread() && stream_->delivered()) Forget();
+  if (HasReadAll()) Forget();
 }
 
-// Jedis closes every connection with a reset, as other sockets do only if replies are unread. Its older releases give
-// no name.
-bool Trail::ResetsByHabit() const {
-  if (client_.library.starts_with("jedis")) return moved_at_ - call_began_at_ < kShorterThanTimeouts;
-  return client_.library.empty() &&
-         read_all_.value_or(!Pipelines() && context_.now - call_began_at_ < kShorterThanTimeouts);
+// The gateway may have seen that all was read. Else only Jedis, which closes every connection so, is trusted.
+bool Trail::ResetIsInnocent() const {
+  return read_all_.value_or(IsJedis(client_) && moved_at_ - call_began_at_ < kShorterThanTimeouts);
 }
 
 bool Trail::Pipelines() const {
@@ -264,14 +281,18 @@ bool Trail::Pipelines() const {
 bool Trail::MayLackReplies(const Flow& flow, End end) {
   if (!flow.answered || !flow.consumed) return true;
   if (replies_while_reading_ == Replies()) return false;
-  if (end == End::kFailed) return owed_ || !ResetsByHabit();
+  if (end == End::kFailed) return owed_ || !ResetIsInnocent();
   if (hung_up_ && owed_) LookAfterHangUp(flow);
   if (hung_up_) return owed_ && !reads_ && !HasReadAll();
-  return !quit_ && (Pipelines() || !HasReadAll());
+  return quit_ ? HasUnread() : Pipelines() || !HasReadAll();
 }
 
 void Trail::OnEnd(const Flow& flow, End end) {
   if (image_) Identify();
+  if (end != End::kHandedOn && !hung_up_) RestartFences();
+  // After a long rest, only a reset says that another machine's client has left replies unread.
+  const bool rested = flow.answered && flow.consumed && context_.now - moved_at_ >= kLongestPause;
+  if (rested && !visible_ && end != End::kFailed && stream_->delivered()) Forget();
   if (end != End::kHandedOn) Fence(wrote_ && MayLackReplies(flow, end));
   WithdrawDoubt();
   watched_.reset();

@@ -43,7 +43,7 @@ class Trail {
   bool ReadsOn() const;
   // Whether it is known, after a hang-up, if the client gets its replies.
   bool settled() const { return !wrote_ || !owed_ || reads_ || closed_ || gave_up_; }
-  // Its socket has just vanished, and a reset may yet show that replies were unread.
+  // Its socket has just vanished, or its call ended in QUIT, and a reset may yet show that replies were unread.
   bool AwaitsReset() const;
   // Whether input must be read though it can't be run, so that its end is seen.
   bool listening() const { return stalled_; }
@@ -85,13 +85,14 @@ class Trail {
   bool FindsHangUp(bool thoroughly) const;
   void LookAfterHangUp(const Flow& flow);
   bool MayLackReplies(const Flow& flow, End end);
-  bool ResetsByHabit() const;
+  bool ResetIsInnocent() const;
   bool Pipelines() const;
   uint64_t Replies() const { return orders_.written_replies().for_client; }
   Sender SenderOfWrites() const;
   void Forget();
   void Fence(bool writes);
   void ProlongFences();
+  void RestartFences();
   void KeepDoubt(bool has_input, uint64_t question);
   void WithdrawDoubt();
 
@@ -136,6 +137,7 @@ class Trail {
   bool stalled_ = false;          // It has waited long enough to give up.
   bool visible_ = false;          // The kernel has described its socket.
   bool cut_off_ = false;  // Its machine has stopped acknowledging replies, so a hang-up would not arrive either.
+  bool older_precede_pause_ = false;  // Of the slots that it has written.
   bool quit_ = false;
   bool hung_up_ = false;
   bool owed_ = false;  // When it hung up.

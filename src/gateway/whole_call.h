@@ -24,6 +24,8 @@ class WholeCall {
   // Returns whether that begins another pipeline. `owed` says that the client lacks some replies.
   bool OnInput(std::string_view piece, bool consumed, bool owed, Instant now) {
     const bool begins = consumed && !(owed && !streams_ && piece_ == Piece::kLarge && now - input_at_ < kLongestGap);
+    overlaps_ = owed ? overlaps_ + (begins ? 1 : 0) : 0;
+    streams_ |= overlaps_ > kMostOverlaps;
     streams_ |= owed && (piece_ == Piece::kLast || (!begins && now - began_at_ > 2 * kTimeout));
     piece_ = piece.size() >= kLargePiece   ? Piece::kLarge
              : piece.size() >= kLeastPiece ? Piece::kMiddling
@@ -71,6 +73,10 @@ class WholeCall {
   static constexpr Duration kLongestGap = 400ms;
   static constexpr Duration kTimeout = 3s;  // The library's default, for writing a pipeline and again for its replies.
 
+  // Pieces of one call seldom end between two commands.
+  static constexpr uint64_t kMostOverlaps = 2;
+
+  uint64_t overlaps_ = 0;  // How many pipelines have begun since the client last had all replies.
   Instant began_at_;
   Instant input_at_;
   Piece piece_ = Piece::kLast;

@@ -55,7 +55,13 @@ Socket::Socket(Scheduler& scheduler, Links& links, Loop& loop, HostId host, Addr
 
 std::unique_ptr<Stream> Socket::MakeStream() { return std::make_unique<Handle>(shared_from_this()); }
 
-size_t Socket::InputOf(const Stream& stream) { return static_cast<const Handle&>(stream).socket().received_.size(); }
+// A kernel has what is sent within its machine as soon as it is sent.
+size_t Socket::InputOf(const Stream& stream) {
+  const Socket& own = static_cast<const Handle&>(stream).socket();
+  const Socket* peer = own.peer_.get();
+  if (peer == nullptr || peer->host_ != own.host_) return own.received_.size();
+  return own.received_.size() + peer->Unacknowledged() + peer->queued_.size() - peer->queued_sent_;
+}
 
 size_t Socket::UnreadOutputOf(const Stream& stream) {
   const Socket* peer = static_cast<const Handle&>(stream).socket().peer_.get();

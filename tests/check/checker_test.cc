@@ -271,12 +271,15 @@ TEST(Checker, NoWriteIsAcceptedBehindOneThatWillBeSentAgain) {
   ExpectRight({Set(0, 5, "a").Sent(1).Refused("OVERLOADED"), Set(0, 5, "b").Sent(2)});
 }
 
-TEST(Checker, AWriteIsLeftOutOnlyBehindARefusal) {
-  const Op left_out = Set(1, 9, "b").Sent(2).Refused("LEFTOUT");
-  const Op refused = Set(0, 5, "a").Sent(1).Refused("CLUSTERDOWN");
-  ExpectRight({refused, left_out, Set(6, 10, "c").Sent(3)});
-  EXPECT_FALSE(Check({refused, left_out, Set(4, 10, "c").Sent(3)}).ok());
-  EXPECT_FALSE(Check({left_out}).ok());
+TEST(Checker, AWriteIsLeftOutOnlyAtTheEndOfHalfASecondOfRefusals) {
+  const auto left_out = [](int64_t start, int64_t end) { return Set(start, end, "b").Sent(start).Refused("LEFTOUT"); };
+  const Op refused = Set(1, 505, "a").Sent(1).Refused("CLUSTERDOWN");
+  ExpectRight({refused, left_out(2, 509), left_out(506, 509), left_out(507, 509), Set(508, 510, "c").Sent(508)});
+  EXPECT_FALSE(Check({refused, left_out(2, 509), Set(504, 510, "c").Sent(3)}).ok());
+  EXPECT_FALSE(Check({left_out(2, 509)}).ok());
+  EXPECT_FALSE(Check({Set(1, 5, "a").Sent(1).Refused("CLUSTERDOWN"), left_out(2, 9)}).ok());
+  EXPECT_FALSE(Check({refused, Set(506, 507, "c").Sent(2), left_out(508, 509)}).ok());
+  EXPECT_FALSE(Check({refused, left_out(506, 507), left_out(508, 509)}).ok());
 }
 
 TEST(Checker, ClockUncertaintyExcusesOnlyWhatItCovers) {
@@ -380,6 +383,11 @@ TEST(Checker, AGatewayFencesOnlyAfterAClientWentWithoutAReply) {
   EXPECT_FALSE(Check({lost, Set(12'000, 12'001, "b").Refused("FENCED")}, options).ok());
   const Op outage = Get(3, 5000, kAbsent).Refused("CLUSTERDOWN");
   ExpectRight({lost, outage, Set(12'000, 12'001, "b").Refused("FENCED")}, options);
+  EXPECT_FALSE(Check({lost, outage, Set(17'000, 17'001, "b").Refused("FENCED")}, options).ok());
+  EXPECT_FALSE(Check({lost, Get(9000, 9500, kAbsent), Set(12'000, 12'001, "b").Refused("FENCED")}, options).ok());
+  ExpectRight({lost, Get(9000, 9500, kAbsent).Sent(1).Refused("ABANDONED").Uncertain(),
+               Set(19'000, 19'001, "b").Refused("FENCED")},
+              options);
   Operation elsewhere = Set(3, 4, "b").Refused("FENCED");
   elsewhere.keys = {"other"};
   EXPECT_FALSE(Check({lost, elsewhere}, options).ok());

@@ -31,7 +31,7 @@ HEAVY_LOAD = ("--mix=large", "--meters=20", "--rate=300")
 NODE_ROLES = ("write", "merge", "backup")
 # Only says when to stop waiting for something that should take a second or two.
 DEADLINE = 90
-ERRORS_OF_FAULTS = {"MOVED", "CLUSTERDOWN", "UNCERTAIN", "OVERLOADED", "LEFTOUT",
+ERRORS_OF_FAULTS = {"MOVED", "CLUSTERDOWN", "UNCERTAIN", "OVERLOADED",
                     "LOST", "TIMEOUT", "BARRIER", "BACKLOG", "NOTSENT"}  # These are the loads' own words, not replies.
 
 

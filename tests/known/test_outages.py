@@ -29,16 +29,6 @@ def test_deleting_old_keys_frees_a_disk_that_lost_room_while_its_node_was_down()
     simulate_with_control("OldKeysAreDeletedBehindABacklogWhoseHolderLostRoomWhileDown")
 
 
-@known("OV1", seconds=4, strict=True)
-def test_a_bulk_load_is_only_slowed_beside_a_surge():
-    simulate_with_control("ABulkLoadRunsBesideASurge")
-
-
-@known("OV1", seconds=4, strict=True)
-def test_a_surge_of_nothing_but_writes_is_refused_in_time():
-    simulate_with_control("ASurgeSendsNothingButWrites")
-
-
 @known("FC3", seconds=1, strict=True)
 def test_a_plain_salvage_keeps_writes_though_the_controller_has_an_old_image():
     simulate_with_control("EtcdAndTheControllersFolderReturnOnOneOldImage")

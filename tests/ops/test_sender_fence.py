@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 import redis
 
-from ops.test_gateway import SHAPE, Client, by_hand
+from ops.gateways import SHAPE, Client, by_hand
 from support.cluster import Cluster, wait_until
 from support.isolated import IsolatedCluster
 
@@ -70,11 +70,21 @@ def test_a_client_that_reads_its_replies_is_not_fenced(gateway, way, end):
             client.socket.shutdown(socket.SHUT_WR)
         assert client.line() == f":{count}"
         if end == "reset":  # As Jedis closes.
-            assert client.ask("PING") == "+PONG"
+            assert client.ask("CLIENT SETINFO LIB-NAME jedis") == "+OK"
             client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         if end == "quit":
             client.send("QUIT\r\n")
         client.close()
+
+
+@WAYS
+def test_a_pipeline_that_ends_in_quit_is_fenced_only_if_its_replies_are_left_unread(gateway, way):
+    client = connect(gateway, way)
+    client.send(f"INCR quit-{way}\r\nQUIT\r\n")
+    assert client.input.read() == b":1\r\n+OK\r\n"
+    hang_up_on_reply(connect(gateway, way), f"INCR quit-{way}\r\nQUIT")
+    repeat = connect(gateway, way)
+    assert repeat.ask(f"INCR quit-{way}").startswith("-UNCERTAIN") and repeat.ask(f"GET quit-{way}") == "2"
 
 
 @pytest.mark.parametrize("pooled", [False, True])

@@ -14,14 +14,14 @@ class AtTheDoor : public testing::Test {
 
   AtTheDoor() {
     for (int i = 0; i < 100; ++i) {
-      paced.Overdue(100, true);
+      paced.Overdue(100, {true});
       paced.OnConsumed(100, 100, Door::Stop::kNone);
     }
   }
   size_t OverdueAfter(Duration wait, Door::Stop stop) {
     for (const Instant end = world.Now() + wait; world.Now() < end; world.RunFor(100ms))
       paced.OnConsumed(kWaiting, 0, stop);
-    return paced.Overdue(kWaiting, true);
+    return paced.Overdue(kWaiting, {true});
   }
   void StopLoader() { loader.OnConsumed(kWaiting, 0, Door::Stop::kLoad); }
 
@@ -37,7 +37,7 @@ TEST_F(AtTheDoor, AClientThatWaitsAloneIsNotRefused) { EXPECT_EQ(OverdueAfter(1m
 TEST_F(AtTheDoor, ALongScanIsNoOverload) {
   StopLoader();
   EXPECT_EQ(OverdueAfter(1min, Door::Stop::kOwnCommand), 0U);
-  EXPECT_EQ(loader.Overdue(kWaiting, true), 0U);
+  EXPECT_EQ(loader.Overdue(kWaiting, {true}), 0U);
 }
 
 TEST_F(AtTheDoor, AFreezeIsNoOverload) {
@@ -47,7 +47,7 @@ TEST_F(AtTheDoor, AFreezeIsNoOverload) {
   host.Pause(true);
   world.RunFor(5s);
   host.Pause(false);
-  EXPECT_EQ(paced.Overdue(kWaiting, true), 0U);
+  EXPECT_EQ(paced.Overdue(kWaiting, {true}), 0U);
   EXPECT_EQ(OverdueAfter(900ms, Door::Stop::kLoad), 0U);
   EXPECT_EQ(OverdueAfter(200ms, Door::Stop::kLoad), kWaiting);
 }
@@ -56,7 +56,7 @@ TEST_F(AtTheDoor, ALoaderIsRefusedWithTheOthersButDoesNotKeepTheRefusalsGoing) {
   StopLoader();
   EXPECT_EQ(OverdueAfter(2s, Door::Stop::kLoad), kWaiting);
   world.RunFor(900ms);
-  EXPECT_EQ(loader.Overdue(kWaiting, true), kWaiting);
+  EXPECT_EQ(loader.Overdue(kWaiting, {true}), kWaiting);
   world.RunFor(200ms);
   EXPECT_FALSE(door.refusing());
 }

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from ops.gateways import Client
 from ops.test_archive import ROWS, export, listing, load, read, refusal, small_cluster
-from ops.test_gateway import Client
 from support.cluster import TERCET, Cluster, tercet, wait_until
 from upgrade.rolling import NEWEST_VERSION, in_upgrade_order, program_of, restart, upgrade
 

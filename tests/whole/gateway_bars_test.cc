@@ -38,16 +38,54 @@ TEST_F(GatewayBars, AClientThatAnswersEachRefusalAtOnceIsServedAgain) {
   while (app.Call({"SET", "k", "v"}) != "OK") ASSERT_LT(world.Now() - began, 1s);
 }
 
-TEST_F(GatewayBars, ARestartDropsNoReplyThatIsKeptBack) {
-  RaiseBar(app);
-  std::string reply = "-";
-  while (reply.starts_with('-')) {
-    app.Send({"SET", "k", "v"});
-    reply = app.Next(20ms);
+TEST_F(GatewayBars, NoWritePassesARefusalAtAnyPaceOfAClientThatReadsJustAfterItWrites) {
+  for (Duration gap = 10ms; gap < 400ms; gap += 7ms) {
+    PlainClient client(cluster, gateway);
+    RaiseBar(client);
+    int answered = 0;
+    int sent_at_refusal = 0;
+    std::string reply;
+    for (int sent = 1; reply != "OK"; ++sent, world.RunFor(gap)) {
+      ASSERT_LT((sent - 20) * gap, 1s);
+      client.Send({"SET", "k", "v"});
+      client.stream().PauseInput(false);
+      world.RunFor(1us);
+      client.stream().PauseInput(true);
+      while (client.replies_waiting() > 0) {
+        reply = client.Next();
+        if (reply.starts_with("-OVERLOADED")) sent_at_refusal = sent;
+        ASSERT_TRUE(++answered > sent_at_refusal || reply != "OK") << gap / 1ms;
+      }
+    }
   }
-  ASSERT_EQ(reply, "(no reply)");
+}
+
+TEST_F(GatewayBars, ARestartDropsNoReplyThatIsKeptBack) {
+  const std::string slow = KeyElsewhere("k");
+  ASSERT_EQ(app.Call({"SET", slow, "v"}), "OK");
+  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf(slow)), {.delay = 50ms});
+  RaiseBar(app);
+  app.stream().Write("SET k v\r\nGET " + slow + "\r\n");
+  ASSERT_EQ(app.Next(20ms), "(no reply)");
   gateway.Restart();
   EXPECT_THAT(app.Next(), StartsWith("-OVERLOADED"));
+  EXPECT_EQ(app.Next(), "v");
+}
+
+TEST_F(GatewayBars, NoWritePassesOneThatWasDroppedWhileItsClientReadNothing) {
+  ASSERT_EQ(app.Call({"SET", "k", "first"}), "OK");
+  app.stream().PauseInput(true);
+  constexpr size_t kEchoes = 400;
+  for (size_t i = 0; i < kEchoes; ++i) app.Send({"ECHO", std::string(10 * kKiB, 'e')});
+  app.Send({"SET", "k", "dropped"});
+  ASSERT_TRUE(world.RunUntil([this] { return gateway.counter("gateway.pipeline_cut_off") == 1; }, 30s));
+  world.RunFor(1s);
+  app.stream().PauseInput(false);
+  size_t behind = 0;
+  for (; app.replies_waiting() <= kEchoes; ++behind, world.RunFor(5us)) app.Send({"SET", "k", "behind"});
+  for (size_t i = 0; i <= kEchoes + behind; ++i) ASSERT_NE(app.Next(), "OK");
+  world.RunFor(1s);
+  EXPECT_EQ(app.Call({"SET", "k", "last"}), "OK");
 }
 
 TEST_F(GatewayBars, AClientThatWritesByItsOwnClockIsServedAgain) {

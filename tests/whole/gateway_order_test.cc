@@ -157,6 +157,7 @@ TEST_F(GatewayOrder, ABarLastsForAsLongAsItsPipelineIsOnItsWay) {
     app.stream().Write(i < 4 ? " behind\r\nSET k" : " behind\r\n");
     ASSERT_THAT(app.Next(), StartsWith("-CLUSTERDOWN\t"));
   }
+  world.RunFor(1ms);  // A write that came at once might have crossed the refusal.
   EXPECT_EQ(app.Call({"SET", "k", "after"}), "OK");
 }
 

@@ -1,5 +1,6 @@
 // A library that hangs up on a pipeline which an outage holds, and sends it again, applies no write twice.
 
+#include "base/slot.h"
 #include "resp/protocol/bounds.h"
 #include "whole/harness/gateway_script.h"
 
@@ -242,6 +243,72 @@ class GatewayLosesAConnection : public GatewayScript {
 
 TEST_F(GatewayLosesAConnection, AClientThatHadItsRepliesIsNotFenced) {
   for (int i = 1; i <= 20; ++i) ASSERT_EQ(PlainClient(cluster, gateway).Call({"INCR", "n"}), ":" + std::to_string(i));
+}
+
+TEST_F(GatewayLosesAConnection, SlowCallsLengthenItsFenceOnlyByTheTimeThatTheyTake) {
+  PlainClient next(cluster, gateway);
+  ASSERT_EQ(app.Call({"INCR", "n"}), ":1");
+  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf("n")), {.delay = 300ms});
+  app.Send({"INCR", "n"});
+  world.RunFor(500ms);
+  app.Close();
+  const Instant lost = world.Now();
+  for (world.RunFor(1s); next.Call({"INCR", "n"}).starts_with("-UNCERTAIN"); world.RunFor(1s)) {
+    ASSERT_EQ(next.Call({"GET", "n"}), "2");
+    ASSERT_LT(world.Now() - lost, 2 * gateway::Fences::kLength);
+  }
+  EXPECT_GT(world.Now() - lost, 13s);
+}
+
+TEST_F(GatewayLosesAConnection, AResetFencesAClientWithNoNameHoweverSoonOrLateItComes) {
+  sim::Host& remote = world.AddHost("remote");
+  Runtime& runtime = remote.Boot();
+  ASSERT_EQ(app.Call({"GET", "k"}), "(nil)");
+  for (const Duration unread_for : {Duration(20ms), Duration(1min)}) {
+    const probe::Command count{"INCR", std::to_string(unread_for / 1ms)};
+    PlainClient first(cluster, runtime, gateway.address());
+    first.stream().PauseInput(true);
+    first.Send(count);
+    world.RunFor(unread_for);
+    ASSERT_EQ(app.Call({"GET", count[1]}), "1");
+    world.ResetConnections(remote, gateway.host());
+    world.RunFor(1ms);
+    EXPECT_THAT(PlainClient(cluster, runtime, gateway.address()).Call(count), StartsWith("-UNCERTAIN")) << count[1];
+  }
+}
+
+TEST_F(GatewayLosesAConnection, ALostWatchIsRememberedThroughACrowdOfDoubtsAndAnotherSendersFences) {
+  Lose({{"WATCH", "{k}"}});
+  PlainClient next(cluster, gateway);
+  gateway::Fences& fences = *gateway.shared().fences;
+  world.RunFor(12s);
+  for (uint64_t client = 1000; client < 2000; ++client) fences.PostDoubt({.host = 2}, client, gateway.runtime().Now());
+  for (int i = 0; i < 300; ++i, world.RunFor(1s))
+    fences.Raise({.sender = {.host = 2}, .unfinished = {.watched_slot = 1, .multi_slot = 1}}, gateway.runtime().Now());
+  EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayLosesAConnection, MoreProgramsThanTheFencesHavePlacesForShutOutOnlyTheirOwnUser) {
+  gateway::Fences& fences = *gateway.shared().fences;
+  const auto burst = [&](const std::string& key, auto sender_of) {
+    for (uint64_t i = 1; i <= 1000; ++i)
+      fences.Raise({.sender = sender_of(i), .written = {SlotOf(key)}}, gateway.runtime().Now());
+  };
+  burst("a", [](uint64_t i) { return gateway::Sender{.user = 2, .program = i}; });
+  EXPECT_EQ(app.Call({"INCR", "a"}), ":1");
+  for (const char* key : {"b", "c"}) {
+    world.RunFor(2min);
+    burst(key, [](uint64_t i) { return gateway::Sender{.host = 2 * i}; });
+  }
+  EXPECT_EQ(app.Call({"INCR", "b"}), ":1");
+}
+
+TEST_F(GatewayLosesAConnection, ARestartDoesNotForgetThatACrashMayHaveTakenItsWatch) {
+  gateway.shared().fences->refuse_writes_until = gateway.runtime().Now() + 10s;
+  world.RunFor(20s);
+  gateway.Restart();
+  world.RunFor(1s);
+  EXPECT_THAT(Transact(app), StartsWith("-UNCERTAIN"));
 }
 
 TEST_F(GatewayLosesAConnection, TheRestOfItsTransactionDoesNotRunAlone) {

@@ -122,7 +122,7 @@ TEST_F(GatewayService, ARestartKeepsEachConnectionAsItWas) {
 }
 
 TEST_F(GatewayService, AfterACrashItSendsNoWriteForAWhile) {
-  gateway.shared().refuse_writes_until = gateway.runtime().Now() + 10s;
+  gateway.shared().fences->refuse_writes_until = gateway.runtime().Now() + 10s;
   EXPECT_THAT(app.Call({"SET", "k", "v"}), StartsWith("-UNCERTAIN"));
   EXPECT_EQ(app.Call({"GET", "k"}), "(nil)");
   world.RunFor(10s);

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "base/slot.h"
+#include "gateway/whole_call.h"
 #include "whole/harness/gateway_script.h"
 
 namespace tercet::whole {
@@ -117,6 +118,15 @@ TEST_F(GatewayWaits, ANilNeitherSilencesNorEndsAPipelineThatIsOnlySlow) {
   EXPECT_EQ(app.Next(1s), "(nil)");
   for (int i = 1; i < 2 * kRounds; ++i) app.Next();
   EXPECT_EQ(app.Next(), std::to_string(kRounds));
+}
+
+TEST(WholeCall, AClientThatKeepsSendingWhileItIsOwedRepliesIsNotClosedForGoRedis) {
+  for (const int pieces : {2, 4}) {
+    gateway::WholeCall call;
+    for (int i = 0; i < pieces; ++i) call.OnInput(std::string(2 * kKiB, '\n'), true, i > 0, Instant());
+    call.Expose();
+    EXPECT_EQ(call.MustClose(Instant(2700ms), Instant(2700ms)), pieces == 2);
+  }
 }
 
 TEST_F(GatewayWaits, AMalformedWriteVouchesForNoBackup) {

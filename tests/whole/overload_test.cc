@@ -106,6 +106,22 @@ TEST_P(Overload, BulkLoadsThatComeLineByLineAreOnlySlowed) {
   EXPECT_EQ(rest.refused + rest.failed, 0U);
 }
 
+TEST_P(Overload, ABulkLoadIsOnlySlowedThoughOthersAreRefused) {
+  Connect(3);
+  Run(capacity / 2, 1s);
+  OpenLoad bulk(world, gateway.runtime(), GetParam() ? gateway.address() : cluster.AddressOf(owner), cluster.TagIn(0));
+  bulk.SetRate(capacity);
+  Run(3 * capacity, 15s);
+  const Tally others = Run(3 * capacity, 4s);
+  EXPECT_GT(others.refused, capacity);
+  EXPECT_GT(others.served, capacity);
+  EXPECT_LT(others.longest, 1500ms);
+  Tally load;
+  bulk.MoveTallyTo(load);
+  EXPECT_GT(load.served, capacity);
+  EXPECT_EQ(load.refused + load.failed, 0U);
+}
+
 TEST_P(Overload, HundredsOfPipelinesAtOnceDoNotSilenceTheOwner) {
   Connect(300);
   world.RunFor(100ms);
@@ -158,6 +174,32 @@ TEST_P(OverloadedGateway, LetsNoWriteThatItHoldsBehindAWatchPassARefusal) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Clients, OverloadedGateway, testing::Values(true));
+
+class LoneClient : public GatewayScript {
+ protected:
+  LoneClient() : GatewayScript({}, {.deadline = 2s}) {}
+
+  // Each write waits for the read before it, so one connection can send more than is served.
+  void Send(int pieces, int pairs) {
+    world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf("n")), {.delay = 1ms});
+    for (int piece = 0; piece < pieces; ++piece, world.RunFor(2ms)) {
+      for (int i = 0; i < pairs; ++i) app.stream().Write("INCR n\r\nGET n\r\n");
+    }
+  }
+};
+
+TEST_F(LoneClient, IsRefusedIfItKeepsSendingMoreThanIsServed) {
+  Send(2000, 16);
+  EXPECT_GT(gateway.counter("door.input_refused"), 0U);
+}
+
+TEST_F(LoneClient, IsNotRefusedForOneLongPipeline) {
+  Send(200, 1);
+  Send(1, 20'000);
+  world.RunFor(6s);
+  EXPECT_LT(app.replies_waiting(), 20'000U);
+  EXPECT_EQ(gateway.counter("door.input_refused"), 0U);
+}
 
 class BusyHeir : public Script {
  protected:

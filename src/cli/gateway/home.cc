@@ -58,7 +58,7 @@ Result<Home> Home::Open(const std::string& path) {
 std::string Home::SocketPath() const { return fmt::format("/proc/self/fd/{}/hand-over", folder_.get()); }
 
 Result<std::shared_ptr<gateway::Fences>> Home::OpenFences() const {
-  const std::string path = path_ + "/fences";
+  const std::string path = path_ + "/sender-fences";
   posix::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!file || ftruncate(file.get(), sizeof(gateway::Fences)) != 0) return posix::SystemFailure("can't write", path);
   const int error = posix_fallocate(file.get(), 0, sizeof(gateway::Fences));
@@ -106,8 +106,9 @@ std::optional<std::vector<std::string>> Home::ReadNotes() const {
   std::vector<std::string> notes;
   for (const Marker& marker : FindMarkers()) {
     const std::string text = ReadWholeFile(marker.path).value_or("");
-    if (text.size() < sizeof(uint64_t) || flock(marker.file.get(), LOCK_SH | LOCK_NB) == 0) continue;
-    if (LoadRaw<uint64_t>(text.data()) != Hash(notes.emplace_back(text, sizeof(uint64_t)))) return std::nullopt;
+    if (flock(marker.file.get(), LOCK_SH | LOCK_NB) == 0) continue;
+    const std::string& note = notes.emplace_back(text, std::min(text.size(), sizeof(uint64_t)));
+    if (!note.empty() && LoadRaw<uint64_t>(text.data()) != Hash(note)) return std::nullopt;
   }
   return notes;
 }

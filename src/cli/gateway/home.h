@@ -40,7 +40,7 @@ class Home {
 
   // A marker also holds its process's note for the others.
   void WriteNote(const std::string& note);
-  // Those of the others that run. Nothing if one is being written just now.
+  // One for each other that runs, empty if it has written none. Nothing if one is being written just now.
   std::optional<std::vector<std::string>> ReadNotes() const;
   bool alone() const { return others_.empty(); }
 

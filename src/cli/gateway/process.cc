@@ -191,21 +191,21 @@ class Process {
                  fmt::format("an earlier process of this gateway did not stop in order, so writes get -UNCERTAIN for "
                              "{}: clients may send again what it had passed on",
                              FormatDuration(kRefuseAfterCrash)));
-    shared_->refuse_writes_until = runtime_.Now() + kRefuseAfterCrash;
+    shared_->fences->refuse_writes_until = runtime_.Now() + kRefuseAfterCrash;
     Tally();
   }
 
   void TellSiblings(bool leaves) {
     siblings_told_ = runtime_.Now();
-    const bool stays = options_.gateway.tls || (replaced_at_ && siblings_told_ - *replaced_at_ > kHurryAfter);
-    if (!stays || (!leaves && home_.alone())) return siblings_.Exchange(std::nullopt, siblings_told_);
+    const bool hands_over = suitor_ || (replaced_at_ && siblings_told_ - *replaced_at_ <= kHurryAfter);
+    const Siblings::Standing standing{.leaves = leaves, .hands_over = hands_over && !options_.gateway.tls};
     std::set<gateway::Sender> senders;
     Instant awake = siblings_told_;
     for (const Seat& seat : seats_) {
       senders.insert(seat.census.health.senders.begin(), seat.census.health.senders.end());
       awake = std::min(awake, seat.awake);
     }
-    siblings_.Exchange(SiblingNote{awake.time_since_epoch().count(), {senders.begin(), senders.end()}}, siblings_told_);
+    siblings_.Exchange({awake.time_since_epoch().count(), {senders.begin(), senders.end()}}, standing, siblings_told_);
   }
 
   // One that comes while another's fate is open is hung up on, and asks again.
@@ -281,8 +281,9 @@ class Process {
     // Until the cluster answers, no library can log in and send again.
     has_reached_ |= figures_.health.trouble.empty();
     shared_->fences->KeepTime(now, has_reached_);
-    if (home_.has_crashes() && !figures_.health.trouble.empty()) shared_->refuse_writes_until = now + kRefuseAfterCrash;
-    if (now >= shared_->refuse_writes_until.load()) home_.ForgetCrashes();
+    if (home_.has_crashes() && !figures_.health.trouble.empty())
+      shared_->fences->refuse_writes_until = now + kRefuseAfterCrash;
+    if (now >= shared_->fences->refuse_writes_until.load()) home_.ForgetCrashes();
   }
 
   void Tally() {

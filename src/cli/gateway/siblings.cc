@@ -9,33 +9,44 @@ constexpr Duration kShortestTimeout = 800ms;  // After which a library repeats a
 
 }  // namespace
 
-void Siblings::Exchange(std::optional<SiblingNote> own, Instant now) {
-  if (!own && home_.alone() && !had_company_) return;
+void Siblings::Exchange(SiblingNote own, Standing standing, Instant now) {
+  const bool company = standing.leaves || !home_.alone();
+  if (!company && !had_company_) return;
+  resp::Roster& roster = shared_.activity.roster;
+  if (!std::exchange(had_company_, true)) {
+    roster.known_as_of.Set({});
+    shared_.has_siblings = true;
+  }
   const std::optional<std::vector<std::string>> texts = home_.ReadNotes();
   if (!texts) return;
-  shared_.has_siblings = !texts->empty();
-  had_company_ = own || !texts->empty();
+  shared_.has_siblings = had_company_ = company || !texts->empty();
+  Instant as_of = had_company_ ? now : Instant::max();
   std::vector<SiblingNote> notes;
   std::vector<resp::RosterNote> rosters;
   for (const std::string& text : *texts) {
-    Result<SiblingNote> note = Decode<SiblingNote>(Bytes::Copy(text));
-    if (!note) continue;
-    rosters.push_back(std::exchange(note->roster, {}));
-    notes.push_back(std::move(*note));
+    SiblingNote& note = notes.emplace_back(Decode<SiblingNote>(Bytes::Copy(text)).value_or(SiblingNote()));
+    rosters.push_back(std::exchange(note.roster, {}));
+    as_of = std::min(as_of, Instant(Duration(note.listed_ns)));
   }
   Doubt(notes, now);
-  resp::RosterNote roster = shared_.activity.roster.Exchange(std::move(rosters), own.has_value());
-  SiblingNote note = std::move(own).value_or(SiblingNote());
-  note.roster = std::move(roster);
-  home_.WriteNote(Encode(note));
+  const bool lists = had_company_ && !standing.hands_over;
+  own.roster = roster.Exchange(std::move(rosters), lists);
+  own.listed_ns = lists ? now.time_since_epoch().count() : 0;
+  roster.known_as_of.Set(as_of);
+  home_.WriteNote(Encode(own));
 }
 
-// They are not renewed. What that process had passed on is repeated before they lapse, and it drops the rest on waking.
+// They last until that process wakes, and judges its clients itself, or ends.
 void Siblings::Doubt(const std::vector<SiblingNote>& notes, Instant now) {
   auto before = std::exchange(doubts_, {});
   for (const SiblingNote& note : notes) {
     if (now - Instant(Duration(note.awake_ns)) < kShortestTimeout) continue;
-    if (doubts_.insert(before.extract(note.awake_ns)).inserted) continue;
+    const auto renewed = [&](gateway::Fences::Fence* doubt) { return shared_.fences->Renew(*doubt, shared_.id, now); };
+    if (const auto known = before.find(note.awake_ns);
+        known != before.end() && std::ranges::all_of(known->second, renewed)) {
+      doubts_.insert(before.extract(known));
+      continue;
+    }
     for (const gateway::Sender& sender : note.senders) {
       gateway::Fences::Fence* doubt = shared_.fences->PostDoubt(sender, shared_.id, now);
       if (doubt == nullptr) break;

@@ -14,8 +14,12 @@ class Siblings {
  public:
   Siblings(Home& home, gateway::Shared& shared) : home_(home), shared_(shared) {}
 
-  // Call it several times a second. `own` is null while no other process need know this one's connections.
-  void Exchange(std::optional<SiblingNote> own, Instant now);
+  struct Standing {
+    bool leaves = false;      // So another process may begin to serve at any moment.
+    bool hands_over = false;  // Its connections are on their way to that one, so no list of them would hold.
+  };
+  // Call it several times a second. It completes the note.
+  void Exchange(SiblingNote own, Standing standing, Instant now);
 
  private:
   void Doubt(const std::vector<SiblingNote>& notes, Instant now);

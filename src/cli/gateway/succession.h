@@ -36,6 +36,7 @@ struct SiblingNote {
   int64_t awake_ns = 0;  // All its threads have run since then.
   std::vector<gateway::Sender> senders;
   resp::RosterNote roster;
+  int64_t listed_ns = 0;  // The roster has every connection that was open then.
 };
 
 }  // namespace tercet::cli

@@ -81,6 +81,12 @@ void Card::Enrol(Roster& roster, const Client& client, const Address& local) {
   place_ = roster.cards_.emplace(client.id, this);
 }
 
+void Card::Inherit(std::optional<std::string> user, Duration age) {
+  age_.Set(static_cast<uint64_t>(age / 1s));
+  const std::lock_guard lock(mutex_);
+  if (user) face_.user = std::move(*user);
+}
+
 void Card::Withdraw() {
   if (Roster* roster = std::exchange(roster_, nullptr)) {
     const std::lock_guard lock(roster->mutex_);

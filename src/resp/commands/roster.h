@@ -18,6 +18,9 @@ namespace tercet::resp {
 template <class T>
 class Published {
  public:
+  Published() = default;
+  explicit Published(T value) : value_(value) {}
+
   T get() const { return value_.load(std::memory_order_relaxed); }
   void Set(T value) { value_.store(value, std::memory_order_relaxed); }
   void Add(T amount) { Set(get() + amount); }
@@ -51,6 +54,8 @@ class Card {
   // For the connection's own thread.
 
   void Enrol(Roster& roster, const Client& client, const Address& local);
+  // From the process that had the connection before.
+  void Inherit(std::optional<std::string> user, Duration age);
   void Withdraw();
   // The client has logged in, or has said something of itself.
   void Show(const Client& client);
@@ -121,6 +126,8 @@ class Roster {
   void ForEachElsewhere(absl::FunctionRef<bool(const RosterNote::Sketch&)> kills);
   // How many of those are to be killed, and still open.
   size_t pending_kills();
+  // Those are known as they were at this time or later. It is the end of time while there can be none.
+  Published<Instant> known_as_of{Instant::max()};
   // Takes the notes of all other processes, and gives this one's.
   RosterNote Exchange(std::vector<RosterNote> others, bool shows_connections);
 

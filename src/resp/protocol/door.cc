@@ -29,14 +29,19 @@ void Door::EndTurn() {
 
 bool Door::Queue::paced() const { return small_inputs_ >= kInputsToShowPace; }
 
-size_t Door::Queue::Overdue(size_t bytes, bool may_show_pace, Duration wait_inside) {
-  shows_pace_ = arrivals_.empty() && may_show_pace && !in_command_ && bytes > 0 && bytes < kLeastBlock;
+// One that waits alone may just have sent a long pipeline, unless it keeps up its pace.
+bool Door::Queue::competes() const {
+  return !arrivals_.empty() && (door_.queues_ > 1 || (!door_.spares_loners_ && small_arrivals_ >= kInputsToShowPace));
+}
+
+size_t Door::Queue::Overdue(size_t bytes, Client client, Duration wait_inside) {
+  if (client.only_loads) return 0;
+  shows_pace_ = arrivals_.empty() && client.awaits_replies && !in_command_ && bytes > 0 && bytes < kLeastBlock;
   if (stop_ == Stop::kOwnCommand) Excuse(door_.runtime_.Now());
-  const bool competes = !arrivals_.empty() && door_.queues_ > 1;
-  if (competes || wait_inside > Duration()) {
+  if (competes() || wait_inside > Duration()) {
     const Instant now = door_.NoteMotion();
     WaitLimit& limit = door_.wait_limit_;
-    const Duration waited = std::max(competes ? now - arrivals_.front().at : Duration(), wait_inside);
+    const Duration waited = std::max(competes() ? now - arrivals_.front().at : Duration(), wait_inside);
     const bool behind = waited > limit.shortest();
     if (behind && std::exchange(behind_until_, now + door_.timeout_) < now) Excuse(now - waited);
     const bool out_of_patience = now - std::max(excused_until_, door_.stood_until_) > door_.patience_;
@@ -56,11 +61,13 @@ void Door::Queue::OnConsumed(size_t bytes, size_t consumed, Stop stop) {
   in_command_ = consumed < bytes;
   if (std::exchange(shows_pace_, false) && !in_command_ && !paced()) ++small_inputs_;
   const uint64_t end = consumed_ + bytes;
+  const uint64_t arrived = end - std::exchange(received_, end);
   door_.turn_bytes_ += has_overdue() ? consumed / kRefusalsPerCommand : consumed;
   consumed_ += consumed;
   door_.end_turn_.Request();
   if (stop == Stop::kNone || consumed == bytes) return Clear();
   if (arrivals_.empty()) ++door_.queues_;
+  if (arrived > 0 && arrived < kLeastBlock && small_arrivals_ < kInputsToShowPace) ++small_arrivals_;
   if (arrivals_.empty() || arrivals_.back().end + kSmallBytes <= end || arrivals_.back().end <= consumed_) {
     arrivals_.push_back({end, door_.runtime_.Now()});
   }
@@ -77,6 +84,7 @@ void Door::Queue::Clear() {
   if (arrivals_.empty()) return;
   --door_.queues_;
   arrivals_ = {};
+  small_arrivals_ = 0;
 }
 
 }  // namespace tercet::resp

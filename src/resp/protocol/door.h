@@ -20,16 +20,23 @@ class Door {
   // Refusing a command costs about this many times less than serving it.
   static constexpr size_t kRefusalsPerCommand = 16;
 
-  // Refusals begin only once a connection has been behind for `patience`.
+  // A gateway's. Refusals begin only once a connection has been behind for `patience`.
   Door(Runtime& runtime, Duration timeout, Duration patience)
       : runtime_(runtime), timeout_(timeout), patience_(patience), end_turn_(runtime, [this] { EndTurn(); }) {}
-  Door(Runtime& runtime, Duration timeout) : Door(runtime, timeout, timeout) {}
+  // A node's. It has little patience, and so spares a client that is the only one to wait.
+  Door(Runtime& runtime, Duration timeout) : Door(runtime, timeout, timeout) { spares_loners_ = true; }
 
   // How much of one connection's input may be run in this turn.
   size_t Share(size_t most) const {
     return turn_bytes_ >= kTurnBytes ? kLeastShare : std::clamp(kTurnBytes / (queues_ + 1), kLeastShare, most);
   }
-  bool refusing() const { return wait_limit_.refusing(runtime_.Now()); }
+  bool refusing() const { return refusing(runtime_.Now()); }
+  bool refusing(Instant now) const { return wait_limit_.refusing(now); }
+
+  struct Client {
+    bool awaits_replies = false;
+    bool only_loads = false;  // It has done no more than a bulk load does, and is never refused.
+  };
 
   // What the rest of a connection's input waits for.
   enum class Stop : uint8_t {
@@ -50,9 +57,8 @@ class Door {
     ~Queue() { Clear(); }
 
     // Gets the size of all unconsumed input. Commands that begin in as many bytes as it returns are overdue.
-    // A client `may_show_pace` if it awaits replies, and has done more than a bulk load does.
     // `wait_inside` is how long its oldest command has waited for a node that is working.
-    size_t Overdue(size_t bytes, bool may_show_pace, Duration wait_inside = {});
+    size_t Overdue(size_t bytes, Client client, Duration wait_inside = {});
     bool has_overdue() const { return overdue_end_ > consumed_; }
     // Of that input, `consumed` bytes are gone.
     void OnConsumed(size_t bytes, size_t consumed, Stop stop);
@@ -69,6 +75,8 @@ class Door {
     };
 
     bool paced() const;
+    // Whether the age of its input counts.
+    bool competes() const;
 
     Door& door_;
     Ring<Arrival> arrivals_;  // Empty unless it is stopped.
@@ -77,9 +85,11 @@ class Door {
     Instant excused_until_;
     Instant behind_until_;
     Stop stop_ = Stop::kNone;
-    bool in_command_ = false;    // The last input ended in the middle of one.
-    bool shows_pace_ = false;    // The present input does, unless it ends so.
-    uint32_t small_inputs_ = 0;  // Those of whole commands that found earlier ones under way, and none waiting.
+    bool in_command_ = false;      // The last input ended in the middle of one.
+    bool shows_pace_ = false;      // The present input does, unless it ends so.
+    uint32_t small_inputs_ = 0;    // Those of whole commands that found earlier ones under way, and none waiting.
+    uint32_t small_arrivals_ = 0;  // Since it was stopped.
+    uint64_t received_ = 0;
   };
 
  private:
@@ -93,6 +103,7 @@ class Door {
   Runtime& runtime_;
   const Duration timeout_;
   const Duration patience_;
+  bool spares_loners_ = false;
   WaitLimit wait_limit_{timeout_};
   Instant moved_at_;
   Instant stood_until_;

@@ -18,6 +18,14 @@ struct Fence {
   int64_t raised = 0;
   int64_t until = 0;
   std::set<Slot> slots;
+  int64_t waited_until = raised;
+
+  // Its time stands still while a request waits, and begins anew if the client gives that up.
+  void Outlast(const Operation& slow, bool given_up) {
+    until += std::max<int64_t>(0, slow.end_ns - std::max(slow.start_ns, waited_until));
+    waited_until = std::max(waited_until, slow.end_ns);
+    if (given_up) until = std::max(until, slow.end_ns + kLength + kToNotice);
+  }
 };
 
 bool LacksReply(const Operation& operation) { return operation.error == "UNCERTAIN" || operation.error == "ABANDONED"; }
@@ -26,13 +34,13 @@ bool LacksReply(const Operation& operation) { return operation.error == "UNCERTA
 Fence FenceOf(const std::vector<const Operation*>& connection) {
   const Operation& last = *connection.back();
   Fence fence{last.end_ns, last.end_ns + kLength + kToNotice};
-  // Slots are forgotten only between calls, so the time in stalls does not count.
+  // Slots are forgotten only between calls, and not in one pause. The time in stalls does not count.
   int64_t call_began = last.start_ns;
   int64_t rested = 0;
   for (size_t i = connection.size(); i-- > 0;) {
     const Operation& operation = *connection[i];
     const bool waited = operation.end_ns - operation.start_ns >= kOutage;
-    rested += std::max<int64_t>(0, call_began - (waited ? operation.end_ns : operation.start_ns));
+    rested += std::clamp<int64_t>(call_began - (waited ? operation.end_ns : operation.start_ns), 0, kLately / 2 + 1);
     if (rested > kLately) break;
     call_began = operation.start_ns;
     if (const auto slot = SlotOf(operation); slot && !operation.is_read()) fence.slots.insert(*slot);
@@ -72,9 +80,12 @@ void CheckFences(const History& history, Findings& findings) {
     const bool waited = operation->end_ns - operation->start_ns >= kOutage;
     bool excused = operation->error != "FENCED";
     if (excused && !waited) continue;
+    const bool given_up =
+        LacksReply(*operation) &&
+        (operation->connection == 0 || connections[operation->connection].back()->start_ns <= operation->end_ns);
     for (Fence& fence : fences) {
       if (operation->end_ns < fence.raised || operation->start_ns > fence.until) continue;
-      if (waited) fence.until = std::max(fence.until, operation->end_ns + kLength + kToNotice);
+      if (waited) fence.Outlast(*operation, given_up);
       excused |= fence.slots.contains(SlotOf(*operation).value_or(kSlotCount));
     }
     const auto continues = [operation](const Operation* lost) { return MayContinue(*operation, *lost); };

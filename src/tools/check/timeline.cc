@@ -152,6 +152,8 @@ class Builder {
   struct Lane {
     uint32_t number = kNone;
     const Operation* retried_write = nullptr;  // The latest that was refused with a code that clients retry.
+    const Operation* first_refused = nullptr;  // The first of those since a write succeeded.
+    uint64_t rests_before = 0;                 // As `rests_`, at the latest.
   };
 
   void NumberKeys(const std::vector<const Operation*>& operations) {
@@ -170,9 +172,12 @@ class Builder {
     Step step = TimesOf(operation);
     if (std::exchange(connection_, operation.connection) != operation.connection) {
       lanes_.clear();
+      busy_until_ = 0;
       since_barrier_.clear();
       barrier_ = kNone;
     }
+    rests_ += operation.start_ns > busy_until_ ? 1 : 0;
+    busy_until_ = std::max(busy_until_, operation.end_ns);
     if (slot && operation.connection != 0) step.lane = EnterLane(operation, *slot);
     if (!Matters(operation)) return;
     touched_.clear();
@@ -215,16 +220,27 @@ class Builder {
     Lane& lane = lanes_[slot];
     if (lane.number == kNone) lane.number = lane_count_++;
     if (operation.is_read()) return lane.number;
-    if (operation.error == "LEFTOUT" && lane.retried_write == nullptr)
-      findings_.Add(Breach::kEarlyDoubt, "a write was left out though none before it was refused", {&operation});
+    if (operation.error == "LEFTOUT" && !MayLeaveOut(lane, operation))
+      findings_.Add(Breach::kEarlyDoubt, "a write was left out, and not at the end of a run of refusals", {&operation});
     if (operation.error == "MOVED" || operation.error == "CLUSTERDOWN" || operation.error == "TRYAGAIN" ||
         (operation.error == "OVERLOADED" && operation.through_gateway)) {
       lane.retried_write = &operation;
-    } else if (operation.outcome == Outcome::kOk && lane.retried_write != nullptr &&
-               operation.start_ns < lane.retried_write->end_ns) {
-      timeline_.overtakings.emplace_back(std::exchange(lane.retried_write, nullptr), &operation);
+      if (lane.first_refused == nullptr) lane.first_refused = &operation;
+      lane.rests_before = rests_;
+    } else if (operation.outcome == Outcome::kOk) {
+      lane.first_refused = nullptr;
+      if (lane.retried_write != nullptr && operation.start_ns < lane.retried_write->end_ns)
+        timeline_.overtakings.emplace_back(std::exchange(lane.retried_write, nullptr), &operation);
     }
     return lane.number;
+  }
+
+  // As docs/commands.md promises. After one rest the gateway sees that all is read, and by the next that nothing else
+  // was on its way.
+  bool MayLeaveOut(const Lane& lane, const Operation& write) const {
+    constexpr int64_t kRefusedFor = Duration(500ms).count();
+    return lane.first_refused != nullptr && write.end_ns - lane.first_refused->start_ns >= kRefusedFor &&
+           rests_ - lane.rests_before < 2;
   }
 
   void ListNamed(const Operation& operation) {
@@ -297,6 +313,8 @@ class Builder {
   StepId barrier_ = kNone;
   std::vector<StepId> since_barrier_;
   uint32_t lane_count_ = 0;
+  uint64_t rests_ = 0;  // How many requests were sent when their connection had all its replies.
+  int64_t busy_until_ = 0;
 };
 
 }  // namespace

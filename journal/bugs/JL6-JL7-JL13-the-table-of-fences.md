@@ -1,0 +1,13 @@
+# JL6, JL7, JL13. The table of fences forgot too much, and too little
+
+**Found by** a model acting as tester. **Fixed.**
+
+| Id | How it showed | Cause | Fix |
+|---|---|---|---|
+| JL6 | After 300 connections had stalled for 1 s, an `EXEC` of ioredis ran without its lost watch. | Doubts took the places of fences that were only remembered. | Doubts have places of their own. A sender that finds none free gives up one of its own first. |
+| JL7 | The same, after a crash and a later reload. | Only one process knew when the crash had been. | That time is in the shared file. |
+| JL13 | 700 short programs fenced another user, and a later burst fenced their slots again. | What found no place held for everybody, and its slots were never cleared. | It joins a fence of its own user and machine. The common place is cleared once it is forgotten. |
+
+**What is left.** The table is finite. Over 500 different senders that lose a connection within ten minutes push the oldest memory out, and so many users or machines within 10 s fence their slots for all.
+
+**Tests.** `GatewayLosesAConnection.ALostWatchIsRemembered*`, `ARestartDoesNotForget*` and `MoreProgramsThan*`.

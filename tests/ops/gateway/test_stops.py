@@ -1,0 +1,149 @@
+"""A gateway stops or crashes, and no library repeats a write."""
+
+import os
+import signal
+import threading
+import time
+from contextlib import suppress
+
+import pytest
+
+from ops.gateways import SHAPE, Client, await_end, on_another_machine, open_to_other_machines
+from support.cluster import Cluster, wait_until
+
+
+def test_writes_are_refused_for_ten_seconds_after_a_crash_and_only_then(gateway):
+    assert Client(gateway.address).ask("SET visits 1") == "+OK"
+    gateway.end(signal.SIGTERM)
+    gateway.start()
+    assert Client(gateway.address).ask("INCR visits") == ":2"
+    gateway.end(signal.SIGKILL)
+    for _ in range(2):  # A restart does not cut the time short.
+        began = time.monotonic()
+        gateway.start()
+        client = Client(gateway.address)
+        assert client.ask("INCR visits").startswith("-UNCERTAIN") and client.ask("GET visits") == "2"
+    wait_until(lambda: client.ask("INCR visits") == ":3", what="writes to be taken again")
+    assert time.monotonic() - began >= 10
+    wait_until(lambda: len(list(gateway.folder.glob("home/running-*"))) == 1, what="the crash to be forgotten")
+    gateway.start()
+    assert Client(gateway.address).ask("INCR visits") == ":4"
+
+
+def test_a_crash_in_front_of_another_cluster_counts_too(gateway, tmp_path):
+    """That may be a promoted standby, with the same data and the same clients."""
+    gateway.end(signal.SIGKILL)
+    with Cluster(tmp_path / "cluster", **SHAPE) as other:
+        node = other.node("write-1")
+        gateway.start(f"--cluster={node['host']}:{node['port']}")
+        assert Client(gateway.address).ask("SET fresh start").startswith("-UNCERTAIN")
+
+
+@pytest.mark.parametrize("pauses", [True, False], ids=["pipelines", "stream"])
+def test_a_stop_answers_every_write_that_it_applied(cluster, gateway, pauses):
+    """A library sends a pipeline again if it is cut short, so none may be."""
+    client, key, size, replies = Client(gateway.address), f"stop-{pauses}", 20_000, []
+    room = threading.Semaphore(1 if pauses else 3)
+
+    def send():
+        with suppress(OSError):
+            while room.acquire(timeout=10):
+                client.send(f"INCR {key}\r\n" * size)
+
+    sender = threading.Thread(target=send)
+    sender.start()
+    with suppress(ConnectionResetError):
+        while reply := client.line():
+            replies.append(reply)
+            if len(replies) == size + 100:
+                os.kill(gateway.pids[0], signal.SIGTERM)
+            if len(replies) % size == 0:
+                room.release()
+    room.release()
+    sender.join()
+    await_end(gateway.pids[0])
+    counted = [reply for reply in replies if reply.startswith(":")]
+    assert counted == [f":{n + 1}" for n in range(len(counted))] == replies[:len(counted)]
+    assert all("is stopping" in reply for reply in replies[len(counted):])
+    assert len(replies) % size == 0 or (not pauses and len(replies) > len(counted))
+    gateway.start()
+    assert Client(gateway.address).ask(f"GET {key}") == str(len(counted))
+
+
+def test_the_ten_seconds_after_a_crash_begin_when_the_cluster_answers(cluster, gateway):
+    """Until then a library can't log in, and what it sends again waits unread."""
+    assert Client(gateway.address).ask("SET resent 1") == "+OK"
+    gateway.end(signal.SIGKILL)
+    cluster.pause("write-1")
+    try:
+        gateway.start("--deadline=1m")
+        client = Client(gateway.address)
+        client.send("INCR resent\r\n")
+        time.sleep(10.5)
+    finally:
+        cluster.resume("write-1")
+    assert client.line().startswith("-UNCERTAIN")
+    cluster.wait_settled()
+
+
+def test_a_stop_does_not_cut_a_pipeline_whose_sender_is_held_up(gateway):
+    """All that has come is answered, as when a client's thread waits for its turn between two sends."""
+    client, other = Client(gateway.address), Client(gateway.address)
+    client.send("SET head applied\r\n")
+    wait_until(lambda: other.ask("GET head") == "applied", what="the pipeline's head")
+    os.kill(gateway.pids[0], signal.SIGTERM)
+    time.sleep(0.2)
+    client.send("SET tail applied\r\n")
+    assert client.line() == "+OK" and "is stopping" in client.line()
+
+
+def test_a_second_sigterm_is_no_crash(gateway):
+    """`timeout` and some supervisors signal both the process and its group."""
+    client = Client(gateway.address)
+    assert client.ask("PING") == "+PONG"
+    os.kill(gateway.pids[0], signal.SIGINT)
+    gateway.end(signal.SIGTERM)
+    gateway.start()
+    assert Client(gateway.address).ask("SET calm yes") == "+OK"
+
+
+@pytest.mark.parametrize("way", ["port", "socket", "halfway"])
+def test_a_client_that_stands_still_through_a_stop_can_not_repeat_its_pipeline(gateway, way):
+    """It has not read the head's reply, or has sent half of the next command. Its library will send it all again."""
+    address = f"{gateway.folder}/socket" if way == "socket" else gateway.address
+    client = Client(address)
+    client.send(f"INCR still-{way}\r\n")
+    wait_until(lambda: Client(gateway.address).ask(f"GET still-{way}") == "1", what="the pipeline's head")
+    if way == "halfway":
+        client.send("INCR ta")
+        assert client.line() == ":1"
+    gateway.end(signal.SIGTERM)
+    assert gateway.start()[0] == 0
+    assert Client(address).ask(f"INCR still-{way}").startswith("-UNCERTAIN")
+
+
+@pytest.mark.parametrize("way", ["port", "socket"])
+def test_a_stop_is_no_crash_if_every_client_has_read_its_replies(gateway, way):
+    pooled = Client(f"{gateway.folder}/socket" if way == "socket" else gateway.address)
+    assert pooled.ask("SET pooled yes") == "+OK"
+    gateway.end(signal.SIGTERM)
+    gateway.start()
+    assert Client(gateway.address).ask("SET pooled again") == "+OK"
+
+
+def test_a_stop_fences_a_writer_on_another_machine_and_nobody_else(tmp_path):
+    """No kernel can be asked what it has read."""
+    with open_to_other_machines(tmp_path) as (cluster, port, launch):
+        pid = launch()
+        with on_another_machine(cluster, pid, "bash", "-c", f"""
+                for try in first second; do
+                    until exec 4<>/dev/tcp/10.9.9.1/{port}; do sleep 0.1; done 2>/dev/null
+                    printf "AUTH meter-password\\nINCR k\\n" >&4; head -n 2 <&4 | tail -n 1
+                    [ $try = second ] || cat <&4
+                done""") as far:
+            assert far.stdout.readline().strip() == ":1"
+            os.kill(pid, signal.SIGTERM)
+            await_end(pid)
+            launch()
+            assert far.stdout.readline().startswith("-UNCERTAIN")
+        assert cluster.inside("redis-cli", "-p", port, "-a", "meter-password", "SET", "k", "1") == "OK\n"
