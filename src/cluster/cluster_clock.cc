@@ -52,17 +52,19 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& co
       own_wall_compared_(own_wall_at_poll_),
       asked_last_(peers.self().machine),
       ticker_(runtime, kPollEvery, [this] { Poll(); }) {
-  peers.Serve<AskWallClock>(life_.Bind([this](const Process&, const AskWallClock&, Responder<AskWallClock> respond) {
-    ClockReading reading{.wall = ToNow(OwnWall())};
-    if (times_) reading = {reading.wall, ToNow(times_->steady), ToNow(times_->shown), times_->agreed};
-    reading.machines = machine_count_.value();
-    reading.last_known = last_known_.saved();
-    reading.resumed = times_ && times_->resumed;
-    reading.provisional = times_ && times_->provisional;
-    reading.may_lead_ms = times_ ? MayLead() / 1ms : 0;
-    reading.may_lag_ms = times_ ? times_->dissent.not_passed / 1ms : 0;
-    respond(reading);
-  }));
+  peers.Serve<AskWallClock>(
+      life_.Bind([this](const Process&, const AskWallClock& ask, Responder<AskWallClock> respond) {
+        ClockReading reading{.wall = ToNow(OwnWall())};
+        if (times_ && (!times_->resumed || ask.doubts_resumed))
+          reading = {reading.wall, ToNow(times_->steady), ToNow(times_->shown), times_->agreed};
+        reading.machines = machine_count_.value();
+        reading.last_known = last_known_.saved();
+        reading.resumed = times_ && times_->resumed;
+        reading.provisional = times_ && times_->provisional;
+        reading.may_lead_ms = times_ ? MayLead() / 1ms : 0;
+        reading.may_lag_ms = times_ ? times_->dissent.not_passed / 1ms : 0;
+        respond(reading);
+      }));
   peers.On<TrustWallClocks>(life_.Bind([this](const Process&, const TrustWallClocks&) { OnTrust(); }));
 }
 

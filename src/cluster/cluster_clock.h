@@ -32,6 +32,8 @@ struct ClockReading {
 struct AskWallClock {
   static constexpr std::string_view kName = "clock.ask";
   using Reply = ClockReading;
+  // Release 0.4.0 serves keys by a time that goes on from before a stop, so it is given none.
+  bool doubts_resumed = true;
 };
 
 // An operator says that the machines' clocks are right.

@@ -1,5 +1,7 @@
 // A minority's wrong time must not spread to the machines that start beside it, nor win by an operator's order.
 
+#include "cluster/cluster_clock.h"
+#include "peer/command_options.h"
 #include "whole/harness/moved_clocks.h"
 
 namespace tercet::whole {
@@ -66,6 +68,24 @@ TEST_F(OneClockOfThree, TheDisputeEndsOnceTheWallClocksAgree) {
   Slew({"write-1"}, 6s);
   world.RunFor(kUntilClocksAreRead);
   ExpectTimelyExpiry();
+}
+
+TEST_F(OneClockOfThree, ANodeOfTheLastReleaseIsGivenNoTimeFromBeforeAStop) {
+  world.RunFor(10s);
+  for (const char* node : {"write-1", "backup-1"}) cluster.host(node).CutPower();
+  world.RunFor(1min);
+  for (const char* node : {"write-1", "backup-1"}) Start(node);
+  world.RunFor(kUntilClocksAreRead);
+
+  Runtime& runtime = world.AddHost("old").Boot();
+  Peers peers(runtime, OptionsOfCommand(runtime, kSecret));
+  const auto answer_to = [&](AskWallClock ask) {
+    const NodeId node = peers.Alias(cluster.AddressOf("write-1"));
+    return cluster.Await<ClockReading>([&](auto done) { peers.Call(node, ask, 1s, done); }).value();
+  };
+  ASSERT_TRUE(answer_to({}).resumed);
+  EXPECT_NE(answer_to({}).shown, 0U);
+  EXPECT_EQ(answer_to({.doubts_resumed = false}).shown, 0U);
 }
 
 class AMinorityOfClocks : public MovedClocks {
