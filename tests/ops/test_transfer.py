@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shlex
+import socket
 import subprocess
 from pathlib import Path
 
@@ -106,6 +107,29 @@ def test_the_last_row_of_each_key_wins_though_an_owner_is_killed(cluster, client
     assert [json.loads(line)["value"] for line in export(cluster, "--prefix", "kill:")] == ["12"] * 5000
     cluster.start("write-2")
     cluster.wait_settled()
+
+
+def test_after_a_refusal_no_acknowledged_row_is_sent_again_and_each_key_keeps_its_order(tmp_path):
+    rows = [(f"key{number % 7}", f"value{number}") for number in range(50)]
+    (tmp_path / "rows.csv").write_text("".join(f"{key},{value}\n" for key, value in [("key", "value"), *rows]))
+    refusals, applied = ["value0", "value0", "value9", "value30"], []
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(30)
+        command = [TERCET, "import", f"--connect=127.0.0.1:{server.getsockname()[1]}", tmp_path / "rows.csv"]
+        with subprocess.Popen(["timeout", "60", *command]) as running, server.accept()[0] as connection:
+            requests = connection.makefile()
+            for header in requests:
+                words = [requests.readline().strip() for _ in range(2 * int(header[1:]))][1::2]
+                if words[0] != "IMPORT":
+                    connection.sendall(b"+OK\r\n")
+                elif words[-1] in refusals:
+                    refusals.remove(words[-1])
+                    connection.sendall(b"-CLUSTERDOWN away\r\n")
+                else:
+                    applied.append((words[1], words[-1]))
+                    connection.sendall(b":1\r\n")
+    assert running.returncode == 0
+    assert sorted(applied, key=lambda row: row[0]) == sorted(rows, key=lambda row: row[0])
 
 
 def test_an_export_that_fails_leaves_the_old_file(cluster, tmp_path):

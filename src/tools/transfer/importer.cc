@@ -84,7 +84,7 @@ Result<> Importer::Add(const Row& row, uint64_t line) {
   if (row.value) add({"VALUE", *row.value});
   if (row.version) add({"VERSION", std::to_string(*row.version)});
   if (row.expires_at != 0) add({"PXAT", std::to_string(row.expires_at)});
-  return writes_.Add(std::move(command), line);
+  return writes_.Add(row.key, std::move(command), line);
 }
 
 Result<> Importer::ReadFile(Input& input, const LineSink& sink, bool may_be_part) {

@@ -71,15 +71,15 @@ Result<> DeletePrefix(Client& cluster, std::string_view prefix, bool dry_run, ui
   Progress progress;
   Result<> done;
   for (Walk walk(cluster, "SCANFROM", prefix, {}); done && !walk.ended();) {
-    std::vector<std::string> deletions;
+    std::vector<std::string> found;
     done = walk.Next([&](wire::Reply page) {
-      for (const wire::Token& key : page) deletions.push_back(Encoded({"DEL", key.text}));
+      for (const wire::Token& key : page) found.emplace_back(key.text);
       return Result<>();
     });
     if (dry_run) {
-      keys += deletions.size();
+      keys += found.size();
     } else {
-      for (std::string& deletion : deletions) done = done.and_then([&] { return writes.Add(std::move(deletion)); });
+      for (const std::string& key : found) done = done.and_then([&] { return writes.Add(key, Encoded({"DEL", key})); });
       done = done.and_then([&] { return writes.Finish(); });
       keys = writes.applied();
     }

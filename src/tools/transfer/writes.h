@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <string>
 
@@ -7,14 +8,14 @@
 
 namespace tercet::transfer {
 
-// Streams writes that may be repeated, and that reply 1 or 0. After one that meets an outage, it sends that one and all
-// later ones again, so that the last write of each key stays the last.
+// Streams writes that reply 1 or 0. One that meets an outage is sent again, and one that was acknowledged never is,
+// since a client may have changed its key by then. So a write waits until the one before it of the same key is done.
 class Writes {
  public:
   explicit Writes(Client& client) : client_(client) {}
 
   // `mark` is the caller's name for the write, such as a line's number.
-  Result<> Add(std::string encoded, uint64_t mark = 0);
+  Result<> Add(std::string_view key, std::string encoded, uint64_t mark = 0);
   Result<> Finish() { return Drain(0, 0); }
 
   // A write whose first reply was -UNCERTAIN may have been applied, and still count as skipped.
@@ -26,10 +27,13 @@ class Writes {
   }
 
  private:
+  enum class State : uint8_t { kUnderWay, kFailed, kDone };
   struct Write {
     std::string encoded;
     uint64_t mark = 0;
-    bool applied = false;
+    size_t key_hash = 0;
+    Write* next = nullptr;  // Of the same hash.
+    State state = State::kUnderWay;
   };
 
   void Send(Write& write);
@@ -37,9 +41,11 @@ class Writes {
   Result<> Drain(size_t count, size_t bytes);
 
   Client& client_;
-  std::deque<Write> open_;
+  std::deque<Write> open_;  // From the first that is not done.
   size_t open_bytes_ = 0;
-  std::optional<std::string> error_;  // What the first open write got.
+  size_t unanswered_ = 0;
+  boost::unordered_flat_map<size_t, Write*> last_by_hash_;  // Unless it is done.
+  std::optional<std::string> error_;                        // What the first failed write got.
   uint64_t applied_ = 0;
   uint64_t skipped_ = 0;
 };
