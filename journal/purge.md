@@ -12,7 +12,7 @@ and an idle log never leaves its segment. So no wait is long enough.
 | Where is the progress kept? | In etcd. It can go back, and can't change together with a shard's runs. A mark on each run would have needed a rule for every merge. | One small record in the manifest. Controllers and nodes store nothing, and after a restart they only look again. |
 | When are a shard's values clean? | When no value file has dead bytes. Under ingest or expiry every merge makes new ones, so this might never hold. Forbidding other merges would hold hand-offs back. | The merge of the tables fixes a list of files. The list only shrinks, and ordinary merges go on. |
 | How does a node know that old files have gone? | Asking each part that may hold one: sweeper, spares, readers, copies, uploads, saved tops. The next such part would be forgotten, and the purge would then lie. | Listing the folders. A forgotten part makes the purge wait. |
-| Does the log wait for the archive? | Not at all, which would risk a gap at each purge. Or for ever, so that a broken archive stops erasure. | Up to 30 s. |
+| Does the log wait for the archive? | Not at all, which would risk a gap at each purge. Or for ever, so that a broken archive stops erasure. | Up to 30 s at first, and for ever since [K36](bugs/K36-a-purge-left-a-hole-in-the-archive.md). |
 
 Two places were found by reading, and not by a test. A receipt holds the reply of `GETDEL`, and each checkpoint repeats it until the gateway settles it, so the cut waits for that.
 And an old epoch's uncommitted tail can have indexes beyond the cut, so a goal names an epoch too.

@@ -36,8 +36,8 @@ Result<uint64_t> MakeFinal(Disk& disk, Disk& log_disk) {
 
 }  // namespace
 
-OldFiles::OldFiles(Runtime& runtime, RoleService& role)
-    : runtime_(runtime), role_(role), last_old_segment_(role.logs().store().wal().ReplaceAllFiles()) {}
+OldFiles::OldFiles(Runtime& runtime, RoleService& role, Duration longest_hold)
+    : runtime_(runtime), role_(role), last_old_segment_(role.logs().store().wal().ReplaceAllFiles(longest_hold)) {}
 
 Result<OldFiles::Listing> OldFiles::List(Disk& disk, Disk& log_disk, SegmentId last_old) {
   const Result<Texts> segments = log_disk.List(kLogFolder);

@@ -15,8 +15,9 @@ namespace tercet {
 // once more, since a merge or a copy that was ending may have made a file from one of those.
 class OldFiles {
  public:
-  // Requires, as does Advance: all of the node's manifests, log records and tops are clean.
-  OldFiles(Runtime& runtime, RoleService& role);
+  // Requires, as does Advance: all of the node's manifests, log records and tops are clean. Log that an archive
+  // lacks is kept for at most `longest_hold`.
+  OldFiles(Runtime& runtime, RoleService& role, Duration longest_hold);
 
   // `shards` are all that the node keeps.
   PurgeStep Advance(const std::vector<ShardId>& shards);

@@ -57,7 +57,7 @@ PurgeStep SelfPurge::Advance(Sweep& sweep, uint64_t id, const std::vector<ShardI
     if (Tops* tops = role_.tops()) {
       for (ShardId shard = 0; shard < node_.map().shards.size(); ++shard) tops->saved().Take(shard);
     }
-    sweep.old_files.emplace(node_.runtime, role_);
+    sweep.old_files.emplace(node_.runtime, role_, sweep.longest_hold);
   }
   return sweep.old_files->Advance(kept);
 }

@@ -14,6 +14,7 @@ class SelfPurge {
 
  private:
   struct Sweep {
+    Duration longest_hold;  // As in OldFiles.
     uint64_t id = 0;
     std::optional<OldFiles> old_files;
   };
@@ -29,8 +30,9 @@ class SelfPurge {
 
   NodeContext& node_;
   RoleService& role_;
-  Sweep for_purge_;
-  Sweep for_removal_;
+  Sweep for_purge_{Duration::max()};
+  // The log's other members hold the same records, and an archive whose last backup leaves would never take them.
+  Sweep for_removal_{30s};
   Lifetime life_;
 };
 

@@ -1,6 +1,7 @@
 // The archive: what it holds, and what becomes of it when nodes or its place fail.
 
 #include "base/calendar.h"
+#include "control/admin/purger.h"
 #include "whole/harness/archive_fixture.h"
 #include "whole/harness/versions_script.h"
 
@@ -223,6 +224,40 @@ INSTANTIATE_TEST_SUITE_P(Place, ArchiveOutage,
                          testing::Values(sim::DiskFaults{.capacity_bytes = 0}, sim::DiskFaults{.hung = true},
                                          sim::DiskFaults{.open_fails = true}),
                          [](const auto& info) { return kOutages.at(info.index); });
+
+class ArchiveOutageWithAPurge : public Archive {
+ protected:
+  ArchiveOutageWithAPurge() : Archive({.shards = 1, .merges = 1, .backups = 1}) {}
+
+  void SetUp() override {
+    Archive::SetUp();
+    ASSERT_TRUE(archive.Start() && archive.AwaitPresent());
+    cluster.host("backup-1").CutOffPlaces(true);
+    // More than a backup keeps in its memory, and far less than a node holds for the archive.
+    for (int i = 0; i < 20; ++i, world.RunFor(1s)) Put("k", Noise(10 * kKiB));
+    cluster.admin().Follow(
+        control::Purge{1}, [this](const std::string& text) { progress = text; },
+        [this](const Result<std::string>& outcome) { purged = outcome.has_value(); });
+    world.RunFor(1min);
+    EXPECT_FALSE(purged);
+    EXPECT_THAT(progress, HasSubstr("archive stop"));
+  }
+
+  std::string progress;
+  bool purged = false;
+};
+
+TEST_F(ArchiveOutageWithAPurge, LeavesNoHole) {
+  cluster.host("backup-1").CutOffPlaces(false);
+  EXPECT_TRUE(world.RunUntil([this] { return purged; }, 30s));
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  EXPECT_THAT(archive.Times(), SizeIs(1));
+}
+
+TEST_F(ArchiveOutageWithAPurge, HoldsThatUpOnlyUntilTheArchiveIsStopped) {
+  ASSERT_TRUE(Succeeded(archive.Stop()));
+  EXPECT_TRUE(world.RunUntil([this] { return purged; }, 5s));
+}
 
 TEST_F(Archive, AfterASalvageItHasThePastAsItWasAndThePresentAsItIs) {
   const std::string key = cluster.TagIn(0);

@@ -359,16 +359,6 @@ TEST_F(Purge, WaitsForANodeThatWasDownWhenEtcdWasLost) {
   ExpectErased(purge);
 }
 
-TEST_F(Purge, DoesNotWaitForABrokenArchive) {
-  ArchiveOperator archive(cluster);
-  ASSERT_TRUE(archive.Start(24h, 10s));
-  ASSERT_TRUE(archive.AwaitPresent());
-  archive.drive().faults().read_only = true;
-  PlantAndErase();
-  world.RunFor(20s);
-  ExpectErased();
-}
-
 struct PurgeOfOneShard : Purge {
   PurgeOfOneShard() : Purge({.shards = 1, .merges = 1, .backups = 1}) {}
 };

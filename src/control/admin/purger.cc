@@ -12,6 +12,7 @@ constexpr Duration kAnswerTimeout = 2s;
 // Merges that manifests have asked for go on after this, and nothing else does.
 constexpr Duration kGoesOnUnaskedFor = 1min;
 constexpr size_t kMostNames = 8;
+constexpr uint64_t kNotableLagMs = 10 * kSecondMs;
 
 std::string_view WhatIsLeft(PurgeStep step) {
   switch (step) {
@@ -141,6 +142,10 @@ std::string Purger::Describe(size_t merged) const {
   }
   std::string text = fmt::format("{} of {} shards are merged.", merged, shards);
   for (const auto& [what, names] : awaited) text += fmt::format(" Waiting for {} {}.", Listed(names), what);
+  const std::optional<ArchiveView> archive =
+      awaited.contains(WhatIsLeft(PurgeStep::kSegments)) ? context_.look().archive : std::nullopt;
+  if (archive && archive->lag_ms > kNotableLagMs)
+    text += " The archive lags, and needs that log: mend it, or run `tercet archive stop`.";
   return text;
 }
 

@@ -30,8 +30,6 @@ constexpr uint64_t kRemovedBytesPerSecond = 64 * kMiB;
 constexpr Duration kGathering = 1ms;
 // A member that syncs at each slow beat is not quiet.
 constexpr Duration kQuietAfter = 2 * kSlowBeat;
-// A purge leaves no hole in an archive that works, and does not wait for one that is broken.
-constexpr Duration kLongestHoldOfReplaced = 30s;
 
 }  // namespace
 
@@ -372,7 +370,7 @@ std::set<SegmentId> Wal::SegmentsToHold() const {
   for (auto at = segments_.rbegin(); at != segments_.rend(); ++at) {
     const auto& [id, segment] = *at;
     if (segment.live_bytes != 0 || id == open_->segment() || segment.unwanted()) continue;
-    const Duration hold_for = id > replaced_upto_ ? hold_for_ : std::min(hold_for_, kLongestHoldOfReplaced);
+    const Duration hold_for = id > replaced_upto_ ? hold_for_ : std::min(hold_for_, longest_hold_of_replaced_);
     if (now - segment.held_since.value_or(now) >= hold_for) continue;
     bytes += segment.file_bytes();
     if (bytes > std::min(most_held_bytes_, room_.spendable_bytes)) break;
@@ -510,7 +508,8 @@ bool Wal::SetAside(SegmentId id) {
   return true;
 }
 
-SegmentId Wal::ReplaceAllFiles() {
+SegmentId Wal::ReplaceAllFiles(Duration longest_hold) {
+  longest_hold_of_replaced_ = longest_hold;
   replaced_upto_ = open_->segment() - (open_->offset() == 0 && open_->empty() ? 1 : 0);
   for (const SegmentId id : std::exchange(free_, {})) Remove(id);
   for (auto& [id, segment] : segments_) {

@@ -73,8 +73,9 @@ class Wal {
   }
   // As Condemn, but once empty the segment is moved out of the log whole. Returns whether there is such a segment.
   bool SetAside(SegmentId id);
-  // No file that the log has now will be reused, and each is worth emptying. Returns the last of them.
-  SegmentId ReplaceAllFiles();
+  // No file that the log has now will be reused, and each is worth emptying. None is then held for longer than
+  // `longest_hold`. Returns the last of them.
+  SegmentId ReplaceAllFiles(Duration longest_hold);
   // The segments in use, each with the end of its synced part.
   SegmentEnds SyncedEnds() const;
   // Segments that are worth emptying: a few live records keep each of them on disk, or it is damaged. In a log of over
@@ -136,6 +137,7 @@ class Wal {
   std::shared_ptr<Writer> writer_;
   Room room_;
   Duration hold_for_{};
+  Duration longest_hold_of_replaced_{};
   uint64_t most_held_bytes_ = 0;
 
   std::shared_ptr<Chunk> open_ = std::make_shared<Chunk>();
