@@ -70,6 +70,26 @@ TEST_F(ArchiveRestart, OfBackupsOnEmptyDisksLeavesNoHoleThoughOnlyFormerMembersH
   ExpectNoHole();
 }
 
+TEST_F(ArchiveRestart, OfAllButOneMachineGivesNoWriteToAnEarlierSecond) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  diary.emplace(cluster, 10);
+  const auto restart = [this] {
+    CutPowerOf(cluster.Nodes());
+    for (const std::string& name : cluster.Nodes()) {
+      if (name != "merge-1") Start(name);  // The clocks wait a second for its answer.
+    }
+    world.RunFor(2200ms);
+    Start("merge-1");
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  };
+  restart();
+  EXPECT_TRUE(Succeeded(diary->CheckAll(archive)));
+  // If the saved time is old, it stays in doubt for longer than writes wait. The promise must hold even then.
+  for (int round = 0; round < 3; ++round) restart();
+  EXPECT_TRUE(Succeeded(diary->CheckAll(archive, 1, 2s)));
+}
+
 class ArchiveRestartInHaste : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(DebtLimitInMiB, ArchiveRestartInHaste, testing::Values(16, 32),
                          testing::PrintToStringParamName());
