@@ -22,8 +22,10 @@ We could have waited until each shard's deep levels cover the last shard's cut, 
 
 ## Cost
 
-The first snapshot after a purge waits for new bases, which copy every rewritten file. Release 0.4.0's sweep keeps the originals too. Its backups write no early base, so during an upgrade such a snapshot may wait for `--base-every`. A model acting as tester found that wait unexplained (GK3), and the command now names its cause and its cure.
+The first snapshot after a purge waits for new bases, which copy every rewritten file. Release 0.4.0's sweep keeps the originals too. Its backups made the snapshot wait, which was [GK3](GK3-a-snapshot-waited-for-an-old-backup.md).
+
+Release 0.4.0 promised that a snapshot copies no data while the archive is on. No fix can keep that here. Right after a purge, the place has a live row only in a file that also has an erased one. The snapshot must keep the row and not the file, so something must be copied. The next bases would have copied the same files, and now need not.
 
 ## Tests
 
-`Snapshots.OneThatFollowsAPurgeKeepsNoErasedValue`. Without the fix it finds one value in a file and one in a log object.
+`Snapshots.OneThatFollowsAPurgeKeepsNoErasedValue`. Without the fix it finds one value in a file and one in a log object. `test_a_snapshot_that_follows_it_keeps_no_erased_value` runs real processes.

@@ -106,7 +106,8 @@ Result<> Catalog::ReadBases(const Place& place, ShardId shard, std::vector<Error
   const auto marks = place.List(MarkOf(BasesFolder(shard)));
   const auto paths = marks.and_then([&](const auto&) { return place.ListBases(shard); });
   if (!paths) return Fail(paths.error());
-  if (paths->empty()) problems.push_back({Code::kNotFound, place.Describe(BasesFolder(shard)) + " holds no base"});
+  if (paths->empty() && place.Lacks(kBasesErasedPath))
+    problems.push_back({Code::kNotFound, place.Describe(BasesFolder(shard)) + " holds no base"});
   for (const std::string& path : *paths) {
     const Result<Base> base = place.ReadBase(path);
     if (base) {

@@ -12,6 +12,8 @@ namespace tercet::archive {
 namespace {
 
 constexpr size_t kDigits = 16;
+constexpr std::string_view kBanPrefix = "void-";  // It sorts after every file, so no sweep takes it.
+constexpr std::string_view kGivenPrefix = "given-";
 
 // Every object's name is some numbers in hexadecimal, with dashes between them.
 template <size_t N>
@@ -41,6 +43,20 @@ std::string LogName::Path() const { return NameOf<2>(fmt::format("{}/{}", kLogFo
 
 std::string ArchivedFile::Path(ShardId shard) const {
   return NameOf<3>(FilesFolder(shard), {copied_for, info.id.maker, info.id.number});
+}
+
+std::vector<Ban> Ban::AllIn(const std::vector<std::string>& leaves) {
+  std::vector<Ban> bans;
+  for (const std::string_view leaf : leaves) {
+    if (!leaf.starts_with(kBanPrefix)) continue;
+    if (const auto numbers = NumbersIn<2>(leaf.substr(kBanPrefix.size())))
+      bans.push_back({(*numbers)[0], (*numbers)[1]});
+  }
+  return bans;
+}
+
+std::string Ban::Path(ShardId shard) const {
+  return fmt::format("{}/{}{:016x}-{:016x}", FilesFolder(shard), kBanPrefix, first, last);
 }
 
 std::string BaseInfo::Path() const { return NameOf<3>(BasesFolder(shard), {version, archived, from}); }
@@ -92,6 +108,19 @@ Result<> CheckSnapshotId(std::string_view text) {
 }
 
 std::string SnapshotPath(const std::string& id) { return fmt::format("{}/{}", kSnapshotsFolder, id); }
+std::string GivenPath(const TakenSnapshot& given) {
+  return MarkOf(SnapshotPath(fmt::format("{}{}-{:016x}", kGivenPrefix, given.id, given.request)));
+}
+
+std::optional<TakenSnapshot> ParseGivenName(std::string_view leaf) {
+  if (!leaf.starts_with(kGivenPrefix)) return std::nullopt;
+  leaf.remove_prefix(kGivenPrefix.size());
+  const size_t dash = leaf.rfind('-');
+  const auto request = NumbersIn<1>(leaf.substr(dash + 1));
+  if (!request || !IsSnapshotId(leaf.substr(0, dash))) return std::nullopt;
+  return TakenSnapshot{request->front(), std::string(leaf.substr(0, dash))};
+}
+
 bool IsBaseName(std::string_view leaf) { return NumbersIn<3>(leaf).has_value(); }
 LogIndex ArchivedByBase(std::string_view path) { return NumbersIn<3>(path.substr(path.rfind('/') + 1)).value()[1]; }
 std::string MarkOf(const std::string& path) { return fmt::format("{}/{}", kMarksFolder, path); }

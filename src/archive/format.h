@@ -97,6 +97,17 @@ struct ArchivedFile {
   std::string Path(ShardId shard) const;
 };
 
+// Says that a shard's files which were copied for these versions may be deleted at any time, so that no new base may
+// name one. It lies among them for good, and only its name counts.
+struct Ban {
+  uint64_t first = 0;
+  uint64_t last = 0;
+
+  static std::vector<Ban> AllIn(const std::vector<std::string>& leaves);
+  std::string Path(ShardId shard) const;
+  bool Covers(uint64_t version) const { return first <= version && version <= last; }
+};
+
 // What it takes to choose among bases.
 struct BaseInfo {
   ShardId shard = 0;
@@ -160,6 +171,8 @@ inline constexpr const char* kReceiptsFolder = "ends";
 inline constexpr const char* kFencePrefix = "taken-over-by-";
 // Has a mark under the path of each base and snapshot, so that one that is missing is told from one that was deleted.
 inline constexpr const char* kMarksFolder = "marks";
+// Says that the last bases went with their snapshot, so a shard with none has lost nothing.
+inline constexpr const char* kBasesErasedPath = "bases/erased";
 
 // The folder of log objects for a time, inside kLogFolder. Like all names here, they sort as their numbers do.
 std::string MinuteOf(UnixMs time);
@@ -172,6 +185,10 @@ std::string SnapshotId(UnixMs time, uint16_t nonce);
 bool IsSnapshotId(std::string_view text);
 Result<> CheckSnapshotId(std::string_view text);
 std::string SnapshotPath(const std::string& id);
+// A command's word that it was given this snapshot, so that any other of that command is a spare. It lies among the
+// snapshots' marks, and only its name counts.
+std::string GivenPath(const TakenSnapshot& given);
+std::optional<TakenSnapshot> ParseGivenName(std::string_view leaf);
 bool IsBaseName(std::string_view leaf);
 // BaseInfo::archived. Requires: it is the path of a base.
 LogIndex ArchivedByBase(std::string_view path);

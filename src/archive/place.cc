@@ -194,14 +194,35 @@ Result<> Place::WriteSnapshot(const std::string& id, const Snapshot& snapshot) c
   return Write(SnapshotPath(id), Encode(snapshot));
 }
 
-Result<std::vector<std::string>> Place::ListSnapshots() const {
+Result<Place::SnapshotIds> Place::SortSnapshots(std::vector<TakenSnapshot> given) const {
   std::set<std::string> ids;
   for (const std::string& folder : {MarkOf(kSnapshotsFolder), std::string(kSnapshotsFolder)}) {
     const auto leaves = List(folder);
     if (!leaves) return Fail(leaves.error());
-    std::ranges::copy_if(*leaves, std::inserter(ids, ids.end()), IsSnapshotId);
+    for (const std::string& leaf : *leaves) {
+      if (IsSnapshotId(leaf)) ids.insert(leaf);
+      if (auto noted = ParseGivenName(leaf)) given.push_back(std::move(*noted));
+    }
   }
-  return std::vector(ids.begin(), ids.end());
+  SnapshotIds sorted;
+  for (const std::string& id : ids) {
+    bool spare = false;
+    if (!given.empty() && std::ranges::count(given, id, &TakenSnapshot::id) == 0) {
+      const Result<Snapshot> snapshot = ReadSnapshotOrMark(id);
+      if (!snapshot && !IsOfObject(snapshot.error())) return Fail(snapshot.error());
+      spare = snapshot && snapshot->request != 0 &&
+              std::ranges::count(given, snapshot->request, &TakenSnapshot::request) != 0;
+    }
+    (spare ? sorted.spare : sorted.wanted).push_back(id);
+  }
+  return sorted;
+}
+
+Result<Snapshot> Place::ReadSnapshotOrMark(const std::string& id) const {
+  Result<Snapshot> snapshot = ReadSnapshot(id);
+  if (snapshot || !IsOfObject(snapshot.error())) return snapshot;
+  Result<Snapshot> copy = ReadMark(id);
+  return copy || !IsOfObject(copy.error()) ? std::move(copy) : std::move(snapshot);
 }
 
 Result<> Place::WriteMark(const std::string& id, const Snapshot& snapshot) const {
@@ -238,6 +259,18 @@ Result<Base> Place::ReadBase(const std::string& path) const {
   });
 }
 
+Result<std::vector<Base>> Place::ReadBases(ShardId shard) const {
+  const auto paths = ListBases(shard);
+  if (!paths) return Fail(paths.error());
+  std::vector<Base> bases;
+  for (const std::string& path : *paths) {
+    Result<Base> base = ReadBase(path);
+    if (base) bases.push_back(std::move(*base));
+    if (!base && base.error().code != Code::kNotFound) return Fail(base.error());
+  }
+  return bases;
+}
+
 Result<std::optional<Base>> Place::LatestBase(ShardId shard, const std::function<bool(const BaseInfo&)>& suits) const {
   auto paths = ListBases(shard);
   if (!paths) return Fail(paths.error());
@@ -252,8 +285,11 @@ Result<std::optional<Base>> Place::LatestBase(ShardId shard, const std::function
 Result<> Place::CheckFilesOf(const Base& base) const {
   if (base.files.empty()) return {};
   return List(FilesFolder(base.info.shard)).and_then([&](const std::vector<std::string>& leaves) -> Result<> {
+    const std::vector<Ban> bans = Ban::AllIn(leaves);
     for (const ArchivedFile& file : base.files) {
       const std::string path = file.Path(base.info.shard);
+      if (std::ranges::any_of(bans, [&file](const Ban& ban) { return ban.Covers(file.copied_for); }))
+        return Fail(Code::kNotFound, Describe(path) + " goes with a snapshot that was deleted");
       if (!std::ranges::binary_search(leaves, path.substr(path.rfind('/') + 1))) return Fail(Missing(path));
     }
     return {};

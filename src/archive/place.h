@@ -69,11 +69,16 @@ class Place {
   // Whether the object is known not to be there.
   bool Lacks(const std::string& path) const;
 
+  // For an object of which only the name counts.
+  Result<> WriteName(const std::string& path) const { return Write(path, ""); }
+
   // A mark is written after its object, and removed before it. Requires features::kArchiveMarks.
-  Result<> WriteMark(const std::string& path) const { return Write(MarkOf(path), ""); }
+  Result<> WriteMark(const std::string& path) const { return WriteName(MarkOf(path)); }
   // A snapshot's has a copy of it, which tells a sweep what to spare while the snapshot itself can't be read.
   Result<> WriteMark(const std::string& id, const Snapshot& snapshot) const;
   Result<Snapshot> ReadMark(const std::string& id) const { return ReadSnapshotAt(MarkOf(SnapshotPath(id))); }
+  // The snapshot, or else that copy.
+  Result<Snapshot> ReadSnapshotOrMark(const std::string& id) const;
   Result<> RemoveWithMark(const std::string& path) const;
   // The paths in `folder` that have a mark, and no object.
   Result<std::vector<std::string>> ListMissing(const std::string& folder) const;
@@ -83,18 +88,28 @@ class Place {
   }
 
   Result<> WriteSnapshot(const std::string& id, const Snapshot& snapshot) const;
-  // Their ids, oldest first. Those that are missing are among them.
-  Result<std::vector<std::string>> ListSnapshots() const;
+  // Ids, oldest first. Those of missing snapshots are among them.
+  struct SnapshotIds {
+    std::vector<std::string> wanted;
+    std::vector<std::string> spare;  // Their commands were given others.
+  };
+  // It goes by `given`, and by what commands have noted in the place.
+  Result<SnapshotIds> SortSnapshots(std::vector<TakenSnapshot> given = {}) const;
+  Result<std::vector<std::string>> ListSnapshots() const {
+    return SortSnapshots().map([](SnapshotIds ids) { return std::move(ids.wanted); });
+  }
   Result<Snapshot> ReadSnapshot(const std::string& id) const { return ReadSnapshotAt(SnapshotPath(id)); }
 
   Result<> WriteBase(const Base& base) const;
   // Their paths, oldest first.
   Result<std::vector<std::string>> ListBases(ShardId shard) const;
   Result<Base> ReadBase(const std::string& path) const;
+  // Oldest first, but for those that a sweep takes meanwhile.
+  Result<std::vector<Base>> ReadBases(ShardId shard) const;
   // The newest that is sound, and that `suits`.
   Result<std::optional<Base>> LatestBase(ShardId shard,
                                          const std::function<bool(const BaseInfo&)>& suits = nullptr) const;
-  // Fails unless all are there. It reads none of them.
+  // Fails unless all are there, and under no Ban. It reads none of them.
   Result<> CheckFilesOf(const Base& base) const;
 
   // Gives the file's bytes a few megabytes at a time. Damage shows only at the end.

@@ -5,6 +5,8 @@
 #include <mutex>
 #include <set>
 
+#include "archive/last_state.h"
+
 namespace tercet::archive {
 namespace {
 
@@ -30,10 +32,23 @@ class Sweeper {
       : place_(place), shards_(place.label().shard_count), log_from_(log_from.value_or(UINT64_MAX)), timed_(log_from) {}
 
   void NoteChainOf(const Base& base) { based_chains_.insert(base.info.chain.id); }
-  void NoteDeleted(const Snapshot& snapshot) {
+  void NoteDeleted(const std::string& id, const Snapshot& snapshot) {
+    deleted_ = id;
     for (const auto& [base, position] : snapshot.shards) {
       NoteChainOf(base);
       if (base.info.every_ms == 0) spent_chains_.emplace(base.info.chain.id, snapshot.log);
+    }
+  }
+  void NoteReleased(const Snapshot& snapshot, const std::vector<Released>& released) {
+    for (size_t id = 0; id < released.size(); ++id) {
+      if (released[id].chains.empty()) continue;
+      Shard& shard = shards_[id];
+      shard.released_before = released[id].files_before;
+      shard.released_upto = snapshot.shards[id].position;
+      for (const ArchivedFile& file : released[id].spared) shard.files.emplace(file.copied_for, file.info.id);
+      for (const uint64_t chain : released[id].chains)
+        spent_chains_.emplace(chain, TimeSpan{released[id].log_from, UINT64_MAX});
+      released_log_ = {std::min(released_log_.first, released[id].log_from), snapshot.log.last};
     }
   }
   bool keeps_spent_chain() const {
@@ -48,6 +63,7 @@ class Sweeper {
         .and_then([&] { return KeepSnapshots(); })
         .and_then([&] { return place_.ForEach(shards_.size(), files); })
         .and_then([&] { return SweepLog(); })
+        .and_then([&] { return FindAbandonedChains(); })
         .and_then([&] { return SweepSpentLog(); });
   }
 
@@ -59,6 +75,8 @@ class Sweeper {
     // An upload that is under way uses only files of the latest base, or those copied for this version or a later one.
     uint64_t latest_version = 0;
     LogIndex latest_covered = 0;
+    uint64_t released_before = 0;  // Released::files_before.
+    LogIndex released_upto = 0;    // The position of that snapshot.
   };
 
   // As in Snapshot.
@@ -73,16 +91,11 @@ class Sweeper {
   }
 
   Result<> SweepBases(ShardId shard, uint64_t keep_for_ms) {
-    const auto paths = place_.ListBases(shard);
-    if (!paths) return Fail(paths.error());
-    std::vector<Base> bases;
-    std::vector<BaseInfo> infos;
-    for (const std::string& path : *paths) {
-      Result<Base> base = place_.ReadBase(path);
-      if (base) infos.push_back(bases.emplace_back(std::move(*base)).info);
-      // Another sweep may have taken it.
-      if (!base && base.error().code != Code::kNotFound) return Fail(base.error());
-    }
+    const auto read = place_.ReadBases(shard);
+    if (!read) return Fail(read.error());
+    const std::vector<Base>& bases = *read;
+    std::vector<BaseInfo> infos(bases.size());
+    std::ranges::transform(bases, infos.begin(), &Base::info);
     const auto missing = place_.ListMissing(BasesFolder(shard));
     if (!missing) return Fail(missing.error());
     std::unique_lock lock(mutex_);
@@ -127,6 +140,7 @@ class Sweeper {
     const auto ids = place_.ListSnapshots();
     if (!ids) return Fail(ids.error());
     for (const std::string& id : *ids) {
+      if (id == deleted_) continue;
       Result<Snapshot> snapshot = place_.ReadSnapshot(id);
       if (!snapshot && snapshot.error().code == Code::kNotFound && place_.Lacks(MarkOf(SnapshotPath(id)))) continue;
       if (!snapshot && !IsOfObject(snapshot.error())) return Fail(snapshot.error());
@@ -144,7 +158,8 @@ class Sweeper {
 
   Result<> SweepFiles(ShardId id) {
     const Shard& shard = shards_[id];
-    const std::string bound = FilesFolder(id) + '/' + VersionPrefix(shard.latest_version);
+    const std::string bound =
+        FilesFolder(id) + '/' + VersionPrefix(std::max(shard.latest_version, shard.released_before));
     return RemoveBefore(place_, FilesFolder(id), bound, [&shard](const std::string& leaf) {
       const std::optional<ArchivedFile> file = ParseFileName(leaf);
       return file && shard.files.contains({file->copied_for, file->info.id});
@@ -166,6 +181,23 @@ class Sweeper {
     return std::ranges::any_of(pinned_log_, [&name](const Pin& pin) {
       return Within(pin.span, name) && !std::ranges::binary_search(pin.unkept, name);
     });
+  }
+
+  // A backup that was replaced during a released snapshot may have left one with no base. A later run's chains begin
+  // after that snapshot.
+  Result<> FindAbandonedChains() {
+    if (released_log_.last == 0) return {};
+    return place_.WalkLog(
+        released_log_.first, Place::Order::kOldestFirst, [this](const LogName& name, const auto& pieces) {
+          if (!Within(released_log_, name)) return false;
+          for (const Piece& piece : pieces.value_or(std::vector<Piece>())) {
+            const Section& section = piece.section;
+            if (section.shard < shards_.size() && section.end.second != 0 &&
+                section.end.index <= shards_[section.shard].released_upto && !spent_chains_.contains(section.chain))
+              spent_chains_.emplace(section.chain, TimeSpan{released_log_.first, UINT64_MAX});
+          }
+          return true;
+        });
   }
 
   // It may lie after log that is kept.
@@ -219,6 +251,8 @@ class Sweeper {
   std::set<uint64_t> kept_chains_;
   // Those that were written only for a snapshot, which has been taken. With the times of their log.
   std::multimap<uint64_t, TimeSpan> spent_chains_;
+  std::string deleted_;
+  TimeSpan released_log_{.first = UINT64_MAX};
   std::vector<Pin> pinned_log_;
   Result<> snapshots_sound_;
 };
@@ -240,34 +274,52 @@ Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now) {
   return sweeper.Run(keep_for_ms).and_then([&sweeper] { return sweeper.snapshots_sound(); });
 }
 
-Result<> DropSpareSnapshots(const Place& place, std::span<const TakenSnapshot> given) {
-  if (given.empty()) return {};
-  return place.ListSnapshots().and_then([&](const std::vector<std::string>& ids) -> Result<> {
-    for (const std::string& id : ids) {
-      if (std::ranges::count(given, id, &TakenSnapshot::id) != 0) continue;
-      const Result<Snapshot> snapshot = place.ReadSnapshot(id);
-      if (!snapshot && !IsOfObject(snapshot.error())) return Fail(snapshot.error());
-      if (!snapshot || snapshot->request == 0) continue;
-      if (std::ranges::count(given, snapshot->request, &TakenSnapshot::request) == 0) continue;
-      if (Result<> removed = place.RemoveWithMark(SnapshotPath(id)); !removed) return removed;
-    }
-    return {};
+Result<> DropSpareSnapshots(const Place& place, std::vector<TakenSnapshot> given) {
+  return place.SortSnapshots(std::move(given)).and_then([&](const Place::SnapshotIds& ids) {
+    return place.ForEach(ids.spare.size(), [&](size_t i) { return place.RemoveWithMark(SnapshotPath(ids.spare[i])); });
   });
 }
 
+Result<> NoteGiven(const Place& place, const TakenSnapshot& given) {
+  // No backup's request is under way for so many commands.
+  constexpr size_t kMostNotes = 256;
+  auto notes = place.List(MarkOf(kSnapshotsFolder));
+  if (!notes) return Fail(notes.error());
+  // Backups make that folder, from features::kArchiveMarks on.
+  Result<> done = notes->empty() ? Result<>() : place.WriteName(GivenPath(given));
+  done = done.and_then([&] { return DropSpareSnapshots(place, {given}); });
+  std::erase_if(*notes, [](const std::string& leaf) { return !ParseGivenName(leaf); });
+  for (size_t i = 0; done && i + kMostNotes <= notes->size(); ++i)
+    done = place.Remove(MarkOf(SnapshotPath((*notes)[i])));
+  return done;
+}
+
 Result<bool> DeleteSnapshot(const Place& place, const std::string& id) {
-  const Result<Snapshot> found = place.ReadSnapshot(id);
-  const std::string mark = MarkOf(SnapshotPath(id));
-  if (!found && (!IsOfObject(found.error()) || (found.error().code == Code::kNotFound && place.Lacks(mark))))
+  const Result<Snapshot> found = place.ReadSnapshotOrMark(id);
+  const std::string path = SnapshotPath(id);
+  if (!found && (!IsOfObject(found.error()) || (found.error().code == Code::kNotFound && place.Lacks(MarkOf(path)))))
     return Fail(found.error());
-  Sweeper sweeper(place, std::nullopt);
-  if (found) sweeper.NoteDeleted(*found);
-  return place.RemoveWithMark(SnapshotPath(id)).and_then([&] {
-    return sweeper.Run(ArchiveOrder::kForEver)
-        .map([&sweeper] { return sweeper.keeps_spent_chain(); })
-        .map_error([](const Error& error) {
-          return Error{error.code, "the snapshot is deleted, but its room is not free yet: " + error.message};
-        });
+  const bool releases = found && MayRelease(*found);
+  const auto sweep = [&]() -> Result<bool> {
+    const auto released = releases ? ReleaseLastState(place, id, *found) : std::vector<Released>();
+    if (!released) return Fail(released.error());
+    Sweeper sweeper(place, std::nullopt);
+    if (found) sweeper.NoteDeleted(id, *found);
+    if (found) sweeper.NoteReleased(*found, *released);
+    return sweeper.Run(ArchiveOrder::kForEver).map([&sweeper] { return sweeper.keeps_spent_chain(); });
+  };
+  Result<> ready = DropSpareSnapshots(place);
+  // No later sweep would finish this, so the mark stays until it is done, and the command can be repeated. The sweep
+  // after that takes what a deletion beside this one has spared for it.
+  if (ready && releases) {
+    ready = place.Remove(path).and_then(sweep).map([](bool) {}).map_error([](const Error& error) {
+      return Error{error.code, error.message + ". Run the command again to finish the deletion"};
+    });
+  }
+  return ready.and_then([&] { return place.RemoveWithMark(path); }).and_then([&] {
+    return sweep().map_error([](const Error& error) {
+      return Error{error.code, "the snapshot is deleted, but its room is not free yet: " + error.message};
+    });
   });
 }
 

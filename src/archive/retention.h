@@ -17,12 +17,13 @@ size_t ExpiredBases(std::span<const BaseInfo> bases, uint64_t keep_for_ms);
 // If a snapshot can't be read, it spares what that needs, does the rest, and then fails.
 Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now);
 
-// Deletes the snapshots that were taken for one of these commands, other than the one that it was given. A backup that
-// was replaced meanwhile may have left such.
-Result<> DropSpareSnapshots(const Place& place, std::span<const TakenSnapshot> given);
+// Deletes those that Place::SortSnapshots finds spare. A backup that was replaced during a command may have left one.
+Result<> DropSpareSnapshots(const Place& place, std::vector<TakenSnapshot> given = {});
+// For the command that was given the snapshot. From then on no reader takes another of that command, whenever it lands.
+Result<> NoteGiven(const Place& place, const TakenSnapshot& given);
 
-// Also frees what only it needed. It works on a damaged or missing snapshot too. Returns whether the place
-// keeps bases that were written only for it, since they are the last.
+// Also frees what only it needed. It works on a damaged or missing snapshot too. Returns whether the place keeps bases
+// that were written only for it, since they are the last and can't be released.
 Result<bool> DeleteSnapshot(const Place& place, const std::string& id);
 
 }  // namespace tercet::archive

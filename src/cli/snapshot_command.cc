@@ -40,7 +40,7 @@ Result<> Create(const SnapshotFlags& flags) {
       })
       .map([&](const std::string& id) {
         const Result<> alone = flags.place.OpenPatiently(PrintNotice).and_then([&](const auto& place) {
-          return archive::DropSpareSnapshots(*place, {{{request, id}}});
+          return archive::NoteGiven(*place, {request, id});
         });
         if (!alone) PrintNotice("A backup that was replaced may have left a second snapshot: " + alone.error().message);
         PrintLine(id);

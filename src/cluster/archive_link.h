@@ -20,6 +20,11 @@ class ArchiveLink {
 
   const ArchiveOrder& order() const { return news_.order; }
   const std::vector<NodeId>& cut_off() const { return news_.cut_off; }
+  // Whether a run has begun, and may still lack the first base of some shard.
+  bool awaits_bases() const {
+    return order().stage != ArchiveOrder::Stage::kOff &&
+           (order().only_for_snapshot() || news_.archived_until <= order().since);
+  }
   // For how long records that the deep levels cover may still be wanted for the archive. Zero if it is off.
   Duration HoldFor(UnixMs now) const;
 

@@ -32,12 +32,5 @@ TEST_F(KnownArchive, ASourceThatReachesNoPlaceIsTakenOver) {
   if (writer.Run(Set("k", "new")).error.empty()) std::cout << "BROKEN: both sites take writes\n";
 }
 
-TEST_F(KnownArchive, TheOnlySnapshotOfAPlaceIsDeleted) {
-  ASSERT_TRUE(Succeeded(archive.Stop()));
-  ArchiveOperator other(source, "/other");
-  ASSERT_TRUE(Succeeded(other.DeleteSnapshot(other.TakeSnapshot().value())));
-  if (other.Export(std::nullopt)) std::cout << "BROKEN: the place still has its data\n";
-}
-
 }  // namespace
 }  // namespace tercet::whole

@@ -2,10 +2,12 @@
 
 import os
 import subprocess
+from contextlib import suppress
+from pathlib import Path
 
 import redis
 
-from support.cluster import TERCET, Cluster, wait_until
+from support.cluster import TERCET, Cluster, tercet, wait_until
 
 MARKER_BYTES = 16
 
@@ -56,3 +58,30 @@ def test_it_waits_for_a_node_that_is_down_and_then_leaves_no_trace(tmp_path):
         assert "\nNo node has files in set-aside/.\n" in cluster.run("purge").stdout
         assert files_with(cluster, secrets) == []
         assert {key: client.get(key) for key in kept} == kept
+
+
+def expect_no_erased_value_in_a_snapshot_after_a_purge(cluster, place):
+    def holders():
+        found = []
+        for path in filter(Path.is_file, place.rglob("*")):
+            with suppress(FileNotFoundError):
+                found += [path] * any(value in path.read_bytes() for value in values.values())
+        return found
+
+    client, values = redis.Redis(cluster.host, cluster.port), {"earlier": os.urandom(64), "later": os.urandom(64)}
+    client.set("earlier", values["earlier"])
+    cluster.run("archive", "start", "--to", place)
+    client.set("later", values["later"])
+    for key in values:
+        client.delete(key)
+    cluster.run("purge")
+    snapshot = cluster.run("snapshot", "create", "--to", place).stdout.split()[-1]
+    assert holders()
+    cluster.run("archive", "start", "--to", place, "--keep-for=2s", "--base-every=2s")
+    wait_until(lambda: not holders(), 90, what="the erased values to leave the place")
+    tercet("snapshot", "verify", "--from", place, snapshot)
+
+
+def test_a_snapshot_that_follows_it_keeps_no_erased_value(tmp_path):
+    with Cluster(tmp_path / "cluster", {"hand_off_after": "1s"}, shards=4, gateway=1) as cluster:
+        expect_no_erased_value_in_a_snapshot_after_a_purge(cluster, tmp_path / "archive")

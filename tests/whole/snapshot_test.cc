@@ -173,6 +173,21 @@ TEST_F(Snapshots, ABackupThatDiesJustAsItTookOneLeavesNoSecond) {
   EXPECT_THAT(ObjectsWith("", "snapshots/"), testing::ElementsAre(archive::SnapshotPath(id)));
 }
 
+TEST_F(Snapshots, ASpareOneThatLandsLongAfterItsCommandIsNeverReadAndGoesWithTheNext) {
+  const std::string first = archive.TakeSnapshot().value();
+  const auto place = archive::Place::Open(world.AddHost("tool").Boot().OpenPlace("/archive"), "/archive").value();
+  const archive::Snapshot spare = place->ReadSnapshot(first).value();
+  std::vector<std::string> ids(5);
+  for (std::string& id : ids) id = archive.TakeSnapshot().value();
+  ASSERT_TRUE(Succeeded(archive.DeleteSnapshot(first)));
+  const std::string late = archive::SnapshotId(world.TrueTime() / 1ms, 1);
+  ASSERT_TRUE(place->WriteSnapshot(late, spare) && place->WriteMark(late, spare));
+  EXPECT_EQ(place->ListSnapshots().value(), ids);
+  ASSERT_TRUE(Succeeded(archive.DeleteSnapshot(ids.front())));
+  EXPECT_TRUE(place->Lacks(archive::SnapshotPath(late)));
+  EXPECT_EQ(archive.Verify(), "");
+}
+
 // Release 0.4.0 deletes one in this way too.
 TEST_F(Snapshots, AMissingOneIsATroubleButStopsNoSweepAndCanBePutBack) {
   Put("key", "old");
@@ -211,6 +226,81 @@ TEST_F(Snapshots, ADeletedOneLeavesNothingBehindTheSecondsOfAnArchiveThatWasStop
   EXPECT_THAT(ObjectsWith(value), testing::IsEmpty());
   EXPECT_EQ(archive.ExportSnapshot(second).value().size(), 2);
   EXPECT_TRUE(Succeeded(archive.Export(old)));
+  EXPECT_EQ(archive.Verify(), "");
+}
+
+TEST_F(Snapshots, TheOnlyOneLeavesNothingAndItsNamesAreNeverUsedAgain) {
+  const std::string value = Noise(100);
+  Put("in a file", value);
+  HandOver();
+  std::vector<std::string> erased;
+  for (int round = 0; round < 3; ++round) {
+    if (round == 2) Put("in the log", value);
+    const std::string id = archive.TakeSnapshot().value();
+    // The requests of an earlier deletion may come late, or twice.
+    for (const std::string& path : erased) ASSERT_TRUE(Succeeded(archive.store().Remove(path)));
+    ASSERT_TRUE(Succeeded(archive.ExportSnapshot(id)));
+    std::ranges::copy(ObjectsWith(value), std::back_inserter(erased));
+    ASSERT_TRUE(Succeeded(archive.DeleteSnapshot(id)));
+    world.RunFor(3s);
+    ASSERT_THAT(ObjectsWith(value), testing::IsEmpty());
+    EXPECT_THAT(ObjectsWith("", "log/"), testing::IsEmpty());
+    EXPECT_LE(ObjectsWith("", "files/").size(), 2);  // A ban in each shard that has had a file.
+    EXPECT_FALSE(archive.Export(std::nullopt));
+    EXPECT_EQ(archive.Verify(), "");
+  }
+}
+
+TEST_F(Snapshots, TheLatestOneLeavesNothingAndTheEarlierStatesStay) {
+  const std::string large = Noise(200 * kKiB);
+  Put("large", large);
+  HandOver();
+  ASSERT_TRUE(archive.Start() && archive.Stop());
+  const UnixMs old = archive.Times().at(0).last;
+  Put("earlier", "v");
+  const std::string first = archive.TakeSnapshot().value();
+  const std::string value = Noise(100);
+  Put("in a file", value);
+  HandOver();
+  Put("in the log", value);
+  ASSERT_TRUE(Succeeded(archive.DeleteSnapshot(archive.TakeSnapshot().value())));
+  EXPECT_THAT(ObjectsWith(value), testing::IsEmpty());
+  EXPECT_EQ(archive.ExportSnapshot(first).value().size(), 2);
+  EXPECT_EQ(archive.Export(old).value().size(), 1);
+  EXPECT_EQ(archive.Verify(), "");
+
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  EXPECT_EQ(archive.Export(std::nullopt).value().size(), 4);
+  EXPECT_EQ(ObjectsWith(large.substr(1000, 100), "files/").size(), 1);
+}
+
+TEST_F(Snapshots, OneThatIsTakenWhileTheLastIsDeletedIsWhole) {
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) Put(cluster.TagIn(shard), "v");
+  HandOver();
+  std::string id = archive.TakeSnapshot().value();
+  for (Duration after = 100ms; after < 5s; after += 170ms) {
+    world.After(after, [this, id] { EXPECT_TRUE(Succeeded(archive.DeleteSnapshot(id))); });
+    const Result<std::string> next = archive.TakeSnapshot();
+    ASSERT_TRUE(Succeeded(next)) << after / 1ms;
+    world.RunFor(after);
+    id = *next;
+    const auto rows = archive.ExportSnapshot(id);
+    ASSERT_TRUE(Succeeded(rows)) << after / 1ms;
+    ASSERT_EQ(rows->size(), cluster.shape().shards);
+    ASSERT_EQ(archive.Verify(), "") << after / 1ms;
+  }
+}
+
+TEST_F(Snapshots, TheDeletionOfTheOnlyOneIsFinishedByRunningItAgain) {
+  const std::string value = Noise(100);
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) Put(cluster.TagIn(shard), value);
+  HandOver();
+  const std::string id = archive.TakeSnapshot().value();
+  archive.drive().faults().remove_fails_one_in = 20;
+  for (int tries = 0; tries < 3; ++tries) std::ignore = archive.DeleteSnapshot(id);
+  archive.drive().faults() = {};
+  std::ignore = archive.DeleteSnapshot(id);
+  EXPECT_THAT(ObjectsWith(value), testing::IsEmpty());
   EXPECT_EQ(archive.Verify(), "");
 }
 

@@ -43,10 +43,25 @@ Result<> BaseUpload::Survey() {
 
   const auto leaves = place_->List(FilesFolder(shard));
   if (!leaves) return Fail(leaves.error());
+  const std::vector<Ban> bans = Ban::AllIn(*leaves);
+  uint64_t unswept = last.info.version;
+  for (const Ban& ban : bans) {
+    unswept = std::max(unswept, ban.last + 1);
+    for (const ArchivedFile& file : last.files) {
+      if (ban.Covers(file.copied_for)) kept.erase(file.Path(shard));
+    }
+    // Its owner soon installs another.
+    if (base_.info.version <= ban.last) {
+      return Fail(Code::kStale,
+                  fmt::format("shard {} has no later manifest than a deleted snapshot had. If that lasts, "
+                              "the cluster went back to old disks, and needs a new place",
+                              shard));
+    }
+  }
   std::map<FileId, uint64_t> usable;
   for (const std::string& leaf : *leaves) {
     const std::optional<ArchivedFile> file = ParseFileName(leaf);
-    if (file && (file->copied_for >= last.info.version || kept.contains(file->Path(shard))))
+    if (file && (file->copied_for >= unswept || kept.contains(file->Path(shard))))
       usable[file->info.id] = file->copied_for;
   }
   for (size_t i = 0; i < sources_.size(); ++i) {
@@ -84,20 +99,19 @@ Result<uint64_t> BaseUpload::CopyPiece() {
 }
 
 Result<> Publish(const Place& place, const Base& base) {
-  const auto check_latest = [&] {
+  const auto check = [&] {
     return place.LatestBase(base.info.shard).and_then([&](const std::optional<Base>& latest) -> Result<> {
-      if (!latest || latest->info.version <= base.info.version) return {};
+      if (!latest || latest->info.version <= base.info.version) return place.CheckFilesOf(base);
       return Fail(Code::kStale, fmt::format("the place has a later base of shard {} than this node", base.info.shard));
     });
   };
-  Result<> written =
-      place.CheckLabel().and_then(check_latest).and_then([&] { return place.CheckFilesOf(base); }).and_then([&] {
-        return place.WriteBase(base);
-      });
+  Result<> written = place.CheckLabel().and_then(check).and_then([&] { return place.WriteBase(base); });
   if (!written) return written;
-  // The request may have been slow. If no later base is there even now, each sweep that sees one will see this too.
-  written = check_latest();
-  if (!written && written.error().code == Code::kStale) std::ignore = place.Remove(base.info.Path());
+  // The request may have been slow. If no later base and no ban is there even now, each sweep that goes by one will
+  // see this too.
+  written = check();
+  if (!written && (written.error().code == Code::kStale || IsOfObject(written.error())))
+    std::ignore = place.Remove(base.info.Path());
   return written && base.awaits_mark ? place.WriteMark(base.info.Path()) : written;
 }
 

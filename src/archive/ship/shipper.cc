@@ -70,6 +70,7 @@ void Shipper::Describe(ArchiveReport& report) const {
   report.run = run();
   report.checked = checked_ && !foreign_ && !behind_ && !NeedsStandIn();
   report.snapshot = snapshot_;
+  report.awaits_bases = awaits_bases_;
   report.refused_snapshot = refused_snapshot_;
   if (shards_.Find(0) != nullptr) report.sweep_error = sweep_error_;
   report.bytes_per_second = shipped_bytes_ / std::max<uint64_t>((parts_.runtime.Now() - began_) / 1s, 1);
@@ -430,6 +431,7 @@ void Shipper::TakeSnapshot() {
         return TryWriteSnapshot(place, run, cut, marked, *check, nonce);
       },
       [this](const Result<bool>& written) {
+        if (snapshot_check_->met_old_base()) awaits_bases_ = cut_for_;
         if (written.value_or(false)) snapshot_ = cut_->snapshot;
         if (!written && written.error().code == Code::kCorrupt) refused_snapshot_ = {cut_for_, written.error().message};
         if (!written && written.error().code == Code::kStale) cut_.reset();

@@ -127,7 +127,8 @@ class Shipper {
   std::shared_ptr<SnapshotCheck> snapshot_check_;
   TakenSnapshot snapshot_;
   RefusedSnapshot refused_snapshot_;
-  std::string sweep_error_;  // As in ArchiveReport.
+  uint64_t awaits_bases_ = 0;  // These two are as in ArchiveReport.
+  std::string sweep_error_;
   std::optional<Instant> swept_at_;
 
   Ticker ticker_;

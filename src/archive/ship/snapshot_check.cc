@@ -49,14 +49,15 @@ Result<> SnapshotCheck::Run(const Place& place, Snapshot& snapshot, uint32_t non
 }
 
 bool SnapshotCheck::PrecedesPurge(const BaseInfo& base) const {
-  const auto erased = erased_at_.find(base.chain.id);
-  return erased != erased_at_.end() && erased->second > base.version;
+  const auto purge = purges_.find(base.chain.id);
+  return purge != purges_.end() && purge->second.done_at > base.version;
 }
 
-Result<> SnapshotCheck::CheckBasesFollowPurges(const Snapshot& snapshot) const {
+Result<> SnapshotCheck::CheckBasesFollowPurges(const Snapshot& snapshot) {
   for (const auto& [base, position] : snapshot.shards) {
-    if (PrecedesPurge(base.info))
-      return Fail(Code::kStale, fmt::format("shard {} has no base from after the last purge yet", base.info.shard));
+    if (!PrecedesPurge(base.info)) continue;
+    met_old_base_ = true;
+    return Fail(Code::kStale, fmt::format("shard {} has no base from after the last purge yet", base.info.shard));
   }
   return {};
 }
@@ -76,7 +77,7 @@ Result<> SnapshotCheck::ReadLog(const Place& place, Snapshot& snapshot, uint32_t
         Route& route = routes[record.shard()];
         if (Result<> sound = route.Check(place, record); !sound) return sound;
         const std::optional<Manifest> manifest = ManifestIn(record);
-        if (manifest && manifest->erasure.done_at != 0) erased_at_[route.base().chain.id] = manifest->erasure.done_at;
+        if (manifest && manifest->erasure.done_at != 0) purges_[route.base().chain.id] = manifest->erasure;
         if (record.index() <= route.goal().index) NoteHeldTime(record, manifest, held_at[record.shard()]);
       }
     }
@@ -92,7 +93,10 @@ Result<> SnapshotCheck::ReadLog(const Place& place, Snapshot& snapshot, uint32_t
     for (const Piece& piece : *pieces) {
       const ShardId shard = piece.section.shard;
       if (shard >= routes.size()) continue;
-      object.precedes_purge |= piece.section.after < snapshot.shards[shard].base.manifest.erasure.cut;
+      // A base of release 0.4.0 does not name its purge.
+      const Base& base = snapshot.shards[shard].base;
+      object.precedes_purge |=
+          piece.section.after < std::max(base.manifest.erasure.cut, purges_[base.info.chain.id].cut);
       if (routes[shard].Offer(piece)) object.needed.push_back(piece);
       bytes += sizeof(Piece) + piece.section.bytes;
     }

@@ -19,13 +19,15 @@ class SnapshotCheck {
   Result<> Run(const Place& place, Snapshot& snapshot, uint32_t nonce);
   // As far as it has found.
   bool PrecedesPurge(const BaseInfo& base) const;
+  bool met_old_base() const { return met_old_base_; }
 
  private:
-  Result<> CheckBasesFollowPurges(const Snapshot& snapshot) const;
+  Result<> CheckBasesFollowPurges(const Snapshot& snapshot);
   Result<> ReadLog(const Place& place, Snapshot& snapshot, uint32_t nonce);
   Result<> ReadFiles(const Place& place, const Snapshot& snapshot);
 
-  std::map<uint64_t, uint64_t> erased_at_;  // The last Erasure::done_at, by chain.
+  std::map<uint64_t, Erasure> purges_;  // The last that was done, by chain.
+  bool met_old_base_ = false;
   std::set<std::string> sound_files_;
 };
 

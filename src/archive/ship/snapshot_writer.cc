@@ -29,13 +29,15 @@ Result<> StepBack(const Place& place, Standing& standing, const Reached& positio
   });
 }
 
-// A sweep deletes bases before it looks for snapshots. So if they are all still there, every sweep will spare this one.
+// Bases are deleted, and files banned, before a sweep looks for snapshots. So if neither has happened yet, every sweep
+// will spare this one.
 Result<> CheckBasesRemain(const Place& place, const Snapshot& snapshot) {
   return place.ForEach(snapshot.shards.size(), [&](size_t shard) -> Result<> {
     const BaseInfo& base = snapshot.shards[shard].base.info;
     const Result<Base> found = place.ReadBase(base.Path());
     if (!found) return found.error().code == Code::kNotFound ? NoBase(base.shard) : Fail(found.error());
-    return {};
+    const Result<> whole = place.CheckFilesOf(*found);
+    return !whole && IsOfObject(whole.error()) ? NoBase(base.shard) : whole;
   });
 }
 
@@ -65,8 +67,8 @@ Result<bool> TryWriteSnapshot(const Place& place, uint64_t run, const Cut& cut, 
     if (!check.PrecedesPurge(found->second.base.info)) continue;
     if (marked) return false;
     return Fail(Code::kUnavailable,
-                "the snapshot waits for bases from after the last purge, and a backup of release 0.4.0 writes them "
-                "only once in --base-every: restart any such with this release");
+                "the snapshot waits for bases from after the last purge. If that lasts, restart the controllers "
+                "with this release");
   }
   const Result<> based = place.ForEach(
       shards.size(), [&](size_t shard) { return StepBack(place, standings->at(shards[shard]), cut.positions[shard]); });

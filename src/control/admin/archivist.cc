@@ -146,6 +146,11 @@ AdminReply Archivist::Waiting(const std::string& state) const {
 }
 
 Result<AdminReply> Archivist::Handle(const TakeSnapshot& request) {
+  // What a backup wrote after the snapshot's deletion would stay.
+  for (const Node* backup : BackupsThatAreUp()) {
+    if (order().stage == Stage::kOff && reports_.at(backup->id()).run == request.id)
+      return AdminReply{.text = "waiting for " + backup->info().name};
+  }
   if (auto outcome = OutcomeOf(request.id)) return std::move(*outcome);
   // Etcd may have lost the outcome. A second snapshot would be deleted as a spare one.
   const auto given = std::ranges::find(in_force_.taken, request.id, &TakenSnapshot::request);
@@ -256,12 +261,23 @@ void Archivist::FinishCheck() {
   Change(next);
 }
 
+// The time grows, so that each shard gets only a few bases however long the others take.
+void Archivist::Hurry(ArchiveOrder& order) const {
+  if (!order.snapshot_due || order.snapshot != hurried_for_) return;
+  const uint64_t waited_ms = (context_.runtime.Now() - hurried_since_) / 1ms;
+  order.base_every_ms = std::min(order.base_every_ms, kSecondMs + waited_ms / 2);
+}
+
 void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
   const ArchiveReport& report = check_in.report.archive;
   if (check_in.node.role == Role::kBackup) reports_[check_in.node.process.node] = report;
   if (report.now != 0) now_ = report.now;
+  if (report.awaits_bases == order().snapshot && std::exchange(hurried_for_, order().snapshot) != order().snapshot)
+    hurried_since_ = context_.runtime.Now();
+  const bool lazy = check_in.node.role == Role::kBackup && !features::kArchiveMarks.In(check_in.build.versions.newest);
   if (const auto& news = check_in.archive; news && check_in.cluster_id == context_.cluster.cluster_id) {
-    if (news->order.revision > order().revision) {
+    const bool may_be_hurried = lazy && news->order.snapshot_due;
+    if (news->order.revision > order().revision && !may_be_hurried) {
       Adopt(news->order);
       in_force_ = order();
     }
@@ -270,6 +286,7 @@ void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
   }
   if (in_force_.revision != 0)
     reply.archive = {in_force_, progress_.until != 0 ? progress_.until : progress_.inherited_until, progress_.cut_off};
+  if (reply.archive && lazy) Hurry(reply.archive->order);
   if (!order().on() || report.run != order().run) return;
   const Instant now = context_.runtime.Now();
   for (ArchivedShard shard : report.shards) {

@@ -71,6 +71,9 @@ class Archivist : public Operation {
   std::string Awaited() const;
   AdminReply Waiting(const std::string& state) const;
   void AdvanceSnapshot();
+  // A backup of release 0.4.0 writes a base only when it is due, so it is told of a shorter time while a snapshot
+  // waits.
+  void Hurry(ArchiveOrder& order) const;
   void FinishCheck();
   std::vector<const Node*> BackupsThatAreUp() const;
   std::string FirstError() const;
@@ -86,6 +89,8 @@ class Archivist : public Operation {
   UnixMs now_ = 0;                           // By the last node that reported.
   std::map<NodeId, ArchiveReport> reports_;  // The last of each backup.
   Progress progress_;
+  uint64_t hurried_for_ = 0;  // As ArchiveReport::awaits_bases.
+  Instant hurried_since_;
 };
 
 }  // namespace tercet::control

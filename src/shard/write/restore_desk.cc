@@ -14,6 +14,7 @@ constexpr Duration kLongestAnswer = 1s;
 constexpr Duration kOfferLapsesAfter = 4s;
 // A promotion that was interrupted must not fence the source when a follower next starts.
 constexpr Duration kAskLapsesAfter = 4s;
+constexpr Duration kRenewEvery = 1min;
 
 auto Busy() { return Fail(Code::kUnavailable, "the shard is changing"); }
 
@@ -148,7 +149,18 @@ Result<> RestoreDesk::CheckCallOff(const restore::Shift& shift) {
   return Fail(Code::kUnavailable, "no backup has looked yet whether a standby has been promoted");
 }
 
+void RestoreDesk::RenewManifest() {
+  const ArchiveLink& archive = context_.node.control.archive();
+  if (!archive.awaits_bases() || !features::kArchiveMarks.In(context_.node.control.version())) return;
+  const Instant now = context_.node.runtime.Now();
+  if ((renewed_for_ == archive.order().run && now - renewed_at_ < kRenewEvery) || filling_ || !CheckReady()) return;
+  renewed_for_ = archive.order().run;
+  renewed_at_ = now;
+  owner_->Restate(owner_->latest());
+}
+
 void RestoreDesk::Tick() {
+  RenewManifest();
   HeedFences();
   if (!filling_ || owner_ == nullptr || context_.logs.Of(shard_).serving() == nullptr) return;
   // No install of the run is accepted once the deep levels cover its place in the log.

@@ -61,6 +61,9 @@ class RestoreDesk {
   // Whether the place has a fence that the operator has not overruled.
   bool Fenced(const Restoration& restoration) const;
   void HeedFences();
+  // Archived files are named after a manifest's version, and those up to a deleted snapshot's may be banned. So each
+  // run of the archive needs a new one, even of an idle shard.
+  void RenewManifest();
   // Of a demoted shard.
   Result<> CheckCallOff(const restore::Shift& shift);
   void EndRefill(const restore::Shift& shift);
@@ -90,6 +93,8 @@ class RestoreDesk {
   restore::SourceEnd source_end_ = restore::SourceEnd::kUnknown;
   uint64_t source_term_ = 0;
   std::optional<Instant> reopening_since_;
+  uint64_t renewed_for_ = 0;  // The run.
+  Instant renewed_at_;
   Lifetime life_;
 };
 

@@ -93,7 +93,7 @@ Result<std::string> ArchiveOperator::TakeSnapshot() {
           request, [](const std::string&) {}, done);
     });
     if (const auto place = archive::Place::Open(store_, name_); place && id)
-      std::ignore = archive::DropSpareSnapshots(**place, {{{request.id, *id}}});
+      std::ignore = archive::NoteGiven(**place, {request.id, *id});
     return id;
   });
 }
@@ -149,8 +149,15 @@ Result<> Diary::Check(const ArchiveOperator::Rows& rows, UnixMs time, Duration s
       return write.value == found && write.sent < instant + slack && write.acknowledged >= overwritten;
     };
     if (std::ranges::any_of(writes, explains)) continue;
-    return Fail(Code::kCorrupt, fmt::format("at {} the archive has {} for {}", FormatTime(time),
-                                            found ? found->substr(0, found->find(' ')) : "nothing", key));
+    const auto name = [](const auto& value) { return value ? value->substr(0, value->find(' ')) : "nothing"; };
+    std::string text = fmt::format("at {} the archive has {} for {}. Its writes, in ms from then:", FormatTime(time),
+                                   name(found), key);
+    for (const Write& write : std::span(writes).subspan(1)) {
+      text += fmt::format(
+          " {} from {} to {};", name(write.value), (write.sent - instant) / 1ms,
+          write.acknowledged == Duration::max() ? "never" : std::to_string((write.acknowledged - instant) / 1ms));
+    }
+    return Fail(Code::kCorrupt, text);
   }
   return {};
 }
