@@ -58,6 +58,12 @@ Shifts 101 to 104 of `whole`, `log`, `deep`, `control`, `top` and `scan` had 10 
 | `Pacing.ClientsThatWait…`, from the first sweep | A bug, [PG1](bugs/PG1-one-slow-sample-held-waiting-clients-back.md). | The test is unchanged. |
 | `Flow.AMergeKeepsToItsNodesPace` | It looked for the merge in the instant of the commit, before the merger could hear of that. | It allows 10 ms. |
 | `Top.AFullDiskLosesNothing…` | The offer and the news of room come in either order. | It allows 1 ms. |
+| `Watch.ALocalReadBehindIt…`, in 19 of 40 draws | It cut one backup off, and expected a stale read, though the gateway may use the other. | It cuts off both. |
+| `LargeValues.ArePulledByABackup…` | Its client had no map yet, and waited for a node's greeting in vain, presumably the paused one's. | It fetches the map first. Both passed 110 draws. |
+| `BusyHeir.Replays…`, in 2 of 110 | The failover took 6 s: the heir's first proposal was replaced, though its epoch had opened. | Left to the system to mend. |
+| `RestoreInto.AStandbyThatLosesThePlace…` | One shard had the newer state, so its reload seems to have ended before the test paused it. | Not mended here. |
+| `WrongBootClocks.APauseOfTheOnlyOwner…` | A real hole of 5 s in the archive, when the peers had closed their links to the paused owner. | Not mended here. |
+| `GatewayFaultRun` 43 | A write got `-UNCERTAIN` after 1 s, just as a dead write node was removed. | Not mended here. |
 
 ## A memory bound that held only by luck
 

@@ -72,6 +72,7 @@ TEST_F(LargeValues, AreTakenThroughAPauseOfTheMergeNodeThatSpillsTheTops) {
 }
 
 TEST_F(LargeValues, ArePulledByABackupThatMissedTheirRecords) {
+  client.Lookup("k");  // A client with no map may ask the paused backup.
   cluster.host("control-1").Pause(true);
   Cut(cluster.OwnerOf("k"), "backup-2");
   cluster.host("backup-1").Pause(true);

@@ -64,11 +64,11 @@ TEST_F(Watch, OutlastsARepeatOfATransactionWhoseReplyLackedRoom) {
 
 TEST_F(Watch, ALocalReadBehindItShowsEveryWriteBeforeIt) {
   ASSERT_EQ(app.Call({"READONLY", "LOCAL"}), "OK");
-  for (const std::string& backup : cluster.Nodes(Role::kBackup)) {
+  for (int round = 0; round < 2; ++round) {
     Put("k", "old");
     for (int reads = 0; reads < 30; ++reads, world.RunFor(100ms)) app.Call({"GET", "k"});
     ASSERT_EQ(app.Call({"GET", "k"}), "old");
-    Cut(cluster.OwnerOf("k"), backup);
+    for (const std::string& backup : cluster.Nodes(Role::kBackup)) Cut(cluster.OwnerOf("k"), backup);
     Put("k", "new");
     ASSERT_EQ(app.Call({"GET", "k"}), "old");
     ASSERT_EQ(app.Call({"WATCH", "k"}), "OK");
