@@ -35,7 +35,7 @@ A holder's bookings also count its log's growth since the last measurement now, 
 | Saving manifests after 100 ms on a disk with under 1 GiB free, so that a merge's inputs and the log go sooner | The longest waits fell from about 1 s to 0.5 s, and 12 of 12 draws still failed |
 | Also letting writes wait for a member that has only just become spent | 12 of 12 still failed |
 
-With the causes mended, 20 of 20 draws passed with or without those two, so they are only in `journal/patches/quicker-room.patch`. Test: `KeptRoomOfSomeShards.PipelinedOverwritesAreTakenByDisksOfThreeTimesTheData`.
+With the causes mended, 20 of 20 draws passed with or without those two. One of 80 still waited 1.5 s for a merge's inputs to go, so the first was kept, and 110 of 110 then passed. The second did not help that draw, and is in `journal/patches/wait-for-a-spent-member.patch`. Test: `KeptRoomOfSomeShards.PipelinedOverwritesAreTakenByDisksOfThreeTimesTheData`.
 
 `DebtRoom` also walked all shards at each question, 25 times a second. It now does so only when the map has changed.
 

@@ -18,6 +18,8 @@ constexpr const char* kFolder = "manifests";
 constexpr const char* kBacklog = "backlog";
 constexpr Duration kWriteDelay = 1s;
 constexpr Duration kBacklogDelay = 200ms;
+constexpr Duration kCrampedDelay = 100ms;
+constexpr uint64_t kCrampedUnderBytes = kGiB;
 constexpr size_t kFilesPerRound = 4;
 constexpr size_t kFilesPerHurriedRound = 32;
 // To write more than this again in each round would cost more than the files that it saves.
@@ -138,7 +140,7 @@ std::optional<LogIndex> SavedManifests::Covered(ShardId shard) const {
 void SavedManifests::WriteSoon(Duration delay) {
   if (writing_ || unwritten_.empty()) return;
   writing_ = true;
-  runtime_.After(delay, life_.Bind([this] { BeginRound(); }));
+  runtime_.After(cramped_ ? kCrampedDelay : delay, life_.Bind([this] { BeginRound(); }));
 }
 
 const std::string& SavedManifests::Change::Encoded() const {
@@ -166,8 +168,15 @@ void SavedManifests::BeginRound() {
   round.writes_backlog = !round.rest.empty() && !std::exchange(backlog_has_all_, true);
   in_flight_ = std::make_shared<const Round>(std::move(round));
   runtime_.Compute(
-      Pool::kCopy, [&disk = runtime_.disk(), round = in_flight_] { return Write(disk, *round); },
-      life_.Bind([this](const Failures& failed) { OnWritten(failed); }));
+      Pool::kCopy,
+      [&disk = runtime_.disk(), round = in_flight_] {
+        return std::pair{Write(disk, *round), disk.Space()};
+      },
+      life_.Bind([this](const std::pair<Failures, Result<DiskSpace>>& outcome) {
+        const auto& [failed, space] = outcome;
+        cramped_ = failed.empty() && space && space->free_bytes < kCrampedUnderBytes;
+        OnWritten(failed);
+      }));
 }
 
 void SavedManifests::OnWritten(const Failures& failed) {

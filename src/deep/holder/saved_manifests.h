@@ -80,6 +80,7 @@ class SavedManifests {
   Changes written_;
   ShardId next_own_file_ = 0;
   bool writing_ = false;
+  bool cramped_ = false;  // The disk needs the room of the files and the log that each round lets go.
   Lifetime life_;
 };
 
