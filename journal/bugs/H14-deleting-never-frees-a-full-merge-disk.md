@@ -58,5 +58,35 @@ A tester then saw empty disks called full for a second after a failover. A node 
 
 It costs a message of version 4. A cluster whose holders have less room than `debt_limit_bytes` absorbs a smaller surge.
 
-**What is left.** A backlog can still be too large if a disk loses room after it was counted on, or if a write node starts while the holder is down. Some of the backlog must then be deleted too, or room be added.
-What remains of some run must also fit the room that is free.
+## Deletions overtake the backlog after all
+
+A backlog was still too large if a disk lost room after it was counted on, or if a write node started while the holder was down. No rule for admission can see either coming.
+
+| Option | Outcome |
+|---|---|
+| Save each holder's last answer | Only reasoned. It mends the start, and not the lost room |
+| Hold all promised room in a real file | Only reasoned. That is up to `debt_limit_bytes` for each write node, on every holder, all the time |
+| **Let the deletions go ahead** | Chosen |
+
+We had turned that down because the deep levels would show a state that the log never had. But no reader sees the deep levels alone. Under a top that reaches position *D*, it makes no difference whether they still have a key that was deleted by *D*.
+So such a tree is exact for every reader from *D* on, and one number in the manifest, `deleted_upto`, keeps the others away.
+
+1. An offer has waited 2 s for room, and deletes something. Its owner writes its tombstones as a run of their own, and names that in the offer.
+2. The merger pulls that run, and uses it as a mask, with the offer's time of day. It is never installed, and needs no second copy.
+3. The merge is installed like any other, and raises `deleted_upto`. Reclaims follow, and then the offer fits.
+
+| What could go wrong | Guard |
+|---|---|
+| A pinned scan or a lagging backup is before *D* | `Trees::Find` refuses it, as after a hand-off. The owner's short cut for a manifest with no runs is off too |
+| A restore or a snapshot is for a moment before *D* | The tree becomes a base only once the log is archived up to *D*, and a snapshot steps back from it. No test reaches these two races |
+| The log after `covered` is lost, or the offer reaches back before it, and an older value of a dropped key shows | Only a merge that includes the oldest run may use the mask |
+| A salvage finds the run by its label, and takes it for the whole hand-off | It has no label |
+
+To try it, we made every offer lack room for its first 0.9 s (`journal/patches/every-offer-lacks-room.patch`). In 200 seeds, 147 then made 3,469 such merges, and the checker found nothing. Nor did the archive's and the clocks' seeds.
+Of further seeds, one was only overloaded by the delay, which we did not trace, and one failed without the patch too.
+
+**Test.** `BacklogThatDoesNotFit.*`, `Flow.ATreeThatDeletionsReachedEarlyAnswersNoReaderFromBeforeThem` and `RunLabel.TheTombstonesOfARunDoNotPassForAllItsWrites`.
+
+**Cost.** Three fields, of version 4. If a salvage gives up the log in that state, keys stay deleted though the writes beside their deletions are lost.
+
+**Limit.** What remains of the oldest run's table must fit the room that is free, which the [reserve](TP3-deletions-left-no-room-for-their-merges.md) is for.

@@ -63,6 +63,9 @@ inline constexpr Feature kArchiveMarks{4};
 // Holders tell write nodes how much room they have.
 inline constexpr Feature kDebtRoom{4};
 
+// Merges may drop the keys that a hand-off deletes before there is room for that hand-off.
+inline constexpr Feature kEarlyDeletions{4};
+
 // A cluster stops taking writes when it finds a standby's fence in its archive, and reports which demotions that has.
 inline constexpr Feature kSiteFences{4};
 

@@ -44,6 +44,8 @@ struct WriteOptions {
   // it by with one cache miss.
   bool keep_filter = false;
   uint64_t stamp = 0;  // See RunInfo.
+  // Only the tombstones of a merge's inputs. The table gets no label, so no salvage takes it for all of their writes.
+  bool only_tombstones = false;
 };
 
 // Blocks. `entries` are sorted by key and distinct, and may be none. A failure leaves no file behind.

@@ -20,6 +20,7 @@ Cohort CohortOf(FileId file, const RunMerge::Options& options) {
 // A merge down to the oldest run mostly finds overwrites, and any other mostly finds distinct keys.
 RunWriter::Forecast ForecastOf(const Runs& inputs, const RunMerge::Options& options) {
   RunWriter::Forecast forecast;
+  if (options.write.only_tombstones) return forecast;
   for (const auto& run : std::span(inputs).subspan(options.masks)) {
     const RunInfo& info = run->info();
     forecast.table_bytes = options.drop_tombstones ? std::max(forecast.table_bytes, info.table.bytes)
@@ -91,6 +92,7 @@ class MergeWork {
 
   Result<> Keep(const Input& input) {
     if (input.masks) return {};
+    if (options_.write.only_tombstones) return KeepParsed(input);
     const std::string_view state = input.run.Effective(input.state());
     if (options_.drop_tombstones && IsBareTombstone(state)) return {};
     return writer_.Passes(state) ? writer_.AddPassing(input.key(), state) : KeepParsed(input);
@@ -102,6 +104,7 @@ class MergeWork {
     // An expired value goes on hiding older ones, as a tombstone.
     if (options_.drop_tombstones || state->expires_at != 0) state->AgeTo(options_.write.time);
     if (options_.drop_tombstones && state->form == Form::kTombstone && !state->version) return {};
+    if (options_.write.only_tombstones && state->form != Form::kTombstone) return {};
     if (state->form != Form::kPointer) return writer_.AddValue(input.key(), *state);
     const ValuePointer& pointer = state->pointer;
     const auto found = input.run.Resolve(pointer);
@@ -135,7 +138,8 @@ class MergeWork {
       all += run->info().entries;
       most = std::max(most, run->info().entries);
     }
-    TERCET_CHECK(output.entries <= all && (options_.drop_tombstones || options_.masks > 0 || output.entries >= most));
+    const bool drops = options_.drop_tombstones || options_.masks > 0 || options_.write.only_tombstones;
+    TERCET_CHECK(output.entries <= all && (drops || output.entries >= most));
   }
 
   RunWriter writer_;

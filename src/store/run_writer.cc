@@ -40,6 +40,7 @@ Result<> AddEntries(RunWriter& writer, std::span<const Entry> entries) {
 RunWriter::RunWriter(LocalStore& store, const WriteOptions& options, const Forecast& forecast)
     : table_file_(store.NewDraft(options.shard, forecast.table_bytes)),
       store_(store),
+      may_label_(!options.only_tombstones),
       large_value_bytes_(std::max<uint64_t>(options.large_value_bytes, 1)),
       expected_value_bytes_(forecast.value_bytes),
       info_{.time = options.time.measured,
@@ -133,7 +134,7 @@ Result<std::shared_ptr<const Run>> RunWriter::Finish(LogIndex after, LogIndex up
     values.push_back(std::move(use.values));
   }
 
-  const bool labelled = store_.labels_runs();
+  const bool labelled = store_.labels_runs() && may_label_;
   info.merged = labelled && table_file_.file()->folder().durable();
   if (!labelled) info.stamp = 0;
   sealed = table_.Finish(labelled ? Encode(info) : "").and_then([this] { return store_.Seal(Outputs()); });

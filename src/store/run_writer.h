@@ -77,6 +77,7 @@ class RunWriter {
   FileWriter table_file_;
   std::map<Cohort, NewValueFile> value_files_;
   LocalStore& store_;
+  const bool may_label_;
   const uint64_t large_value_bytes_;
   std::map<Cohort, uint64_t> expected_value_bytes_;
   RunInfo info_;  // Its time and its counts of tombstones, so far.

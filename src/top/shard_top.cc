@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kMostOwnerRuns = 12;
 constexpr size_t kMostBackupRuns = 20;
 constexpr Duration kRetryAfter = 200ms;
+constexpr Duration kSiftAfter = 2s;  // A shorter wait for room ends by itself.
 // As in the log, so that a lone stamp is handed over too.
 constexpr uint64_t kLeastRecordBytes = 128;
 // A read looks in each memtable, so the older ones are flushed past this count, even if memory is plentiful.
@@ -113,6 +114,7 @@ void ShardTop::Forget(LogIndex covered) {
   }
   applied_ = std::max(applied_, covered);
   if (offer_ && offer_->info().upto <= covered) offer_.reset();
+  if (deletions_ && deletions_->info().upto <= covered) deletions_.reset();
 
   // With no write above the floor every piece can go, though it may end in later records that hold none.
   const bool drop_all = empty() && !offer_;
@@ -464,6 +466,10 @@ Runs ShardTop::RunsToOffer() const {
 
 bool ShardTop::StartMerge() {
   if (merge_ || backing_off_) return false;
+  if (std::exchange(sift_wanted_, false) && offer_) {
+    StartSifting();
+    return true;
+  }
   const bool for_offer = offer_flushed();
   Runs inputs = for_offer ? RunsToOffer() : TierToMerge();
   if (inputs.empty()) return false;
@@ -518,6 +524,26 @@ void ShardTop::ShrinkOffer(UnixMs wall) {
   next_offer_upto_ = flushed_upto();
   wanted_upto_ = std::max(wanted_upto_, next_offer_upto_);
   Advance();
+}
+
+void ShardTop::SiftOffer() {
+  if (!offer_ || merge_ || backing_off_ || context_.runtime.Now() - offered_at_ < kSiftAfter) return;
+  if (deletions_ && deletions_->info().upto >= offer_->info().upto && !deletions_->damaged()) return;
+  sift_wanted_ = true;
+  context_.budget.RequestMerge(this);
+}
+
+void ShardTop::StartSifting() {
+  SmallMerge::Options options{Options(true), waste_, context_.settings.log_segment_bytes};
+  options.write.only_tombstones = true;
+  options.write.keep_filter = false;
+  merge_ = std::make_unique<SmallMerge>(context_.runtime, context_.store, Runs{offer_}, options,
+                                        [this](Result<std::shared_ptr<const Run>> output) {
+                                          EndMerge();
+                                          if (!output) return BackOff("merge", output.error());
+                                          deletions_ = std::move(*output);
+                                          Advance();
+                                        });
 }
 
 void ShardTop::HandOverSoon() {

@@ -63,6 +63,8 @@ class ShardTop final : public Top, private TopBudget::Member {
   void HandOverSoon() override;
   void SetLogBytes(uint64_t bytes) override;
   void ShrinkOffer(UnixMs wall) override;
+  void SiftOffer() override;
+  std::shared_ptr<const Run> deletions() const override { return deletions_; }
   LogIndex last_write() const override { return last_write_; }
   uint64_t bytes() const override { return memory_bytes_ + disk_bytes_; }
   bool damaged() const override;
@@ -104,6 +106,7 @@ class ShardTop final : public Top, private TopBudget::Member {
   Runs TierToMerge() const;
   Runs RunsToOffer() const;
   void OnMerged(Result<std::shared_ptr<const Run>> output, bool for_offer);
+  void StartSifting();
   void EndMerge();
 
   bool offer_wanted() const { return !offer_ && next_offer_upto_ > floor_; }
@@ -156,6 +159,8 @@ class ShardTop final : public Top, private TopBudget::Member {
   Duration floor_lasted_ = context_.settings.hand_off_after;  // The one before.
   std::shared_ptr<const Run> offer_;                          // The oldest run, when set.
   Instant offered_at_;
+  bool sift_wanted_ = false;
+  std::shared_ptr<const Run> deletions_;
   Waste waste_ = Waste::kHalf;    // That the next offer may have.
   LogIndex wanted_upto_ = 0;      // Offers follow one another until the floor reaches this.
   LogIndex next_offer_upto_ = 0;  // Fixed while an offer is made, so that new wishes cannot put it off for ever.

@@ -88,6 +88,10 @@ class Top {
   // The offer is too large for the holders' disks. If keys have been deleted since, it is soon replaced by one that has
   // those deletions, and not what they delete. The same goes for what has expired by `wall`, once that is logged.
   virtual void ShrinkOffer(UnixMs wall) = 0;
+  // Its deletions could make room for it. Once it has waited a little, its tombstones become a run of their own.
+  virtual void SiftOffer() = 0;
+  // The last such run, until Forget passes its end, or null.
+  virtual std::shared_ptr<const Run> deletions() const = 0;
 
   // No write or stamp lies after it, up to applied().
   virtual LogIndex last_write() const = 0;

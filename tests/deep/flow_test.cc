@@ -232,5 +232,30 @@ TEST(Flow, AFullDiskKeepsRoomForTheLogAndRecovers) {
   EXPECT_EQ(rig.ReadAll(), rig.contents());
 }
 
+TEST(Flow, ATreeThatDeletionsReachedEarlyAnswersNoReaderFromBeforeThem) {
+  Rig rig;
+  rig.Place({"m1"}, {"b1"});
+  ASSERT_TRUE(rig.HandOff(rig.Values(0, 1000)));
+  const LogIndex covered = rig.committed().covered;
+  const LogIndex upto = 2 * covered;
+  rig.host("m1").drive().faults().capacity_bytes = 3 * kMiB;
+  rig.world.RunFor(1s);
+  Writes writes = rig.Values(1000, 4000, 1000);
+  writes.merge(Rig::Deletions(0, 1000));
+  rig.Offer(writes);
+  rig.manifest_owner().OfferDeletions(MakeRun(*rig.node("w1").store, Rig::Deletions(0, 1000), covered, upto));
+  rig.world.RunFor(10s);
+  ASSERT_EQ(rig.committed().covered, covered);
+  ASSERT_TRUE(rig.committed().runs.empty());
+  const DeepReader reader = rig.node("w1").manifest_owners->Reader(kShard);
+  EXPECT_FALSE(rig.Await(reader, {.keys = {Rig::Key(0)}}, covered, upto - 1));
+  EXPECT_TRUE(rig.Await(reader, {.keys = {Rig::Key(0)}}, covered, upto));
+  EXPECT_EQ(rig.holder("b1").LastWholeManifest(kShard).value_or(Manifest()).readable_from(), upto);
+
+  rig.host("m1").drive().faults() = {};
+  ASSERT_TRUE(rig.Settle());
+  EXPECT_EQ(rig.ReadAll(), rig.contents());
+}
+
 }  // namespace
 }  // namespace tercet::deep

@@ -24,11 +24,6 @@ def test_an_expired_key_can_be_read_with_no_byte_free():
     simulate_with_control("AKeyExpiresWhileTheOnlyWriteNodeHasNoByteFree")
 
 
-@known("H14", seconds=4, strict=True)
-def test_deleting_old_keys_frees_a_disk_that_lost_room_while_its_node_was_down():
-    simulate_with_control("OldKeysAreDeletedBehindABacklogWhoseHolderLostRoomWhileDown")
-
-
 @known("FC3", seconds=1, strict=True)
 def test_a_plain_salvage_keeps_writes_though_the_controller_has_an_old_image():
     simulate_with_control("EtcdAndTheControllersFolderReturnOnOneOldImage")

@@ -16,5 +16,15 @@ TEST(RunLabel, ATableWithADamagedFooterIsNotTakenForValues) {
   EXPECT_FALSE(label().run);
 }
 
+TEST(RunLabel, TheTombstonesOfARunDoNotPassForAllItsWrites) {
+  Machine machine;
+  machine.store->LabelRuns();
+  const Model writes{{"a", {"1"}}, {"b", {}}};
+  const Runs runs{Must(WriteRun(*machine.store, {.shard = kShard}, Encoded(writes).entries(), 3, 7))};
+  const RunPtr sifted = Must(Merge(machine.store, runs, {.write = {.shard = kShard, .only_tombstones = true}}));
+  EXPECT_EQ(Must(ReadAll({sifted})), (Model{{"b", {}}}));
+  EXPECT_FALSE(Must(ReadLabel(machine.store->Find(kShard, sifted->info().table.id))).run);
+}
+
 }  // namespace
 }  // namespace tercet::store_test

@@ -101,6 +101,43 @@ struct Tight {
 };
 void PrintTo(const Tight& tight, std::ostream* out) { *out << tight.Name(); }
 
+// A holder of 56 MiB has 32, and a backlog of 26 waits for it.
+class BacklogThatDoesNotFit : public KeptRoom, public testing::WithParamInterface<Tight> {
+ protected:
+  BacklogThatDoesNotFit() : KeptRoom(GetParam().shape()) {}
+
+  void PileUp() {
+    HandOver();
+    cluster.host("merge-1").Kill();
+    ASSERT_EQ(Store("new", 26 * kMiB), 26 * kMiB / kValueBytes);
+    // A backup has the backlog in its log too.
+    Limit(holder, (holder == "merge-1" ? 56 : 82) * kMiB);
+  }
+
+  const std::string holder = GetParam().holder;
+};
+
+TEST_P(BacklogThatDoesNotFit, IsPassedByTheDeletionsBehindIt) {
+  const size_t old = Store("old", 32 * kMiB);
+  PileUp();
+  DeleteSevenInEight("old", old);
+  Start("merge-1");
+  ExpectFreed(holder);
+  for (size_t i = 0; i < old; ++i) ASSERT_EQ(Read("old" + std::to_string(i)).at(0).has_value(), i % 8 == 0);
+}
+
+TEST_P(BacklogThatDoesNotFit, IsPassedByExpiry) {
+  Store("old", 32 * kMiB, {"EX", "60"});
+  PileUp();
+  Start("merge-1");
+  world.RunFor(1min);
+  ExpectFreed(holder);
+}
+
+INSTANTIATE_TEST_SUITE_P(, BacklogThatDoesNotFit,
+                         testing::Values(Tight{"merge-1"}, Tight{"backup-1"}, Tight{"merge-1", 4, true}),
+                         testing::PrintToStringParamName());
+
 class FilledHolder : public KeptRoom, public testing::WithParamInterface<Tight> {
  protected:
   FilledHolder() : KeptRoom(GetParam().shape()) {}

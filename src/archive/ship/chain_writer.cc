@@ -79,6 +79,8 @@ std::pair<Section, std::string> ChainWriter::Cut(const LogName& name) {
 }
 
 bool ChainWriter::Accepts(const Manifest& manifest) const {
+  // A base serves every second after those that are archived.
+  if (manifest.deleted_upto > std::max(manifest.covered, archived_.index)) return false;
   return !manifest.restoration.filling() && manifest.covered >= waypoints_.front().after &&
          (!base_ || manifest.version >= base_->version);
 }

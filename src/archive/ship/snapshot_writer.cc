@@ -19,14 +19,16 @@ Result<> StepBack(const Place& place, Standing& standing, const Reached& positio
   // Then the place has those indexes of another history.
   if (standing.end.section.end.epoch < position.epoch) return NoBase(latest.shard);
   const auto precedes = [&](const BaseInfo& base) {
-    return base.chain.id == latest.chain.id && base.covered <= position.index;
+    return base.chain.id == latest.chain.id && base.covered <= position.index &&
+           base.version < standing.base.info.version;
   };
-  if (precedes(latest)) return {};
-  return place.LatestBase(latest.shard, precedes).and_then([&](std::optional<Base> base) -> Result<> {
-    if (!base) return NoBase(latest.shard);
-    standing.base = std::move(*base);
-    return {};
-  });
+  while (standing.base.manifest.readable_from() > position.index) {
+    auto earlier = place.LatestBase(latest.shard, precedes);
+    if (!earlier) return Fail(earlier.error());
+    if (!*earlier) return NoBase(latest.shard);
+    standing.base = std::move(**earlier);
+  }
+  return {};
 }
 
 // Bases are deleted, and files banned, before a sweep looks for snapshots. So if neither has happened yet, every sweep

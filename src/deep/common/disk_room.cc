@@ -87,7 +87,7 @@ bool DiskRoom::Book(ShardId shard, Use use, uint64_t bytes, uint64_t leave, bool
 }
 
 void DiskRoom::Revoke(ShardId shard) {
-  for (const Use use : {Use::kHandOff, Use::kMerged, Use::kMissing}) {
+  for (const Use use : {Use::kHandOff, Use::kMerged, Use::kDeletions, Use::kMissing}) {
     if (const auto old = bookings_.extract({shard, use})) booked(use) -= old.mapped();
   }
 }
@@ -169,7 +169,7 @@ DiskSpace DiskRoom::space() const {
 
 uint64_t DiskRoom::FreeFor(Use use) const {
   const uint64_t taken = std::accumulate(booked_.begin(), booked_.end() - (use == Use::kMissing ? 0 : 1), uint64_t{0});
-  const Claimant claimant = use == Use::kMerged ? Claimant::kMergedFile : Claimant::kDeepFile;
+  const Claimant claimant = use == Use::kMerged || use == Use::kDeletions ? Claimant::kMergedFile : Claimant::kDeepFile;
   return Less(space().free_bytes, RoomKeptFrom(claimant, measured_, settings_.log_segment_bytes) + taken);
 }
 

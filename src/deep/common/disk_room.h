@@ -33,8 +33,9 @@ class DiskRoom {
  public:
   enum class Use : uint8_t {
     kHandOff,
-    kMerged,   // The output of another node's merge.
-    kMissing,  // Files of the committed manifest. These make way for the other two.
+    kMerged,     // The output of another node's merge.
+    kDeletions,  // Those of a hand-off that has no room.
+    kMissing,    // Files of the committed manifest. These make way for the others.
   };
 
   // `holdings` is asked at each measurement. `on_turn` runs when a shard should book again. Blocks.
@@ -97,7 +98,7 @@ class DiskRoom {
   bool needs_reserve_ = false;
   Instant needed_at_ = Instant::min();
   std::map<Key, uint64_t> bookings_;
-  std::array<uint64_t, 3> booked_{};  // Their sums, by use.
+  std::array<uint64_t, 4> booked_{};  // Their sums, by use.
   std::map<Key, Waiter> waiters_;
   Lifetime life_;
 };

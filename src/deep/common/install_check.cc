@@ -51,6 +51,8 @@ bool IncludesOldest(const Manifest& manifest, const Edit& edit) {
 }
 
 bool OutputFits(const Manifest& manifest, const Edit& edit) {
+  if (edit.deleted_upto != 0 && edit.deleted_upto < manifest.runs[IndexOf(manifest, edit.inputs.front())].upto)
+    return false;
   if (!edit.output) return true;
   if (!edit.output->WellFormed()) return false;
   return edit.IsHandOff() || (edit.output->upto == manifest.runs[IndexOf(manifest, edit.inputs.front())].upto &&
@@ -70,7 +72,8 @@ Verdict CheckInstall(const Placement& placement, const Manifest& latest, const P
   if (edit.IsHandOff() && !ContinuesLog(latest, edit)) return Verdict::kNotAtCovered;
   if (!edit.new_files.empty() && !SyncedTwice(placement, sender, install.synced_by)) return Verdict::kTooFewCopies;
   if (!OldFilesListed(latest, edit)) return Verdict::kFileUnlisted;
-  if (edit.drops_tombstones && !IncludesOldest(latest, edit)) return Verdict::kTombstonesNeeded;
+  if ((edit.drops_tombstones || edit.deleted_upto != 0) && !IncludesOldest(latest, edit))
+    return Verdict::kTombstonesNeeded;
   if (!OutputFits(latest, edit)) return Verdict::kMalformed;
   return Verdict::kAccepted;
 }
@@ -80,6 +83,7 @@ Manifest ApplyEdit(Manifest manifest, const Edit& edit) {
   const size_t replaced =
       std::erase_if(manifest.runs, [&](const RunInfo& run) { return Contains(edit.inputs, run.table.id); });
   TERCET_CHECK(replaced == edit.inputs.size());
+  manifest.deleted_upto = std::max(manifest.deleted_upto, edit.deleted_upto);
   if (edit.output) {
     manifest.runs.insert(manifest.runs.begin() + static_cast<ptrdiff_t>(place), *edit.output);
     if (edit.IsHandOff()) {

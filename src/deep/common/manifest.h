@@ -37,7 +37,8 @@ struct TimeMark {
 // The deep levels of one shard. Only a committed record of the shard's log changes it.
 //
 // Invariant: `runs` are newest first, and each key's state after the record `covered` is the one in the first run that
-// has the key. Neighbours may overlap in the log, and an interval with no writes may have no run.
+// has the key, but see `deleted_upto`. Neighbours may overlap in the log, and an interval with no writes may have no
+// run.
 struct Manifest {
   using V1 = v1::Manifest;
   uint64_t version = 0;  // Rises by one with each install.
@@ -59,6 +60,8 @@ struct Manifest {
   // The least that the next owner must keep the versions of expired keys that `marks` leave out, whatever its setting.
   uint64_t keeps_ms = 0;
   LogIndex kept_log = 0;  // If the last salvage accepted no loss, the last record that it kept.
+  // The runs may already lack keys that were deleted, or had expired, by this record.
+  LogIndex deleted_upto = 0;
 
   // The shard's times after the record `covered`.
   ShardTime logged() const { return {time, wall, forgotten}; }
@@ -68,6 +71,8 @@ struct Manifest {
     wall = later.wall;
     forgotten = later.forgotten;
   }
+  // The first position at which the runs, under the log after `covered`, show what the shard held.
+  LogIndex readable_from() const { return std::max(covered, deleted_upto); }
   Descent descent() const { return {salvaged, kept_from, kept_upto}; }
   // Stands for the last restore, and is zero if there was none. The tables that a restore loads have labels that tell
   // of another log, and only those that the shard has made since have this stamp.

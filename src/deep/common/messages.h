@@ -59,7 +59,8 @@ struct Offer {
   ShardId shard = 0;
   Epoch epoch;
   RunInfo run;
-  std::optional<NodeId> lender;  // A restore, which has the files in the owner's stead.
+  std::optional<NodeId> lender;      // A restore, which has the files in the owner's stead.
+  std::optional<RunInfo> deletions;  // The tombstones of this or an earlier offer that has found no room.
 };
 
 // What the merge that follows a hand-off will ask of a disk.
@@ -104,6 +105,7 @@ struct Edit {
   std::optional<RunInfo> output;    // A merge may leave nothing.
   std::vector<FileInfo> new_files;  // The output's files, but for the value files that it takes over from the inputs.
   bool drops_tombstones = false;
+  LogIndex deleted_upto = 0;  // As in Manifest.
 
   bool IsHandOff() const { return inputs.empty(); }
 };

@@ -21,6 +21,7 @@ bool Tree::damaged() const {
 Manifest Tree::Outline() const {
   Manifest manifest{.version = mark.version, .covered = mark.covered};
   manifest.RaiseTimeTo(time);
+  if (readable_from > mark.covered) manifest.deleted_upto = readable_from;
   for (const auto& run : runs) manifest.runs.push_back(run->info());
   return manifest;
 }
@@ -36,14 +37,15 @@ void Trees::Adopt(const Manifest& manifest, Instant now) {
   auto tree = std::make_shared<Tree>();
   tree->mark = {manifest.version, manifest.covered};
   tree->time = manifest.logged();
+  tree->readable_from = manifest.readable_from();
   for (const RunInfo& info : manifest.runs) {
     const auto held = Held(info);
     auto run = held ? held : Run::Open(store_, shard_, info);
     if (!run) return;
     tree->runs.push_back(std::move(*run));
   }
-  // Trees with the same `covered` give the same answers, so the inputs of a merge can go at once.
-  if (sound_ && newest_->mark.covered != manifest.covered)
+  // Trees for the same positions give the same answers, so the inputs of a merge can go at once.
+  if (sound_ && (newest_->mark.covered != manifest.covered || newest_->readable_from != tree->readable_from))
     replaced_.push_front({newest_, now, now, std::exchange(scanned_, false)});
   if (replaced_.size() > kMaxReplaced) replaced_.pop_back();
   newest_ = std::move(tree);
@@ -102,7 +104,7 @@ void Trees::Clear() {
 Result<std::shared_ptr<const Tree>> Trees::Find(const DeepQuery& query) const {
   const auto descends = [&](const Tree& tree) { return !query.descent || query.descent->Includes(tree.mark.version); };
   const auto fits = [&](const Tree& tree) {
-    return tree.mark.covered >= query.oldest && tree.mark.covered <= query.newest && descends(tree);
+    return tree.mark.covered >= query.oldest && tree.readable_from <= query.newest && descends(tree);
   };
   if (!newest_ || !descends(*newest_))
     return Fail(Code::kUnavailable, "this node does not have all of the shard's files");
@@ -117,7 +119,7 @@ Result<std::shared_ptr<const Tree>> Trees::Find(const DeepQuery& query) const {
     old.scanned |= scans;
     return old.tree;
   }
-  if (newest_->mark.covered > query.newest) return Fail(Code::kStale, "the deep levels have moved past this read");
+  if (newest_->readable_from > query.newest) return Fail(Code::kStale, "the deep levels have moved past this read");
   return Fail(Code::kUnavailable, "this node's files of the shard are behind or damaged");
 }
 

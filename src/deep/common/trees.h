@@ -15,6 +15,7 @@ struct Tree {
   TreeMark mark;
   Runs runs;
   ShardTime time;
+  LogIndex readable_from = 0;  // As in Manifest.
 
   bool damaged() const;
   // Its manifest, as far as the tree keeps it.
@@ -67,7 +68,7 @@ class Trees {
   bool sound_ = false;
   mutable bool scanned_ = false;   // The newest tree, or one before it with the same `covered`.
   uint64_t damages_seen_ = 0;      // The store's, when the trees were last looked at.
-  std::deque<Replaced> replaced_;  // Newest first, and one for each `covered`.
+  std::deque<Replaced> replaced_;  // Newest first, and no two that answer alike.
 };
 
 }  // namespace tercet::deep

@@ -51,6 +51,7 @@ Merger::~Merger() {
 
 void Merger::BeginEpoch(Placement placement) {
   DropOffer();
+  SetDeletions(std::nullopt);
   proposer_.Settle();
   proposer_.BeginEpoch(std::move(placement));
 }
@@ -64,13 +65,24 @@ void Merger::Resign() {
 
 void Merger::OnOffer(const Offer& offer) {
   const RunInfo& run = offer.run;
-  if (offer.epoch != proposer_.placement().epoch || offer_ == run) return;
+  if (offer.epoch != proposer_.placement().epoch) return;
   if (run.after > committed_.covered || run.upto <= committed_.covered) return;
+  if (offer.deletions && offer.deletions->upto > (deletions_ ? deletions_->info().upto : committed_.covered)) {
+    SetDeletions(offer.deletions);
+    on_change_();
+  }
+  if (offer_ == run) return;
   offer_ = run;
   lender_ = offer.lender;
   offered_at_ = parts_.runtime.Now();
   admitted_ = false;
   on_change_();
+}
+
+void Merger::SetDeletions(const std::optional<RunInfo>& deletions) {
+  std::erase_if(plans_, [](const MergePlan& plan) { return plan.deletes_early; });
+  deletions_ = nullptr;
+  if (deletions) deletions_ = std::make_unique<EarlyDeletions>(parts_, shard_, *deletions, [this] { on_change_(); });
 }
 
 void Merger::Reconcile() {
@@ -93,6 +105,8 @@ void Merger::Reconcile() {
     running.job->done = nullptr;
     return true;
   });
+  if (deletions_ && deletions_->info().upto <= committed_.covered) SetDeletions(std::nullopt);
+  if (deletions_) deletions_->Reconcile();
   Replan();
   AdvanceHandOff();
   proposer_.Advance();
@@ -163,6 +177,7 @@ bool Merger::holding_back() const {
 }
 
 void Merger::AddWantsTo(std::map<FileId, Puller::Want>& wants) const {
+  if (deletions_) deletions_->AddWantsTo(wants, proposer_.placement().owner().node);
   if (!offer_ || !admitted_ || lacks_room_) return;
   for (const FileInfo& file : Lacking(*parts_.store, shard_, offer_->Files())) {
     wants[file.id] = {file, {lender_.value_or(proposer_.placement().owner().node)}, true};
@@ -171,6 +186,7 @@ void Merger::AddWantsTo(std::map<FileId, Puller::Want>& wants) const {
 
 void Merger::AddFilesTo(std::vector<FileInfo>& files) const {
   proposer_.AddFilesTo(files);
+  if (deletions_) files.push_back(deletions_->info().table);
   if (!offer_ || lacks_room_) return;
   std::ranges::copy(offer_->Files(), std::back_inserter(files));
 }
@@ -211,7 +227,10 @@ void Merger::Replan() {
   // Only once all of the shard's files are here can its garbage be merged away.
   const Bulk bulk = runs_here_ > 0 && runs_here_ == committed_.runs.size() ? BulkOf(shape) : Bulk();
   plans_.clear();
-  if (now >= no_merge_before_ && !Replaced()) plans_ = PlanMerges(shape);
+  if (now >= no_merge_before_ && !Replaced()) {
+    plans_ = PlanMerges(shape);
+    if (deletions_ && whole) deletions_->AddPlanTo(plans_, shape, trees_.newest()->runs);
+  }
   parts_.merges.Update(shard_, *this, bulk);
 }
 
@@ -263,6 +282,14 @@ void Merger::Start(MergePlan plan) {
                             std::move(plan.reclaim),
                             masks,
                             std::move(plan.cohorts)};
+  if (plan.deletes_early) {
+    TERCET_CHECK(deletions_->info().upto > committed_.covered);
+    parts_.runtime.Count("deep.early_deletions_started");
+    inputs.insert(inputs.begin(), deletions_->run());
+    ++options.masks;
+    options.write.time.RaiseTo({.wall = deletions_->info().wall});
+    running.edit.deleted_upto = deletions_->info().upto;
+  }
   if (plan.thins) parts_.runtime.Count("deep.thinnings_started");
   const auto job = std::make_shared<MergePool::Job>();
   job->shard = shard_;

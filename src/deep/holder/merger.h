@@ -6,6 +6,7 @@
 #include <set>
 
 #include "deep/common/trees.h"
+#include "deep/holder/early_deletions.h"
 #include "deep/holder/proposer.h"
 #include "deep/merge/shadows.h"
 
@@ -50,6 +51,7 @@ class Merger final : private MergePool::Client {
   void Replan();
   void AdvanceHandOff();
   void DropOffer();
+  void SetDeletions(const std::optional<RunInfo>& deletions);
   uint64_t PurgeBytes() const;
   bool PurgeRested() const;
   bool Spaced() const;
@@ -68,6 +70,7 @@ class Merger final : private MergePool::Client {
   std::optional<NodeId> lender_;  // As in that Offer.
   bool admitted_ = false;         // The offer's files are being pulled, or are here.
   bool lacks_room_ = false;
+  std::unique_ptr<EarlyDeletions> deletions_;  // They end after `committed_.covered`.
   Instant offered_at_;
   Instant admitted_at_;
   size_t runs_here_ = 0;

@@ -455,6 +455,23 @@ std::vector<MergePlan> PlanMerges(const ShardShape& shape) {
   return plans;
 }
 
+void AddEarlyDeletion(const ShardShape& shape, std::vector<MergePlan>& plans) {
+  std::optional<size_t> best;  // The most runs that fit, or else the fewest.
+  double bytes = 0;
+  double hidden = 0;
+  for (size_t first = shape.runs.size(); first-- > 0;) {
+    const auto live = static_cast<double>(shape.runs[first].LiveBytes());
+    bytes += live;
+    hidden += live * shape.shadowed[first];
+    if (hidden >= kLeastHidden * bytes && (!best || Fits(shape, first, shape.runs.size() - first))) best = first;
+  }
+  if (!best || !AllFree(shape, 0, shape.runs.size())) return;
+  MergePlan plan = Plan(shape, *best, shape.runs.size() - *best, 1);
+  plan.thins = plan.deletes_early = true;
+  const auto place = Fits(shape, plan.first, plan.count) ? plans.begin() : plans.end();
+  plans.insert(place, std::move(plan));
+}
+
 Duration HandOffSpacing(size_t runs) {
   if (runs >= kStopAtRuns) return Duration::max();
   const auto excess = static_cast<int64_t>(runs - std::min(runs, kSlowAtRuns));

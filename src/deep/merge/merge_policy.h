@@ -47,6 +47,7 @@ struct MergePlan {
   bool includes_oldest = false;  // So it drops tombstones, and may be long.
   bool thins = false;            // It also reads the newer runs, and drops what they hide.
   bool purges = false;
+  bool deletes_early = false;  // It also drops what the offer hides.
   std::set<FileId> reclaim;
   Cohorts cohorts;
   uint64_t work_bytes = 0;  // What it will read.
@@ -86,6 +87,10 @@ std::optional<uint64_t> MergePace(const Bulk& bulk, double hand_off_bytes_per_se
 
 // The merges worth doing now, best first. They are alternatives: starting one changes the others.
 std::vector<MergePlan> PlanMerges(const ShardShape& shape);
+
+// For a shape whose `shadowed` counts what an offer deletes too. The merge includes the oldest run, so that no older
+// value of a key that it drops can show.
+void AddEarlyDeletion(const ShardShape& shape, std::vector<MergePlan>& plans);
 
 // The least time between two hand-offs for a shard with this many runs. It grows gradually, so that each shard slows
 // to the rate at which it is merged, and is Duration::max() from kStopAtRuns.

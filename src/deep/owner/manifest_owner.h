@@ -22,6 +22,8 @@ class ManifestOwner {
   virtual void OnCommitted(const Manifest& manifest) = 0;
   // Keeps offering `run` until a committed manifest covers it. Repeating the call is harmless.
   virtual void Offer(std::shared_ptr<const Run> run) = 0;
+  // Offers carry Top::deletions() from now on, until a committed manifest covers them.
+  virtual void OfferDeletions(std::shared_ptr<const Run> deletions) = 0;
   // No write lies in (covered, upto], so `covered` can advance with no run. `time` is the shard's at `upto`.
   virtual void SkipTo(LogIndex upto, const ShardTime& time) = 0;
 

@@ -155,7 +155,7 @@ uint64_t Publisher::UnfindableBytes() const {
 
 ReadRoute Publisher::Route() const {
   ReadRoute route;
-  if (committed().runs.empty()) route.empty_at = committed().covered;
+  if (committed().runs.empty() && committed().deleted_upto <= committed().covered) route.empty_at = committed().covered;
   for (const Target& target : targets_) {
     const bool current = target.state && target.state->whole && target.state->whole->covered >= readable_;
     (current ? route.whole : route.others).push_back(target.process.node);

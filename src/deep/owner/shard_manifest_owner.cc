@@ -45,6 +45,7 @@ void ShardManifestOwner::OnCommitted(const Manifest& manifest) {
   publisher_.SetCommitted(manifest);
   deep_bytes_ = BytesOf(manifest);
   if (offer_ && offer_->info().upto <= manifest.covered) offer_ = nullptr;
+  if (deletions_ && deletions_->info().upto <= manifest.covered) deletions_ = nullptr;
   OnKnowledgeChanged();
 }
 
@@ -184,10 +185,14 @@ void ShardManifestOwner::SendOffer() {
   if (!loading() && (!offer_ || offer_->info().entries == 0 || offer_->info().upto <= latest_.covered)) return;
   if (placement_.mergers.empty()) return;
   const NodeId merger = placement_.mergers.front().node;
-  if (offer_resend_.Due(parts_.runtime.Now(), parts_.peers.Suspected(merger))) {
-    parts_.peers.Send(merger, loading() ? deep::Offer{shard_, placement_.epoch, loan_->run, loan_->lender}
-                                        : deep::Offer{shard_, placement_.epoch, offer_->info()});
+  if (!offer_resend_.Due(parts_.runtime.Now(), parts_.peers.Suspected(merger))) return;
+  deep::Offer offer{shard_, placement_.epoch, loading() ? loan_->run : offer_->info()};
+  if (loading()) {
+    offer.lender = loan_->lender;
+  } else if (deletions_) {
+    offer.deletions = deletions_->info();
   }
+  parts_.peers.Send(merger, offer);
 }
 
 // A holder whose disk can't work is not waited for.

@@ -29,6 +29,7 @@ class ShardManifestOwner final : public ManifestOwner {
 
   void OnCommitted(const Manifest& manifest) override;
   void Offer(std::shared_ptr<const Run> run) override;
+  void OfferDeletions(std::shared_ptr<const Run> deletions) override { deletions_ = std::move(deletions); }
   void SkipTo(LogIndex upto, const ShardTime& time) override;
   const Manifest& latest() const override { return latest_; }
   void Restate(Manifest next) override { Append(std::move(next)); }
@@ -94,6 +95,7 @@ class ShardManifestOwner final : public ManifestOwner {
   Publisher publisher_;
   uint64_t deep_bytes_;  // Of the committed manifest.
   std::shared_ptr<const Run> offer_;
+  std::shared_ptr<const Run> deletions_;
   std::unique_ptr<Loan> loan_;
   Resend offer_resend_;
   std::map<NodeId, Probation> probations_;

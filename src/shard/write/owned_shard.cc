@@ -1,6 +1,7 @@
 #include "shard/write/owned_shard.h"
 
 #include "cluster/features.h"
+#include "deep/common/disk_room.h"
 #include "shard/common/messages.h"
 #include "shard/common/recall.h"
 #include "shard/write/merge_deadlines.h"
@@ -403,6 +404,9 @@ void OwnedShard::ShrinkOffer() {
   }
   if (batches_.stamped().wall < offer_wanted_as_of_) StampIfPast({.wall = offer_wanted_as_of_});
   top.ShrinkOffer(offer_wanted_as_of_);
+  if (!features::kEarlyDeletions.In(context_.node.control.version())) return;
+  if (deep::NeedOf(manifest_owner_->latest(), offer->info()).deleted > 0) top.SiftOffer();
+  manifest_owner_->OfferDeletions(top.deletions());
 }
 
 void OwnedShard::HandOverForMove(Callback<Result<>> done) {
