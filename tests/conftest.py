@@ -14,6 +14,11 @@ LONGEST = [
     "ops/test_hosts.py",
     "upgrade/test_first_release.py",
     "upgrade/test_last_release.py",
+    "faults/test_woken.py",
+    "faults/test_power_cuts.py",
+    "faults/test_zones.py",
+    "faults/test_sick.py",
+    "faults/test_salvage.py",
 ]
 
 
