@@ -16,6 +16,7 @@ Command PrepareImageCommand();
 Command SalvageCommand();
 Command UpgradeCommand();
 Command ConfirmTimeCommand();
+Command ConfirmErasedCommand();
 Command ConfirmNodesCommand();
 Command PurgeCommand();
 Command VerifyCommand();

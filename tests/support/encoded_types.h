@@ -58,7 +58,7 @@ using EncodedTypes = std::tuple<
     Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, TrustWallClocks, Echo, PingFor, LinkTrial,
     control::AdminRequest, control::AskBuild, control::AskSettings, control::GetSettings, control::ChangeSetting,
     control::ConfirmTime, control::ConfirmNodes, control::AskAddress, control::OutOfReach, Introduction, Enactment,
-    AskAllegiance, AskLease, control::Confer, RelayQuestion, AskPresence, control::KeepNode, control::OrderBook, control::Purge, PurgeNode, EmptyNode,
+    AskAllegiance, AskLease, control::Confer, RelayQuestion, AskPresence, control::KeepNode, control::ConfirmErased, control::OrderBook, control::Purge, PurgeNode, EmptyNode,
     LogFrame, Seal, FetchRecords, AskStanding, AskReached, AskSuccessors, CallRoll, TellMarks,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
     deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,

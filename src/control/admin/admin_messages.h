@@ -37,4 +37,12 @@ struct KeepNode {
   std::string name;
 };
 
+// An operator's word that the folders of a removed node are erased.
+struct ConfirmErased {
+  static constexpr std::string_view kName = "admin.confirm_erased";
+  using Reply = AdminReply;
+
+  std::string name;
+};
+
 }  // namespace tercet::control

@@ -18,6 +18,7 @@ constexpr size_t kTidiedAtOnce = 4;
 // A `remove` of release 0.4.0 has no id.
 constexpr Duration kOldCommandAsksWithin = 10s;
 constexpr const char* kStillHearing = "the controller is still hearing from the nodes";
+constexpr const char* kStillStoring = "waiting for the order to be stored";
 
 auto NoSuchNode(const std::string& name) {
   return Fail(Code::kInvalid, fmt::format("there is no node named {}: `tercet status` lists them", name));
@@ -65,8 +66,26 @@ Result<AdminReply> AdminServer::Handle(const KeepNode& request) {
   members_.Of(node->id()).drained_at.reset();
   emptier_.Forget(node->id());
   members_.SetDraining(node->id(), false);
-  if (!Recorded(node->id())) return AdminReply{.text = "waiting for the order to be stored"};
+  if (!Recorded(node->id())) return AdminReply{.text = kStillStoring};
   return AdminReply{.finished = true, .text = fmt::format("{} stays in the cluster.", name)};
+}
+
+Result<AdminReply> AdminServer::Handle(const ConfirmErased& request) {
+  // Only another controller's folder may have the entry.
+  if (!context_.look().acting || context_.leases.SharesOrders()) return AdminReply{.text = kStillHearing};
+  for (const OrderBook::Entry& folder : members_.roster().Unerased()) {
+    if (folder.node != NodeIdOf(request.name)) continue;
+    runtime_.Log(Severity::kInfo, fmt::format("an operator confirms that the folders of {} are erased", folder.name));
+    members_.ConfirmErased(folder);
+  }
+  const std::vector<OrderBook::Entry>& folders = members_.roster().orders().unerased.entries;
+  if (std::ranges::count(folders, NodeIdOf(request.name), &OrderBook::Entry::node) == 0) {
+    return Fail(
+        Code::kInvalid,
+        fmt::format("no node named {} has been removed: give a name as `tercet purge` prints it", request.name));
+  }
+  if (!Recorded(NodeIdOf(request.name))) return AdminReply{.text = kStillStoring};
+  return AdminReply{.finished = true, .text = fmt::format("The removed {} counts as erased.", request.name)};
 }
 
 bool AdminServer::Recorded(NodeId node) const {
@@ -140,7 +159,8 @@ Result<AdminReply> AdminServer::RemoveUnlisted(const Outlook& outlook, const std
   return AdminReply{.finished = true,
                     .text = fmt::format("The folders of {} {}.", name,
                                         removal->emptied ? "hold no keys or values any more"
-                                                         : "may hold keys and values until you erase them")};
+                                                         : "may hold keys and values until you erase them. A purge "
+                                                           "fails until you have then run `tercet confirm-erased`")};
 }
 
 void AdminServer::Tick() {

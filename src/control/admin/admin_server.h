@@ -17,6 +17,7 @@ class AdminServer : public Operation {
 
   void Handle(const AdminRequest& request, Responder<AdminRequest> respond);
   Result<AdminReply> Handle(const KeepNode& request);
+  Result<AdminReply> Handle(const ConfirmErased& request);
   Result<AdminReply> Handle(const GetSettings& request) { return context_.configurator.Handle(request); }
   Result<AdminReply> Handle(const ChangeSetting& request) { return context_.configurator.Handle(request); }
   // Forgets the nodes that only old placements have named, once `remove` could.

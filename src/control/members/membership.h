@@ -48,6 +48,7 @@ class Membership {
   void TakeOrders(const OrderBook& orders, Version version);
   void Remove(NodeId id, bool emptied);
   void RecallRemoval(const NodeInfo& info);
+  void ConfirmErased(const OrderBook::Entry& folder) { roster_.ConfirmErased(folder); }
   // Drops a node as if it had never been listed.
   void Expel(NodeId id);
   // Drops the nodes that carry the id of another cluster.

@@ -313,6 +313,23 @@ void Roster::NoteErasure(const NodeInfo& info, bool erased, bool witnessed) {
         {process.node, process.incarnation, witnessed ? NextNumber() : 0, !erased, erased ? "" : info.name});
 }
 
+std::vector<OrderBook::Entry> Roster::Unerased() const {
+  std::vector<OrderBook::Entry> unerased;
+  const std::vector<OrderBook::Entry>& folders = orders_.unerased.entries;
+  for (const OrderBook::Entry& folder : folders) {
+    const auto later = [&folder](const auto& other) {
+      return other.node == folder.node && other.number > folder.number;
+    };
+    // An entry that has ended keeps its name if the folder joined again, which an old etcd may not know.
+    const bool missed = Find(folder.node) == nullptr && !folder.name.empty() && std::ranges::none_of(folders, later);
+    if (folder.stands || missed) unerased.push_back(folder);
+  }
+  return unerased;
+}
+
+// It gets the least number that overrules the entry, so it says nothing of the node's later folders.
+void Roster::ConfirmErased(const OrderBook::Entry& folder) { Enter(orders_.unerased, {folder.node, folder.run}); }
+
 // The time of day decides only between orders of leaders that knew nothing of each other's.
 uint64_t Roster::NextNumber() const { return std::max<int64_t>(runtime_.WallClock() / 1ms, 1); }
 

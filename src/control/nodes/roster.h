@@ -95,6 +95,10 @@ class Roster {
   void Remove(NodeId id, bool emptied);
   // Records again what its process says was done in the past.
   void RecallRemoval(const NodeInfo& info);
+  // The removed processes whose folders may hold data, and which no purge reaches.
+  std::vector<OrderBook::Entry> Unerased() const;
+  // Takes an operator's word for one of them.
+  void ConfirmErased(const OrderBook::Entry& folder);
   // Leaves no trace.
   void Expel(NodeId id);
 
