@@ -25,15 +25,42 @@ At first a link that the old secret had opened outlived its removal, so a leak a
 and failed the calls on them. Instead each end proves its new secret on the open link, with the handshake's own nonces, and only links with no such proof are closed.
 `Keyrings.RemovingASecretEndsOnlyTheLinksOfThoseWhoKnowNoOther` checks both halves. The price is that a secret file which is replaced outright now cuts its process off at once, where it used to do so at the next broken link.
 
-**What is left.** The secret with which every node joins still allows every admin command (R50). A test in `tests/known/test_access.py` removes a node with it, and is expected to fail. Whoever may write to etcd can still stop shards (R48), which `tests/known/test_guards.py` shows.
+## R50. Any node's secret allowed every admin command
 
-**An attempt at R50.** [A patch](../patches/admin-key.patch) gives controllers and operators a line `admin KEY` in their secret file, which nodes lack. With it, `tercet remove` with a node's file was refused, and `tercet status` worked with the key. It was set aside:
+**A first attempt.** [A patch](../patches/admin-key.patch) gave controllers and operators a shared key in their secret file. It was set aside. The runbook's machines run a controller beside their nodes, as the same user, so they would all have had the key,
+and every script that followed the manual would have been refused.
 
-- The same file still joined a new write node in that trial. Such a node is given shards, and with them their data.
-- The runbook's machines each run a controller beside their nodes, as the same user, so they would all have the key.
-- It can't be the default. The manual gives an admin command nothing that a node lacks, so any rule that refuses the one refuses every script that follows the manual.
+**Fix.** An order needs an Ed25519 key, of which servers have only the public half, in `--admins-file`. A command signs the handshake of each link that it dials, so a proof can't be used again. Controllers ask for it in one place, for every request
+but status and `config get`. Write nodes ask for it too, since `restore`, `demote` and `promote` go straight to them. Commands find `admin.key` beside the secret file, where only root can read it, so the manual's scripts work as they are.
+`local up` and the runbook make the key, and no cluster is created beyond loopback without one, unless with `--insecure`.
 
-A fix needs an identity for each node that an operator admits, and a check of the sender's role for each message.
+A node that a command dials knows the secret, and could pass the whole handshake on to a controller. So a proof says which kind of server it is for, and `verify`, which dials both kinds, proves nothing.
 
-**Why R48 has no fix.** A failover needs a write to etcd under the election key, since that is what keeps two leaders apart. Whoever may write there can delete that key again and again, and a deletion carries nothing that could be signed.
-With one deletion every 50 ms, a killed owner's shard stayed down for all 12 s of a trial, and served again unaided once they stopped. Signed records would heal a single edit, but not that. So only controllers should be admitted to etcd.
+The proof travels in the frame that proves a changed secret, which 0.4.0 ignores if it is not a MAC. So a running cluster gets keys by a rolling restart with the new flag, and no version is raised.
+
+| Not chosen | Why |
+|---|---|
+| The public key as a line of the secret file | 0.4.0 would take the line for part of the secret, and a change of secret that forgot the line would open the cluster. |
+| The public key as a setting of the cluster | Nodes bring those back after a loss of etcd, so a node could bring its own. |
+| A password, with its hash on the servers | It would cross the network, also to write nodes. |
+
+**Tests.** `test_what_a_node_is_given_allows_looks_and_no_order`, `test_the_user_of_the_nodes_can_give_no_order` and `Admission.AnOrderNeedsAListedKey*`.
+
+**Cost.** One signature for each link of a command. A command of 0.4.0 can give no order to a cluster with keys.
+
+**What is left.** The processes of a cluster still believe each other. Whoever has the secret, and with TLS a certificate, can join a node and be given data. With a program of his own he can send what a controller would.
+Ending that takes an identity for each process, and a check of the sender's role for each message.
+
+## R48. Whoever could write to etcd could stop failovers
+
+**How it showed.** One bad byte in `/tercet/state/cluster` kept every later leader out until someone deleted the key. And the runbook's etcd admitted every certificate of the cluster's authority, so each node's machine could write it.
+
+**Fix.** The runbook and the packaged settings give etcd an authority of its own, whose certificates only controllers get. Beyond loopback no cluster is created without `--etcd-cert-file`, unless with `--insecure`.
+An elected controller that remembers its cluster deletes the keys that it can't read, which was the cure that it used to ask for, and they are rebuilt from the nodes. It does not if the rest shows another cluster or a later version.
+An election key that can't be read is no claim.
+
+**Tests.** `EditedEtcd.WithAKeyThatCannotBeReadStopsNoFailover`, `test_two_edits_in_etcd_stop_no_failover` and `test_the_deployment_is_closed_to_strangers`. `Leadership.RecordOfAnUnknownVersionIsRefused` now raises the cluster's version as well, as a later release would.
+
+**Why whoever is admitted can still do it.** A failover needs a write to etcd under the election key, since that is what keeps two leaders apart. Whoever may write there can delete that key again and again, and a deletion carries nothing that could be signed.
+With one deletion every 50 ms, a killed owner's shard stayed down for all 12 s of a trial, and served again unaided once they stopped. He can also fill etcd, or add members until it has no quorum.
+Signed records would not even heal every single edit: a record under another secret is just what a second cluster's etcd holds, and a controller must keep out of that.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/admin_key.h"
 #include "base/hmac.h"
 #include "base/raw.h"
 #include "base/secrets.h"
@@ -32,14 +33,16 @@ Keyring::Keyring(Runtime& runtime, Given given, const Sources& sources, Task cha
       users_(std::make_shared<Users>(std::vector<User>(), given_.password, given_.read_only_password)),
       secret_check_(CheckOf(given_.secret)),
       secret_file_{.name = "secret file", .read = sources.secret, .take = &Keyring::TakeSecret, .tried = given_.secret},
-      users_file_{.name = "users file", .read = sources.users, .take = &Keyring::TakeUsers} {}
+      users_file_{.name = "users file", .read = sources.users, .take = &Keyring::TakeUsers},
+      admins_file_{.name = "admins file", .read = sources.admins, .take = &Keyring::TakeAdmins} {}
 
 Result<> Keyring::Open() {
-  if (users_file_.read) {
-    users_file_.tried = users_file_.read();
-    const Result<> taken = users_file_.tried.and_then([this](const std::string& text) { return TakeUsers(text); });
-    if (!taken) return Fail(Code::kInvalid, "the users file can't be used: " + taken.error().message);
-    ReadLater(users_file_);
+  for (Watched* file : {&users_file_, &admins_file_}) {
+    if (!file->read) continue;
+    file->tried = file->read();
+    const Result<> taken = file->tried.and_then([&](const std::string& text) { return (this->*file->take)(text); });
+    if (!taken) return Fail(Code::kInvalid, fmt::format("the {} can't be used: {}", file->name, taken.error().message));
+    ReadLater(*file);
   }
   if (secret_file_.read) ReadLater(secret_file_);
   return {};
@@ -55,6 +58,10 @@ Result<> Keyring::TakeUsers(const std::string& text) {
   return ParseUsers(text, sources_.policy).map([this](std::vector<User> listed) {
     users_ = std::make_shared<Users>(std::move(listed), given_.password, given_.read_only_password);
   });
+}
+
+Result<> Keyring::TakeAdmins(const std::string& text) {
+  return ParseAdmins(text).map([this](std::vector<std::string> admins) { admins_ = std::move(admins); });
 }
 
 // A file that is being written may end after any line, which would end the other users' connections. So it counts only
@@ -83,8 +90,11 @@ void Keyring::Try(Watched& file) {
 }
 
 KeyringState Keyring::state() const {
-  return {secret_check_, users_file_.read || !given_.password.empty() ? users_->check() : 0,
-          users_file_.complaint.empty() ? secret_file_.complaint : users_file_.complaint};
+  KeyringState state{secret_check_, users_file_.read || !given_.password.empty() ? users_->check() : 0};
+  for (const Watched* file : {&users_file_, &secret_file_, &admins_file_}) {
+    if (state.complaint.empty()) state.complaint = file->complaint;
+  }
+  return state;
 }
 
 Keyring::Sight Keyring::MayLook(const Address& from, const Login& login) const {

@@ -18,12 +18,14 @@ struct Sources {
 
   File secret;
   File users;
+  File admins;
   UsersPolicy policy;
   // Whether a request comes over loopback.
   std::function<bool(const Address&)> is_local = [](const Address&) { return true; };
 };
 
-// A process's secret and users, as its files have them now. A file that turns bad leaves its last good content in use.
+// A process's secret, users and admins, as its files have them now. A file that turns bad leaves its last good content
+// in use.
 class Keyring {
  public:
   // What the process was started with.
@@ -33,14 +35,16 @@ class Keyring {
     std::string read_only_password;
   };
 
-  // `changed` runs whenever the secret or the users have.
+  // `changed` runs whenever one of the files has.
   Keyring(Runtime& runtime, Given given, const Sources& sources, Task changed);
-  // Fails if the users file is bad.
+  // Fails if the users file or the admins file is bad.
   Result<> Open();
 
   // The text of the file. See SecretsIn.
   const std::string& secret() const { return given_.secret; }
   const std::shared_ptr<const Users>& users() const { return users_; }
+  // The public keys of those who may give orders. None if there is no such file.
+  const std::vector<std::string>& admins() const { return admins_; }
   KeyringState state() const;
 
   enum class Sight : uint8_t { kAllowed, kUnknownUser, kDenied };
@@ -59,6 +63,7 @@ class Keyring {
 
   Result<> TakeSecret(const std::string& text);
   Result<> TakeUsers(const std::string& text);
+  Result<> TakeAdmins(const std::string& text);
   void ReadLater(Watched& file);
   void Try(Watched& file);
 
@@ -67,9 +72,11 @@ class Keyring {
   const Sources sources_;
   Task changed_;
   std::shared_ptr<const Users> users_;
+  std::vector<std::string> admins_;
   uint32_t secret_check_ = 0;
   Watched secret_file_;
   Watched users_file_;
+  Watched admins_file_;
   Lifetime life_;
 };
 

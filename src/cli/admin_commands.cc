@@ -81,7 +81,13 @@ Result<> Remove(AdminSession& session, const AdminFlags& flags) {
   return {};
 }
 
-Result<> Verify(AdminSession& session, const AdminFlags& flags) { return VerifyHolders(session, flags.name); }
+Result<> Verify(const AdminFlags& flags) {
+  auto access = flags.cluster.Resolved();
+  if (access) access->admin_key.clear();  // It dials nodes, which must get no proof that a controller would take.
+  return access.and_then(AdminSession::Open).and_then([&](AdminSession session) {
+    return VerifyHolders(session, flags.name);
+  });
+}
 
 Result<> Salvage(AdminSession& session, const AdminFlags& flags) {
   if (flags.salvage.switched_off && !flags.salvage.accept_loss)
@@ -184,7 +190,7 @@ Command VerifyCommand() {
       .summary = "Read every log and deep file from its disk now, and repair the bad ones.",
       .flags = flags->cluster.With(
           {{"--without", Text(flags->name, "NAME"), "Leave out this node or machine, whose disk is to be replaced."}}),
-      .run = InSession(flags, Verify),
+      .run = [flags] { return Verify(*flags); },
       .takes_config = true,
       .footer = "It exits with 0 once every node has a sound copy of all that it should hold.",
   };

@@ -10,17 +10,24 @@
 namespace tercet::cli {
 
 std::vector<Flag> ClusterFlags::With(std::vector<Flag> more) {
+  Value secrets = ClusterSecretFile(secret, sources);
+  secrets.take = [this, read = secrets.take](std::string_view path) { return read(secret_file = path); };
   more.insert(more.begin(),
               {
                   {"--control", EndpointList(controllers), "The cluster's controllers."},
-                  {"--secret-file", ClusterSecretFile(secret, sources), "The cluster's secret."},
-                  {"--dir", Text(dir, "DIR"), "A local cluster's folder, in place of those two.", false, "--control"},
+                  {"--secret-file", secrets, "The cluster's secret."},
+                  {"--admin-key-file", AdminKeyFile(admin_key),
+                   "The key that allows orders. Default: admin.key beside the secret file."},
+                  {"--dir", Text(dir, "DIR"), "A local cluster's folder, in place of those three.", false, "--control"},
               });
   return WithTlsFlags(std::move(more), tls, "--tls", "toward the cluster");
 }
 
 Result<ClusterAccess> ClusterFlags::Resolved() const {
-  if (dir.empty()) return *this;
+  if (ClusterAccess access = *this; dir.empty()) {
+    if (!admin_key.empty() || secret_file.empty()) return access;
+    return FindAdminKey(secret_file, access.admin_key).map([&access] { return access; });
+  }
   return Layout::Load(dir).and_then([](const Layout& layout) { return layout.Access(); });
 }
 

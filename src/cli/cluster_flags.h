@@ -8,6 +8,7 @@ namespace tercet::cli {
 // How a command finds its cluster.
 struct ClusterFlags : ClusterAccess {
   std::string dir;  // If set, it wins over the others.
+  std::string secret_file;
 
   Result<ClusterAccess> Resolved() const;
   Result<AdminSession> Open() const { return Resolved().and_then(AdminSession::Open); }

@@ -69,6 +69,7 @@ struct Target {
     Result<T> outcome = Fail(Code::kUnavailable, "interrupted; run the command again to go on");
     runtime.OnTerminate([&runtime] { runtime.Stop(); });
     restore::Owners owners(runtime, AddressesOf(status, {"write"}), access.secret);
+    owners.peers().SetAdminKey(access.admin_key, Peers::Desk::kNode);
     auth::Keyring keyring(runtime, {.secret = access.secret}, access.sources,
                           [&owners, &keyring] { owners.peers().SetSecret(keyring.secret()); });
     if (const Result<> opened = keyring.Open(); !opened) return Fail(opened.error());

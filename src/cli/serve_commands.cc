@@ -145,10 +145,14 @@ std::string ExposureOf(const ControlFlags& flags, const std::vector<control::Htt
     if (!flags.runtime.tls) gaps.emplace_back("it has no TLS (--tls-cert-file)");
     if (Tidy(SecretsIn(flags.controller.secret).front()).size() < kLeastSecretBytes)
       gaps.emplace_back("its secret is short enough to guess");
+    if (!flags.controller.sources.admins) gaps.emplace_back("any node's secret would allow orders (--admins-file)");
   }
   if (std::ranges::any_of(etcd, [](const auto& member) { return !member.tls && !IsLoopback(member.address.host); })) {
     gaps.emplace_back("etcd is reached in the clear, so anyone could write to it");
   }
+  const auto remote_tls = [](const auto& member) { return member.tls && !IsLoopback(member.address.host); };
+  if (std::ranges::any_of(etcd, remote_tls) && flags.runtime.etcd_tls.value_or(TlsOptions()).cert_file.empty())
+    gaps.emplace_back("etcd takes a certificate that nodes have too, or none (--etcd-cert-file)");
   if (gaps.empty() || flags.insecure) return "";
   return fmt::format(
       "a new cluster would be open to its network: {}. Follow \"Deploy\" in the runbook, or restart the "
@@ -231,6 +235,7 @@ Command NodeCommand() {
                    "Accept a data folder that a power cut would empty, such as one on tmpfs. For trials."},
                   {"--advertise", Text(flags->advertise, "HOST[:PORT]"), "Where others reach it, if not at --listen."},
                   SecretFileFlag(node.secret, node.sources),
+                  AdminsFileFlag(node.sources),
                   UsersFileFlag(node.sources,
                                 "Users and their rights, as lines of a Redis ACL file. It may change at any time."),
                   {"--password-file", SecretFile(node.password),
@@ -269,8 +274,9 @@ Command ControlCommand() {
                    "Shards of a new cluster: a power of two, fixed for good."},
                   {"--expected-nodes", Text(flags->expected_nodes, "N"), ""},
                   {"--insecure", Switch(flags->insecure),
-                   "Allow a new cluster beyond loopback with no TLS, with a short secret or with an open etcd."},
+                   "Allow a new cluster beyond loopback with no TLS, no admins, a short secret or an open etcd."},
                   SecretFileFlag(controller.secret, controller.sources),
+                  AdminsFileFlag(controller.sources),
                   UsersFileFlag(controller.sources,
                                 "Those of its users who have +status may see status. It may change at any time."),
                   SetFlag(controller.settings),

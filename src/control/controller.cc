@@ -80,6 +80,7 @@ class Service : public Controller {
 
   Result<> Open() {
     if (auto opened = keyring_.Open(); !opened) return opened;
+    peers_.SetAdmins(keyring_.admins(), Peers::Desk::kController);
     http_.Guard(keyring_, [this] { return MetricsAreOpen(); });
     http_.ServeLater("/status.json", [this](Callback<HttpResponse> answer) { StatusJson(std::move(answer)); });
     auto door = FrontDoor::Open(runtime_, options_.listen,
@@ -99,6 +100,7 @@ class Service : public Controller {
   void OnKeysChanged() {
     options_.secret = keyring_.secret();
     peers_.SetSecret(options_.secret);
+    peers_.SetAdmins(keyring_.admins(), Peers::Desk::kController);
     memory_.set_secret(options_.secret);
     if (leader_) leader_->SignCluster();
   }

@@ -86,6 +86,7 @@ class RunningNode final : public Node, ControlLink::Host {
 
   Result<> Open() {
     if (auto opened = keyring_.Open(); !opened) return opened;
+    peers_.SetAdmins(keyring_.admins(), Peers::Desk::kNode);
     // Until a controller has answered, the setting may be unknown or out of date.
     http_.Guard(keyring_, [this] { return !map().shards.empty() && control_.settings().open_metrics; });
     FrontDoor::Routes routes{Peers::IsPeerGreeting,
@@ -199,6 +200,7 @@ class RunningNode final : public Node, ControlLink::Host {
 
   void OnKeysChanged() {
     peers_.SetSecret(keyring_.secret());
+    peers_.SetAdmins(keyring_.admins(), Peers::Desk::kNode);
     if (clients_) clients_->SetUsers(keyring_.users());
     control_.ReportSoon();
   }

@@ -31,7 +31,7 @@ enum class Kind : uint8_t {
   kTwin,     // "I am closing this, as another process has your name."
   kMark,     // "Send this back." It queues behind all that was sent before it, and so does its echo.
   kEcho,
-  kProof,  // The body is the handshake's MAC, made anew with the secret that the sender now signs with.
+  kProof,  // The body is the handshake, signed anew: with the sender's present secret, or with its admin key.
 };
 
 // Zero is no call.

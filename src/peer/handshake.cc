@@ -4,6 +4,7 @@
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
+#include "base/admin_key.h"
 #include "base/codec.h"
 #include "base/hmac.h"
 #include "base/secrets.h"
@@ -120,7 +121,14 @@ std::optional<std::string> Handshake::ProveAgain() {
   return std::string(RawBytes(Sign(dialler_, ours_, secret)));
 }
 
-void Handshake::TakeNewProof(std::string_view mac) { Verify(theirs_, mac); }
+std::optional<std::string> Handshake::ProveAdmin() const {
+  if (!dialler_ || local_.admin_key.empty() || version_ < kNewProofsSince) return std::nullopt;
+  return SignAsAdmin(local_.admin_key, local_.desk + Transcript(dialler_, ours_));
+}
+
+void Handshake::TakeNewProof(std::string_view proof) {
+  if (!Verify(theirs_, proof) && admin_.empty()) admin_ = SignerOf(proof, local_.desk + Transcript(!dialler_, theirs_));
+}
 
 bool Handshake::Stands() const {
   return std::ranges::any_of(SecretsIn(local_.secret),
@@ -147,7 +155,7 @@ Handshake::Verdict Handshake::Judge(const Proof& proof) {
   return wanted == NodeId{} || wanted == reached ? Verdict::kWelcome : Verdict::kWrongNode;
 }
 
-Handshake::Mac Handshake::Sign(bool by_dialler, const Identity& identity, const std::string& secret) const {
+std::string Handshake::Transcript(bool by_dialler, const Identity& identity) const {
   const Preamble our_preamble = Preamble::Of(local_.versions);
   std::string text(RawBytes(dialler_ ? our_preamble : their_preamble_));
   text += RawBytes(dialler_ ? their_preamble_ : our_preamble);
@@ -155,6 +163,11 @@ Handshake::Mac Handshake::Sign(bool by_dialler, const Identity& identity, const 
   text += RawBytes(dialler_ ? our_nonce_ : their_nonce_);
   text += RawBytes(dialler_ ? their_nonce_ : our_nonce_);
   text += RawBytes(identity);
+  return text;
+}
+
+Handshake::Mac Handshake::Sign(bool by_dialler, const Identity& identity, const std::string& secret) const {
+  const std::string text = Transcript(by_dialler, identity);
   Mac mac{};
   std::ranges::copy(Hmac(version_ >= kTidySecretSince ? Tidy(secret) : secret, text), mac.begin());
   return mac;

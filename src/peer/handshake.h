@@ -67,9 +67,14 @@ class Handshake {
   // The body of a kProof, if this end has yet to prove the secret that it signs with.
   std::optional<std::string> ProveAgain();
   // One for a secret that this end does not accept changes nothing.
-  void TakeNewProof(std::string_view mac);
+  void TakeNewProof(std::string_view proof);
   // Whether this end still accepts the secret that the other proved last.
   bool Stands() const;
+
+  // The body of a kProof, if this end has dialled and has an admin key.
+  std::optional<std::string> ProveAdmin() const;
+  // The public half of the admin key that the other end has proved, if any.
+  const std::string& admin() const { return admin_; }
 
  private:
   enum class Step : uint8_t { kGreeting, kProof, kFinished };
@@ -85,12 +90,14 @@ class Handshake {
   // Notes the secret that the MAC proves, if any.
   bool Verify(const Identity& other, std::string_view mac);
   Verdict Judge(const Proof& proof);
+  std::string Transcript(bool by_dialler, const Identity& identity) const;
   Mac Sign(bool by_dialler, const Identity& identity, const std::string& secret) const;
 
   const Local& local_;
   bool dialler_;
   std::string our_secret_;
   std::string their_secret_;
+  std::string admin_;
   Step step_ = Step::kGreeting;
   Version version_ = 0;
   Preamble their_preamble_;

@@ -64,6 +64,7 @@ void Inbox::Dispatch(Link* link, const Process& from, const FrameHeader& header,
       }
       return;
     }
+    sender_ = link;
     if (handler->second(from, body, std::move(reply))) return;
   }
   local_.runtime.Count("peer.malformed_message");

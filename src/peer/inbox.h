@@ -23,6 +23,8 @@ class Inbox {
   void Receive(Link* link, const Process& from, const FrameHeader& header, const Bytes& body);
   // Receives a frame from this process, in the next turn of the loop so that an exchange with itself starves nothing.
   void Loop(const FrameHeader& header, std::span<const Bytes> body);
+  // Only inside a handler: the link by which its message came, if any.
+  const Link* sender() const { return sender_; }
 
  private:
   void Dispatch(Link* link, const Process& from, const FrameHeader& header, const Bytes& body);
@@ -34,6 +36,7 @@ class Inbox {
   Calls& calls_;
   std::map<MessageType, Handler> handlers_;
   std::vector<std::pair<FrameHeader, Bytes>> looped_;
+  const Link* sender_ = nullptr;
   Lifetime life_;
 };
 

@@ -88,9 +88,13 @@ void Link::CheckSecret() {
     local_.runtime.Count("peer.secret_withdrawn");
     Close({Code::kInvalid, "the secret that it proved is no longer in this process's secret file"});
   } else if (std::optional<std::string> proof = handshake_->ProveAgain()) {
-    const Bytes body(std::move(*proof));
-    Send(HeaderFor(Kind::kProof, {}, {}, {&body, 1}), {&body, 1});
+    SendProof(std::move(*proof));
   }
+}
+
+void Link::SendProof(std::string proof) {
+  const Bytes body(std::move(proof));
+  Send(HeaderFor(Kind::kProof, {}, {}, {&body, 1}), {&body, 1});
 }
 
 void Link::RefuseTwin() {
@@ -143,6 +147,7 @@ void Link::AdvanceHandshake(std::string_view& input) {
   stream_->ExpectCopies(1);
   CheckCluster();
   CheckSecret();
+  if (std::optional<std::string> proof = handshake_->ProveAdmin()) SendProof(std::move(*proof));
   if (open()) owner_->OnReady(*this);
 }
 

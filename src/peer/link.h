@@ -61,6 +61,7 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
   bool long_reply_arriving() const { return open() && long_reply_arriving_ && fresh(); }
   size_t backlog() const { return open() ? stream_->queued_bytes() : 0; }
   const Address& address() const { return address_; }
+  const std::string& admin() const { return handshake_->admin(); }
   // Both require that the link is or was ready.
   const Process& remote() const { return theirs_.process; }
   Lane lane() const { return static_cast<Lane>(theirs_.lane); }
@@ -72,6 +73,7 @@ class Link final : public StreamHandler, public std::enable_shared_from_this<Lin
   void AdvanceHandshake(std::string_view& input);
   void TakeFrames(const Bytes& buffer, std::string_view& input);
   void TakeFrame(const FrameHeader& header, const Bytes& body);
+  void SendProof(std::string proof);
   void Signal(Kind kind) { Send({.kind = kind}, {}); }
   int64_t PatienceTicks() const;
 

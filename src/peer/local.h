@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/version.h"
 #include "peer/process.h"
@@ -23,6 +24,10 @@ struct Local {
   uint64_t cluster = 0;
   VersionRange versions = ThisBuild().versions;
   std::function<void()> on_first_release = [] {};
+  // As in Peers.
+  std::string admin_key;
+  std::vector<std::string> admins;
+  char desk = 0;
 
   int64_t Ticks(Duration duration) const { return std::max<int64_t>(duration / tick, 1); }
   bool SameCluster(uint64_t other) const { return cluster == 0 || other == 0 || cluster == other; }

@@ -125,6 +125,29 @@ void Peers::SetSecret(std::string secret) {
   }
 }
 
+void Peers::SetAdminKey(std::string key, Desk desk) {
+  impl_->board_.local.admin_key = std::move(key);
+  impl_->board_.local.desk = static_cast<char>(desk);
+}
+
+void Peers::SetAdmins(std::vector<std::string> admins, Desk desk) {
+  impl_->board_.local.admins = std::move(admins);
+  impl_->board_.local.desk = static_cast<char>(desk);
+}
+
+Result<> Peers::CheckAdmin() const {
+  const std::vector<std::string>& admins = impl_->board_.local.admins;
+  const peer::Link* link = impl_->board_.inbox.sender();
+  const std::string proved = link != nullptr ? link->admin() : "";
+  if (admins.empty() || std::ranges::count(admins, proved) > 0) return {};
+  impl_->runtime_.Count("auth.order_refused");
+  return Fail(Code::kInvalid, proved.empty()
+                                  ? "this command needs an admin key, and not only the secret: give "
+                                    "--admin-key-file, or run it as a user who can read admin.key beside the "
+                                    "secret file"
+                                  : "this admin key is not in the cluster's --admins-file");
+}
+
 void Peers::SetCluster(uint64_t cluster_id) {
   if (std::exchange(impl_->board_.local.cluster, cluster_id) == cluster_id) return;
   for (auto& [node, contact] : impl_->contacts_) {

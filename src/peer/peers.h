@@ -66,6 +66,14 @@ class Peers {
   void SetCluster(uint64_t cluster_id);
   // It is the text of a secret file; see SecretsIn. Links whose other ends have proved none of its secrets are closed.
   void SetSecret(std::string secret);
+  // Whom a command gives orders to. A node that passes the command's link on to a controller gains nothing by it.
+  enum class Desk : char { kController = 'C', kNode = 'N' };
+  // In a command: the key that it proves on each link that it dials from now on. See base/admin_key.h.
+  void SetAdminKey(std::string key, Desk desk);
+  // In a server: the keys whose holders may give orders. With none, the secret is enough.
+  void SetAdmins(std::vector<std::string> admins, Desk desk);
+  // Inside a handler: fails unless the sender may give orders.
+  Result<> CheckAdmin() const;
   // Says where to dial a node. One with no known address is reached only over a link that it opened.
   void SetDirectory(Function<std::optional<Address>(NodeId)> lookup);
   // An id that stands for whoever listens at `address`, for reaching controllers. Messages that arrive over such a

@@ -36,6 +36,7 @@ def deploy(machines, package, edit=lambda script: script, settings=""):
     for n, machine in enumerate(machines, 1):
         shutil.copytree(desk / f"db{n}", machine.home, dirs_exist_ok=True)
         shutil.copy(package, machine.home)
+        shutil.copy(desk / "admin.key", machine.home)
         machine.remember(f"ip={machine.address}\n{helpers}")
         machine.run(etcd.replace("ip=10.0.0.1\n", "") + install)
         machine.run(f"sed -i 's/^shards = .*/shards = 8/; {settings}' /etc/tercet/tercet.toml\n{start}")
@@ -64,14 +65,22 @@ def test_the_deployment_is_closed_to_strangers(machines):
         return '"header"' in machines[1].run(f"curl -s -d '{{\"key\": \"AA==\"}}' {' '.join(flags)}", check=False)
 
     etcd = "10.0.0.1:2379/v3/kv/range"
-    assert answers("--cacert ca.pem --cert cert.pem --key key.pem", f"https://{etcd}")
-    assert not answers("--cacert ca.pem", f"https://{etcd}")
+    assert answers("--cacert etcd-ca.pem --cert etcd.pem --key etcd.key", f"https://{etcd}")
+    assert not answers("--cacert etcd-ca.pem --cert cert.pem --key key.pem", f"https://{etcd}")
+    assert not answers("--cacert etcd-ca.pem", f"https://{etcd}")
     assert not answers(f"http://{etcd}")
     assert "TLS" in machines[1].run("REDISCLI_AUTH=$(cat password) redis-cli -h 10.0.0.1 -p 6380 PING", check=False)
     assert "NOAUTH" in machines[1].run("redis-cli --tls --cacert ca.pem -h 10.0.0.1 -p 6380 GET key1", check=False)
     for page, code in {"7380/status.json": 401, "7380/metrics": 401, "6380/metrics": 401, "6380/health": 200}.items():
         ask = f"curl -s -o /dev/null -w '%{{http_code}}' --cacert ca.pem https://10.0.0.1:{page}"
         wait_until(lambda: machines[1].run(ask) == str(code), what=f"{code} from {page}")
+
+
+def test_the_user_of_the_nodes_can_give_no_order(machines):
+    for command in ("purge", "confirm-time", "confirm-nodes", "upgrade"):
+        assert "needs an admin key" in machines[0].run(
+            f"! sudo -u tercet tercet {command} --config /etc/tercet/tercet.toml")
+        machines[0].run(f"t {command}")
 
 
 def test_a_gateway_is_reloaded_under_a_client_and_survives_a_wrong_file(machines):
@@ -115,6 +124,23 @@ def test_one_etcd_member_is_replaced_and_then_all(machines):
     expect_all_well(machines)
 
 
+def test_a_disk_is_restored_and_then_the_cluster_becomes_a_copy(machines):
+    disk, copy = steps("Restore a disk or a cluster")
+    machines[0].run(f"systemctl stop tercet-write@6380\n{disk}systemctl start tercet-write@6380; settle 6380")
+    expect_all_well(machines)
+    identity = "t status --json | grep cluster_id"
+    original = machines[0].run(identity)
+    each = "for d in $(ls /var/lib/tercet | grep -Ex '(control|write|merge|backup)-[0-9]+'); do\n{}\ndone\nwait\n"
+    for script in (each.format("systemctl stop tercet-${d/-/@} &") + "systemctl stop etcd",
+                   each.format(copy.replace("write-6380", "$d")) + steps("Replace an etcd member")[1],
+                   "systemctl start etcd\n" + each.format("systemctl start tercet-${d/-/@}"),
+                   "systemctl restart tercet-gateway@6379"):
+        for machine in machines:
+            machine.run(script)
+    expect_all_well(machines)
+    assert machines[0].run(identity) != original
+
+
 def test_a_cluster_in_the_clear_is_created_only_on_the_operators_word(package, tmp_path):
     def in_the_clear(script):
         return script.replace("https:", "http:").replace("for side in ETCD ETCD_PEER", "for side in")
@@ -124,9 +150,9 @@ def test_a_cluster_in_the_clear_is_created_only_on_the_operators_word(package, t
             machine.run(f"sed -i '{edit}' /etc/tercet/tercet.toml; systemctl restart tercet-control@7380")
 
     with Machines(tmp_path, 3) as machines:
-        deploy(machines, package, in_the_clear, "/^tls_/d; s/https:/http:/g")
+        deploy(machines, package, in_the_clear, "/^tls_/d; /^etcd_/d; /^admins_/d; s/https:/http:/g")
         refusal = machines[0].run("! t create")
-        assert "no TLS" in refusal and "etcd is reached in the clear" in refusal and "--insecure" in refusal
+        assert all(gap in refusal for gap in ("no TLS", "--admins-file", "etcd is reached in the clear", "--insecure"))
         restart_controllers("1i insecure = true")
         machines[0].run("t create; settle 6380")
         restart_controllers("1d")

@@ -147,3 +147,28 @@ def test_only_the_holder_of_the_secret_sees_keys(tmp_path):
             finally:
                 writer.kill()
         assert "private-meter" not in "".join(pages)
+
+
+def test_what_a_node_is_given_allows_looks_and_no_order(tmp_path):
+    with Cluster(tmp_path / "cluster", shards=1, backup=3) as cluster:
+        for name in ("secret", "admins.pem"):
+            (tmp_path / name).write_bytes((cluster.dir / name).read_bytes())
+        leaked = cluster.reach(tmp_path / "secret")
+        cluster.run("archive", "start", "--to", tmp_path / "history")
+        for order in (["remove", "backup-3"], ["remove", "backup-3", "--cancel"], ["salvage", "--accept-loss"],
+                      ["config", "set", "least_zones=1"], ["archive", "stop"], ["purge"], ["upgrade"], ["create"],
+                      ["confirm-time"], ["confirm-nodes"], ["confirm-erased", "backup-3"], ["demote"]):
+            refused = tercet(*order, *leaked, check=False)
+            assert refused.returncode == 1 and "needs an admin key" in refused.stderr, order
+        for look in (["status"], ["config", "get"], ["verify"]):
+            tercet(*look, *leaked)
+        assert cluster.status()["restore"] is None
+        removal = ["remove", "backup-3", *leaked, "--admin-key-file"]
+        assert "not a private key" in tercet(*removal, tmp_path / "admins.pem", check=False).stderr
+
+        key = tmp_path / "next.key"
+        subprocess.run(["openssl", "genpkey", "-algorithm", "ed25519", "-out", key], check=True)
+        assert "not in the cluster's --admins-file" in tercet(*removal, key, check=False).stderr
+        subprocess.run(["openssl", "pkey", "-in", key, "-pubout", "-out", cluster.dir / "admins.pem"], check=True)
+        wait_until(lambda: "--admins-file" in cluster.run("upgrade", check=False).stderr, what="the old key's refusal")
+        assert "is removed" in tercet(*removal, key).stdout

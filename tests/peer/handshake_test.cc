@@ -1,5 +1,6 @@
 #include "peer/handshake.h"
 
+#include "base/admin_key.h"
 #include "peer/fixture.h"
 #include "peer/frame.h"
 #include "support/probe.h"
@@ -48,6 +49,35 @@ TEST_P(Admission, RefusesAnotherSecret) {
   EXPECT_THAT(Ask(stranger, b_.id), FailsWith(Code::kTimeout, "--secret-file"));
   EXPECT_THAT(Ask(b_, stranger.id), FailsWith(Code::kTimeout, "--secret-file"));
   EXPECT_TRUE(b_.notes.empty());
+}
+
+struct Order {
+  static constexpr std::string_view kName = "test.order";
+  using Reply = bool;
+};
+
+TEST_P(Admission, AnOrderNeedsAListedKeyThatWasProvedToThatKindOfServer) {
+  using enum Peers::Desk;
+  b_.peers->Serve<Order>([this](const Process&, Order, Responder<Order> respond) {
+    respond(b_.peers->CheckAdmin().map([] { return true; }));
+  });
+  const AdminKeyFiles first = NewAdminKey();
+  const AdminKeyFiles second = NewAdminKey();
+  Member& admin = Start("admin");
+  admin.peers->SetAdminKey(ParseAdminKey(second.key).value(), kController);
+  Member& relayed = Start("relayed");
+  relayed.peers->SetAdminKey(ParseAdminKey(second.key).value(), kNode);
+  b_.peers->SetAdmins({}, kController);
+  for (Member* each : {&a_, &admin}) EXPECT_TRUE(Ask(*each, b_.id, Order{}));
+
+  b_.peers->SetAdmins(ParseAdmins(first.admins + second.admins).value(), kController);
+  EXPECT_TRUE(Ask(admin, b_.id, Order{}));
+  for (Member* each : {&a_, &relayed})
+    EXPECT_THAT(Ask(*each, b_.id, Order{}), FailsWith(Code::kInvalid, "needs an admin key"));
+  b_.peers->SetAdmins(ParseAdmins(first.admins).value(), kController);
+  EXPECT_THAT(Ask(admin, b_.id, Order{}), FailsWith(Code::kInvalid, "not in the cluster's --admins-file"));
+  for (const std::string& bad : {std::string(), first.key, first.admins + first.key, first.admins.substr(0, 60)})
+    EXPECT_FALSE(ParseAdmins(bad));
 }
 
 TEST_P(Admission, RefusesAnotherCluster) {

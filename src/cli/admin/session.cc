@@ -31,6 +31,7 @@ Result<AdminSession> AdminSession::Open(const ClusterAccess& cluster) {
     AdminSession session;
     session.runtime_ = std::move(runtime);
     session.client_ = std::make_unique<AdminClient>(*session.runtime_, cluster.controllers, cluster.secret);
+    session.client_->SetAdminKey(cluster.admin_key);
     return session;
   });
 }

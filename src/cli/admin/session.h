@@ -12,6 +12,7 @@ namespace tercet::cli {
 struct ClusterAccess {
   std::vector<Address> controllers;
   std::string secret;
+  std::string admin_key;  // Empty if the operator has none.
   auth::Sources sources;  // For a command that outlasts a change of the secret.
   std::optional<TlsOptions> tls;
   std::string source_host;  // Empty: the kernel chooses.

@@ -1,9 +1,11 @@
 #include "cli/flags/keyring_flags.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <filesystem>
 
+#include "base/admin_key.h"
 #include "base/secrets.h"
 #include "cli/flags/exposure.h"
 #include "cli/flags/values.h"
@@ -26,6 +28,19 @@ Result<std::string> ReadSecrets(std::string_view path) {
   return Fail(Code::kInvalid, fmt::format("{} needs a line with the secret to use, beside those to accept", path));
 }
 
+// Sets `file` to read the path, and gives its content.
+Result<std::string> Follow(std::string_view path, auth::Sources::File& file) {
+  file = [path = std::string(path)] { return ReadWholeFile(path, auth::kMaxUsersFileBytes); };
+  Result<std::string> text = file();
+  if (!CanBeReadAgain(path)) file = [text] { return text; };
+  return text;
+}
+
+template <class T>
+Result<> CheckParsed(std::string_view path, const Result<T>& parsed) {
+  return parsed ? Result<>() : Fail(Code::kInvalid, fmt::format("{}: {}", path, parsed.error().message));
+}
+
 }  // namespace
 
 Value ClusterSecretFile(std::string& secret, auth::Sources& sources) {
@@ -46,14 +61,41 @@ Flag SecretFileFlag(std::string& secret, auth::Sources& sources) {
 Flag UsersFileFlag(auth::Sources& sources, std::string help) {
   const auto take = [&sources](std::string_view path) -> Result<> {
     sources.policy.is_privilege = resp::IsPrivilege;
-    sources.users = [path = std::string(path)] { return ReadWholeFile(path, auth::kMaxUsersFileBytes); };
-    Result<std::string> text = sources.users();
-    if (!text) return Fail(text.error());
-    if (!CanBeReadAgain(path)) sources.users = [text] { return text; };
-    const auto users = auth::ParseUsers(*text, sources.policy);
-    return users ? Result<>() : Fail(Code::kInvalid, fmt::format("{}: {}", path, users.error().message));
+    return Follow(path, sources.users).and_then([&](const std::string& text) {
+      return CheckParsed(path, auth::ParseUsers(text, sources.policy));
+    });
   };
   return {"--users-file", {.kind = "FILE", .take = take, .verbatim = true}, std::move(help)};
+}
+
+Flag AdminsFileFlag(auth::Sources& sources) {
+  const auto take = [&sources](std::string_view path) {
+    return Follow(path, sources.admins).and_then([&](const std::string& text) {
+      return CheckParsed(path, ParseAdmins(text));
+    });
+  };
+  return {"--admins-file",
+          {.kind = "FILE", .take = take, .verbatim = true},
+          "The public keys of those who may give orders. Without it, the secret is enough. It may change at any time."};
+}
+
+Value AdminKeyFile(std::string& key) {
+  const auto take = [&key](std::string_view path) {
+    std::string pem;
+    return SecretFile(pem).take(path).and_then([&] {
+      return CheckParsed(path, ParseAdminKey(pem).map([&key](std::string parsed) { key = std::move(parsed); }));
+    });
+  };
+  return {.kind = "FILE", .take = take, .verbatim = true};
+}
+
+std::string AdminKeyBeside(const std::string& secret_file) {
+  return std::filesystem::path(secret_file).replace_filename("admin.key");
+}
+
+Result<> FindAdminKey(const std::string& secret_file, std::string& key) {
+  const std::string path = AdminKeyBeside(secret_file);
+  return access(path.c_str(), R_OK) == 0 ? AdminKeyFile(key).take(path) : Result<>();
 }
 
 void GuardPort(const Address& listen, auth::Sources& sources) {

@@ -9,8 +9,15 @@ namespace tercet::cli {
 Value ClusterSecretFile(std::string& secret, auth::Sources& sources);
 Flag SecretFileFlag(std::string& secret, auth::Sources& sources);
 Flag UsersFileFlag(auth::Sources& sources, std::string help);
+Flag AdminsFileFlag(auth::Sources& sources);
 // Sets what depends on the address.
 void GuardPort(const Address& listen, auth::Sources& sources);
+
+// For an admin command.
+Value AdminKeyFile(std::string& key);
+// Leaves `key` alone if this user can't read such a file.
+Result<> FindAdminKey(const std::string& secret_file, std::string& key);
+std::string AdminKeyBeside(const std::string& secret_file);
 
 // For a client.
 Flag UserFlag(std::string& user);

@@ -82,6 +82,8 @@ Result<> LaunchTercet(const Layout& layout, Member& member) {
   }
   if (member.role == kGateway) return Launch(layout, member, command);
   add({"--secret-file", layout.SecretPath()});
+  if (std::error_code unknown; std::filesystem::exists(layout.AdminsPath(), unknown))
+    add({"--admins-file", layout.AdminsPath()});
   if (!layout.users_file.empty()) add({"--users-file", layout.users_file});
   for (const auto& settings : {layout.settings, member.settings}) {
     for (const std::string& setting : settings) add({"--set", setting});

@@ -156,7 +156,10 @@ Result<ClusterAccess> Layout::Access() const {
   }
   ClusterAccess access{.controllers = Controllers(), .source_host = std::string(kAdminHost)};
   if (tls) access.tls = TlsOptions{.ca_file = CertPath(kAuthority)};
-  return ClusterSecretFile(access.secret, access.sources).take(SecretPath()).map([&] { return access; });
+  return ClusterSecretFile(access.secret, access.sources)
+      .take(SecretPath())
+      .and_then([&] { return FindAdminKey(SecretPath(), access.admin_key); })
+      .map([&] { return access; });
 }
 
 std::vector<Address> Layout::AddressesOf(std::initializer_list<std::string_view> roles) const {

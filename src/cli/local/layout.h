@@ -64,12 +64,13 @@ struct Layout {
   std::vector<Member*> WithRole(std::string_view role);
   std::vector<Address> AddressesOf(std::initializer_list<std::string_view> roles) const;
   std::vector<Address> Controllers() const { return AddressesOf({kControl}); }
-  // Reads the secret.
+  // Reads the secret and the admin key.
   Result<ClusterAccess> Access() const;
 
   std::string DataPath(const Member& member) const { return dir + "/" + member.name; }
   std::string LogFolder() const { return dir + "/logs"; }
   std::string LogPath(const Member& member) const { return LogFolder() + "/" + member.name + ".log"; }
+  std::string AdminsPath() const { return dir + "/admins.pem"; }
   std::string SecretPath() const { return dir + "/secret"; }
   std::string TlsFolder() const { return dir + "/tls"; }
   std::string CertPath(std::string_view name) const { return TlsFolder() + "/" + std::string(name) + ".pem"; }

@@ -8,6 +8,8 @@
 #include <filesystem>
 #include <utility>
 
+#include "base/admin_key.h"
+#include "cli/flags/keyring_flags.h"
 #include "cli/flags/s3_flags.h"
 #include "cli/flags/suggest.h"
 #include "cli/local/certificates.h"
@@ -109,7 +111,11 @@ Result<> CheckShape(Layout& layout, const LocalShape& shape) {
 
 Result<> EnsureSecret(const Layout& layout) {
   if (std::error_code unreadable; fs::exists(layout.SecretPath(), unreadable)) return {};
-  return ReplaceFile(layout.SecretPath(), RandomToken() + "\n", 0600);
+  // The secret comes last, so that a command which is cut short leaves no cluster without a key.
+  const AdminKeyFiles made = NewAdminKey();
+  return ReplaceFile(AdminKeyBeside(layout.SecretPath()), made.key, 0600)
+      .and_then([&] { return ReplaceFile(layout.AdminsPath(), made.admins, 0600); })
+      .and_then([&] { return ReplaceFile(layout.SecretPath(), RandomToken() + "\n", 0600); });
 }
 
 // Starts and records nothing unless the ports are free.

@@ -33,6 +33,7 @@ class AdminClient::Impl {
         peers_(runtime, OptionsOfCommand(runtime, std::move(secret))),
         search_(runtime, std::move(controllers)) {}
 
+  Peers& peers() { return peers_; }
   void Ask(const AdminRequest& request, Callback<Result<AdminReply>> done) { Send(SenderOf(request), std::move(done)); }
 
   void Send(Sender request, Callback<Result<AdminReply>> done) {
@@ -146,6 +147,8 @@ AdminClient::AdminClient(Runtime& runtime, std::vector<Address> controllers, std
     : impl_(std::make_unique<Impl>(runtime, std::move(controllers), std::move(secret))) {}
 
 AdminClient::~AdminClient() = default;
+
+void AdminClient::SetAdminKey(std::string key) { impl_->peers().SetAdminKey(std::move(key), Peers::Desk::kController); }
 
 void AdminClient::Repeat(const Sender& request, Callback<Result<std::string>> done) {
   impl_->Insist(request, kInsistFor, std::move(done));

@@ -17,6 +17,9 @@ class AdminClient {
   AdminClient(Runtime& runtime, std::vector<Address> controllers, std::string secret);
   ~AdminClient();
 
+  // Before the first request. See Peers::SetAdminKey.
+  void SetAdminKey(std::string key);
+
   // The document that `tercet status --json` prints.
   void Status(Callback<Result<std::string>> done);
 

@@ -16,9 +16,16 @@ struct Row {
   void (*serve)(Peers&, const Operations::Finder&, size_t row);
 };
 
+// Any other request is an order, and needs an admin key.
+bool OnlyLooks(const auto& /*request*/) { return false; }
+bool OnlyLooks(const GetSettings& /*request*/) { return true; }
+bool OnlyLooks(const AdminRequest& request) { return request.verb == AdminRequest::Verb::kStatus; }
+
 template <class Kind, class Request>
 void ServeRequest(Peers& peers, const Operations::Finder& find, size_t row) {
-  peers.Serve<Request>([find, row](const Process&, const Request& request, Responder<Request> respond) {
+  peers.Serve<Request>([&peers, find, row](const Process&, const Request& request, Responder<Request> respond) {
+    if (const Result<> may = OnlyLooks(request) ? Result<>() : peers.CheckAdmin(); !may)
+      return respond(Fail(may.error()));
     const auto found = find();
     if (!found) return respond(AdminReply{.redirect = found.error()});
     Kind& operation = static_cast<Kind&>((**found)[row]);
@@ -40,7 +47,7 @@ constexpr Row RowOf() {
 
 // Each row names an operation, and then its requests.
 constexpr std::array kRows = {
-    RowOf<AdminServer, AdminRequest, KeepNode, GetSettings, ChangeSetting>(),
+    RowOf<AdminServer, AdminRequest, KeepNode, ConfirmErased, GetSettings, ChangeSetting>(),
     RowOf<Archivist, StartArchive, StopArchive, TakeSnapshot>(),
     RowOf<TimeConfirmer, ConfirmTime>(),
     RowOf<NodeConfirmer, ConfirmNodes>(),

@@ -283,6 +283,8 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   template <class... Requests>
   void ServeAtDesk() {
     const auto serve = [this](const Process& from, const auto& request, RestoreDesk::Done respond) {
+      const bool looks = std::is_same_v<decltype(request), const restore::Inspect&>;
+      if (const Result<> may = looks ? Result<>() : node_.peers.CheckAdmin(); !may) return respond(Fail(may.error()));
       OwnedShard* owned = Route(request.shard);
       owned != nullptr ? owned->restore_desk().Handle(from.node, request, std::move(respond))
                        : respond(Fail(NotHere()));
