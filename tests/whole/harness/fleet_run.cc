@@ -207,8 +207,18 @@ class FleetRun {
       if (lacks_files && files_past_cover.contains(shard) && HasFileOutOfReach(cluster_, shard))
         past_cover.insert(shard);
     }
+    // Its owner may have yet to give up looking for the file.
+    for (const ShardId shard : files_past_cover) {
+      const std::set<FileId> listed = ListedFiles(cluster_, shard);
+      const auto has_all = [&](const std::string& node) {
+        return cluster_.host(node).running() && std::ranges::includes(FilesOnDisk(cluster_, node, shard), listed);
+      };
+      if (HasFileOutOfReach(cluster_, shard) && std::ranges::none_of(cluster_.Nodes(), has_all))
+        past_cover.insert(shard);
+    }
     if (status->at("shards").at("serving") != options_.shards - past_cover.size()) {
-      return Fail(Code::kInvalid, "exactly the shards that kept two members should serve: " + stuck.dump());
+      return Fail(Code::kInvalid, "exactly the shards that kept two members should serve: " +
+                                      status->at("shards").dump() + stuck.dump());
     }
     return {};
   }
