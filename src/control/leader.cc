@@ -130,8 +130,18 @@ Founding::Step Leader::Found(std::optional<Founding::Order> order) {
                fmt::format("{} cluster {:016x}, of {} shards", created_ ? "creating" : "etcd is empty: rebuilding",
                            cluster.cluster_id, cluster.shard_count));
   stage_ = Stage::kRecording;
-  metadata_store_.Put(ClusterKey(), EncodeRecord(cluster), life_.Bind([this, cluster] { Listen(cluster, {}); }));
+  stage_since_ = runtime_.Now();
+  Record(cluster);
   return founding.step;
+}
+
+// A later leader would take a cluster that only etcd knows for one that was forgotten. So a new one waits for its
+// keepsake, but not for a disk that hangs.
+void Leader::Record(const ClusterRecord& cluster) {
+  if (created_ && features::kOwnerLease.In(cluster.version) && !leases_.KeepNew(cluster.cluster_id) &&
+      runtime_.Now() - stage_since_ < kListenFor)
+    return runtime_.After(1ms, life_.Bind([this, cluster] { Record(cluster); }));
+  metadata_store_.Put(ClusterKey(), EncodeRecord(cluster), life_.Bind([this, cluster] { Listen(cluster, {}); }));
 }
 
 void Leader::Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards) {
@@ -152,9 +162,7 @@ void Leader::Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>
 
 // Before version 3 controllers keep nothing that could tell, but only a node can show that the cluster is so old.
 bool Leader::KnowsThePast() const {
-  // A new cluster waits for its keepsake, but not for a disk that hangs.
-  if (created_)
-    return !leases_.InForce(cluster_.version) || leases_.Stored() || runtime_.Now() - stage_since_ > kListenFor;
+  if (created_) return true;
   const auto told = [this](const auto& entry) {
     return entry.second.gave_epochs && entry.second.cluster_id == cluster_.cluster_id;
   };

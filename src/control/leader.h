@@ -52,6 +52,7 @@ class Leader {
   void Tick();
   void Advance();
   Founding::Step Found(std::optional<Founding::Order> order);
+  void Record(const ClusterRecord& cluster);
   void Listen(const ClusterRecord& cluster, const std::vector<ShardRecord>& shards);
   bool KnowsThePast() const;
   // It has listened, and only an operator's word can make it act.

@@ -41,6 +41,12 @@ void LeaseWatch::NoteRemembered() {
   if (!std::exchange(remembers_, true)) confer_at_ = {};
 }
 
+bool LeaseWatch::KeepNew(uint64_t cluster_id) {
+  if (parts_.lessor.keepsake().cluster_id != cluster_id)
+    parts_.lessor.Keep({.cluster_id = cluster_id, .nodes = NodeList()});
+  return parts_.lessor.stored();
+}
+
 void LeaseWatch::Recall(std::vector<NodeInfo> nodes) {
   for (NodeInfo& node : nodes) {
     recalled_at_[node.process.node] = std::exchange(node.address, {});

@@ -54,6 +54,8 @@ class LeaseWatch {
   // no lease and gives no controller a keepsake, so that no later one takes its guess for a memory.
   bool remembers() const { return remembers_; }
   void NoteRemembered();
+  // Makes the keepsake of a cluster that is being created. Returns whether it is on this controller's disk.
+  bool KeepNew(uint64_t cluster_id);
   // Whether this controller would remember the cluster after a power cut.
   bool Stored() const {
     return parts_.lessor.stored() && parts_.lessor.keepsake().cluster_id == parts_.cluster.cluster_id;
