@@ -397,5 +397,34 @@ TEST_F(TwoZones, IfAllowedTheOneThatIsLeftGoesOnAlone) {
   EXPECT_TRUE(RecoversWithEveryAnswerRight(cluster, workload));
 }
 
+struct DyingZone : Zoned {
+  DyingZone() : Zoned({.shards = 16, .writes = 4, .merges = 2, .backups = 4, .zones = 2}) {}
+
+  std::vector<std::string> DistantMembers(const std::string& key) {
+    std::vector<std::string> distant = Names(cluster.PlacementOf(key).members);
+    std::erase_if(distant, [&](auto& name) { return cluster.ZoneOf(name) == cluster.ZoneOf(cluster.OwnerOf(key)); });
+    return distant;
+  }
+};
+
+TEST_F(DyingZone, StopsNoReadsInTheOtherThoughItsNodesAreFoundDownOneAfterAnother) {
+  std::vector<std::string> keys;
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+    const std::vector<std::string> distant = DistantMembers(cluster.TagIn(shard));
+    if (distant.size() == 1 && cluster.ZoneOf(distant[0]) == "zone-2")
+      Put(keys.emplace_back(cluster.TagIn(shard)), "v");
+  }
+  const std::string first = DistantMembers(keys.at(0))[0];
+  world.RunFor(100ms);
+  for (const std::string& name : cluster.Nodes()) {
+    if (name != first && cluster.ZoneOf(name) == "zone-2") cluster.host(name).CutPower();
+  }
+  cluster.host(first).Kill();
+  for (const Duration wait : {10s, 90s}) {
+    world.RunFor(wait);
+    for (const std::string& key : keys) EXPECT_EQ(client.Run(Get(key), cluster.OwnerOf(key)).found, Values{"v"}) << key;
+  }
+}
+
 }  // namespace
 }  // namespace tercet::whole

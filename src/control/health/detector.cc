@@ -168,6 +168,19 @@ void Detector::OnLinkBroken(NodeId node) {
   if (Subject* subject = Find(node)) ProbeUnaccused(*subject);
 }
 
+bool Detector::OutlivedZone(const Process& process) const {
+  const auto fell = zone_fell_at_.find(process.zone);
+  const auto found = subjects_.find(process.node);
+  if (fell == zone_fell_at_.end() || found == subjects_.end()) return true;
+  const Subject& subject = found->second;
+  return subject.alive_at >= fell->second ||
+         std::max(subject.heard_at, subject.vouched_at) > fell->second + kSilentAfter;
+}
+
+void Detector::Sound(NodeId node) {
+  if (Subject* subject = Find(node)) SendProbe(*subject);
+}
+
 void Detector::ProbeUnaccused(Subject& subject) {
   if (unaccused_probed_++ < kUnaccusedProbedPerTick) SendProbe(subject);
 }
@@ -201,6 +214,8 @@ void Detector::SendProbe(Subject& subject) {
                 TimeProbe(*probed);
                 probed->probing = false;
                 if (answer && *answer == probed->process) {
+                  if (!OutlivedZone(process)) changed_(process.node);
+                  probed->alive_at = sent;
                   probed->heard_at = runtime_.Now();
                   probed->failed = false;
                 } else if (probed->heard_at <= sent && runtime_.Now() - sent < probe_timeout_ + kLateTick) {
@@ -335,6 +350,7 @@ void Detector::Judge(Subject& subject) {
   if (health == Health::kDown && finding.health != Health::kDown) {
     runtime_.Count(subject.lost ? "control.node_down" : "control.node_cut_off");
     NoteFall(subject);
+    if (subject.process.zone != ZoneId{}) zone_fell_at_[subject.process.zone] = now;
     const Duration up_for = now - finding.since;
     if (up_for >= kRelapseWithin) finding.outages = 0;
     if (up_for >= kOutageEndsAfter || finding.outages == 0) ++finding.outages;

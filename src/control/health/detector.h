@@ -56,6 +56,11 @@ class Detector {
   void OnLinkBroken(NodeId node);
   // A node that reports has reached these at their addresses.
   void Locate(const std::vector<NodeId>& heard);
+  // Whether the node is known to have outlived the last one of its zone that was found down. The nodes of a zone that
+  // is lost are found down one after another.
+  bool OutlivedZone(const Process& process) const;
+  // Hastens that. `changed` runs when it answers.
+  void Sound(NodeId node);
   // To be called about ten times a second.
   void Tick();
 
@@ -96,6 +101,7 @@ class Detector {
     Instant tracked_at;
     Instant reported_at = kNever;
     Instant heard_at = kNever;  // A report, or the answer to a probe.
+    Instant alive_at = kNever;  // When the last probe was sent that it has answered.
     Instant vouched_at = kNever;
     Instant accused_at = kNever;
     Instant probed_at = kNever;
@@ -147,6 +153,7 @@ class Detector {
   Duration common_stall_{};  // Half of the nodes have lately stood still for this long.
   Callback<NodeId> changed_;
   NodeTable<Subject> subjects_;
+  std::map<ZoneId, Instant> zone_fell_at_;
   size_t reporting_ = 0;
   size_t most_reporting_ = 0;
   Instant grew_at_;

@@ -24,6 +24,7 @@ Membership::Membership(Runtime& runtime, Peers& peers, Duration suspect_after, c
       assessor_(runtime, roster_, detector_),
       addresses_(runtime, peers, roster_),
       refresh_(runtime, [this] { RefreshChanged(); }) {
+  shards_.Consult(detector_);
   for (const auto& [id, node] : roster_.nodes()) OnListed(id);
 }
 
@@ -167,6 +168,7 @@ void Membership::OnDelisted(NodeId id) {
 
 void Membership::RefreshChanged() {
   for (const NodeId id : std::exchange(changed_, {})) {
+    shards_.OnFinding(id);
     if (const Node* node = roster_.Find(id)) {
       Refresh(*node);
       publisher_.SetNode(InfoOf(*node));

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "cluster/copies.h"
 #include "cluster/salvage_rank.h"
 #include "control/placement/layout.h"
 #include "control/placement/repair.h"
@@ -224,6 +225,12 @@ void Shards::OnNodeChanged(NodeId node) {
   }
 }
 
+void Shards::OnFinding(NodeId node) {
+  if (const auto waiting = awaiting_.extract(node)) {
+    for (const ShardId id : waiting.mapped()) Request(id);
+  }
+}
+
 void Shards::NoteScans(NodeId node, bool held_up) { lull_.Note(node, held_up, runtime_.Now() + kReportLife); }
 
 void Shards::Tick() {
@@ -366,6 +373,7 @@ void Shards::ReviewActive(ShardId id, Shard& shard) {
     shard.repaired_for = fleet_.version();
     return;
   }
+  if (!failed && Serves(id) && AwaitsSignOfLife(id, *next)) return;
   const Priority priority = failed || !Serves(id) ? Priority::kNow : HasteOf(fleet_, *active);
   if (priority != Priority::kAtLeisure) {
     shard.mended_at = runtime_.Now();
@@ -393,6 +401,20 @@ bool Shards::AwaitsParty(const Shard& shard) const {
   const auto runs = [this](const Process& member) { return fleet_.Runs(member); };
   const auto down = [this](const Process& member) { return !fleet_.Of(member.node).alive(); };
   return std::ranges::none_of(members, runs) && std::ranges::any_of(members, down);
+}
+
+// A proposal seals the active epoch, which answers reads even with one zone.
+bool Shards::AwaitsSignOfLife(ShardId id, const Placement& next) {
+  std::vector<Process> sure;
+  std::vector<Process> doubted;
+  for (const Process& member : next.members)
+    (member == next.owner() || detector_->OutlivedZone(member) ? sure : doubted).push_back(member);
+  if (SpanTwoZones(sure) || !SpanTwoZones(next.members)) return false;
+  for (const Process& member : doubted) {
+    awaiting_[member.node].insert(id);
+    detector_->Sound(member.node);
+  }
+  return true;
 }
 
 void Shards::NoteOwn(ShardId id, Epoch epoch) {
@@ -440,7 +462,7 @@ void Shards::TakeTurn(Shard& shard, const Placement& next, Priority priority) {
 
 void Shards::ProposeAssigned(ShardId id) {
   std::optional<Placement> next = WithHeardParties(fleet_, id, fleet_.placement(id).value());
-  if (!next) return fleet_.Assign(id, shards_[id].record.active.value());
+  if (!next || AwaitsSignOfLife(id, *next)) return fleet_.Assign(id, shards_[id].record.active.value());
   TakeTurn(shards_[id], *next, Priority::kAtLeisure);
   window_.Enter(id, next->owner().node, runtime_.Now());
   Propose(id, std::move(*next));

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "control/health/detector.h"
 #include "control/placement/balance.h"
 #include "control/placement/pace.h"
 #include "control/shards/lull.h"
@@ -23,6 +24,8 @@ class Shards {
  public:
   Shards(Runtime& runtime, MetadataStore& metadata_store, Fleet& fleet, Publisher& publisher);
 
+  // Before anything else. The detector is made later than this.
+  void Consult(Detector& detector) { detector_ = &detector; }
   // Once, when the cluster's shard count is known.
   void Open(uint32_t count, const std::vector<ShardRecord>& records);
   // Nothing is proposed or activated before this.
@@ -48,6 +51,8 @@ class Shards {
   // This controller proposed and activated the epoch in an earlier term, and nobody else has led since.
   void NoteOwn(ShardId id, Epoch epoch);
   void OnNodeChanged(NodeId node);
+  // The detector has news of the node, which a change may be waiting for.
+  void OnFinding(NodeId node);
   // With each of the node's reports: whether it has a scan that changes of placement hold up.
   void NoteScans(NodeId node, bool held_up);
   // To be called about ten times a second.
@@ -83,6 +88,8 @@ class Shards {
   bool Maimed(const Placement& placement) const;
   // Whether no proposal could fence its active epoch before a node that is down returns.
   bool AwaitsParty(const Shard& shard) const;
+  // Whether `next` could open only with nodes that may have died with their zone. If so, it has them probed.
+  bool AwaitsSignOfLife(ShardId id, const Placement& next);
   Assurance AssuranceFor(const Shard& shard) const;
   bool AllHaveReturned(const ShardRecord& record) const;
   std::optional<Placement> Repaired(ShardId id, bool new_epoch) const;
@@ -95,6 +102,8 @@ class Shards {
   MetadataStore& metadata_store_;
   Fleet& fleet_;
   Publisher& publisher_;
+  Detector* detector_ = nullptr;
+  std::map<NodeId, std::set<ShardId>> awaiting_;
   Pace pace_{fleet_};
   Window window_;
   Lull lull_;
