@@ -11,11 +11,12 @@ that process's log joins again, since a purge then reaches it. No entry that sta
 
 **A hole in the fix (GK4).** A tester let the node rejoin and die, and restored etcd from before the rejoin. The book said that the purge would reach it, and etcd kept it off the list. A node that has rejoined and is not listed is now named too.
 
-**Not chosen.** Failing the purge for as long as such an entry stands. Nothing can ever tell the cluster that a disk which is away has been erased, so that would need a second order beside `remove`, which already says that the folders must be erased.
-Every nightly purge of a cluster that had ever lost a machine would also begin to fail at the upgrade. A purge does wait for any node that no operator has removed.
+**Naming was not enough.** At first the purge named such nodes and exited with 0, so that no nightly purge would begin to fail at the upgrade. But a script reads only that code, and the names stayed for good, which taught people to skip them.
+Now the purge erases all that it reaches, and then fails while an entry stands or a node has files in `set-aside/`. `tercet confirm-erased NAME` ends the node's entries, and returns once etcd and the controllers' folders have that.
+It is not a flag of `purge`, where it would stay in a script and speak for the next disk of that name.
 
-**Cost.** About 50 bytes for each such node, for good. The purge goes on naming it after its disk is erased.
+**Cost.** One more command after the removal of a dead node. Release 0.4.0 erased nothing at the end of a drain, so after the upgrade each node that it removed needs one too.
 
 **Limits.** If etcd and every controller's folder are lost at once, nothing remembers. The purge says where the record is kept.
 
-**Tests.** `PurgeAfterARemoval.*`.
+**Tests.** `PurgeAfterARemoval.*`, `Purge.NamesTheRemovedNodes*`, and `test_it_fails_until_a_removed_nodes_folder_is_confirmed_erased`.
