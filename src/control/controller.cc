@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/text.h"
 #include "cluster/map_step.h"
 #include "cluster/relay.h"
 #include "control/handover.h"
@@ -126,6 +127,7 @@ class Service : public Controller {
 
   void Lead(const Registry::Expect& election_key, const std::vector<Registry::Item>& items) {
     const Result<Records> records = ParseRecords(items);
+    if (!records && memory_.cluster()) return DropUnreadable(election_key, items);
     if (!records) {
       election_.StepDown(records.error().message, kAbstainFor);
       return;
@@ -171,6 +173,26 @@ class Service : public Controller {
     return Fail(Code::kInvalid, Unspoken("the cluster", version, options_.build));
   }
 
+  // Such a key says no more than one that etcd has lost. A later release raises the cluster's version before it writes
+  // anything that this one can't read.
+  void DropUnreadable(const Registry::Expect& election_key, const std::vector<Registry::Item>& items) {
+    std::vector<Registry::Item> readable;
+    std::vector<Registry::Change> deletions;
+    for (const Registry::Item& item : items) {
+      if (ParseRecords({item})) {
+        readable.push_back(item);
+      } else if (deletions.size() < registry_->most_operations()) {
+        deletions.push_back({item.key});
+      }
+    }
+    const Result<> ours = ParseRecords(readable).and_then(
+        [this](const Records& rest) { return memory_.Check(rest).and_then([&] { return CheckVersion(rest); }); });
+    if (!ours) return election_.StepDown(ours.error().message, kAbstainFor);
+    for (const Registry::Change& each : deletions)
+      runtime_.Log(Severity::kError, fmt::format("etcd's key {} can't be read: rebuilding it", Printable(each.key)));
+    Delete(election_key, std::move(deletions));
+  }
+
   // Deletes some of the items, and starts over. The cluster's key goes last, as it alone says whose the others are.
   void Clear(const Registry::Expect& election_key, const std::vector<Registry::Item>& items) {
     std::vector<Registry::Change> deletions;
@@ -181,6 +203,10 @@ class Service : public Controller {
     }
     runtime_.Count("control.false_start_cleared");
     runtime_.Log(Severity::kWarning, "etcd holds the start of another cluster, with no active shard: deleting it");
+    Delete(election_key, std::move(deletions));
+  }
+
+  void Delete(const Registry::Expect& election_key, std::vector<Registry::Change> deletions) {
     registry_->Commit({election_key}, std::move(deletions), term_.Bind([this, election_key](const auto& revision) {
       if (!revision) return election_.StepDown(revision.error().message);
       Load(election_key);

@@ -293,9 +293,14 @@ TEST_F(Leadership, NewLeaderOfARolledBackEtcdAdoptsTheNodesEpochs) {
 TEST_F(Leadership, RecordOfAnUnknownVersionIsRefused) {
   auto image = rig.etcd.Snapshot();
   image.keys.at(control::ShardKey(3)).bytes[0] = 99;
+  std::string& bytes = image.keys.at(control::ClusterKey()).bytes;
+  auto cluster = control::DecodeRecord<control::ClusterRecord>({control::ClusterKey(), bytes}).value();
+  cluster.version = 99;
+  bytes = control::EncodeRecord(cluster);
   rig.etcd.RollBack(image);
   for (unsigned i = 0; i < 3; ++i) rig.StartController(i);
-  EXPECT_THAT(rig.Status()["error"].get<std::string>(), HasSubstr("run a newer controller"));
+  EXPECT_THAT(rig.Status()["error"].get<std::string>(), HasSubstr("version 99"));
+  EXPECT_EQ(rig.etcd.Snapshot().keys.at(control::ShardKey(3)).bytes[0], 99);
 }
 
 TEST(Takeover, ALeaderThatNodesAreStillFindingDoesNotYield) {

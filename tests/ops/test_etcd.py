@@ -120,3 +120,13 @@ def test_status_says_so_while_etcd_would_refuse_the_controllers_new_certificate(
         cluster.kill("etcd-1")
         cluster.start("etcd-1")
         cluster.wait_status(lambda status: "etcd" not in [trouble["kind"] for trouble in status["troubles"]])
+
+
+def test_two_edits_in_etcd_stop_no_failover(tmp_path):
+    with Cluster(tmp_path / "cluster", shards=4, write=3) as cluster:
+        cluster.wait_settled()
+        etcdctl = ["etcdctl", "--endpoints", cluster.url("etcd-1").rstrip("/")]
+        subprocess.run([*etcdctl, "put", "/tercet/state/cluster"], input=b"\xff", check=True)
+        subprocess.run([*etcdctl, "del", "--prefix", "/tercet/election/"], check=True)
+        cluster.kill("write-1")
+        cluster.wait_status(lambda status: status["shards"]["serving"] == 4, timeout=15)

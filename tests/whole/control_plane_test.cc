@@ -75,6 +75,34 @@ TEST_F(EditedEtcd, ThatListsNoNodeAndNoShardStartsNoShardEmpty) {
   EXPECT_EQ(Read("k"), Values{"v"});
 }
 
+TEST_F(EditedEtcd, WithAKeyThatCannotBeReadStopsNoFailover) {
+  cluster.Add(Role::kWrite);
+  for (const char* spoilt : {"/cluster", "/shards/", "/nodes/", "/election/", "/tercet/"}) {
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    Put("k", spoilt);
+    world.RunFor(3s);
+    auto image = cluster.etcd().Snapshot();
+    for (auto& [key, value] : image.keys) {
+      if (key.find(spoilt) != std::string::npos) value = {"\xff", ++image.revision};
+    }
+    std::erase_if(image.keys, [](const auto& entry) { return entry.second.lease != 0; });
+    cluster.etcd().RollBack(image);
+    const std::string owner = cluster.OwnerOf("k");
+    cluster.host(owner).Kill();
+    ASSERT_EQ(client.Insist(Get("k"), 15s).found, Values{spoilt});
+    Start(owner);
+  }
+}
+
+TEST(Creation, NeedsNoOperatorIfTheTermEndsBeforeEtcdHasAnswered) {
+  Cluster cluster(1);
+  cluster.etcd().SetLatency(100ms);
+  const auto recorded = [&] { return cluster.etcd().Snapshot().keys.contains("/tercet/state/cluster"); };
+  ASSERT_TRUE(cluster.world().RunUntil(recorded, 30s));
+  ASSERT_TRUE(Succeeded(cluster.Start("control-1")));
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
 class BlankStart : public Script {};
 
 TEST_F(BlankStart, OfAsManyNodesAsAtFirstCreatesNoSecondCluster) {

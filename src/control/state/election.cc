@@ -131,7 +131,8 @@ void Election::Follow(const Registry::Item* holder, const Registry::Item* challe
   const Claim claim = ClaimAt(holder);
   // Only one process can listen at an address, so a claim to this one's is its dead predecessor's.
   const bool inherited = std::exchange(first_look_, false) && claim.address == self_ && !IsWildcard(self_);
-  const bool another = holder != nullptr && claim.controller != id_ && !inherited;
+  // A claim that can't be read is no controller's, and may have no lease to end it.
+  const bool another = claim.controller != 0 && claim.controller != id_ && !inherited;
   succeeds_ = succeeds_ || another;
   // Its lease may have seconds left, as etcd restarts every lease when it changes its own leader.
   following_ = another && !hooks_.deserted(claim.term);
