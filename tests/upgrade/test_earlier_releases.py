@@ -1,5 +1,7 @@
 """Clusters that real builds of earlier releases made, on this program."""
 
+import subprocess
+
 import pytest
 from redis.cluster import RedisCluster
 
@@ -46,6 +48,8 @@ def assert_keys_kept(cluster):
 
 
 def test_rolls_forth_and_back_and_forth_with_only_redirects(cluster, release):
+    subprocess.run("openssl genpkey -algorithm ed25519 | tee admin.key | openssl pkey -pubout -out admins.pem",
+                   shell=True, cwd=cluster.dir, check=True)
     names = in_upgrade_order(cluster)
     with load(cluster) as report:
         cluster.wait_status(lambda status: status["healthy"] and status["deep_bytes"] > 4e6)
@@ -63,6 +67,8 @@ def test_rolls_forth_and_back_and_forth_with_only_redirects(cluster, release):
 
     cluster.kill("merge-1")
     assert "no way back" in cluster.run("local", "start", "merge-1", program=program_of(release), check=False).stderr
+    (cluster.dir / "admin.key").unlink()
+    assert "needs an admin key" in cluster.run("upgrade", check=False).stderr
 
 
 def test_opens_what_was_killed_on_either_program_until_the_upgrade(cluster, release):
