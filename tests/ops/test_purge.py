@@ -85,3 +85,13 @@ def expect_no_erased_value_in_a_snapshot_after_a_purge(cluster, place):
 def test_a_snapshot_that_follows_it_keeps_no_erased_value(tmp_path):
     with Cluster(tmp_path / "cluster", {"hand_off_after": "1s"}, shards=4, gateway=1) as cluster:
         expect_no_erased_value_in_a_snapshot_after_a_purge(cluster, tmp_path / "archive")
+
+
+def test_it_fails_until_a_removed_nodes_folder_is_confirmed_erased(tmp_path):
+    with Cluster(tmp_path / "cluster", shards=1, write=3) as cluster:
+        cluster.kill("write-3")
+        assert "confirm-erased" in cluster.run("remove", "write-3").stdout
+        failed = cluster.run("purge", check=False)
+        assert failed.returncode == 1 and "removed nodes: write-3." in failed.stderr
+        cluster.run("confirm-erased", "write-3")
+        cluster.run("purge")

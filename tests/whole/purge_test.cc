@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <regex>
+
 #include "control/admin/purger.h"
 #include "runtime/set_aside.h"
 #include "whole/harness/archive_script.h"
+#include "whole/harness/disks.h"
 #include "whole/harness/gateway_script.h"
 #include "whole/harness/nemesis.h"
 #include "whole/harness/two_sites.h"
@@ -104,6 +107,11 @@ class PurgeCommand {
   bool Ends(Duration limit = 60s) {
     return cluster_.world().RunUntil([this] { return ended_; }, limit);
   }
+  // It may also fail, for what it can't reach.
+  bool Returns(Duration limit) {
+    return cluster_.world().RunUntil([this] { return ended_ || failed_; }, limit);
+  }
+  bool Fails() { return Returns(2min) && failed_; }
   const std::string& text() const { return text_; }  // The last that it printed.
 
  private:
@@ -118,6 +126,7 @@ class PurgeCommand {
         control::Purge{id_}, [this](const std::string& progress) { text_ = progress; },
         [this](const Result<std::string>& outcome) {
           ended_ = outcome.has_value();
+          failed_ = !ended_ && outcome.error().message.starts_with("the purge has erased all that it can reach");
           text_ = outcome ? *outcome : outcome.error().message;
         });
   }
@@ -126,6 +135,7 @@ class PurgeCommand {
   const uint64_t id_;
   AdminClient admin_;
   bool ended_ = false;
+  bool failed_ = false;
   std::string text_;
 };
 
@@ -145,6 +155,15 @@ class Purge : public Script {
   void ExpectErased() {
     PurgeCommand purge(cluster);
     ExpectErased(purge);
+  }
+  std::string Failure() {
+    PurgeCommand purge(cluster);
+    EXPECT_TRUE(purge.Fails()) << purge.text();
+    return purge.text();
+  }
+  testing::AssertionResult ConfirmErased(const std::string& name) {
+    const control::ConfirmErased word{name};
+    return Succeeded(cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(word, done); }));
   }
 
   Secrets secrets{cluster};
@@ -255,10 +274,12 @@ TEST_F(Purge, LeavesTheArchiveWholeAndSaysWhatStillHoldsTheData) {
   ASSERT_TRUE(drive.MakeFolder(kSetAsideFolder) && drive.Open("set-aside/deep-old", OpenMode::kWrite));
   Diary diary(cluster);
   PlantAndErase();
+  EXPECT_THAT(Failure(), HasSubstr("set-aside/ on merge-1 may"));
+  EXPECT_EQ(secrets.Find(), "");
+  ASSERT_TRUE(drive.Remove("set-aside/deep-old"));
   PurgeCommand purge(cluster);
   ExpectErased(purge);
   EXPECT_THAT(purge.text(), HasSubstr("The archive in /archive still holds it"));
-  EXPECT_THAT(purge.text(), HasSubstr("set-aside/ on merge-1 may"));
   ASSERT_TRUE(archive.AwaitPresent());
   EXPECT_EQ(archive.Times().size(), 1U);
 }
@@ -294,9 +315,17 @@ TEST_F(Purge, NamesTheRemovedNodesThatWereDownOrCouldNotEraseTheirFiles) {
   cluster.host("write-1").drive().faults().remove_fails_one_in = 1;
   for (const char* node : {"backup-1", "merge-1", "write-1"}) ASSERT_TRUE(Succeeded(cluster.Remove(node, 5min)));
   for (const std::string& controller : cluster.controllers()) Start(controller);
-  PurgeCommand purge(cluster);
-  ExpectErased(purge);
-  EXPECT_THAT(purge.text(), HasSubstr("erased their folders: backup-1, write-1."));
+  EXPECT_THAT(Failure(), HasSubstr("removed nodes: backup-1, write-1."));
+  EXPECT_EQ(secrets.Find(), "");
+  EXPECT_THAT(ConfirmErased("write-2").message(), HasSubstr("no node named write-2 has been removed"));
+  ASSERT_TRUE(ConfirmErased("backup-1"));
+  EXPECT_THAT(Failure(), HasSubstr("removed nodes: write-1."));
+  const sim::FakeEtcd::Image before = cluster.etcd().Snapshot();
+  ASSERT_TRUE(ConfirmErased("write-1"));
+  for (const std::string& controller : cluster.controllers()) cluster.host(controller).CutPower();
+  cluster.etcd().RollBack(before);
+  for (const std::string& controller : cluster.controllers()) Start(controller);
+  ExpectErased();
 }
 
 // write-1 has died with data in its log, and has been removed.
@@ -310,11 +339,6 @@ struct PurgeAfterARemoval : Purge {
     const control::AdminRequest removal{control::AdminRequest::Verb::kRemove, "write-1"};
     ASSERT_TRUE(Succeeded(cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(removal, done); })));
   }
-  std::string Outcome() {
-    PurgeCommand purge(cluster);
-    EXPECT_TRUE(purge.Ends(2min)) << purge.text();
-    return purge.text();
-  }
 };
 
 TEST_F(PurgeAfterARemoval, NamesTheNodeThoughOnlyAFollowersFolderIsLeftToTell) {
@@ -323,7 +347,7 @@ TEST_F(PurgeAfterARemoval, NamesTheNodeThoughOnlyAFollowersFolderIsLeftToTell) {
   Wipe("control-1");
   cluster.etcd().Isolate("control-2", true);
   for (const std::string& controller : cluster.controllers()) Start(controller);
-  EXPECT_THAT(Outcome(), HasSubstr("erased their folders: write-1."));
+  EXPECT_THAT(Failure(), HasSubstr("removed nodes: write-1."));
 }
 
 TEST_F(PurgeAfterARemoval, NamesTheNodeThoughItsNameIsUsedAgainAndOnlyEtcdIsLeftToTell) {
@@ -331,14 +355,17 @@ TEST_F(PurgeAfterARemoval, NamesTheNodeThoughItsNameIsUsedAgainAndOnlyEtcdIsLeft
   world.RunFor(10s);
   for (const std::string& controller : cluster.controllers()) Wipe(controller);
   for (const std::string& controller : cluster.controllers()) Start(controller);
-  EXPECT_THAT(Outcome(), HasSubstr("erased their folders: write-1 (an earlier one)."));
+  EXPECT_THAT(Failure(), HasSubstr("removed nodes: write-1 (an earlier one)."));
+  ASSERT_TRUE(ConfirmErased("write-1"));
+  EXPECT_TRUE(PurgeCommand(cluster).Ends(2min));
 }
 
 TEST_F(PurgeAfterARemoval, ErasesTheFolderIfItJoinsAgain) {
   Start("write-1");
   world.RunFor(10s);
-  EXPECT_THAT(Outcome(), HasSubstr("No node is known to have been removed"));
-  EXPECT_EQ(secrets.Find(), "");
+  PurgeCommand purge(cluster);
+  ExpectErased(purge, 2min);
+  EXPECT_THAT(purge.text(), HasSubstr("No node is known to have been removed"));
 }
 
 TEST_F(Purge, WaitsForANodeThatWasDownWhenEtcdWasLost) {
@@ -476,10 +503,10 @@ TEST_P(PurgeUnderFaults, EndsOnlyOnceNoFileHasASecret) {
   cluster.world().SetChaos(random.OneIn(2));
   Diary diary(cluster);
   Nemesis nemesis(cluster, faults, {random.OneOf<Duration>({700ms, 2s, 5s}), 4s}, {});
-  if (!purge.Ends(20s)) {
+  if (!purge.Returns(20s)) {
     cluster.world().SetChaos(false);
     nemesis.Heal();
-    ASSERT_TRUE(purge.Ends(3min)) << purge.text() << cluster.Status().value().dump();
+    ASSERT_TRUE(purge.Returns(3min)) << purge.text() << cluster.Status().value().dump();
   }
   EXPECT_EQ(secrets.Find(), "");
   cluster.world().SetChaos(false);
@@ -487,6 +514,15 @@ TEST_P(PurgeUnderFaults, EndsOnlyOnceNoFileHasASecret) {
   diary.Stop();
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy(3min)));
   secrets.ExpectTheRestKept();
+  if (!purge.Fails()) return;
+  const std::regex names("(write|merge|backup)-[0-9]+");
+  for (std::sregex_iterator name(purge.text().begin(), purge.text().end(), names), end; name != end; ++name) {
+    DeleteSetAside(cluster, name->str());
+    const control::ConfirmErased word{name->str()};
+    std::ignore = cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(word, done); });
+  }
+  PurgeCommand again(cluster);
+  EXPECT_TRUE(again.Ends(3min)) << again.text();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PurgeUnderFaults, testing::Range<uint64_t>(1, 25));

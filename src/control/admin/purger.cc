@@ -48,7 +48,7 @@ std::string Listed(std::vector<std::string> names) {
 
 Result<AdminReply> Purger::Handle(const Purge& request) {
   if (request.id == 0) return Fail(Code::kInvalid, "a purge needs an id");
-  if (finished_.contains(request.id)) return AdminReply{.finished = true, .text = outcome_};
+  if (finished_.contains(request.id)) return outcome_;
   // After etcd is lost, only the nodes can tell which nodes there are, and which version they have reached.
   const ClusterRecord& cluster = context_.cluster;
   const Version version = context_.upgrader.Settled();
@@ -149,45 +149,45 @@ std::string Purger::Describe(size_t merged) const {
   return text;
 }
 
-std::string Purger::Outcome() const {
-  const Outlook outlook = context_.look();
+std::string Purger::Unreached() const {
+  const Roster& roster = context_.members.roster();
   std::vector<std::string> setting_aside;
   for (const auto& [id, answer] : run_->answers) {
-    if (answer.set_aside_files > 0) setting_aside.push_back(outlook.roster.NameOf(id));
+    if (answer.set_aside_files > 0) setting_aside.push_back(roster.NameOf(id));
   }
+  std::set<std::string> removed;
+  for (const OrderBook::Entry& folder : roster.Unerased())
+    removed.insert(folder.name + (roster.Find(folder.node) != nullptr ? " (an earlier one)" : ""));
+  std::string text;
+  if (!setting_aside.empty())
+    text += fmt::format(" The files in set-aside/ on {} may still hold the data. Delete them.", Listed(setting_aside));
+  if (!removed.empty()) {
+    text += fmt::format(
+        " The data may still be in the folders of these removed nodes: {}. Erase those, and run `tercet confirm-erased "
+        "NAME` for each.",
+        fmt::join(removed, ", "));
+  }
+  return text;
+}
+
+Result<AdminReply> Purger::Outcome() const {
+  if (const std::string rest = Unreached(); !rest.empty())
+    return Fail(Code::kInvalid, "the purge has erased all that it can reach, which is not enough." + rest);
+  const Outlook outlook = context_.look();
   const std::string archive =
       outlook.archive ? fmt::format(
                             "The archive in {} still holds it, until its --keep-for has passed and its older "
                             "bases have gone.",
                             outlook.archive->order.place)
                       : "The archive is off. Whatever it wrote earlier is unchanged.";
-  const std::string set_aside =
-      setting_aside.empty()
-          ? "No node has files in set-aside/."
-          : fmt::format("The files in set-aside/ on {} may still hold it. Delete them by hand.", Listed(setting_aside));
-  std::set<std::string> unemptied;
-  const std::vector<OrderBook::Entry>& folders = outlook.roster.orders().unerased.entries;
-  for (const OrderBook::Entry& folder : folders) {
-    const bool listed = outlook.roster.Find(folder.node) != nullptr;
-    const auto later = [&folder](const auto& other) {
-      return other.node == folder.node && other.number > folder.number;
-    };
-    // An entry that has ended keeps its name if the folder joined again, which an old etcd may not know.
-    const bool missed = !listed && !folder.name.empty() && std::ranges::none_of(folders, later);
-    if (folder.stands || missed) unemptied.insert(folder.name + (listed ? " (an earlier one)" : ""));
-  }
-  const std::string removed =
-      unemptied.empty()
-          ? "No node is known to have been removed with data in its files. Only etcd and the controllers' folders "
-            "keep that record."
-          : fmt::format("These removed nodes may still hold it, unless you have erased their folders: {}.",
-                        fmt::join(unemptied, ", "));
-  return fmt::format(
+  const std::string text = fmt::format(
       "Purged. What was deleted, overwritten or expired before this command has left the logs, tops and deep files of "
-      "all {} nodes.\n{}\n{}\nEarlier snapshots hold it until you "
-      "delete them.\nA deleted or expired key whose version "
-      "is still remembered keeps its key, but no value.\n{}\nA disk that was replaced holds it until you erase it.",
-      run_->answers.size(), set_aside, archive, removed);
+      "all {} nodes.\nNo node has files in set-aside/.\n{}\nEarlier snapshots hold it until you delete them.\n"
+      "A deleted or expired key whose version is still remembered keeps its key, but no value.\n"
+      "No node is known to have been removed with data in its files. Only etcd and the controllers' folders keep that "
+      "record.\nA disk that was replaced holds it until you erase it.",
+      run_->answers.size(), archive);
+  return AdminReply{.finished = true, .text = text};
 }
 
 }  // namespace tercet::control

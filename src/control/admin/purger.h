@@ -43,13 +43,15 @@ class Purger final : public Operation {
   // Returns how many shards are merged, by the answers of this round.
   size_t TakeGoals();
   std::string Describe(size_t merged) const;
-  std::string Outcome() const;
+  // What a purge could not reach, and the cure. Empty if there is nothing.
+  std::string Unreached() const;
+  Result<AdminReply> Outcome() const;
 
   const OperationContext& context_;
   bool heard_nodes_ = false;
   std::unique_ptr<Run> run_;
   std::set<uint64_t> finished_;  // The commands of the last run that ended,
-  std::string outcome_;          // and what they are told.
+  Result<AdminReply> outcome_;   // and what they are told.
 };
 
 }  // namespace tercet::control
