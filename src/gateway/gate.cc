@@ -8,6 +8,9 @@ namespace {
 using Kind = Fences::Kind;
 using Verdict = Gate::Verdict;
 
+// By then another process has judged a hang-up, though it may have later ones, or all its senders are in doubt.
+constexpr Duration kSiblingIsDoubtedAfter = 1500ms;
+
 }  // namespace
 
 bool IsGuarded(const resp::Command& command, resp::Args args) {
@@ -55,13 +58,16 @@ bool Gate::AwaitsHangUps() {
   Lookout& lookout = *context_.shared.lookout;
   if (!std::exchange(looked_, true)) {
     hang_up_ = lookout.LatestHangUp();
+    if (context_.shared.has_siblings) awaits_sibling_until_ = context_.now + kSiblingIsDoubtedAfter;
     question_ = 0;
     out_of_patience_ = false;
     after_crash_ = FollowsCrash({.guarded = true, .transaction = true});
   } else if (hang_up_ != 0 && !lookout.WatchesUpTo(hang_up_)) {
     hang_up_ = 0;
   }
-  return hang_up_ != 0;
+  if (awaits_sibling_until_ && (context_.now >= *awaits_sibling_until_ || !lookout.HangUpElsewhere()))
+    awaits_sibling_until_.reset();
+  return hang_up_ != 0 || awaits_sibling_until_;
 }
 
 Verdict Gate::Decide(const Write& write) {

@@ -34,8 +34,8 @@ class Gate {
 
   // If so, any write may run.
   bool open() const {
-    return looked_ && hang_up_ == 0 && near_.empty() && version_ == fences_.version() && !trail_.deserted() &&
-           !after_crash_;
+    return looked_ && hang_up_ == 0 && !awaits_sibling_until_ && near_.empty() && version_ == fences_.version() &&
+           !trail_.deserted() && !after_crash_;
   }
   Verdict Judge(const Write& write);
   bool waiting() const { return waiting_.has_value(); }
@@ -61,6 +61,7 @@ class Gate {
 
   bool looked_ = false;   // For the present input.
   uint64_t hang_up_ = 0;  // The latest by then, until the threads have noticed all those.
+  std::optional<Instant> awaits_sibling_until_;
   uint64_t question_ = 0;
   bool after_crash_ = false;
   uint64_t version_ = 0;

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "runtime/far_end.h"
 #include "runtime/network.h"
@@ -22,6 +23,10 @@ class Lookout {
   virtual uint64_t LatestHangUp() { return 0; }
   // Whether any up to that one is.
   virtual bool WatchesUpTo(uint64_t /*hang_up*/) { return false; }
+  // Whether another process of the gateway still watches a connection that has ended.
+  virtual bool HangUpElsewhere() { return false; }
+  // These processes, as in Shared::id, no longer count for that.
+  virtual void Overlook(std::vector<uint64_t> /*processes*/) {}
   virtual std::optional<FarEnd> FarEndOf(const Stream& /*stream*/) { return std::nullopt; }
   // Null if there is no way to find it.
   virtual std::shared_ptr<const FoundImage> FindImage(const Stream& /*stream*/) { return nullptr; }

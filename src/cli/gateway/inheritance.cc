@@ -1,6 +1,7 @@
 #include "cli/gateway/inheritance.h"
 
 #include <fmt/format.h>
+#include <sys/epoll.h>
 #include <sys/stat.h>
 
 #include <thread>
@@ -54,7 +55,9 @@ Result<Inheritance> Inheritance::Gather(const Home& home, const std::optional<Ad
   }
   std::map<std::string, posix::Fd> doors;
   const std::string port = listen ? ToString(*listen) : "";
-  const Offer& offer = legacy->offer;
+  Offer& offer = legacy->offer;
+  posix::Fd hang_ups = std::erase(offer.doors, kHangUps) > 0 ? std::move(legacy->descriptors.back())
+                                                             : posix::Fd(epoll_create1(EPOLL_CLOEXEC));
   for (size_t i = 0; i < offer.doors.size() && offer.network == ThisNetwork(); ++i) {
     if (offer.doors[i] == port || offer.doors[i] == socket_path) {
       doors[offer.doors[i]] = std::move(legacy->descriptors[kFirstDoor + i]);
@@ -79,8 +82,8 @@ Result<Inheritance> Inheritance::Gather(const Home& home, const std::optional<Ad
   if (!positions) return Fail(positions.error());
   auto successors = legacy->channel ? std::move(legacy->descriptors[1]) : posix::ListenAtPath(home.SocketPath());
   if (!successors) return Fail(successors.error());
-  return Inheritance{std::move(*positions), std::move(*successors), std::move(doors), std::move(legacy->channel),
-                     offer};
+  return Inheritance{std::move(*positions), std::move(*successors), std::move(doors), std::move(legacy->channel), offer,
+                     std::move(hang_ups)};
 }
 
 Result<> Inheritance::SendOffer(const posix::Channel& successor, Offer offer) const {
@@ -90,6 +93,8 @@ Result<> Inheritance::SendOffer(const posix::Channel& successor, Offer offer) co
     offer.doors.push_back(name);
     descriptors.push_back(door.get());
   }
+  offer.doors.emplace_back(kHangUps);
+  descriptors.push_back(hang_ups.get());
   return successor.Send(Encode(offer), descriptors);
 }
 

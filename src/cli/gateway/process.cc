@@ -60,7 +60,7 @@ class Process {
 
   Result<> Run() {
     const auto fences = home_.OpenFences();
-    const auto lookout = MakeSocketLookout();
+    const auto lookout = MakeSocketLookout(inheritance_.hang_ups, shared_->id);
     if (!fences || !lookout) return Fail(fences ? lookout.error() : fences.error());
     shared_->fences = *fences;
     shared_->lookout = *lookout;

@@ -31,6 +31,7 @@ void Siblings::Exchange(SiblingNote own, Standing standing, Instant now) {
   Doubt(notes, now);
   const bool lists = had_company_ && !standing.hands_over;
   own.roster = roster.Exchange(std::move(rosters), lists);
+  own.process = shared_.id;
   own.listed_ns = lists ? now.time_since_epoch().count() : 0;
   roster.known_as_of.Set(as_of);
   home_.WriteNote(Encode(own));
@@ -39,8 +40,10 @@ void Siblings::Exchange(SiblingNote own, Standing standing, Instant now) {
 // They last until that process wakes, and judges its clients itself, or ends.
 void Siblings::Doubt(const std::vector<SiblingNote>& notes, Instant now) {
   auto before = std::exchange(doubts_, {});
+  std::vector<uint64_t> doubted;
   for (const SiblingNote& note : notes) {
     if (now - Instant(Duration(note.awake_ns)) < kShortestTimeout) continue;
+    doubted.push_back(note.process);
     const auto renewed = [&](gateway::Fences::Fence* doubt) { return shared_.fences->Renew(*doubt, shared_.id, now); };
     if (const auto known = before.find(note.awake_ns);
         known != before.end() && std::ranges::all_of(known->second, renewed)) {
@@ -54,6 +57,7 @@ void Siblings::Doubt(const std::vector<SiblingNote>& notes, Instant now) {
       doubts_[note.awake_ns].push_back(doubt);
     }
   }
+  shared_.lookout->Overlook(std::move(doubted));
   for (const auto& [awake_ns, doubts] : before) {
     for (gateway::Fences::Fence* doubt : doubts) gateway::Fences::Withdraw(*doubt, shared_.id);
   }

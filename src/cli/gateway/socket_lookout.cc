@@ -2,13 +2,16 @@
 
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
+#include <span>
 
 #include "posix/connection.h"
 #include "posix/far_end.h"
@@ -19,19 +22,31 @@ namespace {
 
 using posix::Connection;
 
-// One epoll set has the sockets of all threads, and reports only their ends.
+// One epoll set has the sockets of all threads, and reports only their ends. A second has them too, and is never
+// read, so that it stays ready for the other processes to see until those connections are no longer watched.
 class SocketLookout final : public gateway::Lookout {
  public:
-  explicit SocketLookout(posix::Fd epoll) : epoll_(std::move(epoll)) {}
-  Result<> Start() { return owners_.Start(); }
+  SocketLookout(const posix::Fd& hang_ups, uint64_t process) : all_processes_(hang_ups.get()), process_(process) {}
+
+  Result<> Start() {
+    epoll_event ready{.events = EPOLLIN, .data = {.u64 = process_}};
+    if (!epoll_ || epoll_ctl(shown_.get(), EPOLL_CTL_ADD, noted_.get(), &ready) != 0 ||
+        epoll_ctl(all_processes_, EPOLL_CTL_ADD, shown_.get(), &ready) != 0) {
+      return posix::SystemFailure("can't watch sockets");
+    }
+    return owners_.Start();
+  }
 
   std::shared_ptr<void> Watch(const Stream& stream, uint64_t client) override {
     epoll_event event{.events = EPOLLRDHUP | EPOLLONESHOT, .data = {.u64 = client}};
     epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, Connection::SocketOf(stream), &event);
-    // A socket that fails is closed, and so leaves the set, before its handler hears of that.
+    event.events = EPOLLRDHUP;
+    epoll_ctl(shown_.get(), EPOLL_CTL_ADD, Connection::SocketOf(stream), &event);
+    // A socket that fails is closed, and so leaves the sets, before its handler hears of that.
     Connection::BeforeFailure(stream, [this, client] {
       const std::lock_guard lock(mutex_);
       Note(client);
+      if (failed_.insert(client).second) eventfd_write(noted_.get(), 1);
     });
     return {this, [this, &stream, client](void*) { Unwatch(stream, client); }};
   }
@@ -62,6 +77,21 @@ class SocketLookout final : public gateway::Lookout {
     return !numbers_.empty() && *numbers_.begin() <= hang_up;
   }
 
+  bool HangUpElsewhere() override {
+    std::array<epoll_event, 64> events{};
+    const int count = std::max(epoll_wait(all_processes_, events.data(), events.size(), 0), 0);
+    return std::ranges::any_of(std::span(events).first(count), [this](const epoll_event& event) {
+      const uint64_t process = event.data.u64;
+      const std::lock_guard lock(mutex_);
+      return process != process_ && std::ranges::find(overlooked_, process) == overlooked_.end();
+    });
+  }
+
+  void Overlook(std::vector<uint64_t> processes) override {
+    const std::lock_guard lock(mutex_);
+    overlooked_ = std::move(processes);
+  }
+
   std::optional<FarEnd> FarEndOf(const Stream& stream) override { return posix::FarEndOf(stream); }
 
   std::shared_ptr<const FoundImage> FindImage(const Stream& stream) override {
@@ -84,26 +114,32 @@ class SocketLookout final : public gateway::Lookout {
   void Unwatch(const Stream& stream, uint64_t client) {
     Connection::BeforeFailure(stream, nullptr);
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, Connection::SocketOf(stream), nullptr);
+    epoll_ctl(shown_.get(), EPOLL_CTL_DEL, Connection::SocketOf(stream), nullptr);
     const std::lock_guard lock(mutex_);
+    if (eventfd_t one = 0; failed_.erase(client) > 0) eventfd_read(noted_.get(), &one);
     if (const auto noted = number_of_.extract(client)) numbers_.erase(noted.mapped());
     any_ = !numbers_.empty();
   }
 
-  const posix::Fd epoll_;
+  const posix::Fd epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  const posix::Fd shown_{epoll_create1(EPOLL_CLOEXEC)};
+  const posix::Fd noted_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK | EFD_SEMAPHORE)};  // Stands in there for `failed_`.
+  const int all_processes_;
+  const uint64_t process_;
   posix::SocketOwners owners_;
   std::mutex mutex_;
   std::map<uint64_t, uint64_t> number_of_;  // By client.
   std::set<uint64_t> numbers_;
+  std::set<uint64_t> failed_;
+  std::vector<uint64_t> overlooked_;
   uint64_t latest_ = 0;
   std::atomic<bool> any_ = false;
 };
 
 }  // namespace
 
-Result<std::shared_ptr<gateway::Lookout>> MakeSocketLookout() {
-  posix::Fd epoll(epoll_create1(EPOLL_CLOEXEC));
-  if (!epoll) return posix::SystemFailure("can't watch sockets");
-  auto lookout = std::make_shared<SocketLookout>(std::move(epoll));
+Result<std::shared_ptr<gateway::Lookout>> MakeSocketLookout(const posix::Fd& hang_ups, uint64_t process) {
+  auto lookout = std::make_shared<SocketLookout>(hang_ups, process);
   if (auto started = lookout->Start(); !started) return Fail(started.error());
   return lookout;
 }

@@ -15,9 +15,12 @@
 
 namespace tercet::cli {
 
+// Inheritance::hang_ups goes as a door of this name, which release 0.4.0 leaves alone.
+inline constexpr std::string_view kHangUps = "hang-ups";
+
 // Its descriptors are the table of positions, the socket for the next successor, and one for each of `doors`.
 struct Offer {
-  std::vector<std::string> doors;  // Each is HOST:PORT or an absolute path.
+  std::vector<std::string> doors;  // Each is HOST:PORT or an absolute path. The last may be kHangUps.
   uint64_t network = 0;            // The namespace in which those addresses hold.
   uint64_t last_client_id = 0;
   uint64_t cluster_id = 0;  // The one that its clients are connected to. Zero if it has met none.
@@ -37,6 +40,7 @@ struct SiblingNote {
   std::vector<gateway::Sender> senders;
   resp::RosterNote roster;
   int64_t listed_ns = 0;  // The roster has every connection that was open then.
+  uint64_t process = 0;   // As in Shared::id.
 };
 
 }  // namespace tercet::cli

@@ -285,3 +285,25 @@ def test_a_restart_keeps_the_user_and_the_age_of_idle_clients(tmp_path):
         cluster.start("gateway-1")
         await_end(old)
         assert Client((cluster.host, cluster.port)).ask("CLIENT KILL USER app MAXAGE 4") == ":10"
+
+
+def test_a_repeat_at_the_new_process_does_not_outrun_the_hang_up_at_the_old_one(tmp_path):
+    with Cluster(tmp_path / "cluster", tls=True, **SHAPE) as cluster:
+        def connect():
+            return Client((cluster.host, cluster.port), cluster.ca_file)
+
+        pool, old = [connect() for _ in range(3)], cluster.node("gateway-1")["pid"]
+        assert {client.ask("PING") for client in pool} == {"+PONG"}
+        cluster.start("gateway-1")
+        repeat = wait_until(lambda: int((each := connect()).ask("CLIENT ID")[1:]) > 100_000 and each)
+        for key, first in enumerate(pool[:2]):
+            first.send(f"INCR {key}\r\n")
+            assert select.select([first.socket], [], [], 60)[0]
+            os.kill(old, signal.SIGSTOP)
+            try:
+                first.close()
+                repeat.send(f"INCR {key}\r\n")
+                time.sleep(0.1)
+            finally:
+                os.kill(old, signal.SIGCONT)
+            assert repeat.line().startswith("-UNCERTAIN") and repeat.ask(f"INCR other-{key}") == ":1"
