@@ -43,7 +43,11 @@ class Client:
 
 
 def runs(pid):
-    return os.path.exists(f"/proc/{pid}/exe")
+    """Its sockets stay open until its last thread has ended."""
+    with suppress(OSError):
+        status = Path(f"/proc/{pid}/status").read_text()
+        return "zombie" not in status or "Threads:\t1\n" not in status
+    return False
 
 
 def await_end(pid):
