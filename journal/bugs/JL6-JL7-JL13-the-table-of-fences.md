@@ -8,6 +8,8 @@
 | JL7 | The same, after a crash and a later reload. | Only one process knew when the crash had been. | That time is in the shared file. |
 | JL13 | 700 short programs fenced another user, and a later burst fenced their slots again. | What found no place held for everybody, and its slots were never cleared. | It joins a fence of its own user and machine. The common place is cleared once it is forgotten. |
 
+**MG1,** which the next tester found, came from the fix of JL7. That time is by the boot clock, so after a reboot every write was refused for as long as the machine had been up. It is now cleared with the file's other times.
+
 **What is left.** The table is finite. Over 500 different senders that lose a connection within ten minutes push the oldest memory out, and so many users or machines within 10 s fence their slots for all.
 
-**Tests.** `GatewayLosesAConnection.ALostWatchIsRemembered*`, `ARestartDoesNotForget*` and `MoreProgramsThan*`.
+**Tests.** `GatewayLosesAConnection.ALostWatchIsRemembered*`, `ARestartDoesNotForget*` and `MoreProgramsThan*`; `Fences.*`.

@@ -180,15 +180,16 @@ void Fences::Withdraw(Fence& doubt, uint64_t client) {
 void Fences::KeepTime(Instant now, bool serves) {
   const Instant last = kept_at_;
   if (!serves || now - last > kLongestTick) {
+    // After a reboot, the clock has begun again. A crash that still matters has left its marker.
+    const bool rebooted = !serves && now < last;
+    if (rebooted) refuse_writes_until = Instant();
     for (Fence& fence : all()) {
-      // After a reboot, the clock has begun again.
-      const bool rebooted = !serves && now < last;
       if (fence.kind != Kind::kDoubt && fence.until.load() > last) {
         fence.until = now + kLength;
         if (!serves) fence.opened = fence.raised = fence.stood_until = Instant();
       } else if (rebooted) {
         fence.kind = Kind::kNone;
-        fence.until = Instant();
+        fence.until = fence.stood_until = Instant();
       }
     }
     ++version_;

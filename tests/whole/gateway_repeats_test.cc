@@ -392,6 +392,14 @@ TEST_F(GatewayLosesAConnection, APipelineThatAnOperatorCutsIsNotRunAgain) {
   EXPECT_THAT(other.Call({"INCR", "n"}), StartsWith("-UNCERTAIN"));
 }
 
+TEST(Fences, ACrashBeforeARebootRefusesNoWriteAfterIt) {
+  gateway::Shared shared(1);
+  shared.fences->refuse_writes_until = Instant(1h);
+  shared.fences->KeepTime(Instant(2h), true);
+  shared.fences->KeepTime(Instant(1min), false);
+  EXPECT_FALSE(shared.RefusesWrites(Instant(1min)));
+}
+
 using FreshGatewayRepeats = Script;
 
 TEST_F(FreshGatewayRepeats, WritesThatWaitedForItsFirstNodeAreLeftToTheLastRepeat) {
