@@ -6,7 +6,7 @@ import socket
 import ssl
 import subprocess
 import tempfile
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from support.cluster import TERCET, wait_until
