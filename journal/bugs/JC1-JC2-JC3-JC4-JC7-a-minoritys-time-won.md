@@ -19,6 +19,17 @@
 **Options that lost.** We could have refused to hand out a doubted time. But machines that kept running would then lose to rebooted ones with wrong clocks after any pause of 2 s.
 And in a tie, the side that had no silence could have stayed sure. But it can't tell the other's leap from a pause that its own clocks missed.
 
+**What the first version got wrong.** Another model, acting as tester, found these within half an hour. MT3 and MT7 were older.
+
+| Id | How it showed | Fix |
+|---|---|---|
+| MT1 | Two of five leapt, and two right ones answered late. The two were most of those heard, and keys expired. | The dissent is counted among all who are up. We had counted among the heard, to spare large clusters a second of doubt. |
+| MT2 | Most machines missed a confirmed step back, and drew both times forward again. | The wall clocks bound the shown time, so it is a doubt until the operator confirms again. |
+| MT3 | `confirm-time` in a dispute dropped the running time, and a dead machine's old vote then sided with the leap. | Clocks that disagree replace no agreed time. |
+| MT4 | The new fields took the number of the count, which misled a build from between the releases. | That field stays, unused. |
+| MT6 | A clock that was put right to within 0.3 s broke no tie. | Within a second is enough. |
+| MT7 | With most machines away, `confirm-time` succeeded and changed nothing. | It judges by the machines that it has read, and so fails. |
+
 **Also found.** `WrongBootClocks.APauseOfTheOnlyOwner...` failed on 5 of 41 draws, before this change too. The woken node's first questions went into links that the others had closed, and the next poll came after the writes had stopped waiting.
 It now asks again at once, as `WrongBootClocks.AWokenOwner...` shows.
 

@@ -19,9 +19,9 @@ std::optional<TimeBounds> TallyClocks(std::vector<TimeBounds> votes, size_t vote
   return TimeBounds{reached, votes[majority - 1].not_passed};
 }
 
-TimeBounds DissentFrom(Duration time, std::vector<TimeBounds> votes) {
+TimeBounds DissentFrom(Duration time, std::vector<TimeBounds> votes, size_t voters) {
   for (TimeBounds& vote : votes) vote.reached = vote.not_passed = vote.Nearest(time) - time;
-  const TimeBounds half = TallyClocks(votes, votes.size()).value();
+  const TimeBounds half = TallyClocks(std::move(votes), voters).value();
   return {std::min<Duration>(half.reached, 0s), std::max<Duration>(half.not_passed, 0s)};
 }
 

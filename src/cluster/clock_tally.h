@@ -22,7 +22,7 @@ struct TimeBounds {
 // Empty unless most of the voters have voted.
 std::optional<TimeBounds> TallyClocks(std::vector<TimeBounds> votes, size_t voters);
 
-// How far at least half of the votes put the time below and above `time`.
-TimeBounds DissentFrom(Duration time, std::vector<TimeBounds> votes);
+// How far half of the voters may put the time below and above `time`. Requires: most have voted.
+TimeBounds DissentFrom(Duration time, std::vector<TimeBounds> votes, size_t voters);
 
 }  // namespace tercet

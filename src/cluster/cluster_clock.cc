@@ -202,12 +202,10 @@ void ClusterClock::YieldToMost() {
   };
   const Duration own = times_->steady;
   std::vector<Bounds> steady{{own, own}};
-  std::vector<Bounds> shown{{times_->shown, times_->shown}};
   std::vector<Bounds> walls{{OwnWall(), OwnWall()}};
   for (const auto& [machine, vote] : votes_) {
     if (!vote.times || !is_fresh(vote) || Outranks(*vote.times)) continue;
     steady.push_back(SteadyRange(vote));
-    shown.push_back({vote.times->shown - vote.error, vote.times->shown + vote.error});
     walls.push_back({*vote.wall, *vote.wall});
   }
   const size_t voters = std::max({MachinesUp(), size_t{2}, steady.size()});
@@ -215,22 +213,23 @@ void ClusterClock::YieldToMost() {
   if (!most) return;
   Duration best = most->Holds(own, kMostStray) ? own : most->Nearest(own);
   // The wall clocks break a tie, if they all but agree with the other side.
-  const Bounds tie = DissentFrom(best, steady);
-  const Duration by_walls = TallyClocks(walls, voters).value().Nearest(best);
+  const Bounds tie = DissentFrom(best, steady, voters);
+  const Bounds most_walls = TallyClocks(walls, voters).value();
+  const Duration by_walls = most_walls.Nearest(best);
   for (const Duration side : {tie.reached, tie.not_passed}) {
-    if (std::chrono::abs(side) > kMostStray && std::chrono::abs(best + side - by_walls) <= kMostStray / 2) {
+    if (std::chrono::abs(side) > kMostStray &&
+        std::chrono::abs(best + side - by_walls) <= std::min(kError, std::chrono::abs(side) / 2)) {
       best += side;
       break;
     }
   }
   steady.front() = {best, best};
-  times_->dissent = DissentFrom(best, steady);
-  unwitnessed_ = 0s;
+  times_->dissent = DissentFrom(best, steady, voters);
+  if (times_->dissent.reached >= -kError) unwitnessed_ = 0s;
   if (best == own) return;
   runtime_.Count("clock.strayed");
   next_steady_ = times_->steady = best;
-  shown.front().reached = shown.front().not_passed = times_->shown + best - own;
-  times_->shown = TallyClocks(shown, voters).value().Nearest(times_->shown);
+  times_->shown = most_walls.Nearest(times_->shown + best - own);
   // Older votes have strayed with this boot clock.
   last_count_.reset();
   for (auto& [machine, vote] : votes_) {
@@ -462,6 +461,7 @@ void ClusterClock::Begin(Voters voters) {
   if (!bounds) return;
   const bool agree =
       bounds->not_passed - bounds->reached <= (voters == Voters::kAll && guards_expiry() ? kError : kSplit);
+  if (agreed() && !agree) return;
   UnixMs last_known = last_known_.saved();
   for (const auto& [machine, vote] : votes_) last_known = std::max(last_known, vote.last_known);
   times_ = Times{bounds->reached, bounds->not_passed, agree, agree && last_known != 0, true};

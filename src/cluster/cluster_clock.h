@@ -24,6 +24,7 @@ struct ClockReading {
   UnixMs last_known = 0;  // The steady time that it last saved.
   bool resumed = false;
   bool provisional = false;
+  uint32_t unused = 0;
   // How far its boot clock may have gained or lost, for all that it knows.
   uint64_t may_lead_ms = 0;
   uint64_t may_lag_ms = 0;

@@ -70,6 +70,25 @@ TEST_F(OneClockOfThree, TheDisputeEndsOnceTheWallClocksAgree) {
   ExpectTimelyExpiry();
 }
 
+TEST_F(OneClockOfThree, AWallClockThatIsSetNearlyRightEndsTheDispute) {
+  Move("backup-1", 1min);
+  world.RunFor(kUntilClocksAreRead);
+  SetClocks({"backup-1"}, 300ms);
+  ExpectTimelyExpiry();
+}
+
+TEST_F(OneClockOfThree, ALeapWinsNoDisputeByAConfirmation) {
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  Move("write-1", 2h);
+  world.SlowLink(cluster.host("write-1"), cluster.host("backup-1"), {.delay = 50ms});
+  cluster.host("merge-1").Boot();  // Questions to it now fail at once.
+  world.RunFor(kUntilClocksAreRead);
+  EXPECT_FALSE(TryToConfirmTime(cluster));
+  EXPECT_THAT(Say("GET k"), HasSubstr("CLUSTERDOWN"));
+  SetClocks({"write-1"}, 0s);
+  EXPECT_EQ(Say("GET k"), "v");
+}
+
 TEST_F(OneClockOfThree, ANodeOfTheLastReleaseIsGivenNoTimeFromBeforeAStop) {
   world.RunFor(10s);
   for (const char* node : {"write-1", "backup-1"}) cluster.host(node).CutPower();
@@ -93,6 +112,40 @@ class AMinorityOfClocks : public MovedClocks {
   AMinorityOfClocks() : MovedClocks({.shards = 1, .writes = 1, .merges = 4}) {}
 };
 
+TEST_F(AMinorityOfClocks, ExpiresNothingThoughItIsMostOfThoseThatAreHeard) {
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  for (const char* node : {"merge-3", "merge-4"}) Cut("write-1", node);
+  for (const char* node : {"write-1", "merge-1", "merge-2"}) Move(node, 2h);
+  for (const char* node : {"merge-1", "merge-2"}) {
+    for (const char* other : {"merge-3", "merge-4"}) Cut(node, other);
+  }
+  for (int reads = 0; reads < 50; ++reads, world.RunFor(100ms)) ASSERT_NE(Say("GET k"), "nil");
+}
+
+TEST_F(AMinorityOfClocks, LosesNoKeyToTheMajorityThatMissedItsConfirmation) {
+  SetAndConfirmClocks(cluster, 2h);
+  world.RunFor(10s);
+  for (const std::string& node : cluster.Nodes(Role::kMerge)) CutFromCluster(node);
+  world.RunFor(kUntilClocksAreRead);
+  SetClocks(cluster.Nodes(), 0s);
+  EXPECT_FALSE(TryToConfirmTime(cluster)) << "too few clocks demand the step, so nothing was confirmed";
+
+  const std::vector<std::string> rest = {"write-1", "backup-1", "backup-2"};
+  for (const std::string& node : rest) cluster.host(node).Kill();
+  for (const std::string& node : rest) Start(node);
+  world.RunFor(10s);
+  ConfirmTime(cluster);
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  world.RunFor(kUntilClocksAreRead);
+  for (const std::string& node : cluster.Nodes(Role::kMerge)) world.Heal(cluster.host("write-1"), cluster.host(node));
+  for (int reads = 0; reads < 200; ++reads, world.RunFor(50ms)) {
+    if (reads == 100) world.HealAll();
+    ASSERT_NE(Say("GET k"), "nil");
+  }
+  ConfirmTime(cluster);
+  ExpectValue("k", "v");
+}
+
 TEST_F(AMinorityOfClocks, IsNotConfirmedWhileItIsCutOff) {
   ASSERT_EQ(Say("SET k v EX 3600"), "OK");
   world.RunFor(6s);
@@ -106,7 +159,7 @@ TEST_F(AMinorityOfClocks, IsNotConfirmedWhileItIsCutOff) {
   }
   for (const std::string& node : two) Start(node);
   world.RunFor(8s);
-  EXPECT_FALSE(cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(control::ConfirmTime{}, done); }));
+  EXPECT_FALSE(TryToConfirmTime(cluster));
   world.HealAll();
   for (int reads = 0; reads < 100; ++reads, world.RunFor(100ms)) ASSERT_NE(Say("GET k"), "nil");
   ExpectTimelyExpiry();

@@ -1,7 +1,5 @@
 #include "control/admin/time_confirmer.h"
 
-#include <set>
-
 #include "cluster/features.h"
 
 namespace tercet::control {
@@ -37,9 +35,7 @@ bool TimeConfirmer::ClocksAreBelieved(const Outlook& outlook) {
     ahead += leads(reading.wall, reading.steady) ? 1 : 0;
     behind += leads(reading.steady, reading.wall) ? 1 : 0;
   }
-  std::set<MachineId> machines;
-  for (const auto& [id, node] : outlook.roster.nodes()) machines.insert(node.info().process.machine);
-  return 2 * std::max(ahead, behind) <= machines.size();
+  return 2 * std::max(ahead, behind) <= readings->by_machine.size();
 }
 
 Result<AdminReply> TimeConfirmer::Handle(const ConfirmTime& /*request*/) {

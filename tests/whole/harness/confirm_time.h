@@ -5,10 +5,11 @@
 
 namespace tercet::whole {
 
-inline void ConfirmTime(Cluster& cluster) {
-  ASSERT_TRUE(
-      Succeeded(cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(control::ConfirmTime{}, done); })));
+inline Result<std::string> TryToConfirmTime(Cluster& cluster) {
+  return cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(control::ConfirmTime{}, done); });
 }
+
+inline void ConfirmTime(Cluster& cluster) { ASSERT_TRUE(Succeeded(TryToConfirmTime(cluster))); }
 
 // The cluster goes by these clocks from then on.
 inline void SetAndConfirmClocks(Cluster& cluster, Duration error) {
