@@ -27,6 +27,10 @@ they see just what they would if B had died, and fork the shard. That is [O13](O
 |---|---|---|
 | Count by zone, so that both sets need the leader's assurance | Outlast the destruction of either zone, while the leader lives | The death of the one machine B, under a new leader, would need `--accept-loss`, where today it needs nobody. One machine dies far more often than a zone. Owners of 0.2.0 would also go on counting by machine. |
 | Let B go on only by a plain salvage | Keep the rule for A and W | It is the fork above, behind a command that says it loses nothing. |
+| Put the witness in a third zone | Outlast any zone | Two zones have no third. Where each role lies in three, a log has a member in each, and needs no witness. |
 
-Both were only reasoned about. Status counts such shards as `zone_exposed`, and with three zones there are none.
+**An attempt.** [A patch](../patches/one-side-goes-on.patch) lets B go on alone under a leader whose memory is unbroken, and keeps the rule for A and W. The expected failure then passes. The patch's own test then shows the fork above: a write that B had acknowledged
+was gone once A and W went on under an older etcd. Without the patch that test passes.
+
+Status counts such shards as `zone_exposed`, and with three zones there are none.
 `test_a_plain_salvage_frees_a_log_of_two_that_lost_the_zone_of_a_member_and_the_witness`, in `tests/known`, is expected to fail.

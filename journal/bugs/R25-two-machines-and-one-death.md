@@ -35,3 +35,7 @@ Every process that is left then has the very state that it has in the run where 
 
 **What is left.** The shards still wait for `--accept-loss` if the leader's term ends between a machine's death and its replacement, or in the seconds before: when no controller runs on a third machine, or when that one restarts or
 loses its key. A short silence of etcd [does not count](O61-a-silent-etcd-cost-the-leader-its-assurance.md). No process then remembers enough to tell the two runs apart. `test_two_machines_go_on_when_one_dies_with_the_leader_and_is_replaced`, in `tests/known`, has a single controller, and is expected to fail.
+
+**An attempt at that.** [A patch](../patches/one-side-goes-on.patch) keeps the leader's own epochs in the keepsakes, from which its successor inherits the assurance. A cluster then outlived the death of one machine together with the leader.
+But with etcd and the controller's folder back on one image, the machine that had been cut off went on too, and acknowledged writes read old. That took no salvage and no lost disk.
+The patch has both tests, and the second passes without it. `TwoMachines.ShowNoOldValueAfterAPlainSalvageThoughTheControllerIsOnAnOldImageToo` failed as well. So it trades a wait for a wrong answer, and is not used.

@@ -12,6 +12,8 @@ That second part proves little, as etcd allocates its log 64 MiB ahead. So the r
 
 **A limit of the design.** With no controller, a dead owner's shard is still unserved after 30 s in the simulator. Only the leading controller appoints an owner, and it records that in etcd first.
 Members that chose one themselves would need an election in every shard, and a log of two members has no majority without its dead one. That is another design, and no repair. `TercetNoLeader` warns of the state.
+For a log of two, no design would do. A member that hears nobody sees the same whether the other is dead or cut off, so a rule that lets it go on lets both go on.
+A majority of controllers could stand in for etcd, but that does nothing while none runs. They also have no agreed list of each other, so two majorities need not meet.
 
 **Test.** `Known.AnOwnerDiesWhileNoControllerRuns` is expected to fail.
 
