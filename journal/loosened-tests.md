@@ -69,9 +69,8 @@ Six models that had written none of them read these. We then mended what they fo
 | `LEFTOUT` in the checker | Every fault test allows it, and one earlier refusal on the connection and slot excuses it for good |
 | `FENCED` in the checker, and go-redis's crowd | The excuse is now 11 s, but any call of 0.4 s renews it, with no cap |
 | AR4's hasty restarts | The debt limit is 32 MiB and not 16, at which 4 of 6 seeds passed the quarter that the archive may hold |
-| X31, H60, TO4 | Simulated tests replace those of real processes. Two older tests of a hung log now use records of 600 KiB |
-| X42 | The absent member no longer returns |
+| TO4 | Simulated tests replace those of real processes |
+| X31 | Two older tests of a hung log now use records of 600 KiB |
 | V8 | Starts may fail for ten minutes, where the expected failure demanded that the first succeed |
-| Y1 | The tests call `SecureNames` themselves, so they don't show that a start does |
 | `Pacing.*` | One test keeps its larger memtables |
 | UL8's expected failure | It showed the bug in 0 of 5 runs |

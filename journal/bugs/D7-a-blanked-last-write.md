@@ -41,3 +41,7 @@ A sync of the mark before each acknowledgement would close that, and double the 
 
 **The fourth step.** Release 0.4.0 lost that write with no order, after 45 s. The shard now [waits](KN1-a-shard-went-on-without-the-last-copy.md). A plain salvage still loses it, and says that it assumes otherwise:
 `KnownLog.APlainSalvageFollowsAWriteThatWasBlankedWithItsEndMark` is expected to fail. A synced end mark would not close that either, since the disk that drops one synced sector may drop both.
+
+**Why that has no fix.** In one run the write is acknowledged, one of its disks is lost, and the other drops it with every trace. In another the power fails just before the write, and the same disk is lost. Every disk that is left has the same bytes in both, however many traces a write leaves on its own two.
+A trace on a third machine before each acknowledgement would tell them apart. But writes must go on while the third member is down, as it is in this test, and on two machines.
+The shard refuses in both runs. The plain salvage is the operator's word that it is the second, and a salvage that refused here too would refuse after every power cut with a lost disk.

@@ -52,3 +52,6 @@ Only a witness on the path of every write would close the first, and nothing the
 
 Beside an absent member or a lost disk, such an image [no longer lets a shard go on](KN1-a-shard-went-on-without-the-last-copy.md). It still does if both copies of a write go back, and every member answers.
 That leaves the very bytes of a power cut at the moment of the images, after which the shard must serve. `KnownLog.EveryMemberReturnsOnAnImageThatNoMarkShows` is expected to fail.
+
+**Why that has no fix.** In the test, all who heard of the write go back to before it, and the others were off meanwhile. So every disk is as in a run in which the power failed before the write. Clocks don't tell either, as an outage may last any time.
+A program that refuses the one refuses every power cut. To tell one more node before each acknowledgement would stop writes while it is down, and its disk may go back with the rest. What remains is the operator's `tercet prepare-image`, which puts the difference on the disk.

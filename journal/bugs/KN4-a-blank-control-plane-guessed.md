@@ -29,6 +29,14 @@ Four scripted tests that lose everything now confirm, and one copy takes its con
 We tried the one rule that closes it: a leader never assures that it has heard all nodes. `ThreeMachines.ServeAfterAnOrderlyStopAndTheLossOfOnesDisk` then failed, as it must, since everyone who answers has the same bytes there.
 That would make an orderly stop and one lost disk need `--accept-loss` ([H2](H2-an-orderly-stop-and-a-lost-disk.md)), to guard against four faults at once, so it was not kept.
 Instead, that assurance now counts only beside a member that knows its log. So the tester's case, in which that member had crashed, takes `--accept-loss` (`TwoMachines.ShowNoOldValueAfterAPlainSalvage...`), as does any power cut that costs a log of two members one machine's disks.
-Its twin with an orderly stop stays the expected failure.
+Its twin with an orderly stop stays the expected failure. We had listed that as needing a plain salvage, but the shard goes on by itself, and the test now shows that.
+
+**Why FC3 has no fix.** Machine B stops in order, and the control plane is then imaged.
+
+1. In one run the control plane loses power at that moment, and machine A loses its disk. B has every write. One disk is lost, so the shard must serve (`TwoMachines.ServeAfterOneHasStoppedInOrder*`).
+2. In the other, A goes on with a new machine C. Then A loses its disk, C is switched off, and etcd and the controllers return from the image.
+
+B was off while the two differed, A is blank, the control plane has the same bytes, and nobody who answers has heard of C. So whatever serves in the first serves old values in the second.
+Only an operator can know, and asking one in the second run means asking in the first, after every orderly stop with one lost disk. The second run is one in which every record of a write and of its epoch is lost, rolled back or away, as in [D8](D8-an-old-image-and-a-lost-disk.md).
 
 **Tests.** `BlankControlPlane.*` and `BlankControlPlaneOfTwoMachines.*`, three of which were the expected failures.

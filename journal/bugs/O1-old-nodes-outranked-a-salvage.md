@@ -49,6 +49,8 @@ With `--switched-off` it waits while such a node answers at all, or while other 
 
 **What is left.** A node that no controller of the salvaging side can reach looks exactly like one that is switched off, so the operator's word and one etcd for each cluster are assumptions.
 `KnownWithNoMemory.ASecondControlPlaneSalvagesBesideALivingFirstThatItCannotReach` and `NodesThatNobodyReachesAreSaidToBeSwitchedOff` (KN3) are expected to fail.
+For the first, no message passes between the two sides. So the first sees a healthy cluster, and must serve. The second sees what it would if the first had burnt down with its etcd, when `--accept-loss` must free the shards.
+No wait helps, since the first renews its leases for ever. Only something that both sides reach could choose, and that is the one etcd.
 For the second, take a run in which the nodes are off and one in which they are cut off. The leader sees the same in both, and the flag promises to go on at once in the first.
 The cut-off nodes see what they would if every controller were down, when they must serve for 15 minutes. So one of those two promises would have to go.
 Believing the flag only where the host refuses connections would gain nothing: a machine that is switched off refuses none, and a firewall can.

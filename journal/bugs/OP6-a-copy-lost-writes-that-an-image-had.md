@@ -34,5 +34,8 @@ A salvage may replay the last records of an old image though it can't prove that
 The trim itself is not lowered, since the node would then tell of a log with a gap at its start. The test is `HoldersOnImages.LoseNothingThoughTheRecordsWereTrimmedAndLieOnlyInSetAside`.
 At first they were [copied into the log](GL2-each-salvage-copied-the-log-in-set-aside-again.md).
 
-**What no salvage can do.** If every holder is imaged before a hand-off and every member of the log after its trim, no image has a byte of those writes. Images may be hours apart, so no delay of the trim would help.
-The salvage then takes `--accept-loss`, and says that writes may be missing. The runbook now has the write nodes imaged first: each write is then in their logs, or in files that the later images have.
+**What has no fix.** Let every holder be imaged before a write's hand-off, with the backup's log lagging, and both write nodes after they have reused the file of its record. No image then has a byte of that write, so no program can give it back.
+Nor can the running cluster prevent it. It is not told of an image, and images may be hours apart, so its write nodes would have to keep their logs for ever. A write that waited for a holder's disk as well would need three machines, and would stop whenever the backup does.
+
+What is left to do is to refuse, and the copy does: its log names a table that nobody has. It shows no old value, also after a plain salvage, until `--accept-loss` [asks for what is left](R4-one-lost-value-brought-old-values-back.md).
+`KnownImages.HoldersAreImagedBeforeAHandOffAndMembersAfterItsTrim` asserts that, and is expected to fail on the write itself. The runbook has the write nodes imaged first: each write is then in their logs, or in files that the later images have.

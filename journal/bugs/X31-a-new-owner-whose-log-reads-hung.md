@@ -28,3 +28,8 @@ The test is `LostTail.ARecentRecordWhoseReadHangsComesFromMemory`.
 On real processes, under load: `test_node_whose_reads_of_the_log_hang_does_not_keep_the_shards_that_it_takes_over`, and the case `hung-log` of `test_node_with_a_dead_disk_loses_its_duties`. The tester's idle case passes if the kill comes 0.2 s after the last write, and fails so without the fix.
 
 **Cost.** A timer for each fetch. A disk whose reads take over 2 s has records fetched from others, and one whose reads take over 16 s replays only what others have. Reads that stay just under 2 s are treated as before.
+
+**Why the rest has no fix.** An acknowledged write is on two members. If one is dead and the other's disk answers no read, only that one's memory can give it. The third member may lag by any amount, since a commit does not wait for it, so no bounded memory holds all that it lacks.
+To go on would lose the write, so the shard waits, and serves once either copy is back. That is the manual's limit that progress needs two sound members.
+More memory only moves the line. One record of the largest size takes 64 MiB on every member, which would put small containers at risk in plain use, to shorten a wait after two faults.
+`KnownHungLog.AnOwnerDiesWhoseLastWriteIsOnlyInALogThatHangs` is expected to fail, and `test_hung_log.py` runs the tester's case on real processes.

@@ -24,5 +24,6 @@ A rename that failed was passed over, so on a full disk the file counted all the
 **With no journal.** There a rename may write only its own block of the folder, so renaming the newest file left an older one's name in doubt.
 A start now renames, there and back, every file that no saved manifest shows to have been part of a whole tree, and every second copy of a file (`SecureNames`). Those are the files of about the last second, or of a copy that was under way.
 The test is `Receive.NorDoesAnOlderOneLoseItsNameInAFileSystemWithNoJournal`. It rests on a model of the file system, and was not run on a real one.
+`SalvageOfFiles.AHolderThatStartsSecuresTheNameOfAFileThatNoSavedManifestCounts` starts a whole node, and fails if the start leaves that step out.
 
 We first meant to rename every file. But with no journal a rename is not atomic, so a power cut during a start would then have put every name at risk. The first start after release 0.4.0 does rename them all, since its saved manifests don't say that they were whole.

@@ -1,4 +1,4 @@
-// Open bugs in which every trace of a write is gone. test_log.py runs each.
+// Open bugs in which every trace of a write is gone, or out of reach. test_log.py runs each.
 
 #include "known/promised.h"
 #include "whole/harness/salvage_script.h"
@@ -53,16 +53,38 @@ TEST_F(KnownLog, APlainSalvageFollowsAWriteThatWasBlankedWithItsEndMark) {
 }
 
 TEST_F(KnownLog, EveryCopyOfATableIsLost) {
-  Put("k", "new");
-  HandOver();
+  Put("k", "the later value");
+  WriteUntilNoLogHas("the later value");
   for (const char* name : {"merge-1", "backup-1"}) {
     cluster.host(name).CutPower();
     cluster.host(name).drive().Restore(images.at(name));
   }
   StartAll({"merge-1", "backup-1"});
   world.RunFor(30s);
+  SalvageOnceStuck({});
+  ASSERT_NE(client.Insist(Get("k")).error, "");
   SalvageOnceStuck();
   PromisedNotToReadOld();
+}
+
+struct KnownHungLog : SalvageScript {
+  KnownHungLog()
+      : SalvageScript({.shards = 1, .writes = 3, .merges = 1, .backups = 1, .settings = {.direct_clients = true}}) {}
+};
+
+TEST_F(KnownHungLog, AnOwnerDiesWhoseLastWriteIsOnlyInALogThatHangs) {
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  const std::string value = Noise(Triggered() ? 600 * kKiB : kKiB);
+  Cut(members[0], members[2]);
+  Put("k", value);
+  cluster.host(members[0]).CutPower();
+  cluster.host(members[1]).StallPool(Pool::kRead, true);
+  world.RunFor(1min);
+  Promised(Read("k") == Values{value}, "the shard waits");
+  Start(members[0]);
+  world.HealAll();
+  world.RunFor(1min);
+  EXPECT_TRUE(Read("k") == Values{value});
 }
 
 }  // namespace

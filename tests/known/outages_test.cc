@@ -59,7 +59,7 @@ TEST_F(KnownOutage, EtcdAndTheControllersFolderReturnOnOneOldImage) {
   Start("control-1");
   StartAll(first_nodes);
   world.RunFor(1min);
-  Promised(!cluster.Salvage() || Read("k") != Values{"old"}, "after a plain salvage, the key has its old value again");
+  Promised(Read("k") != Values{"old"}, "the key has its old value again");
 }
 
 class KnownWithManyWriteNodes : public KnownOutage {

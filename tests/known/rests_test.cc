@@ -56,19 +56,22 @@ TEST_F(KnownImages, HoldersAreImagedBeforeAHandOffAndMembersAfterItsTrim) {
   const std::vector<std::string> writers = cluster.Nodes(Role::kWrite);
   std::map<std::string, sim::DiskImage> images;
   cluster.host("backup-1").Pause(true);
-  Put("k", "new");
+  Put("k", "the later value");
   for (const std::string& name : Triggered() ? holders : writers) images[name] = cluster.host(name).drive().Save();
   cluster.host("backup-1").Pause(false);
+  WriteUntilNoLogHas("the later value");
   world.RunFor(30s);
   for (const std::string& name : Triggered() ? writers : holders) images[name] = cluster.host(name).drive().Save();
   CutPowerOf(cluster.Nodes());
   for (const auto& [name, image] : images) cluster.host(name).drive().Restore(image);
   StartAll(cluster.Nodes());
   world.RunFor(30s);
+  ASSERT_TRUE(Succeeded(cluster.Salvage()));
+  ASSERT_NE(Read("k"), Values{"old"});
   for (int tries = 0; tries < 3 && !cluster.AwaitHealthy(30s); ++tries) SalvageOnceStuck();
   const check::Operation read = client.Insist(Get("k"));
   ASSERT_EQ(read.error, "");
-  Promised(read.found == Values{"new"}, "a write that was acknowledged before the first image is lost");
+  Promised(read.found == Values{"the later value"}, "a write that was acknowledged before the first image is lost");
 }
 
 struct KnownRestore : testing::Test, TwoSites {

@@ -170,6 +170,18 @@ class TwoMachines : public SharedMachines {
   TwoMachines() : SharedMachines(2) {}
 };
 
+// Those that answer have what they have in FC3, where a third machine has gone on meanwhile.
+TEST_F(TwoMachines, ServeAfterOneHasStoppedInOrderAndTheOtherHasLostItsDisk) {
+  PutAll("saved");
+  for (const std::string& name : On('2')) cluster.Stop(name);
+  world.RunFor(30s);
+  cluster.host("control-1").CutPower();
+  for (const std::string& name : On('1')) Wipe(name);
+  Start("control-1");
+  StartAll();
+  ExpectAll("saved");
+}
+
 TEST_F(TwoMachines, GoOnWhenADeadOneIsReplacedAlsoUnderALaterLeader) {
   PutAll("saved");
   Start("control-1");

@@ -16,10 +16,19 @@ class SalvageScript : public Script {
   void StartAll(const std::vector<std::string>& names) {
     for (const std::string& name : names) Start(name);
   }
-  bool HasSetAside(const std::string& name, const std::string& text) {
+  bool HasSetAside(const std::string& name, const std::string& text) { return HasFile(name, "set-aside/", text); }
+  bool HasFile(const std::string& name, const std::string& folder, const std::string& text) {
     return std::ranges::any_of(cluster.host(name).drive().Save().files, [&](const auto& file) {
-      return file.first.starts_with("set-aside/") && file.second.find(text) != std::string::npos;
+      return file.first.starts_with(folder) && file.second.find(text) != std::string::npos;
     });
+  }
+  // A trimmed record stays in its file until that is reused.
+  void WriteUntilNoLogHas(const std::string& text) {
+    const auto has_it = [&](const std::string& name) { return HasFile(name, "log/", text); };
+    for (int writes = 0; std::ranges::any_of(cluster.Nodes(), has_it); ++writes, world.RunFor(1s)) {
+      ASSERT_LT(writes, 100);
+      Put("filler", Noise(100 * kKiB));
+    }
   }
   // What someone who edits etcd could make of it.
   sim::FakeEtcd::Image EtcdOfAClusterThatNeverServed() {
