@@ -175,6 +175,21 @@ TEST_P(StaggeredImages, HaveEveryWriteFromBeforeTheFirst) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StaggeredImages, testing::Range<uint64_t>(0, 24));
 
+class SalvageBesideAHungDisk : public SalvageScript {};
+
+TEST_F(SalvageBesideAHungDisk, APlainOneGoesOnWithoutThatMember) {
+  Put("k", "v");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  cluster.host(members[2]).StallPool(Pool::kLog, true);
+  Start(members[1]);
+  world.RunFor(15s);
+  ASSERT_THAT(Stuck(), testing::HasSubstr(members[2]));
+  ASSERT_THAT(cluster.Salvage().value(), testing::HasSubstr("go on"));
+  world.RunFor(15s);
+  EXPECT_EQ(Stuck(), "");
+  EXPECT_EQ(Read("k"), Values{"v"});
+}
+
 // Others take the hand-offs meanwhile, and can't get the older files.
 class HoldersAway : public SalvageScript {
  protected:

@@ -301,8 +301,7 @@ bool Candidate::Fences(const SealedEpoch& sealed) const {
 }
 
 bool Candidate::Fenced() const {
-  if (proposal_.waiver != Waiver::kNone && OnlySilenceIsInTheWay(proposal_.waiver) && SilentButUp().empty())
-    return true;
+  if (proposal_.waiver != Waiver::kNone && OnlySilenceIsInTheWay(proposal_.waiver) && Unwaived().empty()) return true;
   return std::all_of(parent(), epochs_.cend(), [this](const auto& entry) { return Fences(entry.second); });
 }
 
@@ -323,6 +322,14 @@ std::vector<NodeId> Candidate::SilentButUp() const {
       if (node != nullptr && node->up && !Contains(nodes, id)) nodes.push_back(id);
     }
   }
+  return nodes;
+}
+
+// A node whose disk can't work may never answer a seal. A plain salvage loses no more without it than if it were down.
+std::vector<NodeId> Candidate::Unwaived() const {
+  std::vector<NodeId> nodes = SilentButUp();
+  if (proposal_.waiver == Waiver::kSilence && context_.runtime.Now() - began_ >= kSalvageWait)
+    std::erase_if(nodes, [this](NodeId id) { return Disables(context_.map.Find(id)->ailment); });
   return nodes;
 }
 
@@ -385,6 +392,7 @@ void Candidate::Describe(ShardReport& report) const {
                     NamesOf(testimony_.contradicted()));
   }
   if (salvages()) report.waiting_for = WhatSalvageAwaits();
+  if (proposal_.waiver == Waiver::kSilence && !Unwaived().empty()) report.waiting_for = AnswersOf(Unwaived());
 }
 
 std::string Candidate::WhatSalvageAwaits() const {
@@ -394,6 +402,10 @@ std::string Candidate::WhatSalvageAwaits() const {
       nodes.push_back(id);
   }
   if (nodes.empty()) return "its salvage, which asks every merge node and backup that is up";
+  return AnswersOf(nodes);
+}
+
+std::string Candidate::AnswersOf(const std::vector<NodeId>& nodes) const {
   return fmt::format(
       "{} to answer {}, as a salvage gives up nothing that a node that is up may have. Mend the link, or stop the node "
       "and salvage again",

@@ -70,12 +70,14 @@ class Candidate {
   bool Fenced() const;
   bool OnlySilenceIsInTheWay(Waiver waiver) const;
   std::vector<NodeId> SilentButUp() const;
+  std::vector<NodeId> Unwaived() const;
   const SealedEpoch& LatestWithLog() const;
   std::vector<NodeId> UnheardLogs() const;
   std::optional<Opening> DecideSalvage();
   bool AwaitsUsefulAnswer(const SealedEpoch& parent) const;
   void DescribeLog(ShardReport& report) const;
   std::string WhatSalvageAwaits() const;
+  std::string AnswersOf(const std::vector<NodeId>& nodes) const;
   std::string NamesOf(const std::vector<NodeId>& nodes) const;
   // The latest activated epoch, and all that follow it.
   std::map<Epoch, SealedEpoch>::const_iterator parent() const;
