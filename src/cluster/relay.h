@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "cluster/cluster_map.h"
 #include "peer/peers.h"
 
 namespace tercet {
@@ -20,10 +21,10 @@ struct RelayQuestion {
   Bytes question;
 };
 
-// Neither their effects nor their answers depend on who asks.
+// Their receivers take the controller for the asker, which does no harm with these.
 constexpr bool MayBeRelayed(std::string_view name) {
-  constexpr std::array<std::string_view, 5> kNames = {"log.seal", "log.fetch", "log.reached", "deep.list_files",
-                                                      "salvage.recall"};
+  constexpr auto kNames = std::to_array<std::string_view>({"log.seal", "log.fetch", "log.reached", "log.standing",
+                                                           "deep.ask_release", "deep.list_files", "salvage.recall"});
   return std::ranges::count(kNames, name) > 0;
 }
 
@@ -42,6 +43,20 @@ void CallThroughLeader(Peers& peers, NodeId leader, NodeId to, const M& question
         done(Decode<typename M::Reply>(*reply));
       },
       LaneOfRelayed(M::kName));
+}
+
+// As Peers::Call, but if a node that is up proves to be out of reach, it asks once more through the leader.
+template <class M>
+void CallOrRelay(Peers& peers, const ClusterMap& map, NodeId to, const M& question, Duration timeout,
+                 Callback<Result<typename M::Reply>> done) {
+  const NodeInfo* node = map.Find(to);
+  if (node == nullptr || !node->up || map.leader == NodeId{}) return peers.Call(to, question, timeout, std::move(done));
+  peers.Call(to, question, timeout,
+             [&peers, leader = map.leader, to, question, timeout,
+              done = std::move(done)](Result<typename M::Reply> reply) mutable {
+               if (reply || peers.SuspectedFor(to) < 2s) return done(std::move(reply));
+               CallThroughLeader(peers, leader, to, question, timeout, std::move(done));
+             });
 }
 
 inline void ServeRelayedQuestions(Runtime& runtime, Peers& peers) {

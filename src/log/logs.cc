@@ -1,6 +1,7 @@
 #include "log/logs.h"
 
 #include "cluster/features.h"
+#include "cluster/relay.h"
 
 namespace tercet {
 namespace {
@@ -124,12 +125,12 @@ void Logs::AskOwner(ShardId shard, Callback<Result<Standing>> done) {
   const ClusterMap& map = context_.map;
   const bool known = shard < map.shards.size() && map.shards[shard].active;
   const NodeId owner = known ? map.shards[shard].active->owner().node : context_.peers.self().node;
-  context_.peers.Call(owner, AskStanding{shard, store_.HasRecords(shard) ? Of(shard).promised() : Epoch{}},
-                      kLeftoverTick, [done = std::move(done)](Result<Standing> standing) mutable {
-                        if (standing && standing->lineage.spans.empty())
-                          standing = Fail(Code::kCorrupt, "a standing has no lineage");
-                        done(std::move(standing));
-                      });
+  CallOrRelay(context_.peers, map, owner, AskStanding{shard, store_.HasRecords(shard) ? Of(shard).promised() : Epoch{}},
+              kLeftoverTick, [done = std::move(done)](Result<Standing> standing) mutable {
+                if (standing && standing->lineage.spans.empty())
+                  standing = Fail(Code::kCorrupt, "a standing has no lineage");
+                done(std::move(standing));
+              });
 }
 
 void Logs::OfferLeftovers() {

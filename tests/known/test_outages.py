@@ -25,5 +25,5 @@ def test_an_expired_key_can_be_read_with_no_byte_free():
 
 
 @known("FC3", seconds=1, strict=True)
-def test_a_plain_salvage_keeps_writes_though_the_controller_has_an_old_image():
+def test_two_machines_show_no_old_value_though_the_controller_has_an_old_image():
     simulate_with_control("EtcdAndTheControllersFolderReturnOnOneOldImage")

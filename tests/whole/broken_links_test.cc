@@ -1,4 +1,4 @@
-// What status says of broken links that no placement can go around.
+// Broken links that no placement can go around.
 
 #include "whole/harness/script.h"
 
@@ -9,6 +9,8 @@ using testing::HasSubstr;
 
 class BrokenLinks : public Script {
  protected:
+  using Script::Script;
+
   void SetUp() override {
     Script::SetUp();
     for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) Put(cluster.TagIn(shard), Noise(4 * kKiB));
@@ -92,6 +94,28 @@ TEST_F(BrokenLinks, OneThatRepairHasGoneAroundIsNoTrouble) {
   world.RunFor(10s);
   for (int second = 0; second < 30; ++second, world.RunFor(1s)) ASSERT_THAT(Named(), testing::IsEmpty()) << second;
 }
+
+class RemovalBesideABrokenLink : public BrokenLinks, public testing::WithParamInterface<Role> {
+ protected:
+  RemovalBesideABrokenLink() : BrokenLinks({.shards = 16, .writes = 3}) {}
+};
+
+TEST_P(RemovalBesideABrokenLink, EndsThoughTheNodeCannotAskTheOwner) {
+  const std::string leaving = cluster.Nodes(GetParam()).back();
+  cluster.Add(GetParam());
+  world.RunFor(10s);
+  const auto placed = [&](const ShardEntry& shard) {
+    return Contains(Names(shard.active->members), leaving) || Contains(Names(shard.active->Holders()), leaving);
+  };
+  cluster.admin().Remove(leaving, [](const auto&) {});
+  ASSERT_TRUE(
+      world.RunUntil([&] { return std::ranges::none_of(cluster.node("write-1")->map().shards, placed); }, 1min));
+  Cut(leaving, "write-1");
+  EXPECT_TRUE(Succeeded(cluster.Remove(leaving)));
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, RemovalBesideABrokenLink, testing::Values(Role::kWrite, Role::kBackup));
 
 }  // namespace
 }  // namespace tercet::whole

@@ -223,6 +223,21 @@ TEST_F(RestartBesideBrokenLinks, SuchAMemberGivesItsLastRecordThroughTheLeader) 
   EXPECT_TRUE(Read("k") == Values{value});
 }
 
+// The first proposals after a restart know of no broken link, and every later one must seal those too.
+TEST_F(RestartBesideBrokenLinks, ProposalsAcrossTheLinkHoldNoShardUp) {
+  Cut("write-1", "write-2");
+  world.RunFor(8s);
+  CutPowerOf(cluster.Nodes());
+  world.HealAll();
+  StartAll({"write-1", "write-2", "merge-1", "merge-2", "backup-1", "backup-2"});
+  world.RunFor(3s);
+  CutPowerOf(cluster.Nodes());
+  Cut("write-1", "write-2");
+  StartAll(cluster.Nodes());
+  world.RunFor(20s);
+  EXPECT_EQ(Stuck(), "");
+}
+
 TEST_F(RestartBesideBrokenLinks, ShardsGoToTheOwnerThatReachesTheirMember) { ExpectEveryShardToServe("backup-1", 0s); }
 
 TEST_F(RestartBesideBrokenLinks, ShardsGoToTheOwnerThatReachesTheirVotelessBackup) {

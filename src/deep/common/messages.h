@@ -150,6 +150,7 @@ struct AskRelease {
   ShardId shard = 0;
   bool restarted = false;  // The files are an earlier process's, which may have seen epochs that this one has not.
   bool outgrown = false;   // It stays a holder, and has no room for the present tree beside its last one.
+  std::optional<Process> asker;  // The sender may be a controller that relays it.
 };
 
 // To a holder, for a salvage. The reply lists those of `files` that it can give, or with none, all that it has.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/relay.h"
 #include "deep/common/abridge.h"
 #include "deep/common/files.h"
 #include "deep/common/install_check.h"
@@ -224,10 +225,11 @@ void Mirror::AskForRelease() {
   const bool stays =
       HasHolderNode(*entry.active, self) || (entry.proposal && HasHolderNode(entry.proposal->next, self));
   if ((stays && !Outgrown()) || !release_resend_.Due(parts_.runtime.Now(), true)) return;
-  parts_.peers.Call(entry.active->owner().node, AskRelease{shard_, !may_delete_, stays}, kReleaseTimeout,
-                    life_.Bind([this, stays](const Result<Release>& release) {
-                      if (release) stays ? OnMayMakeRoom(*release) : OnReleased(*release);
-                    }));
+  CallOrRelay(parts_.peers, parts_.map, entry.active->owner().node,
+              AskRelease{shard_, !may_delete_, stays, parts_.peers.self()}, kReleaseTimeout,
+              life_.Bind([this, stays](const Result<Release>& release) {
+                if (release) stays ? OnMayMakeRoom(*release) : OnReleased(*release);
+              }));
 }
 
 // The last whole tree stays until the next is whole, and so keeps what merges have long replaced. On a full disk the

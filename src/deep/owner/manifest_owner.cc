@@ -32,7 +32,7 @@ class ManifestOwners::Impl {
                                                  Responder<deep::Install> respond) { respond(Judge(from, install)); }));
     peers.Serve<deep::AskRelease>(
         life_.Bind([this](const Process& from, const deep::AskRelease& ask, Responder<deep::AskRelease> respond) {
-          respond(Release(from, ask));
+          respond(Release(ask.asker.value_or(from), ask));
         }));
   }
 
