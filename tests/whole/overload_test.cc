@@ -195,7 +195,7 @@ TEST_F(LoneClient, IsRefusedIfItKeepsSendingMoreThanIsServed) {
 
 TEST_F(LoneClient, IsNotRefusedForOneLongPipeline) {
   Send(200, 1);
-  Send(1, 20'000);
+  Send(250, 80);  // Some libraries write each command by itself.
   world.RunFor(6s);
   EXPECT_LT(app.replies_waiting(), 20'000U);
   EXPECT_EQ(gateway.counter("door.input_refused"), 0U);

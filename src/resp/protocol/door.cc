@@ -31,7 +31,9 @@ bool Door::Queue::paced() const { return small_inputs_ >= kInputsToShowPace; }
 
 // One that waits alone may just have sent a long pipeline, unless it keeps up its pace.
 bool Door::Queue::competes() const {
-  return !arrivals_.empty() && (door_.queues_ > 1 || (!door_.spares_loners_ && small_arrivals_ >= kInputsToShowPace));
+  if (arrivals_.empty() || door_.queues_ > 1) return !arrivals_.empty();
+  return !door_.spares_loners_ && small_arrivals_ >= kInputsToShowPace &&
+         door_.runtime_.Now() - small_arrival_at_ < door_.timeout_;
 }
 
 size_t Door::Queue::Overdue(size_t bytes, Client client, Duration wait_inside) {
@@ -67,7 +69,10 @@ void Door::Queue::OnConsumed(size_t bytes, size_t consumed, Stop stop) {
   door_.end_turn_.Request();
   if (stop == Stop::kNone || consumed == bytes) return Clear();
   if (arrivals_.empty()) ++door_.queues_;
-  if (arrived > 0 && arrived < kLeastBlock && small_arrivals_ < kInputsToShowPace) ++small_arrivals_;
+  if (arrived > 0 && arrived < kLeastBlock) {
+    small_arrivals_ = std::min(small_arrivals_ + 1, kInputsToShowPace);
+    small_arrival_at_ = door_.runtime_.Now();
+  }
   if (arrivals_.empty() || arrivals_.back().end + kSmallBytes <= end || arrivals_.back().end <= consumed_) {
     arrivals_.push_back({end, door_.runtime_.Now()});
   }

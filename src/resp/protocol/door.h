@@ -89,6 +89,7 @@ class Door {
     bool shows_pace_ = false;      // The present input does, unless it ends so.
     uint32_t small_inputs_ = 0;    // Those of whole commands that found earlier ones under way, and none waiting.
     uint32_t small_arrivals_ = 0;  // Since it was stopped.
+    Instant small_arrival_at_;
     uint64_t received_ = 0;
   };
 
