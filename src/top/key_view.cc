@@ -8,6 +8,8 @@
 namespace tercet {
 namespace {
 
+constexpr uint64_t kUncountedBytes = 16 * kKiB;
+
 // A read of keys on its way down: memtables, runs, the row cache, the deep levels. Each is asked for the keys that
 // those above it have left undecided.
 struct KeyRead {
@@ -60,17 +62,26 @@ void AskDeep(std::unique_ptr<KeyRead> read) {
   if (!lower.needs_deep()) return Finish(*read);
   lower.rows->Find(lower.era, read->query, read->found);
   if (read->undecided() == 0) return Finish(*read);
+  // A large read has reserved its answer. One that is refused here is tried again.
+  ByteBudget::Grant grant;
+  if (const uint64_t held = ValueBytes(read->found.rows); held > kUncountedBytes && !IsLarge(read->query)) {
+    grant = lower.searches->waiting_values().TryReserve(std::min(held, kSmallRoom));
+    if (!grant)
+      return read->done(Fail(Code::kOverloaded, "too many reads of large values are waiting for the deep levels"));
+  }
   Query rest = RestOf(*read);
   const DeepReader deep = std::move(read->lower.deep);
-  deep(std::move(rest), lower.floor, lower.position, [read = std::move(read)](Result<Answer> answer) {
-    if (!answer) return read->done(std::move(answer));
-    PrefetchBytes(read->found.rows.data(), std::min(read->found.rows.size(), kKeysAtOnce) * sizeof(Row));
-    if (answer->rows.size() != read->undecided())
-      return read->done(Fail(Code::kCorrupt, "the deep levels answered for other keys"));
-    FillIn(read->found, {std::move(answer->rows)});
-    read->lower.rows->Add(read->lower.era, read->query, read->found);
-    Finish(*read);
-  });
+  deep(std::move(rest), lower.floor, lower.position,
+       [read = std::move(read), grant = std::move(grant)](Result<Answer> answer) mutable {
+         grant = {};
+         if (!answer) return read->done(std::move(answer));
+         PrefetchBytes(read->found.rows.data(), std::min(read->found.rows.size(), kKeysAtOnce) * sizeof(Row));
+         if (answer->rows.size() != read->undecided())
+           return read->done(Fail(Code::kCorrupt, "the deep levels answered for other keys"));
+         FillIn(read->found, {std::move(answer->rows)});
+         read->lower.rows->Add(read->lower.era, read->query, read->found);
+         Finish(*read);
+       });
 }
 
 void AskRuns(std::unique_ptr<KeyRead> read, Pinned pinned) {

@@ -7,6 +7,7 @@ namespace {
 
 // Each counts as a small answer. Whoever asks for a large one has reserved it.
 constexpr uint64_t kMostSearches = 64;
+constexpr uint64_t kMostWaitingBytes = 64 * kMiB;
 
 Error TooSlow() { return {Code::kOverloaded, "this node's disk can't keep up with reads"}; }
 
@@ -23,7 +24,10 @@ struct TopSearches::Pending {
 };
 
 TopSearches::TopSearches(Runtime& runtime, Duration timeout)
-    : runtime_(runtime), timeout_(timeout), places_(runtime, kMostSearches * kSmallRoom, TooSlow()) {}
+    : runtime_(runtime),
+      timeout_(timeout),
+      places_(runtime, kMostSearches * kSmallRoom, TooSlow()),
+      waiting_values_(runtime, runtime.Fitted(kMostWaitingBytes), TooSlow()) {}
 
 void TopSearches::Offload(std::shared_ptr<Blocking> search, Done done) {
   const Instant deadline = runtime_.Now() + timeout_;

@@ -27,6 +27,8 @@ class TopSearches {
             std::move(done));
   }
 
+  // For the values that small reads hold while they wait for the deep levels.
+  ByteBudget& waiting_values() { return waiting_values_; }
   ScanPace& scan_pace() { return scan_pace_; }
 
  private:
@@ -39,6 +41,7 @@ class TopSearches {
   Runtime& runtime_;
   const Duration timeout_;
   ByteBudget places_;
+  ByteBudget waiting_values_;
   ScanPace scan_pace_{runtime_};
 };
 

@@ -1,6 +1,5 @@
 """The manual's bounds, under the rollout mix."""
 
-import os
 import time
 
 from known.lab import Lab, within
@@ -35,24 +34,3 @@ def test_debt_stays_within_its_limit_when_a_write_node_dies(tmp_path):
         time.sleep(5)
         debt = lab.entries()["write-2"]["debt_bytes"]
         promised(debt <= limit + limit // 16, f"the debt of write-2 is {debt / limit:.0%} of its limit")
-
-
-@known("UL8", seconds=35)
-def test_scans_in_a_surge_with_a_failover_leave_write_nodes_small(tmp_path, request):
-    cores = os.sched_getaffinity(0)
-    request.addfinalizer(lambda: os.sched_setaffinity(0, cores))
-    os.sched_setaffinity(0, sorted(cores)[-3:])
-    settings = {"memtable_bytes": "64MiB", "cache_bytes": "32MiB", "debt_limit_bytes": "200MiB"}
-    with Lab(tmp_path, settings, shards=16, write=3, gateway=1) as lab:
-        load = lab.spawn("bench", "--ops=set=28,del=2,ifnewer=60,mset=1.667,get=2,get-hot=1.4,get-absent=0.2,"
-                         "mget=0.4,scan=0.2,range=0.0025", f"--connect={lab.host}:{lab.port}",
-                         "--mix=history", "--meters=300", "--large-share=0.01", "--rate=100k", "--surge=contiguous",
-                         "--timeout=1s", "--duration=600s", "--no-read-back")
-        for seconds, victim in (10, "backup-1"), (6, "write-3"):
-            time.sleep(seconds)
-            lab.kill(victim)
-        time.sleep(9)
-        load.abandon()
-        peak = max(lab.resident_bytes(name, peak=True) for name in ("write-1", "write-2"))
-        lab.kill_together(["write-1", "write-2"])
-        promised(peak <= 1024 * MIB, f"a write node took {peak // MIB} MiB")

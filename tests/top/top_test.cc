@@ -446,6 +446,25 @@ TEST(Top, MemtablesThatAreForgottenBehindAHungDiskLeaveNoFlushesWaiting) {
   EXPECT_TRUE(shard.Read({.keys = {"key"}}).value().rows.at(0).value.view() == last);
 }
 
+TEST(Top, SmallReadsThatWaitForTheDeepLevelsHoldOnlySoManyValues) {
+  Node node(1);
+  Shard shard(node, 0, true);
+  shard.WriteDeep({{"cold", "v"}});
+  shard.Write({{"hot", node.Noise(128 * kKiB)}});
+  Query query{.room = 256 * kKiB};
+  for (const char* key : {"hot", "cold"}) query.keys.Add(key);
+  std::vector<AnswerCallback> waiting;
+  for (int i = 0; i < 1000; ++i, node.world.RunFor(1ms)) {
+    shard.top
+        ->Pin(query,
+              [&waiting](const Query&, LogIndex, LogIndex, AnswerCallback done) { waiting.push_back(std::move(done)); })
+        ->Read([](const Result<Answer>& refused) { EXPECT_EQ(refused.error().code, Code::kOverloaded); });
+  }
+  EXPECT_EQ(waiting.size(), 512U);
+  waiting.clear();
+  EXPECT_TRUE(shard.Read(query));
+}
+
 TEST(Top, OnlyTheFinalAnswerCountsTowardTheSizeLimit) {
   Node node(1, {});
   Shard shard(node, 0, false);

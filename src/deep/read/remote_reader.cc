@@ -30,6 +30,14 @@ size_t WorkOf(const Query& query) {
   return query.range ? kRangeWork : std::clamp<size_t>(query.keys.size(), 1, kBatchWork / 4);
 }
 
+// A reply shares such a value, and would keep the answers to all other queries of the message alive with it.
+void CopyLargeValues(std::vector<Row>& rows) {
+  constexpr size_t kLeastSharedBytes = 16 * kKiB;
+  for (Row& row : rows) {
+    if (row.value.size() >= kLeastSharedBytes) row.value = Bytes::Copy(row.value.view());
+  }
+}
+
 Error MovedPast() { return {Code::kStale, "the deep levels have moved past this read"}; }
 
 }  // namespace
@@ -259,6 +267,7 @@ void RemoteReader::OnReply(NodeId node, const Batch& batch, Instant sent_at, Res
     DeepAnswer answer;
     if (whole) {
       answer = std::move((*answers)[i]);
+      if (asked.size() > 1) CopyLargeValues(answer.answer.rows);
     } else if (failure.code == Code::kInvalid && failure.message == peer::kReplyTooLarge) {
       answer = {.error = ReplyTooLarge(), .ask_alone = asked.size() > 1};
     } else {
