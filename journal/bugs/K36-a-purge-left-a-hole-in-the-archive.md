@@ -10,7 +10,7 @@
 
 **Other ways.** Failing at once would also end a purge that needs only a few more seconds.
 
-The end of a drain keeps the limit. The log's other members hold the same records, and the drain of the last backup would otherwise never end. Draining all members of a log within one outage still makes a hole.
+The end of a drain had the same limit, which was [JO2](JO2-a-drain-erased-log-that-the-archive-lacked.md).
 
 **Cost.** A purge lasts as long as an outage of the place, or until the log outgrows its hold.
 

@@ -31,7 +31,7 @@ class SelfPurge {
   NodeContext& node_;
   RoleService& role_;
   Sweep for_purge_{Duration::max()};
-  // The log's other members hold the same records, and an archive whose last backup leaves would never take them.
+  // The leader has waited for the archive, unless that has no backup left.
   Sweep for_removal_{30s};
   Lifetime life_;
 };

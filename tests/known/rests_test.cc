@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "control/admin/purger.h"
 #include "known/promised.h"
 #include "whole/harness/disks.h"
 #include "whole/harness/expiry_script.h"
@@ -29,21 +28,6 @@ class KnownRest : public SalvageScript {
 
   const std::vector<std::string> holders{"merge-1", "backup-1"};
 };
-
-TEST_F(KnownRest, APurgeRunsDuringAnOutageOfTheArchivesPlace) {
-  ArchiveOperator archive(cluster);
-  ASSERT_TRUE(archive.Start() && archive.AwaitPresent());
-  for (const std::string& name : cluster.Nodes()) cluster.host(name).CutOffPlaces(true);
-  // Far under the quarter of the debt limit that a node holds for the archive.
-  for (int i = 0; i < 20; ++i, world.RunFor(1s)) Put("k", Noise(10 * kKiB));
-  const control::Purge purge{cluster.NextNumber()};
-  const auto ignore = [](const auto&) {};
-  if (Triggered()) cluster.admin().Follow(purge, ignore, ignore);
-  world.RunFor(1min);
-  for (const std::string& name : cluster.Nodes()) cluster.host(name).CutOffPlaces(false);
-  ASSERT_TRUE(Succeeded(archive.AwaitPresent(5min)));
-  Promised(archive.Times().size() == 1, "the archive has a hole");
-}
 
 // The write nodes can commit without the backup, so it may lag.
 struct KnownImages : KnownRest {

@@ -4,11 +4,6 @@ from known.marks import known
 from known.test_simulated import simulate_with_control
 
 
-@known("K36", seconds=1, strict=True)
-def test_a_purge_leaves_no_hole_in_an_archive_that_lags():
-    simulate_with_control("APurgeRunsDuringAnOutageOfTheArchivesPlace")
-
-
 @known("OP6", seconds=1, strict=True)
 def test_a_copy_from_images_has_every_write_from_before_the_first():
     simulate_with_control("HoldersAreImagedBeforeAHandOffAndMembersAfterItsTrim")

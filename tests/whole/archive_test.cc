@@ -225,6 +225,20 @@ INSTANTIATE_TEST_SUITE_P(Place, ArchiveOutage,
                                          sim::DiskFaults{.open_fails = true}),
                          [](const auto& info) { return kOutages.at(info.index); });
 
+TEST_F(Archive, ADrainWaitsUntilItHasTheLogThatTheNodeHolds) {
+  Diary diary(cluster, 10);
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  archive.drive().faults().open_fails = true;
+  diary.Stop();
+  cluster.Add(Role::kMerge);
+  EXPECT_TRUE(Succeeded(cluster.Remove("merge-1")));
+  EXPECT_FALSE(cluster.Remove("write-1", 1min));
+  archive.drive().faults() = {};
+  EXPECT_TRUE(Succeeded(cluster.Remove("write-1")));
+  ExpectWhole(diary, 1, 10);
+}
+
 class ArchiveOutageWithAPurge : public Archive {
  protected:
   ArchiveOutageWithAPurge() : Archive({.shards = 1, .merges = 1, .backups = 1}) {}

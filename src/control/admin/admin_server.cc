@@ -139,7 +139,10 @@ Result<AdminReply> AdminServer::Remove(const std::string& name, uint64_t command
     return AdminReply{.text = fmt::format("{} has yet to confirm that it keeps nothing", name)};
   if (!AllSettled(outlook))
     return AdminReply{.text = fmt::format("{} stays until every shard serves: see `tercet status`", name)};
-  const Emptier::State files = mute ? Emptier::State::kUnable : emptier_.Advance(*node);
+  const Emptier::State files = mute ? Emptier::State::kUnable : emptier_.Advance(*node, ArchiveLagFor(outlook, *node));
+  if (files == Emptier::State::kAwaitsArchive)
+    return AdminReply{.text =
+                          name + " may hold log that the archive lacks. If that lasts, mend the archive or stop it"};
   if (files == Emptier::State::kUnderWay) return AdminReply{.text = fmt::format("{} is erasing its old files", name)};
   runtime_.Log(Severity::kInfo, fmt::format("{} is removed", name));
   emptier_.Forget(id);

@@ -13,8 +13,15 @@ constexpr Duration kPatience = 40s;
 
 }  // namespace
 
-Emptier::State Emptier::Advance(const Node& node) {
-  if (!kEmptying.In(node.record.build.versions.newest)) return State::kUnable;
+Duration ArchiveLagFor(const Outlook& outlook, const Node& node) {
+  const bool ships = std::ranges::any_of(outlook.roster.nodes(), [](const auto& entry) {
+    return entry.second.info().role == Role::kBackup && !entry.second.record.draining;
+  });
+  if (!outlook.archive || !ships || node.info().role == Role::kMerge) return 0s;
+  return std::chrono::milliseconds(outlook.archive->lag_ms);
+}
+
+Emptier::State Emptier::Advance(const Node& node, Duration archive_lag) {
   const Instant now = runtime_.Now();
   // Nobody watches the node between two commands.
   std::erase_if(attempts_, [&](const auto& entry) {
@@ -26,9 +33,14 @@ Emptier::State Emptier::Advance(const Node& node) {
   if (fresh) {
     attempt.sweep = runtime_.Random();
     attempt.process = node.info().process;
-    attempt.began = now;
+    attempt.drained_at = attempt.began = now;
   }
   attempt.wanted_at = now;
+  if (now - attempt.drained_at < archive_lag) {
+    attempt.began = now;
+    return State::kAwaitsArchive;
+  }
+  if (!kEmptying.In(node.record.build.versions.newest)) return State::kUnable;
   if (attempt.empty) return State::kEmpty;
   if (now - attempt.began > kPatience) return State::kUnable;
   if (!std::exchange(attempt.asking, true)) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "control/nodes/roster.h"
+#include "control/status/outlook.h"
 
 namespace tercet::control {
 
@@ -10,12 +11,13 @@ namespace tercet::control {
 // it, so it is told to replace them.
 class Emptier {
  public:
-  enum class State : uint8_t { kUnderWay, kEmpty, kUnable };
+  enum class State : uint8_t { kAwaitsArchive, kUnderWay, kEmpty, kUnable };
 
   Emptier(Runtime& runtime, Peers& peers) : runtime_(runtime), peers_(peers) {}
 
-  // To be repeated while it is under way.
-  State Advance(const Node& node);
+  // To be repeated while it is under way. It first waits until an archive that is `archive_lag` behind has the log that
+  // the node may hold for it.
+  State Advance(const Node& node, Duration archive_lag);
   // The node has gone, or may have taken data again.
   void Forget(NodeId node) { attempts_.erase(node); }
 
@@ -23,6 +25,7 @@ class Emptier {
   struct Attempt {
     uint64_t sweep = 0;
     Process process;
+    Instant drained_at;
     Instant began;
     Instant wanted_at;
     bool asking = false;
@@ -34,5 +37,8 @@ class Emptier {
   Peers& peers_;
   std::map<NodeId, Attempt> attempts_;
 };
+
+// Zero if the node keeps no log, or if no backup stays that could ship it.
+Duration ArchiveLagFor(const Outlook& outlook, const Node& node);
 
 }  // namespace tercet::control
