@@ -206,5 +206,24 @@ TEST_F(Archive, DeletingSnapshotsJustAfterTheClocksWereSetBackSparesTheNewLog) {
   EXPECT_TRUE(Succeeded(archive.Export((world.TrueTime() - 2h - 3s) / 1s * kSecondMs)));
 }
 
+TEST_F(Archive, NoSecondLacksAKeyThatWasRenewedJustBeforeItsDeadline) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  // So writes wait in their batches for the last commit.
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 5ms;
+  const Diary diary(cluster);
+  std::map<UnixMs, std::string> renewed;
+  for (Duration early = -1ms; early < 4ms; early += 125us) {
+    const std::string key = "k" + std::to_string(early / 1us);
+    const UnixMs deadline = (world.TrueTime() + 500ms) / 1s * kSecondMs + kSecondMs;
+    ASSERT_EQ(client.Call(cluster.OwnerOf(key), {"SET", key, "v", "PXAT", std::to_string(deadline)}).ToString(), "OK");
+    world.RunFor(std::chrono::milliseconds(deadline) - early - world.TrueTime());
+    if (client.Call(cluster.OwnerOf(key), {"PERSIST", key}).integer() == 1) renewed[deadline] = key;
+  }
+  ASSERT_GT(renewed.size(), 20);
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  for (const auto& [second, key] : renewed)
+    EXPECT_TRUE(archive.Export(second, {"k", "l"}).value().contains(key)) << key;
+}
+
 }  // namespace
 }  // namespace tercet::whole

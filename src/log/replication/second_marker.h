@@ -20,16 +20,26 @@ class SecondMarker {
   }
   bool on() const { return order_ != nullptr && order_->on(); }
 
+  // A write of the shard's next record has found a key live that has this deadline. Readers of the archive let
+  // deadlines pass by the seconds, so none may pass it before that record.
+  void NoteLive(ShardId shard, UnixMs deadline) {
+    UnixMs& until = MarkOf(shard).live_until;
+    if (until + kSecondMs <= clock_->Certain() || deadline < until) until = deadline;
+  }
+
   // The record that must stand at `index`, if any. Requires: on().
   std::optional<Record> Due(ShardId shard, Epoch epoch, LogIndex index, Occasion occasion) {
-    const UnixMs second = clock_->Certain() / kSecondMs * kSecondMs;
-    if (shard >= marks_.size()) marks_.resize(shard + 1);
-    Mark& last = marks_[shard];
+    Mark& last = MarkOf(shard);
+    UnixMs now = clock_->Certain();
+    if (now > last.live_until && now < last.live_until + kSecondMs) now = last.live_until;
+    if (occasion == Occasion::kWrites) last.live_until = 0;
+    // As for deadlines, a millisecond counts once it is over.
+    const UnixMs second = (std::max<UnixMs>(now, 1) - 1) / kSecondMs * kSecondMs;
     // New writes wait meanwhile, so these came before the silence.
     if (last.epoch == epoch && second == kUnknownSecond && clock_->awaits_witnesses()) return std::nullopt;
     if (last.epoch == epoch && second <= last.second && !SetBack(last.second, second)) return std::nullopt;
     if (second == kUnknownSecond && occasion == Occasion::kTick) return std::nullopt;
-    last = {epoch, second};
+    last = {epoch, second, last.live_until};
     return Record::Finish(Record::Draft(RawBytes(second)), shard, RecordKind::kSecond, epoch, index);
   }
 
@@ -37,7 +47,13 @@ class SecondMarker {
   struct Mark {
     Epoch epoch;
     UnixMs second = 0;
+    UnixMs live_until = 0;  // The least of NoteLive. It lapses after a second.
   };
+
+  Mark& MarkOf(ShardId shard) {
+    if (shard >= marks_.size()) marks_.resize(shard + 1);
+    return marks_[shard];
+  }
 
   const ArchiveOrder* order_ = nullptr;
   const ClusterClock* clock_ = nullptr;

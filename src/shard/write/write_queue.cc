@@ -392,6 +392,11 @@ Result<> WriteQueue::DecideAndAppend(PendingWrite& write, const TimeOfDay& now) 
   } else if (const auto refusal = RefusalOfDeadline(write.expires_at)) {
     return Fail(*refusal);
   }
+  if (SecondMarker& seconds = context_.logs.seconds(); seconds.on() && !write.batch.empty()) {
+    for (const Row& row : rows_) {
+      if (row.live && row.expires_at != 0) seconds.NoteLive(shard_, row.expires_at);
+    }
+  }
   rows_.clear();
   context_.tops.versions().Note(write.batch.view());
   context_.open.line(shard_).dated |= write.counts_from_now() && !write.batch.empty();

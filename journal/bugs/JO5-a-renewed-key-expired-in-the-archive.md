@@ -1,0 +1,15 @@
+# JO5: A key that was renewed at its deadline expired in the archive
+
+**Found by** a model acting as tester, on real processes. **Fixed.**
+
+**How it showed.** A `PERSIST` just at a whole second's deadline replied 1. Of 648 such keys, 8 vanished at the standby and came back, and the export of that second lacked 12.
+
+**Cause.** A write is judged as it enters its batch, and the record that begins a second is put before the batch when that is flushed. So a write could find a key live, and lie behind the second at which readers let it expire. The two also differed by the millisecond that expiry waits.
+
+**Fix.** A write notes the deadlines of the live keys that it read, and no second that passes one begins before its record. Seconds wait for that millisecond too.
+
+**Other ways.** Beginning each second some milliseconds late is a guess at how long a batch waits. Flushing at each such write costs a record for every renewal, and still leaves a gap.
+
+**Cost.** The other writes of that batch count toward the second before. The note lapses after a second, so an owner that is paused just then can still do this, as can a new owner whose clock is further behind the last one's than the move took.
+
+**Test.** `Archive.NoSecondLacksAKeyThatWasRenewed*`.
