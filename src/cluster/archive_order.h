@@ -44,6 +44,9 @@ struct ArchiveOrder {
   uint64_t snapshot = 0;             // The id of the command that waits for one, if any.
   bool snapshot_due = false;         // Every shard has a base, so it can be cut.
   std::vector<TakenSnapshot> taken;  // Those that the last few commands were given.
+  // Some shard is closed by its Restoration, so one that loses its manifests must not open. Requires
+  // features::kSiteFences.
+  bool site_closed = false;
 
   bool only_for_snapshot() const { return base_every_ms == 0; }
   bool on() const { return stage == Stage::kOn; }

@@ -74,6 +74,18 @@ def test_a_client_and_the_archive_go_on_through_the_upgrade(cluster):
     tercet("snapshot", "verify", "--from=history")
 
 
+def test_a_snapshot_after_a_purge_does_not_wait_for_an_old_backups_next_bases(cluster):
+    restart(cluster, "control-1", TERCET)
+    cluster.run("archive", "start", "--to=history")
+    for new, old in (("backup-1", "backup-2"), ("backup-2", "backup-1")):  # Either may take the snapshots.
+        restart(cluster, new, TERCET)
+        restart(cluster, old, program_of("0.4.0"))
+        cluster.run("delete", "--prefix={m" + new[-1])
+        cluster.run("purge")
+        snapshot = cluster.run("snapshot", "create", "--to=history", timeout=60).stdout.split()[-1]
+        assert export("--from=history", snapshot) == export("--dir=cluster")
+
+
 def test_upgrade_names_an_old_controller_that_only_the_command_lists(cluster, tmp_path):
     for name in in_upgrade_order(cluster):
         restart(cluster, name, TERCET)

@@ -42,6 +42,19 @@ class Promotion : public testing::Test, protected TwoSites {
     world.RunFor(6s);
     Overrule();
   }
+  // No process that knew of it is left either.
+  void LoseEveryDiskAndSalvage(Cluster& cluster) {
+    for (const auto& names : {cluster.Nodes(), cluster.controllers()}) {
+      for (const std::string& name : names) cluster.host(name).CutPower();
+    }
+    for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().Wipe();
+    for (const auto& names : {cluster.Nodes(), cluster.controllers()}) {
+      for (const std::string& name : names) ASSERT_TRUE(Succeeded(cluster.Start(name)));
+    }
+    world.RunFor(20s);
+    ASSERT_TRUE(Succeeded(cluster.Salvage({.accept_loss = true})));
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  }
   void AwaitFence() {
     const auto is_fence = [](const std::string& path) { return path.starts_with(archive::kFencePrefix); };
     ASSERT_TRUE(world.RunUntil([&] { return std::ranges::any_of(copy().Files(), is_fence); }, 10s));
@@ -136,6 +149,32 @@ TEST_F(Promotion, AStandbyThatWasSalvagedWithALossIsLoadedAgainFirst) {
   EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
 }
 
+TEST_F(Promotion, AStandbyThatLostEveryDiskStaysClosedUntilItIsFilledAndPromoted) {
+  ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+  world.RunFor(3s);
+  follower.reset();
+  LoseEveryDiskAndSalvage(target);
+  ASSERT_EQ(ShardsThatTakeWrites(target), 0);
+  EXPECT_NE(RefusalOf(Tool(target).Recall()), "none");
+  ASSERT_TRUE(Succeeded(Follow().AwaitOutput("Following")));
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
+  EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
+
+  world.RunFor(3s);
+  LoseEveryDiskAndSalvage(target);
+  EXPECT_EQ(ShardsThatTakeWrites(target), 2);
+}
+
+TEST_F(Promotion, ADemotedSourceThatLostEveryDiskStaysClosedUntilItIsForcedOpen) {
+  ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
+  ASSERT_TRUE(Succeeded(archive.Stop()));
+  LoseEveryDiskAndSalvage(source);
+  ASSERT_EQ(ShardsThatTakeWrites(source), 0);
+  ASSERT_TRUE(Succeeded(Tool(source).TakeOver().Await()));
+  EXPECT_EQ(ShardsThatTakeWrites(source), 4);
+}
+
 TEST_F(Promotion, ATakeOverStopsALiveSourceFirstAndSoLosesNoWrite) {
   const Diary diary(source);
   ASSERT_THAT(Tool(target).TakeOver().Await().value(), testing::Not(HasSubstr("not confirmed")));
@@ -155,6 +194,47 @@ TEST_F(Promotion, ASourceThatStartsAfterATakeOverTakesNoWriteThoughItsBackupsAre
   for (const std::string& name : source.Nodes()) source.host(name).StallPool(Pool::kArchive, false);
   world.RunFor(15s);
   EXPECT_EQ(ContentsOf(source).value().size(), 0);
+}
+
+TEST_F(Promotion, ASourceWhoseNetworkReturnsAfterATakeOverTakesNoWriteThoughItsBackupsAreLate) {
+  const auto isolate = [this](const std::vector<std::string>& names, bool isolated) {
+    for (const std::string& name : names) source.world().Isolate(source.host(name), isolated);
+  };
+  isolate(source.Nodes(), true);
+  CutOffThePlace(true);
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  const Diary diary(source);
+  CutOffThePlace(false);
+  for (const Role role : {Role::kWrite, Role::kMerge}) isolate(source.Nodes(role), false);
+  world.RunFor(5s);
+  isolate(source.Nodes(Role::kBackup), false);
+  world.RunFor(15s);
+  EXPECT_EQ(ContentsOf(source).value().size(), 0);
+}
+
+TEST_F(Promotion, AWriteNodeThatOutlivedItsSiteTakesNoWriteAfterATakeOver) {
+  std::vector<std::string> others = source.Nodes();
+  std::erase(others, "write-1");
+  for (const std::string& name : others) source.host(name).CutPower();
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  const Diary diary(source);
+  for (const std::string& name : others) {
+    ASSERT_TRUE(Succeeded(source.Start(name)));
+    source.host(name).StallPool(Pool::kArchive, true);
+  }
+  world.RunFor(4s);
+  for (const std::string& name : others) source.host(name).StallPool(Pool::kArchive, false);
+  world.RunFor(15s);
+  EXPECT_EQ(ContentsOf(source).value().size(), 0);
+}
+
+TEST(SourceWithNoBackup, HoldsNoWriteForAFence) {
+  Cluster cluster(1, {.writes = 3, .backups = 1});
+  ASSERT_TRUE(cluster.AwaitHealthy() && ArchiveOperator(cluster).Start());
+  cluster.host("backup-1").CutPower();
+  Client client(cluster);
+  for (int i = 0; i < 40; ++i, cluster.world().RunFor(500ms))
+    ASSERT_EQ(client.Run(Set(cluster.TagIn(i % 4), "v"), cluster.OwnerOf(cluster.TagIn(i % 4))).error, "");
 }
 
 TEST_F(Promotion, ASourceThatWasCutOffStopsWhenItLearnsAndKeepsWhatItTook) {

@@ -97,7 +97,8 @@ Result<> Archivist::Begin(const StartArchive& request) {
             .place = request.place,
             .label_id = request.label_id,
             .snapshot = order().snapshot,
-            .taken = order().taken};
+            .taken = order().taken,
+            .site_closed = order().site_closed};
   }
   if (order().request != order().run) Conclude({order().request, true, "a later command has started the archive"});
   next.request = request.id;
@@ -232,7 +233,18 @@ Result<AdminReply> Archivist::Handle(const StopArchive& /*request*/) {
   return AdminReply{.finished = true, .text = "The archive is off." + rest};
 }
 
+// A shard that does not serve may be the only one that is closed.
+void Archivist::NoteClosure() {
+  if (!features::kSiteFences.In(context_.upgrader.Settled()) || context_.shards.all().empty()) return;
+  ArchiveOrder next = order();
+  next.site_closed = std::ranges::any_of(context_.shards.all(), [this](const Shard& shard) {
+    return shard.serving() != nullptr ? shard.serving()->closure != Closure::kNone : order().site_closed;
+  });
+  if (next.site_closed != order().site_closed) Change(next);
+}
+
 void Archivist::Tick() {
+  NoteClosure();
   if (!record_.signature.empty() && record_.signature != Signature(order())) Adopt(order());  // The secret is new.
   if (stage_.stored() && in_force_.revision != order().revision) in_force_ = order();
   if (order().stage == Stage::kChecking) FinishCheck();

@@ -75,6 +75,7 @@ class Archivist : public Operation {
   // waits.
   void Hurry(ArchiveOrder& order) const;
   void FinishCheck();
+  void NoteClosure();
   std::vector<const Node*> BackupsThatAreUp() const;
   std::string FirstError() const;
   // The error of a backup that has found another history in the place, if any.

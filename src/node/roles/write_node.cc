@@ -266,7 +266,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   }
   bool FilesFound(ShardId shard) override { return manifest_owners_.FilesFound(shard); }
   void MarkManifest(Checkpoint& checkpoint, Waiver waiver) override {
-    tercet::MarkManifest(checkpoint, waiver);
+    tercet::MarkManifest(checkpoint, waiver, node_.control.archive().order().site_closed);
     if (waiver == Waiver::kLoss) ForgetReceipts(checkpoint);
   }
   void OnNews() override { node_.control.ReportSoon(); }

@@ -179,7 +179,7 @@ void RecallCheckpoint(Runtime& runtime, Peers& peers, const ClusterMap& map, Sha
       ->AskForManifests(std::move(holders), map.leader);
 }
 
-void MarkManifest(Checkpoint& checkpoint, Waiver waiver) {
+void MarkManifest(Checkpoint& checkpoint, Waiver waiver, bool site_closed) {
   Manifest manifest = ManifestOf(checkpoint);
   const bool keeps = waiver == Waiver::kSilence || waiver == Waiver::kUnaided;
   manifest.kept_from = keeps ? manifest.salvaged : 0;
@@ -188,6 +188,12 @@ void MarkManifest(Checkpoint& checkpoint, Waiver waiver) {
   manifest.version = std::max(manifest.version + kVersionLeap, LeastVersionOfSalvage(checkpoint.salvaged));
   manifest.salvaged = manifest.version;
   manifest.erasure = {};  // Older runs may have been brought back.
+  if (Restoration& restoration = manifest.restoration;
+      !keeps && site_closed && restoration.stage == Restoration::Stage::kOpen) {
+    restoration.stage = Restoration::Stage::kDemoted;
+    restoration.recalled = true;  // No switch may rely on it.
+    ++restoration.round;
+  }
   checkpoint.manifest = Bytes(Encode(manifest));
 }
 

@@ -42,7 +42,8 @@ void ServeRecalls(Peers& peers, const Holder& holder, const Logs& logs);
 void RecallCheckpoint(Runtime& runtime, Peers& peers, const ClusterMap& map, ShardId shard, const Checkpoint& logged,
                       const IndexRanges& left, Callback<Checkpoint> done);
 
-// Makes the checkpoint's manifest the first of a new Descent.
-void MarkManifest(Checkpoint& checkpoint, Waiver waiver);
+// Makes the checkpoint's manifest the first of a new Descent. At a closed site, the loss may have taken the manifest
+// that closed the shard, so an open one is demoted.
+void MarkManifest(Checkpoint& checkpoint, Waiver waiver, bool site_closed);
 
 }  // namespace tercet

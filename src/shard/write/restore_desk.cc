@@ -105,6 +105,7 @@ void RestoreDesk::SetGates(const Restoration& restoration) {
 
 void RestoreDesk::SetManifestOwner(ManifestOwner* owner) {
   owner_ = owner;
+  seeks_contact_ = false;
   asked_ = {};
   drained_ = 0;
   reopening_since_.reset();
@@ -159,7 +160,17 @@ void RestoreDesk::RenewManifest() {
   owner_->Restate(owner_->latest());
 }
 
+void RestoreDesk::SeekContact() {
+  if (!context_.fences.wants_contact() || owner_ == nullptr || context_.logs.Of(shard_).serving() == nullptr) return;
+  if (std::exchange(seeks_contact_, true)) return;
+  leader().Confirm(life_.Bind([this, asked = context_.node.runtime.Now()] {
+    seeks_contact_ = false;
+    context_.fences.NoteContact(asked);
+  }));
+}
+
 void RestoreDesk::Tick() {
+  SeekContact();
   RenewManifest();
   HeedFences();
   if (!filling_ || owner_ == nullptr || context_.logs.Of(shard_).serving() == nullptr) return;

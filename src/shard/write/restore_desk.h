@@ -61,6 +61,7 @@ class RestoreDesk {
   // Whether the place has a fence that the operator has not overruled.
   bool Fenced(const Restoration& restoration) const;
   void HeedFences();
+  void SeekContact();  // For SiteFences.
   // Archived files are named after a manifest's version, and those up to a deleted snapshot's may be banned. So each
   // run of the archive needs a new one, even of an idle shard.
   void RenewManifest();
@@ -95,6 +96,7 @@ class RestoreDesk {
   std::optional<Instant> reopening_since_;
   uint64_t renewed_for_ = 0;  // The run.
   Instant renewed_at_;
+  bool seeks_contact_ = false;
   Lifetime life_;
 };
 

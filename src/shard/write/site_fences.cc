@@ -30,9 +30,12 @@ bool SiteFences::NoteHeld() {
   return unsure_;
 }
 
+bool SiteFences::wants_contact() const { return node_.runtime.Now() - contact_at_ > 2 * kAskEvery; }
+
 void SiteFences::Tick() {
   const Instant now = node_.runtime.Now();
-  if (now - std::exchange(ticked_at_, now) > kLongestPause) {
+  if (!Watched()) contact_at_ = now;
+  if (now - std::exchange(ticked_at_, now) > kLongestPause || now - contact_at_ > kLongestPause) {
     unsure_ = true;
     gives_up_at_.reset();
   }
@@ -59,6 +62,7 @@ void SiteFences::OnAnswer(Instant asked, const restore::AskFences::Reply& reply)
     const Instant looked = asked - std::chrono::milliseconds(std::min<uint64_t>(*reply.looked_ms_ago, 1h / 1ms));
     looked_at_ = std::max(looked_at_.value_or(looked), looked);
   }
+  if (reply.looked_ms_ago || reply.blind) NoteContact(asked);
   if (!unsure_) return;
   const Instant now = node_.runtime.Now();
   if (LookedAfter(now - kLookCountsFor)) return Settle();
