@@ -26,6 +26,8 @@ constexpr const char* kPair = "pair";
 constexpr const char* kUsedBy = "used-by";
 // In the data folder. It is the future `log` during a move, and the former one just after it.
 constexpr const char* kMoving = kMoveNote;
+// The same note, until the other folder has its `pair`. Nothing has been copied by then, so no purge waits for it.
+constexpr const char* kPairing = "log.pairing";
 constexpr std::string_view kMagic = "tercet pair ";
 
 struct Note {
@@ -218,8 +220,10 @@ class Pairing {
     std::random_device random;
     const std::string id = *theirs ? (*theirs)->id : fmt::format("{}{:08x}{:08x}", kMagic, random(), random());
     return (*begun ? Result<>() : DropFormerLog())
-        .and_then([&] { return WriteNote(data_, data_path_ / kMoving, id, wal_path_); })
+        .and_then([&] { return WriteNote(data_, data_path_ / kPairing, id, wal_path_); })
         .and_then([&] { return WriteNote(**wal, wal_path_ / kPair, id, data_path_); })
+        .and_then([this] { return data_.Rename(kPairing, kMoving); })
+        .and_then([this] { return data_.SyncFolder("."); })
         .and_then([&] {
           Result<> copied = CopySegments(**wal);
           if (!copied) std::ignore = DropCopies(**wal, wal_path_).and_then([this] { return DropFormerLog(); });
@@ -239,7 +243,9 @@ class Pairing {
       if (pair && pair->id == (*last)->id) return true;
       if (auto kept = data_.Rename(kMoving, put_by(**last)); !kept) return Fail(kept.error());
     }
-    return pair && data_.Rename(put_by(*pair), kMoving);
+    if (!pair) return false;
+    const std::optional<Note> pairing = ReadNote(data_path_ / kPairing).value_or(std::nullopt);
+    return data_.Rename(put_by(*pair), kMoving) || (pairing && pairing->id == pair->id);
   }
 
   Result<> CopySegments(Disk& wal) {

@@ -146,6 +146,19 @@ TEST_F(WalFolder, AMoveThatFailsOrIsAbandonedLeavesNoCopies) {
   EXPECT_TRUE(fs::is_empty(root / "wal"));
 }
 
+TEST_F(WalFolder, AMoveThatFailsBeforeItCopiesHoldsUpNoPurge) {
+  fs::create_directories(root / "wal/pair.new");
+  ASSERT_THAT(Start("data", "wal"), HasSubstr("can't write"));
+  EXPECT_FALSE(HoldsUpAPurge());
+
+  // As if it had been killed just after it wrote that file.
+  fs::remove(root / "wal/pair.new");
+  fs::copy(root / "data/log.pairing", root / "wal/pair");
+  EXPECT_EQ(Start("data", "wal"), "");
+  EXPECT_EQ(Content("wal/log/1.log"), "records");
+  EXPECT_FALSE(HoldsUpAPurge());
+}
+
 TEST_F(WalFolder, CopiesOnAnUnmountedDeviceAreRememberedThroughAnotherMoveAndGoOnceItIsBack) {
   KillAMove();
   fs::rename(root / "wal", root / "unmounted");
