@@ -14,6 +14,8 @@
 - The slots of another machine's connection age only with its own calls. Those from before its last pause are dropped if it closes in order, since unread replies would have made that a reset.
 - After a call that ends in `QUIT`, the gateway closes only once the replies are read, or for another machine after 0.4 s.
 
+At first a stop of the gateway then fenced every idle writer on another machine, as it took their slots before they were dropped (MG3, which the next tester found). `AStopFindsNothingToFence*` covers that.
+
 **Set aside.** Asking whether the reply was acknowledged before the reset. Jedis closes before its kernel's delayed acknowledgement leaves, so it would look like the firewall. That is reasoned, and was not run.
 
 **Cost.** Jedis before 5 gives no name, so closing it without `quit` just after a write fences those slots. So does a reset, for the last slots of an idle connection from another machine.

@@ -32,6 +32,9 @@ A window of 20 ms only moved the paces that passed. No window is right: a client
 So the trial is deleted, and only proof ends a bar. One that never pauses leaves by the way of the next section, after one reply that says "left out". The gateway also looks for quiet before a reply leaves, the one moment at which such a client is sure to be.
 The simulator took microseconds to carry bytes within a machine, which a kernel does not, so its lookout now counts those as arrived.
 
+The next tester found that even pauses of 30 ms gave no proof on real sockets (MG4), which the trial had hidden. Bytes that were not acknowledged counted as unread, and a kernel puts its acknowledgement off for 40 ms.
+The gateway now asks the client's socket how much it has received. Another machine must still pause for that long.
+
 The trial also caused a bug of its own, which 3 of 250 seeds found: a restart handed the connection on without the reply that was kept back, so each later reply went to the command before.
 
 ## A bar that never ended (UL3)

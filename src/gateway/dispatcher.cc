@@ -81,6 +81,7 @@ void Dispatcher::Import(const ConnectionState& state) {
 }
 
 ConnectionState Dispatcher::Export() {
+  trail_.ForgetWhatPrecededARest({.answered = true, .consumed = true});
   std::vector<ConnectionState::Watched> watches;
   for (const auto& [key, id] : watched().keys()) watches.push_back({key, id});
   return {.id = client_.id,

@@ -287,12 +287,17 @@ bool Trail::MayLackReplies(const Flow& flow, End end) {
   return quit_ ? HasUnread() : Pipelines() || !HasReadAll();
 }
 
+// After a long rest, only a reset says that another machine's client has left replies unread.
+void Trail::ForgetWhatPrecededARest(const Flow& flow) {
+  if (visible_) return;
+  if (older_precede_pause_) orders_.written().DropOlder();
+  if (flow.answered && flow.consumed && context_.now - moved_at_ >= kLongestPause && stream_->delivered()) Forget();
+}
+
 void Trail::OnEnd(const Flow& flow, End end) {
   if (image_) Identify();
   if (end != End::kHandedOn && !hung_up_) RestartFences();
-  // After a long rest, only a reset says that another machine's client has left replies unread.
-  const bool rested = flow.answered && flow.consumed && context_.now - moved_at_ >= kLongestPause;
-  if (rested && !visible_ && end != End::kFailed && stream_->delivered()) Forget();
+  if (end != End::kFailed) ForgetWhatPrecededARest(flow);
   if (end != End::kHandedOn) Fence(wrote_ && MayLackReplies(flow, end));
   WithdrawDoubt();
   watched_.reset();

@@ -74,6 +74,8 @@ class Trail {
   // Call it before input that has waited is run.
   void OnResume(const Flow& flow);
   void OnEnd(const Flow& flow, End end);
+  // Call the first before the second, if the connection leaves whole.
+  void ForgetWhatPrecededARest(const Flow& flow);
   Remains Export();
 
  private:

@@ -211,6 +211,17 @@ def test_a_fence_outlasts_a_reload_and_a_stop_and_then_ends(gateway):
     assert time.monotonic() - began >= 10
 
 
+def test_a_client_that_pauses_after_each_refusal_is_never_left_out(tmp_path):
+    """Its kernel acknowledges a refusal only with the next write."""
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
+        cluster.run("archive", "start", f"--to={tmp_path}/history")
+        cluster.run("demote")
+        client = Client((cluster.host, cluster.port))
+        for _ in range(100):
+            time.sleep(0.02)
+            assert client.ask("SET k v").startswith("-READONLY")
+
+
 def test_no_error_makes_a_library_send_its_pipeline_again(tmp_path):
     """Half of the slots are restored. The slot of {b} is among them, and that of {a} is not."""
     with Cluster(tmp_path / "source", **SHAPE) as source:

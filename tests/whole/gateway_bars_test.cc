@@ -64,9 +64,13 @@ TEST_F(GatewayBars, ARestartDropsNoReplyThatIsKeptBack) {
   const std::string slow = KeyElsewhere("k");
   ASSERT_EQ(app.Call({"SET", slow, "v"}), "OK");
   world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf(slow)), {.delay = 50ms});
-  RaiseBar(app);
-  app.stream().Write("SET k v\r\nGET " + slow + "\r\n");
-  ASSERT_EQ(app.Next(20ms), "(no reply)");
+  // The network may cut the pipeline in two, and then nothing is kept back.
+  for (int tries = 0;; app.Next()) {
+    ASSERT_LT(++tries, 10);
+    RaiseBar(app);
+    app.stream().Write("SET k v\r\nGET " + slow + "\r\n");
+    if (app.Next(20ms) == "(no reply)") break;
+  }
   gateway.Restart();
   EXPECT_THAT(app.Next(), StartsWith("-OVERLOADED"));
   EXPECT_EQ(app.Next(), "v");

@@ -277,6 +277,19 @@ TEST_F(GatewayLosesAConnection, AResetFencesAClientWithNoNameHoweverSoonOrLateIt
   }
 }
 
+TEST_F(GatewayLosesAConnection, AStopFindsNothingToFenceOfOneThatHasRestedSinceItWrote) {
+  PlainClient pinging(cluster, gateway);
+  for (PlainClient* client : {&app, &pinging}) ASSERT_EQ(client->Call({"SET", "k", "v"}), "OK");
+  world.RunFor(20s);
+  ASSERT_EQ(pinging.Call({"PING"}), "PONG");
+  std::vector<size_t> slots;
+  gateway.thread().Release(
+      [](const Stream&) { return true; },
+      [&slots](auto, const gateway::ConnectionState& state) { slots.push_back(state.remains.written.size()); });
+  world.RunFor(1s);
+  EXPECT_THAT(slots, ElementsAre(0, 0));
+}
+
 TEST_F(GatewayLosesAConnection, ALostWatchIsRememberedThroughACrowdOfDoubtsAndAnotherSendersFences) {
   Lose({{"WATCH", "{k}"}});
   PlainClient next(cluster, gateway);

@@ -8,7 +8,7 @@ import socket
 import ssl
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -17,6 +17,18 @@ import redis
 from ops.gateways import SHAPE, Client, await_end, by_hand, runs
 from support.cluster import TERCET, Cluster, wait_until
 from support.needs import need
+
+
+@contextmanager
+def unable_to_commit(cluster):
+    frozen = [node["name"] for node in cluster.nodes() if node["role"] in ("control", "merge", "backup")] + ["write-2"]
+    try:
+        for name in frozen:
+            cluster.pause(name)
+        yield
+    finally:
+        for name in frozen:
+            cluster.resume(name)
 
 
 def test_a_restart_keeps_every_connection_as_it_was(gateway):
@@ -145,16 +157,10 @@ def test_a_process_that_stops_while_it_takes_over_leaves_no_crash_behind(cluster
     """The old process still waits for a frozen cluster, and so has a client that it could not pass on."""
     client = Client(gateway.address)
     assert client.ask("SET waits 0") == "+OK"
-    frozen = [node["name"] for node in cluster.nodes() if node["role"] in ("control", "merge", "backup")] + ["write-2"]
-    try:
-        for name in frozen:
-            cluster.pause(name)
+    with unable_to_commit(cluster):
         client.send("INCR waits\r\n")
         assert gateway.start()[0] == 0
         gateway.end(signal.SIGTERM)
-    finally:
-        for name in frozen:
-            cluster.resume(name)
     assert client.line().startswith((":1", "-UNCERTAIN")) and client.ask("PING") == "+PONG"
     assert gateway.start()[0] == 0
     assert Client(gateway.address).ask("SET waits 0") == "+OK"
@@ -249,17 +255,17 @@ def test_an_old_process_can_kill_a_client_that_has_just_connected_to_the_new_one
 
 
 @pytest.mark.parametrize("after", [0, 2])
-def test_a_plain_client_that_could_not_be_handed_over_can_be_killed(gateway, after):
-    """It has left its replies unread."""
+def test_a_plain_client_that_could_not_be_handed_over_can_be_killed(cluster, gateway, after):
+    """Its write waits for a frozen cluster."""
     victim = Client(gateway.address)
-    assert victim.ask("CLIENT SETNAME victim") == "+OK"
-    assert victim.ask(f"SETRANGE ballast {2**20 - 1} x") == f":{2**20}"
-    victim.send("GET ballast\r\n" * 20)
-    assert victim.line() == f"${2**20}"
-    assert gateway.start()[0] == 0
-    time.sleep(after)
-    assert Client(gateway.address).ask("CLIENT KILL NAME victim") == ":1"
+    assert victim.ask("CLIENT SETNAME victim") == victim.ask("SET waits 0") == "+OK"
+    with unable_to_commit(cluster):
+        victim.send("INCR waits\r\n")
+        assert gateway.start()[0] == 0
+        time.sleep(after)
+        assert Client(gateway.address).ask("CLIENT KILL NAME victim") == ":1"
     await_end(gateway.pids[0])
+    cluster.wait_settled()
 
 
 def test_an_old_process_that_freezes_before_it_has_handed_over_lets_no_write_run_twice(gateway):
