@@ -16,7 +16,7 @@
 
 At first a stop of the gateway then fenced every idle writer on another machine, as it took their slots before they were dropped (MG3, which the next tester found). `AStopFindsNothingToFence*` covers that.
 
-**Set aside.** Asking whether the reply was acknowledged before the reset. Jedis closes before its kernel's delayed acknowledgement leaves, so it would look like the firewall. That is reasoned, and was not run.
+**Set aside.** Asking whether the reply was acknowledged before the reset. Jedis closes before its kernel's delayed acknowledgement leaves, so it would look like the firewall. We tried it with bare sockets that close as Jedis is said to: from the second call on, 0 of 150 replies that had been read were acknowledged. A first call's always was, read or not. Jedis itself was not run.
 
 **Cost.** Jedis before 5 gives no name, so closing it without `quit` just after a write fences those slots. So does a reset, for the last slots of an idle connection from another machine.
 

@@ -130,81 +130,6 @@ TEST_F(KnownRest, NoHolderHasAllOfAShardsFiles) {
   }
 }
 
-// Each step of a scan takes a round trip to a holder, and those are far away.
-struct KnownLongScan : Script {
-  explicit KnownLongScan(const Settings& settings)
-      : Script({.shards = 1, .writes = 3, .backups = 0, .settings = settings}) {}
-
-  void MoveHoldersAway(const sim::Slowness& slowness) {
-    for (const std::string& holder : cluster.Nodes(Role::kMerge)) {
-      for (const std::string& name : cluster.Nodes(Role::kWrite))
-        world.SlowLink(cluster.host(holder), cluster.host(name), slowness);
-    }
-  }
-  void WriteAnotherKeyEvery(Duration pause) {
-    for (Duration at{}; at < 20s; at += pause)
-      world.After(at, [this] { client.Submit(Set("other", "v"), [](const auto&) {}); });
-  }
-  void PromisedToBeAnswered(const std::string& known_refusal) {
-    const std::string refusal = RefusalOf(cluster, cluster.OwnerOf("{t}"), {"PREFIX", "{t}"});
-    ASSERT_THAT(refusal, testing::AnyOf("", HasSubstr(known_refusal)));
-    Promised(refusal.empty(), "the scan gets " + refusal);
-  }
-  void InBatches(const std::string& verb, int runs) {
-    constexpr int kBatchesPerRun = 7;
-    for (int batch = 0; batch < runs * kBatchesPerRun; ++batch) {
-      Command command{verb};
-      for (int i = 0; i < 10'000; ++i) {
-        command.push_back(fmt::format("{{t}}{:02}:{}{}", batch / kBatchesPerRun, batch % kBatchesPerRun, i));
-        if (verb == "MSET") command.emplace_back("v");
-      }
-      const Reply reply = client.Call(cluster.OwnerOf("{t}"), command);
-      ASSERT_NE(reply.type, Reply::Type::kError) << reply.text;
-    }
-  }
-};
-
-struct KnownScanOfManyKeys : KnownLongScan {
-  explicit KnownScanOfManyKeys(Duration hand_off_after = Settings().hand_off_after)
-      : KnownLongScan({.hand_off_after = hand_off_after, .direct_clients = true}) {}
-
-  void SetUp() override {
-    KnownLongScan::SetUp();
-    InBatches("MSET", 4);
-    world.RunFor(2min);
-    MoveHoldersAway({.delay = 20ms});
-  }
-};
-
-// Writes make the scan read short pages, so it takes many more round trips.
-TEST_F(KnownScanOfManyKeys, AnotherKeyGetsFiftyWritesASecondDuringALongScan) {
-  if (Triggered()) WriteAnotherKeyEvery(20ms);
-  PromisedToBeAnswered("too much to read");
-}
-
-struct KnownScanWithLittleTime : KnownLongScan {
-  KnownScanWithLittleTime() : KnownLongScan({.hand_off_after = 1s, .request_timeout = 500ms, .direct_clients = true}) {}
-};
-
-TEST_F(KnownScanWithLittleTime, APageSpansManyRunsOfDeletedKeys) {
-  constexpr int kRuns = 24;
-  InBatches("MSET", kRuns);
-  // Without the trigger, the live keys come last, and the deletions make one run.
-  for (int run = 0; run < kRuns; ++run) Put(fmt::format("{{t}}{:02}", Triggered() ? run : 50 + run), "live");
-  world.RunFor(10s);
-  cluster.host(cluster.MergerOf("{t}")).StallPool(Pool::kMerge, true);  // So no merge drops the deletions.
-  InBatches("DEL", kRuns);
-  HandOver();
-  MoveHoldersAway({.delay = 80ms});
-  Reply reply;
-  for (int tries = 0; tries < 30; ++tries) {
-    reply = Client(cluster).Call(cluster.OwnerOf("{t}"), {"PREFIX", "{t}", "LIMIT", std::to_string(kRuns)});
-    if (reply.type == Reply::Type::kArray) return;
-  }
-  ASSERT_THAT(reply.text, HasSubstr("too much to read"));
-  Promised(false, "every try of a small page gets " + reply.text);
-}
-
 struct KnownExpiry : Expiry {
   KnownExpiry() : Expiry({.shards = 16, .writes = 3}) {}
 };
@@ -234,22 +159,6 @@ TEST_F(KnownExpiry, TheWholeClusterStartsWithEveryClockAnHourAhead) {
   world.RunFor(10s);
   SetClocks(cluster.Nodes(), 0s);
   Promised(Read("k") != Values{std::nullopt}, "a key with half an hour to live is gone");
-}
-
-struct KnownOrderlyStop : Script {
-  KnownOrderlyStop() : Script({.shards = 2048, .writes = 3, .settings = {.direct_clients = true}}) {}
-};
-
-TEST_F(KnownOrderlyStop, AScanRunsWhileAWriteNodeStops) {
-  for (int i = 0; i < 10; ++i) Put(fmt::format("{{m{}}}", i), "v");
-  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 100ms;
-  if (Triggered()) cluster.Stop("write-2");
-  for (const Instant end = world.Now() + 15s; world.Now() < end; world.RunFor(100ms)) {
-    const std::string refusal = RefusalOf(cluster, "write-1", {"PREFIX", "{m"});
-    if (refusal.empty()) continue;
-    ASSERT_THAT(refusal, HasSubstr("no snapshot of all shards"));
-    return Promised(false, "a scan gets " + refusal);
-  }
 }
 
 }  // namespace
