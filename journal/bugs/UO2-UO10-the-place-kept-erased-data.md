@@ -36,4 +36,4 @@ The last snapshot from before version 4 still leaves its data, since that cluste
 
 ## Tests
 
-`Snapshots.ADeletedOneLeavesNothing*`, `Snapshots.WithNoneTheLogExpiresThoughShardsAreIdle`. For the last bases: `Snapshots.TheOnlyOneLeavesNothing*`, `Snapshots.TheLatestOneLeavesNothing*`, `Snapshots.TheDeletionOfTheOnlyOne*`, `Snapshots.OneThatIsTakenWhileTheLastIsDeleted*`.
+`Snapshots.ADeletedOneLeavesNothing*`, `Snapshots.WithNoneTheLogExpiresThoughShardsAreIdle`. For the last bases: `Snapshots.TheOnlyOneLeavesNothing*`, `Snapshots.TheLatestOneLeavesNothing*`, `Snapshots.TheDeletionOfTheOnlyOne*`, `Snapshots.OneThatIsTakenWhileTheLastIsDeleted*`. In the simulator a deletion is one step, so we also raced twelve with `snapshot create` on real processes. Every new snapshot was whole.

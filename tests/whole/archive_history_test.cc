@@ -4,6 +4,7 @@
 #include "base/calendar.h"
 #include "control/admin/archive_messages.h"
 #include "control/admin/purger.h"
+#include "node/prepare_image.h"
 #include "whole/harness/archive_script.h"
 #include "whole/harness/salvage_script.h"
 
@@ -147,6 +148,27 @@ TEST_F(ArchiveHistory, AClusterThatWentBackToAColdCopyWritesNothingMoreThereAndS
   ArchiveOperator other(cluster, "/other");
   ASSERT_TRUE(Succeeded(other.Start()));
   EXPECT_EQ(ValueIn(other.Export(std::nullopt)), "kept");
+}
+
+TEST_F(ArchiveHistory, EachOfTwoReturnsToTheSameImagesBeginsAChainOfItsOwn) {
+  ASSERT_TRUE(Succeeded(archive.Start()));
+  const ColdCopy copy = StopAndCopy();
+  StartFrom(copy);
+  PutAll("abandoned");
+  for (const char* value : {"first", "second"}) {
+    ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+    CutPowerOf(cluster.Nodes());
+    for (const std::string& name : cluster.Nodes()) {
+      cluster.host(name).drive().Restore(copy.disks.at(name));
+      ASSERT_TRUE(Succeeded(PrepareImage(cluster.host(name).Boot().disk())));
+    }
+    StartAll(cluster.Nodes());
+    SalvageOnceStuck();
+    PutAll(value);
+    ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+    EXPECT_EQ(Latest(), value);
+    EXPECT_EQ(archive.Verify(), "");
+  }
 }
 
 TEST_F(ArchiveHistory, TwoHistoriesInOneChainAreNamedAlsoInTheFormatOfTheLastRelease) {

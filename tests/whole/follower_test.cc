@@ -134,6 +134,21 @@ TEST_P(RestoreInto, AFollowerLoadsShardsAgainAfterAHoleInTheArchive) {
   ExpectSwitch();
 }
 
+TEST_F(Restore, AFollowerThatRestartsWhileBackupsStandInForEachOtherMissesNoWrite) {
+  Archive();
+  std::optional<Tool> follower;
+  ASSERT_TRUE(Succeeded(follower.emplace(target).Restore(Following()).AwaitOutput("Following")));
+  for (const char* name : {"backup-1", "backup-2"}) source.host(name).CutOffPlaces(true);
+  world.RunFor(40s);  // The log outgrows its hold.
+  for (const char* name : {"backup-2", "backup-1"}) {
+    source.host(name).CutOffPlaces(false);
+    for (int restarts = 0; restarts < 3; ++restarts, world.RunFor(4s)) follower.emplace(target).Restore(Following());
+  }
+  Present();
+  ASSERT_GT(source.world().counter("archive.breaks"), 0);
+  ExpectSwitch();
+}
+
 TEST_F(Restore, NoScanOnBackupsShowsAShardThatIsBeingLoadedAgain) {
   diary.Stop();
   for (ShardId shard = 0; shard < 4; ++shard)

@@ -155,20 +155,23 @@ void BackupShard::ReadAt(LogIndex position, Query query, AnswerCallback done) {
   reads_.Add({std::move(query), node_.runtime.Now() + kPatience, position, true}, std::move(done));
 }
 
+template <class T>
+Callback<Result<T>> BackupShard::UnlessLoading(Callback<Result<T>> done) {
+  if (!may_load_) return done;
+  return life_.Bind([this, round = round_, done = std::move(done)](Result<T> result) mutable {
+    done(filling_ || round != round_ ? Fail(Moved()) : std::move(result));
+  });
+}
+
 void BackupShard::Pin(LogIndex position, Query query, SnapshotCallback done) {
   if (!readable_ || !whole()) return done(Fail(Moved()));
   node_.runtime.Count("backup.pinned_for_scan");
-  top_->Pin(position, std::move(query), node_.runtime.Now() + kPatience, std::move(done));
+  top_->Pin(position, std::move(query), node_.runtime.Now() + kPatience, UnlessLoading(std::move(done)));
 }
 
 bool BackupShard::Fetch(const ReadQueue::Read& read, AnswerCallback done) {
   if (!read.position) return false;
-  if (may_load_) {
-    done = life_.Bind([this, round = round_, done = std::move(done)](Result<Answer> answer) mutable {
-      done(filling_ || round != round_ ? Fail(Moved()) : std::move(answer));
-    });
-  }
-  top_->Read(*read.position, read.query, read.deadline, std::move(done));
+  top_->Read(*read.position, read.query, read.deadline, UnlessLoading(std::move(done)));
   return true;
 }
 

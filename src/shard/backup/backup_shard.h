@@ -69,6 +69,9 @@ class BackupShard final : ReadQueue::Host {
   ReadBatcher* BatcherFor(const ReadMode& mode);
   void StartTop();
   void NoteManifest(const Manifest& manifest);
+  // Makes `done` redirect if a restore is filling the shard by then, or has changed it meanwhile.
+  template <class T>
+  Callback<Result<T>> UnlessLoading(Callback<Result<T>> done);
   void ReplayIfStillSkipped();
   void YieldRoom();
   std::optional<LogIndex> Covered() const { return holder_.Covered(shard_, descent_); }
