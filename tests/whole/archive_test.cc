@@ -248,15 +248,27 @@ class ArchiveOutageWithAPurge : public Archive {
     ASSERT_TRUE(archive.Start() && archive.AwaitPresent());
     cluster.host("backup-1").CutOffPlaces(true);
     // More than a backup keeps in its memory, and far less than a node holds for the archive.
-    for (int i = 0; i < 20; ++i, world.RunFor(1s)) Put("k", Noise(10 * kKiB));
+    for (int i = 0; i < 20; ++i, world.RunFor(1s)) Put("k", erased + Noise(10 * kKiB));
+    Put("k", "v");
     cluster.admin().Follow(
         control::Purge{1}, [this](const std::string& text) { progress = text; },
         [this](const Result<std::string>& outcome) { purged = outcome.has_value(); });
     world.RunFor(1min);
     EXPECT_FALSE(purged);
     EXPECT_THAT(progress, HasSubstr("archive stop"));
+    EXPECT_THAT(FilesWithErased(), testing::Not(IsEmpty()));
+  }
+  std::vector<std::string> FilesWithErased() {
+    std::vector<std::string> paths;
+    for (const std::string& name : cluster.Nodes()) {
+      for (const auto& [path, content] : cluster.host(name).drive().Save().files) {
+        if (content.find(erased) != std::string::npos) paths.push_back(path);
+      }
+    }
+    return paths;
   }
 
+  const std::string erased = Noise(24);
   std::string progress;
   bool purged = false;
 };
@@ -264,6 +276,7 @@ class ArchiveOutageWithAPurge : public Archive {
 TEST_F(ArchiveOutageWithAPurge, LeavesNoHole) {
   cluster.host("backup-1").CutOffPlaces(false);
   EXPECT_TRUE(world.RunUntil([this] { return purged; }, 30s));
+  EXPECT_THAT(FilesWithErased(), IsEmpty());
   ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
   EXPECT_THAT(archive.Times(), SizeIs(1));
 }
@@ -271,6 +284,7 @@ TEST_F(ArchiveOutageWithAPurge, LeavesNoHole) {
 TEST_F(ArchiveOutageWithAPurge, HoldsThatUpOnlyUntilTheArchiveIsStopped) {
   ASSERT_TRUE(Succeeded(archive.Stop()));
   EXPECT_TRUE(world.RunUntil([this] { return purged; }, 5s));
+  EXPECT_THAT(FilesWithErased(), IsEmpty());
 }
 
 TEST_F(Archive, AfterASalvageItHasThePastAsItWasAndThePresentAsItIs) {
