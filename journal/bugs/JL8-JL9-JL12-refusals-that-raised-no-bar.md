@@ -8,6 +8,8 @@
 
 **JL12.** For the same reason, each round trip answered one write of a lane and sent all the others again: 4,000 took 14 s.
 
-**Cost.** A connection's writes to a slot are refused for 250 ms after its last such refusal, though the cluster has opened.
+At first that bar also lingered for 250 ms, so a write just after a promotion was refused, though its client had read all. `tests/ops/test_restore.py` caught that.
+
+**Cost.** A client that writes to a closed cluster with no pause at all is now and then told that a write was left out.
 
 **Tests.** `GatewayBars.NoWritePassesOneThatWasDropped*`, `test_no_write_passes_one_that_a_demoted_cluster_refused`.

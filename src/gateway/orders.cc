@@ -535,7 +535,7 @@ void Orders::GiveUp(Slot slot, Lane& lane, const Bytes& error) {
     if (order.in_doubt && order.guarded) written_.Add(slot);
     Finish(order, order.in_doubt ? ErrorReply(kLost) : error);
   }
-  if (!abandoned_) on_given_up(slot, error);
+  if (!abandoned_) on_given_up(slot, error, spares_reads);
   Settle(slot, lane);
 }
 

@@ -82,8 +82,9 @@ class Orders {
   bool OnlyAsks();
   // The client is gone. What has not been sent never will be.
   void Abandon();
-  // Runs when an order fails that later writes of its slot should not pass. Gets the slot and the error.
-  Callback<Slot, const Bytes&> on_given_up;
+  // Runs when an order fails that later writes of its slot should not pass. Gets the slot, the error, and whether
+  // the cluster is closed to writes.
+  Callback<Slot, const Bytes&, bool> on_given_up;
 
   // `body` lies in `input`. Returns false if no such order is under way on the link.
   bool OnReply(Link& link, const link::Header& header, std::string_view body, const Bytes& input);
