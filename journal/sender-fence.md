@@ -46,3 +46,5 @@ Now the fence's time only stands still while a call waits, and begins anew when 
 
 The checker demands that too. It also allows "left out" only after half a second of refusals with no success between, and only until the gateway must know that the last was read. No fault test on real processes allows it.
 `GatewayLosesAConnection.SlowCalls*` and `Checker.*` hold these.
+
+Two seeds in about 3,000 then broke the rule for fences. In the one that we traced, connections had ended after `-CLUSTERDOWN`, which makes the client ask for the map. Histories don't record that request, so the checker now counts such a connection as lost.
