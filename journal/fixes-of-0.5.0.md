@@ -30,10 +30,34 @@ So a fix that nobody else has tried should not be trusted. The fixes of those la
 
 ## Leads
 
-- An older case that restarts the nodes of 16,384 shards failed once on an overloaded machine, with 15 of 64 sampled shards taking no write. No rerun finished; on that machine 0.4.0 did not even start. It needs a quiet one.
-- Under such load, a new cluster's `local up` once asked for `confirm-nodes`.
-- `Pacing.ClientsThatWait*` fails on 5 to 10% of draws. About one gateway seed in 800 gets the `-UNCERTAIN` of a third owner, which the checker does not allow.
-- `BackupShard::Pin` does not check whether a standby is being loaded again.
-- `Restoration::switched` stays set, so a second `promote` may report success after the source was forced open.
-- `Series::Put` may allocate for every record since an old one that a salvage takes back.
-- Seed 615 can no longer be replayed. `TimeSeeds` now judges deadlines by the true time.
+A model compared the testers' lists with the code and the journal at 230f1477, and ran nothing. These have no fix, no proof that none exists, and no expected failure. The worst come first in each list.
+
+Seen, or plain from the code:
+
+- The runbook's way back from `--wal-dir` empties that folder, and so deletes its `set-aside/`.
+- A user with `+@all -scan` can list every key with `EXPORTFROM`. Whoever has the cluster's secret can [join a node, or speak as a controller](bugs/R48-R49-R50-a-deployment-open-to-its-network.md).
+- Beside a program that keeps filling its disk, a node failed 10 of 12 starts (ML2). It may borrow the same two spent pieces of its reserve each time.
+- A restart of the nodes of 16,384 shards failed once on an overloaded machine, with 15 of 64 sampled shards taking no write. No rerun finished; on that machine 0.4.0 did not even start. It needs a quiet one.
+- A busy heir's proposal can be replaced though its epoch has opened, so `BusyHeir.*` fails 2 of 110 draws.
+- A cluster that is restored from a source with fast clocks [refuses short expiries](bugs/V13-keys-expired-late-after-fast-clocks.md) under a healthy status (MT5).
+- Two gateway seeds broke the checker's rule for fences, and only one was [traced](sender-fence.md).
+- At a node, `INFO keyspace` gives a user with no keys an empty reply, and not `-NOPERM`. An inline word such as `{"a":1}` closes the connection.
+- Each seen once: a surge of 1,500 deep pipelines collapsed with no fault, two large writes lost their receipts within 25 s, and status never became healthy in an upgrade of a thousand shards. Purges under load often took over 15 s, and nobody waited for their end.
+
+Left by a fix, as its page says:
+
+- A repeat can run twice beside a [frozen](bugs/JL4-JL5-a-frozen-process-let-repeats-run.md) or [unrelated](bugs/JL10-a-repeat-outran-another-processs-fence.md) old process of a gateway, and a [full table](bugs/JL6-JL7-JL13-the-table-of-fences.md) forgets a lost watch.
+- A second of the archive can lack a [renewed key](bugs/JO5-a-renewed-key-expired-in-the-archive.md) if its owner pauses. An [import](bugs/JO1-an-import-sent-acknowledged-rows-again.md) sends an uncertain row again.
+- A [slewed clock](bugs/UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) is not corrected with fewer than two other machines in reach.
+- Shards still wait in the rests of [H5](bugs/H5-a-cut-off-leader-keeps-its-lease.md), of [tiny disks](bugs/tiny-disks-the-reserve-was-too-small-for-the-seals.md), and perhaps of [O63](bugs/O63-a-salvage-waited-on-one-broken-link.md).
+- Scans across shards, receipts and arriving files ignore a [container's limit](bugs/memory-limit-huge-requests-passed-a-small-container.md).
+
+From reading, with no record of a try:
+
+- `BestStandIn` gives up all of a holder's earlier runs if one of their files is damaged. `Salvager::Advance` may salvage a shard whose node has just returned.
+- `MarkBook::Save` and `SavedNumber::Save` borrow no room, so a full disk leaves marks and the saved time stale.
+- `Positions::Forget` and `Confirm` compare the cached times of different threads, so a local read may miss what a scan has shown.
+- `AwaitArrivals` drops the connections in transit if descriptors run out in a reload.
+- `DBSIZE` at a node may leave out a shard that arrives during the count.
+- A watched transaction with a large reply is sent twice, and may abort needlessly.
+- The packaged units share one config file, so a `wal_dir` in it goes to every node of the machine.

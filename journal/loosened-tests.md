@@ -14,14 +14,14 @@ and where it could, ran the old form on today's code. "Draws" are values of `TER
 | cfb1f778 | At most 10 peers on average, not 7 | Fails, at 8.25 and 8.86 | Weaker, as the stated price of spreading copies. It hides no bug, and the bound of 14 on any one node stayed |
 | a752a20b | 300 s, not 60, for a pipeline's head | Not run | As strict. The wait is for the library's own work, before any fault |
 | 1b97580b | At least 10 scans beside writes, not 20 | | Overtaken: the test now demands 300 |
-| a3141bc3 | 2 ms of delay in `Namesake.*` and for a twin | Fail 21 of 40, and 1 of 100 | **Hides F1.** Both orders are now expected failures, and the delayed tests stay for the roster's verdict |
-| ea7c2508 | `hand_off_after` of 250 ms, not 5 s, with 4,096 shards | Not run | As strict about memory, but **hides V12,** which now has an expected failure at the default 30 s and 1,024 shards |
+| a3141bc3 | 2 ms of delay in `Namesake.*` and for a twin | Fail 21 of 40, and 1 of 100 | It hid [F1](bugs/F1-a-far-folder-never-gets-to-claim-its-name.md), which is fixed. **Put back** |
+| ea7c2508 | `hand_off_after` of 250 ms, not 5 s, with 4,096 shards | Not run | As strict about memory, but it hid [V12](bugs/V12-hand-offs-came-late-with-many-shards.md), which is fixed. **Put back** in `test_thousands_of_shards` |
 | ad08d329 | Three fault tests cut a dead backup's wait short | The plain case, run once on real processes, had all its copies after 596 s | The old tests asserted the time from before V4, an accepted cost. Ten minutes are too long for CI, so `LongReboot.TheWaitEndsAfterTenMinutes` keeps the plain case |
 | 4aff83d9 | Status may become healthy beside a silent gateway | Not run | As strict about gateways since 535f674c, which checks at once that no reason names one. The one failure was never explained |
-| ec8ac434, 84cfc94e | The seeds' operator finishes a refused drain | | **Hides the rest of R60,** which now has an expected failure |
+| ec8ac434, 84cfc94e | The seeds' operator finishes a refused drain | | It hid the rest of R60, which is [fixed](bugs/OP8-R60-O5-one-rule-for-drain-orders.md), and held by `DrainOrder.*` |
 | cb8c24db | The audit excuses older placements in one zone | Not run | The old audit was wrong. Only epochs seen while the removal was still refused are excused, and the last look at the disks excuses nothing |
 | ca81229e | The audits wait for the absent node | | Health can't be demanded, as its shards now wait for it. **The audit of status is back** while it is away. It passed in 500 seeds, of which 38 have that fault |
-| 977ebce7 | The seeds' operator deletes `set-aside/` | Without that, 2 of 500 seeds fail, both after a salvage | **Hides X42,** which now has an expected failure. The operator may delete only in a run with a salvage, and the audit then goes on where it used to give up. The reviewer wrote that rule, so it still needs another reader |
+| 977ebce7 | The seeds' operator deletes `set-aside/` | Without that, 2 of 500 seeds fail, both after a salvage | It hid [X42](bugs/X42-a-plain-salvage-sets-files-aside.md), which has since been fixed. The operator may delete only in a run with a salvage, and the audit then goes on where it used to give up. The reviewer wrote that rule, so it still needs another reader |
 | 4928a3ac, 00f46778 | go-redis may get an error after its timeout | | The keys in every shard are stricter. The error is the accepted cost of fences; see below |
 
 ## Changes for 0.5.0
@@ -66,11 +66,26 @@ Six models that had written none of them read these. We then mended what they fo
 
 | Test | What is lost |
 |---|---|
-| `LEFTOUT` in the checker | Every fault test allows it, and one earlier refusal on the connection and slot excuses it for good |
-| `FENCED` in the checker, and go-redis's crowd | The excuse is now 11 s, but any call of 0.4 s renews it, with no cap |
-| AR4's hasty restarts | The debt limit is 32 MiB and not 16, at which 4 of 6 seeds passed the quarter that the archive may hold |
-| TO4 | Simulated tests replace those of real processes |
-| X31 | Two older tests of a hung log now use records of 600 KiB |
-| V8 | Starts may fail for ten minutes, where the expected failure demanded that the first succeed |
+| `LEFTOUT` and `FENCED` in the checker | One refusal excused the first for good, and any slow call renewed the second. Both are [tightened](sender-fence.md). A connection that ends on `-CLUSTERDOWN` has since come to excuse a fence |
+| go-redis's crowd | The excuse is 11 s, but any call of 0.4 s renews it, with no cap. The gateway's fence no longer does that |
+| AR4's hasty restarts | They run at 16 MiB again, as well as at 32. A hole passes only if a node's log outgrew its hold and status shows it, as in 7 of 30 draws |
+| TO4 | **Put back:** `test_purge.py` runs it on real processes |
+| X31 | Two older tests of a hung log use records of 600 KiB. The case on real processes is back, in `test_hung_log.py` |
+| V8 | Starts may fail for ten minutes, where the expected failure demanded that the first succeed. [T3](bugs/T3-an-outage-of-part-of-a-disk-passed-for-bad-sectors.md) says why that wait has no fix |
 | `Pacing.*` | One test keeps its larger memtables |
-| UL8's expected failure | It showed the bug in 0 of 5 runs |
+| UL8's expected failure | It stopped too early to show the bug, which is [fixed](bugs/UL8-scans-in-a-surge-swell-write-nodes.md). A unit test holds one of the fix's two halves |
+
+## The last changes for 0.5.0
+
+Their authors listed these, and **no second reader has confirmed them.**
+
+| Tests | Change |
+|---|---|
+| `Flow.AMergeKeepsToItsNodesPace`, `Top.AFullDiskLosesNothing*`, `GatewayOrder.ABarLasts*` | They wait 10, 1 and 1 ms more |
+| `Watch.ALocalReadBehindIt*`, `LargeValues.ArePulledByABackup*`, `RestoreInto.AStandbyThatLosesThePlace*`, `ArchiveHistory.AChainThatGoesOn*`, `GatewayBars.ARestartDrops*`, `Leadership.RecordOfAnUnknownVersion*` | Their setups changed |
+| `Deadline.OfAWriteThatWaitsForANewOwner*`, `Expiry.AKeyThatWasSeenExpiredStaysGone*` | They use longer spans, as short ones are now refused |
+| `test_a_client_that_reads_its_replies_is_not_fenced[reset]` | Its client names itself as Jedis |
+| `Promotion.AFollowerThatStartsLongAfter*` | It no longer promotes twice |
+| `JudgeOutage` in `fleet_run.cc` | It expects no service from a shard whose files no running node has whole |
+| `PurgeUnderFaults`, `PurgeAfterARemoval.*` and two of `Purge.*` | They allow or demand the failure of [FK1](bugs/FK1-a-purge-forgot-a-removed-node.md) |
+| `Promotion.AStandbyWhoseOwnFenceWasOverruledCannotRelyOnItAgain`, `Purge.DoesNotWaitForABrokenArchive`, `ThirdOwner.*`, `LogEnd.ATrimmedRecordIsTakenBackOnlyIf*` | They demanded what a fix has changed, and are replaced |
