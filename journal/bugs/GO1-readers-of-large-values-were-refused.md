@@ -20,8 +20,19 @@ reply at a time, and only once it has taken the last. A reply that does not fit 
 
 **Not chosen.** Keeping half of the memory for each client's next reply. Two clients that read nothing would then have ended all pipelining on their thread.
 
-**What is left.** A request that finds no memory is still refused at once, since waiting with half of it read could deadlock. The process peaked at 1.95 GB in the last row, under its `--memory` of 2 GiB
-only because no requests were held. A reply that is partly sent counts for less than its buffer, which may be part of the cause.
-With requests held too, it reached 695 MiB under `--memory=512MiB`. No fix was tried, and `tests/known/test_gateway.py` shows it.
+**What is left.** A request that finds no memory is still refused at once, since waiting with half of it read could deadlock.
 
-**Tests.** `GatewayCrowd.*` and `GatewayWaits.ANodesLackOfMemoryForAReplyIsAPause`.
+## It passed its `--memory`
+
+With huge requests and replies both held, a gateway grew by 658 MiB under `--memory=512MiB`. We also tried 400 clients that each asked for 1 to 16 MB, read nothing and left. These are single runs, and each row adds to the one above.
+
+| Change | Held, MiB | Coming and going |
+|---|---|---|
+| None | 658 | 850 |
+| The part of a reply that has been sent counts until its buffer is free | 619 | 709 |
+| No memory is made ready for copies of a long message. A stream's default is an owner's three copies, and a gateway makes none | 491 | 557 |
+| 64 MiB and a sixteenth are left for the heap's free pages and rounding | 399 | 451 |
+
+Our guess had been the first of these, which was the smallest in the test. The last takes at most half of what lies beyond 32 MiB for each thread, so the largest values fit as before, and a gateway that small has less slack. By default, requests and replies now have 928 MiB each.
+
+**Tests.** `test_a_gateway_keeps_to_its_memory_with_the_largest_requests_and_replies`, `GatewayCrowd.*` and `GatewayWaits.ANodesLackOfMemoryForAReplyIsAPause`.

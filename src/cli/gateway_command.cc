@@ -84,9 +84,16 @@ Result<Task> GoToBackground() {
   _exit(std::max(WIFEXITED(status) ? WEXITSTATUS(status) : 0, EXIT_FAILURE));
 }
 
+// What --memory must leave for the heap's free pages and rounding. The largest values come first.
+uint64_t HeapSlack(const gateway::Options& options) {
+  const uint64_t spare = options.memory_bytes - std::min(options.memory_bytes, 2 * kMaxValueBytes * options.threads);
+  return std::min(64 * kMiB + options.memory_bytes / 16, spare / 2);
+}
+
 Result<> RunGateway(const GatewayFlags& flags) {
-  const auto options = Complete(flags);
+  auto options = Complete(flags);
   if (!options) return Fail(options.error());
+  options->gateway.memory_bytes -= HeapSlack(options->gateway);
   auto serving = flags.background ? GoToBackground() : Result<Task>([] {});
   if (!serving) return Fail(serving.error());
   return RunGatewayProcess(*options, std::move(*serving));

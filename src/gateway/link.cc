@@ -21,6 +21,7 @@ Link::Link(Context& context, Plan plan, Task changed)
       changed_(std::move(changed)),
       stream_(context.runtime.network().Connect(plan_.address)) {
   output_.emplace(context, *stream_);
+  stream_->ExpectCopies(0);
   stream_->SetHandler(this);
   stream_->Write(link::GreetingText(plan_.greeting));
 }

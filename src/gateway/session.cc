@@ -25,6 +25,7 @@ Session::Session(Context& context, SessionId id, Accounts& accounts, LocalComman
       trusted_at_(context.now),
       progress_at_(context.now) {
   ++context_.shared.connections;
+  stream_->ExpectCopies(0);
   stream_->SetHandler(this);
 }
 
@@ -34,6 +35,7 @@ std::unique_ptr<Stream> Session::Detach(Trail::End end) {
   queue_.Clear();
   input_.Clear();
   output_.Clear();
+  pinned_.Clear();
   context_.now = context_.runtime.Now();
   dispatcher_.trail().OnEnd(flow(), end);
   dispatcher_.Abandon();
@@ -272,8 +274,10 @@ void Session::Step(bool news) {
   }
   const size_t queued = stream_->queued_bytes();
   output_.Set(context_.reply_bytes, queued >= kSmallBytes ? queued : 0);
+  const size_t pinned = queued > 0 ? stream_->pinned_bytes() : 0;
+  pinned_.Set(context_.reply_bytes, pinned >= kSmallBytes ? pinned : 0);
   // A stream reports only output that had backed up, so output that matters is looked at again.
-  if (output_.bytes() > 0 || ((closing_ || heir_ != nullptr || dropped_ > 0) && dispatcher_.idle())) {
+  if (output_.bytes() + pinned_.bytes() > 0 || ((closing_ || heir_ != nullptr || dropped_ > 0) && dispatcher_.idle())) {
     context_.switchboard.LookAgain(id_);
   }
   closing_ |= dispatcher_.card().killed() || dispatcher_.client().quit;

@@ -83,6 +83,7 @@ class Session final : StreamHandler {
   uint64_t refused_end_ = 0;  // Of the input that was held behind a refusal at the door.
   resp::Charge input_;
   resp::Charge output_;
+  resp::Charge pinned_;
 
   // A client that can't send the rest of its pipeline never gets to its replies. Until it has taken them all, its
   // commands are only counted, and each gets an error.

@@ -56,7 +56,7 @@ size_t InputBuffer::TakeMemoryWanted() {
     return 0;
   // The allocator rounds a size up by a quarter at most, and a message may turn out to be longer than was expected.
   provided_for_ = expected_ + expected_ / 4;
-  return copies_ * provided_for_;
+  return std::max<size_t>(copies_ * provided_for_, 1);  // Asking for any has the heap trimmed.
 }
 
 void InputBuffer::Received(size_t bytes) {

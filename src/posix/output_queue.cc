@@ -44,7 +44,7 @@ void OutputQueue::SealTail() {
 void OutputQueue::Drop(size_t bytes) {
   size_ -= bytes;
   if (size_ == 0) {
-    first_ = 0;
+    first_ = pinned_bytes_ = 0;
     pieces_.clear();
     if (pieces_.capacity() > kIdlePieces) pieces_.shrink_to_fit();
     usual_tail_ = std::min(tail_.size() + tail_.size() / 4, kLongestTail);
@@ -58,6 +58,7 @@ void OutputQueue::Drop(size_t bytes) {
     const size_t taken = std::min(bytes, piece.size());
     bytes -= taken;
     piece = taken < piece.size() ? piece.Slice(taken) : Bytes();
+    pinned_bytes_ = piece.empty() ? 0 : pinned_bytes_ + taken;
     if (piece.empty()) ++first_;
   }
   if (first_ > pieces_.size() / 2) {

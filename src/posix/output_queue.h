@@ -16,6 +16,7 @@ class OutputQueue {
   void AppendShared(Bytes bytes);
 
   size_t size() const { return size_; }
+  size_t pinned_bytes() const { return pinned_bytes_; }  // The sent part of the first piece.
   bool empty() const { return size_ == 0; }
 
   // The first piece. Requires: !empty().
@@ -32,6 +33,7 @@ class OutputQueue {
   std::string tail_;  // Follows the pieces.
   size_t usual_tail_ = 0;
   size_t size_ = 0;
+  size_t pinned_bytes_ = 0;
 };
 
 }  // namespace tercet::posix

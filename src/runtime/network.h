@@ -52,6 +52,8 @@ class Stream {
   virtual void Write(std::string_view bytes) = 0;
   virtual void WriteShared(Bytes bytes) = 0;
   virtual size_t queued_bytes() const = 0;
+  // What has left of a shared buffer whose rest is queued. It takes memory until all has left.
+  virtual size_t pinned_bytes() const { return 0; }
   // What was written, and the other machine has not acknowledged. It costs a system call.
   virtual size_t undelivered_bytes() const = 0;
   bool delivered() const { return undelivered_bytes() == 0; }

@@ -1,30 +1,11 @@
 """What a gateway still gets wrong."""
 
-import re
 import socket
 import time
-from pathlib import Path
 
 from known.marks import known, promised
 from ops.gateways import SHAPE, Client, by_hand
 from support.cluster import Cluster
-
-
-@known("GO1", seconds=10)
-def test_a_gateway_keeps_to_its_memory_with_the_largest_requests_and_replies(tmp_path):
-    def mebibytes(field):
-        return int(re.search(field + r":\s*(\d+)", Path(f"/proc/{gateway.pids[-1]}/status").read_text())[1]) >> 10
-
-    with Cluster(tmp_path / "cluster", **SHAPE) as cluster, by_hand(cluster) as gateway:
-        assert gateway.start("--memory=512MiB")[0] == 0
-        clients, before = [Client(gateway.address) for _ in range(74)], mebibytes("VmRSS")
-        unfinished = "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$16000000\r\n" + "v" * 16_000_000
-        assert clients[0].ask(unfinished) == "+OK"
-        for number, client in enumerate(clients):
-            client.send(unfinished if number < 14 else "GET k\r\n")
-        time.sleep(4)
-        grown = mebibytes("VmHWM") - before
-        promised(grown <= 512, f"it grew by {grown} MiB with --memory=512MiB")
 
 
 @known("V5", seconds=10)

@@ -1,9 +1,11 @@
 """The gateway as a process: whom it serves, and how."""
 
+import re
 import signal
 import socket
 import sys
 import time
+from pathlib import Path
 
 from ops.gateways import SHAPE, Client, by_hand, on_another_machine, open_to_other_machines, runs, seed
 from support.cluster import Cluster, tercet, wait_until
@@ -77,6 +79,22 @@ def test_a_local_cluster_adds_and_removes_a_gateway_and_restarts_without_refusin
     assert not runs(added) and [node["name"] for node in cluster.nodes("gateway")] == ["gateway-1"]
     assert "gateway" in Client((cluster.node("write-1")["host"], cluster.node("write-1")["port"])).ask("GET k")
     assert "none wrong" in cluster.run("bench", "--meters=100", "--rate=1k", "--duration=1s").stdout
+
+
+def test_a_gateway_keeps_to_its_memory_with_the_largest_requests_and_replies(tmp_path):
+    def mebibytes(field):
+        return int(re.search(field + r":\s*(\d+)", Path(f"/proc/{gateway.pids[-1]}/status").read_text())[1]) >> 10
+
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster, by_hand(cluster) as gateway:
+        assert gateway.start("--memory=512MiB")[0] == 0
+        clients, before = [Client(gateway.address) for _ in range(74)], mebibytes("VmRSS")
+        unfinished = "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$16000000\r\n" + "v" * 16_000_000
+        assert clients[0].ask(unfinished) == "+OK"
+        for number, client in enumerate(clients):
+            client.send(unfinished if number < 14 else "GET k\r\n")
+        time.sleep(4)
+        grown = mebibytes("VmHWM") - before
+        assert grown <= 512
 
 
 def test_it_warns_if_a_thread_has_no_room_for_the_largest_value(gateway):
