@@ -65,6 +65,8 @@ Shifts 101 to 104 of `whole`, `log`, `deep`, `control`, `top` and `scan` had 10 
 | `WrongBootClocks.APauseOfTheOnlyOwner…` | A real hole of 5 s in the archive, when the peers had closed their links to the paused owner. | Not mended here. |
 | `GatewayFaultRun` 43 | A write got `-UNCERTAIN` after 1 s, just as a dead write node was removed. | Not mended here. |
 
+Shifts 105 to 108 failed only `Scan.AFewShardsTell…`, twice. It allowed under 5 surveys in 200 scans, where 2.7 is the mean. It now allows the same share of 2,000, and 20 draws had 17 to 37.
+
 ## A memory bound that held only by luck
 
 `test_requests_at_the_limits_over_deep_values` failed once in CI, with a write node at 410 MiB against the formula's 400. In 40 runs here its peak lay between 283 and 360 MiB. With

@@ -18,6 +18,25 @@ class KnownDisk : public Script {
   void Limit(const std::string& name, uint64_t bytes) { cluster.host(name).drive().faults().capacity_bytes = bytes; }
 };
 
+TEST_F(KnownDisk, KeysAreDeletedWhileAnotherProgramGoesOnFillingAHoldersDisk) {
+  constexpr int kKeys = 2048;
+  for (int i = 0; i < kKeys; ++i) Put(std::to_string(i), Noise(8 * kKiB));
+  HandOver();
+  const auto fill_for_10s = [this] {
+    for (int i = 0; i < 10'000; ++i, world.RunFor(1ms)) Limit("merge-1", cluster.host("merge-1").drive().used_bytes());
+  };
+  fill_for_10s();
+  cluster.host("merge-1").Pause(true);
+  for (int i = 0; i < kKeys; ++i) {
+    if (i % 8 == 0) continue;
+    ASSERT_EQ(client.Insist(Del({std::to_string(i)})).error, "");
+  }
+  cluster.host("merge-1").Pause(false);
+  if (Triggered()) fill_for_10s();
+  world.RunFor(1min);
+  Promised(cluster.Status().value().at("deep_bytes") < 8 * kMiB, "the deleted keys still take their room");
+}
+
 TEST_F(KnownDisk, AKeyExpiresWhileTheOnlyWriteNodeHasNoByteFree) {
   ASSERT_EQ(client.Insist(Expiring(Set("k", "v"), 20s)).error, "");
   if (Triggered()) Limit("write-1", 0);

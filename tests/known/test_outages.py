@@ -19,6 +19,11 @@ def test_a_rebuild_gets_no_sound_link_named_as_slow():
     simulate_with_control("ALostOneIsRebuiltOverThinLinks")
 
 
+@known("TP3", seconds=2, strict=True)
+def test_deleting_frees_a_holder_whose_reserve_another_program_took():
+    simulate_with_control("KeysAreDeletedWhileAnotherProgramGoesOnFillingAHoldersDisk")
+
+
 @known("H26", seconds=1, strict=True)
 def test_an_expired_key_can_be_read_with_no_byte_free():
     simulate_with_control("AKeyExpiresWhileTheOnlyWriteNodeHasNoByteFree")

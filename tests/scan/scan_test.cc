@@ -100,15 +100,15 @@ TEST(Scan, AFewShardsTellHowFarAPageOfUntaggedKeysReaches) {
   const auto key = [](uint64_t number) { return fmt::format("user:{:05}", number); };
   for (int i = 0; i < 5000; ++i) model[key(i)] = cluster.DataOf(key(i))[key(i)] = "v";
   sim::Random& random = cluster.world.random();
-  for (int i = 0; i < 200; ++i) {
+  for (int i = 0; i < 2000; ++i) {
     const uint64_t first = i == 0 ? 0 : random.Below(5000);
     const Query query{.range = KeyRange{key(first), key(first + 1000)},
                       .limit = i == 0 ? 50 : random.OneOf({1U, 50U, 700U, UINT32_MAX}),
                       .reverse = random.OneIn(2)};
     ASSERT_TRUE(Describe(cluster.Scan(query).value()) == Describe(Ask(model, query))) << i;
   }
-  EXPECT_GT(cluster.world.counter("scan.sampled"), 100U);
-  EXPECT_LT(cluster.world.counter("scan.surveyed"), 5U);
+  EXPECT_GT(cluster.world.counter("scan.sampled"), 1000U);
+  EXPECT_LT(cluster.world.counter("scan.surveyed"), 50U);
 }
 
 // Short keys from few letters meet every edge: no tag, an empty one, one after other bytes, and bounds inside a tag.
