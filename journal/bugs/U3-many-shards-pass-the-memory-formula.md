@@ -31,3 +31,8 @@ That is still open, and a test in `tests/known/test_surge.py` is expected to fai
 
 We looked for one part to shrink. With `hand_off_after` back at 5 s the backup held 172 MiB. A profile of 130 MiB on its heap had 23 in the shards' own objects, 21 in what each log joins its epoch with, 17 in mirrors and trees, and 11 in the log's index.
 No part is as large as the excess, and the budgets that it could borrow from come to 20 MiB. Nothing was changed.
+
+**A second try.** Each mirror had room for a merger, which a backup never uses, and each list of waiters was a deque, which takes 600 bytes when empty. With those mended the backup held 169 MiB, against 193 in a run beside it. Both are single runs on a busy machine.
+A new profile gave about 17 KiB for each shard, so the block cache now gives up 18 KiB for each, and not 12. That does nothing for a cache of 4 MiB.
+
+No trimming can make the formula hold. It has no term for shards, there may be 16,384, and their logs, tops and manifests can't be dropped as a cache can. A node would have to refuse a small `cache_bytes` once it learns the number of shards, and that would stop clusters that work today.

@@ -13,4 +13,6 @@ One shared pool would use the memory better, but each user would then have to be
 
 **Cost.** Containers under 3.6 GiB pipeline less, and those under about 900 MiB refuse the largest requests.
 
-**What is left.** Scans across shards, receipts and arriving files keep their fixed limits.
+**Scans across shards, receipts and arriving files** had kept their fixed limits. Sixteen scans of values of 15 MiB took the write node to 543 MiB. They now shrink by the same factor.
+Shrinking the scans' bytes was not enough (435 MiB became 349 in a like run), since each running scan may fetch one value of any size. So fewer run at once, and the node peaks at 121 MiB. One scan alone may gather as much as before.
+The smallest containers run one such scan at a time. Test: `test_scans_of_huge_values_across_shards_keep_to_the_limit`. The limits of receipts and arriving files have no test of their own.

@@ -10,7 +10,7 @@ namespace tercet {
 // allowance, it comes out of the block cache.
 inline void ChargeBookkeeping(NodeContext& node, RoleService& role, uint64_t shards) {
   constexpr uint64_t kAllowedBytes = 16 * kMiB;
-  constexpr uint64_t kBytesPerShard = 12 * kKiB;  // From heap profiles of a backup, which keeps the most.
+  constexpr uint64_t kBytesPerShard = 18 * kKiB;  // From heap profiles of a backup, which keeps the most.
   const uint64_t bytes = shards * kBytesPerShard + (role.holder() != nullptr ? role.holder()->memory_bytes() : 0);
   node.cache->Lend(bytes - std::min(bytes, kAllowedBytes));
 }

@@ -384,7 +384,8 @@ void Gathering::OnFetched(Result<Answer> step) {
   shared_.page_bytes += page_->bytes() - before;
   if (!added) return Finish(Fail(added.error()));
   if (!more) return OnCheckedOrFetched();
-  if (shared_.page_bytes > kMostPageBytes && page_->bytes() > kStepBytes) {
+  if (shared_.page_bytes > std::max(shared_.runtime.Fitted(kMostPageBytes), page_->bytes()) &&
+      page_->bytes() > kStepBytes) {
     shared_.runtime.Count("scan.refused");
     return Finish(Fail(Code::kOverloaded, "this node is gathering too many large scans"));
   }

@@ -112,7 +112,7 @@ void Merge::PutBack(Input& input) {
 }
 
 void Merge::Ask(Input& input, uint64_t wish, bool leads) {
-  const uint64_t room = kNodeBytes - std::min(node_bytes_, kNodeBytes);
+  const uint64_t room = std::max(runtime_.Fitted(kNodeBytes), node_bytes_) - node_bytes_;
   const uint64_t bytes = runtime_.Chaos("scan.tiny_step") ? kLeastBytes : std::max(std::min(wish, room), kLeastBytes);
   Charge(input.bytes, bytes);
   input.asked = true;

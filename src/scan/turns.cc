@@ -30,7 +30,8 @@ Turns::Turn Turns::Await(Task begin) {
 }
 
 void Turns::Grant() {
-  while (!waiting_.empty() && running_ < std::min(width_, kMostRunning) && runtime_.Now() >= paused_until_) {
+  const size_t most = std::max<size_t>(runtime_.Fitted(kMostRunning), 1);
+  while (!waiting_.empty() && running_ < std::min(width_, most) && runtime_.Now() >= paused_until_) {
     const std::shared_ptr<Place> place = waiting_.front().lock();
     waiting_.pop_front();
     if (!place) continue;

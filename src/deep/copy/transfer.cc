@@ -132,7 +132,7 @@ void Transfer::RequestChunks() {
     uint64_t size = FetchChunk::kMaxBytes;
     if (!live_) size = std::clamp(rate / kHistoryChunksPerSecond, kLeastChunkBytes, size);
     if (parts_.runtime.Chaos("deep.small_chunk")) size = kLeastChunkBytes;
-    if (requested_ - written_ >= kChunksInFlight * size) return;
+    if (requested_ - written_ >= parts_.runtime.Fitted(kChunksInFlight * size)) return;
     if (!live_) size = std::min(size, std::max(kLeastChunkBytes, parts_.window.bytes() / kChunksPerWindow));
     size = std::min(size, pull_until_ - requested_);
     const uint64_t offset = std::exchange(requested_, requested_ + size);

@@ -132,7 +132,7 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
   may_delete_ = true;
   SetManifest(manifest);
   if (IsFirstMerger(placement, parts_.peers.self())) {
-    if (!merger_) merger_.emplace(parts_, shard_, manifest_, trees_, [this] { Refresh(); });
+    if (!merger_) merger_ = std::make_unique<Merger>(parts_, shard_, manifest_, trees_, [this] { Refresh(); });
     merger_->BeginEpoch(placement);
   } else if (merger_) {
     merger_->Resign();

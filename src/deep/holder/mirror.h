@@ -38,7 +38,7 @@ class Mirror {
   void Save();
   void Tick();
 
-  Merger* merger() { return merger_ ? &*merger_ : nullptr; }
+  Merger* merger() { return merger_.get(); }
   const Trees& trees() const { return trees_; }
   const Manifest* manifest() const { return has_manifest_ ? &manifest_ : nullptr; }
   std::optional<LogIndex> covered() const;
@@ -97,7 +97,7 @@ class Mirror {
   bool refuses_merges_ = false;
   bool refuses_missing_ = false;
   Remnants remnants_;
-  std::optional<Merger> merger_;
+  std::unique_ptr<Merger> merger_;
   // Staged in the last epoch and likely to be staged again. Keeping them a moment only saves a copy.
   std::set<FileId> lingering_;
   Instant linger_until_;

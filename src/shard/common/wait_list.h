@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <utility>
 
 #include "base/callback.h"
@@ -29,7 +29,7 @@ class WaitList {
   // Fails those whose deadline is before `now`.
   void Expire(Instant now, const Error& error) {
     if (waiters_.empty()) return;
-    std::deque<Waiter> expired;
+    std::list<Waiter> expired;
     for (Waiter& waiter : std::exchange(waiters_, {}))
       (waiter.deadline < now ? expired : waiters_).push_back(std::move(waiter));
     for (Waiter& waiter : expired) waiter.done(Fail(error));
@@ -45,7 +45,7 @@ class WaitList {
     Callback<Result<>> done;
   };
 
-  std::deque<Waiter> waiters_;
+  std::list<Waiter> waiters_;  // Each shard has some, and an empty deque takes memory.
 };
 
 }  // namespace tercet

@@ -58,9 +58,10 @@ std::optional<std::string_view> ReceiptBook::Find(WriteId id) {
   return std::nullopt;
 }
 
-bool ReceiptBook::Tick(const Senders& senders, Instant now) {
+bool ReceiptBook::Tick(const Senders& senders, const Runtime& runtime, Instant now) {
   if (pages_.empty()) return false;
-  const bool crowded = node_bytes_ > kMostNodeBytes && pages_.size() > kSmallBookBytes;
+  const uint64_t most_bytes = runtime.Fitted(kMostNodeBytes);
+  const bool crowded = node_bytes_ > most_bytes && pages_.size() > kSmallBookBytes;
   if (!crowded && pages_.size() < 2 * sifted_bytes_ && now - sifted_at_ < kSiftEvery) return false;
   // What is settled goes first, so that it does not push out what is not.
   uint64_t node_bytes = crowded ? node_bytes_ - pages_.size() + BytesUpTo(senders, UINT64_MAX) : 0;
@@ -75,7 +76,7 @@ bool ReceiptBook::Tick(const Senders& senders, Instant now) {
     });
     if (page.size == 0) return;
     if (page.seen == Instant()) page.seen = now;
-    if (now - page.seen >= kReceiptsKeptFor || node_bytes > kMostNodeBytes) {
+    if (now - page.seen >= kReceiptsKeptFor || node_bytes > most_bytes) {
       node_bytes -= std::min<uint64_t>(node_bytes, page.size);
       forgot = true;
       return ForgetUpTo({page.epoch, page.time});

@@ -7,6 +7,7 @@
 
 #include "api/receipts.h"
 #include "base/prefetch.h"
+#include "runtime/runtime.h"
 
 namespace tercet {
 
@@ -41,7 +42,7 @@ class ReceiptBook {
   const Moment& forgotten() const { return forgotten_; }
   void ForgetUpTo(const Moment& moment) { forgotten_ = std::max(forgotten_, moment); }
   // Drops what is settled, and forgets what is old or takes too much memory. Returns whether it forgot any.
-  bool Tick(const Senders& senders, Instant now);
+  bool Tick(const Senders& senders, const Runtime& runtime, Instant now);
   void Clear();
 
   // Both are of the unsettled receipts of the records up to `covered`. Those that pass `room` are given as forgotten.

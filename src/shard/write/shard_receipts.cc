@@ -77,7 +77,7 @@ void ShardReceipts::GiveUpGap() {
 void ShardReceipts::Tick() {
   if (book_.empty() && whole()) return;
   const Instant now = context_.node.runtime.Now();
-  if (book_.Tick(senders(), now)) context_.node.runtime.Count("receipts.forgotten");
+  if (book_.Tick(senders(), context_.node.runtime, now)) context_.node.runtime.Count("receipts.forgotten");
   if (serving_since_ && now - *serving_since_ >= kReceiptsKeptFor) GiveUpGap();
 }
 
