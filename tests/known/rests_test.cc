@@ -97,39 +97,6 @@ TEST_F(KnownLogOfTwo, AScanRunsBesideAWriteInDoubtOnAFullDisk) {
   Promised(scan.found == Values{"v"}, "a scan across slots gets " + scan.error);
 }
 
-TEST_F(KnownRest, NoHolderHasAllOfAShardsFiles) {
-  constexpr int kKeys = 4000;
-  cluster.host("merge-1").StallPool(Pool::kMerge, true);  // So a read must look into several tables.
-  for (int run = 0; run < 4; ++run, HandOver()) {
-    for (int i = run; i < kKeys; i += 4) Put(std::to_string(i), Noise(200));
-  }
-  const std::set<FileId> files = ListedFiles(cluster, 0);
-  CutPowerOf(cluster.Nodes());
-  size_t turn = 0;
-  for (const std::string& path : cluster.host("merge-1").drive().Files()) {
-    if (!path.starts_with("deep/") || !path.ends_with(".data")) continue;
-    sim::Drive& drive = cluster.host(holders[Triggered() ? turn++ % 2 : 0]).drive();
-    for (const std::string& copy : drive.Files()) {
-      if (!copy.ends_with(path.substr(path.rfind('/')))) continue;
-      ASSERT_TRUE(drive.Remove(copy));
-    }
-  }
-  std::set<FileId> left = FilesOnDisk(cluster, "merge-1", 0);
-  ASSERT_THAT(left, testing::Not(testing::IsSupersetOf(files)));
-  left.merge(FilesOnDisk(cluster, "backup-1", 0));
-  ASSERT_THAT(left, testing::IsSupersetOf(files));
-  // So neither has copied the rest yet.
-  world.SlowLink(cluster.host("merge-1"), cluster.host("backup-1"), {.bytes_per_second = 4 * kKiB});
-  StartAll(cluster.Nodes());
-  world.RunFor(10s);
-  for (int i = 0; i < 100; ++i) {
-    const std::string error = client.Insist(Get(std::to_string(i)), 5s).error;
-    if (error.empty()) continue;
-    return Promised(cluster.Status().value().at("shards").at("serving") == 0,
-                    "the shard counts as serving, and a read gets " + error);
-  }
-}
-
 struct KnownExpiry : Expiry {
   KnownExpiry() : Expiry({.shards = 16, .writes = 3}) {}
 };

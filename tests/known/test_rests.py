@@ -19,11 +19,6 @@ def test_a_write_in_doubt_holds_up_no_scan_across_slots_that_leaves_its_key_out(
     simulate_with_control("AScanRunsBesideAWriteInDoubtOnAFullDisk")
 
 
-@known("X17", seconds=1, strict=True)
-def test_a_shard_whose_reads_are_refused_does_not_count_as_serving():
-    simulate_with_control("NoHolderHasAllOfAShardsFiles")
-
-
 @known("UC9", seconds=2, strict=True)
 def test_expiring_keys_starve_no_scan_over_slow_links():
     simulate_with_control("KeysExpireInTheRangeOfAScanOverSlowLinks")

@@ -176,6 +176,13 @@ TEST_F(Operator, GetsBoundedLabels) {
   EXPECT_EQ(FiguresOf(CommandStats::kOtherUsers, "ping").calls, 100 - (CommandStats::kMostUsers - 1));
 }
 
+TEST_F(Operator, WhoMayNotReadEveryKeyIsNotShownAnEmptyKeyspace) {
+  backend.Put("{m1}", "v");
+  TestClient& support = As("support");
+  EXPECT_THAT(support.Call("INFO keyspace"), StartsWith("-NOPERM"));
+  EXPECT_THAT(support.Call("INFO all"), HasSubstr("db0:keys=1,"));
+}
+
 TEST_F(Operator, CostsNoMoreReadsByAskingForTheKeysMoreOften) {
   for (int i = 0; i < 1000; ++i) backend.Put("k" + std::to_string(i), "v");
   backend.step_entries = 300;

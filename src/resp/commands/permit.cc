@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "resp/commands/key_estimate.h"
 #include "resp/commands/privileges.h"
 #include "resp/protocol/glob.h"
 #include "store/paging.h"
@@ -67,6 +68,8 @@ std::optional<Denial> Permit::Check(const Command& command, Args args, uint64_t&
                   fmt::format("NOPERM User {} has no permissions to run the '{}' command", user(), name)};
   }
   const Use use{privilege.reads || (command.verb == Verb::kSet && SetReads(args)), command.group == Group::kWrite};
+  if (command.verb == Verb::kInfo && NamesSection(args, "keyspace") && !MayReadAll())
+    return Denial{kKey, "", "NOPERM No permissions to access a key: counting keys takes the right to read them all"};
   if (command.works_on_range()) {
     const KeyRange range = RangeOf(command, args);
     if (Covers(range, use)) return std::nullopt;
