@@ -11,6 +11,7 @@ using posix::Channel;
 struct Arrivals {
   std::vector<Lane::Client> clients;
   bool last = false;
+  bool lost = false;
 };
 
 // Waits for one, and takes those behind it too: a turn of the loop for each would make the last wait long.
@@ -23,6 +24,7 @@ Arrivals AwaitArrivals(const Channel& channel) {
     auto passenger =
         message.and_then([](Channel::Message& got) { return Decode<Passenger>(Bytes(std::move(got.bytes))); });
     arrivals.last = !passenger || message->descriptors.size() != 1;
+    arrivals.lost = arrivals.last && (message || message.error().code != Code::kUnavailable);
     if (arrivals.last) break;
     arrivals.clients.push_back({{std::move(message->descriptors[0]), std::move(passenger->remote),
                                  std::move(passenger->input), std::move(passenger->output)},
@@ -33,8 +35,11 @@ Arrivals AwaitArrivals(const Channel& channel) {
 
 }  // namespace
 
-Predecessor::Predecessor(Runtime& runtime, Channel channel, Callback<Lane::Client> take)
-    : runtime_(runtime), channel_(std::make_shared<Channel>(std::move(channel))), take_(std::move(take)) {
+Predecessor::Predecessor(Runtime& runtime, Channel channel, Callback<Lane::Client> take, Task on_loss)
+    : runtime_(runtime),
+      channel_(std::make_shared<Channel>(std::move(channel))),
+      take_(std::move(take)),
+      on_loss_(std::move(on_loss)) {
   std::ignore = channel_->Send("");
   Receive();
 }
@@ -42,6 +47,7 @@ Predecessor::Predecessor(Runtime& runtime, Channel channel, Callback<Lane::Clien
 void Predecessor::Receive() {
   runtime_.Compute(
       Pool::kRead, [channel = channel_] { return AwaitArrivals(*channel); }, life_.Bind([this](Arrivals arrivals) {
+        if (arrivals.lost) on_loss_();
         runtime_.Count("gateway.client_taken_over", arrivals.clients.size());
         for (Lane::Client& client : arrivals.clients) take_(std::move(client));
         ended_ = arrivals.last;

@@ -11,8 +11,9 @@ namespace tercet::cli {
 
 class Predecessor {
  public:
-  // Tells it that this process serves. `take` then gets its clients.
-  Predecessor(Runtime& runtime, posix::Channel channel, Callback<Lane::Client> take);
+  // Tells it that this process serves. `take` then gets its clients. `on_loss` runs if some could not be taken, as
+  // for lack of descriptors, and so were closed with nobody to judge their end.
+  Predecessor(Runtime& runtime, posix::Channel channel, Callback<Lane::Client> take, Task on_loss);
   ~Predecessor() { HangUp(); }
 
   // It keeps the clients that it has not sent yet.
@@ -25,6 +26,7 @@ class Predecessor {
   Runtime& runtime_;
   std::shared_ptr<posix::Channel> channel_;
   Callback<Lane::Client> take_;
+  Task on_loss_;
   bool ended_ = false;
   Lifetime life_;
 };

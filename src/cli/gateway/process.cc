@@ -156,7 +156,8 @@ class Process {
                    fmt::format("it will refuse requests and replies over {}: give it more --memory, or fewer --threads",
                                FormatSize(static_cast<double>(room))));
     }
-    if (inheritance_.predecessor) predecessor_.emplace(runtime_, std::move(*inheritance_.predecessor), Placer());
+    if (inheritance_.predecessor)
+      predecessor_.emplace(runtime_, std::move(*inheritance_.predecessor), Placer(), [this] { OnClientsLost(); });
     return {};
   }
 
@@ -193,6 +194,15 @@ class Process {
                              FormatDuration(kRefuseAfterCrash)));
     shared_->fences->refuse_writes_until = runtime_.Now() + kRefuseAfterCrash;
     Tally();
+  }
+
+  void OnClientsLost() {
+    runtime_.Log(
+        Severity::kWarning,
+        fmt::format(
+            "connections were lost in the hand-over, so writes get -UNCERTAIN for {}; check the limit on open files",
+            FormatDuration(kRefuseAfterCrash)));
+    shared_->fences->refuse_writes_until = runtime_.Now() + kRefuseAfterCrash;
   }
 
   void TellSiblings(bool leaves) {

@@ -313,3 +313,18 @@ def test_a_repeat_at_the_new_process_does_not_outrun_the_hang_up_at_the_old_one(
             finally:
                 os.kill(old, signal.SIGCONT)
             assert repeat.line().startswith("-UNCERTAIN") and repeat.ask(f"INCR other-{key}") == ":1"
+
+
+def test_a_connection_that_the_new_process_has_no_descriptor_for_can_not_lose_its_watch_unnoticed(gateway):
+    pool = [Client(gateway.address) for _ in range(300)]
+    assert {client.ask(f"WATCH lost-{number}") for number, client in enumerate(pool)} == {"+OK"}
+    assert gateway.start(launcher=["prlimit", "--nofile=128"])[0] == 0
+    ends = select.poll()
+    for client in pool:
+        ends.register(client.socket, select.POLLRDHUP)
+    number = [client.socket.fileno() for client in pool].index(ends.poll(60_000)[0][0])
+    for client in pool:
+        client.close()
+    again = Client(gateway.address)
+    assert [again.ask("MULTI"), again.ask(f"SET lost-{number} unwatched")] == ["+OK", "+QUEUED"]
+    assert again.ask("EXEC").startswith("-UNCERTAIN")
