@@ -73,9 +73,7 @@ void CheckFences(const History& history, Findings& findings) {
     if (operation->connection == 0 && (lost_watch || LacksReply(*operation))) fences.push_back(FenceOf(connections[0]));
   }
   for (const auto& [number, operations] : connections) {
-    // After that refusal a client asks for the map, which no history records, and may go without its reply.
-    const bool lost = LacksReply(*operations.back()) || operations.back()->error == "CLUSTERDOWN";
-    if (number != 0 && lost) fences.push_back(FenceOf(operations));
+    if (number != 0 && LacksReply(*operations.back())) fences.push_back(FenceOf(operations));
   }
 
   for (const Operation* operation : by_start) {

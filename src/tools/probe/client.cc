@@ -162,7 +162,8 @@ void Client::Land(uint64_t sequence, const Reply& last_reply) {
   if (reply.type == Reply::Type::kError) {
     runtime_.Count("client." + reply.error_code());
     runtime_.Log(Severity::kDebug, reply.text);
-    RefreshSlots();
+    // A gateway's map never changes, and a fence for the lost reply to this would have no cause in the history.
+    if (!stage_.ThroughGateway() || !link.connection->open()) RefreshSlots();
   }
   if (redirect) {
     Launch(std::move(flight), stage_.NodeAt(*moved_to));

@@ -42,9 +42,11 @@ class Program:
         began = time.monotonic()
         replies = self.driver.ask(mode, commands)
         took = time.monotonic() - began
-        # A fence lasts 10 s from the hang-up, or from the end of a stall under it. The gateway has 1 s to notice.
-        if self.name.startswith("go-redis") and took >= (0.4 if began < self._fenced_until else 3):
+        # A fence lasts 10 s from the hang-up, not counting stalls under it. The gateway has 1 s to notice.
+        if self.name.startswith("go-redis") and took >= 3:
             self._fenced_until = began + took + 11
+        elif took >= 0.4 and began < self._fenced_until:
+            self._fenced_until += took
         assert len(replies) == len(commands), (self.name, mode, replies)
         # node-redis fails a whole pipeline with its first error, which then says nothing of the other commands.
         failed_whole = mode == "pipeline" and len({*replies}) == 1
