@@ -30,8 +30,12 @@ served whole and the longest `PING` took 0.01 to 0.04 s. Clusters with owners, h
 as before. Speed was not measured. Pins live twice as long if their coordinator dies. `Query`, `Row`, `Survey` and `Fetch` gain fields that 0.2.0 ignores; it then answers
 whole, as the new code allows.
 
-**What is left.** Large scans share the loop evenly, so many at once can all run out of time: one scan of 2.5 million keys took 3.4 s on a busy machine, and thirty together all got
+**Many at once.** Large scans shared the loop evenly, so they could all run out of time: one scan of 2.5 million keys took 3.4 s on a busy machine, and thirty together all got
 `-OVERLOADED` after 6 s. No node was found down, and the owner peaked at 220 MiB. The steps caused two new bugs, [S13](S13-a-hand-off-took-a-long-scans-snapshot.md) and [S14](S14-a-small-page-refused-during-an-upgrade.md).
+
+Now a gathering node begins one step of a long scan in each turn of its loop, the oldest scan's first. That costs nothing while scans wait for far nodes, and lets the oldest end when the loop is full.
+Of 60 scans that take 1.3 s alone, 3 or 4 were then served in each of three runs, and none before. It does not help if only another node's loop is full.
+A limit on how many run at once was set aside: it would refuse scans that only wait for round trips. `test_of_many_large_scans_the_first_ends_long_before_the_last` shows it.
 
 **Tried and dropped.**
 

@@ -56,6 +56,15 @@ double RowsPerTag(const std::vector<Row>& rows) {
   return static_cast<double>(rows.size()) / static_cast<double>(tags);
 }
 
+void StepSoon(Coordination& shared) {
+  if (shared.long_steps.empty() || std::exchange(shared.steps_soon, true)) return;
+  shared.runtime.After({}, shared.life.Bind([&shared] {
+    shared.steps_soon = false;
+    shared.long_steps.extract(shared.long_steps.begin()).mapped()();
+    StepSoon(shared);
+  }));
+}
+
 Result<NodeId> OwnerOf(const ClusterMap& map, ShardId shard) {
   if (shard < map.shards.size() && map.shards[shard].active) return map.shards[shard].active->owner().node;
   return Fail(Code::kUnavailable, fmt::format("shard {} has no owner", shard));
@@ -390,7 +399,9 @@ void Gathering::OnFetched(Result<Answer> step) {
     return Finish(Fail(Code::kOverloaded, "this node is gathering too many large scans"));
   }
   last_error_ = ScanTooLong();
-  FetchStep();
+  if (page_->bytes() <= kStepBytes) return FetchStep();
+  shared_.long_steps.emplace(arrived_at_, attempt_life_.Bind([this] { FetchStep(); }));
+  StepSoon(shared_);
 }
 
 void Gathering::OnCheckedOrFetched() {

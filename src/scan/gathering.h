@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -43,6 +44,10 @@ struct Coordination {
   std::optional<double> rows_per_tag{};
   uint64_t merge_bytes = 0;
   uint64_t page_bytes = 0;  // Of the replies that are being gathered.
+  // The next steps of long scans, by their arrival. Each turn of the loop begins one, so the oldest scans end first.
+  std::multimap<Instant, Task> long_steps{};
+  bool steps_soon = false;
+  Lifetime life{};
 };
 
 // One scan across shards: locate, narrow a wide range to the page, cut, check and fetch, again and again until it

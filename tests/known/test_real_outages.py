@@ -6,7 +6,7 @@ import time
 
 from known.lab import SMALL, Lab, within
 from known.marks import known, promised
-from known.wire import MIB, Link, names, tally
+from known.wire import MIB, names
 from support.cluster import TERCET
 
 
@@ -34,18 +34,3 @@ def test_a_backup_that_gets_no_large_packets_is_named_or_loses_its_files(tmp_pat
         assert within(30, lambda: lab.entries()["backup-1"]["state"] != "down")
         time.sleep(40)
         promised(lab.entries()["backup-1"]["ailment"] or lab.status()["shards"]["fully_copied"] == 8, lab.summary())
-
-
-@known("S4", seconds=30)
-def test_some_of_many_large_scans_are_served(tmp_path):
-    scan = [("PREFIX", "{")]
-    with Lab(tmp_path, write=1, merge=1, backup=1) as lab, contextlib.ExitStack() as stack:
-        lab.fill_every_shard(150_000, "v")
-        first, *others = (stack.enter_context(Link(lab.address("write-1"))) for _ in range(61))
-        first.send(scan)
-        assert first.file.readline() == b"*2400000\r\n", "one scan alone is served"
-        for link in others:
-            link.send(scan)
-        heads = [link.file.readline() for link in others]
-        assert lab.times_found_down() == 0
-        promised(b"*2400000\r\n" in heads, tally(heads))

@@ -1,6 +1,9 @@
 """Scans of very many keys, or of large values, are served in bounded memory and disturb nothing."""
 
+import contextlib
+import select
 import socket
+import time
 
 import pytest
 import redis
@@ -68,3 +71,19 @@ def test_a_page_of_large_deep_values_reads_no_other_tags(cluster):
         word for key in range(4) for word in (b"{00}%d" % key, value)]
     assert right
     assert_within_formula(cluster, 4 * len(value))
+
+
+def test_of_many_large_scans_the_first_ends_long_before_the_last(cluster):
+    """So when there is no time for all, some are served."""
+    client = redis.Redis(*address_of(cluster))
+    for tag in range(10):
+        client.mset({f"{{{tag}}}{key}": "v" for key in range(EACH)})
+    with contextlib.ExitStack() as stack:
+        links = [stack.enter_context(socket.create_connection(address_of(cluster), 60)) for _ in range(16)]
+        began, ends = time.monotonic(), []
+        for link in links:
+            link.sendall(b"PREFIX {\r\n")
+        while links:
+            links.remove(select.select(links, [], [], 60)[0][0])
+            ends.append(time.monotonic() - began)
+    assert ends[0] < 0.7 * ends[-1], ends
