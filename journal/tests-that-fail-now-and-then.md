@@ -19,21 +19,20 @@ Each mended test then passed 100 shifts or more, except `LeaseUnderFaults`, whic
 | Test | Failed | Cause | Now |
 |---|---|---|---|
 | `GatewayReads.ABackupWhoseClocksStoodStill…` | 33 of 50 | The gateway had dialled the paused backups in vain, and so left the read to the owner. | The gateway is paused too, and keeps its links. |
-| `BothOnImages.StopItAtOnce…`, `Removal.AnEpochChangeStillWaits…`, two of `LastCopyOfAWrite` | 3, 2, 1 and 1 of 10 | The power went in the instant of the reply, which had outrun the marks. See below. | The marks get 2 ms. |
+| `BothOnImages.StopItAtOnce…`, `Removal.AnEpochChangeStillWaits…`, two of `LastCopyOfAWrite` | 3, 2, 1 and 1 of 10 | The power went in the instant of the reply, which had outrun the marks. See below. | The marks got 2 ms, which hid [KN1](bugs/KN1-a-shard-went-on-without-the-last-copy.md). Only the first test keeps that pause. |
 | `Rollback.ABackupWithNoVote…` | 8 of 50 | The epoch became active before the backup's word came, and so ended as sealed and not as outbid. | The members' disks take 10 ms. |
 | `LostTail.ARestartedMember…` | 6 of 50 | A fault of the simulator: `ResetConnections` did nothing if its first host had no power, so a record that was meant to be lost arrived. | It resets from the end that lives. |
 | `ReadBatching.JoinsLaterTurns…` | 1 of 10 | A beat of 4 ms fell into the test's 0.4 ms. | It starts at a beat. |
 | `SpareBackup.AStandbyWhoseDisk…` | 3 of 50 | Status is rightly healthy once others have the standby's work. In the draw that we traced, its disk had room 17 ms later. | The disk must be full, and then have room within 2 s. |
 | `Scans.OneEndsThough…` | 3 of 100 | The slow link was the partner's, so commits came with gaps of up to 17 ms, and a hold of 14 ms met none. | The scan runs on the third member. |
 | `Decision.RowsThatWereDropped…` | 3 of 100 | The second lookup was answered after the first write had left the lane. | The first lookup stalls, and the row cache answers the second. |
-| `Resize.SecondProcess…`, `Namesake.KeepsTheName…` | 1 of 50 each | A bug, [F1](bugs/F1-a-far-folder-never-gets-to-claim-its-name.md). | They fix the order of the race, and a known test shows the other order. |
+| `Resize.SecondProcess…`, `Namesake.KeepsTheName…` | 1 of 50 each | A bug, [F1](bugs/F1-a-far-folder-never-gets-to-claim-its-name.md). | The bug is fixed, and their delay is gone. |
 | `LeaseUnderFaults.*` | 1 of 200, and later 1 of 400 | The old owner served after a salvage that had freed nothing, as the shard waited for an epoch to open. The command says so and exits with 1, but the test took any report for a success. | It goes by the exit code, and orders the salvage again. Tracing this also showed a bug, [F2](bugs/F2-a-salvage-that-came-too-early-exited-with-0.md). |
 
 **The tests of marks read an old value in place of an acknowledged write.** In each, one copy of the write went back to before it, and the other did too or was destroyed or absent, within a millisecond of the reply.
 That is the [stated limit](../docs/log.md#going-on-without-a-member) of marks, for which no write waits. The tests had claimed more than the system promises. With marks that leave only periodically, the three mended tests that use images fail on 5 of 5 shifts.
 
-That limit is wider than in release 0.3.0, whose shards waited for an operator in the same scripts. `Removal.AnEpochChangeStillWaits…` then passed with no pause, and kept the write. Now the shard goes on by itself after 45 s,
-and gives up a write that the absent owner still has. This is the price of [going on without a member](absent-member.md). So the pause is only in the tests that need it, and three more tests cut the power at once, and demand a refusal for 35 to 40 s.
+Release 0.4.0 went on by itself after 45 s in those scripts, and lost the write. Since the fix of KN1 the shard waits, unless `trust_disks` is set.
 
 **A test that passes may prove nothing.** We let the gateway trust its last confirmation for an hour, and the mended gateway test noticed on only 3 of 5 shifts. Its write can take 6 s, and the backups' clocks lost only 5 s of the pause.
 They now lose all of it, and the test notices on 20 of 20.
@@ -45,7 +44,6 @@ They now lose all of it, and the test notices on 20 of 20.
 | Test | Failed | What we know |
 |---|---|---|
 | `ThinLink.*` | 1 of 120 runs, so about one redraw in 15 | The open bug [R71](bugs/R71-a-thin-link-may-first-pass-for-an-outage.md). Here the node was found down after nearly 3 s. The fault is the system's, so the test stays as it is, and its message names the bug. |
-| `AbsentMember.APlainSalvageDoesNotGoOn…` | 2 of 60 | It cuts the power as the reply arrives, and so meets the limit of marks that is described above. The old value is then read. |
 
 A test that fails on one draw in a hundred has most likely not been found. The slower tests have had ten shifts only, and those of scale and of the other folders none.
 
@@ -61,8 +59,8 @@ Shifts 101 to 104 of `whole`, `log`, `deep`, `control`, `top` and `scan` had 10 
 | `Watch.ALocalReadBehindIt…`, in 19 of 40 draws | It cut one backup off, and expected a stale read, though the gateway may use the other. | It cuts off both. |
 | `LargeValues.ArePulledByABackup…` | Its client had no map yet, and waited for a node's greeting in vain, presumably the paused one's. | It fetches the map first. Both passed 110 draws. |
 | `BusyHeir.Replays…`, in 2 of 110 | The failover took 6 s: the heir's first proposal was replaced, though its epoch had opened. | Left to the system to mend. |
-| `RestoreInto.AStandbyThatLosesThePlace…` | One shard had the newer state, so its reload seems to have ended before the test paused it. | Not mended here. |
-| `WrongBootClocks.APauseOfTheOnlyOwner…` | A real hole of 5 s in the archive, when the peers had closed their links to the paused owner. | Not mended here. |
+| `RestoreInto.AStandbyThatLosesThePlace…` | One shard had the newer state. | It assumed that both backups stop at one second, and now stops its writers first. |
+| `WrongBootClocks.APauseOfTheOnlyOwner…` | A real hole of 5 s in the archive, when the peers had closed their links to the paused owner. | [Fixed](bugs/JC1-JC2-JC3-JC4-JC7-a-minoritys-time-won.md): the woken node asks again at once. |
 | `GatewayFaultRun` 43 | A write got `-UNCERTAIN` after 1 s, just as a dead write node was removed. | Not mended here. |
 
 Shifts 105 to 108 failed only `Scan.AFewShardsTell…`, twice. It allowed under 5 surveys in 200 scans, where 2.7 is the mean. It now allows the same share of 2,000, and 20 draws had 17 to 37.

@@ -28,5 +28,6 @@ gave its room to only one missing piece. Now only a process's first piece leaves
 Its other program takes whole blocks, as on a real disk. One that takes single bytes, as in the two figures above, still wins after 490 s.
 
 **What is left.** Each start still loses what it leaves for small files. An only write node whose disk gives nothing back can't log the time, so it refuses to read a key that has expired.
-To answer "gone" with no record would let the key return under a clock that is set back. `test_an_expired_key_can_be_read_with_no_byte_free` is expected to fail. A folder of an older release has no reserve until it has once run with room.
+To answer "gone" with no record would let the key return under a clock that is set back. `test_an_expired_key_can_be_read_with_no_byte_free` is expected to fail. Keeping the open segment allocated 1 MiB ahead (`journal/patches/log-allocated-ahead.patch`) served not one such read, probably because a full node closes that segment as sparse, and can begin no other.
+A folder of an older release has no reserve until it has once run with room.
 On a file system that keeps removed files in snapshots, the reserve frees nothing.

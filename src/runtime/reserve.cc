@@ -10,6 +10,8 @@ namespace {
 constexpr const char* kFolder = "reserve";
 constexpr int kPieces = 16;
 constexpr uint64_t kLeastPieceBytes = 16 * kKiB;
+constexpr uint64_t kFirstLoanBytes = 8 * kKiB;
+constexpr uint64_t kLastLoanBytes = 256 * kKiB;
 constexpr uint64_t kMostBytesForWrites = 16 * kMiB;
 // A new epoch logs the shard's manifest twice, and a process may use only half of the reserve.
 constexpr uint64_t kBytesPerShard = 8 * kKiB;
@@ -52,11 +54,12 @@ void PutBack(Disk& disk, const Piece& piece) {
   std::ignore = (*file)->Sync().and_then([&] { return disk.SyncFolder(kFolder); });
 }
 
-std::optional<uint64_t> CutMergeReserve(Disk& disk) {
-  const uint64_t had = SizeOf(disk, kMergeReserve);
-  const uint64_t bytes = std::min(had, UsualPieceBytes(disk));
+// Takes up to `most` bytes off the file, and returns how many.
+std::optional<uint64_t> Cut(Disk& disk, const std::string& path, uint64_t most) {
+  const uint64_t had = SizeOf(disk, path);
+  const uint64_t bytes = std::min(had, most);
   const auto cut = [&](const auto& file) { return file->Truncate(had - bytes); };
-  return bytes > 0 && disk.Open(kMergeReserve, OpenMode::kWrite).and_then(cut) ? std::optional(bytes) : std::nullopt;
+  return bytes > 0 && disk.Open(path, OpenMode::kWrite).and_then(cut) ? std::optional(bytes) : std::nullopt;
 }
 
 }  // namespace
@@ -109,8 +112,17 @@ uint64_t SizeMergeReserve(Disk& disk, std::optional<uint64_t> bytes) {
 Result<> BorrowingRoom(Disk& disk, const Function<Result<>() const>& save) {
   std::vector<Piece> borrowed;
   Result<> saved = save();
-  // One piece may be too small, or somebody else may be quicker to use its room.
-  while (!saved && saved.error().code == Code::kNoSpace && borrowed.size() < 2) {
+  const auto lacks_room = [&saved] { return !saved && saved.error().code == Code::kNoSpace; };
+  // Another program may keep all that the file does not need, so it gets a little at first.
+  uint64_t loan = kFirstLoanBytes;
+  for (std::vector<std::string> names = lacks_room() ? Pieces(disk) : std::vector<std::string>();
+       !names.empty() && lacks_room() && loan <= kLastLoanBytes; names.pop_back()) {
+    const Piece piece{PathOf(names.back()), SizeOf(disk, PathOf(names.back()))};
+    for (; lacks_room() && loan <= kLastLoanBytes && Cut(disk, piece.path, loan); loan *= 2) saved = save();
+    if (piece.bytes > 0) borrowed.push_back(piece);
+  }
+  // A whole piece gives an inode too.
+  for (int pieces = 0; lacks_room() && pieces < 2; ++pieces) {
     auto piece = GiveUp(disk, 0);
     if (!piece) break;
     borrowed.push_back(std::move(*piece));
@@ -140,7 +152,7 @@ Result<> RemoveForReserve(Disk& disk, const std::string& path) {
 std::optional<uint64_t> ReserveShare::Draw(Disk& disk) {
   kept_pieces_ = std::max(kept_pieces_, Pieces(disk).size() / 2);
   const auto piece = GiveUp(disk, kept_pieces_);
-  return piece ? std::optional(piece->bytes) : CutMergeReserve(disk);
+  return piece ? std::optional(piece->bytes) : Cut(disk, kMergeReserve, UsualPieceBytes(disk));
 }
 
 }  // namespace tercet

@@ -32,7 +32,7 @@ Result<> FillReserve(Disk& disk, uint64_t log_segment_bytes, size_t shards = 0);
 // left out, and returns its size.
 uint64_t SizeMergeReserve(Disk& disk, std::optional<uint64_t> bytes);
 
-// Runs `save`, which replaces a small file. If the disk is full, it lends a piece of the reserve meanwhile.
+// Runs `save`, which replaces a small file. If the disk is full, it lends some of the reserve meanwhile.
 Result<> BorrowingRoom(Disk& disk, const Function<Result<>() const>& save);
 
 // Removes a file. If the reserve lacks pieces, they take the room before another program can.

@@ -222,6 +222,15 @@ TEST_F(KeptRoom, NodesWithNoByteFreeServeAfterTwentyPowerCuts) {
   }
 }
 
+TEST_F(KeptRoom, ANodeStartsThoughAnotherProgramKeptThePiecesThatEarlierStartsBorrowed) {
+  world.RunFor(2s);
+  cluster.host("merge-1").Kill();
+  for (const char* piece : {"reserve/o", "reserve/p"})
+    ASSERT_TRUE(drive("merge-1").Open(piece, OpenMode::kWrite).value()->Truncate(0));
+  Limit("merge-1", drive("merge-1").used_bytes());
+  Start("merge-1");
+}
+
 TEST_F(KeptRoom, NoPartOfAFileStaysBesideItsFinishedCopy) {
   const auto count = [this](const std::string& name, std::string_view suffix) {
     return std::ranges::count_if(drive(name).Files(), [suffix](const std::string& path) {
