@@ -36,3 +36,7 @@ No part is as large as the excess, and the budgets that it could borrow from com
 A new profile gave about 17 KiB for each shard, so the block cache now gives up 18 KiB for each, and not 12. That does nothing for a cache of 4 MiB.
 
 No trimming can make the formula hold. It has no term for shards, there may be 16,384, and their logs, tops and manifests can't be dropped as a cache can. A node would have to refuse a small `cache_bytes` once it learns the number of shards, and that would stop clusters that work today.
+
+**`test_thousands_of_shards` then failed on a busy machine,** with a backup at 147 to 157 MiB against 148. The program from before these fixes took 153 there too.
+Letting the row cache lend as the blocks do gained nothing (150 to 155; `journal/patches/rows-lend-too.patch`). The profile had shown its whole ring, of which little was probably touched. A quicker return of free pages gave 149.
+What helped was to stop keeping, in every shard, things that few use: six batches of reads, two spare manifests and two deques. Three runs then had 133 to 137 MiB, and one beside them without that 152. The test is unchanged.

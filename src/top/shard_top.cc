@@ -371,7 +371,7 @@ std::unique_ptr<Memtable> ShardTop::ReplaceActive() {
 
 void ShardTop::Freeze() {
   const LogIndex after = active_after_;
-  frozen_.push_front({ReplaceActive(), after, applied_, time()});
+  frozen_.insert(frozen_.begin(), Frozen{ReplaceActive(), after, applied_, time()});
 }
 
 void ShardTop::StartFlush() {

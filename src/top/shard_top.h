@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "top/active_memtable.h"
 #include "top/budget.h"
@@ -137,7 +137,7 @@ class ShardTop final : public Top, private TopBudget::Member {
 
   LogIndex active_after_ = 0;
   std::optional<Instant> active_writes_;  // When the first arrived.
-  std::deque<Frozen> frozen_;             // Newest first. Bounded by the budget.
+  std::vector<Frozen> frozen_;            // Newest first. Bounded by the budget.
   uint64_t memory_bytes_ = 0;
   LogIndex flush_upto_ = 0;  // Memtables up to here are to be flushed.
   // A flush is with the workers. There is one at most, even if its memtables have been forgotten and the disk hangs.

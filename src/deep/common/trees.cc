@@ -57,11 +57,14 @@ void Trees::Restore(const Manifest& manifest, Instant now) {
   const std::vector<FileInfo> files = FilesOf(manifest);
   if (!std::ranges::all_of(files, [this](const FileInfo& file) { return store_.Find(shard_, file.id) != nullptr; }))
     return;
-  unopened_ = manifest;
+  unopened_ = std::make_unique<Manifest>(manifest);
   if (AllSound(store_, shard_, files)) Adopt(manifest, now);
 }
 
-std::optional<Manifest> Trees::LastWhole() const { return newest_ ? newest_->Outline() : unopened_; }
+std::optional<Manifest> Trees::LastWhole() const {
+  if (newest_) return newest_->Outline();
+  return unopened_ ? std::optional(*unopened_) : std::nullopt;
+}
 
 std::optional<uint64_t> Trees::whole_version() const {
   if (newest_) return newest_->mark.version;

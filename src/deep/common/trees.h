@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -64,11 +64,11 @@ class Trees {
   FileStore& store_;
   ShardId shard_;
   std::shared_ptr<const Tree> newest_;
-  std::optional<Manifest> unopened_;  // In place of `newest_`.
+  std::unique_ptr<Manifest> unopened_;  // In place of `newest_`.
   bool sound_ = false;
-  mutable bool scanned_ = false;   // The newest tree, or one before it with the same `covered`.
-  uint64_t damages_seen_ = 0;      // The store's, when the trees were last looked at.
-  std::deque<Replaced> replaced_;  // Newest first, and no two that answer alike.
+  mutable bool scanned_ = false;  // The newest tree, or one before it with the same `covered`.
+  uint64_t damages_seen_ = 0;     // The store's, when the trees were last looked at.
+  std::list<Replaced> replaced_;  // Newest first, and no two that answer alike.
 };
 
 }  // namespace tercet::deep

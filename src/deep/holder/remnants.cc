@@ -14,7 +14,7 @@ namespace tercet::deep {
 void Remnants::Note(const Manifest& last, LogIndex kept_log, uint64_t stamp) {
   stamp_ = stamp;
   kept_log_ = pending_ ? std::min(kept_log_, kept_log) : kept_log;
-  if (!std::exchange(pending_, true)) last_ = last;
+  if (!std::exchange(pending_, true)) last_ = std::make_unique<Manifest>(last);
   for (const FileId id : parts_.store->List(shard_)) {
     files_.insert(id);
     if (auto file = parts_.store->Find(shard_, id); file && kept_log_ != 0) unread_[id] = std::move(file);
@@ -63,8 +63,8 @@ void Remnants::Advance() {
   moving_ = true;
   const bool needless = kept_log_ != 0;
   auto move = [&disk = parts_.runtime.disk(), needless, paths = taken_,
-               name = fmt::format("manifest-{}-{}", shard_, last_.version),
-               manifest = Encode(SavedManifest{{}, last_})]() -> Result<> {
+               name = fmt::format("manifest-{}-{}", shard_, last_->version),
+               manifest = Encode(SavedManifest{{}, *last_})]() -> Result<> {
     for (const std::string& path : paths) {
       auto moved = needless ? disk.Remove(path) : MoveAside(disk, path);
       if (!moved && moved.error().code != Code::kNotFound) return moved;

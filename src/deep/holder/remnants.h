@@ -36,7 +36,7 @@ class Remnants {
   HolderParts& parts_;
   const ShardId shard_;
   Task on_done_;
-  Manifest last_;
+  std::unique_ptr<Manifest> last_;  // Set while pending.
   std::set<FileId> files_;
   LogIndex kept_log_ = 0;  // Zero once they must be set aside.
   uint64_t stamp_ = 0;

@@ -30,7 +30,7 @@ ReadBatcher::ReadBatcher(Runtime& runtime, const Duration& timeout, Reader reade
 void ReadBatcher::Read(Query query, AnswerCallback done) {
   if (query.range || query.keys.size() > kBatchKeys / 2 || !query.spares_value.empty() || query.room > kSmallRoom)
     return reader_(std::move(query), runtime_.Now() + timeout_, std::move(done));
-  Batch& batch = open_[query.keys_only ? kKeysOnly : kValues];
+  Batch& batch = Open(query.keys_only ? kKeysOnly : kValues);
   if (batch.wanted_room + query.room > kSmallRoom) Send(std::exchange(batch, {}));
   batch.wanted_room += query.room;
   // Reads that need less than they have asked for leave it to the others.
@@ -49,13 +49,18 @@ void ReadBatcher::Read(Query query, AnswerCallback done) {
 }
 
 void ReadBatcher::Get(std::string_view key, ReadListener& listener, Ticket ticket) {
-  Batch& batch = open_[kGets];
+  Batch& batch = Open(kGets);
   listener_ = &listener;
   Prepare(batch);
   batch.tickets.reserve(kBatchKeys);
   batch.tickets.push_back(ticket);
   batch.query.keys.Add(key);
   if (batch.tickets.size() == kBatchKeys) SendGets();
+}
+
+ReadBatcher::Batch& ReadBatcher::Open(Kind kind) {
+  if (!open_[kind]) open_[kind] = std::make_unique<Batch>();
+  return *open_[kind];
 }
 
 void ReadBatcher::Prepare(Batch& batch) {
@@ -76,14 +81,14 @@ void ReadBatcher::FlushUnlessBusy() {
 }
 
 void ReadBatcher::Flush() {
-  for (Batch& batch : open_) {
-    if (!batch.members.empty()) Send(std::exchange(batch, {}));
+  for (const auto& batch : open_) {
+    if (batch && !batch->members.empty()) Send(std::exchange(*batch, {}));
   }
-  if (!open_[kGets].tickets.empty()) SendGets();
+  if (open_[kGets] && !open_[kGets]->tickets.empty()) SendGets();
 }
 
 void ReadBatcher::SendGets() {
-  Batch& batch = open_[kGets];
+  Batch& batch = Open(kGets);
   const size_t crowd = batch.tickets.size() > 1 ? batch.tickets.size() : 0;
   keys_in_flight_ += crowd;
   auto done = [weak = std::weak_ptr(self_), &listener = *listener_, crowd,

@@ -43,6 +43,7 @@ class ReadBatcher {
 
   enum Kind : uint8_t { kValues, kKeysOnly, kGets, kKinds };
 
+  Batch& Open(Kind kind);
   // Call it before each read is added.
   void Prepare(Batch& batch);
   void FlushUnlessBusy();
@@ -56,8 +57,8 @@ class ReadBatcher {
   const Duration& timeout_;
   Reader reader_;
   ReadListener* listener_ = nullptr;
-  std::array<Batch, kKinds> open_;
-  size_t keys_in_flight_ = 0;  // In queries of several reads.
+  std::array<std::unique_ptr<Batch>, kKinds> open_;  // Most shards never need most of them.
+  size_t keys_in_flight_ = 0;                        // In queries of several reads.
   bool timer_set_ = false;
   Deferred flush_;
   std::shared_ptr<ReadBatcher*> self_ = std::make_shared<ReadBatcher*>(this);
