@@ -10,7 +10,7 @@
 
 **Other ways.** Sending a later row again only after an earlier one of its key has failed still undoes a client's write. Dropping the earlier row is wrong if it has the higher version, and with `--missing`, where the first row wins.
 
-**Cost.** The rows of one key go at one for each round trip. Other keys' rows go on meanwhile, within the window of 16,384.
+**Cost.** The rows of one key go at one for each round trip. Other keys' rows go on meanwhile, within the window of 16,384. In one run on a busy machine, 20,000 rows of one key took 8.5 s in place of 0.21 s, and as many distinct ones 0.28 s.
 
 A row that got `-UNCERTAIN` is still sent again. It may have been applied, and a client may have changed its key as the shard came back. Stopping there would leave the operator the same choice.
 

@@ -32,7 +32,7 @@ Now the deletion first writes a **ban** on those names beside the files, and the
 
 After the latest snapshot is deleted, the next copies its files again, and a place that has no base left gets all of them. A deletion that races with the start of an archive can give that a short hole. Each base takes one more listing, and each shard one more manifest a minute until the first bases are there.
 
-The last snapshot from before version 4 still leaves its data, since that cluster's backups may know no bans. The command says so, and what to do.
+The last snapshot from before version 4 still leaves its data, since that cluster's backups may know no bans. The command says so, and what to do. At first it also said so wrongly when an earlier snapshot stayed, whose chain it took for an abandoned one (MA4, from a model acting as tester).
 
 ## Tests
 

@@ -187,17 +187,18 @@ class Sweeper {
   // after that snapshot.
   Result<> FindAbandonedChains() {
     if (released_log_.last == 0) return {};
-    return place_.WalkLog(
-        released_log_.first, Place::Order::kOldestFirst, [this](const LogName& name, const auto& pieces) {
-          if (!Within(released_log_, name)) return false;
-          for (const Piece& piece : pieces.value_or(std::vector<Piece>())) {
-            const Section& section = piece.section;
-            if (section.shard < shards_.size() && section.end.second != 0 &&
-                section.end.index <= shards_[section.shard].released_upto && !spent_chains_.contains(section.chain))
-              spent_chains_.emplace(section.chain, TimeSpan{released_log_.first, UINT64_MAX});
-          }
-          return true;
-        });
+    return place_.WalkLog(released_log_.first, Place::Order::kOldestFirst,
+                          [this](const LogName& name, const auto& pieces) {
+                            if (!Within(released_log_, name)) return false;
+                            for (const Piece& piece : pieces.value_or(std::vector<Piece>())) {
+                              const Section& section = piece.section;
+                              if (section.shard < shards_.size() && section.end.second != 0 &&
+                                  section.end.index <= shards_[section.shard].released_upto &&
+                                  !spent_chains_.contains(section.chain) && !kept_chains_.contains(section.chain))
+                                spent_chains_.emplace(section.chain, TimeSpan{released_log_.first, UINT64_MAX});
+                            }
+                            return true;
+                          });
   }
 
   // It may lie after log that is kept.

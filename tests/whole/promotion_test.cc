@@ -156,6 +156,7 @@ TEST_F(Promotion, AStandbyThatLostEveryDiskStaysClosedUntilItIsFilledAndPromoted
   LoseEveryDiskAndSalvage(target);
   ASSERT_EQ(ShardsThatTakeWrites(target), 0);
   EXPECT_NE(RefusalOf(Tool(target).Recall()), "none");
+  ASSERT_THAT(RefusalOf(Tool(target).TakeOver()), HasSubstr("closed by a salvage"));
   ASSERT_TRUE(Succeeded(Follow().AwaitOutput("Following")));
   ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
   ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
@@ -166,12 +167,21 @@ TEST_F(Promotion, AStandbyThatLostEveryDiskStaysClosedUntilItIsFilledAndPromoted
   EXPECT_EQ(ShardsThatTakeWrites(target), 2);
 }
 
+TEST_F(Promotion, AStandbyThatLostEveryDiskAndWasForcedOpenIsNotClosedByAFollower) {
+  world.RunFor(3s);
+  follower.reset();
+  LoseEveryDiskAndSalvage(target);
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver(true).Await()));
+  EXPECT_THAT(RefusalOf(Follow()), HasSubstr("needs an unused one"));
+  EXPECT_EQ(ShardsThatTakeWrites(target), 2);
+}
+
 TEST_F(Promotion, ADemotedSourceThatLostEveryDiskStaysClosedUntilItIsForcedOpen) {
   ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
   ASSERT_TRUE(Succeeded(archive.Stop()));
   LoseEveryDiskAndSalvage(source);
   ASSERT_EQ(ShardsThatTakeWrites(source), 0);
-  ASSERT_TRUE(Succeeded(Tool(source).TakeOver().Await()));
+  ASSERT_TRUE(Succeeded(Tool(source).TakeOver(true).Await()));
   EXPECT_EQ(ShardsThatTakeWrites(source), 4);
 }
 

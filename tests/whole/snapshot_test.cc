@@ -1,5 +1,6 @@
 // Snapshots: each is one instant, and stays until it is deleted.
 
+#include "archive/retention.h"
 #include "control/admin/archive_messages.h"
 #include "control/admin/purger.h"
 #include "whole/harness/chain.h"
@@ -263,7 +264,8 @@ TEST_F(Snapshots, TheLatestOneLeavesNothingAndTheEarlierStatesStay) {
   Put("in a file", value);
   HandOver();
   Put("in the log", value);
-  ASSERT_TRUE(Succeeded(archive.DeleteSnapshot(archive.TakeSnapshot().value())));
+  const auto place = archive::Place::Open(world.AddHost("tool").Boot().OpenPlace("/archive"), "/archive").value();
+  EXPECT_FALSE(archive::DeleteSnapshot(*place, archive.TakeSnapshot().value()).value()) << "it says that data stays";
   EXPECT_THAT(ObjectsWith(value), testing::IsEmpty());
   EXPECT_EQ(archive.ExportSnapshot(first).value().size(), 2);
   EXPECT_EQ(archive.Export(old).value().size(), 1);

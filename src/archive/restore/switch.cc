@@ -88,6 +88,17 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
   if (promotion.aim == Aim::kDrill && !ShardsWhere(states, Demoted).empty())
     return Fail(Code::kInvalid, "--drill is for a standby, and this cluster was demoted");
   if (promotion.now) return "";
+  // Such a shard no longer knows whether it is a standby's.
+  const auto blank = std::ranges::count_if(states, [](const ShardState& state) {
+    return state.salvaged && Demoted(state.restoration) && state.restoration.demoted_in == 0;
+  });
+  if (blank > 0) {
+    return Fail(
+        Code::kInvalid,
+        fmt::format("{} of the shards were closed by a salvage. At a standby, let `tercet restore --follow` fill them "
+                    "first. To open them as they are, with no fence, stop the other site and give --take-over --now",
+                    blank));
+  }
   const auto still = [](const Restoration& shard) { return shard.stage == Stage::kStandby; };
   if (promotion.aim != Aim::kDrill && !ShardsWhere(states, still).empty()) {
     return Fail(Code::kInvalid,

@@ -196,7 +196,8 @@ Result<> RestoreDesk::CheckReady() {
 bool RestoreDesk::Used(const Top& top) const {
   const Manifest& latest = owner_->latest();
   const bool restored = committed_.origin.label_id != 0;
-  return !top.empty() || batches_.uncommitted_bytes() > 0 || (!restored && top.time() != ShardTime()) ||
+  return !top.empty() || batches_.uncommitted_bytes() > 0 ||
+         (!restored && (committed_.took_over || top.time() != ShardTime())) ||
          std::max(latest.handed_over, latest.runs.empty() ? 0 : latest.runs.front().upto) > committed_.loaded;
 }
 
@@ -305,7 +306,8 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Shift& shift) {
   }
   Manifest next = owner_->latest();
   next.restoration.recalled = shift.recalls;
-  next.restoration.took_over |= committed_.standby() && shift.takes_over;
+  const bool blank = committed_.origin.label_id == 0 && committed_.demoted_in == 0;  // As a salvage leaves a standby's.
+  next.restoration.took_over |= (committed_.standby() || blank) && shift.takes_over;
   next.restoration.switched = committed_.standby() && shift.switches;
   if (next.restoration.switched) next.restoration.term = shift.term;
   if (reopens && shift.to == Stage::kOpen) next.restoration.term = std::max(committed_.term, shift.term) + 1;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <string>
@@ -25,6 +26,8 @@ class Writes {
   std::optional<uint64_t> first_open() const {
     return open_.empty() ? std::nullopt : std::optional(open_.front().mark);
   }
+  // How many writes behind that one are done.
+  size_t done_out_of_turn() const { return std::ranges::count(open_, State::kDone, &Write::state); }
 
  private:
   enum class State : uint8_t { kUnderWay, kFailed, kDone };
