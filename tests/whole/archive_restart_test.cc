@@ -121,6 +121,7 @@ TEST_P(ArchiveRestartInHaste, LeavesNoHoleUnlessTheLogOutgrowsItsHold) {
   ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
   EXPECT_TRUE(Succeeded(diary.CheckAll(archive, 3, 2s)));
   if (archive.Times().size() == 1) return;
+  EXPECT_EQ(GetParam(), 16) << "the higher limit allows no hole";
   EXPECT_GT(longest_log, shape.settings.debt_limit_bytes / 4);
   cluster.world().RunFor(1s);  // For the backups' reports.
   EXPECT_THAT(cluster.Status().value().at("archive").at("holes"), testing::Not(testing::IsEmpty()));

@@ -179,14 +179,15 @@ TEST_P(RestoreInto, AStandbyThatLosesThePlaceWhileItLoadsAgainIsPromotedWithWhat
   Tool follower(target);
   ASSERT_TRUE(Succeeded(follower.Restore(Following()).AwaitOutput("Following")));
   ASSERT_TRUE(writer.Insist(SetIfNewer("key", "before", 1)).applied);
-  diary.Stop();  // The backups may stop a second apart, and each shard follows to its own end.
   Present();
-  Present();
+  // Each shard follows to its own end. So the place goes between two log objects, and all end with the same second.
+  source.world().RunFor(1750ms - source.world().TrueTime() % 1s);
+  for (const std::string& name : source.Nodes()) source.host(name).CutOffPlaces(true);
   ASSERT_TRUE(Succeeded(archive.Stop()));
+  for (const std::string& name : source.Nodes()) source.host(name).CutOffPlaces(false);
   world.RunFor(5s);
   const UnixMs time = archive.Times().back().last;
   const auto rows = archive.Export(time);
-  const Diary in_the_hole(source, 6000);
   ASSERT_TRUE(writer.Insist(SetIfNewer("key", "in the hole", 2)).applied);
   world.RunFor(15s);
   ASSERT_TRUE(Succeeded(archive.Start()));
