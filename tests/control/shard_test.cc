@@ -13,9 +13,28 @@ TEST(Shard, ReadersAreNewsThoughTheOwnerNamedThemBeforeItsEpochWasActive) {
   // As activation leaves it, when the owner had begun to serve by itself.
   Shard shard{.record = {.active = next}, .of_active = Shard::Word{report, Instant()}};
 
-  EXPECT_TRUE(shard.Hear(owner, report, Instant()).news);
+  EXPECT_TRUE(shard.Hear(owner, report, 0s, Instant()).news);
   EXPECT_EQ(shard.readers, std::vector{backup});
-  EXPECT_FALSE(shard.Hear(owner, report, Instant()).news);
+  EXPECT_FALSE(shard.Hear(owner, report, 0s, Instant()).news);
+}
+
+TEST(Shard, AnOwnerWithLongTurnsGetsLongerForAChangeButNotForEver) {
+  const Process owner{NodeId{1}};
+  const Placement next{.epoch = {2}, .members = {owner}};
+  for (const ShardPhase phase : {ShardPhase::kSealing, ShardPhase::kOpened}) {
+    const auto stalls_after = [&](Duration turn) {
+      Shard shard;
+      shard.record.proposal = Proposal{next};
+      if (phase == ShardPhase::kOpened) shard.Succeed(next);
+      Instant now;
+      for (; !shard.Stalled(now) && now < Instant(1min); now += 1s)
+        shard.Hear(owner, {.epoch = next.epoch, .phase = phase}, turn, now);
+      return Seconds(now - Instant());
+    };
+    EXPECT_EQ(stalls_after(1ms), 3);
+    EXPECT_EQ(stalls_after(100ms), 9);
+    EXPECT_EQ(stalls_after(5s), 10);
+  }
 }
 
 }  // namespace

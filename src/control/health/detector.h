@@ -72,6 +72,7 @@ class Detector {
   bool InDoubt(NodeId node) const;
   // Its neighbours hear it, but their pings do not come back in time. Its own reports are then stale, if any arrive.
   bool Choked(NodeId node) const { return Choked(subjects_.at(node)); }
+  Duration RepeatedStall(NodeId node) const { return std::chrono::microseconds(subjects_.at(node).stalls.second_us); }
   bool HeardByOthers(NodeId node) const { return Vouched(subjects_.at(node)) && !Accused(subjects_.at(node)); }
   bool Reports(NodeId node) const { return Reports(subjects_.at(node)); }
   // When the number of nodes that do last reached a new high.

@@ -8,6 +8,9 @@ namespace {
 
 // Doubles with each attempt, so that an epoch change that is merely slow gets through in the end.
 constexpr Duration kStalledAfter = 2s;
+// A change takes many turns of the new owner's loop, and another proposal would only make it start again.
+constexpr int kTurnsPerChange = 64;
+constexpr Duration kLongestChange = 8s;
 constexpr Duration kFirstBackoff = 10ms;
 // A member that returns in this time settles the matter for certain.
 constexpr Duration kWaitForAbsent = 45s;
@@ -52,16 +55,17 @@ void Shard::Succeed(Placement next) {
   confirmation = {};
 }
 
-Shard::Heard Shard::Hear(const Process& from, const ShardReport& report, Instant now) {
+Shard::Heard Shard::Hear(const Process& from, const ShardReport& report, Duration turn, Instant now) {
   const uint64_t highest = std::max(report.highest_epoch, report.epoch.number);
   const bool known = highest <= std::exchange(highest_epoch, std::max(highest_epoch, highest));
   const bool serves = report.phase == ShardPhase::kServing;
   if (serves) reached = std::max(reached, Reached{report.epoch, report.commit});
+  const bool needs_time = now - changed_at < std::min(kTurnsPerChange * turn, kLongestChange);
 
   if (record.proposal && IsAbout(report, from, record.proposal->next)) {
     of_proposal = {report, now};
     if (report.needs_no_operator) confirmation.Renew(now, std::chrono::milliseconds(report.confirmed_ms));
-    if (!report.waiting_for.empty() || report.copying_tail) alive_at = now;
+    if (!report.waiting_for.empty() || report.copying_tail || needs_time) alive_at = now;
     return {known, report.phase != ShardPhase::kSealing};
   }
   if (!record.active || !IsAbout(report, from, *record.active)) {
@@ -71,7 +75,7 @@ Shard::Heard Shard::Hear(const Process& from, const ShardReport& report, Instant
   const bool new_phase = !Says(of_active, report.phase);
   const std::vector<Process> former_readers = readers;
   of_active = {report, now};
-  if (!record.proposal && (serves || !report.waiting_for.empty())) alive_at = now;
+  if (!record.proposal && (serves || !report.waiting_for.empty() || needs_time)) alive_at = now;
   if (serves) {
     writes.Note(report.writes, now);
     reads.Note(report.reads, now);

@@ -63,7 +63,8 @@ struct Shard {
     bool known = true;  // False if the node knows of an epoch that this leader does not.
     bool news = false;  // The shard needs a review.
   };
-  Heard Hear(const Process& from, const ShardReport& report, Instant now);
+  // `turn` is how long the sender's loop has lately stood still, more than once.
+  Heard Hear(const Process& from, const ShardReport& report, Duration turn, Instant now);
 };
 
 inline bool Says(const std::optional<Shard::Word>& word, ShardPhase phase) {

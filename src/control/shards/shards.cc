@@ -161,7 +161,7 @@ Readiness Shards::ReadinessOf(ShardId id) const {
 bool Shards::OnReport(const Process& from, const ShardReport& report) {
   if (report.shard >= shards_.size()) return true;
   Shard& shard = shards_[report.shard];
-  const Shard::Heard heard = shard.Hear(from, report, runtime_.Now());
+  const Shard::Heard heard = shard.Hear(from, report, detector_->RepeatedStall(from.node), runtime_.Now());
   if (heard.news) Request(report.shard);
   // An owner of release 0.4.0 does not know the setting.
   if (shard.of_proposal) shard.of_proposal->report.needs_no_operator &= TrustsDisks(publisher_.map().settings);
