@@ -20,6 +20,14 @@ find a node up and down by turns meanwhile. An outage now ends only once the nod
 
 **Cost.** Two partitions within 20 s pass for a bad link, and the node then needs about 25 s to regain its share.
 
-**Left as it is.** A restart wipes a node's record on purpose, since that is how most cures are applied. A new leading
-controller starts with no records, so a node that is slow only under load relapses once.
-`KnownInAWard.TheLeaderChangesWhileANodeIsSlowOnlyUnderLoad` shows that, and is expected to fail: within 4 s of the new leader's start, the node has its whole share.
+## A new leader gave a slow node its whole share at once
+
+**Cause.** Shares were only in the leader's memory. A node that is slow only under load looks well once it is relieved, so it had its whole share within 4 s of a new leader's start, and relapsed.
+
+**Fix.** A node's record in etcd has its ailment and, for each share that is not full, the step, the step at which it failed and its patience (`Ration`). A new leader starts from those.
+A restart still wipes the record on purpose, since that is how most cures are applied.
+
+**Test.** `RelievedNode.*`.
+
+**Cost.** One write to etcd for each step. The wait for the next step begins anew with each leader. A controller of 0.4.0 ignores the field, so a later leader may find an old share, from which the node then climbs.
+A node that is back at its full share has no record, so its next relapse under another leader counts as its first.

@@ -94,25 +94,7 @@ TEST_F(Known, TheOnlyMergeNodeIsShortOfCpu) {
 class KnownInAWard : public Known {
  protected:
   KnownInAWard() : Known({.shards = 8, .writes = 4, .merges = 2, .backups = 3}) {}
-
-  uint64_t ShardsOf(const std::string& name) {
-    const nlohmann::json nodes = cluster.Status().value().at("nodes");
-    return std::ranges::find_if(nodes, [&](const auto& node) { return node.at("name") == name; })->at("shards");
-  }
 };
-
-TEST_F(KnownInAWard, TheLeaderChangesWhileANodeIsSlowOnlyUnderLoad) {
-  world.SlowHost(cluster.host("write-1"), {40ms});
-  world.RunFor(10s);
-  ASSERT_EQ(ShardsOf("write-1"), 0U);
-  world.HealAll();
-  world.RunFor(2s);  // Until then its reports still tell of the delay.
-  ASSERT_EQ(ShardsOf("write-1"), 0U);
-  Start("control-1");
-  ASSERT_TRUE(world.RunUntil([&] { return cluster.Status().has_value(); }, 10s));
-  world.RunFor(4s);
-  Promised(ShardsOf("write-1") < 2, "the node has its whole share at once");
-}
 
 TEST_F(KnownInAWard, ALinkFloodsSoFastThatItPassesForAnOutage) {
   world.LimitUplink(cluster.host("write-1"), 50 * kKiB);

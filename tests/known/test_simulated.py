@@ -65,11 +65,6 @@ def test_the_only_merge_node_is_named_when_it_is_short_of_cpu():
     simulate("TheOnlyMergeNodeIsShortOfCpu")
 
 
-@known("R29", seconds=1, strict=True)
-def test_a_new_leader_gives_a_slow_node_its_share_back_by_steps():
-    simulate("TheLeaderChangesWhileANodeIsSlowOnlyUnderLoad")
-
-
 @known("R71", seconds=1, strict=True)
 def test_a_link_that_floods_at_once_is_named_within_six_seconds():
     simulate("ALinkFloodsSoFastThatItPassesForAnOutage")

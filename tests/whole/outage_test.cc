@@ -87,6 +87,53 @@ TEST_F(LinkOutage, DoesNotHideThatTheLinkIsStillSlow) {
   EXPECT_EQ(TimesNamedSlow(), 1);
 }
 
+class LoadedLink : public LinkOutage {
+ protected:
+  void Write(ShardId i = 0) {
+    client.Submit(Set(cluster.TagIn(i % 8) + std::to_string(i % 200), Noise(4 * kKiB)), [](const auto&) {});
+    world.After(4ms, loading.Bind([this, i] { Write(i + 1); }));
+  }
+  bool Votes() {
+    for (ShardId shard = 0; shard < 8; ++shard) {
+      if (Contains(Names(cluster.PlacementOf(cluster.TagIn(shard)).members), std::string("write-1"))) return true;
+    }
+    return false;
+  }
+
+  Lifetime loading;
+};
+
+TEST_F(LoadedLink, ThatPassedForAnOutageIsNamedBeforeItFloodsAgain) {
+  Write();
+  world.LimitUplink(cluster.host("write-1"), 100 * kKiB);
+  // Whether a flood alone gets the node found down depends on the seed.
+  CutFromCluster("write-1");
+  world.RunFor(6s);
+  ASSERT_FALSE(Votes());
+  world.HealAll();
+  world.LimitUplink(cluster.host("write-1"), 100 * kKiB);
+  for (int i = 0; i < 120; ++i, world.RunFor(100ms)) ASSERT_FALSE(Votes()) << i;
+  EXPECT_EQ(TimesNamedSlow(), 1);
+}
+
+TEST_F(LoadedLink, ThatIsFarTooThinFloodsOnlyOnce) {
+  Write();
+  world.LimitUplink(cluster.host("write-1"), 50 * kKiB);
+  for (int i = 0; Votes(); ++i, world.RunFor(100ms)) ASSERT_LT(i, 60);
+  for (int i = 0; i < 200; ++i, world.RunFor(100ms)) ASSERT_FALSE(Votes()) << i;
+  EXPECT_EQ(TimesNamedSlow(), 1);
+}
+
+TEST_F(LoadedLink, ThatHasHealedPassesItsTrial) {
+  Write();
+  CutFromCluster("write-1");
+  world.RunFor(4s);
+  world.HealAll();
+  world.RunFor(8s);
+  EXPECT_EQ(world.counter("control.share_cut"), 0);
+  EXPECT_TRUE(Votes());
+}
+
 class LoneNeighbour : public LinkOutage {
  protected:
   LoneNeighbour() : LinkOutage(1) {}

@@ -226,6 +226,43 @@ TEST_P(ThinLink, IsNamedAndGetsNoShardBackUntilItCouldCarryAShare) {
 
 INSTANTIATE_TEST_SUITE_P(, ThinLink, testing::Range<uint64_t>(1, 9));
 
+class RelievedNode : public Ward {
+ protected:
+  void SetUp() override {
+    Ward::SetUp();
+    world.SlowHost(cluster.host("write-1"), {40ms});
+    world.RunFor(10s);
+    world.HealAll();
+    world.RunFor(2s);  // Until then its reports still tell of the delay.
+    ASSERT_EQ(Duties("write-1"), 0);
+  }
+  void ChangeLeader() {
+    Start("control-1");
+    ASSERT_TRUE(world.RunUntil([&] { return cluster.Status().has_value(); }, 10s));
+    world.RunFor(4s);
+  }
+};
+
+TEST_F(RelievedNode, GetsItsShareBackByStepsFromANewLeaderToo) {
+  for (int change = 0; change < 2; ++change) {
+    ChangeLeader();
+    EXPECT_EQ(Duties("write-1"), 0);
+    EXPECT_EQ(StatusOf("write-1").at("capacity"), 0);
+  }
+  world.RunFor(25s);
+  EXPECT_EQ(StatusOf("write-1").at("capacity"), 1);
+  ChangeLeader();
+  EXPECT_EQ(StatusOf("write-1").at("capacity"), 1);
+  EXPECT_EQ(StatusOf("write-1").at("ailment"), "");
+}
+
+TEST_F(RelievedNode, LosesItsRecordByARestartThatNoLeaderSees) {
+  cluster.host("control-1").Kill();
+  Start("write-1");
+  ChangeLeader();
+  EXPECT_EQ(StatusOf("write-1").at("capacity"), 1);
+}
+
 TEST_F(Ward, ANodeThatWasStoppedInOrderIsNotBlamedForItsLink) {
   world.RunFor(5s);
   for (const char* name : {"write-1", "backup-1", "merge-1"}) {

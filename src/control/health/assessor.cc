@@ -41,7 +41,7 @@ Condition Assessor::Assess(const Node& node) const {
           .draining = node.record.draining,
           .leaving = node.report.leaving,
           .disk_full = diagnosis.disk_full,
-          .shaky = runtime_.Now() < finding.shaky_until,
+          .shaky = runtime_.Now() < finding.shaky_until || slow_node_detector_.Unproven(node),
           .throttling = node.report.load.throttling,
           .stalled = diagnosis.stalled || !node.record.address_fault.empty(),
           .capacity = diagnosis.capacity,

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/units.h"
+#include "control/state/ration.h"
 
 namespace tercet::control {
 
@@ -25,6 +26,22 @@ class LoadShare {
   bool full() const { return level_ == kFull; }
   Instant changed_at() const { return changed_at_; }
   Duration patience() const { return patience_; }
+
+  KeptShare Keep() const {
+    if (full()) return {};
+    return {static_cast<uint32_t>(kFull - level_), static_cast<uint32_t>(failed_at_level_.value_or(kFull)),
+            static_cast<uint32_t>(patience_ / 1s), climbed_};
+  }
+
+  // Goes on where an earlier leader left off. The wait for the next step begins anew.
+  void Resume(const KeptShare& kept, Instant now) {
+    if (kept.steps_down == 0) return;
+    level_ = kFull - std::min<size_t>(kept.steps_down, kFull);
+    failed_at_level_ = kept.failed_at_level;
+    patience_ = std::clamp<Duration>(1s * kept.patience_seconds, pace_.patience, kLongestPatience);
+    climbed_ = kept.climbed;
+    changed_at_ = now;
+  }
 
   // The node fails at its present share. Halves that, at most once a step, or takes all of it.
   void Cut(Instant now, bool all) {

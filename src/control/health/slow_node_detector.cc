@@ -49,6 +49,11 @@ constexpr Duration kLongestTrial = 10min;
 constexpr Duration kLongestFlood = 30s;
 // For a node that is back to dial its peers, take two new readings of its link, and report them.
 constexpr Duration kOutageEcho = 3s;
+// A write node that is back is tried for long enough to be named.
+constexpr Duration kReturnTrial = kOutageEcho + kStandsOutFor + kReportInterval;
+// Less padding than this rate gives shows nothing, and more would wait for a new connection's window to grow.
+constexpr double kLeastReturnTrialRate = 128.0 * kKiB;
+constexpr double kMostReturnTrialRate = 8.0 * kMiB;
 
 struct DelayKind {
   Ailment ailment;
@@ -110,6 +115,13 @@ SlowNodeDetector::Chart::Chart() : duties(kDutyPace), files(kFilePace) {}
 SlowNodeDetector::SlowNodeDetector(Runtime& runtime, const Roster& roster, const Detector& detector)
     : runtime_(runtime), roster_(roster), detector_(detector), ticked_at_(runtime.Now()) {
   for (Norm& norm : norms_) norm.files_tight_at = ticked_at_;
+  for (const auto& [id, node] : roster.nodes()) ChartOf(node);
+}
+
+Ration SlowNodeDetector::RationOf(NodeId node) const {
+  const Chart& chart = charts_.at(node);
+  if (chart.duties.full() && chart.files.full()) return {};
+  return {chart.diagnosis.ailment, chart.duties.Keep(), chart.files.Keep()};
 }
 
 const Diagnosis& SlowNodeDetector::Of(NodeId node) const {
@@ -126,6 +138,11 @@ SlowNodeDetector::Chart& SlowNodeDetector::ChartOf(const Node& node) {
     chart = {};
     chart.process = process;
     chart.usual_at = runtime_.Now();
+    const Ration& ration = node.record.ration;
+    chart.duties.Resume(ration.duties, runtime_.Now());
+    chart.files.Resume(ration.files, runtime_.Now());
+    chart.diagnosis = {
+        .ailment = ration.ailment, .capacity = chart.duties.share(), .file_capacity = chart.files.share()};
   }
   return chart;
 }
@@ -137,6 +154,16 @@ bool SlowNodeDetector::InOutage(NodeId node) const {
 }
 
 bool SlowNodeDetector::NewlyBack(NodeId node) const { return runtime_.Now() - detector_.Of(node).since < kFileGrace; }
+
+// A link that floods at once passes for a partition, and is prompt again by the time that its node is back.
+bool SlowNodeDetector::Unproven(const Node& node) const {
+  const Detector::Finding& finding = detector_.Of(node.id());
+  const bool back =
+      finding.outages > 0 && finding.health != Detector::Health::kDown && runtime_.Now() - finding.since < kReturnTrial;
+  const bool froze = std::chrono::microseconds(node.report.load.vitals.stalls.longest_us) >= kReportInterval;
+  return back && !froze && node.info().role == Role::kWrite &&
+         kLinkBytesPerByte * norms_[static_cast<size_t>(Role::kWrite)].bytes >= kLeastReturnTrialRate;
+}
 
 // Pings that one outage lost say nothing of the link that has come back. A link that fails again as soon as it is used
 // is prompt only between its outages, so those are what it is judged by.
@@ -348,7 +375,7 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm) {
       other_sound >= std::max<size_t>(norm.nodes / 2, 1)) {
     norm.sound = other_sound;
     chart.slow_since = chart.slow_since.value_or(now);
-    CutWithinBound(chart, sign.severe, norm);
+    CutWithinBound(chart, sign.severe || (sign.ailment == Ailment::kSlowLink && Unproven(*patient.node)), norm);
     chart.probation_until = trailing ? now + kTrailingProbation : now;
     Blame(chart.diagnosis, sign.ailment, std::move(sign.evidence));
     return;
@@ -405,7 +432,9 @@ void SlowNodeDetector::Conclude(const Patient& patient, const Norm& norm, Ailmen
   }
   diagnosis.explains_silence = diagnosis.ailment == Ailment::kSlowLink && diagnosis.capacity == 0;
   const bool on_trial = diagnosis.explains_silence && runtime_.Now() - chart.duties.changed_at() < kLongestTrial;
-  diagnosis.trial_bytes_per_second = on_trial ? static_cast<uint64_t>(kLinkBytesPerByte * norm.bytes) : 0;
+  double rate = kLinkBytesPerByte * norm.bytes;
+  if (!on_trial) rate = Unproven(*patient.node) ? std::min(rate, kMostReturnTrialRate) : 0;
+  diagnosis.trial_bytes_per_second = static_cast<uint64_t>(rate);
   diagnosis.news = diagnosis.current() != before;
   if (!diagnosis.news) return;
   const std::string& name = patient.node->info().name;

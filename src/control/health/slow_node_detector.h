@@ -52,6 +52,10 @@ class SlowNodeDetector {
   void Forget(NodeId node) { charts_.erase(node); }
 
   const Diagnosis& Of(NodeId node) const;
+  // For the node's record, from which the next leader starts. Requires: the node was listed at the last tick.
+  Ration RationOf(NodeId node) const;
+  // Whether it is back from what may have been a flood of its link, and has yet to pass a trial.
+  bool Unproven(const Node& node) const;
 
  private:
   static constexpr size_t kDelays = 3;

@@ -115,7 +115,10 @@ void Membership::Tick() {
   assess_at_ = runtime_.Now() + kGapPerNode * static_cast<int64_t>(roster_.nodes().size());
   assessor_.Tick();
   CountAbsences();
-  for (const auto& [id, node] : roster_.nodes()) Refresh(node);
+  for (const auto& [id, node] : roster_.nodes()) {
+    roster_.SetRation(id, slow_node_detector().RationOf(id));
+    Refresh(node);
+  }
 }
 
 // The count is in etcd, so that neither a new leader nor a return that is too short to catch up starts the wait anew.

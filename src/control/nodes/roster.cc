@@ -261,6 +261,11 @@ void Roster::SetAbsence(NodeId id, Duration absence) {
   Store(node.record);
 }
 
+void Roster::SetRation(NodeId id, const Ration& ration) {
+  NodeRecord& record = nodes_.at(id).record;
+  if (std::exchange(record.ration, ration) != ration) Store(record);
+}
+
 void Roster::SetDraining(NodeId id, bool draining) {
   const std::optional<bool> ordered = orders_.drains.Stands(id);
   if (ordered != draining && (numbers_drains_ || ordered)) Enter(orders_.drains, {id, {}, NextNumber(), draining});

@@ -85,6 +85,7 @@ class Roster {
   // The first cause stands until it is cleared.
   void SetAddressFault(NodeId id, const std::string& fault);
   void SetAbsence(NodeId id, Duration absence);
+  void SetRation(NodeId id, const Ration& ration);
   void SetDraining(NodeId id, bool draining);
   void NoteDrainCommand(NodeId id, uint64_t command);
   // Adds another copy of the orders. Returns the nodes whose drains that has begun or ended.

@@ -15,6 +15,7 @@
 #include "cluster/site.h"
 #include "control/etcd/registry.h"
 #include "control/state/order_book.h"
+#include "control/state/ration.h"
 
 namespace tercet::control {
 
@@ -49,6 +50,7 @@ struct NodeRecord {
   std::vector<Process> ended;    // The last few that are known to have ended, since another took their address.
   uint64_t absent_seconds = 0;   // For how long a backup has been down since it last had all its files.
   bool emptied = false;          // Before it was removed, it erased all files that had held data.
+  Ration ration;                 // Of the latest process.
 };
 
 struct ShardRecord {
