@@ -5,7 +5,7 @@
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|
 | FC1 | The cluster started with its clocks behind. `SET EX 30` was acknowledged, and ended as soon as they were right. | Deadlines counted from the saved time, which lacks the whole stop. That was chosen to keep such writes available, and was a new bug. | Nothing bounds the time then, so relative deadlines and all keys with a deadline are refused. |
-| FC2 | Two machines missed `confirm-time`, and put the old time back on all. | Any two later times proved that a node had fallen behind. | At first a time counted its confirmations. [That caused two bugs](JC1-JC2-JC3-JC4-JC7-a-minoritys-time-won.md), and now the majority decides. |
+| FC2 | Two machines missed `confirm-time`, and put the old time back on all. | Any two later times proved that a node had fallen behind. | A time counts its confirmations, and one with more replaces one with fewer. [That had three gaps](JC1-JC2-JC3-JC4-JC7-a-minoritys-time-won.md). |
 | FC4 | After clocks went back by two days, `EXPIREAT` for an hour ahead deleted its key. | A step of over a day was ignored, though the boot clocks don't say which side of it was right. | Every step back is a doubt of the same kind. |
 | FC6 | During a doubt, one node on each of two machines restarted. The doubt ended everywhere. | Each asked only the other, and took the step for a stop. Running nodes then believed them. | A stop counts only once every node that is up has been heard. No running node believes another's guess. |
 | FC7 | HW12 returned if the cluster had last started without one machine. | Its time stayed provisional, and nothing yielded to that. | A resumed time yields to any that is not, and a time is provisional for a day at most. |

@@ -10,9 +10,9 @@
 | JC4 | A woken virtual machine set all times back by 40 s. | The others had restarted, and forgotten their count of confirmations. |
 | JC7 | In a half-upgraded cluster, a node that paused after `confirm-time` refused every expiry. | Nodes of 0.4.0 have no such count, so none was its witness. |
 
-**Fix.** Only a majority of the machines that are up moves a time.
+**Fix.** It takes most of the machines that are up to move a time.
 
-- The count of confirmations is gone. A confirmation needs such a majority, which then draws the rest along as it does a slewed clock. For three seconds after it obeys, a node ignores the votes of those that have yet to.
+- A confirmation needs such a majority. Its count is saved, and a time with a lower count is still a witness if it is the same time.
 - In a tie, deadlines pass by the earlier side and are set by the later. Past 2 s that is a doubt. If the wall clocks agree with one side, it wins.
 - A reading says how far its time may be off. A node that takes it goes by its own wall clock within that range, and still waits for witnesses. Only a time that a node is sure of is saved.
 
@@ -24,9 +24,9 @@ And in a tie, the side that had no silence could have stayed sure. But it can't 
 | Id | How it showed | Fix |
 |---|---|---|
 | MT1 | Two of five leapt, and two right ones answered late. The two were most of those heard, and keys expired. | The dissent is counted among all who are up. We had counted among the heard, to spare large clusters a second of doubt. |
-| MT2 | Most machines missed a confirmed step back, and drew both times forward again. | The wall clocks bound the shown time, so it is a doubt until the operator confirms again. |
+| MT2, MA1 | We had dropped the count of confirmations, as one rule fewer. A majority that had missed a confirmed step back then undid it, and keys expired. | Bounding the shown time by the wall clocks was not enough, as the next tester showed: the archive goes by the steady one, and returning machines sync late. The count is back. |
 | MT3 | `confirm-time` in a dispute dropped the running time, and a dead machine's old vote then sided with the leap. | Clocks that disagree replace no agreed time. |
-| MT4 | The new fields took the number of the count, which misled a build from between the releases. | That field stays, unused. |
+| MT4 | The new fields took the number of the count, which misled a build from between the releases. | They follow it. |
 | MT6 | A clock that was put right to within 0.3 s broke no tie. | Within a second is enough. |
 | MT7 | With most machines away, `confirm-time` succeeded and changed nothing. | It judges by the machines that it has read, and so fails. |
 

@@ -47,6 +47,8 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& co
       on_lead_(std::move(on_lead)),
       machine_count_(runtime),
       last_known_(runtime, "time"),
+      saved_confirmations_(runtime, "time-confirmations"),
+      confirmations_(static_cast<uint32_t>(saved_confirmations_.saved())),
       polled_at_(runtime.Now()),
       own_wall_at_poll_(OwnWall()),
       own_wall_compared_(own_wall_at_poll_),
@@ -61,6 +63,7 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& co
         reading.last_known = last_known_.saved();
         reading.resumed = times_ && times_->resumed;
         reading.provisional = times_ && times_->provisional;
+        reading.confirmations = confirmations_;
         reading.may_lead_ms = times_ ? MayLead() / 1ms : 0;
         reading.may_lag_ms = times_ ? times_->dissent.not_passed / 1ms : 0;
         respond(reading);
@@ -81,8 +84,22 @@ void ClusterClock::OnTrust() {
   if (Doubt() == 0s || !clocks || !clocks->Holds(times_->shown, kMostDrift)) return;
   Believe();
   times_->provisional = false;
-  // The others obey at moments of their own.
-  votes_count_from_ = runtime_.Now() + kOrderLasts;
+  CountConfirmations(confirmations_ + 1);
+}
+
+void ClusterClock::CountConfirmations(uint32_t count) {
+  confirmations_ = count;
+  if (saved_confirmations_.saved() != count) saved_confirmations_.Save(count);
+}
+
+bool ClusterClock::Differs(const Times& theirs) const {
+  return std::chrono::abs(theirs.steady - (settled() ? times_->steady : OwnWall())) > kError;
+}
+
+// Release 0.4.0 counts no confirmations, and is still a witness to the same time.
+bool ClusterClock::Outranks(const Times& theirs) const {
+  if (theirs.confirmations != confirmations_) return theirs.confirmations < confirmations_ && Differs(theirs);
+  return settled() && theirs.provisional && !times_->provisional;
 }
 
 bool ClusterClock::guards_expiry() const { return features::kWallTime.In(control_.version()); }
@@ -197,8 +214,8 @@ size_t ClusterClock::MachinesUp() const { return std::min(others_up_, kContacts)
 
 void ClusterClock::YieldToMost() {
   if (!settled() || !guards_expiry()) return;
-  const auto is_fresh = [this, now = runtime_.Now()](const Vote& vote) {
-    return now - vote.asked_at <= kPollEvery + kLongestRoundTrip && vote.asked_at >= votes_count_from_;
+  const auto is_fresh = [now = runtime_.Now()](const Vote& vote) {
+    return now - vote.asked_at <= kPollEvery + kLongestRoundTrip;
   };
   const Duration own = times_->steady;
   std::vector<Bounds> steady{{own, own}};
@@ -379,8 +396,8 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     return std::chrono::abs(middle - own_wall) <= half + 1ms ? own_wall : middle;
   };
   const Bounds doubts{-static_cast<int64_t>(reading.may_lead_ms) * 1ms, static_cast<int64_t>(reading.may_lag_ms) * 1ms};
-  const Times theirs{here(reading.steady), here(reading.shown), reading.agreed,
-                     reading.resumed,      reading.provisional, doubts};
+  const Times theirs{here(reading.steady), here(reading.shown),   reading.agreed, reading.resumed,
+                     reading.provisional,  reading.confirmations, doubts};
   const bool outranked = Outranks(theirs);
   if (machines_.contains(machine)) {
     Vote& vote = votes_[machine];
@@ -398,6 +415,10 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     if (reading.agreed && KeepsUpWith(machine, reading)) vote.level = earliest;
     if (!outranked && HasMissedPause(theirs)) ForgetTime();
     own_wall_compared_ = own_wall;
+  }
+  if (theirs.confirmations > confirmations_ && (!settled() || (theirs.agreed && !theirs.resumed))) {
+    if (settled() && Differs(theirs)) ForgetTime();
+    CountConfirmations(theirs.confirmations);
   }
   if (!outranked && reading.shown != 0) Learn(theirs, here(reading.wall), own_wall);
 }
@@ -497,6 +518,7 @@ void ClusterClock::Believe() {
 }
 
 void ClusterClock::Remember() {
+  CountConfirmations(confirmations_);
   const UnixMs steady = ToNow(times_->steady - MayLead());
   const UnixMs age = std::max(steady, last_known_.saved()) - std::min(steady, last_known_.saved());
   if (guards_expiry() && age >= kRememberEvery / 1ms) last_known_.Save(steady);

@@ -24,7 +24,7 @@ struct ClockReading {
   UnixMs last_known = 0;  // The steady time that it last saved.
   bool resumed = false;
   bool provisional = false;
-  uint32_t unused = 0;
+  uint32_t confirmations = 0;
   // How far its boot clock may have gained or lost, for all that it knows.
   uint64_t may_lead_ms = 0;
   uint64_t may_lag_ms = 0;
@@ -118,8 +118,9 @@ class ClusterClock {
     Duration shown{};
     bool agreed = false;   // If not, the clocks were split at the start, and these are only the bounds of the split.
     bool resumed = false;  // The steady time goes on from before a stop, whose length is not known.
-    bool provisional = false;  // It is from wall clocks alone, and a machine that was not heard may know better.
-    Bounds dissent;            // From the steady time, by half of the machines.
+    bool provisional = false;    // It is from wall clocks alone, and a machine that was not heard may know better.
+    uint32_t confirmations = 0;  // Only of another node's.
+    Bounds dissent;              // From the steady time, by half of the machines.
   };
 
   struct Vote {
@@ -173,7 +174,9 @@ class ClusterClock {
   UnixMs ToNow(Duration time) const;
   bool guards_expiry() const;
   bool settled() const { return agreed() && !times_->resumed; }
-  bool Outranks(const Times& theirs) const { return settled() && theirs.provisional && !times_->provisional; }
+  bool Outranks(const Times& theirs) const;
+  bool Differs(const Times& theirs) const;
+  void CountConfirmations(uint32_t count);
   // The clocks are behind the saved time, so nothing bounds the length of the stop.
   bool unbounded() const { return times_->resumed && Doubt() < 0s; }
 
@@ -189,6 +192,8 @@ class ClusterClock {
   size_t others_up_ = 0;
   MachineCount machine_count_;
   SavedNumber last_known_;
+  SavedNumber saved_confirmations_;
+  uint32_t confirmations_;  // How often an operator has moved the time. A time with more replaces one with fewer.
   Instant polled_at_;
   Duration unwitnessed_{};  // As of that poll.
   Instant woke_at_;
@@ -210,7 +215,6 @@ class ClusterClock {
   Duration next_steady_{};  // The nearest to the steady time that the shown one has been since `watched_since_`.
   Instant watched_since_;
   std::optional<Instant> ordered_at_;  // When an operator's confirmation first came.
-  Instant votes_count_from_;           // Against the steady time.
   bool warned_ = false;
   Ticker ticker_;
   Lifetime life_;

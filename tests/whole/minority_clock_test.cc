@@ -137,13 +137,15 @@ TEST_F(AMinorityOfClocks, LosesNoKeyToTheMajorityThatMissedItsConfirmation) {
   ConfirmTime(cluster);
   ASSERT_EQ(Say("SET k v EX 3600"), "OK");
   world.RunFor(kUntilClocksAreRead);
+  SetClocks(cluster.Nodes(Role::kMerge), 2h);  // They have yet to reach a time server.
   for (const std::string& node : cluster.Nodes(Role::kMerge)) world.Heal(cluster.host("write-1"), cluster.host(node));
   for (int reads = 0; reads < 200; ++reads, world.RunFor(50ms)) {
     if (reads == 100) world.HealAll();
     ASSERT_NE(Say("GET k"), "nil");
   }
-  ConfirmTime(cluster);
+  SetClocks(cluster.Nodes(), 0s);
   ExpectValue("k", "v");
+  ExpectTimelyExpiry();
 }
 
 TEST_F(AMinorityOfClocks, IsNotConfirmedWhileItIsCutOff) {
@@ -165,7 +167,7 @@ TEST_F(AMinorityOfClocks, IsNotConfirmedWhileItIsCutOff) {
   ExpectTimelyExpiry();
 }
 
-TEST_F(AMinorityOfClocks, GainsNothingByAConfirmationThatTheOthersHaveForgotten) {
+TEST_F(AMinorityOfClocks, GainsNothingByAConfirmationFromBeforeTheOthersRestarted) {
   SetAndConfirmClocks(cluster, -5s);
   SetAndConfirmClocks(cluster, 0s);
   sim::Host& sleeper = cluster.host("merge-4");
