@@ -7,7 +7,11 @@ Status is honest about it: those shards are not fully copied, the `Copying` line
 
 **Cause.** Only lag in the log cuts a backup's share of files (`Examiner::RationFiles`), and the log comes from the owners.
 
-**Why it is not fixed.** No fix was tried. The sign would be that the missing bytes do not shrink. But they also grow while a sound backup is given shards, or while `copy_bytes_per_second` or a busy merge node holds it back,
+**Why it is not fixed.** The sign would be that the missing bytes do not shrink. But they also grow while a sound backup is given shards, or while `copy_bytes_per_second` or a busy merge node holds it back,
 and moving files then makes more copying. Telling these apart takes a comparison with other backups that copy from the same nodes.
+
+**What failed** ([patch](../patches/shed-files-that-never-come.patch)). We cut the files of a backup that has lacked some for 20 s and gains nothing on them, while two other backups lack none.
+It was named after 27 s. But after a minute it still lacked 1.2 MB when its share was halved every 10 s, and 0.4 MB when all was taken at once. So a verdict is not enough.
+Our guess, not traced, is that a shard whose files are being copied is not moved for balance, and these never finish. In the one scene that we tried with the fault at a merge node, no backup was blamed.
 
 **Test.** `KnownInAWard.ABackupsLinkHoldsButIsTooThinForItsFiles` is expected to fail.
