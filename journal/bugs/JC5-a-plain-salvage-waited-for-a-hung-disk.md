@@ -6,9 +6,10 @@
 
 **Cause.** A salvage waits for every party that is up, since an operator gives up what is gone and not what is slow. But a seal is answered only after a sync, so this party could never answer. Status went on giving the first advice.
 
-**Fix.** After 2 s, a plain salvage goes on without a party that the controller has found unable to work. It assumes no more than if that node were down, and the node sets aside whatever else it turns out to have.
-While it waits for any other party, status now names that node, and says to mend the link or stop it.
+**The first fix** went on after 2 s without a party that the controller had found unable to work. It [lost writes](NC1-a-plain-salvage-passed-over-a-member-that-was-up.md), and was undone.
 
-A salvage that accepts a loss still waits for such a member, and says so, as that disk may have the only copy. Nor does `trust_disks` go on without it.
+**Fix.** While a salvage waits for a party, status names that node, and says to mend the link or stop it. Once it is stopped, the shards go on.
 
-**Test.** `SalvageBesideAHungDisk.APlainOneGoesOnWithoutThatMember`.
+**What is left.** The command still says that the shards go on, and only status tells of the wait.
+
+**Test.** `SalvageBesideAHungDisk.APlainOneNamesThatMemberAndGoesOnOnceItIsStopped`.

@@ -177,7 +177,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, StaggeredImages, testing::Range<uint64_t>(0, 24)
 
 class SalvageBesideAHungDisk : public SalvageScript {};
 
-TEST_F(SalvageBesideAHungDisk, APlainOneGoesOnWithoutThatMember) {
+TEST_F(SalvageBesideAHungDisk, APlainOneNamesThatMemberAndGoesOnOnceItIsStopped) {
   Put("k", "v");
   const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
   cluster.host(members[2]).StallPool(Pool::kLog, true);
@@ -186,7 +186,30 @@ TEST_F(SalvageBesideAHungDisk, APlainOneGoesOnWithoutThatMember) {
   ASSERT_THAT(Stuck(), testing::HasSubstr(members[2]));
   ASSERT_THAT(cluster.Salvage().value(), testing::HasSubstr("go on"));
   world.RunFor(15s);
+  ASSERT_THAT(Stuck(), testing::HasSubstr(members[2] + " to answer"));
+  cluster.host(members[2]).CutPower();
+  world.RunFor(15s);
   EXPECT_EQ(Stuck(), "");
+  EXPECT_EQ(Read("k"), Values{"v"});
+}
+
+class FormerMember : public SalvageScript {
+ protected:
+  FormerMember() : SalvageScript(OneShard(1, 1h)) {}
+};
+
+TEST_F(FormerMember, GivesASalvageItsLogAcrossABrokenLink) {
+  Put("k", "v");
+  world.RunFor(2s);
+  CutPowerOf({"merge-1", "write-2"});
+  world.RunFor(6s);
+  for (const char* name : {"write-1", "backup-1"}) Wipe(name);
+  Cut("write-1", "write-2");
+  StartAll(cluster.Nodes());
+  world.RunFor(12s);
+  SalvageOnceStuck();
+  world.RunFor(15s);
+  world.HealAll();
   EXPECT_EQ(Read("k"), Values{"v"});
 }
 

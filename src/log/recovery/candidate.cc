@@ -22,6 +22,10 @@ constexpr Duration kSalvageWait = 2s;
 // A seal names so many of the latest abandoned proposals unasked, which saves the parties a second sync.
 constexpr ptrdiff_t kAbandonedPerSeal = 4;
 
+bool HasLog(const SealedEpoch& sealed) {
+  return std::ranges::any_of(sealed.replies, [](const auto& reply) { return reply.second.holding.end != 0; });
+}
+
 }  // namespace
 
 Candidate::Candidate(LogContext& context, ShardId shard, const std::optional<Placement>& active, Proposal proposal,
@@ -301,7 +305,8 @@ bool Candidate::Fences(const SealedEpoch& sealed) const {
 }
 
 bool Candidate::Fenced() const {
-  if (proposal_.waiver != Waiver::kNone && OnlySilenceIsInTheWay(proposal_.waiver) && Unwaived().empty()) return true;
+  if (proposal_.waiver != Waiver::kNone && OnlySilenceIsInTheWay(proposal_.waiver) && SilentButUp().empty())
+    return true;
   return std::all_of(parent(), epochs_.cend(), [this](const auto& entry) { return Fences(entry.second); });
 }
 
@@ -325,33 +330,27 @@ std::vector<NodeId> Candidate::SilentButUp() const {
   return nodes;
 }
 
-// A node whose disk can't work may never answer a seal. A plain salvage loses no more without it than if it were down.
-std::vector<NodeId> Candidate::Unwaived() const {
-  std::vector<NodeId> nodes = SilentButUp();
-  if (proposal_.waiver == Waiver::kSilence && context_.runtime.Now() - began_ >= kSalvageWait)
-    std::erase_if(nodes, [this](NodeId id) { return Disables(context_.map.Find(id)->ailment); });
-  return nodes;
-}
-
 // If every node is back on a copy that is older than etcd, the latest epoch has no log anywhere, but an earlier one
 // has.
 const SealedEpoch& Candidate::LatestWithLog() const {
   static const SealedEpoch kNone;
-  const auto has_log = [](const auto& reply) { return reply.second.holding.end != 0; };
   for (auto it = epochs_.rbegin(); it != epochs_.rend(); ++it) {
-    if (it->second.activated && std::ranges::any_of(it->second.replies, has_log)) return it->second;
+    if (it->second.activated && HasLog(it->second)) return it->second;
   }
   return parent() != epochs_.end() ? parent()->second : kNone;
 }
 
-// Any node may have records of earlier epochs.
+// Any node may have records of earlier epochs, so each must answer for every one back to the latest with a log.
 std::vector<NodeId> Candidate::UnheardLogs() const {
   std::vector<NodeId> nodes = SilentButUp();
-  if (parent() == epochs_.end()) return nodes;
-  const SealedEpoch& asked = LatestWithLog();
-  for (const auto& [id, node] : context_.map.nodes) {
-    const bool able = node.up && node.role != Role::kMerge && !Disables(node.ailment) && !context_.peers.Suspected(id);
-    if (able && !asked.replies.contains(id) && !Contains(nodes, id)) nodes.push_back(id);
+  for (auto it = epochs_.rbegin(); it != epochs_.rend(); ++it) {
+    const SealedEpoch& asked = it->second;
+    if (!asked.activated) continue;
+    for (const auto& [id, node] : context_.map.nodes) {
+      const bool able = node.up && node.role != Role::kMerge && !Disables(node.ailment);
+      if (able && !asked.replies.contains(id) && !Contains(nodes, id)) nodes.push_back(id);
+    }
+    if (HasLog(asked)) break;
   }
   return nodes;
 }
@@ -392,7 +391,7 @@ void Candidate::Describe(ShardReport& report) const {
                     NamesOf(testimony_.contradicted()));
   }
   if (salvages()) report.waiting_for = WhatSalvageAwaits();
-  if (proposal_.waiver == Waiver::kSilence && !Unwaived().empty()) report.waiting_for = AnswersOf(Unwaived());
+  if (proposal_.waiver == Waiver::kSilence && !SilentButUp().empty()) report.waiting_for = AnswersOf(SilentButUp());
 }
 
 std::string Candidate::WhatSalvageAwaits() const {

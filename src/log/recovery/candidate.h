@@ -70,7 +70,6 @@ class Candidate {
   bool Fenced() const;
   bool OnlySilenceIsInTheWay(Waiver waiver) const;
   std::vector<NodeId> SilentButUp() const;
-  std::vector<NodeId> Unwaived() const;
   const SealedEpoch& LatestWithLog() const;
   std::vector<NodeId> UnheardLogs() const;
   std::optional<Opening> DecideSalvage();
