@@ -417,6 +417,35 @@ TEST_F(LeaseOnKnownBoots, NorDoesItAfterAChangeOfLeader) {
   EXPECT_EQ(Read("k"), Values{"old"});
 }
 
+TEST_F(LeaseOnKnownBoots, ASalvageSparesAShardWhoseMembersReturnWholeWhileItWaits) {
+  const NameList members = Names(cluster.PlacementOf("k").members);
+  CutPowerOf(members);
+  for (const Role role : {Role::kWrite, Role::kWrite, Role::kBackup}) cluster.Add(role);
+  world.RunFor(40s);
+  ASSERT_NE(Stuck(), "");
+  OrderSalvage();
+  ASSERT_FALSE(Ends(10s));
+  StartAll(members);
+  for (const std::string& name : members) cluster.host(name).StallPool(Pool::kLog, true);
+  world.RunFor(3s);
+  for (const std::string& name : members) cluster.host(name).StallPool(Pool::kLog, false);
+  ASSERT_TRUE(Ends(10s)) << waiting;
+  world.RunFor(10s);
+  EXPECT_EQ(Read("k"), Values{"old"});
+  EXPECT_EQ(world.counter("log.salvaged"), 0U);
+}
+
+TEST_F(LeaseOnKnownBoots, ABackupThatOnlyTheLeaderReachesIsNotTakenForSwitchedOff) {
+  for (const char* name : {"write-1", "write-2", "merge-1"}) Cut(name, "backup-1");
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) Wipe(name);
+  StartAll(cluster.Nodes(Role::kWrite));
+  world.RunFor(14s);
+  ASSERT_NE(Stuck(), "");
+  OrderSalvage(/*switched_off=*/true);
+  EXPECT_FALSE(Ends(20s));
+  EXPECT_THAT(waiting, HasSubstr("backup-1 still runs"));
+}
+
 class LeaseAndUpgrade : public VersionsScript {
  protected:
   LeaseAndUpgrade() : VersionsScript(Era::kBeforeUpgrade, {.shards = 1, .merges = 1, .backups = 1}) {}

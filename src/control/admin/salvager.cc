@@ -35,6 +35,19 @@ AdminReply Verdict(const Outlook& outlook, const std::vector<StuckShard>& stuck,
   return reply;
 }
 
+// A member of one of these shards' logs that runs now, and is not among those that ran `before`.
+std::optional<NodeId> ReturnedMember(const Shards& shards, const std::vector<ShardId>& ids,
+                                     const std::vector<Process>& before) {
+  for (const Process& process : shards.Running()) {
+    const auto names_it = [&](ShardId id) {
+      const std::optional<Placement>& active = shards.all()[id].record.active;
+      return active && Names(active->members, process.node);
+    };
+    if (!Contains(before, process) && std::ranges::any_of(ids, names_it)) return process.node;
+  }
+  return std::nullopt;
+}
+
 auto CalledOff(std::string_view cause) {
   return Fail(Code::kUnavailable, fmt::format("the salvage is called off, since {}. Run it again", cause));
 }
@@ -119,6 +132,9 @@ Result<AdminReply> Salvager::Advance(const Outlook& outlook, const SalvageOption
     }
     const auto wait = [&] { return options.switched_off ? LeaseWait{} : leases_.WaitFor(ids); };
     if (order.stage == Order::Stage::kWaiting && wait().over()) {
+      // Its return may be what has ended the wait, before its shards could open.
+      if (const std::optional<NodeId> member = ReturnedMember(shards_, ids, order.counted_on))
+        return CalledOff(fmt::format("{} has come back, which may make it needless", outlook.roster.NameOf(*member)));
       leases_.Mark(ids);
       order.stage = Order::Stage::kMarked;
     }

@@ -245,7 +245,7 @@ bool LeaseWatch::MarksAreStored() const {
 void LeaseWatch::SeekSurvivors(Callback<std::vector<Survivor>> done) {
   std::vector<NodeInfo> silent = NodeList();
   std::erase_if(silent, [this](const NodeInfo& node) {
-    return node.role != Role::kWrite || node.address.port == 0 || parts_.fleet.Runs(node.process);
+    return node.role == Role::kMerge || node.address.port == 0 || parts_.fleet.Runs(node.process);
   });
   FindSurvivors(peers_, std::move(silent), parts_.election.term(), std::move(done));
 }

@@ -76,7 +76,7 @@ class LeaseWatch {
   LeaseWait WaitFor(const std::vector<ShardId>& ids) const;
   // Whether the marks are on the disks of all controllers that answer, and of one at least.
   bool MarksAreStored() const;
-  // Calls the write nodes that do not report.
+  // Calls the write nodes and backups that do not report.
   void SeekSurvivors(Callback<std::vector<Survivor>> done);
 
  private:
