@@ -58,5 +58,14 @@ TEST(Extend, OnAHolderThatMissedTheRestoreGivesNoStandIn) {
   EXPECT_THAT(rescued.manifest.runs, ElementsAre());
 }
 
+TEST(Rescue, OneLostInputOfALostMergeCostsNoOther) {
+  const Manifest earlier{.version = 1, .covered = 30, .runs = {RunOf(20, 30), RunOf(10, 20), RunOf(0, 10)}};
+  const Manifest newest{.version = 2, .covered = 30, .runs = {RunOf(0, 30, true)}};
+  const std::set<FileId> sound{RunOf(20, 30).table.id, RunOf(0, 10).table.id};
+  const Rescued rescued = Rescue(newest, {earlier}, sound, {});
+  EXPECT_THAT(rescued.manifest.runs, ElementsAre(RunOf(20, 30), RunOf(0, 10)));
+  EXPECT_THAT(rescued.lost_runs, ElementsAre(RunOf(10, 20)));
+}
+
 }  // namespace
 }  // namespace tercet::deep

@@ -17,14 +17,17 @@ struct StandIn {
   LogIndex upto = 0;
 };
 
-StandIn BestStandIn(LogIndex after, LogIndex upto, const std::vector<Manifest>& earlier,
-                    const std::set<FileId>& sound) {
-  StandIn best;
+enum class Need : uint8_t { kEveryFile, kAnyTable };
+
+StandIn BestStandIn(LogIndex after, LogIndex upto, const std::vector<Manifest>& earlier, const std::set<FileId>& sound,
+                    Need need, StandIn best = {}) {
   for (const Manifest& manifest : earlier) {
     StandIn next{manifest.runs, std::min(manifest.covered, upto)};
     std::erase_if(next.runs, [&](const RunInfo& run) { return run.upto <= after || run.upto > upto; });
     const bool whole = std::ranges::all_of(next.runs, [&sound](const RunInfo& run) { return AllIn(run, sound); });
-    if (whole && !next.runs.empty() && next.upto > best.upto) best = std::move(next);
+    const bool any =
+        std::ranges::any_of(next.runs, [&sound](const RunInfo& run) { return sound.contains(run.table.id); });
+    if (any && (whole || need == Need::kAnyTable) && next.upto > best.upto) best = std::move(next);
   }
   return best;
 }
@@ -72,22 +75,28 @@ Rescued Rescue(Manifest newest, const std::vector<Manifest>& earlier, const std:
     const bool misled = manifest.handed_over != 0 && manifest.Stamp() != newest.Stamp();
     return misled || manifest.version >= newest.version || !newest.descent().Includes(manifest.version);
   });
-  const std::vector<RunInfo> runs = std::exchange(newest.runs, {});
+  std::vector<RunInfo> runs = std::exchange(newest.runs, {});
   Rescued rescued{std::move(newest)};
   std::vector<RunInfo>& kept = rescued.manifest.runs;
   for (size_t i = 0; i < runs.size(); ++i) {
     RunInfo run = runs[i];
     if (!AllIn(run, sound)) {
       const LogIndex after = std::max(run.after, i + 1 < runs.size() ? runs[i + 1].upto : 0);
-      const StandIn stand_in = BestStandIn(after, run.upto, ancestors, sound);
-      const LogIndex gap = std::max(after, stand_in.upto);
-      const bool all_logged = gap >= rescued.manifest.restoration.loaded && left.HasAll(gap, run.upto);
-      // A table tells of all its keys, and a part of the log does not.
+      const auto logged_from = [&](LogIndex index) {
+        return index >= rescued.manifest.restoration.loaded && left.HasAll(index, run.upto);
+      };
+      // A table tells of all its keys, and a part of the log or of its inputs does not.
       const bool has_table = sound.contains(run.table.id);
+      StandIn stand_in = BestStandIn(after, run.upto, ancestors, sound, Need::kEveryFile);
+      if (!has_table && !logged_from(std::max(after, stand_in.upto)))
+        stand_in = BestStandIn(after, run.upto, ancestors, sound, Need::kAnyTable, stand_in);
+      const LogIndex gap = std::max(after, stand_in.upto);
+      const bool all_logged = logged_from(gap);
       const bool replayed = (all_logged || !has_table) && Uncover(rescued, gap, run.upto, left);
       const bool made_good = gap == run.upto || (replayed && all_logged);
       if (made_good || !has_table) {
-        kept.insert(kept.end(), stand_in.runs.begin(), stand_in.runs.end());
+        // Each of them is rescued in its turn.
+        runs.insert(runs.begin() + static_cast<ptrdiff_t>(i) + 1, stand_in.runs.begin(), stand_in.runs.end());
         if (!made_good) rescued.lost_runs.push_back(std::move(run));
         continue;
       }

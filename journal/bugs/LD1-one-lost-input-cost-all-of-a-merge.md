@@ -1,0 +1,15 @@
+# LD1. One lost input of a lost merge cost all the others
+
+**Found by** a model reading the code while it tested the operator's tools.
+
+**How it showed.** In a test of `Rescue`, a merge's output was lost, and a holder had two of its three inputs. The salvage kept neither. It was not tried on real processes.
+
+**Cause.** An earlier manifest stood in for a run only if all its files in that part of the log were sound.
+
+**Fix.** If the run's table is gone, and neither whole inputs nor the log make it good, inputs with any sound table stand in. Each is then rescued like any run, so only the damaged one is given up.
+
+**Cost.** None outside a salvage. Older values can show under the lost input, as under [any lost table](R4-one-lost-value-brought-old-values-back.md).
+
+**Test.** `Rescue.OneLostInputOfALostMergeCostsNoOther`.
+
+**Not tried.** The same lead suspects that a holder's tree no longer counts as an ancestor after two plain salvages.
