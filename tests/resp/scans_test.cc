@@ -146,6 +146,18 @@ TEST_F(Scans, AShardThatLeavesDuringACountIsNotInIt) {
   EXPECT_EQ(client.Next().text, fmt::format(":{}", keys.size()));
 }
 
+TEST_F(Scans, AShardThatArrivesDuringACountIsInIt) {
+  Fill(100);
+  SetOwner(0, "write-2");
+  backend.hold_reads = true;
+  client.Send("DBSIZE");
+  world.RunFor(10ms);
+  SetOwner(0, "write-1");
+  backend.hold_reads = false;
+  backend.AnswerHeldRead(0);
+  EXPECT_EQ(client.Next().text, ":100");
+}
+
 TEST_F(Scans, ScanFilters) {
   Fill(300);
   EXPECT_THAT(ScanAll("MATCH key[12]7 COUNT 3"), ElementsAre("key17", "key27"));

@@ -353,7 +353,8 @@ class CountFromJob final : public Walk {
 // No count of keys is kept, since plain writes don't look at what they replace. DBSIZE has to walk.
 class Count final : public Walk {
  public:
-  explicit Count(Context& context) : Walk({}, context, {}), keys_(context.topology.shard_count()) {
+  explicit Count(Context& context)
+      : Walk({}, context, {}), keys_(context.topology.shard_count()), rounds_(keys_.size()) {
     Begin({}, UINT64_MAX);
   }
 
@@ -361,6 +362,7 @@ class Count final : public Walk {
   static void Drive(std::shared_ptr<Count> count, Context& context, Census::Done done) {
     context.runtime.After({}, context.census.life().Bind([count, &context, done = std::move(done)]() mutable {
       if (count->total_) return done(*count->total_);
+      count->rounds_[*count->shard()] = count->round_;
       Query query = count->MakeQuery();
       context.backend.Read(
           *count->shard(), std::move(query), count->read_mode,
@@ -373,7 +375,9 @@ class Count final : public Walk {
   }
 
  private:
-  bool Covers(ShardId shard, const Topology& topology) const override { return topology.Holds(shard); }
+  bool Covers(ShardId shard, const Topology& topology) const override {
+    return (rounds_[shard] == 0 || rounds_[shard] == round_) && topology.Holds(shard);
+  }
   bool Pauses() const override { return false; }
 
   Sighting Visit(const Row& /*row*/) override {
@@ -382,13 +386,20 @@ class Count final : public Walk {
   }
 
   void Finish(std::optional<Place> /*rest*/, Context& context) override {
+    // A shard may have arrived behind the walk.
+    ++round_;
+    for (ShardId shard = 0; shard < keys_.size(); ++shard) {
+      if (Covers(shard, context.topology)) return Begin({shard}, UINT64_MAX);
+    }
     uint64_t total = 0;
     for (ShardId shard = 0; shard < keys_.size(); ++shard) total += context.topology.Holds(shard) ? keys_[shard] : 0;
     total_ = total;
   }
   void GiveUp(const Error& error, const Topology& /*topology*/) override { total_ = Fail(error); }
 
-  std::vector<uint64_t> keys_;  // By shard.
+  std::vector<uint64_t> keys_;    // By shard.
+  std::vector<uint32_t> rounds_;  // By shard: the pass of the walk that counts it, or zero.
+  uint32_t round_ = 1;
   std::optional<Result<uint64_t>> total_;
 };
 
