@@ -12,8 +12,11 @@ namespace {
 constexpr const char* kFolder = "node";
 constexpr uint32_t kFormatVersion = 1;
 
-Result<> Write(Disk& disk, const char* file, uint64_t number) {
-  return WriteSmallFile(disk, kFolder, file, kFormatVersion, Encode(number));
+Result<> Write(Disk& disk, const char* file, uint64_t old, uint64_t number) {
+  const std::string content = Encode(number);
+  Result<> written = WriteSmallFile(disk, kFolder, file, kFormatVersion, content);
+  if (written || written.error().code != Code::kNoSpace || content.size() != Encode(old).size()) return written;
+  return OverwriteSmallFile(disk, kFolder, file, kFormatVersion, content);
 }
 
 }  // namespace
@@ -26,7 +29,8 @@ SavedNumber::SavedNumber(Runtime& runtime, const char* file)
 void SavedNumber::Save(uint64_t number) {
   if (number == saved_ || std::exchange(saving_, true)) return;
   runtime_.Compute(
-      Pool::kCopy, [&disk = runtime_.disk(), file = file_, number] { return Write(disk, file, number); },
+      Pool::kCopy,
+      [&disk = runtime_.disk(), file = file_, old = saved_, number] { return Write(disk, file, old, number); },
       life_.Bind([this, number](const Result<>& written) {
         saving_ = false;
         if (!written) return ReportDiskError(runtime_, written.error());
@@ -35,7 +39,7 @@ void SavedNumber::Save(uint64_t number) {
 }
 
 Result<> SavedNumber::SaveNow(uint64_t number) {
-  return number == saved_ ? Result<>() : Write(runtime_.disk(), file_, number).map([&] { saved_ = number; });
+  return number == saved_ ? Result<>() : Write(runtime_.disk(), file_, saved_, number).map([&] { saved_ = number; });
 }
 
 }  // namespace tercet

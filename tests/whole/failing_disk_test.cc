@@ -50,6 +50,16 @@ TEST_F(FailingDisk, AWriteNodeThatCanNotSaveItsMarksIsNamed) {
   EXPECT_TRUE(IsNamedWithin("write-1", 15s));
 }
 
+TEST_F(FailingDisk, ANodeWithNoByteFreeStillSavesTheTime) {
+  world.RunFor(10s);
+  sim::Drive& drive = cluster.host("merge-1").drive();
+  drive.faults().capacity_bytes = 0;
+  world.RunFor(1s);
+  const std::string before = drive.Save().files.at("node/time");
+  world.RunFor(10s);
+  EXPECT_NE(drive.Save().files.at("node/time"), before);
+}
+
 TEST_F(FailingDisk, AWriteNodeThatCanNotWriteItsEndMarkIsNamed) {
   Workload workload(cluster);
   faults("write-1").unopenable = "node/end";
