@@ -54,10 +54,7 @@ Left by a fix, as its page says:
 
 From reading, with no record of a try:
 
-- `BestStandIn` gives up all of a holder's earlier runs if one of their files is damaged. `Salvager::Advance` may salvage a shard whose node has just returned.
-- `MarkBook::Save` and `SavedNumber::Save` borrow no room, so a full disk leaves marks and the saved time stale.
 - `Positions::Forget` and `Confirm` compare the cached times of different threads, so a local read may miss what a scan has shown.
 - `AwaitArrivals` drops the connections in transit if descriptors run out in a reload.
-- `DBSIZE` at a node may leave out a shard that arrives during the count.
 - A watched transaction with a large reply is sent twice, and may abort needlessly.
 - The packaged units share one config file, so a `wal_dir` in it goes to every node of the machine.

@@ -89,3 +89,4 @@ Their authors listed these, and **no second reader has confirmed them.**
 | `JudgeOutage` in `fleet_run.cc` | It expects no service from a shard whose files no running node has whole |
 | `PurgeUnderFaults`, `PurgeAfterARemoval.*` and two of `Purge.*` | They allow or demand the failure of [FK1](bugs/FK1-a-purge-forgot-a-removed-node.md) |
 | `Promotion.AStandbyWhoseOwnFenceWasOverruledCannotRelyOnItAgain`, `Purge.DoesNotWaitForABrokenArchive`, `ThirdOwner.*`, `LogEnd.ATrimmedRecordIsTakenBackOnlyIf*` | They demanded what a fix has changed, and are replaced |
+| `SalvageBesideAHungDisk.APlainOneGoesOnWithoutThatMember` | It demanded what caused [NC1](bugs/NC1-a-plain-salvage-passed-over-a-member-that-was-up.md). Its successor demands a wait that names the member |
