@@ -15,4 +15,7 @@ The price is that a salvage which meets an ordinary failover or move exits with 
 **The first second of a cut.** The leader then still counted the shard as serving. A salvage now begins with a [muster](D2-healthy-with-a-holder-down.md#the-first-second-of-a-fault), and counts a shard only if its owner and enough members answer.
 A cut between members that both still reach the leader shows only once they report it.
 
-**Tests.** `Lease.ASalvageClaimsNoSuccessWhileItIsTooEarlyToTell`, `ThreeHolders.ASalvageClaimsNoSuccessJustAfterACut`.
+**A stuck shard that is placed anew.** A fault test once failed because its salvage came just after such a change. Status had advised it, and it answered that the shards "wait for something that a salvage can't give".
+For shards that were stuck before, the order now waits up to 3 s for the new owner's word.
+
+**Tests.** `EarlySalvage.*`, `Lease.ASalvageClaimsNoSuccessWhileItIsTooEarlyToTell`, `ThreeHolders.ASalvageClaimsNoSuccessJustAfterACut`.

@@ -39,9 +39,10 @@ struct Shard {
   Epoch own_active;                    // The last that it both proposed and activated.
   unsigned attempts = 0;               // Proposals in close succession.
   Instant proposed_at;
-  uint64_t repaired_for = 0;         // The version of the fleet that the placement is known to suit.
-  Instant turn_ends;                 // Of its last change. See Pace.
-  std::optional<Instant> mended_at;  // When a fault last called for a change, unless it is known to be over.
+  std::optional<Instant> was_stuck_at;  // When a proposal last replaced an owner's word of what it waits for.
+  uint64_t repaired_for = 0;            // The version of the fleet that the placement is known to suit.
+  Instant turn_ends;                    // Of its last change. See Pace.
+  std::optional<Instant> mended_at;     // When a fault last called for a change, unless it is known to be over.
 
   // The active owner's report, if that says that it serves.
   const ShardReport* serving() const;

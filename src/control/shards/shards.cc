@@ -502,6 +502,7 @@ void Shards::Propose(ShardId id, Placement next) {
   Shard& shard = shards_[id];
   ShardRecord& record = shard.record;
   runtime_.Count("control.proposed");
+  if (!shard.waiting_for().empty()) shard.was_stuck_at = runtime_.Now();
   const bool recovered = !record.proposal && shard.of_active && !Says(shard.of_active, ShardPhase::kOpened) &&
                          now - shard.changed_at > kRecoveredAfter;
   // Backoff is for faults that may recur. A new process is a new hope, unless the shard waits for another.
