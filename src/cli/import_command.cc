@@ -26,6 +26,7 @@ struct ImportFlags {
   DataFlags data;
   std::string file;
   uint64_t from_line = 1;
+  std::string done;
   bool part = false;
   RedisFlags redis;
   bool missing = false;
@@ -104,7 +105,9 @@ Result<> Import(const ImportFlags& flags) {
   }
   return transfer::Input::Open(flags.file).and_then([&](transfer::Input input) {
     return Load(flags, [&](transfer::Importer& importer) {
-      return importer.LoadFile(std::move(input), flags.from_line, flags.part);
+      return importer.PassOver(flags.done).and_then([&] {
+        return importer.LoadFile(std::move(input), flags.from_line, flags.part);
+      });
     });
   });
 }
@@ -123,6 +126,7 @@ Command ImportCommand() {
               {"--missing", Switch(flags->missing), "Load only keys that are absent, whatever versions they remember."},
               {"--overwrite", Switch(flags->overwrite), "Load every row, which rolls later writes back."},
               {"--from-line", Count(flags->from_line, 1, UINT64_MAX), "Go on with an import that has stopped."},
+              {"--done", Text(flags->done, "DIGITS"), "The later rows that it had loaded, as it printed them."},
               {"--part", Switch(flags->part), "The file is a part of an export, and may lack its end."},
               SlotsFlag(flags->slots),
               {"--redis", Endpoint(redis.address), "A Redis or Valkey server, in place of a file."},

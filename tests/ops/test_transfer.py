@@ -175,3 +175,25 @@ def test_the_examples_of_the_manual(cluster, client):
     assert said[1] == b"Keys deleted: 1.\n" and client.get("{m1}:kwh") == b"1042"
     load(cluster, re.search("```csv\n(.*?)```", MANUAL, re.DOTALL)[1].splitlines())
     assert client.get("{m7}:tariff") == b"night, reduced"
+
+
+def test_an_import_that_goes_on_as_advised_sends_no_acknowledged_row_again(tmp_path):
+    def load(refused, *flags):
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            server.settimeout(30)
+            command = ["timeout", "60", TERCET, "import", f"--connect=127.0.0.1:{server.getsockname()[1]}", rows]
+            with subprocess.Popen([*command, *flags], stderr=subprocess.PIPE, text=True) as running:
+                with server.accept()[0] as connection, connection.makefile() as requests:
+                    for header in requests:
+                        words = [requests.readline().strip() for _ in range(2 * int(header[1:]))][1::2]
+                        if words[0] == "IMPORT" and refused not in words:
+                            applied.append(words[1])
+                        connection.sendall(b"-READONLY closed\r\n" if refused in words else b":1\r\n")
+                return running.stderr.read()
+
+    rows, applied = tmp_path / "rows.csv", []
+    rows.write_text("key,value\na,1\nb,2\nc,3\nd,4\ne,5\nf,6\ng,7\n")
+    advice = []
+    for refused in ["b", "b", None]:
+        advice = load(refused, *advice).split(" add ")[-1].split()
+    assert applied == [*"acdefg", "b"]

@@ -115,14 +115,10 @@ Result<> Importer::LoadFile(Input input, uint64_t from_line, bool may_be_part) {
   Result<> read = ReadFile(input, take, may_be_part);
   Result<> done = writes_.Finish().and_then([&] { return std::move(read); });
   const bool rows_left = writes_.first_open() || !input.ended();
-  if (const uint64_t line = writes_.first_open().value_or(next_line); !done && line > 1 && rows_left) {
-    if (const size_t later = writes_.done_out_of_turn(); later > 0) {
-      done.error().message += fmt::format(
-          ". Rows after line {} that are done too: {}. Loading those again undoes what clients have written to their "
-          "keys since",
-          line, later);
-    }
+  if (const uint64_t line = writes_.first_open().value_or(next_line);
+      !done && (line > 1 || !writes_.DoneOutOfTurn().empty()) && rows_left) {
     done.error().message += fmt::format(". To go on after the rows that are done, add --from-line {}", line);
+    if (const std::string later = writes_.DoneOutOfTurn(); !later.empty()) done.error().message += " --done " + later;
   }
   return done;
 }

@@ -15,6 +15,8 @@ class Importer {
 
   // JSON Lines or CSV. A failure names the line from which to go on, since all rows before it are loaded.
   Result<> LoadFile(Input input, uint64_t from_line, bool may_be_part);
+  // The rows after that line that the failure named as done.
+  Result<> PassOver(std::string_view done) { return writes_.PassOver(done); }
   // The strings of the database that the client has selected.
   Result<> LoadRedis(Client& redis);
 

@@ -6,10 +6,17 @@ namespace {
 // Twice what a gateway takes from one connection, so that it has more while the next rows are read.
 constexpr size_t kMostOpen = 16384;
 constexpr size_t kMostOpenBytes = 16 * kMiB;
+constexpr std::string_view kDigits = "0123456789abcdef";
 
 }  // namespace
 
 Result<> Writes::Add(std::string_view key, std::string encoded, uint64_t mark) {
+  if (!done_earlier_.empty()) {
+    const bool done = done_earlier_.front();
+    done_earlier_.pop_front();
+    if (done && !open_.empty()) open_.push_back({.state = State::kDone});
+    if (done) return {};
+  }
   open_bytes_ += encoded.size();
   Write& write = open_.emplace_back(Write{std::move(encoded), mark, std::hash<std::string_view>()(key)});
   if (Write* before = std::exchange(last_by_hash_[write.key_hash], &write)) {
@@ -19,6 +26,26 @@ Result<> Writes::Add(std::string_view key, std::string encoded, uint64_t mark) {
   }
   if (open_.size() < kMostOpen && open_bytes_ < kMostOpenBytes) return {};
   return Drain(kMostOpen / 8 * 7, kMostOpenBytes / 8 * 7);
+}
+
+std::string Writes::DoneOutOfTurn() const {
+  std::string digits((open_.size() + done_earlier_.size() + 3) / 4, '\0');
+  for (size_t i = 0; i < open_.size() + done_earlier_.size(); ++i) {
+    if (i < open_.size() ? open_[i].state == State::kDone : done_earlier_[i - open_.size()])
+      digits[i / 4] |= 8 >> i % 4;
+  }
+  for (char& digit : digits) digit = kDigits[digit];
+  return digits.erase(digits.find_last_not_of('0') + 1);
+}
+
+Result<> Writes::PassOver(std::string_view done) {
+  for (const char digit : done) {
+    const size_t bits = kDigits.find(digit);
+    if (bits == std::string_view::npos)
+      return Fail(Code::kUsage, "--done takes the digits that a failed import printed");
+    for (const size_t bit : {8, 4, 2, 1}) done_earlier_.push_back((bits & bit) != 0);
+  }
+  return {};
 }
 
 void Writes::Send(Write& write) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <string>
@@ -26,8 +25,10 @@ class Writes {
   std::optional<uint64_t> first_open() const {
     return open_.empty() ? std::nullopt : std::optional(open_.front().mark);
   }
-  // How many writes behind that one are done.
-  size_t done_out_of_turn() const { return std::ranges::count(open_, State::kDone, &Write::state); }
+  // Which writes from that one on are done, as one bit each in hexadecimal. Empty if none is.
+  std::string DoneOutOfTurn() const;
+  // Takes those of an earlier run. They are passed over as they are added.
+  Result<> PassOver(std::string_view done);
 
  private:
   enum class State : uint8_t { kUnderWay, kFailed, kDone };
@@ -44,7 +45,8 @@ class Writes {
   Result<> Drain(size_t count, size_t bytes);
 
   Client& client_;
-  std::deque<Write> open_;  // From the first that is not done.
+  std::deque<Write> open_;         // From the first that is not done.
+  std::deque<bool> done_earlier_;  // Of the writes to come.
   size_t open_bytes_ = 0;
   size_t unanswered_ = 0;
   boost::unordered_flat_map<size_t, Write*> last_by_hash_;  // Unless it is done.
