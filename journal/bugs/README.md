@@ -10,16 +10,14 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 
 | Id | Page |
 |---|---|
-| HL1, HL2, HL3, SP1 | [Gaps in the fixes of switches and of status, and paced scans of far holders](HL1-HL2-HL3-SP1-late-finds.md) |
 | O52 | [A backup whose link is too thin for its files never sheds them](O52-a-thin-backup-keeps-its-files.md) |
 | R32, R47 | [A start in debt, and failures that were never explained](R32-R47-a-slow-start-and-failures-never-explained.md) |
 | R35, R38, R40 | [What the controller can't do, or can't see](R35-R38-R40-what-the-controller-cannot-do.md) |
 | R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
-| TL10 | [A client that has a thread to itself is never refused](TL10-a-lone-client-is-never-refused.md) |
 | W42 | [redis-py's cluster client sends a transaction again without its watch](W42-redis-py-resends-a-transaction-unwatched.md) |
-| UC3 | [The loss of one of two zones can stop the reads that should go on](UC3-the-loss-of-a-zone-stops-reads.md) |
-| UL8 | [Scans of one tag, in a surge with a failover, take write nodes to 2 or 3 GiB](UL8-scans-in-a-surge-swell-write-nodes.md) |
+| K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
+| V9, V10 | [A third slow node keeps its duties, and a frozen one is found late](V9-V10-the-price-of-calm-under-overload.md) |
 
 ## Fixed in part
 
@@ -49,7 +47,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | R3 | [A node accepted memory as a disk if another device lay in between](R3-volatile-storage-behind-another-device.md) |
 | R17, R24, R26, R36 | [Two faults together stop a shard that has lost nothing](R17-R24-R26-R36-two-faults-that-need-an-operator.md) |
 | R25 | [On two machines, one death took an accepted loss](R25-two-machines-and-one-death.md) |
-| R29 | [A node whose link flapped came back with a clean record](R29-a-flapping-link-kept-a-clean-record.md) |
 | R48, R49, R50 | [The runbook's deployment was open to its network](R48-R49-R50-a-deployment-open-to-its-network.md) |
 | R61 | ["Stock clients work unchanged" had more exceptions](R61-more-exceptions-among-stock-clients.md) |
 | R67 | [Seeds waited longer after a lost disk than status asked for](R67-seeds-waited-longer-than-status-asked.md) |
@@ -68,7 +65,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | W31 | [A pipeline of redis-py's asyncio client undoes its own write](W31-the-asyncio-client-repeats-what-gave-nothing.md) |
 | W40 | [When a write node joins or returns, a `pipeline()` of ioredis can lose its order](W40-a-late-map-scatters-a-pipeline-of-ioredis.md) |
 | W41 | [A library's default timeout repeated a pipeline that the gateway held](W41-a-default-timeout-repeated-a-pipeline.md) |
-| X24 | [After a restart, shards waited for a holder that only their proposed owner could not reach](X24-an-owner-that-could-not-reach-a-holder.md) |
 | X31 | [A new owner whose reads of the log hung kept its shards, and scans failed](X31-a-new-owner-whose-log-reads-hung.md) |
 | FA1 | [Two standbys of one source both opened](FA1-two-standbys-both-opened.md) |
 | HW7, HW2, HW12, V13 | [A time in doubt was believed](HW7-HW2-HW12-V13-a-time-in-doubt-was-believed.md) |
@@ -77,13 +73,15 @@ The case that first showed each of these no longer does, or only a part of it. I
 | OP6 | [A copy from disk images lost writes that a backup's image had](OP6-a-copy-lost-writes-that-an-image-had.md) |
 | TL4 | [A reload undid `CLIENT KILL`](TL4-a-reload-undid-client-kill.md) |
 | V5 | [Writes passed refusals (also V6, SU4, SU5 and HI3)](V5-writes-passed-refusals.md) |
-| AR5 | [A standby waits for clocks that were set back](AR5-a-standby-waits-for-clocks-that-were-set-back.md) |
-| OX1 | [Holders of three times the data refused overwrites half of the time](OX1-small-holders-refused-overwrites.md) |
-| UC10 | [A failed move to `--wal-dir` kept values that a purge should erase](UC10-a-failed-move-left-copies-of-the-log.md) |
 | UC5, UC9 | [Deadlines beside a page refused it, and expiry stretched a scan past its limit](UC5-UC9-scans-beside-deadlines.md) |
-| UO2, UO10 | [The place kept erased data that nothing needed](UO2-UO10-the-place-kept-erased-data.md) |
-| V19 | [A client that had closed its sending side got `-UNCERTAIN` early](V19-a-half-closed-client-got-uncertain-early.md) |
 | memory-limit | [Huge requests took a node past a small container's limit](memory-limit-huge-requests-passed-a-small-container.md) |
+| JC5 | [A plain salvage said that shards go on, and then waited for a hung disk](JC5-a-plain-salvage-waited-for-a-hung-disk.md) |
+| JL10 | [A repeat outran the fence of another process](JL10-a-repeat-outran-another-processs-fence.md) |
+| JL4, JL5 | [A frozen process of a gateway let repeats run at the next](JL4-JL5-a-frozen-process-let-repeats-run.md) |
+| JL6, JL7, JL13 | [The table of fences forgot too much, and too little](JL6-JL7-JL13-the-table-of-fences.md) |
+| JO5 | [A key that was renewed at its deadline expired in the archive](JO5-a-renewed-key-expired-in-the-archive.md) |
+| LD3 | [A disk with no byte free left the marks and the saved time stale](LD3-a-full-disk-left-the-marks-stale.md) |
+| V13 | [Keys expired late once fast clocks were put right](V13-keys-expired-late-after-fast-clocks.md) |
 
 ## With no page of their own
 
@@ -516,3 +514,46 @@ Many of these pages end with a narrower case that is left.
 | scratch-folders | [Scratch folders of killed commands stayed](scratch-folders-of-killed-commands-stayed.md) |
 | tiny-disks | [Many shards on a tiny disk served no reads after a power cut](tiny-disks-the-reserve-was-too-small-for-the-seals.md) |
 | GR5 | [A move to a `--wal-dir` that was too small cut the log short](GR5-a-move-to-a-small-device-cut-the-log.md) |
+| TL10 | [A client that has a thread to itself is never refused](TL10-a-lone-client-is-never-refused.md) |
+| UC3 | [The loss of one of two zones can stop the reads that should go on](UC3-the-loss-of-a-zone-stops-reads.md) |
+| UL8 | [Scans of one tag, in a surge with a failover, take write nodes to 2 or 3 GiB](UL8-scans-in-a-surge-swell-write-nodes.md) |
+| R29 | [A node whose link flapped came back with a clean record](R29-a-flapping-link-kept-a-clean-record.md) |
+| X24 | [After a restart, shards waited for a holder that only their proposed owner could not reach](X24-an-owner-that-could-not-reach-a-holder.md) |
+| AR5 | [A standby waits for clocks that were set back](AR5-a-standby-waits-for-clocks-that-were-set-back.md) |
+| OX1 | [Holders of three times the data refused overwrites half of the time](OX1-small-holders-refused-overwrites.md) |
+| UC10 | [A failed move to `--wal-dir` kept values that a purge should erase](UC10-a-failed-move-left-copies-of-the-log.md) |
+| UO2, UO10 | [The place kept erased data that nothing needed](UO2-UO10-the-place-kept-erased-data.md) |
+| V19 | [A client that had closed its sending side got `-UNCERTAIN` early](V19-a-half-closed-client-got-uncertain-early.md) |
+| AR6 | [The first writes after a start counted toward an earlier second](AR6-writes-at-a-start-counted-toward-an-earlier-second.md) |
+| BH1 | [A busy heir was made to start its takeover again](BH1-a-busy-heir-was-made-to-start-again.md) |
+| CR1 | [A new cluster asked for `confirm-nodes`](CR1-a-new-cluster-asked-for-confirm-nodes.md) |
+| GK3 | [A snapshot after a purge waited for a backup of release 0.4.0](GK3-a-snapshot-waited-for-an-old-backup.md) |
+| GL2 | [Each salvage that accepted a loss copied the log in `set-aside/` again](GL2-each-salvage-copied-the-log-in-set-aside-again.md) |
+| HL1 | [A take-over relied on a fence that its source had overruled](HL1-a-take-over-relied-on-an-overruled-fence.md) |
+| HL2 | [A standby stalled after two steps back of its source's clocks](HL2-a-standby-stalled-after-two-steps-back.md) |
+| HL3 | [After a stall, status and `salvage` gave an all-clear with no holder answering](HL3-a-false-all-clear-after-a-stall.md) |
+| JC1 to JC4, JC7 | [A minority's time won](JC1-JC2-JC3-JC4-JC7-a-minoritys-time-won.md) |
+| JC10 | [A node of 0.4.0 took a time from before a stop](JC10-an-old-node-took-a-time-from-before-a-stop.md) |
+| JC8 | [A removal never ended if the node could not reach one owner](JC8-a-removal-never-ended-beside-a-broken-link.md) |
+| JC9 | [After a crash of all nodes, one broken link left shards stuck](JC9-an-abandoned-proposal-lay-across-a-broken-link.md) |
+| JL1, JL3, JL11 | [Replies were taken for read, and repeats ran](JL1-JL3-JL11-replies-were-taken-for-read.md) |
+| JL8, JL9, JL12 | [Three kinds of refusal raised no bar](JL8-JL9-JL12-refusals-that-raised-no-bar.md) |
+| JO1 | [An import sent acknowledged rows again](JO1-an-import-sent-acknowledged-rows-again.md) |
+| JO2 | [A drain erased log that the archive lacked](JO2-a-drain-erased-log-that-the-archive-lacked.md) |
+| JO3 | [A write node that outlived its site served after a take-over](JO3-a-surviving-write-node-served-after-a-take-over.md) |
+| JO4 | [A salvage opened a standby or a demoted site to writes](JO4-a-salvage-opened-a-closed-site.md) |
+| K36 | [A purge left a hole in an archive that lagged](K36-a-purge-left-a-hole-in-the-archive.md) |
+| LD1 | [One lost input of a lost merge cost all the others](LD1-one-lost-input-cost-all-of-a-merge.md) |
+| LD2 | [The members' return set a waiting salvage off](LD2-a-return-set-a-waiting-salvage-off.md) |
+| LD4 | [`DBSIZE` at a node left out a shard that arrived during the count](LD4-dbsize-missed-a-shard-that-arrived.md) |
+| MA3 | [An import that is resumed loads acknowledged rows again](MA3-a-resumed-import-loads-rows-again.md) |
+| MG6 | [A hand-over that ran out of descriptors lost connections, and fenced nobody](MG6-a-hand-over-lost-connections-unfenced.md) |
+| ML1 | [A move to `--wal-dir` that had copied nothing held up every purge](ML1-a-move-that-copied-nothing-held-up-every-purge.md) |
+| ML2 | [Beside a program that kept filling the disk, a node soon could not start](ML2-a-filler-kept-what-a-start-borrowed.md) |
+| NC1 | [A plain salvage gave up commits that a member with a hung disk had](NC1-a-plain-salvage-passed-over-a-member-that-was-up.md) |
+| NC2 | [A salvage gave up a former member's log across one broken link](NC2-a-salvage-missed-a-log-across-a-broken-link.md) |
+| NC3 | [A backup that the leader reached passed for switched off](NC3-a-running-backup-passed-for-switched-off.md) |
+| PG1 | [One slow sample made waiting clients pass for a stream](PG1-one-slow-sample-held-waiting-clients-back.md) |
+| SP1 | [A few writes made a long scan of far holders fail](SP1-yielding-made-a-long-scan-fail.md) |
+| far-commands | [Commands from far away opened no link](far-commands-opened-no-link.md) |
+| leads-on | [Leads on commands, and an empty keyspace](leads-on-commands.md) |
