@@ -24,3 +24,7 @@ The last release's sources are kept as an archive of 0.6 MB, and not taken from 
 
 With an empty compiler cache and the packages installed, a run on 32 idle cores took 1,030 s: 523 for the builds and the sanitized tests, 42 for the C++ tests, 210 for real processes and 250 for the fault suite. Beside other work it took 1,244 s.
 The first stage is bound by CPU, so what is left to gain is in compiling less. The build with added fields and the last release each compile all of `src/` once more.
+
+## The longest files first
+
+With the tests of 0.5.0, the real processes took 404 s on 11 workers, though their times add up to 2,356 s, and the fault suite 295 s on 22, for 4,082 s. The longest files came last in the alphabet. `tests/conftest.py` now starts them first.

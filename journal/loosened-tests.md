@@ -66,8 +66,8 @@ Six models that had written none of them read these. We then mended what they fo
 
 | Test | What is lost |
 |---|---|
-| `LEFTOUT` and `FENCED` in the checker | One refusal excused the first for good, and any slow call renewed the second. Both are [tightened](sender-fence.md). A connection that ends on `-CLUSTERDOWN` has since come to excuse a fence |
-| go-redis's crowd | The excuse is 11 s, but any call of 0.4 s renews it, with no cap. The gateway's fence no longer does that |
+| `LEFTOUT` and `FENCED` in the checker | One refusal excused the first for good, and any slow call renewed the second. Both are [tightened](sender-fence.md) |
+| go-redis's crowd | Any call of 0.4 s renewed its excuse of 11 s. It now grows only by the stalls |
 | AR4's hasty restarts | They run at 16 MiB again, as well as at 32. A hole passes only if a node's log outgrew its hold and status shows it, as in 7 of 30 draws |
 | TO4 | **Put back:** `test_purge.py` runs it on real processes |
 | X31 | Two older tests of a hung log use records of 600 KiB. The case on real processes is back, in `test_hung_log.py` |
@@ -77,7 +77,14 @@ Six models that had written none of them read these. We then mended what they fo
 
 ## The last changes for 0.5.0
 
-Their authors listed these, and **no second reader has confirmed them.**
+Models that had written none of these read them, but for the last row, `Top.AFullDisk...`, and the tenfold scans of `Scan.AFewShardsTell...`. They call these weaker, and the rest as strict or changed with the behaviour:
+
+- `JudgeOutage` no longer demands that a shard which lacks files be listed as stuck.
+- `PurgeUnderFaults` accepts a failed purge without checking that the named nodes deserve it.
+- No test spares a nameless client that closes with a reset, since it is now fenced.
+- W15's expected failure passes over the library's errors, so a failed write can hide one double.
+- The checker counts a pause as at most half of a slot's 15 s, even for local clients.
+- Only half of the writes of `Deadline.OfAWriteThatWaitsForANewOwner*` probe its hazard.
 
 | Tests | Change |
 |---|---|

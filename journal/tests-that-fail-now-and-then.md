@@ -86,3 +86,7 @@ Of 12,000 new seeds, two ended so. Neither was a new fault.
 
 `test_a_stop_answers_every_write_that_it_applied[pipelines]` failed once, on a busy machine. A stopping gateway refuses a client's commands for a second, and then closed the connection at that instant. The instant fell between two reads of one
 pipeline, whose first 256 KiB were refused and whose rest got no answer. None of that pipeline had run, but the manual says that no pipeline is cut short. The gateway now waits for the client's next pause, for one more second at most. The test is unchanged.
+
+## One address in 64
+
+`PageJoining.JoinsAFullBlockOnce...` failed once, as a block was joined a second time. The joiner retries each block in one pass of 64, chosen by its address, and the test's address is random. It now takes a block that is not due. No assertion changed.

@@ -16,13 +16,14 @@ class PageJoining : public testing::Test {
     madvise(mapping_, kMappedBytes, MADV_NOHUGEPAGE);
     void* start = mapping_;
     size_t room = kMappedBytes;
-    blocks_ = {static_cast<char*>(std::align(kHugePageBytes, 3 * kHugePageBytes, start, room)), 3 * kHugePageBytes};
+    // Block 1 then has an odd number. One in 64 of the others is due to be joined again.
+    blocks_ = {static_cast<char*>(std::align(2 * kHugePageBytes, 3 * kHugePageBytes, start, room)), 3 * kHugePageBytes};
   }
   ~PageJoining() override { munmap(mapping_, kMappedBytes); }
 
   std::span<char> Block(size_t number) { return blocks_.subspan(number * kHugePageBytes, kHugePageBytes); }
 
-  static constexpr size_t kMappedBytes = 4 * kHugePageBytes;
+  static constexpr size_t kMappedBytes = 5 * kHugePageBytes;
   void* mapping_ = mmap(nullptr, kMappedBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   std::span<char> blocks_;
   PageJoiner joiner_;

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <regex>
+#include <sstream>
 
 #include "control/admin/purger.h"
 #include "runtime/set_aside.h"
@@ -515,10 +515,13 @@ TEST_P(PurgeUnderFaults, EndsOnlyOnceNoFileHasASecret) {
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy(3min)));
   secrets.ExpectTheRestKept();
   if (!purge.Fails()) return;
-  const std::regex names("(write|merge|backup)-[0-9]+");
-  for (std::sregex_iterator name(purge.text().begin(), purge.text().end(), names), end; name != end; ++name) {
-    DeleteSetAside(cluster, name->str());
-    const control::ConfirmErased word{name->str()};
+  std::istringstream words(purge.text());
+  for (std::string name; words >> name;) {
+    if (name.find('-') == std::string::npos) continue;
+    name.erase(name.find_last_of("0123456789") + 1);
+    if (name.empty()) continue;
+    DeleteSetAside(cluster, name);
+    const control::ConfirmErased word{name};
     std::ignore = cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(word, done); });
   }
   PurgeCommand again(cluster);
