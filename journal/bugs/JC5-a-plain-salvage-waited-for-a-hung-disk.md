@@ -11,5 +11,6 @@
 **Fix.** While a salvage waits for a party, status names that node, and says to mend the link or stop it. Once it is stopped, the shards go on.
 
 **What is left.** The command still says that the shards go on, and only status tells of the wait.
+The expected failure `test_shards_go_on_if_a_salvage_beside_a_hung_disk_says_so` shows this.
 
 **Test.** `SalvageBesideAHungDisk.APlainOneNamesThatMemberAndGoesOnOnceItIsStopped`.

@@ -17,5 +17,6 @@ While a process has company, each batch of writes asks that one too. A socket th
 **Cost.** Two more system calls for each connection, and one for each batch of writes while two processes serve. Neither was measured.
 
 **What is left.** A process that was handed nothing, because the one before it was stopped, has no such set in common with a still older one. Only stalls of 0.4 s are announced between those.
+The expected failure `test_no_repeat_outruns_a_hang_up_at_an_old_process_that_handed_nothing_to_the_new_one` shows this.
 
 **Test.** `test_a_repeat_at_the_new_process_does_not_outrun_the_hang_up_at_the_old_one`.

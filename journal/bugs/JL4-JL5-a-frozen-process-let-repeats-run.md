@@ -9,5 +9,6 @@
 **Fix.** Every process writes its note from the moment that it may have company, and the doubts last until it wakes or ends.
 
 **Cost.** A frozen old process keeps its clients' programs from writing until it is woken or killed. **What is left:** the note names the senders of 0.2 s ago, so it lacks a program whose first connection is younger.
+The expected failure `test_no_repeat_runs_though_the_old_process_freezes_just_after_a_programs_first_connection` shows this.
 
 **Tests.** `test_an_old_process_that_freezes_before_it_has_handed_over_lets_no_write_run_twice`, `test_an_old_process_that_stands_still_lets_no_write_run_twice`.

@@ -11,5 +11,6 @@
 **MG1,** which the next tester found, came from the fix of JL7. That time is by the boot clock, so after a reboot every write was refused for as long as the machine had been up. It is now cleared with the file's other times.
 
 **What is left.** The table is finite. Over 500 different senders that lose a connection within ten minutes push the oldest memory out, and so many users or machines within 10 s fence their slots for all.
+The expected failure `test_a_lost_watch_is_remembered_however_many_programs_lose_connections` shows the lost memory.
 
 **Tests.** `GatewayLosesAConnection.ALostWatchIsRemembered*`, `ARestartDoesNotForget*` and `MoreProgramsThan*`; `Fences.*`.

@@ -13,3 +13,6 @@
 **Cost.** The other writes of that batch count toward the second before. The note lapses after a second, so an owner that is paused just then can still do this, as can a new owner whose clock is further behind the last one's than the move took.
 
 **Test.** `Archive.NoSecondLacksAKeyThatWasRenewed*`.
+
+**No test shows the rest yet.** The simulator paused the only write node for 1.3 s, from 0 to 2 ms after a `PERSIST` was sent, 100 ms before the deadline. In 100 tries on each of 20 seeds, the second after the deadline lacked no renewed key.
+Perhaps that is because an owner that comes out of a silence begins no second until it has witnesses. A new owner whose clock is behind was not tried.

@@ -50,6 +50,7 @@ The proof travels in the frame that proves a changed secret, which 0.4.0 ignores
 
 **What is left.** The processes of a cluster still believe each other. Whoever has the secret, and with TLS a certificate, can join a node and be given data. With a program of his own he can send what a controller would.
 Ending that takes an identity for each process, and a check of the sender's role for each message.
+The expected failure `test_no_node_joins_on_the_secret_alone` shows the join.
 
 ## R48. Whoever could write to etcd could stop failovers
 

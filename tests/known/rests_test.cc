@@ -5,6 +5,7 @@
 #include "known/promised.h"
 #include "whole/harness/disks.h"
 #include "whole/harness/expiry_script.h"
+#include "whole/harness/gateway_script.h"
 #include "whole/harness/plain_client.h"
 #include "whole/harness/salvage_script.h"
 #include "whole/harness/two_sites.h"
@@ -126,6 +127,45 @@ TEST_F(KnownExpiry, TheWholeClusterStartsWithEveryClockAnHourAhead) {
   world.RunFor(10s);
   SetClocks(cluster.Nodes(), 0s);
   Promised(Read("k") != Values{std::nullopt}, "a key with half an hour to live is gone");
+}
+
+struct KnownHungDisk : SalvageScript {};
+
+TEST_F(KnownHungDisk, APlainSalvageRunsBesideAMemberWhoseDiskHangs) {
+  Put("k", "v");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  cluster.host(members[2]).StallPool(Pool::kLog, true);
+  Start(members[1]);
+  world.RunFor(15s);
+  if (!Triggered()) cluster.host(members[2]).CutPower();
+  world.RunFor(15s);
+  ASSERT_THAT(Stuck(), HasSubstr(members[2]));
+  const Result<std::string> said = cluster.Salvage();
+  world.RunFor(1min);
+  const bool succeeded = said && said->find("go on") != std::string::npos;
+  Promised(!succeeded || Stuck().empty(), "shards were said to go on, and are still stuck");
+  if (Triggered()) cluster.host(members[2]).CutPower();
+  EXPECT_EQ(Read("k"), Values{"v"});
+}
+
+struct KnownFences : GatewayScript {};
+
+TEST_F(KnownFences, SixHundredOtherProgramsLoseAConnectionAfterAWatchWasLost) {
+  ASSERT_EQ(app.Call({"WATCH", "k"}), "OK");
+  app.Close();
+  world.RunFor(10ms);
+  PlainClient next(cluster, gateway);
+  world.RunFor(12s);
+  // The simulator's clients are all one program, so the others' fences are raised by hand.
+  for (uint64_t program = Triggered() ? 600 : 400; program > 0; --program, world.RunFor(50ms)) {
+    gateway.shared().fences->Raise({.sender = {.host = 2, .program = program}, .unfinished = {.watched_slot = 1}},
+                                   gateway.runtime().Now());
+  }
+  ASSERT_EQ(next.Call({"MULTI"}), "OK");
+  ASSERT_EQ(next.Call({"SET", "k", "unwatched"}), "QUEUED");
+  const bool refused = next.Call({"EXEC"}).starts_with("-UNCERTAIN");
+  ASSERT_EQ(next.Call({"GET", "k"}), refused ? "(nil)" : "unwatched");
+  Promised(refused, "a transaction ran without its lost watch");
 }
 
 }  // namespace
