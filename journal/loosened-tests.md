@@ -97,3 +97,6 @@ Models that had written none of these read them, but for the last row, `Top.AFul
 | `PurgeUnderFaults`, `PurgeAfterARemoval.*` and two of `Purge.*` | They allow or demand the failure of [FK1](bugs/FK1-a-purge-forgot-a-removed-node.md) |
 | `Promotion.AStandbyWhoseOwnFenceWasOverruledCannotRelyOnItAgain`, `Purge.DoesNotWaitForABrokenArchive`, `ThirdOwner.*`, `LogEnd.ATrimmedRecordIsTakenBackOnlyIf*` | They demanded what a fix has changed, and are replaced |
 | `SalvageBesideAHungDisk.APlainOneGoesOnWithoutThatMember` | It demanded what caused [NC1](bugs/NC1-a-plain-salvage-passed-over-a-member-that-was-up.md). Its successor demands a wait that names the member |
+
+A last reader called these weaker too: `AStandbyThatLosesThePlace*` has a timed cut and no writes in the hole; `SalvageBesideAHungDisk.*` stops the hung node; and S4's test has 16 scans in place of 60, and never reads their replies.
+X17's expected failure began to pass and is gone; `ReplacedHolders.AShardDoesNotServeWhile*` holds that fix.

@@ -93,13 +93,14 @@ void ClusterClock::CountConfirmations(uint32_t count) {
 }
 
 bool ClusterClock::Differs(const Times& theirs) const {
-  return std::chrono::abs(theirs.steady - (settled() ? times_->steady : OwnWall())) > kError;
+  return std::chrono::abs(theirs.steady - times_->steady) > kError;
 }
 
 // Release 0.4.0 counts no confirmations, and is still a witness to the same time.
 bool ClusterClock::Outranks(const Times& theirs) const {
-  if (theirs.confirmations != confirmations_) return theirs.confirmations < confirmations_ && Differs(theirs);
-  return settled() && theirs.provisional && !times_->provisional;
+  if (!settled()) return false;
+  if (theirs.provisional != times_->provisional) return theirs.provisional;
+  return theirs.confirmations < confirmations_ && Differs(theirs);
 }
 
 bool ClusterClock::guards_expiry() const { return features::kWallTime.In(control_.version()); }
@@ -413,12 +414,15 @@ void ClusterClock::Hear(MachineId machine, const ClockReading& reading, Instant 
     // One of the two has strayed, and the next poll asks enough machines to tell which.
     if (settled() && vote.times && !SteadyRange(vote).Holds(times_->steady, kMostStray)) asks_more_ = true;
     if (reading.agreed && KeepsUpWith(machine, reading)) vote.level = earliest;
-    if (!outranked && HasMissedPause(theirs)) ForgetTime();
+    if ((!outranked || !theirs.provisional) && HasMissedPause(theirs)) ForgetTime();
     own_wall_compared_ = own_wall;
   }
-  if (theirs.confirmations > confirmations_ && (!settled() || (theirs.agreed && !theirs.resumed))) {
-    if (settled() && Differs(theirs)) ForgetTime();
-    CountConfirmations(theirs.confirmations);
+  if (settled() && theirs.confirmations > confirmations_ && theirs.agreed && !theirs.resumed) {
+    if (!Differs(theirs)) {
+      CountConfirmations(theirs.confirmations);
+    } else if (!theirs.provisional && std::chrono::abs(here(reading.wall) - theirs.steady) <= kMostDrift) {
+      ForgetTime();
+    }
   }
   if (!outranked && reading.shown != 0) Learn(theirs, here(reading.wall), own_wall);
 }
@@ -430,6 +434,7 @@ void ClusterClock::Learn(Times theirs, Duration their_wall, Duration own_wall) {
   theirs.shown += doubts.Nearest(own_wall - theirs.shown);
   if (agreed() ? !Weigh(theirs, their_wall) : !theirs.agreed && Count()) return;
   if (!agreed()) times_ = theirs;
+  CountConfirmations(theirs.confirmations);  // The count belongs to the time, and not to the node.
   next_steady_ = times_->steady;
   // This wall clock may be as wrong as that boot clock, as it is on the same machine.
   unwitnessed_ = correction - doubts.reached > kError ? correction - doubts.reached : 0s;

@@ -148,6 +148,26 @@ TEST_F(AMinorityOfClocks, LosesNoKeyToTheMajorityThatMissedItsConfirmation) {
   ExpectTimelyExpiry();
 }
 
+// Only merge-4 has counted a confirmation, as when the others run release 0.4.0.
+class OneHigherCount : public AMinorityOfClocks {
+ protected:
+  void SetUp() override {
+    AMinorityOfClocks::SetUp();
+    world.RunFor(10s);
+    cluster.host("merge-4").Kill();
+    ASSERT_TRUE(Succeeded(SavedNumber(cluster.host("merge-4").Boot(), "time-confirmations").SaveNow(1)));
+    cluster.host("merge-4").Kill();
+  }
+};
+
+TEST_F(OneHigherCount, ConfirmsNoLaterStepByItsRestart) {
+  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  SetClocks(cluster.Nodes(), 2h);
+  Start("merge-4");
+  world.RunFor(20s);
+  ExpectValue("k", "v");
+}
+
 TEST_F(AMinorityOfClocks, IsNotConfirmedWhileItIsCutOff) {
   ASSERT_EQ(Say("SET k v EX 3600"), "OK");
   world.RunFor(6s);
