@@ -88,7 +88,9 @@ bool Router::Accepts(const Order& order, const link::Header& reply) {
   if (local && reply.mark < order.mark) return false;
   const ShardId shard = ShardOf(order);
   positions.Note(shard, reply.mark);
-  if (!local && client_.read_mode.local_since) positions.Confirm(shard, order.sent);
+  // An owner answers from a receipt with no proof that it still is the owner.
+  const bool proven = !local && (order.sent_flags & link::kAgain) == 0;
+  if (proven && client_.read_mode.local_since) positions.Confirm(shard, order.sent);
   if (!doubts_.empty() && (order.sent_flags & link::kFromBackup) == 0) doubts_.erase(order.slot);
   return true;
 }

@@ -116,6 +116,27 @@ TEST_F(GatewayReads, ABackupWhoseClocksStoodStillShowsNothingStale) {
   EXPECT_EQ(other.Call({"GET", "k"}), "1");
 }
 
+TEST_F(GatewayReads, AReceiptOfADeposedOwnerMakesNoBackupFresh) {
+  const std::string owner = cluster.OwnerOf("k");
+  std::vector<std::string> behind = Backups();
+  behind.push_back(owner);
+  world.PartitionOneWay(cluster.host(owner), gateway.host());
+  one.Send({"INCR", "{k}n"});
+  world.RunFor(20ms);
+  for (const std::string& node : behind) CutFromCluster(node);
+  for (const std::string& node : cluster.Nodes(Role::kWrite)) world.Partition(gateway.host(), cluster.host(node));
+  Put("k", "1");
+  ASSERT_EQ(app.Call({"READONLY", "LOCAL"}), "OK");
+  world.ResetConnections(gateway.host(), cluster.host(owner));
+  world.Heal(gateway.host(), cluster.host(owner));
+  ASSERT_EQ(one.Next(), ":1");
+  ASSERT_EQ(world.counter("resp.link.answered_from_log"), 1);
+  app.Send({"GET", "k"});
+  world.RunFor(20ms);
+  world.HealAll();
+  EXPECT_EQ(app.Next(), "1");
+}
+
 TEST_F(GatewayReads, WithNoBackupTheOwnerAnswers) {
   for (const std::string& backup : Backups()) cluster.host(backup).CutPower();
   EXPECT_EQ(one.Call({"GET", "k"}), "0");
