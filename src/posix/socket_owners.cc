@@ -68,23 +68,27 @@ void SocketOwners::Run() {
   }
 }
 
-// A process's auxiliary vector has the random addresses at which its program was loaded.
+// A process's auxiliary vector has the random addresses at which its program was loaded. A child that runs another
+// program may have inherited the socket, so every holder is found, and the image is known only if they agree.
 void SocketOwners::Search(std::map<uint32_t, Sockets> wanted) {
+  std::map<std::string, uint64_t> images;
   for (const fs::path& process : List("/proc")) {
     struct stat found {};
     if (stat(process.c_str(), &found) != 0 || wanted[found.st_uid].empty()) continue;
     for (const fs::path& descriptor : List(process / "fd")) {
       std::error_code error;
       const std::string link = fs::read_symlink(descriptor, error);
-      while (const auto socket = wanted[found.st_uid].extract(link)) {
-        const std::string vector = ReadWholeFile(process / "auxv").value_or("");
-        socket.mapped()->image = vector.empty() ? 0 : Hash(vector) | 1;
-        socket.mapped()->ready = true;
-      }
+      if (!wanted[found.st_uid].contains(link)) continue;
+      const std::string vector = ReadWholeFile(process / "auxv").value_or("");
+      const uint64_t image = vector.empty() ? 0 : Hash(vector) | 1;
+      if (uint64_t& known = images.try_emplace(link, image).first->second; known != image) known = 0;
     }
   }
-  for (const auto& [user, hidden] : wanted) {
-    for (const auto& [link, answer] : hidden) answer->ready = true;
+  for (const auto& [user, sockets] : wanted) {
+    for (const auto& [link, answer] : sockets) {
+      answer->image = images[link];
+      answer->ready = true;
+    }
   }
 }
 

@@ -134,6 +134,14 @@ def test_another_program_of_the_same_user_is_spared_over_tcp(gateway):
     assert connect(gateway).ask("INCR common").startswith("-UNCERTAIN")
 
 
+def test_a_child_that_inherits_a_socket_does_not_pass_for_its_sender(gateway):
+    client = connect(gateway)
+    with subprocess.Popen(["sleep", "2"], pass_fds=[client.socket.fileno()]):
+        assert client.ask("PING") == "+PONG"  # The gateway looks for its process while the child lives.
+    hang_up_on_reply(client, "INCR inherited")
+    assert connect(gateway).ask("INCR inherited").startswith("-UNCERTAIN")
+
+
 def test_a_crowd_that_hangs_up_and_reads_nothing_stops_no_write(gateway):
     crowd = [socket.socket() for _ in range(300)]
     for each in crowd:
