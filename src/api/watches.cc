@@ -1,16 +1,28 @@
 #include "api/watches.h"
 
+#include <algorithm>
+
 #include "base/hash.h"
 #include "base/slot.h"
 
 namespace tercet {
+namespace {
+
+// A gateway sends a transaction again if its reply needs more room, and may have to wait for that. So a watch that has
+// ended lasts this much longer. Such watches are at the front of the list, in no order.
+constexpr Duration kAfterlife = 15s;
+
+}  // namespace
 
 void Watches::Begin(std::string_view key, uint64_t id, bool live) {
   const Name name{Checksum(key), id};
   if (by_name_.contains(name)) return;
   groups_.resize(GroupOf(UINT32_MAX) + 1);
   tenures_.resize(kSlotCount);
-  if (by_age_.size() == kMost) Erase(by_age_.front().name, by_age_.front().name);
+  for (bool goes = by_age_.size() == kMost; goes;) {
+    Erase(by_age_.front().name, by_age_.front().name);
+    goes = !empty() && now_ - by_age_.front().since >= kLongest - kAfterlife;
+  }
   by_name_[name] = by_age_.insert(by_age_.end(), {name, now_, tenures_[SlotOf(key)], live});
   groups_[GroupOf(name.key_hash)] = true;
 }
@@ -19,10 +31,9 @@ bool Watches::End(std::string_view key, uint64_t id, bool live) {
   const Name name{Checksum(key), id};
   const auto found = by_name_.find(name);
   if (found == by_name_.end()) return false;
-  // It lasts until the next tick, since a gateway sends a transaction again if its reply needs more room.
   by_age_.splice(by_age_.begin(), by_age_, found->second);
   Watch& watch = by_age_.front();
-  watch.since = now_ - kLongest;
+  watch.since = std::min(watch.since, now_ - kLongest + kAfterlife);
   return watch.live == live && watch.tenure == tenures_[SlotOf(key)];
 }
 
@@ -32,7 +43,10 @@ void Watches::ForgetSlots(size_t first, size_t end) {
 
 void Watches::Tick(Instant now) {
   now_ = now;
-  while (!by_age_.empty() && now - by_age_.front().since > kLongest) Erase(by_age_.front().name, by_age_.front().name);
+  for (auto next = by_age_.begin(); next != by_age_.end() && now - next->since >= kLongest - kAfterlife;) {
+    const Watch& watch = *next++;
+    if (now - watch.since > kLongest) Erase(watch.name, watch.name);
+  }
 }
 
 void Watches::Erase(Name first, Name last) {

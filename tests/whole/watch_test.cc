@@ -62,6 +62,36 @@ TEST_F(Watch, OutlastsARepeatOfATransactionWhoseReplyLackedRoom) {
   EXPECT_EQ(gateway.counter("gateway.reply_lacked_room"), 1);
 }
 
+TEST_F(Watch, OutlastsSuchARepeatThatComesSecondsLater) {
+  const std::string value(5000, 'v');
+  Put("k", value);
+  ASSERT_EQ(app.Call({"WATCH", "k"}), "OK");
+  app.Call({"MULTI"});
+  app.Call({"GETDEL", "k"});
+  for (const std::string& node : cluster.Nodes()) world.PartitionOneWay(cluster.host(node), gateway.host());
+  app.Send({"EXEC"});
+  world.RunFor(3s);
+  world.HealAll();
+  EXPECT_TRUE(app.Next() == "[" + value + "]");
+}
+
+TEST_F(Watch, ATransactionThatEndedItAndLostItsReplyIsNotSaidToHaveAborted) {
+  const std::string value(5000, 'v');
+  Put("k", value);
+  ASSERT_EQ(app.Call({"WATCH", "k"}), "OK");
+  app.Call({"MULTI"});
+  app.Call({"GETDEL", "k"});
+  sim::Host& owner = cluster.host(cluster.OwnerOf("k"));
+  app.Send({"EXEC"});
+  ASSERT_TRUE(world.RunUntil([this] { return gateway.counter("gateway.reply_lacked_room") == 1; }, 1s));
+  world.PartitionOneWay(owner, gateway.host());
+  world.RunFor(100ms);
+  ASSERT_EQ(Read("k"), Values{std::nullopt});
+  owner.Kill();
+  EXPECT_TRUE(app.Next() == "[" + value + "]");
+  EXPECT_EQ(world.counter("resp.link.answered_from_log"), 1);
+}
+
 TEST_F(Watch, ALocalReadBehindItShowsEveryWriteBeforeIt) {
   ASSERT_EQ(app.Call({"READONLY", "LOCAL"}), "OK");
   for (int round = 0; round < 2; ++round) {
