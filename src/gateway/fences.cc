@@ -1,10 +1,12 @@
 #include "gateway/fences.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace tercet::gateway {
 namespace {
 
+using Fence = Fences::Fence;
 using Kind = Fences::Kind;
 
 // The first places are one for each kind, and hold for every sender what has found no room.
@@ -27,6 +29,34 @@ SlotSet SetOf(std::span<const Slot> slots) {
   SlotSet set;
   for (const Slot slot : slots) slot == kSlotCount ? set.words.fill(UINT64_MAX) : set.Add(slot);
   return set;
+}
+
+// Widens the most similar of the others that are only remembered, so that it covers this one too, which is claimed.
+bool Fold(const Fence& fence, std::span<Fence> others, Instant time) {
+  const auto takes = [&](const Fence& other) {
+    return other.kind == fence.kind && other.until.load() <= time && time < other.forgotten_at();
+  };
+  const auto distance = [&fence](const Fence& other) {
+    return std::tuple(other.host != fence.host, other.user != fence.user, other.program != fence.program,
+                      other.image != fence.image, std::chrono::abs(other.until.load() - fence.until.load()));
+  };
+  Fence* kin = nullptr;
+  for (Fence& other : others) {
+    if (!other.claimed && takes(other) && (kin == nullptr || distance(other) < distance(*kin))) kin = &other;
+  }
+  if (kin == nullptr || kin->claimed.exchange(true)) return false;
+  const bool folds = takes(*kin);
+  if (folds) {
+    for (const auto part : {&Fence::host, &Fence::user, &Fence::program, &Fence::image, &Fence::watched_keys}) {
+      if (kin->*part != fence.*part) kin->*part = 0;
+    }
+    kin->opened = std::min(kin->opened.load(), fence.opened.load());
+    kin->raised = std::min(kin->raised.load(), fence.raised.load());
+    RaiseTo(kin->until, fence.until.load());
+    for (size_t i = 0; i < SlotSet::kWords; ++i) kin->slots[i] |= fence.slots[i];
+  }
+  kin->claimed = false;
+  return folds;
 }
 
 }  // namespace
@@ -119,11 +149,14 @@ bool Fences::AnyStands(Instant now) {
       all(), [now](const Fence& fence) { return fence.kind > Kind::kDoubt && now < fence.until.load(); });
 }
 
-// A fence that is only remembered makes way if there is no other place: one of the same sender, or else the oldest.
+// A fence that is only remembered makes way if there is no other place: one of the same sender, or else the one that
+// spans the least time, so that none grows for ever.
 Fences::Fence* Fences::Claim(Kind kind, const Sender& sender, Instant now) {
   const Instant time = TimeAt(now);
   const auto over = [time](const Fence& fence) { return fence.kind == Kind::kNone || fence.until.load() <= time; };
-  const auto worth = [&sender](const Fence& fence) { return std::pair(!fence.IsOf(sender), fence.forgotten_at()); };
+  const auto worth = [&sender](const Fence& fence) {
+    return std::pair(!fence.IsOf(sender), fence.until.load() - fence.raised.load());
+  };
   for (;;) {
     Fence* best = nullptr;
     for (size_t i = kOverflows; i < kMost && (best == nullptr || best->forgotten_at() > time); ++i) {
@@ -138,6 +171,11 @@ Fences::Fence* Fences::Claim(Kind kind, const Sender& sender, Instant now) {
       fence.claimed = false;
       continue;
     }
+    if (time < fence.forgotten_at() && !Fold(fence, std::span(fences_).subspan(kOverflows), time)) {
+      fence.claimed = false;
+      return nullptr;
+    }
+    ++version_;  // So a gate that misses this one sees the wider one.
     fence.kind = Kind::kNone;
     fence.has_input = false;
     fence.host = sender.host;

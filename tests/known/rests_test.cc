@@ -5,7 +5,6 @@
 #include "known/promised.h"
 #include "whole/harness/disks.h"
 #include "whole/harness/expiry_script.h"
-#include "whole/harness/gateway_script.h"
 #include "whole/harness/plain_client.h"
 #include "whole/harness/salvage_script.h"
 #include "whole/harness/two_sites.h"
@@ -146,26 +145,6 @@ TEST_F(KnownHungDisk, APlainSalvageRunsBesideAMemberWhoseDiskHangs) {
   Promised(!succeeded || Stuck().empty(), "shards were said to go on, and are still stuck");
   if (Triggered()) cluster.host(members[2]).CutPower();
   EXPECT_EQ(Read("k"), Values{"v"});
-}
-
-struct KnownFences : GatewayScript {};
-
-TEST_F(KnownFences, SixHundredOtherProgramsLoseAConnectionAfterAWatchWasLost) {
-  ASSERT_EQ(app.Call({"WATCH", "k"}), "OK");
-  app.Close();
-  world.RunFor(10ms);
-  PlainClient next(cluster, gateway);
-  world.RunFor(12s);
-  // The simulator's clients are all one program, so the others' fences are raised by hand.
-  for (uint64_t program = Triggered() ? 600 : 400; program > 0; --program, world.RunFor(50ms)) {
-    gateway.shared().fences->Raise({.sender = {.host = 2, .program = program}, .unfinished = {.watched_slot = 1}},
-                                   gateway.runtime().Now());
-  }
-  ASSERT_EQ(next.Call({"MULTI"}), "OK");
-  ASSERT_EQ(next.Call({"SET", "k", "unwatched"}), "QUEUED");
-  const bool refused = next.Call({"EXEC"}).starts_with("-UNCERTAIN");
-  ASSERT_EQ(next.Call({"GET", "k"}), refused ? "(nil)" : "unwatched");
-  Promised(refused, "a transaction ran without its lost watch");
 }
 
 }  // namespace

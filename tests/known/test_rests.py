@@ -32,8 +32,3 @@ def test_a_start_with_every_clock_ahead_expires_no_key_early():
 @known("JC5", seconds=1, strict=True)
 def test_shards_go_on_if_a_salvage_beside_a_hung_disk_says_so():
     simulate_with_control("APlainSalvageRunsBesideAMemberWhoseDiskHangs")
-
-
-@known("JL6", seconds=1, strict=True)
-def test_a_lost_watch_is_remembered_however_many_programs_lose_connections():
-    simulate_with_control("SixHundredOtherProgramsLoseAConnectionAfterAWatchWasLost")

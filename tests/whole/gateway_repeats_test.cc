@@ -301,6 +301,27 @@ TEST_F(GatewayLosesAConnection, ALostWatchIsRememberedThroughACrowdOfDoubtsAndAn
   EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
 }
 
+// The simulator's clients are all one program, so the others' fences are raised by hand.
+TEST_F(GatewayLosesAConnection, ALostWatchIsRememberedHoweverManyProgramsLoseConnections) {
+  Lose({{"WATCH", "{k}"}});
+  PlainClient next(cluster, gateway);
+  world.RunFor(12s);
+  for (uint64_t program = 1; program <= 1200; ++program, world.RunFor(25ms)) {
+    gateway.shared().fences->Raise({.sender = {.host = 2, .program = program}, .unfinished = {.watched_slot = 1}},
+                                   gateway.runtime().Now());
+  }
+  EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(GatewayLosesAConnection, TheMemoryOfOneUsersManyProgramsRefusesNoOtherUser) {
+  for (uint64_t program = 1; program <= 1200; ++program, world.RunFor(25ms)) {
+    gateway.shared().fences->Raise(
+        {.sender = {.user = 2, .program = program}, .unfinished = {.watched_slot = SlotOf("k")}},
+        gateway.runtime().Now());
+  }
+  EXPECT_THAT(Transact(app), StartsWith("["));
+}
+
 TEST_F(GatewayLosesAConnection, MoreProgramsThanTheFencesHavePlacesForShutOutOnlyTheirOwnUser) {
   gateway::Fences& fences = *gateway.shared().fences;
   const auto burst = [&](const std::string& key, auto sender_of) {

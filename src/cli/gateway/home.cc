@@ -55,7 +55,7 @@ Result<Home> Home::Open(const std::string& path) {
   return home;
 }
 
-std::string Home::SocketPath() const { return fmt::format("/proc/self/fd/{}/hand-over", folder_.get()); }
+std::string Home::ShortPath() const { return fmt::format("/proc/self/fd/{}", folder_.get()); }
 
 Result<std::shared_ptr<gateway::Fences>> Home::OpenFences() const {
   const std::string path = path_ + "/sender-fences";

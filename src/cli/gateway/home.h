@@ -11,7 +11,8 @@
 namespace tercet::cli {
 
 // The folder that one gateway's processes share, one after the other. It has no data: only the socket at which the next
-// process asks to take over, the pid of the one that serves, their CrashWatch and Fences, and a marker for each.
+// process asks to take over, the pid of the one that serves, their CrashWatch and Fences, and for each a marker and
+// the socket of its HangUpBoard.
 //
 // A process keeps its marker locked, and removes it once it has answered everything. So a marker that nobody has locked
 // shows a crash, whether before this process began or while it runs.
@@ -25,8 +26,9 @@ class Home {
   static std::optional<int> ServingPid(const std::string& path);
 
   const std::string& path() const { return path_; }
-  // It is short enough for a socket, wherever the folder is.
-  std::string SocketPath() const;
+  // These two are short enough for sockets, wherever the folder is.
+  std::string ShortPath() const;
+  std::string SocketPath() const { return ShortPath() + "/hand-over"; }
 
   // Requires: Settle has yet to be called.
   Result<std::shared_ptr<gateway::Fences>> OpenFences() const;

@@ -56,8 +56,8 @@ Result<Inheritance> Inheritance::Gather(const Home& home, const std::optional<Ad
   std::map<std::string, posix::Fd> doors;
   const std::string port = listen ? ToString(*listen) : "";
   Offer& offer = legacy->offer;
-  posix::Fd hang_ups = std::erase(offer.doors, kHangUps) > 0 ? std::move(legacy->descriptors.back())
-                                                             : posix::Fd(epoll_create1(EPOLL_CLOEXEC));
+  const bool anew = std::erase(offer.doors, kHangUps) == 0;
+  posix::Fd hang_ups = anew ? posix::Fd(epoll_create1(EPOLL_CLOEXEC)) : std::move(legacy->descriptors.back());
   for (size_t i = 0; i < offer.doors.size() && offer.network == ThisNetwork(); ++i) {
     if (offer.doors[i] == port || offer.doors[i] == socket_path) {
       doors[offer.doors[i]] = std::move(legacy->descriptors[kFirstDoor + i]);
@@ -82,8 +82,13 @@ Result<Inheritance> Inheritance::Gather(const Home& home, const std::optional<Ad
   if (!positions) return Fail(positions.error());
   auto successors = legacy->channel ? std::move(legacy->descriptors[1]) : posix::ListenAtPath(home.SocketPath());
   if (!successors) return Fail(successors.error());
-  return Inheritance{std::move(*positions), std::move(*successors), std::move(doors), std::move(legacy->channel), offer,
-                     std::move(hang_ups)};
+  return Inheritance{std::move(*positions),
+                     std::move(*successors),
+                     std::move(doors),
+                     std::move(legacy->channel),
+                     offer,
+                     std::move(hang_ups),
+                     anew};
 }
 
 Result<> Inheritance::SendOffer(const posix::Channel& successor, Offer offer) const {

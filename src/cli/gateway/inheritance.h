@@ -26,7 +26,8 @@ struct Inheritance {
   std::map<std::string, posix::Fd> doors;  // They listen for clients. See Offer::doors.
   std::optional<posix::Channel> predecessor;
   Offer offered;
-  posix::Fd hang_ups;  // An epoll set, in which each process is ready while it has yet to judge a connection's end.
+  posix::Fd hang_ups;  // The epoll set of a HangUpBoard.
+  bool hang_ups_are_new = false;
 };
 
 }  // namespace tercet::cli

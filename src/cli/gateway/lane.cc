@@ -79,9 +79,11 @@ Lane::Census Lane::Obey() {
     for (auto& stream : door_->Release(goes)) Dismiss(std::move(stream), std::nullopt);
     gateway_.Release(goes, [this](auto stream, auto state) { Dismiss(std::move(stream), std::move(state)); });
   }
+  const size_t unlisted = door_->undecided() + connection_drain_.size();
   return {.health = gateway_.health(),
           .counters = runtime_->counters(),
-          .connections = gateway_.connections() + door_->undecided() + connection_drain_.size(),
+          .connections = gateway_.connections() + unlisted,
+          .unlisted = unlisted,
           .to_pass_on = *std::exchange(to_pass_on_, std::nullopt)};
 }
 

@@ -60,7 +60,7 @@ class Process {
 
   Result<> Run() {
     const auto fences = home_.OpenFences();
-    const auto lookout = MakeSocketLookout(inheritance_.hang_ups, shared_->id);
+    const auto lookout = MakeSocketLookout(board_);
     if (!fences || !lookout) return Fail(fences ? lookout.error() : fences.error());
     shared_->fences = *fences;
     shared_->lookout = *lookout;
@@ -143,6 +143,8 @@ class Process {
                      }).and_then([this] { return home_.Settle(); });
     if (!settled) return settled;
     phase_ = Phase::kServing;
+    for (Seat& seat : seats_) seat.awake = runtime_.Now();  // None has had a client to judge.
+    TellSiblings(false);
     LookForCrash();
     runtime_.Log(Severity::kInfo, fmt::format("the gateway {} {} at {}, on {} threads", options_.gateway.name,
                                               inheritance_.predecessor ? "takes over" : "serves",
@@ -178,6 +180,7 @@ class Process {
   void Place(Lane::Client client) {
     ++moves_;
     if (successor_ && successor_->open()) return successor_->Give(std::move(client));
+    siblings_.OnArrival();
     seats_[next_seat_++ % seats_.size()].lane->Admit(std::move(client));
   }
 
@@ -211,11 +214,15 @@ class Process {
     const Siblings::Standing standing{.leaves = leaves, .hands_over = hands_over && !options_.gateway.tls};
     std::set<gateway::Sender> senders;
     Instant awake = siblings_told_;
+    bool partial = false;
     for (const Seat& seat : seats_) {
+      partial |= seat.as_of != moves_ || seat.census.unlisted > 0;
       senders.insert(seat.census.health.senders.begin(), seat.census.health.senders.end());
       awake = std::min(awake, seat.awake);
     }
-    siblings_.Exchange({awake.time_since_epoch().count(), {senders.begin(), senders.end()}}, standing, siblings_told_);
+    siblings_.Exchange(
+        {.awake_ns = awake.time_since_epoch().count(), .senders = {senders.begin(), senders.end()}, .partial = partial},
+        standing, siblings_told_);
   }
 
   // One that comes while another's fate is open is hung up on, and asks again.
@@ -253,6 +260,7 @@ class Process {
     stop_began_ = runtime_.Now();
     if (phase_ == Phase::kServing) {
       phase_ = Phase::kStopped;
+      TellSiblings(true);
       if (!options_.socket_path.empty() && !suitor_) unlink(options_.socket_path.c_str());
       CloseDoors();
       if (predecessor_) predecessor_->HangUp();
@@ -275,11 +283,12 @@ class Process {
           seats_[i].census = census;
           seats_[i].asked.reset();
           seats_[i].as_of = as_of;
-          seats_[i].awake = now;
+          seats_[i].awake = std::max(seats_[i].awake, now);
         });
       });
     }
     Tally();
+    board_.AcceptInvitations();
     if (now - siblings_told_ >= kSweepEvery / 2) TellSiblings(suitor_ || phase_ > Phase::kServing);
     next_sweep_.Reset();
     const bool changing = phase_ == Phase::kStarting || orders.pass_on || orders.close;
@@ -370,6 +379,7 @@ class Process {
   Inheritance inheritance_;
   Task on_serving_;
   std::shared_ptr<gateway::Shared> shared_;
+  HangUpBoard board_{inheritance_.hang_ups, inheritance_.hang_ups_are_new, home_.ShortPath(), shared_->id};
   Phase phase_ = Phase::kStarting;
   std::optional<Instant> stop_began_;
   std::optional<Instant> replaced_at_;

@@ -1,11 +1,14 @@
 #include "cli/gateway/siblings.h"
 
+#include <set>
+
 #include "base/codec.h"
 
 namespace tercet::cli {
 namespace {
 
 constexpr Duration kShortestTimeout = 800ms;  // After which a library repeats a write.
+constexpr size_t kMostDoubts = 128;           // Half of the places that the fences have for them.
 
 }  // namespace
 
@@ -18,7 +21,17 @@ void Siblings::Exchange(SiblingNote own, Standing standing, Instant now) {
     shared_.has_siblings = true;
   }
   const std::optional<std::vector<std::string>> texts = home_.ReadNotes();
-  if (!texts) return;
+  own.process = shared_.id;
+  own.roster = std::move(own_.roster);
+  own.listed_ns = own_.listed_ns;
+  own_ = std::move(own);
+  if (!texts) {
+    // A process may stand still in the middle of its note.
+    if (!torn_since_) torn_since_ = now;
+    if (now - *torn_since_ >= kShortestTimeout) Doubt({{.partial = true}}, now);
+    return home_.WriteNote(Encode(own_));
+  }
+  torn_since_.reset();
   shared_.has_siblings = had_company_ = company || !texts->empty();
   Instant as_of = had_company_ ? now : Instant::max();
   std::vector<SiblingNote> notes;
@@ -30,37 +43,48 @@ void Siblings::Exchange(SiblingNote own, Standing standing, Instant now) {
   }
   Doubt(notes, now);
   const bool lists = had_company_ && !standing.hands_over;
-  own.roster = roster.Exchange(std::move(rosters), lists);
-  own.process = shared_.id;
-  own.listed_ns = lists ? now.time_since_epoch().count() : 0;
+  own_.roster = roster.Exchange(std::move(rosters), lists);
+  own_.listed_ns = lists ? now.time_since_epoch().count() : 0;
   roster.known_as_of.Set(as_of);
-  home_.WriteNote(Encode(own));
+  home_.WriteNote(Encode(own_));
+}
+
+void Siblings::OnArrival() {
+  if (had_company_ && !std::exchange(own_.partial, true)) home_.WriteNote(Encode(own_));
 }
 
 // They last until that process wakes, and judges its clients itself, or ends.
 void Siblings::Doubt(const std::vector<SiblingNote>& notes, Instant now) {
-  auto before = std::exchange(doubts_, {});
   std::vector<uint64_t> doubted;
+  std::set<gateway::Sender> senders;
+  bool anybody = false;
   for (const SiblingNote& note : notes) {
     if (now - Instant(Duration(note.awake_ns)) < kShortestTimeout) continue;
     doubted.push_back(note.process);
-    const auto renewed = [&](gateway::Fences::Fence* doubt) { return shared_.fences->Renew(*doubt, shared_.id, now); };
-    if (const auto known = before.find(note.awake_ns);
-        known != before.end() && std::ranges::all_of(known->second, renewed)) {
-      doubts_.insert(before.extract(known));
-      continue;
+    anybody |= note.partial;
+    for (gateway::Sender sender : note.senders) {
+      sender.user = 0;  // It may have logged in since.
+      senders.insert(sender);
     }
-    for (const gateway::Sender& sender : note.senders) {
-      gateway::Fences::Fence* doubt = shared_.fences->PostDoubt(sender, shared_.id, now);
-      if (doubt == nullptr) break;
+  }
+  if (anybody || senders.size() > kMostDoubts) senders = {gateway::Sender()};
+  Doubts before = std::exchange(doubts_, {});
+  for (const gateway::Sender& sender : senders) {
+    if (auto known = before.extract(sender); known && shared_.fences->Renew(*known.mapped(), shared_.id, now)) {
+      doubts_.insert(std::move(known));
+    } else if (gateway::Fences::Fence* doubt = shared_.fences->PostDoubt(sender, shared_.id, now)) {
       doubt->has_input = true;
-      doubts_[note.awake_ns].push_back(doubt);
+      doubts_[sender] = doubt;
+      // It may have taken the place of one that had lapsed.
+      std::erase_if(before, [doubt](const auto& entry) { return entry.second == doubt; });
     }
   }
   shared_.lookout->Overlook(std::move(doubted));
-  for (const auto& [awake_ns, doubts] : before) {
-    for (gateway::Fences::Fence* doubt : doubts) gateway::Fences::Withdraw(*doubt, shared_.id);
-  }
+  Withdraw(before);
+}
+
+void Siblings::Withdraw(const Doubts& doubts) const {
+  for (const auto& [sender, doubt] : doubts) gateway::Fences::Withdraw(*doubt, shared_.id);
 }
 
 }  // namespace tercet::cli

@@ -13,6 +13,9 @@ namespace tercet::cli {
 class Siblings {
  public:
   Siblings(Home& home, gateway::Shared& shared) : home_(home), shared_(shared) {}
+  Siblings(const Siblings&) = delete;
+  Siblings& operator=(const Siblings&) = delete;
+  ~Siblings() { Withdraw(doubts_); }
 
   struct Standing {
     bool leaves = false;      // So another process may begin to serve at any moment.
@@ -20,14 +23,21 @@ class Siblings {
   };
   // Call it several times a second. It completes the note.
   void Exchange(SiblingNote own, Standing standing, Instant now);
+  // Call it before a lane gets a connection.
+  void OnArrival();
 
  private:
+  using Doubts = std::map<gateway::Sender, gateway::Fences::Fence*>;
+
   void Doubt(const std::vector<SiblingNote>& notes, Instant now);
+  void Withdraw(const Doubts& doubts) const;
 
   Home& home_;
   gateway::Shared& shared_;
   bool had_company_ = false;
-  std::map<int64_t, std::vector<gateway::Fences::Fence*>> doubts_;  // By the `awake_ns` of a note.
+  SiblingNote own_;
+  std::optional<Instant> torn_since_;  // Another's note has been.
+  Doubts doubts_;
 };
 
 }  // namespace tercet::cli

@@ -26,15 +26,13 @@ using posix::Connection;
 // read, so that it stays ready for the other processes to see until those connections are no longer watched.
 class SocketLookout final : public gateway::Lookout {
  public:
-  SocketLookout(const posix::Fd& hang_ups, uint64_t process) : all_processes_(hang_ups.get()), process_(process) {}
+  explicit SocketLookout(HangUpBoard& board) : board_(board) {}
 
   Result<> Start() {
-    epoll_event ready{.events = EPOLLIN, .data = {.u64 = process_}};
-    if (!epoll_ || epoll_ctl(shown_.get(), EPOLL_CTL_ADD, noted_.get(), &ready) != 0 ||
-        epoll_ctl(all_processes_, EPOLL_CTL_ADD, shown_.get(), &ready) != 0) {
+    epoll_event ready{.events = EPOLLIN};
+    if (!epoll_ || epoll_ctl(shown_.get(), EPOLL_CTL_ADD, noted_.get(), &ready) != 0)
       return posix::SystemFailure("can't watch sockets");
-    }
-    return owners_.Start();
+    return board_.Join(shown_).and_then([this] { return owners_.Start(); });
   }
 
   std::shared_ptr<void> Watch(const Stream& stream, uint64_t client) override {
@@ -78,12 +76,9 @@ class SocketLookout final : public gateway::Lookout {
   }
 
   bool HangUpElsewhere() override {
-    std::array<epoll_event, 64> events{};
-    const int count = std::max(epoll_wait(all_processes_, events.data(), events.size(), 0), 0);
-    return std::ranges::any_of(std::span(events).first(count), [this](const epoll_event& event) {
-      const uint64_t process = event.data.u64;
+    return std::ranges::any_of(board_.Others(), [this](uint64_t process) {
       const std::lock_guard lock(mutex_);
-      return process != process_ && std::ranges::find(overlooked_, process) == overlooked_.end();
+      return std::ranges::find(overlooked_, process) == overlooked_.end();
     });
   }
 
@@ -124,8 +119,7 @@ class SocketLookout final : public gateway::Lookout {
   const posix::Fd epoll_{epoll_create1(EPOLL_CLOEXEC)};
   const posix::Fd shown_{epoll_create1(EPOLL_CLOEXEC)};
   const posix::Fd noted_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK | EFD_SEMAPHORE)};  // Stands in there for `failed_`.
-  const int all_processes_;
-  const uint64_t process_;
+  HangUpBoard& board_;
   posix::SocketOwners owners_;
   std::mutex mutex_;
   std::map<uint64_t, uint64_t> number_of_;  // By client.
@@ -138,8 +132,8 @@ class SocketLookout final : public gateway::Lookout {
 
 }  // namespace
 
-Result<std::shared_ptr<gateway::Lookout>> MakeSocketLookout(const posix::Fd& hang_ups, uint64_t process) {
-  auto lookout = std::make_shared<SocketLookout>(hang_ups, process);
+Result<std::shared_ptr<gateway::Lookout>> MakeSocketLookout(HangUpBoard& board) {
+  auto lookout = std::make_shared<SocketLookout>(board);
   if (auto started = lookout->Start(); !started) return Fail(started.error());
   return lookout;
 }

@@ -41,6 +41,7 @@ struct SiblingNote {
   resp::RosterNote roster;
   int64_t listed_ns = 0;  // The roster has every connection that was open then.
   uint64_t process = 0;   // As in Shared::id.
+  bool partial = false;   // It may have senders that are not listed.
 };
 
 }  // namespace tercet::cli

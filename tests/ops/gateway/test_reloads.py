@@ -328,3 +328,43 @@ def test_a_connection_that_the_new_process_has_no_descriptor_for_can_not_lose_it
     again = Client(gateway.address)
     assert [again.ask("MULTI"), again.ask(f"SET lost-{number} unwatched")] == ["+OK", "+QUEUED"]
     assert again.ask("EXEC").startswith("-UNCERTAIN")
+
+
+def test_no_repeat_runs_though_the_old_process_freezes_just_after_a_programs_first_connection(cluster):
+    """The reload must come before the old process next lists its senders, so there are several tries."""
+    assert Client((cluster.host, cluster.port)).ask(f"SETRANGE ballast {2**20 - 1} x") == f":{2**20}"
+    for key in range(5):
+        with by_hand(cluster) as gateway:
+            assert gateway.start()[0] == 0
+            first = Client(gateway.address)
+            first.send(f"INCR young-{key}\r\n" + "GET ballast\r\n" * 20)  # Unread replies hold up its hand-over.
+            assert select.select([first.socket], [], [], 60)[0]
+            assert gateway.start()[0] == 0
+            os.kill(gateway.pids[0], signal.SIGSTOP)
+            time.sleep(2)
+            first.close()
+            assert Client(gateway.address).ask(f"INCR young-{key}").startswith("-UNCERTAIN")
+
+
+def test_no_repeat_outruns_a_hang_up_at_an_old_process_that_handed_nothing_to_the_new_one(tmp_path):
+    with Cluster(tmp_path / "cluster", tls=True, **SHAPE) as cluster:
+        def connect():
+            client = Client((cluster.host, cluster.port), cluster.ca_file)
+            assert client.ask("SET other 0") == "+OK"
+            return client
+
+        first, old = connect(), cluster.node("gateway-1")["pid"]
+        cluster.start("gateway-1")
+        cluster.kill("gateway-1", signal.SIGTERM)
+        cluster.start("gateway-1")
+        repeat = connect()
+        first.send("INCR n\r\n")
+        assert select.select([first.socket], [], [], 60)[0]
+        os.kill(old, signal.SIGSTOP)
+        try:
+            first.close()
+            repeat.send("INCR n\r\n")
+            time.sleep(0.1)
+        finally:
+            os.kill(old, signal.SIGCONT)
+        assert repeat.line().startswith("-UNCERTAIN") and repeat.ask("INCR other") == ":1"
