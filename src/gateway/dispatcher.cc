@@ -41,13 +41,12 @@ Dispatcher::Dispatcher(Context& context, SessionId session, Accounts& accounts, 
       router_(context, session, client_, account_),
       orders_(context, session, router_),
       trail_(context, session, state, stream, client_, orders_, [this] { return Begun(); }) {
-  orders_.on_given_up = [this](Slot slot, const Bytes& error, bool closed) {
+  orders_.on_given_up = [this](Slot slot, const Bytes& error) {
     if (slot == link::kNoSlot) return;
     // A barred write is never in doubt.
     const bool doubt = error.view().starts_with("-UNCERTAIN");
     const Bytes cause = doubt ? ErrorReply(Outage("the slot's owner can't commit writes")) : error;
-    // Whoever has opened the cluster expects the next write to work.
-    bars_.Raise(slot, cause.view(), orders_.taken(), closed ? Duration() : BarredSlots::kLinger);
+    bars_.Raise(slot, cause.view(), orders_.taken());
   };
   Import(state);
   card_.Enrol(context.shared.activity.roster, client_, dialled_);

@@ -1,7 +1,6 @@
 #include "gateway/orders.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/slot.h"
 
@@ -12,25 +11,8 @@ using State = Order::State;
 
 constexpr uint64_t kLeastWindow = resp::kMaxCommandsInFlight / 8;
 constexpr size_t kOrderOverhead = 2 * sizeof(Order);
-constexpr Duration kShortestPause = 2ms;
-constexpr Duration kLongestPause = 250ms;
-constexpr Duration kHurriedDeadline = 1s;
-constexpr uint8_t kSmallRepliesPerStep = 16;
-// A client may hold one part in this many of the memory for replies that is free. So some always is, for the others.
-constexpr size_t kShares = 8;
-
-constexpr std::string_view kLost =
-    "UNCERTAIN the write may or may not be applied: no owner of the slot could tell the gateway in time";
 
 const Bytes kNoText;
-constexpr const char* kHurried = "this client closed its sending side while the slot had no owner that answered";
-constexpr const char* kFelledOwners = "two owners of the slot failed while they held a request of this client";
-
-// It may be what stopped them. Short commands and transactions that were under way beside it are only its victims.
-bool MayFellOwners(const Order& order, const Router::Route& route) {
-  if ((route.flags & link::kFromBackup) != 0 || order.OwnersOutlived(route.mark) < 2) return false;
-  return order.sort == Order::Sort::kScan || order.text.size() > resp::kSmallBytes;
-}
 
 // After one of these words and a space, some library sends its whole pipeline again, with the writes that were applied.
 void WriteError(Outlet& outlet, Stream& output, std::string_view error) {
@@ -44,16 +26,7 @@ void WriteError(Outlet& outlet, Stream& output, std::string_view error) {
   outlet.Write(output, error);
 }
 
-// Nodes send these as plain replies.
-bool TakesNoWrites(Code code) { return code == Code::kReadOnly || code == Code::kLoading; }
-
 bool IsNilOrError(std::string_view reply) { return reply.starts_with('-') || reply == "$-1\r\n" || reply == "*-1\r\n"; }
-
-uint8_t RoomFor(size_t bytes) {
-  return static_cast<uint8_t>(std::min<size_t>(std::bit_width(bytes), link::kAmpleRoom));
-}
-size_t BytesOf(uint8_t room) { return size_t{1} << room; }
-Duration PauseAfter(Duration waited) { return std::clamp(waited / 4, kShortestPause, kLongestPause); }
 
 }  // namespace
 
@@ -63,22 +36,7 @@ Bytes ErrorReply(std::string_view error) {
   return Bytes(reply.Flatten());
 }
 
-void Orders::Gauge::Observe(size_t bytes) {
-  const uint8_t needed = std::max(least, RoomFor(bytes));
-  if (needed >= room) {
-    room = needed;
-    small_in_a_row = 0;
-  } else if (++small_in_a_row == kSmallRepliesPerStep) {
-    room = static_cast<uint8_t>((room + needed) / 2);
-    small_in_a_row = 0;
-  }
-}
-
-Orders::~Orders() {
-  context_.request_bytes -= request_bytes_;
-  context_.reply_bytes -= reply_bytes_;
-  context_.reserved_bytes -= reserved_bytes_;
-}
+Orders::~Orders() { context_.request_bytes -= request_bytes_; }
 
 size_t Orders::held() const {
   size_t count = 0;
@@ -163,9 +121,9 @@ bool Orders::SendWithoutLane(Order& order) {
     news_ = context_.news;
     writing_ = order.writes();
   }
-  const uint8_t room = gauges_[static_cast<size_t>(order.sort)].room;
-  if ((order.flags & link::kFromBackup) != 0 || order.slot == link::kNoSlot || abandoned_ ||
-      !HasRoomFor(BytesOf(room)) || (!lanes_.empty() && lanes_.contains(order.slot))) {
+  const uint8_t room = room_.Guess(order.sort);
+  if ((order.flags & link::kFromBackup) != 0 || order.slot == link::kNoSlot || abandoned_ || !room_.Fits(room) ||
+      (!lanes_.empty() && lanes_.contains(order.slot))) {
     return false;
   }
   const Router::Route route = router_.Choose(order, nullptr);
@@ -196,8 +154,7 @@ Orders::Lane& Orders::JoinLane(uint64_t sequence) {
 
 void Orders::AddReply(Bytes reply) {
   Order& order = Push();
-  reply_bytes_ += reply.size();
-  context_.reply_bytes += reply.size();
+  room_.Hold(reply.size());
   order.text = std::move(reply);
   order.state = State::kDone;
   context_.switchboard.Wake(session_);
@@ -218,8 +175,7 @@ void Orders::ReleaseRequest(size_t bytes) {
 void Orders::Finish(Order& order, Bytes reply) {
   if (order.question && order.question->relay) reply = std::exchange(order.question, nullptr)->relay(std::move(reply));
   ReleaseRequest(kOrderOverhead + (RequestTexts::Takes(order.text.view()) ? 0 : order.text.size()));
-  reply_bytes_ += reply.size();
-  context_.reply_bytes += reply.size();
+  room_.Hold(reply.size());
   order.text = std::move(reply);
   order.state = State::kDone;
 }
@@ -232,8 +188,7 @@ void Orders::Land(Lane& lane, Order& order) {
 
 void Orders::Land(Order& order) {
   --context_.under_way;
-  reserved_bytes_ -= BytesOf(order.room);
-  context_.reserved_bytes -= BytesOf(order.room);
+  room_.Unreserve(order.room);
   order.state = State::kHeld;
 }
 
@@ -257,42 +212,13 @@ void Orders::Settle(Slot slot, Lane& lane, bool in_stream) {
   if (lane.next_to_send != kNone) AdvanceLane(slot, lane);
 }
 
-bool Orders::IsShare(size_t bytes) const {
-  return bytes <= context_.most_client_reply_bytes &&
-         context_.reply_bytes + context_.reserved_bytes + kShares * bytes <= context_.most_bytes;
-}
-
-void Orders::AwaitMemory(Lane& lane, const Order& order) {
-  context_.runtime.Count("gateway.reply_awaited_memory");
-  Trouble& trouble = Troubled(order.slot, lane);
-  trouble.refusal = ErrorReply(kRepliesFull);
-  trouble.retry_at = context_.now + PauseAfter(context_.now - trouble.since);
-  trouble.final = order.needed_bytes > context_.most_bytes;
-}
-
-void Orders::OnLackedRoom(Lane& lane, Order& order, size_t bytes) {
-  context_.runtime.Count("gateway.reply_lacked_room");
-  gauges_[static_cast<size_t>(order.sort)].Observe(bytes);
-  order.room = RoomFor(bytes);
-  order.needed_bytes = static_cast<uint32_t>(bytes);
-  lane.stopped = true;
-}
-
 bool Orders::AdvanceLane(Slot slot, Lane& lane) {
   if (lane.stopped) return true;
   if (abandoned_) {
     if (lane.under_way == 0) GiveUp(slot, lane, {});
     return true;
   }
-  if (lane.troubled && lane.under_way == 0) {
-    const Trouble& trouble = troubles_.at(slot);
-    if (hurried_ && Waited(trouble) >= kHurriedDeadline) Withhold(lane);
-    if ((hurried_ || !trouble.refusal.empty()) && Overdue(trouble, At(lane.first))) {
-      GiveUp(slot, lane, trouble.refusal.empty() ? ErrorReply(router_.Obstacle({})) : Bytes(trouble.refusal));
-      return true;
-    }
-    if (context_.now < trouble.retry_at) return true;
-  }
+  if (lane.troubled && lane.under_way == 0 && WaitsOutTrouble(slot, lane)) return true;
   while (lane.next_to_send != kNone) {
     const uint64_t sequence = lane.next_to_send;
     Order& order = At(sequence);
@@ -302,27 +228,14 @@ bool Orders::AdvanceLane(Slot slot, Lane& lane) {
     const Router::Route route = router_.Choose(order, lane.link);
     if (lane.under_way > 0 && route.link != lane.link) break;
     if (route.link == nullptr) {
-      Trouble& trouble = Troubled(slot, lane);
-      Backdate(trouble, order, context_.now);
-      trouble.refusal = {};
-      if (Overdue(trouble, order) || router_.Hopeless(route)) GiveUp(slot, lane, ErrorReply(router_.Obstacle(route)));
+      AwaitRoute(lane, order, route);
       break;
     }
-    if (!order.withheld && MayFellOwners(order, route)) {
-      if (lane.under_way > 0) break;
-      context_.runtime.Count("gateway.kept_from_third_owner");
-      order.withheld = true;
-    }
-    if (order.withheld && !order.in_doubt) {
-      // Nothing is applied behind a write that was not.
-      for (uint64_t i = sequence; order.writes() && i != lane.last;) At(i += At(i).next).in_doubt = false;
-      GiveUp(slot, lane, ErrorReply(Outage(hurried_ ? kHurried : kFelledOwners)));
-      break;
-    }
+    if (Withholds(lane, sequence, route)) break;
     const uint8_t least_room = order.room;
-    order.room = std::max(least_room, gauges_[static_cast<size_t>(order.sort)].room);
+    order.room = std::max(least_room, room_.Guess(order.sort));
     // The one whose turn has come needs no share, if the client has taken the replies before it.
-    if ((sequence != head_ || unsent_bytes_ > 0) && !HasRoomFor(BytesOf(order.room))) {
+    if ((sequence != head_ || room_.has_unsent()) && !room_.Fits(order.room)) {
       if (!std::exchange(lane.cramped, true)) cramped_.push_back(slot);
       order.room = least_room;
       return false;
@@ -350,8 +263,7 @@ void Orders::Send(uint64_t sequence, const Router::Route& route, bool leads) {
   order.sent_flags = route.flags | (leads ? link::kLeads : 0) | (order.in_doubt ? link::kAgain : 0);
   if (!order.in_doubt) order.first_sent = {route.mark, route.link->node_time()};
   const link::FirstSent first_sent{order.first_sent.epoch, order.first_sent.time};
-  reserved_bytes_ += BytesOf(order.room);
-  context_.reserved_bytes += BytesOf(order.room);
+  room_.Reserve(order.room);
   ++context_.under_way;
   // A read's reply can still be dropped when it comes, so a lone one need not guess its size.
   route.link->Send({.kind = link::Kind::kRequest,
@@ -379,8 +291,7 @@ void Orders::PrefetchAfter(uint64_t sequence) {
 }
 
 void Orders::TakeReply(Order& order, std::string_view body, const Bytes& input) {
-  Gauge& gauge = gauges_[static_cast<size_t>(order.sort)];
-  if (!body.empty() || gauge.room != gauge.least) gauge.Observe(body.size());
+  room_.Observe(order.sort, body.size());
   if (order.guarded) written_.Add(order.slot);
   Finish(order, body.empty() ? Bytes() : Keep(body, input));
 }
@@ -433,129 +344,6 @@ bool Orders::OnReply(Link& link, const link::Header& header, std::string_view bo
   return true;
 }
 
-void Orders::TurnBack(Lane& lane, Order& order, Bytes refusal, Code code) {
-  context_.runtime.Count("gateway.turned_back");
-  lane.stopped = true;
-  Trouble& trouble = Troubled(order.slot, lane, code == Code::kOverloaded && !order.in_doubt);
-  const bool has_other_way = router_.OnTurnedBack(order);
-  const Duration pause = PauseAfter(context_.now - trouble.since);
-  Backdate(trouble, order, order.sent);
-  // The bar was against writes that were under way, and goes with the next that leads.
-  trouble.retry_at = has_other_way || (order.writes() && code == kBarred) ? context_.now : context_.now + pause;
-  trouble.final = (code == Code::kNoSpace && !has_other_way) || TakesNoWrites(code);
-  trouble.spares_reads = TakesNoWrites(code);
-  trouble.refusal = std::move(refusal);
-}
-
-void Orders::Doubt(Order& order) {
-  if (order.writes() && !std::exchange(order.in_doubt, true)) context_.runtime.Count("gateway.write_in_doubt");
-}
-
-void Orders::OnLost(Link& link) {
-  PutInLanes(tail_);
-  std::vector<Slot> slots = lanes_.Slots();
-  std::erase_if(slots, [&](Slot slot) { return lanes_.at(slot).link != &link; });
-  if (slots.empty()) return;
-  const Bytes error = ErrorReply(link.error());
-  for (const Slot slot : slots) {
-    Lane& lane = lanes_.at(slot);
-    // Nothing is applied behind a write that was not.
-    bool fenced = lane.stopped;
-    for (uint64_t sequence = lane.first; lane.under_way > 0; sequence += At(sequence).next) {
-      Order& order = At(sequence);
-      fenced &= !order.in_doubt;
-      if (order.state != State::kSent) continue;
-      Land(lane, order);
-      order.lost = true;
-      Trouble& trouble = Troubled(slot, lane);
-      Backdate(trouble, order, order.sent);
-      trouble.refusal = error;
-      if (!fenced) Doubt(order);
-      trouble.final &= fenced;
-    }
-    Settle(slot, lane);
-  }
-}
-
-Orders::Trouble& Orders::Troubled(Slot slot, Lane& lane, bool overloaded) {
-  if (!overloaded) outage_at_ = context_.now;
-  lane.troubled = true;
-  retry_at_ = {};
-  context_.switchboard.WakeLater(session_);
-  Trouble& trouble = troubles_.try_emplace(slot, Trouble{context_.now}).first->second;
-  trouble.overloaded = overloaded;
-  trouble.brief = At(lane.first).names_node();
-  return trouble;
-}
-
-void Orders::Backdate(Trouble& trouble, const Order& order, Instant since) {
-  // A scan may have been at its node only to wait for its user's rate.
-  const Duration paced = context_.now - since - context_.options.deadline / 3;
-  if (order.sort == Order::Sort::kScan && router_.has_scan_rate() && paced > Duration()) {
-    since += paced;
-    trouble.since = std::min(trouble.since + paced, context_.now);
-  }
-  trouble.since = std::min(trouble.since, since - order.waited_ms * 1ms);
-  if (!trouble.overloaded) outage_clock_.Count(trouble.since, context_.now);
-}
-
-bool Orders::Overdue(const Trouble& trouble, const Order& first) const {
-  const Duration waited = Waited(trouble);
-  if (trouble.overloaded && !hurried_) return context_.retries.PassedBy(waited, context_.now);
-  const bool brief = trouble.brief || (hurried_ && !first.in_doubt);
-  return trouble.final || waited >= (brief ? kHurriedDeadline : context_.options.deadline);
-}
-
-void Orders::Withhold(const Lane& lane) {
-  if (At(lane.first).withheld && At(lane.last).withheld) return;
-  for (uint64_t i = lane.first; i != lane.last; i += At(i).next) At(i).withheld = true;
-  At(lane.last).withheld = true;
-}
-
-bool Orders::OnlyAsks() {
-  bool asks = false;
-  for (uint64_t i = head_; i < tail_; ++i) {
-    if (At(i).state == State::kDone) continue;
-    if (!At(i).withheld) return false;
-    asks = true;
-  }
-  return asks;
-}
-
-void Orders::GiveUp(Slot slot, Lane& lane, const Bytes& error) {
-  if (lane.troubled && !troubles_.at(slot).overloaded) outage_clock_.Count(troubles_.at(slot).since, context_.now);
-  const bool spares_reads = lane.troubled && troubles_.at(slot).spares_reads;
-  if (std::exchange(lane.troubled, false)) troubles_.erase(slot);
-  for (uint64_t sequence = lane.first; sequence != kNone;) {
-    Order& order = At(sequence);
-    sequence = order.next == 0 ? kNone : Unfinished(sequence + order.next);
-    if (spares_reads && !order.writes()) continue;
-    if (!abandoned_) context_.runtime.Count(order.in_doubt ? "gateway.write_uncertain" : "gateway.given_up");
-    if (order.in_doubt) router_.doubts().insert(slot);
-    if (order.in_doubt && order.guarded) written_.Add(slot);
-    Finish(order, order.in_doubt ? ErrorReply(kLost) : error);
-  }
-  if (!abandoned_) on_given_up(slot, error, spares_reads);
-  Settle(slot, lane);
-}
-
-void Orders::Abandon() {
-  abandoned_ = true;
-  outlet_.Release(nullptr);
-  for (const Slot slot : lanes_.Slots()) AdvanceLane(slot, lanes_.at(slot));
-}
-
-void Orders::Retry(bool news) {
-  context_.switchboard.WakeLater(session_);
-  if (!news && context_.now < retry_at_) return;
-  for (auto next = troubles_.begin(); next != troubles_.end();) {
-    auto& [slot, trouble] = *next++;
-    if (news) trouble.retry_at = {};
-    if (Lane& lane = lanes_.at(slot); lane.under_way == 0) AdvanceLane(slot, lane);
-  }
-  retry_at_ = context_.now + kShortestPause;
-}
-
 void Orders::Uncramp() {
   if (!empty() && At(head_).state == State::kHeld) AdvanceLane(At(head_).slot, lanes_.at(At(head_).slot));
   for (; !cramped_.empty(); cramped_.pop_front()) {
@@ -582,7 +370,7 @@ void Orders::Advance(Stream* output, bool news) {
     Shrink();
   }
   FitWindow();
-  unsent_bytes_ = output != nullptr && output->queued_bytes() >= resp::kSmallBytes ? output->queued_bytes() : 0;
+  room_.NoteUnsent(output != nullptr ? output->queued_bytes() : 0);
   if (!cramped_.empty()) Uncramp();
 }
 
@@ -602,8 +390,7 @@ void Orders::Deliver(Stream* output) {
     if (output != nullptr && output->queued_bytes() >= context_.most_client_reply_bytes) return;
     Bytes reply = std::exchange(order.text, {});
     const std::unique_ptr<Order::Question> question = std::move(order.question);
-    reply_bytes_ -= reply.size();
-    context_.reply_bytes -= reply.size();
+    room_.Release(reply.size());
     ++head_;
     if (output == nullptr) continue;
     if (question) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <string>
 #include <vector>
@@ -9,6 +8,7 @@
 #include "base/ring.h"
 #include "gateway/outage_clock.h"
 #include "gateway/outlet.h"
+#include "gateway/reply_room.h"
 #include "gateway/request_texts.h"
 #include "gateway/router.h"
 #include "gateway/slot_map.h"
@@ -37,7 +37,7 @@ class Orders {
   bool empty() const { return head_ == tail_; }
   bool has_room() const {
     return empty() || (tail_ - head_ < window_ && request_bytes_ < context_.most_client_request_bytes &&
-                       reply_bytes_ < context_.most_client_reply_bytes && context_.has_room());
+                       !room_.full() && context_.has_room());
   }
   // Whether an order waits because this client holds its share of the memory for replies.
   bool cramped() const { return !cramped_.empty(); }
@@ -48,7 +48,9 @@ class Orders {
   Outlet::Counts written_replies() const { return outlet_.kept_from().value_or(given()); }
   Outlet& outlet() { return outlet_; }
   const Outlet& outlet() const { return outlet_; }
-  bool HasRoomToKeep() const { return outlet_.kept_bytes() <= resp::kSmallBytes || IsShare(outlet_.kept_bytes()); }
+  bool HasRoomToKeep() const {
+    return outlet_.kept_bytes() <= resp::kSmallBytes || room_.IsShare(outlet_.kept_bytes());
+  }
   // When an order last waited for anything but an overloaded node.
   Instant outage_at() const { return outage_at_; }
   // How long the oldest order has been at a node that answers. Zero for a scan, which may take long by itself.
@@ -82,9 +84,8 @@ class Orders {
   bool OnlyAsks();
   // The client is gone. What has not been sent never will be.
   void Abandon();
-  // Runs when an order fails that later writes of its slot should not pass. Gets the slot, the error, and whether
-  // the cluster is closed to writes.
-  Callback<Slot, const Bytes&, bool> on_given_up;
+  // Runs when an order fails that later writes of its slot should not pass. Gets the slot and the error.
+  Callback<Slot, const Bytes&> on_given_up;
 
   // `body` lies in `input`. Returns false if no such order is under way on the link.
   bool OnReply(Link& link, const link::Header& header, std::string_view body, const Bytes& input);
@@ -129,14 +130,8 @@ class Orders {
     Bytes refusal;       // The latest from a node.
   };
 
-  // Guesses the size of the next reply of a sort.
-  struct Gauge {
-    uint8_t least = 0;
-    uint8_t room = least;
-    uint8_t small_in_a_row = 0;
-
-    void Observe(size_t bytes);
-  };
+  // Nodes send these as plain replies.
+  static bool TakesNoWrites(Code code) { return code == Code::kReadOnly || code == Code::kLoading; }
 
   Order& At(uint64_t sequence) { return ring_[sequence]; }
   Order& Push();
@@ -155,20 +150,27 @@ class Orders {
   // Call it after orders of the lane have landed or finished. It may erase the lane.
   void Settle(Slot slot, Lane& lane, bool in_stream = false);
   void Wake(bool in_stream);
-  bool InStream(const Order& order) const { return context_.streaming && order.writes() && reserved_bytes_ > 0; }
+  bool InStream(const Order& order) const { return context_.streaming && order.writes() && room_.awaits_any(); }
 
   // Returns false if it stopped for want of room. It may erase the lane.
   bool AdvanceLane(Slot slot, Lane& lane);
-  // Whether one client may hold that much of the memory for replies.
-  bool IsShare(size_t bytes) const;
-  bool HasRoomFor(size_t bytes) const { return IsShare(reply_bytes_ + reserved_bytes_ + unsent_bytes_ + bytes); }
+  // While a node is slow, the number of orders stops growing. What waits there can't be refused, and delays others.
+  void FitWindow();
+  void Send(uint64_t sequence, const Router::Route& route, bool leads);
+  void Uncramp();
+  void Deliver(Stream* output);
+
+  // orders_in_trouble.cc has the rest: what waits, is sent again or is given up.
+
+  // Returns whether the lane must wait, or was given up. Requires: it is troubled, and none of it is under way.
+  bool WaitsOutTrouble(Slot slot, Lane& lane);
+  // These two may erase the lane. The second returns whether the order is not to be sent now.
+  void AwaitRoute(Lane& lane, const Order& order, const Router::Route& route);
+  bool Withholds(Lane& lane, uint64_t sequence, const Router::Route& route);
   // The gateway has no memory for the order's reply.
   void AwaitMemory(Lane& lane, const Order& order);
   // The reply would be, or was, of this size. The order is sent again with room for it.
   void OnLackedRoom(Lane& lane, Order& order, size_t bytes);
-  // While a node is slow, the number of orders stops growing. What waits there can't be refused, and delays others.
-  void FitWindow();
-  void Send(uint64_t sequence, const Router::Route& route, bool leads);
   void TurnBack(Lane& lane, Order& order, Bytes refusal, Code code = Code::kStale);
   void Doubt(Order& order);
   Trouble& Troubled(Slot slot, Lane& lane, bool overloaded = false);
@@ -181,8 +183,6 @@ class Orders {
   // Fails all that the lane holds, and erases it. Requires: none is under way.
   void GiveUp(Slot slot, Lane& lane, const Bytes& error);
   void Retry(bool news);
-  void Uncramp();
-  void Deliver(Stream* output);
 
   Context& context_;
   const SessionId session_;
@@ -206,7 +206,7 @@ class Orders {
   uint64_t window_ = resp::kMaxCommandsInFlight;
   Instant narrow_until_;
   Ring<Slot> cramped_;  // Lanes that wait for room for a reply.
-  std::array<Gauge, 4> gauges_{{{7}, {10}, {14}, {10}}};
+  ReplyRoom room_{context_};
   RequestTexts texts_{context_.spare_chunks};
   Slab slab_;
   OutageClock outage_clock_;
@@ -215,9 +215,6 @@ class Orders {
   bool abandoned_ = false;
 
   size_t request_bytes_ = 0;
-  size_t reply_bytes_ = 0;
-  size_t reserved_bytes_ = 0;
-  size_t unsent_bytes_ = 0;  // In the client's stream, unless they are few.
 };
 
 // An error as a reply.

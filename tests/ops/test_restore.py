@@ -83,7 +83,7 @@ def test_mistakes_and_damage_are_named_and_a_gateways_clients_are_told_to_wait()
         assert client.dbsize() == len(ROWS)
         assert client.pipeline().get("{m0}:0").execute() == [b"value 0"]
         with pytest.raises(redis.ResponseError, match="^READONLY"):
-            client.set("key", "v")
+            client.set("other", "v")  # The slot of "key" may still be barred.
 
 
 def test_a_promotion_needs_a_demotion_or_a_take_over_and_leaves_one_site_that_takes_writes():

@@ -5,6 +5,7 @@ import signal
 import socket
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ops.gateways import SHAPE, Client, by_hand, on_another_machine, open_to_other_machines, runs, seed
@@ -213,3 +214,19 @@ def test_no_write_passes_one_that_a_demoted_cluster_refused(tmp_path):
         late.send("SET k behind\r\n")
         time.sleep(0.1)
         assert [late.line().split()[0] for _ in range(2)] == ["-READONLY"] * 2
+
+
+def test_a_write_that_a_library_still_held_does_not_pass_a_refusal_as_the_cluster_opens(tmp_path):
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster, ThreadPoolExecutor() as pool:
+        cluster.run("archive", "start", f"--to={tmp_path}/history")
+        cluster.run("demote")
+        client, promotion = Client((cluster.host, cluster.port)), None
+        for _ in range(3000):
+            sent = time.monotonic()
+            if (reply := client.ask("SET k v")) == "+OK":
+                break
+            if reply.startswith("-READONLY") and "an earlier command" not in reply:
+                refused = sent
+            promotion = promotion or pool.submit(cluster.run, "promote")
+            time.sleep(0.02)
+        assert reply == "+OK" and time.monotonic() - refused >= 0.25

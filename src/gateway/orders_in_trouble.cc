@@ -1,0 +1,202 @@
+// What becomes of orders that can't be sent, are turned back, or lose their link.
+
+#include <algorithm>
+
+#include "gateway/orders.h"
+
+namespace tercet::gateway {
+namespace {
+
+using State = Order::State;
+
+constexpr Duration kShortestPause = 2ms;
+constexpr Duration kLongestPause = 250ms;
+constexpr Duration kHurriedDeadline = 1s;
+
+constexpr std::string_view kLost =
+    "UNCERTAIN the write may or may not be applied: no owner of the slot could tell the gateway in time";
+
+constexpr const char* kHurried = "this client closed its sending side while the slot had no owner that answered";
+constexpr const char* kFelledOwners = "two owners of the slot failed while they held a request of this client";
+
+// It may be what stopped them. Short commands and transactions that were under way beside it are only its victims.
+bool MayFellOwners(const Order& order, const Router::Route& route) {
+  if ((route.flags & link::kFromBackup) != 0 || order.OwnersOutlived(route.mark) < 2) return false;
+  return order.sort == Order::Sort::kScan || order.text.size() > resp::kSmallBytes;
+}
+
+Duration PauseAfter(Duration waited) { return std::clamp(waited / 4, kShortestPause, kLongestPause); }
+
+}  // namespace
+
+bool Orders::WaitsOutTrouble(Slot slot, Lane& lane) {
+  const Trouble& trouble = troubles_.at(slot);
+  if (hurried_ && Waited(trouble) >= kHurriedDeadline) Withhold(lane);
+  if ((hurried_ || !trouble.refusal.empty()) && Overdue(trouble, At(lane.first))) {
+    GiveUp(slot, lane, trouble.refusal.empty() ? ErrorReply(router_.Obstacle({})) : Bytes(trouble.refusal));
+    return true;
+  }
+  return context_.now < trouble.retry_at;
+}
+
+void Orders::AwaitRoute(Lane& lane, const Order& order, const Router::Route& route) {
+  Trouble& trouble = Troubled(order.slot, lane);
+  Backdate(trouble, order, context_.now);
+  trouble.refusal = {};
+  if (Overdue(trouble, order) || router_.Hopeless(route)) GiveUp(order.slot, lane, ErrorReply(router_.Obstacle(route)));
+}
+
+bool Orders::Withholds(Lane& lane, uint64_t sequence, const Router::Route& route) {
+  Order& order = At(sequence);
+  if (!order.withheld && MayFellOwners(order, route)) {
+    if (lane.under_way > 0) return true;
+    context_.runtime.Count("gateway.kept_from_third_owner");
+    order.withheld = true;
+  }
+  if (!order.withheld || order.in_doubt) return false;
+  // Nothing is applied behind a write that was not.
+  for (uint64_t i = sequence; order.writes() && i != lane.last;) At(i += At(i).next).in_doubt = false;
+  GiveUp(order.slot, lane, ErrorReply(Outage(hurried_ ? kHurried : kFelledOwners)));
+  return true;
+}
+
+void Orders::AwaitMemory(Lane& lane, const Order& order) {
+  context_.runtime.Count("gateway.reply_awaited_memory");
+  Trouble& trouble = Troubled(order.slot, lane);
+  trouble.refusal = ErrorReply(kRepliesFull);
+  trouble.retry_at = context_.now + PauseAfter(context_.now - trouble.since);
+  trouble.final = order.needed_bytes > context_.most_bytes;
+}
+
+void Orders::OnLackedRoom(Lane& lane, Order& order, size_t bytes) {
+  context_.runtime.Count("gateway.reply_lacked_room");
+  room_.Observe(order.sort, bytes);
+  order.room = ReplyRoom::For(bytes);
+  order.needed_bytes = static_cast<uint32_t>(bytes);
+  lane.stopped = true;
+}
+
+void Orders::TurnBack(Lane& lane, Order& order, Bytes refusal, Code code) {
+  context_.runtime.Count("gateway.turned_back");
+  lane.stopped = true;
+  Trouble& trouble = Troubled(order.slot, lane, code == Code::kOverloaded && !order.in_doubt);
+  const bool has_other_way = router_.OnTurnedBack(order);
+  const Duration pause = PauseAfter(context_.now - trouble.since);
+  Backdate(trouble, order, order.sent);
+  // The bar was against writes that were under way, and goes with the next that leads.
+  trouble.retry_at = has_other_way || (order.writes() && code == kBarred) ? context_.now : context_.now + pause;
+  trouble.final = (code == Code::kNoSpace && !has_other_way) || TakesNoWrites(code);
+  trouble.spares_reads = TakesNoWrites(code);
+  trouble.refusal = std::move(refusal);
+}
+
+void Orders::Doubt(Order& order) {
+  if (order.writes() && !std::exchange(order.in_doubt, true)) context_.runtime.Count("gateway.write_in_doubt");
+}
+
+void Orders::OnLost(Link& link) {
+  PutInLanes(tail_);
+  std::vector<Slot> slots = lanes_.Slots();
+  std::erase_if(slots, [&](Slot slot) { return lanes_.at(slot).link != &link; });
+  if (slots.empty()) return;
+  const Bytes error = ErrorReply(link.error());
+  for (const Slot slot : slots) {
+    Lane& lane = lanes_.at(slot);
+    // Nothing is applied behind a write that was not.
+    bool fenced = lane.stopped;
+    for (uint64_t sequence = lane.first; lane.under_way > 0; sequence += At(sequence).next) {
+      Order& order = At(sequence);
+      fenced &= !order.in_doubt;
+      if (order.state != State::kSent) continue;
+      Land(lane, order);
+      order.lost = true;
+      Trouble& trouble = Troubled(slot, lane);
+      Backdate(trouble, order, order.sent);
+      trouble.refusal = error;
+      if (!fenced) Doubt(order);
+      trouble.final &= fenced;
+    }
+    Settle(slot, lane);
+  }
+}
+
+Orders::Trouble& Orders::Troubled(Slot slot, Lane& lane, bool overloaded) {
+  if (!overloaded) outage_at_ = context_.now;
+  lane.troubled = true;
+  retry_at_ = {};
+  context_.switchboard.WakeLater(session_);
+  Trouble& trouble = troubles_.try_emplace(slot, Trouble{context_.now}).first->second;
+  trouble.overloaded = overloaded;
+  trouble.brief = At(lane.first).names_node();
+  return trouble;
+}
+
+void Orders::Backdate(Trouble& trouble, const Order& order, Instant since) {
+  // A scan may have been at its node only to wait for its user's rate.
+  const Duration paced = context_.now - since - context_.options.deadline / 3;
+  if (order.sort == Order::Sort::kScan && router_.has_scan_rate() && paced > Duration()) {
+    since += paced;
+    trouble.since = std::min(trouble.since + paced, context_.now);
+  }
+  trouble.since = std::min(trouble.since, since - order.waited_ms * 1ms);
+  if (!trouble.overloaded) outage_clock_.Count(trouble.since, context_.now);
+}
+
+bool Orders::Overdue(const Trouble& trouble, const Order& first) const {
+  const Duration waited = Waited(trouble);
+  if (trouble.overloaded && !hurried_) return context_.retries.PassedBy(waited, context_.now);
+  const bool brief = trouble.brief || (hurried_ && !first.in_doubt);
+  return trouble.final || waited >= (brief ? kHurriedDeadline : context_.options.deadline);
+}
+
+void Orders::Withhold(const Lane& lane) {
+  if (At(lane.first).withheld && At(lane.last).withheld) return;
+  for (uint64_t i = lane.first; i != lane.last; i += At(i).next) At(i).withheld = true;
+  At(lane.last).withheld = true;
+}
+
+bool Orders::OnlyAsks() {
+  bool asks = false;
+  for (uint64_t i = head_; i < tail_; ++i) {
+    if (At(i).state == State::kDone) continue;
+    if (!At(i).withheld) return false;
+    asks = true;
+  }
+  return asks;
+}
+
+void Orders::GiveUp(Slot slot, Lane& lane, const Bytes& error) {
+  if (lane.troubled && !troubles_.at(slot).overloaded) outage_clock_.Count(troubles_.at(slot).since, context_.now);
+  const bool spares_reads = lane.troubled && troubles_.at(slot).spares_reads;
+  if (std::exchange(lane.troubled, false)) troubles_.erase(slot);
+  for (uint64_t sequence = lane.first; sequence != kNone;) {
+    Order& order = At(sequence);
+    sequence = order.next == 0 ? kNone : Unfinished(sequence + order.next);
+    if (spares_reads && !order.writes()) continue;
+    if (!abandoned_) context_.runtime.Count(order.in_doubt ? "gateway.write_uncertain" : "gateway.given_up");
+    if (order.in_doubt) router_.doubts().insert(slot);
+    if (order.in_doubt && order.guarded) written_.Add(slot);
+    Finish(order, order.in_doubt ? ErrorReply(kLost) : error);
+  }
+  if (!abandoned_) on_given_up(slot, error);
+  Settle(slot, lane);
+}
+
+void Orders::Abandon() {
+  abandoned_ = true;
+  outlet_.Release(nullptr);
+  for (const Slot slot : lanes_.Slots()) AdvanceLane(slot, lanes_.at(slot));
+}
+
+void Orders::Retry(bool news) {
+  context_.switchboard.WakeLater(session_);
+  if (!news && context_.now < retry_at_) return;
+  for (auto next = troubles_.begin(); next != troubles_.end();) {
+    auto& [slot, trouble] = *next++;
+    if (news) trouble.retry_at = {};
+    if (Lane& lane = lanes_.at(slot); lane.under_way == 0) AdvanceLane(slot, lane);
+  }
+  retry_at_ = context_.now + kShortestPause;
+}
+
+}  // namespace tercet::gateway
