@@ -50,6 +50,8 @@ Command CheckCommand() {
                "How long after its deadline a value may still be shown."},
               {"--gateway-deadline", Time(options.gateway_deadline, 0s, 1h),
                "If no gateway stopped or crashed: how long a write through one must wait before it may be uncertain."},
+              {"--remote-clients", Switch(options.remote_clients),
+               "With that: clients ran on other machines than their gateways, so a fence may cover older writes."},
               {"--max-violations", Count(options.max_violations, 1, 1'000'000), "Stop after this many."},
               {"--search-moves", Count(options.search_moves, 0, 1'000'000'000),
                "How many steps to try in search of an order for one key. Each may take 50 bytes."},

@@ -397,6 +397,18 @@ TEST(Checker, AGatewayFencesOnlyAfterAClientWentWithoutAReply) {
   EXPECT_FALSE(Check({told, Get(10'003, 10'004, "a").Sent(2), fenced}, options).ok());
 }
 
+TEST(Checker, OnlyARemoteClientsFenceCoversWhatItWroteBeforeALongPause) {
+  const auto passes = [](int64_t lost, bool remote) {
+    return Check({Set(1, 2, "a").Sent(1), Get(lost, lost + 1, kAbsent).Sent(2).Refused("ABANDONED").Uncertain(),
+                  Set(lost + 2, lost + 3, "b").Refused("FENCED")},
+                 {.gateway_deadline = 10s, .remote_clients = remote})
+        .ok();
+  };
+  EXPECT_TRUE(passes(14'000, false));
+  EXPECT_FALSE(passes(16'000, false));
+  EXPECT_TRUE(passes(16'000, true));
+}
+
 TEST(Checker, AnExpiredKeyKeepsItsVersion) {
   Op set = SetIf(10, 20, Kind::kSetIfNewer, "a", true, 7);
   set.ttl_ms = 100;

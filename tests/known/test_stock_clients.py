@@ -165,8 +165,9 @@ def test_the_asyncio_client_counts_once_through_a_resize(tmp_path):
         for _ in range(2):
             lab.add("write")
             lab.wait_settled()
-        twice = int(sender.communicate()[0])
-        promised(not twice, f"{twice} writes counted twice")
+        twice, *errors = sender.communicate()[0].splitlines()
+        promised(not int(twice), f"{twice} writes counted twice")
+        assert not errors
 
 
 @known("W17", seconds=25)

@@ -62,7 +62,7 @@ Verdict Check(const History& history, const Options& options) {
   }
   if (options.gateway_deadline != Duration()) {
     CheckDoubts(history, options, findings);
-    CheckFences(history, findings);
+    CheckFences(history, options, findings);
   }
   return verdict;
 }

@@ -39,6 +39,7 @@ struct Options {
   Duration expires_late_by = 5s;
   // Unless it is zero, the gateways kept running, and had at least this deadline.
   Duration gateway_deadline{};
+  bool remote_clients = false;  // The gateways could not see whether a client had read its replies.
   size_t max_violations = 10;
   // How many moves the search for an order may try on one key, besides a few for each operation.
   uint64_t search_moves = 1'000'000;

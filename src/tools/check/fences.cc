@@ -31,16 +31,17 @@ struct Fence {
 bool LacksReply(const Operation& operation) { return operation.error == "UNCERTAIN" || operation.error == "ABANDONED"; }
 
 // For a connection that was lost in its last request.
-Fence FenceOf(const std::vector<const Operation*>& connection) {
+Fence FenceOf(const std::vector<const Operation*>& connection, const Options& options) {
   const Operation& last = *connection.back();
   Fence fence{last.end_ns, last.end_ns + kLength + kToNotice};
-  // Slots are forgotten only between calls, and not in one pause. The time in stalls does not count.
+  // Slots are forgotten only between calls, and a remote client's not in one pause. The time in stalls does not count.
+  const int64_t longest_pause = (options.remote_clients ? kLately / 2 : kLately) + 1;
   int64_t call_began = last.start_ns;
   int64_t rested = 0;
   for (size_t i = connection.size(); i-- > 0;) {
     const Operation& operation = *connection[i];
     const bool waited = operation.end_ns - operation.start_ns >= kOutage;
-    rested += std::clamp<int64_t>(call_began - (waited ? operation.end_ns : operation.start_ns), 0, kLately / 2 + 1);
+    rested += std::clamp<int64_t>(call_began - (waited ? operation.end_ns : operation.start_ns), 0, longest_pause);
     if (rested > kLately) break;
     call_began = operation.start_ns;
     if (const auto slot = SlotOf(operation); slot && !operation.is_read()) fence.slots.insert(*slot);
@@ -55,7 +56,7 @@ bool MayContinue(const Operation& write, const Operation& lost_watch) {
 
 }  // namespace
 
-void CheckFences(const History& history, Findings& findings) {
+void CheckFences(const History& history, const Options& options, Findings& findings) {
   std::vector<const Operation*> by_start;
   by_start.reserve(history.size());
   for (const Operation& operation : history) by_start.push_back(&operation);
@@ -70,10 +71,11 @@ void CheckFences(const History& history, Findings& findings) {
     if (lost_watch) lost_watches.push_back(operation);
     connections[operation->connection].push_back(operation);
     // Any requests that name no connection may have shared one.
-    if (operation->connection == 0 && (lost_watch || LacksReply(*operation))) fences.push_back(FenceOf(connections[0]));
+    if (operation->connection == 0 && (lost_watch || LacksReply(*operation)))
+      fences.push_back(FenceOf(connections[0], options));
   }
   for (const auto& [number, operations] : connections) {
-    if (number != 0 && LacksReply(*operations.back())) fences.push_back(FenceOf(operations));
+    if (number != 0 && LacksReply(*operations.back())) fences.push_back(FenceOf(operations, options));
   }
 
   for (const Operation* operation : by_start) {

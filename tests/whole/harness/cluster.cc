@@ -243,8 +243,9 @@ std::string Cluster::NameOf(const Process& process) const {
 }
 
 check::Verdict Cluster::Check(Duration gateway_deadline) const {
-  return check::Check(history_,
-                      {.versions_kept = shape_.settings.keep_versions_for, .gateway_deadline = gateway_deadline});
+  return check::Check(history_, {.versions_kept = shape_.settings.keep_versions_for,
+                                 .gateway_deadline = gateway_deadline,
+                                 .remote_clients = true});
 }
 
 std::string Cluster::TagIn(ShardId shard) const {
