@@ -1,6 +1,7 @@
 """What a gateway still gets wrong."""
 
 import socket
+import struct
 import time
 
 from known.marks import known, promised
@@ -28,3 +29,16 @@ def test_a_write_whose_reply_a_proxy_has_dropped_is_not_run_again(tmp_path):
             proxy.sendall(b"INCR n\r\n")
             assert proxy.recv(100) == b":1\r\n"
         promised(Client((cluster.host, cluster.port)).ask("INCR n") != ":2", "one INCR counted twice")
+
+
+@known("GJ1", seconds=10)
+def test_a_nameless_client_that_reads_its_reply_and_resets_is_not_fenced(tmp_path):
+    """So closes Jedis before 5. Now and then the gateway has time to see that all was read."""
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
+        for count in range(1, 11):
+            client = Client((cluster.host, cluster.port))
+            client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            reply = client.ask("INCR n")
+            promised(count == 1 or "replies unread" not in reply, "a client that had read its reply was fenced")
+            assert reply == f":{count}"
+            client.close()

@@ -1,0 +1,44 @@
+// An open bug in what heavy load gets refused. test_surge.py runs it.
+
+#include <list>
+
+#include "known/promised.h"
+#include "whole/harness/open_load.h"
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+class KnownLoad : public Script {
+ protected:
+  KnownLoad() : Script({.shards = 1, .writes = 1, .settings = {.direct_clients = true}}) {}
+
+  OpenLoad& Connect(bool as_library) {
+    OpenLoad& load = loads.emplace_back(world, clients, cluster.AddressOf("write-1"), std::to_string(loads.size()));
+    if (as_library) load.Say({"CLIENT", "SETINFO", "LIB-NAME", "load"});
+    load.SetRate(1500);
+    world.RunFor(300ms);
+    return load;
+  }
+  // The owner can then take under half of what four connections send.
+  void Overload() { cluster.host("write-1").ChargeForCpu(sim::CpuCost::Times(17)); }
+  OpenLoad::Tally TallyOf(OpenLoad& load, Duration length) {
+    world.RunFor(length);
+    OpenLoad::Tally tally;
+    load.MoveTallyTo(tally);
+    return tally;
+  }
+
+  Runtime& clients = world.AddHost("clients").Boot();
+  std::list<OpenLoad> loads;
+};
+
+TEST_F(KnownLoad, ASurgeSendsNothingButWrites) {
+  for (int i = 0; i < 4; ++i) Connect(!Triggered());
+  Overload();
+  const OpenLoad::Tally tally = TallyOf(loads.front(), 15s);
+  Promised(tally.refused > 0 || tally.longest < 5s, "writes wait for over 5 s, and none is refused");
+}
+
+}  // namespace
+}  // namespace tercet::whole
