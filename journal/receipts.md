@@ -61,6 +61,11 @@ In 1,000 seeds, 22,256 writes were in doubt and 1,522 were answered from the log
 
 With real processes on a busy machine, a freeze at 660,000 writes a second left 6,721 writes in doubt, and cost a pause of 0.74 s. A kill with 4,096 shards left 6,476, and cost 1.3 s. Neither gave an error or a wrong count.
 
+## Receipts that were lost early
+
+A model acting as tester once saw two large writes lose their receipts within 25 s. We could not repeat that: 509 writes of 1.5 MiB, half with replies as large, ran through seven kills, and the 24 that were in doubt all got a reply and no error.
+Two rules forget a receipt before its 30 s, and either may have been the cause: a hand-off that slowed writers wait for, and 128 MiB of receipts on a node. Both give `-UNCERTAIN`, and neither runs a write again.
+
 ## Cost
 
 On a busy machine, receipts were 4% of a write node's profile under pipelined `SET`, and 1.5% under the rollout mix. Nearly all of it was one cache miss for each write, where the flush reads its number from the connection's ring.

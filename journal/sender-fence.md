@@ -17,7 +17,7 @@ the server sees the same bytes at the same times, and the right totals are 1 and
 | The repeat may overtake the hang-up, which another thread has yet to read | Announcing stalls alone, which misses a short timeout or a frozen gateway | One epoll set reports the ends of all sockets, and each batch of writes asks it first. Stalls are still announced, as doubts, for other processes and for a close that is stuck behind unread input |
 | Did the client read its replies? | Fencing every writer that closes | `sock_diag` for this machine, and otherwise the reset that a close with unread input sends |
 | A client may close only its sending side | Trusting that its socket still reads: behind `socat` a repeat then ran, which 0.4.0 had caught (FG5) | That counts only if the close came right behind its commands |
-| Jedis closes every connection with a reset, as we recall from its source; it was not run | Fencing it each time | A reset is innocent for it after a quick call, and for a client with no name that was seen to read |
+| Jedis closes every connection with a reset, as we recall from its source; it was not run | Fencing it each time | A reset is innocent for it after a quick call, and for a client with no name that was seen to read. [No more can be known](bugs/GJ1-a-nameless-client-that-resets-is-fenced.md) |
 | The table of doubts is full | Making writers wait: 300 idle half-closed connections stopped all writes (FG4) | That connection is closed and judged at once |
 
 Two wrong guesses showed only with real sockets. A socket that is closed with input unread vanishes before its reset arrives, and so passed for a remote one that had acknowledged everything: about one race in some hundreds counted twice, and none of 6,000 afterwards.

@@ -16,7 +16,7 @@ While a process has company, each batch of writes asks that one too. A socket th
 
 **Cost.** Two more system calls for each connection, and one for each batch of writes while two processes serve. Neither was measured.
 
-**What is left.** A process that was handed nothing, because the one before it was stopped, has no such set in common with a still older one. Only stalls of 0.4 s are announced between those.
-The expected failure `test_no_repeat_outruns_a_hang_up_at_an_old_process_that_handed_nothing_to_the_new_one` shows this.
+**The rest.** A process that was handed nothing, because the one before it was stopped, had no set in common with a still older one. It now sends its new set to each other process, which moves there (`HangUpBoard`).
+With it goes an eventfd that is ready in that set, and that only the message keeps open. So writes wait until the old process has moved, has ended or is in doubt. That costs up to 0.2 s at such a start, and one more system call for each batch of writes while two processes serve.
 
-**Test.** `test_a_repeat_at_the_new_process_does_not_outrun_the_hang_up_at_the_old_one`.
+**Tests.** `test_a_repeat_at_the_new_process_does_not_outrun_the_hang_up_at_the_old_one`, and `test_no_repeat_outruns_a_hang_up_at_an_old_process_that_handed_nothing_to_the_new_one`, which fails with the program of a999a71e.

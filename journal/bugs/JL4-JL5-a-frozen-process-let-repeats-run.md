@@ -8,7 +8,10 @@
 
 **Fix.** Every process writes its note from the moment that it may have company, and the doubts last until it wakes or ends.
 
-**Cost.** A frozen old process keeps its clients' programs from writing until it is woken or killed. **What is left:** the note names the senders of 0.2 s ago, so it lacks a program whose first connection is younger.
-The expected failure `test_no_repeat_runs_though_the_old_process_freezes_just_after_a_programs_first_connection` shows this.
+**The rest.** The note named the senders of 0.2 s ago, so it lacked a program whose first connection was younger. Now a process marks its note as partial before any thread gets a new connection, until all are listed.
+If one stands still with a note that is partial, half written or too long for the table, every sender is in doubt. A doubt holds for all of a program's users, since a connection may have logged in anew. Only the partial note has a test.
 
-**Tests.** `test_an_old_process_that_freezes_before_it_has_handed_over_lets_no_write_run_twice`, `test_an_old_process_that_stands_still_lets_no_write_run_twice`.
+**Cost.** A frozen process keeps its clients' programs from writing until it is woken or killed, and all programs if it froze within about 0.4 s of taking a connection.
+
+**Tests.** `test_no_repeat_runs_though_the_old_process_freezes_just_after_a_programs_first_connection`, which fails with the program of a999a71e;
+`test_an_old_process_that_freezes_before_it_has_handed_over_lets_no_write_run_twice`, `test_an_old_process_that_stands_still_lets_no_write_run_twice`.

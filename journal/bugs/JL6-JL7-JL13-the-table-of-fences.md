@@ -10,7 +10,9 @@
 
 **MG1,** which the next tester found, came from the fix of JL7. That time is by the boot clock, so after a reboot every write was refused for as long as the machine had been up. It is now cleared with the file's other times.
 
-**What is left.** The table is finite. Over 500 different senders that lose a connection within ten minutes push the oldest memory out, and so many users or machines within 10 s fence their slots for all.
-The expected failure `test_a_lost_watch_is_remembered_however_many_programs_lose_connections` shows the lost memory.
+**The rest of JL6.** Over 500 senders that lost a connection within ten minutes pushed the oldest memory out. Now a fence that must make way is folded into the most similar one, which then covers the senders, slots and times of both.
+So a full table refuses more, and forgets nothing. `ALostWatchIsRememberedHoweverMany*` fails with the old `fences.cc`.
+
+**Cost.** After such a crowd, an innocent connection can have one call on those slots refused. So many users or machines within 10 s fence their slots for all.
 
 **Tests.** `GatewayLosesAConnection.ALostWatchIsRemembered*`, `ARestartDoesNotForget*` and `MoreProgramsThan*`; `Fences.*`.

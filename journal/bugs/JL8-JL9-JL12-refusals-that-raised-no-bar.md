@@ -8,8 +8,9 @@
 
 **JL12.** For the same reason, each round trip answered one write of a lane and sent all the others again: 4,000 took 14 s.
 
-At first that bar also lingered for 250 ms, so a write just after a promotion was refused, though its client had read all. `tests/ops/test_restore.py` caught that.
+That bar lingers for 250 ms like any other. For a while it did not, so that a write just after a promotion would work. But a write that a library still held could then pass the refused one as the cluster opened.
+`test_a_write_that_a_library_still_held_does_not_pass_a_refusal_as_the_cluster_opens` shows that with the program of a999a71e.
 
-**Cost.** A client that writes to a closed cluster with no pause at all is now and then told that a write was left out.
+**Cost.** A connection's writes to a slot get the old error for 250 ms after its last such refusal, though the cluster has opened. A client that writes to a closed cluster with no pause at all is now and then told that a write was left out.
 
 **Tests.** `GatewayBars.NoWritePassesOneThatWasDropped*`, `test_no_write_passes_one_that_a_demoted_cluster_refused`.

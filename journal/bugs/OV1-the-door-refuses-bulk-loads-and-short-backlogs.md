@@ -1,6 +1,6 @@
 # OV1. The door refuses bulk loads, and backlogs that a gateway should wait out
 
-**Found by** a model reading the door against the promises, and then shown on real processes and in the simulator. **Fixed** before any release.
+**Found by** a model reading the door against the promises, and then shown on real processes and in the simulator. **Fixed** before any release, but for a surge of nothing but writes, which is **open.**
 
 **How it showed.**
 
@@ -21,7 +21,7 @@
 
 **Later.** A bulk load was still refused while other clients were. Now the door never refuses a connection that has only written. While it refuses others, a gateway lets such a connection have 64 commands under way, so that its queue at the nodes does not get all others refused.
 
-**What can't be had as well.** A surge of nothing but writes, from clients that give no name, is slowed and not refused. `Overload.BulkLoadsThatComeLineByLineAreOnlySlowed` sends exactly the bytes of such a surge, at the same times, and must get no error.
-Waiting keeps the promise for both, and refusing ruins the load. So the expected failure that demanded a refusal contradicted that test, and is gone. A client chooses refusals with one `PING`.
+**What is open.** A surge of nothing but writes, from clients that give no name, is slowed and not refused. `Overload.BulkLoadsThatComeLineByLineAreOnlySlowed` sends exactly the bytes of such a surge, at the same times, and must get no error.
+No door can do both, and refusing ruins the load. So `test_a_surge_of_nothing_but_writes_is_refused_in_time` is expected to fail. A client chooses refusals with one `PING`.
 
 **Tests.** `Clients/OverloadedGateway.*`, `Clients/Overload.*AreOnlySlowed`, `AtTheDoor.AFreezeIsNoOverload`.

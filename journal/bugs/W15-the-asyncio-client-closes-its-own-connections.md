@@ -25,3 +25,4 @@ tasks may take them. We saw such errors at every restart, from pooled connection
 It no longer closes redis-py's for that. We did not prove which of the two it was. So with retries on, the test holds this client to exact counts only while a node is added.
 
 **Tests.** `test_clients_notice_no_resize_or_orderly_stop_and_outlast_a_kill` runs it so, and with retries off lets no write count twice, through a kill too. `test_the_asyncio_client_counts_once_through_a_resize`, in `tests/known/test_stock_clients.py`, has the default, and is expected to fail.
+Its program goes on after an error of the library, with a new key, so that a failed write hides no double count. It does not pass if there was an error.

@@ -118,21 +118,28 @@ TEST_F(GatewayReads, ABackupWhoseClocksStoodStillShowsNothingStale) {
 
 TEST_F(GatewayReads, AReceiptOfADeposedOwnerMakesNoBackupFresh) {
   const std::string owner = cluster.OwnerOf("k");
-  std::vector<std::string> behind = Backups();
-  behind.push_back(owner);
+  const std::vector<std::string> backups = Backups();
+  GatewayHost second(cluster);
+  PlainClient writer(cluster, second);
+  world.Partition(second.host(), cluster.host(owner));
+  ASSERT_EQ(one.Call({"SET", "{k}n", "0"}), "OK");
   world.PartitionOneWay(cluster.host(owner), gateway.host());
   one.Send({"INCR", "{k}n"});
   world.RunFor(20ms);
-  for (const std::string& node : behind) CutFromCluster(node);
-  for (const std::string& node : cluster.Nodes(Role::kWrite)) world.Partition(gateway.host(), cluster.host(node));
-  Put("k", "1");
+  CutFromCluster(owner);
+  for (const std::string& node : cluster.Nodes()) world.Partition(gateway.host(), cluster.host(node));
+  ASSERT_EQ(writer.Call({"SET", "k", "0"}), "OK");
+  for (const std::string& backup : backups) CutFromCluster(backup);
+  ASSERT_EQ(writer.Call({"SET", "k", "1"}), "OK");
   ASSERT_EQ(app.Call({"READONLY", "LOCAL"}), "OK");
   world.ResetConnections(gateway.host(), cluster.host(owner));
   world.Heal(gateway.host(), cluster.host(owner));
   ASSERT_EQ(one.Next(), ":1");
   ASSERT_EQ(world.counter("resp.link.answered_from_log"), 1);
+  for (const std::string& backup : backups) world.Heal(gateway.host(), cluster.host(backup));
+  world.RunFor(500ms);
   app.Send({"GET", "k"});
-  world.RunFor(20ms);
+  world.RunFor(200ms);
   world.HealAll();
   EXPECT_EQ(app.Next(), "1");
 }

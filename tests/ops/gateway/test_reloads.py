@@ -367,4 +367,4 @@ def test_no_repeat_outruns_a_hang_up_at_an_old_process_that_handed_nothing_to_th
             time.sleep(0.1)
         finally:
             os.kill(old, signal.SIGCONT)
-        assert repeat.line().startswith("-UNCERTAIN") and repeat.ask("INCR other") == ":1"
+        assert repeat.line().startswith("-UNCERTAIN") and repeat.ask("INCR untouched") == ":1"
