@@ -39,7 +39,8 @@ async def main():
     db = await RedisCluster(sys.argv[1], int(sys.argv[2]))
     ended = asyncio.ensure_future(asyncio.to_thread(sys.stdin.read))
     print(0, flush=True)
-    print(sum(await asyncio.gather(*(count(db, f"{{m{meter}}}:count", ended) for meter in range(80)))), *errors, sep="\n")
+    counts = await asyncio.gather(*(count(db, f"{{m{meter}}}:count", ended) for meter in range(80)))
+    print(sum(counts), *errors, sep="\n")
 
 
 asyncio.run(main())
