@@ -48,8 +48,7 @@ class InfoJob final : public Job {
 std::shared_ptr<Job> SurveyKeysFor(Args info, Client& client, Context& context) {
   if (!context.topology.RequireMap()) return nullptr;
   if (NamesSection(info, "recount")) context.key_survey.Refresh();
-  const bool waits = WantsEverySection(info) || NamesSection(info, "keycount") ||
-                     (NamesSection(info, "keyspace") && client.permit->MayReadAll());
+  const bool waits = WantsEverySection(info) || NamesSection(info, "keycount") || NamesSection(info, "keyspace");
   return waits ? std::make_shared<InfoJob>(info, client, context) : nullptr;
 }
 
