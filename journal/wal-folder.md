@@ -15,3 +15,6 @@ The end mark and the disk's probe moved with the log. The log's thread writes bo
 The data disk then has no probe of its own. Its calls are still watched for hangs and errors, but it is not compared with other nodes' disks for speed.
 
 We had one device, so the gain in p99 is not measured.
+
+**One config file for several nodes.** The packaged units share one, and the runbook said to put `wal_dir` in it. No data is lost by that: the first node takes the folder, and the others stop at its lock or its `pair`, with their own logs whole.
+But they stop only at their next start. So the runbook now gives the flag to one unit, and the refusal names this cause. `test_nodes_that_share_a_config_file_never_share_its_wal_dir` checks both refusals.

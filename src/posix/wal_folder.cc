@@ -208,7 +208,8 @@ class Pairing {
     if (*theirs && !*begun) {
       return Refuse(
           "--wal-dir {} holds the log of another data folder, which was at {}: check both paths, and that the right "
-          "devices are mounted. If that data folder is lost for good, empty this one",
+          "devices are mounted. Each node needs a folder of its own, so keep wal_dir out of a config file that nodes "
+          "share. If that data folder is lost for good, empty this one",
           wal_path_.native(), (*theirs)->other_path);
     }
     for (const std::string& name : *theirs ? std::vector<std::string>() : *names) {

@@ -108,6 +108,31 @@ def test_a_move_to_a_device_that_is_too_small_fails_and_keeps_the_log(tmp_path):
         assert {segment.name: segment.stat().st_size for segment in log.glob("*.log")} == before
 
 
+def test_nodes_that_share_a_config_file_never_share_its_wal_dir(tmp_path):
+    config = tmp_path / "machine.toml"
+    config.write_text(f'wal_dir = "{tmp_path}/wal"\n')
+    with IsolatedCluster(tmp_path / "cluster", {"hand_off_after": "1h"}, write=1, merge=1, backup=1,
+                         shards=1) as cluster:
+        def refusal_of_the_backup():
+            node = cluster.node("backup-1")
+            done = subprocess.run([*cluster.enter, TERCET, "node", "--role=backup", "--allow-volatile-data",
+                                   f"--data={node['data_dir']}", f"--listen={node['host']}:{node['port']}",
+                                   *cluster.reach(), f"--config={config}"], capture_output=True, text=True, timeout=60)
+            assert done.returncode != 0 and "a folder of its own" in done.stderr
+            return done.stderr
+
+        await_reply(cluster, "OK", "SET", "key", "kept")
+        for name in (NAME, "backup-1"):
+            cluster.kill(name)
+        with running(cluster, f"--config={config}"):
+            await_reply(cluster, "PONG", "PING")
+            assert "in use by another process" in refusal_of_the_backup()
+        assert "holds the log of another data folder" in refusal_of_the_backup()
+        cluster.start("backup-1")
+        with running(cluster, f"--config={config}"):
+            await_reply(cluster, "kept", "GET", "key")
+
+
 @contextmanager
 def idle_cluster_with_a_wal_dir(tmp_path):
     with IsolatedCluster(tmp_path / "cluster", write=2, merge=1, backup=1, shards=1) as cluster:
