@@ -26,6 +26,26 @@ We did not cap the calm delay outright, since busy loops would then starve a cop
 
 **What is left.** On such links a backup can still lose its votes for a while as `slow-link`. New files have no window at all.
 We looked at whether that is a wrong verdict, as in [SU3](SU3-a-surge-blamed-a-sound-link.md). It is not: in the simulator, on links of 500 KiB/s, the three backups that are named have round trips of 74 to 304 ms, against 0.5 ms for the others.
-Excusing them would leave votes behind those queues. The cure is to stop the flood, probably by pacing at the source, which was not tried.
+Excusing them would leave votes behind those queues.
 
 **Test.** `FillOfMany.DoNotTakeEachOthersQueueForCalm`, for the first cause.
+
+## A queue passed for distance
+
+A trace of that scene showed a fourth cause. A source's distance is its shortest round trip, but a source was first pinged when it had the most bytes under way. So the node's own queue counted as distance, and the window grew on top of it.
+
+**Fix.** One ping goes ahead of the first chunk from each source. The longest queue fell from between 222 and 931 ms, in 6 draws, to between 142 and 177 ms, in 18. The rebuild takes 20 s, as before.
+
+**Test.** `FillFromMany.DoesNotTakeItsOwnQueueForANewSourcesDistance`, which fails without that ping.
+
+Three backups are still named, since even 16 KiB take 32 ms on such a link. We tried these on top of the fix, with six draws each.
+
+| Attempt | Verdicts of `slow-link` | Rebuild |
+|---|---|---|
+| Halve the window after three pings that are 25 ms late | 3 to 4 | 20 s |
+| Also rest between chunks for twice the wait | 2 to 3, and longer queues | 19 to 22 s |
+| Halve it down to 4 KiB | 1 to 3 | 20 s |
+| The same from 10 ms, and grow only while pings wait under 5 ms ([patch](../patches/window-of-one-chunk.patch)) | 0 | 23 s |
+
+The last passes the expected failure and the `Fill` tests, and was still set aside. It can't tell a queue from a busy loop, so a surge would hold a rebuild at 4 KiB for each round trip. That was reasoned, and not measured.
+A backup with no votes costs less than a missing copy.

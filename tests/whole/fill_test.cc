@@ -85,6 +85,28 @@ TEST_F(FillOfMany, DoNotTakeEachOthersQueueForCalm) {
   EXPECT_TRUE(Succeeded(cluster.AwaitHealthy(5s)));
 }
 
+class FillFromMany : public Script {
+ protected:
+  FillFromMany() : Script({.shards = 32, .backups = 6}) {}
+};
+
+TEST_F(FillFromMany, DoesNotTakeItsOwnQueueForANewSourcesDistance) {
+  constexpr uint64_t kRate = 500 * kKiB;
+  for (int i = 0; i < 2000; ++i, world.RunFor(2ms)) Put(std::to_string(i), Noise(16 * kKiB));
+  HandOver();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  for (const std::string& name : cluster.Nodes()) world.LimitUplink(cluster.host(name), kRate);
+  Wipe("backup-1");
+  Start("backup-1");
+  Duration longest{};
+  for (int i = 0; i < 300; ++i, world.RunFor(100ms)) {
+    for (const std::string& name : cluster.Nodes(Role::kBackup))
+      longest = std::max(longest, world.UplinkWait(cluster.host(name)));
+  }
+  EXPECT_LT(Seconds(longest), 2.0 * deep::LinkWindow::kSmallBytes / kRate);
+  EXPECT_EQ(cluster.Status().value().at("shards").at("fully_copied"), 32);
+}
+
 class FillOfSmallFiles : public Fill {
  protected:
   FillOfSmallFiles() : Fill({.shards = 128}) {}

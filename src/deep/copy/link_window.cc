@@ -28,8 +28,18 @@ bool LinkWindow::learning() const { return rounds_ % kRoundsPerCycle < kLearning
 void LinkWindow::Take(NodeId source, uint64_t size) {
   in_flight_ += size;
   filled_ |= full();
+  if (!sources_.contains(source)) LearnDistance(source);
   sources_[source].in_flight += size;
   if (!pinging_) Ping();
+}
+
+// This ping goes ahead of the first chunk. Any later one waits behind chunks, and that wait would pass for distance.
+void LinkWindow::LearnDistance(NodeId source) {
+  peers_.Call(source, Echo{}, kPingTimeout,
+              life_.Bind([this, source, sent = runtime_.Now()](const Result<Bytes>& back) {
+                Duration& distance = sources_[source].distance;
+                if (back) distance = std::min(distance, runtime_.Now() - sent);
+              }));
 }
 
 void LinkWindow::Release(NodeId source, uint64_t size) {

@@ -36,6 +36,7 @@ class LinkWindow {
   // Busy nodes answer late for reasons of their own. So the window is often made small for a moment, and what
   // the pings then meet counts as calm.
   bool learning() const;
+  void LearnDistance(NodeId source);
   void Ping();
   void OnPong(NodeId from, Duration round_trip);
   void Adjust(Duration wait, const Source& source);
