@@ -46,3 +46,4 @@ A page over 24 long runs was refused at every try: the ninth run pushed out the 
 A shard now keeps 256, sorted, so a write costs a binary search. And a scan asks for the next 32 stretches together, 16 rows of each. `ScanWithLittleTime.*` shows it.
 
 Some bound must stay. A scan ends within 6 s, its reply is whole, and memory is finite, so some page is always too costly. `LIMIT 1` spans one run, and so always gets on.
+The expected failure `APageSpansHundredsOfRunsOfDeletedKeys` shows it, with 300 runs of 3,000 keys and holders 160 ms away. As one run, the same deletions are passed.

@@ -26,4 +26,4 @@ simulator gained `BlockDials` for the second. The three cases on real processes 
 Relaying reports and maps through followers would be quicker, but is a second path for every message. If all controllers lack that heir and each also lacks a different node, they take turns every 20 s or so.
 The test is `ThreeControllers.ALeaderThatLacksTheHeirMakesWayOnceForOneThatLacksAnotherNode`.
 
-**What is left.** A leader that lacks the heir stays if every other controller lacks more nodes than it does.
+**What is left.** A leader that lacks the heir stays if every other controller lacks more nodes than it does. The expected failure `TheLeaderLacksTheHeirAndTheOthersLackTwoIdleNodes` shows it.

@@ -1,4 +1,4 @@
-# Many shards on a tiny disk served no reads after a power cut
+# TD1. Many shards on a tiny disk served no reads after a power cut
 
 **Found by** a model acting as tester, with 256 shards on 32 MiB and no byte free.
 
@@ -10,4 +10,5 @@
 
 **Cost.** With default settings the reserve grows only past 2,048 shards.
 
-**What is left.** A disk of under about 40 KiB for each shard, or very long manifests, can still outgrow it.
+**What is left.** A disk of under about 40 KiB for each shard, or very long manifests, can still outgrow it. The expected failure `ManyShardsStartOnTinyDisksWithNoByteFree` has 256 shards on 4 MiB, and its control on 32 MiB.
+A larger part of the disk would only move that limit, so we did not try it.

@@ -8,12 +8,12 @@ namespace {
 
 class KnownDisk : public Script {
  protected:
-  static Shape OneOfEach() {
-    Shape shape{.shards = 1, .writes = 1, .merges = 1, .backups = 1};
+  static Shape OneOfEach(uint32_t shards) {
+    Shape shape{.shards = shards, .writes = 1, .merges = 1, .backups = 1};
     shape.settings.debt_limit_bytes = shape.settings.top_bytes = shape.settings.memtable_bytes = 256 * kMiB;
     return shape;
   }
-  KnownDisk() : Script(OneOfEach()) {}
+  explicit KnownDisk(uint32_t shards = 1) : Script(OneOfEach(shards)) {}
 
   void Limit(const std::string& name, uint64_t bytes) { cluster.host(name).drive().faults().capacity_bytes = bytes; }
 };
@@ -42,6 +42,28 @@ TEST_F(KnownDisk, AKeyExpiresWhileTheOnlyWriteNodeHasNoByteFree) {
   if (Triggered()) Limit("write-1", 0);
   world.RunFor(30s);
   const std::string error = client.Insist(Get("k"), 10s).error;
+  Promised(error.empty(), "a read gets " + error);
+}
+
+class KnownTinyDisk : public KnownDisk {
+ protected:
+  KnownTinyDisk() : KnownDisk(256) {
+    for (const std::string& name : cluster.Nodes()) Limit(name, Triggered() ? 4 * kMiB : 32 * kMiB);
+  }
+};
+
+TEST_F(KnownTinyDisk, ManyShardsStartOnTinyDisksWithNoByteFree) {
+  for (ShardId shard = 0; shard < 256; ++shard) Put(cluster.TagIn(shard), "v");
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).CutPower();
+  const auto fill = [this] {
+    for (const std::string& name : cluster.Nodes()) Limit(name, cluster.host(name).drive().used_bytes());
+  };
+  fill();
+  for (const std::string& name : cluster.Nodes()) Start(name);
+  for (int i = 0; i < 1000; ++i, world.RunFor(10ms)) fill();
+  std::string error;
+  for (ShardId shard = 0; shard < 256 && error.empty(); ++shard)
+    error = client.Insist(Get(cluster.TagIn(shard)), 10s).error;
   Promised(error.empty(), "a read gets " + error);
 }
 

@@ -1,5 +1,7 @@
 // Open bugs in what status says, in operators' orders, and in who is found sick. test_outages.py runs each.
 
+#include <fmt/core.h>
+
 #include "known/promised.h"
 #include "whole/harness/salvage_script.h"
 
@@ -60,6 +62,66 @@ TEST_F(KnownOutage, EtcdAndTheControllersFolderReturnOnOneOldImage) {
   StartAll(first_nodes);
   world.RunFor(1min);
   Promised(Read("k") != Values{"old"}, "the key has its old value again");
+}
+
+class KnownWithFarHolders : public KnownOutage {
+ protected:
+  KnownWithFarHolders()
+      : KnownOutage({.shards = 1,
+                     .writes = 3,
+                     .backups = 0,
+                     .settings = {.hand_off_after = 1s, .request_timeout = 500ms, .direct_clients = true}}) {}
+
+  void ForEachRun(const std::string& verb, int runs) {
+    for (int run = 0; run < runs; ++run) {
+      Command command{verb};
+      for (int i = 0; i < 3000; ++i) {
+        command.push_back(fmt::format("{{t}}{:03}:{}", run, i));
+        if (verb == "MSET") command.emplace_back("v");
+      }
+      ASSERT_NE(client.Call(cluster.OwnerOf("{t}"), command).type, Reply::Type::kError);
+    }
+  }
+};
+
+// In the control, the same deletions form one run.
+TEST_F(KnownWithFarHolders, APageSpansHundredsOfRunsOfDeletedKeys) {
+  constexpr int kRuns = 300;
+  ForEachRun("MSET", kRuns);
+  for (int run = Triggered() ? 1 : kRuns; run <= kRuns; ++run) Put(fmt::format("{{t}}{:03}", run), "live");
+  world.RunFor(10s);
+  cluster.host(cluster.MergerOf("{t}")).StallPool(Pool::kMerge, true);  // So no merge drops the deletions.
+  ForEachRun("DEL", kRuns);
+  HandOver();
+  for (const std::string& holder : cluster.Nodes(Role::kMerge)) {
+    for (const std::string& name : cluster.Nodes(Role::kWrite))
+      world.SlowLink(cluster.host(holder), cluster.host(name), {.delay = 80ms});
+  }
+  Reply reply;
+  for (int tries = 0; tries < 10 && reply.type != Reply::Type::kArray; ++tries)
+    reply = Client(cluster).Call(cluster.OwnerOf("{t}"), {"PREFIX", "{t}", "LIMIT", std::to_string(kRuns)});
+  Promised(reply.type == Reply::Type::kArray, "every try gets " + reply.text);
+}
+
+class KnownWithThreeControllers : public KnownOutage {
+ protected:
+  KnownWithThreeControllers() : KnownOutage({.shards = 1, .merges = 4, .backups = 1, .controllers = 3}) {}
+};
+
+TEST_F(KnownWithThreeControllers, TheLeaderLacksTheHeirAndTheOthersLackTwoIdleNodes) {
+  Put("k", "v");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  std::vector<std::string> idle = cluster.Nodes(Role::kMerge);
+  std::erase(idle, cluster.MergerOf("k"));
+  idle.resize(Triggered() ? 2 : 1);
+  const std::string leader = cluster.etcd().Snapshot().keys.at("/tercet/election/leader").bytes;
+  for (const std::string& controller : cluster.controllers()) {
+    const bool leads = leader.find(controller) != std::string::npos;
+    for (const std::string& name : leads ? std::vector{members[1]} : idle) Cut(controller, name);
+  }
+  cluster.Retire(members[0]);
+  world.RunFor(1min);
+  Promised(client.Run(Get("k"), members[1]).found == Values{"v"}, "the only write node that is left gets no shard");
 }
 
 class KnownWithManyWriteNodes : public KnownOutage {

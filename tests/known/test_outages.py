@@ -32,3 +32,18 @@ def test_an_expired_key_can_be_read_with_no_byte_free():
 @known("FC3", seconds=1, strict=True)
 def test_two_machines_show_no_old_value_though_the_controller_has_an_old_image():
     simulate_with_control("EtcdAndTheControllersFolderReturnOnOneOldImage")
+
+
+@known("H25", seconds=10, strict=True)
+def test_a_page_gets_past_any_number_of_runs_of_deleted_keys():
+    simulate_with_control("APageSpansHundredsOfRunsOfDeletedKeys")
+
+
+@known("TD1", seconds=3, strict=True)
+def test_many_shards_on_tiny_disks_serve_reads_after_a_power_cut():
+    simulate_with_control("ManyShardsStartOnTinyDisksWithNoByteFree")
+
+
+@known("H5", seconds=1, strict=True)
+def test_a_leader_that_lacks_the_heir_makes_way_for_one_that_lacks_more():
+    simulate_with_control("TheLeaderLacksTheHeirAndTheOthersLackTwoIdleNodes")
