@@ -33,3 +33,8 @@ On a busy machine, with 1,024 shards and 100,000 writes a second of a million ke
 With 1,024 shards on a write node, a shard's turn to hand over comes every 8 minutes. Expired data waited twice for that: the time of day reaches the manifest only past the top's writes, and the merge node called a shard quiet only after
 four thirds of a round. Dropping both waits outright would make a shard whose keys expire all the time hand over every few seconds, and rewrite its tables for every tenth. So the owner hands over early only for a twelfth of the shard,
 and the early merge needs half to have expired, or nothing more to be about to.
+
+## Under load
+
+Testers saw purges take over 15 s, and did not wait for their end. We ran four in a row under 20,000 writes a second in 64 shards, and four under 1,000 a second of the history mix in 16.
+All eight ended while the load ran: the first of each after 8 and 4 s, and the others after 13 s. In those that we read, the shards were merged within 2 s, and most of the time went by until holders had removed old files. There were no faults.

@@ -52,6 +52,17 @@ The proof travels in the frame that proves a changed secret, which 0.4.0 ignores
 Ending that takes an identity for each process, and a check of the sender's role for each message.
 The expected failure `test_no_node_joins_on_the_secret_alone` shows the join.
 
+**Why an admin does not admit new nodes.** We weighed that by reading the code, and did not build it. It would make that test pass, and keep nobody out.
+
+- A node's id is the hash of its name, and an empty folder may take a listed name, since that is how a disk is replaced. Status gives the names to whoever has the secret. Admitting folders instead would fail too, as whoever took the secret from a machine has that machine's folder.
+- No join is needed to read. `FetchChunk`, `DeepQueries` and `FetchCommitted` are served on any link that has proved the secret.
+- After a loss of etcd, the nodes' own word rebuilds the list of nodes. Either that admits them, or the rebuild waits for an admin.
+
+Each added node and each replaced disk would also wait for the admin key. Scripts that add write nodes in a surge would put it on the servers, which undoes the fix above.
+
+**Why an upgraded cluster is open until it has a key.** Its operators have only what its nodes have, so no rule can tell them apart. A key that the first caller sets goes to whoever calls first.
+Refusing `tercet upgrade` with no `--admins-file` would stop upgrades that follow the older manual, and leave those clusters just as open.
+
 ## R48. Whoever could write to etcd could stop failovers
 
 **How it showed.** One bad byte in `/tercet/state/cluster` kept every later leader out until someone deleted the key. And the runbook's etcd admitted every certificate of the cluster's authority, so each node's machine could write it.
