@@ -13,4 +13,15 @@ That does not apply while it suspects the owner: a dead owner whose shard is stu
 
 **Cost.** If it is the owner's link that drops large packets, its mergers are blamed, and shards move in vain. Not measured.
 
-**What is left.** A backup that gets no large packets is not judged in this way.
+## A backup that gets no large packets
+
+It was not judged at all, so a new backup behind a wrong MTU kept shards that it could never copy.
+
+**Fix.** A backup that lacks more bytes than it has, and gets none for 20 s, loses all its files as `slow-link`. It must be all: a shard that is being copied leaves only a node with no share (`Round::Rescues`).
+It is excused while another holder is down, ails or lacks most of its files too, or a merge node lacks any. So neither a bad source nor a lost file costs one backup after another its files. The rule reads only what nodes have always reported.
+
+**Tests.** `UnfedBackup.*`, whose first case fails with the rule switched off, and `test_large_packets.py`, whose scene was the expected failure.
+
+**Cost.** A wrong verdict at most doubles the copying that was due. A backup that stays unmended is given an eighth of a share again, at growing intervals.
+
+**What is left.** A backup that has most of its files is not judged, since one stale manifest could then move terabytes. Nor are two that fail together. The expected failure in `tests/known/test_real_outages.py` now takes only one file away.

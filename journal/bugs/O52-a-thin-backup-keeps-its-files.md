@@ -12,6 +12,6 @@ and moving files then makes more copying. Telling these apart takes a comparison
 
 **What failed** ([patch](../patches/shed-files-that-never-come.patch)). We cut the files of a backup that has lacked some for 20 s and gains nothing on them, while two other backups lack none.
 It was named after 27 s. But after a minute it still lacked 1.2 MB when its share was halved every 10 s, and 0.4 MB when all was taken at once. So a verdict is not enough.
-Our guess, not traced, is that a shard whose files are being copied is not moved for balance, and these never finish. In the one scene that we tried with the fault at a merge node, no backup was blamed.
+A shard whose files are being copied leaves only a node with no share (`Round::Rescues`), which explains the first figure. The second was not traced. In the one scene that we tried with the fault at a merge node, no backup was blamed.
 
 **Test.** `KnownInAWard.ABackupsLinkHoldsButIsTooThinForItsFiles` is expected to fail.

@@ -27,11 +27,14 @@ a Prometheus that scrapes from there, since `/metrics` is on the clients' port.
 
 **Through a gateway** this is fixed. It goes by way of another node and reports the detour, and no shard moves ([gateway.md](../gateway.md); `GatewayService.ItGoesByWayOfAnotherNodeAndSaysSo`).
 
-## R40. The only node of a role is never judged slow
+## R40. The only node of a role was never judged slow
 
-**Still open,** as far as status goes. On real processes the only merge node ran for 20 ms in every 270. After 30 s status named no trouble of it and no bottleneck; clients got no error, and a p99 of 16 ms.
+**Fixed,** as far as status goes. On real processes the only merge node ran for 20 ms in every 270. After 30 s status named no trouble of it and no bottleneck; clients got no error, and a p99 of 16 ms.
 Within 35 s of a second merge node's start, the first was named `slow-cpu` and kept two shards of eight. The only write node, treated alike, was shown as down, with no shard serving, until a second one took over.
 
-No fix can move work when there is nobody to take it. Status could still name the node, by a fixed limit in place of a comparison with its peers. That was not tried, since on a small, busy machine it would call every cluster degraded.
+No fix can move work when there is nobody to take it. A fixed limit would call every cluster on a small, busy machine degraded.
 
-**Test.** `Known.TheOnlyMergeNodeIsShortOfCpu` is expected to fail.
+**Fix.** Such a node is compared with the median of all nodes, with the usual allowance for its load. Roles differ in their work, so the delay must be severe and last 15 s. The only backup may be distant.
+Status then has a trouble for it. The map and the placements do not change, so a wrong verdict costs only a false alarm.
+
+**Tests.** `LoneNode.*`. The first has the scene of the former expected failure, and fails with the rule switched off. We did not run it again on real processes.

@@ -1,7 +1,5 @@
 // Open bugs that need the simulator's exact timing. test_simulated.py runs each. As there, only Promised may break.
 
-#include <map>
-
 #include "known/promised.h"
 #include "whole/harness/salvage_script.h"
 
@@ -28,19 +26,6 @@ class Known : public SalvageScript {
   void PromisedToServe() {
     world.RunFor(30s);
     Promised(Read("k") == Values{"old"}, "the shard waits for " + Stuck());
-  }
-
-  // Lets the hosts run for 20 ms at a time, each at its own moments, and stops them for `gap()` in between.
-  void Starve(const std::vector<std::string>& names, const std::function<Duration()>& gap, Duration length) {
-    std::map<std::string, Instant> turns;
-    for (const Instant end = world.Now() + length; world.Now() < end; world.RunFor(20ms)) {
-      for (const std::string& name : names) {
-        const bool runs = world.Now() >= turns.try_emplace(name, world.Now()).first->second;
-        cluster.host(name).Pause(!runs);
-        if (runs) turns[name] = world.Now() + gap();
-      }
-    }
-    for (const std::string& name : names) cluster.host(name).Pause(false);
   }
 
   std::vector<std::string> members;
@@ -83,12 +68,6 @@ TEST_F(Known, ClientsAloneCannotReachAnOwner) {
   world.Partition(client.host(), cluster.host(members[0]));
   world.RunFor(30s);
   Promised(Read("k") == Values{"old"}, "clients are still sent to " + cluster.OwnerOf("k"));
-}
-
-TEST_F(Known, TheOnlyMergeNodeIsShortOfCpu) {
-  Starve(
-      {"merge-1"}, []() -> Duration { return 250ms; }, 30s);
-  Promised(cluster.Status().value().at("degraded") == true, "status names no trouble");
 }
 
 class KnownInAWard : public Known {

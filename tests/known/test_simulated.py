@@ -60,11 +60,6 @@ def test_an_owner_that_only_clients_cannot_reach_loses_its_shards():
     simulate("ClientsAloneCannotReachAnOwner")
 
 
-@known("R40", seconds=1, strict=True)
-def test_the_only_merge_node_is_named_when_it_is_short_of_cpu():
-    simulate("TheOnlyMergeNodeIsShortOfCpu")
-
-
 @known("R71", seconds=1, strict=True)
 def test_a_link_that_floods_at_once_is_named_within_six_seconds():
     simulate("ALinkFloodsSoFastThatItPassesForAnOutage")

@@ -138,6 +138,74 @@ INSTANTIATE_TEST_SUITE_P(, SlowNode,
                                           testing::Values("slow-cpu", "slow-link", "slow-disk")),
                          NameOfCase);
 
+class LoneNode : public Ward {
+ protected:
+  LoneNode() : Ward({.shards = 1, .writes = 3, .merges = 1, .backups = 1}) {}
+
+  std::string TroublesAfter(Duration time) {
+    world.RunFor(time);
+    const nlohmann::json troubles = cluster.Status().value().at("troubles");
+    std::string text;
+    for (const auto& each : troubles) text += each.value("subject", "") + " " + each.value("cause", "") + ";";
+    return text;
+  }
+};
+
+TEST_F(LoneNode, IsNamedWhileItIsFarSlowerThanOtherRolesAndKeepsItsDuties) {
+  Stutter(cluster.host("merge-1"), 20ms, 250ms);
+  EXPECT_EQ(TroublesAfter(10s), "");
+  EXPECT_EQ(TroublesAfter(20s), "merge-1 slow-cpu;");
+  stutters.Reset();
+  EXPECT_EQ(TroublesAfter(5s), "");
+  cluster.host("backup-1").drive().faults().delay = 400ms;
+  EXPECT_EQ(TroublesAfter(30s), "backup-1 slow-disk;");
+  EXPECT_EQ(world.counter("control.share_cut"), 0);
+}
+
+TEST_F(LoneNode, IsNotNamedForADelayThatAllHaveNorForABackupsDistance) {
+  for (const std::string& name : cluster.Nodes()) cluster.host(name).drive().faults().delay = 300ms;
+  world.SlowHost(cluster.host("backup-1"), {40ms});
+  EXPECT_EQ(TroublesAfter(30s), "");
+}
+
+// The simulator has no packets, so stalled copies stand in for a link that drops the large ones.
+class UnfedBackup : public Ward {
+ protected:
+  void RestartEmptyAndUnfed(const std::vector<std::string>& names) {
+    for (ShardId shard = 0; shard < 8; ++shard) {
+      for (int i = 0; i < 40; ++i) Put(cluster.TagIn(shard) + std::to_string(i), Noise(500));
+    }
+    HandOver();
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    for (const std::string& name : names) {
+      cluster.host(name).CutPower();
+      sim::Drive& drive = cluster.host(name).drive();
+      for (const std::string& path : drive.Files()) {
+        if (path.starts_with("deep/")) std::ignore = drive.Remove(path);
+      }
+      Start(name);
+      cluster.host(name).StallPool(Pool::kCopy, true);
+    }
+  }
+};
+
+TEST_F(UnfedBackup, LosesItsFilesToTheOthersUntilItIsMended) {
+  RestartEmptyAndUnfed({"backup-1"});
+  world.RunFor(30s);
+  EXPECT_EQ(StatusOf("backup-1").at("ailment"), "slow-link");
+  EXPECT_EQ(cluster.Status().value().at("shards").at("fully_copied"), 8);
+  cluster.host("backup-1").StallPool(Pool::kCopy, false);
+  world.RunFor(2min);
+  EXPECT_EQ(StatusOf("backup-1").at("file_capacity"), 1);
+  EXPECT_TRUE(Succeeded(cluster.AwaitHealthy()));
+}
+
+TEST_F(UnfedBackup, IsNotBlamedIfAnotherGetsNothingEither) {
+  RestartEmptyAndUnfed({"backup-1", "backup-2"});
+  world.RunFor(30s);
+  for (const char* name : {"backup-1", "backup-2"}) EXPECT_EQ(StatusOf(name).at("file_capacity"), 1);
+}
+
 TEST_F(Ward, ANodeTellsOfTheBytesOfRequestsAndRepliesThatChangeNothing) {
   Put("k", Noise(100 * kKiB));
   const std::string owner = cluster.OwnerOf("k");

@@ -34,6 +34,8 @@ constexpr double kLeastBound = 2;
 constexpr double kBoundPerNode = 0.125;
 // Nodes measure and report at different moments, so one is always the first to tell of a spell that they all have.
 constexpr Duration kStandsOutFor = 2 * kReportInterval + 200ms;
+// Roles differ in their work, so only a severe delay that lasts counts against those of other roles.
+constexpr Duration kLoneStandsOutFor = 15s;
 // No probe shows whether a node without votes would still trail, unless one has found the cause.
 constexpr Duration kTrailingProbation = 45s;
 // Nor do they all report the end of a common spell at once, so what was usual is forgotten slowly.
@@ -102,6 +104,8 @@ bool HasRoomForFiles(const Node& node, const Diagnosis& diagnosis) {
          !node.report.deep.refusing_hand_offs && node.report.deep.merge_busy < kBusyWithRoom;
 }
 
+bool LacksMostFiles(const Node& node) { return node.report.deep.missing_bytes > node.report.deep.deep_bytes; }
+
 void Blame(Diagnosis& diagnosis, Ailment ailment, std::string evidence = "") {
   diagnosis.ailment = ailment;
   diagnosis.evidence = std::move(evidence);
@@ -137,7 +141,7 @@ SlowNodeDetector::Chart& SlowNodeDetector::ChartOf(const Node& node) {
   if (chart.process != process) {
     chart = {};
     chart.process = process;
-    chart.usual_at = runtime_.Now();
+    chart.usual_at = chart.fed_at = runtime_.Now();
     const Ration& ration = node.record.ration;
     chart.duties.Resume(ration.duties, runtime_.Now());
     chart.files.Resume(ration.files, runtime_.Now());
@@ -208,9 +212,12 @@ void SlowNodeDetector::OnReport(NodeId node, const NodeReport& report) {
 void SlowNodeDetector::Tick() {
   const Duration elapsed = std::min(runtime_.Now() - std::exchange(ticked_at_, runtime_.Now()), kReportLife);
   std::array<std::vector<Patient>, 3> by_role;
+  std::vector<Patient> all;
   std::vector<double> disk_waits;
   std::vector<double> commits_us;
+  withholders_ = 0;
   for (const auto& [id, node] : roster_.nodes()) {
+    if (MayWithholdFiles(node)) ++withholders_;
     const bool reports = node.reported() && detector_.Of(id).health == Detector::Health::kUp;
     // One that has said that it is leaving stops answering pings too, and its link is not why.
     if (!reports && (!detector_.Choked(id) || node.report.leaving)) {
@@ -218,10 +225,12 @@ void SlowNodeDetector::Tick() {
       chart.diagnosis.news = false;
       chart.duties.Hold(ticked_at_);
       chart.files.Hold(ticked_at_);
+      chart.fed_at = ticked_at_;
+      if (InOutage(id)) chart.lone_slow_since.reset();
       if (ticked_at_ - chart.examined_at > kLongestFlood) chart.diagnosis.explains_silence = false;
       continue;
     }
-    by_role[static_cast<size_t>(node.info().role)].push_back(Admit(node));
+    by_role[static_cast<size_t>(node.info().role)].push_back(all.emplace_back(Admit(node)));
     const Vitals& vitals = node.report.load.vitals;
     disk_waits.push_back(static_cast<double>(std::max(vitals.disk_wait_us, vitals.disk_delay_us)));
     if (node.info().role == Role::kWrite) commits_us.push_back(static_cast<double>(node.report.load.commit_p99_us));
@@ -229,6 +238,7 @@ void SlowNodeDetector::Tick() {
   disturbance_.Note(std::llround(Median(std::move(commits_us))) * 1us, elapsed);
   UpdateUsual(usual_disk_wait_us_, Median(std::move(disk_waits)), elapsed);
 
+  Survey(all, elapsed, norm_of_all_);
   surge_us_ = 0;
   for (size_t role = 0; role < by_role.size(); ++role) {
     Survey(by_role[role], elapsed, norms_[role]);
@@ -243,6 +253,7 @@ void SlowNodeDetector::Tick() {
       CheckAbility(patient);
       if (!diagnosis.disabled()) RationDuties(patient, norms_[role]);
       if (patient.node->info().role != Role::kWrite) RationFiles(patient, norms_[role]);
+      CheckLoneNode(patient, norms_[role]);
       Conclude(patient, norms_[role], before);
       patient.chart->examined_at = ticked_at_;
     }
@@ -385,6 +396,38 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm) {
   sign.excess > 0.5 || waits ? chart.duties.Hold(now) : chart.duties.Climb(now);
 }
 
+void SlowNodeDetector::CheckLoneNode(const Patient& patient, const Norm& norm) {
+  const Instant now = runtime_.Now();
+  Chart& chart = *patient.chart;
+  Sign sign = norm.nodes == 1 && !patient.node->record.draining ? WorstSign(patient, norm_of_all_) : Sign();
+  // The only backup may be far away by design.
+  const bool distant = sign.ailment == Ailment::kSlowLink && patient.node->info().role == Role::kBackup;
+  const bool slow = sign.severe && sign.ailment != Ailment::kTrailingLog && !distant;
+  chart.lone_slow_since = slow ? chart.lone_slow_since.value_or(now) : std::optional<Instant>();
+  const bool lasts = now - chart.lone_slow_since.value_or(now) > kLoneStandsOutFor;
+  chart.diagnosis.lone_ailment = lasts ? sign.ailment : Ailment::kNone;
+  chart.diagnosis.lone_evidence = std::move(sign.evidence);
+}
+
+// Files that a merge node lacks may be lost.
+bool SlowNodeDetector::MayWithholdFiles(const Node& node) const {
+  if (node.info().role == Role::kWrite) return false;
+  const bool lacks = node.info().role == Role::kMerge ? node.report.deep.missing_bytes > 0 : LacksMostFiles(node);
+  return lacks || InOutage(node.id()) || Of(node.id()).ailment != Ailment::kNone;
+}
+
+// As behind a link that drops large packets, which no probe shows. Only a backup that lacks more than it has is judged,
+// so a wrong verdict at most doubles the copying that was due.
+bool SlowNodeDetector::GetsNoFiles(const Patient& patient) {
+  const Node& node = *patient.node;
+  Chart& chart = *patient.chart;
+  const bool gains = std::exchange(chart.deep_bytes, node.report.deep.deep_bytes) < node.report.deep.deep_bytes ||
+                     node.copied_bytes.rate() > 0;
+  const bool excused = withholders_ > 1 || chart.diagnosis.disabled() || node.info().role != Role::kBackup;
+  if (gains || excused || !LacksMostFiles(node)) chart.fed_at = runtime_.Now();
+  return runtime_.Now() - chart.fed_at > kFileGrace;
+}
+
 void SlowNodeDetector::RationFiles(const Patient& patient, const Norm& norm) {
   const Instant now = runtime_.Now();
   Chart& chart = *patient.chart;
@@ -407,7 +450,10 @@ void SlowNodeDetector::RationFiles(const Patient& patient, const Norm& norm) {
   const bool cut_off = InOutage(patient.node->id()) || !finding.unreachable.empty();
   const bool flaps = !merges && diagnosis.ailment == Ailment::kSlowLink && finding.outages > 1 &&
                      patient.node->report.shards_kept == 0 && cut_off;
-  if (flaps || (chart.stalled_since && now - *chart.stalled_since > kFileGrace)) {
+  if (GetsNoFiles(patient)) {
+    chart.files.Cut(now, true);
+    if (diagnosis.recovering) Blame(diagnosis, Ailment::kSlowLink, "none of the files that it lacks get through");
+  } else if (flaps || (chart.stalled_since && now - *chart.stalled_since > kFileGrace)) {
     chart.files.Cut(now, true);
   } else if (!behind && !weak) {
     const bool link_broken = cut_off && diagnosis.ailment == Ailment::kSlowLink;

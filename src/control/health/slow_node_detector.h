@@ -28,6 +28,9 @@ struct Diagnosis {
   uint64_t room_bytes = 0;
   Symptoms symptoms;
   uint64_t trial_bytes_per_second = 0;  // See LinkTrial. Zero for none.
+  // Of the only node of a role. Nobody could take its duties, so only status goes by these.
+  Ailment lone_ailment = Ailment::kNone;
+  std::string lone_evidence;
 
   bool disabled() const { return stalled || disk_full; }
   // What other nodes should go by. A slow node counts as slow until it has carried a full share again.
@@ -71,6 +74,9 @@ class SlowNodeDetector {
     bool severe = false;  // Its last cut was for a severe delay.
     Instant examined_at;
     Instant usual_at;  // When it last did not stand out.
+    Instant fed_at;    // When it last got a file, had most of them, or had an excuse.
+    uint64_t deep_bytes = 0;
+    std::optional<Instant> lone_slow_since;
     std::optional<Instant> slow_since;
     std::optional<Instant> stalled_since;
     Instant stalled_until;
@@ -119,6 +125,10 @@ class SlowNodeDetector {
   // Takes duties from a slow node, as far as its role can spare them.
   void CutWithinBound(Chart& chart, bool severe, Norm& norm);
   void RationDuties(const Patient& patient, Norm& norm);
+  void CheckLoneNode(const Patient& patient, const Norm& norm);
+  // Whether the holder may be why another gets no files.
+  bool MayWithholdFiles(const Node& node) const;
+  bool GetsNoFiles(const Patient& patient);
   void RationFiles(const Patient& patient, const Norm& norm);
   void Conclude(const Patient& patient, const Norm& norm, Ailment before);
 
@@ -127,6 +137,8 @@ class SlowNodeDetector {
   const Detector& detector_;
   NodeTable<Chart> charts_;
   std::array<Norm, 3> norms_;  // By role.
+  Norm norm_of_all_;
+  size_t withholders_ = 0;
   Disturbance disturbance_;
   double usual_disk_wait_us_ = 0;
   double surge_us_ = 0;  // How late the loops of the busiest role run, of those that have several nodes.

@@ -92,6 +92,13 @@ Trouble TroubleOf(const Outlook& outlook, const Node& node, const Diagnosis& dia
   return trouble;
 }
 
+Trouble LoneTrouble(const Node& node, const Diagnosis& diagnosis) {
+  const AilmentText text = TextOf(diagnosis.lone_ailment);
+  return {"node", node.info().name, text.name, Gravity::kCovered,
+          fmt::format("{}: {} ({}), and no other node of its role can take over. {}", node.info().name, text.cause,
+                      diagnosis.lone_evidence, text.cure)};
+}
+
 // Repair goes around a broken link where it can, so one that a placement still needs is for the operator.
 std::optional<Trouble> CutOff(const Outlook& outlook, const Node& node) {
   const Worker& worker = outlook.fleet.Of(node.id());
@@ -231,6 +238,8 @@ std::vector<Trouble> ListTroubles(const Outlook& outlook) {
     const Diagnosis& diagnosis = outlook.slow_node_detector.Of(id);
     if (diagnosis.ailment != Ailment::kNone && (diagnosis.explains_silence || !outlook.detector.SeemsDown(id))) {
       troubles.push_back(TroubleOf(outlook, node, diagnosis));
+    } else if (diagnosis.lone_ailment != Ailment::kNone && !outlook.detector.SeemsDown(id)) {
+      troubles.push_back(LoneTrouble(node, diagnosis));
     }
     if (const uint64_t shards = node.report.load.loss_notes; shards > 0) {
       troubles.push_back({"node", node.info().name, "lost-writes", Gravity::kCovered,
