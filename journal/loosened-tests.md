@@ -15,13 +15,13 @@ and where it could, ran the old form on today's code. "Draws" are values of `TER
 | a752a20b | 300 s, not 60, for a pipeline's head | Not run | As strict. The wait is for the library's own work, before any fault |
 | 1b97580b | At least 10 scans beside writes, not 20 | | Overtaken: the test now demands 300 |
 | a3141bc3 | 2 ms of delay in `Namesake.*` and for a twin | Fail 21 of 40, and 1 of 100 | It hid [F1](bugs/F1-a-far-folder-never-gets-to-claim-its-name.md), which is fixed. **Put back** |
-| ea7c2508 | `hand_off_after` of 250 ms, not 5 s, with 4,096 shards | Not run | As strict about memory, but it hid [V12](bugs/V12-hand-offs-came-late-with-many-shards.md), which is fixed. **Put back** in `test_thousands_of_shards` |
+| ea7c2508 | `hand_off_after` of 250 ms, not 5 s, with 4,096 shards | Not run | As strict about memory, but it hid [V12](bugs/V12-hand-offs-came-late-with-many-shards.md), which is fixed. **Put back** in `test_thousands_of_shards` by 4d590a97. b29cfba0 undid that under the title of putting its timing back, and gave no failure as a reason. It has 5 s again: in one run the largest node took 120 MiB of 148 |
 | ad08d329 | Three fault tests cut a dead backup's wait short | The plain case, run once on real processes, had all its copies after 596 s | The old tests asserted the time from before V4, an accepted cost. Ten minutes are too long for CI, so `LongReboot.TheWaitEndsAfterTenMinutes` keeps the plain case |
 | 4aff83d9 | Status may become healthy beside a silent gateway | Not run | As strict about gateways since 535f674c, which checks at once that no reason names one. The one failure was never explained |
 | ec8ac434, 84cfc94e | The seeds' operator finishes a refused drain | | It hid the rest of R60, which is [fixed](bugs/OP8-R60-O5-one-rule-for-drain-orders.md), and held by `DrainOrder.*` |
 | cb8c24db | The audit excuses older placements in one zone | Not run | The old audit was wrong. Only epochs seen while the removal was still refused are excused, and the last look at the disks excuses nothing |
 | ca81229e | The audits wait for the absent node | | Health can't be demanded, as its shards now wait for it. **The audit of status is back** while it is away. It passed in 500 seeds, of which 38 have that fault |
-| 977ebce7 | The seeds' operator deletes `set-aside/` | Without that, 2 of 500 seeds fail, both after a salvage | It hid [X42](bugs/X42-a-plain-salvage-sets-files-aside.md), which has since been fixed. The operator may delete only in a run with a salvage, and the audit then goes on where it used to give up. The reviewer wrote that rule, so it still needs another reader |
+| 977ebce7 | The seeds' operator deletes `set-aside/` | Without that, 2 of 500 seeds fail, both after a salvage | It hid [X42](bugs/X42-a-plain-salvage-sets-files-aside.md), which has since been fixed. The operator may delete only in a run with a salvage, and the audit then goes on where it used to give up. The reviewer wrote that rule; another reader's verdict is at the end |
 | 4928a3ac, 00f46778 | go-redis may get an error after its timeout | | The keys in every shard are stricter. The error is the accepted cost of fences; see below |
 
 ## Changes for 0.5.0
@@ -82,8 +82,8 @@ Models that had written none of these read them, but for the last row, `Top.AFul
 - `JudgeOutage` no longer demands that a shard which lacks files be listed as stuck.
 - `PurgeUnderFaults` accepts a failed purge without checking that the named nodes deserve it.
 - No test spares a nameless client that closes with a reset, since it is now fenced.
-- W15's expected failure passes over the library's errors, so a failed write can hide one double.
-- The checker counts a pause as at most half of a slot's 15 s, even for local clients.
+- W15's expected failure passed over the library's errors. Its program now takes a new key after each, and checks the old one. No second reader has seen that.
+- The checker counted a pause as at most half of a slot's 15 s. Now only `--remote-clients` does. No second reader has seen that.
 - Only half of the writes of `Deadline.OfAWriteThatWaitsForANewOwner*` probe its hazard.
 
 | Tests | Change |
@@ -100,3 +100,23 @@ Models that had written none of these read them, but for the last row, `Top.AFul
 
 A last reader called these weaker too: `AStandbyThatLosesThePlace*` has a timed cut and no writes in the hole; `SalvageBesideAHungDisk.*` stops the hung node; and S4's test has 16 scans in place of 60, and never reads their replies.
 X17's expected failure began to pass and is gone; `ReplacedHolders.AShardDoesNotServeWhile*` holds that fix.
+
+### What became of those
+
+| Test | Now |
+|---|---|
+| `JudgeOutage` | Every shard that it excuses must be listed as stuck again, within 8 s more. The first form allowed no such wait. It passed 6 draws, and we did not check that one of them needs the wait |
+| `PurgeUnderFaults` | Each node that a failed purge names must have been removed, or have files in `set-aside/`. It passed 21 draws of its 24 seeds. It can't tell whether a removed node had emptied itself |
+| `Deadline.OfAWriteThatWaitsForANewOwner*` | A short span is sent in every millisecond again, beside a long one. It passed 21 draws |
+| S4's test | It reads each reply's head, and times the first scan that is served, so an early refusal no longer passes it. It still has 16 scans and not 60 |
+| `AStandbyThatLosesThePlace*` | Unchanged. It does write in the hole, since the fixture's diary runs on. Its cut is still timed |
+| One of `Pacing` | Unchanged, with its larger memtables |
+
+A model that had written none of these read them:
+
+| Change | Verdict |
+|---|---|
+| `PageJoining`'s address, 37166537 | As strict. The test makes no pass, so only a block whose number is a multiple of 64 is due, and an odd one never is |
+| `PurgeUnderFaults` without `std::regex`, 37166537 | As strict. It finds the same names, and one that it missed would fail the second purge |
+| The seeds' rule on `set-aside/` | Stricter than 977ebce7, and weaker than before it. Any order of a salvage excuses every node for the rest of the run, even if it was plain or failed. So only the scripted tests of X42 would notice that bug's return |
+| `test_restore.py` expects `-READONLY` in another slot than the one that got `-LOADING` | As strict about that reply. It no longer shows that the first slot's old error ends at once, which a bar that lingers gives up |

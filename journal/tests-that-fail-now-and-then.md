@@ -90,3 +90,16 @@ pipeline, whose first 256 KiB were refused and whose rest got no answer. None of
 ## One address in 64
 
 `PageJoining.JoinsAFullBlockOnce...` failed once, as a block was joined a second time. The joiner retries each block in one pass of 64, chosen by its address, and the test's address is random. It now takes a block that is not due. No assertion changed.
+
+## A third sweep
+
+At a999a71e, `whole` ran under shifts 201 to 208 and most of 209. A test that took over 6 s ran only once. Of 14,816 runs three failed, none with a lost write or a wrong value. **None of these is mended,** and a shift holds for that commit only.
+
+| Test | Shift | What we know |
+|---|---|---|
+| `Random/ArchiveSeeds.*/1` | 202; none of 540 further runs | Status named a latest second, and an export found no time that can be read, twice. Before that came three power cuts, read errors at the place, and a merge node's clock eight days off. The cause is not traced |
+| `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/0` | 209 | Despite `trust_disks`, one shard of 16 still waited for the absent node, and status advised a plain salvage. The cause is not traced |
+| `Holes/RestoreSeeds.*/1` | 209 | The standby's operator was not done after three minutes, presumably with the removal of a merge node. The cause is not traced |
+| `BusyHeir.*` | 132 and 145, of 1 to 150 | The rest of [BH1](bugs/BH1-a-busy-heir-was-made-to-start-again.md), with the same figures |
+
+`ThinLink.*` passed all 240 runs of shifts 1 to 30, but R71 is still open.

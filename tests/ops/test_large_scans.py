@@ -80,10 +80,14 @@ def test_of_many_large_scans_the_first_ends_long_before_the_last(cluster):
         client.mset({f"{{{tag}}}{key}": "v" for key in range(EACH)})
     with contextlib.ExitStack() as stack:
         links = [stack.enter_context(socket.create_connection(address_of(cluster), 60)) for _ in range(16)]
-        began, ends = time.monotonic(), []
+        began, ends, heads = time.monotonic(), [], []
         for link in links:
             link.sendall(b"PREFIX {\r\n")
         while links:
-            links.remove(select.select(links, [], [], 60)[0][0])
+            link = select.select(links, [], [], 60)[0][0]
+            links.remove(link)
             ends.append(time.monotonic() - began)
-    assert ends[0] < 0.7 * ends[-1], ends
+            heads.append(link.recv(256).split(b"\r\n")[0])
+    served = b"*%d" % (20 * EACH)
+    assert served in heads and all(head == served or head.startswith(b"-OVERLOADED") for head in heads), heads
+    assert ends[heads.index(served)] < 0.7 * ends[-1], ends

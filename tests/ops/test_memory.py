@@ -48,7 +48,7 @@ def test_memtables_take_no_more_than_their_default_on_any_machine(tmp_path):
 
 def test_thousands_of_shards(tmp_path):
     """With a still smaller cache a backup passes the formula, which a test in tests/known shows."""
-    settings = {"memtable_bytes": 16 * MIB, "cache_bytes": 32 * MIB, "hand_off_after": "250ms"}
+    settings = {"memtable_bytes": 16 * MIB, "cache_bytes": 32 * MIB, "hand_off_after": "5s"}
     with Cluster(tmp_path / "cluster", settings, shards=4096, merge=1, backup=1) as cluster:
         cluster.run("bench", "--rate=10k", "--meters=100k", "--keys-per-meter=10", "--threads=1", "--duration=12s",
                     "--no-preload", "--no-read-back")

@@ -50,9 +50,12 @@ TEST_F(Deadline, OfAWriteThatWaitsForANewOwnerIsNeverBehindTheLoggedTime) {
   cluster.host(owner).Kill();
   std::list<Client> clients;
   std::vector<std::shared_ptr<std::optional<check::Operation>>> writes;
-  for (int i = 0; i < 600; ++i, world.RunFor(1ms))
-    writes.push_back(
-        Begin(clients.emplace_back(cluster), Expiring(Set(fmt::format("k{}", i), "v"), i % 2 == 0 ? 1h : 3h), heir));
+  for (int i = 0; i < 600; ++i, world.RunFor(1ms)) {
+    for (const Duration span : {1h, 3h}) {
+      const std::string key = fmt::format("k{}", writes.size());
+      writes.push_back(Begin(clients.emplace_back(cluster), Expiring(Set(key, "v"), span), heir));
+    }
+  }
   world.RunFor(10s);
   const auto acknowledged = std::ranges::count_if(
       writes, [](const auto& write) { return *write && (*write)->outcome == check::Outcome::kOk; });

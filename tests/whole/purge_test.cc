@@ -520,6 +520,10 @@ TEST_P(PurgeUnderFaults, EndsOnlyOnceNoFileHasASecret) {
     if (name.find('-') == std::string::npos) continue;
     name.erase(name.find_last_of("0123456789") + 1);
     if (name.empty()) continue;
+    const auto is_set_aside = [](const std::string& path) { return path.starts_with(kSetAsideFolder); };
+    EXPECT_TRUE(!Contains(cluster.Nodes(), name) ||
+                std::ranges::any_of(cluster.host(name).drive().Files(), is_set_aside))
+        << name << " is not removed, and has set nothing aside: " << purge.text();
     DeleteSetAside(cluster, name);
     const control::ConfirmErased word{name};
     std::ignore = cluster.Await<std::string>([&](auto done) { cluster.admin().Insist(word, done); });

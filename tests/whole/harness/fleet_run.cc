@@ -220,7 +220,18 @@ class FleetRun {
       return Fail(Code::kInvalid, "exactly the shards that kept two members should serve: " +
                                       status->at("shards").dump() + stuck.dump());
     }
-    return {};
+    return AwaitListedAsStuck(past_cover);
+  }
+
+  Result<> AwaitListedAsStuck(std::set<ShardId> shards) {
+    for (const Instant deadline = cluster_.world().Now() + kMassOutage;; cluster_.world().RunFor(1s)) {
+      const auto status = cluster_.Status();
+      if (!status) return Fail(status.error());
+      for (const nlohmann::json& entry : status->at("stuck_shards")) shards.erase(entry.at("shard").get<ShardId>());
+      if (shards.empty()) return {};
+      if (cluster_.world().Now() >= deadline)
+        return Fail(Code::kInvalid, fmt::format("shard {} lacks files, and is not listed as stuck", *shards.begin()));
+    }
   }
 
   const FleetOptions& options_;
