@@ -15,3 +15,5 @@ The leader took that for a stall, and proposed the same owner again, who had to 
 
 **What is left** is the heir's speed. Of the three shifts that failed, one now passes. In the other two the first epoch serves, after 3.7 and 5.8 s, and 391 and 273 records are replayed in time. So the test still fails on such draws.
 We did not trace why the steps take several times as many turns there as under other shifts.
+
+**Seen to fail** at a999a71e in a build in which long turns earn no time.

@@ -19,3 +19,5 @@ A cut between members that both still reach the leader shows only once they repo
 For shards that were stuck before, the order now waits up to 3 s for the new owner's word.
 
 **Tests.** `EarlySalvage.*`, `Lease.ASalvageClaimsNoSuccessWhileItIsTooEarlyToTell`, `ThreeHolders.ASalvageClaimsNoSuccessJustAfterACut`.
+
+**Seen to fail** at a999a71e in a build in which a salvage does not wait for new owners (`EarlySalvage.*`).

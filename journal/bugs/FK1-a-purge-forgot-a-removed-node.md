@@ -20,3 +20,5 @@ It is not a flag of `purge`, where it would stay in a script and speak for the n
 **Limits.** If etcd and every controller's folder are lost at once, nothing remembers. The purge says where the record is kept.
 
 **Tests.** `PurgeAfterARemoval.*`, `Purge.NamesTheRemovedNodes*`, and `test_it_fails_until_a_removed_nodes_folder_is_confirmed_erased`.
+
+**Seen to fail** at a999a71e in a build in which a purge does not fail, or `confirm-erased` enters nothing, or answers before that is stored (the simulated tests).

@@ -37,3 +37,5 @@ One more empty object for each take-over. A repeated take-over from a dead sourc
 ## Tests
 
 `Promotion.AStandbyWhoseOwnFence*`, `Promotion.ATakeOverThatIsOverruled*`, `Promotion.ARepeatedSwitch*`, `HalfASwitch.*`.
+
+**Seen to fail** at a999a71e in a build in which all take-overs share a fence (`AStandbyWhoseOwnFence*`).

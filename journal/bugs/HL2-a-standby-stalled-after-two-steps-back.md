@@ -13,3 +13,5 @@
 **Cost.** One more number in each base, once the clocks have been set back.
 
 **Test.** `ClocksSetBack.AndConfirmedTwice*`.
+
+**Seen to fail** at a999a71e in a build in which only the last fall counts.

@@ -10,3 +10,5 @@
 We did not go by the cluster's version, since the nodes of a large cluster need to copy that time from the few that count all clocks. It costs nothing.
 
 **Test.** `OneClockOfThree.ANodeOfTheLastRelease...`.
+
+**Seen to fail** at a999a71e in a build in which every asker gets the time.

@@ -11,3 +11,5 @@
 **Test.** `RemovalBesideABrokenLink.*`, for a write node and a backup.
 
 **Cost.** One field. An owner of 0.4.0 takes the controller for the asker and releases no files, and a leader of 0.4.0 refuses, so such a removal waits as before.
+
+**Seen to fail** at a999a71e in a build in which nothing is asked through the leader.

@@ -16,3 +16,5 @@ So a full table refuses more, and forgets nothing. `ALostWatchIsRememberedHoweve
 **Cost.** After such a crowd, an innocent connection can have one call on those slots refused. So many users or machines within 10 s fence their slots for all.
 
 **Tests.** `GatewayLosesAConnection.ALostWatchIsRemembered*`, `ARestartDoesNotForget*` and `MoreProgramsThan*`; `Fences.*`.
+
+**Seen to fail** at a999a71e in a build in which doubts share the places of fences, or an overflow joins no kin, or the common place is never cleared.

@@ -14,3 +14,5 @@ That bar lingers for 250 ms like any other. For a while it did not, so that a wr
 **Cost.** A connection's writes to a slot get the old error for 250 ms after its last such refusal, though the cluster has opened. A client that writes to a closed cluster with no pause at all is now and then told that a write was left out.
 
 **Tests.** `GatewayBars.NoWritePassesOneThatWasDropped*`, `test_no_write_passes_one_that_a_demoted_cluster_refused`.
+
+**Seen to fail** at a999a71e in a build in which dropped commands raise no bar (the first test).

@@ -13,3 +13,5 @@
 **Cost.** A drain lasts as long as an outage of the place, unless the archive or the node is stopped. It does not wait if no backup would be left, since nothing could end that wait.
 
 **Test.** `Archive.ADrainWaitsUntil*`.
+
+**Seen to fail** at a999a71e in a build in which a drain ignores the lag.

@@ -13,3 +13,5 @@
 **Cost.** After such an outage, writes wait for a backup, for ten seconds at most. While no backup answers, each shard asks for one confirmation a second.
 
 **Tests.** `Promotion.ASourceWhoseNetworkReturns*`, `Promotion.AWriteNodeThatOutlivedItsSite*`, `SourceWithNoBackup.*`.
+
+**Seen to fail** at a999a71e in a build in which a time out of touch raises no doubt (the two of `Promotion`).

@@ -15,3 +15,5 @@
 **MA2.** A model acting as tester found that the first fix let a take-over of such a standby succeed with no fence, since it passed for the end of a demotion. A follower could then close it again. Without `--now` that is now refused until the follower has filled the shards. The refused command may still fence the source, as an interrupted one does, so both sites stay closed until it is run again. With it they count as used, so a follower fails, and leaves no fence: the shards no longer know whose standby they were.
 
 **Tests.** `Promotion.*LostEveryDisk*`.
+
+**Seen to fail** at a999a71e in a build in which a salvage ignores that the site is closed.

@@ -16,3 +16,5 @@
 
 **No test shows the rest yet.** The simulator paused the only write node for 1.3 s, from 0 to 2 ms after a `PERSIST` was sent, 100 ms before the deadline. In 100 tries on each of 20 seeds, the second after the deadline lacked no renewed key.
 Perhaps that is because an owner that comes out of a silence begins no second until it has witnesses. A new owner whose clock is behind was not tried.
+
+**Seen to fail** at a999a71e in a build in which no live key is noted.

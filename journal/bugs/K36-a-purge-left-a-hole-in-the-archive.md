@@ -15,3 +15,5 @@ The end of a drain had the same limit, which was [JO2](JO2-a-drain-erased-log-th
 **Cost.** A purge lasts as long as an outage of the place, or until the log outgrows its hold.
 
 **Tests.** `ArchiveOutageWithAPurge.*`. They replace `Purge.DoesNotWaitForABrokenArchive`, which demanded the bug.
+
+**Seen to fail** at a999a71e in a build in which a purge holds the log for only 30 s.

@@ -13,3 +13,5 @@
 **Test.** `Rescue.OneLostInputOfALostMergeCostsNoOther`.
 
 **Not tried.** The same lead suspects that a holder's tree no longer counts as an ancestor after two plain salvages.
+
+**Seen to fail** at a999a71e in a build in which no stand-in that lacks a file is taken.

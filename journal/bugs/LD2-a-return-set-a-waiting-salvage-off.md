@@ -11,3 +11,5 @@
 **Cost.** If that member came back empty, the operator runs the command again.
 
 **Test.** `LeaseOnKnownBoots.ASalvageSparesAShardWhoseMembersReturnWholeWhileItWaits`.
+
+**Seen to fail** at a999a71e in a build in which a member that returns calls no salvage off.

@@ -15,3 +15,5 @@
 [other programs take such room](H26-a-node-with-no-byte-free-cannot-start.md). We expect that to use up the reserve, without which the node can't start, and did not measure it. So it was not kept.
 
 **Left to try.** The marks outgrow a sector, so writing them in place needs two files of a fixed size, used in turn.
+
+**Seen to fail** at a999a71e in a build in which the old number is never written over.

@@ -11,3 +11,5 @@
 **Cost.** Four bytes a shard while a count runs.
 
 **Test.** `Scans.AShardThatArrivesDuringACountIsInIt`.
+
+**Seen to fail** at a999a71e in a build in which the walk makes no second pass.

@@ -9,3 +9,5 @@
 **Fix.** The note is called `log.pairing` until that file is synced, and gets its name just before the first copy. That covers a kill between the two as well.
 
 **Test.** `WalFolder.AMoveThatFailsBeforeItCopiesHoldsUpNoPurge`.
+
+**Seen to fail** at a999a71e in a build in which the note has its final name at once.

@@ -11,3 +11,5 @@
 **Test.** `KeptRoom.ANodeStartsThoughAnotherProgramKeptThePiecesThatEarlierStartsBorrowed`. In the tester's case all 12 starts succeeded, and deleting freed a backup after three such restarts.
 
 **Limit.** Each save may still lose a few kilobytes to such a program.
+
+**Seen to fail** at a999a71e in a build in which only whole pieces are lent.

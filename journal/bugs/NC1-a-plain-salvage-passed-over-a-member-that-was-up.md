@@ -11,3 +11,5 @@
 **Cost.** The shard waits until the disk works or the node is stopped, and status says so.
 
 **Test.** `SalvageBesideAHungDisk.APlainOneNamesThatMemberAndGoesOnOnceItIsStopped` holds the wait. On real processes the case now refuses reads, and has all 60 new values once the disk works.
+
+**Seen to fail** at a999a71e in a build in which a member with a hung disk is waived.

@@ -13,3 +13,5 @@
 **Cost.** A salvage waits for such a node while not even the leader can pass a seal to it. Status names it.
 
 **Test.** `FormerMember.GivesASalvageItsLogAcrossABrokenLink`. On real processes the case now keeps all 200.
+
+**Seen to fail** at a999a71e in a build in which a node out of reach need not answer.

@@ -11,3 +11,5 @@
 **Cost.** Such a backup holds up the salvage even if it is no member of a stuck shard.
 
 **Test.** `LeaseOnKnownBoots.ABackupThatOnlyTheLeaderReachesIsNotTakenForSwitchedOff`. On real processes the command now waits.
+
+**Seen to fail** at a999a71e in a build in which only write nodes are sought.

@@ -12,3 +12,5 @@ Our earlier guess, that it forgot its backoff, was not what happened there.
 **Cost.** A stream that has just slowed down may fail one more trial.
 
 **Test.** `StreamGauge.OneSlowSampleDoesNotMakeWaitingClientsPassForAStream`. The first test is unchanged, and passed 150 of 150 draws.
+
+**Seen to fail** at a999a71e in a build in which one sample sets the rate.

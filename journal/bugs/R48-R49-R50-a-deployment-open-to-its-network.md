@@ -76,3 +76,5 @@ An election key that can't be read is no claim.
 **Why whoever is admitted can still do it.** A failover needs a write to etcd under the election key, since that is what keeps two leaders apart. Whoever may write there can delete that key again and again, and a deletion carries nothing that could be signed.
 With one deletion every 50 ms, a killed owner's shard stayed down for all 12 s of a trial, and served again unaided once they stopped. He can also fill etcd, or add members until it has no quorum.
 Signed records would not even heal every single edit: a record under another secret is just what a second cluster's etcd holds, and a controller must keep out of that.
+
+**Seen to fail** at a999a71e in a build in which every link passes for an admin (`Admission.*`), or unreadable keys are kept (`EditedEtcd.*`).

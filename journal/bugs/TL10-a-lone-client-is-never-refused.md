@@ -14,3 +14,5 @@ A node still spares a lone direct client, since its door has only 1.5 s of patie
 The door took any pause with room left for a wait behind the client's own command, which began its patience anew. A wait at the gate now counts as load.
 
 **Tests.** `LoneClient.*`, `Clients/Overload.*`.
+
+**Seen to fail** at a999a71e in a build in which old input counts too (`LoneClient.*`).

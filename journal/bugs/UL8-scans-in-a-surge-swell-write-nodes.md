@@ -31,3 +31,5 @@ We take the rest for replies and requests in flight, which may have 512 MiB each
 **Cost.** One copy of each such value. Reads of a shard whose holders are slow can use up that room, and so delay such reads of other shards.
 
 **Test.** `Top.SmallReadsThatWaitForTheDeepLevelsHoldOnlySoManyValues`. The copying has none.
+
+**Seen to fail** at a999a71e in a build in which waiting values are not counted.

@@ -26,3 +26,5 @@ The first version relayed only to nodes that the map called up. But a node that 
 **Tests.** `RestartBesideBrokenLinks.AMemberThatNoWriteNodeReachesIsSealedThroughTheLeader` and `SuchAMemberGivesItsLastRecordThroughTheLeader`.
 
 **Cost.** Records may pass through the leading controller's memory. No message is new, and a leader of 0.4.0 refuses as before.
+
+**Seen to fail** at a999a71e in a build in which no seal is relayed (`AMemberThatNoWriteNodeReaches*`).
