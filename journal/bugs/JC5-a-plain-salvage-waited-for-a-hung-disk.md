@@ -8,9 +8,11 @@
 
 **The first fix** went on after 2 s without a party that the controller had found unable to work. It [lost writes](NC1-a-plain-salvage-passed-over-a-member-that-was-up.md), and was undone.
 
-**Fix.** While a salvage waits for a party, status names that node, and says to mend the link or stop it. Once it is stopped, the shards go on.
+**Fix.** While a salvage waits for a party, status names that node and its ailment, and says to mend that or stop the node. Once it is stopped, the shards go on.
+The command no longer takes an order for its outcome. After any salvage it repeats a dry run until every shard serves. If shards wait for the same thing for 10 s, or a minute passes, it prints what they wait for and exits with 1.
 
-**What is left.** The command still says that the shards go on, and only status tells of the wait.
-The expected failure `test_shards_go_on_if_a_salvage_beside_a_hung_disk_says_so` shows this.
+**No waiver is safe.** A hung member can answer `log.reached` from memory, but that tells only what it knows to have committed. The last acknowledged writes lie beyond that.
 
-**Test.** `SalvageBesideAHungDisk.APlainOneNamesThatMemberAndGoesOnOnceItIsStopped`.
+**Cost.** The command takes as long as the salvage. One field in a reply; under a leader of 0.4.0 it checks nothing.
+
+**Tests.** `SalvageBesideAHungDisk.*`. `TheCommandSucceedsOnlyIfTheShardsGoOn` fails with the check switched off.

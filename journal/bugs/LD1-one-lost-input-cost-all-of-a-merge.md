@@ -12,6 +12,6 @@
 
 **Test.** `Rescue.OneLostInputOfALostMergeCostsNoOther`.
 
-**Not tried.** The same lead suspects that a holder's tree no longer counts as an ancestor after two plain salvages.
+The same lead found [LD12](LD12-two-plain-salvages-disowned-a-holder.md).
 
 **Seen to fail** at a999a71e in a build in which no stand-in that lacks a file is taken.

@@ -2,18 +2,17 @@
 
 **Found by** a model testing hardware faults, from reading.
 
-**How it showed.** In the simulator, neither `node/time` nor `node/marks` changed while another program kept the disk full. It was not tried on real processes.
+**How it showed.** In the simulator, neither `node/time` nor `node/marks` changed while another program kept the disk full. After a power cut that node could not expose [members on old images](D8-an-old-image-and-a-lost-disk.md), and a key had its old value. It was not tried on real processes.
 
 **Cause.** Each save writes a second file, and renames it.
 
-**Fixed for the time.** A saved number that finds no room is written over the old one if it is as long, as a time is. That is one sector. The test is `FailingDisk.ANodeWithNoByteFreeStillSavesTheTime`.
+**Fix.** A saved number that finds no room is written over the old one if it is as long, as a time is. That is one sector.
+The marks outgrow a sector, so they get `node/marks-spare`, whose room is taken while there is some. Its two halves are written in place and in turn. They count only beside the content of `node/marks` that they succeed.
 
-**Open for the marks.** They are still right in memory. After a restart the node knows fewer, so it may fail to expose [disks that go back](D8-an-old-image-and-a-lost-disk.md). An old mark is never wrong.
-`KnownLog.AKeeperOfMarksHasNoByteFree` is expected to fail.
+**A failed attempt** [borrows a piece of the reserve](../patches/marks-borrow-room.patch) for each save. That leaves the piece free during two syncs, twice a second, and [other programs take such room](H26-a-node-with-no-byte-free-cannot-start.md).
 
-**The attempt** [borrows a piece of the reserve](../patches/marks-borrow-room.patch) for each save, and passes that test. But a simulated save takes no time. A real one leaves the piece free during two syncs, twice a second, and
-[other programs take such room](H26-a-node-with-no-byte-free-cannot-start.md). We expect that to use up the reserve, without which the node can't start, and did not measure it. So it was not kept.
+**Cost.** A file of version 4, of at least 8 KiB and four to eight times the size of the marks.
 
-**Left to try.** The marks outgrow a sector, so writing them in place needs two files of a fixed size, used in turn.
+**Limits.** Marks that more than double while the disk is full may outgrow the spare. A file system that copies on write may refuse a write in place. The last saved marks then stay.
 
-**Seen to fail** at a999a71e in a build in which the old number is never written over.
+**Tests.** `FailingDisk.ANodeWithNoByteFreeStillSavesTheTime`, `SpareFile.*`, and `FullKeeper.ExposesOldImagesAfterItsOwnRestart`, which read the old value before the fix.

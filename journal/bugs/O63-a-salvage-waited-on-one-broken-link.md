@@ -16,4 +16,4 @@
 
 **When no node reaches the holder.** Half of the attempts now go [through the leading controller](X24-an-owner-that-could-not-reach-a-holder.md). The test is `SalvageBesideABrokenLink.AsksAHolderThatNoNodeReachesThroughTheLeader`.
 
-**Limits.** We had reasoned that the shard still waits if no write node reaches all members that are up. In the simulator it took writes a minute after the salvage, both with the two write nodes cut from each other and with both cut from the backup. Those were single runs.
+**Limits.** We had reasoned that the shard still waits if no write node reaches all members that are up. In the simulator it took writes a minute after the salvage, both with the two write nodes cut from each other and with both cut from the backup. `SalvageBesideABrokenLink.SealsAMemberThatNoWriteNodeReaches` tests the latter.

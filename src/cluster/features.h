@@ -63,6 +63,9 @@ inline constexpr Feature kArchiveMarks{4};
 // Holders tell write nodes how much room they have.
 inline constexpr Feature kDebtRoom{4};
 
+// A node with no byte free saves its marks in a spare file.
+inline constexpr Feature kMarksSpare{4};
+
 // Merges may drop the keys that a hand-off deletes before there is room for that hand-off.
 inline constexpr Feature kEarlyDeletions{4};
 

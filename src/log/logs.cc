@@ -52,7 +52,7 @@ Logs::Logs(Runtime& runtime, const Settings& settings, Peers& peers, const Clust
   });
   peers.Serve<AskStanding>([this](const Process& from, const AskStanding& ask, Responder<AskStanding> respond) {
     if (ask.shard >= kSlotCount) return respond(Fail(Code::kInvalid, "no such shard"));
-    Of(ask.shard).OnKeeperPromised(from.node, ask.promised);
+    Of(ask.shard).OnKeeperPromised(ask.asker.value_or(from.node), ask.promised);
     respond(Of(ask.shard).standing());
   });
 }
@@ -125,8 +125,9 @@ void Logs::AskOwner(ShardId shard, Callback<Result<Standing>> done) {
   const ClusterMap& map = context_.map;
   const bool known = shard < map.shards.size() && map.shards[shard].active;
   const NodeId owner = known ? map.shards[shard].active->owner().node : context_.peers.self().node;
-  CallOrRelay(context_.peers, map, owner, AskStanding{shard, store_.HasRecords(shard) ? Of(shard).promised() : Epoch{}},
-              kLeftoverTick, [done = std::move(done)](Result<Standing> standing) mutable {
+  const AskStanding ask{shard, store_.HasRecords(shard) ? Of(shard).promised() : Epoch{}, context_.peers.self().node};
+  CallOrRelay(context_.peers, map, owner, ask, kLeftoverTick,
+              [done = std::move(done)](Result<Standing> standing) mutable {
                 if (standing && standing->lineage.spans.empty())
                   standing = Fail(Code::kCorrupt, "a standing has no lineage");
                 done(std::move(standing));

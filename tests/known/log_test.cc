@@ -67,19 +67,6 @@ TEST_F(KnownLog, EveryCopyOfATableIsLost) {
   PromisedNotToReadOld();
 }
 
-TEST_F(KnownLog, AKeeperOfMarksHasNoByteFree) {
-  world.RunFor(3s);
-  sim::Drive& drive = cluster.host("merge-1").drive();
-  const std::string before = drive.Save().files.at("node/marks");
-  // Another program takes whatever the node frees.
-  for (int i = 0; i < 5000; ++i, world.RunFor(1ms)) {
-    if (Triggered()) drive.faults().capacity_bytes = drive.used_bytes();
-    if (i == 0) Put("k", "new");
-  }
-  EXPECT_EQ(drive.List("reserve").value().size(), 16U);
-  Promised(drive.Save().files.at("node/marks") != before, "its disk has no mark of the write");
-}
-
 struct KnownHungLog : SalvageScript {
   KnownHungLog()
       : SalvageScript({.shards = 1, .writes = 3, .merges = 1, .backups = 1, .settings = {.direct_clients = true}}) {}

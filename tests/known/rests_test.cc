@@ -128,24 +128,5 @@ TEST_F(KnownExpiry, TheWholeClusterStartsWithEveryClockAnHourAhead) {
   Promised(Read("k") != Values{std::nullopt}, "a key with half an hour to live is gone");
 }
 
-struct KnownHungDisk : SalvageScript {};
-
-TEST_F(KnownHungDisk, APlainSalvageRunsBesideAMemberWhoseDiskHangs) {
-  Put("k", "v");
-  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
-  cluster.host(members[2]).StallPool(Pool::kLog, true);
-  Start(members[1]);
-  world.RunFor(15s);
-  if (!Triggered()) cluster.host(members[2]).CutPower();
-  world.RunFor(15s);
-  ASSERT_THAT(Stuck(), HasSubstr(members[2]));
-  const Result<std::string> said = cluster.Salvage();
-  world.RunFor(1min);
-  const bool succeeded = said && said->find("go on") != std::string::npos;
-  Promised(!succeeded || Stuck().empty(), "shards were said to go on, and are still stuck");
-  if (Triggered()) cluster.host(members[2]).CutPower();
-  EXPECT_EQ(Read("k"), Values{"v"});
-}
-
 }  // namespace
 }  // namespace tercet::whole

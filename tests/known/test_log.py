@@ -22,8 +22,3 @@ def test_a_lost_table_brings_no_older_value_back():
 @known("X31", seconds=1, strict=True)
 def test_a_shard_serves_though_a_large_write_is_only_on_its_dead_owner_and_a_hung_log():
     simulate_with_control("AnOwnerDiesWhoseLastWriteIsOnlyInALogThatHangs")
-
-
-@known("LD3", seconds=1, strict=True)
-def test_a_node_with_no_byte_free_saves_its_marks():
-    simulate_with_control("AKeeperOfMarksHasNoByteFree")

@@ -27,8 +27,3 @@ def test_expiring_keys_starve_no_scan_over_slow_links():
 @known("V13", seconds=1, strict=True)
 def test_a_start_with_every_clock_ahead_expires_no_key_early():
     simulate_with_control("TheWholeClusterStartsWithEveryClockAnHourAhead")
-
-
-@known("JC5", seconds=1, strict=True)
-def test_shards_go_on_if_a_salvage_beside_a_hung_disk_says_so():
-    simulate_with_control("APlainSalvageRunsBesideAMemberWhoseDiskHangs")

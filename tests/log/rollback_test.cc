@@ -1,5 +1,6 @@
 // etcd forgets an epoch that has taken writes, and a partition hides that epoch's members from the next proposal.
 
+#include "cluster/relay.h"
 #include "log/rig.h"
 
 namespace tercet {
@@ -180,6 +181,27 @@ TEST_F(Rollback, AnOwnerOfTwoMembersGoesOnAloneThoughTheWitnessAnswersFirst) {
   Propose("abc", first);
   host('b').Pause(false);
   Settle();
+  EXPECT_EQ(PhaseAt('a'), ShardPhase::kServing);
+}
+
+TEST_F(Rollback, ASealedMemberThatAsksThroughTheLeaderEndsNoEpoch) {
+  const Placement first = Change("abc", {});
+  ASSERT_TRUE(Write('a', "1"));
+  for (const char other : {'a', 'b'}) world.Partition(host('c'), host(other));
+  Boot('c');
+  Propose("cd", first);
+  node('c').map.shards[0] = {first};
+  node('c').logs.OnMapChanged({0});
+  ServeRelayedQuestions(node('e').runtime, node('e').peers);
+  ClusterMap& seen = node('c').map;
+  seen.leader = node('e').peers.self().node;
+  seen.nodes[first.owner().node].up = true;
+  world.RunFor(10s);
+  bool answered = false;
+  node('c').logs.AskOwner(0, [&](const Result<Standing>& standing) { answered = standing.has_value(); });
+  world.RunFor(2s);
+  ASSERT_GT(node('c').log().promised(), first.epoch);
+  EXPECT_TRUE(answered);
   EXPECT_EQ(PhaseAt('a'), ShardPhase::kServing);
 }
 

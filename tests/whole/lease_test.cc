@@ -435,6 +435,32 @@ TEST_F(LeaseOnKnownBoots, ASalvageSparesAShardWhoseMembersReturnWholeWhileItWait
   EXPECT_EQ(world.counter("log.salvaged"), 0U);
 }
 
+TEST_F(LeaseOnKnownBoots, ASalvageSparesAShardWhoseHoldersReturnWhileItWaits) {
+  const std::string value = Noise(100);
+  Put("k", value);
+  WriteUntilNoLogHas(value);
+  const NameList away{"backup-1", "merge-1", owner};
+  for (const Role role : {Role::kWrite, Role::kWrite}) cluster.Add(role);
+  for (const std::string& name : away) {
+    world.RunFor(10s);
+    cluster.host(name).CutPower();
+  }
+  for (const Role role : {Role::kMerge, Role::kBackup}) cluster.Add(role);
+  world.RunFor(90s);
+  OrderSalvage();
+  ASSERT_FALSE(Ends(10s)) << (*outcome)->report;
+  // The leader hears the holders before the owner does.
+  Part({"backup-1", "merge-1"}, cluster.Nodes());
+  StartAll(away);
+  world.RunFor(3s);
+  world.HealAll();
+  ASSERT_TRUE(Ends(10s)) << waiting;
+  EXPECT_THAT(*outcome ? (*outcome)->report : outcome->error().message, testing::Not(HasSubstr("go on")));
+  world.RunFor(10s);
+  EXPECT_EQ(Read("k"), Values{value});
+  EXPECT_EQ(world.counter("log.salvaged"), 0U);
+}
+
 TEST_F(LeaseOnKnownBoots, ABackupThatOnlyTheLeaderReachesIsNotTakenForSwitchedOff) {
   for (const char* name : {"write-1", "write-2", "merge-1"}) Cut(name, "backup-1");
   for (const std::string& name : cluster.Nodes(Role::kWrite)) Wipe(name);

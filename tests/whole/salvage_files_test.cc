@@ -225,6 +225,42 @@ TEST_F(SalvageOfFiles, AMergesInputsStandInForItsLostOutput) {
   EXPECT_EQ(Read("k"), Values{value});
 }
 
+class SalvageAfterPlainOnes : public SalvageOfFiles, public testing::WithParamInterface<int> {};
+
+TEST_P(SalvageAfterPlainOnes, TakesAMergesInputsFromAHolderThatMissedThem) {
+  const std::vector<std::string> others = cluster.Nodes();
+  const std::string away = cluster.Add(Role::kBackup);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  cluster.host("merge-1").StallPool(Pool::kMerge, true);
+  const std::string first = Noise(100);
+  Put("first", first);
+  WriteUntilNoLogHas(first);
+  WriteUntilAMerge("k");
+  HandOver();
+  cluster.host(away).CutPower();
+  cluster.host("merge-1").StallPool(Pool::kMerge, false);
+  world.RunFor(30s);
+  for (int plain = 0; plain < GetParam(); ++plain) {
+    const std::string owner = cluster.OwnerOf("k");
+    CutPowerOf(others);
+    for (const std::string& name : others) {
+      if (name != owner) Start(name);
+    }
+    world.RunFor(10s);
+    SalvageOnceStuck({});
+    ASSERT_EQ(Read("first"), Values{first});
+    Start(owner);
+    world.RunFor(20s);
+  }
+  LoseFilesWith(first);
+  Start(away);
+  world.RunFor(20s);
+  SalvageOnceStuck();
+  EXPECT_EQ(Read("first"), Values{first});
+}
+
+INSTANTIATE_TEST_SUITE_P(Counts, SalvageAfterPlainOnes, testing::Values(1, 2, 3));
+
 TEST_F(SalvageOfFiles, ItWaitsForAHolderThatIsOnlySlow) {
   Put("k", "v");
   HandOver();
@@ -279,6 +315,20 @@ TEST_F(SalvageBesideABrokenLink, AsksAHolderThatNoNodeReachesThroughTheLeader) {
   }
   SalvageOnceStuck();
   world.RunFor(30s);  // Each attempt draws its relay.
+  ExpectToServe();
+}
+
+TEST_F(SalvageBesideABrokenLink, SealsAMemberThatNoWriteNodeReaches) {
+  LoseTheHoldersDisks();
+  ASSERT_THAT(Names(Active().members), testing::Contains("backup-1"));
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) {
+    Wipe(name);
+    Cut(name, "backup-1");
+  }
+  StartAll(cluster.Nodes(Role::kWrite));
+  world.RunFor(10s);
+  SalvageOnceStuck();
+  world.RunFor(30s);
   ExpectToServe();
 }
 

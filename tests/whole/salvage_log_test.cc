@@ -193,6 +193,29 @@ TEST_F(SalvageBesideAHungDisk, APlainOneNamesThatMemberAndGoesOnOnceItIsStopped)
   EXPECT_EQ(Read("k"), Values{"v"});
 }
 
+TEST_F(SalvageBesideAHungDisk, TheCommandSucceedsOnlyIfTheShardsGoOn) {
+  const auto salvage = [this] {
+    const auto order = [this](auto done) { cluster.admin().SalvageAndCheck({}, done, [](const std::string&) {}); };
+    return cluster.Await<AdminClient::Salvaged>(order).value();
+  };
+  Put("k", "v");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  cluster.host(members[2]).StallPool(Pool::kLog, true);
+  Start(members[1]);
+  world.RunFor(30s);
+  const AdminClient::Salvaged held_up = salvage();
+  EXPECT_FALSE(held_up.all_freed);
+  EXPECT_THAT(held_up.report, testing::HasSubstr(members[2] + " can't work: its disk"));
+  EXPECT_THAT(held_up.report, testing::HasSubstr("stop the node"));
+
+  Start("control-1");  // That ends the order.
+  cluster.host(members[2]).CutPower();
+  world.RunFor(30s);
+  ASSERT_NE(Stuck(), "");
+  EXPECT_TRUE(salvage().all_freed);
+  EXPECT_EQ(client.Insist(Get("k"), 500ms).found, Values{"v"});
+}
+
 class FormerMember : public SalvageScript {
  protected:
   FormerMember() : SalvageScript(OneShard(1, 1h)) {}

@@ -46,7 +46,7 @@ Result<nlohmann::ordered_json> AdminSession::Status() {
 
 Result<AdminClient::Salvaged> AdminSession::Salvage(control::SalvageOptions options,
                                                     Callback<const std::string&> waiting) {
-  return Await<AdminClient::Salvaged>([&](auto done) { client_->Salvage(options, done, std::move(waiting)); });
+  return Await<AdminClient::Salvaged>([&](auto done) { client_->SalvageAndCheck(options, done, std::move(waiting)); });
 }
 
 Result<Build> AdminSession::BuildOf(const Address& controller) {

@@ -23,6 +23,9 @@ constexpr Duration kRepeatOrderEvery = 250ms;
 constexpr Duration kTellProgressEvery = 1s;
 // An operation that has begun goes on through a change of leader, and so does the wait for it.
 constexpr Duration kLongestSilence = 60s;
+constexpr Duration kCheckSalvageFor = 60s;
+// A salvaged shard that waits this long for the same thing is stuck again.
+constexpr Duration kStuckAgainAfter = 10s;
 
 }  // namespace
 
@@ -79,17 +82,20 @@ class AdminClient::Impl {
     });
   }
 
-  void Salvage(control::SalvageOptions options, Callback<Result<Salvaged>> done, Callback<const std::string&> waiting) {
+  void Salvage(control::SalvageOptions options, bool check, Callback<Result<Salvaged>> done,
+               Callback<const std::string&> waiting) {
     Ask({.verb = AdminRequest::Verb::kSalvage, .salvage = options},
-        [this, options, done = std::move(done), waiting = std::move(waiting)](Result<AdminReply> reply) mutable {
+        [this, options, check, done = std::move(done), waiting = std::move(waiting)](Result<AdminReply> reply) mutable {
           if (!reply) return done(Fail(reply.error()));
+          if (check && reply->finished && !reply->stuck_on.empty())
+            return Check({reply->text, std::move(done), runtime_.Now() + kCheckSalvageFor});
           if (reply->order == 0) return done(Salvaged{reply->finished, reply->text});
           options.order = reply->order;
           waiting(reply->text);
-          runtime_.After(kRepeatOrderEvery,
-                         life_.Bind([this, options, done = std::move(done), waiting = std::move(waiting)]() mutable {
-                           Salvage(options, std::move(done), std::move(waiting));
-                         }));
+          runtime_.After(kRepeatOrderEvery, life_.Bind([this, options, check, done = std::move(done),
+                                                        waiting = std::move(waiting)]() mutable {
+            Salvage(options, check, std::move(done), std::move(waiting));
+          }));
         });
   }
 
@@ -109,6 +115,32 @@ class AdminClient::Impl {
     std::string trouble;
     bool answered = false;  // `trouble` is a controller's own word, which says more than a failed connection.
   };
+
+  struct OrderedSalvage {
+    std::string report;
+    Callback<Result<Salvaged>> done;
+    Instant deadline;
+    std::string stuck_on;
+    Instant stuck_since;
+  };
+
+  // A dry run tells whether every shard serves.
+  void Check(OrderedSalvage salvage) {
+    Ask({.verb = AdminRequest::Verb::kSalvage, .salvage = {.dry_run = true}},
+        [this, salvage = std::move(salvage)](const Result<AdminReply>& reply) mutable {
+          const std::string stuck_on = reply ? reply->stuck_on : "\n" + reply.error().message;
+          if (reply && reply->finished && stuck_on.empty()) return salvage.done(Salvaged{true, salvage.report});
+          const Instant now = runtime_.Now();
+          if (std::exchange(salvage.stuck_on, stuck_on) != stuck_on || stuck_on.empty()) salvage.stuck_since = now;
+          if (now >= salvage.deadline || now - salvage.stuck_since >= kStuckAgainAfter) {
+            return salvage.done(Salvaged{
+                false,
+                fmt::format("This was ordered:\n{}\n\nBut not all shards have gone on.{}", salvage.report, stuck_on)});
+          }
+          runtime_.After(kRepeatOrderEvery,
+                         life_.Bind([this, salvage = std::move(salvage)]() mutable { Check(std::move(salvage)); }));
+        });
+  }
 
   void Try(Errand errand) {
     const Sender request = errand.request;
@@ -173,7 +205,12 @@ void AdminClient::Remove(std::string name, Callback<Result<Removal>> done) {
 
 void AdminClient::Salvage(control::SalvageOptions options, Callback<Result<Salvaged>> done,
                           Callback<const std::string&> waiting) {
-  impl_->Salvage(options, std::move(done), std::move(waiting));
+  impl_->Salvage(options, /*check=*/false, std::move(done), std::move(waiting));
+}
+
+void AdminClient::SalvageAndCheck(control::SalvageOptions options, Callback<Result<Salvaged>> done,
+                                  Callback<const std::string&> waiting) {
+  impl_->Salvage(options, /*check=*/!options.dry_run, std::move(done), std::move(waiting));
 }
 
 void AdminClient::Upgrade(Callback<Result<std::string>> done) {

@@ -39,6 +39,9 @@ class AdminClient {
   void Salvage(
       control::SalvageOptions options, Callback<Result<Salvaged>> done,
       Callback<const std::string&> waiting = [](const std::string&) {});
+  // The same, but the shards count as freed only once they serve. It waits up to a minute for that.
+  void SalvageAndCheck(control::SalvageOptions options, Callback<Result<Salvaged>> done,
+                       Callback<const std::string&> waiting);
 
   // Raises the cluster's version to the newest that every process speaks. The text says what the version then is.
   // Fails with kInvalid if some processes are ready for a later one and others are not.

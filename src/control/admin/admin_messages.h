@@ -13,7 +13,8 @@ struct AdminReply {
   std::optional<Redirect> redirect;
   bool finished = false;
   std::string text;
-  uint64_t order = 0;  // If set, a salvage waits, and the request is to be repeated with this.
+  uint64_t order = 0;    // If set, a salvage waits, and the request is to be repeated with this.
+  std::string stuck_on;  // For a salvage: what the shards that it found stuck wait for, in brief.
 };
 
 struct AdminRequest {

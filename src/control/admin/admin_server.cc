@@ -30,7 +30,7 @@ AdminServer::AdminServer(const OperationContext& context)
     : context_(context),
       runtime_(context.runtime),
       members_(context.members),
-      salvages_(context.runtime, context.shards, context.leases),
+      salvages_(context),
       emptier_(context.runtime, context.peers) {}
 
 void AdminServer::Handle(const AdminRequest& request, Responder<AdminRequest> respond) {
@@ -42,34 +42,13 @@ void AdminServer::Handle(const AdminRequest& request, Responder<AdminRequest> re
     case AdminRequest::Verb::kRemove:
       return respond(Remove(request.name, request.command));
     case AdminRequest::Verb::kSalvage:
-      return Salvage(request.salvage, std::move(respond));
+      return salvages_.OnRequest(request.salvage, std::move(respond));
     case AdminRequest::Verb::kUpgrade:
       return respond(context_.upgrader.Upgrade());
     case AdminRequest::Verb::kCreate:
       return respond(context_.create(request.nodes));
   }
   respond(Fail(Code::kInvalid, "the controller does not know this request: upgrade it"));
-}
-
-// A stuck shard that has just been placed anew does not show as stuck until its new owner has said so.
-void AdminServer::Salvage(SalvageOptions options, Responder<AdminRequest> respond) {
-  static constexpr Duration kOwnerSpeaksWithin = 3s;
-  if (options.order == 0) {
-    early_order_ = runtime_.Random() | 1;
-    early_until_ = runtime_.Now() + kOwnerSpeaksWithin;
-  } else if (options.order != early_order_) {
-    return respond(salvages_.OnRequest(context_.look(), options));
-  }
-  options.order = 0;
-  context_.status.LookMustered([this, options, respond = std::move(respond)](const Outlook& seen) mutable {
-    const auto has_yet_to_say = [&seen](const Shard& shard) {
-      return shard.was_stuck_at && seen.now - *shard.was_stuck_at < kOwnerSpeaksWithin && shard.waiting_for().empty() &&
-             !seen.shards.Serves(shard.record.shard);
-    };
-    if (seen.now < early_until_ && std::ranges::any_of(seen.shards.all(), has_yet_to_say))
-      return respond(AdminReply{.text = "Waiting for the new owners of stuck shards.", .order = early_order_});
-    respond(salvages_.OnRequest(seen, options));
-  });
 }
 
 Result<AdminReply> AdminServer::Handle(const KeepNode& request) {

@@ -24,7 +24,6 @@ class AdminServer : public Operation {
   void Tick() override;
 
  private:
-  void Salvage(SalvageOptions options, Responder<AdminRequest> respond);
   Result<AdminReply> Remove(const std::string& name, uint64_t command);
   // Whether what was ordered about the node would outlast the loss of etcd, or of this controller.
   bool Recorded(NodeId node) const;
@@ -34,8 +33,6 @@ class AdminServer : public Operation {
   Runtime& runtime_;
   Membership& members_;
   Salvager salvages_;
-  uint64_t early_order_ = 0;  // What the command of a salvage that came too early repeats.
-  Instant early_until_;
   Emptier emptier_;
   std::map<NodeId, Instant> called_off_at_;
   Instant tidy_at_;

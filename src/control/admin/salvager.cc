@@ -12,6 +12,15 @@ namespace tercet::control {
 namespace {
 
 constexpr Duration kSeekSurvivorsEvery = 3s;
+constexpr Duration kOwnerSpeaksWithin = 3s;
+
+// A stuck shard that has just been placed anew does not show as stuck until its new owner has said so.
+bool AnOwnerHasYetToSpeak(const Outlook& outlook) {
+  return std::ranges::any_of(outlook.shards.all(), [&outlook](const Shard& shard) {
+    return shard.was_stuck_at && outlook.now - *shard.was_stuck_at < kOwnerSpeaksWithin &&
+           shard.waiting_for().empty() && !outlook.shards.Serves(shard.record.shard);
+  });
+}
 
 // A shard that is stuck does not show it in the first seconds of a new epoch, as after a change of leader.
 size_t IdleShardsBesides(const Outlook& outlook, const std::vector<StuckShard>& stuck) {
@@ -25,6 +34,7 @@ size_t IdleShardsBesides(const Outlook& outlook, const std::vector<StuckShard>& 
 AdminReply Verdict(const Outlook& outlook, const std::vector<StuckShard>& stuck, const SalvageOptions& options) {
   const auto freed = [&options](const StuckShard& shard) { return shard.FreedBy(options); };
   AdminReply reply{.finished = std::ranges::all_of(stuck, freed), .text = DescribeSalvage(outlook, stuck, options)};
+  reply.stuck_on = SummarizeCauses(stuck);
   if (const size_t others = IdleShardsBesides(outlook, stuck); others > 0) {
     reply.finished = false;
     reply.text += fmt::format(
@@ -35,15 +45,10 @@ AdminReply Verdict(const Outlook& outlook, const std::vector<StuckShard>& stuck,
   return reply;
 }
 
-// A member of one of these shards' logs that runs now, and is not among those that ran `before`.
-std::optional<NodeId> ReturnedMember(const Shards& shards, const std::vector<ShardId>& ids,
-                                     const std::vector<Process>& before) {
+// Any node may have log or files that a shard lacks, whether or not a placement still names it.
+std::optional<NodeId> Newcomer(const Shards& shards, const std::vector<Process>& before) {
   for (const Process& process : shards.Running()) {
-    const auto names_it = [&](ShardId id) {
-      const std::optional<Placement>& active = shards.all()[id].record.active;
-      return active && Names(active->members, process.node);
-    };
-    if (!Contains(before, process) && std::ranges::any_of(ids, names_it)) return process.node;
+    if (!Contains(before, process)) return process.node;
   }
   return std::nullopt;
 }
@@ -54,11 +59,23 @@ auto CalledOff(std::string_view cause) {
 
 }  // namespace
 
-Result<AdminReply> Salvager::OnRequest(const Outlook& outlook, const SalvageOptions& options) {
-  if (options.order != 0) {
-    if (order_ && order_->id == options.order) return Advance(outlook, options);
-    return CalledOff("the leading controller has changed or another salvage was ordered while it waited");
+void Salvager::OnRequest(SalvageOptions options, Responder<AdminRequest> respond) {
+  if (options.order == 0) {
+    early_order_ = runtime_.Random() | 1;
+    early_until_ = runtime_.Now() + kOwnerSpeaksWithin;
+  } else if (order_ && order_->id == options.order) {
+    return respond(Advance(context_.look(), options));
+  } else if (options.order != early_order_) {
+    return respond(CalledOff("the leading controller has changed or another salvage was ordered while it waited"));
   }
+  context_.status.LookMustered([this, options, respond = std::move(respond)](const Outlook& seen) mutable {
+    if (seen.now < early_until_ && AnOwnerHasYetToSpeak(seen))
+      return respond(AdminReply{.text = "Waiting for the new owners of stuck shards.", .order = early_order_});
+    respond(Begin(seen, options));
+  });
+}
+
+Result<AdminReply> Salvager::Begin(const Outlook& outlook, const SalvageOptions& options) {
   if (!outlook.waiting_for.empty())
     return Fail(Code::kInvalid, fmt::format("can't salvage yet: {}", outlook.waiting_for));
   const std::vector<StuckShard> stuck = StuckShards(outlook);
@@ -133,8 +150,8 @@ Result<AdminReply> Salvager::Advance(const Outlook& outlook, const SalvageOption
     const auto wait = [&] { return options.switched_off ? LeaseWait{} : leases_.WaitFor(ids); };
     if (order.stage == Order::Stage::kWaiting && wait().over()) {
       // Its return may be what has ended the wait, before its shards could open.
-      if (const std::optional<NodeId> member = ReturnedMember(shards_, ids, order.counted_on))
-        return CalledOff(fmt::format("{} has come back, which may make it needless", outlook.roster.NameOf(*member)));
+      if (const std::optional<NodeId> node = Newcomer(shards_, order.counted_on))
+        return CalledOff(fmt::format("{} has come up, which may make it needless", outlook.roster.NameOf(*node)));
       leases_.Mark(ids);
       order.stage = Order::Stage::kMarked;
     }

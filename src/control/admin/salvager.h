@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "control/admin/admin_messages.h"
+#include "control/admin/operation.h"
 #include "control/status/salvage.h"
 
 namespace tercet::control {
@@ -14,10 +14,10 @@ namespace tercet::control {
 // so it is never carried out after the operator has stopped that command.
 class Salvager {
  public:
-  Salvager(Runtime& runtime, Shards& shards, LeaseWatch& leases)
-      : runtime_(runtime), shards_(shards), leases_(leases) {}
+  explicit Salvager(const OperationContext& context)
+      : context_(context), runtime_(context.runtime), shards_(context.shards), leases_(context.leases) {}
 
-  Result<AdminReply> OnRequest(const Outlook& outlook, const SalvageOptions& options);
+  void OnRequest(SalvageOptions options, Responder<AdminRequest> respond);
 
  private:
   struct Order {
@@ -37,14 +37,18 @@ class Salvager {
     std::string told = "Calling the write nodes that are down.";
   };
 
+  Result<AdminReply> Begin(const Outlook& outlook, const SalvageOptions& options);
   Result<AdminReply> Advance(const Outlook& outlook, const SalvageOptions& options);
   // Keeps the order's survivors up to date, and returns whether they are.
   bool SeekSurvivors();
 
+  const OperationContext& context_;
   Runtime& runtime_;
   Shards& shards_;
   LeaseWatch& leases_;
   std::optional<Order> order_;
+  uint64_t early_order_ = 0;  // What the command of a salvage that came too early repeats.
+  Instant early_until_;
   Lifetime life_;
 };
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "base/quantity.h"
 #include "control/status/rulings.h"
@@ -11,6 +13,7 @@ namespace tercet::control {
 namespace {
 
 constexpr size_t kMostHoldersNamed = 8;
+constexpr size_t kMostCausesNamed = 8;
 
 SalvageCost CostOf(const Outlook& outlook, const Shard& shard) {
   if (!shard.record.active && !outlook.shards.blank_allowed()) return SalvageCost::kMayLoseWrites;
@@ -113,6 +116,15 @@ std::string DescribeLeaseWait(const LeaseWait& wait) {
       "A salvage that accepts a loss {}. These may still serve clients beyond a cut: {}. If all are switched off, "
       "`tercet salvage --accept-loss --switched-off` goes on at once.",
       why, fmt::join(names, ", "));
+}
+
+std::string SummarizeCauses(const std::vector<StuckShard>& stuck) {
+  std::map<std::string_view, size_t> counts;
+  for (const StuckShard& shard : stuck) ++counts[shard.cause];
+  std::string text;
+  for (const auto& [cause, count] : counts | std::views::take(kMostCausesNamed))
+    text += fmt::format("\n{} of {} stuck shards wait for: {}.", count, stuck.size(), cause);
+  return text;
 }
 
 std::string DescribeSalvage(const Outlook& outlook, const std::vector<StuckShard>& stuck,

@@ -30,6 +30,8 @@ std::vector<ShardId> ShardsAt(SalvageCost cost, const std::vector<StuckShard>& s
 LeaseWait LeaseWaitFor(const Outlook& outlook, const std::vector<StuckShard>& stuck);
 // Requires: it is not over.
 std::string DescribeLeaseWait(const LeaseWait& wait);
+// A line for each of the first few causes, or nothing if no shard is stuck.
+std::string SummarizeCauses(const std::vector<StuckShard>& stuck);
 // What a salvage with these options does to each.
 std::string DescribeSalvage(const Outlook& outlook, const std::vector<StuckShard>& stuck,
                             const SalvageOptions& options);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/v1/records.h"
@@ -10,6 +11,15 @@
 
 namespace tercet {
 
+struct KeptVersions {
+  uint64_t from = 0;
+  uint64_t upto = 0;
+
+  bool Includes(uint64_t version) const { return version != 0 && version >= from && version <= upto; }
+
+  friend bool operator==(const KeptVersions&, const KeptVersions&) = default;
+};
+
 // Which of a shard's manifests are of its present history, by their versions. A salvage starts above every version that
 // it can't see, and so tells those apart from its own.
 struct Descent {
@@ -17,9 +27,11 @@ struct Descent {
   // A salvage that accepts no loss keeps the manifests from the salvage before it up to the one that it found.
   uint64_t kept_from = 0;
   uint64_t kept_upto = 0;
+  std::vector<KeptVersions> kept_earlier;  // The same, for the last few such salvages in a row before it.
 
   bool Includes(uint64_t version) const {
-    return version >= since || (version != 0 && version >= kept_from && version <= kept_upto);
+    const auto includes = [version](const KeptVersions& kept) { return kept.Includes(version); };
+    return version >= since || includes({kept_from, kept_upto}) || std::ranges::any_of(kept_earlier, includes);
   }
 
   friend bool operator==(const Descent&, const Descent&) = default;
@@ -62,6 +74,7 @@ struct Manifest {
   LogIndex kept_log = 0;  // If the last salvage accepted no loss, the last record that it kept.
   // The runs may already lack keys that were deleted, or had expired, by this record.
   LogIndex deleted_upto = 0;
+  std::vector<KeptVersions> kept_earlier;  // See Descent.
 
   // The shard's times after the record `covered`.
   ShardTime logged() const { return {time, wall, forgotten}; }
@@ -73,7 +86,7 @@ struct Manifest {
   }
   // The first position at which the runs, under the log after `covered`, show what the shard held.
   LogIndex readable_from() const { return std::max(covered, deleted_upto); }
-  Descent descent() const { return {salvaged, kept_from, kept_upto}; }
+  Descent descent() const { return {salvaged, kept_from, kept_upto, kept_earlier}; }
   // Stands for the last restore, and is zero if there was none. The tables that a restore loads have labels that tell
   // of another log, and only those that the shard has made since have this stamp.
   uint64_t Stamp() const;

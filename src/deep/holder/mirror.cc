@@ -27,6 +27,7 @@ bool SameTree(Manifest one, const Manifest& other) {
   one.kept_from = other.kept_from;
   one.kept_upto = other.kept_upto;
   one.kept_log = other.kept_log;
+  one.kept_earlier = other.kept_earlier;
   return one == other;
 }
 
@@ -144,7 +145,9 @@ void Mirror::BeginEpoch(const Placement& placement, const Manifest& manifest) {
 void Mirror::NoteSalvage(const Descent& descent, LogIndex kept_log, uint64_t stamp) {
   if (descent.since == manifest_.salvaged) return;
   const bool kept = descent.Includes(manifest_.version) && manifest_.version < descent.since;
-  remnants_.Note(manifest_, kept || (!has_manifest_ && descent.kept_from == 0) ? kept_log : 0, stamp);
+  // `kept_log` does not say where an earlier salvage cut the log.
+  const bool by_last = kept && manifest_.version >= descent.kept_from;
+  remnants_.Note(manifest_, by_last || (!has_manifest_ && descent.kept_from == 0) ? kept_log : 0, stamp);
   sweeper_.Doubt();
   if (kept) remnants_.Forget(manifest_);
   if (!descent.Includes(trees_.whole_version().value_or(manifest_.version))) GiveUpLastTree();

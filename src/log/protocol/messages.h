@@ -147,6 +147,7 @@ struct AskStanding {
   using Reply = Standing;
   ShardId shard = 0;
   Epoch promised;  // If the asker has records: it can drop them only for an epoch that is at least this late.
+  std::optional<NodeId> asker;  // The sender may be a controller that relays it.
 };
 
 }  // namespace tercet

@@ -405,10 +405,15 @@ std::string Candidate::WhatSalvageAwaits() const {
 }
 
 std::string Candidate::AnswersOf(const std::vector<NodeId>& nodes) const {
+  std::string ailments;
+  for (const NodeId id : nodes) {
+    if (const NodeInfo* node = context_.map.Find(id); node != nullptr && Disables(node->ailment))
+      ailments += fmt::format("{} can't work: {}. ", node->name, TextOf(node->ailment).cause);
+  }
   return fmt::format(
-      "{} to answer {}, as a salvage gives up nothing that a node that is up may have. Mend the link, or stop the node "
+      "{} to answer {}, as a salvage gives up nothing that a node that is up may have. {}Mend {}, or stop the node "
       "and salvage again",
-      NamesOf(nodes), NamesOf({context_.peers.self().node}));
+      NamesOf(nodes), NamesOf({context_.peers.self().node}), ailments, ailments.empty() ? "the link" : "that");
 }
 
 void Candidate::DescribeLog(ShardReport& report) const {

@@ -7,13 +7,12 @@
 #include "log/protocol/succession.h"
 #include "runtime/damage.h"
 #include "runtime/small_file.h"
+#include "runtime/spare_file.h"
 
 namespace tercet {
 namespace {
 
-constexpr const char* kFolder = "node";
-constexpr const char* kFile = "marks";
-constexpr uint32_t kVersion = 1;
+constexpr FileWithSpare kFile{"node", "marks", 1};
 constexpr Duration kSaveEvery = 500ms;
 constexpr size_t kSpareMarks = 64;
 
@@ -29,7 +28,7 @@ MarkBook::MarkBook(Runtime& runtime, const ClusterMap& map, const Identity& iden
       ticker_(runtime, kSaveEvery, [this] { save_.Request(); }) {}
 
 std::vector<ShardCommit> MarkBook::Recover() {
-  saved_ = ReadSmallFile(runtime_.disk(), kFolder, kFile, kVersion).and_then(Decode<SavedMarks>).value_or(SavedMarks());
+  saved_ = kFile.Read(runtime_.disk()).and_then(Decode<SavedMarks>).value_or(SavedMarks());
   for (const SyncedMark& mark : saved_.marks) marks_[mark.incarnation] = mark;
   forget_at_ = marks_.size() + kSpareMarks;
   return saved_.commits;
@@ -102,8 +101,8 @@ Duration MarkBook::Save() {
   std::string bytes = Encode(content);
   runtime_.Compute(
       Pool::kCopy,
-      [&disk = runtime_.disk(), bytes = std::move(bytes)] {
-        return WriteSmallFile(disk, kFolder, kFile, kVersion, bytes);
+      [&disk = runtime_.disk(), bytes = std::move(bytes), spare = features::kMarksSpare.In(identity_.version)] {
+        return spare ? kFile.Write(disk, bytes) : WriteSmallFile(disk, kFile.folder, kFile.name, kFile.version, bytes);
       },
       life_.Bind([this, content = std::move(content)](const Result<>& saved) mutable {
         saving_ = false;

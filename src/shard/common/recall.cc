@@ -182,6 +182,10 @@ void RecallCheckpoint(Runtime& runtime, Peers& peers, const ClusterMap& map, Sha
 void MarkManifest(Checkpoint& checkpoint, Waiver waiver, bool site_closed) {
   Manifest manifest = ManifestOf(checkpoint);
   const bool keeps = waiver == Waiver::kSilence || waiver == Waiver::kUnaided;
+  std::vector<KeptVersions>& earlier = manifest.kept_earlier;
+  if (manifest.kept_upto != 0) earlier.push_back({manifest.kept_from, manifest.kept_upto});
+  if (earlier.size() > kMostCuts) earlier.erase(earlier.begin());
+  if (!keeps) earlier.clear();
   manifest.kept_from = keeps ? manifest.salvaged : 0;
   manifest.kept_upto = keeps ? manifest.version : 0;
   manifest.kept_log = keeps && !checkpoint.cuts.empty() ? checkpoint.cuts.back().kept.index : 0;
