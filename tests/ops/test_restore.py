@@ -86,6 +86,23 @@ def test_mistakes_and_damage_are_named_and_a_gateways_clients_are_told_to_wait()
             client.set("other", "v")  # The slot of "key" may still be barred.
 
 
+def test_a_promotion_with_no_admin_key_leaves_no_fence(tmp_path):
+    with small_cluster() as cluster, small_cluster("standby") as standby:
+        shutil.copy(standby.dir / "secret", tmp_path / "secret")
+        keyless = standby.reach(tmp_path / "secret")
+        cluster.run("archive", "start", "--to=history")
+        with subprocess.Popen([TERCET, "restore", "--dir=standby", "--from=history", "--follow"]) as follower:
+            try:
+                standby.wait_status(lambda status: status["restore"] and status["restore"]["following"] == 4)
+                assert "needs an admin key" in refusal("promote", "--take-over", *keyless)
+                load(cluster, ROWS)
+                cluster.run("demote")
+                assert "needs an admin key" in refusal("promote", *keyless)
+                cluster.run("promote")
+            finally:
+                follower.kill()
+
+
 def test_a_promotion_needs_a_demotion_or_a_take_over_and_leaves_one_site_that_takes_writes():
     with small_cluster() as cluster, small_cluster("standby") as standby:
         cluster.run("archive", "start", "--to=history")

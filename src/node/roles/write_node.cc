@@ -280,10 +280,14 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
     return shard >= map.shards.size() || OwnedElsewhere(map, shard, node_.peers.self().node) ? nullptr : &Of(shard);
   }
 
+  // Any other request is an order, and needs an admin key.
+  static bool OnlyLooks(const auto& /*request*/) { return false; }
+  static bool OnlyLooks(const restore::Inspect& request) { return request.ask == 0; }
+
   template <class... Requests>
   void ServeAtDesk() {
     const auto serve = [this](const Process& from, const auto& request, RestoreDesk::Done respond) {
-      const bool looks = std::is_same_v<decltype(request), const restore::Inspect&>;
+      const bool looks = OnlyLooks(request);
       if (const Result<> may = looks ? Result<>() : node_.peers.CheckAdmin(); !may) return respond(Fail(may.error()));
       OwnedShard* owned = Route(request.shard);
       owned != nullptr ? owned->restore_desk().Handle(from.node, request, std::move(respond))
