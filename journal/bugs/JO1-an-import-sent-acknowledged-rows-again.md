@@ -12,6 +12,6 @@
 
 **Cost.** The rows of one key go at one for each round trip. Other keys' rows go on meanwhile, within the window of 16,384. In one run on a busy machine, 20,000 rows of one key took 8.5 s in place of 0.21 s, and as many distinct ones 0.28 s.
 
-A row that got `-UNCERTAIN` is still sent again. It may have been applied, and a client may have changed its key as the shard came back. Stopping there would leave the operator the same choice.
+A row that got `-UNCERTAIN` is still sent again. It may have been applied, and a client may have changed its key as the shard came back. Stopping there would leave the operator the same choice, and no longer wait out a failover. `test_an_import_undoes_no_write_that_followed_an_uncertain_row` shows it.
 
 **Test.** `test_after_a_refusal_no_acknowledged_row_is_sent_again_and_each_key_keeps_its_order`.

@@ -14,7 +14,9 @@
 
 **Test.** `Archive.NoSecondLacksAKeyThatWasRenewed*`.
 
-**No test shows the rest yet.** The simulator paused the only write node for 1.3 s, from 0 to 2 ms after a `PERSIST` was sent, 100 ms before the deadline. In 100 tries on each of 20 seeds, the second after the deadline lacked no renewed key.
+**The rest is open.** `test_no_archived_second_lacks_a_key_that_was_renewed` shows it with an owner whose time falls back by 200 ms after it has begun the second. Refusing a write that finds a key live behind a begun second should end that, and has not been built.
+
+No pause has shown it. The simulator paused the only write node for 1.3 s, from 0 to 2 ms after a `PERSIST` was sent, 100 ms before the deadline. In 100 tries on each of 20 seeds, the second after the deadline lacked no renewed key.
 Perhaps that is because an owner that comes out of a silence begins no second until it has witnesses. A new owner whose clock is behind was not tried.
 
 **Seen to fail** at a999a71e in a build in which no live key is noted.
