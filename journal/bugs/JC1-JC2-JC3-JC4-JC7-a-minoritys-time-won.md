@@ -35,8 +35,8 @@ And in a tie, the side that had no silence could have stayed sure. But it can't 
 | Id | How it showed | Outcome |
 |---|---|---|
 | NL1 | All clocks stepped, and a node with a higher saved count restarted. It rejected the running time, and its count confirmed the step for all. | Fixed: a node that starts takes a running time, with that time's count. `OneHigherCount.*` shows it. |
-| NL2 | A node with a higher count missed a pause, and set the others back. | A time that its own wall clock contradicts replaces no other. Only the tester's script shows that. **Open** if both clocks missed the pause. |
-| NL3 | Those who had obeyed restarted before the others heard of it, and the time had to be confirmed again. | **Open.** It is the price of NL1's fix. |
+| NL2 | A node with a higher count missed a pause, and set the others back. | A time that its own wall clock contradicts replaces no other. The rest was [fixed later](NL2-NL3-a-missed-confirmation-was-undone.md). |
+| NL3 | Those who had obeyed restarted before the others heard of it, and the time had to be confirmed again. | The price of NL1's fix, and [fixed later](NL2-NL3-a-missed-confirmation-was-undone.md). |
 
 **Also found.** `WrongBootClocks.APauseOfTheOnlyOwner...` failed on 5 of 41 draws, before this change too. The woken node's first questions went into links that the others had closed, and the next poll came after the writes had stopped waiting.
 It now asks again at once, as `WrongBootClocks.AWokenOwner...` shows.

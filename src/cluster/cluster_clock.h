@@ -6,6 +6,8 @@
 #include <set>
 #include <vector>
 
+#include "cluster/clock_memory.h"
+#include "cluster/clock_poller.h"
 #include "cluster/clock_tally.h"
 #include "cluster/control_link.h"
 #include "cluster/machine_count.h"
@@ -13,34 +15,6 @@
 #include "runtime/schedule.h"
 
 namespace tercet {
-
-struct ClockReading {
-  UnixMs wall = 0;
-  // The node's ClusterClock, for a node that has just started. Zero if it has none.
-  UnixMs steady = 0;
-  UnixMs shown = 0;
-  bool agreed = false;
-  uint32_t machines = 0;  // The node's MachineCount.
-  UnixMs last_known = 0;  // The steady time that it last saved.
-  bool resumed = false;
-  bool provisional = false;
-  uint32_t confirmations = 0;
-  // How far its boot clock may have gained or lost, for all that it knows.
-  uint64_t may_lead_ms = 0;
-  uint64_t may_lag_ms = 0;
-};
-
-struct AskWallClock {
-  static constexpr std::string_view kName = "clock.ask";
-  using Reply = ClockReading;
-  // Release 0.4.0 serves keys by a time that goes on from before a stop, so it is given none.
-  bool doubts_resumed = true;
-};
-
-// An operator says that the machines' clocks are right.
-struct TrustWallClocks {
-  static constexpr std::string_view kName = "clock.trust";
-};
 
 // The time of day, as two bounds: deadlines pass by the earlier and are set by the later, so that a doubt about the
 // time can only make them last longer. It needs no controller.
@@ -62,6 +36,14 @@ struct TrustWallClocks {
 // drift. A step of the clocks is a doubt, which lasts until they are set right or an operator confirms them. After a
 // stop the steady time resumes from the saved one, and the stop counts once no machine can have kept running, unless it
 // is below zero or above kMostBelievedLeap.
+//
+// The invariants, which TimeSeeds and ConfirmationSeeds check:
+//  1. A deadline passes only once every time that may be right has reached it, and is set by the latest of them.
+//  2. A step of the wall clocks moves a running steady time only through a confirmation.
+//  3. A node's count of confirmations never falls, across restarts too, and it takes no time that has a lower one.
+//  4. A confirmation travels as a step, and lends its sender's time no weight. A node that missed it adds the step to
+//     its own time. Unless its wall clock agrees with the sum, that time is void.
+//  5. Only a running time that wall clocks agree with, or an operator, replaces a void time. No stop counts meanwhile.
 class ClusterClock {
  public:
   // Until features::kWallTime, no deadline is set further ahead than `longest_deadline`. `on_lead` gets how far this
@@ -101,7 +83,7 @@ class ClusterClock {
   void OnMapChanged();
 
   // For ClockCheck. Each listed machine but this one, with a node to ask.
-  const std::map<MachineId, NodeId>& other_machines() const { return machines_; }
+  const std::map<MachineId, NodeId>& other_machines() const { return poller_.machines(); }
   // The later time as of the boot clock's zero, which changes only when the time is moved.
   std::optional<Duration> latest_zero() const {
     return times_ ? std::optional(std::max(times_->steady, times_->shown)) : std::nullopt;
@@ -111,6 +93,13 @@ class ClusterClock {
 
  private:
   using Bounds = TimeBounds;
+  using Question = ClockPoller::Question;
+
+  static constexpr Duration kPollEvery = 1s;
+  static constexpr Duration kSeekEvery = 100ms;
+  static constexpr Duration kLongestRoundTrip = ClockPoller::kLongestRoundTrip;
+  static constexpr Duration kSplit = 10s;             // Clocks that differ by more are not just a little off.
+  static constexpr Duration kMostStray = kError / 4;  // Of a node's steady time from most others'.
 
   // Every time here is kept as the time of day at which it puts the zero of this machine's boot clock.
   struct Times {
@@ -132,84 +121,83 @@ class ClusterClock {
     Duration lead{};                // Of this machine's wall clock over that one's.
     uint32_t machines = 0;
     UnixMs last_known = 0;
-    bool asking = false;
     bool tried = false;
   };
 
   // Whose majority decides: that of all machines, or of those that are up, as heard since `ordered_at_`.
   enum class Voters : uint8_t { kAll, kAskedAnew };
 
-  void OnTrust();
+  // Gathering votes.
+  ClockReading Answer(const AskWallClock& ask) const;
   void Poll();
   void ListMachines();
-  std::vector<MachineId> Contacts();
-  void Seek();
-  void AskInTurn();
-  void Ask(MachineId machine);
-  void AskUnheardNodes();
-  void OnAnswer(const Process& from, const Result<ClockReading>& reading, Instant asked, Duration own_wall);
-  void Hear(MachineId machine, const ClockReading& reading, Instant asked, Duration own_wall);
-  void Learn(Times theirs, Duration their_wall, Duration own_wall);
-  bool Weigh(const Times& theirs, Duration their_wall);
+  void OnAnswer(const Question& question, const Result<ClockReading>& reading);
+  void Hear(const Question& question, const ClockReading& reading);
+  bool Differs(const Times& theirs) const;
+  bool Outranks(const Times& theirs) const;
   Duration Lead() const;
   bool BelievesList() const;
-  bool MayHaveStoodStill() const;
-  bool HasMissedPause(const Times& theirs) const;
-  static Bounds SteadyRange(const Vote& vote);
-  size_t MachinesUp() const;
-  void YieldToMost();
-  void ForgetTime();
   std::optional<Bounds> Count(Voters voters = Voters::kAll) const;
-  void Begin(Voters voters = Voters::kAll);
-  void Steer();
-  void Settle();
-  void Believe();
-  void Remember();
-  Duration Silence() const;
-  Duration BootClockLeap() const;
-  Duration Unwitnessed() const;
-  Duration MayLead() const;
-  void WarnOfOwnClock();
-  Duration OwnWall() const;
+  Duration OwnWall() const { return WallClockAtBoot(runtime_); }
   UnixMs ToNow(Duration time) const;
   bool guards_expiry() const;
   bool settled() const { return agreed() && !times_->resumed; }
-  bool Outranks(const Times& theirs) const;
-  bool Differs(const Times& theirs) const;
-  void CountConfirmations(uint32_t count);
+
+  // cluster_clock_bounds.cc
+  Duration MayLead() const;
+  Duration Silence() const;
+  Duration Unwitnessed() const;
+  Duration BootClockLeap() const;
+  bool MayHaveStoodStill() const;
   // The clocks are behind the saved time, so nothing bounds the length of the stop.
   bool unbounded() const { return times_->resumed && Doubt() < 0s; }
+
+  // cluster_clock_start.cc
+  void ForgetTime();
+  void Seek();
+  void Learn(Times theirs, Duration their_wall, Duration own_wall);
+  bool Weigh(const Times& theirs, Duration their_wall);
+  void Begin(Voters voters = Voters::kAll);
+  void Settle();
+  void Believe();
+
+  // cluster_clock_steer.cc
+  bool HasMissedPause(const Times& theirs) const;
+  static Bounds SteadyRange(const Vote& vote);
+  void YieldToMost();
+  void Steer();
+  void WarnOfOwnClock();
+
+  // cluster_clock_confirm.cc
+  void OnTrust();
+  bool LacksConfirmation(const ClockReading& reading) const;
+  bool HasVoidTime(const ClockReading& reading) const;
+  void CatchUpWith(const ClockReading& reading, const Times& theirs);
+  bool MayReplaceVoidTime(const Times& theirs) const;
 
   Runtime& runtime_;
   Peers& peers_;
   const ControlLink& control_;
   const ClusterMap& map_;
   const Duration longest_deadline_;
-  Function<std::vector<NodeId>()> neighbours_;
   Callback<Duration> on_lead_;
 
-  std::map<MachineId, NodeId> machines_;  // The other listed ones, each with a node to ask.
-  size_t others_up_ = 0;
+  ClockPoller poller_;
   MachineCount machine_count_;
-  SavedNumber last_known_;
-  SavedNumber saved_confirmations_;
-  uint32_t confirmations_;  // How often an operator has moved the time. A time with more replaces one with fewer.
+  ClockMemory memory_;
   Instant polled_at_;
   Duration unwitnessed_{};  // As of that poll.
   Instant woke_at_;
   Duration own_wall_at_poll_;
   Duration own_wall_compared_;  // When it last compared its time with another machine's.
   std::map<MachineId, Vote> votes_;
-  // Since `waiting_since_`. A machine's other nodes may have kept running, though the one that votes has not.
-  std::set<NodeId> heard_nodes_;
-  std::vector<MachineId> contacts_;  // Asked again and again until the time is settled.
+  std::set<NodeId> heard_nodes_;  // Since `waiting_since_`.
   std::optional<Instant> seeking_since_;
   std::unique_ptr<Ticker> seeker_;
-  MachineId asked_last_{};
-  double asks_due_ = 0;
   bool asks_more_ = false;
 
   std::optional<Times> times_;
+  bool voided_ = false;    // As in ClockReading.
   Instant waiting_since_;  // For the other machines, since it last had no time.
   std::optional<Bounds> last_count_;
   Duration next_steady_{};  // The nearest to the steady time that the shown one has been since `watched_since_`.

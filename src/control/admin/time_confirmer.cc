@@ -31,11 +31,13 @@ bool TimeConfirmer::ClocksAreBelieved(const Outlook& outlook) {
   };
   size_t ahead = 0;
   size_t behind = 0;
+  size_t unsaved = 0;
   for (const auto& [machine, reading] : readings->by_machine) {
     ahead += leads(reading.wall, reading.steady) ? 1 : 0;
     behind += leads(reading.steady, reading.wall) ? 1 : 0;
+    unsaved += reading.confirmation_unsaved ? 1 : 0;
   }
-  return 2 * std::max(ahead, behind) <= readings->by_machine.size();
+  return 2 * std::max({ahead, behind, unsaved}) <= readings->by_machine.size();
 }
 
 Result<AdminReply> TimeConfirmer::Handle(const ConfirmTime& /*request*/) {

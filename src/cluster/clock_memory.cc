@@ -1,0 +1,39 @@
+#include "cluster/clock_memory.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tercet {
+
+// A count without its step is half a record, and the other nodes will have the whole.
+ClockMemory::ClockMemory(Runtime& runtime)
+    : saved_time_(runtime, "time"),
+      saved_step_(runtime, "time-step"),
+      saved_confirmations_(runtime, "time-confirmations"),
+      last_known_(saved_time_.saved()),
+      step_(static_cast<int64_t>(saved_step_.saved()) * 1ms),
+      confirmations_(step_ == 0s ? 0 : static_cast<uint32_t>(saved_confirmations_.saved())) {}
+
+void ClockMemory::NoteConfirmation(uint32_t count, Duration step, UnixMs time_since) {
+  TERCET_CHECK(count > confirmations_);
+  confirmations_ = count;
+  step_ = step;
+  last_known_ = time_since;
+  Save();
+}
+
+void ClockMemory::NoteTime(UnixMs steady) {
+  if (std::max(steady, last_known_) - std::min(steady, last_known_) >= UnixMs{kSaveEvery / 1ms}) last_known_ = steady;
+  Save();
+}
+
+// The count goes last, so that a crash never pairs it with an earlier step.
+void ClockMemory::Save() {
+  const auto step = static_cast<uint64_t>(step_ / 1ms);
+  saved_time_.Save(last_known_);
+  saved_step_.Save(step);
+  if (saved_step_.saved() == step && saved_time_.saved() == last_known_) saved_confirmations_.Save(confirmations_);
+}
+
+}  // namespace tercet

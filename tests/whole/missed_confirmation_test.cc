@@ -1,0 +1,188 @@
+// A `confirm-time` that some machines miss, against the invariants in cluster/cluster_clock.h.
+
+#include "cluster/cluster_clock.h"
+#include "peer/command_options.h"
+#include "whole/harness/moved_clocks.h"
+
+namespace tercet::whole {
+namespace {
+
+using NodeNames = std::vector<std::string>;
+
+class MissedConfirmation : public MovedClocks {
+ protected:
+  MissedConfirmation() : MovedClocks({.shards = 1, .writes = 1, .merges = 4}) {}
+
+  // The cluster has gone by wrong clocks. After a stop, the confirmers can't know by how much.
+  void CorrectWithoutTheAbsent(Duration error, bool after_a_stop) {
+    SetAndConfirmClocks(cluster, error);
+    world.RunFor(6s);
+    if (!after_a_stop) SetClocksRight();
+    for (const std::string& node : absent) CutFromCluster(node);
+    world.RunFor(kUntilClocksAreRead);
+    if (after_a_stop) {
+      SetClocksRight();
+      Reboot(Confirmers(), 8s);
+      world.RunFor(10s);
+    }
+    ConfirmTime(cluster);
+    ASSERT_EQ(Say("SET k v EX 3600"), "OK");
+  }
+
+  void SetClocksRight() {
+    SetClocks(cluster.Nodes(), 0s);
+    world.RunFor(kUntilClocksAreRead);
+  }
+
+  NodeNames Confirmers() {
+    NodeNames nodes = cluster.Nodes();
+    std::erase_if(nodes, [this](const std::string& node) { return Contains(absent, node); });
+    return nodes;
+  }
+
+  void Reboot(const NodeNames& nodes, Duration stop, bool heal = false) {
+    for (const std::string& node : nodes) cluster.host(node).CutPower();
+    if (heal) world.HealAll();
+    world.RunFor(stop);
+    for (const std::string& node : nodes) Start(node);
+  }
+
+  // It is the first that the absent machines hear.
+  void HealAsAConfirmerMissesAPause(Duration pause) {
+    sleeper_ = "backup-2";
+    world.HealAll();
+    for (const std::string& confirmer : Confirmers()) {
+      if (confirmer == sleeper_) continue;
+      Cut(confirmer, sleeper_);
+      for (const std::string& node : absent) Cut(confirmer, node);
+    }
+    Move(sleeper_, -pause);
+    Watch(4s);
+    world.HealAll();
+  }
+
+  void Watch(Duration length) {
+    for (const Instant end = world.Now() + length; world.Now() < end && !HasFailure(); world.RunFor(200ms)) {
+      for (const std::string& node : cluster.Nodes()) CheckClockOf(node);
+    }
+  }
+
+  void ExpectAllIsWell() {
+    sleeper_.clear();
+    Watch(kUntilClocksAreRead);
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    ExpectValue("k", "v");
+    EXPECT_THAT(Troubles(), testing::Not(testing::HasSubstr("time-in-doubt")));
+    for (const std::string& node : cluster.Nodes()) EXPECT_TRUE(CheckClockOf(node)) << node;
+  }
+
+  NodeNames absent{"merge-1", "merge-2", "merge-3", "merge-4"};
+
+ private:
+  // Returns whether the node has a time that has been through both confirmations.
+  bool CheckClockOf(const std::string& node) {
+    const NodeId id = peers_.Alias(cluster.AddressOf(node));
+    const auto reading = cluster.Await<ClockReading>([&](auto done) { peers_.Call(id, AskWallClock{}, 100ms, done); });
+    if (!reading) return false;
+    EXPECT_GE(reading->confirmations, std::exchange(counts_[node], reading->confirmations)) << node;
+    if (reading->confirmations < 2 || !reading->agreed || reading->resumed || node == sleeper_) return false;
+    const Duration error = static_cast<int64_t>(reading->steady) * 1ms - world.TrueTime();
+    EXPECT_LE(std::chrono::abs(error), ClusterClock::kError) << node << " is off by " << error / 1ms << " ms";
+    return true;
+  }
+
+  Runtime& runtime_ = world.AddHost("watcher").Boot();
+  Peers peers_{runtime_, OptionsOfCommand(runtime_, kSecret)};
+  std::map<std::string, uint32_t> counts_;
+  std::string sleeper_;
+};
+
+TEST_F(MissedConfirmation, OutlastsARestartOfAllWhoObeyedIt) {
+  CorrectWithoutTheAbsent(2h, false);
+  Reboot(Confirmers(), 20s, true);
+  Watch(10s);
+  ExpectAllIsWell();
+}
+
+TEST_F(MissedConfirmation, IsSavedBeforeTheCommandEnds) {
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).drive().faults().delay = 700ms;
+  SetAndConfirmClocks(cluster, 2h);
+  EXPECT_TRUE(std::ranges::any_of(cluster.Nodes(), [this](const std::string& node) {
+    cluster.host(node).CutPower();
+    return SavedNumber(cluster.host(node).Boot(), "time-confirmations").saved() == 1;
+  }));
+}
+
+TEST_F(MissedConfirmation, LeavesADoubtIfOnlyWrongClocksHaveKeptRunning) {
+  CorrectWithoutTheAbsent(2h, true);
+  SetClocks(absent, 2h);
+  Reboot(Confirmers(), 20s, true);
+  Watch(20s);
+  EXPECT_THAT(Say("GET k"), testing::HasSubstr("CLUSTERDOWN"));
+  EXPECT_THAT(Troubles(), testing::HasSubstr("time-in-doubt"));
+  SetAndConfirmClocks(cluster, 0s);
+  ExpectAllIsWell();
+}
+
+TEST_F(MissedConfirmation, ConfirmsNoLaterStep) {
+  CorrectWithoutTheAbsent(-1min, false);
+  SetClocks(cluster.Nodes(), 2h);
+  Reboot(Confirmers(), 1s, true);
+  Watch(20s);
+  EXPECT_NE(Say("GET k"), "nil");
+  SetAndConfirmClocks(cluster, 0s);
+  ExpectAllIsWell();
+}
+
+TEST_F(MissedConfirmation, SpreadsNoPauseThatAConfirmerMissed) {
+  CorrectWithoutTheAbsent(2h, false);
+  HealAsAConfirmerMissesAPause(40s);
+  Watch(10s);
+  ExpectAllIsWell();
+}
+
+TEST_F(MissedConfirmation, AfterAStopSpreadsNoPauseThatAConfirmerMissed) {
+  CorrectWithoutTheAbsent(2h, true);
+  HealAsAConfirmerMissesAPause(40s);
+  Watch(10s);
+  ExpectAllIsWell();
+}
+
+class ConfirmationSeeds : public testing::WithParamInterface<uint64_t>, public MissedConfirmation {};
+
+TEST_P(ConfirmationSeeds, NoCountFallsAndEveryConfirmedTimeIsRight) {
+  sim::Random random(GetParam());
+  const auto draw_error = [&] { return static_cast<int>(random.Between(60, 20'000)) * random.OneOf({-1s, 1s}); };
+  const auto draw_nodes = [&] {
+    return random.OneOf<NodeNames>({{}, absent, Confirmers(), cluster.Nodes(), {random.Pick(absent)}});
+  };
+  absent.resize(random.Between(1, absent.size()));
+  const Duration error = draw_error();
+  CorrectWithoutTheAbsent(error, random.OneIn(2));
+  Watch(1s);
+
+  if (random.OneIn(3)) {
+    HealAsAConfirmerMissesAPause(static_cast<int>(random.Between(4, 50)) * 1s);
+  } else {
+    // A step back to the very time that the absent have kept looks like a pause that the confirmers missed.
+    random.OneIn(2) ? SetClocks(absent, error) : SetClocks(draw_nodes(), draw_error());
+    Watch(random.OneOf<Duration>({0s, 3s}));
+    Reboot(random.OneOf<NodeNames>({{}, {"write-1"}, Confirmers(), Confirmers()}), random.OneOf({1s, 20s}), true);
+  }
+  Watch(8s);
+  const NodeNames nodes = cluster.Nodes();
+  sim::Host& paused = cluster.host(random.Pick(nodes));
+  paused.Pause(true);
+  Watch(random.OneOf({1s, 4s}));
+  paused.Pause(false);
+  Reboot({random.Pick(nodes)}, 1s);
+  Watch(8s);
+
+  SetAndConfirmClocks(cluster, 0s);
+  ExpectAllIsWell();
+}
+
+INSTANTIATE_TEST_SUITE_P(Random, ConfirmationSeeds, testing::Range<uint64_t>(1, 25));
+
+}  // namespace
+}  // namespace tercet::whole
