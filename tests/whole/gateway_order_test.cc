@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "resp/protocol/bounds.h"
 #include "whole/harness/gateway_script.h"
 
 namespace tercet::whole {
@@ -111,6 +112,30 @@ TEST_F(GatewayOrder, ADelayedBatchIsFencedBeforeItsClientIsHandedToANewGateway) 
   world.RunFor(1s);
   EXPECT_EQ(app.Call({"GET", "k"}), "last");
   EXPECT_EQ(gateway.thread().connections(), 1);
+}
+
+TEST_F(GatewayOrder, ATransactionWaitsForANodesMemoryAndNoWritePassesIt) {
+  constexpr int kSteps = 4000;
+  constexpr size_t kLeftByEach = 4 * kKiB;
+  ASSERT_EQ(app.Call({"GET", "k"}), "(nil)");
+  // The beginnings of large commands leave room for the transaction's text, but not for its steps.
+  std::list<PlainClient> hoarders;
+  while (hoarders.size() < resp::kNodeRequestBytes / kMaxValueBytes) {
+    hoarders.emplace_back(cluster, gateway.runtime(), cluster.AddressOf(cluster.OwnerOf("k")))
+        .stream()
+        .Write("*2\r\n$4\r\nECHO\r\n$" + std::to_string(kMaxValueBytes - kLeftByEach) + "\r\n");
+  }
+  world.RunFor(100ms);
+  app.Send({"MULTI"});
+  for (int i = 0; i < kSteps; ++i) app.Send({"INCR", "k"});
+  app.Send({"EXEC"});
+  app.Send({"INCR", "k"});
+  world.RunFor(500ms);
+  EXPECT_GT(world.counter("resp.link.request_turned_back"), 0);
+  hoarders.clear();
+  for (int i = 0; i <= kSteps; ++i) ASSERT_EQ(app.Next(), i == 0 ? "OK" : "QUEUED");
+  EXPECT_THAT(app.Next().substr(0, 80), StartsWith("[:1, :2, "));
+  EXPECT_EQ(app.Next(), Number(kSteps + 1));
 }
 
 TEST_F(GatewayOrder, AScanAcrossShardsWaitsUntilAnUncertainWriteIsSettled) {

@@ -1,5 +1,6 @@
 #include "resp/connection/dispatcher.h"
 
+#include <array>
 #include <utility>
 
 #include "base/slot.h"
@@ -70,6 +71,12 @@ void Dispatcher::Drop(Args args) {
   Skip(args);
   asking_ = false;
   ++context_.commands_received;
+}
+
+bool Dispatcher::EndsForLackOfRoom() {
+  if (!std::exchange(lacked_room_, false)) return false;
+  Skip(std::array<std::string_view, 1>{"discard"});
+  return true;
 }
 
 std::optional<Slot> Dispatcher::SlotToRun(Args args) const {
@@ -185,7 +192,8 @@ std::optional<std::string> Dispatcher::Enqueue(const Command& command, Args args
   }
   queued_.Clear();
   if (transaction.step_bytes() > kMaxRequestBytes) return std::string(kTransactionTooLarge);
-  if (!context_.RequestFits(transaction.bytes())) return std::string(kRequestsFull);
+  lacked_room_ = !context_.RequestFits(transaction.bytes());
+  if (lacked_room_) return std::string(kRequestsFull);
   queued_.Set(context_.request_bytes, transaction.bytes());
   return std::nullopt;
 }

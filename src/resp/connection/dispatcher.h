@@ -28,6 +28,8 @@ class Dispatcher final : public Intake {
   [[nodiscard]] bool Dispatch(Args args);
   // Takes note of a command that the caller refuses. `args` may be empty.
   void Drop(Args args);
+  // Ends the transaction without a reply, if there was no room to queue its latest command. Returns whether it did.
+  bool EndsForLackOfRoom();
 
   // The slot of a command that would be run on keys at once, and not be queued.
   std::optional<Slot> SlotToRun(Args args) const;
@@ -65,6 +67,7 @@ class Dispatcher final : public Intake {
   Charge queued_;
   TimeOfDay now_;
   RedirectedWrites redirected_;
+  bool lacked_room_ = false;
   bool asking_ = false;  // ASKING came before this command or transaction.
 };
 

@@ -156,9 +156,18 @@ void Guest::Start(const Header& header, std::optional<std::string_view> body) {
     if (fate.kind == Fate::Kind::kNotApplied) flags = kNeverApplied;
     body->remove_suffix(sizeof(FirstSent));
   }
-  if (!body) {
+  const auto turn_back = [&](const char* why) {
     context_.runtime.Count("resp.link.request_turned_back");
-    pipeline_.AddRefusal(header.slot, writes, {Code::kOverloaded, "too many requests are waiting at a node"});
+    pipeline_.AddRefusal(header.slot, writes, {Code::kOverloaded, why});
+  };
+  bool lacks_room = false;
+  const auto dispatch = [&](Args args, std::string_view) {
+    const bool taken = dispatcher_.Dispatch(args);
+    lacks_room = dispatcher_.EndsForLackOfRoom();
+    return taken && !lacks_room;
+  };
+  if (!body) {
+    turn_back("too many requests are waiting at a node");
   } else if (const std::optional<Error> obstacle = Obstacle(header)) {
     pipeline_.AddRefusal(header.slot, writes, *obstacle);
   } else if (fate.kind != Fate::Kind::kNotApplied) {
@@ -167,9 +176,9 @@ void Guest::Start(const Header& header, std::optional<std::string_view> body) {
     auto probe = std::make_shared<ProbeJob>(client_.protocol);
     probe->slot = header.slot;
     pipeline_.Add(std::move(probe));
-  } else if (!ForEachCommand(*body, context_.words,
-                             [this](Args args, std::string_view) { return dispatcher_.Dispatch(args); })) {
-    dispatcher_.Refuse("ERR the gateway sent a malformed request");
+  } else if (!ForEachCommand(*body, context_.words, dispatch)) {
+    lacks_room ? turn_back("a node's memory for requests is full")
+               : dispatcher_.Refuse("ERR the gateway sent a malformed request");
   }
   const bool logged = writes && pipeline_.NewestIsWrite();
   // With no receipt, it is run again if its reply is lost. So the lane's later writes wait until that is heard.
