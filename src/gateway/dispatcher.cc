@@ -167,8 +167,9 @@ inline void Dispatcher::Judge(const Command& command, Args args) {
   }
 }
 
-void Dispatcher::TurnAway(Slot slot) {
-  if (verdict_ == Gate::Verdict::kMayContinue) trail_.Warn(false);
+void Dispatcher::TurnAway(Slot slot, Sort sort) {
+  const bool crash = verdict_ == Gate::Verdict::kAfterCrash;
+  if (verdict_ == Gate::Verdict::kMayContinue || (crash && sort == Sort::kTransaction)) trail_.Warn(false);
   if (verdict_ == Gate::Verdict::kAbort) {
     trail_.Warn(true);
     trail_.OnWrite(false);
@@ -176,7 +177,6 @@ void Dispatcher::TurnAway(Slot slot) {
     reply.NullArray();
     return Send(std::move(reply));
   }
-  const bool crash = verdict_ == Gate::Verdict::kAfterCrash;
   context_.runtime.Count(crash ? "gateway.write_refused_after_crash" : "gateway.repeat_refused");
   if (verdict_ != Gate::Verdict::kDeserted) trail_.OnFenced(slot, guarded_);
   SendError(Gate::ErrorOf(verdict_));
@@ -203,7 +203,7 @@ uint8_t Dispatcher::Flags(bool writes, Protocol protocol) const {
 
 void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
   ++(writes ? context_.writes : context_.reads);
-  if (writes && verdict_ != Gate::Verdict::kRun) return TurnAway(slot);
+  if (writes && verdict_ != Gate::Verdict::kRun) return TurnAway(slot, sort);
   if (writes) trail_.OnWrite(guarded_);
   if (const Bytes* error = writes && !bars_.empty() ? bars_.Refuse(slot, orders_.taken() + 1, context_.now) : nullptr) {
     context_.runtime.Count("gateway.write_barred");

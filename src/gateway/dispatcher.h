@@ -100,7 +100,7 @@ class Dispatcher final : public resp::Intake, Caller {
   Unfinished Begun() const;
   // Sets `guarded_` and `verdict_`, if the command would submit a write.
   void Judge(const resp::Command& command, resp::Args args);
-  void TurnAway(Slot slot);
+  void TurnAway(Slot slot, Order::Sort sort);
   uint8_t Flags(bool writes, resp::Protocol protocol) const;
   void Submit(Bytes text, Slot slot, Order::Sort sort, bool writes);
   // Asks for something that spans slots, once no write that got -UNCERTAIN can land behind it.

@@ -61,7 +61,7 @@ bool Gate::AwaitsHangUps() {
     if (context_.shared.has_siblings) awaits_sibling_until_ = context_.now + kSiblingIsDoubtedAfter;
     question_ = 0;
     out_of_patience_ = false;
-    after_crash_ = FollowsCrash({.guarded = true, .transaction = true});
+    after_crash_ = MeetCrash({.guarded = true, .transaction = true}) != Verdict::kRun;
   } else if (hang_up_ != 0 && !lookout.WatchesUpTo(hang_up_)) {
     hang_up_ = 0;
   }
@@ -74,7 +74,8 @@ Verdict Gate::Decide(const Write& write) {
   if (trail_.deserted()) return Verdict::kDeserted;
   // The rest of a transaction is the first that its new connection writes.
   if (AwaitsHangUps() && (write.guarded || !trail_.has_written())) return Verdict::kWait;
-  if (after_crash_ && FollowsCrash(write)) return Verdict::kAfterCrash;
+  const Verdict of_crash = after_crash_ ? MeetCrash(write) : Verdict::kRun;
+  if (of_crash == Verdict::kAfterCrash) return of_crash;
   const Instant now = fences_.TimeAt(context_.now);
   // A fence is raised before its doubt is withdrawn, so one of the two is seen.
   for (;;) {
@@ -83,7 +84,7 @@ Verdict Gate::Decide(const Write& write) {
       for (const Fences::Fence& fence : fences_.all()) near_.push_back(&fence);
     }
     std::erase_if(near_, [this, now](const Fences::Fence* fence) { return !Matters(*fence, now); });
-    Verdict worst = Verdict::kRun;
+    Verdict worst = of_crash;
     for (const Fences::Fence* fence : near_) {
       const Verdict verdict = Meet(*fence, write);
       if (verdict <= worst) continue;
@@ -104,12 +105,15 @@ bool Gate::CoversConnection(Instant raised, Instant until, Instant now) const {
   return opened >= raised - Fences::kLongestWait && opened < until && now < until + Fences::kLongestThought;
 }
 
-bool Gate::FollowsCrash(const Write& write) const {
+// A crash may have taken any watch of any sender.
+Verdict Gate::MeetCrash(const Write& write) const {
   const Instant until = context_.shared.fences->refuse_writes_until.load(std::memory_order_relaxed);
-  return context_.shared.RefusesWrites(context_.now) ||
-         (write.guarded && CoversCall(until - Fences::kLength, until, context_.now)) ||
-         (write.transaction && write.watched_keys == 0 && !trail_.has_written() &&
-          CoversConnection({}, until, context_.now));
+  if (context_.shared.RefusesWrites(context_.now) ||
+      (write.guarded && CoversCall(until - Fences::kLength, until, context_.now))) {
+    return Verdict::kAfterCrash;
+  }
+  if (!write.transaction || trail_.warned() || !CoversConnection({}, until, context_.now)) return Verdict::kRun;
+  return write.watched_keys == 0 ? Verdict::kAfterCrash : Verdict::kAbort;
 }
 
 bool Gate::Matters(const Fences::Fence& fence, Instant now) const {

@@ -47,7 +47,7 @@ class Gate {
  private:
   Verdict Decide(const Write& write);
   bool AwaitsHangUps();
-  bool FollowsCrash(const Write& write) const;
+  Verdict MeetCrash(const Write& write) const;
   bool Matters(const Fences::Fence& fence, Instant now) const;
   Verdict Meet(const Fences::Fence& fence, const Write& write);
   // Whether a fence that stood between these times holds for the present call, or for the connection.

@@ -345,6 +345,25 @@ TEST_F(GatewayLosesAConnection, ARestartDoesNotForgetThatACrashMayHaveTakenItsWa
   EXPECT_THAT(Transact(app), StartsWith("-UNCERTAIN"));
 }
 
+TEST_F(GatewayLosesAConnection, AfterACrashOnlyAFailedTransactionTellsThatAWatchIsLost) {
+  gateway.shared().fences->refuse_writes_until = gateway.runtime().Now() + 10s;
+  PlainClient partial(cluster, gateway);
+  PlainClient told(cluster, gateway);
+  ASSERT_THAT(app.Call({"INCR", "heartbeat"}), StartsWith("-UNCERTAIN"));
+  ASSERT_THAT(Transact(told), StartsWith("-UNCERTAIN"));
+  world.RunFor(20s);
+  ASSERT_EQ(app.Call({"INCR", "heartbeat"}), ":1");
+  EXPECT_THAT(Transact(app), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(Transact(app), "[OK]");
+  for (const char* reply : {"(nil)", "[OK]"}) {
+    ASSERT_EQ(partial.Call({"WATCH", "{k}b"}), "OK");
+    EXPECT_EQ(Transact(partial), reply);
+  }
+  EXPECT_EQ(Transact(told), "[OK]");
+  PlainClient late(cluster, gateway);
+  EXPECT_EQ(Transact(late), "[OK]");
+}
+
 TEST_F(GatewayLosesAConnection, TheRestOfItsTransactionDoesNotRunAlone) {
   Lose({{"MULTI"}, {"DECRBY", "{k}from", "5"}});
   PlainClient next(cluster, gateway);
