@@ -18,6 +18,7 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | W42 | [redis-py's cluster client sends a transaction again without its watch](W42-redis-py-resends-a-transaction-unwatched.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | V9, V10 | [A third slow node keeps its duties, and a frozen one is found late](V9-V10-the-price-of-calm-under-overload.md) |
+| GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
 
 ## Fixed in part
 
@@ -75,13 +76,16 @@ The case that first showed each of these no longer does, or only a part of it. I
 | V5 | [Writes passed refusals (also V6, SU4, SU5 and HI3)](V5-writes-passed-refusals.md) |
 | UC5, UC9 | [Deadlines beside a page refused it, and expiry stretched a scan past its limit](UC5-UC9-scans-beside-deadlines.md) |
 | memory-limit | [Huge requests took a node past a small container's limit](memory-limit-huge-requests-passed-a-small-container.md) |
-| JC5 | [A plain salvage said that shards go on, and then waited for a hung disk](JC5-a-plain-salvage-waited-for-a-hung-disk.md) |
-| JL10 | [A repeat outran the fence of another process](JL10-a-repeat-outran-another-processs-fence.md) |
-| JL4, JL5 | [A frozen process of a gateway let repeats run at the next](JL4-JL5-a-frozen-process-let-repeats-run.md) |
-| JL6, JL7, JL13 | [The table of fences forgot too much, and too little](JL6-JL7-JL13-the-table-of-fences.md) |
 | JO5 | [A key that was renewed at its deadline expired in the archive](JO5-a-renewed-key-expired-in-the-archive.md) |
 | LD3 | [A disk with no byte free left the marks and the saved time stale](LD3-a-full-disk-left-the-marks-stale.md) |
 | V13 | [Keys expired late once fast clocks were put right](V13-keys-expired-late-after-fast-clocks.md) |
+| H5 | [A leader that was cut from some nodes kept its lease](H5-a-cut-off-leader-keeps-its-lease.md) |
+| H15 | [A merge node that could take no file kept its shards for ever](H15-a-merge-node-that-could-take-no-file.md) |
+| H25, X1 | [A scan never got past many remembered deletions](H25-X1-scans-behind-remembered-deletions.md) |
+| OV1 | [The door refuses bulk loads, and backlogs that a gateway should wait out](OV1-the-door-refuses-bulk-loads-and-short-backlogs.md) |
+| RB1 | [A rebuild flooded thin links and never finished](RB1-a-rebuild-flooded-thin-links.md) |
+| tiny-disks | [Many shards on a tiny disk served no reads after a power cut](tiny-disks-the-reserve-was-too-small-for-the-seals.md) |
+| JO1 | [An import sent acknowledged rows again](JO1-an-import-sent-acknowledged-rows-again.md) |
 
 ## With no page of their own
 
@@ -162,7 +166,6 @@ Many of these pages end with a narrower case that is left.
 | H1 | [Abandoned epoch proposals piled up until the cluster collapsed](H1-abandoned-proposals-piled-up.md) |
 | H3 | [One start on unmounted folders blocked shards for good](H3-a-start-on-unmounted-folders.md) |
 | H4 | [A planned move stopped its shard when the leader died](H4-a-planned-move-and-a-dead-leader.md) |
-| H5 | [A leader that was cut from some nodes kept its lease](H5-a-cut-off-leader-keeps-its-lease.md) |
 | H6 | [With a dead name server, no broken link came back](H6-a-dead-name-server.md) |
 | H7 | [An etcd that took 1.2 s stopped the control plane](H7-a-slow-etcd.md) |
 | H8 | [An unread stderr froze the process](H8-an-unread-stderr.md) |
@@ -171,7 +174,6 @@ Many of these pages end with a narrower case that is left.
 | H12 | [Memory grows without bound behind a hung disk](H12-memory-grows-behind-a-hung-disk.md) |
 | H13 | [Replacing all of a shard's holders stopped its writes and its reads](H13-draining-holders-left-too-early.md) |
 | H14 | [A merge disk that debt had filled was never freed by deleting keys](H14-deleting-never-frees-a-full-merge-disk.md) |
-| H15 | [A merge node that could take no file kept its shards for ever](H15-a-merge-node-that-could-take-no-file.md) |
 | H16 | [A passing read error marked a sound file damaged for good](H16-a-passing-error-condemned-a-file.md) |
 | H17 | [A read at a backup whose disk hangs is never answered](H17-a-read-on-a-hung-disk-is-never-answered.md) |
 | H18 | [A salvage could not free a shard whose table was cut short on every holder](H18-a-salvage-could-not-free-a-short-table.md) |
@@ -180,7 +182,6 @@ Many of these pages end with a narrower case that is left.
 | H21 | [An idle shard kept the space of deleted large values](H21-deleted-large-values-keep-their-space.md) |
 | H22 | [Large values passed `merge_bytes_per_second`](H22-large-values-pass-the-merge-cap.md) |
 | H24 | [A deep file that could not be opened was never repaired](H24-a-file-that-could-not-be-opened.md) |
-| H25, X1 | [A scan never got past many remembered deletions](H25-X1-scans-behind-remembered-deletions.md) |
 | H26 | [A node with no byte free could not start](H26-a-node-with-no-byte-free-cannot-start.md) |
 | H27 | [A write node that its own debt had filled could not hand over](H27-a-write-node-filled-by-its-own-debt.md) |
 | H28 | [With two members to a log, an old etcd and one lost machine can need an accepted loss](H28-an-old-etcd-and-a-lost-machine.md) |
@@ -258,7 +259,6 @@ Many of these pages end with a narrower case that is left.
 | O60 | [A former holder that returned deleted the only copy of the files that its shard was stuck on](O60-a-former-holder-deleted-the-last-copy.md) |
 | O61 | [A short silence of etcd cost the leader its assurance](O61-a-silent-etcd-cost-the-leader-its-assurance.md) |
 | O62 | [`tercet verify` never ended while another holder's disk was full or hung](O62-verify-never-ended-beside-a-full-disk.md) |
-| OV1 | [The door refuses bulk loads, and backlogs that a gateway should wait out](OV1-the-door-refuses-bulk-loads-and-short-backlogs.md) |
 | OV2 | [A write behind WATCH passes one that a gateway's door refused](OV2-a-write-behind-a-watch-passes-a-refusal.md) |
 | PU1 | [A purge of a standby never ended](PU1-a-purge-of-a-standby-never-ended.md) |
 | Q1 | [A salvage of lost files said that no shard was stuck, and did nothing](Q1-a-salvage-of-lost-files-did-nothing.md) |
@@ -307,7 +307,6 @@ Many of these pages end with a narrower case that is left.
 | R82 | [A test of scans under writes had been loosened, and others had a new set-up](R82-a-test-of-holds-had-been-loosened.md) |
 | R85 | [Tests skipped themselves, and the run still passed](R85-tests-skipped-themselves.md) |
 | R86 | [A node that was removed in a cluster's first minute came back by name](R86-a-removed-founder-came-back.md) |
-| RB1 | [A rebuild flooded thin links and never finished](RB1-a-rebuild-flooded-thin-links.md) |
 | RB2 | [A full disk tried only the reclaim that it had no room for](RB2-a-full-disk-tried-only-the-largest-reclaim.md) |
 | RB3 | [A write that came before the node's first map entered the wrong shard](RB3-a-write-entered-the-wrong-shard.md) |
 | RC1 | [A write with no receipt ran after a later one](RC1-a-write-with-no-receipt-ran-after-a-later-one.md) |
@@ -512,7 +511,6 @@ Many of these pages end with a narrower case that is left.
 | part-files | [`.part` files stayed beside their finished copies](part-files-stayed-beside-their-copies.md) |
 | purge-crawled | [A purge crawled on a full disk](purge-crawled-on-a-full-disk.md) |
 | scratch-folders | [Scratch folders of killed commands stayed](scratch-folders-of-killed-commands-stayed.md) |
-| tiny-disks | [Many shards on a tiny disk served no reads after a power cut](tiny-disks-the-reserve-was-too-small-for-the-seals.md) |
 | GR5 | [A move to a `--wal-dir` that was too small cut the log short](GR5-a-move-to-a-small-device-cut-the-log.md) |
 | TL10 | [A client that has a thread to itself is never refused](TL10-a-lone-client-is-never-refused.md) |
 | UC3 | [The loss of one of two zones can stop the reads that should go on](UC3-the-loss-of-a-zone-stops-reads.md) |
@@ -538,7 +536,6 @@ Many of these pages end with a narrower case that is left.
 | JC9 | [After a crash of all nodes, one broken link left shards stuck](JC9-an-abandoned-proposal-lay-across-a-broken-link.md) |
 | JL1, JL3, JL11 | [Replies were taken for read, and repeats ran](JL1-JL3-JL11-replies-were-taken-for-read.md) |
 | JL8, JL9, JL12 | [Three kinds of refusal raised no bar](JL8-JL9-JL12-refusals-that-raised-no-bar.md) |
-| JO1 | [An import sent acknowledged rows again](JO1-an-import-sent-acknowledged-rows-again.md) |
 | JO2 | [A drain erased log that the archive lacked](JO2-a-drain-erased-log-that-the-archive-lacked.md) |
 | JO3 | [A write node that outlived its site served after a take-over](JO3-a-surviving-write-node-served-after-a-take-over.md) |
 | JO4 | [A salvage opened a standby or a demoted site to writes](JO4-a-salvage-opened-a-closed-site.md) |
@@ -557,3 +554,17 @@ Many of these pages end with a narrower case that is left.
 | SP1 | [A few writes made a long scan of far holders fail](SP1-yielding-made-a-long-scan-fail.md) |
 | far-commands | [Commands from far away opened no link](far-commands-opened-no-link.md) |
 | leads-on | [Leads on commands, and an empty keyspace](leads-on-commands.md) |
+| GJ2 | [A reply from a receipt made a stale backup pass for fresh](GJ2-a-receipt-made-a-backup-fresh.md) |
+| GJ3 | [A child that inherited a socket passed for its sender](GJ3-a-child-passed-for-the-sender.md) |
+| GJ4 | [A watched transaction with a large reply aborted needlessly](GJ4-a-watched-transaction-aborted-needlessly.md) |
+| GJ5 | [A write passed a transaction that a full node had refused](GJ5-a-write-passed-a-transaction-that-a-full-node-refused.md) |
+| LD11 | [A member's relayed question ended an epoch that could serve](LD11-a-relayed-question-ended-an-epoch.md) |
+| LD12 | [After two plain salvages, a third gave up keys that a holder had](LD12-two-plain-salvages-disowned-a-holder.md) |
+| LD13 | [A waiting salvage went ahead though the holders had returned](LD13-a-holders-return-did-not-call-a-salvage-off.md) |
+| NL2, NL3 | [A confirmation that most machines missed was undone, or spread a wrong time](NL2-NL3-a-missed-confirmation-was-undone.md) |
+| PL1 | [After a crash, another write hid a lost watch](PL1-after-a-crash-another-write-hid-a-lost-watch.md) |
+| PO1 | [A take-over with no admin key fenced the source](PO1-a-refused-take-over-fenced-the-source.md) |
+| JC5 | [A plain salvage said that shards go on, and then waited for a hung disk](JC5-a-plain-salvage-waited-for-a-hung-disk.md) |
+| JL10 | [A repeat outran the fence of another process](JL10-a-repeat-outran-another-processs-fence.md) |
+| JL4, JL5 | [A frozen process of a gateway let repeats run at the next](JL4-JL5-a-frozen-process-let-repeats-run.md) |
+| JL6, JL7, JL13 | [The table of fences forgot too much, and too little](JL6-JL7-JL13-the-table-of-fences.md) |
