@@ -93,11 +93,11 @@ pipeline, whose first 256 KiB were refused and whose rest got no answer. None of
 
 ## A third sweep
 
-At a999a71e, `whole` ran under shifts 201 to 208 and most of 209. A test that took over 6 s ran only once. Of 14,816 runs three failed, none with a lost write or a wrong value. **None of these is mended,** and a shift holds for that commit only.
+At a999a71e, `whole` ran under shifts 201 to 208 and most of 209. A test that took over 6 s ran only once. Of 14,816 runs three failed, none with a lost write or a wrong value. **Only the first is mended,** and a shift holds for that commit only.
 
 | Test | Shift | What we know |
 |---|---|---|
-| `Random/ArchiveSeeds.*/1` | 202; none of 540 further runs | Status named a latest second, and an export found no time that can be read, twice. One shard lagged by 33 s, and the sweeper, which judged each shard alone, deleted another's base for the last second that all had |
+| `Random/ArchiveSeeds.*/1` | 202; none of 540 further runs | Status named a latest second, and an export found no time that can be read, twice. One shard lagged by 33 s, and the sweeper, which judged each shard alone, deleted another's base for the last second that all had. [Fixed](bugs/SW9-a-lagging-shard-left-no-second-to-read.md) |
 | `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/0` | 209 | Despite `trust_disks`, one shard of 16 still waited for the absent node, and status advised a plain salvage. The cause is not traced |
 | `Holes/RestoreSeeds.*/1` | 209 | The standby's operator was not done after three minutes, presumably with the removal of a merge node. That was ordered while the controller was rebuilding an empty etcd, and was neither refused nor finished. The cause is not traced |
 | `BusyHeir.*` | 132 and 145, of 1 to 150 | The rest of [BH1](bugs/BH1-a-busy-heir-was-made-to-start-again.md), with the same figures |

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "archive/catalog.h"
 #include "archive/last_state.h"
 
 namespace tercet::archive {
@@ -31,6 +32,7 @@ class Sweeper {
   Sweeper(const Place& place, std::optional<UnixMs> log_from)
       : place_(place), shards_(place.label().shard_count), log_from_(log_from.value_or(UINT64_MAX)), timed_(log_from) {}
 
+  void KeepSecond(UnixMs second) { kept_second_ = second; }
   void NoteChainOf(const Base& base) { based_chains_.insert(base.info.chain.id); }
   void NoteDeleted(const std::string& id, const Snapshot& snapshot) {
     deleted_ = id;
@@ -90,6 +92,13 @@ class Sweeper {
       shards_.at(base.info.shard).files.emplace(file.copied_for, file.info.id);
   }
 
+  size_t BaseOfKeptSecond(std::span<const BaseInfo> bases) const {
+    for (size_t i = bases.size(); i-- > 0;) {
+      if (bases[i].from <= kept_second_ && bases[i].every_ms != 0) return i;
+    }
+    return bases.size();
+  }
+
   Result<> SweepBases(ShardId shard, uint64_t keep_for_ms) {
     const auto read = place_.ReadBases(shard);
     if (!read) return Fail(read.error());
@@ -103,7 +112,7 @@ class Sweeper {
       log_from_ = 0;
       return {};
     }
-    const size_t expired = ExpiredBases(infos, keep_for_ms);
+    const size_t expired = std::min(ExpiredBases(infos, keep_for_ms), BaseOfKeptSecond(infos));
     std::vector<std::string> spent;
     for (size_t i = expired; i < bases.size(); ++i) {
       const BaseInfo& info = infos[i];
@@ -248,6 +257,7 @@ class Sweeper {
   std::mutex mutex_;  // Guards the rest while bases are swept side by side.
   UnixMs log_from_;
   const bool timed_;
+  UnixMs kept_second_ = 0;
   std::set<uint64_t> based_chains_;
   std::set<uint64_t> kept_chains_;
   // Those that were written only for a snapshot, which has been taken. With the times of their log.
@@ -271,7 +281,11 @@ size_t ExpiredBases(std::span<const BaseInfo> bases, uint64_t keep_for_ms) {
 }
 
 Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now) {
+  const Result<Catalog> catalog = Catalog::Read(place);
+  if (!catalog) return Fail(catalog.error());
   Sweeper sweeper(place, now - std::min(now, keep_for_ms));
+  // However far one shard lags, the others keep the last second that all have.
+  if (const std::vector<TimeSpan> times = catalog->Times(); !times.empty()) sweeper.KeepSecond(times.back().last);
   return sweeper.Run(keep_for_ms).and_then([&sweeper] { return sweeper.snapshots_sound(); });
 }
 
