@@ -98,8 +98,8 @@ At a999a71e, `whole` ran under shifts 201 to 208 and most of 209. A test that to
 | Test | Shift | What we know |
 |---|---|---|
 | `Random/ArchiveSeeds.*/1` | 202; none of 540 further runs | Status named a latest second, and an export found no time that can be read, twice. One shard lagged by 33 s, and the sweeper, which judged each shard alone, deleted another's base for the last second that all had. [Fixed](bugs/SW9-a-lagging-shard-left-no-second-to-read.md) |
-| `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/0` | 209 | Despite `trust_disks`, one shard of 16 still waited for the absent node, and status advised a plain salvage. The cause is not traced |
-| `Holes/RestoreSeeds.*/1` | 209 | The standby's operator was not done after three minutes, presumably with the removal of a merge node. That was ordered while the controller was rebuilding an empty etcd, and was neither refused nor finished. The cause is not traced |
+| `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/0` | 209 | Despite `trust_disks`, one shard of 16 still waited for the absent node, and status advised a plain salvage. The others that waited went on by themselves, but this one got no countdown, so presumably no peer confirmed its logs. The cause is not traced |
+| `Holes/RestoreSeeds.*/1` | 209 | The standby's operator was not done after three minutes, presumably with the removal of a merge node. That was ordered while the controller was rebuilding an empty etcd, and was neither refused nor finished. Later changes have redrawn it. The cause is not traced |
 | `BusyHeir.*` | 132 and 145, of 1 to 150 | The rest of [BH1](bugs/BH1-a-busy-heir-was-made-to-start-again.md), with the same figures |
 
 `ThinLink.*` passed all 240 runs of shifts 1 to 30, but R71 is still open.
