@@ -17,4 +17,4 @@ Models that tested release 0.4.0 and its fixes left these guesses. This page say
 | TLS, and a real server | `test_s3_takes_large_objects*` runs MinIO with TLS. No other server has been tried |
 | A purge beside a reload of a standby | Real. [PU1](bugs/PU1-a-purge-of-a-standby-never-ended.md) |
 | A second `promote` succeeds after the source was forced open | Real. [HL1](bugs/HL1-a-take-over-relied-on-an-overruled-fence.md) |
-| `BackupShard::Pin` does not check whether its shard is being loaded again | Never shown. It now checks, as other reads do. `Restore.NoScanOnBackups*` passed before that too, and even when owners kept their cuts through the start of a load, so it proves little |
+| `BackupShard::Pin` does not check whether its shard is being loaded again | Never shown. It now checks, as other reads do. `Restore.NoScanOnBackupsShows*` runs whole scans, and passes without the check too. `Restore.NoScanOnBackupsPins*` asks a backup directly, and fails without it |

@@ -1,6 +1,8 @@
 // `tercet restore --follow`, which keeps a standby up to date.
 
 #include "base/calendar.h"
+#include "peer/command_options.h"
+#include "scan/messages.h"
 #include "whole/harness/chain.h"
 #include "whole/harness/confirm_time.h"
 #include "whole/harness/restore_fixture.h"
@@ -172,6 +174,36 @@ TEST_F(Restore, NoScanOnBackupsShowsAShardThatIsBeingLoadedAgain) {
   world.RunFor(10s);
   EXPECT_GT(answers[true], 0);
   EXPECT_GT(answers[false], 0);
+}
+
+// The test sends a scan's pins itself, so that no owner can refuse the scan first.
+TEST_F(Restore, NoScanOnBackupsPinsAShardThatIsBeingLoadedAgain) {
+  Archive();
+  Tool follower(target);
+  ASSERT_TRUE(Succeeded(follower.Restore(Following()).AwaitOutput("Following")));
+  Runtime& runtime = world.AddHost("scanner").Boot();
+  Peers peers(runtime, OptionsOfCommand(runtime, kSecret));
+  const std::string key = target.TagIn(0);
+  const auto pin = [&] {
+    const NodeId backup = peers.Alias(target.AddressOf(target.NameOf(target.PlacementOf(key).backups.at(0))));
+    const scan::Pin request{runtime.Random(), {scan::Piece{}}, {.range = KeyRange{}}, 1s};
+    return target.Await<scan::Pin::Reply>([&](auto done) { peers.Call(backup, request, 5s, done); });
+  };
+  world.RunFor(5s);
+  ASSERT_TRUE(Succeeded(pin()));
+
+  DelayOwners(follower, 300ms);
+  ASSERT_TRUE(archive.Stop() && archive.Start());
+  for (int tries = 0; client.Run(Get(key)).error != "LOADING"; world.RunFor(20ms)) ASSERT_LT(++tries, 3000);
+  follower.host().Pause(true);
+  world.RunFor(2s);
+  ASSERT_EQ(client.Run(Get(key)).error, "LOADING");
+  EXPECT_FALSE(pin().has_value());
+
+  DelayOwners(follower, 0ms);
+  follower.host().Pause(false);
+  world.RunFor(15s);
+  EXPECT_TRUE(Succeeded(pin()));
 }
 
 TEST_P(RestoreInto, AStandbyThatLosesThePlaceWhileItLoadsAgainIsPromotedWithWhatItHad) {
