@@ -249,6 +249,7 @@ void Dispatcher::RunScan(const Command& command, Args args) {
 
 void Dispatcher::RunKeyless(const Command& command, Args args) {
   std::variant<resp::Reply, Errand> outcome = local_.Run(command, args, *this);
+  if (client_.quit && card_.killed()) orders_.Spare();
   if (auto* reply = std::get_if<resp::Reply>(&outcome)) return Send(std::move(*reply));
   errand_ = std::move(std::get<Errand>(outcome));
   context_.switchboard.Wake(session_);

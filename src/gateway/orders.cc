@@ -188,6 +188,10 @@ void Orders::Land(Lane& lane, Order& order) {
 
 void Orders::Land(Order& order) {
   --context_.under_way;
+  if (order.sort == Order::Sort::kScan) {
+    --scans_under_way_;
+    scan_landed_at_ = context_.now;
+  }
   room_.Unreserve(order.room);
   order.state = State::kHeld;
 }
@@ -265,6 +269,7 @@ void Orders::Send(uint64_t sequence, const Router::Route& route, bool leads) {
   const link::FirstSent first_sent{order.first_sent.epoch, order.first_sent.time};
   room_.Reserve(order.room);
   ++context_.under_way;
+  if (order.sort == Order::Sort::kScan) ++scans_under_way_;
   // A read's reply can still be dropped when it comes, so a lone one need not guess its size.
   route.link->Send({.kind = link::Kind::kRequest,
                     .flags = order.sent_flags,
@@ -292,6 +297,7 @@ void Orders::PrefetchAfter(uint64_t sequence) {
 
 void Orders::TakeReply(Order& order, std::string_view body, const Bytes& input) {
   room_.Observe(order.sort, body.size());
+  if (order.sort == Order::Sort::kScan) scan_served_at_ = context_.now;
   if (order.guarded) written_.Add(order.slot);
   Finish(order, body.empty() ? Bytes() : Keep(body, input));
 }
@@ -316,6 +322,7 @@ bool Orders::OnReply(Link& link, const link::Header& header, std::string_view bo
   }
   Lane& lane = lanes_.Numbered(order.lane);
   Land(lane, order);
+  if (lane.troubled) ExcuseStay(order, header);
   if ((header.flags & link::kNeverApplied) != 0) order.in_doubt = false;
   if (header.code == Code::kUncertain) Doubt(order);
 

@@ -80,6 +80,8 @@ class Orders {
   void BeginPipeline(bool whole) { whole_from_ = whole ? tail_ : kNone; }
   // The client may have given up, and be about to send its commands again. So those that wait are soon withheld.
   void Hurry() { hurried_ = true; }
+  // The client has killed itself, so its orders came before that, and still run.
+  void Spare() { spared_ = true; }
   // Whether it waits for receipts, and will run nothing more.
   bool OnlyAsks();
   // The client is gone. What has not been sent never will be.
@@ -122,8 +124,10 @@ class Orders {
   // Of a lane that has waited for the cluster since its last answer.
   struct Trouble {
     Instant since;
+    Instant excused_until;
     Instant retry_at;
     bool final = false;  // Waiting is of no use.
+    bool dated = false;
     bool overloaded = false;
     bool spares_reads = false;
     bool brief = false;  // It waits for one node, whose place no other can take.
@@ -174,6 +178,13 @@ class Orders {
   void TurnBack(Lane& lane, Order& order, Bytes refusal, Code code = Code::kStale);
   void Doubt(Order& order);
   Trouble& Troubled(Slot slot, Lane& lane, bool overloaded = false);
+  // A node answers a client in order, so any order may only wait behind a scan that waits for its user's rate. These
+  // two take such time off a lane's trouble.
+  void Excuse(Slot slot, Instant from, Instant until);
+  void ExcuseStay(const Order& order, const link::Header& answer);
+  // A node holds scans in an outage too, so this much of a stay there counts all the same.
+  Duration CountedOfStay() const { return context_.options.deadline / 3; }
+  Instant ScannedUntil() const { return scans_under_way_ > 0 ? context_.now : scan_landed_at_; }
   // Dates the trouble from when the order began to wait.
   void Backdate(Trouble& trouble, const Order& order, Instant since);
   Duration Waited(const Trouble& trouble) const { return context_.now - std::max(trouble.since, context_.ThawedAt()); }
@@ -203,6 +214,9 @@ class Orders {
   std::map<Slot, Trouble> troubles_;
   Instant retry_at_;
   Instant outage_at_;
+  size_t scans_under_way_ = 0;
+  Instant scan_landed_at_;
+  Instant scan_served_at_;
   uint64_t window_ = resp::kMaxCommandsInFlight;
   Instant narrow_until_;
   Ring<Slot> cramped_;  // Lanes that wait for room for a reply.
@@ -212,6 +226,7 @@ class Orders {
   OutageClock outage_clock_;
   RecentSlots written_;
   bool hurried_ = false;
+  bool spared_ = false;
   bool abandoned_ = false;
 
   size_t request_bytes_ = 0;

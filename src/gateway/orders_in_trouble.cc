@@ -15,6 +15,7 @@ constexpr Duration kHurriedDeadline = 1s;
 
 constexpr std::string_view kLost =
     "UNCERTAIN the write may or may not be applied: no owner of the slot could tell the gateway in time";
+constexpr std::string_view kKilled = "ERR this client was killed while the command waited";
 
 constexpr const char* kHurried = "this client closed its sending side while the slot had no owner that answered";
 constexpr const char* kFelledOwners = "two owners of the slot failed while they held a request of this client";
@@ -30,6 +31,8 @@ Duration PauseAfter(Duration waited) { return std::clamp(waited / 4, kShortestPa
 }  // namespace
 
 bool Orders::WaitsOutTrouble(Slot slot, Lane& lane) {
+  // Paced scans may hold the room that it needs to be sent again.
+  if (lane.cramped) Excuse(slot, {}, scan_served_at_);
   const Trouble& trouble = troubles_.at(slot);
   if (hurried_ && Waited(trouble) >= kHurriedDeadline) Withhold(lane);
   if ((hurried_ || !trouble.refusal.empty()) && Overdue(trouble, At(lane.first))) {
@@ -48,15 +51,16 @@ void Orders::AwaitRoute(Lane& lane, const Order& order, const Router::Route& rou
 
 bool Orders::Withholds(Lane& lane, uint64_t sequence, const Router::Route& route) {
   Order& order = At(sequence);
-  if (!order.withheld && MayFellOwners(order, route)) {
+  const bool killed = router_.client_killed() && !spared_;
+  if (!order.withheld && (killed || MayFellOwners(order, route))) {
     if (lane.under_way > 0) return true;
-    context_.runtime.Count("gateway.kept_from_third_owner");
+    if (!killed) context_.runtime.Count("gateway.kept_from_third_owner");
     order.withheld = true;
   }
   if (!order.withheld || order.in_doubt) return false;
   // Nothing is applied behind a write that was not.
   for (uint64_t i = sequence; order.writes() && i != lane.last;) At(i += At(i).next).in_doubt = false;
-  GiveUp(order.slot, lane, ErrorReply(Outage(hurried_ ? kHurried : kFelledOwners)));
+  GiveUp(order.slot, lane, killed ? ErrorReply(kKilled) : ErrorReply(Outage(hurried_ ? kHurried : kFelledOwners)));
   return true;
 }
 
@@ -109,6 +113,7 @@ void Orders::OnLost(Link& link) {
       fenced &= !order.in_doubt;
       if (order.state != State::kSent) continue;
       Land(lane, order);
+      if (lane.troubled) Excuse(slot, order.sent + CountedOfStay(), ScannedUntil());
       order.lost = true;
       Trouble& trouble = Troubled(slot, lane);
       Backdate(trouble, order, order.sent);
@@ -125,20 +130,33 @@ Orders::Trouble& Orders::Troubled(Slot slot, Lane& lane, bool overloaded) {
   lane.troubled = true;
   retry_at_ = {};
   context_.switchboard.WakeLater(session_);
-  Trouble& trouble = troubles_.try_emplace(slot, Trouble{context_.now}).first->second;
+  Trouble& trouble = troubles_.try_emplace(slot, Trouble{context_.now, context_.now}).first->second;
   trouble.overloaded = overloaded;
   trouble.brief = At(lane.first).names_node();
   return trouble;
 }
 
+void Orders::Excuse(Slot slot, Instant from, Instant until) {
+  Trouble& trouble = troubles_.at(slot);
+  from = std::max(from, trouble.excused_until);
+  if (!router_.has_scan_rate() || until <= from) return;
+  trouble.since += until - from;
+  trouble.excused_until = until;
+}
+
+void Orders::ExcuseStay(const Order& order, const link::Header& answer) {
+  // A node waits for nothing before it gives these two answers.
+  if (answer.code == Code::kMoved || answer.kind == link::Kind::kNeedsRoom)
+    Excuse(order.slot, order.sent, scan_served_at_);
+  Excuse(order.slot, order.sent + CountedOfStay(),
+         answer.code == Code::kUnavailable ? scan_served_at_ : ScannedUntil());
+}
+
 void Orders::Backdate(Trouble& trouble, const Order& order, Instant since) {
-  // A scan may have been at its node only to wait for its user's rate.
-  const Duration paced = context_.now - since - context_.options.deadline / 3;
-  if (order.sort == Order::Sort::kScan && router_.has_scan_rate() && paced > Duration()) {
-    since += paced;
-    trouble.since = std::min(trouble.since + paced, context_.now);
-  }
-  trouble.since = std::min(trouble.since, since - order.waited_ms * 1ms);
+  if (router_.has_scan_rate()) since = std::max(since, ScannedUntil() - CountedOfStay());
+  // What was excused of an older trouble stays so.
+  if (!router_.has_scan_rate() || !std::exchange(trouble.dated, true))
+    trouble.since = std::min(trouble.since, since - order.waited_ms * 1ms);
   if (!trouble.overloaded) outage_clock_.Count(trouble.since, context_.now);
 }
 

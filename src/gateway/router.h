@@ -8,6 +8,7 @@
 #include "gateway/account.h"
 #include "gateway/order.h"
 #include "resp/commands/client.h"
+#include "resp/commands/roster.h"
 
 namespace tercet::gateway {
 
@@ -32,6 +33,7 @@ class Router {
     return account_->hopeless() || (route.awaited && route.awaited->hopeless());
   }
   bool has_scan_rate() const { return client_.has_scan_rate(); }
+  bool client_killed() const { return client_.card->killed(); }
 
   // Takes note of a reply, before the client sees it. Returns false if it is too old to be shown.
   bool Accepts(const Order& order, const link::Header& reply);

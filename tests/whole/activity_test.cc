@@ -23,6 +23,24 @@ TEST_F(FindingTheCause, ANodeNamesTheGatewayAndTheGatewayTheClient) {
   EXPECT_EQ(app.Call({"GET", "k"}), "(nil)");
 }
 
+TEST_F(FindingTheCause, AKilledClientsWritesThatWaitAreNotRunUnlessItKilledItself) {
+  PlainClient victim(cluster, gateway);
+  const std::string id = victim.Call({"CLIENT", "ID"}).substr(1);
+  const std::string own_id = app.Call({"CLIENT", "ID"}).substr(1);
+  ASSERT_EQ(app.Call({"GET", "k"}), "(nil)");
+  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf("k")), {.delay = 50ms});
+  for (const char* verb : {"INCR", "GET", "INCR"}) victim.Send({verb, "k"});
+  world.RunFor(10ms);
+  ASSERT_EQ(app.Call({"CLIENT", "KILL", "ID", id}), ":1");
+  EXPECT_EQ(victim.Next(), ":1");
+  EXPECT_EQ(victim.Next(), "1");
+  EXPECT_THAT(victim.Next(), HasSubstr("was killed"));
+
+  for (const char* verb : {"GET", "INCR"}) app.Send({verb, "k"});
+  app.Send({"CLIENT", "KILL", "ID", own_id, "SKIPME", "no"});
+  for (const char* reply : {"1", ":2", ":1"}) EXPECT_EQ(app.Next(), reply);
+}
+
 TEST_F(FindingTheCause, CommandsThatWaitedForAFailoverAreInTheSlowLog) {
   PlainClient scanner(cluster, gateway);
   ASSERT_EQ(app.Call({"SET", "k", "quick"}), "OK");

@@ -143,6 +143,59 @@ TEST_F(Keyrings, ScansThatWaitForTheirRateSeeNothingOfAResize) {
   for (PlainClient& reader : readers) ASSERT_EQ(reader.Next(120s).substr(0, 3), "[{m");
 }
 
+class PacedScans : public Keyrings {
+ protected:
+  static constexpr int kTags = 12;
+  static constexpr int kScans = 10 * kTags;
+
+  static std::string Tag(int number) { return "{m" + std::to_string(number % kTags) + "}"; }
+  void SetUp() override {
+    Keyrings::SetUp();
+    Spread(users, "user app on >old ~* +@all scan-rate=10kB");
+    for (int i = 0; i < kTags; ++i) ASSERT_EQ(app.Call({"SET", Tag(i), std::string(10'000, 'v')}), "OK");
+  }
+};
+
+TEST_F(PacedScans, APipelineOfSeveralTagsSeesNothingOfAResize) {
+  // Not all of these replies have room at once.
+  Spread(users, "user app on >old ~* +@all scan-rate=600kB");
+  for (int i = 0; i < kTags; ++i) ASSERT_EQ(app.Call({"SET", Tag(i), std::string(600'000, 'v')}), "OK");
+  for (int i = 0; i < kScans; ++i) app.Send({"PREFIX", Tag(i)});
+  world.RunFor(2s);
+  const std::string added = cluster.Add(Role::kWrite);
+  cluster.programs[added] = cluster.programs.at("write-1");
+  Start(added);
+  for (int i = 0; i < kScans; ++i) ASSERT_THAT(app.Next(120s).substr(0, 80), StartsWith("[{m")) << i;
+}
+
+TEST_F(PacedScans, CommandsBehindThemSeeNothingOfAFailover) {
+  for (int i = 0; i < kScans; ++i) {
+    app.Send({"PREFIX", Tag(i)});
+    app.Send({"GET", "g" + std::to_string(i)});
+    app.Send({"INCR", "n" + std::to_string(i)});
+  }
+  world.RunFor(12s);
+  cluster.host(cluster.OwnerOf(Tag(0))).Kill();
+  for (int i = 0; i < kScans; ++i) {
+    ASSERT_THAT(app.Next(120s).substr(0, 80), StartsWith("[{m")) << i;
+    ASSERT_EQ(app.Next(120s), "(nil)") << i;
+    ASSERT_EQ(app.Next(120s), ":1") << i;
+  }
+}
+
+TEST_F(PacedScans, TheyDoNotOutwaitAnOutage) {
+  const std::string owner = cluster.OwnerOf(Tag(0));
+  for (const std::string& node : cluster.Nodes()) {
+    if (node != owner) cluster.host(node).Kill();
+  }
+  world.RunFor(1s);
+  const Instant began = world.Now();
+  for (int i = 0; i < kScans; ++i) app.Send({"PREFIX", Tag(i)});
+  app.Send({"INCR", Tag(0) + "n"});
+  for (int i = 0; i <= kScans; ++i) ASSERT_THAT(app.Next(60s).substr(0, 80), StartsWith("-")) << i;
+  EXPECT_LT(world.Now() - began, 30s);
+}
+
 TEST_F(Keyrings, ANodeThatLacksAPasswordIsAnOutage) {
   const std::string stale = cluster.OwnerOf("k");
   for (auto& [name, file] : users) file = name == stale ? file : "user app on >old >new ~* +@all";
