@@ -12,8 +12,6 @@
 namespace tercet::whole {
 namespace {
 
-using testing::HasSubstr;
-
 // The error of a scan, or nothing. A Client would hang up before a scan's time is over.
 std::string RefusalOf(Cluster& cluster, const std::string& node, const Command& scan) {
   Runtime& runtime = cluster.world().AddHost(fmt::format("scanner-{}", cluster.NextNumber())).Boot();

@@ -428,7 +428,12 @@ TEST_F(PurgeOfSomeShards, DoesNotCrawlOnAFullDisk) {
   sim::Drive& drive = cluster.host("merge-1").drive();
   drive.faults().capacity_bytes = drive.used_bytes() + 2 * kMiB;
   for (int i = 0; i < 400; i += 2) ASSERT_EQ(client.Insist(Del({std::to_string(i)})).error, "");
-  ASSERT_TRUE(world.RunUntil([this] { return cluster.node("merge-1")->Report().load.disk_full; }, 5s));
+  // The holder may have had garbage, whose room it must not keep.
+  const auto is_full = [&] {
+    if (drive.Space()->free_bytes > 2 * kMiB) drive.faults().capacity_bytes = drive.used_bytes() + 2 * kMiB;
+    return cluster.node("merge-1")->Report().load.disk_full;
+  };
+  ASSERT_TRUE(world.RunUntil(is_full, 5s));
   PurgeCommand purge(cluster);
   EXPECT_TRUE(purge.Ends(1min));
   ExpectErased(purge);
