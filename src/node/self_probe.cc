@@ -25,7 +25,8 @@ constexpr size_t kBadBeatsToReport = 6;
 constexpr size_t kCalmBeats = 10;
 constexpr const char* kProbeFile = "node/probe";
 
-uint64_t Microseconds(Duration duration) { return static_cast<uint64_t>(duration / 1us); }
+// A clock that is slewed back can make a delay negative.
+uint64_t Microseconds(Duration duration) { return static_cast<uint64_t>(std::max(duration, Duration()) / 1us); }
 
 Result<> WriteAndSync(Disk& disk) {
   return disk.Open(kProbeFile, OpenMode::kWrite).and_then([](const std::unique_ptr<File>& file) {
