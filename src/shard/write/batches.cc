@@ -97,7 +97,7 @@ bool Batches::LeavesInDoubt(const Query& query) const {
 
 void Batches::Doubt(const Batch& batch, uint64_t number) {
   if (!in_doubt()) doubted_slots_.clear();
-  given_up_ = number;
+  given_up_ = std::max(given_up_, number);
   VisitBatch(batch.entries, kSkipStamps, [this](const Entry& entry) { doubted_slots_.insert(SlotOf(entry.key)); });
 }
 
@@ -188,7 +188,8 @@ void Batches::Tick() {
     if (now - batch.opened < timeout) break;
     stalled_ = true;
     if (now - batch.opened <= 2 * timeout) break;
-    if (number > given_up_) Doubt(batch, number);
+    // A large record may be given up after the batches behind it.
+    if (number > given_up_ || !batch.tickets.empty()) Doubt(batch, number);
     GiveUp(batch);
   }
   for (; !orphans_.empty() && now - orphans_.front().opened > 2 * timeout; orphans_.pop_front())
