@@ -21,8 +21,9 @@ Later commits ran the rollout mix alone, in the same way:
 |---|---|---|---|
 | 7fc74754 | 160, 175, 169 | | 182, 191, 193 |
 | 9d897fb4 | 175, 175, 179, 168 | 191, 191, 188, 206 | |
+| ca6f3b71 | 150, 163, 165 | 188, 177, 181 | |
 
-So all the fixes together cost 9% of the writes for each core. The disks write 2.7 bytes for each of the user's and not 1.8, and the largest process takes 410 MiB and not 3,250. That points to the smaller default of `memtable_bytes`, which we did not time alone.
+So all the fixes together cost 9 to 10% of the writes for each core. The disks write 2.7 bytes for each of the user's and not 1.8, and the largest process takes 410 MiB and not 3,250. That points to the smaller default of `memtable_bytes`, which we did not time alone.
 The p99 of writes went from between 25 and 28 ms to between 28 and 29. The cost in availability has not been measured as a whole.
 
 ## Testing
@@ -35,8 +36,10 @@ The p99 of writes went from between 25 and 28 ms to between 28 and 29. The cost 
 | The fixes after b01d0733 | 6 | 30, 13 of them caused by a fix |
 | 7fc74754 | 3 | 28. Six records had 6.9 million requests, and one showed JC10 |
 | The fixes after 7fc74754 | 6 | 22, 15 of them caused by a fix. Two records with 3.4 million requests broke no rule |
+| a999a71e | 3 | 6. Four records with 5.4 million requests broke no rule |
+| The fixes after a999a71e | 1 | 2, both in `confirm-time` |
 
-So a fix that nobody else has tried should not be trusted. The fixes of those last 22, of LD1 to LD4 and of slow nodes have had one short try at most. Nobody has run a salvage of a restored shard on real processes, nor H14's fix at a full backup.
+So a fix that nobody else has tried should not be trusted. Of those after a999a71e, only NL2's, PO1's and plain salvages have had a try. The fixes of those last 22, of LD1 to LD4 and of slow nodes have had one short try at most. Nobody has run a salvage of a restored shard on real processes, nor H14's fix at a full backup.
 
 ## Leads
 
@@ -47,19 +50,20 @@ Seen, or plain from the code:
 - A restart of the nodes of 16,384 shards failed once on an overloaded machine, with 15 of 64 sampled shards taking no write. On that machine 0.4.0 did not even start. On a quiet one it passed, at 7fc74754.
 - `BusyHeir.*` still fails on rare draws, as the heir is [slow](bugs/BH1-a-busy-heir-was-made-to-start-again.md). With H14's early merges forced on, seed 467 stayed overloaded.
 - While etcd is rebuilt, `demote` says that the archive is off.
-- A cluster that is restored from a source with fast clocks [refuses short expiries](bugs/V13-keys-expired-late-after-fast-clocks.md) under a healthy status (MT5).
-- Each seen once: a surge of 1,500 deep pipelines collapsed with no fault, two large writes lost their receipts within 25 s, and status never became healthy in an upgrade of a thousand shards. Purges under load often took over 15 s, and nobody waited for their end.
+- After orderly restarts from 0.4.0 to this release, back and forth again, a merge node had files in `set-aside/`, which failed a purge. Seen once.
+- Two draws of simulated tests [are not traced](tests-that-fail-now-and-then.md).
+- Each seen once: a surge of 1,500 deep pipelines collapsed with no fault, two large writes lost their receipts within 25 s, and status never became healthy in an upgrade of a thousand shards.
 
 Left by a fix, as its page says:
 
-- An [import](bugs/JO1-an-import-sent-acknowledged-rows-again.md) sends an uncertain row again.
 - A [slewed clock](bugs/UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) is not corrected with fewer than two other machines in reach.
-- Shards still wait in the rests of [H5](bugs/H5-a-cut-off-leader-keeps-its-lease.md), of [tiny disks](bugs/tiny-disks-the-reserve-was-too-small-for-the-seals.md), and perhaps of [O63](bugs/O63-a-salvage-waited-on-one-broken-link.md).
 
 From reading, with no record of a try:
 
-- A relayed `log.standing` may make a member look like no member, and end a serving epoch.
-- A reply from a receipt may confirm an old position for `READONLY LOCAL` (`Router::Accepts`). A child that inherits a socket may pass for its sender.
-- Ancestry after two plain salvages.
-- A watched transaction with a large reply is sent twice, and may abort needlessly.
-- The packaged units share one config file, so a `wal_dir` in it goes to every node of the machine.
+- After a gateway's crash, the rest of a `MULTI` that is not pipelined may run alone if it comes after the ten seconds.
+- Hung uploads may hide a fence from a source, since `FenceWatch` shares their pool. An export that was cut to no bytes may import with success.
+- After a salvage has lost a whole shard of a restored cluster, `restore` may fill it with the old state.
+- `archive start` and `snapshot create` label an empty place before the admin key is checked.
+- Innocent writes may be refused by a folded fence, by a frozen gateway with one silent connection, or by the fence of an inherited socket.
+- A sound backup may be called slow under a low `copy_bytes_per_second`, and a lone write node when its peers stutter.
+- A node that keeps restarting may call every `--accept-loss` off, and the operator hears of it only when the wait ends.

@@ -120,3 +120,12 @@ A model that had written none of these read them:
 | `PurgeUnderFaults` without `std::regex`, 37166537 | As strict. It finds the same names, and one that it missed would fail the second purge |
 | The seeds' rule on `set-aside/` | Stricter than 977ebce7, and weaker than before it. Any order of a salvage excuses every node for the rest of the run, even if it was plain or failed. So only the scripted tests of X42 would notice that bug's return |
 | `test_restore.py` expects `-READONLY` in another slot than the one that got `-LOADING` | As strict about that reply. It no longer shows that the first slot's old error ends at once, which a bar that lingers gives up |
+
+## Still to settle
+
+A model that read the diff alone found these weaker than the expected failures that they replace. H15's test has 90 s and not 40. JL6's no longer checks that the refused transaction was not applied. `LoneNode.*` does not assert `degraded`.
+It also noted that `test_thousands_of_shards` makes fewer hand-offs at its original 5 s than at 250 ms, so both should run.
+
+`PurgeOfSomeShards.DoesNotCrawlOnAFullDisk` failed in its setup on 1 of 20 draws, on old and new code alike, as the disk did not become full. It now takes away the room that comes free until then, and passes 24 of 24. It still needs another reader.
+
+S4's test failed once beside two other suites and a build: the first scan ended after 3.05 s, and the last after 3.87. Its earlier form would have failed too. The cause is not traced.

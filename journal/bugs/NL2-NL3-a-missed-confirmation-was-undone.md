@@ -20,3 +20,5 @@ A node that missed it adds the step to its own time, and keeps the sum if its wa
 Release 0.4.0 counts no confirmations, so a node that starts beside it still takes its time.
 
 **Tests.** `MissedConfirmation.*` and `ConfirmationSeeds.*`. Built on the code before the fix, all of the first but `IsSavedBefore*` failed, and 16 of the 24 seeds.
+
+**Still open.** One of 480 runs of `ConfirmationSeeds` fails: seed 7 with `TERCET_SEED_SHIFT=10`. A restart seems to forget that a node has no valid time, so wrong wall clocks decide. [A patch](../patches/deadlines-after-a-step-back.patch) has a draft of its expected failure.

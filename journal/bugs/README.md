@@ -19,6 +19,8 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | V9, V10 | [A third slow node keeps its duties, and a frozen one is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
+| PC1 | [Just after a step back of the clocks, a future deadline deletes its key](PC1-a-future-deadline-deleted-its-key-after-a-step-back.md) |
+| QC1, QC2 | [`confirm-time` beside nodes of 0.4.0, and on full disks](QC1-QC2-confirm-time-beside-old-nodes-and-full-disks.md) |
 
 ## Fixed in part
 
@@ -86,6 +88,8 @@ The case that first showed each of these no longer does, or only a part of it. I
 | RB1 | [A rebuild flooded thin links and never finished](RB1-a-rebuild-flooded-thin-links.md) |
 | tiny-disks | [Many shards on a tiny disk served no reads after a power cut](tiny-disks-the-reserve-was-too-small-for-the-seals.md) |
 | JO1 | [An import sent acknowledged rows again](JO1-an-import-sent-acknowledged-rows-again.md) |
+| PL2 | [Pipelined paced scans were refused in a resize](PL2-pipelined-paced-scans-were-refused-in-a-resize.md) |
+| NL2, NL3 | [A confirmation that most machines missed was undone, or spread a wrong time](NL2-NL3-a-missed-confirmation-was-undone.md) |
 
 ## With no page of their own
 
@@ -561,10 +565,14 @@ Many of these pages end with a narrower case that is left.
 | LD11 | [A member's relayed question ended an epoch that could serve](LD11-a-relayed-question-ended-an-epoch.md) |
 | LD12 | [After two plain salvages, a third gave up keys that a holder had](LD12-two-plain-salvages-disowned-a-holder.md) |
 | LD13 | [A waiting salvage went ahead though the holders had returned](LD13-a-holders-return-did-not-call-a-salvage-off.md) |
-| NL2, NL3 | [A confirmation that most machines missed was undone, or spread a wrong time](NL2-NL3-a-missed-confirmation-was-undone.md) |
 | PL1 | [After a crash, another write hid a lost watch](PL1-after-a-crash-another-write-hid-a-lost-watch.md) |
 | PO1 | [A take-over with no admin key fenced the source](PO1-a-refused-take-over-fenced-the-source.md) |
 | JC5 | [A plain salvage said that shards go on, and then waited for a hung disk](JC5-a-plain-salvage-waited-for-a-hung-disk.md) |
 | JL10 | [A repeat outran the fence of another process](JL10-a-repeat-outran-another-processs-fence.md) |
 | JL4, JL5 | [A frozen process of a gateway let repeats run at the next](JL4-JL5-a-frozen-process-let-repeats-run.md) |
 | JL6, JL7, JL13 | [The table of fences forgot too much, and too little](JL6-JL7-JL13-the-table-of-fences.md) |
+| PC2 | [A read could pass a large write that was in doubt](PC2-a-read-could-pass-a-large-write-in-doubt.md) |
+| PL3 | [Commands behind paced scans failed in a failover](PL3-commands-behind-paced-scans-failed-in-a-failover.md) |
+| PL4 | [A killed client's held writes ran](PL4-a-killed-clients-held-writes-ran.md) |
+| SD1 | [A negative delay passed for a huge one](SD1-a-negative-delay-passed-for-a-huge-one.md) |
+| SW9 | [A lagging shard left the archive with no second to read](SW9-a-lagging-shard-left-no-second-to-read.md) |
