@@ -1,6 +1,6 @@
 # NL2, NL3. A confirmation that most machines missed was undone, or spread a wrong time
 
-**Found by** a model acting as tester. **Fixed.**
+**Found by** a model acting as tester. **Fixed, but for one case of NL3.**
 
 | Id | How it showed | Cause |
 |---|---|---|
@@ -21,4 +21,9 @@ Release 0.4.0 counts no confirmations, so a node that starts beside it still tak
 
 **Tests.** `MissedConfirmation.*` and `ConfirmationSeeds.*`. Built on the code before the fix, all of the first but `IsSavedBefore*` failed, and 16 of the 24 seeds.
 
-**Still open.** One of 480 runs of `ConfirmationSeeds` fails: seed 7 with `TERCET_SEED_SHIFT=10`. A restart seems to forget that a node has no valid time, so wrong wall clocks decide. [A patch](../patches/deadlines-after-a-step-back.patch) has a draft of its expected failure.
+**Still open.** With the fix, `Random/ConfirmationSeeds.*/7` failed under `TERCET_SEED_SHIFT=10`: merge-1 was off by 646 s. That run was never traced.
+After other changes, none of them to the clock, it passes under shifts 0 to 200, which is no sign of a cure.
+
+A case written from the likely cause does lose a key. One node misses a confirmation, every clock steps two hours ahead, and all confirmers restart. That node's time is now void, and the others rightly wait.
+Then it restarts too, and a key with an hour to live is gone. That its time was void is not saved, so the wall clocks decide alone, as in V13, though the cluster was never down as a whole.
+A fix would have to save that state. The expected failure is `test_a_restart_of_the_node_with_a_void_time_expires_no_key`.

@@ -12,3 +12,13 @@ def test_no_archived_second_lacks_a_key_that_was_renewed():
 @known("MT5", seconds=1, strict=True)
 def test_status_names_a_shard_that_refuses_short_expiries():
     simulate_with_control("AShardHasLoggedTheTimeOfFastClocks")
+
+
+@known("PC1", seconds=1, strict=True)
+def test_a_step_back_that_spares_the_owner_deletes_no_key():
+    simulate_with_control("EveryClockButTheOwnersHasJustGoneBack")
+
+
+@known("NL3", seconds=1, strict=True)
+def test_a_restart_of_the_node_with_a_void_time_expires_no_key():
+    simulate_with_control("TheOnlyNodeWithAVoidTimeRestarts")

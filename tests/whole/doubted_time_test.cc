@@ -100,6 +100,29 @@ TEST_F(DoubtedTime, AStepBackOfEveryClockShowsNoOverdueKey) {
   EXPECT_THAT(Troubles(), Not(HasSubstr("confirm-time")));
 }
 
+TEST_F(DoubtedTime, ADeadlineNamedJustAfterEveryClockWentBackDeletesNothing) {
+  for (const std::string command : {"PEXPIREAT k ", "SET k v PXAT ", "GETEX k PXAT "}) {
+    for (Duration delay = 0ms; delay < 3s; delay += 700ms) {
+      ASSERT_EQ(Say("SET k v"), "OK");
+      for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(-10min);
+      world.RunFor(delay);
+      EXPECT_THAT(Say(command + UnixMsIn(-5min)), testing::HasSubstr("CLUSTERDOWN"));
+      SetClocks(cluster.Nodes(), 0s);
+      world.RunFor(kUntilClocksAreRead);
+      EXPECT_EQ(Say("TTL k"), "-1") << command << "after " << delay / 1ms << " ms";
+    }
+  }
+}
+
+TEST_F(DoubtedTime, APastDeadlineStillDeletesOnceOnlyTheOwnersClockProvesToHaveGoneBack) {
+  ASSERT_EQ(Say("SET k v"), "OK");
+  cluster.host(cluster.OwnerOf("k")).SetWallClockError(-10min);
+  EXPECT_EQ(Say("EXPIRE k 30"), "1");
+  world.RunFor(1500ms);
+  EXPECT_EQ(Say("PEXPIREAT k " + UnixMsIn(-5min)), "1");
+  ExpectValue("k", std::nullopt);
+}
+
 TEST_F(DoubtedTime, AStepBackDuringAPauseIsNoStop) {
   ASSERT_EQ(Say("SET k v EX 3600"), "OK");
   for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(true);

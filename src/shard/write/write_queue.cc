@@ -340,8 +340,8 @@ void WriteQueue::AgeRows() {
 // A deadline that has passed deletes its key. One that only a wrong time may have passed must not.
 std::optional<Error> WriteQueue::RefusalOfDeadline(UnixMs expires_at) const {
   const ClusterClock& cluster = context_.node.clock;
-  if (expires_at == 0 || expires_at <= cluster.Earliest() + ClusterClock::kError / 1ms) return std::nullopt;
-  if (expires_at <= cluster.SetBackFrom()) return TimeUnknown();
+  if (expires_at == 0 || expires_at <= cluster.EarliestOfClients() + ClusterClock::kError / 1ms) return std::nullopt;
+  if (expires_at <= std::max(cluster.Earliest(), cluster.SetBackFrom())) return TimeUnknown();
   if (expires_at > clock_.LoggedWall()) return std::nullopt;
   return cluster.Certain() != 0 ? DeadlineBehindLog() : TimeUnknown();
 }
