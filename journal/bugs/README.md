@@ -19,7 +19,7 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | V9, V10 | [A third slow node keeps its duties, and a frozen one is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
-| PC1 | [Just after a step back of the clocks, a future deadline deletes its key](PC1-a-future-deadline-deleted-its-key-after-a-step-back.md) |
+| PC1 | [Just after a step back of the clocks, a future deadline deletes its key](PC1-a-step-back-deleted-keys-with-future-deadlines.md) |
 | QC1, QC2 | [`confirm-time` beside nodes of 0.4.0, and on full disks](QC1-QC2-confirm-time-beside-old-nodes-and-full-disks.md) |
 
 ## Fixed in part
