@@ -102,5 +102,42 @@ TEST_F(InDoubt, AReadThatWaitsIntoTheNextEpochSeesWhatThatKept) {
   EXPECT_NE(cluster.node(owner)->Report().shards.at(ShardOf(SlotOf(key), 2)).epoch, epoch);
 }
 
+class LargeWriteInDoubt : public Script {
+ protected:
+  // So that the owner gives up on both writes before the client does.
+  static Shape Impatient() {
+    Shape shape{.shards = 1, .writes = 1, .merges = 1, .backups = 1};
+    shape.settings.request_timeout = 500ms;
+    return shape;
+  }
+  LargeWriteInDoubt() : Script(Impatient()) {}
+};
+
+// The large record takes 2 s to the other member, which then can't sync it.
+TEST_F(LargeWriteInDoubt, IsNotPassedByAReadThoughALaterWriteWasGivenUpFirst) {
+  constexpr uint64_t kRate = kMiB;
+  const std::string owner = "write-1";
+  Put("large", "old");
+  cluster.host("control-1").Kill();
+  cluster.host("backup-1").StallPool(Pool::kLog, true);
+  world.SlowLink(cluster.host(owner), cluster.host("backup-1"), {.bytes_per_second = kRate});
+  const std::string value = Noise(2 * kRate);
+  const auto large = Begin(client, Set("large", value), owner);
+  world.RunFor(200ms);
+  Client other(cluster);
+  ASSERT_EQ(other.Run(Set("small", "v"), owner).error, "UNCERTAIN");
+  ASSERT_FALSE(*large);
+  ASSERT_TRUE(world.RunUntil([&] { return large->has_value(); }, 5s));
+  ASSERT_EQ((*large)->error, "UNCERTAIN");
+  ASSERT_EQ(world.counter("write.uncertain"), 2);
+
+  const auto read = Begin(client, Get("large"), owner);
+  world.RunFor(200ms);
+  cluster.host("backup-1").StallPool(Pool::kLog, false);
+  ASSERT_TRUE(world.RunUntil([&] { return read->has_value(); }, 5s));
+  ASSERT_NE((*read)->found, Values{"old"});
+  EXPECT_TRUE((*read)->found == Values{value}) << (*read)->error;
+}
+
 }  // namespace
 }  // namespace tercet::whole
