@@ -40,6 +40,15 @@ std::string FindLostFile(Disk& disk, Disk& log_disk, Incarnation self) {
   return LoadSegmentList(disk) ? "" : kSegmentsPath;
 }
 
+// A change of epoch stays unfinished for as long as a machine that it needs is dead. Its opening takes over all that
+// has committed, unless it is a salvage's. Nobody may know any more how much that is, so only all of it counts.
+void CountTakenOver(const LogStore& store, const Opening& opening, ShardCopy& copy) {
+  if (opening.checkpoint.salvaged == opening.placement.epoch) return;
+  copy.covered = opening.checkpoint.covered;
+  const LogIndex end = opening.index() - 1;
+  if (store.Reach(copy.shard, opening.lineage, copy.covered, true) >= end) copy.log_upto = end;
+}
+
 }  // namespace
 
 SelfCheck::SelfCheck(NodeContext& node, RoleService& role) : node_(node), role_(role) {
@@ -93,10 +102,14 @@ void SelfCheck::AddCopy(ShardId shard, const Placement& active, VerifyProgress& 
   if (!copy.member && !copy.holder) return;
   if (const Holder* holder = role_.holder()) copy.files_upto = holder->Covered(shard).value_or(0);
   const Follower* follower = copy.member ? role_.logs().Of(shard).follower() : nullptr;
-  if (follower != nullptr && follower->votes() && follower->epoch() == active.epoch) {
+  if (follower != nullptr && follower->epoch() >= active.epoch) {
     copy.commit = follower->commit();
-    copy.covered = follower->covered();
-    copy.log_upto = follower->whole();
+    if (follower->votes() && copy.commit != 0) {
+      copy.covered = follower->covered();
+      copy.log_upto = follower->whole();
+    } else {
+      CountTakenOver(role_.logs().store(), follower->opening(), copy);
+    }
     progress.shards_stuck += follower->starved() ? 1 : 0;
   }
   progress.copies.push_back(copy);

@@ -76,6 +76,31 @@ TEST_F(Verification, ShowsAtOnceThatANodeHasFallenBehind) {
   EXPECT_LT(Ask("backup-1").copies.at(0).log_upto, Commit());
 }
 
+// The owner has written the opening of an epoch that no second member can sync.
+class VerificationInAChangeOfEpoch : public Verification {
+ protected:
+  void SetUp() override {
+    Verification::SetUp();
+    goal = Commit();
+    const uint64_t opened = world.counter("log.epoch_opened");
+    cluster.host("backup-1").StallPool(Pool::kLog, true);
+    cluster.host(cluster.NameOf(cluster.PlacementOf("k").members.at(1))).Kill();
+    ASSERT_TRUE(world.RunUntil([&] { return world.counter("log.epoch_opened") > opened; }, 10s));
+    cluster.host("control-1").Kill();
+    cluster.host("backup-1").Kill();
+  }
+
+  LogIndex goal = 0;
+};
+
+TEST_F(VerificationInAChangeOfEpoch, PassesAWholeLog) { EXPECT_TRUE(PassesWithin(owner, 5s, goal)); }
+
+TEST_F(VerificationInAChangeOfEpoch, DoesNotPassADamagedLogThoughNobodyKnowsTheCommit) {
+  RotLog(owner, false);
+  EXPECT_FALSE(PassesWithin(owner, 5s, 1));
+  EXPECT_EQ(Ask(owner).copies.at(0).log_upto, 0U);
+}
+
 TEST_F(Verification, NamesAFileThatTheNextStartWouldMiss) {
   uint64_t id = 0;
   const auto lost_file = [&](const std::string& name) {
