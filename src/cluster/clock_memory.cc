@@ -1,6 +1,7 @@
 #include "cluster/clock_memory.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -11,9 +12,11 @@ ClockMemory::ClockMemory(Runtime& runtime)
     : saved_time_(runtime, "time"),
       saved_step_(runtime, "time-step"),
       saved_confirmations_(runtime, "time-confirmations"),
+      saved_void_(runtime, "time-void"),
       last_known_(saved_time_.saved()),
       step_(static_cast<int64_t>(saved_step_.saved()) * 1ms),
-      confirmations_(step_ == 0s ? 0 : static_cast<uint32_t>(saved_confirmations_.saved())) {}
+      confirmations_(step_ == 0s ? 0 : static_cast<uint32_t>(saved_confirmations_.saved())),
+      knows_of_void_(saved_void_.saved() != 0) {}
 
 void ClockMemory::NoteConfirmation(uint32_t count, Duration step, UnixMs time_since) {
   TERCET_CHECK(count > confirmations_);
@@ -28,9 +31,14 @@ void ClockMemory::NoteTime(UnixMs steady) {
   Save();
 }
 
+void ClockMemory::NoteVoid(bool knows) {
+  if (std::exchange(knows_of_void_, knows) != knows) Save();
+}
+
 // The count goes last, so that a crash never pairs it with an earlier step.
 void ClockMemory::Save() {
   const auto step = static_cast<uint64_t>(step_ / 1ms);
+  saved_void_.Save(knows_of_void_ ? 1 : 0);
   saved_time_.Save(last_known_);
   saved_step_.Save(step);
   if (saved_step_.saved() == step && saved_time_.saved() == last_known_) saved_confirmations_.Save(confirmations_);

@@ -4,7 +4,8 @@
 
 namespace tercet {
 
-// What a node remembers of the time across a restart: the last confirmation that it knows of, and a time since that.
+// What a node remembers of the time across a restart: the last confirmation that it knows of, a time since that, and
+// whether it waits for a void time to be replaced.
 class ClockMemory {
  public:
   static constexpr Duration kSaveEvery = 5s;
@@ -15,10 +16,12 @@ class ClockMemory {
   uint32_t confirmations() const { return confirmations_; }
   Duration step() const { return step_; }
   bool confirmation_saved() const { return saved_confirmations_.saved() >= confirmations_; }
+  bool knows_of_void() const { return knows_of_void_; }
 
   // Requires: `count` is above confirmations().
   void NoteConfirmation(uint32_t count, Duration step, UnixMs time_since);
   void NoteTime(UnixMs steady);
+  void NoteVoid(bool knows);
   // Starts to save what the disk lacks. Call it again and again, since a save may fail.
   void Save();
 
@@ -26,9 +29,11 @@ class ClockMemory {
   SavedNumber saved_time_;
   SavedNumber saved_step_;
   SavedNumber saved_confirmations_;
+  SavedNumber saved_void_;
   UnixMs last_known_;
   Duration step_;
   uint32_t confirmations_;
+  bool knows_of_void_;
 };
 
 }  // namespace tercet

@@ -25,7 +25,7 @@ struct ClockReading {
   bool counts_confirmations = false;  // Release 0.4.0 obeys them, and counts none.
   int64_t step_ms = 0;                // How far the last confirmation moved the steady time.
   bool confirmation_unsaved = false;
-  bool voided = false;  // It has no time, because the one that it had kept running lacked a confirmation.
+  bool voided = false;  // It is not settled, and knows of a time that had kept running and lacked a confirmation.
 
   bool settled() const { return agreed && !resumed; }
 };

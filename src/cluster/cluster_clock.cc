@@ -51,7 +51,7 @@ ClockReading ClusterClock::Answer(const AskWallClock& ask) const {
   reading.confirmations = memory_.confirmations();
   reading.step_ms = memory_.step() / 1ms;
   reading.confirmation_unsaved = !memory_.confirmation_saved();
-  reading.voided = voided_;
+  reading.voided = memory_.knows_of_void() && !settled();
   return reading;
 }
 
@@ -100,6 +100,7 @@ void ClusterClock::OnAnswer(const Question& question, const Result<ClockReading>
   if (question.votes && other_machines().contains(question.to.machine)) votes_[question.to.machine].tried = true;
   if (reading && runtime_.Now() - question.asked <= kLongestRoundTrip) {
     if (IsInRange(*reading)) Hear(question, *reading);
+    RememberVoid(HasVoidTime(*reading));
     if (!HasVoidTime(*reading)) heard_nodes_.insert(question.to.node);
   }
   if (!agreed() && !voided_) Begin();

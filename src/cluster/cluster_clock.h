@@ -44,6 +44,7 @@ namespace tercet {
 //  4. A confirmation travels as a step, and lends its sender's time no weight. A node that missed it adds the step to
 //     its own time. Unless its wall clock agrees with the sum, that time is void.
 //  5. Only a running time that wall clocks agree with, or an operator, replaces a void time. No stop counts meanwhile.
+//     Every node that hears of it remembers that until it is settled, across restarts too, and tells the others.
 class ClusterClock {
  public:
   // Until features::kWallTime, no deadline is set further ahead than `longest_deadline`. `on_lead` gets how far this
@@ -174,6 +175,7 @@ class ClusterClock {
   void OnTrust();
   bool LacksConfirmation(const ClockReading& reading) const;
   bool HasVoidTime(const ClockReading& reading) const;
+  void RememberVoid(bool heard_of_one);
   void CatchUpWith(const ClockReading& reading, const Times& theirs);
   bool MayReplaceVoidTime(const Times& theirs) const;
 
@@ -199,7 +201,7 @@ class ClusterClock {
   bool asks_more_ = false;
 
   std::optional<Times> times_;
-  bool voided_ = false;    // As in ClockReading.
+  bool voided_ = false;    // The time that it had kept running lacked a confirmation.
   Instant waiting_since_;  // For the other machines, since it last had no time.
   std::optional<Bounds> last_count_;
   Duration next_steady_{};  // The nearest to the steady time that the shown one has been since `watched_since_`.

@@ -35,6 +35,10 @@ bool ClusterClock::HasVoidTime(const ClockReading& reading) const {
   return reading.voided || (LacksConfirmation(reading) && reading.settled());
 }
 
+void ClusterClock::RememberVoid(bool heard_of_one) {
+  memory_.NoteVoid(!settled() && (heard_of_one || voided_ || memory_.knows_of_void()));
+}
+
 // The step need not fit this node's time: it may include a stop or a pause that only the confirmers had.
 void ClusterClock::CatchUpWith(const ClockReading& reading, const Times& theirs) {
   const Duration step = reading.step_ms * 1ms;

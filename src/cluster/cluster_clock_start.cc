@@ -88,12 +88,14 @@ void ClusterClock::Settle() {
   if (!times_->resumed || stop < -kMostDrift || stop > kMostBelievedLeap) return;
   // The saved time may be that old with no stop at all.
   const Duration wait = std::min(stop - ClockMemory::kSaveEvery, kLongestWait);
-  if (all_heard || wait <= 0s || (!one_is_up && runtime_.Now() - waiting_since_ >= wait)) Believe();
+  const bool none_ran = all_heard || (!one_is_up && runtime_.Now() - waiting_since_ >= wait);
+  if (wait <= 0s || (none_ran && !memory_.knows_of_void())) Believe();
 }
 
 void ClusterClock::Believe() {
   next_steady_ = times_->steady = times_->shown;
   times_->resumed = false;
+  memory_.NoteVoid(false);
 }
 
 }  // namespace tercet

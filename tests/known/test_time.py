@@ -17,8 +17,3 @@ def test_status_names_a_shard_that_refuses_short_expiries():
 @known("PC1", seconds=1, strict=True)
 def test_a_step_back_that_spares_the_owner_deletes_no_key():
     simulate_with_control("EveryClockButTheOwnersHasJustGoneBack")
-
-
-@known("NL3", seconds=1, strict=True)
-def test_a_restart_of_the_node_with_a_void_time_expires_no_key():
-    simulate_with_control("TheOnlyNodeWithAVoidTimeRestarts")

@@ -42,27 +42,5 @@ TEST_F(KnownTime, EveryClockButTheOwnersHasJustGoneBack) {
   Promised(Say("GET k") != "nil", "a deadline that most clocks have not reached deleted its key");
 }
 
-TEST_F(KnownTime, TheOnlyNodeWithAVoidTimeRestarts) {
-  const auto reboot = [this](const std::vector<std::string>& nodes, bool heal) {
-    for (const std::string& node : nodes) cluster.host(node).CutPower();
-    if (heal) world.HealAll();
-    world.RunFor(8s);
-    for (const std::string& node : nodes) Start(node);
-    world.RunFor(10s);
-  };
-  SetAndConfirmClocks(cluster, -1min);
-  SetClocks(cluster.Nodes(), 0s);
-  world.RunFor(kUntilClocksAreRead);
-  CutFromCluster("merge-1");
-  world.RunFor(kUntilClocksAreRead);
-  ConfirmTime(cluster);
-  ASSERT_EQ(Say("SET k v EX 3600"), "OK");
-  SetClocks(cluster.Nodes(), 2h);
-  reboot({"write-1", "backup-1"}, true);
-  ASSERT_NE(Say("GET k"), "nil");
-  if (Triggered()) reboot({"merge-1"}, false);
-  Promised(Say("GET k") != "nil", "a restart confirmed wrong clocks, and a key expired early");
-}
-
 }  // namespace
 }  // namespace tercet::whole

@@ -148,6 +148,57 @@ TEST_F(MissedConfirmation, AfterAStopSpreadsNoPauseThatAConfirmerMissed) {
   ExpectAllIsWell();
 }
 
+// One node has kept running, and its time is void. Every clock is two hours ahead.
+class VoidTime : public MissedConfirmation {
+ protected:
+  VoidTime() { absent = {"merge-1"}; }
+
+  void MakeItVoid(const NodeNames& left_off = {}) {
+    CorrectWithoutTheAbsent(-1min, false);
+    SetClocks(cluster.Nodes(), 2h);
+    NodeNames nodes = Confirmers();
+    for (const std::string& node : left_off) {
+      cluster.host(node).CutPower();
+      std::erase(nodes, node);
+    }
+    Reboot(nodes, 8s, true);
+    Watch(10s);
+  }
+
+  void ExpectThatOnlyAnOperatorEndsIt() {
+    Watch(15s);
+    EXPECT_THAT(Say("GET k"), testing::HasSubstr("CLUSTERDOWN"));
+    EXPECT_THAT(Troubles(), testing::HasSubstr("time-in-doubt"));
+    SetAndConfirmClocks(cluster, 0s);
+    ExpectAllIsWell();
+    Reboot(cluster.Nodes(), 30s);
+    Watch(10s);
+    ExpectAllIsWell();
+  }
+};
+
+TEST_F(VoidTime, OutlastsARestartOfItsNode) {
+  MakeItVoid();
+  Reboot(absent, 8s);
+  ExpectThatOnlyAnOperatorEndsIt();
+}
+
+TEST_F(VoidTime, OutlastsARestartOfEveryNode) {
+  MakeItVoid();
+  Reboot(cluster.Nodes(), 8s);
+  ExpectThatOnlyAnOperatorEndsIt();
+}
+
+TEST_F(VoidTime, OutlastsItsNodeAndReachesANodeThatNeverHeardIt) {
+  MakeItVoid({"merge-2"});
+  cluster.host("merge-1").CutPower();
+  world.RunFor(8s);
+  Start("merge-2");
+  world.RunFor(320s);
+  Start("merge-1");
+  ExpectThatOnlyAnOperatorEndsIt();
+}
+
 class ConfirmationSeeds : public testing::WithParamInterface<uint64_t>, public MissedConfirmation {};
 
 TEST_P(ConfirmationSeeds, NoCountFallsAndEveryConfirmedTimeIsRight) {
