@@ -1,6 +1,6 @@
 # NL2, NL3. A confirmation that most machines missed was undone, or spread a wrong time
 
-**Found by** a model acting as tester. **Fixed, but for one case of NL3.**
+**Found by** a model acting as tester. **Fixed.**
 
 | Id | How it showed | Cause |
 |---|---|---|
@@ -21,9 +21,17 @@ Release 0.4.0 counts no confirmations, so a node that starts beside it still tak
 
 **Tests.** `MissedConfirmation.*` and `ConfirmationSeeds.*`. Built on the code before the fix, all of the first but `IsSavedBefore*` failed, and 16 of the 24 seeds.
 
-**Still open.** With the fix, `Random/ConfirmationSeeds.*/7` failed under `TERCET_SEED_SHIFT=10`: merge-1 was off by 646 s. That run was never traced.
-After other changes, none of them to the clock, it passes under shifts 0 to 200, which is no sign of a cure.
+**The rest of NL3.** With that fix, `Random/ConfirmationSeeds.*/7` failed on about one draw in 60: a node was off by 646 s. We guessed at the cause, and the guess was a second bug.
 
-A case written from the likely cause does lose a key. One node misses a confirmation, every clock steps two hours ahead, and all confirmers restart. That node's time is now void, and the others rightly wait.
-Then it restarts too, and a key with an hour to live is gone. That its time was void is not saved, so the wall clocks decide alone, as in V13, though the cluster was never down as a whole.
-A fix would have to save that state. The expected failure is `test_a_restart_of_the_node_with_a_void_time_expires_no_key`.
+The first was traced only later. A node with a provisional time gave a vote to every time that had kept running, even to one that lacked a confirmation. Where those were most of what it heard, it went back to the time that had been corrected.
+Such a time may now witness a node's own, but never move it. `MissedConfirmation.OutvotesNoTimeThatHasIt` failed on 20 of 20 draws before that.
+
+The case written from the guess lost a key. One node misses a confirmation, every clock steps two hours ahead, and all confirmers restart. That node's time is now void, and the others rightly wait.
+Then it restarts too, and a key with an hour to live is gone. Only that process knew of the void time, so the wall clocks decided alone, though the cluster was never down as a whole.
+
+To save it on that node alone is not enough, as the others stop waiting for a node that is listed as down. So every node with no settled time that hears of a void one saves that in `node/time-void`, and tells the others. It counts no stop until it has a settled time again.
+
+**Its cost.** Restarts no longer end that state, even under right clocks: it takes a running time or `confirm-time`. A node that was away when it ended, and returns only with a start of the whole cluster, makes that start need one too.
+The knowledge is lost if every node that has it restarts before it could save it, as on disks with no byte free. That is then a start of the whole cluster, as in V13.
+
+**Its tests.** `VoidTime.*`. All three failed in a build that neither tells of a remembered void time nor waits for it.

@@ -135,7 +135,9 @@ void ClusterClock::Hear(const Question& question, const ClockReading& reading) {
     vote.lead = own_wall - here(reading.wall);
     on_lead_(Lead());
     const Duration earliest = here(std::min(reading.steady, reading.shown));
-    vote.times = theirs.agreed && !theirs.resumed && !outranked ? std::optional(theirs) : std::nullopt;
+    // A time that lacks a confirmation may witness this one, but never move it, even if this one is provisional.
+    const bool votes = !outranked && (!lacks_confirmation || (settled() && !Differs(theirs)));
+    vote.times = reading.settled() && votes ? std::optional(theirs) : std::nullopt;
     vote.error = half;
     // One of the two has strayed, and the next poll asks enough machines to tell which.
     if (settled() && vote.times && !SteadyRange(vote).Holds(times_->steady, kMostStray)) asks_more_ = true;

@@ -113,6 +113,22 @@ TEST_F(MissedConfirmation, IsSavedBeforeTheCommandEnds) {
   }));
 }
 
+TEST_F(MissedConfirmation, ThatMostDisksCannotSaveSaysSoAndEndsOnceTheyHaveRoom) {
+  for (const std::string& node : absent) cluster.host(node).drive().faults().no_inodes = true;
+  SetClocks(cluster.Nodes(), 2h);
+  world.RunFor(kUntilClocksAreRead);
+  const auto state = std::make_shared<std::string>();
+  const auto ended = std::make_shared<bool>();
+  cluster.admin().Follow(
+      control::ConfirmTime{}, [state](const std::string& text) { *state = text; },
+      [ended](const Result<std::string>& result) { *ended = result.has_value(); });
+  world.RunFor(15s);
+  EXPECT_THAT(*state, testing::HasSubstr("The time is confirmed"));
+  EXPECT_FALSE(*ended);
+  for (const std::string& node : absent) cluster.host(node).drive().faults().no_inodes = false;
+  EXPECT_TRUE(world.RunUntil([ended] { return *ended; }, 15s));
+}
+
 TEST_F(MissedConfirmation, LeavesADoubtIfOnlyWrongClocksHaveKeptRunning) {
   CorrectWithoutTheAbsent(2h, true);
   SetClocks(absent, 2h);
@@ -120,6 +136,27 @@ TEST_F(MissedConfirmation, LeavesADoubtIfOnlyWrongClocksHaveKeptRunning) {
   Watch(20s);
   EXPECT_THAT(Say("GET k"), testing::HasSubstr("CLUSTERDOWN"));
   EXPECT_THAT(Troubles(), testing::HasSubstr("time-in-doubt"));
+  SetAndConfirmClocks(cluster, 0s);
+  ExpectAllIsWell();
+}
+
+// After their restart the confirmers' time is provisional. One of them then hears more of the absent than of the
+// others.
+TEST_F(MissedConfirmation, OutvotesNoTimeThatHasIt) {
+  absent = {"merge-1", "merge-2", "merge-3"};
+  CorrectWithoutTheAbsent(2h, true);
+  SetClocks(absent, 2h);
+  Reboot(Confirmers(), 8s);
+  Watch(20s);
+  cluster.host("merge-4").CutPower();
+  world.HealAll();
+  for (const char* other : {"write-1", "backup-1", "backup-2", "control-1"}) {
+    for (const std::string& node : absent) Cut(node, other);
+  }
+  for (const char* backup : {"backup-1", "backup-2"}) Cut("merge-4", backup);
+  Start("merge-4");
+  Watch(5s);
+  world.HealAll();
   SetAndConfirmClocks(cluster, 0s);
   ExpectAllIsWell();
 }

@@ -37,7 +37,9 @@ bool TimeConfirmer::ClocksAreBelieved(const Outlook& outlook) {
     behind += leads(reading.steady, reading.wall) ? 1 : 0;
     unsaved += reading.confirmation_unsaved ? 1 : 0;
   }
-  return 2 * std::max({ahead, behind, unsaved}) <= readings->by_machine.size();
+  const bool agree = 2 * std::max(ahead, behind) <= readings->by_machine.size();
+  awaits_disks_ = agree && 2 * unsaved > readings->by_machine.size();
+  return agree && !awaits_disks_;
 }
 
 Result<AdminReply> TimeConfirmer::Handle(const ConfirmTime& /*request*/) {
@@ -48,10 +50,15 @@ Result<AdminReply> TimeConfirmer::Handle(const ConfirmTime& /*request*/) {
     context_.peers.Send(id, TrustWallClocks{});
     finished = false;
   }
-  if (!finished) readings_.reset();
-  if (!finished || !ClocksAreBelieved(outlook))
-    return AdminReply{.text = "Waiting for the nodes, most of whose clocks must agree."};
-  return AdminReply{.finished = true, .text = "The cluster goes by the time that its machines' clocks show."};
+  if (!finished) {
+    readings_.reset();
+    awaits_disks_ = false;
+  } else if (ClocksAreBelieved(outlook)) {
+    return AdminReply{.finished = true, .text = "The cluster goes by the time that its machines' clocks show."};
+  }
+  return AdminReply{.text = awaits_disks_ ? "The time is confirmed, and keys expire by it. Waiting for half of the "
+                                            "machines to save that, which they can't while their disks are full."
+                                          : "Waiting for the nodes, most of whose clocks must agree."};
 }
 
 }  // namespace tercet::control

@@ -32,6 +32,7 @@ class TimeConfirmer final : public Operation {
 
   const OperationContext& context_;
   bool heard_nodes_ = false;
+  bool awaits_disks_ = false;  // By the last readings.
   std::unique_ptr<Readings> readings_;
 };
 
