@@ -10,13 +10,21 @@
 
 **Other ways.** Beginning each second some milliseconds late is a guess at how long a batch waits. Flushing at each such write costs a record for every renewal, and still leaves a gap.
 
-**Cost.** The other writes of that batch count toward the second before. The note lapses after a second, so an owner that is paused just then can still do this, as can a new owner whose clock is further behind the last one's than the move took.
+**Cost.** The other writes of that batch count toward the second before.
 
 **Test.** `Archive.NoSecondLacksAKeyThatWasRenewed*`.
 
-**The rest is open.** `test_no_archived_second_lacks_a_key_that_was_renewed` shows it with an owner whose time falls back by 200 ms after it has begun the second. Refusing a write that finds a key live behind a begun second should end that, and has not been built.
-
-No pause has shown it. The simulator paused the only write node for 1.3 s, from 0 to 2 ms after a `PERSIST` was sent, 100 ms before the deadline. In 100 tries on each of 20 seeds, the second after the deadline lacked no renewed key.
-Perhaps that is because an owner that comes out of a silence begins no second until it has witnesses. A new owner whose clock is behind was not tried.
-
 **Seen to fail** at a999a71e in a build in which no live key is noted.
+
+## The rest
+
+A second could also have begun before the write: the owner's time fell back by 200 ms, or a new owner's clock was behind the last one's. The renewal then found a key live that the archive already lacked.
+
+**Fix.** Each node notes the latest second that it has seen begun in a shard's log, by any owner. A write that finds a key live whose deadline that second has passed waits until the owner's time has passed it too, and then finds the key expired. After `request_timeout` it is refused.
+To expire the key at once would trust a time that may have been ahead. A fall of 5 s or more begins a new chain, and nothing waits for it.
+
+The note of a live key now lasts 2 s, not one. A longer pause is a silence, after which no second begins until there are witnesses. No pause had shown the bug, in 100 tries on each of 20 seeds, so this part has no test.
+
+**Limit.** The noted second is in memory. An owner that has started, or joined the log, since that second was begun does not know it. That matters only if its clock is further behind than all that took.
+
+**Tests.** `LateRenewal.*`. Both fail if no second is noted, and that of the new owner fails if only owners note it.

@@ -1,17 +1,23 @@
 # PC1. Just after the clocks stepped back, a future deadline deleted its key
 
-**Found by** a model acting as tester. **Fixed if the owner's clock is among those that stepped.** Otherwise open.
+**Found by** a model acting as tester. **Fixed.**
 
 **How it showed.** Every clock went back ten minutes. For over 2 s, each `PEXPIREAT` of five minutes ahead got 1 and deleted its key: 41 to 49 of 100.
 
 **Cause.** A step back became a doubt only once the shown time had followed it, after two polls.
 
-**Fix.** A node whose own wall clock is over 2 s behind counts the machines that are behind too, or that it last asked before its step and within 10 s.
-If those are most, it refuses a new deadline between its wall clock and the cluster's time. Reads, relative expiries and the archive go by the same times as before.
+**Fix.** A write that names a deadline which has passed, or is under 4 s ahead, waits until other machines have answered a question that left after it arrived (`shard/write/step_back_check`).
+It is refused if most wall clocks are over 2 s behind the cluster's time, and have not reached that deadline. It goes on as soon as that is ruled out, so one silent machine delays nothing.
+A deadline that is further ahead outlasts the two polls. As in those, a machine that is listed as down demands nothing, and in a large cluster 15 stand for all.
 
-**Cost.** If only the owner's clock steps back, a write with a past deadline in that span is refused until the polls have shown that. In a small cluster it takes a second, or up to 10 s if a machine has just died.
+| Other way | Why it lost |
+|---|---|
+| Go by the owner's own wall clock and its last polls | Our first fix, now gone. An owner whose clock had not stepped saw nothing, and one whose clock alone had stepped refused past deadlines for up to 10 s. |
+| Wait for the next poll | A program that deletes keys by past deadlines would get one reply a second. |
+| Ask the one witness of relative expiries | It may be among the clocks that were spared. |
 
-**Still open.** An owner whose own clock has not stepped sees nothing for two polls. The expected failure is `test_a_step_back_that_spares_the_owner_deletes_no_key`.
+**Cost.** Such a write takes one more round trip, which a pipeline shares, and holds back only its own connection and slot. Its replies are as before. If most machines that are listed as up don't answer, it gets `-CLUSTERDOWN` after `request_timeout`. None of this was timed.
 
-**Tests.** `DoubtedTime.ADeadlineNamedJustAfterEveryClockWentBackDeletesNothing`. With `EarliestOfClients()` returning `Earliest()`, it lost the key to `PEXPIREAT`, `SET` and `GETEX`, up to 2.1 s after the step.
-`DoubtedTime.APastDeadlineStillDeletes*` bounds the cost.
+**Limit.** With over 15 machines the polls take longer to follow a step. A deadline that lies over 4 s ahead by the cluster's time, and so further by the new clocks, may pass before they do, as may that of any older key.
+
+**Tests.** `DoubtedTime.ADeadlineNamedJustAfter*` and `DoubtedTime.AStepBackThatSparesTheOwner*` fail if `Judge` passes every write. `DoubtedTime.APastDeadline*` bound the cost.

@@ -85,6 +85,7 @@ struct Change {
   bool lacks_time = false;       // It can't be decided, and fails with TimeUnknown() if this node owns the slot.
   bool counts_from_now = false;  // It may set a deadline by Backend::Time.
   bool blind = false;            // `decide` gets no rows.
+  NamedDeadlines deadlines{};
 };
 
 struct ReadMode {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/result.h"
 #include "base/units.h"
 
@@ -19,6 +21,18 @@ struct TimeOfDay {
   UnixMs StartIn(UnixMs logged) const {
     constexpr UnixMs kMostLeadMs = 3000;
     return logged > latest && logged <= latest + kMostLeadMs ? logged : latest;
+  }
+};
+
+// The earliest and the latest of the times of day that a write names as deadlines.
+struct NamedDeadlines {
+  UnixMs first = UINT64_MAX;
+  UnixMs last = 0;
+
+  bool any() const { return last != 0; }
+  // Zero stands for none.
+  void Add(UnixMs deadline) {
+    if (deadline != 0) *this = {std::min(first, deadline), std::max(last, deadline)};
   }
 };
 

@@ -63,8 +63,6 @@ class ClusterClock {
   // Zero if the time is not known.
   UnixMs Earliest() const;
   std::optional<UnixMs> Latest() const;
-  // For a deadline that a client names now. It is below Earliest() while most clocks may just have been set back.
-  UnixMs EarliestOfClients() const;
   // The best single time, which no step of the wall clocks moves. Zero if there is none.
   UnixMs Steady() const;
   // The same if it may name a second of the archive, and else zero.

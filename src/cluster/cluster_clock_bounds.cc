@@ -23,20 +23,6 @@ UnixMs ClusterClock::Earliest() const {
   return ToNow(std::min(times_->steady, times_->shown) - MayLead());
 }
 
-// The shown time takes two polls to follow. A machine last asked just before this one's step may have made it too.
-UnixMs ClusterClock::EarliestOfClients() const {
-  if (!agreed() || !guards_expiry()) return Earliest();
-  const Duration own = OwnWall();
-  const Duration limit = std::min(times_->steady, times_->shown) - kMostDrift;
-  if (own >= limit) return Earliest();
-  const size_t behind = 1 + std::ranges::count_if(votes_, [&](const auto& entry) {
-                          const Vote& vote = entry.second;
-                          const bool recent = runtime_.Now() - vote.asked_at <= 10 * kPollEvery;
-                          return vote.wall && (*vote.wall < limit || (recent && own - vote.lead < limit));
-                        });
-  return 2 * behind > other_machines().size() + 1 ? std::min(Earliest(), ToNow(own)) : Earliest();
-}
-
 UnixMs ClusterClock::Steady() const {
   if (Unwitnessed() > 0s || Dispute() > 0s) return 0;
   return Doubt() == 0s ? Earliest() : ToNow(times_->steady - BootClockLeap());

@@ -64,6 +64,7 @@ class Logs {
   // False unless some leader's members_spent() may be true.
   bool members_spent() const { return context_.runtime.Now() < context_.members_spent_until; }
   SecondMarker& seconds() { return sequencer_.seconds(); }
+  UnixMs SecondBegunIn(ShardId shard) const { return context_.tracks[shard].second; }
   LogStore& store() { return store_; }
   Fetcher& fetcher() { return fetcher_; }
   const MarkBook& marks() const { return marks_; }

@@ -1,12 +1,12 @@
-"""Runs the cases of time_test.cc."""
+"""Runs the cases of time_test.cc, and one that needs release 0.4.0."""
 
-from known.marks import known
+import time
+
+from faults.rig import shifted_clocks
+from known.marks import known, promised
 from known.test_simulated import simulate_with_control
-
-
-@known("JO5", seconds=1, strict=True)
-def test_no_archived_second_lacks_a_key_that_was_renewed():
-    simulate_with_control("AKeyIsRenewedAfterItsOwnersTimeFellBackOverASecond")
+from support.cluster import TERCET, Cluster
+from upgrade.rolling import program_of
 
 
 @known("MT5", seconds=1, strict=True)
@@ -14,6 +14,49 @@ def test_status_names_a_shard_that_refuses_short_expiries():
     simulate_with_control("AShardHasLoggedTheTimeOfFastClocks")
 
 
-@known("PC1", seconds=1, strict=True)
-def test_a_step_back_that_spares_the_owner_deletes_no_key():
-    simulate_with_control("EveryClockButTheOwnersHasJustGoneBack")
+@known("UC8", seconds=1, strict=True)
+def test_a_small_leap_of_one_machine_expires_no_key_early():
+    simulate_with_control("BothOfAnOwnersClocksLeapByUnderTwoSeconds")
+
+
+@known("UC1", seconds=1, strict=True)
+def test_a_slewed_owner_that_reaches_few_machines_expires_no_key_early():
+    simulate_with_control("AnOwnerIsSlewedWhileItReachesOneOtherMachine")
+
+
+@known("QC1", seconds=40)
+def test_a_confirmation_that_old_nodes_missed_outlasts_a_restart_of_the_others(tmp_path):
+    environment_of, set_clock = shifted_clocks(tmp_path)
+    old, new = ["merge-1", "merge-2"], ["write-1", "write-2", "backup-1"]
+    cluster = Cluster(tmp_path / "cluster")
+
+    def restart(names):
+        for name in names:
+            cluster.run("local", "start", name, launcher=("env", *environment_of("all")), program=TERCET)
+
+    def in_doubt(status):
+        return any(trouble["cause"] == "time-in-doubt" for trouble in status["troubles"])
+
+    try:
+        cluster.run("local", "up", "--port", cluster.port, "--shards=1", "--write=2", "--merge=2", "--backup=1",
+                    launcher=("env", *environment_of("all")), program=program_of("0.4.0"))
+        for name in [node["name"] for node in cluster.nodes("control")] + new:
+            cluster.kill(name)
+            restart([name])
+            cluster.wait_healthy()
+        set_clock("all", 2)
+        cluster.wait_status(in_doubt)
+        for name in old:
+            cluster.pause(name)
+        cluster.run("confirm-time")
+        for name in new:
+            cluster.kill(name)
+        for name in old:
+            cluster.resume(name)
+        time.sleep(2)
+        restart(new)
+        cluster.wait_healthy()
+        time.sleep(8)
+        promised(not in_doubt(cluster.status()), "the doubt is back")
+    finally:
+        cluster.down()

@@ -114,6 +114,39 @@ TEST_F(DoubtedTime, ADeadlineNamedJustAfterEveryClockWentBackDeletesNothing) {
   }
 }
 
+// The owner's time passes the second deadline a moment later.
+TEST_F(DoubtedTime, AStepBackThatSparesTheOwnerDeletesNoKey) {
+  std::vector<std::string> stepped = cluster.Nodes();
+  std::erase(stepped, cluster.OwnerOf("k"));
+  stepped.resize(4);
+  for (const std::string command :
+       {"PEXPIREAT k ", "SET k v PXAT ", "GETEX k PXAT ", "IMPORT k OVERWRITE VALUE v PXAT "}) {
+    for (const Duration deadline : {Duration(-5min), Duration(300ms)}) {
+      ASSERT_EQ(Say("SET k v"), "OK");
+      ASSERT_EQ(Say("PEXPIREAT other " + UnixMsIn(-5min)), "0");
+      for (const std::string& node : stepped) cluster.host(node).SetWallClockError(-10min);
+      ExpectRefused(command + UnixMsIn(deadline));
+      EXPECT_EQ(Say("PEXPIREAT other " + UnixMsIn(-11min)), "0");
+      world.RunFor(400ms);
+      EXPECT_EQ(Say("TTL k"), "-1") << command;
+      SetClocks(cluster.Nodes(), 0s);
+      world.RunFor(kUntilClocksAreRead);
+    }
+  }
+}
+
+TEST_F(DoubtedTime, APastDeadlineDeletesAtOnceThoughAMinorityIsBehindOrSilent) {
+  ASSERT_EQ(Say("SET k v"), "OK");
+  const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+  const std::vector<std::string> merges = cluster.Nodes(Role::kMerge);
+  cluster.host(*std::ranges::find_if(merges, [&](const auto& node) { return !Contains(members, node); })).Pause(true);
+  for (const char* node : {"write-1", "write-2"}) cluster.host(node).SetWallClockError(-10min);
+  const Instant began = world.Now();
+  EXPECT_EQ(Say("PEXPIREAT k " + UnixMsIn(-5min)), "1");
+  EXPECT_LT(world.Now() - began, 500ms);
+  EXPECT_EQ(Say("GET k"), "nil");
+}
+
 TEST_F(DoubtedTime, APastDeadlineStillDeletesOnceOnlyTheOwnersClockProvesToHaveGoneBack) {
   ASSERT_EQ(Say("SET k v"), "OK");
   cluster.host(cluster.OwnerOf("k")).SetWallClockError(-10min);

@@ -122,6 +122,7 @@ TEST_F(Expiry, AStartWithEveryClockAYearAheadDestroysNothing) {
     world.RunFor(1min);
     EXPECT_THAT(Troubles(), HasSubstr("365.0 days ahead"));
     EXPECT_THAT(Say("GET k{1}"), HasSubstr("the time is not known"));
+    EXPECT_THAT(Say("SET new v EX 86400"), HasSubstr("the time is not known"));
   }
   StopAllWithClocksAt(0s);
   EXPECT_THAT(Troubles(), Not(HasSubstr("confirm-time")));

@@ -40,7 +40,8 @@ Follower::Follower(LogContext& context, ShardId shard, Opening opening, Callback
                              : Track::Part::kVoteless,
             .reader_idle = track_.reader_idle,
             .consumer = track_.consumer,
-            .owner = &context.outbox.To(placement().owner().node)};
+            .owner = &context.outbox.To(placement().owner().node),
+            .second = track_.second};
 }
 
 void Follower::OnAppend(const Append& append, const Record* record) {
@@ -49,6 +50,7 @@ void Follower::OnAppend(const Append& append, const Record* record) {
 
   const bool gap = append.last > track_.last + (record != nullptr ? 1 : 0) ||
                    (record != nullptr && record->kind() == RecordKind::kOpen);
+  if (record != nullptr) track_.NoteSecond(*record);
   if (record != nullptr && votes_) {
     if (owns_) {
       track_.Store(context_.store, *record);

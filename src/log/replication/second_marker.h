@@ -24,14 +24,14 @@ class SecondMarker {
   // deadlines pass by the seconds, so none may pass it before that record.
   void NoteLive(ShardId shard, UnixMs deadline) {
     UnixMs& until = MarkOf(shard).live_until;
-    if (until + kSecondMs <= clock_->Certain() || deadline < until) until = deadline;
+    if (until + kNoteLastsMs <= clock_->Certain() || deadline < until) until = deadline;
   }
 
   // The record that must stand at `index`, if any. Requires: on().
   std::optional<Record> Due(ShardId shard, Epoch epoch, LogIndex index, Occasion occasion) {
     Mark& last = MarkOf(shard);
     UnixMs now = clock_->Certain();
-    if (now > last.live_until && now < last.live_until + kSecondMs) now = last.live_until;
+    if (now > last.live_until && now < last.live_until + kNoteLastsMs) now = last.live_until;
     if (occasion == Occasion::kWrites) last.live_until = 0;
     // As for deadlines, a millisecond counts once it is over.
     const UnixMs second = (std::max<UnixMs>(now, 1) - 1) / kSecondMs * kSecondMs;
@@ -44,10 +44,13 @@ class SecondMarker {
   }
 
  private:
+  // A batch waits that long only in a silence, after which no second begins until there are witnesses.
+  static constexpr UnixMs kNoteLastsMs = 2 * kSecondMs;
+
   struct Mark {
     Epoch epoch;
     UnixMs second = 0;
-    UnixMs live_until = 0;  // The least of NoteLive. It lapses after a second.
+    UnixMs live_until = 0;  // The least of NoteLive.
   };
 
   Mark& MarkOf(ShardId shard) {

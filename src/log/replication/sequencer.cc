@@ -71,6 +71,7 @@ const Record& Sequencer::Append(Record record) {
   lead.newest = entry;
 
   track.Store(context_.store, kept);
+  track.NoteSecond(kept);
   ++track.last;
   if (lead.audience->partner != nullptr) Send(track, *lead.audience->partner, kept, Priority::kNow);
   if (lead.audience->spare == nullptr) return kept;

@@ -6,6 +6,7 @@
 #include "base/prefetch.h"
 #include "log/replication/consumer.h"
 #include "log/replication/outbox.h"
+#include "log/wal/second.h"
 
 namespace tercet {
 
@@ -59,6 +60,10 @@ struct alignas(kCacheLineBytes) Track {
     store.Add(record);
     if (record.index() == stored + 1) ++stored;
   }
+  void NoteSecond(const Record& record) {
+    const UnixMs begun = SecondOf(record).value_or(kUnknownSecond);
+    if (begun > second || (begun != kUnknownSecond && SetBack(second, begun))) second = begun;
+  }
 
   // Whether this record can go straight to the consumer, once it has committed. Requires: there is one.
   bool InStep(LogIndex index) const { return reader_idle && consumer->applied() + 1 == index && consumer->has_room(); }
@@ -87,6 +92,7 @@ struct alignas(kCacheLineBytes) Track {
   Consumer* consumer = nullptr;
   Outbox::Queue* owner = nullptr;
   Lead lead;
+  UnixMs second = 0;  // The latest that a record of any epoch has begun, since the clocks were last set back.
 };
 
 }  // namespace tercet

@@ -73,24 +73,19 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
                        stage_.Advance();
                        advance_.Request();
                      }),
+        step_back_check_(node.runtime, node.peers, node.map(), node.clock, [this] { advance_.Request(); }),
         fences_(node,
                 [this] {
                   shards_.ForEach([](ShardId, OwnedShard& shard) { shard.restore_desk().Tick(); });
                   advance_.Request();
                 }),
-        context_{node,
-                 logs_,
-                 tops_,
-                 manifest_owners_,
-                 participant_,
-                 outcomes_,
-                 budget_,
-                 group_commit_,
-                 open_,
-                 traffic_,
-                 clock_check_,
-                 fences_,
-                 [this](ShardId shard) { OnProgress(shard); }},
+        context_{node,         logs_,
+                 tops_,        manifest_owners_,
+                 participant_, outcomes_,
+                 budget_,      group_commit_,
+                 open_,        traffic_,
+                 clock_check_, step_back_check_,
+                 fences_,      [this](ShardId shard) { OnProgress(shard); }},
         stage_(context_, *this),
         advance_(node.runtime, [this] { AdvanceQueues(); }),
         ticker_(node.runtime, kTick, [this] { Tick(); }),
@@ -411,6 +406,7 @@ class WriteNode final : public RoleService, public Backend, LogListener, ScanHos
   OpenBatches open_;
   Traffic traffic_;
   ClockCheck clock_check_;
+  StepBackCheck step_back_check_;
   SiteFences fences_;
   WriteContext context_;
   WriteStage stage_;

@@ -74,6 +74,7 @@ struct Plan {
   Needs needs = Needs::kNothing;
   std::optional<uint64_t> newer;  // All that matters is whether the key has a version as high as this.
   Timing timing = Timing::kNone;
+  uint64_t deadline = 0;  // The time of day that it names as one, if any.
 };
 
 struct Mistake {

@@ -38,7 +38,11 @@ struct Expiry {
     return expiry;
   }
 
-  Timing timing() const { return relative ? Timing::kFromNow : Timing::kDeadlines; }
+  // The plan of a command that sets it.
+  Plan PlanFor(Needs needs) const {
+    if (relative) return {.needs = needs, .timing = Timing::kFromNow};
+    return {.needs = needs, .timing = Timing::kDeadlines, .deadline = ms > 0 ? static_cast<UnixMs>(ms) : 0};
+  }
   // In milliseconds since 1970. Nothing if that overflows.
   std::optional<int64_t> Deadline(const TimeOfDay& now) const {
     int64_t deadline = 0;

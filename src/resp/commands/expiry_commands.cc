@@ -48,7 +48,7 @@ Parse<ExpireOptions> ParseExpire(Args args) {
 template <TimeForm Form>
 Parse<Plan> PlanExpire(Args args) {
   return ParseExpire<Form>(args).map(
-      [](const ExpireOptions& options) { return Plan{.needs = Needs::kValue, .timing = options.expiry.timing()}; });
+      [](const ExpireOptions& options) { return options.expiry.PlanFor(Needs::kValue); });
 }
 
 void RefuseInDoubt(Reply& reply) { reply.Error("CLUSTERDOWN\t" + TimeUnknown().message); }
@@ -103,7 +103,7 @@ Parse<Plan> PlanGetEx(Args args) {
   return ParseGetEx(args).and_then([args](std::optional<TimeForm> form) -> Parse<Plan> {
     if (!form) return PlanWithDeadlines<Needs::kValue>(args);
     return ParsePositiveExpiry(args[0], *form, args.back()).map([](const Expiry& expiry) {
-      return Plan{.needs = Needs::kValue, .timing = expiry.timing()};
+      return expiry.PlanFor(Needs::kValue);
     });
   });
 }

@@ -39,11 +39,11 @@ Parse<Imported> ParseImport(Args args) {
 
 Parse<Plan> PlanImport(Args args) {
   return ParseImport(args).map([](const Imported& row) {
+    Plan plan = row.expiry ? row.expiry->PlanFor(Needs::kState) : Plan{Needs::kState};
     // Only a write that is decided on its row can remember a deletion.
-    return Plan{
-        .needs = row.rule == Rule::kOverwrite && row.value_word != 0 && !row.expiry ? Needs::kNothing : Needs::kState,
-        .newer = row.rule == Rule::kNewer ? row.version : std::nullopt,
-        .timing = row.expiry ? Timing::kDeadlines : Timing::kNone};
+    if (row.rule == Rule::kOverwrite && row.value_word != 0 && !row.expiry) plan.needs = Needs::kNothing;
+    if (row.rule == Rule::kNewer) plan.newer = row.version;
+    return plan;
   });
 }
 

@@ -62,6 +62,7 @@ class Job {
   bool lacks_time = false;  // See Change.
   bool counts_from_now = false;
   bool blind = false;
+  NamedDeadlines deadlines;
   bool asking = false;  // It came behind ASKING.
   Slot slot = 0;
   ReadMode read_mode;

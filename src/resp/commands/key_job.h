@@ -24,6 +24,7 @@ class KeyJob : public Job {
     if (transaction_.timing() != Timing::kNone) {
       clock_ = &backend;
       counts_from_now = transaction_.timing() == Timing::kFromNow;
+      deadlines = transaction_.deadlines();
       lacks_time = !ReadClock() && (counts_from_now || !backend.Time());
     }
     if (!transaction_.has_keys()) {

@@ -69,7 +69,7 @@ Parse<Plan> PlanSet(Args args) {
   return Parser(args).map([](const SetOptions& set) {
     Plan plan{Needs::kState};
     if (set.keeps_deadline) plan.timing = Timing::kDeadlines;
-    if (set.expiry) plan.timing = set.expiry->timing();
+    if (set.expiry) plan = set.expiry->PlanFor(Needs::kState);
     if (set.returns_old || set.condition == Condition::kEqual) {
       plan.needs = Needs::kValue;
     } else if (!set.keeps_deadline) {

@@ -26,6 +26,7 @@ std::optional<std::string> Transaction::Add(const Command& command, Args args) {
   shows_versions_ |= plan->needs == Needs::kVersion;
   newer_ = plan->newer;
   timing_ = std::max(timing_, plan->timing);
+  deadlines_.Add(plan->deadline);
   if (command.guard != nullptr) ++guards_;
   Push({&command, plan->needs}, args.subspan(1));
   return std::nullopt;

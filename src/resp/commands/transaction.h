@@ -40,6 +40,7 @@ class Transaction {
   bool reads() const { return reads_; }
 
   Timing timing() const { return timing_; }
+  const NamedDeadlines& deadlines() const { return deadlines_; }
   void SetTime(const TimeOfDay& now) { now_ = now; }
 
   // Names each key once.
@@ -81,6 +82,7 @@ class Transaction {
   uint32_t guards_ = 0;
   uint32_t long_sums_ = 0;  // As in Call.
   TimeOfDay now_;
+  NamedDeadlines deadlines_;
   Timing timing_ = Timing::kNone;
   bool only_deletes_ = true;
   bool writes_ = false;

@@ -151,9 +151,10 @@ bool Pipeline::StartWrite(Job& job) {
     values = held->TakeMadeValues();
     return changes;
   };
-  context_.backend.Update(
-      job.slot, {job.MakeQuery(), std::move(decide), job.only_deletes, job.lacks_time, job.counts_from_now, job.blind},
-      TicketOf(job.sequence_));
+  context_.backend.Update(job.slot,
+                          {job.MakeQuery(), std::move(decide), job.only_deletes, job.lacks_time, job.counts_from_now,
+                           job.blind, job.deadlines},
+                          TicketOf(job.sequence_));
   return true;
 }
 

@@ -31,7 +31,7 @@ std::optional<TimeOfDay> TimeOfDayAt(const NodeContext& node) {
   if (!features::kWallTime.In(node.control.version())) return std::nullopt;
   const std::optional<UnixMs> latest = node.clock.Latest();
   if (!latest || !node.clock.agreed()) return TimeOfDay();
-  return TimeOfDay{std::min(node.clock.EarliestOfClients(), *latest), *latest,
+  return TimeOfDay{std::min(node.clock.Earliest(), *latest), *latest,
                    InMs(std::chrono::abs(node.clock.Doubt()) + node.clock.Dispute())};
 }
 

@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "cluster/clock_check.h"
 #include "shard/write/range_rows.h"
+#include "shard/write/step_back_check.h"
 #include "top/top.h"
 
 namespace tercet {
@@ -47,11 +48,16 @@ struct StagedWrite {
 // One in its shard's queue.
 struct PendingWrite : StagedWrite {
   std::optional<Instant> deadline;  // Set once it has to wait.
+  StepBackCheck::Turn arrived_before = 0;
   uint64_t waiting_bytes = 0;
   Buffer batch;
   std::shared_ptr<Lookup> lookup;  // Resetting it cancels it.
   uint64_t room = 0;               // For the values of its next lookup, once one has been made. For a range: its limit.
 
+  NamedDeadlines deadlines() const {
+    if (change) return change->deadlines;
+    return expires_at == 0 || from_now ? NamedDeadlines() : NamedDeadlines{expires_at, expires_at};
+  }
   bool reads_range() const { return change && change->reads.range; }
   bool blind() const { return change ? change->blind : !if_newer; }
   bool only_deletes() const { return change && change->only_deletes; }

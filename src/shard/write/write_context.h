@@ -11,6 +11,7 @@
 #include "shard/write/open_batches.h"
 #include "shard/write/pending_write.h"
 #include "shard/write/site_fences.h"
+#include "shard/write/step_back_check.h"
 #include "shard/write/traffic.h"
 #include "top/top.h"
 
@@ -41,6 +42,7 @@ struct WriteContext {
   OpenBatches& open;
   Traffic& traffic;
   ClockCheck& clock_check;
+  StepBackCheck& step_back_check;
   SiteFences& fences;
   Callback<ShardId> on_progress;  // That queue should be advanced later in this turn of the loop.
 

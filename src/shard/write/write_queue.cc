@@ -61,6 +61,7 @@ void WriteQueue::Add(StagedWrite staged, std::string_view entries) {
   arrivals_.splice(arrivals_.end(), spare, spare.begin());
   PendingWrite& write = arrivals_.back();
   static_cast<StagedWrite&>(write) = std::move(staged);
+  write.arrived_before = context_.step_back_check.next_turn();
   write.batch.Append(entries);
   write.waiting_bytes = kPendingOverhead + entries.size();
   context_.budget.BeginWait(write.waiting_bytes);
@@ -217,6 +218,14 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
       return Step::kGone;
     }
   }
+  if (const NamedDeadlines deadlines = write.deadlines(); deadlines.any()) {
+    const auto verdict = context_.step_back_check.Judge(deadlines, write.arrived_before);
+    if (verdict == StepBackCheck::Verdict::kAwaited) return AwaitTime(writes);
+    if (verdict == StepBackCheck::Verdict::kInDoubt) {
+      RefuseFirst(writes, TimeUnknown());
+      return Step::kGone;
+    }
+  }
   if (!FindRows(write)) {
     write.lookup.reset();
     if (MayLookUp(write)) {
@@ -241,6 +250,10 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
     RefuseFirst(writes, TimeUnknown());
     return Step::kGone;
   }
+  if (!write.reads_range() && !write.only_deletes() && FindsKeyThatTheArchiveLacks()) {
+    rows_.clear();
+    return AwaitTime(writes);
+  }
   if (write.only_deletes()) {
     if (const auto refusal = context_.budget.RefusalOfSize(KeyBytes(write), spent)) {
       rows_.clear();
@@ -257,6 +270,21 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
   if (spent) context_.budget.TakeFromMembers(write.batch.size());
   DropFirst(writes);
   return Step::kGone;
+}
+
+WriteQueue::Step WriteQueue::AwaitTime(PendingWrites& writes) {
+  const std::optional<Instant>& deadline = writes.front().deadline;
+  if (!deadline || *deadline >= context_.node.runtime.Now()) return Step::kWaitsInLane;
+  RefuseFirst(writes, TimeUnknown());
+  return Step::kGone;
+}
+
+// The time has fallen back, or the last owner's was ahead. A renewal would now undo what that second shows.
+bool WriteQueue::FindsKeyThatTheArchiveLacks() const {
+  return context_.logs.seconds().on() && std::ranges::any_of(rows_, [this](const Row& row) {
+           return row.live && HasPassed(row.expires_at, context_.logs.SecondBegunIn(shard_)) &&
+                  !HasPassed(row.expires_at, clock_.Wall());
+         });
 }
 
 bool WriteQueue::FindRows(PendingWrite& write) {
@@ -340,8 +368,8 @@ void WriteQueue::AgeRows() {
 // A deadline that has passed deletes its key. One that only a wrong time may have passed must not.
 std::optional<Error> WriteQueue::RefusalOfDeadline(UnixMs expires_at) const {
   const ClusterClock& cluster = context_.node.clock;
-  if (expires_at == 0 || expires_at <= cluster.EarliestOfClients() + ClusterClock::kError / 1ms) return std::nullopt;
-  if (expires_at <= std::max(cluster.Earliest(), cluster.SetBackFrom())) return TimeUnknown();
+  if (expires_at == 0 || expires_at <= cluster.Earliest() + ClusterClock::kError / 1ms) return std::nullopt;
+  if (expires_at <= cluster.SetBackFrom()) return TimeUnknown();
   if (expires_at > clock_.LoggedWall()) return std::nullopt;
   return cluster.Certain() != 0 ? DeadlineBehindLog() : TimeUnknown();
 }

@@ -70,10 +70,13 @@ class WriteQueue {
   void AdvanceArrivals();
 
   Step TryFirst(PendingWrites& writes);
+  // The first write waits, and is refused once it has waited too long.
+  Step AwaitTime(PendingWrites& writes);
   bool FindRows(PendingWrite& write);
   std::optional<Row> Peek(std::string_view key, uint64_t hash, const Need& need);
   bool FindRange(PendingWrite& write);
-  // These two work on what FindRows found.
+  // These three work on what FindRows found.
+  bool FindsKeyThatTheArchiveLacks() const;
   void AgeRows();
   uint64_t KeyBytes(const PendingWrite& write) const;
   std::optional<Error> RefusalOfDeadline(UnixMs expires_at) const;

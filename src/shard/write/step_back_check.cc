@@ -1,0 +1,70 @@
+#include "shard/write/step_back_check.h"
+
+#include <algorithm>
+
+namespace tercet {
+namespace {
+
+// In a large cluster, so many stand for all.
+constexpr size_t kMostWitnesses = 14;
+constexpr Duration kRestAfterFailure = 20ms;
+constexpr UnixMs kErrorMs = ClusterClock::kError / 1ms;
+constexpr UnixMs kMostDriftMs = ClusterClock::kMostDrift / 1ms;
+
+}  // namespace
+
+UnixMs StepBackCheck::BehindAt(UnixMs wall, UnixMs time) {
+  return wall < time && time - wall > kMostDriftMs ? wall : INT64_MAX;
+}
+
+// As in the polls, a machine that is down demands nothing.
+StepBackCheck::Verdict StepBackCheck::Judge(const NamedDeadlines& deadlines, Turn since) {
+  const UnixMs time = clock_.Earliest();
+  if (deadlines.first > time + kNearMs) return Verdict::kRight;
+  const auto objects = [&deadlines](UnixMs behind_at) { return behind_at + kErrorMs < deadlines.last; };
+  size_t objections = objects(BehindAt(std::max<int64_t>(runtime_.WallClock() / 1ms, 0), time)) ? 1 : 0;
+  std::vector<NodeId> unheard;
+  for (const NodeId node : Witnesses()) {
+    const Witness& witness = witnesses_[node];
+    if (witness.answered < since) {
+      unheard.push_back(node);
+    } else if (objects(witness.behind_at)) {
+      ++objections;
+    }
+  }
+  const size_t voters = std::min(clock_.other_machines().size(), kMostWitnesses) + 1;
+  if (2 * objections > voters) return Verdict::kInDoubt;
+  if (2 * (objections + unheard.size()) <= voters) return Verdict::kRight;
+  for (const NodeId node : unheard) Ask(node);
+  return Verdict::kAwaited;
+}
+
+// Each node begins with the machines after its own, which spreads the questions.
+std::vector<NodeId> StepBackCheck::Witnesses() const {
+  const std::map<MachineId, NodeId>& machines = clock_.other_machines();
+  std::vector<NodeId> nodes;
+  auto next = machines.upper_bound(peers_.self().machine);
+  for (size_t left = machines.size(); left > 0 && nodes.size() < kMostWitnesses; --left, ++next) {
+    if (next == machines.end()) next = machines.begin();
+    if (const auto* node = map_.Find(next->second); node != nullptr && node->up) nodes.push_back(next->second);
+  }
+  return nodes;
+}
+
+void StepBackCheck::Ask(NodeId node) {
+  Witness& asked = witnesses_[node];
+  if (runtime_.Now() < asked.rests_until || std::exchange(asked.asking, true)) return;
+  peers_.Call(node, AskWallClock{}, ClockPoller::kLongestRoundTrip,
+              life_.Bind([this, node, turn = ++asked_, time = clock_.Earliest()](const Result<ClockReading>& reading) {
+                Witness& witness = witnesses_[node];
+                if (!reading) {
+                  witness.asking = false;
+                  witness.rests_until = runtime_.Now() + kRestAfterFailure;
+                  return;
+                }
+                witness = {.answered = turn, .behind_at = BehindAt(reading->wall, time)};
+                on_answer_();
+              }));
+}
+
+}  // namespace tercet
