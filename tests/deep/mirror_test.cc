@@ -56,6 +56,11 @@ TEST_F(Mirroring, AnOwnerThatForgetsWhatASalvageKeptDoesNotPassForALostLog) {
   EXPECT_EQ(next_epoch(manifest), 0U);
   manifest.kept_upto = 0;  // As release 0.2.0 passes it on.
   EXPECT_EQ(next_epoch(manifest), 0U);
+  // Release 0.4.0 drops these, and a holder that ran it has saved the manifest without them.
+  manifest.keeps_ms = 1000;
+  manifest.restoration.begun_in = 1;
+  manifest.runs[0].merged = !manifest.runs[0].merged;
+  EXPECT_EQ(next_epoch(manifest), 0U);
   manifest.runs.clear();
   EXPECT_EQ(next_epoch(manifest), 2U);
 }

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from redis.cluster import RedisCluster
 
-from ops.watch import SMALL, load
+from ops.watch import SMALL, load, log_of
 from support.cluster import TERCET, Cluster
 from upgrade.rolling import NEWEST_VERSION, assert_only_redirected, in_upgrade_order, program_of, restart, upgrade
 
@@ -64,6 +64,7 @@ def test_rolls_forth_and_back_and_forth_with_only_redirects(cluster, release):
             restart(cluster, name, TERCET)
     assert_only_redirected(report)
     assert_keys_kept(cluster)
+    assert not [name for name in names if "the manifest goes back" in log_of(cluster, name)]
 
     cluster.kill("merge-1")
     assert "no way back" in cluster.run("local", "start", "merge-1", program=program_of(release), check=False).stderr

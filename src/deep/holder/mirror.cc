@@ -22,13 +22,11 @@ bool IsFirstMerger(const Placement& placement, const Process& process) {
   return !placement.mergers.empty() && placement.mergers.front() == process;
 }
 
-// An owner of an earlier release drops what a salvage kept from a manifest, which is still the same one.
-bool SameTree(Manifest one, const Manifest& other) {
-  one.kept_from = other.kept_from;
-  one.kept_upto = other.kept_upto;
-  one.kept_log = other.kept_log;
-  one.kept_earlier = other.kept_earlier;
-  return one == other;
+// Only what makes the tree counts. A node of an earlier release drops the fields that it does not know from a manifest,
+// which is still the same one.
+bool SameTree(const Manifest& one, const Manifest& other) {
+  return one.version == other.version && one.salvaged == other.salvaged && one.covered == other.covered &&
+         one.logged() == other.logged() && FilesOf(one) == FilesOf(other);
 }
 
 std::optional<ValueGuide> GuideIn(const Manifest& manifest, FileId file) {
