@@ -308,6 +308,24 @@ TEST_F(Lease, TheWaitIsCalledOffIfAnotherNodeGoesDown) {
   EXPECT_THAT(outcome->error().message, HasSubstr(new_nodes[2] + " has gone down"));
 }
 
+TEST_F(Lease, ANodeThatKeepsRestartingIsNamedAtOnceAndAddsNothingToTheWait) {
+  CutOffWith({});
+  const std::string restless = cluster.Add(Role::kMerge);
+  for (int start = 0; start < 2; ++start) {
+    cluster.host(restless).Kill();
+    world.RunFor(10s);
+    OrderSalvage();
+    ASSERT_FALSE(Ends(1min));
+    Start(restless);
+    ASSERT_TRUE(Ends(10s));
+    EXPECT_THAT(Succeeded(*outcome).message(), HasSubstr(restless + " has come up"));
+  }
+  cluster.host(restless).Kill();
+  world.RunFor(10s);
+  OrderSalvage();
+  ExpectOldNodesStoppedOnceFreed(15min);
+}
+
 TEST_F(Lease, NewProcessesUnderTheOldNamesOnOtherHostsDoNotShowThatTheOldOnesEnded) {
   Part(old_nodes, cluster.controllers());
   world.RunFor(10s);

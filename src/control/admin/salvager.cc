@@ -126,6 +126,9 @@ Result<AdminReply> Salvager::Advance(const Outlook& outlook, const SalvageOption
   }
   const std::vector<ShardId> ids = ShardsAt(SalvageCost::kMayLoseWrites, order.stuck);
   if (leases_.InForce(outlook.version) && !ids.empty()) {
+    // Its return may end the wait before its shards could open.
+    if (const auto node = Newcomer(shards_, order.counted_on); node && order.stage == Order::Stage::kWaiting)
+      return CalledOff(fmt::format("{} has come up, which may make it needless", outlook.roster.NameOf(*node)));
     const auto hold = [&order](std::string why) {
       order.told = std::move(why);
       return AdminReply{.text = order.told, .order = order.id};
@@ -149,9 +152,6 @@ Result<AdminReply> Salvager::Advance(const Outlook& outlook, const SalvageOption
     }
     const auto wait = [&] { return options.switched_off ? LeaseWait{} : leases_.WaitFor(ids); };
     if (order.stage == Order::Stage::kWaiting && wait().over()) {
-      // Its return may be what has ended the wait, before its shards could open.
-      if (const std::optional<NodeId> node = Newcomer(shards_, order.counted_on))
-        return CalledOff(fmt::format("{} has come up, which may make it needless", outlook.roster.NameOf(*node)));
       leases_.Mark(ids);
       order.stage = Order::Stage::kMarked;
     }
