@@ -37,6 +37,11 @@ Now a gathering node begins one step of a long scan in each turn of its loop, th
 Of 60 scans that take 1.3 s alone, 3 or 4 were then served in each of three runs, and none before. It does not help if only another node's loop is full.
 A limit on how many run at once was set aside: it would refuse scans that only wait for round trips. `test_of_many_large_scans_the_first_ends_long_before_the_last` shows it.
 
+That test once failed on a busy machine. Its keys were handed off after 1 s, so it raced the hand-off. While the keys are on the write node, the first of 16 scans ends at 0.35 to 0.4 of the last one's time.
+In the first round after a hand-off it was 0.8, in two runs of two, and about 0.5 in later rounds. A step then waits for the holder's reads for many turns, in which every other scan begins one too.
+So large scans of cold keys can still run out of time together, and get `-OVERLOADED`. Only the limit that was set aside would order those.
+The test now keeps its keys on the write node, and goes by the time that its loop has run. It gave 0.34 to 0.46 in 24 runs on an overloaded machine, against its limit of 0.7.
+
 **Tried and dropped.**
 
 - A limit on a reply's rows would have been ten lines, but replies of up to 64 MiB are promised.

@@ -3,7 +3,7 @@
 import contextlib
 import select
 import socket
-import time
+from pathlib import Path
 
 import pytest
 import redis
@@ -23,9 +23,15 @@ def pairs(tag):
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def hand_off_after():
+    return "1s"
+
+
+@pytest.fixture
+def cluster(tmp_path, hand_off_after):
     """No timeout is near, so that the speed of the machine does not matter."""
-    settings = {"memtable_bytes": 32 * MIB, "cache_bytes": 16 * MIB, "hand_off_after": "1s", "request_timeout": "10s"}
+    settings = {"memtable_bytes": 32 * MIB, "cache_bytes": 16 * MIB, "hand_off_after": hand_off_after,
+                "request_timeout": "10s"}
     with Cluster(tmp_path / "cluster", settings, shards=8, write=1, merge=1) as started:
         started.wait_healthy()
         yield started
@@ -73,20 +79,27 @@ def test_a_page_of_large_deep_values_reads_no_other_tags(cluster):
     assert_within_formula(cluster, 4 * len(value))
 
 
+@pytest.mark.parametrize("hand_off_after", ["1h"])
 def test_of_many_large_scans_the_first_ends_long_before_the_last(cluster):
-    """So when there is no time for all, some are served."""
+    """So when the gathering node has no time for all, some are served. The keys stay on it, since scans that wait for
+    a holder run side by side. The clock is the time that its loop has run, which other programs can't stretch."""
+    pid = cluster.node("write-1")["pid"]
+
+    def worked():
+        return int(Path(f"/proc/{pid}/task/{pid}/schedstat").read_text().split()[0])
+
     client = redis.Redis(*address_of(cluster))
     for tag in range(10):
         client.mset({f"{{{tag}}}{key}": "v" for key in range(EACH)})
     with contextlib.ExitStack() as stack:
         links = [stack.enter_context(socket.create_connection(address_of(cluster), 60)) for _ in range(16)]
-        began, ends, heads = time.monotonic(), [], []
+        began, ends, heads = worked(), [], []
         for link in links:
             link.sendall(b"PREFIX {\r\n")
         while links:
             link = select.select(links, [], [], 60)[0][0]
             links.remove(link)
-            ends.append(time.monotonic() - began)
+            ends.append(worked() - began)
             heads.append(link.recv(256).split(b"\r\n")[0])
     served = b"*%d" % (20 * EACH)
     assert served in heads and all(head == served or head.startswith(b"-OVERLOADED") for head in heads), heads
