@@ -34,6 +34,14 @@ Four programs of redis-py each sent pipelines of 100 writes over 100,000 meters 
 | Timeout of 3 s, `IFNEWER` | 240,300 | 0 |
 | Timeout of 3 s, plain `SET` | 242,000 | 33,694, of which at most 100 were the repeat |
 
+Where the gateway can't name a sender it takes a wider one, since a guess could miss a repeat. Each of these was shown on real processes, and refuses a program that lost nothing.
+
+| When | Who is refused | Why it stays |
+|---|---|---|
+| 800 programs of one user, and one of another, hung up inside `MULTI` in half a minute | A third user's connections that opened in the first ten seconds or so, once each | The table was full, and two users' fences were [folded](bugs/JL6-JL7-JL13-the-table-of-fences.md) into one. To forget either could let half of a transaction run |
+| An old process is frozen, and has a TLS connection that has yet to shake hands | Every plain write, after 2 s, until that process wakes or ends. With no such connection, none | The process has not listed that sender, which may have written since |
+| A program hangs up with a reply unread, and a child had [inherited](bugs/GJ3-a-child-passed-for-the-sender.md) its socket | Its account's other programs in its cgroup, on that slot, for 10 s. With no child, none | Either holder may be the one that repeats |
+
 ## What remains
 
 A repeat runs if it comes after the fence, from another sender or at another gateway, or if the last reply was taken by a proxy or a remote machine that then closed in order.

@@ -431,6 +431,7 @@ Dispatcher::Doubts Dispatcher::SettleDoubts(bool& probed) {
 }
 
 void Dispatcher::Advance(Stream* output, bool news) {
+  if (in_transaction() && !is_stranger()) context_.shared.fences->OnOpenMulti();
   orders_.Advance(output, news);
   meter().OnReplies(orders_.replies_given());
   if (application_ && orders_.empty()) CheckApplication();

@@ -93,6 +93,13 @@ class Fences {
   // Until then, no write is sent: a library may be repeating what a crashed gateway had sent.
   std::atomic<Instant> refuse_writes_until;
 
+  // Whether a client has ever paused inside MULTI, so that a crash may cut a transaction in two. It is not taken back,
+  // since a power cut may lose the file's latest changes.
+  bool has_seen_open_multi() const { return has_seen_open_multi_; }
+  void OnOpenMulti() {
+    if (!has_seen_open_multi_) has_seen_open_multi_ = true;
+  }
+
  private:
   static constexpr size_t kMost = 768;
 
@@ -106,6 +113,7 @@ class Fences {
 
   std::atomic<uint64_t> version_;
   std::atomic<size_t> used_;
+  std::atomic<bool> has_seen_open_multi_;
   alignas(64) std::atomic<uint64_t> questions_;
   std::atomic<Instant> kept_at_;
   std::array<Fence, kMost> fences_;

@@ -105,14 +105,16 @@ bool Gate::CoversConnection(Instant raised, Instant until, Instant now) const {
   return opened >= raised - Fences::kLongestWait && opened < until && now < until + Fences::kLongestThought;
 }
 
-// A crash may have taken any watch of any sender.
+// A crash may have taken any watch or open MULTI of any sender.
 Verdict Gate::MeetCrash(const Write& write) const {
   const Instant until = context_.shared.fences->refuse_writes_until.load(std::memory_order_relaxed);
   if (context_.shared.RefusesWrites(context_.now) ||
       (write.guarded && CoversCall(until - Fences::kLength, until, context_.now))) {
     return Verdict::kAfterCrash;
   }
-  if (!write.transaction || trail_.warned() || !CoversConnection({}, until, context_.now)) return Verdict::kRun;
+  if (trail_.warned() || !CoversConnection({}, until, context_.now)) return Verdict::kRun;
+  if (!write.transaction)
+    return fences_.has_seen_open_multi() && !trail_.has_written() ? Verdict::kAfterCrash : Verdict::kRun;
   return write.watched_keys == 0 ? Verdict::kAfterCrash : Verdict::kAbort;
 }
 

@@ -299,6 +299,7 @@ TEST_F(GatewayLosesAConnection, ALostWatchIsRememberedThroughACrowdOfDoubtsAndAn
   for (int i = 0; i < 300; ++i, world.RunFor(1s))
     fences.Raise({.sender = {.host = 2}, .unfinished = {.watched_slot = 1, .multi_slot = 1}}, gateway.runtime().Now());
   EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(next.Call({"GET", "{k}"}), "(nil)");
 }
 
 // The simulator's clients are all one program, so the others' fences are raised by hand.
@@ -311,6 +312,7 @@ TEST_F(GatewayLosesAConnection, ALostWatchIsRememberedHoweverManyProgramsLoseCon
                                    gateway.runtime().Now());
   }
   EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(next.Call({"GET", "{k}"}), "(nil)");
 }
 
 TEST_F(GatewayLosesAConnection, TheMemoryOfOneUsersManyProgramsRefusesNoOtherUser) {
@@ -362,6 +364,28 @@ TEST_F(GatewayLosesAConnection, AfterACrashOnlyAFailedTransactionTellsThatAWatch
   EXPECT_EQ(Transact(told), "[OK]");
   PlainClient late(cluster, gateway);
   EXPECT_EQ(Transact(late), "[OK]");
+}
+
+TEST_F(GatewayLosesAConnection, AfterACrashTheRestOfATransactionDoesNotRunAloneThoughItComesLate) {
+  ASSERT_EQ(app.Call({"MULTI"}), "OK");
+  gateway.shared().fences->refuse_writes_until = gateway.runtime().Now() + 10s;
+  PlainClient next(cluster, gateway);
+  PlainClient told(cluster, gateway);
+  ASSERT_THAT(told.Call({"INCR", "n"}), StartsWith("-UNCERTAIN"));
+  world.RunFor(90s);
+  EXPECT_THAT(next.Call({"INCRBY", "{k}to", "5"}), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(next.Call({"INCRBY", "{k}to", "5"}), ":5");
+  EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(told.Call({"INCR", "n"}), ":1");
+  EXPECT_EQ(PlainClient(cluster, gateway).Call({"INCR", "n"}), ":2");
+}
+
+TEST_F(GatewayLosesAConnection, AfterACrashALateWriteRunsIfNoClientHasPausedInATransaction) {
+  ASSERT_EQ(app.Call({"INCR", "n"}), ":1");
+  gateway.shared().fences->refuse_writes_until = gateway.runtime().Now() + 10s;
+  PlainClient next(cluster, gateway);
+  world.RunFor(11s);
+  EXPECT_EQ(next.Call({"INCR", "n"}), ":2");
 }
 
 TEST_F(GatewayLosesAConnection, TheRestOfItsTransactionDoesNotRunAlone) {
