@@ -185,6 +185,8 @@ class Orders {
   // A node holds scans in an outage too, so this much of a stay there counts all the same.
   Duration CountedOfStay() const { return context_.options.deadline / 3; }
   Instant ScannedUntil() const { return scans_under_way_ > 0 ? context_.now : scan_landed_at_; }
+  // Until when its scans have waited only for their rate, however seldom that lets one be served.
+  Instant PacedUntil() const;
   // Dates the trouble from when the order began to wait.
   void Backdate(Trouble& trouble, const Order& order, Instant since);
   Duration Waited(const Trouble& trouble) const { return context_.now - std::max(trouble.since, context_.ThawedAt()); }
@@ -217,6 +219,7 @@ class Orders {
   size_t scans_under_way_ = 0;
   Instant scan_landed_at_;
   Instant scan_served_at_;
+  Instant fault_at_;  // An order last lost its link, or was turned back though its slot had not moved.
   uint64_t window_ = resp::kMaxCommandsInFlight;
   Instant narrow_until_;
   Ring<Slot> cramped_;  // Lanes that wait for room for a reply.

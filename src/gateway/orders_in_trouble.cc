@@ -32,7 +32,7 @@ Duration PauseAfter(Duration waited) { return std::clamp(waited / 4, kShortestPa
 
 bool Orders::WaitsOutTrouble(Slot slot, Lane& lane) {
   // Paced scans may hold the room that it needs to be sent again.
-  if (lane.cramped) Excuse(slot, {}, scan_served_at_);
+  if (lane.cramped) Excuse(slot, {}, PacedUntil());
   const Trouble& trouble = troubles_.at(slot);
   if (hurried_ && Waited(trouble) >= kHurriedDeadline) Withhold(lane);
   if ((hurried_ || !trouble.refusal.empty()) && Overdue(trouble, At(lane.first))) {
@@ -82,6 +82,7 @@ void Orders::OnLackedRoom(Lane& lane, Order& order, size_t bytes) {
 
 void Orders::TurnBack(Lane& lane, Order& order, Bytes refusal, Code code) {
   context_.runtime.Count("gateway.turned_back");
+  if (code != Code::kMoved) fault_at_ = context_.now;
   lane.stopped = true;
   Trouble& trouble = Troubled(order.slot, lane, code == Code::kOverloaded && !order.in_doubt);
   const bool has_other_way = router_.OnTurnedBack(order);
@@ -103,6 +104,7 @@ void Orders::OnLost(Link& link) {
   std::vector<Slot> slots = lanes_.Slots();
   std::erase_if(slots, [&](Slot slot) { return lanes_.at(slot).link != &link; });
   if (slots.empty()) return;
+  fault_at_ = context_.now;
   const Bytes error = ErrorReply(link.error());
   for (const Slot slot : slots) {
     Lane& lane = lanes_.at(slot);
@@ -146,10 +148,16 @@ void Orders::Excuse(Slot slot, Instant from, Instant until) {
 
 void Orders::ExcuseStay(const Order& order, const link::Header& answer) {
   // A node waits for nothing before it gives these two answers.
-  if (answer.code == Code::kMoved || answer.kind == link::Kind::kNeedsRoom)
-    Excuse(order.slot, order.sent, scan_served_at_);
+  if (answer.code == Code::kMoved) Excuse(order.slot, order.sent, ScannedUntil());
+  if (answer.kind == link::Kind::kNeedsRoom) Excuse(order.slot, order.sent, scan_served_at_);
   Excuse(order.slot, order.sent + CountedOfStay(),
          answer.code == Code::kUnavailable ? scan_served_at_ : ScannedUntil());
+}
+
+// Scans that are turned back again and again land after each pause, and so never pass for paced ones.
+Instant Orders::PacedUntil() const {
+  const bool resting = scans_under_way_ > 0 && context_.now - scan_landed_at_ > 2 * kLongestPause;
+  return resting && fault_at_ <= scan_served_at_ ? context_.now : scan_served_at_;
 }
 
 void Orders::Backdate(Trouble& trouble, const Order& order, Instant since) {

@@ -145,6 +145,8 @@ TEST_F(Keyrings, ScansThatWaitForTheirRateSeeNothingOfAResize) {
 
 class PacedScans : public Keyrings {
  protected:
+  explicit PacedScans(const Shape& shape = {}) : Keyrings(shape) {}
+
   static constexpr int kTags = 12;
   static constexpr int kScans = 10 * kTags;
 
@@ -194,6 +196,45 @@ TEST_F(PacedScans, TheyDoNotOutwaitAnOutage) {
   app.Send({"INCR", Tag(0) + "n"});
   for (int i = 0; i <= kScans; ++i) ASSERT_THAT(app.Next(60s).substr(0, 80), StartsWith("-")) << i;
   EXPECT_LT(world.Now() - began, 30s);
+}
+
+// Not all of the replies have room at once.
+class LargePacedScans : public PacedScans {
+ protected:
+  LargePacedScans() : PacedScans({.shards = 8, .writes = 3}) {}
+
+  void SetUp() override {
+    PacedScans::SetUp();
+    Spread(users, "user app on >old ~* +@all scan-rate=100kB");
+    for (int i = 0; i < kTags; ++i) ASSERT_EQ(app.Call({"SET", Tag(i), std::string(900'000, 'v')}), "OK");
+  }
+};
+
+// At this rate, half a minute may pass in which no scan is served.
+TEST_F(LargePacedScans, TheySeeNothingOfRestartsInTurn) {
+  for (int i = 0; i < 6 * kTags; ++i) app.Send({"PREFIX", Tag(i)});
+  world.RunFor(2s);
+  for (const std::string& node : cluster.Nodes(Role::kWrite)) {
+    cluster.Stop(node);
+    ASSERT_TRUE(world.RunUntil([&] { return cluster.node(node) == nullptr; }, 60s));
+    Start(node);
+    world.RunFor(4s);
+  }
+  for (int i = 0; i < 6 * kTags; ++i) ASSERT_THAT(app.Next(20min).substr(0, 80), StartsWith("[{m")) << i;
+}
+
+TEST_F(LargePacedScans, TheyDoNotOutwaitAnOutage) {
+  ASSERT_THAT(app.Call({"PREFIX", Tag(0)}).substr(0, 80), StartsWith("[{m"));
+  world.RunFor(10s);
+  const std::string owner = cluster.OwnerOf(Tag(0));
+  for (const std::string& node : cluster.Nodes()) {
+    if (node != owner) cluster.host(node).Kill();
+  }
+  world.RunFor(1s);
+  const Instant began = world.Now();
+  for (int i = 0; i < kScans; ++i) app.Send({"PREFIX", "{t" + std::to_string(i) + "}"});
+  for (int i = 0; i < kScans; ++i) ASSERT_THAT(app.Next(60s).substr(0, 80), StartsWith("-")) << i;
+  EXPECT_LT(world.Now() - began, 40s);
 }
 
 TEST_F(Keyrings, ANodeThatLacksAPasswordIsAnOutage) {

@@ -123,10 +123,17 @@ void Pipeline::StartRead(Job& job, bool leads) {
     query.room = job.room_;
   }
   if (job.pace != nullptr) {
-    auto awaited = [held = At(job.sequence_).job] {
-      return held->pipeline_ != nullptr && held->pipeline_->awaited_ && !held->pipeline_->OutlastsRights(*held);
+    auto check = [held = At(job.sequence_).job]() -> Result<> {
+      const Pipeline* pipeline = held->pipeline_;
+      if (pipeline == nullptr || !pipeline->awaited_ || pipeline->OutlastsRights(*held))
+        return Fail(Code::kInvalid, "the client has gone");
+      // A node that stops would be gone before its turn came.
+      const bool needs_owner = held->kind == Job::Kind::kRead && !held->read_mode.from_backup;
+      if (needs_owner && pipeline->context_.topology.Elsewhere(held->slot))
+        return Fail(Code::kMoved, "another node owns this slot");
+      return {};
     };
-    job.pace->Add({shard, std::move(query), job.read_mode, std::move(awaited), std::move(done)});
+    job.pace->Add({shard, std::move(query), job.read_mode, std::move(check), std::move(done)});
   } else if (shard) {
     context_.backend.Read(*shard, std::move(query), job.read_mode, std::move(done));
   } else {

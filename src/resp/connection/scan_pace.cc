@@ -34,12 +34,12 @@ void ScanPace::AdvanceIn(Duration delay) {
 void ScanPace::Advance() {
   Repay();
   while (!waiting_.empty()) {
-    const bool awaited = waiting_.front().awaited();
+    const Result<> wanted = waiting_.front().check();
     const bool crowded = running_ >= kMostRunning && repaid_at_ - started_at_ < kLongestTurn;
-    if (awaited && (debt_bytes_ > 0 || crowded)) break;
+    if (wanted && (debt_bytes_ > 0 || crowded)) break;
     Scan scan = std::move(waiting_.front());
     waiting_.pop_front();
-    awaited ? Start(std::move(scan)) : scan.done(Fail(Code::kInvalid, "the client has gone"));
+    wanted ? Start(std::move(scan)) : scan.done(Fail(wanted.error()));
   }
   advancing_ = false;
   AdvanceIn(kTick);

@@ -16,7 +16,7 @@ class ScanPace {
     std::optional<ShardId> shard;  // None: all of them.
     Query query;
     ReadMode mode;
-    Function<bool()> awaited;  // If not, it fails unread.
+    Function<Result<>()> check;  // If this fails, so does the scan, unread and with no wait for the rate.
     AnswerCallback done;
   };
 
