@@ -22,3 +22,5 @@ If it never ran, neither did any write behind it, so all get `-CLUSTERDOWN`.
 **What is left.** The costliest legal request that we found is an `MSET` of 65,536 keys of 950 bytes that differ only at the end. On a crowded machine it takes 0.7 s of its owner's loop in all.
 
 **Tests.** `test_costly_requests.py` gives every command its costliest input, at a node and through a gateway. `ThirdOwner.*`.
+
+**Seen to fail** with the program of 72d5279e: the three tests of long sums and of patterns. In a build that sends anything to a third owner: `ThirdOwner.DoesNotGetALargeWrite*`.

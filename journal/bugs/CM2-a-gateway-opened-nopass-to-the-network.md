@@ -9,3 +9,5 @@
 **Cost.** One new field. Nodes of 0.4.0 don't send it, so the guard needs nodes of 0.5.0. Taking their silence for `nopass` would shut every far client out during an upgrade.
 
 **Test.** `Keyrings.AUserWithNoPasswordIsClosedToOtherMachines`.
+
+**Seen to fail** in a build whose gateway ignores `nopass`: the far login got `OK`.

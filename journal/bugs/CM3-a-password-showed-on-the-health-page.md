@@ -9,3 +9,5 @@
 **Cost.** From another machine, `curl` needs a user to learn why a process is unwell.
 
 **Tests.** `UsersFile.AMistakeNamesItsLineAndShowsNoPassword`, `Keyrings.AStrangerLearnsOnlyTheCodeOfHealth`.
+
+**Seen to fail** in a build that quotes an unknown command, and shows `/health` to all: both tests.

@@ -11,3 +11,5 @@
 **Cost.** A direct client may get `-NOPERM` for a long-waiting command that its new rights allow.
 
 **Tests.** `Rights.WaitingCommandsDoNotOutlastTheRightsThatAllowedThem`, `Keyrings.WaitingScansAreJudgedAgainWhenRightsNarrow`.
+
+**Seen to fail** in a build in which waiting commands keep their old rights: both tests.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `Watches.AKeyThatASecondWatchNamed*`.
+
+**Seen to fail** in a build in which a failed `WATCH` drops a key that a second has named.

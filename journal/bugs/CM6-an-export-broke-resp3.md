@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_an_export_has_the_nil_of_its_clients_protocol`.
+
+**Seen to fail** with the program of 72d5279e.

@@ -7,3 +7,5 @@
 **Fix.** It takes 256 patterns. We first meant to bound the words of every command without keys, but the others are linear and cheap, and `COMMAND GETKEYS` and `ACL DRYRUN` take a whole command.
 
 **Test.** `test_every_command_with_the_most_words`.
+
+**Seen to fail** with the program of 72d5279e.

@@ -11,3 +11,5 @@
 **Cost.** That of the fence: some innocent writes of the same program are refused.
 
 **Test.** `GatewayRepeats.ARepeatMayHaveOtherBytes*`.
+
+**Seen to fail** in a build that raises no fence.

@@ -11,3 +11,5 @@
 **Cost.** Up to 4 KiB for each connection that writes.
 
 **Test.** `GatewayRepeats.APieceThatWasAnswered*`.
+
+**Seen to fail** in a build that raises no fence.

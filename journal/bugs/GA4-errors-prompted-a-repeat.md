@@ -11,3 +11,5 @@
 **Cost.** redis-py raises a plain `ResponseError` for `-LOADING` and `-READONLY`. A library that ends the word at any white space would still act on it; Ruby's `redis` 5 may, and was not run.
 
 **Test.** `test_no_error_makes_a_library_send_its_pipeline_again`, `Keyrings.ANodeThatLacksAPasswordIsAnOutage`.
+
+**Seen to fail** with the program of 72d5279e: the first test.

@@ -11,3 +11,5 @@
 **Cost.** A program that cancels calls, or exits without reading, is fenced too.
 
 **Test.** `test_a_repeat_is_refused_though_it_races_the_hang_up_to_another_thread`.
+
+**Seen to fail** with the program of 72d5279e.

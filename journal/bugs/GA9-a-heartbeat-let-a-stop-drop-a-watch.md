@@ -11,3 +11,5 @@
 **Cost.** That of the fence: some innocent writes of the same program are refused.
 
 **Test.** `GatewayLosesAConnection.NoTransactionRunsWithoutItsWatch*`, `test_the_end_of_a_gateway_lets_no_transaction_run_without_its_watch`.
+
+**Seen to fail** in a build that raises no fence: the first test.

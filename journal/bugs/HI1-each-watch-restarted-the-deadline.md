@@ -11,3 +11,5 @@
 **Cost.** None that is known.
 
 **Test.** `GatewayWaits.TheDeadlineCountsFromACommandsArrival`, `PipelinedScansAndCounts*`.
+
+**Seen to fail** in a build that leaves out a command's wait before its dispatch: the first test.

@@ -11,3 +11,5 @@
 **Cost.** A pipelined `EXEC` behind a failed `WATCH` is refused or aborts, where it ran unguarded.
 
 **Test.** `GatewayWaits.AWatchHoldsUpOnlyItsOwnSlot`.
+
+**Seen to fail** in a build in which `WATCH` holds up its connection.

@@ -17,4 +17,6 @@ So a full table refuses more, and forgets nothing. `ALostWatchIsRememberedHoweve
 
 **Tests.** `GatewayLosesAConnection.ALostWatchIsRemembered*`, `ARestartDoesNotForget*` and `MoreProgramsThan*`; `Fences.*`.
 
+Both tests of a remembered watch also check that the refused transaction was not applied.
+
 **Seen to fail** at a999a71e in a build in which doubts share the places of fences, or an overflow joins no kin, or the common place is never cleared.

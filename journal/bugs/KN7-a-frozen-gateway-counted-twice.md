@@ -11,3 +11,5 @@
 **Cost.** One system call for each read of a socket that brings writes.
 
 **Test.** `test_a_gateway_that_stood_still_runs_one_of_a_write_and_its_repeats`.
+
+**Seen to fail** with the program of 72d5279e.

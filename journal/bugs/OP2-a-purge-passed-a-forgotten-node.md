@@ -11,3 +11,5 @@
 **What is left.** If the controllers' folders are lost with etcd, nothing remembers a node that is down.
 
 **Test.** `Purge.WaitsForANodeThatWasDownWhenEtcdWasLost`.
+
+**Seen to fail** in a build that drops every placeholder.

@@ -9,3 +9,5 @@
 **Cost.** Under `open_metrics`, a process that restarts into an outage of the control plane needs a user for its metrics.
 
 **Test.** `Keyrings.MetricsAreClosedWhileTheSettingCannotBeKnown`.
+
+**Seen to fail** in a build whose controller takes an unknown setting for true: `/metrics` answered 200.

@@ -24,3 +24,5 @@ it did not: one that was down, could not work, ran an earlier release, or had no
 At first it also [forgot removals](FK1-a-purge-forgot-a-removed-node.md).
 
 **Tests.** `Purge.ADrainedNodeKeepsNoData*` and `Purge.NamesTheRemovedNodes*`.
+
+**Seen to fail** in a build whose drain erases nothing: both tests. Three log files still had the data.

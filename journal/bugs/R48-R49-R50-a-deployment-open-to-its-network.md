@@ -78,3 +78,4 @@ With one deletion every 50 ms, a killed owner's shard stayed down for all 12 s o
 Signed records would not even heal every single edit: a record under another secret is just what a second cluster's etcd holds, and a controller must keep out of that.
 
 **Seen to fail** at a999a71e in a build in which every link passes for an admin (`Admission.*`), or unreadable keys are kept (`EditedEtcd.*`).
+In a later build of the first kind, `test_what_a_node_is_given*` had its `remove` carried out, and `test_the_user_of_the_nodes*` its `purge`. `test_two_edits_in_etcd*` fails with the program of 72d5279e.

@@ -11,3 +11,5 @@
 **Cost.** A paced scan may wait longer before an outage refuses it.
 
 **Test.** `Keyrings.ScansThatWaitForTheirRate*`, `GatewayWaits.ItsOwnFreeze*`.
+
+**Seen to fail** in a build that excuses no wait for the rate: the first test.

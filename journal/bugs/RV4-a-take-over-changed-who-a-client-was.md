@@ -10,3 +10,5 @@ The limit had two jobs. Bounding unchecked passwords is now [a queue's](CM7-wron
 **Cost.** A gateway with thousands of users opens links for all of them.
 
 **Tests.** `Keyrings.ATakeOverKeepsEveryLoginHoweverManyThereAre`, which the old code fails already at the 256th login, and `Keyrings.OneUsersLoginsAreLimitedAndShutNoOtherOut`.
+
+**Seen to fail** in a build in which a take-over falls back to the anonymous login past 256: a foreign key was read. The second test fails if the limit is for all users together.

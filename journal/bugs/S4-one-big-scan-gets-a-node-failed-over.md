@@ -40,7 +40,7 @@ A limit on how many run at once was set aside: it would refuse scans that only w
 That test once failed on a busy machine. Its keys were handed off after 1 s, so it raced the hand-off. While the keys are on the write node, the first of 16 scans ends at 0.35 to 0.4 of the last one's time.
 In the first round after a hand-off it was 0.8, in two runs of two, and about 0.5 in later rounds. A step then waits for the holder's reads for many turns, in which every other scan begins one too.
 So large scans of cold keys can still run out of time together, and get `-OVERLOADED`. Only the limit that was set aside would order those.
-The test now keeps its keys on the write node, and goes by the time that its loop has run. It gave 0.34 to 0.46 in 24 runs on an overloaded machine, against its limit of 0.7.
+The test now keeps its keys on the write node, and goes by the time that its loop has run. It gave 0.34 to 0.46 in 24 runs on an overloaded machine, against its limit of 0.7, and fails in a build in which steps don't take turns.
 
 **Tried and dropped.**
 

@@ -11,3 +11,5 @@
 **Cost.** A gateway on another machine is listed only once a client has logged in through it. Whoever shares a host's address with a logged-in client can still leave notes in that host's name.
 
 **Test.** `Keyrings.StatusListsOnlyGatewaysOfHostsThatHaveLoggedIn`.
+
+**Seen to fail** in a build that keeps every note.

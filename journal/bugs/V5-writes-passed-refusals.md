@@ -59,3 +59,5 @@ The same holds for another machine, whose kernel takes the refusal for its progr
 Nothing is added to the path of a connection that has no bar.
 
 **Tests.** `GatewayBars.*`, `GatewayInDoubt.*`, `GatewayOrder.ABarLasts*`, `GatewayCrowd.NoWritePasses*`, `test_no_write_passes_a_refusal_that_its_client_has_not_read`. In `GatewayFaultRun.*` the checker has no exception.
+
+**Seen to fail** in a build in which no bar holds a write: `GatewayOrder.ABarLasts*`, `GatewayCrowd.NoWritePasses*` and three of `GatewayBars.*`.

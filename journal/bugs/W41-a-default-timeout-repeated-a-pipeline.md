@@ -45,3 +45,5 @@ and those that [A1](A1-repeats-that-the-gateway-did-not-recognise.md) leaves. go
 **Tests.** `GatewayRepeats.*` and `test_a_pipeline_that_a_library_repeats_after_its_own_timeout_is_not_run_again`.
 
 **Since 0.5.0** the detector is gone, with what it left. [The sender's fence](../sender-fence.md) takes its place.
+
+**Seen to fail** in a build that raises no fence: `GatewayRepeats.APipelineThatIsSentAgain*`.
