@@ -25,3 +25,14 @@ A command of 0.4.0 has no id, and is refused for 10 s after a cancel.
 **Limits.** If etcd and every controller's folder go back together, so does the order. A first order and a refusal are answered at once, and reach the folders about 0.1 s later. A `remove` of 0.4.0 outlives a cancel if it is suspended for those 10 s, or the leader changes.
 
 **Tests.** `DrainOrder.*`, and `test_a_drain_can_be_called_off`.
+
+## A refusal by a leader that had yet to read the book
+
+**Found by** a model that traced a rare draw of `RestoreSeeds`. Nothing was lost.
+
+A new leader on an empty etcd does not know its cluster at first, so it has no book, and knows few nodes. It refused a removal that was under way, for want of nodes that it had yet to hear, and could enter that refusal nowhere.
+Two seconds later it read the book, and drained the node of which its operator had been told that it stays.
+
+**Fix.** A leader refuses a removal only once it acts. Until then `remove` waits, as it already did for a name that is not listed. That costs a refusal some seconds after a change of leader, or the wait for `confirm-nodes`.
+
+**Test.** `DrainOrder.IsNotRefusedByALeaderThatHasYetToReadIt`. It was seen to fail at bcb0746b, with "can't remove merge-1".

@@ -120,6 +120,19 @@ TEST_F(DrainOrder, IsOverruledByALaterRefusal) {
   EXPECT_FALSE(Drains());
 }
 
+TEST_F(DrainOrder, IsNotRefusedByALeaderThatHasYetToReadIt) {
+  for (const char* name : {"merge-2", "control-1"}) cluster.host(name).CutPower();
+  cluster.etcd().RollBack({});
+  Start("control-1");
+  for (int i = 0; i < 100; ++i, world.RunFor(100ms)) {
+    const auto reply = cluster.Await<AdminClient::Removal>([&](auto done) { cluster.admin().Remove("merge-1", done); });
+    ASSERT_TRUE(reply || reply.error().code != Code::kInvalid) << reply.error().message;
+  }
+  Start("merge-2");
+  world.RunFor(5s);
+  EXPECT_TRUE(Drains());
+}
+
 TEST_F(DrainOrder, CanBeCalledOffForGoodWhileItsCommandStillRuns) {
   std::optional<Result<std::string>> outcome;
   const control::AdminRequest command{.verb = control::AdminRequest::Verb::kRemove, .name = "merge-1", .command = 7};

@@ -113,7 +113,8 @@ Result<AdminReply> AdminServer::Remove(const std::string& name, uint64_t command
   // A drain that has begun goes on when it can, so it must not be reported as refused.
   const auto refuse = [&](const std::string& why, const std::string& state) -> Result<AdminReply> {
     if (node->record.draining) return wait(state + ": " + why);
-    members_.SetDraining(id, false);  // This overrules an order that only an old etcd still has.
+    if (!outlook.acting) return wait(kStillHearing);  // It may yet learn of such a drain, and of more nodes.
+    members_.SetDraining(id, false);                  // This overrules an order that only an old etcd still has.
     return Fail(Code::kInvalid, why);
   };
   if (!dead && node->report.load.set_aside_files > 0) {
