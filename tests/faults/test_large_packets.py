@@ -24,6 +24,6 @@ def backup_behind_links_that_drop_large_packets(tmp_path, lost):
 
 def test_an_empty_backup_that_gets_no_large_packets_is_named_and_loses_its_files(tmp_path):
     with backup_behind_links_that_drop_large_packets(tmp_path, lost=slice(None)) as lab:
-        assert within(90, lambda: lab.entries()["backup-1"]["file_capacity"] == 0), lab.summary()
+        assert within(40, lambda: lab.entries()["backup-1"]["file_capacity"] == 0), lab.summary()
         assert lab.entries()["backup-1"]["ailment"]
         lab.wait_status(lambda status: status["shards"]["fully_copied"] == 8)

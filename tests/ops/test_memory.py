@@ -46,9 +46,10 @@ def test_memtables_take_no_more_than_their_default_on_any_machine(tmp_path):
                               {"backup": MEMTABLE_BACKLOG})
 
 
-def test_thousands_of_shards(tmp_path):
+@pytest.mark.parametrize("hand_off_after", ["5s", "250ms"])
+def test_thousands_of_shards(tmp_path, hand_off_after):
     """With a still smaller cache a backup passes the formula, which a test in tests/known shows."""
-    settings = {"memtable_bytes": 16 * MIB, "cache_bytes": 32 * MIB, "hand_off_after": "5s"}
+    settings = {"memtable_bytes": 16 * MIB, "cache_bytes": 32 * MIB, "hand_off_after": hand_off_after}
     with Cluster(tmp_path / "cluster", settings, shards=4096, merge=1, backup=1) as cluster:
         cluster.run("bench", "--rate=10k", "--meters=100k", "--keys-per-meter=10", "--threads=1", "--duration=12s",
                     "--no-preload", "--no-read-back")

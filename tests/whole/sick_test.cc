@@ -155,10 +155,12 @@ TEST_F(LoneNode, IsNamedWhileItIsFarSlowerThanOtherRolesAndKeepsItsDuties) {
   Stutter(cluster.host("merge-1"), 20ms, 250ms);
   EXPECT_EQ(TroublesAfter(10s), "");
   EXPECT_EQ(TroublesAfter(20s), "merge-1 slow-cpu;");
+  EXPECT_EQ(cluster.Status().value().at("degraded"), true);
   stutters.Reset();
   EXPECT_EQ(TroublesAfter(5s), "");
   cluster.host("backup-1").drive().faults().delay = 400ms;
   EXPECT_EQ(TroublesAfter(30s), "backup-1 slow-disk;");
+  EXPECT_EQ(cluster.Status().value().at("degraded"), true);
   EXPECT_EQ(world.counter("control.share_cut"), 0);
 }
 
