@@ -23,6 +23,8 @@ and where it could, ran the old form on today's code. "Draws" are values of `TER
 | ca81229e | The audits wait for the absent node | | Health can't be demanded, as its shards now wait for it. **The audit of status is back** while it is away. It passed in 500 seeds, of which 38 have that fault |
 | 977ebce7 | The seeds' operator deletes `set-aside/` | Without that, 2 of 500 seeds fail, both after a salvage | It hid [X42](bugs/X42-a-plain-salvage-sets-files-aside.md), which has since been fixed. The operator may delete only in a run with a salvage, and the audit then goes on where it used to give up. The reviewer wrote that rule; another reader's verdict is at the end |
 | 4928a3ac, 00f46778 | go-redis may get an error after its timeout | | The keys in every shard are stricter. The error is the accepted cost of fences; see below |
+| b6192126 | The expected failures of D7 and D8 were removed | | Both bugs remained. **Put back** |
+| None | The checker excused writes behind a refusal, and the promise left out a double count | | It hid [V5](bugs/V5-writes-passed-refusals.md), and **the excuse is gone.** What is left of V5 and of A1 has expected failures |
 
 ## Changes for 0.5.0
 
@@ -121,11 +123,24 @@ A model that had written none of these read them:
 | The seeds' rule on `set-aside/` | Stricter than 977ebce7, and weaker than before it. Any order of a salvage excuses every node for the rest of the run, even if it was plain or failed. So only the scripted tests of X42 would notice that bug's return |
 | `test_restore.py` expects `-READONLY` in another slot than the one that got `-LOADING` | As strict about that reply. It no longer shows that the first slot's old error ends at once, which a bar that lingers gives up |
 
-## Still to settle
+## The last reading
 
-A model that read the diff alone found these weaker than the expected failures that they replace. H15's test has 90 s and not 40. JL6's no longer checks that the refused transaction was not applied. `LoneNode.*` does not assert `degraded`.
-It also noted that `test_thousands_of_shards` makes fewer hand-offs at its original 5 s than at 250 ms, so both should run.
+A model that had written none of these changes read them, and ran the old forms where it gives a figure. The machine's load was about 100 on 32 cores.
 
-`PurgeOfSomeShards.DoesNotCrawlOnAFullDisk` failed in its setup on 1 of 20 draws, on old and new code alike, as the disk did not become full. It now takes away the room that comes free until then, and passes 24 of 24. It still needs another reader.
+| Test | Verdict |
+|---|---|
+| H15's, in `test_large_packets.py` | It had 90 s, where the expected failure had 40. **Now 40,** which passed 21 of 21 runs |
+| `LoneNode.*` | It **now** asserts `degraded`, as the expected failure did. It passed 21 draws |
+| JL6's | Its check that the refused transaction was not applied is **back** |
+| `test_thousands_of_shards` | It **now** runs at 5 s and at 250 ms. Each passed 4 of 4, and the largest node took 123 MiB of 148 |
+| `PurgeOfSomeShards.DoesNotCrawlOnAFullDisk` | As strict. Only its setup changed: it takes room away until the disk is full, which it still demands. It passed 30 draws, and failed 10 of 10 with the fix taken out |
+| `Pacing.AHeavyStream...`, with larger memtables | The old test was wrong. It fails 6 of 20 draws, by 7 or 8 flushes where it demands 9. It is about the beat, and nothing promises a flush while memtables are full. The new one has the same bounds, and passed 40 draws |
+| `AStandbyThatLosesThePlace*`, with its timed cut | The old test was wrong. It fails 2 of 20 draws. In the two that we read, some shards had followed one second further, and `promote` said so for their slots. The test demanded one instant, which [a standby does not promise](../docs/restore.md#keep-a-second-site). The cut gives it one, and every assertion stays |
+| The seeds' rule on `set-aside/` | The rule from before 977ebce7 was wrong, since even a plain salvage [must set some files aside](bugs/X42-a-plain-salvage-sets-files-aside.md). Today's is still wider than it need be, and stays so. None of 540 runs used it, so it hides nothing that they meet |
+| S4's, with its keys on the write node and the loop's time as its clock | As strict for those keys, with the same limit. It no longer meets keys that were handed off. For those the old form [rightly failed](bugs/S4-one-big-scan-gets-a-node-failed-over.md), and no test shows that |
+| W15's expected failure | Stricter: an error can no longer hide a double count, a lost write fails it, and so does an error once the bug is gone |
+| The checker's pause | Stricter for local clients, and unchanged for remote ones |
+| `Top.AFullDisk...` | As strict. It still demands exactly one notice of room |
+| `Scan.AFewShardsTell...` | As strict: the same shares, of ten times as many scans |
 
-S4's test failed once beside two other suites and a build: the first scan ended after 3.05 s, and the last after 3.87. Its earlier form would have failed too. The cause is not traced.
+These stay weaker than they once were: the seeds' rule above, S4's 16 scans in place of 60, the average of 10 peers, and go-redis's error after its timeout.

@@ -61,7 +61,7 @@ Shifts 101 to 104 of `whole`, `log`, `deep`, `control`, `top` and `scan` had 10 
 | `BusyHeir.Replays…`, in 2 of 110 | The failover took 6 s: the heir's first proposal was replaced, though its epoch had opened. | Left to the system to mend. |
 | `RestoreInto.AStandbyThatLosesThePlace…` | One shard had the newer state. | It assumed that both backups stop at one second, and now stops its writers first. |
 | `WrongBootClocks.APauseOfTheOnlyOwner…` | A real hole of 5 s in the archive, when the peers had closed their links to the paused owner. | [Fixed](bugs/JC1-JC2-JC3-JC4-JC7-a-minoritys-time-won.md): the woken node asks again at once. |
-| `GatewayFaultRun` 43 | A write got `-UNCERTAIN` after 1 s, just as a dead write node was removed. | Not mended here. |
+| `GatewayFaultRun` 43 | A write got `-UNCERTAIN` after 1 s, just as a dead write node was removed. | Not traced. It did not recur in 180 runs of those seeds, under nine shifts, after bcb0746b. |
 
 Shifts 105 to 108 failed only `Scan.AFewShardsTell…`, twice. It allowed under 5 surveys in 200 scans, where 2.7 is the mean. It now allows the same share of 2,000, and 20 draws had 17 to 37.
 
@@ -93,13 +93,35 @@ pipeline, whose first 256 KiB were refused and whose rest got no answer. None of
 
 ## A third sweep
 
-At a999a71e, `whole` ran under shifts 201 to 208 and most of 209. A test that took over 6 s ran only once. Of 14,816 runs three failed, none with a lost write or a wrong value. **Only the first is mended,** and a shift holds for that commit only.
+At a999a71e, `whole` ran under shifts 201 to 208 and most of 209. A test that took over 6 s ran only once. Of 14,816 runs three failed, none with a lost write or a wrong value. A shift holds for that commit only.
 
 | Test | Shift | What we know |
 |---|---|---|
 | `Random/ArchiveSeeds.*/1` | 202; none of 540 further runs | Status named a latest second, and an export found no time that can be read, twice. One shard lagged by 33 s, and the sweeper, which judged each shard alone, deleted another's base for the last second that all had. [Fixed](bugs/SW9-a-lagging-shard-left-no-second-to-read.md) |
-| `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/0` | 209 | Despite `trust_disks`, one shard of 16 still waited for the absent node, and status advised a plain salvage. The others that waited went on by themselves, but this one got no countdown, so presumably no peer confirmed its logs. The cause is not traced |
-| `Holes/RestoreSeeds.*/1` | 209 | The standby's operator was not done after three minutes, presumably with the removal of a merge node. That was ordered while the controller was rebuilding an empty etcd, and was neither refused nor finished. Later changes have redrawn it. The cause is not traced |
-| `BusyHeir.*` | 132 and 145, of 1 to 150 | The rest of [BH1](bugs/BH1-a-busy-heir-was-made-to-start-again.md), with the same figures |
+| `Seeds/RaggedStop.EveryShardServesWithoutOneWriteNode/0` | 209 | One shard of 16 rightly waited for the absent node. See below |
+| `Holes/RestoreSeeds.*/1` | 209 | A leader on an empty etcd refused the removal of the only backup, and then found the earlier order and drained it. So a merge node's drain was suspended for good. [Fixed](bugs/OP8-R60-O5-one-rule-for-drain-orders.md#a-refusal-by-a-leader-that-had-yet-to-read-the-book) |
+| `BusyHeir.*` | 132 and 145, of 1 to 150 | The rest of [BH1](bugs/BH1-a-busy-heir-was-made-to-start-again.md), which costs only time. At bcb0746b it passed all of those shifts, with no fix |
 
 `ThinLink.*` passed all 240 runs of shifts 1 to 30, but R71 is still open.
+
+### The ragged stop
+
+At bcb0746b `RaggedStop` fails under 3 of 60 shifts, each time in one of its 16 seeds. We printed what the new owner knew in those three, and under shift 209. All four are alike.
+The absent node was the owner of a late epoch, presumably one that had begun during the stop. One member had restarted with its log intact, but no party or holder that answered had a mark of it.
+Marks go through the owner, and most of that epoch's holders were already down, or going.
+
+[The manual](../docs/log.md#going-on-without-a-member) says that such a shard waits, even with `trust_disks`, since nothing tells that member's disk from an old image. Status names the absent node and a plain salvage. So nothing is lost, and the test demands more than is promised.
+It is **unchanged,** and about one redraw in twenty will fail it in that way. An excuse for epochs that began during the stop would excuse just what it tests, and going on without a mark would be a guess.
+
+## How the failures that 0.4.0 left are settled
+
+| Test | Now |
+|---|---|
+| `AbsentMember.APlainSalvageDoesNotGoOn...`, which lost a write in 2 of 60 draws | The shard [waits](bugs/KN1-a-shard-went-on-without-the-last-copy.md). The loss after a salvage is D7's expected failure |
+| `ThinLink.*` | Open as R71, with an expected failure |
+| `Pacing.ClientsThatWait...` | [Fixed](bugs/PG1-one-slow-sample-held-waiting-clients-back.md) |
+| Seed 911880 | Open as R26, with an expected failure |
+| `test_crashes.py`, `test_slow_links.py` | Unchanged. They [passed on a busy machine](checks-still-owed.md#changed-tests), and no failure is recorded |
+| Seed 615 | Never traced. [Both likely causes](bugs/RD5-RD3-RD6-scans-and-deadlines.md) are fixed |
+| Seeds 90 and 357, a rolling upgrade and a restart | [Not reproduced](bugs/R32-R47-a-slow-start-and-failures-never-explained.md#r47-failures-that-were-never-explained) |
+| The case that found [O8](bugs/O8-a-change-of-authority.md), once in seven | Not reproduced, in 10 runs at a load of about 100 |

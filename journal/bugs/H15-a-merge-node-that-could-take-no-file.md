@@ -24,4 +24,6 @@ It is excused while another holder is down, ails or lacks most of its files too,
 
 **Cost.** A wrong verdict at most doubles the copying that was due. A backup that stays unmended is given an eighth of a share again, at growing intervals.
 
+**A wrong verdict was tried for** in the simulator, at the lowest `copy_bytes_per_second`. One or four new backups copied 40 MiB in 1 or 64 shards, with and without writes, and none was named in 90 s. Chunks shrink with the rate, and each counts as progress.
+
 **What is left.** A backup that has most of its files is not judged, since one stale manifest could then move terabytes. Nor are two that fail together. The expected failure in `tests/known/test_real_outages.py` now takes only one file away.

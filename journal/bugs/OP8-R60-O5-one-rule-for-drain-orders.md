@@ -35,4 +35,4 @@ Two seconds later it read the book, and drained the node of which its operator h
 
 **Fix.** A leader refuses a removal only once it acts. Until then `remove` waits, as it already did for a name that is not listed. That costs a refusal some seconds after a change of leader, or the wait for `confirm-nodes`.
 
-**Test.** `DrainOrder.IsNotRefusedByALeaderThatHasYetToReadIt`. It was seen to fail at bcb0746b, with "can't remove merge-1".
+**Test.** `DrainOrder.IsNotRefusedByALeaderThatHasYetToReadIt`. It was seen to fail at bcb0746b, with "can't remove merge-1". The draw that showed it passes at a999a71e with this line added.

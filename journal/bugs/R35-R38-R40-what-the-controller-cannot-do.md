@@ -37,4 +37,7 @@ No fix can move work when there is nobody to take it. A fixed limit would call e
 **Fix.** Such a node is compared with the median of all nodes, with the usual allowance for its load. Roles differ in their work, so the delay must be severe and last 15 s. The only backup may be distant.
 Status then has a trouble for it. The map and the placements do not change, so a wrong verdict costs only a false alarm.
 
+We tried for that false alarm in the simulator: the only write node, under load, beside two or four holders of which one to all were stopped for 120 or 250 ms at a time. It was never named in 40 s.
+When half of the cluster or more stutters, that is the norm, and often nobody is named.
+
 **Tests.** `LoneNode.*`. The first has the scene of the former expected failure, and fails with the rule switched off. We did not run it again on real processes.
