@@ -216,6 +216,35 @@ TEST_F(SalvageBesideAHungDisk, TheCommandSucceedsOnlyIfTheShardsGoOn) {
   EXPECT_EQ(client.Insist(Get("k"), 500ms).found, Values{"v"});
 }
 
+// The shard is stuck on its log first, and its new owner serves for a moment before it misses the files.
+class SalvageAfterAPowerCut : public SalvageScript {
+ protected:
+  SalvageAfterAPowerCut() : SalvageScript({.shards = 1, .writes = 2, .merges = 1, .backups = 1}) {}
+
+  AdminClient::Salvaged SalvageWithout(const std::vector<std::string>& disks) {
+    Put("k", "v");
+    HandOver();
+    CutPowerOf(cluster.Nodes());
+    for (const std::string& name : disks) Wipe(name);
+    StartAll(cluster.Nodes());
+    world.RunFor(15s);
+    EXPECT_THAT(Stuck(), testing::HasSubstr("loses nothing"));
+    const auto order = [this](auto done) { cluster.admin().SalvageAndCheck({}, done, [](const std::string&) {}); };
+    return cluster.Await<AdminClient::Salvaged>(order).value();
+  }
+};
+
+TEST_F(SalvageAfterAPowerCut, TheCommandFailsIfNoHolderHasTheFiles) {
+  const AdminClient::Salvaged outcome = SalvageWithout({"merge-1", "backup-1"});
+  EXPECT_FALSE(outcome.all_freed);
+  EXPECT_THAT(outcome.report, testing::HasSubstr("deep files"));
+}
+
+TEST_F(SalvageAfterAPowerCut, TheCommandSucceedsIfOneHasThem) {
+  EXPECT_TRUE(SalvageWithout({"backup-1"}).all_freed);
+  EXPECT_EQ(client.Insist(Get("k"), 500ms).found, Values{"v"});
+}
+
 class FormerMember : public SalvageScript {
  protected:
   FormerMember() : SalvageScript(OneShard(1, 1h)) {}

@@ -22,11 +22,19 @@ bool AnOwnerHasYetToSpeak(const Outlook& outlook) {
   });
 }
 
-// A shard that is stuck does not show it in the first seconds of a new epoch, as after a change of leader.
+// Status takes the files for readable until a new epoch's owner has had time to ask the holders.
+bool FilesOnlyPresumed(const Holdings& holdings) {
+  return holdings.has_files() && !holdings.roll_called() && holdings.files().whole.empty();
+}
+
+// A shard that is stuck does not show it in the first seconds of a new epoch, as after a change of leader. With none
+// stuck this is the command's last word, so it presumes nothing.
 size_t IdleShardsBesides(const Outlook& outlook, const std::vector<StuckShard>& stuck) {
   std::vector<bool> idle(outlook.shards.all().size());
-  for (ShardId id = 0; id < idle.size(); ++id)
-    idle[id] = !Commits(outlook, id, /*on_full_disks=*/true) || !FilesReadable(outlook, id);
+  for (ShardId id = 0; id < idle.size(); ++id) {
+    idle[id] = !Commits(outlook, id, /*on_full_disks=*/true) || !FilesReadable(outlook, id) ||
+               (stuck.empty() && FilesOnlyPresumed(outlook.shards.all()[id].holdings));
+  }
   for (const StuckShard& shard : stuck) idle[shard.id] = false;
   return static_cast<size_t>(std::count(idle.begin(), idle.end(), true));
 }
