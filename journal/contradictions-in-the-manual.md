@@ -71,10 +71,11 @@ A model that listed the promises of 0.4.0 found 26 contradictions, and 25 promis
 | K1, K26, K30, K33, K35, K38; V3, V6, V12, V17, V19, V22, V24, V25 | The program was fixed, and the weaker sentence is gone |
 | K9, K10, K29, K31, K34, K40, K42 | The program is right, and a sentence said too much. It is mended |
 | K2, K5, K25, K27, K28, K32, K39; V5, V7, V8, V16, V20 | Each has a page among [the bugs](bugs/README.md), which says how far it is fixed. The README lists what is left |
-| K6; V1, V2, V4, V14, V15, V18, V21 | The price of a fix, which the manual states once |
+| K6; V1, V2, V4, V14, V18, V21 | The price of a fix, which the manual states once |
+| V15 | The price of [spreading copies](spread.md), which restores them sooner. It was chosen, and is not restored |
 | K41; V11 | Limits of speed, in sizing.md |
 | K43 | No conflict: the runbook gives the rule, and the changelog one exception |
 | V23 | It seems to have ended with V12: one seed with 1,024 shards had its space back within 70 s |
 | [K13](bugs/K13-scans-are-refused-while-many-shards-move.md), [K36](bugs/K36-a-purge-left-a-hole-in-the-archive.md) | The program was fixed |
 | [K37](bugs/K37-a-restore-outlasted-its-second.md); the rest of [V13](bugs/V13-keys-expired-late-after-fast-clocks.md) | **Open,** with expected failures. Their pages show that no fix exists |
-| V9, V10 | **Open,** with expected failures. Neither has a page of its own |
+| [V9, V10](bugs/V9-V10-the-price-of-calm-under-overload.md) | **Open,** with expected failures |

@@ -11,3 +11,5 @@ We did not let a controller guess its address from its route to etcd. Containers
 The second case is not refused, since it works on one machine.
 
 **Cost.** None. **Tests.** `tests/ops/test_own_address.py`.
+
+**Seen to fail,** both of them, with the program of 72d5279e.

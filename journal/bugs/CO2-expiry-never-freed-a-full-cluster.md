@@ -11,3 +11,5 @@
 **What is left,** by reading, and not tried. An offer of lasting keys that is larger than the whole margin still waits, though the deep levels under it have expired. Deletions behind such an offer have the same fault.
 
 **Test.** `OneOfEachRole.ABurstThatNoHolderHasRoomForExpiresAway`.
+
+**Run again.** The finder's script, on real processes, shows the bug at 72d5279e and not at ce4ff52a.

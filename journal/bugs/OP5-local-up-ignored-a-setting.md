@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_up_makes_a_setting_though_an_earlier_up_gave_the_same`. Its first version passed without the fix, since `config get` also prints the flags that it ignores.
+
+**Seen to fail** with the program of 72d5279e. The finder's script, on real processes, shows the bug at 72d5279e and not at ce4ff52a.

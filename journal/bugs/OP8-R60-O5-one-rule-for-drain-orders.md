@@ -24,7 +24,7 @@ A command of 0.4.0 has no id, and is refused for 10 s after a cancel.
 
 **Limits.** If etcd and every controller's folder go back together, so does the order. A first order and a refusal are answered at once, and reach the folders about 0.1 s later. A `remove` of 0.4.0 outlives a cancel if it is suspended for those 10 s, or the leader changes.
 
-**Tests.** `DrainOrder.*`, and `test_a_drain_can_be_called_off`.
+**Tests.** `DrainOrder.*`, and `test_a_drain_can_be_called_off`, which fails with the program of 72d5279e. So does the script that found OP8, which passes at ce4ff52a.
 
 ## A refusal by a leader that had yet to read the book
 

@@ -9,3 +9,5 @@
 **Cost.** A walk that spans the upgrade of its gateway repeats all its keys.
 
 **Test.** `Cursors.AWalkSkipsNoSlotWhenTheNumberOfShardsChanges`.
+
+**Run again.** The finder's script, on real processes, shows the bug at 72d5279e and not at ce4ff52a.

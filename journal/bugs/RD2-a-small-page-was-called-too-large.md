@@ -9,3 +9,5 @@
 **Cost.** A page that really is too large may be read up to 64 MiB before it is refused.
 
 **Test.** `Scan.ServesASmallPageThoughHugeValuesFollowIt`.
+
+**Run again.** The finder's script, on real processes, shows the bug at 72d5279e and not at ce4ff52a.

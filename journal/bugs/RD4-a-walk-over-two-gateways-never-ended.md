@@ -11,3 +11,5 @@
 **Cost.** If two walks are in one shard through three reloads, one may still get the error.
 
 **Test.** `Cursors.AWalkThatKeepsChangingItsServerIsRefusedAndDoesNotGoRoundForEver`, `Cursors.AWalkOutlastsAnyNumberOfReloads`.
+
+**Run again.** The finder's script, on real processes, shows the bug at 72d5279e and not at ce4ff52a.
