@@ -8,7 +8,7 @@
 
 **Fix.** A write that names a deadline which has passed, or is under 4 s ahead, waits until other machines have answered a question that left after it arrived (`shard/write/step_back_check`).
 It is refused if most wall clocks are over 2 s behind the cluster's time, and have not reached that deadline. It goes on as soon as that is ruled out, so one silent machine delays nothing.
-A deadline that is further ahead outlasts the two polls. As in those, a machine that is listed as down demands nothing, and in a large cluster 15 stand for all.
+A deadline that is further ahead outlasts the two polls. The machines that are up decide, and in a large cluster 15 stand for all.
 
 | Other way | Why it lost |
 |---|---|

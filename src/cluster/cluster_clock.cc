@@ -179,10 +179,22 @@ std::optional<ClusterClock::Bounds> ClusterClock::Count(Voters voters) const {
   const Duration own = OwnWall();
   std::vector<Bounds> heard{{own, own}};
   uint32_t remembered = machine_count_.value();
+  const auto is_up = [this](MachineId machine) {
+    const auto vote = votes_.find(machine);
+    if (vote != votes_.end() && vote->second.wall && runtime_.Now() - vote->second.asked_at <= 3 * kPollEvery)
+      return true;
+    const auto listed = other_machines().find(machine);
+    const auto* node = listed == other_machines().end() ? nullptr : map_.Find(listed->second);
+    return node != nullptr && node->up;
+  };
   for (const auto& [machine, vote] : votes_) {
-    if (vote.wall && (voters == Voters::kAll || vote.asked_at >= ordered_at_))
-      heard.push_back({*vote.wall, *vote.wall});
+    const bool counts = voters == Voters::kUp ? is_up(machine) : voters == Voters::kAll || vote.asked_at >= ordered_at_;
+    if (vote.wall && counts) heard.push_back({*vote.wall, *vote.wall});
     remembered = std::max(remembered, vote.machines);
+  }
+  if (voters == Voters::kUp) {
+    const size_t others = std::ranges::count_if(other_machines(), is_up, [](const auto& each) { return each.first; });
+    return others == 0 ? std::nullopt : TallyClocks(heard, others + 1);
   }
   const size_t all = BelievesList() ? other_machines().size() + 1 : remembered;
   return TallyClocks(heard, voters == Voters::kAll ? all : std::max(heard.size(), poller_.MachinesUp()));

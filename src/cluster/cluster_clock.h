@@ -22,6 +22,7 @@ namespace tercet {
 // The bounds are two times that both run on this machine's boot clock:
 //  - The shown time is moved only as far as most of all listed machines demand: forward to a time that most have
 //    reached, or back to one that most have not passed. A machine that is not heard demands nothing.
+//    A doubt destroys nothing, so most of those that are up are enough to raise one, and to end it.
 //  - The steady time follows it only once that has stood for as long as a deadline lasts. By then every deadline from
 //    before the move has passed, so no jump of any number of wall clocks ends one early.
 //
@@ -125,8 +126,8 @@ class ClusterClock {
     bool tried = false;
   };
 
-  // Whose majority decides: that of all machines, or of those that are up, as heard since `ordered_at_`.
-  enum class Voters : uint8_t { kAll, kAskedAnew };
+  // Whose majority decides: that of all machines, of those that are up, or of those as heard since `ordered_at_`.
+  enum class Voters : uint8_t { kAll, kUp, kAskedAnew };
 
   // Gathering votes.
   ClockReading Answer(const AskWallClock& ask) const;
@@ -166,6 +167,7 @@ class ClusterClock {
   bool HasMissedPause(const Times& theirs) const;
   static Bounds SteadyRange(const Vote& vote);
   void YieldToMost();
+  std::optional<Bounds> Demand() const;
   void Steer();
   void WarnOfOwnClock();
 

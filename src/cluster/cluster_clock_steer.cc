@@ -71,11 +71,22 @@ void ClusterClock::YieldToMost() {
   }
 }
 
+// Drift and the length of a stop go on to move the steady time, so only a step is left to the machines that are up.
+// The last votes of those that are down may be from before it.
+std::optional<ClusterClock::Bounds> ClusterClock::Demand() const {
+  const std::optional<Bounds> up = settled() && guards_expiry() ? Count(Voters::kUp) : std::nullopt;
+  const std::optional<Bounds> all = Count();
+  const auto steps = [this](const std::optional<Bounds>& most) {
+    return most && !most->Holds(times_->steady, kMostDrift);
+  };
+  return up && (Doubt() != 0s || steps(up) || steps(all)) ? up : all;
+}
+
 void ClusterClock::Steer() {
   Duration& steady = times_->steady;
   Duration& shown = times_->shown;
   // Two polls in a row must demand a move, since one may catch the clocks halfway through being set.
-  const std::optional<Bounds> before = std::exchange(last_count_, Count());
+  const std::optional<Bounds> before = std::exchange(last_count_, Demand());
   if (before && last_count_) {
     shown = std::clamp(shown, std::min(before->reached, last_count_->reached),
                        std::max(before->not_passed, last_count_->not_passed));

@@ -128,7 +128,8 @@ TEST_F(AMinorityOfClocks, LosesNoKeyToTheMajorityThatMissedItsConfirmation) {
   for (const std::string& node : cluster.Nodes(Role::kMerge)) CutFromCluster(node);
   world.RunFor(kUntilClocksAreRead);
   SetClocks(cluster.Nodes(), 0s);
-  EXPECT_FALSE(TryToConfirmTime(cluster)) << "too few clocks demand the step, so nothing was confirmed";
+  world.RunFor(30s);
+  EXPECT_THAT(Troubles(), testing::HasSubstr("time-in-doubt"));
 
   const std::vector<std::string> rest = {"write-1", "backup-1", "backup-2"};
   for (const std::string& node : rest) cluster.host(node).Kill();
@@ -144,6 +145,50 @@ TEST_F(AMinorityOfClocks, LosesNoKeyToTheMajorityThatMissedItsConfirmation) {
     ASSERT_NE(Say("GET k"), "nil");
   }
   SetClocks(cluster.Nodes(), 0s);
+  ExpectValue("k", "v");
+  ExpectTimelyExpiry();
+}
+
+class MostMachinesDown : public MovedClocks {
+ protected:
+  MostMachinesDown() : MovedClocks({.shards = 1, .writes = 1, .merges = 4}) {}
+
+  void SetUp() override {
+    MovedClocks::SetUp();
+    ASSERT_EQ(Say("SET k v"), "OK");
+    for (const std::string& node : down) {
+      cluster.host(node).CutPower();
+      world.RunFor(12s);
+    }
+    ASSERT_EQ(Say("SET k v"), "OK");
+  }
+  void StepThoseThatAreUp(Duration error) {
+    for (const char* node : {"write-1", "merge-1", "backup-1"}) cluster.host(node).SetWallClockError(error);
+  }
+
+  const std::vector<std::string> down = {"merge-2", "merge-3", "merge-4", "backup-2"};
+};
+
+TEST_F(MostMachinesDown, TheRestDoubtAStepBackUntilItIsConfirmed) {
+  StepThoseThatAreUp(-10min);
+  for (int writes = 0; writes < 10; ++writes, world.RunFor(700ms))
+    ASSERT_THAT(Say("PEXPIREAT k " + UnixMsIn(-5min)), testing::HasSubstr("CLUSTERDOWN"));
+  EXPECT_THAT(Troubles(), testing::HasSubstr("time-in-doubt"));
+  ConfirmTime(cluster);
+  EXPECT_EQ(Say("PEXPIREAT k " + UnixMsIn(-5min)), "1");
+  for (int left = 300; left > 290; --left, world.RunFor(1s)) ASSERT_EQ(Say("TTL k"), std::to_string(left));
+}
+
+TEST_F(MostMachinesDown, TheRestExpireNothingByAStepAheadAndEndTheDoubtWhenItIsUndone) {
+  ASSERT_EQ(Say("SET k v EX 7200"), "OK");
+  StepThoseThatAreUp(3h);
+  world.RunFor(kUntilClocksAreRead);
+  EXPECT_THAT(Troubles(), testing::HasSubstr("time-in-doubt"));
+  EXPECT_EQ(Say("GET k"), "v");
+  StepThoseThatAreUp(0s);
+  world.RunFor(kUntilClocksAreRead);
+  for (const std::string& node : down) Start(node);
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   ExpectValue("k", "v");
   ExpectTimelyExpiry();
 }

@@ -57,7 +57,7 @@ Result<AdminReply> TimeConfirmer::Handle(const ConfirmTime& /*request*/) {
     return AdminReply{.finished = true, .text = "The cluster goes by the time that its machines' clocks show."};
   }
   return AdminReply{.text = awaits_disks_ ? "The time is confirmed, and keys expire by it. Waiting for half of the "
-                                            "machines to save that, which they can't while their disks are full."
+                                            "machines to save that, which needs room on their disks."
                                           : "Waiting for the nodes, most of whose clocks must agree."};
 }
 

@@ -17,14 +17,15 @@ UnixMs StepBackCheck::BehindAt(UnixMs wall, UnixMs time) {
   return wall < time && time - wall > kMostDriftMs ? wall : INT64_MAX;
 }
 
-// As in the polls, a machine that is down demands nothing.
+// As for a doubt, the machines that are up decide.
 StepBackCheck::Verdict StepBackCheck::Judge(const NamedDeadlines& deadlines, Turn since) {
   const UnixMs time = clock_.Earliest();
   if (deadlines.first > time + kNearMs) return Verdict::kRight;
   const auto objects = [&deadlines](UnixMs behind_at) { return behind_at + kErrorMs < deadlines.last; };
   size_t objections = objects(BehindAt(std::max<int64_t>(runtime_.WallClock() / 1ms, 0), time)) ? 1 : 0;
   std::vector<NodeId> unheard;
-  for (const NodeId node : Witnesses()) {
+  const std::vector<NodeId> others = Witnesses();
+  for (const NodeId node : others) {
     const Witness& witness = witnesses_[node];
     if (witness.answered < since) {
       unheard.push_back(node);
@@ -32,7 +33,7 @@ StepBackCheck::Verdict StepBackCheck::Judge(const NamedDeadlines& deadlines, Tur
       ++objections;
     }
   }
-  const size_t voters = std::min(clock_.other_machines().size(), kMostWitnesses) + 1;
+  const size_t voters = others.size() + 1;
   if (2 * objections > voters) return Verdict::kInDoubt;
   if (2 * (objections + unheard.size()) <= voters) return Verdict::kRight;
   for (const NodeId node : unheard) Ask(node);

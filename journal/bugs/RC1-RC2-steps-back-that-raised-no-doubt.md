@@ -1,0 +1,18 @@
+# RC1, RC2. Steps back that raised no doubt in time
+
+**Found by** a model that tried the first fix of [PC1](PC1-a-step-back-deleted-keys-with-future-deadlines.md), on real processes. **Fixed.**
+
+| Id | How it showed | Cause |
+|---|---|---|
+| RC1 | With two of four machines down, every clock went back ten minutes. All 300 deadlines of five minutes ahead deleted their keys, status showed nothing, and `confirm-time` never ended. | The shown time needed most of all listed machines, and the dead ones kept their last votes. So there was never a doubt to refuse by, or to confirm. |
+| RC2 | After such a step, a life just longer than the step was accepted, and ended within 2 s. | Only deadlines that had passed were refused, and the owner's time ran on for two polls. |
+
+**Fix.** A doubt destroys nothing, so most of the machines that are up, or that answer, now decide whether the clocks have stepped. That takes at least two. Drift and the length of a stop still need most of all, since they move the steady time.
+The check of PC1 goes by the machines that are up too, and covers deadlines of up to 4 s ahead, which ends RC2.
+
+**A wrong turn.** At first the machines that are up decided only if they saw a step. After a confirmation, the old votes of a dead majority would then have raised the doubt again.
+
+**Cost.** Wrong clocks on most of the machines that are up now cause a doubt, with its refusals, even if they are a minority of all. `confirm-time` then takes those clocks, as the manual says.
+
+**Tests.** `MostMachinesDown.*`, which fail if `Demand` returns the count of all. The second deadline of `DoubtedTime.AStepBackThatSparesTheOwner*` is RC2's.
+`AMinorityOfClocks.LosesNoKeyToTheMajority*` had expected a first `confirm-time` to fail with three of seven machines up. It now expects the doubt there.
