@@ -284,9 +284,13 @@ Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now) {
   const Result<Catalog> catalog = Catalog::Read(place);
   if (!catalog) return Fail(catalog.error());
   Sweeper sweeper(place, now - std::min(now, keep_for_ms));
-  // However far one shard lags, the others keep the last second that all have.
-  if (const std::vector<TimeSpan> times = catalog->Times(); !times.empty()) sweeper.KeepSecond(times.back().last);
-  return sweeper.Run(keep_for_ms).and_then([&sweeper] { return sweeper.snapshots_sound(); });
+  // However far one shard lags, the others keep the last second that all have. While there is none, an object that is
+  // put back may complete any.
+  const std::vector<TimeSpan> times = catalog->Times();
+  if (!times.empty()) sweeper.KeepSecond(times.back().last);
+  return sweeper.Run(times.empty() ? ArchiveOrder::kForEver : keep_for_ms).and_then([&sweeper] {
+    return sweeper.snapshots_sound();
+  });
 }
 
 Result<> DropSpareSnapshots(const Place& place, std::vector<TakenSnapshot> given) {

@@ -9,30 +9,61 @@
 namespace tercet::whole {
 namespace {
 
-TEST(ArchiveLag, TheLatestSecondOutlastsAnOutageOfOneShardAndExpiresAfterIt) {
-  Cluster cluster(1, {.shards = 8, .writes = 6, .backups = 4});
+// All members of shard 7's log have been off for far longer than the archive keeps its seconds.
+class ArchiveLag : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+    archive.emplace(cluster);
+    diary.emplace(cluster);
+    ASSERT_TRUE(Succeeded(archive->Start(4s, 2s)));
+    world.RunFor(3s);
+    const Placement placement = cluster.PlacementOf(cluster.TagIn(7));
+    for (const Process& member : placement.members) stopped.push_back(cluster.NameOf(member));
+    for (const std::string& name : stopped) cluster.host(name).CutPower();
+    world.RunFor(25s);
+    latest = ParseTime(cluster.Status().value().at("archive").at("latest").get<std::string>()).value();
+  }
+
+  Result<> CheckLatest() {
+    return archive->Export(latest).and_then([this](const auto& rows) { return diary->Check(rows, latest, 100ms); });
+  }
+
+  Cluster cluster{1, {.shards = 8, .writes = 6, .backups = 4}};
   sim::World& world = cluster.world();
-  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
-  ArchiveOperator archive(cluster);
-  const Diary diary(cluster);
-  ASSERT_TRUE(Succeeded(archive.Start(4s, 2s)));
-  world.RunFor(3s);
+  std::optional<ArchiveOperator> archive;
+  std::optional<Diary> diary;
+  std::vector<std::string> stopped;
+  UnixMs latest = 0;
+};
 
-  const Placement placement = cluster.PlacementOf(cluster.TagIn(7));
-  std::vector<std::string> names;
-  names.reserve(placement.members.size());
-  for (const Process& member : placement.members) names.push_back(cluster.NameOf(member));
-  for (const std::string& name : names) cluster.host(name).CutPower();
-  world.RunFor(25s);
-  const UnixMs latest = ParseTime(cluster.Status().value().at("archive").at("latest").get<std::string>()).value();
-  EXPECT_TRUE(
-      Succeeded(archive.Export(latest).and_then([&](const auto& rows) { return diary.Check(rows, latest, 100ms); })));
+TEST_F(ArchiveLag, TheLatestSecondOutlastsAnOutageOfOneShardAndExpiresAfterIt) {
+  EXPECT_TRUE(Succeeded(CheckLatest()));
 
-  for (const std::string& name : names) ASSERT_TRUE(Succeeded(cluster.Start(name)));
-  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  for (const std::string& name : stopped) ASSERT_TRUE(Succeeded(cluster.Start(name)));
+  ASSERT_TRUE(Succeeded(archive->AwaitPresent()));
   world.RunFor(5s);
-  EXPECT_GT(archive.Times().at(0).first, latest);
-  EXPECT_EQ(archive.Verify(), "");
+  EXPECT_GT(archive->Times().at(0).first, latest);
+  EXPECT_EQ(archive->Verify(), "");
+}
+
+TEST_F(ArchiveLag, TheLatestSecondOutlastsBasesThatAreAwayForAWhile) {
+  ObjectStore& store = archive->store();
+  const std::string folder = archive::BasesFolder(7);
+  std::map<std::string, std::string> away;
+  for (const std::vector<std::string> leaves = store.List(folder).value(); const std::string& leaf : leaves) {
+    const std::string path = (folder + '/').append(leaf);
+    away[path] = store.Read(path, 0, kMiB).value();
+    ASSERT_TRUE(Succeeded(archive->drive().Remove(path)));
+  }
+  ASSERT_TRUE(archive->Times().empty());
+  world.RunFor(10s);
+
+  for (const auto& [path, bytes] : away) {
+    const auto writer = store.Create(path).value();
+    ASSERT_TRUE(writer->Append(bytes) && writer->Finish());
+  }
+  EXPECT_TRUE(Succeeded(CheckLatest()));
 }
 
 }  // namespace
