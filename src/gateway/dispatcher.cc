@@ -160,15 +160,18 @@ inline void Dispatcher::Judge(const Command& command, Args args) {
   if (!in_transaction() && command.group == Group::kWrite) {
     guarded_ = IsGuarded(command, args);
     if (!gate_.open()) verdict_ = gate_.Judge({SlotOf(args[1]), guarded_});
-  } else if (command.verb == resp::Verb::kExec && in_transaction() && (queued_write_ || !watched().empty())) {
+  } else if (command.verb == resp::Verb::kExec && in_transaction() &&
+             (queued_slot_ != link::kNoSlot || !watched().empty())) {
     const Unfinished begun = Begun();
     guarded_ = queued_write_;
-    verdict_ = gate_.Judge({begun.watched_slot.value_or(queued_slot_), guarded_, true, begun.watched_keys});
+    verdict_ = gate_.Judge({begun.watched_slot.value_or(queued_slot_), guarded_, true, begun.watched_keys,
+                            !queued_write_ && watched().empty()});
   }
 }
 
 void Dispatcher::TurnAway(Slot slot, Sort sort) {
   const bool crash = verdict_ == Gate::Verdict::kAfterCrash;
+  if (verdict_ == Gate::Verdict::kMayContinue) gate_.OnWarning();
   if (verdict_ == Gate::Verdict::kMayContinue || (crash && sort == Sort::kTransaction)) trail_.Warn(false);
   if (verdict_ == Gate::Verdict::kAbort) {
     trail_.Warn(true);
@@ -203,7 +206,7 @@ uint8_t Dispatcher::Flags(bool writes, Protocol protocol) const {
 
 void Dispatcher::Submit(Bytes text, Slot slot, Sort sort, bool writes) {
   ++(writes ? context_.writes : context_.reads);
-  if (writes && verdict_ != Gate::Verdict::kRun) return TurnAway(slot, sort);
+  if (verdict_ != Gate::Verdict::kRun) return TurnAway(slot, sort);
   if (writes) trail_.OnWrite(guarded_);
   if (const Bytes* error = writes && !bars_.empty() ? bars_.Refuse(slot, orders_.taken() + 1, context_.now) : nullptr) {
     context_.runtime.Count("gateway.write_barred");
@@ -432,6 +435,7 @@ Dispatcher::Doubts Dispatcher::SettleDoubts(bool& probed) {
 
 void Dispatcher::Advance(Stream* output, bool news) {
   if (in_transaction() && !is_stranger()) context_.shared.fences->OnOpenMulti();
+  open_watch_.Set(watched().empty() ? std::nullopt : std::optional(watched().slot()));
   orders_.Advance(output, news);
   meter().OnReplies(orders_.replies_given());
   if (application_ && orders_.empty()) CheckApplication();

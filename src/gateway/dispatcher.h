@@ -8,6 +8,7 @@
 #include "gateway/caller.h"
 #include "gateway/connection_state.h"
 #include "gateway/gate.h"
+#include "gateway/open_watch.h"
 #include "gateway/orders.h"
 #include "resp/commands/intake.h"
 
@@ -98,7 +99,7 @@ class Dispatcher final : public resp::Intake, Caller {
 
   void Import(const ConnectionState& state);
   Unfinished Begun() const;
-  // Sets `guarded_` and `verdict_`, if the command would submit a write.
+  // Sets `guarded_` and `verdict_`, if the command would submit a write or a transaction.
   void Judge(const resp::Command& command, resp::Args args);
   void TurnAway(Slot slot, Order::Sort sort);
   uint8_t Flags(bool writes, resp::Protocol protocol) const;
@@ -155,6 +156,7 @@ class Dispatcher final : public resp::Intake, Caller {
   BarredSlots bars_;
   Trail trail_;
   Gate gate_{context_, session_, trail_};
+  OpenWatch open_watch_{context_.shared.fences};
   resp::SharedPermit named_;                     // The one whose user the trail knows.
   Gate::Verdict verdict_ = Gate::Verdict::kRun;  // These two are of the command being dispatched.
   bool guarded_ = false;

@@ -25,6 +25,10 @@ T RaiseTo(std::atomic<T>& value, T least) {
   return seen;
 }
 
+void CountDown(std::atomic<uint32_t>& count) {
+  for (uint32_t seen = count; seen > 0 && !count.compare_exchange_weak(seen, seen - 1);) continue;
+}
+
 SlotSet SetOf(std::span<const Slot> slots) {
   SlotSet set;
   for (const Slot slot : slots) slot == kSlotCount ? set.words.fill(UINT64_MAX) : set.Add(slot);
@@ -53,6 +57,7 @@ bool Fold(const Fence& fence, std::span<Fence> others, Instant time) {
     kin->opened = std::min(kin->opened.load(), fence.opened.load());
     kin->raised = std::min(kin->raised.load(), fence.raised.load());
     RaiseTo(kin->until, fence.until.load());
+    kin->unwarned += fence.unwarned;
     for (size_t i = 0; i < SlotSet::kWords; ++i) kin->slots[i] |= fence.slots[i];
   }
   kin->claimed = false;
@@ -79,20 +84,36 @@ Instant Fences::Fence::forgotten_at() const {
   return until.load() + (now == Kind::kDoubt ? Duration() : now == Kind::kWrote ? kLongestCall : kLongestThought);
 }
 
-bool Fences::Raise(const Remains& remains, Instant now) {
+void Fences::Fence::OnWarned() { CountDown(unwarned); }
+
+void Fences::OnWatchEnded(Slot slot) { CountDown(open_watches_[slot]); }
+
+void Fences::OnCrash(Instant now) {
+  SlotSet slots;
+  uint32_t watches = 0;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const uint32_t open = open_watches_[slot].exchange(0);
+    if (open > 0) slots.Add(slot);
+    watches += open;
+  }
+  if (watches > 0) Raise(Kind::kWatched, {}, slots, now, watches);
+}
+
+bool Fences::Raise(const Remains& remains, Instant now, bool cut_off) {
   const auto& [watched_slot, keys, multi_slot] = remains.unfinished;
   if (!remains.written.empty()) Raise(Kind::kWrote, remains, SetOf(remains.written), now);
-  if (watched_slot) Raise(Kind::kWatched, remains, SetOf({&*watched_slot, 1}), now);
+  if (watched_slot) Raise(Kind::kWatched, remains, SetOf({&*watched_slot, 1}), now, cut_off ? 1 : 0);
   if (multi_slot) Raise(Kind::kInMulti, remains, SetOf({&*multi_slot, 1}), now);
   return !remains.written.empty() || watched_slot || multi_slot;
 }
 
-void Fences::Raise(Kind kind, const Remains& remains, const SlotSet& slots, Instant now) {
+void Fences::Raise(Kind kind, const Remains& remains, const SlotSet& slots, Instant now, uint32_t unwarned) {
   const Sender& sender = remains.sender;
   const Instant opened{Duration(remains.opened_ns)};
   for (Fence& fence : all()) {
     if (fence.kind != kind || now - fence.raised.load() >= kSharedFor || !fence.IsOf(sender)) continue;
     fence.Add(slots);
+    fence.unwarned += unwarned;
     for (Instant seen = fence.opened; seen > opened && !fence.opened.compare_exchange_weak(seen, opened);) continue;
     if (fence.watched_keys != remains.unfinished.watched_keys) fence.watched_keys = 0;
     RaiseTo(fence.until, now + kLength);
@@ -107,6 +128,7 @@ void Fences::Raise(Kind kind, const Remains& remains, const SlotSet& slots, Inst
     fence = &Overflow(kind, sender, now);
   }
   fence->Add(slots);
+  fence->unwarned += unwarned;
   Publish(*fence, kind);
 }
 
@@ -157,11 +179,13 @@ Fences::Fence* Fences::Claim(Kind kind, const Sender& sender, Instant now) {
   const auto worth = [&sender](const Fence& fence) {
     return std::pair(!fence.IsOf(sender), fence.until.load() - fence.raised.load());
   };
+  std::array<bool, kOverflows> lone{};  // By kind: there is no other to fold it into.
   for (;;) {
     Fence* best = nullptr;
     for (size_t i = kOverflows; i < kMost && (best == nullptr || best->forgotten_at() > time); ++i) {
       Fence& fence = fences_[i];
       if ((i % kPlacesPerDoubt == 0) != (kind == Kind::kDoubt) || fence.claimed || !over(fence)) continue;
+      if (lone[static_cast<size_t>(fence.kind.load())] && time < fence.forgotten_at()) continue;
       if (best == nullptr || fence.forgotten_at() <= time || worth(fence) < worth(*best)) best = &fence;
     }
     if (best == nullptr) return nullptr;
@@ -172,12 +196,14 @@ Fences::Fence* Fences::Claim(Kind kind, const Sender& sender, Instant now) {
       continue;
     }
     if (time < fence.forgotten_at() && !Fold(fence, std::span(fences_).subspan(kOverflows), time)) {
+      lone[static_cast<size_t>(fence.kind.load())] = true;
       fence.claimed = false;
-      return nullptr;
+      continue;
     }
     ++version_;  // So a gate that misses this one sees the wider one.
     fence.kind = Kind::kNone;
     fence.has_input = false;
+    fence.unwarned = 0;
     fence.host = sender.host;
     fence.user = sender.user;
     fence.program = sender.program;
@@ -237,6 +263,7 @@ void Fences::KeepTime(Instant now, bool serves) {
     const Instant until = fence.until;
     if (fence.kind == Kind::kNone || now < fence.forgotten_at()) continue;
     std::ranges::fill(fence.slots, 0);
+    fence.unwarned = 0;
     if (fence.until.load() != until) std::ranges::fill(fence.slots, UINT64_MAX);  // One was raised meanwhile.
   }
 }

@@ -44,10 +44,15 @@ class Fences {
     void Add(const SlotSet& more);
     // When it stops mattering to anybody.
     Instant forgotten_at() const;
+    // A connection has had its first transaction refused by it.
+    void OnWarned();
 
     std::atomic<bool> claimed;  // It is being filled in.
     std::atomic<Kind> kind;
     std::atomic<bool> has_input;  // For a doubt: the connection may yet write to any slot.
+    // For a watch: how many connections were cut off, less those that have been warned since. A library may connect
+    // again only for its next call, so until this is zero it holds for connections that open however late.
+    std::atomic<uint32_t> unwarned;
     std::atomic<uint64_t> host;
     std::atomic<uint64_t> user;
     std::atomic<uint64_t> program;
@@ -62,8 +67,12 @@ class Fences {
     std::array<std::atomic<uint64_t>, SlotSet::kWords> slots;
   };
 
-  // Returns whether there was anything to fence.
-  bool Raise(const Remains& remains, Instant now);
+  // Returns whether there was anything to fence. A connection was `cut_off` unless its client has closed it.
+  bool Raise(const Remains& remains, Instant now, bool cut_off = false);
+  void OnWatchBegun(Slot slot) { ++open_watches_[slot]; }
+  void OnWatchEnded(Slot slot);
+  // Fences the watches that were open, for every sender.
+  void OnCrash(Instant now);
   // These two are for those that were raised for writes, and under which this call began.
   // The call has waited `since` then, which does not count. Only for those of `slot`, unless that is kSlotCount.
   void Prolong(const Sender& sender, Instant call_began, Slot slot, Instant since, Instant now);
@@ -104,7 +113,7 @@ class Fences {
   static constexpr size_t kMost = 768;
 
   bool Covers(const Fence& fence, const Sender& sender, Instant call_began, Instant now) const;
-  void Raise(Kind kind, const Remains& remains, const SlotSet& slots, Instant now);
+  void Raise(Kind kind, const Remains& remains, const SlotSet& slots, Instant now, uint32_t unwarned = 0);
   // For a sender that has found no place: one of its user, which then holds for all programs, or else one for
   // everybody.
   Fence& Overflow(Kind kind, const Sender& sender, Instant now);
@@ -117,6 +126,7 @@ class Fences {
   alignas(64) std::atomic<uint64_t> questions_;
   std::atomic<Instant> kept_at_;
   std::array<Fence, kMost> fences_;
+  std::array<std::atomic<uint32_t>, kSlotCount> open_watches_;
 };
 
 }  // namespace tercet::gateway

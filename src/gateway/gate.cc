@@ -71,25 +71,29 @@ bool Gate::AwaitsHangUps() {
 }
 
 Verdict Gate::Decide(const Write& write) {
-  if (trail_.deserted()) return Verdict::kDeserted;
+  blamed_ = nullptr;
+  const bool writes = !write.only_reads;
+  if (writes && trail_.deserted()) return Verdict::kDeserted;
   // The rest of a transaction is the first that its new connection writes.
-  if (AwaitsHangUps() && (write.guarded || !trail_.has_written())) return Verdict::kWait;
-  const Verdict of_crash = after_crash_ ? MeetCrash(write) : Verdict::kRun;
+  if (writes && AwaitsHangUps() && (write.guarded || !trail_.has_written())) return Verdict::kWait;
+  const Verdict of_crash = writes && after_crash_ ? MeetCrash(write) : Verdict::kRun;
   if (of_crash == Verdict::kAfterCrash) return of_crash;
   const Instant now = fences_.TimeAt(context_.now);
   // A fence is raised before its doubt is withdrawn, so one of the two is seen.
   for (;;) {
     if (const uint64_t version = fences_.version(); std::exchange(version_, version) != version) {
       near_.clear();
-      for (const Fences::Fence& fence : fences_.all()) near_.push_back(&fence);
+      for (Fences::Fence& fence : fences_.all()) near_.push_back(&fence);
     }
     std::erase_if(near_, [this, now](const Fences::Fence* fence) { return !Matters(*fence, now); });
     Verdict worst = of_crash;
-    for (const Fences::Fence* fence : near_) {
-      const Verdict verdict = Meet(*fence, write);
+    for (Fences::Fence* fence : near_) {
+      const Verdict verdict = Meet(*fence, write, now);
       if (verdict <= worst) continue;
       if (fence->image != 0 && !trail_.Identify()) return Verdict::kWait;
-      if (fence->MayBeOf(trail_.sender())) worst = verdict;
+      if (!fence->MayBeOf(trail_.sender())) continue;
+      worst = verdict;
+      blamed_ = fence;
     }
     if (version_ == fences_.version()) return worst;
   }
@@ -100,9 +104,10 @@ bool Gate::CoversCall(Instant raised, Instant until, Instant now) const {
   return now < until || (began >= raised - Fences::kLongestWait && began < until && now < until + Fences::kLongestCall);
 }
 
-bool Gate::CoversConnection(Instant raised, Instant until, Instant now) const {
+bool Gate::CoversConnection(Instant raised, Instant until, Instant now, bool however_late) const {
   const Instant opened = trail_.opened_at();
-  return opened >= raised - Fences::kLongestWait && opened < until && now < until + Fences::kLongestThought;
+  return opened >= raised - Fences::kLongestWait && (however_late || opened < until) &&
+         now < until + Fences::kLongestThought;
 }
 
 // A crash may have taken any watch or open MULTI of any sender.
@@ -122,15 +127,20 @@ bool Gate::Matters(const Fences::Fence& fence, Instant now) const {
   const Kind kind = fence.kind;
   if (kind == Kind::kNone || !fence.MayBeOf(trail_.sender())) return false;
   if (kind == Kind::kDoubt) return fence.client != trail_.client() && now < fence.until.load();
-  const bool covers_call = CoversCall(fence.raised, fence.until, now);
-  if (kind == Kind::kWrote) return covers_call;
-  // Only a later connection can continue a transaction.
-  return trail_.opened_at() > fence.opened.load() &&
-         (covers_call || (!trail_.warned() && CoversConnection(fence.raised, fence.until, now)));
+  if (kind == Kind::kWrote) return CoversCall(fence.raised, fence.until, now);
+  return MayContinue(fence, now, fence.unwarned > 0);
 }
 
-Verdict Gate::Meet(const Fences::Fence& fence, const Write& write) {
+// Only a later connection can continue a transaction.
+bool Gate::MayContinue(const Fences::Fence& fence, Instant now, bool however_late) const {
+  return trail_.opened_at() > fence.opened.load() &&
+         (CoversCall(fence.raised, fence.until, now) ||
+          (!trail_.warned() && CoversConnection(fence.raised, fence.until, now, however_late)));
+}
+
+Verdict Gate::Meet(const Fences::Fence& fence, const Write& write, Instant now) {
   const Kind kind = fence.kind;
+  if (write.only_reads && kind != Kind::kWatched) return Verdict::kRun;
   if (kind == Kind::kDoubt) {
     if (!write.guarded && trail_.has_written()) return Verdict::kRun;
     // Of two that have hung up with input left, the older goes first.
@@ -147,7 +157,8 @@ Verdict Gate::Meet(const Fences::Fence& fence, const Write& write) {
   if (kind == Kind::kWrote) return write.guarded ? Verdict::kMayRepeat : Verdict::kRun;
   if (kind != Kind::kWatched || !write.transaction) return Verdict::kRun;
   if (write.watched_keys == 0) return Verdict::kMayContinue;
-  return write.watched_keys == fence.watched_keys || trail_.warned() ? Verdict::kRun : Verdict::kAbort;
+  const bool whole = write.watched_keys == fence.watched_keys || trail_.warned() || !MayContinue(fence, now, false);
+  return whole ? Verdict::kRun : Verdict::kAbort;
 }
 
 }  // namespace tercet::gateway

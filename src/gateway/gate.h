@@ -14,6 +14,7 @@ class Gate {
     bool guarded = false;  // A repeat of it would do harm.
     bool transaction = false;
     uint64_t watched_keys = 0;  // As in Unfinished.
+    bool only_reads = false;    // It is a transaction, which only a lost watch can make wrong.
   };
   enum class Verdict : uint8_t {
     kRun,
@@ -38,6 +39,10 @@ class Gate {
            !trail_.deserted() && !after_crash_;
   }
   Verdict Judge(const Write& write);
+  // The verdict was kMayContinue, and the client is told.
+  void OnWarning() {
+    if (blamed_ != nullptr && !trail_.warned()) blamed_->OnWarned();
+  }
   bool waiting() const { return waiting_.has_value(); }
   // Whether the write that last had to wait still has to.
   bool Waits() { return waiting_ && Judge(Write(*waiting_)) == Verdict::kWait; }
@@ -48,11 +53,13 @@ class Gate {
   Verdict Decide(const Write& write);
   bool AwaitsHangUps();
   Verdict MeetCrash(const Write& write) const;
+  // Whether a lost connection's transaction may go on in the present call. `however_late` that one has opened.
+  bool MayContinue(const Fences::Fence& fence, Instant now, bool however_late) const;
   bool Matters(const Fences::Fence& fence, Instant now) const;
-  Verdict Meet(const Fences::Fence& fence, const Write& write);
+  Verdict Meet(const Fences::Fence& fence, const Write& write, Instant now);
   // Whether a fence that stood between these times holds for the present call, or for the connection.
   bool CoversCall(Instant raised, Instant until, Instant now) const;
-  bool CoversConnection(Instant raised, Instant until, Instant now) const;
+  bool CoversConnection(Instant raised, Instant until, Instant now, bool however_late = false) const;
 
   Context& context_;
   Fences& fences_;
@@ -65,7 +72,8 @@ class Gate {
   uint64_t question_ = 0;
   bool after_crash_ = false;
   uint64_t version_ = 0;
-  std::vector<const Fences::Fence*> near_;  // Those that may matter, as of that version.
+  std::vector<Fences::Fence*> near_;  // Those that may matter, as of that version.
+  Fences::Fence* blamed_ = nullptr;   // For the last verdict.
   std::optional<Write> waiting_;
   Instant waiting_since_;
   bool awaits_client_ = false;    // And not just its thread.

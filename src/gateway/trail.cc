@@ -310,7 +310,7 @@ void Trail::Fence(bool writes) {
   // A script that ends with an empty MULTI, too soon to be told from other programs, must not shut them out.
   const bool fleeting = hung_up_ && !owed_ && sender_.image == 0 && context_.now - opened_at_ < kStalledAfter;
   if (fleeting && remains.unfinished.multi_slot == kSlotCount) remains.unfinished.multi_slot.reset();
-  if (fences_.Raise(remains, context_.now)) context_.runtime.Count("gateway.sender_fenced");
+  if (fences_.Raise(remains, context_.now, !hung_up_)) context_.runtime.Count("gateway.sender_fenced");
 }
 
 Remains Trail::Export() {

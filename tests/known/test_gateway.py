@@ -31,6 +31,23 @@ def test_a_write_whose_reply_a_proxy_has_dropped_is_not_run_again(tmp_path):
         promised(Client((cluster.host, cluster.port)).ask("INCR n") != ":2", "one INCR counted twice")
 
 
+@known("RL2", seconds=20)
+def test_a_late_transaction_does_not_run_without_its_watch_though_another_was_refused_first(tmp_path):
+    """Two threads of a program connect after the fence has ended. Only the second had the watch."""
+    def transact():
+        client = Client((cluster.host, cluster.port))
+        return [client.ask(command) for command in ("MULTI", "SET k mine", "EXEC")][-1]
+
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
+        watcher, operator = Client((cluster.host, cluster.port)), Client((cluster.host, cluster.port))
+        number = watcher.ask("CLIENT ID")[1:]
+        assert watcher.ask("WATCH k") == "+OK" and operator.ask(f"CLIENT KILL ID {number}") == ":1"
+        assert operator.ask("SET k theirs") == "+OK"
+        time.sleep(12)
+        transact()
+        promised(transact() != "*1", "a transaction ran without its lost watch")
+
+
 @known("GJ1", seconds=10)
 def test_a_nameless_client_that_reads_its_reply_and_resets_is_not_fenced(tmp_path):
     """So closes Jedis before 5. Now and then the gateway has time to see that all was read."""

@@ -408,6 +408,53 @@ TEST_F(GatewayLosesAConnection, NoTransactionRunsWithoutItsWatchThoughItsProgram
   EXPECT_EQ(Transact(next), "[OK]");
 }
 
+TEST_F(GatewayLosesAConnection, AWatchThatWasCutOffIsMissedOnceHoweverLateItsLibraryConnectsAgain) {
+  const std::string id = app.Call({"CLIENT", "ID"}).substr(1);
+  ASSERT_EQ(app.Call({"WATCH", "{k}"}), "OK");
+  ASSERT_EQ(PlainClient(cluster, gateway).Call({"CLIENT", "KILL", "ID", id}), ":1");
+  world.RunFor(90s);
+  PlainClient watching(cluster, gateway);
+  ASSERT_EQ(watching.Call({"WATCH", "{k}other"}), "OK");
+  EXPECT_EQ(Transact(watching), "[OK]");
+  for (const char* reply : {"-UNCERTAIN", "[OK]"}) {
+    PlainClient next(cluster, gateway);
+    EXPECT_THAT(Transact(next), StartsWith(reply));
+  }
+}
+
+TEST_F(GatewayLosesAConnection, AWatchThatItsClientLeftCostsLaterConnectionsNothing) {
+  Lose({{"WATCH", "{k}"}});
+  world.RunFor(12s);
+  PlainClient next(cluster, gateway);
+  EXPECT_EQ(Transact(next), "[OK]");
+}
+
+TEST_F(GatewayLosesAConnection, ATransactionThatOnlyReadsIsRefusedForALostWatchAndNothingElse) {
+  ASSERT_EQ(PlainClient(cluster, gateway).Call({"WATCH", "watched"}), "OK");
+  Lose({{"MULTI"}, {"INCR", "queued"}});
+  gateway.shared().fences->refuse_writes_until = gateway.runtime().Now() + 10s;
+  PlainClient next(cluster, gateway);
+  for (const auto& [key, reply] : {std::pair("queued", "[(nil)]"), {"watched", "-UNCERTAIN"}}) {
+    next.Call({"MULTI"});
+    next.Call({"GET", key});
+    EXPECT_THAT(next.Call({"EXEC"}), StartsWith(reply));
+  }
+}
+
+TEST_F(GatewayLosesAConnection, ALoneFenceOfAnotherKindDoesNotMakeAFullTableFenceEverybody) {
+  gateway::Fences& fences = *gateway.shared().fences;
+  fences.Raise({.sender = {.user = 4}, .unfinished = {.multi_slot = 1}}, gateway.runtime().Now());
+  for (uint64_t program = 1; program <= 600; ++program, world.RunFor(50ms)) {
+    fences.Raise({.sender = {.user = 2, .program = program}, .unfinished = {.watched_slot = SlotOf("k")}},
+                 gateway.runtime().Now());
+  }
+  world.RunFor(12s);
+  fences.Raise({.sender = {.user = 2, .program = 1000}, .unfinished = {.watched_slot = SlotOf("k")}},
+               gateway.runtime().Now());
+  PlainClient next(cluster, gateway);
+  EXPECT_EQ(Transact(next), "[OK]");
+}
+
 TEST_F(GatewayLosesAConnection, ARepeatDoesNotRunWhileTheFirstReplyIsLostOnTheWay) {
   sim::Host& remote = world.AddHost("remote");
   const std::unique_ptr<Stream> first = remote.Boot().network().Connect(gateway.address());

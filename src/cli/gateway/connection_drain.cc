@@ -55,7 +55,7 @@ bool ConnectionDrain::Guest::HasFinished() const {
 
 void ConnectionDrain::Guest::End() {
   if (!remains.written.empty() && HasFinished()) remains.written.clear();
-  drain->fences_->Raise(remains, drain->runtime_.Now());
+  drain->fences_->Raise(remains, drain->runtime_.Now(), /*cut_off=*/true);
   stream.reset();
 }
 

@@ -58,7 +58,7 @@ Result<Home> Home::Open(const std::string& path) {
 std::string Home::ShortPath() const { return fmt::format("/proc/self/fd/{}", folder_.get()); }
 
 Result<std::shared_ptr<gateway::Fences>> Home::OpenFences() const {
-  const std::string path = path_ + "/sender-fences";
+  const std::string path = path_ + "/fences-of-senders";
   posix::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!file || ftruncate(file.get(), sizeof(gateway::Fences)) != 0) return posix::SystemFailure("can't write", path);
   const int error = posix_fallocate(file.get(), 0, sizeof(gateway::Fences));
@@ -105,7 +105,9 @@ void Home::WriteNote(const std::string& note) {
 std::optional<std::vector<std::string>> Home::ReadNotes() const {
   std::vector<std::string> notes;
   for (const Marker& marker : FindMarkers()) {
-    const std::string text = ReadWholeFile(marker.path).value_or("");
+    std::string text = ReadWholeFile(marker.path).value_or("");
+    // Release 0.4.0 leaves no note, but its cluster's id.
+    if (text.size() == 20 && ParseDecimal<uint64_t>(text)) text.clear();
     if (flock(marker.file.get(), LOCK_SH | LOCK_NB) == 0) continue;
     const std::string& note = notes.emplace_back(text, std::min(text.size(), sizeof(uint64_t)));
     if (!note.empty() && LoadRaw<uint64_t>(text.data()) != Hash(note)) return std::nullopt;

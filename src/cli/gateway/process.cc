@@ -196,6 +196,7 @@ class Process {
                              "{}: clients may send again what it had passed on",
                              FormatDuration(kRefuseAfterCrash)));
     shared_->fences->refuse_writes_until = runtime_.Now() + kRefuseAfterCrash;
+    shared_->fences->OnCrash(runtime_.Now());
     Tally();
   }
 

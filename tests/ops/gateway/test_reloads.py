@@ -1,5 +1,6 @@
 """A gateway's process hands over to the next, and may go on beside it."""
 
+import fcntl
 import os
 import select
 import shutil
@@ -209,6 +210,18 @@ def test_a_tls_client_that_stays_with_the_old_process_can_be_listed_and_killed(t
             victim.send_command("SET", "k", "v")
             victim.read_response()
         assert operator.get("k") is None and bystander.client_id() == number
+
+
+def test_a_process_of_0_4_0_that_stays_for_its_tls_clients_stops_no_write(gateway):
+    """The test holds such a process's marker, which has the cluster's id and no note."""
+    path = gateway.folder / f"home/running-1-{os.getpid()}"
+    with path.open("w") as marker:
+        fcntl.flock(marker, fcntl.LOCK_EX)
+        print(f"{7:020}", end="", file=marker, flush=True)
+        assert gateway.start()[0] == 0
+        time.sleep(1.5)
+        assert Client(gateway.address).ask("INCR beside-an-old-process") == ":1"
+        path.unlink()
 
 
 def test_an_old_process_that_stands_still_lets_no_write_run_twice(tmp_path):

@@ -30,6 +30,23 @@ def test_writes_are_refused_for_ten_seconds_after_a_crash_and_only_then(gateway)
     assert Client(gateway.address).ask("INCR visits") == ":4"
 
 
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_a_library_that_connects_again_after_the_fence_runs_no_transaction_without_its_watch(gateway, how):
+    def transact(key):
+        client = Client(gateway.address)
+        return [client.ask(command) for command in ("MULTI", f"SET {key} mine", "EXEC")][-1]
+
+    watcher = Client(gateway.address)
+    assert [watcher.ask(command) for command in ("WATCH given-up", "UNWATCH", "WATCH late")] == ["+OK"] * 3
+    gateway.end(how)
+    gateway.start()
+    wait_until(lambda: Client(gateway.address).ask("SET late theirs") == "+OK", what="writes to be taken again")
+    time.sleep(11 if how == signal.SIGTERM else 1)
+    assert transact("given-up") == "*1"
+    assert transact("late").startswith("-UNCERTAIN") and Client(gateway.address).ask("GET late") == "theirs"
+    assert transact("late") == "*1"
+
+
 def test_a_crash_in_front_of_another_cluster_counts_too(gateway, tmp_path):
     """That may be a promoted standby, with the same data and the same clients."""
     gateway.end(signal.SIGKILL)
