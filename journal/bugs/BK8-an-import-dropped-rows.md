@@ -14,7 +14,7 @@
 
 **The marks.** A header and a trailer line would break every program that reads `key` from each line, the importer of 0.4.0 among them.
 Holding back the last bytes of a stream changes no format, but misses a file that was cut later. So the marks are runs of tabs and spaces behind the object, which any JSON reader skips.
-They are counted and not matched, so joined and sorted files pass. They don't show that lines are missing from the middle, and an export that failed before its first row is an empty file, which loads "0 rows".
+They are counted and not matched, so joined and sorted files pass. They don't show that lines are missing from the middle. [XO2](XO2-an-export-that-was-cut-early-passed-for-whole.md) covers a cut before the first mark.
 
 **Cost.** Joined CSV files must lose their later headers. The first piece of a split export needs `--part`. Whoever compares exports line by line must ignore trailing space.
 

@@ -24,7 +24,10 @@ No system has all three of these:
 2. A take-over from a dead source ends.
 3. The two sites never both take writes.
 
-The sites share only the place. In run A, the place fails at time T, so by 1 the source takes writes for ever. In run B, the source dies at T, so by 2 the standby opens at some time U. In run C, only the source's path to the place is cut at T, and the operator acts as in B. The source gets the same messages as in A, and the standby the same as in B. So both take writes after U. A source whose archive is off, or whose backups are all down, is in run C too.
+In run A, the place and all else outside the source's site fail at time T, so by 1 the source takes its own clients' writes for ever. In run B, the source's site dies at T, so by 2 the standby opens at some time U. In run C, every path out of the source's site is cut at T, and the operator acts as in B. The source gets the same messages as in A, and the standby the same as in B. So both take writes after U.
+This holds with perfect clocks, and whatever else the sites share. It needs only that an operator may take a site that is cut off for dead. One who switches that site off first is not in run C.
+
+Tercet's sites share only the place, and only backups read it, while the archive is on. So it behaves as in run C in three cases that the proof does not cover: only the path to the place is cut, all backups are down, or the archive is off. A link between the sites would cover these, as would write nodes that read the last place for the latter two. Either is a new path with new credentials, and neither was built.
 
 Each way out drops 1 or 2.
 

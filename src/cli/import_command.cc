@@ -127,7 +127,7 @@ Command ImportCommand() {
               {"--overwrite", Switch(flags->overwrite), "Load every row, which rolls later writes back."},
               {"--from-line", Count(flags->from_line, 1, UINT64_MAX), "Go on with an import that has stopped."},
               {"--done", Text(flags->done, "DIGITS"), "The later rows that it had loaded, as it printed them."},
-              {"--part", Switch(flags->part), "The file is a part of an export, and may lack its end."},
+              {"--part", Switch(flags->part), "The file is a part of an export, and may lack either end, or be empty."},
               SlotsFlag(flags->slots),
               {"--redis", Endpoint(redis.address), "A Redis or Valkey server, in place of a file."},
               {"--redis-db", Count(redis.database, 0, UINT32_MAX), "Its database."},

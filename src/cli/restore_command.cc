@@ -23,6 +23,7 @@ using restore::Stage;
 
 constexpr unsigned kMostPackers = 8;
 constexpr Duration kAskEvery = 100ms;
+constexpr const char* kNoneServes = "the leading controller has heard of no shard that serves: see `tercet status`";
 
 struct RestoreFlags {
   ClusterFlags cluster;
@@ -46,7 +47,7 @@ struct Target {
   static Result<Target> Find(const ClusterFlags& flags) {
     auto access = flags.Resolved();
     auto session = access.and_then(AdminSession::Open);
-    auto status = session.and_then(&AdminSession::Status);
+    auto status = session.and_then([](AdminSession& opened) { return opened.Status(); });
     if (!status) return Fail(status.error());
     if (status->value("cluster_id", "").find_first_not_of('0') == std::string::npos ||
         AddressesOf(*status, {"write"}).empty())
@@ -119,6 +120,12 @@ Result<> Restore(const RestoreFlags& flags) {
 using Aim = restore::Switch::Aim;
 using Logged = restore::Switch::Logged;
 
+// A leader whose etcd was emptied learns of the archive from the nodes.
+bool KnowsTheArchive(const Json& status) {
+  return !status.value("archive", Json()).is_null() || status.at("shards").value("serving", 0) > 0 ||
+         status.at("shards").value("reads_only", 0) > 0;
+}
+
 auto NoArchive() {
   return Fail(Code::kInvalid,
               "the archive is off, so no standby would get the last writes: run `tercet archive start`");
@@ -131,6 +138,10 @@ Result<Json> AwaitArchive(AdminSession& session, const Logged& logged) {
   for (std::string told;; std::this_thread::sleep_for(kAskEvery)) {
     const auto status = session.Status();
     if (!status) return Fail(status.error());
+    if (!KnowsTheArchive(*status)) {
+      if (std::exchange(told, kNoneServes) != kNoneServes) PrintLine(told);
+      continue;
+    }
     Json archive = status->value("archive", Json());
     if (archive.is_null()) return NoArchive();
     const std::string error = archive.value("error", "");
@@ -145,6 +156,7 @@ Result<Json> AwaitArchive(AdminSession& session, const Logged& logged) {
 Result<> Demote(const RestoreFlags& flags) {
   auto target = Target::Find(flags.cluster);
   if (!target) return Fail(target.error());
+  if (!KnowsTheArchive(target->status)) return Fail(Code::kUnavailable, kNoneServes);
   const Json before = target->status.value("archive", Json());
   if (before.is_null()) return NoArchive();
   if (before.value("foreign", false)) return Fail(Code::kInvalid, before.value("error", ""));

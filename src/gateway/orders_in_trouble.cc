@@ -172,7 +172,8 @@ bool Orders::Overdue(const Trouble& trouble, const Order& first) const {
   const Duration waited = Waited(trouble);
   if (trouble.overloaded && !hurried_) return context_.retries.PassedBy(waited, context_.now);
   const bool brief = trouble.brief || (hurried_ && !first.in_doubt);
-  return trouble.final || waited >= (brief ? kHurriedDeadline : context_.options.deadline);
+  const Duration deadline = first.in_doubt && !hurried_ ? router_.DeadlineInDoubt() : context_.options.deadline;
+  return trouble.final || waited >= (brief ? kHurriedDeadline : deadline);
 }
 
 void Orders::Withhold(const Lane& lane) {

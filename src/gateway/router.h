@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "api/patience.h"
 #include "gateway/account.h"
 #include "gateway/order.h"
 #include "resp/commands/client.h"
@@ -33,6 +34,9 @@ class Router {
     return account_->hopeless() || (route.awaited && route.awaited->hopeless());
   }
   bool has_scan_rate() const { return client_.has_scan_rate(); }
+  Duration DeadlineInDoubt() const {
+    return std::max(context_.options.deadline, client_.name == kTransferClientName ? kTransferPatience : Duration());
+  }
   bool client_killed() const { return client_.card->killed(); }
 
   // Takes note of a reply, before the client sees it. Returns false if it is too old to be shown.

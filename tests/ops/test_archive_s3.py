@@ -1,5 +1,6 @@
 """The archive in an S3 that is slow, that fails for a while, or that answers in ways that are rare and allowed."""
 
+import os
 import signal
 import subprocess
 import time
@@ -7,6 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+import redis
 
 from ops.test_archive import ROWS, export, folder, listing, load, refusal, small_cluster  # noqa: F401
 from support.cluster import TERCET, Cluster, wait_until
@@ -58,6 +60,28 @@ def test_an_export_is_whole_or_fails_however_the_server_answers(way):
             assert "cut a list short" in refusal("export", "--out=out.jsonl", *place)
         else:
             assert export(*place) == ROWS
+
+
+def test_uploads_that_hang_as_they_are_given_up_do_not_pile_up_and_hide_a_fence():
+    def refused():
+        try:
+            return not client.set("small", "v")
+        except redis.ResponseError as refusal:
+            return "standby has been promoted" in str(refusal)
+
+    with MockS3() as s3, Cluster(Path("cluster").absolute(), {"hand_off_after": "1s"}, shards=1, gateway=1,
+                                 **dict(flag[2:].split("=") for flag in s3.flags)) as cluster:
+        cluster.run("archive", "start", f"--to={s3.place}", "--base-every=1s", "--keep-for=1h", *s3.flags)
+        s3.refuses_parts = lambda key: "/log/" not in key
+        client = redis.Redis(cluster.host, cluster.port)
+        client.mset({f"{{large}}{number}": os.urandom(2**24) for number in range(2)})
+        wait_until(lambda: s3.hung_aborts, what="an upload to be given up")
+        time.sleep(5)  # With a new try each second, a minute would take all the threads of both backups.
+        with s3.lock:
+            s3.folders["prod/"].add("taken-over-by-0000000000000001")
+        wait_until(refused, timeout=10, what="the source to stop")
+        assert len(s3.hung_aborts) <= len(cluster.nodes("backup"))
+        s3.closed.set()
 
 
 def test_a_follower_outlasts_the_rewriting_of_its_credentials():

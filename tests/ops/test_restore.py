@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -123,3 +124,32 @@ def test_a_promotion_needs_a_demotion_or_a_take_over_and_leaves_one_site_that_ta
         assert "standby has been promoted" in refusal("import", "--dir=cluster", "in.jsonl")
         assert "standby has been promoted" in refusal("promote", "--dir=cluster")
         cluster.wait_status(lambda status: any(trouble["cause"] == "taken-over" for trouble in status["troubles"]))
+
+
+def test_while_etcd_is_rebuilt_no_command_says_that_the_archive_is_off():
+    def start(*arguments):
+        return subprocess.Popen(["timeout", "90", TERCET, *arguments, "--dir=cluster"], stdout=subprocess.PIPE,
+                                stderr=subprocess.STDOUT, text=True)
+
+    with small_cluster() as cluster:
+        cluster.run("archive", "start", "--to=history")
+        nodes = [node["name"] for role in ("write", "merge", "backup") for node in cluster.nodes(role)]
+        Path("history").rename("away")
+        with start("demote") as demote:
+            assert "Waiting for its archive" in demote.stdout.readline()
+            for name in nodes:
+                cluster.pause(name)
+            for name in ("control-1", "etcd-1"):
+                cluster.kill(name)
+            shutil.rmtree(Path(cluster.node("etcd-1")["data_dir"]) / "member")
+            for name in ("etcd-1", "control-1"):
+                cluster.start(name)
+            cluster.wait_status(lambda status: not status["archive"], what="a leader that knows of no archive")
+            with start("archive", "stop") as stop:
+                said = stop.stdout.readline()
+                stop.terminate()
+            time.sleep(1)
+            Path("away").rename("history")
+            for name in nodes:
+                cluster.resume(name)
+            assert ("archive is off" in said, "has every write" in demote.stdout.read()) == (False, True)

@@ -160,6 +160,9 @@ def test_what_a_node_is_given_allows_looks_and_no_order(tmp_path):
                       ["confirm-time"], ["confirm-nodes"], ["confirm-erased", "backup-3"], ["demote"]):
             refused = tercet(*order, *leaked, check=False)
             assert refused.returncode == 1 and "needs an admin key" in refused.stderr, order
+        for order in (["archive", "start"], ["snapshot", "create"]):
+            assert "needs an admin key" in tercet(*order, "--to", tmp_path / "other", *leaked, check=False).stderr
+            assert not (tmp_path / "other").exists(), order
         for look in (["status"], ["config", "get"], ["verify"]):
             tercet(*look, *leaked)
         assert cluster.status()["restore"] is None

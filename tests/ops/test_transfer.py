@@ -6,6 +6,7 @@ import re
 import shlex
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -152,10 +153,25 @@ def test_an_export_that_was_cut_short_does_not_pass_for_whole(cluster, client):
     lines = cluster.run("export", "--out", "-", "--prefix", "cut:").stdout.splitlines()
     for whole in (lines, lines[::-1], lines + lines):
         load(cluster, whole)
-    for cut in (lines[:1], lines[:2], lines[:2] + lines):
+    for cut in ([], lines[:1], lines[:2], lines[:2] + lines, lines[1:]):
         refused = load(cluster, cut, check=False)
         assert refused.returncode == 1 and "cut short" in refused.stderr and "--from-line" not in refused.stderr
         load(cluster, cut, "--part")
+
+
+@pytest.mark.parametrize("rows", [1, 2])
+def test_an_export_that_was_cut_at_any_byte_is_refused(cluster, client, rows):
+    for number in range(rows):
+        client.set(f"b{rows}{number}", "v")
+    whole = cluster.run("export", "--out", "-", "--prefix", f"b{rows}").stdout
+
+    def passes(text):
+        done = tercet("import", "-", f"--connect={cluster.host}:{cluster.port}", input=text, check=False)
+        return done.returncode == 0
+
+    assert [size for size in range(len(whole) + 1) if passes(whole[:size])] == [len(whole) - 1, len(whole)]
+    assert not passes(whole + whole[:whole.index("}") + 1])
+    assert passes('{"key":"b","value":"v"}\n{"key":"b","value":"w"}') and passes('{"key": "b", "value": "v"}')
 
 
 def test_a_prefix_is_text_and_never_empty(cluster, client):
@@ -177,23 +193,72 @@ def test_the_examples_of_the_manual(cluster, client):
     assert client.get("{m7}:tariff") == b"night, reduced"
 
 
+def import_to_mock(file, answer, *flags):
+    """`answer` gives the reply to the IMPORT of a key, or None to hang up."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(30)
+        command = ["timeout", "60", TERCET, "import", f"--connect=127.0.0.1:{server.getsockname()[1]}", file]
+        with subprocess.Popen([*command, *flags], stderr=subprocess.PIPE, text=True) as running:
+            with server.accept()[0] as connection, connection.makefile() as requests:
+                for header in requests:
+                    words = [requests.readline().strip() for _ in range(2 * int(header[1:]))][1::2]
+                    if (reply := answer(words[1]) if words[0] == "IMPORT" else "+OK") is None:
+                        break
+                    connection.sendall(f"{reply}\r\n".encode())
+            errors = running.stderr.read()
+    return running.returncode, errors
+
+
 def test_an_import_that_goes_on_as_advised_sends_no_acknowledged_row_again(tmp_path):
-    def load(refused, *flags):
-        with socket.create_server(("127.0.0.1", 0)) as server:
-            server.settimeout(30)
-            command = ["timeout", "60", TERCET, "import", f"--connect=127.0.0.1:{server.getsockname()[1]}", rows]
-            with subprocess.Popen([*command, *flags], stderr=subprocess.PIPE, text=True) as running:
-                with server.accept()[0] as connection, connection.makefile() as requests:
-                    for header in requests:
-                        words = [requests.readline().strip() for _ in range(2 * int(header[1:]))][1::2]
-                        if words[0] == "IMPORT" and refused not in words:
-                            applied.append(words[1])
-                        connection.sendall(b"-READONLY closed\r\n" if refused in words else b":1\r\n")
-                return running.stderr.read()
+    def answer(key):
+        return "-READONLY closed" if key == refused else applied.append(key) or ":1"
 
     rows, applied = tmp_path / "rows.csv", []
     rows.write_text("key,value\na,1\nb,2\nc,3\nd,4\ne,5\nf,6\ng,7\n")
     advice = []
     for refused in ["b", "b", None]:
-        advice = load(refused, *advice).split(" add ")[-1].split()
+        advice = import_to_mock(rows, answer, *advice)[1].split(" add ")[-1].split()
     assert applied == [*"acdefg", "b"]
+
+
+@pytest.mark.parametrize("doubt", ["-UNCERTAIN the write may or may not be applied", None])
+def test_an_import_undoes_no_write_that_followed_an_uncertain_row(tmp_path, doubt):
+    def run(first_replies, *flags):
+        sent = []
+        return sent, *import_to_mock(rows, lambda key: sent.append(key) or first_replies.pop(key, ":1"), *flags)
+
+    rows = tmp_path / "rows.csv"
+    rows.write_text("key,value\na,1\nb,2\nc,3\nc,4\n")
+    sent, status, errors = run({"a": "-CLUSTERDOWN away", "c": doubt})
+    assert sent == [*"abc"] and status == 1 and "1 of the rows may or may not be loaded" in errors and ": 4." in errors
+    without, again = (advice.split() for advice in re.findall(r"add (--from-line [^.]*)", errors))
+    assert run({}, *without)[:2] == ([*"ac"], 0)
+    assert run({}, *again)[:2] == ([*"acc"], 0)
+
+
+@pytest.mark.parametrize("fate", ["it was not sent", "it was left out"])
+def test_a_row_that_surely_did_not_run_is_sent_again(tmp_path, fate):
+    (tmp_path / "rows.csv").write_text("key,value\na,1\n")
+    replies = [":1", f"-UNCERTAIN it may be a repeat; {fate}"]
+    assert import_to_mock(tmp_path / "rows.csv", lambda _: replies.pop()) == (0, "") and not replies
+
+
+def test_an_import_waits_out_an_outage_that_outlasts_the_gateways_deadline_and_applies_each_row_once(tmp_path):
+    with Cluster(tmp_path / "cluster", shards=2, write=2, gateway=1) as cluster:
+        client, writers = redis.Redis(cluster.host, cluster.port), ["write-1", "write-2"]
+        command = [TERCET, "import", "-", "--missing", f"--connect={cluster.host}:{cluster.port}"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as running:
+            running.stdin.writelines(["key,value\n", *(f"{number},v\n" for number in range(20_000))])
+            running.stdin.flush()
+            wait_until(lambda: client.get("0"), what="the import to begin")
+            for name in writers:
+                cluster.pause(name)
+            running.stdin.close()
+            time.sleep(13)
+            for name in writers:
+                cluster.kill(name)
+            cluster.up()
+            assert running.stdout.read() == "Rows loaded: 20000. Rows skipped: 0.\n"
+        assert cluster.metrics("gateway-1").get('tercet_events_total{event="gateway.write_in_doubt"}', 0) > 0
+        assert cluster.metrics("gateway-1").get('tercet_events_total{event="gateway.write_uncertain"}', 0) == 0
+        assert running.returncode == 0 and len(export(cluster)) == 20_000

@@ -1,5 +1,7 @@
 // A salvage of a shard that has tables of another cluster.
 
+#include <set>
+
 #include "whole/harness/script.h"
 #include "whole/harness/two_sites.h"
 
@@ -68,6 +70,70 @@ TEST_F(SalvageOfARestoredShard, SetsNoFileAsideThatEndsWithinTheLogThatItKept) {
   ASSERT_TRUE(Succeeded(target.AwaitHealthy()));
   EXPECT_TRUE(Succeeded(target.Remove("merge-1")));
   ExpectEveryWrite();
+}
+
+class SalvageThatEmptiesARestoredShard : public testing::Test, protected TwoSites {
+ protected:
+  SalvageThatEmptiesARestoredShard()
+      : TwoSites(1, {.shards = 2}, {.shards = 2, .writes = 4, .merges = 2, .backups = 4}) {}
+
+  void SetUp() override {
+    for (ShardId shard = 0; shard < 2; ++shard)
+      ASSERT_EQ(Client(source).Insist(Set(source.TagIn(shard), "old")).error, "");
+    ASSERT_TRUE(Succeeded(archive.Start()));
+    order.wish = {"", true, archive.AwaitPresent().value()};
+    CopyPlace();
+    LoseSource();
+  }
+  void LoseTheLastShard() {
+    target.world().RunFor(10s);
+    const Placement placement = target.PlacementOf(target.TagIn(1));
+    std::set<std::string> lost;
+    for (const auto& processes : {placement.members, placement.backups, placement.mergers}) {
+      for (const Process& process : processes) lost.insert(target.NameOf(process));
+    }
+    for (const std::string& name : lost) target.host(name).CutPower();
+    for (const std::string& name : lost) {
+      target.host(name).drive().Wipe();
+      ASSERT_TRUE(Succeeded(target.Start(name)));
+    }
+    target.world().RunFor(20s);
+    ASSERT_THAT(target.Salvage({.accept_loss = true}).value(), testing::HasSubstr("shard 1 "));
+    ASSERT_TRUE(Succeeded(target.AwaitHealthy()));
+  }
+
+  void ExpectRefusal(const restore::Restorer::Order& given) {
+    const Result<std::string> outcome = Tool(target).Restore(given).Await();
+    EXPECT_THAT(outcome ? *outcome : outcome.error().message, testing::HasSubstr("a salvage has emptied shard 1"));
+  }
+  restore::Restorer::Order Only(Slots slots) const { return {order.wish, order.goal, slots}; }
+
+  static constexpr Slots kFirstHalf{0, kSlotCount / 2 - 1};
+  static constexpr Slots kSecondHalf{kSlotCount / 2, kSlotCount - 1};
+  restore::Restorer::Order order;
+};
+
+TEST_F(SalvageThatEmptiesARestoredShard, IsNotUndoneByARestoreThatWouldBringADeletedKeyBack) {
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
+  ASSERT_EQ(Client(target).Insist(Multi({target.TagIn(1)}, {std::nullopt})).error, "");
+  LoseTheLastShard();
+  ExpectRefusal(order);
+  ExpectRefusal(Only(kSecondHalf));
+  EXPECT_EQ(ContentsOf(target).value().count(target.TagIn(1)), 0);
+}
+
+TEST_F(SalvageThatEmptiesARestoredShard, NorAfterADemotion) {
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
+  ASSERT_TRUE(Succeeded(Tool(target).Demote().Await()));
+  LoseTheLastShard();
+  ExpectRefusal(Only(kSecondHalf));
+}
+
+TEST_F(SalvageThatEmptiesARestoredShard, LetsARangeThatWasNeverOpenBeFilled) {
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(Only(kFirstHalf)).Await()));
+  LoseTheLastShard();
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(Only(kSecondHalf)).Await()));
+  EXPECT_EQ(ContentsOf(target).value().count(target.TagIn(1)), 1);
 }
 
 }  // namespace

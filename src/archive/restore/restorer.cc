@@ -22,6 +22,7 @@ Origin::Asked HowAsked(const archive::Wish& wish) {
 
 bool Unfilled(const Restoration& shard) { return shard.filling() || shard.origin.label_id == 0; }
 bool InUse(const Restoration& shard) { return shard.refilling() || !Unfilled(shard); }
+bool Opened(const Restoration& shard) { return !Unfilled(shard) && !shard.standby(); }
 bool Fills(const ShardState& state, const Origin& origin) {
   return state.restoration.filling() && state.restoration.origin == origin && !state.salvaged;
 }
@@ -70,6 +71,25 @@ Result<> Restorer::Check(const States& states) const {
                 fmt::format("the cluster holds {}{}, and a restore needs an unused one: create a new cluster",
                             Name(shard.origin),
                             shard.origin.label_id == context_.place->label().id ? "" : " of another archive"));
+  }
+  return CheckLost(states);
+}
+
+// A shard that a salvage has emptied no longer knows that it was filled and took writes, so the others must tell.
+// A range of slots opens as a whole, and a salvage leaves a shard closed only while some other is.
+Result<> Restorer::CheckLost(const States& states) const {
+  const std::vector<ShardId> opened = ShardsWhere(states, Opened);
+  const bool range_opened = std::ranges::any_of(
+      opened, [&](ShardId shard) { return Owns(shard, states) || states[shard].restoration.stage == Stage::kDemoted; });
+  for (ShardId shard = 0; shard < states.size() && !opened.empty(); ++shard) {
+    const Restoration& own = states[shard].restoration;
+    if (!Owns(shard, states) || !states[shard].salvaged || own.origin.label_id != 0) continue;
+    if (!range_opened && own.stage != Stage::kOpen) continue;
+    return Fail(Code::kInvalid,
+                fmt::format("the cluster has been open to clients, and a salvage has emptied shard {}, so a restore "
+                            "could bring back what they changed. Create a new cluster, or export the slots {}-{} from "
+                            "an archive and import them",
+                            shard, FirstSlotOf(shard, states.size()), FirstSlotOf(shard + 1, states.size()) - 1));
   }
   return {};
 }

@@ -33,6 +33,7 @@ class Restorer {
   // Whether the order can be met by going on with this.
   bool Suits(const Origin& origin) const;
   Result<> Check(const States& states) const;
+  Result<> CheckLost(const States& states) const;
   // For the end of a step.
   Callback<Result<States>> Next();
   void ShowProgress();

@@ -305,7 +305,7 @@ void Shipper::ChooseBase() {
 
 void Shipper::CopyFiles() {
   if (!MayBegin(Job::kFiles)) return;
-  if (upload_ && WriterOf(upload_->base().info.shard, upload_chain_) == nullptr) DropUpload();
+  if (upload_ && WriterOf(upload_->base().info.shard, upload_chain_) == nullptr) return DropUpload();
   if (!upload_) ChooseBase();
   if (!upload_) return;
   Begin(
@@ -324,10 +324,13 @@ void Shipper::CopyFiles() {
       });
 }
 
-// An unfinished object is removed as its writer goes, and that must not block the loop.
+// An unfinished object is removed as its writer goes, which may hang. No upload begins meanwhile, or such calls would
+// take all the threads, and leave none to ship the log or to look for fences.
 void Shipper::DropUpload() {
+  state(Job::kFiles).running_since = parts_.runtime.Now();
   parts_.runtime.Offload(
-      Pool::kArchive, [upload = std::move(upload_)]() mutable { upload.reset(); }, [] {});
+      Pool::kArchive, [upload = std::move(upload_)]() mutable { upload.reset(); },
+      life_.Bind([this] { state(Job::kFiles).running_since.reset(); }));
 }
 
 void Shipper::PublishBases() {

@@ -36,8 +36,8 @@ Result<AdminSession> AdminSession::Open(const ClusterAccess& cluster) {
   });
 }
 
-Result<nlohmann::ordered_json> AdminSession::Status() {
-  const auto text = Await<std::string>([&](auto done) { client_->Status(done); });
+Result<nlohmann::ordered_json> AdminSession::Status(bool as_order) {
+  const auto text = Await<std::string>([&](auto done) { client_->Status(done, as_order); });
   if (!text) return Fail(text.error());
   auto status = nlohmann::ordered_json::parse(*text, nullptr, false);
   if (!status.is_object()) return Fail(Code::kCorrupt, "the controller's status is not a JSON object");

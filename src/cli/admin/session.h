@@ -31,7 +31,7 @@ class AdminSession {
 
   // For a request whose repeats must be told from a second one. Never zero.
   uint64_t NewId() { return runtime_->Random() | 1; }
-  Result<nlohmann::ordered_json> Status();
+  Result<nlohmann::ordered_json> Status(bool as_order = false);
   Result<AdminClient::Salvaged> Salvage(control::SalvageOptions options, Callback<const std::string&> waiting);
   Result<std::string> Create(uint32_t nodes);
   Result<Build> BuildOf(const Address& controller);

@@ -61,7 +61,7 @@ Result<std::shared_ptr<archive::Place>> PlaceFlags::OpenPatiently(void (*notice)
 }
 
 Result<uint64_t> PlaceFlags::Claim(AdminSession& session) const {
-  const auto status = session.Status();
+  const auto status = session.Status(/*as_order=*/true);
   if (!status) return Fail(status.error());
   const uint64_t cluster_id = std::strtoull(status->value("cluster_id", "").c_str(), nullptr, 16);
   if (const Result<> able = control::CheckCanArchive(cluster_id, status->value("version", Version{0})); !able)

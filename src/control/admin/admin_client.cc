@@ -190,8 +190,9 @@ void AdminClient::Watch(Sender request, Callback<const std::string&> progress, C
   impl_->Follow({std::move(request), std::move(progress), std::move(done)});
 }
 
-void AdminClient::Status(Callback<Result<std::string>> done) {
-  impl_->Ask({AdminRequest::Verb::kStatus}, [done = std::move(done)](Result<AdminReply> reply) mutable {
+void AdminClient::Status(Callback<Result<std::string>> done, bool as_order) {
+  const AdminRequest request{.verb = AdminRequest::Verb::kStatus, .as_order = as_order};
+  impl_->Ask(request, [done = std::move(done)](Result<AdminReply> reply) mutable {
     done(std::move(reply).map([](AdminReply&& answer) { return std::move(answer.text); }));
   });
 }

@@ -20,8 +20,8 @@ class AdminClient {
   // Before the first request. See Peers::SetAdminKey.
   void SetAdminKey(std::string key);
 
-  // The document that `tercet status --json` prints.
-  void Status(Callback<Result<std::string>> done);
+  // The document that `tercet status --json` prints. `as_order` is as in AdminRequest.
+  void Status(Callback<Result<std::string>> done, bool as_order = false);
 
   struct Removal {
     bool finished = false;  // The node is forgotten, and can be switched off.

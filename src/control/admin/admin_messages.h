@@ -26,8 +26,9 @@ struct AdminRequest {
   Verb verb = Verb::kStatus;
   std::string name;
   SalvageOptions salvage;
-  uint32_t nodes = 0;    // For kCreate: how many to wait for.
-  uint64_t command = 0;  // For kRemove: drawn by the command when it starts.
+  uint32_t nodes = 0;     // For kCreate: how many to wait for.
+  uint64_t command = 0;   // For kRemove: drawn by the command when it starts.
+  bool as_order = false;  // For kStatus: it is refused unless the sender may give orders.
 };
 
 // Calls a drain off.

@@ -218,6 +218,8 @@ Result<AdminReply> Archivist::Handle(const StartArchive& request) {
 }
 
 Result<AdminReply> Archivist::Handle(const StopArchive& /*request*/) {
+  // Etcd may have lost an order that the nodes still follow.
+  if (!heard_a_node_ && !order().on()) return AdminReply{.text = "waiting for the nodes to report"};
   const Instant now = context_.runtime.Now();
   auto& asked = progress_.stop_asked;
   if (!asked || now - asked->second > 2 * kLongestStop) asked = {now_ + kReportInterval / 1ms, now};
@@ -283,6 +285,7 @@ void Archivist::Hurry(ArchiveOrder& order) const {
 void Archivist::OnCheckIn(const CheckIn& check_in, CheckInReply& reply) {
   const ArchiveReport& report = check_in.report.archive;
   if (check_in.node.role == Role::kBackup) reports_[check_in.node.process.node] = report;
+  heard_a_node_ |= check_in.cluster_id != 0 && check_in.cluster_id == context_.cluster.cluster_id;
   if (report.now != 0) now_ = report.now;
   if (report.awaits_bases == order().snapshot && std::exchange(hurried_for_, order().snapshot) != order().snapshot)
     hurried_since_ = context_.runtime.Now();

@@ -89,6 +89,7 @@ class Archivist : public Operation {
   ArchiveOrder in_force_;                    // Nodes are told of an order only once etcd has it.
   UnixMs now_ = 0;                           // By the last node that reported.
   std::map<NodeId, ArchiveReport> reports_;  // The last of each backup.
+  bool heard_a_node_ = false;                // Of this cluster, and so of any order that it has.
   Progress progress_;
   uint64_t hurried_for_ = 0;  // As ArchiveReport::awaits_bases.
   Instant hurried_since_;

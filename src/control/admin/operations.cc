@@ -19,7 +19,7 @@ struct Row {
 // Any other request is an order, and needs an admin key.
 bool OnlyLooks(const auto& /*request*/) { return false; }
 bool OnlyLooks(const GetSettings& /*request*/) { return true; }
-bool OnlyLooks(const AdminRequest& request) { return request.verb == AdminRequest::Verb::kStatus; }
+bool OnlyLooks(const AdminRequest& request) { return request.verb == AdminRequest::Verb::kStatus && !request.as_order; }
 
 template <class Kind, class Request>
 void ServeRequest(Peers& peers, const Operations::Finder& find, size_t row) {

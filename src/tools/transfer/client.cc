@@ -5,14 +5,14 @@
 #include <algorithm>
 #include <thread>
 
+#include "api/patience.h"
 #include "base/text.h"
 #include "posix/event_loop.h"
 
 namespace tercet::transfer {
 namespace {
 
-constexpr uint32_t kMostSilentSeconds = 60;
-constexpr Duration kLongestOutage = 60s;
+constexpr uint32_t kMostSilentSeconds = (kTransferPatience + 15s) / 1s;
 constexpr Duration kPause = 300ms;  // A gateway goes on refusing a slot's writes for a moment.
 constexpr std::string_view kPassingErrors[] = {"CLUSTERDOWN", "OVERLOADED", "UNCERTAIN", "LOADING"};
 
@@ -29,7 +29,7 @@ Client::Client(std::unique_ptr<PosixRuntime> runtime, std::unique_ptr<Stream> st
       stream_(std::move(stream)),
       name_(std::move(name)),
       watchdog_(*runtime_, 1s, [this] {
-        if (++silent_seconds_ > kMostSilentSeconds) OnClosed({Code::kTimeout, "no reply came for a minute"});
+        if (++silent_seconds_ > kMostSilentSeconds) OnClosed({Code::kTimeout, "no reply came for over a minute"});
       }) {
   stream_->Trust();
   stream_->SetHandler(this);
@@ -64,13 +64,17 @@ Result<> Client::SitOut(std::string_view error) {
   const Instant now = posix::BootClock();
   if (!failing_since_) failing_since_ = now;
   const bool passes = std::ranges::any_of(kPassingErrors, [error](auto code) { return error.starts_with(code); });
-  if (passes && now - *failing_since_ < kLongestOutage) {
+  if (passes && now - *failing_since_ < kTransferPatience) {
     std::this_thread::sleep_for(kPause);
     return {};
   }
+  return Fail(Answered(error));
+}
+
+Error Client::Answered(std::string_view error) const {
   std::string text(error);
   std::ranges::replace(text, '\t', ' ');  // One follows a gateway's CLUSTERDOWN.
-  return Fail(Code::kUnavailable, fmt::format("{} answered: {}", name_, Printable(text)));
+  return {Code::kUnavailable, fmt::format("{} answered: {}", name_, Printable(text))};
 }
 
 size_t Client::OnInput(const Bytes& input) {

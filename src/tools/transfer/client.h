@@ -28,6 +28,7 @@ class Client : private StreamHandler {
   // Pauses if the command that got `error` may be sent again, and fails if not, or if there was no Succeeded() for
   // long.
   Result<> SitOut(std::string_view error);
+  Error Answered(std::string_view error) const;
   void Succeeded() { failing_since_.reset(); }
 
  private:

@@ -1,6 +1,6 @@
 #include "tools/transfer/importer.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <chrono>
 #include <map>
@@ -15,6 +15,7 @@ namespace {
 using Type = wire::Token::Type;
 
 constexpr int64_t kNoSuchKey = -2;  // From PTTL.
+constexpr size_t kMostNamedLines = 10;
 
 UnixMs WallClock() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
@@ -91,7 +92,12 @@ Result<> Importer::ReadFile(Input& input, const LineSink& sink, bool may_be_part
   std::string start;
   while (start.empty()) {
     const Result<bool> more = input.Next();
-    if (!more || !*more) return more.map([](bool) {});
+    if (!more) return Fail(more.error());
+    if (!*more && may_be_part) return {};
+    if (!*more) {
+      return Fail(Code::kCorrupt,
+                  "the file is empty, so its export had no rows or was cut short. Give --part if it may be empty");
+    }
     start = input.line().substr(0, kMaxKeyBytes);
     std::erase_if(start, [](char byte) { return byte == ' ' || byte == '\t'; });
   }
@@ -115,12 +121,21 @@ Result<> Importer::LoadFile(Input input, uint64_t from_line, bool may_be_part) {
   Result<> read = ReadFile(input, take, may_be_part);
   Result<> done = writes_.Finish().and_then([&] { return std::move(read); });
   const bool rows_left = writes_.first_open() || !input.ended();
-  if (const uint64_t line = writes_.first_open().value_or(next_line);
-      !done && (line > 1 || !writes_.DoneOutOfTurn().empty()) && rows_left) {
-    done.error().message += fmt::format(". To go on after the rows that are done, add --from-line {}", line);
-    if (const std::string later = writes_.DoneOutOfTurn(); !later.empty()) done.error().message += " --done " + later;
-  }
+  if (!done && rows_left) done.error().message += HowToGoOn(writes_.first_open().value_or(next_line));
   return done;
+}
+
+std::string Importer::HowToGoOn(uint64_t line) const {
+  const std::string later = writes_.DoneOutOfTurn();
+  const std::string flags = fmt::format("--from-line {}{}{}", line, later.empty() ? "" : " --done ", later);
+  const std::vector<uint64_t> lines = writes_.InDoubt();
+  if (lines.empty()) return line == 1 && later.empty() ? "" : ". To go on after the rows that are done, add " + flags;
+  return fmt::format(
+      ". {} of the rows may or may not be loaded, the first at these lines: {}. To go on without them, add "
+      "--from-line {} --done {}. To send them again, which undoes what clients have since written to their keys, add "
+      "{}",
+      lines.size(), fmt::join(std::span(lines).first(std::min(lines.size(), kMostNamedLines)), ", "), line,
+      writes_.DoneOutOfTurn(true), flags);
 }
 
 Result<> Importer::LoadRedis(Client& redis) {

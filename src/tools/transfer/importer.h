@@ -26,6 +26,7 @@ class Importer {
 
  private:
   Result<> ReadFile(Input& input, const LineSink& sink, bool may_be_part);
+  std::string HowToGoOn(uint64_t line) const;
   Result<> Add(const Row& row, uint64_t line);
 
   Writes writes_;

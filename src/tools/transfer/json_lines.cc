@@ -90,6 +90,16 @@ class LineReader final : public nlohmann::json_sax<Json> {
   std::string cause_;
 };
 
+// Whether the file may end within an export's first line, behind the object and before the whole of the mark.
+bool MayLackItsMark(const Input& input, const Row& row) {
+  if (!input.ending().empty()) return false;
+  std::string first;
+  AppendJsonLine(first, row);
+  first.replace(first.size() - 1, 1, kExportBegins);
+  first.pop_back();
+  return first.starts_with(input.line());
+}
+
 }  // namespace
 
 void AppendJsonLine(std::string& out, const Row& row) {
@@ -108,6 +118,7 @@ void AppendJsonLine(std::string& out, const Row& row) {
 
 Result<> ReadJsonLines(Input& input, const LineSink& sink, bool may_be_part) {
   int64_t open_exports = 0;  // Files may have been joined or sorted.
+  bool may_be_first = true;
   while (true) {
     const Result<bool> more = input.Next();
     if (!more) return Fail(more.error());
@@ -118,13 +129,15 @@ Result<> ReadJsonLines(Input& input, const LineSink& sink, bool may_be_part) {
     if (!row) return Fail(input.Blame(input.number(), row.error().message));
     if (auto taken = sink(*row, input.number()); !taken) return taken;
     const std::string_view space = input.line().substr(input.line().rfind('}') + 1);
-    if (space.starts_with(kExportBegins)) ++open_exports;
-    if (space.ends_with(kExportEnds)) --open_exports;
+    if (space.starts_with(kExportBegins) || (may_be_first && MayLackItsMark(input, *row))) ++open_exports;
+    may_be_first = space.ends_with(kExportEnds);
+    if (may_be_first) --open_exports;
   }
-  if (open_exports <= 0 || may_be_part) return {};
+  if (open_exports == 0 || may_be_part) return {};
   return Fail(Code::kCorrupt,
-              "the file lacks the end of its export, which was cut short. Export it again, or give --part if it is "
-              "meant to be only a part");
+              fmt::format("the file lacks the {} of its export, which was cut short. Export it again, or give --part "
+                          "if it is meant to be only a part, or is no export",
+                          open_exports > 0 ? "end" : "beginning"));
 }
 
 }  // namespace tercet::transfer

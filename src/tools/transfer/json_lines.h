@@ -12,7 +12,7 @@ inline constexpr std::string_view kExportBegins = "\t \t ";
 inline constexpr std::string_view kExportEnds = "\t\t\t ";
 
 void AppendJsonLine(std::string& out, const Row& row);
-// Unless `may_be_part`, it fails after the last row if an export has begun and not ended.
+// Unless `may_be_part`, it fails after the last row if an export lacks its beginning or its end.
 Result<> ReadJsonLines(Input& input, const LineSink& sink, bool may_be_part);
 
 }  // namespace tercet::transfer

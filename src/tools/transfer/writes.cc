@@ -1,5 +1,7 @@
 #include "tools/transfer/writes.h"
 
+#include "api/patience.h"
+
 namespace tercet::transfer {
 namespace {
 
@@ -8,7 +10,17 @@ constexpr size_t kMostOpen = 16384;
 constexpr size_t kMostOpenBytes = 16 * kMiB;
 constexpr std::string_view kDigits = "0123456789abcdef";
 
+bool MayHaveRun(std::string_view error) {
+  return error.starts_with("UNCERTAIN") && !error.ends_with("; it was not sent") &&
+         !error.ends_with("; it was left out");
+}
+
 }  // namespace
+
+// A user who may not name its connection only gets -UNCERTAIN sooner.
+Writes::Writes(Client& client) : client_(client) {
+  client_.Send(Encoded({"CLIENT", "SETNAME", kTransferClientName}), [](wire::Reply) { return Result<>(); });
+}
 
 Result<> Writes::Add(std::string_view key, std::string encoded, uint64_t mark) {
   if (!done_earlier_.empty()) {
@@ -28,11 +40,19 @@ Result<> Writes::Add(std::string_view key, std::string encoded, uint64_t mark) {
   return Drain(kMostOpen / 8 * 7, kMostOpenBytes / 8 * 7);
 }
 
-std::string Writes::DoneOutOfTurn() const {
+std::vector<uint64_t> Writes::InDoubt() const {
+  std::vector<uint64_t> marks;
+  for (const Write& write : open_) {
+    if (write.state == State::kInDoubt) marks.push_back(write.mark);
+  }
+  return marks;
+}
+
+std::string Writes::DoneOutOfTurn(bool or_in_doubt) const {
+  const auto done = [=](State state) { return state == State::kDone || (or_in_doubt && state == State::kInDoubt); };
   std::string digits((open_.size() + done_earlier_.size() + 3) / 4, '\0');
   for (size_t i = 0; i < open_.size() + done_earlier_.size(); ++i) {
-    if (i < open_.size() ? open_[i].state == State::kDone : done_earlier_[i - open_.size()])
-      digits[i / 4] |= 8 >> i % 4;
+    if (i < open_.size() ? done(open_[i].state) : done_earlier_[i - open_.size()]) digits[i / 4] |= 8 >> i % 4;
   }
   for (char& digit : digits) digit = kDigits[digit];
   return digits.erase(digits.find_last_not_of('0') + 1);
@@ -49,7 +69,7 @@ Result<> Writes::PassOver(std::string_view done) {
 }
 
 void Writes::Send(Write& write) {
-  write.state = State::kUnderWay;
+  write.state = State::kInDoubt;
   ++unanswered_;
   client_.Send(write.encoded, [this, &write](wire::Reply reply) { return OnReply(write, reply); });
 }
@@ -57,8 +77,12 @@ void Writes::Send(Write& write) {
 Result<> Writes::OnReply(Write& write, wire::Reply reply) {
   --unanswered_;
   if (reply[0].type != wire::Token::Type::kInteger) {
-    write.state = State::kFailed;
-    if (!error_) error_ = reply[0].text;
+    if (MayHaveRun(reply[0].text)) {
+      if (!doubt_) doubt_ = client_.Answered(reply[0].text);
+    } else {
+      write.state = State::kRefused;
+      if (!error_) error_ = reply[0].text;
+    }
     return {};
   }
   write.state = State::kDone;
@@ -75,15 +99,16 @@ Result<> Writes::OnReply(Write& write, wire::Reply reply) {
 }
 
 Result<> Writes::Drain(size_t count, size_t bytes) {
-  while (error_ || open_.size() > count || open_bytes_ > bytes) {
-    if (!error_) {
+  while (doubt_ || error_ || open_.size() > count || open_bytes_ > bytes) {
+    if (!doubt_ && !error_) {
       if (auto answered = client_.Await(unanswered_ - 1); !answered) return answered;
       continue;
     }
-    if (auto again = client_.Await().and_then([this] { return client_.SitOut(*error_); }); !again) return again;
+    const auto sit_out = [this]() -> Result<> { return doubt_ ? Fail(*doubt_) : client_.SitOut(*error_); };
+    if (auto again = client_.Await().and_then(sit_out); !again) return again;
     error_.reset();
     for (Write& write : open_) {
-      if (write.state == State::kFailed) Send(write);
+      if (write.state == State::kRefused) Send(write);
     }
   }
   return {};
