@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "api/patience.h"
+#include "base/transfer_patience.h"
 #include "gateway/account.h"
 #include "gateway/order.h"
 #include "resp/commands/client.h"

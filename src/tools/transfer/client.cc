@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "api/patience.h"
 #include "base/text.h"
+#include "base/transfer_patience.h"
 #include "posix/event_loop.h"
 
 namespace tercet::transfer {

@@ -1,6 +1,6 @@
 #include "tools/transfer/writes.h"
 
-#include "api/patience.h"
+#include "base/transfer_patience.h"
 
 namespace tercet::transfer {
 namespace {
