@@ -214,15 +214,14 @@ UnixMs Catalog::LastOf(const BaseInfo& base) const {
   return found != ends_.end() ? found->second.second : 0;
 }
 
-std::vector<TimeSpan> Catalog::Times() const {
-  std::vector<TimeSpan> times{{0, UINT64_MAX}};
-  for (const std::vector<BaseInfo>& bases : bases_) {
+std::vector<TimeSpan> Catalog::TimesOf(size_t first, size_t end, std::vector<TimeSpan> among) const {
+  for (const std::vector<BaseInfo>& bases : std::span(bases_).subspan(first, end - first)) {
     std::vector<TimeSpan> own;
     own.reserve(bases.size());
     for (const BaseInfo& base : bases) own.push_back({base.from, LastOf(base)});
-    times = Common(times, own);
+    among = Common(among, own);
   }
-  return times;
+  return among;
 }
 
 Result<UnixMs> Catalog::Choose(std::optional<UnixMs> wanted) const {

@@ -26,10 +26,12 @@ class Catalog {
   // The last second of the base's chain.
   UnixMs LastOf(const BaseInfo& base) const;
   // The seconds at which every shard can be read.
-  std::vector<TimeSpan> Times() const;
+  std::vector<TimeSpan> Times() const { return TimesOf(0, bases_.size()); }
+  // Those of `among` at which the shards from `first` and below `end` can.
+  std::vector<TimeSpan> TimesOf(size_t first, size_t end, std::vector<TimeSpan> among = {{0, UINT64_MAX}}) const;
   // Checks that `wanted` is one of them, or else names the nearest. Without it, gives the latest.
   Result<UnixMs> Choose(std::optional<UnixMs> wanted) const;
-  // Requires: Choose has given `time`.
+  // Requires: the shard can be read at `time`.
   const BaseInfo& BaseFor(ShardId shard, UnixMs time) const;
   // Whether the second `time` comes after `earlier` in the shard's log, since its clocks were set back in between and
   // have not got that far again.

@@ -15,13 +15,15 @@ Result<Moment> Moment::OfSnapshot(const Place& place, const std::string& id) {
 Result<Moment> Moment::At(const Place& place, std::optional<UnixMs> time) {
   const Result<Catalog> catalog = Catalog::Read(place);
   if (!catalog) return Fail(catalog.error());
-  return catalog->Choose(time).map([&](UnixMs chosen) {
-    Moment moment;
-    moment.time_ = chosen;
-    for (ShardId shard = 0; shard < place.label().shard_count; ++shard)
-      moment.bases_.push_back(catalog->BaseFor(shard, chosen));
-    return moment;
-  });
+  return catalog->Choose(time).map([&](UnixMs chosen) { return OfSecond(place, *catalog, chosen); });
+}
+
+Moment Moment::OfSecond(const Place& place, const Catalog& catalog, UnixMs time) {
+  Moment moment;
+  moment.time_ = time;
+  for (ShardId shard = 0; shard < place.label().shard_count; ++shard)
+    moment.bases_.push_back(catalog.bases(shard).empty() ? BaseInfo() : catalog.BaseFor(shard, time));
+  return moment;
 }
 
 Result<Moment> Moment::Find(const Place& place, const Wish& wish) {

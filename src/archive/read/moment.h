@@ -20,6 +20,8 @@ class Moment {
   static Result<Moment> OfSnapshot(const Place& place, const std::string& id);
   // Without a time, it is the latest second.
   static Result<Moment> At(const Place& place, std::optional<UnixMs> time);
+  // Only the shards that have this second may be read.
+  static Moment OfSecond(const Place& place, const Catalog& catalog, UnixMs time);
   static Result<Moment> Find(const Place& place, const Wish& wish);
 
   UnixMs time() const { return time_; }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/restore/refill.h"
 #include "base/calendar.h"
 
 namespace tercet::restore {
@@ -169,9 +170,10 @@ void Restorer::Fill(States states, std::vector<ShardId> unfilled) {
   } else if (begun_ && !apart) {
     return End(Fail(Code::kInvalid, "another restore has taken the cluster over"));
   }
+  if (apart) return Refill(std::move(states), unfilled, wish.time);
   // The state that was the latest may have expired since.
   std::optional<archive::Wish> instead;
-  if (apart || in_use.empty()) instead = apart ? archive::Wish{.by_time = true} : order_.wish;
+  if (in_use.empty()) instead = order_.wish;
   const auto find = [place = context_.place, wish, instead] {
     auto moment = archive::Moment::Find(*place, wish);
     return moment || !instead || MayPass(moment.error()) ? moment : archive::Moment::Find(*place, *instead);
@@ -182,11 +184,28 @@ void Restorer::Fill(States states, std::vector<ShardId> unfilled) {
           });
 }
 
+void Restorer::Refill(States states, const std::vector<ShardId>& unfilled, std::optional<UnixMs> begun) {
+  std::map<ShardId, UnixMs> earliest;
+  for (const ShardId shard : unfilled) {
+    const Restoration& now = states[shard].restoration;
+    if (now.stage == Stage::kLoaded && now.origin.time == begun && begun_ && Fills(states[shard], *begun_)) continue;
+    const Stranded stranded = cut_off_.contains(shard) ? cut_off_.at(shard) : Stranded();
+    earliest[shard] = stranded.set_back_in != 0 ? 0 : std::max(states[shard].time.wall, stranded.time);
+  }
+  const auto find = [place = context_.place, count = states.size(), earliest, begun] {
+    return FindRefill(*place, count, earliest, begun);
+  };
+  Persist(context_, life_, Pool::kArchive, find, [this, states = std::move(states)](Result<Filling> filling) mutable {
+    filling ? Begin(std::move(states), filling->shards, std::move(filling->moment)) : End(Fail(filling.error()));
+  });
+}
+
 // The first shard goes alone, so that of several commands that start together, one wins and the others join it.
 void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archive::Moment moment) {
   // The archive's slowest shard may be behind these.
   const auto ahead = [&](const auto& entry) {
-    return entry.second.set_back_in == 0 && states[entry.first].time.wall > moment.time();
+    return entry.second.set_back_in == 0 && states[entry.first].time.wall > moment.time() &&
+           Contains(unfilled, entry.first);
   };
   if (std::ranges::any_of(cut_off_, ahead)) return context_.runtime.After(1s, life_.Bind([this] { TakeTurn(); }));
   const Origin origin{context_.place->label().id, moment.snapshot_id(), moment.time(), HowAsked(order_.wish)};

@@ -24,6 +24,10 @@ constexpr size_t kMostPartBytes = kMaxRequestBytes - kMaxValueBytes;
 // Two backups may ship a shard at once, and their objects may appear out of order.
 constexpr UnixMs kLookBackMs = 10 * kSecondMs;
 constexpr Duration kStuckAfter = 5s;
+// Until then the other shards may get their bases too, and all are loaded together.
+constexpr Duration kLoadsAloneAfter = 10s;
+// The archives of sound shards differ by less.
+constexpr UnixMs kUnevenFromMs = 3 * kSecondMs;
 
 // Parts that may each be applied twice, and that tear no transaction.
 std::vector<std::string> Split(std::string second) {
@@ -287,6 +291,15 @@ void Tail::CutSteps(ShardId shard, Target& target, News& news) {
   if (ended > target.time)
     news.steps.push_back({.shard = shard, .from = std::exchange(target.time, ended), .to = ended, .last = true});
   if (demoted && target.seconds.empty()) news.demoted.insert(shard);
+  if (!target.seconds.empty() && target.seconds.rbegin()->first >= target.time + kUnevenFromMs)
+    news.uneven.insert(shard);
+}
+
+UnixMs Tail::LatestBeside(ShardId source, const Catalog& catalog) const {
+  const size_t count = place_->label().shard_count;
+  const Counterparts sources(Counterparts(source, count, shard_count_).first, shard_count_, count);
+  const std::vector<TimeSpan> times = catalog.TimesOf(sources.first, sources.end);
+  return times.empty() ? 0 : times.back().last;
 }
 
 Result<> Tail::LookIntoStuck(Instant now, News& news) {
@@ -302,14 +315,20 @@ Result<> Tail::LookIntoStuck(Instant now, News& news) {
   if (!catalog) return Fail(catalog.error());
   next_look_ = now + kStuckAfter;
   const std::vector<TimeSpan> times = catalog->Times();
-  for (const ShardId shard : times.empty() ? std::vector<ShardId>() : stuck) {
+  for (const ShardId shard : stuck) {
     const Source& source = sources_.at(shard);
     const UnixMs reached = std::max(source.second, source.wanted_from);
-    const bool set_back = catalog->FollowsThoughEarlier(shard, times.back().last, reached);
-    if (times.back().last <= reached && !set_back) continue;
-    const archive::BaseInfo& base = catalog->BaseFor(shard, times.back().last);
-    if (source.route && base.chain.id == source.route->base().chain.id && base.covered <= source.route->reached())
+    UnixMs latest = times.empty() ? 0 : times.back().last;
+    const bool set_back = !times.empty() && catalog->FollowsThoughEarlier(shard, latest, reached);
+    const bool alone = latest <= reached && !set_back;
+    if (alone && (now - *source.stuck_since < kLoadsAloneAfter || !catalog->problems().empty())) continue;
+    if (alone) latest = LatestBeside(shard, *catalog);
+    if (latest <= reached && !set_back) continue;
+    const archive::BaseInfo& base = catalog->BaseFor(shard, latest);
+    if (source.route && base.chain.id == source.route->base().chain.id && base.covered <= source.route->reached()) {
+      if (alone) continue;
       return source.damage ? Fail(*source.damage) : source.route->Outcome(*place_);
+    }
     const Counterparts ours(shard, place_->label().shard_count, shard_count_);
     for (ShardId target = ours.first; target < ours.end; ++target) {
       const auto found = targets_.find(target);

@@ -29,6 +29,7 @@ class Tail {
     bool more = false;          // It stopped for their size.
     bool drained = false;       // They go as far as the archive went when the call began.
     std::set<ShardId> demoted;  // With the steps, these have all that their sources took before they were demoted.
+    std::set<ShardId> uneven;   // These lack older writes of some of their sources, since another is behind.
     bool heeds_fences = false;  // As in Receipt.
     bool overruled = false;     // The source was opened in spite of each fence of this standby's take-overs.
     uint64_t term = 0;          // The highest of the sources.
@@ -83,6 +84,8 @@ class Tail {
   Result<> TakePiece(Source& source, const archive::Piece& piece, const std::vector<Record>& records);
   Result<> TakeBatch(ShardId source, UnixMs second, std::string_view batch);
   void CutSteps(ShardId shard, Target& target, News& news);
+  // The latest second of all the sources that share a target with this one, or zero.
+  UnixMs LatestBeside(ShardId source, const archive::Catalog& catalog) const;
   Result<> LookIntoStuck(Instant now, News& news);
 
   const std::shared_ptr<const archive::Place> place_;
