@@ -28,12 +28,15 @@ Correcting only the steady time fails in a large cluster, where the stale votes 
 | GT2 | Two machines that leapt together were each other's witness, and 76 of 200 keys went. | It takes a majority. That passed in the simulator, but real processes still lost the keys: once corrected, one saw that its own wall clock agreed with the other's time, and concluded that it had missed a pause. That now needs a wall clock that has jumped against the boot clock. We also weighed believing only machines that had no silence, but a frozen one has none and is wrong. |
 | GT3, GT5 | With two of six machines down nobody was corrected, and status did not say why keys were refused. | The machines that are up vote. A node with no witnesses shows `time-in-doubt`. |
 
+**A slewed node that is cut off from most** had no majority to go by, and expired a key 4 s early. It now lets deadlines pass only once the machines that it does reach agree, and refuses keys while they are over 2 s apart.
+So a right node that reaches only a wrong one expires keys late. `WrongBootClocks.AnOwnerThatIsSlewedWhileItReachesOneMachine*` failed before that.
+
 **What is left.** Both of these break the promise that a minority of wrong clocks expires nothing early.
 
 | Id | Case | Expected failure |
 |---|---|---|
 | UC8 | A leap of under 2 s can't be told from a late timer, and is corrected a round trip after the next poll. A key can expire that much early. To doubt every shorter silence would refuse expiries at each hiccup of a busy machine, so it was not built. | `test_a_small_leap_of_one_machine_expires_no_key_early` |
-| UC1 | A slewed node that reaches too few of the machines that are up to make a majority is not corrected. | `test_a_slewed_owner_that_reaches_few_machines_expires_no_key_early` |
+| UC1 | With over 15 machines, a slewed node that is cut off from most is still not corrected. A poll asks only a few there, so it is usual to hear no majority, and one wrong clock would put every node that asks it in doubt. | `test_a_slewed_owner_that_reaches_few_machines_expires_no_key_early` |
 
 **Cost.** After a pause of 2 s, a node refuses relative expiries and overdue keys for one round trip. No format changed.
 

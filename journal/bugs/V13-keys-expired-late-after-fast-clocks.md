@@ -37,6 +37,7 @@ Only keys from after the last start could be moved safely, if each entry said th
 ## Cost
 
 Until the clocks reach the logged time, that shard refuses spans that end before it. No command shortens the wait. A tester found that this also holds in a cluster that is restored from a source with fast clocks, and that status does not show it (MT5).
+That stays open. A trouble fails `/health`, and so would stop every rolling restart until the clocks have caught up, with nothing that an operator could mend. The refusal itself says why.
 
 ## Tests
 

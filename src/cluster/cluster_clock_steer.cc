@@ -12,6 +12,7 @@ namespace {
 
 // The steady time follows a difference of up to kMostDrift, once that has stood for this long.
 constexpr Duration kSteadyLag = 15min;
+constexpr size_t kMostAskedInEachPoll = 14;  // See ClockPoller::AskInTurn.
 
 }  // namespace
 
@@ -44,7 +45,15 @@ void ClusterClock::YieldToMost() {
   }
   const size_t voters = std::max({poller_.MachinesUp(), size_t{2}, steady.size()});
   const std::optional<Bounds> most = TallyClocks(steady, voters);
-  if (!most) return;
+  if (!most) {
+    // Each poll has asked them all, so this node is cut off from most. Those that it reaches may be right.
+    if (steady.size() > 1 && other_machines().size() <= kMostAskedInEachPoll) {
+      const Bounds heard = DissentFrom(own, steady, steady.size());
+      Bounds& dissent = times_->dissent;
+      dissent = {std::min(dissent.reached, heard.reached), std::max(dissent.not_passed, heard.not_passed)};
+    }
+    return;
+  }
   Duration best = most->Holds(own, kMostStray) ? own : most->Nearest(own);
   // The wall clocks break a tie, if they all but agree with the other side.
   const Bounds tie = DissentFrom(best, steady, voters);

@@ -32,14 +32,14 @@ TEST_F(KnownTime, BothOfAnOwnersClocksLeapByUnderTwoSeconds) {
   }
 }
 
-struct KnownTimeOfFive : MovedClocks {
-  KnownTimeOfFive() : MovedClocks({.shards = 1, .writes = 1, .merges = 3, .backups = 1}) {}
+struct KnownTimeOfTwenty : MovedClocks {
+  KnownTimeOfTwenty() : MovedClocks({.shards = 1, .writes = 1, .merges = 18, .backups = 1}) {}
 };
 
-TEST_F(KnownTimeOfFive, AnOwnerIsSlewedWhileItReachesOneOtherMachine) {
+TEST_F(KnownTimeOfTwenty, AnOwnerIsSlewedWhileItReachesOneOtherMachine) {
   const Instant deadline = world.Now() + 80s;
   ASSERT_EQ(Say("SET k v EX 80"), "OK");
-  for (const char* node : {"merge-1", "merge-2", "merge-3"}) {
+  for (const std::string& node : cluster.Nodes(Role::kMerge)) {
     if (Triggered()) Cut("write-1", node);
   }
   Slew({"write-1"}, 4500ms);

@@ -76,6 +76,20 @@ TEST_P(WrongBootClocks, OneThatWasCorrectedDoesNotGoBackToTheTimeOfAnotherThatLe
   ExpectValue("k", "v");
 }
 
+TEST_P(WrongBootClocks, AnOwnerThatIsSlewedWhileItReachesOneMachineExpiresNoKeyEarly) {
+  const Instant deadline = world.Now() + 80s;
+  ASSERT_EQ(Say("SET k v EX 80"), "OK");
+  for (const std::string& node : cluster.Nodes()) {
+    if (node != "write-1" && node != "backup-1") Cut("write-1", node);
+  }
+  Slew({"write-1"}, 4500ms);
+  for (; world.Now() < deadline - 1s; world.RunFor(500ms)) ASSERT_NE(Say("GET k"), "nil");
+  world.HealAll();
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  world.RunFor(kUntilClocksAreRead);
+  ExpectTimelyExpiry();
+}
+
 TEST_P(WrongBootClocks, AreCorrectedWhileAMinorityOfTheMachinesIsDown) {
   for (const char* node : {"merge-2", "merge-3", "merge-4"}) cluster.host(node).CutPower();
   Slew({"write-1"}, 4s);
