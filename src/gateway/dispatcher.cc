@@ -171,8 +171,13 @@ inline void Dispatcher::Judge(const Command& command, Args args) {
 
 void Dispatcher::TurnAway(Slot slot, Sort sort) {
   const bool crash = verdict_ == Gate::Verdict::kAfterCrash;
-  if (verdict_ == Gate::Verdict::kMayContinue) gate_.OnWarning();
-  if (verdict_ == Gate::Verdict::kMayContinue || (crash && sort == Sort::kTransaction)) trail_.Warn(false);
+  const bool continues = verdict_ == Gate::Verdict::kMayContinue;
+  if (continues) gate_.OnWarning();
+  if (sort == Sort::kTransaction && (continues || crash)) {
+    trail_.Warn(false);
+  } else if (continues) {
+    trail_.WarnWrite();
+  }
   if (verdict_ == Gate::Verdict::kAbort) {
     trail_.Warn(true);
     trail_.OnWrite(false);

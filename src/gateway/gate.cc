@@ -133,9 +133,10 @@ bool Gate::Matters(const Fences::Fence& fence, Instant now) const {
 
 // Only a later connection can continue a transaction.
 bool Gate::MayContinue(const Fences::Fence& fence, Instant now, bool however_late) const {
+  const bool warned = trail_.warned() || (fence.kind == Kind::kInMulti && trail_.write_warned());
   return trail_.opened_at() > fence.opened.load() &&
          (CoversCall(fence.raised, fence.until, now) ||
-          (!trail_.warned() && CoversConnection(fence.raised, fence.until, now, however_late)));
+          (!warned && CoversConnection(fence.raised, fence.until, now, however_late)));
 }
 
 Verdict Gate::Meet(const Fences::Fence& fence, const Write& write, Instant now) {

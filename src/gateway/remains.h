@@ -34,6 +34,8 @@ struct Remains {
   bool has_written = false;  // Ever, or has tried to.
   bool pipelines = false;    // Its last input may have been a piece of a longer call.
   bool warned = false;       // Its program has learnt that an earlier connection's transaction is over.
+  bool write_warned =
+      false;  // It has learnt so only of a MULTI, by a plain write's refusal. It may still trust a watch.
 };
 
 }  // namespace tercet::gateway

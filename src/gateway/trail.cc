@@ -42,6 +42,7 @@ Trail::Trail(Context& context, SessionId session, const ConnectionState& state, 
       input_at_(context.now),
       has_written_(state.remains.has_written),
       warned_(state.remains.warned),
+      write_warned_(state.remains.write_warned),
       pipelined_(state.remains.pipelines),
       wrote_(!state.remains.written.empty()),
       many_users_(wrote_ && sender_.user == 0) {
@@ -128,6 +129,7 @@ void Trail::OnInput(uint64_t received, bool at_rest) {
   call_began_at_ = now;
   has_written_ |= std::exchange(fenced_, false);
   warned_ |= warning_;
+  write_warned_ |= write_warning_;
   if (!ages) return;
   aged_at_ = now;
   older_precede_pause_ = paused;
@@ -320,7 +322,8 @@ Remains Trail::Export() {
           .unfinished = unfinished_(),
           .has_written = has_written_,
           .pipelines = Pipelines(),
-          .warned = warned_ || (warning_ && !Pipelines())};
+          .warned = warned_ || (warning_ && !Pipelines()),
+          .write_warned = write_warned_ || (write_warning_ && !Pipelines())};
 }
 
 }  // namespace tercet::gateway

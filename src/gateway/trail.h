@@ -66,6 +66,8 @@ class Trail {
   // As in Remains. A refusal warns only once its call is over.
   bool warned() const { return warned_; }
   void Warn(bool at_once) { (at_once ? warned_ : warning_) = true; }
+  bool write_warned() const { return write_warned_; }
+  void WarnWrite() { write_warning_ = true; }
   void OnQuit();
   void OnHangUp(const Flow& flow);
   // Call the first after each step, and the second ten times a second.
@@ -131,6 +133,8 @@ class Trail {
   bool has_written_;
   bool warned_;
   bool warning_ = false;
+  bool write_warned_;
+  bool write_warning_ = false;
   bool pipelined_;                // At the gateway before this one.
   bool wrote_ = false;            // It has lately sent a guarded write.
   bool many_users_ = false;       // Those were not all of one user.

@@ -422,6 +422,19 @@ TEST_F(GatewayLosesAConnection, AWatchThatWasCutOffIsMissedOnceHoweverLateItsLib
   }
 }
 
+TEST_F(GatewayLosesAConnection, ARefusedPlainWriteTellsOfALostMultiAndNotOfALostWatch) {
+  ASSERT_EQ(PlainClient(cluster, gateway).Call({"WATCH", "{k}"}), "OK");
+  Lose({{"MULTI"}, {"INCR", "heartbeat"}});
+  PlainClient next(cluster, gateway);
+  ASSERT_THAT(next.Call({"INCR", "heartbeat"}), StartsWith("-UNCERTAIN"));
+  world.RunFor(15s);
+  gateway.Restart();
+  world.RunFor(1s);
+  EXPECT_EQ(next.Call({"INCR", "heartbeat"}), ":1");
+  EXPECT_THAT(Transact(next), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(Transact(next), "[OK]");
+}
+
 TEST_F(GatewayLosesAConnection, AWatchThatItsClientLeftCostsLaterConnectionsNothing) {
   Lose({{"WATCH", "{k}"}});
   world.RunFor(12s);
