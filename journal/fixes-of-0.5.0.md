@@ -43,27 +43,9 @@ So a fix that nobody else has tried should not be trusted. Of those after a999a7
 
 ## Leads
 
-A model compared the testers' lists with the code and the journal at 230f1477, and ran nothing. These have no fix, no proof that none exists, and no expected failure. The worst come first in each list.
-
-Seen, or plain from the code:
+Those [on time](leads-on-time.md) and [on the archive](leads-on-the-archive.md) have been tried. These were seen, and have no fix and no expected failure:
 
 - A restart of the nodes of 16,384 shards failed once on an overloaded machine, with 15 of 64 sampled shards taking no write. On that machine 0.4.0 did not even start. On a quiet one it passed, at 7fc74754.
 - `BusyHeir.*` still fails on rare draws, as the heir is [slow](bugs/BH1-a-busy-heir-was-made-to-start-again.md). With H14's early merges forced on, seed 467 stayed overloaded.
-- While etcd is rebuilt, `demote` says that the archive is off.
-- After orderly restarts from 0.4.0 to this release, back and forth again, a merge node had files in `set-aside/`, which failed a purge. Seen once.
-- Two draws of simulated tests [are not traced](tests-that-fail-now-and-then.md).
+- One draw of `GatewayFaultRun` 43 got an early `-UNCERTAIN` at a removal, and [was never traced](tests-that-fail-now-and-then.md).
 - Each seen once: a surge of 1,500 deep pipelines collapsed with no fault, two large writes lost their receipts within 25 s, and status never became healthy in an upgrade of a thousand shards.
-
-Left by a fix, as its page says:
-
-- A [slewed clock](bugs/UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) is not corrected with fewer than two other machines in reach.
-
-From reading, with no record of a try:
-
-- After a gateway's crash, the rest of a `MULTI` that is not pipelined may run alone if it comes after the ten seconds.
-- Hung uploads may hide a fence from a source, since `FenceWatch` shares their pool. An export that was cut to no bytes may import with success.
-- After a salvage has lost a whole shard of a restored cluster, `restore` may fill it with the old state.
-- `archive start` and `snapshot create` label an empty place before the admin key is checked.
-- Innocent writes may be refused by a folded fence, by a frozen gateway with one silent connection, or by the fence of an inherited socket.
-- A sound backup may be called slow under a low `copy_bytes_per_second`, and a lone write node when its peers stutter.
-- A node that keeps restarting may call every `--accept-loss` off, and the operator hears of it only when the wait ends.

@@ -19,8 +19,6 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | V9, V10 | [A third slow node keeps its duties, and a frozen one is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
-| PC1 | [Just after a step back of the clocks, a future deadline deletes its key](PC1-a-step-back-deleted-keys-with-future-deadlines.md) |
-| QC1, QC2 | [`confirm-time` beside nodes of 0.4.0, and on full disks](QC1-QC2-confirm-time-beside-old-nodes-and-full-disks.md) |
 
 ## Fixed in part
 
@@ -78,7 +76,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | V5 | [Writes passed refusals (also V6, SU4, SU5 and HI3)](V5-writes-passed-refusals.md) |
 | UC5, UC9 | [Deadlines beside a page refused it, and expiry stretched a scan past its limit](UC5-UC9-scans-beside-deadlines.md) |
 | memory-limit | [Huge requests took a node past a small container's limit](memory-limit-huge-requests-passed-a-small-container.md) |
-| JO5 | [A key that was renewed at its deadline expired in the archive](JO5-a-renewed-key-expired-in-the-archive.md) |
 | LD3 | [A disk with no byte free left the marks and the saved time stale](LD3-a-full-disk-left-the-marks-stale.md) |
 | V13 | [Keys expired late once fast clocks were put right](V13-keys-expired-late-after-fast-clocks.md) |
 | H5 | [A leader that was cut from some nodes kept its lease](H5-a-cut-off-leader-keeps-its-lease.md) |
@@ -87,9 +84,9 @@ The case that first showed each of these no longer does, or only a part of it. I
 | OV1 | [The door refuses bulk loads, and backlogs that a gateway should wait out](OV1-the-door-refuses-bulk-loads-and-short-backlogs.md) |
 | RB1 | [A rebuild flooded thin links and never finished](RB1-a-rebuild-flooded-thin-links.md) |
 | tiny-disks | [Many shards on a tiny disk served no reads after a power cut](tiny-disks-the-reserve-was-too-small-for-the-seals.md) |
-| JO1 | [An import sent acknowledged rows again](JO1-an-import-sent-acknowledged-rows-again.md) |
-| PL2 | [Pipelined paced scans were refused in a resize](PL2-pipelined-paced-scans-were-refused-in-a-resize.md) |
-| NL2, NL3 | [A confirmation that most machines missed was undone, or spread a wrong time](NL2-NL3-a-missed-confirmation-was-undone.md) |
+| RL2 | [A connection that opened late ran a transaction without its watch](RL2-a-late-connection-forgot-its-lost-watch.md) |
+| QC1, QC2 | [`confirm-time` beside nodes of 0.4.0, and on full disks](QC1-QC2-confirm-time-beside-old-nodes-and-full-disks.md) |
+| UC1, UC2, UC6, UC7, UC8, UC11, UC12 | [Each node trusted its own boot clock](UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) |
 
 ## With no page of their own
 
@@ -496,7 +493,6 @@ Many of these pages end with a narrower case that is left.
 | FK1 | [After a loss of etcd, a purge no longer named a node that was removed with its data](FK1-a-purge-forgot-a-removed-node.md) |
 | OP8, R60, O5 | [A drain was dropped, revived, or could not be called off](OP8-R60-O5-one-rule-for-drain-orders.md) |
 | SU3 | [A surge got a sound link named as slow](SU3-a-surge-blamed-a-sound-link.md) |
-| UC1, UC2, UC6, UC7, UC8, UC11, UC12 | [Each node trusted its own boot clock](UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) |
 | UC4, TS1 | [A doubt about the time changed new deadlines, and `confirm-time` could confirm the wrong clocks](UC4-TS1-spans-and-confirmations-in-a-doubt.md) |
 | UL1 | [Each reload refused a warned connection again](UL1-a-reload-forgot-a-warning.md) |
 | UL2 | [An orderly close passed for a reset](UL2-an-orderly-close-passed-for-a-reset.md) |
@@ -576,3 +572,23 @@ Many of these pages end with a narrower case that is left.
 | PL4 | [A killed client's held writes ran](PL4-a-killed-clients-held-writes-ran.md) |
 | SD1 | [A negative delay passed for a huge one](SD1-a-negative-delay-passed-for-a-huge-one.md) |
 | SW9 | [A lagging shard left the archive with no second to read](SW9-a-lagging-shard-left-no-second-to-read.md) |
+| PC1 | [Just after a step back of the clocks, a future deadline deletes its key](PC1-a-step-back-deleted-keys-with-future-deadlines.md) |
+| GM1 | [After a crash, the late rest of a `MULTI` ran alone](GM1-after-a-crash-the-late-rest-of-a-multi-ran-alone.md) |
+| RC1, RC2 | [Steps back that raised no doubt in time](RC1-RC2-steps-back-that-raised-no-doubt.md) |
+| RL1 | [One lone fence made a full table fence everybody](RL1-a-lone-fence-made-a-full-table-fence-everybody.md) |
+| RL3 | [A transaction that only read passed the fence of a lost watch](RL3-a-transaction-of-reads-passed-a-lost-watch.md) |
+| RL4 | [A gateway's process of 0.4.0 passed for a frozen one](RL4-a-gateway-of-0.4.0-passed-for-a-frozen-one.md) |
+| RO1, RC3 | [`tercet salvage` exited with 0 though its shards could not be read](RO1-RC3-a-salvage-succeeded-before-the-files-were-missed.md) |
+| RO2 | [A source shard that was down kept a standby from following the salvaged ones](RO2-a-shard-that-was-down-held-salvaged-ones-back.md) |
+| RO3 | [A take-over by a standby with fewer shards dropped archived writes](RO3-a-smaller-standby-dropped-archived-writes.md) |
+| RO4 | [While a shard lagged, one missing base let the last readable second expire](RO4-a-missing-base-let-the-last-second-expire.md) |
+| VF1 | [`verify` called a whole log behind while a change of epoch was unfinished](VF1-verify-failed-in-an-unfinished-change-of-epoch.md) |
+| XO1 | [Hung uploads hid a fence from a source](XO1-hung-uploads-hid-a-fence.md) |
+| XO2 | [An export that was cut before its first mark passed for whole](XO2-an-export-that-was-cut-early-passed-for-whole.md) |
+| XO3 | [A restore filled a lost shard of an open cluster with the old state](XO3-a-restore-refilled-a-lost-shard.md) |
+| XO4 | [A command with no admin key labelled a place](XO4-a-refused-command-labelled-a-place.md) |
+| XO5 | [While etcd was rebuilt, commands said that the archive was off](XO5-a-leader-with-an-empty-etcd-called-the-archive-off.md) |
+| JO5 | [A key that was renewed at its deadline expired in the archive](JO5-a-renewed-key-expired-in-the-archive.md) |
+| JO1 | [An import sent acknowledged rows again](JO1-an-import-sent-acknowledged-rows-again.md) |
+| PL2 | [Pipelined paced scans were refused in a resize](PL2-pipelined-paced-scans-were-refused-in-a-resize.md) |
+| NL2, NL3 | [A confirmation that most machines missed was undone, or spread a wrong time](NL2-NL3-a-missed-confirmation-was-undone.md) |
