@@ -12,7 +12,7 @@
 
 **Cost.** One write to etcd when a site closes or opens, from version 4 on. A shard that is salvaged while a promotion is unfinished, or while other slots are still being restored, stays closed until the next `promote --take-over --now`.
 
-**MA2.** A model acting as tester found that the first fix let a take-over of such a standby succeed with no fence, since it passed for the end of a demotion. A follower could then close it again. Without `--now` that is now refused until the follower has filled the shards. The refused command may still fence the source, as an interrupted one does, so both sites stay closed until it is run again. With it they count as used, so a follower fails, and leaves no fence: the shards no longer know whose standby they were.
+**MA2.** A model acting as tester found that the first fix let a take-over of such a standby succeed with no fence, since it passed for the end of a demotion. A follower could then close it again. Without `--now` that is now refused until the follower has filled the shards. With it they count as used, so a follower fails, and leaves no fence: the shards no longer know whose standby they were.
 
 **Tests.** `Promotion.*LostEveryDisk*`.
 

@@ -238,6 +238,21 @@ TEST_F(Promotion, AWriteNodeThatOutlivedItsSiteTakesNoWriteAfterATakeOver) {
   EXPECT_EQ(ContentsOf(source).value().size(), 0);
 }
 
+TEST(PartlyFollowingStandby, RefusesATakeOverAndLeavesTheSourceAlone) {
+  for (const bool still : {false, true}) {
+    TwoSites sites(1, {.shards = 2}, {.shards = 2});
+    ASSERT_TRUE(Succeeded(sites.archive.Start()));
+    sites.CopyPlace();
+    ASSERT_TRUE(!still || Tool(sites.target).Restore({{"", true}, restore::Stage::kStandby}).Await());
+    Tool follower(sites.target);
+    ASSERT_TRUE(Succeeded(follower.Restore({{"", true}, restore::Stage::kFollowing, {0, 0}}).AwaitOutput("Following")));
+    sites.target.world().RunFor(3s);
+    ASSERT_FALSE(Tool(sites.target).TakeOver().Await());
+    sites.target.world().RunFor(10s);
+    EXPECT_EQ(Client(sites.source).Insist(Set("k", "v"), 2s).error, "") << still;
+  }
+}
+
 TEST(SourceWithNoBackup, HoldsNoWriteForAFence) {
   Cluster cluster(1, {.writes = 3, .backups = 1});
   ASSERT_TRUE(cluster.AwaitHealthy() && ArchiveOperator(cluster).Start());

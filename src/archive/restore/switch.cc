@@ -106,6 +106,8 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
                 "restore --follow` first. To open it as it is and leave the source alone, give --drill, or to replace "
                 "a source that you have stopped, --take-over --now");
   }
+  // Only now, so that the refusals above leave the source alone.
+  if (promotion.aim == Aim::kTakeOver && !inspect_.fence) inspect_ = {.ask = runtime_.Random() | 1, .fence = true};
   const auto behind = std::ranges::count_if(states, [this](const ShardState& state) {
     return state.restoration.refilling() || (Follows(state) && (state.drained != inspect_.ask || state.salvaged));
   });
@@ -149,7 +151,6 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
 }
 
 void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
-  inspect_.fence |= promotion.aim == Aim::kTakeOver && !promotion.now;
   auto decide = [this, promotion, done = std::move(done)](Result<States> states) mutable {
     if (!states) return done(Fail(states.error()));
     if (promotion.aim == Aim::kSwitch && !changed_ && OpenedUnproven(*states)) {
