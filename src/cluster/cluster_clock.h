@@ -22,7 +22,7 @@ namespace tercet {
 // The bounds are two times that both run on this machine's boot clock:
 //  - The shown time is moved only as far as most of all listed machines demand: forward to a time that most have
 //    reached, or back to one that most have not passed. A machine that is not heard demands nothing.
-//    A doubt destroys nothing, so most of those that are up are enough to raise one, and to end it.
+//    A doubt destroys nothing, so most of those that are up are enough to raise one.
 //  - The steady time follows it only once that has stood for as long as a deadline lasts. By then every deadline from
 //    before the move has passed, so no jump of any number of wall clocks ends one early.
 //

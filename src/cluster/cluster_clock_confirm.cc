@@ -24,6 +24,11 @@ void ClusterClock::OnTrust() {
   memory_.NoteConfirmation(memory_.confirmations() + 1, Doubt(), ToNow(times_->shown));
   Believe();
   times_->provisional = false;
+  // The last votes of machines that are down would demand the old time.
+  for (auto& [machine, vote] : votes_) {
+    if (vote.wall && vote.asked_at < *ordered_at_ && std::chrono::abs(*vote.wall - times_->shown) > kMostDrift)
+      vote = {.lead = vote.lead};
+  }
 }
 
 bool ClusterClock::LacksConfirmation(const ClockReading& reading) const {

@@ -81,14 +81,14 @@ void ClusterClock::YieldToMost() {
 }
 
 // Drift and the length of a stop go on to move the steady time, so only a step is left to the machines that are up.
-// The last votes of those that are down may be from before it.
+// They may raise a doubt, but end none that most of all still demand.
 std::optional<ClusterClock::Bounds> ClusterClock::Demand() const {
   const std::optional<Bounds> up = settled() && guards_expiry() ? Count(Voters::kUp) : std::nullopt;
   const std::optional<Bounds> all = Count();
   const auto steps = [this](const std::optional<Bounds>& most) {
     return most && !most->Holds(times_->steady, kMostDrift);
   };
-  return up && (Doubt() != 0s || steps(up) || steps(all)) ? up : all;
+  return steps(up) || (up && Doubt() != 0s && !steps(all)) ? up : all;
 }
 
 void ClusterClock::Steer() {

@@ -156,6 +156,20 @@ TEST_F(DoubtedTime, APastDeadlineStillDeletesOnceOnlyTheOwnersClockProvesToHaveG
   ExpectValue("k", std::nullopt);
 }
 
+TEST_F(DoubtedTime, OutlastsTheMachinesWhoseClocksStepped) {
+  ASSERT_EQ(Say("SET k v"), "OK");
+  SetClocks({"write-1", "merge-2", "merge-3", "merge-4"}, -10min);
+  for (const char* node : {"merge-3", "merge-4"}) {
+    cluster.host(node).CutPower();
+    world.RunFor(12s);
+  }
+  ExpectRefused("PEXPIREAT k " + UnixMsIn(-5min));
+  EXPECT_THAT(Troubles(), HasSubstr("time-in-doubt"));
+  SetClocks(cluster.Nodes(), 0s);
+  EXPECT_THAT(Troubles(), Not(HasSubstr("time-in-doubt")));
+  ExpectValue("k", "v");
+}
+
 TEST_F(DoubtedTime, AStepBackDuringAPauseIsNoStop) {
   ASSERT_EQ(Say("SET k v EX 3600"), "OK");
   for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(true);
