@@ -574,7 +574,7 @@ Many of these pages end with a narrower case that is left.
 | SW9 | [A lagging shard left the archive with no second to read](SW9-a-lagging-shard-left-no-second-to-read.md) |
 | PC1 | [Just after a step back of the clocks, a future deadline deletes its key](PC1-a-step-back-deleted-keys-with-future-deadlines.md) |
 | GM1 | [After a crash, the late rest of a `MULTI` ran alone](GM1-after-a-crash-the-late-rest-of-a-multi-ran-alone.md) |
-| RC1, RC2 | [Steps back that raised no doubt in time](RC1-RC2-steps-back-that-raised-no-doubt.md) |
+| RC2, RC4, ST1 | [Steps back that raised no doubt in time](RC2-RC4-steps-back-that-raised-no-doubt.md) |
 | RL1 | [One lone fence made a full table fence everybody](RL1-a-lone-fence-made-a-full-table-fence-everybody.md) |
 | RL3 | [A transaction that only read passed the fence of a lost watch](RL3-a-transaction-of-reads-passed-a-lost-watch.md) |
 | RL4 | [A gateway's process of 0.4.0 passed for a frozen one](RL4-a-gateway-of-0.4.0-passed-for-a-frozen-one.md) |
@@ -592,3 +592,5 @@ Many of these pages end with a narrower case that is left.
 | JO1 | [An import sent acknowledged rows again](JO1-an-import-sent-acknowledged-rows-again.md) |
 | PL2 | [Pipelined paced scans were refused in a resize](PL2-pipelined-paced-scans-were-refused-in-a-resize.md) |
 | NL2, NL3 | [A confirmation that most machines missed was undone, or spread a wrong time](NL2-NL3-a-missed-confirmation-was-undone.md) |
+| RL5 | [A refused plain write hid a lost watch](RL5-a-refused-plain-write-hid-a-lost-watch.md) |
+| RO5 | [A take-over that was refused at once still fenced the source](RO5-a-refused-take-over-fenced-the-source.md) |

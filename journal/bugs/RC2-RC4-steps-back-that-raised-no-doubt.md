@@ -1,10 +1,10 @@
-# RC1, RC2, ST1. Steps back that raised no doubt in time
+# RC2, RC4, ST1. Steps back that raised no doubt in time
 
 **Found by** a model that tried the first fix of [PC1](PC1-a-step-back-deleted-keys-with-future-deadlines.md), on real processes. **Fixed.**
 
 | Id | How it showed | Cause |
 |---|---|---|
-| RC1 | With two of four machines down, every clock went back ten minutes. All 300 deadlines of five minutes ahead deleted their keys, status showed nothing, and `confirm-time` never ended. | The shown time needed most of all listed machines, and the dead ones kept their last votes. So there was never a doubt to refuse by, or to confirm. |
+| RC4 | With two of four machines down, every clock went back ten minutes. All 300 deadlines of five minutes ahead deleted their keys, status showed nothing, and `confirm-time` never ended. | The shown time needed most of all listed machines, and the dead ones kept their last votes. So there was never a doubt to refuse by, or to confirm. |
 | RC2 | After such a step, a life just longer than the step was accepted, and ended within 2 s. | Only deadlines that had passed were refused, and the owner's time ran on for two polls. |
 
 **Fix.** A doubt destroys nothing, so most of the machines that are up, or that answer, are now enough to say that the clocks have stepped. That takes at least two. Drift and the length of a stop still need most of all, since they move the steady time.
