@@ -136,6 +136,12 @@ void Link::TellSettled() {
   output_->Add({.kind = link::Kind::kSettled}, context_.settled);
 }
 
+void Link::TellClientLeft(uint32_t client) {
+  if (state_ != State::kOpen) return;
+  output_->Add({.kind = link::Kind::kSettled, .flags = link::kClientLeft, .client = client}, context_.settled);
+  output_->Send();
+}
+
 void Link::Hail(bool wants_chart) {
   if (plan_.greeting.sender != 0) TellSettled();
   link::Hail hail{.replies_heard = replies_};

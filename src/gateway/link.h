@@ -56,6 +56,8 @@ class Link final : StreamHandler {
     output_->Add(header, body, tail);
     in_stream ? output_->SendSoon() : output_->Send();
   }
+  // The node then need not run that client's scans that wait for its user's rate. It still answers each.
+  void TellClientLeft(uint32_t client);
   // Does nothing if it has asked, and has no answer yet.
   void AskForChart();
   bool asking_for_chart() const { return asking_for_chart_; }

@@ -1,6 +1,7 @@
 // What becomes of orders that can't be sent, are turned back, or lose their link.
 
 #include <algorithm>
+#include <set>
 
 #include "gateway/orders.h"
 
@@ -212,6 +213,12 @@ void Orders::GiveUp(Slot slot, Lane& lane, const Bytes& error) {
 void Orders::Abandon() {
   abandoned_ = true;
   outlet_.Release(nullptr);
+  std::set<const Link*> told;
+  for (uint64_t i = head_; i < tail_ && router_.has_scan_rate(); ++i) {
+    const Order& order = At(i);
+    if (order.state == State::kSent && order.sort == Order::Sort::kScan && told.insert(order.link).second)
+      order.link->TellClientLeft(session_);
+  }
   for (const Slot slot : lanes_.Slots()) AdvanceLane(slot, lanes_.at(slot));
 }
 

@@ -1,8 +1,11 @@
 #include "posix/socket_owners.h"
 
+#include <dirent.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <array>
 #include <filesystem>
 #include <utility>
 #include <vector>
@@ -28,6 +31,20 @@ std::vector<fs::path> List(const fs::path& folder) {
     if (ParseDecimal<int>(at->path().filename().native())) paths.push_back(at->path());
   }
   return {paths.rbegin(), paths.rend()};
+}
+
+// There may be very many descriptors, and whole paths would more than double the time that each takes.
+std::vector<std::string> SocketsOf(const fs::path& process) {
+  std::vector<std::string> links;
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir((process / "fd").c_str()), closedir);
+  if (!folder) return links;
+  std::array<char, 64> text{};
+  while (const dirent* entry = readdir(folder.get())) {
+    const ssize_t size = readlinkat(dirfd(folder.get()), entry->d_name, text.data(), text.size());
+    const std::string_view link(text.data(), size > 0 ? static_cast<size_t>(size) : 0);
+    if (link.starts_with("socket:")) links.emplace_back(link);
+  }
+  return links;
 }
 
 }  // namespace
@@ -75,9 +92,7 @@ void SocketOwners::Search(std::map<uint32_t, Sockets> wanted) {
   for (const fs::path& process : List("/proc")) {
     struct stat found {};
     if (stat(process.c_str(), &found) != 0 || wanted[found.st_uid].empty()) continue;
-    for (const fs::path& descriptor : List(process / "fd")) {
-      std::error_code error;
-      const std::string link = fs::read_symlink(descriptor, error);
+    for (const std::string& link : SocketsOf(process)) {
       if (!wanted[found.st_uid].contains(link)) continue;
       const std::string vector = ReadWholeFile(process / "auxv").value_or("");
       const uint64_t image = vector.empty() ? 0 : Hash(vector) | 1;

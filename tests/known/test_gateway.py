@@ -1,12 +1,17 @@
 """What a gateway still gets wrong."""
 
+import os
+import resource
 import socket
 import struct
+import subprocess
 import time
+from contextlib import ExitStack
 
 from known.marks import known, promised
 from ops.gateways import SHAPE, Client, by_hand
 from support.cluster import Cluster
+from support.needs import need
 
 
 @known("V5", seconds=10)
@@ -46,6 +51,30 @@ def test_a_late_transaction_does_not_run_without_its_watch_though_another_was_re
         time.sleep(12)
         transact()
         promised(transact() != "*1", "a transaction ran without its lost watch")
+
+
+@known("RL6", seconds=10)
+def test_a_program_is_told_from_another_though_their_account_has_very_many_open_files(tmp_path):
+    """They run as an account of their own, so that the files slow no other test's gateway."""
+    need(os.geteuid() == 0, "root, to run clients as another user")
+    account = {"user": 61234, "cwd": "/"}
+
+    def program(script):
+        connect = f"exec 3<>/dev/tcp/{cluster.host}/{cluster.port}; "
+        return subprocess.check_output(["bash", "-c", connect + script], text=True, timeout=30, **account)
+
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster, ExitStack() as idlers:
+        with ExitStack() as own:
+            limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+            own.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+            resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+            files = [own.enter_context(open(os.devnull, "rb", buffering=0)).fileno() for _ in range(4000)]
+            for _ in range(100):
+                idlers.callback(idlers.enter_context(subprocess.Popen(["sleep", "60"], pass_fds=files, **account)).kill)
+        reply = program(r"printf 'MULTI\r\nINCR n\r\n' >&3; read -u3; read -u3; read -t1 -u3 _; echo $REPLY")
+        assert reply == "+QUEUED\n"
+        reply = program(r"printf 'INCR n\r\n' >&3; read -u3; echo $REPLY")
+        promised("lost a connection in a transaction" not in reply, "a program was refused for another's transaction")
 
 
 @known("GJ1", seconds=10)

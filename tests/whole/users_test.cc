@@ -170,6 +170,35 @@ TEST_F(PacedScans, APipelineOfSeveralTagsSeesNothingOfAResize) {
   for (int i = 0; i < kScans; ++i) ASSERT_THAT(app.Next(120s).substr(0, 80), StartsWith("[{m")) << i;
 }
 
+TEST_F(PacedScans, ThoseOfAClientThatHasLeftCostItsUserNothing) {
+  for (const std::string prefix : {"{m0}", "{m"}) {
+    PlainClient leaver(cluster, gateway);
+    ASSERT_EQ(leaver.Call({"AUTH", "app", "old"}), "OK");
+    for (int i = 0; i < kScans; ++i) leaver.Send({"PREFIX", prefix, "LIMIT", "1"});
+    ASSERT_THAT(leaver.Next().substr(0, 80), StartsWith("[{m"));
+    leaver.Close();
+    world.RunFor(10s);
+    const uint64_t paid = world.counter("resp.paced_scan_bytes");
+    world.RunFor(10s);
+    EXPECT_EQ(world.counter("resp.paced_scan_bytes"), paid) << prefix;
+    const Instant began = world.Now();
+    EXPECT_THAT(app.Call({"PREFIX", Tag(0)}).substr(0, 80), StartsWith("[{m")) << prefix;
+    EXPECT_LT(world.Now() - began, 1s) << prefix;
+  }
+}
+
+TEST_F(PacedScans, ThoseOfAClientThatStaysOutlastAnothersLeaving) {
+  for (int i = 0; i < kTags; ++i) {
+    app.Send({"PREFIX", Tag(0)});
+    PlainClient leaver(cluster, gateway);
+    ASSERT_EQ(leaver.Call({"AUTH", "app", "old"}), "OK");
+    for (int j = 0; j < kTags; ++j) leaver.Send({"PREFIX", Tag(0)});
+    ASSERT_THAT(leaver.Next().substr(0, 80), StartsWith("[{m")) << i;
+    app.Send({"PREFIX", Tag(0)});
+  }
+  for (int i = 0; i < 2 * kTags; ++i) ASSERT_THAT(app.Next().substr(0, 80), StartsWith("[{m")) << i;
+}
+
 TEST_F(PacedScans, CommandsBehindThemSeeNothingOfAFailover) {
   for (int i = 0; i < kScans; ++i) {
     app.Send({"PREFIX", Tag(i)});
@@ -287,6 +316,19 @@ TEST_F(Keyrings, WrongPasswordsDoNotShutOutARightOne) {
   }
   world.RunUntil([this] { return world.counter("resp.wrong_password") > 0; }, 1s);
   EXPECT_EQ(app.Call({"AUTH", "app", "new"}), "OK");
+  for (PlainClient& one : crowd) ASSERT_THAT(one.Next(), StartsWith("-WRONGPASS"));
+}
+
+TEST_F(Keyrings, ARightPasswordWaitsForFewOfACrowdsWrongOnes) {
+  Spread(users, "user app on >old >new ~* +@all");
+  std::deque<PlainClient> crowd;
+  for (int i = 0; i < 400; ++i)
+    ASSERT_THAT(crowd.emplace_back(cluster, gateway).Call({"AUTH", "app", "wrong"}), StartsWith("-WRONGPASS"));
+  const uint64_t before = world.counter("resp.wrong_password");
+  for (size_t i = 0; i < crowd.size(); ++i) crowd[i].Send({"AUTH", "app", std::to_string(i)});
+  ASSERT_TRUE(world.RunUntil([&] { return world.counter("resp.wrong_password") > before; }, 5s));
+  EXPECT_EQ(app.Call({"AUTH", "app", "new"}), "OK");
+  EXPECT_LT(world.counter("resp.wrong_password") - before, crowd.size() / 2);
   for (PlainClient& one : crowd) ASSERT_THAT(one.Next(), StartsWith("-WRONGPASS"));
 }
 

@@ -34,6 +34,7 @@ Guest::~Guest() {
 
 bool Guest::Take(const Header& header, std::optional<std::string_view> body) {
   unused_ticks_ = 0;
+  pipeline_.set_scans_wanted(true);  // Another client may have the number of one that has left.
   if (backlog_.empty() && CanStart(header, body)) {
     Start(header, body);
     return true;

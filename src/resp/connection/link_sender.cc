@@ -127,6 +127,10 @@ void Sender::Resume() {
 bool Sender::OnFrame(const Frame& frame, const Bytes& input) {
   if (frame.header.kind == Kind::kRequest) return OnRequest(frame.header, frame.body);
   if (frame.header.kind == Kind::kHail) return OnHail(input.Share(frame.body));
+  if ((frame.header.flags & kClientLeft) != 0) {
+    if (const auto guest = guests_.find(frame.header.client); guest != guests_.end())
+      guest->second->pipeline().set_scans_wanted(false);
+  }
   Result<Settled> settled = Decode<Settled>(input.Share(frame.body));
   if (settled) context_.senders.Note(name_, std::move(*settled));
   return settled.has_value();

@@ -67,6 +67,8 @@ class Pipeline {
   // The commands so far were allowed by rights that the user no longer has. Those that still wait a second from now
   // are refused.
   void OnRightsLost();
+  // If not, those that wait for their user's rate fail, and cost the user nothing.
+  void set_scans_wanted(bool wanted) { scans_wanted_ = wanted; }
 
   // An update that is added from now on is left undone, if its reply would pass this size.
   void set_reply_room(size_t bytes) { reply_room_ = bytes; }
@@ -226,8 +228,9 @@ class Pipeline {
 
   boost::unordered_flat_map<Slot, Lane> lanes_;
   size_t jobs_in_lanes_ = 0;
-  std::vector<Slot> stirred_;                         // Lanes in which something has ended.
-  bool awaited_ = true;                               // The client has not gone.
+  std::vector<Slot> stirred_;  // Lanes in which something has ended.
+  bool awaited_ = true;        // The client has not gone.
+  bool scans_wanted_ = true;
   bool barrier_ = false;                              // The last command is one.
   std::map<Slot, std::vector<Job*>> behind_repeats_;  // They are in no lane yet.
   std::unique_ptr<ScanOutages> scan_outages_;

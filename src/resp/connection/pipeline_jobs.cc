@@ -125,7 +125,7 @@ void Pipeline::StartRead(Job& job, bool leads) {
   if (job.pace != nullptr) {
     auto check = [held = At(job.sequence_).job]() -> Result<> {
       const Pipeline* pipeline = held->pipeline_;
-      if (pipeline == nullptr || !pipeline->awaited_ || pipeline->OutlastsRights(*held))
+      if (pipeline == nullptr || !pipeline->awaited_ || !pipeline->scans_wanted_ || pipeline->OutlastsRights(*held))
         return Fail(Code::kInvalid, "the client has gone");
       // A node that stops would be gone before its turn came.
       const bool needs_owner = held->kind == Job::Kind::kRead && !held->read_mode.from_backup;

@@ -47,7 +47,10 @@ enum class Kind : uint8_t {
   // To the node.
   kHail = 1,
   kRequest = 2,  // The body is one command, or a whole transaction, in RESP. An empty one reads nothing from the slot.
-  kSettled = 3,  // The body is a Settled. It gets no answer.
+  // The body is a Settled. It gets no answer. With `kClientLeft`, which older nodes ignore, nobody will read the
+  // replies
+  // to `client`'s requests so far.
+  kSettled = 3,
 
   // To the gateway.
   kWelcome = 16,
@@ -72,6 +75,9 @@ enum Flag : uint8_t {
   kNeverApplied = 64,  // Of the refusal of such a write: no earlier sending was applied, or can be.
   kOffBeat = 128,      // Of the reply to a write: its node does not now hold a thin stream of writes until the beat.
 };
+
+// The only flag of a kSettled.
+inline constexpr uint8_t kClientLeft = 1;
 
 // For a request that any node can serve.
 inline constexpr Slot kNoSlot = kSlotCount;
