@@ -29,6 +29,9 @@ Five seconds at rest end a pipeline or a repeat. The same clients then had no wr
 
 **Since 0.5.0** [the sender's fence](../sender-fence.md) covers the three cases that were left, for clients on the gateway's machine. `tests/ops/test_sender_fence.py` has the first two, and `APieceThatWasAnswered*` the third.
 
+**Seen to fail** in today's code, in which the fence has replaced the first fix. With no fence for writes, 12 of the 17 simulated tests failed. When the input of a client that had stalled and hung up was still run, two did,
+and so did `test_a_write_that_waited_behind_a_scan*`: the first sending ran, and the repeat was refused.
+
 ## Why the rest has no fix
 
 Each case has a twin in which the second write is new and must run, and in which the gateway that gets it has seen the same bytes at the same times.

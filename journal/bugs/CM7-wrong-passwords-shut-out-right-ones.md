@@ -9,6 +9,6 @@ In the tester's case a right login now waits 0.2 s and a write 0.1 s, with no er
 
 **Not chosen.** Checking passwords over a standing link would save the handshakes, but a node would have to keep a link open for someone who has proved nothing.
 
-**Test.** `Keyrings.WrongPasswordsDoNotShutOutARightOne`.
+**Tests.** `Keyrings.WrongPasswordsDoNotShutOutARightOne` and `Keyrings.ARightPasswordWaitsForFewOfACrowdsWrongOnes`.
 
-**Seen to fail** in a build in which unchecked passwords use up a thread's 256 logins. It passes with no limit on checks at once, so only the tester's script shows what the queue gains.
+**Seen to fail.** The first did in a build in which unchecked passwords use up a thread's 256 logins. The second did with no limit on checks at once: all 400 wrong passwords were checked before the right one was answered.

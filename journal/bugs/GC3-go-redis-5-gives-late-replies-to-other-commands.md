@@ -35,6 +35,9 @@ One gateway seed in 500 then showed that close for a client that plainly streame
 
 **Tests.** `test_a_pipeline_that_timed_out_leaves_no_reply_to_a_later_command`, `GatewayWaits.ANilWaits*`, `GatewayCrowd.APipelineThatStalls*`; for what remains, `tests/known/test_go_redis.py`.
 
+**Seen to fail** in today's code. With no nil kept back, both of `GatewayWaits.ANilWaits*` failed, and all three cases of the first test: in one, go-redis read `1` for an absent key, and in two the gateway closed the connection.
+Without that close, `GatewayCrowd.APipelineThatStalls*` failed.
+
 ## Why the rest has no fix
 
 Take a pipeline whose first reply is a nil, and whose replies are longer than the library's buffer. Let the server send them all at once, which is the most that it can do. The program reads the nil, stands still past its timeout, and later takes the connection from its pool.

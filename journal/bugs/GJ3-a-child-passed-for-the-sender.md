@@ -8,7 +8,7 @@
 
 **Fix.** The search finds every holder. If their programs differ, the sender is their account in its cgroup.
 
-**Cost.** Each search reads the descriptors of all that account's processes, on its own thread.
+**Cost.** Each search reads the descriptors of all that account's processes, on its own thread. See [RL6](RL6-many-open-files-slow-the-search-for-a-sender.md).
 
 **What is left.** A child that still holds the socket keeps it open, so no hang-up reaches the gateway. That is as with a proxy in [A1](A1-repeats-that-the-gateway-did-not-recognise.md).
 

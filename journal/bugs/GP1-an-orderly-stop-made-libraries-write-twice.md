@@ -37,3 +37,5 @@ So does a stalled client behind a proxy on the gateway's machine, since the prox
 **A third fix.** A client that is not seen to finish now gets [the sender's fence](../sender-fence.md), and the stop is no crash, so one remote client no longer costs everybody ten seconds. A recent writer whose last call had several commands and 2 KiB is fenced too, as it may be stalled behind a proxy.
 That costs a collector which had in fact finished ten seconds of its unversioned writes (FG3); a reload costs nothing. Release 0.4.0 reads no fences, so going back to it dropped a watch (FG8); such a stop now leaves a marker that only 0.4.0 takes for a crash.
 A stalled client behind a proxy that writes each command by itself is still missed. The test is `test_a_stop_fences_a_writer_on_another_machine_and_nobody_else`.
+
+**Seen to fail** in today's code. With no second of refusals, `test_a_stop_does_not_cut*` failed. With every client taken for finished, `test_a_client_that_stands_still*` failed in all three ways, and so did `test_a_stop_fences_a_writer*`.

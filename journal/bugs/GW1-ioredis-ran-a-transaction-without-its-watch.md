@@ -16,3 +16,5 @@ Direct cluster clients of Node.js may also send the two to different nodes while
 **A second fix.** "No server can fix" was wrong: a new connection does not say whom it continues, but its sender is known. Any end of a watching connection now raises [the sender's fence](../sender-fence.md), and a connection that opens under it has its first unwatched transaction
 of that slot refused for ten minutes. A model acting as tester showed the same bug with valkey-glide (TL9), and then that a heartbeat's write used up that one refusal (FG9); now only a refusal does.
 After a crash nothing is known of the watches, so a reconnected connection's first write is refused once if it is an unwatched transaction (FG10 is that cost). The tests are `GatewayLosesAConnection.*`.
+
+**Seen to fail** in today's code with no fence for a watch: ioredis's transaction ran after SIGTERM, and seven of `GatewayLosesAConnection.*` failed. The case of SIGKILL still passed, as the refusals after a crash cover it.

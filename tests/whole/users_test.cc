@@ -199,6 +199,21 @@ TEST_F(PacedScans, ThoseOfAClientThatStaysOutlastAnothersLeaving) {
   for (int i = 0; i < 2 * kTags; ++i) ASSERT_THAT(app.Next().substr(0, 80), StartsWith("[{m")) << i;
 }
 
+TEST_F(PacedScans, AClientThatTakesThePlaceOfOneThatHasLeftIsServed) {
+  PlainClient leaver(cluster, gateway);
+  ASSERT_EQ(leaver.Call({"AUTH", "app", "old"}), "OK");
+  for (int i = 0; i < kScans; ++i) leaver.Send({"PREFIX", Tag(0)});
+  ASSERT_THAT(leaver.Next().substr(0, 80), StartsWith("[{m"));
+  leaver.Close();
+  std::deque<PlainClient> later;
+  for (int i = 0; i < 40; ++i) {
+    ASSERT_EQ(later.emplace_back(cluster, gateway).Call({"AUTH", "app", "old"}), "OK");
+    later.back().Send({"PREFIX", Tag(0)});
+    world.RunFor(250ms);
+  }
+  for (PlainClient& one : later) ASSERT_THAT(one.Next().substr(0, 80), StartsWith("[{m"));
+}
+
 TEST_F(PacedScans, CommandsBehindThemSeeNothingOfAFailover) {
   for (int i = 0; i < kScans; ++i) {
     app.Send({"PREFIX", Tag(i)});
