@@ -32,7 +32,9 @@ class Sweeper {
   Sweeper(const Place& place, std::optional<UnixMs> log_from)
       : place_(place), shards_(place.label().shard_count), log_from_(log_from.value_or(UINT64_MAX)), timed_(log_from) {}
 
-  void KeepSecond(UnixMs second) { kept_second_ = second; }
+  void KeepSecond(const Catalog& catalog, UnixMs second) {
+    for (ShardId id = 0; id < shards_.size(); ++id) shards_[id].kept_base = catalog.BaseFor(id, second).Path();
+  }
   void NoteChainOf(const Base& base) { based_chains_.insert(base.info.chain.id); }
   void NoteDeleted(const std::string& id, const Snapshot& snapshot) {
     deleted_ = id;
@@ -79,6 +81,7 @@ class Sweeper {
     LogIndex latest_covered = 0;
     uint64_t released_before = 0;  // Released::files_before.
     LogIndex released_upto = 0;    // The position of that snapshot.
+    std::string kept_base;         // The path of the one that readers take for the second that is kept.
   };
 
   // As in Snapshot.
@@ -92,9 +95,9 @@ class Sweeper {
       shards_.at(base.info.shard).files.emplace(file.copied_for, file.info.id);
   }
 
-  size_t BaseOfKeptSecond(std::span<const BaseInfo> bases) const {
+  size_t BaseOfKeptSecond(ShardId shard, std::span<const BaseInfo> bases) const {
     for (size_t i = bases.size(); i-- > 0;) {
-      if (bases[i].from <= kept_second_ && bases[i].every_ms != 0) return i;
+      if (bases[i].Path() <= shards_[shard].kept_base && bases[i].every_ms != 0) return i;
     }
     return bases.size();
   }
@@ -112,7 +115,7 @@ class Sweeper {
       log_from_ = 0;
       return {};
     }
-    const size_t expired = std::min(ExpiredBases(infos, keep_for_ms), BaseOfKeptSecond(infos));
+    const size_t expired = std::min(ExpiredBases(infos, keep_for_ms), BaseOfKeptSecond(shard, infos));
     std::vector<std::string> spent;
     for (size_t i = expired; i < bases.size(); ++i) {
       const BaseInfo& info = infos[i];
@@ -257,7 +260,6 @@ class Sweeper {
   std::mutex mutex_;  // Guards the rest while bases are swept side by side.
   UnixMs log_from_;
   const bool timed_;
-  UnixMs kept_second_ = 0;
   std::set<uint64_t> based_chains_;
   std::set<uint64_t> kept_chains_;
   // Those that were written only for a snapshot, which has been taken. With the times of their log.
@@ -287,7 +289,7 @@ Result<> Sweep(const Place& place, uint64_t keep_for_ms, UnixMs now) {
   // However far one shard lags, the others keep the last second that all have. While there is none, an object that is
   // put back may complete any.
   const std::vector<TimeSpan> times = catalog->Times();
-  if (!times.empty()) sweeper.KeepSecond(times.back().last);
+  if (!times.empty()) sweeper.KeepSecond(*catalog, times.back().last);
   return sweeper.Run(times.empty() ? ArchiveOrder::kForEver : keep_for_ms).and_then([&sweeper] {
     return sweeper.snapshots_sound();
   });

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "archive/catalog.h"
 #include "base/calendar.h"
 #include "whole/harness/archive_script.h"
 #include "whole/harness/expect.h"
@@ -63,6 +64,29 @@ TEST_F(ArchiveLag, TheLatestSecondOutlastsBasesThatAreAwayForAWhile) {
     const auto writer = store.Create(path).value();
     ASSERT_TRUE(writer->Append(bytes) && writer->Finish());
   }
+  EXPECT_TRUE(Succeeded(CheckLatest()));
+}
+
+// A stand-in began a chain and wrote its base, but the first backup went on with the old one.
+TEST_F(ArchiveLag, TheLatestSecondOutlastsTheBaseOfAnAbandonedChain) {
+  const auto place = archive::Place::Open(world.AddHost("tool").Boot().OpenPlace("/archive"), "/archive").value();
+  const archive::Catalog catalog = archive::Catalog::Read(*place).value();
+  int rivals = 0;
+  for (ShardId shard = 0; shard < cluster.shape().shards; ++shard) {
+    archive::Base rival = place->ReadBase(catalog.BaseFor(shard, latest).Path()).value();
+    if (catalog.LastOf(rival.info) < latest + 10 * kSecondMs) continue;
+    archive::Chain& chain = rival.info.chain;
+    chain.previous = chain.id++;
+    chain.first = rival.info.from;
+    chain.after = chain.timed_after = rival.info.covered;
+    ++rival.info.archived;
+    rival.awaits_mark = false;
+    ASSERT_TRUE(Succeeded(place->WriteBase(rival)));
+    ++rivals;
+  }
+  ASSERT_GT(rivals, 0);
+  ASSERT_TRUE(Succeeded(CheckLatest()));
+  world.RunFor(10s);
   EXPECT_TRUE(Succeeded(CheckLatest()));
 }
 

@@ -275,6 +275,30 @@ TEST_F(SalvageOfFiles, ItWaitsForAHolderThatIsOnlySlow) {
   EXPECT_EQ(Read("k"), Values{"v"});
 }
 
+TEST_F(SalvageOfFiles, ItAsksAHolderThatComesUpWhileAnotherIsSlow) {
+  Put("k", "v");
+  HandOver();
+  cluster.shape().settings.suspect_after = 5s;
+  Start("control-1");
+  CutPowerOf(cluster.Nodes());
+  for (const std::string& name : cluster.Nodes()) {
+    if (name == "merge-1") continue;
+    Wipe(name);
+    Start(name);
+  }
+  const std::string slow = cluster.Add(Role::kMerge);
+  Start(slow);
+  world.RunFor(20s);
+  SalvageOnceStuck();
+  world.RunFor(1500ms);
+  cluster.host(slow).Pause(true);
+  world.RunFor(1s);
+  Start("merge-1");
+  world.RunFor(1500ms);
+  cluster.host(slow).Pause(false);
+  EXPECT_EQ(Read("k"), Values{"v"});
+}
+
 // The shard is stuck on files, and a merge node that has no part in it is up.
 class SalvageBesideABrokenLink : public SalvageScript {
  protected:

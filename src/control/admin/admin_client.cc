@@ -87,8 +87,11 @@ class AdminClient::Impl {
     Ask({.verb = AdminRequest::Verb::kSalvage, .salvage = options},
         [this, options, check, done = std::move(done), waiting = std::move(waiting)](Result<AdminReply> reply) mutable {
           if (!reply) return done(Fail(reply.error()));
-          if (check && reply->finished && !reply->stuck_on.empty())
-            return Check({reply->text, std::move(done), runtime_.Now() + kCheckSalvageFor});
+          const bool ordered = !reply->stuck_on.empty();
+          if (check && (reply->finished ? ordered : reply->may_finish)) {
+            const Instant deadline = runtime_.Now() + (ordered ? kCheckSalvageFor : kStuckAgainAfter);
+            return Check({reply->text, reply->may_finish, std::move(done), deadline});
+          }
           if (reply->order == 0) return done(Salvaged{reply->finished, reply->text});
           options.order = reply->order;
           waiting(reply->text);
@@ -118,6 +121,7 @@ class AdminClient::Impl {
 
   struct OrderedSalvage {
     std::string report;
+    bool names_idle_shards = false;
     Callback<Result<Salvaged>> done;
     Instant deadline;
     std::string stuck_on;
@@ -129,7 +133,10 @@ class AdminClient::Impl {
     Ask({.verb = AdminRequest::Verb::kSalvage, .salvage = {.dry_run = true}},
         [this, salvage = std::move(salvage)](const Result<AdminReply>& reply) mutable {
           const std::string stuck_on = reply ? reply->stuck_on : "\n" + reply.error().message;
-          if (reply && reply->finished && stuck_on.empty()) return salvage.done(Salvaged{true, salvage.report});
+          if (reply && reply->finished && stuck_on.empty()) {
+            if (salvage.names_idle_shards) salvage.report += "\n\nEvery shard serves now.";
+            return salvage.done(Salvaged{true, salvage.report});
+          }
           const Instant now = runtime_.Now();
           if (std::exchange(salvage.stuck_on, stuck_on) != stuck_on || stuck_on.empty()) salvage.stuck_since = now;
           if (now >= salvage.deadline || now - salvage.stuck_since >= kStuckAgainAfter) {

@@ -13,8 +13,9 @@ struct AdminReply {
   std::optional<Redirect> redirect;
   bool finished = false;
   std::string text;
-  uint64_t order = 0;    // If set, a salvage waits, and the request is to be repeated with this.
-  std::string stuck_on;  // For a salvage: what the shards that it found stuck wait for, in brief.
+  uint64_t order = 0;       // If set, a salvage waits, and the request is to be repeated with this.
+  std::string stuck_on;     // For a salvage: what the shards that it found stuck wait for, in brief.
+  bool may_finish = false;  // For a salvage: it leaves no shard stuck, but others do not serve yet.
 };
 
 struct AdminRequest {

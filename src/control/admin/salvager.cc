@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kSeekSurvivorsEvery = 3s;
 constexpr Duration kOwnerSpeaksWithin = 3s;
+constexpr Duration kForgetEarlyAfter = 60s;
 
 // A stuck shard that has just been placed anew does not show as stuck until its new owner has said so.
 bool AnOwnerHasYetToSpeak(const Outlook& outlook) {
@@ -39,16 +40,30 @@ size_t IdleShardsBesides(const Outlook& outlook, const std::vector<StuckShard>& 
   return static_cast<size_t>(std::count(idle.begin(), idle.end(), true));
 }
 
+size_t ShardsOnFullDisks(const Outlook& outlook) {
+  size_t count = 0;
+  for (ShardId id = 0; id < outlook.shards.all().size(); ++id) {
+    if (Commits(outlook, id, /*on_full_disks=*/true) && !Commits(outlook, id, /*on_full_disks=*/false)) ++count;
+  }
+  return count;
+}
+
 AdminReply Verdict(const Outlook& outlook, const std::vector<StuckShard>& stuck, const SalvageOptions& options) {
   const auto freed = [&options](const StuckShard& shard) { return shard.FreedBy(options); };
   AdminReply reply{.finished = std::ranges::all_of(stuck, freed), .text = DescribeSalvage(outlook, stuck, options)};
   reply.stuck_on = SummarizeCauses(stuck);
   if (const size_t others = IdleShardsBesides(outlook, stuck); others > 0) {
-    reply.finished = false;
+    reply.may_finish = std::exchange(reply.finished, false);
     reply.text += fmt::format(
         "\n\n{} shards do not serve, but had not shown as stuck when this salvage was ordered, so it leaves them as "
         "they are. Run it again if `tercet status` comes to list them.",
         others);
+  }
+  if (const size_t full = ShardsOnFullDisks(outlook); full > 0) {
+    const std::string cause = fmt::format("\n{} shards take no writes, since disks are full.", full);
+    reply.may_finish |= std::exchange(reply.finished, false);
+    reply.text += '\n' + cause;
+    reply.stuck_on += cause;
   }
   return reply;
 }
@@ -69,16 +84,18 @@ auto CalledOff(std::string_view cause) {
 
 void Salvager::OnRequest(SalvageOptions options, Responder<AdminRequest> respond) {
   if (options.order == 0) {
-    early_order_ = runtime_.Random() | 1;
-    early_until_ = runtime_.Now() + kOwnerSpeaksWithin;
+    std::erase_if(early_, [this](const auto& early) { return runtime_.Now() > early.second + kForgetEarlyAfter; });
+    options.order = runtime_.Random() | 1;
+    early_[options.order] = runtime_.Now() + kOwnerSpeaksWithin;
   } else if (order_ && order_->id == options.order) {
     return respond(Advance(context_.look(), options));
-  } else if (options.order != early_order_) {
+  } else if (!early_.contains(options.order)) {
     return respond(CalledOff("the leading controller has changed or another salvage was ordered while it waited"));
   }
-  context_.status.LookMustered([this, options, respond = std::move(respond)](const Outlook& seen) mutable {
-    if (seen.now < early_until_ && AnOwnerHasYetToSpeak(seen))
-      return respond(AdminReply{.text = "Waiting for the new owners of stuck shards.", .order = early_order_});
+  const Instant until = early_.at(options.order);
+  context_.status.LookMustered([this, options, until, respond = std::move(respond)](const Outlook& seen) mutable {
+    if (seen.now < until && AnOwnerHasYetToSpeak(seen))
+      return respond(AdminReply{.text = "Waiting for the new owners of stuck shards.", .order = options.order});
     respond(Begin(seen, options));
   });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -47,8 +48,7 @@ class Salvager {
   Shards& shards_;
   LeaseWatch& leases_;
   std::optional<Order> order_;
-  uint64_t early_order_ = 0;  // What the command of a salvage that came too early repeats.
-  Instant early_until_;
+  std::map<uint64_t, Instant> early_;  // What each command that came too early repeats, and until when it waits.
   Lifetime life_;
 };
 

@@ -358,7 +358,15 @@ std::vector<NodeId> Candidate::UnheardLogs() const {
 std::optional<Opening> Candidate::DecideSalvage() {
   if (context_.runtime.Now() - began_ < kSalvageWait || !UnheardLogs().empty()) return std::nullopt;
   const SealedEpoch& parent = LatestWithLog();
-  if (std::exchange(recalled_for_, parent.placement.epoch) != parent.placement.epoch) {
+  // A recall that began before a holder came up has not asked it.
+  std::vector<Process> holders;
+  for (const auto& [id, node] : context_.map.nodes) {
+    if (node.up && node.role != Role::kWrite) holders.push_back(node.process);
+  }
+  const bool all_asked =
+      std::ranges::all_of(holders, [this](const Process& one) { return Contains(recalled_from_, one); });
+  recalled_from_ = std::move(holders);
+  if (std::exchange(recalled_for_, parent.placement.epoch) != parent.placement.epoch || !all_asked) {
     recalled_.reset();
     recall_.Reset();
     recall_at_ = {};

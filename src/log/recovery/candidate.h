@@ -93,6 +93,7 @@ class Candidate {
   std::map<std::pair<Epoch, NodeId>, Instant> ask_at_;
   std::map<std::pair<Epoch, NodeId>, Instant> relay_at_;
   std::optional<Epoch> recalled_for_;
+  std::vector<Process> recalled_from_;  // Every recall that still counts has asked these.
   Instant recall_at_;
   std::optional<Checkpoint> recalled_;
   Lifetime recall_;
