@@ -10,6 +10,6 @@
 
 **What is left,** by reading, and not tried. An offer of lasting keys that is larger than the whole margin still waits, though the deep levels under it have expired. Deletions behind such an offer have the same fault.
 
-**Test.** `OneOfEachRole.ABurstThatNoHolderHasRoomForExpiresAway`.
+**Test.** `OneOfEachRole.ABurstThatNoHolderHasRoomForExpiresAway`. It fails when the owner does not weigh what has expired.
 
 **Run again.** The finder's script, on real processes, shows the bug at 72d5279e and not at ce4ff52a.

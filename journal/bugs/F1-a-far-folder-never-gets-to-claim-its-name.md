@@ -30,3 +30,4 @@ In that time it answered the seal that was meant for the other. The leader now s
 **Cost.** A name returns about 0.2 s later. No message changes.
 
 **Tests.** `Namesake.IsStoppedThoughItIsFarFromTheLeader` and `GivesTheNameBackToAFolderThatIsFarFromTheLeader`. The other `Namesake.*` and `Resize.SecondProcessWithALiveNameIsRefused` have lost the 2 ms of delay that hid the bug.
+The first two fail when a deposed process gets no contact of its own.

@@ -36,3 +36,4 @@ With huge requests and replies both held, a gateway grew by 658 MiB under `--mem
 Our guess had been the first of these, which was the smallest in the test. The last takes at most half of what lies beyond 32 MiB for each thread, so the largest values fit as before, and a gateway that small has less slack. By default, requests and replies now have 928 MiB each.
 
 **Tests.** `test_a_gateway_keeps_to_its_memory_with_the_largest_requests_and_replies`, `GatewayCrowd.*` and `GatewayWaits.ANodesLackOfMemoryForAReplyIsAPause`.
+The first fails on release 0.4.0, which grows by 685 MiB. The last fails when a node's lack of memory is no refusal to wait out. `GatewayCrowd.*` was not run without the fix.

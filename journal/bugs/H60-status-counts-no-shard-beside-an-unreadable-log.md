@@ -13,4 +13,4 @@ Its log is still no copy, so such shards show as `single_copy`, and placement st
 
 **Cost.** One field in a report. A node of 0.4.0 leaves it out, and is counted as before.
 
-**Test.** `ThreeHolders.AMemberThatCannotReadItsLogLetsShardsServeAndIsNoCopy`, which then lets the syncs hang too, and `test_hung_log.py` on real processes.
+**Test.** `ThreeHolders.AMemberThatCannotReadItsLogLetsShardsServeAndIsNoCopy`, which then lets the syncs hang too, and `test_hung_log.py` on real processes. The first fails when such a member has no vote. The second fails on release 0.4.0, where 0 of 8 shards count as serving.

@@ -10,7 +10,7 @@ The merger made the same mistake twice: in the room that it planned merges for, 
 
 **Fix.** All three count only the holders for which `AreTwoCopies` holds, as the install does. The same run ends at 5 MiB, and healthy. Status now names deleting as a way out.
 
-**Test.** `OnlyHolderOfAZone.IsFreedByDeleting`.
+**Test.** `OnlyHolderOfAZone.IsFreedByDeleting`. Both of its cases fail when owner and merger count any other holder as the second copy.
 
 **What is left.** How much must be deleted has no good bound here, since writes go on to the debt limit after the disk is full.
 

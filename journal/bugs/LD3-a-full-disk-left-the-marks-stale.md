@@ -14,5 +14,6 @@ The marks outgrow a sector, so they get `node/marks-spare`, whose room is taken 
 **Cost.** A file of version 4, of at least 8 KiB and four to eight times the size of the marks.
 
 **Limits.** Marks that more than double while the disk is full may outgrow the spare. A file system that copies on write may refuse a write in place. The last saved marks then stay.
+Restarts of peers can't do that: at most 64 of their marks, about 2 KiB, gather before the old ones are forgotten. It takes a cluster, or this node's share of the logs, that more than doubles while this disk has no byte free. That was reasoned, and is not fixed.
 
 **Tests.** `FailingDisk.ANodeWithNoByteFreeStillSavesTheTime`, `SpareFile.*`, and `FullKeeper.ExposesOldImagesAfterItsOwnRestart`, which read the old value before the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_the_runbooks_steps_bring_the_first_release_to_the_newest_version` takes the commands from the section.
+**Test.** `test_the_runbooks_steps_bring_the_first_release_to_the_newest_version` takes the commands from the section. It fails with the runbook as it was before the fix.

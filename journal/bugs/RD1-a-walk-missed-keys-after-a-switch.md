@@ -8,6 +8,6 @@
 
 **Cost.** A walk that spans the upgrade of its gateway repeats all its keys.
 
-**Test.** `Cursors.AWalkSkipsNoSlotWhenTheNumberOfShardsChanges`.
+**Test.** `Cursors.AWalkSkipsNoSlotWhenTheNumberOfShardsChanges`. It fails when a cursor holds the shard's number again.
 
 **Run again.** The finder's script, on real processes, shows the bug at 72d5279e and not at ce4ff52a.

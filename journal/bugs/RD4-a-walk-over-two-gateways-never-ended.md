@@ -10,6 +10,6 @@
 
 **Cost.** If two walks are in one shard through three reloads, one may still get the error.
 
-**Test.** `Cursors.AWalkThatKeepsChangingItsServerIsRefusedAndDoesNotGoRoundForEver`, `Cursors.AWalkOutlastsAnyNumberOfReloads`.
+**Test.** `Cursors.AWalkThatKeepsChangingItsServerIsRefusedAndDoesNotGoRoundForEver`, `Cursors.AWalkOutlastsAnyNumberOfReloads`. The first fails when a known cursor clears the count, and the second when a process refuses any third start.
 
 **Run again.** The finder's script, on real processes, shows the bug at 72d5279e and not at ce4ff52a.

@@ -10,6 +10,6 @@ Reads got `-CLUSTERDOWN`, and a moment later status showed the shard as stuck on
 **Fix.** When no shard is stuck, the answer to a salvage counts a shard with files only once its owner has seen a holder with all of them, or that second is over. So the command goes on checking, names the files, and exits with 1.
 It orders no second salvage by itself, also with `--accept-loss`: that would give up files that the operator has not been told of.
 
-**Cost.** The command may take a second longer. One that finds nothing stuck, and is run in that second, exits with 1.
+**Cost.** The command may take a second longer. One that was run in that second [exited with 1](SO1-the-exit-code-of-a-salvage.md) at first.
 
 **Tests.** `SalvageAfterAPowerCut.TheCommandFailsIfNoHolderHasTheFiles` failed in 5 of 5 draws without the fix. Its twin keeps one holder.

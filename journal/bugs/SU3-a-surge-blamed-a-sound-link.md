@@ -12,4 +12,4 @@
 
 **Cost.** During a surge, a link that is slow by less than that goes unnamed.
 
-**Test.** `LopsidedWard.NoLinkIsNamedWhenEveryWriteNodeIsBusy`.
+**Test.** `LopsidedWard.NoLinkIsNamedWhenEveryWriteNodeIsBusy`. It fails when lateness explains no round trip.

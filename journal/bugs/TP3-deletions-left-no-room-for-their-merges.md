@@ -29,5 +29,6 @@ A holder with few files keeps none, since deleting them could not get its disk b
 | Each lone `DEL` takes a block of the log, and sparse segments are emptied only once a second. Quick deletions outran that, and a log that can't write can't free anything | While a disk is spent, the owner flushes only at the beat of 4 ms |
 
 Pieces of 1 MiB made it worse: each went into a segment that was closed at once, and 11 of 12 draws of a case that had passed then failed. They now have the size of the reserve's own. A lone client deletes at most 250 keys a second on a spent disk. Test: `FilledHolder.*`.
+Its three cases, and `KeptRoom.DeletingFreesADiskWhoseLastByteAnotherProgramTook`, fail when the reserve never grows. The four causes were not taken out one by one.
 
 **What is left.** A program that is still writing takes the room when it is set free, which `tests/known/test_outages.py` shows. Freeing a small piece first, to see whether it stays free, was only reasoned: beside a slow writer it would hold back merges that get through today. A value file whose live part is larger than the reserve must wait for smaller ones.

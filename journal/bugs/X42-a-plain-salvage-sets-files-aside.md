@@ -22,7 +22,7 @@ The log had the same mistake: a returning node set aside its records of epochs b
 **Cost.** One field in the manifest. A member that returns with records past the kept end still keeps them, raises the alarm, and is not removed until an operator has looked.
 
 **A restored shard** at first believed no label, and so still set such files aside. It now believes those with [its own stamp](O26-saved-manifests-lagged-with-many-shards.md#restored-shards).
-The test is `SalvageOfARestoredShard.SetsNoFileAsideThatEndsWithinTheLogThatItKept`. In both tests the absent member returns before the removal.
+The test is `SalvageOfARestoredShard.SetsNoFileAsideThatEndsWithinTheLogThatItKept`. In both tests the absent member returns before the removal. Both fail when a holder sets the files aside whatever their labels say.
 
 **When a shard went on by itself** the same happened, though no operator had run a salvage: in 42 of 500 seeds of faults that include an absent node. The simulated operator was taught to delete the folder.
 By default a shard [no longer does that](KN1-a-shard-went-on-without-the-last-copy.md), so no power cut leaves such files. `FaultRun` has lost that excuse, and a removal that meets files set aside fails it, unless its operator has run a salvage.
