@@ -49,6 +49,7 @@ Dispatcher::Dispatcher(Context& context, SessionId session, Accounts& accounts, 
     bars_.Raise(slot, cause.view(), orders_.taken());
   };
   Import(state);
+  NoteWhatACrashWouldTake();
   card_.Enrol(context.shared.activity.roster, client_, dialled_);
   card_.Inherit(state.login.size() == 2 ? std::optional(state.login[0]) : std::nullopt,
                 state.remains.opened_ns != 0 ? context.now - trail_.opened_at() : Duration());
@@ -160,8 +161,7 @@ inline void Dispatcher::Judge(const Command& command, Args args) {
   if (!in_transaction() && command.group == Group::kWrite) {
     guarded_ = IsGuarded(command, args);
     if (!gate_.open()) verdict_ = gate_.Judge({SlotOf(args[1]), guarded_});
-  } else if (command.verb == resp::Verb::kExec && in_transaction() &&
-             (queued_slot_ != link::kNoSlot || !watched().empty())) {
+  } else if (command.verb == resp::Verb::kExec && in_transaction()) {
     const Unfinished begun = Begun();
     guarded_ = queued_write_;
     verdict_ = gate_.Judge({begun.watched_slot.value_or(queued_slot_), guarded_, true, begun.watched_keys,
@@ -170,6 +170,11 @@ inline void Dispatcher::Judge(const Command& command, Args args) {
 }
 
 void Dispatcher::TurnAway(Slot slot, Sort sort) {
+  if (slot == link::kNoSlot) {
+    // It may be only a heartbeat, and so tells the program nothing about its transactions with keys.
+    gate_.OnKeylessWarning();
+    return SendError(Gate::ErrorOf(verdict_));
+  }
   const bool crash = verdict_ == Gate::Verdict::kAfterCrash;
   const bool continues = verdict_ == Gate::Verdict::kMayContinue;
   if (continues) gate_.OnWarning();
@@ -289,6 +294,7 @@ std::optional<std::string> Dispatcher::Enqueue(const Command& command, Args args
 }
 
 void Dispatcher::RunTransaction(std::optional<Slot> slot, bool writes) {
+  if (transaction_.empty() && verdict_ != Gate::Verdict::kRun) return TurnAway(link::kNoSlot, Sort::kTransaction);
   if (transaction_.empty()) return orders_.AddReply(Bytes(nullptr, "*0\r\n"));
   Bytes text(std::move(transaction_.append(kExec)));
   ClearTransaction();
@@ -438,9 +444,13 @@ Dispatcher::Doubts Dispatcher::SettleDoubts(bool& probed) {
   return Doubts::kProbing;
 }
 
-void Dispatcher::Advance(Stream* output, bool news) {
+void Dispatcher::NoteWhatACrashWouldTake() {
   if (in_transaction() && !is_stranger()) context_.shared.fences->OnOpenMulti();
   open_watch_.Set(watched().empty() ? std::nullopt : std::optional(watched().slot()));
+}
+
+void Dispatcher::Advance(Stream* output, bool news) {
+  NoteWhatACrashWouldTake();
   orders_.Advance(output, news);
   meter().OnReplies(orders_.replies_given());
   if (application_ && orders_.empty()) CheckApplication();

@@ -99,6 +99,7 @@ class Dispatcher final : public resp::Intake, Caller {
 
   void Import(const ConnectionState& state);
   Unfinished Begun() const;
+  void NoteWhatACrashWouldTake();
   // Sets `guarded_` and `verdict_`, if the command would submit a write or a transaction.
   void Judge(const resp::Command& command, resp::Args args);
   void TurnAway(Slot slot, Order::Sort sort);

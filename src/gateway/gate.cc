@@ -141,7 +141,12 @@ bool Gate::MayContinue(const Fences::Fence& fence, Instant now, bool however_lat
 
 Verdict Gate::Meet(const Fences::Fence& fence, const Write& write, Instant now) {
   const Kind kind = fence.kind;
-  if (write.only_reads && kind != Kind::kWatched) return Verdict::kRun;
+  if (write.only_reads) {
+    const bool keyless = write.slot == kSlotCount;
+    const bool told = now >= fence.until.load() && (trail_.warned() || (keyless && keyless_warned_));
+    return kind == Kind::kWatched && !told && (keyless || fence.Has(write.slot)) ? Verdict::kMayContinue
+                                                                                 : Verdict::kRun;
+  }
   if (kind == Kind::kDoubt) {
     if (!write.guarded && trail_.has_written()) return Verdict::kRun;
     // Of two that have hung up with input left, the older goes first.

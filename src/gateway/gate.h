@@ -10,7 +10,7 @@ namespace tercet::gateway {
 class Gate {
  public:
   struct Write {
-    Slot slot = 0;
+    Slot slot = 0;         // It is kSlotCount for a transaction with no key, which only reads.
     bool guarded = false;  // A repeat of it would do harm.
     bool transaction = false;
     uint64_t watched_keys = 0;  // As in Unfinished.
@@ -43,6 +43,7 @@ class Gate {
   void OnWarning() {
     if (blamed_ != nullptr && !trail_.warned()) blamed_->OnWarned();
   }
+  void OnKeylessWarning() { keyless_warned_ = true; }
   bool waiting() const { return waiting_.has_value(); }
   // Whether the write that last had to wait still has to.
   bool Waits() { return waiting_ && Judge(Write(*waiting_)) == Verdict::kWait; }
@@ -71,6 +72,7 @@ class Gate {
   std::optional<Instant> awaits_sibling_until_;
   uint64_t question_ = 0;
   bool after_crash_ = false;
+  bool keyless_warned_ = false;
   uint64_t version_ = 0;
   std::vector<Fences::Fence*> near_;  // Those that may matter, as of that version.
   Fences::Fence* blamed_ = nullptr;   // For the last verdict.

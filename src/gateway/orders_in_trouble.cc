@@ -27,6 +27,11 @@ bool MayFellOwners(const Order& order, const Router::Route& route) {
   return order.sort == Order::Sort::kScan || order.text.size() > resp::kSmallBytes;
 }
 
+// A backup also says "moved" when it has waited in vain for an owner's word.
+bool IsMove(const Order& order, Code code) {
+  return code == Code::kMoved && (order.sent_flags & link::kFromBackup) == 0;
+}
+
 Duration PauseAfter(Duration waited) { return std::clamp(waited / 4, kShortestPause, kLongestPause); }
 
 }  // namespace
@@ -83,7 +88,7 @@ void Orders::OnLackedRoom(Lane& lane, Order& order, size_t bytes) {
 
 void Orders::TurnBack(Lane& lane, Order& order, Bytes refusal, Code code) {
   context_.runtime.Count("gateway.turned_back");
-  if (code != Code::kMoved) fault_at_ = context_.now;
+  if (!IsMove(order, code)) fault_at_ = context_.now;
   lane.stopped = true;
   Trouble& trouble = Troubled(order.slot, lane, code == Code::kOverloaded && !order.in_doubt);
   const bool has_other_way = router_.OnTurnedBack(order);
@@ -148,8 +153,9 @@ void Orders::Excuse(Slot slot, Instant from, Instant until) {
 }
 
 void Orders::ExcuseStay(const Order& order, const link::Header& answer) {
-  // A node waits for nothing before it gives these two answers.
-  if (answer.code == Code::kMoved) Excuse(order.slot, order.sent, ScannedUntil());
+  // A node waits for nothing before it tells of a move, or of a lack of room.
+  if (answer.code == Code::kMoved)
+    Excuse(order.slot, order.sent, IsMove(order, answer.code) ? ScannedUntil() : scan_served_at_);
   if (answer.kind == link::Kind::kNeedsRoom) Excuse(order.slot, order.sent, scan_served_at_);
   Excuse(order.slot, order.sent + CountedOfStay(),
          answer.code == Code::kUnavailable ? scan_served_at_ : ScannedUntil());

@@ -120,6 +120,7 @@ void Trail::OnInput(uint64_t received, bool at_rest) {
   // Another process may have run its repeat meanwhile. Over TLS, a hang-up may show only once the input is read on.
   stalled_ = context_.StoodStill() > 2 * kStalledAfter && context_.shared.has_siblings;
   if (stalled_) listens_until_ = now + kReadWithin;
+  if (refusal_ && now - refusal_->at >= Fences::kLength) NoteRefusalRead();
   if (!at_rest) return;
   const bool paused = now - std::exchange(moved_at_, now) >= kLongestPause;
   call_offset_ = offset;
@@ -137,7 +138,19 @@ void Trail::OnInput(uint64_t received, bool at_rest) {
   if (orders_.written().empty()) Forget();
 }
 
+// A client that always has a command under way never ends its call.
+void Trail::NoteRefusalRead() {
+  constexpr size_t kShortestReply = 3;
+  const uint64_t unread = (lookout_.Unread(*stream_) + kShortestReply - 1) / kShortestReply;
+  if (orders_.written_replies().all < refusal_->orders + unread) return;
+  has_written_ = true;
+  warned_ |= refusal_->warning;
+  write_warned_ |= refusal_->write_warning;
+  refusal_.reset();
+}
+
 void Trail::OnFenced(Slot slot, bool guarded) {
+  if (!refusal_) refusal_ = Refusal{context_.now, orders_.taken() + 1, warning_, write_warning_};
   fenced_ = true;
   wrote_ |= guarded;
   if (guarded) orders_.written().Add(slot);

@@ -63,7 +63,7 @@ class Trail {
   }
   // A write has met a fence. If it is a repeat, it may be repeated again.
   void OnFenced(Slot slot, bool guarded);
-  // As in Remains. A refusal warns only once its call is over.
+  // As in Remains. A refusal warns only once its call is over, or it is old and has been read.
   bool warned() const { return warned_; }
   void Warn(bool at_once) { (at_once ? warned_ : warning_) = true; }
   bool write_warned() const { return write_warned_; }
@@ -81,6 +81,13 @@ class Trail {
   Remains Export();
 
  private:
+  struct Refusal {
+    Instant at;
+    uint64_t orders = 0;  // Up to its own.
+    bool warning = false;
+    bool write_warning = false;
+  };
+
   std::optional<FarEnd> Look() const;
   void LookForLostReplies();
   // Both are false where the kernel can't tell.
@@ -90,6 +97,7 @@ class Trail {
   void LookAfterHangUp(const Flow& flow);
   bool MayLackReplies(const Flow& flow, End end);
   bool ResetIsInnocent() const;
+  void NoteRefusalRead();
   bool Pipelines() const;
   uint64_t Replies() const { return orders_.written_replies().for_client; }
   Sender SenderOfWrites() const;
@@ -114,6 +122,7 @@ class Trail {
   std::shared_ptr<void> watched_;  // By the Lookout, until a hang-up shows among the fences.
   Fences::Fence* doubt_ = nullptr;
   uint64_t doubted_orders_ = 0;
+  std::optional<Refusal> refusal_;  // The first that NoteRefusalRead has yet to count.
 
   uint64_t received_ = 0;
   uint64_t call_offset_ = 0;

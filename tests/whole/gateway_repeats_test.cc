@@ -492,6 +492,21 @@ TEST_F(GatewayLosesAConnection, AThreadThatIsSlowToLookAtAStalledClientOnlyDelay
   EXPECT_EQ(app.Next(), ":1");
 }
 
+TEST_F(GatewayLosesAConnection, ATransactionWithNoKeyIsRefusedOnceAndHidesNoLostWatch) {
+  Lose({{"WATCH", "{k}"}});
+  PlainClient empty(cluster, gateway);
+  PlainClient pinging(cluster, gateway);
+  world.RunFor(20s);
+  for (const bool first : {true, false}) {
+    empty.Call({"MULTI"});
+    EXPECT_THAT(empty.Call({"EXEC"}), StartsWith(first ? "-UNCERTAIN" : "[]"));
+    pinging.Call({"MULTI"});
+    pinging.Call({"PING"});
+    EXPECT_THAT(pinging.Call({"EXEC"}), StartsWith(first ? "-UNCERTAIN" : "[PONG]"));
+  }
+  EXPECT_THAT(Transact(pinging), StartsWith("-UNCERTAIN"));
+}
+
 TEST_F(GatewayLosesAConnection, NorWithOnlyAPartOfIt) {
   Lose({{"WATCH", "{k}a"}});
   PlainClient next(cluster, gateway);

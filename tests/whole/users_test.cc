@@ -214,6 +214,16 @@ TEST_F(PacedScans, AClientThatTakesThePlaceOfOneThatHasLeftIsServed) {
   for (PlainClient& one : later) ASSERT_THAT(one.Next().substr(0, 80), StartsWith("[{m"));
 }
 
+TEST_F(PacedScans, AtBackupsTheyDoNotOutwaitFrozenOwners) {
+  Spread(users, "user app on >old ~* +@all scan-rate=10kB backups-only");
+  for (const std::string& node : cluster.Nodes(Role::kWrite)) cluster.host(node).Pause(true);
+  world.RunFor(3s);
+  const Instant began = world.Now();
+  for (int i = 0; i < kScans / 2; ++i) app.Send({"PREFIX", Tag(i)});
+  for (int i = 0; i < kScans / 2; ++i) ASSERT_THAT(app.Next(60s).substr(0, 80), StartsWith("-CLUSTERDOWN")) << i;
+  EXPECT_LT(world.Now() - began, 40s);
+}
+
 TEST_F(PacedScans, CommandsBehindThemSeeNothingOfAFailover) {
   for (int i = 0; i < kScans; ++i) {
     app.Send({"PREFIX", Tag(i)});

@@ -7,6 +7,7 @@ import time
 from contextlib import suppress
 
 import pytest
+import redis
 
 from ops.gateways import SHAPE, Client, await_end, on_another_machine, open_to_other_machines
 from support.cluster import Cluster, wait_until
@@ -45,6 +46,46 @@ def test_a_library_that_connects_again_after_the_fence_runs_no_transaction_witho
     assert transact("given-up") == "*1"
     assert transact("late").startswith("-UNCERTAIN") and Client(gateway.address).ask("GET late") == "theirs"
     assert transact("late") == "*1"
+
+
+@pytest.mark.parametrize("during", ["reload", "stop"])
+def test_a_crash_forgets_no_watch_that_has_left_its_first_thread(gateway, during):
+    watcher = Client(gateway.address)
+    assert watcher.ask("CLIENT SETNAME watcher") == "+OK" and watcher.ask(f"WATCH {during}") == "+OK"
+    if during == "reload":
+        gateway.start()
+        await_end(gateway.pids[-2])
+        with redis.Redis(*gateway.address) as other:
+            wait_until(lambda: "watcher" in [one["name"] for one in other.client_list()], what="the hand-over")
+    else:
+        os.kill(gateway.pids[-1], signal.SIGTERM)
+        wait_until(lambda: watcher.ask("PING") != "+PONG", what="the stop's refusals")
+    with suppress(ProcessLookupError):  # On a busy machine, the stop may be over.
+        os.kill(gateway.pids[-1], signal.SIGKILL)
+    await_end(gateway.pids[-1])
+    gateway.start()
+    client = Client(gateway.address)
+    assert [client.ask(command) for command in ("MULTI", f"GET {during}", "EXEC")][-1].startswith("-UNCERTAIN")
+
+
+def test_a_client_that_never_rests_is_served_once_it_has_read_its_refusals(gateway):
+    """Each piece that it sends ends inside a command."""
+    def call(client, text, replies):
+        client.send(text[2:] + text[:2])
+        return [client.line() for _ in range(replies)][-1]
+
+    lost = Client(gateway.address)
+    assert [lost.ask(command) for command in ("WATCH restless", "MULTI")] == ["+OK"] * 2
+    gateway.end(signal.SIGKILL)
+    gateway.start()
+    calls = [(Client(gateway.address), "SET restless:other v IFNEWER 1\r\n", 1),
+             (Client(gateway.address), "MULTI\r\nEXISTS restless\r\nEXEC\r\n", 3)]
+    for client, text, replies in calls:
+        client.send(text[:2])
+        assert call(client, text, replies).startswith("-UNCERTAIN")
+    while calls:
+        served = wait_until(lambda: [each for each in calls if not call(*each).startswith("-")], what="service")
+        calls = [each for each in calls if each not in served]
 
 
 def test_a_crash_in_front_of_another_cluster_counts_too(gateway, tmp_path):

@@ -1,0 +1,13 @@
+# SL3. A transaction with no key passed the fence of a lost watch
+
+**Found by** a model acting as tester. **Fixed.**
+
+**How it showed.** A library lost its watch in a stop, and another client changed the key. `MULTI`, `EXEC` then succeeded, and so vouched for reads that were out of date.
+
+**Cause.** [RL3](RL3-a-transaction-of-reads-passed-a-lost-watch.md) judged transactions by their slot, and this one has none.
+
+**Fix.** It meets its sender's lost watches of every slot. It may be only a heartbeat, so its refusal does not use up that of a transaction with keys.
+
+**Cost.** While a watch that was cut off has not been missed, each new connection of that sender has its first transaction with no key refused, for up to ten minutes.
+
+**Test.** `GatewayLosesAConnection.ATransactionWithNoKey*` got `[]` and `[PONG]` without the fix.
