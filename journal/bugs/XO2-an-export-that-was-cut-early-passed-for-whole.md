@@ -8,8 +8,10 @@
 
 **Fix.** Without `--part`, an import fails for an empty file, for an end with no beginning, and for a first row that has no line end and is byte for byte the start of an export.
 
-**Other ways.** A mark in an export of no rows would be a line that is no JSON, in a format that is frozen.
+That refused a true export of no rows too. So `export --out FILE` marks such a file with the extended attribute `user.tercet.no_rows`. It holds the file's time, so a later truncation voids it.
 
-**Cost.** An export that truly has no rows needs `--part`, and so does the last piece of a split one. A file of one compact JSON row needs a line end. Lines that are missing from the middle still go unseen, and so does an empty file among joined ones.
+**Other ways.** A mark among the bytes, even spaces with no line end, would be a line that is no row to a program that parses each line, in a format that is frozen.
 
-**Tests.** `test_an_export_that_was_cut_at_any_byte_is_refused` and `test_an_export_that_was_cut_short_does_not_pass_for_whole`. Both fail with the program of bcb0746b.
+**Cost.** An export of no rows needs `--part` if it is of 0.4.0, came through a pipe or a plain copy, or lies on a file system without such attributes. So does the last piece of a split one. A file of one compact JSON row needs a line end. Lines that are missing from the middle still go unseen, and so does an empty file among joined ones.
+
+**Tests.** `test_an_export_that_was_cut_at_any_byte_is_refused` and `test_an_export_that_was_cut_short_does_not_pass_for_whole`. Both fail with the program of bcb0746b. `test_an_export_of_no_rows_is_empty_and_imports_until_its_file_is_written_again` fails with that of 7e721c43.

@@ -1,8 +1,12 @@
 // Open bugs of the archive and the second site. test_archive.py runs each.
 
 #include <iostream>
+#include <set>
 
+#include "known/promised.h"
 #include "whole/harness/confirm_time.h"
+#include "whole/harness/emptied_shard_fixture.h"
+#include "whole/harness/lagging_source_fixture.h"
 #include "whole/harness/script.h"
 #include "whole/harness/two_sites.h"
 
@@ -30,6 +34,61 @@ TEST_F(KnownArchive, ASourceThatReachesNoPlaceIsTakenOver) {
   for (const std::string& name : source.Nodes()) source.host(name).CutOffPlaces(true);
   ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
   if (writer.Run(Set("k", "new")).error.empty()) std::cout << "BROKEN: both sites take writes\n";
+}
+
+// Its control has as many shards as the source.
+class KnownSmallerStandby : public LaggingSource {
+ protected:
+  KnownSmallerStandby() : LaggingSource(Triggered() ? 1 : kShards) {}
+};
+
+TEST_F(KnownSmallerStandby, ASourceIsLostJustAfterSomeOfItsShards) {
+  std::string key;
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    if (source.OwnerOf(source.TagIn(shard)) == "write-4") key = source.TagIn(shard);
+  }
+  ASSERT_NE(key, "");
+  // No shard fails over, so those of this node stand still.
+  for (const std::string& name : source.controllers()) source.host(name).CutPower();
+  source.host("write-1").CutPower();
+  world.RunFor(1s);
+  ASSERT_EQ(Client(source).Insist(Set(key, "new"), 500ms).error, "");
+  world.RunFor(5s);
+  LoseSource();
+  if (!Tool(target).TakeOver().Await()) return;
+  Promised(Client(target).Insist(Get(key)).found == Values{"new"}, "a take-over dropped an archived write");
+}
+
+TEST_F(KnownSmallerStandby, ASalvagedShardSharesItsTargetWithOneThatIsDown) {
+  ASSERT_NO_FATAL_FAILURE(SalvageSomeAndLeaveOthersDown());
+  world.RunFor(5s);
+  LoseSource();
+  Tool tool(target);
+  const bool opened = tool.TakeOver().Await(1min).has_value();
+  Promised(tool.ended(), "the take-over neither ends nor is refused");
+  if (!opened) return;
+  EXPECT_EQ(Client(target).Insist(Get(written.front())).found, Values{"new"});
+}
+
+using KnownLostShard = SalvageThatEmptiesARestoredShard;
+
+TEST_F(KnownLostShard, AnOpenShardComesBackAsItWasWhileItLoaded) {
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(Only(kFirstHalf)).Await()));
+  target.world().RunFor(10s);
+  const std::string stale = target.NameOf(target.PlacementOf(target.TagIn(1)).backups.front());
+  target.host(stale).CutPower();
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(Only(kSecondHalf)).Await()));
+  const std::string key = target.TagIn(1);
+  ASSERT_EQ(Client(target).Insist(Multi({key}, {std::nullopt})).error, "");
+  target.world().RunFor(10s);
+  std::set<std::string> lost = HoldersOfTheLastShard();
+  lost.erase(stale);
+  for (const std::string& name : lost) target.host(name).CutPower();
+  ASSERT_TRUE(Succeeded(target.Start(stale)));
+  ASSERT_NO_FATAL_FAILURE(LoseAndSalvage(lost));
+  ASSERT_NE(Client(target).Insist(Get(key), 1s).found, Values{"old"});
+  if (!Tool(target).Restore(order).Await()) return;
+  Promised(Client(target).Insist(Get(key)).found != Values{"old"}, "a restore brought a deleted key back");
 }
 
 }  // namespace

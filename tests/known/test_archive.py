@@ -1,9 +1,24 @@
 """Runs the cases of archive_test.cc."""
 
 from known.marks import known
-from known.test_simulated import simulate
+from known.test_simulated import simulate, simulate_with_control
 
 
 @known("KN2", seconds=1, strict=True)
 def test_a_source_stops_after_a_take_over_though_it_cannot_read_the_place():
     simulate("ASourceThatReachesNoPlaceIsTakenOver")
+
+
+@known("RO3", seconds=2, strict=True)
+def test_a_take_over_into_fewer_shards_keeps_the_last_seconds_that_were_archived():
+    simulate_with_control("ASourceIsLostJustAfterSomeOfItsShards")
+
+
+@known("RO2", seconds=3, strict=True)
+def test_a_take_over_into_fewer_shards_ends_though_one_source_was_salvaged_and_another_is_down():
+    simulate_with_control("ASalvagedShardSharesItsTargetWithOneThatIsDown")
+
+
+@known("XO3", seconds=1, strict=True)
+def test_a_restore_leaves_a_shard_alone_that_was_open_and_comes_back_as_it_was_while_it_loaded():
+    simulate("AnOpenShardComesBackAsItWasWhileItLoaded")

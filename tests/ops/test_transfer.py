@@ -159,6 +159,20 @@ def test_an_export_that_was_cut_short_does_not_pass_for_whole(cluster, client):
         load(cluster, cut, "--part")
 
 
+def test_an_export_of_no_rows_is_empty_and_imports_until_its_file_is_written_again(cluster, tmp_path):
+    try:
+        os.setxattr(tmp_path, "user.trial", b"")
+    except OSError:
+        pytest.skip("the file system has no extended attributes")
+    file = tmp_path / "none.jsonl"
+    cluster.run("export", "--out", file, "--prefix", "no such key")
+    assert file.read_bytes() == b""
+    assert "Rows loaded: 0." in cluster.run("import", file).stdout
+    time.sleep(0.05)  # A file's time has coarse steps.
+    file.write_bytes(b"")  # As `export --out - >FILE` does if it fails.
+    assert "cut short" in cluster.run("import", file, check=False).stderr
+
+
 @pytest.mark.parametrize("rows", [1, 2])
 def test_an_export_that_was_cut_at_any_byte_is_refused(cluster, client, rows):
     for number in range(rows):

@@ -1,7 +1,6 @@
 // A salvage of a shard that has tables of another cluster.
 
-#include <set>
-
+#include "whole/harness/emptied_shard_fixture.h"
 #include "whole/harness/script.h"
 #include "whole/harness/two_sites.h"
 
@@ -72,47 +71,6 @@ TEST_F(SalvageOfARestoredShard, SetsNoFileAsideThatEndsWithinTheLogThatItKept) {
   ExpectEveryWrite();
 }
 
-class SalvageThatEmptiesARestoredShard : public testing::Test, protected TwoSites {
- protected:
-  SalvageThatEmptiesARestoredShard()
-      : TwoSites(1, {.shards = 2}, {.shards = 2, .writes = 4, .merges = 2, .backups = 4}) {}
-
-  void SetUp() override {
-    for (ShardId shard = 0; shard < 2; ++shard)
-      ASSERT_EQ(Client(source).Insist(Set(source.TagIn(shard), "old")).error, "");
-    ASSERT_TRUE(Succeeded(archive.Start()));
-    order.wish = {"", true, archive.AwaitPresent().value()};
-    CopyPlace();
-    LoseSource();
-  }
-  void LoseTheLastShard() {
-    target.world().RunFor(10s);
-    const Placement placement = target.PlacementOf(target.TagIn(1));
-    std::set<std::string> lost;
-    for (const auto& processes : {placement.members, placement.backups, placement.mergers}) {
-      for (const Process& process : processes) lost.insert(target.NameOf(process));
-    }
-    for (const std::string& name : lost) target.host(name).CutPower();
-    for (const std::string& name : lost) {
-      target.host(name).drive().Wipe();
-      ASSERT_TRUE(Succeeded(target.Start(name)));
-    }
-    target.world().RunFor(20s);
-    ASSERT_THAT(target.Salvage({.accept_loss = true}).value(), testing::HasSubstr("shard 1 "));
-    ASSERT_TRUE(Succeeded(target.AwaitHealthy()));
-  }
-
-  void ExpectRefusal(const restore::Restorer::Order& given) {
-    const Result<std::string> outcome = Tool(target).Restore(given).Await();
-    EXPECT_THAT(outcome ? *outcome : outcome.error().message, testing::HasSubstr("a salvage has emptied shard 1"));
-  }
-  restore::Restorer::Order Only(Slots slots) const { return {order.wish, order.goal, slots}; }
-
-  static constexpr Slots kFirstHalf{0, kSlotCount / 2 - 1};
-  static constexpr Slots kSecondHalf{kSlotCount / 2, kSlotCount - 1};
-  restore::Restorer::Order order;
-};
-
 TEST_F(SalvageThatEmptiesARestoredShard, IsNotUndoneByARestoreThatWouldBringADeletedKeyBack) {
   ASSERT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
   ASSERT_EQ(Client(target).Insist(Multi({target.TagIn(1)}, {std::nullopt})).error, "");
@@ -129,10 +87,42 @@ TEST_F(SalvageThatEmptiesARestoredShard, NorAfterADemotion) {
   ExpectRefusal(Only(kSecondHalf));
 }
 
-TEST_F(SalvageThatEmptiesARestoredShard, LetsARangeThatWasNeverOpenBeFilled) {
+TEST_F(SalvageThatEmptiesARestoredShard, NorIfItEmptiesAllTheOthers) {
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
+  ASSERT_EQ(Client(target).Insist(Multi({target.TagIn(1)}, {std::nullopt})).error, "");
+  target.world().RunFor(10s);
+  const auto nodes = target.Nodes();
+  LoseAndSalvage({nodes.begin(), nodes.end()});
+  for (const auto& given : {order, Only(kFirstHalf), {{"", true}, restore::Stage::kFollowing}}) {
+    const Result<std::string> outcome = Tool(target).Restore(given).Await();
+    ASSERT_THAT(outcome ? *outcome : outcome.error().message, testing::HasSubstr("a salvage has emptied shard 0"));
+  }
+  EXPECT_THAT(ContentsOf(target).value(), testing::IsEmpty());
+  EXPECT_EQ(Client(target).Insist(Set("k", "new")).error, "");
+}
+
+TEST_F(SalvageThatEmptiesARestoredShard, NorIfItsRangeWasOpenWhileAnotherLoads) {
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(Only(kSecondHalf)).Await()));
+  ASSERT_EQ(Client(target).Insist(Multi({target.TagIn(1)}, {std::nullopt})).error, "");
+  LoseTheLastShard();
+  for (const auto& given : {Only(kSecondHalf), Only(kFirstHalf), order}) ExpectRefusal(given);
+  EXPECT_THAT(Client(target).Run(Get(target.TagIn(0))).error, testing::HasSubstr("LOADING"));
+}
+
+TEST_F(SalvageThatEmptiesARestoredShard, LeavesAWayToLoadItBesideARangeThatIsOpen) {
   ASSERT_TRUE(Succeeded(Tool(target).Restore(Only(kFirstHalf)).Await()));
   LoseTheLastShard();
-  ASSERT_TRUE(Succeeded(Tool(target).Restore(Only(kSecondHalf)).Await()));
+  ExpectRefusal(Only(kSecondHalf));
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver(true).Await()));
+  EXPECT_EQ(Client(target).Insist(Set(target.TagIn(1), "imported")).error, "");
+  EXPECT_EQ(ContentsOf(target).value().size(), 2);
+}
+
+TEST_F(SalvageThatEmptiesARestoredShard, LetsAStandbyBeFilledAgain) {
+  order.goal = restore::Stage::kStandby;
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
+  LoseTheLastShard();
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
   EXPECT_EQ(ContentsOf(target).value().count(target.TagIn(1)), 1);
 }
 

@@ -73,23 +73,22 @@ Result<> Restorer::Check(const States& states) const {
                             Name(shard.origin),
                             shard.origin.label_id == context_.place->label().id ? "" : " of another archive"));
   }
-  return CheckLost(states);
+  return {};
 }
 
-// A shard that a salvage has emptied no longer knows that it was filled and took writes, so the others must tell.
-// A range of slots opens as a whole, and a salvage leaves a shard closed only while some other is.
+// A shard that a salvage has emptied no longer knows whether it took writes, so only a standby's is filled again.
 Result<> Restorer::CheckLost(const States& states) const {
-  const std::vector<ShardId> opened = ShardsWhere(states, Opened);
-  const bool range_opened = std::ranges::any_of(
-      opened, [&](ShardId shard) { return Owns(shard, states) || states[shard].restoration.stage == Stage::kDemoted; });
-  for (ShardId shard = 0; shard < states.size() && !opened.empty(); ++shard) {
+  const bool for_standby = order_.goal != Stage::kOpen && ShardsWhere(states, Opened).empty();
+  const bool fills_all = ShardsWhere(states, InUse).empty();
+  for (ShardId shard = 0; shard < states.size(); ++shard) {
     const Restoration& own = states[shard].restoration;
-    if (!Owns(shard, states) || !states[shard].salvaged || own.origin.label_id != 0) continue;
-    if (!range_opened && own.stage != Stage::kOpen) continue;
+    if (!(fills_all || Owns(shard, states)) || !states[shard].salvaged || own.origin.label_id != 0) continue;
+    // Before version 4, a salvage leaves a standby's shard open, and only the others tell.
+    if (for_standby && (own.stage != Stage::kOpen || !fills_all)) continue;
     return Fail(Code::kInvalid,
-                fmt::format("the cluster has been open to clients, and a salvage has emptied shard {}, so a restore "
-                            "could bring back what they changed. Create a new cluster, or export the slots {}-{} from "
-                            "an archive and import them",
+                fmt::format("a salvage has emptied shard {}, which may have been open to clients, so a restore could "
+                            "bring back what they changed. Create a new cluster, or export the slots {}-{} from an "
+                            "archive and import them",
                             shard, FirstSlotOf(shard, states.size()), FirstSlotOf(shard + 1, states.size()) - 1));
   }
   return {};
@@ -97,6 +96,7 @@ Result<> Restorer::CheckLost(const States& states) const {
 
 void Restorer::OnSurvey(States states) {
   if (const Result<> fits = Check(states); !fits) return Refuse(std::move(states), fits.error());
+  if (const Result<> whole = CheckLost(states); !whole) return End(Fail(whole.error()));
   const auto own = [&](const auto& test) {
     std::vector<ShardId> shards = ShardsWhere(states, test);
     std::erase_if(shards, [&](ShardId shard) { return !Owns(shard, states); });

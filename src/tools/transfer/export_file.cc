@@ -9,6 +9,7 @@
 
 #include "posix/data_folder.h"
 #include "posix/fd.h"
+#include "tools/transfer/empty_export.h"
 #include "tools/transfer/json_lines.h"
 #include "tools/transfer/progress.h"
 
@@ -64,6 +65,7 @@ Result<uint64_t> WriteExportFile(const std::string& path, const Source& source, 
   if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return posix::SystemFailure("another export is writing", partial);
   if (ftruncate(file.get(), 0) != 0) return posix::SystemFailure("can't write", partial);
   Result<uint64_t> rows = WriteRows(file, partial, source, notice);
+  if (rows && *rows == 0) MarkAsEmptyExport(file);
   if (rows && (fsync(file.get()) != 0 || rename(partial.c_str(), path.c_str()) != 0)) {
     rows = posix::SystemFailure("can't save", path);
   }

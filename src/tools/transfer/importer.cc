@@ -93,7 +93,7 @@ Result<> Importer::ReadFile(Input& input, const LineSink& sink, bool may_be_part
   while (start.empty()) {
     const Result<bool> more = input.Next();
     if (!more) return Fail(more.error());
-    if (!*more && may_be_part) return {};
+    if (!*more && (may_be_part || input.empty_export())) return {};
     if (!*more) {
       return Fail(Code::kCorrupt,
                   "the file is empty, so its export had no rows or was cut short. Give --part if it may be empty");

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/spelling.h"
+#include "tools/transfer/empty_export.h"
 
 namespace tercet::transfer {
 namespace {
@@ -33,6 +34,7 @@ Result<Input> Input::Open(const std::string& path) {
   posix::Fd file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return posix::SystemFailure("can't open", path);
   Input input(path == "-" ? "the standard input" : path, std::move(file));
+  input.empty_export_ = IsEmptyExport(input.file_);
   if (auto filled = input.Fill(); !filled) return Fail(filled.error());
   for (const auto& [start, advice] : kNotText) {
     if (input.buffer_.starts_with(start)) return Fail(Code::kInvalid, fmt::format("{} {}", input.name_, advice));

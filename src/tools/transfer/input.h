@@ -22,6 +22,7 @@ class Input {
   uint64_t number() const { return number_; }
   // Whether Next has found the end.
   bool ended() const { return !file_ && begin_ == buffer_.size(); }
+  bool empty_export() const { return empty_export_; }
 
   // "FILE, line N: cause".
   Error Blame(uint64_t line, std::string_view cause) const;
@@ -38,6 +39,7 @@ class Input {
   size_t next_ = 0;
   uint64_t number_ = 0;
   bool repeat_ = false;
+  bool empty_export_ = false;
 };
 
 // Gets each row of a file, with the number of the line at which it begins.
