@@ -61,12 +61,29 @@ Result<std::shared_ptr<Place>> Place::Claim(std::shared_ptr<ObjectStore> store, 
   auto place = Open(store, name);
   if (!place && place.error().code == Code::kNotFound) {
     auto fresh = std::make_shared<Place>(std::move(store), name, label);
-    return fresh->Write(kLabelPath, Encode(label)).map([&] { return fresh; });
+    const auto write = [&] { return fresh->Write(kLabelPath, Encode(label)); };
+    return fresh->CheckUnlabelled().and_then(write).map([&] { return fresh; });
   }
   if (!place || (*place)->label().cluster_id == label.cluster_id) return place;
   return Fail(Code::kInvalid,
               fmt::format("{} holds the archive of cluster {:016x}, and this is cluster {:016x}: choose another place",
                           name, (*place)->label().cluster_id, label.cluster_id));
+}
+
+// Whatever can be read needs a snapshot or a base of the first shard, and each of those names its cluster.
+Result<> Place::CheckUnlabelled() const {
+  for (const auto& [folder, wanted] :
+       {std::pair(BasesFolder(0), &IsBaseName), std::pair(std::string(kSnapshotsFolder), &IsSnapshotId)}) {
+    const auto leaves = store_->List(folder);
+    if (!leaves) return Fail(leaves.error());
+    const std::vector<std::string> paths = PathsIn(folder, *leaves, wanted);
+    const Result<> own = paths.empty() ? Result<>() : CheckHead(paths.back());
+    if (own) continue;
+    if (!IsOfObject(own.error())) return own;
+    return Fail(Code::kInvalid, fmt::format("{} is missing, and {}: put the label back, or choose another place",
+                                            Describe(kLabelPath), own.error().message));
+  }
+  return {};
 }
 
 Result<Label> Place::ReadLabel() const {

@@ -155,6 +155,8 @@ class Place {
   // The encoded struct that the object begins with.
   Result<Bytes> ReadHead(const std::string& path) const;
   Result<Label> ReadLabel() const;
+  // Fails if a place with no label has what is left of another cluster's archive.
+  Result<> CheckUnlabelled() const;
   Result<Snapshot> ReadSnapshotAt(const std::string& path) const;
   Result<> Write(const std::string& path, std::string_view content, std::span<const std::string> rest = {}) const;
 

@@ -104,6 +104,18 @@ def test_nodes_are_killed_and_no_second_is_missing():
     tercet("snapshot", "verify", "--from=history")
 
 
+def test_a_place_that_lost_its_label_gets_a_new_one_only_from_its_own_cluster():
+    with small_cluster() as cluster, small_cluster("other") as other:
+        load(cluster, ROWS)
+        snapshot = cluster.run("snapshot", "create", "--to=history").stdout.split()[-1]
+        Path("history/tercet-archive").unlink()
+        for command in (["archive", "start"], ["snapshot", "create"]):
+            assert "put the label back" in refusal(*command, f"--dir={other.dir}", "--to=history")
+        assert not Path("history/tercet-archive").exists()
+        cluster.run("archive", "start", "--to=history")
+    assert export("--from=history", snapshot) == ROWS
+
+
 def test_deadlines_and_times_are_kept_and_mistakes_and_damage_are_named():
     with small_cluster() as cluster, small_cluster("other") as other:
         rows = {**ROWS, "lasting": {"value": "v", "expires_at_ms": 4_000_000_000_000}}
