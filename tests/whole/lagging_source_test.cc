@@ -43,5 +43,25 @@ TEST_P(LaggingSourceOfASmallerStandby, GetsATakeOverRefusedThatWouldDropArchived
   EXPECT_TRUE(Succeeded(Tool(target).TakeOver(true).Await()));
 }
 
+TEST_P(LaggingSourceOfASmallerStandby, IsNotSaidToHaveAllThatWasArchivedByASourceThatHeedsNoFence) {
+  Tool patient(target);
+  patient.TakeOver();
+  const auto is_fence = [](const std::string& path) { return path.starts_with(archive::kFencePrefix); };
+  ASSERT_TRUE(world.RunUntil([&] { return std::ranges::any_of(copy().Files(), is_fence); }, 10s));
+  follower.reset();
+  world.RunFor(5s);
+  ASSERT_TRUE(Succeeded(Tool(source).TakeOver().Await()));
+  world.RunFor(5s);
+  for (const char* name : {"write-1", "write-2", "backup-1"}) source.host(name).CutPower();
+  world.RunFor(10s);
+  ASSERT_THAT(Write("new").size(), testing::AllOf(testing::Gt(0), testing::Lt(kShards)));
+  world.RunFor(5s);
+  LoseSource();
+  Follow(follower);
+  const Result<std::string> outcome = patient.Await();
+  ASSERT_FALSE(outcome) << *outcome;
+  EXPECT_THAT(outcome.error().message, HasSubstr("fewer shards"));
+}
+
 }  // namespace
 }  // namespace tercet::whole

@@ -126,5 +126,21 @@ TEST_F(SalvageThatEmptiesARestoredShard, LetsAStandbyBeFilledAgain) {
   EXPECT_EQ(ContentsOf(target).value().count(target.TagIn(1)), 1);
 }
 
+// The parameter says whether the salvage comes before the take-over.
+class SalvageAndATakeOverWithNoFollower : public SalvageThatEmptiesARestoredShard,
+                                          public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(SalvageFirst, SalvageAndATakeOverWithNoFollower, testing::Bool());
+
+TEST_P(SalvageAndATakeOverWithNoFollower, LeaveTheFenceToTheNextOne) {
+  order.goal = restore::Stage::kFollowing;
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(order).AwaitOutput("Following")));
+  if (GetParam()) LoseTheLastShard();
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver(true).Await()));
+  if (!GetParam()) LoseTheLastShard();
+  EXPECT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
+  EXPECT_THAT(copy().Files(), testing::Contains(testing::StartsWith(archive::kFencePrefix)));
+  EXPECT_EQ(ContentsOf(target).value().count(target.TagIn(1)), 0);
+}
+
 }  // namespace
 }  // namespace tercet::whole

@@ -109,7 +109,7 @@ void Follower::OnNews(Tail::News news, const std::map<ShardId, Ask>& asks) {
     const bool may_write = ask.needs_demotion || (target.state.fence && target.advanced_at == now);
     if (!news.drained || !same_term || (may_write && !demoted && open == SourceEnd::kOpen && !target.state.planned))
       continue;
-    const SourceEnd end = open == SourceEnd::kOpen && news.uneven.contains(shard) ? SourceEnd::kUneven : open;
+    const SourceEnd end = news.uneven.contains(shard) ? SourceEnd::kUneven : open;
     Queue({.shard = shard,
            .from = target.queued_upto,
            .to = target.queued_upto,

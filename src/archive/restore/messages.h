@@ -30,7 +30,7 @@ enum class SourceEnd : uint8_t {
   kOpen,
   kDemoted,  // And the shard has every write before that.
   kDeaf,     // It is open, and lacks features::kSiteFences or has overruled this standby's fence.
-  kUneven,   // As kOpen, but the shard lacks archived writes of some of its sources, since another is behind.
+  kUneven,   // As kOpen or kDeaf, but the shard lacks archived writes of some of its sources, as another is behind.
 };
 
 // The reply to each request below, whether or not that changed anything. All of it has committed.

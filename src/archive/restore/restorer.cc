@@ -13,6 +13,7 @@ constexpr Duration kShowFollowingEvery = 10s;
 constexpr Duration kPauseBetweenFollowers = 200ms;
 
 std::string Name(const Origin& origin) {
+  if (origin.label_id == 0) return "an archive's state";  // A salvage has emptied the shard.
   return origin.snapshot.empty() ? "the state at " + FormatTime(origin.time) : "the snapshot " + origin.snapshot;
 }
 
@@ -95,6 +96,14 @@ Result<> Restorer::CheckLost(const States& states) const {
 }
 
 void Restorer::OnSurvey(States states) {
+  // Nothing is left to fill then, so no shard that a salvage has emptied may keep the fence back.
+  const auto took_over = [label_id = context_.place->label().id](const Restoration& shard) {
+    return shard.took_over && shard.origin.label_id == label_id;
+  };
+  const auto unpromoted = [](const Restoration& shard) { return shard.filling() || shard.standby(); };
+  if (order_.goal == Stage::kFollowing && !ShardsWhere(states, took_over).empty() &&
+      ShardsWhere(states, unpromoted).empty())
+    return Fence(std::move(states));
   if (const Result<> fits = Check(states); !fits) return Refuse(std::move(states), fits.error());
   if (const Result<> whole = CheckLost(states); !whole) return End(Fail(whole.error()));
   const auto own = [&](const auto& test) {

@@ -124,18 +124,19 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
                 "the follower or a write node is of an earlier release, and can't fence the source: restart it with "
                 "this one, or stop the source yourself and give --take-over --now");
   }
+  if (promotion.aim == Aim::kTakeOver && AnySourceIs(states, SourceEnd::kUneven)) {
+    return Fail(Code::kInvalid,
+                "the archive has writes that this standby can't apply, since it has fewer shards than its source, and "
+                "some of those fell behind. The source may be fenced by now. To keep the writes, let a new cluster "
+                "with the source's number of shards follow, and take over with that. To give them up, see to it that "
+                "the source stays off, and add --now");
+  }
   if (promotion.aim == Aim::kTakeOver && AnySourceIs(states, SourceEnd::kDeaf)) {
     return Fail(
         Code::kInvalid,
         "the source heeds no fence, since it has not had `tercet upgrade` to this release, or has overruled this "
         "standby's. The standby has all that "
         "was archived: run `tercet demote` at the source, or see to it that it stays off and give --take-over --now");
-  }
-  if (promotion.aim == Aim::kTakeOver && AnySourceIs(states, SourceEnd::kUneven)) {
-    return Fail(Code::kInvalid,
-                "the archive has writes that this standby can't apply, since it has fewer shards than its source, and "
-                "some of those fell behind. The source is fenced. To keep the writes, let a new cluster with the "
-                "source's number of shards follow, and take over with that. To give them up, add --now");
   }
   if (promotion.aim == Aim::kTakeOver) {
     source_silent_ = AnySourceIs(states, SourceEnd::kOpen);
