@@ -79,7 +79,7 @@ Result<> Place::CheckUnlabelled() const {
     const std::vector<std::string> paths = PathsIn(folder, *leaves, wanted);
     const Result<> own = paths.empty() ? Result<>() : CheckHead(paths.back());
     if (own) continue;
-    if (!IsOfObject(own.error())) return own;
+    if (!IsOfObject(own.error())) return Fail(own.error());
     return Fail(Code::kInvalid, fmt::format("{} is missing, and {}: put the label back, or choose another place",
                                             Describe(kLabelPath), own.error().message));
   }
