@@ -162,12 +162,13 @@ def test_an_export_that_was_cut_short_does_not_pass_for_whole(cluster, client):
 def test_an_export_of_no_rows_is_empty_and_imports_until_its_file_is_written_again(cluster, tmp_path):
     try:
         os.setxattr(tmp_path, "user.trial", b"")
+        keeps_marks = True
     except OSError:
-        pytest.skip("the file system has no extended attributes")
+        keeps_marks = False
     file = tmp_path / "none.jsonl"
     cluster.run("export", "--out", file, "--prefix", "no such key")
     assert file.read_bytes() == b""
-    assert "Rows loaded: 0." in cluster.run("import", file).stdout
+    assert (cluster.run("import", file, check=False).returncode == 0) == keeps_marks
     time.sleep(0.05)  # A file's time has coarse steps.
     file.write_bytes(b"")  # As `export --out - >FILE` does if it fails.
     assert "cut short" in cluster.run("import", file, check=False).stderr
