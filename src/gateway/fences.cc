@@ -103,7 +103,7 @@ bool Fences::Raise(const Remains& remains, Instant now, bool cut_off) {
   const auto& [watched_slot, keys, multi_slot] = remains.unfinished;
   if (!remains.written.empty()) Raise(Kind::kWrote, remains, SetOf(remains.written), now);
   if (watched_slot) Raise(Kind::kWatched, remains, SetOf({&*watched_slot, 1}), now, cut_off ? 1 : 0);
-  if (multi_slot) Raise(Kind::kInMulti, remains, SetOf({&*multi_slot, 1}), now);
+  if (multi_slot) Raise(Kind::kInMulti, remains, SetOf({&*multi_slot, 1}), now, cut_off ? 1 : 0);
   return !remains.written.empty() || watched_slot || multi_slot;
 }
 

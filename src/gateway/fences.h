@@ -44,14 +44,14 @@ class Fences {
     void Add(const SlotSet& more);
     // When it stops mattering to anybody.
     Instant forgotten_at() const;
-    // A connection has had its first transaction refused by it.
+    // A connection has had its first call refused by it.
     void OnWarned();
 
     std::atomic<bool> claimed;  // It is being filled in.
     std::atomic<Kind> kind;
     std::atomic<bool> has_input;  // For a doubt: the connection may yet write to any slot.
-    // For a watch: how many connections were cut off, less those that have been warned since. A library may connect
-    // again only for its next call, so until this is zero it holds for connections that open however late.
+    // For a watch or a MULTI: how many connections were cut off, less those that have been warned since. A library may
+    // connect again only for its next call, so until this is zero it holds for connections that open however late.
     std::atomic<uint32_t> unwarned;
     std::atomic<uint64_t> host;
     std::atomic<uint64_t> user;

@@ -128,7 +128,7 @@ bool Gate::Matters(const Fences::Fence& fence, Instant now) const {
   if (kind == Kind::kNone || !fence.MayBeOf(trail_.sender())) return false;
   if (kind == Kind::kDoubt) return fence.client != trail_.client() && now < fence.until.load();
   if (kind == Kind::kWrote) return CoversCall(fence.raised, fence.until, now);
-  return MayContinue(fence, now, fence.unwarned > 0);
+  return MayContinue(fence, now, fence.unwarned > 0 || &fence == warned_by_);
 }
 
 // Only a later connection can continue a transaction.

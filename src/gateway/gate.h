@@ -41,7 +41,7 @@ class Gate {
   Verdict Judge(const Write& write);
   // The verdict was kMayContinue, and the client is told.
   void OnWarning() {
-    if (blamed_ != nullptr && !trail_.warned()) blamed_->OnWarned();
+    if (blamed_ != nullptr && !trail_.warned() && std::exchange(warned_by_, blamed_) != blamed_) blamed_->OnWarned();
   }
   void OnKeylessWarning() { keyless_warned_ = true; }
   bool waiting() const { return waiting_.has_value(); }
@@ -74,8 +74,9 @@ class Gate {
   bool after_crash_ = false;
   bool keyless_warned_ = false;
   uint64_t version_ = 0;
-  std::vector<Fences::Fence*> near_;  // Those that may matter, as of that version.
-  Fences::Fence* blamed_ = nullptr;   // For the last verdict.
+  std::vector<Fences::Fence*> near_;    // Those that may matter, as of that version.
+  Fences::Fence* blamed_ = nullptr;     // For the last verdict.
+  Fences::Fence* warned_by_ = nullptr;  // It counts this connection once, and holds to the end of that call.
   std::optional<Write> waiting_;
   Instant waiting_since_;
   bool awaits_client_ = false;    // And not just its thread.

@@ -10,7 +10,7 @@ from contextlib import ExitStack
 
 from known.marks import known, promised
 from ops.gateways import SHAPE, Client, by_hand
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
 from support.needs import need
 
 
@@ -51,6 +51,17 @@ def test_a_late_transaction_does_not_run_without_its_watch_though_another_was_re
         time.sleep(12)
         transact()
         promised(transact() != "*1", "a transaction ran without its lost watch")
+
+
+@known("SL2", seconds=20)
+def test_the_rest_of_a_multi_does_not_run_alone_on_a_connection_that_opens_long_after_a_crash(tmp_path):
+    with Cluster(tmp_path / "cluster", **SHAPE) as cluster:
+        first = Client((cluster.host, cluster.port))
+        assert [first.ask("MULTI"), first.ask("SET {k}a 1")] == ["+OK", "+QUEUED"]
+        cluster.kill("gateway-1")
+        cluster.start("gateway-1")
+        wait_until(lambda: Client((cluster.host, cluster.port)).ask("SET other 1") == "+OK", what="the crash's end")
+        promised(Client((cluster.host, cluster.port)).ask("SET {k}b 1") != "+OK", "half of a transaction was stored")
 
 
 @known("RL6", seconds=10)

@@ -507,6 +507,20 @@ TEST_F(GatewayLosesAConnection, ATransactionWithNoKeyIsRefusedOnceAndHidesNoLost
   EXPECT_THAT(Transact(pinging), StartsWith("-UNCERTAIN"));
 }
 
+TEST_F(GatewayLosesAConnection, TheRestOfAMultiThatWasCutOffDoesNotRunHoweverLateItsLibraryConnectsAgain) {
+  const std::string id = app.Call({"CLIENT", "ID"}).substr(1);
+  app.Call({"MULTI"});
+  ASSERT_EQ(app.Call({"INCR", "{k}a"}), "QUEUED");
+  ASSERT_EQ(PlainClient(cluster, gateway).Call({"CLIENT", "KILL", "ID", id}), ":1");
+  world.RunFor(90s);
+  PlainClient next(cluster, gateway);
+  EXPECT_EQ(next.Call({"INCR", "elsewhere"}), ":1");
+  next.stream().Write("INCR {k}b\r\nINCR {k}c\r\n");
+  for (int i = 0; i < 2; ++i) EXPECT_THAT(next.Next(), StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(next.Call({"INCR", "{k}b"}), ":1");
+  EXPECT_EQ(PlainClient(cluster, gateway).Call({"INCR", "{k}c"}), ":1");
+}
+
 TEST_F(GatewayLosesAConnection, NorWithOnlyAPartOfIt) {
   Lose({{"WATCH", "{k}a"}});
   PlainClient next(cluster, gateway);

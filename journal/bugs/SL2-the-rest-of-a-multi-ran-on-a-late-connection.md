@@ -1,0 +1,16 @@
+# SL2. The rest of a `MULTI` ran alone on a connection that opened late
+
+**Found by** a model acting as tester. **Fixed in part.**
+
+**How it showed.** Ruby's redis 4.8, with `multi` and no block, queued a `SET`. The gateway was restarted, and the program's next `SET` came 13 s later on a new connection. Only that one was stored.
+
+**Cause.** [RL2](RL2-a-late-connection-forgot-its-lost-watch.md) counted the watches that were cut off, and not the open `MULTI`s.
+
+**Fix.** A stop, a kill or a reset counts both. A late connection uses up one refusal, which holds to the end of its call, since the rest may be several writes.
+
+**Cost.** For each `MULTI` that was cut off, one innocent call of its sender that writes to its slot may be refused within ten minutes. If it had named no key, that is any slot.
+
+**What is left.** It still runs in the cases of RL2, which no server can tell from innocent ones, and after a crash.
+For a crash, the shared file would have to count each slot's open `MULTI`s, among them every pipelined transaction that arrives in pieces. That was not tried.
+
+**Tests.** `GatewayLosesAConnection.TheRestOfAMultiThatWasCutOff*` had both writes run without the fix. `test_the_rest_of_a_multi_does_not_run_alone*` is the expected failure for a crash.
