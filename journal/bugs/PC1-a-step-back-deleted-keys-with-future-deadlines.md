@@ -8,7 +8,7 @@
 
 **Fix.** A write that names a deadline which has passed, or is under 4 s ahead, waits until other machines have answered a question that left after it arrived (`shard/write/step_back_check`).
 It is refused if most wall clocks are over 2 s behind the cluster's time, and have not reached that deadline. It goes on as soon as that is ruled out, so one silent machine delays nothing.
-A deadline that is further ahead outlasts the two polls. The machines that are up decide, and in a large cluster 15 stand for all.
+A deadline that is further ahead outlasts the two polls. All machines that are up decide.
 
 | Other way | Why it lost |
 |---|---|
@@ -18,6 +18,6 @@ A deadline that is further ahead outlasts the two polls. The machines that are u
 
 **Cost.** Such a write takes one more round trip, which a pipeline shares, and holds back only its own connection and slot. Its replies are as before. If most machines that are listed as up don't answer, it gets `-CLUSTERDOWN` after `request_timeout`. None of this was timed.
 
-**Limit.** With over 15 machines the polls take longer to follow a step. A deadline that lies over 4 s ahead by the cluster's time, and so further by the new clocks, may pass before they do, as may that of any older key.
+What a later tester found, in large clusters too, is in [ST2 to ST7](ST2-ST7-what-the-fixes-of-time-left.md).
 
 **Tests.** `DoubtedTime.ADeadlineNamedJustAfter*` and `DoubtedTime.AStepBackThatSparesTheOwner*` fail if `Judge` passes every write. `DoubtedTime.APastDeadline*` bound the cost.

@@ -84,6 +84,11 @@ void ClockPoller::AskInTurn(bool enough) {
   }
 }
 
+size_t ClockPoller::PollsInARound(size_t machines) {
+  constexpr size_t kSquare = kContacts * kContacts;
+  return std::max<size_t>((machines * machines + kSquare - 1) / kSquare, 1);
+}
+
 void ClockPoller::Call(const Process& to, bool votes) {
   const Question question{to, runtime_.Now(), WallClockAtBoot(runtime_), votes};
   peers_.Call(to.node, AskWallClock{}, kLongestRoundTrip,

@@ -40,6 +40,9 @@ class ClockPoller {
   // The machines that a node with no settled time asks again and again.
   const std::vector<MachineId>& contacts() const { return contacts_; }
 
+  // How many polls it takes at most to ask each of so many other machines in turn.
+  static size_t PollsInARound(size_t machines);
+
   void ListMachines();
   void ChooseContacts();
   // Does nothing while that machine has a question to answer, or if it is not listed.

@@ -58,6 +58,7 @@ class ClusterClock {
   static constexpr Duration kError = 1s;
   static constexpr Duration kMostDrift = 2 * kError;  // A larger difference is a step.
   static constexpr Duration kMostBelievedLeap = 24h;
+  static constexpr Duration kPollEvery = 1s;
 
   // False for the first moments, in which it is worth waiting for other machines' answers.
   bool ready() const;
@@ -97,7 +98,6 @@ class ClusterClock {
   using Bounds = TimeBounds;
   using Question = ClockPoller::Question;
 
-  static constexpr Duration kPollEvery = 1s;
   static constexpr Duration kSeekEvery = 100ms;
   static constexpr Duration kLongestRoundTrip = ClockPoller::kLongestRoundTrip;
   static constexpr Duration kSplit = 10s;             // Clocks that differ by more are not just a little off.

@@ -24,6 +24,26 @@ def test_a_slewed_owner_that_reaches_few_machines_expires_no_key_early():
     simulate_with_control("AnOwnerIsSlewedWhileItReachesOneOtherMachine")
 
 
+@known("ST4", seconds=1, strict=True)
+def test_a_minority_of_wrong_clocks_stops_no_lock_while_right_machines_are_down():
+    simulate_with_control("WrongClocksBecomeMostOfThoseThatAreUp")
+
+
+@known("ST5", seconds=1, strict=True)
+def test_an_owner_that_reaches_few_machines_takes_a_near_deadline():
+    simulate_with_control("AnOwnerReachesFewOfTheMachinesThatAreListedAsUp")
+
+
+@known("ST7", seconds=1, strict=True)
+def test_a_void_time_that_was_cured_leaves_no_stop_to_an_operator():
+    simulate_with_control("ANodeThatKnowsOfAVoidTimeMissesItsCure")
+
+
+@known("JO5", seconds=1, strict=True)
+def test_no_key_that_a_second_lacks_is_renewed_after_a_restart_of_every_member():
+    simulate_with_control("EveryMemberRestartsJustAfterASecondAndTheOwnersTimeFallsBack")
+
+
 @known("QC1", seconds=40)
 def test_a_confirmation_that_old_nodes_missed_outlasts_a_restart_of_the_others(tmp_path):
     environment_of, set_clock = shifted_clocks(tmp_path)

@@ -1,6 +1,8 @@
 // What is still open about the time. test_time.py runs each, with and without its trigger.
 
+#include "cluster/saved_number.h"
 #include "known/promised.h"
+#include "whole/harness/archive_script.h"
 #include "whole/harness/moved_clocks.h"
 
 namespace tercet::whole {
@@ -30,6 +32,68 @@ TEST_F(KnownTime, BothOfAnOwnersClocksLeapByUnderTwoSeconds) {
     }
     Promised(Say("GET k") != "nil", "one wrong clock expired a key over a second early");
   }
+}
+
+struct KnownTimeOfSeven : MovedClocks {
+  KnownTimeOfSeven() : MovedClocks({.shards = 1, .writes = 2, .merges = 4, .backups = 1}) {}
+};
+
+TEST_F(KnownTimeOfSeven, WrongClocksBecomeMostOfThoseThatAreUp) {
+  if (Triggered()) SetClocks({"merge-1", "merge-2", "backup-1"}, 10min);
+  for (const char* node : {"merge-3", "merge-4"}) {
+    cluster.host(node).CutPower();
+    world.RunFor(12s);
+  }
+  ASSERT_EQ(Say("SET k v"), "OK");
+  Promised(Say("SET lock v NX EX 30") == "OK", "a minority of wrong clocks stopped the locks");
+}
+
+TEST_F(KnownTimeOfSeven, AnOwnerReachesFewOfTheMachinesThatAreListedAsUp) {
+  ASSERT_EQ(Say("SET k v"), "OK");
+  cluster.host("control-1").CutPower();
+  for (const std::string& node : cluster.Nodes(Role::kMerge)) {
+    if (Triggered()) Cut(cluster.OwnerOf("k"), node);
+  }
+  world.RunFor(kUntilClocksAreRead);
+  ASSERT_EQ(Say("SET k v"), "OK");
+  Promised(Say("SET k v PXAT " + UnixMsIn(2s)) == "OK", "a near deadline was refused though every clock is right");
+}
+
+TEST_F(KnownTimeOfSeven, ANodeThatKnowsOfAVoidTimeMissesItsCure) {
+  world.RunFor(10s);
+  sim::Host& absent = cluster.host("merge-4");
+  absent.Kill();
+  if (Triggered()) {
+    ASSERT_TRUE(Succeeded(SavedNumber(absent.Boot(), "time-void").SaveNow(1)));
+    absent.Kill();
+  }
+  world.RunFor(12s);
+  SetAndConfirmClocks(cluster, 1min);
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).CutPower();
+  world.RunFor(30s);
+  for (const std::string& node : cluster.Nodes()) Start(node);
+  world.RunFor(60s);
+  ASSERT_EQ(Say("SET k v"), "OK");
+  Promised(Say("SET k v EX 30") == "OK", "an ordinary stop needs an operator");
+}
+
+TEST_F(KnownTimeOfSeven, EveryMemberRestartsJustAfterASecondAndTheOwnersTimeFallsBack) {
+  ArchiveOperator archive(cluster);
+  ASSERT_TRUE(Succeeded(archive.Start(24h, 1h)));
+  const UnixMs deadline = (world.TrueTime() + 4s) / 1s * 1000;
+  ASSERT_EQ(Say("SET k v PXAT " + std::to_string(deadline)), "OK");
+  world.RunFor(std::chrono::milliseconds(deadline) + 5ms - world.TrueTime());
+  ASSERT_EQ(Say("SET other v"), "OK");
+  if (Triggered()) {
+    const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
+    for (const std::string& node : members) cluster.host(node).Kill();
+    for (const std::string& node : members) Start(node);
+    world.RunFor(10ms);
+  }
+  for (const char* node : {"write-1", "write-2"}) Move(node, -900ms);
+  const bool renewed = Say("PERSIST k") == "1";
+  ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
+  Promised(!renewed || archive.Export(deadline).value().contains("k"), "a second lacks a key that was renewed later");
 }
 
 struct KnownTimeOfTwenty : MovedClocks {

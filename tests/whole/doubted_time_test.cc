@@ -135,6 +135,32 @@ TEST_F(DoubtedTime, AStepBackThatSparesTheOwnerDeletesNoKey) {
   }
 }
 
+TEST_F(DoubtedTime, GivesNoLockThatExpiresAsItIsWritten) {
+  const auto lock = [this] { return Say("SET lock v NX PXAT " + UnixMsIn(-10min + 900ms)); };
+  ASSERT_EQ(Say("SET k v PX 1"), "OK");
+  world.RunFor(1s);
+  ASSERT_EQ(Say("GET k"), "nil");  // The shard has logged the time.
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(-10min);
+  EXPECT_THAT(lock(), HasSubstr("the time is not known"));
+  world.RunFor(kUntilClocksAreRead);
+  EXPECT_THAT(lock(), HasSubstr("the time is not known"));
+  ConfirmTime(cluster);
+  EXPECT_THAT(lock(), HasSubstr("the key would expire at once"));
+  EXPECT_EQ(Say("SET lock v NX PXAT " + UnixMsIn(-10min - 100ms)), "OK");
+}
+
+TEST_F(DoubtedTime, AStepBackOfMachinesThatAreOutOfReachDeletesNoKey) {
+  ASSERT_EQ(Say("SET k v"), "OK");
+  cluster.host("control-1").CutPower();
+  for (const std::string& node : cluster.Nodes(Role::kMerge)) {
+    Cut(cluster.OwnerOf("k"), node);
+    cluster.host(node).SetWallClockError(-10min);
+  }
+  world.RunFor(kUntilClocksAreRead);
+  ExpectRefused("PEXPIREAT k " + UnixMsIn(-5min));
+  EXPECT_EQ(Say("GET k"), "v");
+}
+
 TEST_F(DoubtedTime, APastDeadlineDeletesAtOnceThoughAMinorityIsBehindOrSilent) {
   ASSERT_EQ(Say("SET k v"), "OK");
   const std::vector<std::string> members = Names(cluster.PlacementOf("k").members);
@@ -297,6 +323,32 @@ TEST_F(Expiry, APageOfKeysWithNoDeadlineIsServedThoughDoubtfulOnesFollowIt) {
   StopAllWithClocksAt(3 * kDay);
   const Reply page = Client(cluster).Call("write-1", {"RANGE", "a", "", "LIMIT", "1000"});
   EXPECT_EQ(page.items.size(), 2000) << page.text;
+}
+
+struct DoubtedTimeOfForty : Expiry {
+  DoubtedTimeOfForty() : Expiry({.shards = 1, .writes = 1, .merges = 38, .backups = 1}) {}
+
+  void StepBack(const std::vector<std::string>& nodes) {
+    for (const std::string& node : nodes) cluster.host(node).SetWallClockError(-10min);
+  }
+};
+
+// The owner and its 14 neighbours are spared, since machines are in the order of their ids.
+TEST_F(DoubtedTimeOfForty, AStepBackThatSparesARackDeletesNoKey) {
+  ASSERT_EQ(Say("SET k v"), "OK");
+  std::vector<std::string> nodes = cluster.Nodes();
+  std::ranges::sort(nodes, {}, [this](const std::string& node) { return MachineIdOf(cluster.MachineOf(node)); });
+  std::ranges::rotate(nodes, std::ranges::find(nodes, "write-1"));
+  StepBack({nodes.begin() + 15, nodes.end()});
+  EXPECT_THAT(Say("PEXPIREAT k " + UnixMsIn(-5min)), HasSubstr("the time is not known"));
+  EXPECT_EQ(Say("GET k"), "v");
+}
+
+TEST_F(DoubtedTimeOfForty, NoNewDeadlinePassesBeforeThePollsHaveFollowedAStepBack) {
+  ASSERT_EQ(Say("SET k v"), "OK");
+  StepBack(cluster.Nodes());
+  Say("PEXPIREAT k " + UnixMsIn(4100ms));
+  for (int reads = 0; reads < 60; ++reads, world.RunFor(100ms)) ASSERT_NE(Say("GET k"), "nil");
 }
 
 struct DoubtedTimeOnTwoMachines : Expiry {

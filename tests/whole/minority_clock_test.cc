@@ -149,6 +149,22 @@ TEST_F(AMinorityOfClocks, LosesNoKeyToTheMajorityThatMissedItsConfirmation) {
   ExpectTimelyExpiry();
 }
 
+// The owner sees the same if the machines that are down have kept the right time.
+TEST_F(AMinorityOfClocks, LosesNoKeyIfTheMachinesThatAreDownHaveJoinedIt) {
+  ASSERT_EQ(Say("SET k v"), "OK");
+  SetClocks({"merge-1", "backup-1", "backup-2"}, -10min);
+  for (const char* node : {"merge-3", "merge-4"}) {
+    cluster.host(node).CutPower();
+    cluster.host(node).SetWallClockError(-10min);
+    world.RunFor(12s);
+  }
+  Say("PEXPIREAT k " + UnixMsIn(10s));
+  world.RunFor(12s);
+  EXPECT_THAT(Say("GET k"), HasSubstr("CLUSTERDOWN"));
+  ConfirmTime(cluster);
+  EXPECT_EQ(Say("GET k"), "v");
+}
+
 class MostMachinesDown : public MovedClocks {
  protected:
   MostMachinesDown() : MovedClocks({.shards = 1, .writes = 1, .merges = 4}) {}

@@ -113,6 +113,18 @@ TEST_F(MissedConfirmation, IsSavedBeforeTheCommandEnds) {
   }));
 }
 
+TEST_F(MissedConfirmation, BlamesNoDiskWhileItIsBeingSaved) {
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).drive().faults().delay = 100ms;
+  SetClocks(cluster.Nodes(), 2h);
+  const auto said = std::make_shared<std::string>();
+  const auto ended = std::make_shared<bool>();
+  cluster.admin().Follow(
+      control::ConfirmTime{}, [said](const std::string& text) { *said += text; },
+      [ended](const Result<std::string>& result) { *ended = result.has_value(); });
+  EXPECT_TRUE(world.RunUntil([ended] { return *ended; }, 15s));
+  EXPECT_THAT(*said, testing::Not(testing::HasSubstr("disks")));
+}
+
 TEST_F(MissedConfirmation, ThatMostDisksCannotSaveSaysSoAndEndsOnceTheyHaveRoom) {
   for (const std::string& node : absent) cluster.host(node).drive().faults().no_inodes = true;
   SetClocks(cluster.Nodes(), 2h);

@@ -3,6 +3,11 @@
 #include "cluster/features.h"
 
 namespace tercet::control {
+namespace {
+
+constexpr Duration kOrdinarySave = 3s;
+
+}  // namespace
 
 void TimeConfirmer::ReadClocks(const Outlook& outlook) {
   readings_ = std::make_unique<Readings>();
@@ -38,8 +43,9 @@ bool TimeConfirmer::ClocksAreBelieved(const Outlook& outlook) {
     unsaved += reading.confirmation_unsaved ? 1 : 0;
   }
   const bool agree = 2 * std::max(ahead, behind) <= readings->by_machine.size();
-  awaits_disks_ = agree && 2 * unsaved > readings->by_machine.size();
-  return agree && !awaits_disks_;
+  const bool lacks_save = agree && 2 * unsaved > readings->by_machine.size();
+  unsaved_since_ = lacks_save ? std::optional(unsaved_since_.value_or(readings->asked_at)) : std::nullopt;
+  return agree && !lacks_save;
 }
 
 Result<AdminReply> TimeConfirmer::Handle(const ConfirmTime& /*request*/) {
@@ -52,13 +58,14 @@ Result<AdminReply> TimeConfirmer::Handle(const ConfirmTime& /*request*/) {
   }
   if (!finished) {
     readings_.reset();
-    awaits_disks_ = false;
+    unsaved_since_.reset();
   } else if (ClocksAreBelieved(outlook)) {
     return AdminReply{.finished = true, .text = "The cluster goes by the time that its machines' clocks show."};
   }
-  return AdminReply{.text = awaits_disks_ ? "The time is confirmed, and keys expire by it. Waiting for half of the "
-                                            "machines to save that, which needs room on their disks."
-                                          : "Waiting for the nodes, most of whose clocks must agree."};
+  const bool awaits_disks = unsaved_since_ && context_.runtime.Now() - *unsaved_since_ > kOrdinarySave;
+  return AdminReply{.text = awaits_disks ? "The time is confirmed, and keys expire by it. Waiting for half of the "
+                                           "machines to save that, which needs room on their disks."
+                                         : "Waiting for the nodes, most of whose clocks must agree."};
 }
 
 }  // namespace tercet::control

@@ -32,7 +32,7 @@ class TimeConfirmer final : public Operation {
 
   const OperationContext& context_;
   bool heard_nodes_ = false;
-  bool awaits_disks_ = false;  // By the last readings.
+  std::optional<Instant> unsaved_since_;  // The readings have lacked only the save since then.
   std::unique_ptr<Readings> readings_;
 };
 

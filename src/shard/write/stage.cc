@@ -112,7 +112,8 @@ inline bool WriteStage::TryToEnter(const StagedWrite& write, std::string_view en
     if (context_.clock_check.Of(write.clock_round) != ClockCheck::Verdict::kRight || !now.known()) return false;
     const std::optional<UnixMs> logged = host_.LoggedWallOf(write.shard);
     if (!logged || *logged > now.latest) return false;
-    if (write.from_now ? !now.Measures(write.expires_at) : write.expires_at <= now.latest + StepBackCheck::kNearMs)
+    if (write.from_now ? !now.Measures(write.expires_at)
+                       : write.expires_at <= now.latest + context_.step_back_check.NearMs())
       return false;
   }
   if (write.if_newer) {

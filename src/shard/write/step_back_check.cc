@@ -5,23 +5,25 @@
 namespace tercet {
 namespace {
 
-// In a large cluster, so many stand for all.
-constexpr size_t kMostWitnesses = 14;
 constexpr Duration kRestAfterFailure = 20ms;
-constexpr UnixMs kErrorMs = ClusterClock::kError / 1ms;
 constexpr UnixMs kMostDriftMs = ClusterClock::kMostDrift / 1ms;
 
 }  // namespace
 
 UnixMs StepBackCheck::BehindAt(UnixMs wall, UnixMs time) {
-  return wall < time && time - wall > kMostDriftMs ? wall : INT64_MAX;
+  return wall < time && time - wall > kMostDriftMs ? wall : UINT64_MAX;
+}
+
+// Once every machine has been asked, a doubt takes two more polls, and one is to spare.
+UnixMs StepBackCheck::NearMs() const {
+  return (ClockPoller::PollsInARound(clock_.other_machines().size()) + 3) * (ClusterClock::kPollEvery / 1ms);
 }
 
 // As for a doubt, the machines that are up decide.
 StepBackCheck::Verdict StepBackCheck::Judge(const NamedDeadlines& deadlines, Turn since) {
   const UnixMs time = clock_.Earliest();
-  if (deadlines.first > time + kNearMs) return Verdict::kRight;
-  const auto objects = [&deadlines](UnixMs behind_at) { return behind_at + kErrorMs < deadlines.last; };
+  if (deadlines.first > time + NearMs()) return Verdict::kRight;
+  const auto objects = [&deadlines](UnixMs behind_at) { return behind_at < deadlines.last; };
   size_t objections = objects(BehindAt(std::max<int64_t>(runtime_.WallClock() / 1ms, 0), time)) ? 1 : 0;
   std::vector<NodeId> unheard;
   const std::vector<NodeId> others = Witnesses();
@@ -40,14 +42,11 @@ StepBackCheck::Verdict StepBackCheck::Judge(const NamedDeadlines& deadlines, Tur
   return Verdict::kAwaited;
 }
 
-// Each node begins with the machines after its own, which spreads the questions.
+// No sample can stand for all, since it may be the rack whose clocks were spared.
 std::vector<NodeId> StepBackCheck::Witnesses() const {
-  const std::map<MachineId, NodeId>& machines = clock_.other_machines();
   std::vector<NodeId> nodes;
-  auto next = machines.upper_bound(peers_.self().machine);
-  for (size_t left = machines.size(); left > 0 && nodes.size() < kMostWitnesses; --left, ++next) {
-    if (next == machines.end()) next = machines.begin();
-    if (const auto* node = map_.Find(next->second); node != nullptr && node->up) nodes.push_back(next->second);
+  for (const auto& [machine, id] : clock_.other_machines()) {
+    if (const auto* node = map_.Find(id); node != nullptr && node->up) nodes.push_back(id);
   }
   return nodes;
 }

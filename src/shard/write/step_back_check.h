@@ -15,12 +15,11 @@ class StepBackCheck {
   using Turn = uint64_t;
   enum class Verdict : uint8_t { kAwaited, kRight, kInDoubt };
 
-  // A deadline that is further ahead outlasts those polls.
-  static constexpr UnixMs kNearMs = 4000;
-
   StepBackCheck(Runtime& runtime, Peers& peers, const ClusterMap& map, const ClusterClock& clock, Task on_answer)
       : runtime_(runtime), peers_(peers), map_(map), clock_(clock), on_answer_(std::move(on_answer)) {}
 
+  // A deadline that is further ahead outlasts those polls.
+  UnixMs NearMs() const;
   // Only answers to questions that leave after a write has arrived count for it.
   Turn next_turn() const { return asked_ + 1; }
   // In doubt if most clocks are behind the cluster's time, and have not reached one of the deadlines. It asks whom it

@@ -368,7 +368,11 @@ void WriteQueue::AgeRows() {
 // A deadline that has passed deletes its key. One that only a wrong time may have passed must not.
 std::optional<Error> WriteQueue::RefusalOfDeadline(UnixMs expires_at) const {
   const ClusterClock& cluster = context_.node.clock;
-  if (expires_at == 0 || expires_at <= cluster.Earliest() + ClusterClock::kError / 1ms) return std::nullopt;
+  if (expires_at == 0) return std::nullopt;
+  // Right clocks may have put the other time a little ahead.
+  const UnixMs time = cluster.Earliest();
+  const UnixMs other = std::max(cluster.SetBackFrom(), clock_.LoggedWall());
+  if (expires_at <= time || other <= time + ClusterClock::kError / 1ms) return std::nullopt;
   if (expires_at <= cluster.SetBackFrom()) return TimeUnknown();
   if (expires_at > clock_.LoggedWall()) return std::nullopt;
   return cluster.Certain() != 0 ? DeadlineBehindLog() : TimeUnknown();
