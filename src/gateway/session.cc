@@ -13,6 +13,7 @@ constexpr Duration kOnBeatFor = 32ms;
 // Nothing tells that a client has read its refusal, so it is looked at, ever more seldom.
 constexpr Duration kFirstLook = 250us;
 constexpr Duration kLastLook = 50ms;
+constexpr Duration kLongestTurn = 2ms;
 
 }  // namespace
 
@@ -101,7 +102,7 @@ size_t Session::Consume(const Bytes& input) {
   if (dispatcher_.has_permit()) stream_->Trust();
   while (consumed_ < received && !closing_ && !paused_) {
     orders().outage_clock().OnDispatched(consumed_);
-    paused_ = !HasRoom();
+    paused_ = yields_ || !HasRoom();
     if (paused_) break;
     const std::string_view rest = input.view().substr(consumed_ - before);
     const resp::Parsed parsed = parser_.Next(rest, dispatcher_.is_trusted(), context_.words);
@@ -182,6 +183,7 @@ Trail::Flow Session::flow() const { return {idle(), consumed_ == received_, paus
 
 bool Session::Run(std::string_view text, const Bytes& input) {
   const resp::Args args = context_.words.args;
+  const uint64_t for_nodes = context_.reads + context_.writes;
   if (dropping_) {
     dispatcher_.Skip(args);
     ++dropped_;
@@ -194,7 +196,18 @@ bool Session::Run(std::string_view text, const Bytes& input) {
   }
   closing_ = dispatcher_.client().quit;
   if (closing_ && resp::Is(args[0], "quit")) dispatcher_.trail().OnQuit();
+  if (context_.reads + context_.writes == for_nodes && !dropping_ && !dispatcher_.in_transaction()) YieldIfLong();
   return true;
+}
+
+// No window limits the commands that the gateway answers itself, and some of them cost milliseconds.
+void Session::YieldIfLong() {
+  if (context_.runtime.Now() - context_.now < kLongestTurn) return;
+  yields_ = true;
+  context_.runtime.After({}, life_.Bind([this] {
+    yields_ = false;
+    context_.switchboard.Wake(id_);
+  }));
 }
 
 void Session::Refuse(std::string_view error) {

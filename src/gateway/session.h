@@ -56,7 +56,10 @@ class Session final : StreamHandler {
   void Refuse(std::string_view error);
   // The rest of a refused command must be skipped by the process that has seen its start.
   bool releasing() const { return may_leave_ && !parser_.skipping(); }
-  bool MustWait() { return dispatcher_.AwaitsLogin() || dispatcher_.trail().Hesitates() || dispatcher_.gate().Waits(); }
+  bool MustWait() {
+    return yields_ || dispatcher_.AwaitsLogin() || dispatcher_.trail().Hesitates() || dispatcher_.gate().Waits();
+  }
+  void YieldIfLong();
   bool HasRoom() const;
   bool OutputFull() const;
   // Whether input is still taken in while commands are not.
@@ -75,6 +78,7 @@ class Session final : StreamHandler {
   bool may_leave_ = false;
 
   bool paused_ = false;
+  bool yields_ = false;       // It takes no command until the loop's next turn.
   bool refusing_ = false;     // A refusal at the door has yet to leave, and no command may pass it.
   bool closing_ = false;      // No more commands will be taken.
   bool input_ended_ = false;  // Commands that were read ahead may be left.

@@ -1,5 +1,6 @@
 """The gateway as a process: whom it serves, and how."""
 
+import os
 import re
 import signal
 import socket
@@ -101,6 +102,23 @@ def test_a_gateway_keeps_to_its_memory_with_the_largest_requests_and_replies(tmp
 def test_it_warns_if_a_thread_has_no_room_for_the_largest_value(gateway):
     assert "more --memory" not in gateway.start()[1]
     assert "over 8 MiB: give it more --memory" in gateway.start("--memory=64MiB", "--threads=4")[1]
+
+
+def test_a_pipeline_of_costly_local_commands_lets_another_client_pass(gateway):
+    """Both requests wait when the gateway wakes. The `CONFIG SET`s show how far the first had got."""
+    assert gateway.start("--threads=1")[0] == 0
+    other, busy, steps = Client(gateway.address), Client(gateway.address), 14
+    assert other.ask("CONFIG SET slowlog-max-len 0") == "+OK"
+    assert busy.ask("PING") == "+PONG"
+    costly = "CONFIG GET" + f" *[{'b' * 120}]x" * 32
+    os.kill(gateway.pids[-1], signal.SIGSTOP)
+    try:
+        busy.send("".join(f"{costly}\r\nCONFIG SET slowlog-max-len {n + 1}\r\n" for n in range(steps)))
+        other.send("CONFIG GET slowlog-max-len\r\n")
+    finally:
+        os.kill(gateway.pids[-1], signal.SIGCONT)
+    assert int([other.line() for _ in range(5)][-1]) < steps
+    assert [busy.line() for _ in range(2 * steps)] == ["*0", "+OK"] * steps
 
 
 def test_an_export_has_the_nil_of_its_clients_protocol(gateway):
