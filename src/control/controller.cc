@@ -107,9 +107,11 @@ class Service : public Controller {
   }
 
   bool MetricsAreOpen() const {
-    const SharedSetting* open = Find(memory_.settings(), "open_metrics");
-    // A cluster that lacks the setting is older than it.
-    return memory_.has_read_settings() && (open == nullptr || open->value != 0);
+    const auto allow = [](const SharedSettings& settings) {
+      const SharedSetting* open = Find(settings, "open_metrics");
+      return open == nullptr || open->value != 0;  // A cluster that lacks the setting is older than it.
+    };
+    return memory_.shown_settings() && allow(*memory_.shown_settings()) && allow(memory_.settings());
   }
 
   void Load(const Registry::Expect& election_key) {

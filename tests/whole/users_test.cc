@@ -562,6 +562,20 @@ TEST_F(Keyrings, MetricsAreClosedWhileTheSettingCannotBeKnown) {
   }
 }
 
+TEST_F(Keyrings, AnOlderEtcdDoesNotOpenAControllersMetricsAgain) {
+  ASSERT_TRUE(Succeeded(cluster.Configure("open_metrics", true)));
+  world.RunFor(2s);
+  ASSERT_EQ(HttpStatus("control-1", "/metrics"), "200");
+  const sim::FakeEtcd::Image image = cluster.etcd().Snapshot();
+  ASSERT_TRUE(Succeeded(cluster.Configure("open_metrics", false)));
+  world.RunFor(2s);
+  for (const std::string& name : Processes()) cluster.host(name).CutPower();
+  cluster.etcd().RollBack(image);
+  Start("control-1");
+  world.RunFor(10s);
+  EXPECT_EQ(HttpStatus("control-1", "/metrics"), "401");
+}
+
 TEST_F(Keyrings, AStrangerLearnsOnlyTheCodeOfHealth) {
   Spread(users, "user app on >old +status");
   users["write-1"] += " frobnicate";

@@ -8,6 +8,7 @@
 #include "base/hmac.h"
 #include "base/secrets.h"
 #include "base/spelling.h"
+#include "runtime/damage.h"
 #include "runtime/small_file.h"
 
 namespace tercet::control {
@@ -69,17 +70,30 @@ void ClusterMemory::Judge(const Records& records) {
   Result<> verdict = FindsFalseStart(records) ? Result<>() : Check(records);
   if (verdict && records.cluster && !FindsFalseStart(records)) {
     Merge(settings_, records.cluster->settings);
-    has_read_settings_ = true;
+    shown_settings_ = records.cluster->settings;
   }
   // Until it has left release 0.1.0, that program must still be able to read this folder.
   const bool used = HoldsActiveCluster(records) || (records.cluster && records.cluster->has_served);
   if (verdict && used && records.cluster->version != 0) Remember(*records.cluster);
+  KeepSettings();
   if (!verdict && (verdict_ || verdict_.error().message != verdict.error().message)) {
     runtime_.Count("control.foreign_etcd");
     runtime_.Log(Severity::kError, verdict.error().message);
   }
   verdict_ = std::move(verdict);
   if (judged_) std::exchange(judged_, nullptr)();
+}
+
+// On the log's thread, which keeps the saves in order.
+void ClusterMemory::KeepSettings() {
+  if (!cluster_ || !Merge(cluster_->settings, settings_)) return;
+  runtime_.Compute(
+      Pool::kLog, [&disk = runtime_.disk(), cluster = *cluster_] { return SaveClusterMemory(disk, cluster); },
+      life_.Bind([this](const Result<>& saved) {
+        if (saved) return;
+        ReportDiskError(runtime_, saved.error());
+        cluster_->settings.clear();  // So that it is tried again.
+      }));
 }
 
 bool ClusterMemory::FindsFalseStart(const Records& records) const {

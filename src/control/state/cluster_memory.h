@@ -27,10 +27,10 @@ class ClusterMemory {
   Result<> Open();
 
   const std::optional<ClusterRecord>& cluster() const { return cluster_; }
-  // The cluster's, as etcd last showed them.
+  // The latest that etcd has ever shown. They are kept in the folder, since etcd may go back.
   const SharedSettings& settings() const { return settings_; }
-  // If not, they are only those of this folder, which may have been changed since.
-  bool has_read_settings() const { return has_read_settings_; }
+  // As etcd last showed them, if it has since this process started.
+  const std::optional<SharedSettings>& shown_settings() const { return shown_settings_; }
   void set_secret(std::string secret) { secret_ = std::move(secret); }
   // Whether this controller may take part in etcd's election, as of about a second ago.
   const Result<>& verdict() const { return verdict_; }
@@ -47,6 +47,7 @@ class ClusterMemory {
   // The cluster's key alone is enough while it names the remembered cluster.
   void AskEtcd(bool everything);
   void Judge(const Records& records);
+  void KeepSettings();
 
   Runtime& runtime_;
   Registry& registry_;
@@ -54,7 +55,7 @@ class ClusterMemory {
   Task judged_;
   std::optional<ClusterRecord> cluster_;
   SharedSettings settings_;
-  bool has_read_settings_ = false;
+  std::optional<SharedSettings> shown_settings_;
   Result<> verdict_ = Fail(Code::kUnavailable, "the controller has yet to read etcd");
   Lifetime life_;
 };
