@@ -102,6 +102,7 @@ void Leader::Advance() {
     if (KnowsThePast() && (all || runtime_.Now() - stage_since_ > kListenFor)) Act();
   }
   if (stage_ != Stage::kActing) return;
+  if (cluster_.lacks_lists && leases_.HasHeardAllControllers()) NoteAllListed();
   if (!shards_.all_heard() && (created_ || AllGaveEpochs())) shards_.NoteAllHeard(!cluster_.has_served);
   const auto served = [](const Shard& shard) { return shard.serving() != nullptr && shard.serving()->log_copied; };
   if (cluster_.has_served || !std::ranges::all_of(shards_.all(), served)) return;
@@ -124,6 +125,7 @@ Founding::Step Leader::Found(std::optional<Founding::Order> order) {
                                                   : ClusterRecord{founding.cluster_id, founding.shard_count, false});
   // The nodes of a cluster that is rebuilt tell of its version as they report.
   cluster.version = created_ ? upgrader_.Attainable() : options_.build.versions.oldest;
+  cluster.lacks_lists = !created_;
   if (created_) configurator_.Complete(cluster, Origin::kNewCluster);
   runtime_.Count(created_ ? "control.created" : "control.rebuilt");
   runtime_.Log(created_ ? Severity::kInfo : Severity::kWarning,
@@ -340,6 +342,10 @@ void Leader::ListNodes(const std::vector<NodeInfo>& nodes, bool complete) {
     metadata_store_.Put(ClusterKey(), EncodeRecord(cluster_));
 }
 
+void Leader::NoteAllListed() {
+  if (std::exchange(cluster_.lacks_lists, false)) metadata_store_.Put(ClusterKey(), EncodeRecord(cluster_));
+}
+
 std::optional<Address> Leader::AddressOf(NodeId id) const {
   const Node* node = members_.roster().Find(id);
   if (node == nullptr || node->record.placeholder) return std::nullopt;
@@ -409,6 +415,7 @@ Result<AdminReply> Leader::Create(Founding::Order order) {
 Result<AdminReply> Leader::ConfirmNodes() {
   outreach_.NoteConfirmed();
   if (stage_ == Stage::kFounding) return AdminReply{.text = "waiting: " + founding_waits_for_};
+  NoteAllListed();
   if (AwaitsConfirmation()) {
     runtime_.Log(Severity::kWarning, "an operator confirms that every node with data is up");
     // That is no order to start a shard empty.

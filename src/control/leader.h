@@ -70,6 +70,7 @@ class Leader {
   void TakeEpochs(const CheckIn& check_in);
   void Adopt(const KnownEpoch& known);
   void ListNodes(const std::vector<NodeInfo>& nodes, bool complete);
+  void NoteAllListed();
 
   Outlook Look();
   Result<AdminReply> Create(Founding::Order order);

@@ -386,6 +386,52 @@ TEST_F(Purge, WaitsForANodeThatWasDownWhenEtcdWasLost) {
   ExpectErased(purge);
 }
 
+// control-2 has never heard of the victim, which is down, and leads on an empty etcd.
+class PurgeUnderAStaleLeader : public Purge {
+ protected:
+  void SetUp() override {
+    Purge::SetUp();
+    cluster.host("control-2").Kill();
+    world.RunFor(30s);
+    victim = cluster.Add(Role::kWrite);
+    world.RunFor(2min);
+    PlantAndErase();
+    cluster.host(victim).Kill();
+    world.RunFor(1min);
+    cluster.host("control-1").Kill();
+    cluster.etcd().Wipe();
+    for (const std::string& node : cluster.Nodes()) {
+      if (node != victim) Start(node);
+    }
+    Start("control-2");
+    world.RunFor(1min);
+    Start("control-2");
+  }
+
+  std::string victim;
+};
+
+TEST_F(PurgeUnderAStaleLeader, WaitsForTheControllerThatKnowsANodeThatIsDown) {
+  PurgeCommand purge(cluster);
+  ASSERT_FALSE(purge.Ends(2min));
+  EXPECT_THAT(purge.text(), HasSubstr(ToString(cluster.AddressOf("control-1"))));
+  Start("control-1");
+  ASSERT_FALSE(purge.Ends(1min));
+  EXPECT_THAT(purge.text(), HasSubstr("Waiting for " + victim + " to answer"));
+  cluster.host("control-1").Kill();
+  Start("control-2");
+  Start(victim);
+  ExpectErased(purge, 2min);
+}
+
+TEST_F(PurgeUnderAStaleLeader, GoesOnAtAnOperatorsWordThatAllNodesAreUp) {
+  Start(victim);
+  PurgeCommand purge(cluster);
+  ASSERT_FALSE(purge.Ends(1min));
+  ASSERT_TRUE(Succeeded(cluster.ConfirmNodes()));
+  ExpectErased(purge);
+}
+
 struct PurgeOfOneShard : Purge {
   PurgeOfOneShard() : Purge({.shards = 1, .merges = 1, .backups = 1}) {}
 };

@@ -55,6 +55,13 @@ Result<AdminReply> Purger::Handle(const Purge& request) {
   if (!heard_nodes_ || cluster.cluster_id == 0 || !cluster.knows_all_nodes || version != cluster.version)
     return AdminReply{.text = Run().progress};
   if (!features::kPurge.In(version)) return Fail(Code::kInvalid, "a purge needs `tercet upgrade` first");
+  if (cluster.lacks_lists) {
+    const std::vector<std::string> unheard = context_.leases.UnheardControllers();
+    if (unheard.empty()) return AdminReply{.text = Run().progress};
+    return AdminReply{.text = fmt::format("etcd was rebuilt, and the controllers at {} may know of other nodes. Start "
+                                          "them, or run `tercet confirm-nodes` if every node with data is up.",
+                                          Listed(unheard))};
+  }
   if (!run_ || !run_->commands.contains(request.id)) {
     // Commands share one run. It needs an id of its own, since an earlier leader may have cut shards for either of them
     // before the other began.

@@ -73,6 +73,14 @@ bool LeaseWatch::AwaitsList(Version version) const {
   return began_blank_ && InForce(version) && !std::ranges::all_of(colleagues_, tried);
 }
 
+std::vector<std::string> LeaseWatch::UnheardControllers() const {
+  std::vector<std::string> addresses;
+  for (const auto& [address, colleague] : colleagues_) {
+    if (!colleague.ever_answered) addresses.push_back(address);
+  }
+  return addresses;
+}
+
 // No salvage has given up a node that has run on under an earlier leader's lease. But one may have been cut off and
 // replaced, so it takes them all.
 void LeaseWatch::WeighLease(const CheckIn& check_in) {
@@ -194,8 +202,8 @@ void LeaseWatch::OnConferred(Colleague& colleague, Result<Confer::Reply> reply) 
   const bool first = !std::exchange(colleague.ever_answered, true);
   if (std::optional<Keepsake> had = std::exchange(reply->had, {});
       had && had->cluster_id == parts_.cluster.cluster_id) {
-    // It may have been away for long, so its list counts only for a leader that had none.
-    if (first && began_blank_) Recall(had->nodes);
+    // It may have been away for long, so its list counts only for a leader that had none, or after a rebuild.
+    if (first && (began_blank_ || parts_.cluster.lacks_lists)) Recall(had->nodes);
     NoteRemembered();
     had->nodes.clear();
     parts_.lessor.Keep(*had);

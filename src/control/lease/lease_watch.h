@@ -49,6 +49,9 @@ class LeaseWatch {
   bool InForce(Version version) const;
   // Whether this leader came with no list of nodes, and another controller may yet give it one.
   bool AwaitsList(Version version) const;
+  // Whether each controller that nodes name has answered this leader once.
+  bool HasHeardAllControllers() const { return !colleagues_.empty() && UnheardControllers().empty(); }
+  std::vector<std::string> UnheardControllers() const;
 
   // Whether anything but etcd, which may be empty or old, speaks for the cluster's past. Until then this leader renews
   // no lease and gives no controller a keepsake, so that no later one takes its guess for a memory.

@@ -33,6 +33,8 @@ struct ClusterRecord {
   // Every shard has served, so none may ever be started empty. Controllers keep this in their folders too.
   bool has_served = false;
   SharedSettings settings;
+  // Since a rebuild, some controller has yet to show its list of nodes, which alone may have one that is down.
+  bool lacks_lists = false;
 };
 
 struct NodeRecord {
