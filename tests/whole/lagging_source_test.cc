@@ -1,5 +1,6 @@
 // A standby whose source has a shard that is down.
 
+#include "whole/harness/confirm_time.h"
 #include "whole/harness/lagging_source_fixture.h"
 
 namespace tercet::whole {
@@ -25,6 +26,46 @@ TEST_P(LaggingSource, NorIfTwoFollowersRunAndOneIsKilledAsItLoads) {
   world.RunUntil(loads, 15s);
   world.RunFor(world.random().Between(0ms, 100ms));
   Follow(follower);
+  ExpectATakeOverWithAllThatWasWritten();
+}
+
+class LaggingSourceWithFastClocks : public LaggingSource {
+ protected:
+  void SetClocksBackWhileSomeShardsAreDown(Duration step) {
+    for (const char* name : {"write-1", "write-2", "backup-1"}) source.host(name).CutPower();
+    world.RunFor(8s);
+    SetAndConfirmClocks(source, -step);
+    written = Write("new");
+    ASSERT_THAT(written.size(), testing::AllOf(testing::Gt(0), testing::Lt(kShards)));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Shards, LaggingSourceWithFastClocks, testing::Values(8));
+
+TEST_P(LaggingSourceWithFastClocks, OffersNoSecondThatMixesTheTwoTimes) {
+  ASSERT_NO_FATAL_FAILURE(SetClocksBackWhileSomeShardsAreDown(50s));
+  world.RunFor(60s);
+  for (const TimeSpan& span : archive.Times()) {
+    const auto rows = archive.Export(span.last).value();
+    for (const auto& [key, row] : rows) ASSERT_EQ(row.value.view(), "old");
+  }
+}
+
+TEST_P(LaggingSourceWithFastClocks, HoldsNoSoundShardBack) {
+  world.RunFor(130s);  // So some seconds of all shards are left.
+  ASSERT_NO_FATAL_FAILURE(SetClocksBackWhileSomeShardsAreDown(120s));
+  world.RunFor(40s);  // They may be loaded in several turns.
+  for (const std::string& key : written) EXPECT_EQ(Client(target).Insist(Get(key), 1s).found, Values{"new"});
+}
+
+TEST_P(LaggingSourceWithFastClocks, NorIfNoSecondOfAllShardsIsLeft) {
+  ASSERT_NO_FATAL_FAILURE(SetClocksBackWhileSomeShardsAreDown(1h));
+  world.RunFor(40s);
+  for (const std::string& key : written) EXPECT_EQ(Client(target).Insist(Get(key), 1s).found, Values{"new"});
+  for (const char* name : {"write-1", "write-2", "backup-1"}) ASSERT_TRUE(Succeeded(source.Start(name)));
+  world.RunFor(20s);
+  written = Write("new");
+  ASSERT_EQ(written.size(), kShards);
+  world.RunFor(20s);
   ExpectATakeOverWithAllThatWasWritten();
 }
 

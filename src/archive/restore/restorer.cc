@@ -199,7 +199,8 @@ void Restorer::Refill(States states, const std::vector<ShardId>& unfilled, std::
     const Restoration& now = states[shard].restoration;
     if (now.stage == Stage::kLoaded && now.origin.time == begun && begun_ && Fills(states[shard], *begun_)) continue;
     const Stranded stranded = cut_off_.contains(shard) ? cut_off_.at(shard) : Stranded();
-    earliest[shard] = stranded.set_back_in != 0 ? 0 : std::max(states[shard].time.wall, stranded.time);
+    earliest[shard] =
+        stranded.set_back_in != 0 ? stranded.set_back_to : std::max(states[shard].time.wall, stranded.time);
   }
   const auto find = [place = context_.place, count = states.size(), earliest, begun] {
     return FindRefill(*place, count, earliest, begun);
@@ -211,6 +212,11 @@ void Restorer::Refill(States states, const std::vector<ShardId>& unfilled, std::
 
 // The first shard goes alone, so that of several commands that start together, one wins and the others join it.
 void Restorer::Begin(States states, const std::vector<ShardId>& unfilled, archive::Moment moment) {
+  const auto too_early = [&](const auto& entry) {
+    return entry.second.set_back_in != 0 && entry.second.set_back_to > moment.time() && Contains(unfilled, entry.first);
+  };
+  // The archive has changed since the follower looked, so that must look again.
+  if (std::erase_if(cut_off_, too_early) > 0) return context_.runtime.After(1s, life_.Bind([this] { TakeTurn(); }));
   // The archive's slowest shard may be behind these.
   const auto ahead = [&](const auto& entry) {
     return entry.second.set_back_in == 0 && states[entry.first].time.wall > moment.time() &&

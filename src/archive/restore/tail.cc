@@ -319,10 +319,13 @@ Result<> Tail::LookIntoStuck(Instant now, News& news) {
     const Source& source = sources_.at(shard);
     const UnixMs reached = std::max(source.second, source.wanted_from);
     UnixMs latest = times.empty() ? 0 : times.back().last;
-    const bool set_back = !times.empty() && catalog->FollowsThoughEarlier(shard, latest, reached);
+    bool set_back = !times.empty() && catalog->FollowsThoughEarlier(shard, latest, reached);
     const bool alone = latest <= reached && !set_back;
     if (alone && (now - *source.stuck_since < kLoadsAloneAfter || !catalog->problems().empty())) continue;
-    if (alone) latest = LatestBeside(shard, *catalog);
+    if (alone) {
+      latest = LatestBeside(shard, *catalog);
+      set_back = latest != 0 && catalog->FollowsThoughEarlier(shard, latest, reached);
+    }
     if (latest <= reached && !set_back) continue;
     const archive::BaseInfo& base = catalog->BaseFor(shard, latest);
     if (source.route && base.chain.id == source.route->base().chain.id && base.covered <= source.route->reached()) {
@@ -333,7 +336,8 @@ Result<> Tail::LookIntoStuck(Instant now, News& news) {
     for (ShardId target = ours.first; target < ours.end; ++target) {
       const auto found = targets_.find(target);
       if (found != targets_.end())
-        news.cut_off[target] = {std::max(source.second, found->second.time), set_back ? found->second.round : 0};
+        news.cut_off[target] = {std::max(source.second, found->second.time), set_back ? found->second.round : 0,
+                                latest};
     }
   }
   for (const ShardId shard : stuck) {

@@ -14,6 +14,7 @@ struct Stranded {
   UnixMs time = 0;
   // Unless zero, the Restoration::round in which the archive's latest second came after it, though it is named earlier.
   uint64_t set_back_in = 0;
+  UnixMs set_back_to = 0;  // That second. An earlier one may be from before the step.
 };
 using Times = std::map<ShardId, Stranded>;
 

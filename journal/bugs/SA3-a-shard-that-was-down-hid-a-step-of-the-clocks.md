@@ -1,0 +1,13 @@
+# SA3: A standby stopped following sound shards if the clocks were set back while another was down
+
+**Found by** a model acting as tester, on real processes. **Partly fixed.**
+
+**How it showed.** Four of a source's 8 shards were down when its clocks were set back an hour and confirmed. The standby got none of the others' later writes, and a take-over with `--now` lost them.
+
+**Cause.** The follower looked for a step back only at the latest second of all shards, and there was none after the step.
+
+**Fix.** As after a hole ([RO2](RO2-a-shard-that-was-down-held-salvaged-ones-back.md)), it then looks at the latest second of the shard's own sources. The shard is loaded with that second or a later one, never with one from before the step.
+
+**What is left.** The last seconds of the shards that are down count as revoked, so the follower can't tell that it has reached their end. A take-over waits, and needs `--now`, which keeps the sound shards' writes. That is listed with RO2.
+
+**Tests.** `LaggingSourceWithFastClocks.HoldsNo*` and `.NorIfNo*`, which fail in a build whose follower does not look again.
