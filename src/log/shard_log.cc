@@ -294,7 +294,8 @@ void ShardLog::OnSeal(const Seal& seal, const Identity& identity, Responder<Seal
                   .never_opened = unopened_.contains(seal.epoch),
                   .finished = Contains(identity.finished, seal.member) && !went_back,
                   .ended = PositionOf(seal.member, identity.log_ends),
-                  .marks = context_.marks.Of(seal.parties)};
+                  .marks = context_.marks.Of(seal.parties),
+                  .second = context_.tracks[shard_].second};
   if (const Reached known = context_.store.KnownCommit(shard_); known.epoch == seal.epoch) reply.commit = known.index;
   if (follower_ && follower_->epoch() == seal.epoch) reply.commit = follower_->commit();
   if (led_.epoch == seal.epoch) reply.commit = led_.index;

@@ -10,11 +10,13 @@ class LateRenewal : public MovedClocks {
  protected:
   LateRenewal() : MovedClocks({.shards = 1, .writes = 2, .merges = 1, .backups = 1}) {}
 
-  void BeginTheSecondOfADeadline() {
+  void BeginTheSecondOfADeadline(Task just_before = [] {}) {
     ASSERT_TRUE(Succeeded(archive_.Start(24h, 1h)));
     deadline_ = (world.TrueTime() + 4s) / 1s * 1000;
     ASSERT_EQ(Say("SET k v PXAT " + std::to_string(deadline_)), "OK");
-    world.RunFor(std::chrono::milliseconds(deadline_) + 5ms - world.TrueTime());
+    world.RunFor(std::chrono::milliseconds(deadline_) - 20ms - world.TrueTime());
+    just_before();
+    world.RunFor(25ms);
     ASSERT_EQ(Say("SET other v"), "OK");
   }
   void ExpectThatARenewalFindsItExpired() {
@@ -40,6 +42,16 @@ TEST_F(LateRenewal, ByANewOwnerWhoseClockIsBehindRevivesNothing) {
   BeginTheSecondOfADeadline();
   Move(heir, -900ms);
   cluster.Stop(owner);
+  ASSERT_TRUE(world.RunUntil([&] { return cluster.OwnerOf("k") == heir; }, 10s));
+  ExpectThatARenewalFindsItExpired();
+}
+
+TEST_F(LateRenewal, ByANewOwnerThatHadToFetchThatSecondRevivesNothing) {
+  const std::string owner = cluster.OwnerOf("k");
+  const std::string heir = owner == "write-1" ? "write-2" : "write-1";
+  BeginTheSecondOfADeadline([&] { Cut(owner, heir); });
+  Move(heir, -900ms);
+  cluster.host(owner).Kill();
   ASSERT_TRUE(world.RunUntil([&] { return cluster.OwnerOf("k") == heir; }, 10s));
   ExpectThatARenewalFindsItExpired();
 }

@@ -98,6 +98,7 @@ struct SealReply {
   // Where that process's log ends on this disk, if the node has restarted since and lists it. Otherwise zero.
   LogPosition ended = 0;
   std::vector<SyncedMark> marks;  // Those that it has of the seal's `parties`.
+  UnixMs second = 0;              // Its Track's.
 };
 
 // Ends every epoch before `proposal` at the receiver, and asks what it holds of `epoch`.

@@ -159,6 +159,9 @@ void Candidate::OnReply(Epoch epoch, NodeId node, SealReply reply) {
       context_.runtime.Now() - began_ > kRecallWait) {
     not_before_ = context_.runtime.Now() + kRecallWait;
   }
+  // This node may have missed that record, and may serve before it has fetched it.
+  UnixMs& second = context_.tracks[shard_].second;
+  second = std::max(second, reply.second);
   const std::vector<SyncedMark> marks = std::move(reply.marks);
   sealed.replies[node] = std::move(reply);
   HearMarks(node, marks);
