@@ -87,6 +87,15 @@ The case that first showed each of these no longer does, or only a part of it. I
 | RL2 | [A connection that opened late ran a transaction without its watch](RL2-a-late-connection-forgot-its-lost-watch.md) |
 | QC1, QC2 | [`confirm-time` beside nodes of 0.4.0, and on full disks](QC1-QC2-confirm-time-beside-old-nodes-and-full-disks.md) |
 | UC1, UC2, UC6, UC7, UC8, UC11, UC12 | [Each node trusted its own boot clock](UC1-UC2-UC6-UC7-UC8-UC11-UC12-a-boot-clock-was-trusted.md) |
+| JO5 | [A key that was renewed at its deadline expired in the archive](JO5-a-renewed-key-expired-in-the-archive.md) |
+| RL6 | [Many open files slow the search for a sender](RL6-many-open-files-slow-the-search-for-a-sender.md) |
+| SL2 | [The rest of a `MULTI` ran alone on a connection that opened late](SL2-the-rest-of-a-multi-ran-on-a-late-connection.md) |
+| SL7 | [An older etcd opened a controller's metrics again](SL7-an-older-etcd-opened-the-metrics.md) |
+| SL8 | [A controller that never knew a node purged past it](SL8-a-stale-leader-purged-past-a-node.md) |
+| ST2 to ST7 | [What the fixes of time left, and what they cost](ST2-ST7-what-the-fixes-of-time-left.md) |
+| RO2 | [A source shard that was down kept a standby from following the salvaged ones](RO2-a-shard-that-was-down-held-salvaged-ones-back.md) |
+| RO3 | [A take-over by a standby with fewer shards dropped archived writes](RO3-a-smaller-standby-dropped-archived-writes.md) |
+| XO3 | [A restore filled a lost shard of an open cluster with the old state](XO3-a-restore-refilled-a-lost-shard.md) |
 
 ## With no page of their own
 
@@ -579,18 +588,28 @@ Many of these pages end with a narrower case that is left.
 | RL3 | [A transaction that only read passed the fence of a lost watch](RL3-a-transaction-of-reads-passed-a-lost-watch.md) |
 | RL4 | [A gateway's process of 0.4.0 passed for a frozen one](RL4-a-gateway-of-0.4.0-passed-for-a-frozen-one.md) |
 | RO1, RC3 | [`tercet salvage` exited with 0 though its shards could not be read](RO1-RC3-a-salvage-succeeded-before-the-files-were-missed.md) |
-| RO2 | [A source shard that was down kept a standby from following the salvaged ones](RO2-a-shard-that-was-down-held-salvaged-ones-back.md) |
-| RO3 | [A take-over by a standby with fewer shards dropped archived writes](RO3-a-smaller-standby-dropped-archived-writes.md) |
 | RO4 | [While a shard lagged, one missing base let the last readable second expire](RO4-a-missing-base-let-the-last-second-expire.md) |
 | VF1 | [`verify` called a whole log behind while a change of epoch was unfinished](VF1-verify-failed-in-an-unfinished-change-of-epoch.md) |
 | XO1 | [Hung uploads hid a fence from a source](XO1-hung-uploads-hid-a-fence.md) |
 | XO2 | [An export that was cut before its first mark passed for whole](XO2-an-export-that-was-cut-early-passed-for-whole.md) |
-| XO3 | [A restore filled a lost shard of an open cluster with the old state](XO3-a-restore-refilled-a-lost-shard.md) |
 | XO4 | [A command with no admin key labelled a place](XO4-a-refused-command-labelled-a-place.md) |
 | XO5 | [While etcd was rebuilt, commands said that the archive was off](XO5-a-leader-with-an-empty-etcd-called-the-archive-off.md) |
-| JO5 | [A key that was renewed at its deadline expired in the archive](JO5-a-renewed-key-expired-in-the-archive.md) |
 | JO1 | [An import sent acknowledged rows again](JO1-an-import-sent-acknowledged-rows-again.md) |
 | PL2 | [Pipelined paced scans were refused in a resize](PL2-pipelined-paced-scans-were-refused-in-a-resize.md) |
 | NL2, NL3 | [A confirmation that most machines missed was undone, or spread a wrong time](NL2-NL3-a-missed-confirmation-was-undone.md) |
 | RL5 | [A refused plain write hid a lost watch](RL5-a-refused-plain-write-hid-a-lost-watch.md) |
 | RO5 | [A take-over that was refused at once still fenced the source](RO5-a-refused-take-over-fenced-the-source.md) |
+| GM2 | [The paced scans of closed connections still ran](GM2-scans-of-closed-connections-were-charged.md) |
+| SA1 | [A standby with fewer shards said that it had all that was archived](SA1-a-deaf-source-hid-dropped-writes.md) |
+| SA2 | [A shard that a salvage had emptied kept a late fence back](SA2-an-emptied-shard-kept-the-fence-back.md) |
+| SA3 | [A standby stopped following sound shards if the clocks were set back while another was down](SA3-a-shard-that-was-down-hid-a-step-of-the-clocks.md) |
+| SA4 | [A second mixed shards from before and after the clocks were set back](SA4-a-second-mixed-two-times.md) |
+| SL1 | [A crash forgot a watch that had been handed over](SL1-a-crash-forgot-a-watch-that-had-moved.md) |
+| SL3 | [A transaction with no key passed the fence of a lost watch](SL3-a-transaction-with-no-key-passed-a-lost-watch.md) |
+| SL4 | [Paced scans at backups outwaited an outage](SL4-paced-scans-at-backups-outwaited-an-outage.md) |
+| SL5 | [A client that never rested stayed refused](SL5-a-client-that-never-rested-stayed-refused.md) |
+| SL6 | [Pipelined `CONFIG GET`s stalled a gateway](SL6-pipelined-config-gets-stalled-a-gateway.md) |
+| SO1, SV2, SV3 | [`tercet salvage` failed on a sound cluster, succeeded on a full one, and was called off by a dry run](SO1-the-exit-code-of-a-salvage.md) |
+| SO3 | [A place that had lost its label was claimed by another cluster](SO3-a-place-without-its-label-was-claimed.md) |
+| SV1 | [A salvage gave up the files of a holder that had come up meanwhile](SV1-a-salvage-missed-a-holder-that-came-up.md) |
+| SV4 | [While a shard lagged, the base of an abandoned chain let the last readable second expire](SV4-a-rival-base-let-the-last-second-expire.md) |
