@@ -212,6 +212,15 @@ TEST_F(GatewayReceipts, AForgottenWriteIsUncertainAndLaterOnesAreNot) {
   EXPECT_EQ(app.Call({"INCR", "k"}), ":3");
 }
 
+TEST_F(GatewayReceipts, NodesThatWakeFromALongFreezeStillHaveThem) {
+  MissAPipeline();
+  world.RunFor(1500ms);
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(true);
+  world.RunFor(45s);
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).Pause(false);
+  ExpectTrueReplies();
+}
+
 TEST_F(GatewayReceipts, AGatewayThatWakesAfterTheyAreForgottenRunsNothingTwice) {
   ASSERT_EQ(app.Call({"INCR", "k"}), ":1");
   MissReplies([this] { app.Send({"INCR", "k"}); });

@@ -12,6 +12,7 @@ constexpr Duration kLongestHoldUp = 3s;
 constexpr LogIndex kFirstWindow = 64;
 constexpr LogIndex kLargestWindow = 4096;
 constexpr Duration kFetchAgain = 20ms;
+constexpr Duration kLongestTick = 2s;
 
 }  // namespace
 
@@ -44,7 +45,7 @@ void ShardReceipts::OnServing(const Opening& opening) {
   gap_before_ = opening.index();
   gap_ends_ = Moment::Before(opening.placement.epoch.number);
   window_ = kFirstWindow;
-  serving_since_ = context_.node.runtime.Now();
+  serving_since_ = Awake();
   if (!features::kReceipts.In(context_.node.control.version())) GiveUpGap();
 }
 
@@ -74,9 +75,14 @@ void ShardReceipts::GiveUpGap() {
   gap_after_ = gap_before_;
 }
 
+Instant ShardReceipts::Awake() {
+  const Instant now = context_.node.runtime.Now();
+  return awake_ += std::min(now - std::exchange(looked_at_, now), kLongestTick);
+}
+
 void ShardReceipts::Tick() {
   if (book_.empty() && whole()) return;
-  const Instant now = context_.node.runtime.Now();
+  const Instant now = Awake();
   if (book_.Tick(senders(), context_.node.runtime, now)) context_.node.runtime.Count("receipts.forgotten");
   if (serving_since_ && now - *serving_since_ >= kReceiptsKeptFor) GiveUpGap();
 }

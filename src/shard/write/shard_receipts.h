@@ -44,6 +44,8 @@ class ShardReceipts {
 
  private:
   Senders& senders() { return context_.outcomes.listener().senders(); }
+  // The clock by which receipts age. It stands while the node is frozen, since no gateway can ask then.
+  Instant Awake();
   // Returns when it was logged, or a later moment.
   Moment Add(const Record& record);
   Moment Inherit(const Record& record);
@@ -61,7 +63,9 @@ class ShardReceipts {
   LogIndex gap_after_ = 0;
   LogIndex gap_before_ = UINT64_MAX;
   Moment gap_ends_;  // None of its records is later.
-  std::optional<Instant> serving_since_;
+  Instant awake_;
+  Instant looked_at_;
+  std::optional<Instant> serving_since_;  // By Awake.
   std::optional<Instant> holding_since_;  // A trim.
 
   std::optional<Moment> asked_;  // The earliest about which a gateway has asked.
