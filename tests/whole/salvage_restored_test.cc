@@ -118,12 +118,41 @@ TEST_F(SalvageThatEmptiesARestoredShard, LeavesAWayToLoadItBesideARangeThatIsOpe
   EXPECT_EQ(ContentsOf(target).value().size(), 2);
 }
 
+TEST_F(SalvageThatEmptiesARestoredShard, LeavesItUnreadIfItsRangeWasNeverFilled) {
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(Only(kFirstHalf)).Await()));
+  LoseTheLastShard();
+  EXPECT_THAT(Client(target).Run(Get(target.TagIn(1))).error, testing::HasSubstr("LOADING"));
+  Client reader(target, check::Source::kBackup);
+  const std::string backup = target.NameOf(target.PlacementOf(target.TagIn(1)).backups.front());
+  EXPECT_NE(reader.Insist(Get(target.TagIn(1)), 3s, backup).found, Values{std::nullopt});
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver(true).Await()));
+  EXPECT_EQ(Client(target).Insist(Get(target.TagIn(1))).found, Values{std::nullopt});
+  EXPECT_EQ(reader.Insist(Get(target.TagIn(1)), 30s, backup).found, Values{std::nullopt});
+}
+
 TEST_F(SalvageThatEmptiesARestoredShard, LetsAStandbyBeFilledAgain) {
   order.goal = restore::Stage::kStandby;
   ASSERT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
   LoseTheLastShard();
   ASSERT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
   EXPECT_EQ(ContentsOf(target).value().count(target.TagIn(1)), 1);
+}
+
+class SalvageThatTakesARestoredShardsFiles : public SalvageThatEmptiesARestoredShard,
+                                             public testing::WithParamInterface<restore::Stage> {};
+INSTANTIATE_TEST_SUITE_P(Goal, SalvageThatTakesARestoredShardsFiles,
+                         testing::Values(restore::Stage::kOpen, restore::Stage::kStandby));
+
+TEST_P(SalvageThatTakesARestoredShardsFiles, IsNotCalledWholeByTheSameRestore) {
+  order.goal = GetParam();
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
+  target.world().RunFor(10s);
+  std::set<std::string> lost = HoldersOfTheLastShard();
+  lost.erase(target.OwnerOf(target.TagIn(1)));  // Its log has the manifest.
+  ASSERT_NO_FATAL_FAILURE(LoseAndSalvage(lost));
+  ASSERT_EQ(ContentsOf(target).value().count(target.TagIn(1)), 0);
+  const Result<std::string> outcome = Tool(target).Restore(Only(kSecondHalf)).Await();
+  EXPECT_THAT(outcome ? *outcome : outcome.error().message, testing::HasSubstr("accepted a loss in shard 1"));
 }
 
 // The parameter says whether the salvage comes before the take-over.

@@ -86,11 +86,16 @@ Result<> Restorer::CheckLost(const States& states) const {
     if (!(fills_all || Owns(shard, states)) || !states[shard].salvaged || own.origin.label_id != 0) continue;
     // Before version 4, a salvage leaves a standby's shard open, and only the others tell.
     if (for_standby && (own.stage != Stage::kOpen || !fills_all)) continue;
-    return Fail(Code::kInvalid,
-                fmt::format("a salvage has emptied shard {}, which may have been open to clients, so a restore could "
-                            "bring back what they changed. Create a new cluster, or export the slots {}-{} from an "
-                            "archive and import them",
-                            shard, FirstSlotOf(shard, states.size()), FirstSlotOf(shard + 1, states.size()) - 1));
+    const bool others_wait = !fills_all && !ShardsWhere(states, std::mem_fn(&Restoration::filling)).empty();
+    return Fail(
+        Code::kInvalid,
+        fmt::format("a salvage has emptied shard {}, which may have been open to clients, so a restore could "
+                    "bring back what they changed. Create a new cluster, or export the slots {}-{} from an "
+                    "archive and import them{}",
+                    shard, FirstSlotOf(shard, states.size()), FirstSlotOf(shard + 1, states.size()) - 1,
+                    others_wait ? ". Before an import, restore the shards that still load by --slots that leave "
+                                  "these out, and open the rest with `tercet promote --take-over --now`"
+                                : ""));
   }
   return {};
 }
@@ -282,6 +287,14 @@ void Restorer::Conclude(const States& states) {
                                                 Name(own.origin))));
   }
   if (order_.goal == Stage::kFollowing) return End("The cluster has been promoted.");
+  for (; shard < states.size() && Owns(shard, states); ++shard) {
+    if (!states[shard].salvaged) continue;
+    const bool can_follow = own.standby() && own.origin.snapshot.empty();
+    return End(Fail(Code::kInvalid,
+                    fmt::format("a salvage has accepted a loss in shard {} since it was filled, so it may lack some of "
+                                "{}: create a new cluster{}",
+                                shard, Name(own.origin), can_follow ? ", or let --follow load it again" : "")));
+  }
   const bool whole = Owns(0, states) && Owns(static_cast<ShardId>(states.size() - 1), states);
   End(fmt::format("{} {}.{}", whole ? "The cluster holds" : "The shards of these slots hold", Name(own.origin),
                   own.standby() ? " It is a standby, and takes no writes until `tercet promote`." : ""));

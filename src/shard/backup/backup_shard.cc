@@ -69,7 +69,7 @@ void BackupShard::NoteManifest(const Manifest& manifest) {
   const Restoration& restoration = manifest.restoration;
   if (manifest.version < noted_version_) return;
   noted_version_ = manifest.version;
-  filling_ = restoration.filling();
+  filling_ = restoration.filling() || EmptiedAndClosed(manifest);
   round_ = restoration.round;
   may_load_ = filling_ || restoration.standby() || manifest.runs.empty();
   top_->top().NoteLoaded(restoration.loaded, manifest.Stamp());

@@ -201,4 +201,10 @@ void MarkManifest(Checkpoint& checkpoint, Waiver waiver, bool site_closed) {
   checkpoint.manifest = Bytes(Encode(manifest));
 }
 
+bool EmptiedAndClosed(const Manifest& manifest) {
+  const Restoration& shard = manifest.restoration;
+  return manifest.salvaged != 0 && manifest.runs.empty() && shard.recalled && shard.origin.label_id == 0 &&
+         shard.demoted_in == 0;
+}
+
 }  // namespace tercet

@@ -45,5 +45,7 @@ void RecallCheckpoint(Runtime& runtime, Peers& peers, const ClusterMap& map, Sha
 // Makes the checkpoint's manifest the first of a new Descent. At a closed site, the loss may have taken the manifest
 // that closed the shard, so an open one is demoted.
 void MarkManifest(Checkpoint& checkpoint, Waiver waiver, bool site_closed);
+// Whether that has closed a shard with no files and no origin. A restore may have had yet to fill it.
+bool EmptiedAndClosed(const Manifest& manifest);
 
 }  // namespace tercet

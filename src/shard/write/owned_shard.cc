@@ -302,8 +302,8 @@ void OwnedShard::Get(std::string_view key, ReadListener& listener, Ticket ticket
 // then is new enough, even before the confirmation.
 bool OwnedShard::Fetch(const ReadQueue::Read& read, AnswerCallback done) {
   if (log_.serving() == nullptr || !serving() || batches_.LeavesInDoubt(read.query)) return false;
-  if (restore_desk_.filling()) {
-    done(Fail(Loading()));
+  if (restore_desk_.refuses_reads()) {
+    done(Fail(restore_desk_.RefusalOfReads()));
     return true;
   }
   if (top_->applied() < commit_) {
@@ -347,7 +347,7 @@ Error OwnedShard::Excuse(std::optional<Error> last) {
 
 void OwnedShard::Pin(Query query, SnapshotCallback done) {
   if (log_.serving() == nullptr || !top_) return done(Fail(Down()));
-  if (restore_desk_.filling()) return done(Fail(Loading()));
+  if (restore_desk_.refuses_reads()) return done(Fail(restore_desk_.RefusalOfReads()));
   // A scan asks for an empty view before it cuts, where a wait holds up no write.
   const LogIndex position = batches_.overdue() && !query.range ? log_.serving()->last() : commit_;
   top_->Pin(position, std::move(query), context_.Deadline(), std::move(done));

@@ -101,7 +101,7 @@ class OwnedShard final : GetStage::Shard, ReadQueue::Host, WriteQueue::Source {
 
   void LookUp(Query query, AnswerCallback done) override;
   bool readable() { return log_.serving() != nullptr && serving() && !batches_.in_doubt(); }
-  Top* TopToRead() override { return readable() && !restore_desk_.filling() ? top_->Show(commit_) : nullptr; }
+  Top* TopToRead() override { return readable() && !restore_desk_.refuses_reads() ? top_->Show(commit_) : nullptr; }
   ReadQueue& read_queue() override { return read_queue_; }
   ReadBatcher& batcher() override { return readers_; }
   void AskForConfirmation() override;

@@ -3,6 +3,7 @@
 #include "archive/format.h"
 #include "cluster/features.h"
 #include "deep/common/install_check.h"
+#include "shard/common/recall.h"
 #include "top/recent_versions.h"
 
 namespace tercet {
@@ -83,6 +84,7 @@ RestoreDesk::RestoreDesk(WriteContext& context, ShardId shard, Batches& batches,
 
 void RestoreDesk::OnManifest(const Manifest& manifest, Top& top) {
   const Restoration before = std::exchange(committed_, manifest.restoration);
+  emptied_ = EmptiedAndClosed(manifest);
   top.NoteLoaded(committed_.loaded, manifest.Stamp());
   top.NoteSetBack(committed_.set_back_at);
   if (before.set_back_at != committed_.set_back_at) batches_.ForgetTimeOfDay();
@@ -95,6 +97,11 @@ void RestoreDesk::OnManifest(const Manifest& manifest, Top& top) {
   }
   SetGates(committed_);
   if (owner_ != nullptr) context_.node.runtime.Post(life_.Bind([this] { AnswerWaiters(); }));
+}
+
+Error RestoreDesk::RefusalOfReads() const {
+  if (filling_) return Loading();
+  return {Code::kLoading, "a salvage has emptied this shard, and it waits for `tercet restore` or `tercet promote`"};
 }
 
 void RestoreDesk::SetGates(const Restoration& restoration) {

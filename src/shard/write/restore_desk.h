@@ -28,6 +28,8 @@ class RestoreDesk {
 
   // Whether it must answer no read, and log no stamp.
   bool filling() const { return filling_; }
+  bool refuses_reads() const { return filling_ || emptied_; }
+  Error RefusalOfReads() const;
 
   template <class Request>
   void Handle(NodeId from, const Request& request, Done done) {
@@ -77,6 +79,7 @@ class RestoreDesk {
   WriteContext& context_;
   const ShardId shard_;
   bool filling_ = false;
+  bool emptied_ = false;  // See EmptiedAndClosed.
   Batches& batches_;
   ShardClock& clock_;
   WriteQueue& queue_;
