@@ -59,15 +59,18 @@ TEST_F(KnownSmallerStandby, ASourceIsLostJustAfterSomeOfItsShards) {
   Promised(Client(target).Insist(Get(key)).found == Values{"new"}, "a take-over dropped an archived write");
 }
 
-TEST_F(KnownSmallerStandby, ASalvagedShardSharesItsTargetWithOneThatIsDown) {
-  ASSERT_NO_FATAL_FAILURE(SalvageSomeAndLeaveOthersDown());
-  world.RunFor(5s);
+class KnownLaggingSource : public LaggingSource {
+ protected:
+  KnownLaggingSource() : LaggingSource(kShards) {}
+};
+
+TEST_F(KnownLaggingSource, ASourceIsLostAfterItsClocksWereSetBackWithSomeShardsDown) {
+  ASSERT_NO_FATAL_FAILURE(SetClocksBackWhileSomeShardsAreDown(Triggered() ? 1h : 0h));
+  world.RunFor(40s);
   LoseSource();
   Tool tool(target);
-  const bool opened = tool.TakeOver().Await(1min).has_value();
+  std::ignore = tool.TakeOver().Await(1min);
   Promised(tool.ended(), "the take-over neither ends nor is refused");
-  if (!opened) return;
-  EXPECT_EQ(Client(target).Insist(Get(written.front())).found, Values{"new"});
 }
 
 using KnownLostShard = SalvageThatEmptiesARestoredShard;

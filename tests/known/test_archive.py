@@ -14,9 +14,9 @@ def test_a_take_over_into_fewer_shards_keeps_the_last_seconds_that_were_archived
     simulate_with_control("ASourceIsLostJustAfterSomeOfItsShards")
 
 
-@known("RO2", seconds=3, strict=True)
-def test_a_take_over_into_fewer_shards_ends_though_one_source_was_salvaged_and_another_is_down():
-    simulate_with_control("ASalvagedShardSharesItsTargetWithOneThatIsDown")
+@known("SA3", seconds=3, strict=True)
+def test_a_take_over_ends_though_the_clocks_were_set_back_while_some_shards_were_down():
+    simulate_with_control("ASourceIsLostAfterItsClocksWereSetBackWithSomeShardsDown")
 
 
 @known("XO3", seconds=1, strict=True)

@@ -1,6 +1,5 @@
 // A standby whose source has a shard that is down.
 
-#include "whole/harness/confirm_time.h"
 #include "whole/harness/lagging_source_fixture.h"
 
 namespace tercet::whole {
@@ -29,16 +28,7 @@ TEST_P(LaggingSource, NorIfTwoFollowersRunAndOneIsKilledAsItLoads) {
   ExpectATakeOverWithAllThatWasWritten();
 }
 
-class LaggingSourceWithFastClocks : public LaggingSource {
- protected:
-  void SetClocksBackWhileSomeShardsAreDown(Duration step) {
-    for (const char* name : {"write-1", "write-2", "backup-1"}) source.host(name).CutPower();
-    world.RunFor(8s);
-    SetAndConfirmClocks(source, -step);
-    written = Write("new");
-    ASSERT_THAT(written.size(), testing::AllOf(testing::Gt(0), testing::Lt(kShards)));
-  }
-};
+using LaggingSourceWithFastClocks = LaggingSource;
 INSTANTIATE_TEST_SUITE_P(Shards, LaggingSourceWithFastClocks, testing::Values(8));
 
 TEST_P(LaggingSourceWithFastClocks, OffersNoSecondThatMixesTheTwoTimes) {
@@ -82,6 +72,15 @@ TEST_P(LaggingSourceOfASmallerStandby, GetsATakeOverRefusedThatWouldDropArchived
   ASSERT_FALSE(outcome) << *outcome;
   EXPECT_THAT(outcome.error().message, HasSubstr("fewer shards"));
   EXPECT_TRUE(Succeeded(Tool(target).TakeOver(true).Await()));
+}
+
+TEST_P(LaggingSourceOfASmallerStandby, GetsItRefusedTooIfTheOthersWereSalvaged) {
+  ASSERT_NO_FATAL_FAILURE(SalvageSomeAndLeaveOthersDown());
+  world.RunFor(5s);
+  LoseSource();
+  const Result<std::string> outcome = Tool(target).TakeOver().Await(1min);
+  ASSERT_FALSE(outcome) << *outcome;
+  EXPECT_THAT(outcome.error().message, HasSubstr("fewer shards"));
 }
 
 TEST_P(LaggingSourceOfASmallerStandby, IsNotSaidToHaveAllThatWasArchivedByASourceThatHeedsNoFence) {

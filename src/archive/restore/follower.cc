@@ -100,21 +100,25 @@ void Follower::OnNews(Tail::News news, const std::map<ShardId, Ask>& asks) {
   // The fence that it had left would not bind the source in a new term.
   const bool same_term = news.demoted.empty() || std::exchange(term_, news.term) == news.term;
   heeded_ = news.heeds_fences || news.demoted.size() == targets_.size();
+  const bool blocked = std::ranges::any_of(
+      news.blocked, [&](ShardId shard) { return now - targets_.at(shard).advanced_at >= kFenceTakes; });
   for (const auto& [shard, ask] : asks) {
     if (ask.lacks_fence && heeded_) continue;
     const Target& target = targets_.at(shard);
+    // A take-over would wait for ever, so it is refused.
+    const bool refused = blocked && target.state.asked == ask.id && target.state.fence && !target.state.planned;
     // With no fence that binds it, the source could take its demotion back.
     const bool unbound = news.overruled && target.state.fence && !target.state.planned;
     const bool demoted = news.demoted.contains(shard) && !unbound;
     const bool may_write = ask.needs_demotion || (target.state.fence && target.advanced_at == now);
-    if (!news.drained || !same_term || (may_write && !demoted && open == SourceEnd::kOpen && !target.state.planned))
-      continue;
-    const SourceEnd end = news.uneven.contains(shard) ? SourceEnd::kUneven : open;
+    const bool waits = may_write && !demoted && open == SourceEnd::kOpen && !target.state.planned;
+    if (!refused && (!news.drained || !same_term || waits)) continue;
+    const SourceEnd end = refused || news.uneven.contains(shard) ? SourceEnd::kUneven : open;
     Queue({.shard = shard,
            .from = target.queued_upto,
            .to = target.queued_upto,
            .drained = ask.id,
-           .source = demoted ? SourceEnd::kDemoted : end,
+           .source = demoted && !refused ? SourceEnd::kDemoted : end,
            .term = term_});
   }
   if (news.more) Read();

@@ -83,6 +83,9 @@ Result<Tail::News> Tail::Read(Instant now, std::optional<uint64_t> standby) {
   if (!read) return Fail(read.error());
   for (auto& [shard, target] : targets_) CutSteps(shard, target, news);
   HoldBack();
+  for (const auto& [shard, target] : targets_) {
+    if (!news.drained && Blocked(shard, news)) news.blocked.insert(shard);
+  }
   for (const auto& [shard, source] : sources_) news.term = std::max(news.term, source.term);
   if (standby) WeighFences(*fences, *standby, news);
   return news;
@@ -146,6 +149,19 @@ void Tail::HoldBack() {
     const Target& target = targets_.at(Counterparts(shard, place_->label().shard_count, shard_count_).first);
     source.held_back = waiting_bytes > kMostWaitingBytes && source.second > target.time;
   }
+}
+
+bool Tail::Blocked(ShardId target, const News& news) const {
+  const Counterparts others(target, shard_count_, place_->label().shard_count);
+  bool held_back = false;
+  bool stuck = false;
+  for (ShardId shard = others.first; shard < others.end; ++shard) {
+    const Source& source = sources_.at(shard);
+    if (source.stuck() && source.stranded) return true;
+    held_back |= source.held_back;
+    stuck |= source.stuck();
+  }
+  return held_back && !stuck && !news.more;
 }
 
 Result<> Tail::Walk(News& news) {
@@ -241,6 +257,7 @@ Result<> Tail::TakePiece(Source& source, const Piece& piece, const std::vector<R
   source.object_time = piece.object.time;
   source.damage.reset();
   source.stuck_since.reset();
+  source.stranded = false;
   taken_bytes_ += kBytesForAPiece;
   if (records.empty()) source.demoted = piece.section.end.demoted;
   source.term = piece.section.end.term;
@@ -316,7 +333,7 @@ Result<> Tail::LookIntoStuck(Instant now, News& news) {
   next_look_ = now + kStuckAfter;
   const std::vector<TimeSpan> times = catalog->Times();
   for (const ShardId shard : stuck) {
-    const Source& source = sources_.at(shard);
+    Source& source = sources_.at(shard);
     const UnixMs reached = std::max(source.second, source.wanted_from);
     UnixMs latest = times.empty() ? 0 : times.back().last;
     bool set_back = !times.empty() && catalog->FollowsThoughEarlier(shard, latest, reached);
@@ -326,6 +343,8 @@ Result<> Tail::LookIntoStuck(Instant now, News& news) {
       latest = LatestBeside(shard, *catalog);
       set_back = latest != 0 && catalog->FollowsThoughEarlier(shard, latest, reached);
     }
+    const std::vector<TimeSpan> own = catalog->TimesOf(shard, shard + 1);
+    source.stranded = latest <= reached && !set_back && !own.empty() && own.back().last > reached;
     if (latest <= reached && !set_back) continue;
     const archive::BaseInfo& base = catalog->BaseFor(shard, latest);
     if (source.route && base.chain.id == source.route->base().chain.id && base.covered <= source.route->reached()) {

@@ -31,6 +31,7 @@ class Tail {
     bool drained = false;       // They go as far as the archive went when the call began.
     std::set<ShardId> demoted;  // With the steps, these have all that their sources took before they were demoted.
     std::set<ShardId> uneven;   // These lack older writes of some of their sources, since another is behind.
+    std::set<ShardId> blocked;  // For that reason, these can't even be drained.
     bool heeds_fences = false;  // As in Receipt.
     bool overruled = false;     // The source was opened in spite of each fence of this standby's take-overs.
     uint64_t term = 0;          // The highest of the sources.
@@ -56,6 +57,7 @@ class Tail {
     uint64_t term = 0;
     uint64_t overruled = 0;
     bool held_back = false;  // It shares its target with one that is behind, and too many writes wait for that.
+    bool stranded = false;   // It has seconds after its hole, and another source of its target has none of them.
 
     bool stuck() const { return !route || (seen_upto > route->reached() && !held_back); }
   };
@@ -78,6 +80,7 @@ class Tail {
   Result<> FindRoutes();
   void DropForeignRoutes();
   void HoldBack();
+  bool Blocked(ShardId target, const News& news) const;
   Result<> Walk(News& news);
   // Returns whether no source has a use for the object any more.
   Result<bool> TakeObject(const Object& object, const Sections& sections);

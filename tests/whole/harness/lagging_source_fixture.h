@@ -2,6 +2,7 @@
 
 // A standby that follows a source of eight shards, some of which can be brought down.
 
+#include "whole/harness/confirm_time.h"
 #include "whole/harness/script.h"
 #include "whole/harness/two_sites.h"
 
@@ -40,6 +41,13 @@ class LaggingSource : public testing::TestWithParam<uint32_t>, protected TwoSite
     world.RunFor(20s);
     ASSERT_THAT(source.Salvage().value(), testing::HasSubstr("shard "));
     world.RunFor(5s);
+    written = Write("new");
+    ASSERT_THAT(written.size(), testing::AllOf(testing::Gt(0), testing::Lt(kShards)));
+  }
+  void SetClocksBackWhileSomeShardsAreDown(Duration step) {
+    for (const char* name : {"write-1", "write-2", "backup-1"}) source.host(name).CutPower();
+    world.RunFor(8s);
+    SetAndConfirmClocks(source, -step);
     written = Write("new");
     ASSERT_THAT(written.size(), testing::AllOf(testing::Gt(0), testing::Lt(kShards)));
   }
