@@ -93,9 +93,9 @@ The case that first showed each of these no longer does, or only a part of it. I
 | SL7 | [An older etcd opened a controller's metrics again](SL7-an-older-etcd-opened-the-metrics.md) |
 | SL8 | [A controller that never knew a node purged past it](SL8-a-stale-leader-purged-past-a-node.md) |
 | ST2 to ST7 | [What the fixes of time left, and what they cost](ST2-ST7-what-the-fixes-of-time-left.md) |
-| RO2 | [A source shard that was down kept a standby from following the salvaged ones](RO2-a-shard-that-was-down-held-salvaged-ones-back.md) |
 | RO3 | [A take-over by a standby with fewer shards dropped archived writes](RO3-a-smaller-standby-dropped-archived-writes.md) |
 | XO3 | [A restore filled a lost shard of an open cluster with the old state](XO3-a-restore-refilled-a-lost-shard.md) |
+| SA3 | [A standby stopped following sound shards if the clocks were set back while another was down](SA3-a-shard-that-was-down-hid-a-step-of-the-clocks.md) |
 
 ## With no page of their own
 
@@ -602,7 +602,6 @@ Many of these pages end with a narrower case that is left.
 | GM2 | [The paced scans of closed connections still ran](GM2-scans-of-closed-connections-were-charged.md) |
 | SA1 | [A standby with fewer shards said that it had all that was archived](SA1-a-deaf-source-hid-dropped-writes.md) |
 | SA2 | [A shard that a salvage had emptied kept a late fence back](SA2-an-emptied-shard-kept-the-fence-back.md) |
-| SA3 | [A standby stopped following sound shards if the clocks were set back while another was down](SA3-a-shard-that-was-down-hid-a-step-of-the-clocks.md) |
 | SA4 | [A second mixed shards from before and after the clocks were set back](SA4-a-second-mixed-two-times.md) |
 | SL1 | [A crash forgot a watch that had been handed over](SL1-a-crash-forgot-a-watch-that-had-moved.md) |
 | SL3 | [A transaction with no key passed the fence of a lost watch](SL3-a-transaction-with-no-key-passed-a-lost-watch.md) |
@@ -613,3 +612,8 @@ Many of these pages end with a narrower case that is left.
 | SO3 | [A place that had lost its label was claimed by another cluster](SO3-a-place-without-its-label-was-claimed.md) |
 | SV1 | [A salvage gave up the files of a holder that had come up meanwhile](SV1-a-salvage-missed-a-holder-that-came-up.md) |
 | SV4 | [While a shard lagged, the base of an abandoned chain let the last readable second expire](SV4-a-rival-base-let-the-last-second-expire.md) |
+| RO2 | [A source shard that was down kept a standby from following the salvaged ones](RO2-a-shard-that-was-down-held-salvaged-ones-back.md) |
+| SA5 | [A restore that was run again called a salvaged shard whole](SA5-a-restore-called-a-salvaged-shard-whole.md) |
+| SA6 | [A take-over into fewer shards hung in place of its refusal](SA6-an-uneven-take-over-hung.md) |
+| SA7 | [After a salvage, a shard that was never filled read as empty](SA7-a-shard-that-was-never-filled-read-as-empty.md) |
+| SA8 | [A frozen owner forgot its receipts as it woke](SA8-a-frozen-owner-forgot-its-receipts.md) |
