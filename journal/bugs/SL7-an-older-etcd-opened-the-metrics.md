@@ -10,6 +10,7 @@
 
 **What is left.** A controller that was down during the change, or has lost its folder, has only etcd's word until a node reports. It can't tell an older etcd from a current one.
 Closing the metrics until a node reports would close them in the very outage that they should show.
+`test_a_controller_that_missed_the_closing_of_metrics_keeps_them_closed_on_an_older_etcd` is expected to fail. It shows the first case in the simulator, and passes if the controller was up during the change.
 
 **Test.** `Keyrings.AnOlderEtcdDoesNotOpenAControllersMetricsAgain`.
 

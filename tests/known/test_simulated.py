@@ -73,3 +73,8 @@ def test_a_backup_sheds_the_files_that_its_link_is_too_thin_for():
 @known("SL8", seconds=2, strict=True)
 def test_a_purge_waits_for_a_node_that_is_newer_than_etcd_and_the_leaders_folder():
     simulate_with_control("EtcdAndTheLeadersFolderAreBothOlderThanANodeThatIsDown")
+
+
+@known("SL7", seconds=1, strict=True)
+def test_a_controller_that_missed_the_closing_of_metrics_keeps_them_closed_on_an_older_etcd():
+    simulate_with_control("AControllerMissesTheClosingOfMetricsAndStartsOnAnOlderEtcd")
