@@ -8,6 +8,6 @@
 
 **Fix.** As after a hole ([RO2](RO2-a-shard-that-was-down-held-salvaged-ones-back.md)), it then looks at the latest second of the shard's own sources. The shard is loaded with that second or a later one, never with one from before the step.
 
-**What is left.** The last seconds of the shards that are down count as revoked, so the follower can't tell that it has reached their end. A take-over waits, and needs `--now`, which keeps the sound shards' writes. The expected failure is `ASourceIsLostAfterItsClocksWereSetBackWithSomeShardsDown`.
+**What is left.** If the archive is older than the step, the last seconds of the shards that are down count as revoked, so the follower can't tell that it has reached their end. A take-over waits, and needs `--now`, which keeps the sound shards' writes. The expected failure is `ASourceIsLostAfterItsClocksWereSetBackWithSomeShardsDown`.
 
 **Tests.** `LaggingSourceWithFastClocks.HoldsNo*` and `.NorIfNo*`, which fail in a build whose follower does not look again.

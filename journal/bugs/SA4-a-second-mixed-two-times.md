@@ -1,15 +1,13 @@
-# SA4: A second mixed shards from before and after the clocks were set back
+# SA4: A second mixes shards from before and after the clocks were set back
 
-**Found by** a model acting as tester, on real processes. **Fixed** for one step.
+**Found by** a model acting as tester, on real processes. **Open.**
 
-**How it showed.** An archive was ten seconds old when half the shards went down. The clocks were then set back 40 s. An export and a restore succeeded with the old state of those shards, and the others' state of 40 s later.
+**How it shows.** An archive was ten seconds old when half the shards went down. The clocks were then set back 40 s. An export and a restore succeeded with the old state of those shards, and the others' state of 40 s later.
 
-**Cause.** [AR1](AR1-a-leap-of-the-clock-gave-a-later-state.md)'s rule took a chain that began within the revoked seconds for one from after the step.
+**Cause.** [AR1](AR1-a-leap-of-the-clock-gave-a-later-state.md)'s rule takes a chain that began within the revoked seconds for one from after the step.
 
-**Fix.** A chain counts as from after the step only if its shard is known to have fallen from within those seconds, or once it has gone on past them.
+**What was tried.** A chain counted as from after the step only if its shard was known to have fallen from within those seconds, or once it had gone on past them. That fixed this case, but caused [ZA1](ZA1-a-new-chain-passed-for-old.md), which was worse, and was undone. It is in [a patch](../patches/chains-old-unless-they-fell.patch).
 
-**Cost.** Such an archive has no second until the shards are back. A shard that was down for longer than the step offers no new second until the clocks have made that up.
+**What a fix needs.** A base would have to say which step of the clocks it follows. Its seconds can't: a chain that began before the step in a shard that then went down looks like one that began after it in a shard that came back.
 
-**What is left.** By the code, two steps back whose seconds overlap count as one, so a shard that followed the first and was down for the second passes for new.
-
-**Test.** `LaggingSourceWithFastClocks.OffersNoSecond*`, which fails with the old rule.
+**Test.** The expected failure `TheClocksAreSetBackPastTheStartOfAnArchiveWithSomeShardsDown`.

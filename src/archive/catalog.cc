@@ -191,27 +191,19 @@ void Catalog::DropRevokedSeconds(std::span<const BaseInfo> bases, std::vector<Ti
       // Chains that overlap in the log have the same seconds.
       if (later->chain.salvaged == earlier->chain.salvaged && later->chain.timed_after < index) continue;
       if (later + 1 != chains.end() && LastOf(*later) < last) continue;
-      if (SetBack(last, later->chain.first)) {
-        revoked.push_back({later->chain.first, last});
-        fell_from_[later->chain.id] = std::max(fell_from_[later->chain.id], last);
-      }
+      if (SetBack(last, later->chain.first)) revoked.push_back({later->chain.first, last});
       last = std::min(last, later->chain.first - kSecondMs);
     }
   }
 }
 
 // Shards get their new bases one by one. Until all have, a second would mix their old and new chains.
-// A chain counts as old until it has gone on past the span, unless its shard is known to have fallen from within that.
 void Catalog::DropFromAllShards(const TimeSpan& revoked) {
   for (const std::vector<BaseInfo>& bases : bases_) {
-    bool fell = false;
-    for (const BaseInfo& base : OneOfEachChain(bases, Which::kLast)) {
-      const Chain& chain = base.chain;
-      const UnixMs previous = SetBack(chain.previous_last, chain.first) ? chain.previous_last : 0;
-      fell |= std::max({chain.fell_from, previous, fell_from_[chain.id]}) >= revoked.first;
+    for (const BaseInfo& base : bases) {
       const UnixMs last = LastOf(base);
       const bool went_on = SetBack(last, revoked.last);
-      if ((chain.first < revoked.first || !fell) && !went_on)
+      if (base.chain.first < revoked.first && !went_on)
         ends_[base.chain.id].second = std::min(last, revoked.first - kSecondMs);
     }
   }

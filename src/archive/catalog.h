@@ -56,7 +56,6 @@ class Catalog {
   std::vector<std::vector<BaseInfo>> bases_;
   std::vector<std::vector<std::string>> missing_bases_;
   std::map<uint64_t, End> ends_;
-  std::map<uint64_t, UnixMs> fell_from_;  // By chain: the latest second that it has revoked.
   std::vector<Error> problems_;
 };
 

@@ -65,12 +65,38 @@ class KnownLaggingSource : public LaggingSource {
 };
 
 TEST_F(KnownLaggingSource, ASourceIsLostAfterItsClocksWereSetBackWithSomeShardsDown) {
-  ASSERT_NO_FATAL_FAILURE(SetClocksBackWhileSomeShardsAreDown(Triggered() ? 1h : 0h));
+  world.RunFor(130s);  // So the archive is older than the step.
+  ASSERT_NO_FATAL_FAILURE(SetClocksBackWhileSomeShardsAreDown(Triggered() ? 120s : 0s));
   world.RunFor(40s);
   LoseSource();
   Tool tool(target);
   std::ignore = tool.TakeOver().Await(1min);
   Promised(tool.ended(), "the take-over neither ends nor is refused");
+}
+
+TEST_F(KnownLaggingSource, TheClocksAreSetBackPastTheStartOfAnArchiveWithSomeShardsDown) {
+  ASSERT_NO_FATAL_FAILURE(SetClocksBackWhileSomeShardsAreDown(Triggered() ? 50s : 0s));
+  world.RunFor(60s);
+  for (const TimeSpan& span : archive.Times()) {
+    const auto rows = archive.Export(span.last).value();
+    for (const auto& [key, row] : rows) Promised(row.value.view() == "old", "a second mixes two times");
+  }
+}
+
+TEST_F(KnownLaggingSource, SomeShardsAreDownWhileTheClocksLeapAheadAndBack) {
+  for (const char* name : {"write-1", "write-2", "backup-1"}) source.host(name).CutPower();
+  world.RunFor(8s);
+  for (const Duration error : {Triggered() ? 1h : 0h, 0h}) {
+    SetAndConfirmClocks(source, error);
+    world.RunFor(6s);
+  }
+  for (const char* name : {"write-1", "write-2", "backup-1"}) ASSERT_TRUE(Succeeded(source.Start(name)));
+  world.RunFor(20s);
+  ASSERT_EQ(Write("new").size(), kShards);
+  world.RunFor(20s);
+  const auto rows = archive.Export(std::nullopt).value();
+  ASSERT_EQ(rows.size(), kShards);
+  for (const auto& [key, row] : rows) Promised(row.value.view() == "new", "the archive's seconds end at the leap");
 }
 
 using KnownLostShard = SalvageThatEmptiesARestoredShard;

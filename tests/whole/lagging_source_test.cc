@@ -31,13 +31,23 @@ TEST_P(LaggingSource, NorIfTwoFollowersRunAndOneIsKilledAsItLoads) {
 using LaggingSourceWithFastClocks = LaggingSource;
 INSTANTIATE_TEST_SUITE_P(Shards, LaggingSourceWithFastClocks, testing::Values(8));
 
-TEST_P(LaggingSourceWithFastClocks, OffersNoSecondThatMixesTheTwoTimes) {
-  ASSERT_NO_FATAL_FAILURE(SetClocksBackWhileSomeShardsAreDown(50s));
-  world.RunFor(60s);
-  for (const TimeSpan& span : archive.Times()) {
-    const auto rows = archive.Export(span.last).value();
-    for (const auto& [key, row] : rows) ASSERT_EQ(row.value.view(), "old");
+TEST_P(LaggingSourceWithFastClocks, OffersNewSecondsOnceShardsThatMissedALeapAreSalvaged) {
+  for (const char* name : {"write-1", "write-2", "backup-1"}) source.host(name).CutPower();
+  world.RunFor(8s);
+  for (const Duration error : {1h, 0h}) {
+    SetAndConfirmClocks(source, error);
+    world.RunFor(6s);
   }
+  ASSERT_THAT(source.Salvage({.accept_loss = true}).value(), HasSubstr("shard "));
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    written.push_back(source.TagIn(shard));
+    ASSERT_EQ(Client(source).Insist(Set(written.back(), "new")).error, "");
+  }
+  world.RunFor(40s);
+  const auto rows = archive.Export(std::nullopt).value();
+  ASSERT_EQ(rows.size(), kShards);
+  for (const auto& [key, row] : rows) ASSERT_EQ(row.value.view(), "new");
+  ExpectATakeOverWithAllThatWasWritten();
 }
 
 TEST_P(LaggingSourceWithFastClocks, HoldsNoSoundShardBack) {
@@ -56,6 +66,12 @@ TEST_P(LaggingSourceWithFastClocks, NorIfNoSecondOfAllShardsIsLeft) {
   written = Write("new");
   ASSERT_EQ(written.size(), kShards);
   world.RunFor(20s);
+  ExpectATakeOverWithAllThatWasWritten();
+}
+
+TEST_P(LaggingSourceWithFastClocks, IsTakenOverIfTheStepWentPastTheStartOfItsArchive) {
+  ASSERT_NO_FATAL_FAILURE(SetClocksBackWhileSomeShardsAreDown(1h));
+  world.RunFor(40s);
   ExpectATakeOverWithAllThatWasWritten();
 }
 
