@@ -120,5 +120,20 @@ TEST_F(KnownLostShard, AnOpenShardComesBackAsItWasWhileItLoaded) {
   Promised(Client(target).Insist(Get(key)).found != Values{"old"}, "a restore brought a deleted key back");
 }
 
+TEST_F(KnownLostShard, AnUnusedClusterIsSalvagedWithNoLoss) {
+  target.world().RunFor(5s);
+  if (Triggered()) {
+    const std::string absent = target.OwnerOf(target.TagIn(1));
+    for (const std::string& name : target.Nodes()) target.host(name).CutPower();
+    for (const std::string& name : target.Nodes()) ASSERT_TRUE(name == absent || target.Start(name));
+    target.world().RunFor(20s);
+    ASSERT_THAT(target.Salvage().value(), testing::HasSubstr("shard 1 "));
+    target.world().RunFor(10s);
+  }
+  const Result<std::string> outcome = Tool(target).Restore(order).Await();
+  ASSERT_TRUE(outcome || outcome.error().message.starts_with("a salvage has emptied shard")) << outcome.error().message;
+  Promised(outcome.has_value(), "an unused cluster that has lost nothing refuses a restore");
+}
+
 }  // namespace
 }  // namespace tercet::whole

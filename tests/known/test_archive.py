@@ -32,3 +32,8 @@ def test_an_archive_offers_new_seconds_though_some_shards_missed_a_leap_of_the_c
 @known("XO3", seconds=1, strict=True)
 def test_a_restore_leaves_a_shard_alone_that_was_open_and_comes_back_as_it_was_while_it_loaded():
     simulate("AnOpenShardComesBackAsItWasWhileItLoaded")
+
+
+@known("ZA3", seconds=1, strict=True)
+def test_an_unused_cluster_takes_a_restore_after_a_salvage_that_lost_nothing():
+    simulate_with_control("AnUnusedClusterIsSalvagedWithNoLoss")
