@@ -617,3 +617,4 @@ Many of these pages end with a narrower case that is left.
 | SA6 | [A take-over into fewer shards hung in place of its refusal](SA6-an-uneven-take-over-hung.md) |
 | SA7 | [After a salvage, a shard that was never filled read as empty](SA7-a-shard-that-was-never-filled-read-as-empty.md) |
 | SA8 | [A frozen owner forgot its receipts as it woke](SA8-a-frozen-owner-forgot-its-receipts.md) |
+| TM1 | [After one lost watch, every new connection had a transaction with no key refused](TM1-a-lost-watch-refused-every-heartbeat.md) |

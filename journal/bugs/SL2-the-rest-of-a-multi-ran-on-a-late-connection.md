@@ -8,7 +8,7 @@
 
 **Fix.** A stop, a kill or a reset counts both. A late connection uses up one refusal, which holds to the end of its call, since the rest may be several writes.
 
-**Cost.** For each `MULTI` that was cut off, one innocent call of its sender that writes to its slot may be refused within ten minutes. If it had named no key, that is any slot.
+**Cost.** For each `MULTI` that was cut off, one innocent call of its sender that writes to its slot may be refused within ten minutes. If it had named no key, that is any slot. A client's own reset counts as a cut, since a firewall's looks the same; a tester noted that as TM3.
 
 **What is left.** It still runs in the cases of RL2, which no server can tell from innocent ones, and after a crash.
 For a crash, the shared file would have to count each slot's open `MULTI`s, among them every pipelined transaction that arrives in pieces. That was not tried.

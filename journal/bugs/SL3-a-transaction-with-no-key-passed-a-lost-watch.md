@@ -8,6 +8,6 @@
 
 **Fix.** It meets its sender's lost watches of every slot. It may be only a heartbeat, so its refusal does not use up that of a transaction with keys.
 
-**Cost.** While a watch that was cut off has not been missed, each new connection of that sender has its first transaction with no key refused, for up to ten minutes.
+**Cost.** For each watch that was cut off, one later transaction of that sender with no key is refused. At first it was one on every connection, which was [TM1](TM1-a-lost-watch-refused-every-heartbeat.md).
 
 **Test.** `GatewayLosesAConnection.ATransactionWithNoKey*` got `[]` and `[PONG]` without the fix.

@@ -7,6 +7,7 @@
 **Fix.** After any such command, a connection whose present input has taken 2 ms waits for the loop's next turn. In the tester's case a `PING` now waits 0.03 s at most.
 
 **Cost.** One reading of the clock for each such command. Commands for nodes, and those queued in a transaction, have none.
+A client that sends a write behind such a command, and closes without reading, now often has it dropped: 53 of 180 were stored, and 140 of 140 before. None was acknowledged. A tester noted that as TM2.
 
 **Test.** `test_a_pipeline_of_costly_local_commands_lets_another_client_pass`.
 

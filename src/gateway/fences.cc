@@ -57,7 +57,7 @@ bool Fold(const Fence& fence, std::span<Fence> others, Instant time) {
     kin->opened = std::min(kin->opened.load(), fence.opened.load());
     kin->raised = std::min(kin->raised.load(), fence.raised.load());
     RaiseTo(kin->until, fence.until.load());
-    kin->unwarned += fence.unwarned;
+    kin->AwaitWarnings(fence.unwarned);
     for (size_t i = 0; i < SlotSet::kWords; ++i) kin->slots[i] |= fence.slots[i];
   }
   kin->claimed = false;
@@ -84,7 +84,12 @@ Instant Fences::Fence::forgotten_at() const {
   return until.load() + (now == Kind::kDoubt ? Duration() : now == Kind::kWrote ? kLongestCall : kLongestThought);
 }
 
-void Fences::Fence::OnWarned() { CountDown(unwarned); }
+void Fences::Fence::AwaitWarnings(uint32_t connections) {
+  unwarned += connections;
+  unwarned_keyless += connections;
+}
+
+void Fences::Fence::OnWarned(bool keyless) { CountDown(keyless ? unwarned_keyless : unwarned); }
 
 void Fences::OnWatchEnded(Slot slot) { CountDown(open_watches_[slot]); }
 
@@ -113,7 +118,7 @@ void Fences::Raise(Kind kind, const Remains& remains, const SlotSet& slots, Inst
   for (Fence& fence : all()) {
     if (fence.kind != kind || now - fence.raised.load() >= kSharedFor || !fence.IsOf(sender)) continue;
     fence.Add(slots);
-    fence.unwarned += unwarned;
+    fence.AwaitWarnings(unwarned);
     for (Instant seen = fence.opened; seen > opened && !fence.opened.compare_exchange_weak(seen, opened);) continue;
     if (fence.watched_keys != remains.unfinished.watched_keys) fence.watched_keys = 0;
     RaiseTo(fence.until, now + kLength);
@@ -128,7 +133,7 @@ void Fences::Raise(Kind kind, const Remains& remains, const SlotSet& slots, Inst
     fence = &Overflow(kind, sender, now);
   }
   fence->Add(slots);
-  fence->unwarned += unwarned;
+  fence->AwaitWarnings(unwarned);
   Publish(*fence, kind);
 }
 
@@ -203,7 +208,7 @@ Fences::Fence* Fences::Claim(Kind kind, const Sender& sender, Instant now) {
     ++version_;  // So a gate that misses this one sees the wider one.
     fence.kind = Kind::kNone;
     fence.has_input = false;
-    fence.unwarned = 0;
+    fence.unwarned = fence.unwarned_keyless = 0;
     fence.host = sender.host;
     fence.user = sender.user;
     fence.program = sender.program;
@@ -263,7 +268,7 @@ void Fences::KeepTime(Instant now, bool serves) {
     const Instant until = fence.until;
     if (fence.kind == Kind::kNone || now < fence.forgotten_at()) continue;
     std::ranges::fill(fence.slots, 0);
-    fence.unwarned = 0;
+    fence.unwarned = fence.unwarned_keyless = 0;
     if (fence.until.load() != until) std::ranges::fill(fence.slots, UINT64_MAX);  // One was raised meanwhile.
   }
 }

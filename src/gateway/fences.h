@@ -44,8 +44,10 @@ class Fences {
     void Add(const SlotSet& more);
     // When it stops mattering to anybody.
     Instant forgotten_at() const;
+    // So many more connections were cut off.
+    void AwaitWarnings(uint32_t connections);
     // A connection has had its first call refused by it.
-    void OnWarned();
+    void OnWarned(bool keyless);
 
     std::atomic<bool> claimed;  // It is being filled in.
     std::atomic<Kind> kind;
@@ -53,6 +55,7 @@ class Fences {
     // For a watch or a MULTI: how many connections were cut off, less those that have been warned since. A library may
     // connect again only for its next call, so until this is zero it holds for connections that open however late.
     std::atomic<uint32_t> unwarned;
+    std::atomic<uint32_t> unwarned_keyless;  // The same for transactions with no key, which may be only heartbeats.
     std::atomic<uint64_t> host;
     std::atomic<uint64_t> user;
     std::atomic<uint64_t> program;

@@ -143,7 +143,8 @@ Verdict Gate::Meet(const Fences::Fence& fence, const Write& write, Instant now) 
   const Kind kind = fence.kind;
   if (write.only_reads) {
     const bool keyless = write.slot == kSlotCount;
-    const bool told = now >= fence.until.load() && (trail_.warned() || (keyless && keyless_warned_));
+    const bool keyless_told = keyless_warned_ || !MayContinue(fence, now, fence.unwarned_keyless > 0);
+    const bool told = now >= fence.until.load() && (trail_.warned() || (keyless && keyless_told));
     return kind == Kind::kWatched && !told && (keyless || fence.Has(write.slot)) ? Verdict::kMayContinue
                                                                                  : Verdict::kRun;
   }

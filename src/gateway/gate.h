@@ -41,9 +41,12 @@ class Gate {
   Verdict Judge(const Write& write);
   // The verdict was kMayContinue, and the client is told.
   void OnWarning() {
-    if (blamed_ != nullptr && !trail_.warned() && std::exchange(warned_by_, blamed_) != blamed_) blamed_->OnWarned();
+    if (blamed_ != nullptr && !trail_.warned() && std::exchange(warned_by_, blamed_) != blamed_)
+      blamed_->OnWarned(/*keyless=*/false);
   }
-  void OnKeylessWarning() { keyless_warned_ = true; }
+  void OnKeylessWarning() {
+    if (!std::exchange(keyless_warned_, true) && blamed_ != nullptr) blamed_->OnWarned(/*keyless=*/true);
+  }
   bool waiting() const { return waiting_.has_value(); }
   // Whether the write that last had to wait still has to.
   bool Waits() { return waiting_ && Judge(Write(*waiting_)) == Verdict::kWait; }

@@ -507,6 +507,20 @@ TEST_F(GatewayLosesAConnection, ATransactionWithNoKeyIsRefusedOnceAndHidesNoLost
   EXPECT_THAT(Transact(pinging), StartsWith("-UNCERTAIN"));
 }
 
+TEST_F(GatewayLosesAConnection, AWatchThatWasCutOffCostsOneLateTransactionWithNoKey) {
+  const std::string id = app.Call({"CLIENT", "ID"}).substr(1);
+  app.Call({"WATCH", "{k}"});
+  ASSERT_EQ(PlainClient(cluster, gateway).Call({"CLIENT", "KILL", "ID", id}), ":1");
+  world.RunFor(20s);
+  for (const char* expected : {"-UNCERTAIN", "[]", "[]"}) {
+    PlainClient late(cluster, gateway);
+    late.Call({"MULTI"});
+    EXPECT_THAT(late.Call({"EXEC"}), StartsWith(expected));
+  }
+  PlainClient with_keys(cluster, gateway);
+  EXPECT_THAT(Transact(with_keys), StartsWith("-UNCERTAIN"));
+}
+
 TEST_F(GatewayLosesAConnection, TheRestOfAMultiThatWasCutOffDoesNotRunHoweverLateItsLibraryConnectsAgain) {
   const std::string id = app.Call({"CLIENT", "ID"}).substr(1);
   app.Call({"MULTI"});
