@@ -618,3 +618,4 @@ Many of these pages end with a narrower case that is left.
 | SA7 | [After a salvage, a shard that was never filled read as empty](SA7-a-shard-that-was-never-filled-read-as-empty.md) |
 | SA8 | [A frozen owner forgot its receipts as it woke](SA8-a-frozen-owner-forgot-its-receipts.md) |
 | TM1 | [After one lost watch, every new connection had a transaction with no key refused](TM1-a-lost-watch-refused-every-heartbeat.md) |
+| ZU1 | [The first `tercet upgrade` succeeded while nodes still ran 0.4.0](ZU1-an-early-upgrade-succeeded-and-raised-nothing.md) |

@@ -86,6 +86,12 @@ def test_a_snapshot_after_a_purge_does_not_wait_for_an_old_backups_next_bases(cl
         assert export("--from=history", snapshot) == export("--dir=cluster")
 
 
+def test_the_first_upgrade_names_the_nodes_that_still_run_it(cluster):
+    restart(cluster, "control-1", TERCET)
+    refused = cluster.run("upgrade", check=False)
+    assert refused.returncode == 1 and "write-1 (0.4.0)" in refused.stderr
+
+
 def test_upgrade_names_an_old_controller_that_only_the_command_lists(cluster, tmp_path):
     for name in in_upgrade_order(cluster):
         restart(cluster, name, TERCET)

@@ -98,24 +98,29 @@ Result<AdminReply> Upgrader::Upgrade() {
     return Fail(Code::kInvalid, "etcd is being rebuilt, and some nodes may not be listed yet: start every node first");
   ClusterRecord raised = cluster_;
   const Version target = raised.version = Attainable();
-  std::string disputes = configurator_.Complete(raised, Origin::kEarlierRelease);
-  if (target > cluster_.version || raised.settings != cluster_.settings) {
-    upgrading_ = std::move(disputes);
-    cluster_.settings = std::move(raised.settings);
-    Raise(target);
-    return AdminReply{.text = fmt::format("raising the cluster to version {}", target)};
+  if (target == cluster_.version) {
+    if (const Result<> even = CheckNoneIsBehind(); !even) return Fail(even.error());
   }
+  std::string disputes = configurator_.Complete(raised, Origin::kEarlierRelease);
+  if (target == cluster_.version && raised.settings == cluster_.settings) {
+    return AdminReply{
+        .finished = true,
+        .text = fmt::format("The cluster is at version {}, the newest that its programs speak.", cluster_.version)};
+  }
+  upgrading_ = std::move(disputes);
+  cluster_.settings = std::move(raised.settings);
+  Raise(target);
+  return AdminReply{.text = fmt::format("raising the cluster to version {}", target)};
+}
+
+Result<> Upgrader::CheckNoneIsBehind() const {
   std::vector<std::string> behind;
   const auto builds = Builds();
   for (const auto& [name, build] : builds) {
     if (build.versions.newest > cluster_.version) continue;
     behind.push_back(fmt::format("{} ({})", name, build.release.empty() ? "not heard from" : build.release));
   }
-  if (behind.size() == builds.size()) {
-    return AdminReply{
-        .finished = true,
-        .text = fmt::format("The cluster is at version {}, the newest that its programs speak.", cluster_.version)};
-  }
+  if (behind.size() == builds.size()) return {};
   const size_t more = behind.size() - std::min(behind.size(), kMostNamed);
   behind.resize(behind.size() - more);
   return Fail(Code::kInvalid, fmt::format("the cluster stays at version {}, since these speak no later one: {}{}. "

@@ -32,6 +32,8 @@ class Upgrader {
  private:
   // Every process, by name.
   std::vector<std::pair<std::string, Build>> Builds() const;
+  // Fails if only some of them speak a later version than the cluster's.
+  Result<> CheckNoneIsBehind() const;
   Result<> CheckSpoken(const Build& build) const;
   void Raise(Version version);
 
