@@ -22,8 +22,10 @@ Later commits ran the rollout mix alone, in the same way:
 | 7fc74754 | 160, 175, 169 | | 182, 191, 193 |
 | 9d897fb4 | 175, 175, 179, 168 | 191, 191, 188, 206 | |
 | ca6f3b71 | 150, 163, 165 | 188, 177, 181 | |
+| 4fc81247 | 169, 160, 164 | 176, 172, 188 | |
 
-So all the fixes together cost 9 to 10% of the writes for each core. The disks write 2.7 bytes for each of the user's and not 1.8, and the largest process takes 410 MiB and not 3,250. That points to the smaller default of `memtable_bytes`, which we did not time alone.
+So all the fixes together cost 7 to 10% of the writes for each core. Writes with an expiry cost more: at 4fc81247 they ran at 180, 189 and 209, against 225, 256 and 262, which is 26% fewer. Backups spent twice the time on each, and write nodes a quarter more.
+The disks write 2.7 bytes for each of the user's and not 1.8, and the largest process takes 410 MiB and not 3,250. That points to the smaller default of `memtable_bytes`, which we did not time alone.
 The p99 of writes went from between 25 and 28 ms to between 28 and 29. The cost in availability has not been measured as a whole.
 
 ## Testing

@@ -139,6 +139,7 @@ A model that had written none of these changes read them, and ran the old forms 
 | The seeds' rule on `set-aside/` | The rule from before 977ebce7 was wrong, since even a plain salvage [must set some files aside](bugs/X42-a-plain-salvage-sets-files-aside.md). Today's is still wider than it need be, and stays so. None of 540 runs used it, so it hides nothing that they meet |
 | S4's, with its keys on the write node and the loop's time as its clock | As strict for those keys, with the same limit. It no longer meets keys that were handed off. For those the old form [rightly failed](bugs/S4-one-big-scan-gets-a-node-failed-over.md), and no test shows that |
 | `AMinorityOfClocks.LosesNoKeyToTheMajority*`, with no first `confirm-time` | As strict. The failure that it expected there was [RC4's hang](bugs/RC2-RC4-steps-back-that-raised-no-doubt.md). The step is still unconfirmed when the three restart, and all that it demands of the key is unchanged |
+| `OffersNoSecondThatMixesTheTwoTimes`, and SA3's expected failure | The first became SA4's expected failure when its fix was undone, with the same check. SA3's first case now passes, and is an ordinary test; an older archive still shows the bug |
 | W15's expected failure | Stricter: an error can no longer hide a double count, a lost write fails it, and so does an error once the bug is gone |
 | The checker's pause | Stricter for local clients, and unchanged for remote ones |
 | `Top.AFullDisk...` | As strict. It still demands exactly one notice of room |

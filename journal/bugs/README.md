@@ -19,6 +19,9 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | V9, V10 | [A third slow node keeps its duties, and a frozen one is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
+| SA4 | [A second mixed shards from before and after the clocks were set back](SA4-a-second-mixed-two-times.md) |
+| ZA2 | [A shard that is down while the clocks leap ahead and back ends the archive's seconds](ZA2-a-shard-missed-a-leap-of-the-clocks.md) |
+| ZA3 | [An unused cluster refuses a restore after a salvage that lost nothing](ZA3-a-salvaged-unused-cluster-refuses-a-restore.md) |
 
 ## Fixed in part
 
@@ -602,7 +605,6 @@ Many of these pages end with a narrower case that is left.
 | GM2 | [The paced scans of closed connections still ran](GM2-scans-of-closed-connections-were-charged.md) |
 | SA1 | [A standby with fewer shards said that it had all that was archived](SA1-a-deaf-source-hid-dropped-writes.md) |
 | SA2 | [A shard that a salvage had emptied kept a late fence back](SA2-an-emptied-shard-kept-the-fence-back.md) |
-| SA4 | [A second mixed shards from before and after the clocks were set back](SA4-a-second-mixed-two-times.md) |
 | SL1 | [A crash forgot a watch that had been handed over](SL1-a-crash-forgot-a-watch-that-had-moved.md) |
 | SL3 | [A transaction with no key passed the fence of a lost watch](SL3-a-transaction-with-no-key-passed-a-lost-watch.md) |
 | SL4 | [Paced scans at backups outwaited an outage](SL4-paced-scans-at-backups-outwaited-an-outage.md) |
@@ -619,3 +621,5 @@ Many of these pages end with a narrower case that is left.
 | SA8 | [A frozen owner forgot its receipts as it woke](SA8-a-frozen-owner-forgot-its-receipts.md) |
 | TM1 | [After one lost watch, every new connection had a transaction with no key refused](TM1-a-lost-watch-refused-every-heartbeat.md) |
 | ZU1 | [The first `tercet upgrade` succeeded while nodes still ran 0.4.0](ZU1-an-early-upgrade-succeeded-and-raised-nothing.md) |
+| ZA1 | [A chain that began after the clocks were set back passed for an old one](ZA1-a-new-chain-passed-for-old.md) |
+| ZU2 | [The upgrade's steps left the follower out](ZU2-the-upgrade-steps-left-the-follower-out.md) |
