@@ -623,3 +623,4 @@ Many of these pages end with a narrower case that is left.
 | ZU1 | [The first `tercet upgrade` succeeded while nodes still ran 0.4.0](ZU1-an-early-upgrade-succeeded-and-raised-nothing.md) |
 | ZA1 | [A chain that began after the clocks were set back passed for an old one](ZA1-a-new-chain-passed-for-old.md) |
 | ZU2 | [The upgrade's steps left the follower out](ZU2-the-upgrade-steps-left-the-follower-out.md) |
+| ZC1 | [A direct client's write passed one that was refused for the time](ZC1-a-direct-write-passed-one-refused-for-the-time.md) |

@@ -1,6 +1,7 @@
 // What expires, and what is shown, while the wall clocks and the time that the cluster has kept disagree.
 
 #include "whole/harness/expiry_script.h"
+#include "whole/harness/plain_client.h"
 
 namespace tercet::whole {
 namespace {
@@ -133,6 +134,17 @@ TEST_F(DoubtedTime, AStepBackThatSparesTheOwnerDeletesNoKey) {
       world.RunFor(kUntilClocksAreRead);
     }
   }
+}
+
+TEST_F(DoubtedTime, NoWriteOfADirectClientPassesOneThatWaitedAndWasRefused) {
+  ASSERT_EQ(Say("SET k v"), "OK");
+  PlainClient direct(cluster, world.AddHost("direct").Boot(), cluster.AddressOf(cluster.OwnerOf("k")));
+  ASSERT_EQ(direct.Call({"SET", "k", "v"}), "OK");
+  for (const std::string& node : cluster.Nodes()) cluster.host(node).SetWallClockError(-10min);
+  direct.stream().Write("SET k old PXAT " + UnixMsIn(-5min) + "\r\nSET k new\r\n");
+  EXPECT_THAT(direct.Next(), HasSubstr("the time is not known"));
+  EXPECT_THAT(direct.Next(), HasSubstr("CLUSTERDOWN"));
+  ExpectValue("k", "v");
 }
 
 TEST_F(DoubtedTime, GivesNoLockThatExpiresAsItIsWritten) {

@@ -163,7 +163,7 @@ void WriteQueue::AdvanceArrivals() {
     const LaneId id = LaneOf(write);
     if (!lanes_.contains(id)) {
       const Step step = TryFirst(arrivals_);
-      if (step == Step::kWaitsForBudget) return;
+      if (step == Step::kWaitsForBudget) break;
       if (step == Step::kGone) continue;
       if (step == Step::kWaitsInLane) due_.push_back(id);
     } else if (!write.reads_range() && !FindRows(write)) {
@@ -174,6 +174,7 @@ void WriteQueue::AdvanceArrivals() {
     if (fresh) context_.held_slots.Hold(write.slot);
     lane->second.splice(lane->second.end(), arrivals_, arrivals_.begin());
   }
+  if (!refused_lanes_.empty()) RefuseRestOfLanes();
 }
 
 WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
@@ -186,10 +187,10 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
     RefuseFirst(writes, *refusal_);
     return Step::kGone;
   }
+  if (!refused_lanes_.empty() && RefuseIfBehindRefusal(writes)) return Step::kGone;
   if (write.lookup && !write.lookup->answered) return Step::kWaitsForRows;
   if (write.lookup && write.lookup->error) {
-    const Error error = *write.lookup->error;
-    error.code == Code::kUnavailable ? RefuseLane(writes, error) : RefuseFirst(writes, error);
+    RefuseFirst(writes, Error(*write.lookup->error));
     return Step::kGone;
   }
   if (resting_slot_ == write.slot) {
@@ -566,18 +567,28 @@ void WriteQueue::CancelLookups() {
 void WriteQueue::RefuseAll(const Error& error) {
   CancelLookups();
   while (!arrivals_.empty()) RefuseFirst(arrivals_, error);
+  refused_lanes_.clear();
 }
 
-// Clients send such writes again, so none that follows them may be accepted.
-void WriteQueue::RefuseLane(PendingWrites& lane, const Error& error) {
-  const LaneId id = LaneOf(lane.front());
-  for (auto next = arrivals_.begin(); next != arrivals_.end();) {
-    if (const auto write = next++; LaneOf(*write) == id) lane.splice(lane.end(), arrivals_, write);
+bool WriteQueue::RefuseIfBehindRefusal(PendingWrites& writes) {
+  const auto refused = refused_lanes_.find(LaneOf(writes.front()));
+  if (refused == refused_lanes_.end()) return false;
+  RefuseFirst(writes, Error(refused->second));
+  return true;
+}
+
+// Those that arrive from now on meet Outcomes::UnheardRefusal, or their connection's fence.
+void WriteQueue::RefuseRestOfLanes() {
+  PendingWrites rest;
+  rest.splice(rest.end(), arrivals_);
+  while (!rest.empty()) {
+    if (!RefuseIfBehindRefusal(rest)) arrivals_.splice(arrivals_.end(), rest, rest.begin());
   }
-  while (!lane.empty()) RefuseFirst(lane, error);
+  refused_lanes_.clear();
 }
 
 void WriteQueue::RefuseFirst(PendingWrites& writes, const Error& error) {
+  if (error.code == Code::kUnavailable) refused_lanes_.try_emplace(LaneOf(writes.front()), error);
   context_.outcomes.Refuse(writes.front().slot, writes.front().ticket, error);
   DropFirst(writes);
 }

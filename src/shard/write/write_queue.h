@@ -95,7 +95,8 @@ class WriteQueue {
   void Keep(PendingWrite& write, size_t key, Row row);
 
   void RefuseFirst(PendingWrites& writes, const Error& error);
-  void RefuseLane(PendingWrites& lane, const Error& error);
+  bool RefuseIfBehindRefusal(PendingWrites& writes);
+  void RefuseRestOfLanes();
   void DropFirst(PendingWrites& writes);
 
   WriteContext& context_;
@@ -109,6 +110,8 @@ class WriteQueue {
   // Each is older than the arrivals, and either due or waiting for a lookup.
   boost::unordered_flat_map<LaneId, PendingWrites> lanes_;
   std::vector<LaneId> due_;  // May repeat.
+  // Clients send a write again that got -CLUSTERDOWN, so none that waits behind it may run. Empty between turns.
+  boost::unordered_flat_map<LaneId, Error> refused_lanes_;
   // After a decision that took long, the slot's next one waits as long again, so that other writes get whole turns.
   std::optional<Slot> resting_slot_;
   Instant rests_until_;
