@@ -125,3 +125,13 @@ It is **unchanged,** and about one redraw in twenty will fail it in that way. An
 | Seed 615 | Never traced. [Both likely causes](bugs/RD5-RD3-RD6-scans-and-deadlines.md) are fixed |
 | Seeds 90 and 357, a rolling upgrade and a restart | [Not reproduced](bugs/R32-R47-a-slow-start-and-failures-never-explained.md#r47-failures-that-were-never-explained) |
 | The case that found [O8](bugs/O8-a-change-of-authority.md), once in seven | Not reproduced, in 10 runs at a load of about 100 |
+
+## A signal that had yet to stop its process
+
+`test_an_old_process_that_stands_still_lets_no_write_run_twice` failed once in CI, at a load of about 100, with a count of 2. It sent its write just after `SIGSTOP`.
+That signal stops a process only once the thread that it was given to has had a core. So a lane ran the write before the freeze, the repeats were rightly refused, and the test's last, new `INCR` counted on.
+With the main thread starved on purpose, 2 of 3 runs failed in the same way. The test now waits until every thread has stopped, and so do three others that send just after such a signal. Nothing that they assert has changed.
+
+We first blamed the gateway, twice. Listening for the hang-up in five spells in place of 50 ms changed nothing.
+Then we made a waking process stutter, with 5 to 50 µs between stalls of 60 ms, and 4 of 160 runs ran the write of a client that had gone. Probably a stall of 0.3 to 0.8 s just after waking hides the long one.
+With [a patch](patches/stalls-hide-no-longer-one.patch) for that, 0 of 80 did, which is too few to tell, and we found no test that fails without it. It is not applied: that write has an unknown outcome for its client, and its repeats are refused by the doubts and the fence.

@@ -50,6 +50,13 @@ def runs(pid):
     return False
 
 
+def freeze(pid):
+    """The signal stops a process only once one of its threads has had a core, and the others work on until then."""
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all("\tT (stopped)" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status")),
+               what=f"process {pid} to stop")
+
+
 def await_end(pid):
     wait_until(lambda: not runs(pid), what=f"process {pid} to end")
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 import redis
 
-from ops.gateways import SHAPE, Client, by_hand
+from ops.gateways import SHAPE, Client, by_hand, freeze
 from support.cluster import Cluster, wait_until
 from support.isolated import IsolatedCluster
 
@@ -91,7 +91,7 @@ def test_a_pipeline_that_ends_in_quit_is_fenced_only_if_its_replies_are_left_unr
 def test_a_gateway_that_stood_still_runs_one_of_a_write_and_its_repeats(gateway, pooled):
     key, pool = f"frozen-{pooled}", [connect(gateway) for _ in range(3 if pooled else 0)]
     assert all(client.ask("PING") == "+PONG" for client in pool)
-    os.kill(gateway.pids[-1], signal.SIGSTOP)
+    freeze(gateway.pids[-1])
     try:
         for attempt in range(3):
             client = pool.pop() if pooled else connect(gateway)
@@ -162,7 +162,7 @@ def test_a_program_that_exits_with_many_connections_costs_other_writers_little(g
     def cost_of_exit(writers):
         idle = [connect(gateway, "socket") for _ in range(3000)]
         assert all(client.ask("PING") == "+PONG" for client in idle + writers)
-        os.kill(gateway.pids[-1], signal.SIGSTOP)
+        freeze(gateway.pids[-1])
         before = work()
         for number, client in enumerate(writers):
             client.send(f"INCR {{beside-exit}}{number}\r\n")

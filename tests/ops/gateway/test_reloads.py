@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 import redis
 
-from ops.gateways import SHAPE, Client, await_end, by_hand, runs
+from ops.gateways import SHAPE, Client, await_end, by_hand, freeze, runs
 from support.cluster import TERCET, Cluster, wait_until
 from support.needs import need
 
@@ -235,7 +235,7 @@ def test_an_old_process_that_stands_still_lets_no_write_run_twice(tmp_path):
         cluster.start("gateway-1")
         repeat = wait_until(lambda: int((each := connect()).ask("CLIENT ID")[1:]) > 100_000 and each)
         time.sleep(1)
-        os.kill(old, signal.SIGSTOP)
+        freeze(old)
         try:
             first.send("INCR n\r\n")
             time.sleep(3)

@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ops.gateways import SHAPE, Client, by_hand, on_another_machine, open_to_other_machines, runs, seed
+from ops.gateways import SHAPE, Client, by_hand, freeze, on_another_machine, open_to_other_machines, runs, seed
 from support.cluster import Cluster, tercet, wait_until
 from support.isolated import IsolatedCluster
 
@@ -111,7 +111,7 @@ def test_a_pipeline_of_costly_local_commands_lets_another_client_pass(gateway):
     assert other.ask("CONFIG SET slowlog-max-len 0") == "+OK"
     assert busy.ask("PING") == "+PONG"
     costly = "CONFIG GET" + f" *[{'b' * 120}]x" * 32
-    os.kill(gateway.pids[-1], signal.SIGSTOP)
+    freeze(gateway.pids[-1])
     try:
         busy.send("".join(f"{costly}\r\nCONFIG SET slowlog-max-len {n + 1}\r\n" for n in range(steps)))
         other.send("CONFIG GET slowlog-max-len\r\n")
