@@ -26,7 +26,33 @@ Later commits ran the rollout mix alone, in the same way:
 
 So all the fixes together cost 7 to 10% of the writes for each core. Writes with an expiry cost more: at 4fc81247 they ran at 180, 189 and 209, against 225, 256 and 262, which is 26% fewer. Backups spent twice the time on each, and write nodes a quarter more.
 The disks write 2.7 bytes for each of the user's and not 1.8, and the largest process takes 410 MiB and not 3,250. That points to the smaller default of `memtable_bytes`, which we did not time alone.
-The p99 of writes went from between 25 and 28 ms to between 28 and 29. The cost in availability has not been measured as a whole.
+The p99 of writes went from between 25 and 28 ms to between 28 and 29.
+
+## Availability
+
+The two programs ran alternately, three times each, on 14 cores of one machine. Tests and builds ran on its other cores, and on the same disk.
+
+```sh
+benchmarks/failover.py --rate 100k --gateway --trials 2 --warmup 4 --settle 2 --hold 2.5 --server-cores 0-9 --load-cores 10-12 --probe-cores 13 \
+  --events write-killed write-frozen write-cut backup-killed control-killed
+```
+
+| The longest pause of writes in each run, in ms | 72d5279e | e9595874 |
+|---|---|---|
+| Owner killed | 133, 224, 160 | 153, 189, 150 |
+| Owner frozen | 717, 725, 713 | 723, 716, 688 |
+| Owner cut off | 823, 739, 701 | 750, 736, 695 |
+| Standby killed | 41, 59, 54 | 58, 60, 42 |
+| Standby frozen | 80, 67, 65 | 63, 73, 37 |
+| Standby cut off | 186, 65, 80 | 80, 70, 75 |
+| Backup killed | 100, 26, 56 | 62, 31, 34 |
+| Controller killed | 84, 27, 47 | 57, 35, 30 |
+
+Every answer was right, and these single faults cost no more than before. What the fixes cost lies in cases that this does not run, where 0.4.0 guessed and 0.5.0 waits or refuses:
+
+- After a power cut, a shard waits for an absent member of its log, or for a salvage. It used to go on after 45 s.
+- A sender that loses a connection with replies unread is fenced for ten seconds, and a watch or `MULTI` that was cut off costs one later refusal.
+- What depends on the time is refused while that is in doubt, until the clocks agree or an operator confirms them. Near absolute deadlines need half of the machines.
 
 ## Testing
 
@@ -40,8 +66,36 @@ The p99 of writes went from between 25 and 28 ms to between 28 and 29. The cost 
 | The fixes after 7fc74754 | 6 | 22, 15 of them caused by a fix. Two records with 3.4 million requests broke no rule |
 | a999a71e | 3 | 6. Four records with 5.4 million requests broke no rule |
 | The fixes after a999a71e | 1 | 2, both in `confirm-time` |
+| bcb0746b | 3 | 14, three of them caused by a fix. Ten records with 8.4 million requests showed no loss and no wrong answer |
+| The fixes after bcb0746b | 4 | 26 |
+| The fixes of those 26 | 2 | 6, five of them caused by a fix |
 
-So a fix that nobody else has tried should not be trusted. Of those after a999a71e, only NL2's, PO1's and plain salvages have had a try. The fixes of those last 22, of LD1 to LD4 and of slow nodes have had one short try at most. Nobody has run a salvage of a restored shard on real processes, nor H14's fix at a full backup.
+So a fix that nobody else has tried should not be trusted. Nobody but its author has tried the undoing of SA4's fix, the fix of SL7, or that of H14 at a full backup.
+
+## The last checks
+
+Models that had written none of the code checked records against the five promises, with a checker that is not the product's.
+
+| Code | Runs | Requests | Faults | Broken promises |
+|---|---|---|---|---|
+| 4fc81247 | 12 | 7,263,763 | 224 | None of the five. One run showed [ZC1](bugs/ZC1-a-direct-write-passed-one-refused-for-the-time.md), a wrong order of a direct client's writes |
+| 89c57cd3 | 7 | 5,384,150 | 248 | None |
+
+The faults were kills, pauses, cuts, lost replies, power cuts, full and failing disks, old images, losses of etcd, steps of clocks, and changes of nodes, controllers and gateways.
+The checker caught 19 of 20 planted falsifications in the first check, and a stronger form of the last one. It caught all 21 in the second.
+In two runs with 256 shards in three zones, on starved cores, one backup still lagged 120 s after the faults. In both checks, direct writes passed ones that had got `-OVERLOADED`, which only a gateway promises to prevent.
+These records had no TLS, users, stock libraries, restores, standbys, `confirm-time`, accepted losses, high rates, or more than 256 shards, and ran on one machine.
+
+Another model upgraded clusters of 72d5279e to 4fc81247, by the changelog and the runbook:
+
+| What | Result |
+|---|---|
+| Data, after `kill -9` | 6,739 of 6,739 rows, with versions, deadlines, deletions and large values. Through 0.3.0 and 0.4.0, 9,982 of 9,982 |
+| Archives in a folder and in S3, snapshots and exports | Both verified. Six exports, four restores and four imports had no difference |
+| Three rolling upgrades under load, with gateways, an archive, a standby, a way back and a switch of sites | 67,654 of 67,654 acknowledged keys, through 12 kills while releases were mixed. Clients saw only aborted watches, and `-READONLY` in the switch |
+| The longest request while rolling, on three busy cores | 0.97, 3.89 and 1.07 s. A run that was dropped for an error of the harness had one of 7.5 s, which was not explained |
+
+It found [ZU1](bugs/ZU1-an-early-upgrade-succeeded-and-raised-nothing.md) and [ZU2](bugs/ZU2-the-upgrade-steps-left-the-follower-out.md). It did not cover packages, direct clients, over 32 shards, more than tens of MiB, or partitions while releases are mixed.
 
 ## Leads
 
@@ -51,3 +105,10 @@ Those [on time](leads-on-time.md) and [on the archive](leads-on-the-archive.md) 
 - `BusyHeir.*` still fails on rare draws, as the heir is [slow](bugs/BH1-a-busy-heir-was-made-to-start-again.md). With H14's early merges forced on, seed 467 stayed overloaded.
 - One draw of `GatewayFaultRun` 43 got an early `-UNCERTAIN` at a removal, and [was never traced](tests-that-fail-now-and-then.md).
 - Each seen once: a surge of 1,500 deep pipelines collapsed with no fault, two large writes lost their receipts within 25 s, and status never became healthy in an upgrade of a thousand shards.
+
+These come from reading, and each page says more:
+
+- The spare file for marks can be outgrown while a disk is full (LD3).
+- Two overlapping steps back can mix an archived second (SA4), and a drill still waits in SA6's cases.
+- `--follow` fills a demoted cluster that has lost all its shards (XO3). Before version 4, an emptied shard of a closed site reads as empty (SA7).
+- A gateway that [stutters as it wakes](tests-that-fail-now-and-then.md#a-signal-that-had-yet-to-stop-its-process) can run the write of a client that has gone.

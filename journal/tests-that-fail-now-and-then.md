@@ -129,8 +129,9 @@ It is **unchanged,** and about one redraw in twenty will fail it in that way. An
 ## A signal that had yet to stop its process
 
 `test_an_old_process_that_stands_still_lets_no_write_run_twice` failed once in CI, at a load of about 100, with a count of 2. It sent its write just after `SIGSTOP`.
-That signal stops a process only once the thread that it was given to has had a core. So a lane ran the write before the freeze, the repeats were rightly refused, and the test's last, new `INCR` counted on.
+That signal stops a process only once the thread that it was given to has had a core. So a lane probably ran the write before the freeze, the repeats were rightly refused, and the test's last, new `INCR` counted on.
 With the main thread starved on purpose, 2 of 3 runs failed in the same way. The test now waits until every thread has stopped, and so do three others that send just after such a signal. Nothing that they assert has changed.
+A model that had not written this found all four at least as strict. It noted that the cause is not proved, so another failure would point to the gateway, and that two tests still close a connection just after the signal.
 
 We first blamed the gateway, twice. Listening for the hang-up in five spells in place of 50 ms changed nothing.
 Then we made a waking process stutter, with 5 to 50 µs between stalls of 60 ms, and 4 of 160 runs ran the write of a client that had gone. Probably a stall of 0.3 to 0.8 s just after waking hides the long one.
