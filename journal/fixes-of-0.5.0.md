@@ -80,10 +80,12 @@ Models that had written none of the code checked records against the five promis
 |---|---|---|---|---|
 | 4fc81247 | 12 | 7,263,763 | 224 | None of the five. One run showed [ZC1](bugs/ZC1-a-direct-write-passed-one-refused-for-the-time.md), a wrong order of a direct client's writes |
 | 89c57cd3 | 7 | 5,384,150 | 248 | None |
+| e9595874, which has the last fix | 9 | 7,875,779 | 167 | None |
 
 The faults were kills, pauses, cuts, lost replies, power cuts, full and failing disks, old images, losses of etcd, steps of clocks, and changes of nodes, controllers and gateways.
 The checker caught 19 of 20 planted falsifications in the first check, and a stronger form of the last one. It caught all 21 in the second.
-In two runs with 256 shards in three zones, on starved cores, one backup still lagged 120 s after the faults. In both checks, direct writes passed ones that had got `-OVERLOADED`, which only a gateway promises to prevent.
+The third did not repeat that test. It also sent 119,446 direct writes behind a `-CLUSTERDOWN`, and none passed, where 5,384 did before ZC1's fix.
+With 256 shards in three zones, one backup still lagged 120 s after the faults, which is [XC1](bugs/XC1-quick-hand-offs-outran-a-backup.md). In all three checks, direct writes passed ones that had got `-OVERLOADED`, which only a gateway promises to prevent.
 These records had no TLS, users, stock libraries, restores, standbys, `confirm-time`, accepted losses, high rates, or more than 256 shards, and ran on one machine.
 
 Another model upgraded clusters of 72d5279e to 4fc81247, by the changelog and the runbook:

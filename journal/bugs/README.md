@@ -22,6 +22,7 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | SA4 | [A second mixed shards from before and after the clocks were set back](SA4-a-second-mixed-two-times.md) |
 | ZA2 | [A shard that is down while the clocks leap ahead and back ends the archive's seconds](ZA2-a-shard-missed-a-leap-of-the-clocks.md) |
 | ZA3 | [An unused cluster refuses a restore after a salvage that lost nothing](ZA3-a-salvaged-unused-cluster-refuses-a-restore.md) |
+| XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 
 ## Fixed in part
 
