@@ -136,3 +136,9 @@ A model that had not written this found all four at least as strict. It noted th
 We first blamed the gateway, twice. Listening for the hang-up in five spells in place of 50 ms changed nothing.
 Then we made a waking process stutter, with 5 to 50 µs between stalls of 60 ms, and 4 of 160 runs ran the write of a client that had gone. Probably a stall of 0.3 to 0.8 s just after waking hides the long one.
 With [a patch](patches/stalls-hide-no-longer-one.patch) for that, 0 of 80 did, which is too few to tell, and we found no test that fails without it. It is not applied: that write has an unknown outcome for its client, and its repeats are refused by the doubts and the fence.
+
+## A walk that timed out
+
+`test_kills_and_a_freeze_cause_only_pauses` failed once in CI. In its failover of 5 s, go-redis had one read time out, and then 2,040 writes refused by the fence.
+The crowd excuses that fence after a call of 3 s, but did not time its walks, which use the same pool of connections. A timeout in any other call would have been excused, so this one was a walk.
+Walks are now timed like the other calls. That excuses one more case of a documented cost: a connection that ends with a reply owed fences the slots that it has lately written, even if that reply is a read's.

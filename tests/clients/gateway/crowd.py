@@ -38,7 +38,8 @@ class Program:
         self._values = collections.defaultdict(lambda: {"nil"})  # All that each key may hold.
         self._fenced_until = 0  # go-redis hangs up after 3 s, and the gateway then fences its program alone.
 
-    def _send(self, mode, commands):
+    def _ask(self, mode, commands):
+        """Returns when the call began, and its replies."""
         began = time.monotonic()
         replies = self.driver.ask(mode, commands)
         took = time.monotonic() - began
@@ -47,6 +48,10 @@ class Program:
             self._fenced_until = began + took + 11
         elif took >= 0.4 and began < self._fenced_until:
             self._fenced_until += took
+        return began, replies
+
+    def _send(self, mode, commands):
+        began, replies = self._ask(mode, commands)
         assert len(replies) == len(commands), (self.name, mode, replies)
         # node-redis fails a whole pipeline with its first error, which then says nothing of the other commands.
         failed_whole = mode == "pipeline" and len({*replies}) == 1
@@ -66,7 +71,7 @@ class Program:
                 values |= {value for _, value in outcomes}
 
     def _walk(self):
-        keys = self.driver.ask("scan", ["listed:*"])
+        _, keys = self._ask("scan", ["listed:*"])
         if keys[-1].startswith("-"):
             self.errors.append(("READ", keys[-1]))
         else:
