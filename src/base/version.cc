@@ -10,7 +10,7 @@ std::string ToString(const VersionRange& range) {
 }
 
 const Build& ThisBuild() {
-  static const Build kBuild{TERCET_VERSION, {.oldest = 2, .newest = 4}};
+  static const Build kBuild{TERCET_VERSION, {.oldest = 2, .newest = 5}};
   return kBuild;
 }
 

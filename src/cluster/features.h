@@ -78,4 +78,13 @@ inline constexpr Feature kStandbySetBack{4};
 // Orders to drain are numbered, and controllers keep them in their folders too.
 inline constexpr Feature kNumberedDrains{4};
 
+// A source may take writes only under a lease from its archive's place, and logs its length for the standby.
+inline constexpr Feature kSourceLease{5};
+
+// Each archived second has an era, which counts the confirmed steps back of the clocks.
+inline constexpr Feature kEras{5};
+
+// A manifest records whether a salvage accepted a loss.
+inline constexpr Feature kAcceptedLoss{5};
+
 }  // namespace tercet::features
