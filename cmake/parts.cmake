@@ -1,3 +1,25 @@
+# Most of a compiler's time goes to the headers, so it takes several files of one folder at once. Names in anonymous
+# namespaces must therefore differ within a folder. For that reason each test file has a namespace of its own.
+set(TERCET_UNITY_FILES 10 CACHE STRING "The most source files that are compiled together; 1 turns that off")
+
+# tercet_unity(TARGET): compiles the target's sources in such groups, but for those with flags of their own.
+function(tercet_unity target)
+  if(TERCET_UNITY_FILES EQUAL 1)
+    return()
+  endif()
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
+  get_target_property(sources ${target} SOURCES)
+  foreach(source ${sources})
+    cmake_path(ABSOLUTE_PATH source NORMALIZE OUTPUT_VARIABLE path)
+    cmake_path(GET path PARENT_PATH folder)
+    cmake_path(RELATIVE_PATH folder BASE_DIRECTORY ${PROJECT_SOURCE_DIR})
+    string(MAKE_C_IDENTIFIER ${folder} folder)
+    math(EXPR files_in_${folder} "${files_in_${folder}} + 1")
+    math(EXPR group "(${files_in_${folder}} - 1) / ${TERCET_UNITY_FILES}")
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${folder}_${group})
+  endforeach()
+endfunction()
+
 # tercet_part(FOLDER [USES...]): the library tercet_NAME, from every source file under src/FOLDER. NAME is the
 # last word of FOLDER.
 function(tercet_part folder)
@@ -7,6 +29,7 @@ function(tercet_part folder)
   list(TRANSFORM ARGN PREPEND tercet_)
   if(sources)
     add_library(tercet_${name} STATIC ${sources})
+    tercet_unity(tercet_${name})
     set(scope PUBLIC)
   else()
     add_library(tercet_${name} INTERFACE)
@@ -21,6 +44,7 @@ function(tercet_test name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cc)
   list(TRANSFORM ARGN PREPEND tercet_)
   add_executable(${name}_test ${sources})
+  tercet_unity(${name}_test)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} tercet_sim GTest::gmock_main)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)

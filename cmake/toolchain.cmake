@@ -1,5 +1,7 @@
 # Compiler flags and third-party libraries. Everything but glibc is linked statically.
-add_compile_options(-march=x86-64-v2 -Wall -Wextra -Werror -Wno-missing-field-initializers)
+# g++ takes the files of a unity build for headers, in which a member of a private type would be a mistake.
+add_compile_options(-march=x86-64-v2 -Wall -Wextra -Werror -Wno-missing-field-initializers
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 add_compile_definitions(TOML_HEADER_ONLY=1)
 
 find_package(Threads REQUIRED)

@@ -67,13 +67,13 @@ struct Multiple {
   std::string_view name;
 };
 
-constexpr auto kSizes = std::to_array<Multiple>({{kGiB, "GiB"}, {kMiB, "MiB"}, {kKiB, "KiB"}, {1, ""}});
-constexpr auto kTimes = std::to_array<Multiple>({{Number(24h), "d"},
-                                                 {Number(1h), "h"},
-                                                 {Number(1min), "m"},
-                                                 {Number(1s), "s"},
-                                                 {Number(1ms), "ms"},
-                                                 {Number(1us), "us"}});
+constexpr auto kSizeMultiples = std::to_array<Multiple>({{kGiB, "GiB"}, {kMiB, "MiB"}, {kKiB, "KiB"}, {1, ""}});
+constexpr auto kTimeMultiples = std::to_array<Multiple>({{Number(24h), "d"},
+                                                         {Number(1h), "h"},
+                                                         {Number(1min), "m"},
+                                                         {Number(1s), "s"},
+                                                         {Number(1ms), "ms"},
+                                                         {Number(1us), "us"}});
 
 std::string InLargest(std::span<const Multiple> multiples, uint64_t value) {
   if (value == 0) return "0";
@@ -94,7 +94,7 @@ void Setting::Set(Settings& settings, uint64_t value) const {
 std::string Setting::Show(uint64_t value) const {
   if (unit == kTruth) return value != 0 ? "true" : "false";
   if (unit == kCount) return std::to_string(value);
-  return unit == kTime ? InLargest(kTimes, value - value % Number(1us)) : InLargest(kSizes, value);
+  return unit == kTime ? InLargest(kTimeMultiples, value - value % Number(1us)) : InLargest(kSizeMultiples, value);
 }
 
 std::span<const Setting> AllSettings() { return kSettings; }

@@ -9,14 +9,14 @@
 namespace tercet {
 namespace {
 
-constexpr const char* kFolder = "node";
-constexpr uint32_t kFormatVersion = 1;
+constexpr const char* kNumberFolder = "node";
+constexpr uint32_t kNumberFormat = 1;
 
 Result<> Write(Disk& disk, const char* file, uint64_t old, uint64_t number) {
   const std::string content = Encode(number);
-  Result<> written = WriteSmallFile(disk, kFolder, file, kFormatVersion, content);
+  Result<> written = WriteSmallFile(disk, kNumberFolder, file, kNumberFormat, content);
   if (written || written.error().code != Code::kNoSpace || content.size() != Encode(old).size()) return written;
-  return OverwriteSmallFile(disk, kFolder, file, kFormatVersion, content);
+  return OverwriteSmallFile(disk, kNumberFolder, file, kNumberFormat, content);
 }
 
 }  // namespace
@@ -24,7 +24,8 @@ Result<> Write(Disk& disk, const char* file, uint64_t old, uint64_t number) {
 SavedNumber::SavedNumber(Runtime& runtime, const char* file)
     : runtime_(runtime),
       file_(file),
-      saved_(ReadSmallFile(runtime.disk(), kFolder, file, kFormatVersion).and_then(Decode<uint64_t>).value_or(0)) {}
+      saved_(ReadSmallFile(runtime.disk(), kNumberFolder, file, kNumberFormat).and_then(Decode<uint64_t>).value_or(0)) {
+}
 
 void SavedNumber::Save(uint64_t number) {
   if (number == saved_ || std::exchange(saving_, true)) return;

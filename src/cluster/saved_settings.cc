@@ -9,18 +9,18 @@
 namespace tercet {
 namespace {
 
-constexpr const char* kFolder = "node";
-constexpr const char* kFile = "settings";
-constexpr uint32_t kFormatVersion = 1;
+constexpr const char* kSettingsFolder = "node";
+constexpr const char* kSettingsFile = "settings";
+constexpr uint32_t kSettingsFormat = 1;
 
 }  // namespace
 
 Result<SavedSettings::File> SavedSettings::Read(Disk& disk) {
-  return ReadSmallFile(disk, kFolder, kFile, kFormatVersion).and_then(Decode<File>);
+  return ReadSmallFile(disk, kSettingsFolder, kSettingsFile, kSettingsFormat).and_then(Decode<File>);
 }
 
 Result<> SavedSettings::Write(Disk& disk, const File& file) {
-  return WriteSmallFile(disk, kFolder, kFile, kFormatVersion, Encode(file));
+  return WriteSmallFile(disk, kSettingsFolder, kSettingsFile, kSettingsFormat, Encode(file));
 }
 
 SavedSettings::SavedSettings(Runtime& runtime, uint64_t cluster_id) : runtime_(runtime) {

@@ -8,11 +8,11 @@
 namespace tercet::control {
 namespace {
 
-constexpr Duration kTick = 1s;
+constexpr Duration kHandoverTick = 1s;
 // Doubles each time, since the other controller may answer and yet be unable to lead.
 constexpr Duration kFirstPatience = 2s;
 // Long enough for the second machine's controller to win and make way too.
-constexpr Duration kAbstainFor = 10s;
+constexpr Duration kAbstainAfterHandover = 10s;
 
 }  // namespace
 
@@ -27,7 +27,7 @@ Handover::Handover(Runtime& runtime, Peers& peers, const ControlWatch& watch, co
       election_(election),
       patience_(kFirstPatience),
       calm_at_(runtime.Now()),
-      ticker_(runtime, kTick, [this] { Tick(); }) {
+      ticker_(runtime, kHandoverTick, [this] { Tick(); }) {
   peers.Serve<AskAddress>([this](const Process&, AskAddress ask, Responder<AskAddress> respond) {
     AnswerIfFit(std::move(ask.nodes), std::move(respond));
   });
@@ -40,7 +40,7 @@ void Handover::AnswerIfFit(std::vector<Address> nodes, Responder<AskAddress> res
   const NodeId next = peers_.Alias(nodes.back());
   nodes.pop_back();
   peers_.Call(
-      next, Probe{}, kTick,
+      next, Probe{}, kHandoverTick,
       life_.Bind([this, nodes = std::move(nodes), respond = std::move(respond)](const Result<Process>& answer) mutable {
         if (!answer) return respond(Fail(Code::kUnavailable, "it can't reach every node"));
         AnswerIfFit(std::move(nodes), std::move(respond));
@@ -55,7 +55,7 @@ void Handover::Tick() {
     if (leader_->fleet().Of(id).available()) ask.nodes.push_back(node.info().address);
   }
   for (const Address& controller : watch_.Running(build_)) {
-    peers_.Call(peers_.Alias(controller), ask, kTick, life_.Bind([this](const Result<Address>& other) {
+    peers_.Call(peers_.Alias(controller), ask, kHandoverTick, life_.Bind([this](const Result<Address>& other) {
       if (other) OnAnswer(*other);
     }));
   }
@@ -87,7 +87,7 @@ void Handover::OnAnswer(const Address& other) {
   runtime_.Count("control.handed_over");
   election_.StepDown(fmt::format("some logs lie on two machines, and the controller at {} would outlive either of them",
                                  ToString(other)),
-                     kAbstainFor);
+                     kAbstainAfterHandover);
 }
 
 }  // namespace tercet::control

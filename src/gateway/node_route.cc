@@ -8,7 +8,7 @@ namespace tercet::gateway {
 namespace {
 
 constexpr Duration kFirstPause = 10ms;
-constexpr Duration kLongestPause = 250ms;
+constexpr Duration kLongestDialPause = 250ms;
 constexpr Duration kLongestPromise = 100ms;
 constexpr Duration kProbeEvery = 5s;
 
@@ -59,7 +59,7 @@ void NodeRoute::OnLinkChanged() {
   in_use_ = false;
   if (!link_->relayed() || error_.empty()) error_ = link_->error();
   if (link_->was_open()) return;
-  dial_after_ = context_.now + std::min(kFirstPause * ++failures_, kLongestPause);
+  dial_after_ = context_.now + std::min(kFirstPause * ++failures_, kLongestDialPause);
 }
 
 void NodeRoute::OnProbeChanged() {

@@ -11,7 +11,7 @@ namespace {
 using State = Order::State;
 
 constexpr Duration kShortestPause = 2ms;
-constexpr Duration kLongestPause = 250ms;
+constexpr Duration kLongestRetryPause = 250ms;
 constexpr Duration kHurriedDeadline = 1s;
 
 constexpr std::string_view kLost =
@@ -32,7 +32,7 @@ bool IsMove(const Order& order, Code code) {
   return code == Code::kMoved && (order.sent_flags & link::kFromBackup) == 0;
 }
 
-Duration PauseAfter(Duration waited) { return std::clamp(waited / 4, kShortestPause, kLongestPause); }
+Duration PauseAfter(Duration waited) { return std::clamp(waited / 4, kShortestPause, kLongestRetryPause); }
 
 }  // namespace
 
@@ -163,7 +163,7 @@ void Orders::ExcuseStay(const Order& order, const link::Header& answer) {
 
 // Scans that are turned back again and again land after each pause, and so never pass for paced ones.
 Instant Orders::PacedUntil() const {
-  const bool resting = scans_under_way_ > 0 && context_.now - scan_landed_at_ > 2 * kLongestPause;
+  const bool resting = scans_under_way_ > 0 && context_.now - scan_landed_at_ > 2 * kLongestRetryPause;
   return resting && fault_at_ <= scan_served_at_ ? context_.now : scan_served_at_;
 }
 

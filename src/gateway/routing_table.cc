@@ -10,7 +10,7 @@ using resp::Chart;
 
 // By then every node in touch has heard of an epoch.
 constexpr Duration kSettled = 3s;
-constexpr Duration kShunned = 250ms;
+constexpr Duration kBackupsShunned = 250ms;
 
 const Chart::Node* FindIn(const Chart& chart, NodeId node) {
   const auto found = std::ranges::lower_bound(chart.nodes, node, {}, &Chart::Node::id);
@@ -21,7 +21,7 @@ const Chart::Node* FindIn(const Chart& chart, NodeId node) {
 
 const Chart::Node* RoutingTable::Find(NodeId node) const { return FindIn(chart_, node); }
 
-void RoutingTable::ShunBackups(ShardId shard, Instant now) { notes_[shard].shunned_until = now + kShunned; }
+void RoutingTable::ShunBackups(ShardId shard, Instant now) { notes_[shard].shunned_until = now + kBackupsShunned; }
 
 void RoutingTable::Learn(Chart chart, uint64_t digest, NodeId source, Instant now) {
   if (!std::has_single_bit(chart.shards.size()) || chart.shards.size() > kSlotCount) return;

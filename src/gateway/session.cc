@@ -3,7 +3,6 @@
 namespace tercet::gateway {
 namespace {
 
-using Kind = resp::Parsed::Kind;
 using resp::kSmallBytes;
 
 constexpr size_t kErrorBytesAtOnce = 256 * kKiB;
@@ -106,22 +105,23 @@ size_t Session::Consume(const Bytes& input) {
     if (paused_) break;
     const std::string_view rest = input.view().substr(consumed_ - before);
     const resp::Parsed parsed = parser_.Next(rest, dispatcher_.is_trusted(), context_.words);
-    if (parsed.kind == Kind::kCommand) {
+    if (parsed.kind == resp::Parsed::Kind::kCommand) {
       paused_ = !Run(rest.substr(0, parsed.size), input);
       if (paused_) break;
-    } else if (parsed.kind == Kind::kIncomplete && !context_.RequestFits(parsed.size) && parser_.can_abandon()) {
+    } else if (parsed.kind == resp::Parsed::Kind::kIncomplete && !context_.RequestFits(parsed.size) &&
+               parser_.can_abandon()) {
       // Waiting for room could deadlock, with the memory full of halves of commands.
       context_.runtime.Count("gateway.request_refused");
       dispatcher_.BarEverySlot(kRequestsFull);
       Refuse(kRequestsFull);
       consumed_ += parser_.Abandon();
       continue;
-    } else if (parsed.kind == Kind::kIncomplete) {
+    } else if (parsed.kind == resp::Parsed::Kind::kIncomplete) {
       input_.Set(context_.request_bytes, parsed.size);
       if (parsed.size > kSmallBytes) stream_->Expect(parsed.size);
       break;
-    } else if (parsed.kind != Kind::kNothing) {
-      closing_ = parsed.kind == Kind::kBroken;
+    } else if (parsed.kind != resp::Parsed::Kind::kNothing) {
+      closing_ = parsed.kind == resp::Parsed::Kind::kBroken;
       context_.runtime.Count(closing_ ? "gateway.client_protocol_error" : "gateway.request_too_large");
       Refuse(parsed.error);
     }

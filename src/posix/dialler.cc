@@ -1,7 +1,7 @@
 #include "posix/dialler.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <utility>
 

@@ -10,7 +10,7 @@
 namespace tercet {
 namespace {
 
-struct Header {
+struct SpareHeader {
   uint64_t turn;  // Counts the writes from one, and so says which half has it.
   uint32_t bytes;
   uint32_t checksum;
@@ -34,8 +34,8 @@ Result<Latest> ReadLatest(Disk& disk, const FileWithSpare& file) {
   std::string half(spare ? HalfBytes(**spare) : 0, '\0');
   for (const uint64_t offset : {size_t{0}, half.size()}) {
     if (half.empty() || !(*spare)->Read(offset, half)) continue;
-    const auto header = LoadRaw<Header>(half.data());
-    const std::string_view later = std::string_view(half).substr(sizeof(Header), header.bytes);
+    const auto header = LoadRaw<SpareHeader>(half.data());
+    const std::string_view later = std::string_view(half).substr(sizeof(SpareHeader), header.bytes);
     if (header.turn > latest.turn && header.checksum == Checksum(later, latest.base + header.turn))
       latest = {latest.base, header.turn, Bytes(std::string(later))};
   }
@@ -46,17 +46,17 @@ Result<> WriteSpare(Disk& disk, const FileWithSpare& file, std::string_view cont
   const Result<Latest> latest = ReadLatest(disk, file);
   const auto spare = disk.Open(SparePath(file), OpenMode::kWrite);
   const uint64_t half = spare ? HalfBytes(**spare) : 0;
-  if (!latest || half < sizeof(Header) + content.size() || (*spare)->Links() != 1U)
+  if (!latest || half < sizeof(SpareHeader) + content.size() || (*spare)->Links() != 1U)
     return Fail(Code::kNoSpace, SparePath(file) + " can't stand in for a full disk");
   const uint64_t turn = latest->turn + 1;
-  const Header header{turn, static_cast<uint32_t>(content.size()), Checksum(content, latest->base + turn)};
+  const SpareHeader header{turn, static_cast<uint32_t>(content.size()), Checksum(content, latest->base + turn)};
   const std::string bytes = std::string(RawBytes(header)).append(content);
   return (*spare)->Write(turn % 2 * half, bytes).and_then([&] { return (*spare)->Sync(); });
 }
 
 // Leaves room for the content to double. A spare that has a second name is part of somebody's copy.
 Result<> GrowSpare(Disk& disk, const FileWithSpare& file, uint64_t content_bytes) {
-  const uint64_t half = std::bit_ceil(std::max(2 * (sizeof(Header) + content_bytes), kDiskBlockBytes));
+  const uint64_t half = std::bit_ceil(std::max(2 * (sizeof(SpareHeader) + content_bytes), kDiskBlockBytes));
   const auto spare = disk.Open(SparePath(file), OpenMode::kWrite);
   if (!spare) return Fail(spare.error());
   if ((*spare)->Links().value_or(1) > 1) return disk.Remove(SparePath(file));

@@ -10,7 +10,7 @@ namespace {
 // A running scan holds its reply so far.
 constexpr size_t kMostRunning = 16;
 constexpr Duration kFirstPause = 4ms;
-constexpr uint32_t kMostDoublings = 6;
+constexpr uint32_t kMostTurnDoublings = 6;
 // While shards move one after another, the gaps between the moves are short.
 constexpr Duration kShortPause = 16ms;
 // So attempts that keep failing hold writes for about a fifth of the time.
@@ -57,7 +57,7 @@ void Turns::OnFailure(Instant began, Duration round, Duration cut_for) {
     longest += std::min(cut_for, kLongestHold) * std::min(failed_cuts_++, kMostPausesPerCut);
   } else {
     if (early_failures_ == 0) failing_since_ = failed_at_;
-    longest = std::min(kFirstPause * (1 << std::min(early_failures_++, kMostDoublings)),
+    longest = std::min(kFirstPause * (1 << std::min(early_failures_++, kMostTurnDoublings)),
                        std::max({kShortPause, round, (failed_at_ - failing_since_) / 8}));
   }
   const Duration pause = longest / 2 + Duration(runtime_.Random() % (longest.count() / 2));

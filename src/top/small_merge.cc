@@ -7,7 +7,7 @@
 namespace tercet {
 namespace {
 
-constexpr uint64_t kStepBytes = 2 * kMiB;
+constexpr uint64_t kMergeStepBytes = 2 * kMiB;
 constexpr uint64_t kChaosStepBytes = 512;
 constexpr size_t kLeastTierRuns = 4;
 // Copying a value file this small costs less than shipping, syncing and tracking it as a file of its own.
@@ -66,7 +66,7 @@ SmallMerge::SmallMerge(Runtime& runtime, std::shared_ptr<FileStore> store, Runs 
 }
 
 void SmallMerge::Step() {
-  const uint64_t bytes = runtime_.Chaos("top.short_merge_step") ? kChaosStepBytes : kStepBytes;
+  const uint64_t bytes = runtime_.Chaos("top.short_merge_step") ? kChaosStepBytes : kMergeStepBytes;
   runtime_.Compute(
       Pool::kFlush,
       [&disk = runtime_.disk(), segment = log_segment_bytes_, merge = merge_, bytes] {

@@ -4,7 +4,7 @@
 
 #include "base/secrets.h"
 
-namespace tercet::auth {
+namespace tercet::auth::users_file_test {
 namespace {
 
 using namespace testing;
@@ -59,4 +59,4 @@ TEST(Secrets, OnlyAMarkedLineIsASecondOne) {
 }
 
 }  // namespace
-}  // namespace tercet::auth
+}  // namespace tercet::auth::users_file_test

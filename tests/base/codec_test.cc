@@ -5,7 +5,7 @@
 #include "base/slot.h"
 #include "base/v1/records.h"
 
-namespace tercet {
+namespace tercet::codec_test {
 namespace {
 
 struct Sample {
@@ -139,4 +139,4 @@ TEST(Slot, MatchesRedis) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::codec_test

@@ -4,7 +4,7 @@
 
 #include <string>
 
-namespace tercet {
+namespace tercet::hash_test {
 namespace {
 
 // This file is compiled without AVX2, so it checks one build of XXH3 against the other.
@@ -25,4 +25,4 @@ TEST(Hash, IsTheSameWhateverTheProcessor) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::hash_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tercet {
+namespace tercet::quantity_test {
 namespace {
 
 TEST(Quantity, ReadsSizesAsPeopleTypeThem) {
@@ -41,4 +41,4 @@ TEST(Quantity, ShowsAboutThreeDigits) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::quantity_test

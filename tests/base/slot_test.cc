@@ -5,7 +5,7 @@
 #include <boost/crc.hpp>
 #include <string>
 
-namespace tercet {
+namespace tercet::slot_test {
 namespace {
 
 TEST(Slot, IsTheCrcOfAKeyOfAnyLengthAndBytes) {
@@ -32,4 +32,4 @@ TEST(Slot, FindsTheTagWhereverTheBracesAre) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::slot_test

@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace tercet {
+namespace tercet::spelling_test {
 namespace {
 
 using namespace std::string_literals;
@@ -68,4 +68,4 @@ TEST(Tidy, TakesAnyBytesAndHasNothingMoreToDoASecondTime) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::spelling_test

@@ -7,7 +7,7 @@
 
 #include "base/slot.h"
 
-namespace tercet::bench {
+namespace tercet::bench::dataset_test {
 namespace {
 
 double Lz4Ratio(const std::string& text) {
@@ -90,4 +90,4 @@ TEST(Dataset, PartsShareTheMetersWithoutOverlap) {
 }
 
 }  // namespace
-}  // namespace tercet::bench
+}  // namespace tercet::bench::dataset_test

@@ -5,7 +5,7 @@
 
 #include <filesystem>
 
-namespace tercet::bench {
+namespace tercet::bench::ledger_test {
 namespace {
 
 using enum Outcome;
@@ -108,4 +108,4 @@ TEST_F(LedgerTest, SurvivesAFileAndNoticesDamage) {
 }
 
 }  // namespace
-}  // namespace tercet::bench
+}  // namespace tercet::bench::ledger_test

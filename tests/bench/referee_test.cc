@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tercet::bench {
+namespace tercet::bench::referee_test {
 namespace {
 
 TEST(Referee, AMessageThatAReadShowedKeepsItsStampThoughItsReplyWasLost) {
@@ -29,4 +29,4 @@ TEST(Referee, AMessageThatAReadShowedKeepsItsStampThoughItsReplyWasLost) {
 }
 
 }  // namespace
-}  // namespace tercet::bench
+}  // namespace tercet::bench::referee_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tercet::bench {
+namespace tercet::bench::report_test {
 namespace {
 
 TEST(Histogram, RoundsUpByLittle) {
@@ -60,4 +60,4 @@ TEST(Report, PassesOnlyIfSomethingWasDoneAndNothingWasWrong) {
 }
 
 }  // namespace
-}  // namespace tercet::bench
+}  // namespace tercet::bench::report_test

@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-namespace tercet::bench {
+namespace tercet::bench::traffic_test {
 namespace {
 
 struct Second {
@@ -123,4 +123,4 @@ TEST(Traffic, NeverPicksAKeyWithAWriteInFlight) {
 }
 
 }  // namespace
-}  // namespace tercet::bench
+}  // namespace tercet::bench::traffic_test

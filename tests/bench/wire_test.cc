@@ -4,7 +4,7 @@
 
 #include "tools/bench/client/slot_map.h"
 
-namespace tercet::bench {
+namespace tercet::bench::wire_test {
 namespace {
 
 constexpr std::string_view kSlots =
@@ -43,4 +43,4 @@ TEST(Wire, RefusesASlotMapThatIsPartialOrMalformed) {
 }
 
 }  // namespace
-}  // namespace tercet::bench
+}  // namespace tercet::bench::wire_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tercet::check {
+namespace tercet::check::checker_test {
 namespace {
 
 constexpr std::nullopt_t kAbsent = std::nullopt;
@@ -417,4 +417,4 @@ TEST(Checker, AnExpiredKeyKeepsItsVersion) {
 }
 
 }  // namespace
-}  // namespace tercet::check
+}  // namespace tercet::check::checker_test

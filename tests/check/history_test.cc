@@ -7,7 +7,7 @@
 #include <set>
 #include <thread>
 
-namespace tercet::check {
+namespace tercet::check::history_test {
 namespace {
 
 using testing::HasSubstr;
@@ -94,4 +94,4 @@ TEST_F(HistoryFile, BadFilesGetTheCauseAndTheLine) {
 }
 
 }  // namespace
-}  // namespace tercet::check
+}  // namespace tercet::check::history_test

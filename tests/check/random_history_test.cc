@@ -6,7 +6,7 @@
 #include "sim/random.h"
 #include "tools/check/checker.h"
 
-namespace tercet::check {
+namespace tercet::check::random_history_test {
 namespace {
 
 struct Shape {
@@ -176,4 +176,4 @@ TEST(RandomHistory, OneStaleReadIsFoundAmongHalfAMillionOperations) {
 }
 
 }  // namespace
-}  // namespace tercet::check
+}  // namespace tercet::check::random_history_test

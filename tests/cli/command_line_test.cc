@@ -10,7 +10,7 @@
 #include "cli/flags/values.h"
 #include "posix/whole_file.h"
 
-namespace tercet::cli {
+namespace tercet::cli::command_line_test {
 namespace {
 
 using testing::HasSubstr;
@@ -109,4 +109,4 @@ TEST(Exposure, AWildcardIsNeverAdvertised) {
 }
 
 }  // namespace
-}  // namespace tercet::cli
+}  // namespace tercet::cli::command_line_test

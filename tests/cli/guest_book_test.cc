@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace tercet {
+namespace tercet::guest_book_test {
 namespace {
 
 class Guests : public testing::Test {
@@ -46,4 +46,4 @@ TEST_F(Guests, AMalformedNoteIsRefused) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::guest_book_test

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace tercet::cli {
+namespace tercet::cli::memory_fit_test {
 namespace {
 
 using testing::HasSubstr;
@@ -39,4 +39,4 @@ TEST(MemoryFit, TheOperatorsValueStandsAndIsWarnedOf) {
 }
 
 }  // namespace
-}  // namespace tercet::cli
+}  // namespace tercet::cli::memory_fit_test

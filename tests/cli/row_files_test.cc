@@ -4,7 +4,7 @@
 #include "tools/transfer/csv.h"
 #include "tools/transfer/json_lines.h"
 
-namespace tercet::transfer {
+namespace tercet::transfer::row_files_test {
 namespace {
 
 using testing::HasSubstr;
@@ -107,4 +107,4 @@ TEST(RowFiles, ABadRowOfJsonNamesItsLineAndCause) {
 }
 
 }  // namespace
-}  // namespace tercet::transfer
+}  // namespace tercet::transfer::row_files_test

@@ -5,7 +5,7 @@
 
 #include "cli/flags/settings_table.h"
 
-namespace tercet::cli {
+namespace tercet::cli::settings_test {
 namespace {
 
 using testing::HasSubstr;
@@ -56,4 +56,4 @@ TEST(Settings, AMistakeIsNamed) {
 }
 
 }  // namespace
-}  // namespace tercet::cli
+}  // namespace tercet::cli::settings_test

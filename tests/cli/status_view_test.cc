@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-namespace tercet::cli {
+namespace tercet::cli::status_view_test {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -90,4 +90,4 @@ TEST(StatusView, GatewaysInTroubleComeFirst) {
 TEST(StatusView, AnUnknownDocumentIsAnError) { EXPECT_FALSE(RenderStatus(Json::parse(R"({"nodes": [1]})"), false)); }
 
 }  // namespace
-}  // namespace tercet::cli
+}  // namespace tercet::cli::status_view_test

@@ -6,7 +6,7 @@
 
 #include "base/codec.h"
 
-namespace tercet {
+namespace tercet::map_step_test {
 namespace {
 
 Process ProcessOf(unsigned node, uint64_t incarnation = 0) {
@@ -78,4 +78,4 @@ TEST(MapStep, DamagedBytesAreRefusedOrGiveAUsableMap) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::map_step_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tercet {
+namespace tercet::rival_leaders_test {
 namespace {
 
 using enum RivalLeaders::Verdict;
@@ -33,4 +33,4 @@ TEST_F(OutlastedLeader, ThatGoesOnCallingIsARival) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::rival_leaders_test

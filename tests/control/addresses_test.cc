@@ -4,7 +4,7 @@
 
 #include "control/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::addresses_test {
 namespace {
 
 class StoredAddress : public testing::Test {
@@ -64,4 +64,4 @@ TEST_F(StoredAddress, IsNotPublishedWhenAnOlderReleaseListsANewNeighbour) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::addresses_test

@@ -1,7 +1,7 @@
 #include "base/units.h"
 #include "control/planning.h"
 
-namespace tercet::control {
+namespace tercet::control::capacity_test {
 namespace {
 
 constexpr size_t kShards = 240;
@@ -168,4 +168,4 @@ TEST_F(Capacity, TheSwingOfGarbageMovesNothing) {
 }
 
 }  // namespace
-}  // namespace tercet::control
+}  // namespace tercet::control::capacity_test

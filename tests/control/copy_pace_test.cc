@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tercet::control {
+namespace tercet::control::copy_pace_test {
 namespace {
 
 TEST(CopyPace, EvensOutSwingsFollowsALastingChangeAndForgetsTheLastCopy) {
@@ -22,4 +22,4 @@ TEST(CopyPace, EvensOutSwingsFollowsALastingChangeAndForgetsTheLastCopy) {
 }
 
 }  // namespace
-}  // namespace tercet::control
+}  // namespace tercet::control::copy_pace_test

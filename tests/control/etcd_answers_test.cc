@@ -8,7 +8,7 @@
 #include "control/etcd/etcd.h"
 #include "sim/world.h"
 
-namespace tercet {
+namespace tercet::etcd_answers_test {
 namespace {
 
 using testing::HasSubstr;
@@ -146,4 +146,4 @@ TEST_F(EtcdAnswers, ThatComeLateTeachItToWait) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::etcd_answers_test

@@ -13,7 +13,7 @@
 #include "control/state/metadata_store.h"
 #include "posix/posix_runtime.h"
 
-namespace tercet {
+namespace tercet::etcd_test {
 namespace {
 
 using testing::HasSubstr;
@@ -208,4 +208,4 @@ TEST_F(RealEtcd, PeerPortAndBadUrlsAreNamed) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::etcd_test

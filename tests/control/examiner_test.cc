@@ -5,7 +5,7 @@
 #include "base/hash.h"
 #include "control/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::examiner_test {
 namespace {
 
 using testing::HasSubstr;
@@ -370,4 +370,4 @@ TEST_F(ControlPlane, ADeadLeaderIsNamedByItsSuccessor) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::examiner_test

@@ -5,7 +5,7 @@
 #include "control/placement/fleet.h"
 #include "control/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::failover_test {
 namespace {
 
 using testing::HasSubstr;
@@ -325,4 +325,4 @@ TEST(RandomFaults, ClusterSettlesOnceTheyEnd) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::failover_test

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace tercet::control {
+namespace tercet::control::first_values_test {
 namespace {
 
 constexpr uint64_t kHour = Duration(1h).count();
@@ -44,4 +44,4 @@ TEST(FirstValues, AnEarlierReleaseKeepsWhatItWentBy) {
 }
 
 }  // namespace
-}  // namespace tercet::control
+}  // namespace tercet::control::first_values_test

@@ -4,7 +4,7 @@
 
 #include "control/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::health_test {
 namespace {
 
 using testing::Contains;
@@ -29,4 +29,4 @@ TEST(Health, ANodeOnProbationIsNamedThoughEveryShardIsWell) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::health_test

@@ -5,7 +5,7 @@
 #include "control/rig.h"
 #include "control/state/records.h"
 
-namespace tercet::test {
+namespace tercet::test::leadership_test {
 namespace {
 
 using testing::HasSubstr;
@@ -389,4 +389,4 @@ TEST(Founding, NeverGivesUpOnTheExpectedNodes) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::leadership_test

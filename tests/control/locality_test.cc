@@ -4,7 +4,7 @@
 
 #include "control/planning.h"
 
-namespace tercet::control {
+namespace tercet::control::locality_test {
 namespace {
 
 constexpr std::array kRoles = {Role::kWrite, Role::kBackup, Role::kMerge, Role::kWrite, Role::kBackup};
@@ -126,4 +126,4 @@ TEST_F(Locality, GrowingNodeByNodeLeavesFewPeers) {
 }
 
 }  // namespace
-}  // namespace tercet::control
+}  // namespace tercet::control::locality_test

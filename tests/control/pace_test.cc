@@ -6,7 +6,7 @@
 
 #include "control/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::pace_test {
 namespace {
 
 // Three owners, each with 250 MiB of log.
@@ -158,4 +158,4 @@ TEST(Turns, LeaveNoTraceOfNodesThatHaveGone) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::pace_test

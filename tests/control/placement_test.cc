@@ -3,7 +3,7 @@
 
 #include "control/planning.h"
 
-namespace tercet::control {
+namespace tercet::control::placement_test {
 namespace {
 
 TEST_F(Planning, LayoutIsEvenAndKeepsPeersFewAtEverySize) {
@@ -170,4 +170,4 @@ TEST_F(AnyConditions, ComeToRestAlsoWhereShardsAreGathered) {
 }
 
 }  // namespace
-}  // namespace tercet::control
+}  // namespace tercet::control::placement_test

@@ -7,7 +7,7 @@
 #include "control/state/metadata_store.h"
 #include "control/state/records.h"
 
-namespace tercet::control {
+namespace tercet::control::reissued_revisions_test {
 namespace {
 
 // As much of a controller as speaks to etcd. It keeps its store when it is deposed, as if that had requests under way.
@@ -67,4 +67,4 @@ TEST_F(ReissuedRevisions, DoNotHideThatAWriteWasLost) {
 }
 
 }  // namespace
-}  // namespace tercet::control
+}  // namespace tercet::control::reissued_revisions_test

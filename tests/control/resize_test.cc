@@ -2,7 +2,7 @@
 
 #include "control/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::resize_test {
 namespace {
 
 using testing::HasSubstr;
@@ -225,4 +225,4 @@ TEST_F(Resize, HotTagsAreOnlyForThoseWithTheSecret) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::resize_test

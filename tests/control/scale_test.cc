@@ -7,7 +7,7 @@
 #include "control/placement/fleet.h"
 #include "control/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::scale_test {
 namespace {
 
 constexpr unsigned kMachines = 1000;
@@ -236,4 +236,4 @@ TEST_F(NarrowLink, TakesInNodesThatArriveAfterTheClusterIsCreated) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::scale_test

@@ -4,7 +4,7 @@
 
 #include "control/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::second_cluster_test {
 namespace {
 
 class SecondCluster : public testing::Test {
@@ -60,4 +60,4 @@ TEST_F(SecondCluster, IsNotWhatAChangeOfSecretLooksLike) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::second_cluster_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tercet::control {
+namespace tercet::control::shard_test {
 namespace {
 
 TEST(Shard, ReadersAreNewsThoughTheOwnerNamedThemBeforeItsEpochWasActive) {
@@ -38,4 +38,4 @@ TEST(Shard, AnOwnerWithLongTurnsGetsLongerForAChangeButNotForEver) {
 }
 
 }  // namespace
-}  // namespace tercet::control
+}  // namespace tercet::control::shard_test

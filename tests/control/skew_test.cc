@@ -5,7 +5,7 @@
 
 #include "control/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::skew_test {
 namespace {
 
 // Three owners of 64 shards, whose rates vary by a fifth from second to second.
@@ -111,4 +111,4 @@ TEST_F(Skew, AShardTooHotToShareDoesNotStirTheOthers) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::skew_test

@@ -3,7 +3,7 @@
 
 #include "control/planning.h"
 
-namespace tercet::control {
+namespace tercet::control::spread_test {
 namespace {
 
 // The parameters are the numbers of backups and of zones. There are as many write nodes, and half as many merge nodes.
@@ -75,4 +75,4 @@ TEST_P(Spreading, ManyBackupsSendAndTakeWhatALostOneHadEvenAfterManyReplacements
 INSTANTIATE_TEST_SUITE_P(Fleets, Spreading, testing::Combine(testing::Values(6, 12, 30), testing::Values(0, 3)));
 
 }  // namespace
-}  // namespace tercet::control
+}  // namespace tercet::control::spread_test

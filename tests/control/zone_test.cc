@@ -2,7 +2,7 @@
 #include "control/placement/rest.h"
 #include "control/planning.h"
 
-namespace tercet::control {
+namespace tercet::control::zone_test {
 namespace {
 
 class Zones : public Planning {
@@ -219,4 +219,4 @@ TEST_F(Zones, IfAllowedTheLastZoneDoesNotWaitForHoldersInTheOthers) {
 }
 
 }  // namespace
-}  // namespace tercet::control
+}  // namespace tercet::control::zone_test

@@ -4,7 +4,7 @@
 
 #include "deep/common/rescue.h"
 
-namespace tercet::deep {
+namespace tercet::deep::extend_test {
 namespace {
 
 using testing::ElementsAre;
@@ -68,4 +68,4 @@ TEST(Rescue, OneLostInputOfALostMergeCostsNoOther) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::extend_test

@@ -6,7 +6,7 @@
 #include "deep/merge/merge_policy.h"
 #include "deep/rig.h"
 
-namespace tercet::deep {
+namespace tercet::deep::flow_test {
 namespace {
 
 using testing::UnorderedElementsAre;
@@ -258,4 +258,4 @@ TEST(Flow, ATreeThatDeletionsReachedEarlyAnswersNoReaderFromBeforeThem) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::flow_test

@@ -2,7 +2,7 @@
 
 #include "deep/rig.h"
 
-namespace tercet::deep {
+namespace tercet::deep::holder_fence_test {
 namespace {
 
 class HolderFence : public testing::Test {
@@ -140,4 +140,4 @@ TEST_F(HolderFence, BadRequestsForChunksAreErrors) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::holder_fence_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tercet::deep {
+namespace tercet::deep::install_check_test {
 namespace {
 
 FileInfo FileNumbered(uint64_t number) { return {{1, number}, 1000, number}; }
@@ -155,4 +155,4 @@ TEST_F(InstallCheck, ApplyingAnEditThatWasNotAcceptedAborts) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::install_check_test

@@ -4,7 +4,7 @@
 
 #include "base/units.h"
 
-namespace tercet::deep {
+namespace tercet::deep::intake_test {
 namespace {
 
 using testing::ElementsAre;
@@ -62,4 +62,4 @@ TEST_F(Gear, AtTheBoundNothingPassesUntilTheStrainIsGone) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::intake_test

@@ -2,7 +2,7 @@
 
 #include "deep/rig.h"
 
-namespace tercet::deep {
+namespace tercet::deep::merge_cap_test {
 namespace {
 
 TEST(MergeCap, HoldsForValuesThatAreLargerThanAStep) {
@@ -20,4 +20,4 @@ TEST(MergeCap, HoldsForValuesThatAreLargerThanAStep) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::merge_cap_test

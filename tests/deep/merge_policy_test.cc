@@ -7,7 +7,7 @@
 
 #include "deep/common/pacing.h"
 
-namespace tercet::deep {
+namespace tercet::deep::merge_policy_test {
 namespace {
 
 constexpr uint64_t kEntryBytes = 100;
@@ -287,4 +287,4 @@ TEST(MergePace, FollowsHandOffsAndHasNoLimitByTheTimeTheyAreHeldBack) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::merge_policy_test

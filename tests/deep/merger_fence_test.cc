@@ -2,7 +2,7 @@
 
 #include "deep/rig.h"
 
-namespace tercet::deep {
+namespace tercet::deep::merger_fence_test {
 namespace {
 
 class MergerFence : public testing::Test {
@@ -71,4 +71,4 @@ TEST_F(MergerFence, AnEarlierEpochsHandOffIsNotProposedInTheNext) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::merger_fence_test

@@ -4,7 +4,7 @@
 
 #include "deep/rig.h"
 
-namespace tercet::deep {
+namespace tercet::deep::mirror_test {
 namespace {
 
 // About 4 MB in one run, on m1 and b1.
@@ -244,4 +244,4 @@ TEST(History, GoesShardByShardAndTheFewestCopiesFirst) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::mirror_test

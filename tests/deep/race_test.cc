@@ -2,7 +2,7 @@
 
 #include "deep/rig.h"
 
-namespace tercet::deep {
+namespace tercet::deep::race_test {
 namespace {
 
 // m1 has begun a merge of all the runs, which reclaims a value file, and is held at its first step.
@@ -171,4 +171,4 @@ TEST_F(Race, AStewardThatCannotCommitDoesNotReleaseARestartedNode) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::race_test

@@ -7,7 +7,7 @@
 
 #include "deep/rig.h"
 
-namespace tercet::deep {
+namespace tercet::deep::random_test {
 namespace {
 
 constexpr int kSteps = 120;
@@ -120,4 +120,4 @@ TEST(Storm, ASeedReplaysExactly) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::random_test

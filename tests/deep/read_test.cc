@@ -2,7 +2,7 @@
 #include "store/room.h"
 #include "store/steps.h"
 
-namespace tercet::deep {
+namespace tercet::deep::read_test {
 namespace {
 
 class Reads : public testing::Test {
@@ -381,4 +381,4 @@ TEST_F(Reads, ThoseThatAPartitionStopsAreNotCalledOverloadedAsItEnds) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::read_test

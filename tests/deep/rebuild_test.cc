@@ -4,7 +4,7 @@
 
 #include "deep/rig.h"
 
-namespace tercet::deep {
+namespace tercet::deep::rebuild_test {
 namespace {
 
 constexpr int kValues = 600;
@@ -60,4 +60,4 @@ TEST_F(Rebuild, AHandOffIsPulledWholeByAHolderWhoseTopHasOtherValues) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::rebuild_test

@@ -4,7 +4,7 @@
 
 #include "sim/world.h"
 
-namespace tercet::deep {
+namespace tercet::deep::saved_manifests_test {
 namespace {
 
 constexpr ShardId kShards = 200;
@@ -48,4 +48,4 @@ TEST_F(ManySavedManifests, AreStillOnlyASecondLate) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::saved_manifests_test

@@ -4,7 +4,7 @@
 
 #include "deep/rig.h"
 
-namespace tercet::deep {
+namespace tercet::deep::scrub_test {
 namespace {
 
 // About 4 MB in one run, on m1 and b1.
@@ -249,4 +249,4 @@ TEST(Pulling, AMergerThatCanNotGetAnOfferedRunSaysThatItHoldsHandOffsBack) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::scrub_test

@@ -2,7 +2,7 @@
 
 #include "deep/rig.h"
 
-namespace tercet::deep {
+namespace tercet::deep::space_test {
 namespace {
 
 constexpr int kKeys = 2000;
@@ -194,4 +194,4 @@ TEST_F(Space, TheInputsOfAMergeGoSoonUnlessAReadStillUsesThem) {
 }
 
 }  // namespace
-}  // namespace tercet::deep
+}  // namespace tercet::deep::space_test

@@ -19,7 +19,7 @@
 #include "store/run.h"
 #include "support/entries.h"
 
-namespace tercet {
+namespace tercet::bytes_test {
 namespace {
 
 constexpr size_t kLarge = 100;
@@ -192,4 +192,4 @@ TEST(Golden, Receipts) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::bytes_test

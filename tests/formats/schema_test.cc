@@ -10,7 +10,7 @@
 #include "formats/names.h"
 #include "support/encoded_types.h"
 
-namespace tercet {
+namespace tercet::schema_test {
 namespace {
 
 constexpr size_t kMostEnumValues = 32;
@@ -106,4 +106,4 @@ TEST(Golden, EveryMessageIsInTheSchema) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::schema_test

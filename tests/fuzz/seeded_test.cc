@@ -5,7 +5,7 @@
 #include "fuzz/targets.h"
 #include "sim/random.h"
 
-namespace tercet::fuzz {
+namespace tercet::fuzz::seeded_test {
 
 void PrintTo(const Target& target, std::ostream* out) { *out << target.name; }
 
@@ -49,4 +49,4 @@ TEST_P(Parser, SurvivesEditedSeeds) {
 INSTANTIATE_TEST_SUITE_P(Each, Parser, testing::ValuesIn(Targets()));
 
 }  // namespace
-}  // namespace tercet::fuzz
+}  // namespace tercet::fuzz::seeded_test

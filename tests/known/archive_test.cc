@@ -10,7 +10,7 @@
 #include "whole/harness/script.h"
 #include "whole/harness/two_sites.h"
 
-namespace tercet::whole {
+namespace tercet::whole::archive_test {
 namespace {
 
 class KnownArchive : public testing::Test, protected TwoSites {
@@ -136,4 +136,4 @@ TEST_F(KnownLostShard, AnUnusedClusterIsSalvagedWithNoLoss) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::archive_test

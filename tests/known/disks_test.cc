@@ -3,7 +3,7 @@
 #include "known/promised.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::disks_test {
 namespace {
 
 class KnownDisk : public Script {
@@ -68,4 +68,4 @@ TEST_F(KnownTinyDisk, ManyShardsStartOnTinyDisksWithNoByteFree) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::disks_test

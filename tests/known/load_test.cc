@@ -6,7 +6,7 @@
 #include "whole/harness/open_load.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::load_test {
 namespace {
 
 class KnownLoad : public Script {
@@ -41,4 +41,4 @@ TEST_F(KnownLoad, ASurgeSendsNothingButWrites) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::load_test

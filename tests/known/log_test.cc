@@ -3,7 +3,7 @@
 #include "known/promised.h"
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::log_test {
 namespace {
 
 class KnownLog : public SalvageScript {
@@ -88,4 +88,4 @@ TEST_F(KnownHungLog, AnOwnerDiesWhoseLastWriteIsOnlyInALogThatHangs) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::log_test

@@ -5,7 +5,7 @@
 #include "known/promised.h"
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::outages_test {
 namespace {
 
 class KnownOutage : public SalvageScript {
@@ -166,4 +166,4 @@ TEST_F(KnownWithManyBackups, ALostOneIsRebuiltOverThinLinks) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::outages_test

@@ -9,7 +9,7 @@
 #include "whole/harness/salvage_script.h"
 #include "whole/harness/two_sites.h"
 
-namespace tercet::whole {
+namespace tercet::whole::rests_test {
 namespace {
 
 // The error of a scan, or nothing. A Client would hang up before a scan's time is over.
@@ -127,4 +127,4 @@ TEST_F(KnownExpiry, TheWholeClusterStartsWithEveryClockAnHourAhead) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::rests_test

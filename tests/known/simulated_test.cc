@@ -5,7 +5,7 @@
 #include "whole/harness/keyrings_fixture.h"
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::simulated_test {
 namespace {
 
 Shape OneShard(uint32_t merges, uint32_t backups, uint32_t zones) {
@@ -201,4 +201,4 @@ TEST_F(KnownWithUsers, AControllerMissesTheClosingOfMetricsAndStartsOnAnOlderEtc
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::simulated_test

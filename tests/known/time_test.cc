@@ -5,7 +5,7 @@
 #include "whole/harness/archive_script.h"
 #include "whole/harness/moved_clocks.h"
 
-namespace tercet::whole {
+namespace tercet::whole::time_test {
 namespace {
 
 struct KnownTime : MovedClocks {
@@ -112,4 +112,4 @@ TEST_F(KnownTimeOfTwenty, AnOwnerIsSlewedWhileItReachesOneOtherMachine) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::time_test

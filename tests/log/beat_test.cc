@@ -2,7 +2,7 @@
 
 #include "log/rig.h"
 
-namespace tercet {
+namespace tercet::beat_test {
 namespace {
 
 class Beat : public LogTest {
@@ -34,4 +34,4 @@ TEST_F(Beat, AnOwnerSyncsItsOwnStreamTogetherWithTheOneThatItFollows) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::beat_test

@@ -1,6 +1,6 @@
 #include "log/rig.h"
 
-namespace tercet {
+namespace tercet::disk_test {
 namespace {
 
 using LogDisk = LogTest;
@@ -409,4 +409,4 @@ TEST_F(LogDisk, ASegmentThatIsRemovedUnderAnIdleNodeIsFetchedAgain) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::disk_test

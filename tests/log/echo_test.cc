@@ -2,7 +2,7 @@
 
 #include "log/rig.h"
 
-namespace tercet {
+namespace tercet::echo_test {
 namespace {
 
 class OneEcho : public LogTest {
@@ -63,4 +63,4 @@ TEST_F(OneEcho, IsAwaitedOnLongLinksAsACommitIs) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::echo_test

@@ -2,7 +2,7 @@
 
 #include "log/rig.h"
 
-namespace tercet {
+namespace tercet::epoch_change_test {
 namespace {
 
 using EpochChange = LogTest;
@@ -332,4 +332,4 @@ TEST_F(EpochChange, SalvageKeepsWhatIsLeft) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::epoch_change_test

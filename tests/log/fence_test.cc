@@ -2,7 +2,7 @@
 
 #include "log/rig.h"
 
-namespace tercet {
+namespace tercet::fence_test {
 namespace {
 
 using Fence = LogTest;
@@ -236,4 +236,4 @@ TEST_F(Fence, AFrozenMemberAndOneWithAStalledDiskDropRecordsAndFetchThemLater) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::fence_test

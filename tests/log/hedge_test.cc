@@ -2,7 +2,7 @@
 
 #include "log/rig.h"
 
-namespace tercet {
+namespace tercet::hedge_test {
 namespace {
 
 class ThirdMember : public LogTest {
@@ -99,4 +99,4 @@ TEST_F(ThirdMember, ConfirmsReadsForAFrozenPartner) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::hedge_test

@@ -2,7 +2,7 @@
 
 #include "log/rig.h"
 
-namespace tercet {
+namespace tercet::lost_tail_test {
 namespace {
 
 class LostTail : public LogTest {
@@ -199,4 +199,4 @@ TEST_F(LostTail, AnOpeningIsGivenUpIfTheTailsOnlyHolderDiesAfterItsSeal) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::lost_tail_test

@@ -2,7 +2,7 @@
 
 // Work on old log must leave room for live writes: in each turn of the loop, and in each sync.
 
-namespace tercet {
+namespace tercet::pacing_test {
 namespace {
 
 class LogPacing : public LogTest {
@@ -200,4 +200,4 @@ TEST(Fetcher, ShardsWhoseLogNobodyHasDoNotKeepHigherOnesFromReplaying) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::pacing_test

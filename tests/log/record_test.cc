@@ -4,7 +4,7 @@
 
 #include "log/wal/record_maker.h"
 
-namespace tercet {
+namespace tercet::record_test {
 namespace {
 
 TEST(Record, PackedWritesAreSmallerAndReadTheSame) {
@@ -38,4 +38,4 @@ TEST(Record, ThoseOfOneMakerOutliveItAndEachExpandsAlone) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::record_test

@@ -3,7 +3,7 @@
 #include "cluster/relay.h"
 #include "log/rig.h"
 
-namespace tercet {
+namespace tercet::rollback_test {
 namespace {
 
 class Rollback : public LogTest {
@@ -266,4 +266,4 @@ TEST_F(Rollback, AMemberOfAForgottenOpeningEndsAnEarlierEpoch) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::rollback_test

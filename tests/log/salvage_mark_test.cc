@@ -5,7 +5,7 @@
 #include "cluster/salvage_rank.h"
 #include "log/protocol/succession.h"
 
-namespace tercet {
+namespace tercet::salvage_mark_test {
 namespace {
 
 Opening OpeningAt(Epoch epoch, LogIndex index) { return {{epoch}, {{{{1, 1}, 1}, {epoch, index}}}}; }
@@ -70,4 +70,4 @@ TEST(SalvageMark, AWrongClockNeitherTakesTheEpochBackNorUsesUpTheIndexes) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::salvage_mark_test

@@ -5,7 +5,7 @@
 #include "runtime/reserve.h"
 #include "sim/world.h"
 
-namespace tercet {
+namespace tercet::segment_list_test {
 namespace {
 
 // Long enough for several sectors.
@@ -38,4 +38,4 @@ TEST(SegmentList, APowerCutWithAFullDiskLeavesTheOldListOrTheNew) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::segment_list_test

@@ -7,7 +7,7 @@
 #include "runtime/reserve.h"
 #include "sim/world.h"
 
-namespace tercet {
+namespace tercet::segment_test {
 namespace {
 
 constexpr Epoch kEpoch{1, 1};
@@ -377,4 +377,4 @@ TEST_F(LogEnd, ASyncOfASegmentThatWasRemovedDoesNotCount) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::segment_test

@@ -4,7 +4,7 @@
 
 #include "sim/world.h"
 
-namespace tercet {
+namespace tercet::series_test {
 namespace {
 
 TEST(Series, AgreesWithAMapHoweverFarApartItsRecordsAre) {
@@ -35,4 +35,4 @@ TEST(Series, AgreesWithAMapHoweverFarApartItsRecordsAre) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::series_test

@@ -4,7 +4,7 @@
 
 #include "sim/drive.h"
 
-namespace tercet {
+namespace tercet::spare_file_test {
 namespace {
 
 constexpr FileWithSpare kFile{"node", "file", 1};
@@ -43,4 +43,4 @@ TEST_F(SpareFile, TakesNothingThatIsTooLongOrWouldChangeACopy) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::spare_file_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tercet {
+namespace tercet::succession_test {
 namespace {
 
 // An epoch of a, b and c that opened at index 1. Each test says what the members answer to their seals.
@@ -198,4 +198,4 @@ TEST_F(Succession, ASalvageUsesNoIndexThatTheLostLogMayHave) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::succession_test

@@ -5,7 +5,7 @@
 #include "peer/fixture.h"
 #include "runtime/schedule.h"
 
-namespace tercet::peer {
+namespace tercet::peer::delivery_test {
 namespace {
 
 using testing::ElementsAre;
@@ -272,4 +272,4 @@ TEST_P(Delivery, EveryCallEndsOnceAndRightlyUnderFaults) {
 }
 
 }  // namespace
-}  // namespace tercet::peer
+}  // namespace tercet::peer::delivery_test

@@ -5,7 +5,7 @@
 #include "peer/frame.h"
 #include "support/probe.h"
 
-namespace tercet::peer {
+namespace tercet::peer::handshake_test {
 namespace {
 
 using testing::HasSubstr;
@@ -179,4 +179,4 @@ TEST_P(Admission, SurvivesDamagedFrames) {
 }
 
 }  // namespace
-}  // namespace tercet::peer
+}  // namespace tercet::peer::handshake_test

@@ -3,7 +3,7 @@
 #include "peer/fixture.h"
 #include "support/probe.h"
 
-namespace tercet::peer {
+namespace tercet::peer::lobby_test {
 namespace {
 
 using FullLobby = PeersTest;
@@ -20,4 +20,4 @@ TEST_P(FullLobby, LetsAMemberInAtTheCostOfTheOldestStranger) {
 }
 
 }  // namespace
-}  // namespace tercet::peer
+}  // namespace tercet::peer::lobby_test

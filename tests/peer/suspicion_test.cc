@@ -1,6 +1,6 @@
 #include "peer/fixture.h"
 
-namespace tercet::peer {
+namespace tercet::peer::suspicion_test {
 namespace {
 
 using testing::ElementsAre;
@@ -122,4 +122,4 @@ TEST_P(Suspicion, ASilentLinkIsReplacedEvenIfNotWatched) {
 }
 
 }  // namespace
-}  // namespace tercet::peer
+}  // namespace tercet::peer::suspicion_test

@@ -5,7 +5,7 @@
 
 #include "posix/fixture.h"
 
-namespace tercet::posix {
+namespace tercet::posix::control_group_test {
 namespace {
 
 class ControlGroups : public testing::Test {
@@ -37,4 +37,4 @@ TEST_F(ControlGroups, AContainerOfTheFirstVersionSeesItsGroupAtTheTop) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::control_group_test

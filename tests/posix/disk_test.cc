@@ -13,7 +13,7 @@
 #include "posix/host.h"
 #include "runtime/small_file.h"
 
-namespace tercet::posix {
+namespace tercet::posix::disk_test {
 namespace {
 
 using testing::ElementsAre;
@@ -189,4 +189,4 @@ TEST_F(DataFolder, ARacingReaderLeavesNoOldBytesInTheCache) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::disk_test

@@ -6,7 +6,7 @@
 
 #include "posix/dialler.h"
 
-namespace tercet::posix {
+namespace tercet::posix::host_names_test {
 namespace {
 
 // The last byte of the address that the name server gives, or zero while it is down.
@@ -95,4 +95,4 @@ TEST_F(Names, WithASilentFirstAddressAreDialledAtTheNext) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::host_names_test

@@ -4,7 +4,7 @@
 
 #include "posix/fixture.h"
 
-namespace tercet::posix {
+namespace tercet::posix::host_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -44,4 +44,4 @@ TEST_F(BlockDevices, SoIsAVolumeWithAnyPartOnARamDisk) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::host_test

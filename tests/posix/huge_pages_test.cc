@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <memory>
 
-namespace tercet::posix {
+namespace tercet::posix::huge_pages_test {
 namespace {
 
 // Three blocks of small pages, none of them resident.
@@ -47,4 +47,4 @@ TEST_F(PageJoining, JoinsAFullBlockOnceAndAgainAfterItWasFreed) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::huge_pages_test

@@ -11,7 +11,7 @@
 #include "posix/tcp_network.h"
 #include "posix/unix_socket.h"
 
-namespace tercet::posix {
+namespace tercet::posix::passing_test {
 namespace {
 
 using testing::HasSubstr;
@@ -95,4 +95,4 @@ TEST(Passing, OnlyADeadSocketFileIsReplaced) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::passing_test

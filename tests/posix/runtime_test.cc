@@ -14,7 +14,7 @@
 #include "posix/log_sink.h"
 #include "posix/terminate_signal.h"
 
-namespace tercet::posix {
+namespace tercet::posix::runtime_test {
 namespace {
 
 using testing::ElementsAre;
@@ -240,4 +240,4 @@ TEST(Log, EscapesControlCharacters) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::runtime_test

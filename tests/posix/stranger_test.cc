@@ -7,7 +7,7 @@
 
 #include "posix/authority.h"
 
-namespace tercet::posix {
+namespace tercet::posix::stranger_test {
 namespace {
 
 // Takes a millisecond over each input, and notes who sent it.
@@ -127,4 +127,4 @@ TEST_F(TlsFlood, IsNotSeenInAFewChangesOfKeysOrInTinyRecords) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::stranger_test

@@ -2,7 +2,7 @@
 #include "posix/authority.h"
 #include "runtime/schedule.h"
 
-namespace tercet::posix {
+namespace tercet::posix::stream_test {
 namespace {
 
 using testing::HasSubstr;
@@ -237,4 +237,4 @@ TEST_P(Streams, ARefusalArrivesAsOnClosed) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::stream_test

@@ -6,7 +6,7 @@
 
 #include "posix/posix_runtime.h"
 
-namespace tercet::posix {
+namespace tercet::posix::thread_limit_test {
 namespace {
 
 // While it exists no thread can start, as none can get its stack. Unlike a limit on tasks, this binds root too.
@@ -64,4 +64,4 @@ TEST(ThreadLimit, AReserveThatFailsNamesTheLimit) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::thread_limit_test

@@ -2,7 +2,7 @@
 
 #include "posix/authority.h"
 
-namespace tercet::posix {
+namespace tercet::posix::tls_test {
 namespace {
 
 using testing::HasSubstr;
@@ -164,4 +164,4 @@ TEST_F(Tls, BadFilesAreNamedAtStart) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::tls_test

@@ -14,7 +14,7 @@
 #include "posix/whole_file.h"
 #include "runtime/move_note.h"
 
-namespace tercet::posix {
+namespace tercet::posix::wal_folder_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -205,4 +205,4 @@ TEST_F(WalFolder, OneThatWasGivenUpIsRefusedIfItReturns) {
 }
 
 }  // namespace
-}  // namespace tercet::posix
+}  // namespace tercet::posix::wal_folder_test

@@ -10,7 +10,7 @@
 #include "resp/commands/privileges.h"
 #include "resp/harness.h"
 
-namespace tercet::resp {
+namespace tercet::resp::activity_test {
 namespace {
 
 using namespace testing;
@@ -212,4 +212,4 @@ TEST_F(Operator, GetsAnEstimateOfMoreKeysThanOneRoundMayCount) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::activity_test

@@ -6,7 +6,7 @@
 #include "base/slot.h"
 #include "resp/ordering.h"
 
-namespace tercet::resp {
+namespace tercet::resp::backup_ordering_test {
 namespace {
 
 using testing::ElementsAre;
@@ -50,4 +50,4 @@ TEST(BackupOrdering, AnIoredisThatRepeatsTheWholePipelineIsOnlyRedirected) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::backup_ordering_test

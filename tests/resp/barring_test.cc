@@ -5,7 +5,7 @@
 #include "resp/connection/pipeline.h"
 #include "resp/harness.h"
 
-namespace tercet::resp {
+namespace tercet::resp::barring_test {
 namespace {
 
 class Barring : public testing::Test, ReadListener {
@@ -54,4 +54,4 @@ TEST_F(Barring, AWriteThatTheBackendRefusesStopsThoseThatWaitThere) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::barring_test

@@ -6,7 +6,7 @@
 #include "resp/harness.h"
 #include "resp/protocol/bounds.h"
 
-namespace tercet::resp {
+namespace tercet::resp::bounds_test {
 namespace {
 
 using testing::Each;
@@ -223,4 +223,4 @@ TEST_F(Bounds, RepliesThatWaitFillTheNodeAndLargeOnesAreThenRefused) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::bounds_test

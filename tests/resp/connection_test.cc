@@ -4,7 +4,7 @@
 
 #include "resp/harness.h"
 
-namespace tercet::resp {
+namespace tercet::resp::connection_test {
 namespace {
 
 using testing::Each;
@@ -120,4 +120,4 @@ TEST_F(Passwords, AStrangerGetsLittleMemoryAndLittleTime) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::connection_test

@@ -6,7 +6,7 @@
 #include "base/slot.h"
 #include "resp/ordering.h"
 
-namespace tercet::resp {
+namespace tercet::resp::cut_off_test {
 namespace {
 
 using testing::Each;
@@ -99,4 +99,4 @@ TEST_F(CutOff, AConnectionThatHasMetTheOutageIsClosedAndNotRedirected) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::cut_off_test

@@ -4,7 +4,7 @@
 
 #include "sim/world.h"
 
-namespace tercet::resp {
+namespace tercet::resp::door_test {
 namespace {
 
 // One client that has shown a pace, and one that loads a file.
@@ -62,4 +62,4 @@ TEST_F(AtTheDoor, ALoaderIsRefusedWithTheOthersButDoesNotKeepTheRefusalsGoing) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::door_test

@@ -4,7 +4,7 @@
 
 #include "resp/harness.h"
 
-namespace tercet::resp {
+namespace tercet::resp::fairness_test {
 namespace {
 
 TEST(Fairness, ALongPipelineIsTakenOverSeveralTurns) {
@@ -88,4 +88,4 @@ TEST_F(MapStorm, IsNotStoppedByClientsThatLeaveOrDoNotRead) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::fairness_test

@@ -7,7 +7,7 @@
 #include "resp/ordering.h"
 #include "resp/protocol/bounds.h"
 
-namespace tercet::resp {
+namespace tercet::resp::fence_closer_test {
 namespace {
 
 using testing::Each;
@@ -203,4 +203,4 @@ TEST_F(IoredisAfterAnOutage, ANodeThatHearsNoControllerRedirectsNoShortPieceOfAL
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::fence_closer_test

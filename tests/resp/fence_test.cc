@@ -7,7 +7,7 @@
 #include "base/slot.h"
 #include "resp/ordering.h"
 
-namespace tercet::resp {
+namespace tercet::resp::fence_test {
 namespace {
 
 using testing::Each;
@@ -417,4 +417,4 @@ TEST_F(Ordering, ARefusalThatNobodyRetriesFencesNothing) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::fence_test

@@ -3,7 +3,7 @@
 
 #include "resp/harness.h"
 
-namespace tercet::resp {
+namespace tercet::resp::key_commands_test {
 namespace {
 
 using testing::ElementsAre;
@@ -166,4 +166,4 @@ TEST_F(KeyCommands, ReadsAreRefusedUntilThereIsAMap) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::key_commands_test

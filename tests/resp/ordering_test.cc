@@ -10,7 +10,7 @@
 #include "base/slot.h"
 #include "resp/ordering.h"
 
-namespace tercet::resp {
+namespace tercet::resp::ordering_test {
 namespace {
 
 using testing::ElementsAre;
@@ -120,4 +120,4 @@ TEST_F(Ordering, PipelinedReadsNeverGoBackwardUnderAnotherWriter) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::ordering_test

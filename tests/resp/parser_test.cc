@@ -7,7 +7,7 @@
 
 #include "resp/harness.h"
 
-namespace tercet::resp {
+namespace tercet::resp::parser_test {
 namespace {
 
 using testing::ElementsAre;
@@ -91,4 +91,4 @@ TEST(Parser, DamagedInputParsesTheSameHoweverItIsDivided) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::parser_test

@@ -9,7 +9,7 @@
 #include "resp/harness.h"
 #include "resp/protocol/glob.h"
 
-namespace tercet::resp {
+namespace tercet::resp::scans_test {
 namespace {
 
 using testing::ElementsAre;
@@ -301,4 +301,4 @@ TEST(Glob, ManyStarsDoNotBlowUp) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::scans_test

@@ -6,7 +6,7 @@
 #include "base/slot.h"
 #include "resp/harness.h"
 
-namespace tercet::resp {
+namespace tercet::resp::silent_owner_test {
 namespace {
 
 using testing::Each;
@@ -95,4 +95,4 @@ TEST_F(SilentOwner, NothingElseWaits) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::silent_owner_test

@@ -4,7 +4,7 @@
 
 #include "resp/harness.h"
 
-namespace tercet::resp {
+namespace tercet::resp::string_commands_test {
 namespace {
 
 using testing::HasSubstr;
@@ -47,4 +47,4 @@ TEST_F(StringCommands, TheProcessTellsItsTimeAndRole) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::string_commands_test

@@ -3,7 +3,7 @@
 
 #include "resp/harness.h"
 
-namespace tercet::resp {
+namespace tercet::resp::topology_test {
 namespace {
 
 using testing::ElementsAre;
@@ -95,4 +95,4 @@ TEST_F(Topologies, AnEmptyMapSaysThatTheClusterIsDown) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::topology_test

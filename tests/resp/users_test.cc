@@ -4,7 +4,7 @@
 #include "resp/commands/privileges.h"
 #include "resp/harness.h"
 
-namespace tercet::resp {
+namespace tercet::resp::users_test {
 namespace {
 
 using namespace testing;
@@ -120,4 +120,4 @@ TEST_F(Rights, TheScansOfAClientThatHasGoneCostItsUserNothing) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::users_test

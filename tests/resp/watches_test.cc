@@ -6,7 +6,7 @@
 #include "resp/commands/watch_list.h"
 #include "resp/harness.h"
 
-namespace tercet::resp {
+namespace tercet::resp::watches_test {
 namespace {
 
 using testing::StartsWith;
@@ -90,4 +90,4 @@ TEST_F(DirectWatch, KeysShareASlotAndAreBounded) {
 }
 
 }  // namespace
-}  // namespace tercet::resp
+}  // namespace tercet::resp::watches_test

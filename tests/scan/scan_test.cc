@@ -7,7 +7,7 @@
 #include "scan/rig.h"
 #include "store/paging.h"
 
-namespace tercet::test {
+namespace tercet::test::scan_test {
 namespace {
 
 using testing::HasSubstr;
@@ -472,4 +472,4 @@ TEST_P(ScanUnderWrites, IsAtomicThroughMovesPausesAndBadLinks) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ScanUnderWrites, testing::Range<uint64_t>(0, 16));
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::scan_test

@@ -5,7 +5,7 @@
 
 #include "scan/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::steps_test {
 namespace {
 
 const Query kEverything{.range = KeyRange{}, .bundles = true};
@@ -141,4 +141,4 @@ TEST(ScanSteps, ANodeThatKnowsNoStepsGetsAllRowsAtOnce) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::steps_test

@@ -7,7 +7,7 @@
 
 #include "sim/world.h"
 
-namespace tercet {
+namespace tercet::byte_budget_test {
 namespace {
 
 class Budgets : public testing::Test {
@@ -111,4 +111,4 @@ TEST_F(SpareBytes, DelayNobodyInLine) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::byte_budget_test

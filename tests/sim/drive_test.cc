@@ -4,7 +4,7 @@
 
 #include <set>
 
-namespace tercet::sim {
+namespace tercet::sim::drive_test {
 namespace {
 
 using testing::ElementsAre;
@@ -120,4 +120,4 @@ TEST(SimDrive, MisuseFailsAsOnARealDisk) {
 }
 
 }  // namespace
-}  // namespace tercet::sim
+}  // namespace tercet::sim::drive_test

@@ -4,7 +4,7 @@
 
 #include "sim/world.h"
 
-namespace tercet::sim {
+namespace tercet::sim::network_test {
 namespace {
 
 class End : public StreamHandler {
@@ -147,4 +147,4 @@ TEST_F(SimNetwork, SlowLinkAddsItsDelayAndTheTimeToSend) {
 }
 
 }  // namespace
-}  // namespace tercet::sim
+}  // namespace tercet::sim::network_test

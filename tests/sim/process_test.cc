@@ -5,7 +5,7 @@
 
 #include "sim/world.h"
 
-namespace tercet::sim {
+namespace tercet::sim::process_test {
 namespace {
 
 class SimProcess : public testing::Test {
@@ -125,4 +125,4 @@ TEST(SimWorld, SeedDecidesTheTrace) {
 }
 
 }  // namespace
-}  // namespace tercet::sim
+}  // namespace tercet::sim::process_test

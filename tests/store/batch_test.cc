@@ -1,7 +1,7 @@
 #include "store/fixture.h"
 #include "support/entries.h"
 
-namespace tercet::store_test {
+namespace tercet::store_test::batch_test {
 namespace {
 
 TEST(Batch, RoundTripsEveryKindOfMutation) {
@@ -83,4 +83,4 @@ TEST(Batch, RefusesStatesThatNoClientCanMake) {
 }
 
 }  // namespace
-}  // namespace tercet::store_test
+}  // namespace tercet::store_test::batch_test

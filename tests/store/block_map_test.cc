@@ -6,7 +6,7 @@
 
 #include "sim/world.h"
 
-namespace tercet {
+namespace tercet::block_map_test {
 namespace {
 
 // The hashes are few, and lie on both sides of the table's end, so that chains are long and wrap around.
@@ -30,4 +30,4 @@ TEST(BlockMap, AgreesWithAMapUnderCollisions) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::block_map_test

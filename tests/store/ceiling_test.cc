@@ -4,7 +4,7 @@
 
 #include "store/fixture.h"
 
-namespace tercet::store_test {
+namespace tercet::store_test::ceiling_test {
 namespace {
 
 constexpr uint64_t kNow = 1'800'000'000'000;
@@ -77,4 +77,4 @@ TEST(Ceiling, ARunThatHidesAHigherVersionIsStillRead) {
 }
 
 }  // namespace
-}  // namespace tercet::store_test
+}  // namespace tercet::store_test::ceiling_test

@@ -1,7 +1,7 @@
 #include "store/fixture.h"
 #include "store/frame.h"
 
-namespace tercet::store_test {
+namespace tercet::store_test::damage_test {
 namespace {
 
 class Damage : public testing::Test {
@@ -176,4 +176,4 @@ TEST_F(Damage, AFailedReadMarksTheFile) {
 }
 
 }  // namespace
-}  // namespace tercet::store_test
+}  // namespace tercet::store_test::damage_test

@@ -4,7 +4,7 @@
 
 #include "sim/drive.h"
 
-namespace tercet {
+namespace tercet::descriptors_test {
 namespace {
 
 TEST(Descriptors, KeepsWhatItBorrowsAndGivesBackTheLeastRecentlyUsed) {
@@ -19,4 +19,4 @@ TEST(Descriptors, KeepsWhatItBorrowsAndGivesBackTheLeastRecentlyUsed) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::descriptors_test

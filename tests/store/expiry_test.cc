@@ -3,7 +3,7 @@
 #include "store/fixture.h"
 #include "support/entries.h"
 
-namespace tercet::store_test {
+namespace tercet::store_test::expiry_test {
 namespace {
 
 class ExpiringValues : public testing::Test {
@@ -85,4 +85,4 @@ TEST_F(ExpiringValues, ARunKnowsHowMuchHasExpiredThoughLivesTakeTurns) {
 }
 
 }  // namespace
-}  // namespace tercet::store_test
+}  // namespace tercet::store_test::expiry_test

@@ -4,7 +4,7 @@
 #include "store/fixture.h"
 #include "store/write_behind.h"
 
-namespace tercet::store_test {
+namespace tercet::store_test::file_store_test {
 namespace {
 
 using testing::ElementsAre;
@@ -299,4 +299,4 @@ TEST(FileStore, ListsOnlyWholeFilesAfterAnyCrash) {
 }
 
 }  // namespace
-}  // namespace tercet::store_test
+}  // namespace tercet::store_test::file_store_test

@@ -2,7 +2,7 @@
 
 #include "store/fixture.h"
 
-namespace tercet::store_test {
+namespace tercet::store_test::model_test {
 namespace {
 
 // A stack of runs, changed at random, beside a map for each.
@@ -176,4 +176,4 @@ TEST(Runs, AgreeWithAMapInEveryShape) {
 }
 
 }  // namespace
-}  // namespace tercet::store_test
+}  // namespace tercet::store_test::model_test

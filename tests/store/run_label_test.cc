@@ -2,7 +2,7 @@
 
 #include "store/fixture.h"
 
-namespace tercet::store_test {
+namespace tercet::store_test::run_label_test {
 namespace {
 
 TEST(RunLabel, ATableWithADamagedFooterIsNotTakenForValues) {
@@ -27,4 +27,4 @@ TEST(RunLabel, TheTombstonesOfARunDoNotPassForAllItsWrites) {
 }
 
 }  // namespace
-}  // namespace tercet::store_test
+}  // namespace tercet::store_test::run_label_test

@@ -4,7 +4,7 @@
 #include "store/fixture.h"
 #include "store/misses.h"
 
-namespace tercet::store_test {
+namespace tercet::store_test::run_test {
 namespace {
 
 using testing::IsEmpty;
@@ -256,4 +256,4 @@ TEST(BlockCache, LetsDataReplaceGuidesThatAreNoLongerUsed) {
 }
 
 }  // namespace
-}  // namespace tercet::store_test
+}  // namespace tercet::store_test::run_test

@@ -4,7 +4,7 @@
 
 #include "store/fixture.h"
 
-namespace tercet::store_test {
+namespace tercet::store_test::spares_test {
 namespace {
 
 using testing::SizeIs;
@@ -107,4 +107,4 @@ TEST(Spares, AFileWhoseNewNameMayNotLastIsNotReused) {
 }
 
 }  // namespace
-}  // namespace tercet::store_test
+}  // namespace tercet::store_test::spares_test

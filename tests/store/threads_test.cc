@@ -6,7 +6,7 @@
 #include "posix/posix_runtime.h"
 #include "store/fixture.h"
 
-namespace tercet::store_test {
+namespace tercet::store_test::threads_test {
 namespace {
 
 // Real threads on the real disk, for the thread sanitizer to watch.
@@ -59,4 +59,4 @@ TEST(Threads, ReadMergeReceiveAndDiscardAtOnce) {
 }
 
 }  // namespace
-}  // namespace tercet::store_test
+}  // namespace tercet::store_test::threads_test

@@ -2,7 +2,7 @@
 
 #include "store/fixture.h"
 
-namespace tercet::store_test {
+namespace tercet::store_test::value_rebuild_test {
 namespace {
 
 Model LargeValues(int count, uint64_t seed, int stride = 1) {
@@ -127,4 +127,4 @@ TEST_F(Rebuilding, IsNotWorthReadingALargeTable) {
 }
 
 }  // namespace
-}  // namespace tercet::store_test
+}  // namespace tercet::store_test::value_rebuild_test

@@ -4,7 +4,7 @@
 
 #include "sim/world.h"
 
-namespace tercet::test {
+namespace tercet::test::budget_test {
 namespace {
 
 TEST(TopBudget, KeepsFreedChunksWithinTheBudgetUntilTheyGoUnused) {
@@ -36,4 +36,4 @@ TEST(TopBudget, KeepsFreedChunksWithinTheBudgetUntilTheyGoUnused) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::budget_test

@@ -7,7 +7,7 @@
 #include "top/dead_ranges.h"
 #include "top/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::dead_ranges_test {
 namespace {
 
 std::string Job(uint64_t number) { return fmt::format("{{queue}}:{:06}", number); }
@@ -132,4 +132,4 @@ TEST(OnePerTag, ShowsEveryTagThatHasALiveKey) {
 INSTANTIATE_TEST_SUITE_P(Directions, Tombstones, testing::Bool());
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::dead_ranges_test

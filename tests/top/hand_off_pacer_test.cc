@@ -6,7 +6,7 @@
 
 #include "sim/world.h"
 
-namespace tercet::test {
+namespace tercet::test::hand_off_pacer_test {
 namespace {
 
 struct Load {
@@ -69,4 +69,4 @@ INSTANTIATE_TEST_SUITE_P(Loads, Pacing,
                                          Load{128, 50 * kMiB}, Load{800, 25 * kMiB}));
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::hand_off_pacer_test

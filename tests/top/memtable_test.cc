@@ -9,7 +9,7 @@
 #include "sim/random.h"
 #include "store/paging.h"
 
-namespace tercet {
+namespace tercet::memtable_test {
 namespace {
 
 using States = std::map<std::string, std::string>;
@@ -229,4 +229,4 @@ TEST(Memtable, AnAlmostIdleOneIsSmall) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::memtable_test

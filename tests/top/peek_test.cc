@@ -1,7 +1,7 @@
 #include "base/hash.h"
 #include "top/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::peek_test {
 namespace {
 
 // An owner's top beside a map of versions. The deep levels are only a ceiling.
@@ -83,4 +83,4 @@ TEST(Peek, IsExactAndNearlyAlwaysAnswersThroughSkipsAndRestarts) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::peek_test

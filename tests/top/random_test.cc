@@ -2,7 +2,7 @@
 
 #include "top/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::random_test {
 namespace {
 
 std::string AnyKey(sim::Random& random) {
@@ -97,4 +97,4 @@ TEST_P(RandomTop, AgreesWithAMapAndEndsEmpty) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomTop, testing::Range<uint64_t>(0, 24));
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::random_test

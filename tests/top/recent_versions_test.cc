@@ -8,7 +8,7 @@
 #include "sim/random.h"
 #include "store/batch.h"
 
-namespace tercet {
+namespace tercet::recent_versions_test {
 namespace {
 
 void Write(RecentVersions& versions, const std::string& key, uint64_t version) {
@@ -49,4 +49,4 @@ TEST(RecentVersions, LetsThroughWhatIsNotLateThoughClocksDiffer) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::recent_versions_test

@@ -4,7 +4,7 @@
 
 #include "sim/world.h"
 
-namespace tercet {
+namespace tercet::scan_pace_test {
 namespace {
 
 class ScanSlices : public testing::Test {
@@ -52,4 +52,4 @@ TEST_F(ScanSlices, GoToTheListingWhileManyPiecesOfScansWait) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::scan_pace_test

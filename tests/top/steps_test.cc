@@ -8,7 +8,7 @@
 #include "store/room.h"
 #include "top/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::steps_test {
 namespace {
 
 using Outcome = std::shared_ptr<std::optional<Result<Answer>>>;
@@ -207,4 +207,4 @@ TEST_P(Steps, AReadThatMayStopShortSaysWhereToGoOn) {
 INSTANTIATE_TEST_SUITE_P(Directions, Steps, testing::Bool());
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::steps_test

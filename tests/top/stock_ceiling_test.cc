@@ -4,7 +4,7 @@
 
 #include "store/batch.h"
 
-namespace tercet {
+namespace tercet::stock_ceiling_test {
 namespace {
 
 TEST(StockCeiling, BoundsMoreGroupsThanItListsAndIsExactForTheLatest) {
@@ -25,4 +25,4 @@ TEST(StockCeiling, BoundsMoreGroupsThanItListsAndIsExactForTheLatest) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::stock_ceiling_test

@@ -4,7 +4,7 @@
 
 #include "top/rig.h"
 
-namespace tercet::test {
+namespace tercet::test::top_test {
 namespace {
 
 using testing::ElementsAre;
@@ -482,4 +482,4 @@ TEST(Top, OnlyTheFinalAnswerCountsTowardTheSizeLimit) {
 }
 
 }  // namespace
-}  // namespace tercet::test
+}  // namespace tercet::test::top_test

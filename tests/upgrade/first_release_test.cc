@@ -8,7 +8,7 @@
 #include "whole/harness/nemesis.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::first_release_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -263,4 +263,4 @@ TEST_P(SecondRelease, OpensWithCrashesThroughout) { OpenWithCrashesThroughout();
 INSTANTIATE_TEST_SUITE_P(Seed, SecondRelease, testing::Range<uint64_t>(0, 6), testing::PrintToStringParamName());
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::first_release_test

@@ -6,7 +6,7 @@
 #include "whole/harness/pause_meter.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::rolling_test {
 namespace {
 
 using testing::HasSubstr;
@@ -136,4 +136,4 @@ TEST_P(Rolling, EveryAnswerIsRightUnderFaults) {
 INSTANTIATE_TEST_SUITE_P(Seed, Rolling, testing::Range<uint64_t>(1, 9), testing::PrintToStringParamName());
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::rolling_test

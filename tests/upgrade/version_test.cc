@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::version_test {
 namespace {
 
 using testing::HasSubstr;
@@ -135,4 +135,4 @@ TEST_F(Versions, TheVersionOutlastsAnEtcdThatGoesBackOrIsEmptied) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::version_test

@@ -6,7 +6,7 @@
 
 #include "sim/world.h"
 
-namespace tercet {
+namespace tercet::metrics_test {
 namespace {
 
 using testing::EndsWith;
@@ -39,4 +39,4 @@ TEST(Metrics, AddsTheRuntimesCounters) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::metrics_test

@@ -8,7 +8,7 @@
 #include "web/front_door.h"
 #include "web/http.h"
 
-namespace tercet {
+namespace tercet::web_test {
 namespace {
 
 using testing::EndsWith;
@@ -175,4 +175,4 @@ TEST_F(Web, StalledRequestsDoNotLockOthersOut) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::web_test

@@ -5,7 +5,7 @@
 #include "whole/harness/versions_script.h"
 #include "whole/harness/workload.h"
 
-namespace tercet::whole {
+namespace tercet::whole::absent_member_test {
 namespace {
 
 using testing::HasSubstr;
@@ -541,4 +541,4 @@ TEST_F(UnrecordedEpoch, IsNotTakenForUnopenedOnTheWordOfAnImageWhosePeersAreAbse
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::absent_member_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::activity_test {
 namespace {
 
 using namespace testing;
@@ -96,4 +96,4 @@ TEST_F(FindingTheCause, StatusNamesTheTagsThatAreReadMost) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::activity_test

@@ -6,7 +6,7 @@
 #include <numeric>
 #include <vector>
 
-namespace tercet {
+namespace tercet::admission_test {
 namespace {
 
 // A write node whose shards are handed over in turn, each in one step, and whose log halves what is written.
@@ -92,4 +92,4 @@ TEST(Admission, AShardThatCannotDrainLeavesTheRestOfTheLimitToTheOthers) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::admission_test

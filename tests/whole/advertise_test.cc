@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::advertise_test {
 namespace {
 
 class WrongAddress : public Script, public testing::WithParamInterface<Address> {
@@ -75,4 +75,4 @@ TEST_F(StaleAddress, ANodeThatListensElsewhereThanItUsedToLosesItsSlots) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::advertise_test

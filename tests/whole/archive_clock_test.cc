@@ -5,7 +5,7 @@
 #include "whole/harness/script.h"
 #include "whole/harness/two_sites.h"
 
-namespace tercet::whole {
+namespace tercet::whole::archive_clock_test {
 namespace {
 
 class ClocksSetBack : public testing::TestWithParam<uint32_t>, protected TwoSites {
@@ -106,4 +106,4 @@ TEST_P(ClocksSetBack, AndConfirmedLeaveAStandbyItsOldDataUntilTheNewIsWhole) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::archive_clock_test

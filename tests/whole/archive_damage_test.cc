@@ -3,7 +3,7 @@
 #include "base/calendar.h"
 #include "whole/harness/archive_fixture.h"
 
-namespace tercet::whole {
+namespace tercet::whole::archive_damage_test {
 namespace {
 
 using testing::AllOf;
@@ -86,4 +86,4 @@ TEST_F(Archive, EveryDamagedOrMissingObjectIsNamedAndNoneGivesWrongRows) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::archive_damage_test

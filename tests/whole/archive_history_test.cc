@@ -8,7 +8,7 @@
 #include "whole/harness/archive_script.h"
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::archive_history_test {
 namespace {
 
 using testing::HasSubstr;
@@ -340,4 +340,4 @@ TEST_P(ArchiveLoss, StatusShowsAHoleAndTheArchiveMendsItself) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::archive_history_test

@@ -7,7 +7,7 @@
 #include "whole/harness/archive_script.h"
 #include "whole/harness/expect.h"
 
-namespace tercet::whole {
+namespace tercet::whole::archive_lag_test {
 namespace {
 
 // All members of shard 7's log have been off for far longer than the archive keeps its seconds.
@@ -91,4 +91,4 @@ TEST_F(ArchiveLag, TheLatestSecondOutlastsTheBaseOfAnAbandonedChain) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::archive_lag_test

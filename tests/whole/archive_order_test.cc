@@ -3,7 +3,7 @@
 #include "control/admin/archivist.h"
 #include "whole/harness/archive_fixture.h"
 
-namespace tercet::whole {
+namespace tercet::whole::archive_order_test {
 namespace {
 
 using testing::IsEmpty;
@@ -55,4 +55,4 @@ TEST_F(Archive, ANewLeaderFinishesAStartWithoutTheOperator) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::archive_order_test

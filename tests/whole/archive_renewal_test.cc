@@ -3,7 +3,7 @@
 #include "whole/harness/archive_script.h"
 #include "whole/harness/moved_clocks.h"
 
-namespace tercet::whole {
+namespace tercet::whole::archive_renewal_test {
 namespace {
 
 class LateRenewal : public MovedClocks {
@@ -57,4 +57,4 @@ TEST_F(LateRenewal, ByANewOwnerThatHadToFetchThatSecondRevivesNothing) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::archive_renewal_test

@@ -4,7 +4,7 @@
 #include "whole/harness/archive_script.h"
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::archive_restart_test {
 namespace {
 
 class ArchiveRestart : public SalvageScript {
@@ -144,4 +144,4 @@ TEST(HeldForTheArchive, AreTheCommittedRecordsOfAnEpochThatTheNextOpeningLeavesO
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::archive_restart_test

@@ -8,7 +8,7 @@
 #include "whole/harness/expect.h"
 #include "whole/harness/nemesis.h"
 
-namespace tercet::whole {
+namespace tercet::whole::archive_seeds_test {
 namespace {
 
 // From this seed on, single backups also lose the place.
@@ -73,4 +73,4 @@ TEST_P(ArchiveSeeds, EverySecondThatIsListedIsRightAndTheArchiveHeals) {
 INSTANTIATE_TEST_SUITE_P(Random, ArchiveSeeds, testing::Range<uint64_t>(1, kFirstWithCutOffs + 12));
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::archive_seeds_test

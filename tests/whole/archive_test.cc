@@ -5,7 +5,7 @@
 #include "whole/harness/archive_fixture.h"
 #include "whole/harness/versions_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::archive_test {
 namespace {
 
 using nlohmann::json;
@@ -363,4 +363,4 @@ TEST_F(ArchiveBeforeUpgrade, IsRefusedAndThenTakesInTheOldFiles) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::archive_test

@@ -5,7 +5,7 @@
 #include "whole/harness/confirm_time.h"
 #include "whole/harness/versions_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::archive_time_test {
 namespace {
 
 using testing::HasSubstr;
@@ -226,4 +226,4 @@ TEST_F(Archive, NoSecondLacksAKeyThatWasRenewedJustBeforeItsDeadline) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::archive_time_test

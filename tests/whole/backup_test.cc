@@ -1,7 +1,7 @@
 #include "whole/harness/gateway_host.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::backup_test {
 namespace {
 
 using check::Source;
@@ -237,4 +237,4 @@ TEST_F(TwoBackups, OneWithNoVoteGetsNoAnswerFromADeposedOwner) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::backup_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::blank_control_plane_test {
 namespace {
 
 class BlankControlPlane : public SalvageScript {
@@ -128,4 +128,4 @@ TEST_F(BlankControlPlaneOfTwoMachines, DoesNotGoByAWriteNodeThatWasCutOffAndRepl
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::blank_control_plane_test

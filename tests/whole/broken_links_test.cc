@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::broken_links_test {
 namespace {
 
 using testing::HasSubstr;
@@ -118,4 +118,4 @@ TEST_P(RemovalBesideABrokenLink, EndsThoughTheNodeCannotAskTheOwner) {
 INSTANTIATE_TEST_SUITE_P(Roles, RemovalBesideABrokenLink, testing::Values(Role::kWrite, Role::kBackup));
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::broken_links_test

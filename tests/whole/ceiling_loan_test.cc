@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::ceiling_loan_test {
 namespace {
 
 class CeilingLoan : public Script {
@@ -75,4 +75,4 @@ TEST_F(CeilingLoan, GivesWayToTheOwnersTopOnceThatIsReplayed) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::ceiling_loan_test

@@ -6,7 +6,7 @@
 #include "node/prepare_image.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::cold_copy_test {
 namespace {
 
 class Copy : public Script {
@@ -232,4 +232,4 @@ TEST_F(Copy, OfOneDiskThatIsRestoredDoesNotVouch) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::cold_copy_test

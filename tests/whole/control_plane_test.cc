@@ -1,6 +1,6 @@
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::control_plane_test {
 namespace {
 
 void LoseEtcdAndAllPower(Cluster& cluster) {
@@ -321,4 +321,4 @@ TEST_F(ControlPlane, AnOldEtcdLosesNoWriteOfTheEpochsThatItForgot) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::control_plane_test

@@ -5,7 +5,7 @@
 #include "whole/harness/disks.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::copy_count_test {
 namespace {
 
 using testing::HasSubstr;
@@ -300,4 +300,4 @@ TEST_F(LogInOneZone, ThatZoneMayBeLostTheMomentThatNoShardIsExposed) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::copy_count_test

@@ -4,7 +4,7 @@
 
 #include "whole/harness/expiry_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::deadline_test {
 namespace {
 
 using testing::HasSubstr;
@@ -214,4 +214,4 @@ TEST_F(LoweredKeep, AppliesAtOnceInAShardWithNoDeadlines) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::deadline_test

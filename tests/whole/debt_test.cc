@@ -3,7 +3,7 @@
 #include "base/hash.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::debt_test {
 namespace {
 
 Shape SmallDebtLimit() {
@@ -248,4 +248,4 @@ TEST_F(SlowHolders, AnUpdateWhoseLookupIsLateIsRefusedAsOverloadAndFencesNothing
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::debt_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::decision_test {
 namespace {
 
 class Decision : public Script {
@@ -164,4 +164,4 @@ TEST_F(Decision, WhenALookupFailsNothingBehindItIsAccepted) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::decision_test

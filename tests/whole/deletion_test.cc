@@ -1,6 +1,6 @@
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::deletion_test {
 namespace {
 
 class Deletion : public Script {
@@ -43,4 +43,4 @@ TEST_F(Deletion, AMergeThatCopiesAValueDoesNotBringItBack) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::deletion_test

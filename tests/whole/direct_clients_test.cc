@@ -3,7 +3,7 @@
 #include "whole/harness/gateway_host.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::direct_clients_test {
 namespace {
 
 using testing::HasSubstr;
@@ -47,4 +47,4 @@ TEST_F(DirectClients, TheSettingChangesOnOpenConnectionsAndInsideATransaction) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::direct_clients_test

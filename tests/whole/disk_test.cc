@@ -1,6 +1,6 @@
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::disk_test {
 namespace {
 
 class Disks : public Script {
@@ -111,4 +111,4 @@ TEST_F(SharedLog, ADeletedKeyDoesNotReturnFromASegmentThatAnotherShardPins) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::disk_test

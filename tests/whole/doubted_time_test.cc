@@ -3,7 +3,7 @@
 #include "whole/harness/expiry_script.h"
 #include "whole/harness/plain_client.h"
 
-namespace tercet::whole {
+namespace tercet::whole::doubted_time_test {
 namespace {
 
 using testing::HasSubstr;
@@ -386,4 +386,4 @@ TEST_F(DoubtedTimeOnTwoMachines, OutlastsARestartOfOneNodeOnEach) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::doubted_time_test

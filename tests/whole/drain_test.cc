@@ -1,7 +1,7 @@
 #include "control/admin/purger.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::drain_test {
 namespace {
 
 using testing::HasSubstr;
@@ -285,4 +285,4 @@ TEST_F(Drain, AFullBackupHoldsNoOtherNodeBack) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::drain_test

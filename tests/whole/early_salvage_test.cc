@@ -2,7 +2,7 @@
 
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::early_salvage_test {
 namespace {
 
 struct EarlySalvage : SalvageScript {
@@ -67,4 +67,4 @@ TEST_F(EarlySalvage, FailsWhileFullDisksLetNoShardServe) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::early_salvage_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/expiry_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::expiry_test {
 namespace {
 
 using testing::HasSubstr;
@@ -304,4 +304,4 @@ TEST_F(ExpiryBeforeUpgrade, IsRefusedWithTheCure) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::expiry_test

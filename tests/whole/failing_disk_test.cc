@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::failing_disk_test {
 namespace {
 
 class FailingDisk : public Script {
@@ -209,4 +209,4 @@ TEST_F(HungCall, APausedProcessDoesNotBlameItsDisk) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::failing_disk_test

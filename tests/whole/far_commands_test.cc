@@ -3,7 +3,7 @@
 #include "whole/harness/script.h"
 #include "whole/harness/two_sites.h"
 
-namespace tercet::whole {
+namespace tercet::whole::far_commands_test {
 namespace {
 
 constexpr Duration kOneWay = 300ms;
@@ -34,4 +34,4 @@ TEST(FarCommands, StatusFindsTheLeader) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::far_commands_test

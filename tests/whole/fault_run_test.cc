@@ -4,7 +4,7 @@
 
 #include "whole/harness/expect.h"
 
-namespace tercet::whole {
+namespace tercet::whole::fault_run_test {
 namespace {
 
 class FaultRun : public testing::TestWithParam<uint64_t> {};
@@ -61,4 +61,4 @@ TEST(Replay, SeedGivesTheSameRunEveryTime) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::fault_run_test

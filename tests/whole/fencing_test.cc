@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::fencing_test {
 namespace {
 
 class Fencing : public Script {
@@ -373,4 +373,4 @@ TEST_F(TwoMachines, DoNotForkWhenEtcdForgetsThatOneWasReplaced) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::fencing_test

@@ -4,7 +4,7 @@
 #include "whole/harness/disks.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::fill_test {
 namespace {
 
 class Fill : public Script {
@@ -121,4 +121,4 @@ TEST_F(FillOfSmallFiles, TakesManyInEachRoundTrip) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::fill_test

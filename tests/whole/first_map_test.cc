@@ -4,7 +4,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::first_map_test {
 namespace {
 
 class FirstMap : public Script {
@@ -33,4 +33,4 @@ TEST_F(FirstMap, AWriteBehindAClockCheckEntersNoOtherShard) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::first_map_test

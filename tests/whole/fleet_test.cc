@@ -2,7 +2,7 @@
 
 #include "whole/harness/fleet_run.h"
 
-namespace tercet::whole {
+namespace tercet::whole::fleet_test {
 namespace {
 
 // `tercet_fleet` runs the same at 1,000 machines.
@@ -24,4 +24,4 @@ TEST(Fleet, OutlivesAMassFailureAndCostsANodeNoMoreWhenLarger) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::fleet_test

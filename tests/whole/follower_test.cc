@@ -7,7 +7,7 @@
 #include "whole/harness/confirm_time.h"
 #include "whole/harness/restore_fixture.h"
 
-namespace tercet::whole {
+namespace tercet::whole::follower_test {
 namespace {
 
 using testing::HasSubstr;
@@ -303,4 +303,4 @@ TEST_F(Restore, AStandbyFollowsItsSourceThroughASalvageThatLosesWrites) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::follower_test

@@ -3,7 +3,7 @@
 #include "whole/harness/disks.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::former_holder_test {
 namespace {
 
 // The parameter says whether backup-1 was cut off, and not killed.
@@ -80,4 +80,4 @@ TEST_P(FormerHolder, OutlastsDamageThatNobodyHasRead) {
 INSTANTIATE_TEST_SUITE_P(WasCutOff, FormerHolder, testing::Bool());
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::former_holder_test

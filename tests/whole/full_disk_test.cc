@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::full_disk_test {
 namespace {
 
 using testing::HasSubstr;
@@ -529,4 +529,4 @@ TEST_F(SpareBackup, AStandbyWhoseDiskTheLogFillsRecovers) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::full_disk_test

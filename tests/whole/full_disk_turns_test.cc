@@ -1,6 +1,6 @@
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::full_disk_turns_test {
 namespace {
 
 constexpr size_t kShards = 512;
@@ -74,4 +74,4 @@ TEST_F(FullBackupOfManyShards, MergesGetInWhenDeletionsHaveTakenTheLastRoom) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::full_disk_turns_test

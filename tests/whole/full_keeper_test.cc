@@ -2,7 +2,7 @@
 
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::full_keeper_test {
 namespace {
 
 struct FullKeeper : SalvageScript {
@@ -31,4 +31,4 @@ TEST_F(FullKeeper, ExposesOldImagesAfterItsOwnRestart) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::full_keeper_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::gateway_bars_test {
 namespace {
 
 using testing::StartsWith;
@@ -125,4 +125,4 @@ TEST_F(GatewayBars, SoIsOneThatAlwaysHasARefusalOnItsWayAndNoWritePassesThat) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::gateway_bars_test

@@ -4,7 +4,7 @@
 
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::gateway_count_test {
 namespace {
 
 class GatewayCounts : public GatewayScript {
@@ -39,4 +39,4 @@ TEST_F(GatewayCounts, ACountThatLosesItsClientBeginsAgainForTheOthers) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::gateway_count_test

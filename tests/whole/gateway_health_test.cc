@@ -2,7 +2,7 @@
 
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::gateway_health_test {
 namespace {
 
 // A denial counts as being in touch, so it must not hide that the cluster is of no use.
@@ -20,4 +20,4 @@ TEST(GatewayHealth, AClusterWithAPasswordIsKnownToBeTooOldBeforeAnyLogin) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::gateway_health_test

@@ -5,7 +5,7 @@
 #include "resp/protocol/bounds.h"
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::gateway_order_test {
 namespace {
 
 using testing::EndsWith;
@@ -305,4 +305,4 @@ TEST_F(GatewayUnderOverload, WritesThatANodeCannotHoldLeaveTheLinkOpenForReads) 
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::gateway_order_test

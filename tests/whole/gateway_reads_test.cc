@@ -2,7 +2,7 @@
 
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::gateway_reads_test {
 namespace {
 
 class GatewayReads : public GatewayScript {
@@ -151,4 +151,4 @@ TEST_F(GatewayReads, WithNoBackupTheOwnerAnswers) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::gateway_reads_test

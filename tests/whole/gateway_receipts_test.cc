@@ -2,7 +2,7 @@
 
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::gateway_receipts_test {
 namespace {
 
 using testing::HasSubstr;
@@ -320,4 +320,4 @@ TEST_F(GatewayReceiptsInTheLog, AfterARestartThatDoesNotReplayThem) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::gateway_receipts_test

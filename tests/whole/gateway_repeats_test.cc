@@ -4,7 +4,7 @@
 #include "resp/protocol/bounds.h"
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::gateway_repeats_test {
 namespace {
 
 using testing::Each;
@@ -601,4 +601,4 @@ TEST_F(FreshGatewayRepeats, WritesThatWaitedForItsFirstNodeAreLeftToTheLastRepea
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::gateway_repeats_test

@@ -8,7 +8,7 @@
 #include "whole/harness/expect.h"
 #include "whole/harness/plain_client.h"
 
-namespace tercet::whole {
+namespace tercet::whole::gateway_replies_test {
 namespace {
 
 class Application {
@@ -158,4 +158,4 @@ TEST_P(GatewayReplies, AreAllTrueThroughFaultsInARow) {
 INSTANTIATE_TEST_SUITE_P(Seeds, GatewayReplies, testing::Range<uint64_t>(1, 13));
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::gateway_replies_test

@@ -5,7 +5,7 @@
 #include "whole/harness/plain_client.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::gateway_seeds_test {
 namespace {
 
 class GatewaySeeds : public Script {
@@ -43,4 +43,4 @@ TEST_F(GatewaySeeds, OneHasRestartedAndReachesNoController) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::gateway_seeds_test

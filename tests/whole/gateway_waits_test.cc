@@ -6,7 +6,7 @@
 #include "gateway/whole_call.h"
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::gateway_waits_test {
 namespace {
 
 using testing::EndsWith;
@@ -315,4 +315,4 @@ TEST_F(GatewayCrowd, RepliesThatFitOnlyOneAfterAnotherWaitTheirTurn) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::gateway_waits_test

@@ -5,7 +5,7 @@
 #include "base/spelling.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::identity_test {
 namespace {
 
 class Renaming : public Script {
@@ -465,4 +465,4 @@ TEST_F(Renaming, AnotherSpellingOfANameMeansTheSameNode) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::identity_test

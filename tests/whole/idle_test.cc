@@ -1,6 +1,6 @@
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::idle_test {
 namespace {
 
 class IdleShard : public Script {
@@ -42,4 +42,4 @@ TEST_F(IdleShard, WithALongManifestLogsNothing) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::idle_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::keepsake_test {
 namespace {
 
 // The parameter says whether the controller that then leads has lost its folder, and must ask another.
@@ -76,4 +76,4 @@ TEST_P(Keepsakes, ForgetARemovedNodeThatTheyStillList) {
 INSTANTIATE_TEST_SUITE_P(BlankLeader, Keepsakes, testing::Bool());
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::keepsake_test

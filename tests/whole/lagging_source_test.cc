@@ -2,7 +2,7 @@
 
 #include "whole/harness/lagging_source_fixture.h"
 
-namespace tercet::whole {
+namespace tercet::whole::lagging_source_test {
 namespace {
 
 using testing::HasSubstr;
@@ -120,4 +120,4 @@ TEST_P(LaggingSourceOfASmallerStandby, IsNotSaidToHaveAllThatWasArchivedByASourc
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::lagging_source_test

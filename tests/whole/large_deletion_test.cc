@@ -1,6 +1,6 @@
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::large_deletion_test {
 namespace {
 
 // Another program takes the last byte of one of a log's two members.
@@ -27,4 +27,4 @@ TEST_P(LargeDeletion, IsRefusedIfItCouldOutgrowTheReserveAndReadsGoOn) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::large_deletion_test

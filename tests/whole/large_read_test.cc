@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::large_read_test {
 namespace {
 
 constexpr int kKeys = 6;
@@ -160,4 +160,4 @@ TEST_F(LargeReadsOfOneShard, StarveNoOtherShardOfItsOwner) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::large_read_test

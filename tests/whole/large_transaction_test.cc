@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::large_transaction_test {
 namespace {
 
 constexpr int kKeys = 700;
@@ -57,4 +57,4 @@ TEST_F(LargeTransaction, ThatUsesThemAllMeetsOneLimit) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::large_transaction_test

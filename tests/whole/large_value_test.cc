@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::large_value_test {
 namespace {
 
 constexpr size_t kValueBytes = 16 * kKiB;
@@ -97,4 +97,4 @@ TEST_F(LargeValues, SurviveAPowerCutOfABackupThatIsRebuildingThem) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::large_value_test

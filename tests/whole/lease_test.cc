@@ -4,7 +4,7 @@
 #include "whole/harness/salvage_script.h"
 #include "whole/harness/versions_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::lease_test {
 namespace {
 
 using testing::HasSubstr;
@@ -523,4 +523,4 @@ TEST_F(LeaseAndUpgrade, NoWaitEndsForANodeThatWasCutOffBeforeTheUpgrade) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::lease_test

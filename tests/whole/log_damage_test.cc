@@ -1,6 +1,6 @@
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::log_damage_test {
 namespace {
 
 Shape OneShard() {
@@ -180,4 +180,4 @@ TEST_P(ScrubbedLog, IsEnoughWhenTheOtherMembersDiskIsReplaced) {
 INSTANTIATE_TEST_SUITE_P(OwnerAndBackup, ScrubbedLog, testing::Values(0, 1));
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::log_damage_test

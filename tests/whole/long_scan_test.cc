@@ -5,7 +5,7 @@
 #include "whole/harness/plain_client.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::long_scan_test {
 namespace {
 
 // Each step of a scan takes a round trip to a holder, and those are far away.
@@ -80,4 +80,4 @@ TEST_F(ScanInOrderlyStop, IsAnsweredThoughDisksAreSlow) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::long_scan_test

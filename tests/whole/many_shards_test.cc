@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::many_shards_test {
 namespace {
 
 class HundredsOfShards : public Script {
@@ -76,4 +76,4 @@ TEST_F(HundredsOfShards, MoveToASlowNewNodeAFewAtATime) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::many_shards_test

@@ -9,7 +9,7 @@
 #include "whole/harness/expect.h"
 #include "whole/harness/workload.h"
 
-namespace tercet::whole {
+namespace tercet::whole::map_test {
 namespace {
 
 constexpr int kRounds = 2500;
@@ -112,4 +112,4 @@ TEST_P(AgainstAMap, EveryReplyAgrees) {
 INSTANTIATE_TEST_SUITE_P(Seed, AgainstAMap, testing::Range<uint64_t>(1, 25), testing::PrintToStringParamName());
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::map_test

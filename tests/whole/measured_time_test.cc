@@ -2,7 +2,7 @@
 
 #include "whole/harness/versions_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::measured_time_test {
 namespace {
 
 class MeasuredTime : public VersionsScript {
@@ -202,4 +202,4 @@ TEST_F(UpgradeOfTime, ADeadlineByTheTimeOfDayKeepsWhatWasLeftOfIt) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::measured_time_test

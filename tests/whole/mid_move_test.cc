@@ -4,7 +4,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::mid_move_test {
 namespace {
 
 enum class Change : uint8_t { kJoin, kDrain };
@@ -125,4 +125,4 @@ INSTANTIATE_TEST_SUITE_P(Each, MidMoveWithNoController,
                          NameOf);
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::mid_move_test

@@ -4,7 +4,7 @@
 #include "peer/command_options.h"
 #include "whole/harness/moved_clocks.h"
 
-namespace tercet::whole {
+namespace tercet::whole::minority_clock_test {
 namespace {
 
 using testing::HasSubstr;
@@ -265,4 +265,4 @@ TEST_F(AMinorityOfClocks, GainsNothingByAConfirmationFromBeforeTheOthersRestarte
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::minority_clock_test

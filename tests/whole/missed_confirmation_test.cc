@@ -4,7 +4,7 @@
 #include "peer/command_options.h"
 #include "whole/harness/moved_clocks.h"
 
-namespace tercet::whole {
+namespace tercet::whole::missed_confirmation_test {
 namespace {
 
 using NodeNames = std::vector<std::string>;
@@ -285,4 +285,4 @@ TEST_P(ConfirmationSeeds, NoCountFallsAndEveryConfirmedTimeIsRight) {
 INSTANTIATE_TEST_SUITE_P(Random, ConfirmationSeeds, testing::Range<uint64_t>(1, 25));
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::missed_confirmation_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::old_image_test {
 namespace {
 
 Shape OneShard(uint32_t backups, Duration hand_off_after) {
@@ -263,4 +263,4 @@ TEST_F(BothOnImagesAfterAHandOff, StopTheShardWhoseFilesGoFurtherAndASalvageKeep
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::old_image_test

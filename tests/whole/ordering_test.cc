@@ -1,7 +1,7 @@
 #include "base/slot.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::ordering_test {
 namespace {
 
 class UnheardRefusal : public Script {
@@ -140,4 +140,4 @@ TEST_F(LargeWriteInDoubt, IsNotPassedByAReadThoughALaterWriteWasGivenUpFirst) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::ordering_test

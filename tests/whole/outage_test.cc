@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::outage_test {
 namespace {
 
 class LinkOutage : public Script {
@@ -153,4 +153,4 @@ TEST_F(LoneNeighbour, IsEnoughToHaveASlowLinkNamedWhenNoReportGetsThrough) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::outage_test

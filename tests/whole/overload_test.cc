@@ -6,7 +6,7 @@
 #include "whole/harness/open_load.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::overload_test {
 namespace {
 
 using Tally = OpenLoad::Tally;
@@ -295,4 +295,4 @@ TEST_F(ShortOfCpu, OneFreezeEarnsANodeNoPatience) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::overload_test

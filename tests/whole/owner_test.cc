@@ -4,7 +4,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::owner_test {
 namespace {
 
 class Owner : public Script {
@@ -312,4 +312,4 @@ TEST_F(OwnerOfTwo, AWriteThatAScanHoldsStopsNoOtherShard) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::owner_test

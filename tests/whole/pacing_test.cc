@@ -3,7 +3,7 @@
 #include "shard/write/stream_gauge.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::pacing_test {
 namespace {
 
 class Pacing : public Script {
@@ -107,4 +107,4 @@ TEST_F(PacingOfManyShards, ThinBatchesWaitForThreeBeatsAndNoMore) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::pacing_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::pause_test {
 namespace {
 
 class Pauses : public Script {
@@ -64,4 +64,4 @@ TEST_F(Pauses, WritesThatEtcdKnowsNothingOfOutliveTheirOwner) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::pause_test

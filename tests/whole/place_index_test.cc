@@ -7,7 +7,7 @@
 #include "base/hash.h"
 #include "sim/random.h"
 
-namespace tercet {
+namespace tercet::place_index_test {
 namespace {
 
 TEST(PlaceIndex, FindsTheNewestEntryAtEverySizeThoughHashesCollide) {
@@ -31,4 +31,4 @@ TEST(PlaceIndex, FindsTheNewestEntryAtEverySizeThoughHashesCollide) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::place_index_test

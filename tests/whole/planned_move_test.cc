@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::planned_move_test {
 namespace {
 
 constexpr ShardId kShards = 8;
@@ -70,4 +70,4 @@ TEST_F(PlannedMove, DoesNotWaitForAnOwnerThatDies) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::planned_move_test

@@ -3,7 +3,7 @@
 #include "whole/harness/script.h"
 #include "whole/harness/two_sites.h"
 
-namespace tercet::whole {
+namespace tercet::whole::promotion_test {
 namespace {
 
 using testing::HasSubstr;
@@ -441,4 +441,4 @@ TEST(SnapshotOfAStandby, HasTheKeysThatItStillServes) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::promotion_test

@@ -12,7 +12,7 @@
 #include "whole/harness/nemesis.h"
 #include "whole/harness/two_sites.h"
 
-namespace tercet::whole {
+namespace tercet::whole::purge_test {
 namespace {
 
 using testing::HasSubstr;
@@ -586,4 +586,4 @@ TEST_P(PurgeUnderFaults, EndsOnlyOnceNoFileHasASecret) {
 INSTANTIATE_TEST_SUITE_P(Seeds, PurgeUnderFaults, testing::Range<uint64_t>(1, 25));
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::purge_test

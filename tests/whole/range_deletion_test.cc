@@ -7,7 +7,7 @@
 #include "shard/write/range_rows.h"
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::range_deletion_test {
 namespace {
 
 using testing::StartsWith;
@@ -130,4 +130,4 @@ TEST_F(RangeDeletion, EachOfAPipelineSeesThoseBeforeIt) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::range_deletion_test

@@ -4,7 +4,7 @@
 
 #include "sim/world.h"
 
-namespace tercet {
+namespace tercet::read_batcher_test {
 namespace {
 
 using testing::ElementsAre;
@@ -122,4 +122,4 @@ TEST_F(ReadBatching, RefusesOnlyTheReadThatIsTooLargeAlone) {
 }
 
 }  // namespace
-}  // namespace tercet
+}  // namespace tercet::read_batcher_test

@@ -3,7 +3,7 @@
 #include "whole/harness/disks.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::reboot_test {
 namespace {
 
 using testing::AllOf;
@@ -259,4 +259,4 @@ TEST_F(Script, WhatABackupMissedWhileCutOffIsCopiedAtThePaceOfOldFiles) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::reboot_test

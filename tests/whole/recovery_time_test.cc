@@ -6,7 +6,7 @@
 #include "whole/harness/pause_meter.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::recovery_time_test {
 namespace {
 
 constexpr Duration kBystanderGoal = 50ms;
@@ -147,4 +147,4 @@ INSTANTIATE_TEST_SUITE_P(, LostZone,
                          NameOfCase);
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::recovery_time_test

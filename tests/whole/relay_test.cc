@@ -4,7 +4,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::relay_test {
 namespace {
 
 class Relays : private Seat, probe::Relay {
@@ -51,4 +51,4 @@ TEST_F(Relayed, ABackupThatIsLeftAloneStopsAnsweringLocalReadsInTime) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::relay_test

@@ -1,7 +1,7 @@
 #include "whole/harness/disks.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::removal_test {
 namespace {
 
 using testing::HasSubstr;
@@ -350,4 +350,4 @@ TEST_F(Removal, AMachineThatNeverReturnsFromABlackoutGoesAfterASalvageThatLosesN
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::removal_test

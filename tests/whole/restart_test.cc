@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::restart_test {
 namespace {
 
 TEST(Restart, AnotherNodeServesTheWritesOfAKilledOwner) {
@@ -146,4 +146,4 @@ TEST_F(RestartInDebt, RunsDoNotBringBackWhatASalvageGaveUp) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::restart_test

@@ -3,7 +3,7 @@
 #include "whole/harness/nemesis.h"
 #include "whole/harness/restore_fixture.h"
 
-namespace tercet::whole {
+namespace tercet::whole::restore_seeds_test {
 namespace {
 
 class RestoreSeeds : public testing::TestWithParam<uint64_t> {};
@@ -67,4 +67,4 @@ TEST_P(RestoreSeeds, AStandbyEndsWithExactlyTheSourcesContentsWhateverFails) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::restore_seeds_test

@@ -5,7 +5,7 @@
 #include "whole/harness/nemesis.h"
 #include "whole/harness/restore_fixture.h"
 
-namespace tercet::whole {
+namespace tercet::whole::restore_test {
 namespace {
 
 using testing::HasSubstr;
@@ -302,4 +302,4 @@ TEST_F(Restore, OneCommandOutlastsTheLossOfANodeOfEachRoleAndOfTheControllers) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::restore_test

@@ -2,7 +2,7 @@
 #include "whole/harness/busy_machine.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::rolling_restart_test {
 namespace {
 
 using Leaving = Script;
@@ -153,4 +153,4 @@ TEST_P(RollingRestart, GivesOnlyRedirectsOnABusyMachine) {
 INSTANTIATE_TEST_SUITE_P(Seed, RollingRestart, testing::Range<uint64_t>(1, 5), testing::PrintToStringParamName());
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::rolling_restart_test

@@ -4,7 +4,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::room_test {
 namespace {
 
 using testing::HasSubstr;
@@ -342,4 +342,4 @@ TEST_F(KeptRoomOfAZone, WritesStopWithItsOnlyHolderWhichDeletingThenFrees) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::room_test

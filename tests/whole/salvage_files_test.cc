@@ -3,7 +3,7 @@
 #include "whole/harness/disks.h"
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::salvage_files_test {
 namespace {
 
 class SalvageOfFiles : public SalvageScript {
@@ -415,4 +415,4 @@ TEST_F(SalvageOfManyShards, ItKeepsWhatASlowDiskTookOverSecondsBefore) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::salvage_files_test

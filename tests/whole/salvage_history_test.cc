@@ -2,7 +2,7 @@
 
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::salvage_history_test {
 namespace {
 
 // The owner acknowledges writes, and the other two members then return on images from before them. Nobody who knows
@@ -284,4 +284,4 @@ TEST_F(OneShard, ColdCopiesBesideANewerEtcdKeepTheirLog) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::salvage_history_test

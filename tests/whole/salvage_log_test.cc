@@ -3,7 +3,7 @@
 #include "runtime/set_aside.h"
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::salvage_log_test {
 namespace {
 
 Shape OneShard(uint32_t backups, Duration hand_off_after) {
@@ -384,4 +384,4 @@ TEST_F(LogsSetAside, AreReadAgainByASalvageOnceTheirErrorsHavePassed) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::salvage_log_test

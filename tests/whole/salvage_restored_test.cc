@@ -4,7 +4,7 @@
 #include "whole/harness/script.h"
 #include "whole/harness/two_sites.h"
 
-namespace tercet::whole {
+namespace tercet::whole::salvage_restored_test {
 namespace {
 
 class SalvageOfARestoredShard : public testing::Test, protected TwoSites {
@@ -172,4 +172,4 @@ TEST_P(SalvageAndATakeOverWithNoFollower, LeaveTheFenceToTheNextOne) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::salvage_restored_test

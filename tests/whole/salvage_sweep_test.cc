@@ -3,7 +3,7 @@
 
 #include "whole/harness/expect.h"
 
-namespace tercet::whole {
+namespace tercet::whole::salvage_sweep_test {
 namespace {
 
 constexpr uint32_t kShards = 2;
@@ -115,4 +115,4 @@ TEST_P(Disaster, WhatIsWrittenAfterASalvageStaysAndAllCopiesAgree) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::salvage_sweep_test

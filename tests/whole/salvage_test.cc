@@ -1,6 +1,6 @@
 #include "whole/harness/salvage_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::salvage_test {
 namespace {
 
 using testing::AllOf;
@@ -292,4 +292,4 @@ TEST_F(Salvage, LostDeepFilesRefuseAndThenTheRestGoesOn) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::salvage_test

@@ -6,7 +6,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::scan_delay_test {
 namespace {
 
 class ScanDelay : public Script {
@@ -202,4 +202,4 @@ TEST_F(ScanInEpochChange, AHoldDoesNotKeepTheNextEpochFromServing) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::scan_delay_test

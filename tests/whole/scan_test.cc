@@ -5,7 +5,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::scan_test {
 namespace {
 
 class Scans : public Script {
@@ -105,4 +105,4 @@ TEST_F(Scans, ASnapshotDoesNotOutliveItsEpoch) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::scan_test

@@ -3,7 +3,7 @@
 #include "whole/harness/disks.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::second_zone_files_test {
 namespace {
 
 using testing::HasSubstr;
@@ -248,4 +248,4 @@ TEST_F(LastCopyInAThirdZone, OutlastsSuchDamageThroughFailovers) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::second_zone_files_test

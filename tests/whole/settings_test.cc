@@ -2,7 +2,7 @@
 
 #include "whole/harness/versions_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::settings_test {
 namespace {
 
 using nlohmann::json;
@@ -162,4 +162,4 @@ TEST_F(SettingsOfAnEarlierRelease, TheUpgradeTakesTheSafestAndSaysSo) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::settings_test

@@ -3,7 +3,7 @@
 #include "cluster/role_name.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::sick_test {
 namespace {
 
 using testing::HasSubstr;
@@ -465,4 +465,4 @@ INSTANTIATE_TEST_SUITE_P(, FullCluster, testing::Values(Role::kMerge, Role::kBac
                          [](const auto& each) { return std::string(RoleName(each.param)); });
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::sick_test

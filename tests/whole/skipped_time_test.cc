@@ -1,6 +1,6 @@
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::skipped_time_test {
 namespace {
 
 TEST_F(Script, ABackupThatSkipsLogWhileAReadWaitsDoesNotAnswerByItsOldTime) {
@@ -27,4 +27,4 @@ TEST_F(Script, ABackupThatSkipsLogWhileAReadWaitsDoesNotAnswerByItsOldTime) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::skipped_time_test

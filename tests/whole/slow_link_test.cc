@@ -3,7 +3,7 @@
 #include "base/slot.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::slow_link_test {
 namespace {
 
 constexpr uint64_t kRate = 200 * kKiB;
@@ -144,4 +144,4 @@ TEST_F(SlowTransfers, DeepFilesReachANewBackupThoughEachChunkTakesLongerThanItsT
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::slow_link_test

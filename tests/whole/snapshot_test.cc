@@ -7,7 +7,7 @@
 #include "whole/harness/nemesis.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::snapshot_test {
 namespace {
 
 using testing::HasSubstr;
@@ -317,4 +317,4 @@ TEST_F(Snapshots, WithNoneTheLogExpiresThoughShardsAreIdle) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::snapshot_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::stale_process_test {
 namespace {
 
 class StaleProcess : public Script {
@@ -68,4 +68,4 @@ class StaleBackup : public StaleProcess {
 TEST_F(StaleBackup, IsNoMember) { ExpectOneMoreLossToBeCovered("backup-1"); }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::stale_process_test

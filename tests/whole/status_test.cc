@@ -1,6 +1,6 @@
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::status_test {
 namespace {
 
 class Growth : public Script {
@@ -28,4 +28,4 @@ TEST_F(Growth, ANewBackupMakesNoOtherHolderLookIncomplete) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::status_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::third_owner_test {
 namespace {
 
 using testing::StartsWith;
@@ -66,4 +66,4 @@ TEST_F(ThirdOwner, TellsTheReplyOfALargeWriteThatTheFirstApplied) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::third_owner_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/versions_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::time_of_day_test {
 namespace {
 
 class VersionsByTheDay : public VersionsScript {
@@ -250,4 +250,4 @@ TEST_F(VersionsOnFortyMachines, NineteenWrongClocksChangeNothing) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::time_of_day_test

@@ -3,7 +3,7 @@
 #include "cluster/cluster_clock.h"
 #include "whole/harness/expiry_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::time_seeds_test {
 namespace {
 
 constexpr Duration kSlack = ClusterClock::kError;
@@ -161,4 +161,4 @@ TEST_P(TimeSeeds, EveryKeyLivesAsLongAsWasAskedOrIsRefused) {
 INSTANTIATE_TEST_SUITE_P(Random, TimeSeeds, testing::Range<uint64_t>(1, 25));
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::time_seeds_test

@@ -3,7 +3,7 @@
 #include "whole/harness/confirm_time.h"
 #include "whole/harness/versions_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::unknown_time_test {
 namespace {
 
 using testing::HasSubstr;
@@ -161,4 +161,4 @@ TEST(NewCluster, DoesNotTakeTheTimeFromItsFirstMachineAlone) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::unknown_time_test

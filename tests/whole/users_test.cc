@@ -5,7 +5,7 @@
 #include "whole/harness/archive_script.h"
 #include "whole/harness/keyrings_fixture.h"
 
-namespace tercet::whole {
+namespace tercet::whole::users_test {
 namespace {
 
 using namespace testing;
@@ -612,4 +612,4 @@ TEST_F(BackupsOnly, AWalkGoesOnAtAnotherBackupWhenOneFails) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::users_test

@@ -2,7 +2,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::verify_test {
 namespace {
 
 // Nothing is handed over, so the log has the only copies.
@@ -151,4 +151,4 @@ TEST_F(VerificationOfAStandIn, SaysThatTheOlderFilesWillNeverFit) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::verify_test

@@ -1,6 +1,6 @@
 #include "whole/harness/versions_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::versions_test {
 namespace {
 
 class Versions : public testing::WithParamInterface<Era>, public VersionsScript {
@@ -206,4 +206,4 @@ TEST_P(Versions, AnIdleShardLogsTheTimeOnlyWhileADeadlineIsPending) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::versions_test

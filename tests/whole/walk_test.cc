@@ -5,7 +5,7 @@
 
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::walk_test {
 namespace {
 
 using Keys = std::multiset<std::string>;
@@ -187,4 +187,4 @@ TEST_F(Walks, AnotherNodeTakesTheAddressOfOneThatWasStillToBeWalked) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::walk_test

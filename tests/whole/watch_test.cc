@@ -2,7 +2,7 @@
 
 #include "whole/harness/gateway_script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::watch_test {
 namespace {
 
 class Watch : public GatewayScript {
@@ -160,4 +160,4 @@ TEST_F(Watch, OutlastsARestartOfTheGateway) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::watch_test

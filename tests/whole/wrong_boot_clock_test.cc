@@ -4,7 +4,7 @@
 #include "whole/harness/archive_script.h"
 #include "whole/harness/moved_clocks.h"
 
-namespace tercet::whole {
+namespace tercet::whole::wrong_boot_clock_test {
 namespace {
 
 // The parameter is the number of merge nodes. With many, a node asks only a few machines in each poll.
@@ -132,4 +132,4 @@ TEST_P(WrongBootClocks, AWokenOwnerWhoseFirstQuestionsAreLostAsksAgainAtOnce) {
 INSTANTIATE_TEST_SUITE_P(, WrongBootClocks, testing::Values(4));
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::wrong_boot_clock_test

@@ -4,7 +4,7 @@
 #include "whole/harness/disks.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::zone_test {
 namespace {
 
 class Zoned : public Script {
@@ -427,4 +427,4 @@ TEST_F(DyingZone, StopsNoReadsInTheOtherThoughItsNodesAreFoundDownOneAfterAnothe
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::zone_test

@@ -24,7 +24,7 @@ using Json = nlohmann::ordered_json;
 constexpr Duration kAskEvery = 250ms;
 constexpr Duration kShowEvery = 5s;
 // Outlasts a restart, or a source that is slow to answer.
-constexpr Duration kPatience = 10s;
+constexpr Duration kVerifyPatience = 10s;
 constexpr Version kChecksItsLog = 3;  // A program that speaks it does.
 constexpr std::string_view kOutOfTouch = "it is out of touch with the cluster, so its copies may be old";
 
@@ -114,7 +114,7 @@ class Verification {
         busy_at = Now();
       } else if (const size_t bare = ShardsWithNoCopy(); bare == 0) {
         return session_.Status().and_then([this](const Json& status) { return Finish(status); });
-      } else if (Now() - busy_at > kPatience) {
+      } else if (Now() - busy_at > kVerifyPatience) {
         return Fail(Code::kUnavailable, fmt::format("{} shards have no copy on any of the nodes that were verified, so "
                                                     "keep every disk: see `tercet status`",
                                                     bare));
@@ -212,7 +212,7 @@ class Verification {
     }
     if (progress && !std::exchange(node.heard, true)) RaiseGoals(*progress);
     if (progress && progress->shards_stuck == 0) node.hopeful_at = Now();
-    if (Now() - node.hopeful_at <= kPatience) return {};
+    if (Now() - node.hopeful_at <= kVerifyPatience) return {};
     if (!progress) return NotVerified(node.name, progress.error().message);
     return NotVerified(node.name, fmt::format("in {} shards it lacks a sound file or record that no node gives it",
                                               progress->shards_stuck));
@@ -220,7 +220,7 @@ class Verification {
 
   // A large shard may take any time to read, so only status can tell a node that is slow from one that can't go on.
   Result<> AllCanGoOn() {
-    const auto stalled = [now = Now()](const Candidate& node) { return now - node.excused_at > kPatience; };
+    const auto stalled = [now = Now()](const Candidate& node) { return now - node.excused_at > kVerifyPatience; };
     if (std::ranges::none_of(nodes_, stalled)) return {};
     // Twice, as one search may end just before an election does.
     const auto status = session_.Status().or_else([this](const Error&) { return session_.Status(); });

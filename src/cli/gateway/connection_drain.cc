@@ -7,7 +7,7 @@
 namespace tercet::cli {
 namespace {
 
-constexpr Duration kSweepEvery = 5ms;
+constexpr Duration kDrainSweepEvery = 5ms;
 constexpr Duration kStay = 1s;
 constexpr int kSweepsOfAPause = 2;
 
@@ -26,7 +26,7 @@ void ConnectionDrain::Add(std::unique_ptr<Stream> stream, gateway::Remains remai
   guest.stream->SetHandler(&guest);
   guest.stream->PauseInput(false);
   if (sweeper_) return;
-  sweeper_.emplace(runtime_, kSweepEvery,
+  sweeper_.emplace(runtime_, kDrainSweepEvery,
                    [this] { guests_.remove_if([now = runtime_.Now()](Guest& each) { return each.MayGo(now); }); });
 }
 

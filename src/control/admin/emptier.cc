@@ -7,7 +7,7 @@ namespace tercet::control {
 namespace {
 
 constexpr features::Feature kEmptying{4};
-constexpr Duration kAnswerTimeout = 2s;
+constexpr Duration kEmptyingTimeout = 2s;
 // A node keeps its log for up to 30 s if the archive lags. One whose disk fails must still be removable.
 constexpr Duration kPatience = 40s;
 
@@ -44,7 +44,7 @@ Emptier::State Emptier::Advance(const Node& node, Duration archive_lag) {
   if (attempt.empty) return State::kEmpty;
   if (now - attempt.began > kPatience) return State::kUnable;
   if (!std::exchange(attempt.asking, true)) {
-    peers_.Call(node.id(), EmptyNode{attempt.sweep}, kAnswerTimeout,
+    peers_.Call(node.id(), EmptyNode{attempt.sweep}, kEmptyingTimeout,
                 attempt.life.Bind([&attempt](const Result<EmptyNode::Reply>& reply) {
                   attempt.asking = false;
                   attempt.empty = reply && reply->empty;

@@ -17,7 +17,7 @@ namespace {
 constexpr const char* kFile = "cluster";
 constexpr uint32_t kVersion = 2;
 constexpr Duration kAskEvery = 1s;
-constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kSaveRetryDelay = 100ms;
 
 bool HoldsActiveCluster(const Records& records) {
   const auto active = [](const ShardRecord& shard) { return shard.active.has_value(); };
@@ -61,7 +61,7 @@ void ClusterMemory::AskEtcd(bool everything) {
       if (!everything && !Check(records)) return AskEtcd(true);
       Judge(records);
     }
-    runtime_.After(items ? kAskEvery : kRetryDelay, life_.Bind([this] { AskEtcd(!cluster_); }));
+    runtime_.After(items ? kAskEvery : kSaveRetryDelay, life_.Bind([this] { AskEtcd(!cluster_); }));
   };
   registry_.List(everything ? std::string(kStatePrefix) : ClusterKey(), life_.Bind(done));
 }

@@ -8,7 +8,7 @@ namespace {
 
 // A member that has never stopped may still be catching up, or its old connection busy with another request.
 constexpr unsigned kTries = 20;
-constexpr Duration kRetryDelay = 300ms;
+constexpr Duration kLegacyRetryDelay = 300ms;
 
 bool Recorded(const OwnEpoch& own, const std::vector<ShardRecord>& records) {
   const auto record = std::ranges::find(records, own.shard, &ShardRecord::shard);
@@ -41,7 +41,7 @@ void Legacy::Prove(const Registry::Expect& election_key, unsigned tries, Callbac
     if (tries == 1) {
       return runtime_.Log(Severity::kWarning, "another may have led meanwhile: " + attested.error().message);
     }
-    runtime_.After(kRetryDelay, proof_.Bind([this, election_key, tries, granted = std::move(granted)]() mutable {
+    runtime_.After(kLegacyRetryDelay, proof_.Bind([this, election_key, tries, granted = std::move(granted)]() mutable {
       Prove(election_key, tries - 1, std::move(granted));
     }));
   };

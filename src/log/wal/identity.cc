@@ -7,9 +7,9 @@
 namespace tercet {
 namespace {
 
-constexpr const char* kFolder = "node";
-constexpr const char* kFile = "identity";
-constexpr uint32_t kVersion = 2;
+constexpr const char* kIdentityFolder = "node";
+constexpr const char* kIdentityFile = "identity";
+constexpr uint32_t kIdentityFormat = 2;
 
 }  // namespace
 
@@ -20,7 +20,7 @@ void NoteLogEnd(Identity& identity, LogPosition position) {
 }
 
 Result<Identity> LoadIdentity(Disk& disk) {
-  const auto content = ReadSmallFile(disk, kFolder, kFile, kVersion);
+  const auto content = ReadSmallFile(disk, kIdentityFolder, kIdentityFile, kIdentityFormat);
   if (!content && (content.error().code == Code::kNotFound || content.error().code == Code::kCorrupt))
     return Identity{};
   // Sound bytes that do not parse are no damage, and must not pass for an empty disk.
@@ -31,8 +31,9 @@ Result<Identity> LoadIdentity(Disk& disk) {
 
 Result<> SaveIdentity(Disk& disk, const Identity& identity) {
   return BorrowingRoom(disk, [&] {
-    return disk.MakeFolder(kFolder).and_then(
-        [&] { return WriteSmallFile(disk, kFolder, kFile, kVersion, Encode(identity)); });
+    return disk.MakeFolder(kIdentityFolder).and_then([&] {
+      return WriteSmallFile(disk, kIdentityFolder, kIdentityFile, kIdentityFormat, Encode(identity));
+    });
   });
 }
 

@@ -6,9 +6,9 @@
 namespace tercet {
 namespace {
 
-constexpr const char* kFolder = "node";
-constexpr const char* kFile = "segments";
-constexpr uint32_t kVersion = 2;
+constexpr const char* kListFolder = "node";
+constexpr const char* kListFile = "segments";
+constexpr uint32_t kListFormat = 2;
 constexpr int kReadTries = 3;
 constexpr int kMarkShift = 32;
 
@@ -30,10 +30,10 @@ std::string ContentOf(const SegmentList& list) {
 }  // namespace
 
 Result<SegmentList> LoadSegmentList(Disk& disk) {
-  if (auto made = disk.MakeFolder(kFolder); !made) return Fail(made.error());
-  auto content = ReadSmallFile(disk, kFolder, kFile, kVersion);
+  if (auto made = disk.MakeFolder(kListFolder); !made) return Fail(made.error());
+  auto content = ReadSmallFile(disk, kListFolder, kListFile, kListFormat);
   for (int tries = 1; !content && content.error().code == Code::kIo && tries < kReadTries; ++tries)
-    content = ReadSmallFile(disk, kFolder, kFile, kVersion);
+    content = ReadSmallFile(disk, kListFolder, kListFile, kListFormat);
   if (!content) return Fail(content.error());
   std::string_view rest = content->view();
   SegmentList list;
@@ -53,10 +53,11 @@ Result<SegmentList> LoadSegmentList(Disk& disk) {
 }
 
 Result<> SaveSegmentList(Disk& disk, const SegmentList& list) {
-  Result<> saved = BorrowingRoom(disk, [&] { return WriteSmallFile(disk, kFolder, kFile, kVersion, ContentOf(list)); });
+  Result<> saved =
+      BorrowingRoom(disk, [&] { return WriteSmallFile(disk, kListFolder, kListFile, kListFormat, ContentOf(list)); });
   for (const SegmentList& form : {list, SegmentList{.ends = list.ends, .passed = list.passed}}) {
     if (saved || saved.error().code != Code::kNoSpace) break;
-    saved = OverwriteSmallFile(disk, kFolder, kFile, kVersion, ContentOf(form));
+    saved = OverwriteSmallFile(disk, kListFolder, kListFile, kListFormat, ContentOf(form));
   }
   return saved;
 }

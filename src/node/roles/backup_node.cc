@@ -13,7 +13,7 @@
 namespace tercet {
 namespace {
 
-constexpr Duration kTick = 50ms;
+constexpr Duration kBackupTick = 50ms;
 // About the rate at which an owner's group commit sees a stream.
 constexpr uint64_t kStreamingWritesPerTick = 3200;
 constexpr uint64_t kLeastTopToHurry = 64 * kKiB;
@@ -36,7 +36,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
              node.control.archive().cut_off(), node.clock, logs_, std::move(durable),
              [this](ShardId shard) { return Find(shard) != nullptr ? Find(shard)->WholeManifest() : std::nullopt; },
              [&node] { return node.control.version(); }}),
-        ticker_(node.runtime, kTick, [this] { Tick(); }) {
+        ticker_(node.runtime, kBackupTick, [this] { Tick(); }) {
     holder_.SetTopSource([this](ShardId shard, LogIndex upto, Callback<ValueStock> done) {
       BackupShard* backup = Find(shard);
       backup != nullptr ? backup->GiveStock(upto, std::move(done)) : done({});
@@ -151,7 +151,7 @@ class BackupNode final : public RoleService, public Backend, LogListener, ScanSo
       if (tops_.bytes() > room) shard.LimitTop(std::max(room / shards_.ids().size(), kLeastTopToHurry));
       writes += shard.TakeWriteCount();
     });
-    if (writes >= kStreamingWritesPerTick) node_.runtime.ExpectStream(2 * kTick);
+    if (writes >= kStreamingWritesPerTick) node_.runtime.ExpectStream(2 * kBackupTick);
     archiver_.FollowOrder();
     holder_.SetLiveLatency(logs_.store().wal().sync_latency());
     holder_.room().SetLogBytes(logs_.store().wal().disk_bytes());

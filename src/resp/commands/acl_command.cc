@@ -162,7 +162,7 @@ void Acl(const Request& request, Reply& reply) {
 }
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kAclRows = std::to_array<Command>({
     {.name = "acl", .arity = -2, .group = Group::kServer, .answer = Acl,
      .summary = "WHOAMI, USERS, LIST, GETUSER, DRYRUN, CAT or LOG."},
 });
@@ -170,7 +170,7 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> AclCommands() { return kRows; }
+std::span<const Command> AclCommands() { return kAclRows; }
 
 bool NeedsUsers(const Command& command, Args args) {
   const Subcommand* subcommand = command.answer == Acl ? FindSubcommand(args[1]) : nullptr;

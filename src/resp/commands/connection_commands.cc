@@ -180,7 +180,7 @@ void Quit(const Request& request, Reply& reply) {
 void Asking(const Request& /*request*/, Reply& reply) { reply.Ok(); }
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kConnectionRows = std::to_array<Command>({
     {.name = "auth", .arity = -2, .group = Group::kLogin, .verb = Verb::kAuth, .answer = Auth,
      .summary = "Presents a password."},
     {.name = "hello", .arity = -1, .group = Group::kLogin, .verb = Verb::kHello, .answer = Hello,
@@ -208,7 +208,7 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> ConnectionCommands() { return kRows; }
+std::span<const Command> ConnectionCommands() { return kConnectionRows; }
 
 Reply RunKeyless(const Command& command, Args args, Client& client, const Host& host, const Verdict& verdict) {
   Reply reply(client.protocol);

@@ -79,7 +79,7 @@ void AddFloat(const Call& call, Reply& reply) {
 }
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kCounterRows = std::to_array<Command>({
     {.name = "incr", .arity = 2, .group = Group::kWrite, .keys = Keys::kFirst, .needs = Needs::kValue, .run = Add<1>,
      .summary = "Adds one to an integer."},
     {.name = "incrby", .arity = 3, .group = Group::kWrite, .keys = Keys::kFirst,
@@ -95,6 +95,6 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> CounterCommands() { return kRows; }
+std::span<const Command> CounterCommands() { return kCounterRows; }
 
 }  // namespace tercet::resp

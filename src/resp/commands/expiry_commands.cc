@@ -135,7 +135,7 @@ constexpr Command Getter(std::string_view name, std::string_view summary) {
           .plan = PlanWithDeadlines<Needs::kState>, .run = ShowDeadline<Form>, .summary = summary};
 }
 
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kExpiryRows = std::to_array<Command>({
     Setter<kEx>("expire", "Makes a key expire in so many seconds. Options: NX, XX, GT, LT."),
     Setter<kPx>("pexpire", "Makes a key expire in so many milliseconds. Options: NX, XX, GT, LT."),
     Setter<kExAt>("expireat", "Makes a key expire at a Unix time in seconds. Options: NX, XX, GT, LT."),
@@ -153,7 +153,7 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> ExpiryCommands() { return kRows; }
+std::span<const Command> ExpiryCommands() { return kExpiryRows; }
 
 std::string InvalidExpiry(std::string_view command) {
   return fmt::format("ERR invalid expire time in '{}' command", FindCommand(command)->name);

@@ -71,7 +71,7 @@ void Import(const Call& call, Reply& reply) {
 }
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kImportRows = std::to_array<Command>({
     {.name = "import", .arity = -3, .group = Group::kWrite, .keys = Keys::kFirst, .plan = PlanImport, .run = Import,
      .summary = "Loads a row of an export, by the rule NEWER, MISSING or OVERWRITE. Options: VALUE, VERSION, PXAT."},
 });
@@ -79,6 +79,6 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> ImportCommands() { return kRows; }
+std::span<const Command> ImportCommands() { return kImportRows; }
 
 }  // namespace tercet::resp

@@ -54,7 +54,7 @@ void DelIfEq(const Call& call, Reply& reply) {
 }
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kKeyRows = std::to_array<Command>({
     {.name = "del", .arity = -2, .group = Group::kWrite, .keys = Keys::kAll, .needs = Needs::kState,
      .only_deletes = true, .run = Del, .summary = "Deletes keys of one slot, and counts those that existed."},
     {.name = "unlink", .arity = -2, .group = Group::kWrite, .keys = Keys::kAll, .needs = Needs::kState,
@@ -77,6 +77,6 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> KeyCommands() { return kRows; }
+std::span<const Command> KeyCommands() { return kKeyRows; }
 
 }  // namespace tercet::resp

@@ -23,7 +23,7 @@ constexpr std::string_view kFast =
 // Any other of Group::kServer is in @admin and @dangerous.
 constexpr std::string_view kHarmless = "cluster command time info acl|whoami acl|cat";
 constexpr std::string_view kAlsoAdmin = "client|list client|kill";
-constexpr std::string_view kSubcommands =
+constexpr std::string_view kSubcommandNames =
     "client|id client|info client|getname client|setname client|setinfo client|list client|kill cluster|slots "
     "cluster|shards cluster|nodes cluster|info cluster|myid cluster|keyslot command|count command|list command|info "
     "command|docs command|getkeys config|get acl|whoami acl|cat acl|users acl|list acl|getuser acl|dryrun "
@@ -70,9 +70,9 @@ std::vector<std::string_view> CategoriesOf(const Command& command, std::string_v
   return categories;
 }
 
-class Table {
+class PrivilegeTable {
  public:
-  Table() {
+  PrivilegeTable() {
     for (const Command* command : AllCommands()) {
       if (command->verb != Verb::kScanFrom && command->verb != Verb::kCountFrom) Add(*command);
     }
@@ -99,7 +99,7 @@ class Table {
                     &command,
                     {},
                     std::ranges::count(WordsOf(kBlind), command.name) == 0});
-    for (const std::string_view name : WordsOf(kSubcommands)) {
+    for (const std::string_view name : WordsOf(kSubcommandNames)) {
       const size_t bar = name.find('|');
       if (name.substr(0, bar) != command.name) continue;
       all_.push_back({{std::string(name), CategoriesOf(command, name)}, &command, name.substr(bar + 1)});
@@ -110,8 +110,8 @@ class Table {
   boost::unordered_flat_map<const Command*, size_t> places_;
 };
 
-const Table& Privileges() {
-  static const Table kTable;
+const PrivilegeTable& Privileges() {
+  static const PrivilegeTable kTable;
   return kTable;
 }
 

@@ -74,7 +74,7 @@ Parse<std::shared_ptr<Job>> DelRange(Args args, Protocol protocol) {
 }
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kRangeDeletionRows = std::to_array<Command>({
     {.name = "delprefix", .arity = -2, .group = Group::kWrite, .keys = Keys::kFirst, .reach = Reach::kPrefix,
      .job = DelPrefix, .summary = "Deletes the keys under a prefix inside one {tag}, atomically. Option: LIMIT."},
     {.name = "delrange", .arity = -3, .group = Group::kWrite, .keys = Keys::kFirst, .reach = Reach::kRange,
@@ -84,6 +84,6 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> RangeDeletionCommands() { return kRows; }
+std::span<const Command> RangeDeletionCommands() { return kRangeDeletionRows; }
 
 }  // namespace tercet::resp

@@ -8,7 +8,7 @@ namespace tercet::resp {
 namespace {
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kScanRows = std::to_array<Command>({
     {.name = "prefix", .arity = -2, .group = Group::kScan, .verb = Verb::kPrefix, .keys = Keys::kFirst,
      .reach = Reach::kPrefix,
      .summary = "Returns the pairs under a prefix. Options: AFTER, LIMIT, REV, NOVALUES, WITHVERSIONS."},
@@ -30,6 +30,6 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> ScanCommands() { return kRows; }
+std::span<const Command> ScanCommands() { return kScanRows; }
 
 }  // namespace tercet::resp

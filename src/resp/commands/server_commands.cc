@@ -170,7 +170,7 @@ void TellRole(const Request& request, Reply& reply) {
 }
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kServerRows = std::to_array<Command>({
     {.name = "cluster", .arity = -2, .group = Group::kServer, .answer = Cluster,
      .summary = "SLOTS, SHARDS, NODES, INFO, MYID or KEYSLOT."},
     {.name = "command", .arity = -1, .group = Group::kServer, .answer = Describe,
@@ -188,6 +188,6 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> ServerCommands() { return kRows; }
+std::span<const Command> ServerCommands() { return kServerRows; }
 
 }  // namespace tercet::resp

@@ -134,7 +134,7 @@ void Mset(const Call& call, Reply& reply) {
 }
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kSetRows = std::to_array<Command>({
     {.name = "set", .arity = -3, .group = Group::kWrite, .verb = Verb::kSet, .keys = Keys::kFirst,
      .plan = PlanSet<ParseSet>, .run = Set<ParseSet, 2>,
      .summary = "Sets a key. Options: NX, XX, IFEQ old, IFNEWER version, GET, EX, PX, EXAT, PXAT, KEEPTTL."},
@@ -151,6 +151,6 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> SetCommands() { return kRows; }
+std::span<const Command> SetCommands() { return kSetRows; }
 
 }  // namespace tercet::resp

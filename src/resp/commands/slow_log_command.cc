@@ -38,7 +38,7 @@ void SlowLogCommand(const Request& request, Reply& reply) {
 }
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kSlowLogRows = std::to_array<Command>({
     {.name = "slowlog", .arity = -2, .group = Group::kServer, .answer = SlowLogCommand,
      .summary = "GET, LEN or RESET, for the commands that have waited longest at the process that is asked."},
 });
@@ -46,6 +46,6 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> SlowLogCommands() { return kRows; }
+std::span<const Command> SlowLogCommands() { return kSlowLogRows; }
 
 }  // namespace tercet::resp

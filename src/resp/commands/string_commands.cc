@@ -81,7 +81,7 @@ void GetRange(const Call& call, Reply& reply) {
 }
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kStringRows = std::to_array<Command>({
     {.name = "get", .arity = 2, .group = Group::kRead, .verb = Verb::kGet, .keys = Keys::kFirst, .needs = Needs::kValue,
      .run = Get, .summary = "Returns a key's value."},
     {.name = "mget", .arity = -2, .group = Group::kRead, .keys = Keys::kAll, .needs = Needs::kValue, .run = Mget,
@@ -110,6 +110,6 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> StringCommands() { return kRows; }
+std::span<const Command> StringCommands() { return kStringRows; }
 
 }  // namespace tercet::resp

@@ -21,7 +21,7 @@ bool EndWatch(const Call& call, Watches& watches) { return watches.End(call.args
 void Unwatch(const Request& /*request*/, Reply& reply) { reply.Ok(); }
 
 // clang-format off
-constexpr auto kRows = std::to_array<Command>({
+constexpr auto kTransactionRows = std::to_array<Command>({
     {.name = "multi", .arity = 1, .group = Group::kTransaction, .verb = Verb::kMulti,
      .summary = "Starts a transaction on one slot."},
     {.name = "exec", .arity = 1, .group = Group::kTransaction, .verb = Verb::kExec,
@@ -41,6 +41,6 @@ constexpr auto kRows = std::to_array<Command>({
 
 }  // namespace
 
-std::span<const Command> TransactionCommands() { return kRows; }
+std::span<const Command> TransactionCommands() { return kTransactionRows; }
 
 }  // namespace tercet::resp

@@ -10,7 +10,7 @@
 namespace tercet {
 namespace {
 
-constexpr Duration kAskEvery = 1s;
+constexpr Duration kAskForRoomEvery = 1s;
 constexpr Duration kAskEveryWhenTight = 40ms;
 constexpr Duration kAskEveryWhenExhausted = 200ms;
 constexpr Duration kAnswerWithin = 200ms;
@@ -39,7 +39,7 @@ void DebtRoom::Update(uint64_t debt_bytes) {
   const bool tight = !open() || std::max(debt_bytes, taken_bytes_ - taken_then_) >= share_ / 16;
   hurry_from_ =
       debt_bytes > std::max(share_ / 4, kLeastShare / 2) ? debt_bytes / std::max<size_t>(owned_, 1) : UINT64_MAX;
-  const Duration gap = exhausted() ? kAskEveryWhenExhausted : tight ? kAskEveryWhenTight : kAskEvery;
+  const Duration gap = exhausted() ? kAskEveryWhenExhausted : tight ? kAskEveryWhenTight : kAskForRoomEvery;
   if (unanswered_ == 0 && now - asked_at_ >= gap && features::kDebtRoom.In(node_.control.version())) Ask(debt_bytes);
 }
 

@@ -9,7 +9,7 @@
 namespace tercet::probe {
 namespace {
 
-constexpr Duration kLookEvery = 1ms;
+constexpr Duration kLookAtClusterEvery = 1ms;
 constexpr size_t kMisfitShown = 300;
 
 }  // namespace
@@ -24,7 +24,7 @@ RealStage::RealStage(PosixRuntime& runtime, check::Recorder& recorder, std::stri
       unix_offset_(std::chrono::system_clock::now().time_since_epoch() - runtime.Now().time_since_epoch()) {}
 
 bool RealStage::RunUntil(const std::function<bool()>& done, Duration limit) {
-  for (const Duration deadline = Now() + limit; !done(); RunFor(kLookEvery)) {
+  for (const Duration deadline = Now() + limit; !done(); RunFor(kLookAtClusterEvery)) {
     if (Now() >= deadline) return false;
   }
   return true;

@@ -105,7 +105,7 @@ std::set<FileId> FilesOnDisk(Cluster& cluster, const std::string& node, ShardId 
   std::set<FileId> files;
   for (const std::string& path : cluster.host(node).drive().Files()) {
     const auto name = path.starts_with(kFolder) ? FileName::Parse(path.substr(kFolder.size())) : std::nullopt;
-    if (name && name->shard == shard && name->stage == Stage::kFinished) files.insert(name->id);
+    if (name && name->shard == shard && name->stage == tercet::Stage::kFinished) files.insert(name->id);
   }
   return files;
 }
