@@ -10,17 +10,19 @@ set(server "--listen [::]:%i --config /etc/tercet/tercet.toml")
 foreach(role write merge backup)
   set(data /var/lib/tercet/${role}-%i)
   tercet_unit(${role} "${role} node" "node --role ${role} --name %H-${role}-%i --data ${data} ${server}"
-              "RequiresMountsFor=${data}" "StateDirectory=tercet/${role}-%i\nStateDirectoryMode=0700")
+              "After=time-sync.target\nRequiresMountsFor=${data}" "StateDirectory=tercet/${role}-%i\nStateDirectoryMode=0700")
 endforeach()
-tercet_unit(control controller "control --data /var/lib/tercet/control-%i ${server}" "After=etcd.service"
+tercet_unit(control controller "control --data /var/lib/tercet/control-%i ${server}" "After=time-sync.target\nAfter=etcd.service"
             "StateDirectory=tercet/control-%i\nStateDirectoryMode=0700")
 
 # A reload starts a new process, which takes the clients over and writes its pid for systemd to follow.
+# Its folder in /run is for a Unix socket. It outlasts a restart, since containers may have it mounted.
 set(addresses 127.0.0.1)
 set(gateway "gateway --data /var/lib/tercet/gateway-%i --listen 127.0.0.1:%i --config /etc/tercet/gateway.toml")
 tercet_unit(gateway gateway "${gateway}" "StartLimitIntervalSec=0"
             "ExecReload=tercet ${gateway} --background\nPIDFile=/var/lib/tercet/gateway-%i/pid\nRestartSec=500ms
-StateDirectory=tercet/gateway-%i\nStateDirectoryMode=0700")
+StateDirectory=tercet/gateway-%i\nStateDirectoryMode=0700
+RuntimeDirectory=tercet/gateway-%i\nRuntimeDirectoryPreserve=yes")
 
 install(TARGETS tercet)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME tercet.conf)

@@ -79,3 +79,4 @@ def test_each_unit_and_the_example_settings_get_as_far_as_the_secret(prefix, rol
     done = subprocess.run([usr / "bin/tercet", *command.split()], capture_output=True, text=True, timeout=60)
     assert f"--secret-file: can't read {root}/secret" in done.stderr
     assert f"RestartPreventExitStatus={done.returncode}" in unit
+    assert "\nAfter=time-sync.target\n" in unit
