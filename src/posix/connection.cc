@@ -108,11 +108,11 @@ void Connection::Attach(Fd socket, std::unique_ptr<Transport> transport) {
   ReceiveHeldSoon();
 }
 
-void Connection::Adopt(LooseSocket loose, std::unique_ptr<Transport> transport) {
+void Connection::Adopt(LooseSocket loose) {
   if (!loose.input.empty()) input_.Inherit(Bytes(std::move(loose.input)));
   undrained_ = !loose.output.empty();
   if (undrained_) output_.AppendShared(Bytes(std::move(loose.output)));
-  Attach(std::move(loose.socket), std::move(transport));
+  Attach(std::move(loose.socket), std::make_unique<Transport>());
 }
 
 bool Connection::IsPlain(const Stream& stream) {
@@ -213,7 +213,7 @@ size_t Connection::ReceiveOnce() {
     return 0;
   }
   if (AwaitMemory()) return 0;
-  const std::span<char> room = input_.Room();
+  const std::span<char> room = input_.Room(read_room_ != nullptr ? (*read_room_)() : SIZE_MAX);
   const auto got = transport_->Receive(socket_.get(), room);
   if (!got) {
     Fail(got.error());

@@ -21,6 +21,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
     EventLoop& loop;
     Block input{};
     WorkerPool memory_worker{loop, {"tercet-memory"}};
+    Function<size_t()> read_room{};  // If set, it limits each read of an accepted stream.
   };
 
   // Output waits until Attach. With `strangers`, input is read only in their turns until the stream is trusted.
@@ -28,6 +29,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
       : loop_(shared.loop),
         memory_worker_(shared.memory_worker),
         strangers_(strangers),
+        read_room_(strangers != nullptr && shared.read_room ? &shared.read_room : nullptr),
         input_(shared.input),
         remote_(std::move(remote)) {}
 
@@ -35,8 +37,8 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   std::unique_ptr<Stream> MakeStream();
   // Starts to use a connected socket.
   void Attach(Fd socket, std::unique_ptr<Transport> transport);
-  // The same for a socket that may have been in use.
-  void Adopt(LooseSocket loose, std::unique_ptr<Transport> transport);
+  // The same for a plain socket that may have been in use.
+  void Adopt(LooseSocket loose);
   // Whether the stream, which must be a connection's, has no TLS, so that it can go on in another process.
   static bool IsPlain(const Stream& stream);
   // Whether some input has arrived that no handler has consumed.
@@ -49,7 +51,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   static std::optional<LooseSocket> Loosen(std::unique_ptr<Stream> stream);
   // Closes the socket. The handler hears of it in a task of its own.
   void Fail(Error why);
-  // Keeps whatever is connecting the socket, until Attach or the end.
+  // Keeps whatever is connecting the socket or shaking hands, until Attach or the end.
   void Hold(std::shared_ptr<void> dialler) { dialler_ = std::move(dialler); }
 
  private:
@@ -78,6 +80,7 @@ class Connection final : public EventLoop::Watcher, public std::enable_shared_fr
   EventLoop& loop_;
   WorkerPool& memory_worker_;
   StrangerTurns* strangers_;
+  Function<size_t()>* read_room_;
   InputBuffer input_;
   OutputQueue output_;
   Address remote_;

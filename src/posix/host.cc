@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <linux/magic.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
@@ -14,6 +15,7 @@
 #include <sstream>
 
 #include "base/hash.h"
+#include "posix/fd.h"
 #include "posix/whole_file.h"
 
 namespace tercet::posix {
@@ -70,6 +72,19 @@ std::string HostName() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
   return name.data();
+}
+
+uint64_t NamespaceOf(const std::string& kind) {
+  struct stat space {};
+  stat(("/proc/self/ns/" + kind).c_str(), &space);
+  return space.st_ino;
+}
+
+uint64_t NetworkId() {
+  const Fd probe(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  uint64_t cookie = 0;
+  socklen_t size = sizeof(cookie);
+  return getsockopt(probe.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size) == 0 ? cookie : NamespaceOf("net");
 }
 
 Result<uint64_t> KernelId() {

@@ -32,14 +32,15 @@ void Block::Recycle() {
   used_ = 0;
 }
 
-std::span<char> InputBuffer::Room() {
+std::span<char> InputBuffer::Room(size_t most) {
   const size_t have = unconsumed_.size();
   const size_t need = std::min(expected_, 2 * kMaxRequestBytes);
+  most = std::max(most, need - std::min(need, have));
   if (std::max(have, need) <= kLongBytes) {
     own_ = {};
     shared_.Recycle();
     if (shared_.room().size() < have + kLeastRoom) shared_ = Block(kSharedBytes);
-    return shared_.room().subspan(have);
+    return shared_.room().subspan(have, std::min(most, shared_.room().size() - have));
   }
   if (own_.room().empty() || have + own_.room().size() < need) {
     // Growing by half at least keeps the copying linear when a handler expects a little more each time.
@@ -48,7 +49,7 @@ std::span<char> InputBuffer::Room() {
     own_.Fill(have);
     unconsumed_ = own_.Tail(have);
   }
-  return own_.room().first(std::min(own_.room().size(), kLongestRead));
+  return own_.room().first(std::min({own_.room().size(), kLongestRead, most}));
 }
 
 size_t InputBuffer::TakeMemoryWanted() {

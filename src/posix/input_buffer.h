@@ -36,8 +36,8 @@ class InputBuffer {
  public:
   explicit InputBuffer(Block& shared) : shared_(shared) {}
 
-  // Where to read to. Call Received before any other stream's Room.
-  std::span<char> Room();
+  // Where to read to: no more than `most`, unless more is expected. Call Received before any other stream's Room.
+  std::span<char> Room(size_t most = SIZE_MAX);
   void Received(size_t bytes);
 
   const Bytes& unconsumed() const { return unconsumed_; }

@@ -10,7 +10,7 @@ constexpr Duration kTimePerTurn = 4ms;
 }  // namespace
 
 void StrangerTurns::Add(const std::string& host, Task work) {
-  waiting_[host].push_back(std::move(work));
+  waiting_.Push(host, std::move(work));
   RunSoon();
 }
 
@@ -20,13 +20,7 @@ void StrangerTurns::RunSoon() {
 
 void StrangerTurns::Run() {
   for (const Instant end = BootClock() + kTimePerTurn; !waiting_.empty() && BootClock() < end;) {
-    auto next = waiting_.upper_bound(last_host_);
-    if (next == waiting_.end()) next = waiting_.begin();
-    last_host_ = next->first;
-    Task work = std::move(next->second.front());
-    next->second.pop_front();
-    if (next->second.empty()) waiting_.erase(next);
-    work();
+    waiting_.Pop()();
   }
   armed_ = false;
   RunSoon();

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <deque>
-#include <map>
 #include <string>
 
 #include "posix/event_loop.h"
+#include "posix/host_queue.h"
 
 namespace tercet::posix {
 
@@ -22,8 +21,7 @@ class StrangerTurns {
   void Run();
 
   EventLoop& loop_;
-  std::map<std::string, std::deque<Task>> waiting_;  // No queue is empty.
-  std::string last_host_;
+  HostQueue<Task> waiting_;
   bool armed_ = false;
   Lifetime life_;
 };

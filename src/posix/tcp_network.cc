@@ -7,6 +7,16 @@
 #include "posix/tls_transport.h"
 
 namespace tercet::posix {
+namespace {
+
+// The connection owns its handshake, and so outlives it.
+Handshakes::Done Attacher(Connection& connection) {
+  return [&connection](Fd socket, std::unique_ptr<Transport> transport) {
+    connection.Attach(std::move(socket), std::move(transport));
+  };
+}
+
+}  // namespace
 
 Result<> TcpNetwork::UseTls(const std::optional<TlsOptions>& cluster, const std::optional<TlsOptions>& etcd) {
   std::optional<TlsOptions> completed = etcd;
@@ -49,8 +59,13 @@ Result<std::unique_ptr<Listener>> TcpNetwork::AcceptFrom(Fd listening, Callback<
 
 std::unique_ptr<Stream> TcpNetwork::Adopt(LooseSocket loose, bool secure) {
   const auto connection = std::make_shared<Connection>(connections_, loose.remote, &strangers_);
-  auto transport = secure && tls_ ? AcceptTls(runtime_, *tls_, loose.socket.get()) : std::make_unique<Transport>();
-  connection->Adopt(std::move(loose), std::move(transport));
+  if (secure && tls_) {
+    auto transport = AcceptTls(runtime_, *tls_, loose.socket.get(), !connections_.read_room);
+    connection->Hold(
+        handshakes_.Accept(std::move(loose.socket), std::move(transport), loose.remote.host, Attacher(*connection)));
+  } else {
+    connection->Adopt(std::move(loose));
+  }
   return connection->MakeStream();
 }
 
@@ -76,8 +91,9 @@ std::unique_ptr<Stream> TcpNetwork::Dial(const Address& address, const TlsContex
       connection->Fail(socket.error());
       return;
     }
-    auto transport = tls != nullptr ? DialTls(runtime_, *tls, socket->get(), host) : std::make_unique<Transport>();
-    connection->Attach(std::move(*socket), std::move(transport));
+    if (tls == nullptr) return connection->Attach(std::move(*socket), std::make_unique<Transport>());
+    auto transport = DialTls(runtime_, *tls, socket->get(), host);
+    connection->Hold(handshakes_.Dial(std::move(*socket), std::move(transport), host, Attacher(*connection)));
   };
   const auto dialler = std::make_shared<Dialler>(loop_, source_, std::move(done));
   connection->Hold(dialler);

@@ -8,6 +8,7 @@
 #include "posix/connection.h"
 #include "posix/endpoint.h"
 #include "posix/event_loop.h"
+#include "posix/handshakes.h"
 #include "posix/host_names.h"
 #include "posix/loose_socket.h"
 #include "posix/stranger_turns.h"
@@ -38,6 +39,8 @@ class TcpNetwork final : public Network {
   Result<std::unique_ptr<Listener>> AcceptFrom(Fd listening, Callback<Fd, Address> accept);
   // With `secure`, the stream uses TLS if the network does.
   std::unique_ptr<Stream> Adopt(LooseSocket loose, bool secure);
+  // From now on, one read of an accepted stream takes no more than `room` says, or than its handler expects.
+  void LimitReads(Function<size_t()> room) { connections_.read_room = std::move(room); }
 
  private:
   Result<> Load(const std::optional<TlsOptions>& options, std::unique_ptr<TlsContext>& context);
@@ -54,6 +57,7 @@ class TcpNetwork final : public Network {
   StrangerTurns strangers_{loop_};
   std::unique_ptr<TlsContext> tls_;
   std::unique_ptr<TlsContext> etcd_tls_;
+  Handshakes handshakes_{loop_};
 };
 
 }  // namespace tercet::posix

@@ -3,13 +3,16 @@
 #include <fmt/core.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "base/check.h"
 #include "posix/endpoint.h"
+#include "posix/event_loop.h"
 
 namespace tercet::posix {
 namespace {
@@ -21,6 +24,7 @@ constexpr int kBatchesPerSend = 16;
 constexpr int kRecordsPerReceive = 256;
 // Records with no data in them: a handshake has about ten, and a change of keys one.
 constexpr int kMostEmptyRecordsPerSecond = 64;
+constexpr const char* kFlooded = "the other end sends too many TLS records with no data";
 
 // A BIO that appends to `queue`, and so never has to be retried.
 BIO* NewQueueBio(OutputQueue& queue) {
@@ -66,7 +70,8 @@ class TlsTransport final : public Transport {
     });
   }
 
-  void Accept(bool require_cert) {
+  void Accept(bool require_cert, bool reads_ahead) {
+    if (!reads_ahead) SSL_set_default_read_buffer_len(ssl_.get(), SSL3_RT_MAX_PACKET_SIZE);
     if (require_cert) SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
     SSL_set_accept_state(ssl_.get());
     screened_ = false;
@@ -83,14 +88,29 @@ class TlsTransport final : public Transport {
       return;
     }
     if (!NumericEndpoint({host, 0})) SSL_set_tlsext_host_name(ssl, host.c_str());
-    NoteOutcome(SSL_do_handshake(ssl));
   }
 
-  Result<Input> Receive(int socket, std::span<char> into) override {
-    if (!screened_) Screen(socket, into);
+  Awaits Shake(int socket) override {
+    if (!screened_) Screen(socket);
+    if (!screened_) return Awaits::kInput;
+    if (!end_ && !writable()) {
+      ERR_clear_error();
+      NoteOutcome(SSL_do_handshake(ssl_.get()));
+    }
+    if (flooded_) end_ = Fail(Code::kInvalid, kFlooded);
+    if (end_ || writable()) {
+      filled_ = SSL_has_pending(ssl_.get()) != 0;
+      return Awaits::kNothing;
+    }
+    if (auto sent = Transport::Send(socket, encrypted_); !sent) end_ = sent;
+    if (end_) return Awaits::kNothing;
+    return encrypted_.empty() ? Awaits::kInput : Awaits::kRoomForOutput;
+  }
+
+  Result<Input> Receive(int /*socket*/, std::span<char> into) override {
     size_t total = 0;
     filled_ = false;
-    for (int records = 1; screened_ && !end_ && !filled_; ++records) {
+    for (int records = 1; !end_ && !filled_; ++records) {
       size_t got = 0;
       ERR_clear_error();
       if (!NoteOutcome(SSL_read_ex(ssl_.get(), into.data() + total, into.size() - total, &got))) break;
@@ -99,12 +119,14 @@ class TlsTransport final : public Transport {
       if (SSL_has_pending(ssl_.get()) == 0) break;
       filled_ = total == into.size() || records == kRecordsPerReceive;
     }
-    if (flooded_) end_ = Fail(Code::kInvalid, "the other end sends too many TLS records with no data");
+    if (flooded_) end_ = Fail(Code::kInvalid, kFlooded);
+    CountEvent();
     if (total > 0 || !end_) return Input{total};
     return end_->map([] { return Input{.ended = true}; });
   }
 
   Result<> Send(int socket, OutputQueue& output) override {
+    CountEvent();
     for (int batch = 0; batch < kBatchesPerSend && has_output(output); ++batch) {
       while (writable() && !output.empty() && encrypted_.size() < kBatchBytes) {
         const std::string_view piece = output.front().substr(0, kBatchBytes);
@@ -133,26 +155,41 @@ class TlsTransport final : public Transport {
  private:
   bool writable() const { return SSL_is_init_finished(ssl_.get()) == 1 && (!end_ || end_->has_value()); }
 
+  // Only the loop may count.
+  void CountEvent() {
+    if (event_ != nullptr) runtime_.Count(std::exchange(event_, nullptr));
+  }
+
   // Each counts as empty until its data is read.
   void CountRecord() {
     if (++empty_records_ <= kMostEmptyRecordsPerSecond || flooded_) return;
-    const Instant now = runtime_.Now();
+    const Instant now = BootClock();
     flooded_ = counted_since_ && now - *counted_since_ < 1s;
-    if (flooded_) runtime_.Count("tls.flood_refused");
+    if (flooded_) event_ = "tls.flood_refused";
     counted_since_ = now;
     empty_records_ = 0;
   }
 
   // Looks at the first bytes before OpenSSL does.
-  void Screen(int socket, std::span<char> scratch) {
+  void Screen(int socket) {
+    std::array<char, 4 * kKiB> scratch{};
     const ssize_t got = recv(socket, scratch.data(), scratch.size(), MSG_PEEK);
     if (got < 0 && errno == EAGAIN) return;
     screened_ = true;
     if (got < 0) end_ = SystemFailure("the connection failed");
-    if (got <= 0 || scratch.front() == SSL3_RT_HANDSHAKE) return;
-    runtime_.Count("tls.plain_text_refused");
+    if (got <= 0) return;
+    if (scratch.front() == SSL3_RT_HANDSHAKE) return DropIfGone(socket);
+    event_ = "tls.plain_text_refused";
     encrypted_.Append(HintForPlainText({scratch.data(), static_cast<size_t>(got)}));
     end_ = Fail(Code::kInvalid, "the other end does not use TLS");
+  }
+
+  // A caller that has hung up while it waited is not worth a signature.
+  void DropIfGone(int socket) {
+    pollfd state{.fd = socket, .events = POLLRDHUP};
+    if (poll(&state, 1, 0) <= 0) return;
+    event_ = "tls.caller_gone";
+    end_.emplace();
   }
 
   // Returns whether the call that gave `result` succeeded.
@@ -176,7 +213,7 @@ class TlsTransport final : public Transport {
   }
 
   Error Explain() {
-    runtime_.Count("tls.failed");
+    if (!flooded_) event_ = "tls.failed";
     const bool plain_text = ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER;
     const std::string cause = TakeTlsError();
     if (plain_text) return {Code::kInvalid, "the other end does not use TLS; turn TLS on at both ends or at neither"};
@@ -192,6 +229,7 @@ class TlsTransport final : public Transport {
   OutputQueue encrypted_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
   std::optional<Result<>> end_;  // How the input ended. Reported after the bytes that came before.
+  const char* event_ = nullptr;  // Yet to be counted.
   bool screened_ = true;
   bool filled_ = false;  // The last Receive ran out of room, or had its share of records.
   int empty_records_ = 0;
@@ -201,9 +239,9 @@ class TlsTransport final : public Transport {
 
 }  // namespace
 
-std::unique_ptr<Transport> AcceptTls(Runtime& runtime, const TlsContext& context, int socket) {
+std::unique_ptr<Transport> AcceptTls(Runtime& runtime, const TlsContext& context, int socket, bool reads_ahead) {
   auto transport = std::make_unique<TlsTransport>(runtime, context, socket);
-  transport->Accept(context.options().require_client_cert);
+  transport->Accept(context.options().require_client_cert, reads_ahead);
   return transport;
 }
 

@@ -15,7 +15,12 @@ class Transport {
     bool ended = false;  // Only with no bytes.
   };
 
+  enum class Awaits : uint8_t { kNothing, kInput, kRoomForOutput };
+
   virtual ~Transport() = default;
+
+  // Takes the handshake as far as it goes, on any thread. The other calls may come once it awaits nothing.
+  virtual Awaits Shake(int /*socket*/) { return Awaits::kNothing; }
 
   virtual Result<Input> Receive(int socket, std::span<char> into);
   // Sends as much as the kernel takes at once.

@@ -1,3 +1,4 @@
+#include <deque>
 #include <fstream>
 
 #include "posix/authority.h"
@@ -79,6 +80,33 @@ TEST_F(Tls, APlainClientGetsAHint) {
   Serve(authority_.Issue());
   EXPECT_THAT(Visit({}, std::nullopt, "*1\r\n$4\r\nPING\r\n"), StartsWith("-ERR this port needs TLS"));
   EXPECT_THAT(Visit({}, std::nullopt, "GET / HTTP/1.1\r\n\r\n"), HasSubstr("use https://"));
+}
+
+TEST_F(Tls, CallersThatGaveUpDuringAStallCostNoHandshake) {
+  constexpr size_t kCallers = 50;
+  Serve(authority_.Issue());
+  const auto crowd = MakeRuntime({.tls = authority_.Trust()});
+
+  // A plain server records a first message for the callers to send.
+  const auto plain = MakeRuntime();
+  Server recorder(*plain);
+  Probe recorded(crowd->network().Connect(recorder.address));
+  ASSERT_TRUE(RunUntil({crowd.get(), plain.get()}, [&] { return !recorder.streams.empty(); }));
+  Probe hello(std::move(recorder.streams[0]));
+  ASSERT_TRUE(RunUntil({crowd.get(), plain.get()}, [&] { return !hello.input.empty(); }));
+
+  std::deque<Probe> callers;
+  for (size_t i = 0; i < kCallers; ++i)
+    callers.emplace_back(plain->network().Connect(server_->address)).stream->Write(hello.input);
+  const auto sent = [](const Probe& caller) { return caller.stream->delivered(); };
+  ASSERT_TRUE(RunUntil({plain.get()}, [&] { return std::ranges::all_of(callers, sent); }));
+  callers.clear();
+
+  ASSERT_TRUE(RunUntil({runtime_.get()}, [&] { return server_->streams.size() == kCallers; }));
+  for (auto& stream : server_->streams) callers.emplace_back(std::move(stream));
+  const auto closed = [](const Probe& caller) { return caller.closed.has_value(); };
+  ASSERT_TRUE(RunUntil({runtime_.get()}, [&] { return std::ranges::all_of(callers, closed); }));
+  EXPECT_THAT(runtime_->counters(), testing::Contains(testing::Pair("tls.caller_gone", kCallers)));
 }
 
 TEST_F(Tls, EtcdMayBePlainInAClusterWithTls) {
