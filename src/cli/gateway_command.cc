@@ -1,9 +1,11 @@
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <filesystem>
 #include <thread>
 
@@ -12,6 +14,7 @@
 #include "cli/flags/exposure.h"
 #include "cli/flags/server_flags.h"
 #include "cli/flags/values.h"
+#include "cli/gateway/first_process.h"
 #include "cli/gateway/home.h"
 #include "cli/gateway/process.h"
 #include "posix/control_group.h"
@@ -27,6 +30,7 @@ struct GatewayFlags {
   GatewayProcessOptions process;
   Address listen;
   Address advertise;
+  std::string socket_mode;
   bool plain_clients = false;
   bool background = false;
 };
@@ -38,6 +42,12 @@ Result<GatewayProcessOptions> Complete(const GatewayFlags& flags) {
   if (!flags.advertise.host.empty()) options.advertise = flags.advertise;
   if (!options.socket_path.empty())
     options.socket_path = std::filesystem::absolute(options.socket_path).lexically_normal();
+  if (const std::string& text = flags.socket_mode; !text.empty()) {
+    unsigned& mode = options.socket_mode.emplace();
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), mode, 8);
+    if (error != std::errc() || end != text.data() + text.size() || mode > ACCESSPERMS || options.socket_path.empty())
+      return Fail(Code::kUsage, "--socket-mode needs --socket, and three octal digits such as 660");
+  }
   const std::vector<Address>& cluster = options.gateway.cluster;
   if (options.listen && std::ranges::count(cluster, *options.listen) > 0) {
     return Fail(Code::kUsage, "--cluster names the gateway's own address; give it those of write nodes or backups");
@@ -94,7 +104,7 @@ Result<> RunGateway(const GatewayFlags& flags) {
   auto options = Complete(flags);
   if (!options) return Fail(options.error());
   options->gateway.memory_bytes -= HeapSlack(options->gateway);
-  auto serving = flags.background ? GoToBackground() : Result<Task>([] {});
+  auto serving = flags.background && !IsFirstProcess() ? GoToBackground() : Result<Task>([] {});
   if (!serving) return Fail(serving.error());
   return RunGatewayProcess(*options, std::move(*serving));
 }
@@ -118,7 +128,11 @@ Command GatewayCommand() {
               {"--listen", Endpoint(flags->listen),
                "Its port, for clients and HTTP. Clients on other machines must give a password. Default: "
                "127.0.0.1:6379, or none with --socket."},
-              {"--socket", Text(process.socket_path, "PATH"), "A Unix socket for clients, made with the umask."},
+              {"--socket", Text(process.socket_path, "PATH"), "A Unix socket for clients."},
+              {"--socket-mode", Text(flags->socket_mode, "MODE"),
+               "Who may use that socket, such as 660. Default: as the umask has it."},
+              {"--stop-delay", Time(process.stop_delay, 0s, 1h),
+               "How long it goes on serving after SIGTERM, so that its application can drain."},
               {"--threads", Count(gateway.threads, 1, 256), "Threads that serve clients."},
               {"--deadline", Time(gateway.deadline, 100ms, 1h),
                "How long a request waits out a move, a failover or overload."},

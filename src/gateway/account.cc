@@ -72,7 +72,7 @@ void Account::OnLinkChanged(Link& link) {
     standing_ = Standing::kAccepted;
     permit_ = link.permit();
     too_old_ = awaits_check_ = false;
-    return link.AskForChart();
+    return link.AskForChart();  // That hail also tells the node of the gateway, before any request.
   }
   if (HasOpenLink() || HasOpenScout()) return;
   if (link.ending() == Link::Ending::kFailed) {
@@ -116,6 +116,25 @@ void Account::RefreshChart(bool urgent) {
     if (!node.up && (!ways_.contains(node.id) || WayTo(node.id).open_link() == nullptr)) continue;
     if (Link* link = WayTo(node.id).Want()) link->AskForChart();
     return;
+  }
+}
+
+void Account::SearchForCrash() {
+  std::set<NodeId> nodes;
+  for (const resp::Chart::Node& node : context_.routing_table.chart().nodes) {
+    if (!node.up) continue;
+    nodes.insert(node.id);
+    if (Link* link = WayTo(node.id).Want(); link != nullptr && !link->hailing()) link->TellPresence();
+  }
+  if (!nodes.empty()) context_.shared.crash_search.Expect(std::move(nodes));
+}
+
+void Account::TellPresence() {
+  for (const auto& [node, way] : ways_) {
+    if (Link* link = way.open_link()) link->TellPresence();
+  }
+  for (const auto& scout : scouts_) {
+    if (scout->state() == Link::State::kOpen) scout->TellPresence();
   }
 }
 

@@ -43,6 +43,10 @@ class Account {
   const std::map<NodeId, NodeRoute>& ways() const { return ways_; }
   // Asks the next node in turn. If it is `urgent`, those of the options get a turn too, as all others may be gone.
   void RefreshChart(bool urgent);
+  // Asks every node that is up for the CrashSearch. Call it every kLinkTick while that goes on.
+  void SearchForCrash();
+  // On each open link.
+  void TellPresence();
   // Call it every kLinkTick.
   void Tick();
 

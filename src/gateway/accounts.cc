@@ -91,6 +91,7 @@ void Accounts::Tick() {
     if (kept.account.use_count() > 1) kept.used = context_.now;
     if (kept.account->permit() && (latest == nullptr || kept.used > latest->used)) latest = &kept;
   }
+  if (latest != nullptr && context_.shared.crash_undecided) latest->account->SearchForCrash();
   // One login stays, so that a gateway with no client still learns where the nodes are.
   const std::shared_ptr<Account> spared = latest != nullptr ? latest->account : nullptr;
   std::erase_if(accounts_, [this](const auto& entry) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 
 #include "base/buffer.h"
 #include "gateway/options.h"
@@ -74,6 +75,7 @@ struct Context {
   uint64_t settled_version = 0;
   uint64_t news = 0;  // How often a link or the chart has changed.
   size_t under_way = 0;
+  std::map<NodeId, size_t> dials;  // Those that have just begun. An entry is never removed.
   bool streaming = false;
   std::vector<Buffer> spare_chunks;  // For RequestTexts.
   resp::Words words;                 // Reused by every command.
@@ -101,6 +103,13 @@ struct Context {
   Duration StoodStill() const { return MissedTicks() ? now - ticked_at : now - woke_at < 1s ? stood_for : Duration(); }
   bool RequestFits(size_t bytes) const { return bytes <= resp::kSmallBytes || request_bytes + bytes <= most_bytes; }
   bool ReplyFits(size_t bytes) const { return bytes <= resp::kSmallBytes || reply_bytes + bytes <= most_bytes; }
+  // Input can be charged only once it is read. So one read takes a small part of what is free, and the rest waits in
+  // the socket.
+  size_t InputRoom() const {
+    constexpr size_t kLeastRead = 4 * kKiB;
+    constexpr size_t kParts = 16;
+    return std::max(kLeastRead, (most_bytes - std::min(most_bytes, request_bytes)) / kParts);
+  }
   bool has_room() const { return request_bytes < most_bytes && reply_bytes < most_bytes; }
 };
 

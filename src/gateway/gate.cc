@@ -72,6 +72,7 @@ bool Gate::AwaitsHangUps() {
 
 Verdict Gate::Decide(const Write& write) {
   blamed_ = nullptr;
+  if (context_.shared.crash_undecided) return Verdict::kWait;
   const bool writes = !write.only_reads;
   if (writes && trail_.deserted()) return Verdict::kDeserted;
   // The rest of a transaction is the first that its new connection writes.

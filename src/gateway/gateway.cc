@@ -63,6 +63,11 @@ class Gateway::Impl final : Switchboard {
     }
   }
 
+  void TellPresence() {
+    accounts_.ForEach([](Account& account) { account.TellPresence(); });
+  }
+  size_t input_room() const { return context_.InputRoom(); }
+
   Health health() const {
     Health health{.request_bytes = context_.request_bytes, .reply_bytes = context_.reply_bytes};
     ForEach([&health](Session& session) {
@@ -258,6 +263,10 @@ void Gateway::Adopt(std::unique_ptr<Stream> stream, const ConnectionState& state
 void Gateway::Release(Function<bool(const Stream&)> movable, Callback<std::unique_ptr<Stream>, ConnectionState> take) {
   impl_->Release(std::move(movable), std::move(take));
 }
+
+void Gateway::TellPresence() { impl_->TellPresence(); }
+
+size_t Gateway::input_room() const { return impl_->input_room(); }
 
 size_t Gateway::connections() const {
   size_t count = 0;

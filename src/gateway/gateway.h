@@ -40,6 +40,11 @@ class Gateway {
   // all been written to its stream. Its stream then has no handler. The others are served as before.
   void Release(Function<bool(const Stream&)> movable, Callback<std::unique_ptr<Stream>, ConnectionState> take);
 
+  // Tells the nodes at once of a change in the gateway's presence.
+  void TellPresence();
+
+  // How much to read from a client's socket at once, so that what all of them have sent stays within the memory.
+  size_t input_room() const;
   size_t connections() const;
   // Whether every command taken so far has been answered.
   bool idle() const;

@@ -11,6 +11,7 @@ constexpr uint32_t kTicksPerHail = 1s / kLinkTick;
 constexpr Duration kPatience = 1s;
 // The node may only be late, and would be later still if all those requests came again.
 constexpr Duration kPatienceWhenCrowded = 3s;
+constexpr Duration kPatienceWhenDormant = 10s;
 constexpr size_t kLongestErrorLine = 512;
 
 }  // namespace
@@ -76,6 +77,16 @@ bool Link::OnFrame(const link::Frame& frame, const Bytes& input) {
     ++replies_;
     return context_.switchboard.OnReply(*this, header, frame.body, input);
   }
+  if (header.kind == kRollCall) {
+    roll_call_ = header.mark;
+    Hail(false);
+    return true;
+  }
+  if (header.kind == kSightings) {
+    const Result<link::Sightings> sightings = Decode<link::Sightings>(input.Share(frame.body));
+    if (sightings) context_.shared.crash_search.OnAnswer(node(), &*sightings, context_.now);
+    return sightings.has_value();
+  }
   hailing_ = asking_for_chart_ = false;
   if (header.kind != kChart) return header.kind == kBeat;
   Result<resp::Chart> chart = Decode<resp::Chart>(input.Share(frame.body));
@@ -102,6 +113,8 @@ bool Link::OnWelcome(const Bytes& body) {
     permit_ = std::make_shared<resp::Permit>(*std::exchange(welcome->rights, std::nullopt));
     welcome_ = std::move(*welcome);
     state_ = State::kOpen;
+    if (context_.shared.crash_undecided && !welcome_.knows_gateways)
+      context_.shared.crash_search.OnAnswer(node(), nullptr, context_.now);
     changed_();
     context_.switchboard.OnNews();
   }
@@ -144,7 +157,11 @@ void Link::TellClientLeft(uint32_t client) {
 
 void Link::Hail(bool wants_chart) {
   if (plan_.greeting.sender != 0) TellSettled();
-  link::Hail hail{.replies_heard = replies_};
+  link::Hail hail{.replies_heard = replies_,
+                  .presence = context_.shared.presence,
+                  .roll_call_heard = context_.shared.stopping ? 0 : roll_call_,
+                  .wants_sightings = context_.shared.crash_undecided};
+  if (hail.presence) hail.presence->stopped = context_.shared.stopped_cleanly;
   if (wants_chart) hail.chart_known = context_.routing_table.digest();
   output_->Add({.kind = link::Kind::kHail}, Bytes(Encode(hail)));
   output_->Send();
@@ -157,10 +174,14 @@ Duration Link::WaitInQueue() const {
   return ready() ? last_wait_ : Duration();
 }
 
-bool Link::SilentTooLong() const {
+bool Link::SilentAndDown() const {
   if (silent_ticks_ < kSuspectTicks) return false;
   const resp::Chart::Node* known = context_.routing_table.Find(node());
-  if (context_.routing_table.shard_count() > 0 && (known == nullptr || !known->up)) return true;
+  return context_.routing_table.shard_count() > 0 && (known == nullptr || !known->up);
+}
+
+bool Link::SilentTooLong() const {
+  if (SilentAndDown()) return !dormant() || silent_ticks_ * kLinkTick >= kPatienceWhenDormant;
   return silent_ticks_ * kLinkTick >= (crowded() ? kPatienceWhenCrowded : kPatience);
 }
 

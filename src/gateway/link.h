@@ -30,6 +30,9 @@ class Link final : StreamHandler {
   State state() const { return state_; }
   // Whether requests should be sent now. Those sent to a node that has fallen silent would most likely be lost.
   bool ready() const { return state_ == State::kOpen && silent_ticks_ < kSuspectTicks && !retiring_; }
+  // It has nothing under way, and its node is silent and down. It is kept for a while, so that a node which has only
+  // stalled does not wake to a handshake for each link.
+  bool dormant() const { return state_ == State::kOpen && requests_ == replies_ && SilentAndDown(); }
   bool relayed() const { return plan_.greeting.relay_to.has_value(); }
   const Address& address() const { return plan_.address; }
   // These two are known once it has opened.
@@ -60,6 +63,9 @@ class Link final : StreamHandler {
   void TellClientLeft(uint32_t client);
   // Does nothing if it has asked, and has no answer yet.
   void AskForChart();
+  // Tells the node of the gateway now, and not only at the next hail.
+  void TellPresence() { Hail(false); }
+  bool hailing() const { return hailing_; }
   bool asking_for_chart() const { return asking_for_chart_; }
   // It takes no more requests, and closes once those under way are answered.
   void Retire() { retiring_ = true; }
@@ -82,6 +88,7 @@ class Link final : StreamHandler {
   void Hail(bool wants_chart);
   void TellSettled();
   bool crowded() const { return requests_ - replies_ >= kCrowd; }
+  bool SilentAndDown() const;
   bool SilentTooLong() const;
 
   Context& context_;
@@ -102,6 +109,7 @@ class Link final : StreamHandler {
   Duration last_wait_{};
   uint64_t settled_told_ = 0;  // Its version.
   uint32_t node_time_ = 0;
+  uint64_t roll_call_ = 0;
   bool hailing_ = false;
   bool asking_for_chart_ = false;
   // Ticks are counted, and not time, so that a pause of this process is not taken for the node's.

@@ -11,6 +11,10 @@ constexpr Duration kFirstPause = 10ms;
 constexpr Duration kLongestDialPause = 250ms;
 constexpr Duration kLongestPromise = 100ms;
 constexpr Duration kProbeEvery = 5s;
+// A thread has a link for each login. If all were dialled at once, none might open in time. A dial that hangs soon
+// stops counting, so that the others still find their detours.
+constexpr size_t kMostDialsOfANode = 8;
+constexpr Duration kDialCountsFor = 250ms;
 
 // A node that is merely slow must be reached in the end.
 Duration PatienceAfter(uint32_t failures) { return 1s * std::min<uint32_t>(1 + failures / 2, 4); }
@@ -36,6 +40,9 @@ std::string NodeRoute::Error() const {
 void NodeRoute::Dial() {
   const resp::Chart::Node* node = context_.routing_table.Find(node_);
   if (in_use_ || context_.now < dial_after_ || node == nullptr) return;
+  size_t& dials = context_.dials[node_];
+  if (dials >= kMostDialsOfANode) return;
+  dialling_.Set(dials, 1);
   Link::Plan plan{node->address, account_.NextGreeting(), node_, PatienceAfter(failures_)};
   if (const Address* relay = failures_ % 2 == 1 && node->up ? account_.PickRelay(node_) : nullptr) {
     plan.address = *relay;
@@ -47,6 +54,7 @@ void NodeRoute::Dial() {
 }
 
 void NodeRoute::OnLinkChanged() {
+  dialling_.Clear();
   account_.OnLinkChanged(*link_);
   direct_fails_ = false;
   probe_after_ = {};
@@ -79,6 +87,7 @@ void NodeRoute::OnProbeChanged() {
 }
 
 void NodeRoute::Tick() {
+  if (context_.now - dialled_ >= kDialCountsFor) dialling_.Clear();
   if (link_) link_->Tick();
   if (probe_) probe_->Tick();
   if (probe_ && probe_->state() != Link::State::kGreeting) probe_.reset();

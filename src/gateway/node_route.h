@@ -21,7 +21,10 @@ class NodeRoute {
     Dial();
     return nullptr;
   }
-  Link* open_link() const { return link_ && link_->state() == Link::State::kOpen ? link_.get() : nullptr; }
+  // A dormant one does not count.
+  Link* open_link() const {
+    return link_ && link_->state() == Link::State::kOpen && !link_->dormant() ? link_.get() : nullptr;
+  }
   // Whether a link is likely to open in a moment.
   bool promising() const;
   // Whether this gateway reaches the node only by way of another.
@@ -45,6 +48,7 @@ class NodeRoute {
   std::unique_ptr<Link> link_;
   bool in_use_ = false;  // Until the link has reported its end, which it does after its lost requests.
   Instant dialled_;
+  resp::Charge dialling_;  // One of Context::dials.
   uint32_t failures_ = 0;  // In a row.
   Instant dial_after_;
   std::string error_;

@@ -32,13 +32,14 @@ class RequestTexts {
   size_t Release(uint64_t sequence) {
     size_t bytes = 0;
     for (; !full_.empty() && full_.front().last < sequence; full_.pop_front()) {
-      Buffer& text = full_.front().text;
-      bytes += text.size();
-      if (text.capacity() == kChunkBytes && spares_.size() < kMostSpares) spares_.push_back(std::move(text));
+      bytes += full_.front().text.size();
+      Spare(std::move(full_.front().text));
     }
     if (newest_.last >= sequence) return bytes;
     bytes += newest_.text.size();
     newest_.text.Clear();
+    // Only the texts are charged, so thousands of clients that now send little must not each keep a large chunk.
+    if (bytes > 0 && newest_.text.capacity() > std::max(kKiB, 2 * bytes)) Spare(std::exchange(newest_.text, {}));
     return bytes;
   }
   // Requires: all have been released.
@@ -52,6 +53,10 @@ class RequestTexts {
     Buffer text;
     uint64_t last = 0;
   };
+
+  void Spare(Buffer text) {
+    if (text.capacity() == kChunkBytes && spares_.size() < kMostSpares) spares_.push_back(std::move(text));
+  }
 
   void BeginChunk(size_t least_bytes) {
     const size_t bytes = std::min(std::max(least_bytes, 4 * newest_.text.capacity()), kChunkBytes);

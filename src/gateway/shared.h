@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/units.h"
+#include "gateway/crash_search.h"
 #include "gateway/cursors.h"
 #include "gateway/fences.h"
 #include "gateway/lookout.h"
@@ -49,6 +51,12 @@ struct Shared {
   std::atomic<uint64_t> connections_received = 0;  // Also the id of the newest client.
   std::atomic<uint64_t> commands_received = 0;     // Each thread adds its own ten times a second.
   std::atomic<bool> has_siblings = false;          // Other processes of the gateway serve too.
+  std::optional<resp::link::Presence> presence;    // For the nodes. Set before any thread starts.
+  std::atomic<bool> stopping = false;              // It answers no roll call, as its clients are about to go elsewhere.
+  std::atomic<bool> stopped_cleanly = false;       // It stands for the presence's `stopped`.
+  // Writes wait while the search goes on. If it finds a crash, that is fenced before this is cleared.
+  std::atomic<bool> crash_undecided = false;
+  CrashSearch crash_search;
   // Whether another process of the gateway has just crashed. Set before any thread starts.
   std::function<bool(Instant now)> sibling_crashed;
   // What INFO tells of the use of memory and CPU. Likewise set first.

@@ -62,13 +62,19 @@ def await_end(pid):
 
 
 class ByHand:
-    """A second gateway of a local cluster, with its own folder."""
+    """A second gateway of a local cluster, with its own folder.
+
+    That folder looks used, since the gateways of earlier tests were killed, and a new one would rightly refuse writes.
+    """
 
     def __init__(self, cluster, folder):
         node = cluster.node("write-1")
         self.address, self.folder, self.pids = (cluster.host, cluster.port + 99), folder, []
         self.flags = [f"--cluster={node['host']}:{node['port']}", f"--listen={cluster.host}:{cluster.port + 99}",
                       f"--data={folder}/home", f"--socket={folder}/socket", "--threads=2"]
+        (folder / "home").mkdir()
+        (folder / "home").chmod(0o777)
+        (folder / "home/pid").write_text("0")
 
     def start(self, *flags, launcher=(), program=TERCET):
         """Returns the exit code and the log."""

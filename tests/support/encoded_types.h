@@ -37,6 +37,7 @@
 #include "log/recovery/mark_courier.h"
 #include "log/recovery/roll_call.h"
 #include "log/wal/identity.h"
+#include "resp/connection/known_gateways.h"
 #include "resp/link/chart.h"
 #include "resp/link/messages.h"
 #include "scan/messages.h"
@@ -69,7 +70,7 @@ using EncodedTypes = std::tuple<
     control::StopArchive, control::TakeSnapshot, FetchCommitted,
     restore::AskChart, restore::Inspect, restore::Begin, restore::Load, restore::Shift, restore::Apply, restore::AskFences,
     // Between a gateway and a node.
-    resp::link::Greeting, resp::link::Welcome, resp::link::Hail, Settled, resp::Chart,
+    resp::link::Greeting, resp::link::Welcome, resp::link::Hail, resp::link::Sightings, resp::link::KnownGateways::Saved, Settled, resp::Chart,
     // Between a gateway's old and new process.
     cli::Offer, cli::Passenger, cli::SiblingNote>;
 // clang-format on

@@ -86,6 +86,19 @@ TEST_F(GatewayService, ItGoesByWayOfAnotherNodeAndSaysSo) {
   EXPECT_EQ(app.Call({"INCR", "k"}), ":1000");
 }
 
+TEST_F(GatewayService, AnIdleLinkOutlastsAStallOfItsNode) {
+  ASSERT_EQ(app.Call({"SET", "k", "1"}), "OK");
+  world.RunFor(20s);
+  const uint64_t opened = gateway.counter("gateway.link_opened");
+  sim::Host& owner = cluster.host(cluster.OwnerOf("k"));
+  owner.Pause(true);
+  world.RunFor(3s);
+  owner.Pause(false);
+  world.RunFor(20s);
+  EXPECT_EQ(app.Call({"INCR", "k"}), ":2");
+  EXPECT_EQ(gateway.counter("gateway.link_opened"), opened);
+}
+
 TEST_F(GatewayService, OneClientsScanThatWaitsDelaysNoOther) {
   const std::string elsewhere = KeyElsewhere("k");
   PlainClient scanner(cluster, gateway);

@@ -25,11 +25,21 @@ namespace fs = std::filesystem;
 constexpr std::string_view kMarkerPrefix = "running-";
 constexpr const char* kFencedMarker = "running-fenced";
 constexpr const char* kPidFile = "/pid";
+constexpr const char* kIdFile = "/id";
+constexpr const char* kUnprovenFile = "/unproven";
+// Nobody holds it, so it shows a crash.
+constexpr const char* kLostMarker = "running-elsewhere";
+constexpr std::string_view kNamespaceWord = "-in-";
+
+// A part of a marker's name. Those of release 0.5.0 lack it.
+std::string OwnNamespace() { return fmt::format("{}{}-", kNamespaceWord, posix::NamespaceOf("pid")); }
 
 }  // namespace
 
+// A container with a read-only root still has /dev/shm.
 Result<std::string> Home::DefaultPath(std::string_view name) {
-  const std::string parent = fmt::format("/tmp/tercet-gateways-{}", geteuid());
+  const char* base = access("/tmp", W_OK) == 0 ? "/tmp" : "/dev/shm";
+  const std::string parent = fmt::format("{}/tercet-gateways-{}", base, geteuid());
   mkdir(parent.c_str(), S_IRWXU);
   struct stat found {};
   if (lstat(parent.c_str(), &found) != 0 || found.st_mode != (S_IFDIR | S_IRWXU) || found.st_uid != geteuid()) {
@@ -41,7 +51,7 @@ Result<std::string> Home::DefaultPath(std::string_view name) {
   return fmt::format("{}/{:016x}", parent, Hash(name, Hash(posix::HostName())));
 }
 
-Result<Home> Home::Open(const std::string& path) {
+Result<Home> Home::Open(const std::string& path, uint64_t random) {
   std::error_code error;
   fs::create_directories(path, error);
   if (error) return Fail(Code::kIo, fmt::format("can't make the folder {}: {}", path, error.message()));
@@ -52,7 +62,31 @@ Result<Home> Home::Open(const std::string& path) {
   if (flock(home.folder_.get(), LOCK_EX | LOCK_NB) != 0) {
     return Fail(Code::kIo, fmt::format("another gateway is starting in {}, or another kind of process has it", path));
   }
+  if (auto identified = home.Identify(random); !identified) return Fail(identified.error());
   return home;
+}
+
+// Every release writes the pid before it serves.
+Result<> Home::Identify(uint64_t random) {
+  if (!ServingPid(path_)) {
+    if (auto marked = ReplaceFile(path_ + kUnprovenFile, ""); !marked) return marked;
+  }
+  const auto known = ParseDecimal<uint64_t>(ReadWholeFile(path_ + kIdFile).value_or(""));
+  id_ = known.value_or(random);
+  return known ? Result<>() : ReplaceFile(path_ + kIdFile, std::to_string(id_));
+}
+
+bool Home::unproven() const { return access((path_ + kUnprovenFile).c_str(), F_OK) == 0; }
+
+void Home::Prove(bool crashed) {
+  const std::string mark = path_ + kUnprovenFile;
+  const std::string marker = fs::path(path_) / kLostMarker;
+  if (!crashed) {
+    unlink(mark.c_str());
+    return;
+  }
+  std::ignore = rename(mark.c_str(), marker.c_str());
+  crashed_.push_back(marker);
 }
 
 std::string Home::ShortPath() const { return fmt::format("/proc/self/fd/{}", folder_.get()); }
@@ -77,7 +111,8 @@ std::optional<int> Home::ServingPid(const std::string& path) {
 // The marker gets its name only once it is locked.
 Result<> Home::Settle() {
   const std::string draft = path_ + "/marker.new";
-  own_ = {fmt::format("{}/{}{}-{}", path_, kMarkerPrefix, posix::BootClock().time_since_epoch().count(), getpid()),
+  own_ = {fmt::format("{}/{}{}{}{}", path_, kMarkerPrefix, posix::BootClock().time_since_epoch().count(),
+                      OwnNamespace(), getpid()),
           posix::Fd(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600))};
   if (!own_.file || flock(own_.file.get(), LOCK_EX | LOCK_NB) != 0) return posix::SystemFailure("can't write", draft);
   if (rename(draft.c_str(), own_.path.c_str()) != 0) return posix::SystemFailure("can't write", own_.path);
@@ -108,7 +143,7 @@ std::optional<std::vector<std::string>> Home::ReadNotes() const {
     std::string text = ReadWholeFile(marker.path).value_or("");
     // Release 0.4.0 leaves no note, but its cluster's id.
     if (text.size() == 20 && ParseDecimal<uint64_t>(text)) text.clear();
-    if (flock(marker.file.get(), LOCK_SH | LOCK_NB) == 0) continue;
+    if (!marker.held()) continue;
     const std::string& note = notes.emplace_back(text, std::min(text.size(), sizeof(uint64_t)));
     if (!note.empty() && LoadRaw<uint64_t>(text.data()) != Hash(note)) return std::nullopt;
   }
@@ -117,19 +152,43 @@ std::optional<std::vector<std::string>> Home::ReadNotes() const {
 
 void Home::LookAround() { others_ = FindMarkers(); }
 
-std::vector<Home::Marker> Home::FindMarkers() const {
+bool Home::Marker::held() const { return flock(file.get(), LOCK_SH | LOCK_NB) != 0; }
+
+std::vector<Home::Marker> Home::MarkersIn(const std::string& path) {
   std::vector<Marker> markers;
   std::error_code unreadable;
-  for (const fs::directory_entry& entry : fs::directory_iterator(path_, unreadable)) {
-    const fs::path& found = entry.path();
-    const std::string name = found.filename();
-    if (!name.starts_with(kMarkerPrefix) || name == kFencedMarker || name == fs::path(own_.path).filename()) continue;
-    const auto pid = ParseDecimal<int>(name.substr(name.rfind('-') + 1));
-    if (std::ranges::find(crashed_, found.string()) != crashed_.end()) continue;
-    if (posix::Fd file(open(found.c_str(), O_RDONLY | O_CLOEXEC)); file)
-      markers.push_back({found, std::move(file), pid.value_or(0)});
+  for (const fs::directory_entry& entry : fs::directory_iterator(path, unreadable)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kMarkerPrefix) || name == kFencedMarker) continue;
+    const bool foreign =
+        name.find(kNamespaceWord) != std::string::npos && name.find(OwnNamespace()) == std::string::npos;
+    const int pid = foreign ? 0 : ParseDecimal<int>(name.substr(name.rfind('-') + 1)).value_or(0);
+    if (posix::Fd file(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC)); file)
+      markers.push_back({entry.path(), std::move(file), pid});
   }
   return markers;
+}
+
+std::vector<Home::Marker> Home::FindMarkers() const {
+  std::vector<Marker> markers = MarkersIn(path_);
+  std::erase_if(markers, [this](const Marker& marker) {
+    return fs::path(marker.path).filename() == fs::path(own_.path).filename() ||
+           std::ranges::find(crashed_, marker.path) != crashed_.end();
+  });
+  return markers;
+}
+
+std::vector<int> Home::Neighbours(const std::string& path) {
+  std::vector<int> pids;
+  for (const Marker& marker : MarkersIn(path)) {
+    if (marker.pid > 0 && marker.pid != getpid() && marker.held()) pids.push_back(marker.pid);
+  }
+  return pids;
+}
+
+bool Home::ShowsCrash(const std::string& path) {
+  return std::ranges::any_of(
+      MarkersIn(path), [](const Marker& marker) { return !marker.held() && access(marker.path.c_str(), F_OK) == 0; });
 }
 
 bool Home::TakeCrash() {
@@ -137,7 +196,7 @@ bool Home::TakeCrash() {
   std::erase_if(others_, [&](const Marker& marker) {
     // The kernel may close a dying process's sockets before it frees the lock.
     const bool dying = ReadProcessStat(marker.pid) && IsDying(marker.pid);
-    if (!dying && flock(marker.file.get(), LOCK_SH | LOCK_NB) != 0) return false;
+    if (!dying && marker.held()) return false;
     if (access(marker.path.c_str(), F_OK) == 0 || errno != ENOENT) crashed_.push_back(marker.path);
     return true;
   });

@@ -15,15 +15,28 @@ namespace tercet::cli {
 // the socket of its HangUpBoard.
 //
 // A process keeps its marker locked, and removes it once it has answered everything. So a marker that nobody has locked
-// shows a crash, whether before this process began or while it runs.
+// shows a crash, whether before this process began or while it runs. A new folder shows nothing, and is marked as
+// unproven until the nodes have been asked.
 class Home {
  public:
   // Creates the folder if need be. Only one process starts at a time: this fails if another has yet to call Settle.
-  static Result<Home> Open(const std::string& path);
+  // `random` becomes its id, if it has none.
+  static Result<Home> Open(const std::string& path, uint64_t random);
   // A folder that only this user can reach, for a gateway that is known by `name`.
   static Result<std::string> DefaultPath(std::string_view name);
   // Of the process that last began to serve there.
   static std::optional<int> ServingPid(const std::string& path);
+
+  // The other processes of the gateway that run in this namespace of processes.
+  static std::vector<int> Neighbours(const std::string& path);
+  // Whether a marker there shows a crash.
+  static bool ShowsCrash(const std::string& path);
+
+  // It stands for the gateway at the nodes.
+  uint64_t id() const { return id_; }
+  bool unproven() const;
+  // Ends that. A crash is then one like those of TakeCrash.
+  void Prove(bool crashed);
 
   const std::string& path() const { return path_; }
   // These two are short enough for sockets, wherever the folder is.
@@ -44,6 +57,7 @@ class Home {
   void WriteNote(const std::string& note);
   // One for each other that runs, empty if it has written none. Nothing if one is being written just now.
   std::optional<std::vector<std::string>> ReadNotes() const;
+  bool has_only_own_marker() const { return MarkersIn(path_).size() == 1; }
   bool alone() const { return others_.empty(); }
 
   // Finds the markers of other processes, for TakeCrash to watch.
@@ -59,13 +73,19 @@ class Home {
   struct Marker {
     std::string path;
     posix::Fd file;
-    int pid = 0;
+    int pid = 0;  // Zero if it is of another namespace.
+
+    bool held() const;
   };
 
   Home() = default;
+  Result<> Identify(uint64_t random);
+  static std::vector<Marker> MarkersIn(const std::string& path);
+  // Those of other processes, but for the crashes that are known.
   std::vector<Marker> FindMarkers() const;
 
   std::string path_;
+  uint64_t id_ = 0;
   posix::Fd folder_;  // Locked until Settle.
   Marker own_;
   std::string note_;

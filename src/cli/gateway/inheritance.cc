@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 #include <sys/epoll.h>
-#include <sys/stat.h>
 
 #include <thread>
 
 #include "base/codec.h"
 #include "gateway/positions.h"
 #include "posix/acceptor.h"
+#include "posix/host.h"
 
 namespace tercet::cli {
 namespace {
@@ -17,11 +17,7 @@ constexpr Duration kOfferPatience = 10s;
 constexpr int kMostAsks = 200;
 constexpr size_t kFirstDoor = 2;
 
-uint64_t ThisNetwork() {
-  struct stat space {};
-  stat("/proc/self/ns/net", &space);
-  return space.st_ino;
-}
+uint64_t ThisNetwork() { return posix::NamespaceOf("net"); }
 
 struct Legacy {
   std::optional<posix::Channel> channel;

@@ -26,7 +26,9 @@ Lane::Lane(std::unique_ptr<PosixRuntime> runtime, const gateway::Options& option
       door_(FrontDoor::Make(*runtime_, {.http = [this](auto stream) { http_.Accept(std::move(stream)); },
                                         .client = [this](auto stream) { Welcome(std::move(stream)); },
                                         .open_clients = [shared] { return shared->connections.load(); }})),
-      connection_drain_(*runtime_, shared->fences) {}
+      connection_drain_(*runtime_, shared->fences) {
+  runtime_->sockets().LimitReads([this] { return gateway_.input_room(); });
+}
 
 Result<> Lane::Start() {
   const auto run = [this] {
@@ -79,6 +81,7 @@ Lane::Census Lane::Obey() {
     for (auto& stream : door_->Release(goes)) Dismiss(std::move(stream), std::nullopt);
     gateway_.Release(goes, [this](auto stream, auto state) { Dismiss(std::move(stream), std::move(state)); });
   }
+  if (orders_.say_stopped) gateway_.TellPresence();
   const size_t unlisted = door_->undecided() + connection_drain_.size();
   return {.health = gateway_.health(),
           .counters = runtime_->counters(),

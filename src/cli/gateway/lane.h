@@ -29,9 +29,10 @@ class Lane {
   };
   // What to do with connections as they become quiet.
   struct Orders {
-    bool pass_on = false;  // Those without TLS go to the hook.
-    bool close = false;    // The others are closed.
-    bool hurry = false;    // Even if their clients never pause.
+    bool pass_on = false;      // Those without TLS go to the hook.
+    bool close = false;        // The others are closed.
+    bool hurry = false;        // Even if their clients never pause.
+    bool say_stopped = false;  // To the nodes.
   };
   struct Census {
     gateway::Gateway::Health health;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <mutex>
@@ -13,11 +14,13 @@
 #include "cli/flags/exposure.h"
 #include "cli/gateway/crash_watch.h"
 #include "cli/gateway/figures.h"
+#include "cli/gateway/first_process.h"
 #include "cli/gateway/handover_ends.h"
 #include "cli/gateway/inheritance.h"
 #include "cli/gateway/note_sender.h"
 #include "cli/gateway/siblings.h"
 #include "cli/gateway/socket_lookout.h"
+#include "posix/host.h"
 #include "posix/huge_pages.h"
 #include "posix/tcp_network.h"
 #include "posix/terminate_signal.h"
@@ -30,6 +33,7 @@ constexpr Duration kRefuseAfterCrash = gateway::Fences::kLength;
 constexpr Duration kTakeOverWait = 5s;
 constexpr Duration kSweepEvery = 200ms;
 constexpr Duration kSweepEveryInAChange = 5ms;
+constexpr Duration kSweepEveryInASearch = 50ms;
 constexpr Duration kLogTroubleEvery = 2s;
 constexpr Duration kStuckAfter = 5s;
 // In a stop, a client that never pauses is served for the first, and the process is gone by the second.
@@ -37,6 +41,16 @@ constexpr Duration kHurryAfter = 1s;
 constexpr Duration kLongestStop = 4500ms;
 // Leaves room for the clients that the old process takes during a hand-over.
 constexpr uint64_t kIdGap = 1'000'000;
+
+resp::link::Reach ReachOf(const GatewayProcessOptions& options) {
+  const Address listen = options.listen.value_or(Address());
+  return {.kernel = posix::KernelId().value_or(0),
+          .network = posix::NetworkId(),
+          .host = listen.host,
+          .port = listen.port,
+          .open = options.listen && !IsLoopback(listen.host),
+          .has_socket = !options.socket_path.empty()};
+}
 
 // The main thread: it accepts connections and deals them to the lanes, and handles the start and the end.
 class Process {
@@ -55,6 +69,8 @@ class Process {
     if (inheritance_.predecessor) shared_->connections_received = inheritance_.offered.last_client_id + kIdGap;
     shared_->cluster_id = inheritance_.offered.cluster_id;
     shared_->usage = Usage;
+    shared_->presence = {.gateway = home_.id(), .reach = ReachOf(options)};
+    shared_->crash_undecided = home_.unproven();
     shared_->sibling_crashed = [this](Instant now) { return crash_watch_.Mourns(now); };
   }
 
@@ -68,7 +84,7 @@ class Process {
       if (auto added = AddLane(); !added) return added;
     }
     posix::KeepHeapInHugePages();
-    runtime_.OnTerminate([this] { Stop(); });
+    runtime_.OnTerminate([this] { OnTerminate(); });
     home_.LookAround();
     note_sender_.Send();
     Sweep();
@@ -189,11 +205,26 @@ class Process {
   }
 
   void LookForCrash() {
-    if (!home_.TakeCrash()) return;
+    if (home_.TakeCrash()) FenceCrash("an earlier process of this gateway did not stop in order", false);
+  }
+
+  void ConcludeSearch() {
+    using enum gateway::CrashSearch::Verdict;
+    const gateway::CrashSearch::Verdict verdict = shared_->crash_search.Judge(runtime_.Now());
+    if (verdict == kPending) return;
+    if (verdict == kCrash)
+      FenceCrash("its folder is new, and a gateway that may have had its clients has vanished", true);
+    if (verdict == kUnknown) FenceCrash("its folder is new, and the nodes are too old to rule out a crash", true);
+    home_.Prove(verdict != kNoCrash);
+    shared_->crash_undecided = false;
+  }
+
+  // If it is `forgotten`, the crashed process's folder is lost.
+  void FenceCrash(std::string_view why, bool forgotten) {
     crash_found_at_ = runtime_.WallClock();
+    if (forgotten) shared_->fences->OnOpenMulti();
     runtime_.Log(Severity::kWarning,
-                 fmt::format("an earlier process of this gateway did not stop in order, so writes get -UNCERTAIN for "
-                             "{}: clients may send again what it had passed on",
+                 fmt::format("{}, so writes get -UNCERTAIN for {}: clients may send again what that had passed on", why,
                              FormatDuration(kRefuseAfterCrash)));
     shared_->fences->refuse_writes_until = runtime_.Now() + kRefuseAfterCrash;
     shared_->fences->OnCrash(runtime_.Now());
@@ -255,12 +286,22 @@ class Process {
     home_.LookAround();
   }
 
+  // A second signal ends the delay.
+  void OnTerminate() {
+    PassSignalOn(options_.home);
+    if (phase_ == Phase::kStarting || options_.stop_delay == Duration() || std::exchange(delays_stop_, true))
+      return Stop();
+    runtime_.Log(Severity::kInfo, fmt::format("it stops in {}", FormatDuration(options_.stop_delay)));
+    runtime_.After(options_.stop_delay, life_.Bind([this] { Stop(); }));
+  }
+
   void Stop() {
     if (phase_ == Phase::kStarting) return runtime_.Stop();
     if (stop_began_) return;
     stop_began_ = runtime_.Now();
     if (phase_ == Phase::kServing) {
       phase_ = Phase::kStopped;
+      shared_->stopping = true;
       TellSiblings(true);
       if (!options_.socket_path.empty() && !suitor_) unlink(options_.socket_path.c_str());
       CloseDoors();
@@ -275,7 +316,8 @@ class Process {
     const Instant now = runtime_.Now();
     const Lane::Orders orders{.pass_on = successor_ && successor_->open(),
                               .close = stop_began_.has_value(),
-                              .hurry = stop_began_ && now - *stop_began_ > kHurryAfter};
+                              .hurry = stop_began_ && now - *stop_began_ > kHurryAfter,
+                              .say_stopped = shared_->stopped_cleanly};
     for (size_t i = 0; i < seats_.size(); ++i) {
       if (seats_[i].asked) continue;
       seats_[i].asked = now;
@@ -288,12 +330,16 @@ class Process {
         });
       });
     }
+    if (phase_ != Phase::kStarting && shared_->crash_undecided) ConcludeSearch();
     Tally();
     board_.AcceptInvitations();
     if (now - siblings_told_ >= kSweepEvery / 2) TellSiblings(suitor_ || phase_ > Phase::kServing);
     next_sweep_.Reset();
     const bool changing = phase_ == Phase::kStarting || orders.pass_on || orders.close;
-    runtime_.After(changing ? kSweepEveryInAChange : kSweepEvery, next_sweep_.Bind([this] { Sweep(); }));
+    const Duration gap = changing                   ? kSweepEveryInAChange
+                         : shared_->crash_undecided ? kSweepEveryInASearch
+                                                    : kSweepEvery;
+    runtime_.After(gap, next_sweep_.Bind([this] { Sweep(); }));
     if (phase_ == Phase::kStarting) return TryToServe();
     if (phase_ != Phase::kServing) return TryToEnd();
     LookForCrash();
@@ -330,6 +376,11 @@ class Process {
     const Duration stopping = stop_began_ ? runtime_.Now() - *stop_began_ : Duration();
     const bool told = phase_ != Phase::kStopped || told_of_stop_ || stopping > kHurryAfter;
     if (none(&Lane::Census::connections) && told) {
+      // The next census shows that the lanes have told the nodes.
+      if (LeavesNothing() && !shared_->stopped_cleanly.exchange(true)) {
+        ++moves_;
+        return;
+      }
       phase_ == Phase::kStopped && shared_->fences->AnyStands(runtime_.Now()) ? home_.MarkAsFenced()
                                                                               : home_.RemoveMarker();
       runtime_.Log(Severity::kInfo, "every request has been answered, and the process ends");
@@ -337,6 +388,13 @@ class Process {
     } else if (stopping > kLongestStop) {
       runtime_.Halt("stopped with requests unanswered or replies unsent, which the next start takes for a crash");
     }
+  }
+
+  // Whether a gateway that knows nothing of this one may follow it. Requires: no connection is left.
+  bool LeavesNothing() {
+    const Instant now = runtime_.Now();
+    return phase_ == Phase::kStopped && home_.has_only_own_marker() && !shared_->RefusesWrites(now) &&
+           !shared_->fences->AnyStands(now);
   }
 
   void LogTrouble() {
@@ -382,6 +440,7 @@ class Process {
   std::shared_ptr<gateway::Shared> shared_;
   HangUpBoard board_{inheritance_.hang_ups, inheritance_.hang_ups_are_new, home_.ShortPath(), shared_->id};
   Phase phase_ = Phase::kStarting;
+  bool delays_stop_ = false;
   std::optional<Instant> stop_began_;
   std::optional<Instant> replaced_at_;
   Duration crash_found_at_{};
@@ -408,6 +467,7 @@ class Process {
   std::optional<Predecessor> predecessor_;
   std::unique_ptr<Successor> suitor_;  // It has the offer, and does not serve yet.
   std::unique_ptr<Successor> successor_;
+  Lifetime life_;
 };
 
 }  // namespace
@@ -416,16 +476,20 @@ Result<> RunGatewayProcess(const GatewayProcessOptions& options, Task serving) {
   const auto runtime = PosixRuntime::Create(options.runtime);
   if (!runtime) return Fail(runtime.error());
   std::signal(SIGHUP, SIG_IGN);
-  auto home = Home::Open(options.home);
+  auto home = Home::Open(options.home, (*runtime)->Random());
   if (!home) return Fail(home.error());
   auto inheritance = Inheritance::Gather(*home, options.listen, options.socket_path);
   if (!inheritance) return Fail(inheritance.error());
+  if (options.socket_mode && chmod(options.socket_path.c_str(), *options.socket_mode) != 0)
+    return posix::SystemFailure("can't set the mode of", options.socket_path);
   auto crash_watch = CrashWatch::Open(home->path() + "/vigil", kRefuseAfterCrash);
   if (!crash_watch) return Fail(crash_watch.error());
-  posix::LimitLifeAfterSignal(kLongestStop + 500ms);
-  return Process(options, **runtime, std::move(*home), std::move(*crash_watch), std::move(*inheritance),
-                 std::move(serving))
-      .Run();
+  posix::LimitLifeAfterSignal(options.stop_delay + kLongestStop + 500ms);
+  const Result<> ran = Process(options, **runtime, std::move(*home), std::move(*crash_watch), std::move(*inheritance),
+                               std::move(serving))
+                           .Run();
+  const Result<> outlasted = OutlastSuccessors(options.home);
+  return ran ? outlasted : ran;
 }
 
 }  // namespace tercet::cli

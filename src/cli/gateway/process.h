@@ -16,6 +16,8 @@ struct GatewayProcessOptions {
   std::optional<Address> listen;
   std::optional<Address> advertise;
   std::string socket_path;  // Absolute, or empty.
+  std::optional<unsigned> socket_mode;
+  Duration stop_delay{};  // It serves as ever for this long after SIGTERM.
 };
 
 // Runs a gateway until it is stopped or another process has taken over. It calls `serving` once it accepts clients.

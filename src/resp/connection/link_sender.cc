@@ -61,6 +61,7 @@ void Sender::Detach() {
   input_.Clear();
   output_.Clear();
   requests_ = replies_ = replies_heard_ = skip_bytes_ = silent_ticks_ = 0;
+  roll_call_told_.reset();
   for (const auto& [number, guest] : guests_) guest->Orphan();
 }
 
@@ -151,6 +152,13 @@ bool Sender::OnHail(const Bytes& body) {
   const Result<Hail> hail = Decode<Hail>(body);
   if (!hail) return false;
   replies_heard_ = hail->replies_heard;
+  if (hail->presence) {
+    if (!roll_call_told_) roll_call_told_ = 0;
+    KnownGateways& gateways = links_.gateways();
+    gateways.Note(*hail->presence, hail->roll_call_heard);
+    if (const auto sightings = hail->wants_sightings ? gateways.Ask(*hail->presence) : std::nullopt)
+      WriteFrame(*stream_, {.kind = Kind::kSightings}, Encode(*sightings));
+  }
   if (hail->chart_known && hail->chart_known != links_.chart().digest) {
     WriteFrame(*stream_, {.kind = Kind::kChart, .mark = links_.chart().digest}, links_.chart().encoded);
   } else {
@@ -181,6 +189,10 @@ void Sender::Tick() {
   const bool moving = requests_ > replies_ || silent_ticks_ == 0;
   if (std::exchange(replies_at_tick_, replies_) == replies_ && busy && moving) {
     WriteFrame(*stream_, {.kind = Kind::kBeat});
+  }
+  if (const uint64_t roll_call = links_.gateways().roll_call(); roll_call_told_ && *roll_call_told_ != roll_call) {
+    roll_call_told_ = roll_call;
+    WriteFrame(*stream_, {.kind = Kind::kRollCall, .mark = roll_call});
   }
   const bool hoards = context_.short_of_memory() && input_.bytes() + output_.bytes() > kSmallBytes;
   if (++silent_ticks_ < (hoards ? kStuckTimeout / kTick : kMostSilentTicks)) return;

@@ -80,6 +80,7 @@ class Sender final : StreamHandler {
   uint32_t silent_ticks_ = 0;
   uint32_t time_ = 0;  // As in Moment, at the last tick.
   uint64_t replies_at_tick_ = 0;
+  std::optional<uint64_t> roll_call_told_;  // None until the gateway has told its presence.
   std::optional<Ticker> ticker_;
   Lifetime life_;
 };

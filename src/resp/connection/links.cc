@@ -32,8 +32,9 @@ Verdict Links::Check(const std::vector<std::string>& login) const {
 }
 
 void Links::Greet(Stream& stream, const Verdict& verdict) const {
-  const Welcome welcome = verdict.permit ? Welcome{context_.options.self, map_.cluster_id, verdict.permit->rights()}
-                                         : Welcome{.cluster_id = map_.cluster_id, .denial = verdict.error};
+  Welcome welcome = verdict.permit ? Welcome{context_.options.self, map_.cluster_id, verdict.permit->rights()}
+                                   : Welcome{.cluster_id = map_.cluster_id, .denial = verdict.error};
+  welcome.knows_gateways = true;
   WriteFrame(stream, {.kind = Kind::kWelcome, .number = Moment::TimeOf(context_.runtime.Now())}, Encode(welcome));
 }
 
@@ -78,6 +79,7 @@ bool Links::AnyFrom(std::string_view host) const {
 }
 
 void Links::Tick() {
+  gateways_.Tick();
   std::erase_if(senders_, [](const auto& entry) { return entry.second.finished(); });
   for (auto& [key, sender] : senders_) sender.TickCard();
   context_.connections -= 2 * tunnels_.remove_if([](Tunnel& tunnel) { return !tunnel.Tick(); });

@@ -7,6 +7,7 @@
 
 #include "resp/commands/keyless.h"
 #include "resp/connection/context.h"
+#include "resp/connection/known_gateways.h"
 #include "resp/connection/link_sender.h"
 #include "resp/connection/occupant.h"
 #include "resp/link/tunnel.h"
@@ -37,6 +38,7 @@ class Links {
   void Greet(Stream& stream, const Verdict& verdict) const;
   Guest& Seat(Sender& sender, uint32_t number);
   Tenures& tenures() { return tenures_; }
+  KnownGateways& gateways() { return gateways_; }
   const EncodedChart& chart();
 
  private:
@@ -47,6 +49,7 @@ class Links {
   const ClusterMap& map_;
   Seater seater_;
   Tenures tenures_;
+  KnownGateways gateways_{context_.runtime};
   std::map<std::pair<uint64_t, std::vector<std::string>>, Sender> senders_;  // By their ids and logins.
   std::list<Tunnel> tunnels_;
   EncodedChart chart_;

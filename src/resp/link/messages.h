@@ -12,6 +12,7 @@
 #include "base/raw.h"
 #include "peer/process.h"
 #include "resp/commands/client.h"
+#include "resp/link/presence.h"
 #include "resp/protocol/bounds.h"
 #include "resp/protocol/parser.h"
 
@@ -34,13 +35,17 @@ struct Welcome {
   NodeId node{};
   uint64_t cluster_id = 0;  // Zero if the node does not know yet.
   std::optional<auth::Rights> rights;
-  std::string denial;  // The error for the client, if there are no rights. The node then closes the link.
+  std::string denial;           // The error for the client, if there are no rights. The node then closes the link.
+  bool knows_gateways = false;  // It heeds a hail's presence. Release 0.5.0 does not.
 };
 
 // Sent about once a second. The answer is a kChart or a kBeat.
 struct Hail {
   uint64_t replies_heard = 0;           // On this link.
   std::optional<uint64_t> chart_known;  // Asks for the chart, unless it has this digest.
+  std::optional<Presence> presence;
+  uint64_t roll_call_heard = 0;  // On this link.
+  bool wants_sightings = false;  // They come before the answer, if the node can tell yet.
 };
 
 enum class Kind : uint8_t {
@@ -62,6 +67,9 @@ enum class Kind : uint8_t {
   // run.
   kRefusal = 20,
   kNeedsRoom = 21,  // The same, because its reply would be `mark` bytes.
+  // These two come only to a gateway that has told its presence.
+  kSightings = 22,  // The body is a Sightings.
+  kRollCall = 23,   // It asks for a hail. `mark` is its number.
 };
 
 enum Flag : uint8_t {
