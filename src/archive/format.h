@@ -55,6 +55,7 @@ struct Position {
   uint64_t round_at_second = 0;  // and the same when `second` began.
   uint64_t term = 0;             // As in Restoration.
   uint64_t overruled = 0;        // The DigestOf Restoration::overruled.
+  uint64_t lease_ms = 0;         // SourceLease::stated_ms.
 };
 
 // Of a log object. Along a chain the times rise.

@@ -34,6 +34,8 @@ struct RestoreFlags {
   bool take_over = false;
   bool drill = false;
   bool now = false;
+  bool switched_off = false;
+  bool accept_loss = false;
   Slots slots;
   std::string scratch = ".";
 };
@@ -101,7 +103,7 @@ Result<> Restore(const RestoreFlags& flags) {
                                  flags.follow    ? Stage::kFollowing
                                  : flags.standby ? Stage::kStandby
                                                  : Stage::kOpen,
-                                 flags.slots};
+                                 flags.slots, flags.accept_loss};
   order.wish.by_time |= flags.follow;
   const auto place = flags.from.Open();
   if (!place) return Fail(place.error());
@@ -194,17 +196,20 @@ Result<> Promote(const RestoreFlags& flags) {
   if (flags.now && aim == Aim::kSwitch)
     return Fail(Code::kUsage,
                 "--now may lose writes: add --take-over to replace the source, or --drill to leave it alone");
+  if (flags.switched_off && aim != Aim::kTakeOver) return Fail(Code::kUsage, "--switched-off goes with --take-over");
   auto target = Target::Find(flags.cluster);
   if (!target) return Fail(target.error());
-  const auto start = [&](restore::Switch& work, auto done) { work.Promote({aim, flags.now}, done); };
+  const auto start = [&](restore::Switch& work, auto done) {
+    work.Promote({aim, flags.now, flags.switched_off}, done);
+  };
   return (aim == Aim::kSwitch ? RecallIfDemoted(*target) : Result<>())
       .and_then([&] { return target->AwaitSwitch<std::string>(start); })
       .map([&](const std::string& report) {
         PrintLines(report);
         if (flags.take_over && flags.now)
           PrintLine(
-              "The other site may take writes too, so keep clients away from it. `tercet restore --follow` will leave "
-              "a fence, but that stops only a source that reads the place and has had `tercet upgrade`.");
+              "The other site is not fenced, so keep it switched off. `tercet restore --follow` will leave "
+              "a fence, but that stops only a source that reads the place.");
       });
 }
 
@@ -220,6 +225,8 @@ Command RestoreCommand() {
               {"--standby", Switch(flags->standby), "Serve only reads, and expire nothing, until `tercet promote`."},
               {"--follow", Switch(flags->follow), "The same, and keep applying the archive. Default: --at latest."},
               SlotsFlag(flags->slots),
+              {"--accept-loss", Switch(flags->accept_loss),
+               "Fill shards that a salvage has emptied, though that undoes what clients did there."},
               {"--scratch", Text(flags->scratch, "DIR"), "Where it may keep the data of a few shards."},
           }),
           "--from", "The archive: a folder, or s3://BUCKET/PREFIX.", kRequired)),
@@ -236,9 +243,13 @@ Command PromoteCommand() {
       .summary = "Open a standby, or a demoted cluster, to writes.",
       .flags = flags->cluster.With(
           {{"--take-over", Switch(flags->take_over),
-            "Replace a source that was not demoted. Its last writes may be lost."},
+            "Replace a source that was not demoted, once it has confirmed or its lease has ended. What it has not "
+            "archived is lost."},
+           {"--switched-off", Switch(flags->switched_off),
+            "With --take-over: your word that the source is off, and that no other standby takes writes."},
            {"--drill", Switch(flags->drill), "Open the standby as a copy, and leave its source alone."},
-           {"--now", Switch(flags->now), "With either, do not wait for `tercet restore --follow`."}}),
+           {"--now", Switch(flags->now),
+            "With --drill or --switched-off: do not wait for `tercet restore --follow`."}}),
       .run = [flags] { return Promote(*flags); },
       .takes_config = true,
       .footer = "With neither flag, a standby opens only if it has followed up to its source's demotion.",

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "cluster/source_lease.h"
 #include "peer/process.h"
 
 namespace tercet {
@@ -47,6 +48,7 @@ struct ArchiveOrder {
   // Some shard is closed by its Restoration, so one that loses its manifests must not open. Requires
   // features::kSiteFences.
   bool site_closed = false;
+  LeaseOrder lease;
 
   bool only_for_snapshot() const { return base_every_ms == 0; }
   bool on() const { return stage == Stage::kOn; }

@@ -84,7 +84,4 @@ inline constexpr Feature kSourceLease{5};
 // Each archived second has an era, which counts the confirmed steps back of the clocks.
 inline constexpr Feature kEras{5};
 
-// A manifest records whether a salvage accepted a loss.
-inline constexpr Feature kAcceptedLoss{5};
-
 }  // namespace tercet::features

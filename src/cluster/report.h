@@ -73,6 +73,9 @@ struct ShardReport {
   uint64_t behind_ms = 0;            // With kFollowing: the age of the source's second that it has reached.
   bool fenced = false;               // As in Restoration.
   std::optional<uint64_t> keeps_ms;  // Of the committed manifest. Release 0.4.0 leaves it out.
+  SourceLease source_lease;          // These two are as in Restoration.
+  uint64_t round = 0;
+  bool source_lease_lapsed = false;  // So it refuses writes.
 };
 
 struct HotTag {

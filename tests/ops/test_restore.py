@@ -18,7 +18,7 @@ def test_the_manuals_examples_work_as_written():
     with small_cluster() as cluster, small_cluster("standby", shards=16) as standby:
         load(cluster, ROWS)
         follow_manual("Start it")
-        follow_manual("Keep a second site", "Switch sites", page="restore.md")
+        follow_manual("Keep a second site", "Give the source a lease", "Switch sites", page="restore.md")
         assert export("--dir=standby") == export("--from=standby-history") == ROWS
         assert "READONLY" in refusal("import", "--dir=cluster", "in.jsonl")
         load(standby, {"new": {"value": "v"}})
@@ -124,6 +124,30 @@ def test_a_promotion_needs_a_demotion_or_a_take_over_and_leaves_one_site_that_ta
         assert "standby has been promoted" in refusal("import", "--dir=cluster", "in.jsonl")
         assert "standby has been promoted" in refusal("promote", "--dir=cluster")
         cluster.wait_status(lambda status: any(trouble["cause"] == "taken-over" for trouble in status["troubles"]))
+
+
+def test_a_source_that_is_cut_off_is_taken_over_only_once_its_lease_has_ended():
+    with Cluster(Path("cluster").absolute(), shards=4, gateway=1) as cluster, small_cluster("standby") as standby:
+        assert "between 10 s" in refusal("archive", "start", "--dir=cluster", "--to=history", "--lease=1s")
+        assert "Writes stop" in cluster.run("archive", "start", "--to=history", "--lease=10s").stdout
+        load(cluster, ROWS)
+        cluster.run("snapshot", "create", "--to=history")
+        # From now on only the standby finds the place.
+        Path("history").rename("moved")
+        with subprocess.Popen([TERCET, "restore", "--dir=standby", "--from=moved", "--follow"]) as follower:
+            try:
+                standby.wait_status(lambda status: status["restore"] and status["restore"]["following"] == 4)
+                assert "--switched-off" in refusal("promote", "--dir=standby", "--take-over", "--now")
+                assert "its lease has ended" in standby.run("promote", "--take-over").stdout
+                with pytest.raises(redis.ResponseError, match="lease has run out"):
+                    redis.Redis(cluster.host, cluster.port).set("late", "v")
+                assert follower.wait(120) == 0
+            finally:
+                follower.kill()
+        assert export("--dir=standby") == export("--dir=cluster") == ROWS
+        cluster.wait_status(lambda status: any(trouble["cause"] == "source-lease" for trouble in status["troubles"]))
+        cluster.run("archive", "stop", "--no-standby")
+        load(cluster, ROWS)
 
 
 def test_while_etcd_is_rebuilt_no_command_says_that_the_archive_is_off():

@@ -111,11 +111,15 @@ TEST_F(Restore, AfterTheSourceIsLostAPromotionWaitsForAFollowerAndSaysHowFarEach
   const UnixMs time = Present();
   LoseSource();
   Tool promotion(target);
-  ASSERT_TRUE(Succeeded(promotion.TakeOver().AwaitOutput("--now")));
+  ASSERT_TRUE(Succeeded(promotion.TakeOverSwitchedOff().AwaitOutput("--now")));
   Tool follower(target);
   follower.Restore(Following());
   EXPECT_THAT(promotion.Await().value(), HasSubstr("up to " + FormatTime(time)));
-  EXPECT_TRUE(Succeeded(TargetHolds(archive.Export(time))));
+  // It has every write up to then, and those of the next second that were archived.
+  ArchiveOperator own(target, "/own");
+  const auto rows = own.ExportSnapshot(own.TakeSnapshot().value());
+  EXPECT_TRUE(Succeeded(TargetHolds(rows)));
+  EXPECT_TRUE(Succeeded(diary.Check(rows.value(), time + 500, 500ms)));
 }
 
 TEST_P(RestoreInto, AFollowerLoadsShardsAgainAfterAHoleInTheArchive) {

@@ -78,28 +78,25 @@ TEST_P(LaggingSourceWithFastClocks, IsTakenOverIfTheStepWentPastTheStartOfItsArc
 using LaggingSourceOfASmallerStandby = LaggingSource;
 INSTANTIATE_TEST_SUITE_P(Shards, LaggingSourceOfASmallerStandby, testing::Values(1));
 
-TEST_P(LaggingSourceOfASmallerStandby, GetsATakeOverRefusedThatWouldDropArchivedWrites) {
+TEST_P(LaggingSourceOfASmallerStandby, IsTakenOverWithTheWritesOfTheShardsThatWentOn) {
   for (const char* name : {"write-1", "write-2", "backup-1"}) source.host(name).CutPower();
   world.RunFor(10s);
-  ASSERT_THAT(Write("new").size(), testing::AllOf(testing::Gt(0), testing::Lt(kShards)));
+  written = Write("new");
+  ASSERT_THAT(written.size(), testing::AllOf(testing::Gt(0), testing::Lt(kShards)));
   world.RunFor(5s);
-  LoseSource();
-  const Result<std::string> outcome = Tool(target).TakeOver().Await();
-  ASSERT_FALSE(outcome) << *outcome;
-  EXPECT_THAT(outcome.error().message, HasSubstr("fewer shards"));
-  EXPECT_TRUE(Succeeded(Tool(target).TakeOver(true).Await()));
+  ExpectATakeOverWithAllThatWasWritten();
 }
 
-TEST_P(LaggingSourceOfASmallerStandby, GetsItRefusedTooIfTheOthersWereSalvaged) {
+TEST_P(LaggingSourceOfASmallerStandby, GetsATakeOverRefusedIfTheOthersWereSalvaged) {
   ASSERT_NO_FATAL_FAILURE(SalvageSomeAndLeaveOthersDown());
   world.RunFor(5s);
   LoseSource();
-  const Result<std::string> outcome = Tool(target).TakeOver().Await(1min);
+  const Result<std::string> outcome = Tool(target).TakeOverSwitchedOff().Await(1min);
   ASSERT_FALSE(outcome) << *outcome;
   EXPECT_THAT(outcome.error().message, HasSubstr("fewer shards"));
 }
 
-TEST_P(LaggingSourceOfASmallerStandby, IsNotSaidToHaveAllThatWasArchivedByASourceThatHeedsNoFence) {
+TEST_P(LaggingSourceOfASmallerStandby, KeepsAllThatWasArchivedByASourceThatHeedsNoFence) {
   Tool patient(target);
   patient.TakeOver();
   const auto is_fence = [](const std::string& path) { return path.starts_with(archive::kFencePrefix); };
@@ -110,13 +107,15 @@ TEST_P(LaggingSourceOfASmallerStandby, IsNotSaidToHaveAllThatWasArchivedByASourc
   world.RunFor(5s);
   for (const char* name : {"write-1", "write-2", "backup-1"}) source.host(name).CutPower();
   world.RunFor(10s);
-  ASSERT_THAT(Write("new").size(), testing::AllOf(testing::Gt(0), testing::Lt(kShards)));
+  written = Write("new");
+  ASSERT_THAT(written.size(), testing::AllOf(testing::Gt(0), testing::Lt(kShards)));
   world.RunFor(5s);
   LoseSource();
   Follow(follower);
   const Result<std::string> outcome = patient.Await();
   ASSERT_FALSE(outcome) << *outcome;
-  EXPECT_THAT(outcome.error().message, HasSubstr("fewer shards"));
+  EXPECT_THAT(outcome.error().message, HasSubstr("heeds no fence"));
+  ExpectATakeOverWithAllThatWasWritten();
 }
 
 }  // namespace

@@ -18,7 +18,9 @@ class Promotion : public testing::Test, protected TwoSites {
     CopyPlace();
     ASSERT_TRUE(Succeeded(Follow().AwaitOutput("Following")));
   }
-  Tool& Follow() { return follower.emplace(target).Restore({{"", true}, restore::Stage::kFollowing}); }
+  Tool& Follow(bool accept_loss = false) {
+    return follower.emplace(target).Restore({{"", true}, restore::Stage::kFollowing, {}, accept_loss});
+  }
   static std::string RefusalOf(Tool& tool) {
     const Result<std::string> outcome = tool.Await();
     return outcome ? "none" : outcome.error().message;
@@ -157,7 +159,8 @@ TEST_F(Promotion, AStandbyThatLostEveryDiskStaysClosedUntilItIsFilledAndPromoted
   ASSERT_EQ(ShardsThatTakeWrites(target), 0);
   EXPECT_NE(RefusalOf(Tool(target).Recall()), "none");
   ASSERT_THAT(RefusalOf(Tool(target).TakeOver()), HasSubstr("closed by a salvage"));
-  ASSERT_TRUE(Succeeded(Follow().AwaitOutput("Following")));
+  ASSERT_THAT(RefusalOf(Follow()), HasSubstr("--accept-loss"));
+  ASSERT_TRUE(Succeeded(Follow(/*accept_loss=*/true).AwaitOutput("Following")));
   ASSERT_TRUE(Succeeded(Archived(Tool(source).Demote())));
   ASSERT_TRUE(Succeeded(Tool(target).Promote().Await()));
   EXPECT_EQ(ContentsOf(target).value(), ContentsOf(source).value());
@@ -185,6 +188,17 @@ TEST_F(Promotion, ADemotedSourceThatLostEveryDiskStaysClosedUntilItIsForcedOpen)
   EXPECT_EQ(ShardsThatTakeWrites(source), 4);
 }
 
+TEST_F(Promotion, AStandbyThatWasPromotedAndDemotedAndLostEveryDiskIsNotFilledByItsOldFollower) {
+  ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  ASSERT_EQ(Client(target).Insist(Del({source.TagIn(0)})).number, 1);
+  ASSERT_TRUE(Succeeded(Tool(target).Demote().Await()));
+  world.RunFor(3s);
+  LoseEveryDiskAndSalvage(target);
+  EXPECT_THAT(RefusalOf(Follow()), HasSubstr("--accept-loss"));
+  EXPECT_NE(Client(target).Run(Get(source.TagIn(0))).found, Values{"v"});
+}
+
 TEST_F(Promotion, ATakeOverStopsALiveSourceFirstAndSoLosesNoWrite) {
   const Diary diary(source);
   ASSERT_THAT(Tool(target).TakeOver().Await().value(), testing::Not(HasSubstr("not confirmed")));
@@ -194,7 +208,7 @@ TEST_F(Promotion, ATakeOverStopsALiveSourceFirstAndSoLosesNoWrite) {
 
 TEST_F(Promotion, ASourceThatStartsAfterATakeOverTakesNoWriteThoughItsBackupsAreLate) {
   for (const std::string& name : source.Nodes()) source.host(name).CutPower();
-  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOverSwitchedOff().Await()));
   const Diary diary(source);
   for (const std::string& name : source.Nodes()) {
     ASSERT_TRUE(Succeeded(source.Start(name)));
@@ -212,7 +226,7 @@ TEST_F(Promotion, ASourceWhoseNetworkReturnsAfterATakeOverTakesNoWriteThoughItsB
   };
   isolate(source.Nodes(), true);
   CutOffThePlace(true);
-  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOverSwitchedOff().Await()));
   const Diary diary(source);
   CutOffThePlace(false);
   for (const Role role : {Role::kWrite, Role::kMerge}) isolate(source.Nodes(role), false);
@@ -226,7 +240,7 @@ TEST_F(Promotion, AWriteNodeThatOutlivedItsSiteTakesNoWriteAfterATakeOver) {
   std::vector<std::string> others = source.Nodes();
   std::erase(others, "write-1");
   for (const std::string& name : others) source.host(name).CutPower();
-  ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await()));
+  ASSERT_TRUE(Succeeded(Tool(target).TakeOverSwitchedOff().Await()));
   const Diary diary(source);
   for (const std::string& name : others) {
     ASSERT_TRUE(Succeeded(source.Start(name)));
@@ -264,7 +278,7 @@ TEST(SourceWithNoBackup, HoldsNoWriteForAFence) {
 
 TEST_F(Promotion, ASourceThatWasCutOffStopsWhenItLearnsAndKeepsWhatItTook) {
   CutOffThePlace(true);
-  ASSERT_THAT(Tool(target).TakeOver().Await().value(), HasSubstr("not confirmed"));
+  ASSERT_THAT(Tool(target).TakeOverSwitchedOff().Await().value(), HasSubstr("not confirmed"));
   ASSERT_EQ(ShardsThatTakeWrites(source), 4);
   CutOffThePlace(false);
   world.RunFor(3s);

@@ -138,6 +138,41 @@ TEST_F(SalvageThatEmptiesARestoredShard, LetsAStandbyBeFilledAgain) {
   EXPECT_EQ(ContentsOf(target).value().count(target.TagIn(1)), 1);
 }
 
+TEST_F(SalvageThatEmptiesARestoredShard, OrPutsItBackToWhenItLoadedIsUndoneOnlyOnTheOperatorsWord) {
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(Only(kFirstHalf)).Await()));
+  target.world().RunFor(10s);
+  const std::string stale = target.NameOf(target.PlacementOf(target.TagIn(1)).backups.front());
+  target.host(stale).CutPower();
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(Only(kSecondHalf)).Await()));
+  const std::string key = target.TagIn(1);
+  ASSERT_EQ(Client(target).Insist(Multi({key}, {std::nullopt})).error, "");
+  target.world().RunFor(10s);
+  std::set<std::string> lost = HoldersOfTheLastShard();
+  lost.erase(stale);
+  for (const std::string& name : lost) target.host(name).CutPower();
+  ASSERT_TRUE(Succeeded(target.Start(stale)));
+  ASSERT_NO_FATAL_FAILURE(LoseAndSalvage(lost));
+  ExpectRefusal(order);
+  ASSERT_EQ(Client(target).Run(Get(key)).error, "LOADING");
+  order.accept_loss = true;
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
+  EXPECT_EQ(Client(target).Insist(Get(key)).found, Values{"old"});
+}
+
+using SalvageThatLosesNothing = SalvageThatEmptiesARestoredShard;
+
+TEST_F(SalvageThatLosesNothing, LeavesAnUnusedClusterFitForARestore) {
+  target.world().RunFor(5s);
+  const std::string absent = target.OwnerOf(target.TagIn(1));
+  for (const std::string& name : target.Nodes()) target.host(name).CutPower();
+  for (const std::string& name : target.Nodes()) ASSERT_TRUE(name == absent || target.Start(name));
+  target.world().RunFor(20s);
+  ASSERT_THAT(target.Salvage().value(), testing::HasSubstr("shard 1 "));
+  target.world().RunFor(10s);
+  ASSERT_TRUE(Succeeded(Tool(target).Restore(order).Await()));
+  EXPECT_EQ(ContentsOf(target).value().size(), 2);
+}
+
 class SalvageThatTakesARestoredShardsFiles : public SalvageThatEmptiesARestoredShard,
                                              public testing::WithParamInterface<restore::Stage> {};
 INSTANTIATE_TEST_SUITE_P(Goal, SalvageThatTakesARestoredShardsFiles,

@@ -30,8 +30,9 @@ class Follower {
   // A promotion that it had heard of before it read.
   struct Ask {
     uint64_t id = 0;
-    bool needs_demotion = false;  // The source may not have found the fence yet.
-    bool lacks_fence = false;
+    uint64_t round = 0;
+    std::optional<Duration> fence_age;  // For a take-over, empty if there was no fence yet.
+    Duration quiet{};                   // Since then, for how long the archive had had no new second.
   };
 
   void Tick();
@@ -39,6 +40,11 @@ class Follower {
   archive::Fence FenceFor(const ShardState& state) const;
   void Fence(const archive::Fence& fence);
   void OnNews(Tail::News news, const std::map<ShardId, Ask>& asks);
+  void AnswerSwitch(ShardId shard, const Ask& ask, const Tail::News& news);
+  void AnswerTakeOver(ShardId shard, const Ask& ask, const Tail::News& news, bool blocked);
+  // Returns whether the shard has all of it once it has taken what is queued.
+  bool QueueRest(const Apply& rest, const Ask& ask);
+  void Answer(ShardId shard, const Ask& ask, SourceEnd end, uint64_t lease_ms = 0);
   void Queue(Apply step);
   void Send(ShardId shard);
   void End(Result<Times> outcome);

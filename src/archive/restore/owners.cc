@@ -106,7 +106,9 @@ void Owners::Survey(Callback<Result<States>> done, Inspect inspect) {
     std::vector<ShardId> all(owners_.size());
     std::iota(all.begin(), all.end(), ShardId{0});
     const auto ask = [this, inspect](ShardId shard, const ShardState&, Callback<Result<ShardState>> answered) {
-      Ask(Inspect{shard, inspect.ask, inspect.fence, inspect.planned}, std::move(answered));
+      Inspect own = inspect;
+      own.shard = shard;
+      Ask(own, std::move(answered));
     };
     AskEach(States(owners_.size()), std::move(all), ask, std::move(done));
   });

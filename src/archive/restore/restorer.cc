@@ -77,25 +77,23 @@ Result<> Restorer::Check(const States& states) const {
   return {};
 }
 
-// A shard that a salvage has emptied no longer knows whether it took writes, so only a standby's is filled again.
+// After a salvage that accepted a loss, a shard's manifest may be blank or old, and so can't tell whether clients have
+// written to it. A restore would bring back what they changed. So such a shard is filled only on the operator's word,
+// or if the manifests show a standby: some shard is one's, and none has been opened.
 Result<> Restorer::CheckLost(const States& states) const {
-  const bool for_standby = order_.goal != Stage::kOpen && ShardsWhere(states, Opened).empty();
+  const auto of_standby = [](const Restoration& shard) { return shard.standby() || shard.refilling(); };
+  const bool at_standby = !ShardsWhere(states, of_standby).empty() && ShardsWhere(states, Opened).empty();
+  if (order_.accept_loss || (at_standby && order_.goal != Stage::kOpen)) return {};
   const bool fills_all = ShardsWhere(states, InUse).empty();
   for (ShardId shard = 0; shard < states.size(); ++shard) {
     const Restoration& own = states[shard].restoration;
-    if (!(fills_all || Owns(shard, states)) || !states[shard].salvaged || own.origin.label_id != 0) continue;
-    // Before version 4, a salvage leaves a standby's shard open, and only the others tell.
-    if (for_standby && (own.stage != Stage::kOpen || !fills_all)) continue;
-    const bool others_wait = !fills_all && !ShardsWhere(states, std::mem_fn(&Restoration::filling)).empty();
-    return Fail(
-        Code::kInvalid,
-        fmt::format("a salvage has emptied shard {}, which may have been open to clients, so a restore could "
-                    "bring back what they changed. Create a new cluster, or export the slots {}-{} from an "
-                    "archive and import them{}",
-                    shard, FirstSlotOf(shard, states.size()), FirstSlotOf(shard + 1, states.size()) - 1,
-                    others_wait ? ". Before an import, restore the shards that still load by --slots that leave "
-                                  "these out, and open the rest with `tercet promote --take-over --now`"
-                                : ""));
+    const bool due = Unfilled(own) || (own.standby() && order_.goal == Stage::kFollowing);
+    if (!(fills_all || Owns(shard, states)) || !states[shard].salvaged || !due) continue;
+    return Fail(Code::kInvalid,
+                fmt::format("a salvage has emptied shard {} or put it back, and it may have been open to clients, so a "
+                            "restore could bring back what they changed in the slots {}-{}. Create a new cluster, or "
+                            "if it never took writes or you accept that, add --accept-loss",
+                            shard, FirstSlotOf(shard, states.size()), FirstSlotOf(shard + 1, states.size()) - 1));
   }
   return {};
 }

@@ -14,6 +14,7 @@ class Restorer {
     archive::Wish wish;
     Stage goal = Stage::kOpen;  // Or kStandby or kFollowing.
     Slots slots;                // It sees to the shards whose first slot is among them.
+    bool accept_loss = false;   // It fills shards in which a salvage has accepted a loss, wherever they are.
   };
 
   // `done` gets a sentence for the operator. A follower ends when its shards have been promoted.

@@ -3,16 +3,14 @@
 #include <fmt/core.h>
 
 #include "base/calendar.h"
+#include "base/quantity.h"
+#include "cluster/source_lease.h"
 
 namespace tercet::restore {
 namespace {
 
 constexpr Duration kAskEvery = 100ms;
 constexpr Duration kTellEvery = 4s;
-constexpr const char* kUnconfirmed =
-    "\nThe source has not confirmed that it has stopped. If it runs and can't read the place or heeds no fence, it "
-    "still takes writes, "
-    "so keep clients away from it.";
 
 // How far the shards of a former standby got.
 std::string Report(const States& states) {
@@ -66,6 +64,58 @@ Result<> CheckDemoted(const States& states) {
                           open));
 }
 
+// What a take-over has yet to wait for, if anything, once the follower has answered for every shard.
+Result<std::string> CheckStopped(const States& states) {
+  if (AnySourceIs(states, SourceEnd::kUneven)) {
+    return Fail(Code::kInvalid,
+                "the archive has writes that this standby can't apply, since it has fewer shards than its source, and "
+                "some of those fell behind. The source may be fenced by now. To keep the writes, let a new cluster "
+                "with the source's number of shards follow, and take over with that. To give them up, switch the "
+                "source off, and add --switched-off --now");
+  }
+  if (AnySourceIs(states, SourceEnd::kRival)) {
+    return Fail(Code::kInvalid,
+                "another standby has fenced the source, and may take writes. Make sure that neither does or will, "
+                "and add --switched-off");
+  }
+  if (AnySourceIs(states, SourceEnd::kDeaf)) {
+    return Fail(Code::kInvalid,
+                "the source heeds no fence, since it has not had `tercet upgrade` to version 4, or has overruled this "
+                "standby's. Run `tercet demote` at the source, or switch it off and add --switched-off");
+  }
+  if (AnySourceIs(states, SourceEnd::kSilent)) {
+    return Fail(Code::kInvalid,
+                "the source has not confirmed that it has stopped, and holds no lease, so it may only be cut off and "
+                "still take writes. Switch it off, and add --switched-off. It is fenced, and stops if it reads the "
+                "place again. A source holds a lease only from release 0.6.0 on, after `tercet upgrade` and `tercet "
+                "archive start --lease`");
+  }
+  const auto unproven = [](const ShardState& state) {
+    return Follows(state) && !Stopped(state.source) && state.source != SourceEnd::kLeased;
+  };
+  if (std::ranges::any_of(states, unproven)) {
+    return Fail(Code::kInvalid,
+                "the source has not confirmed that it has stopped, and the follower or this standby is of an earlier "
+                "release, which can't go on from there. Restart the follower with this program, and run `tercet "
+                "upgrade` at the standby. Or switch the source off, and add --switched-off --now, which may drop its "
+                "last archived writes");
+  }
+  if (!AnySourceIs(states, SourceEnd::kLeased)) return "";
+  const Duration lease = std::chrono::milliseconds(std::ranges::max(states, {}, &ShardState::lease_ms).lease_ms);
+  return fmt::format(
+      "Waiting until the source confirms, or its lease of {} has ended. If you have switched it off, run this again "
+      "with --switched-off.",
+      FormatDuration(lease));
+}
+
+std::string ProofIn(const States& states) {
+  if (AnySourceIs(states, SourceEnd::kSwitchedOff))
+    return "\nThe source has not confirmed that it has stopped, so keep it switched off until it can read the place.";
+  if (AnySourceIs(states, SourceEnd::kLeaseEnded))
+    return "\nThe source has not confirmed that it has stopped, but its lease has ended.";
+  return AnySourceIs(states, SourceEnd::kDemoted) ? "\nThe source has confirmed that it has stopped." : "";
+}
+
 }  // namespace
 
 void Switch::Tell(const std::string& why) {
@@ -87,7 +137,10 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
   }
   if (promotion.aim == Aim::kDrill && !ShardsWhere(states, Demoted).empty())
     return Fail(Code::kInvalid, "--drill is for a standby, and this cluster was demoted");
-  if (promotion.now) return "";
+  if (promotion.now && promotion.aim == Aim::kTakeOver && !promotion.switched_off)
+    return Fail(Code::kInvalid,
+                "with --now, nothing shows that the other site has stopped: switch it off, and add --switched-off");
+  if (promotion.now || changed_) return "";
   // Such a shard no longer knows whether it is a standby's.
   const auto blank = std::ranges::count_if(states, [](const ShardState& state) {
     return state.salvaged && Demoted(state.restoration) && state.restoration.demoted_in == 0;
@@ -96,7 +149,8 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
     return Fail(
         Code::kInvalid,
         fmt::format("{} of the shards were closed by a salvage. At a standby, let `tercet restore --follow` fill them "
-                    "first. To open them as they are, with no fence, stop the other site and give --take-over --now",
+                    "first. To open them as they are, with no fence, switch the other site off and give --take-over "
+                    "--switched-off --now",
                     blank));
   }
   const auto still = [](const Restoration& shard) { return shard.stage == Stage::kStandby; };
@@ -104,10 +158,11 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
     return Fail(Code::kInvalid,
                 "this standby does not follow its source, so it may lack writes and can't fence that. Run `tercet "
                 "restore --follow` first. To open it as it is and leave the source alone, give --drill, or to replace "
-                "a source that you have stopped, --take-over --now");
+                "a source that you have switched off, --take-over --switched-off --now");
   }
   // Only now, so that the refusals above leave the source alone.
-  if (promotion.aim == Aim::kTakeOver && !inspect_.fence) inspect_ = {.ask = runtime_.Random() | 1, .fence = true};
+  if (promotion.aim == Aim::kTakeOver && !inspect_.fence)
+    inspect_ = {.ask = runtime_.Random() | 1, .fence = true, .switched_off = promotion.switched_off};
   const auto behind = std::ranges::count_if(states, [this](const ShardState& state) {
     return state.restoration.refilling() || (Follows(state) && (state.drained != inspect_.ask || state.salvaged));
   });
@@ -116,31 +171,17 @@ Result<std::string> Switch::Awaited(const Promotion& promotion, const States& st
         "Waiting for `tercet restore --follow` to {}reach the archive's end in {} of the shards. If it does not run, "
         "start it, or give up the rest with {} --now.",
         inspect_.fence ? "fence the source, see it stop, and " : "", behind,
-        promotion.aim == Aim::kDrill ? "--drill" : "--take-over");
+        promotion.aim == Aim::kDrill ? "--drill" : "--take-over --switched-off");
   }
   if (promotion.aim == Aim::kDrill || std::ranges::none_of(states, Follows)) return "";
+  if (promotion.aim == Aim::kTakeOver) {
+    proof_ = ProofIn(states);
+    return CheckStopped(states);
+  }
   if (AnySourceIs(states, SourceEnd::kUnknown)) {
-    return Fail(Code::kInvalid,
-                "the follower or a write node is of an earlier release, and can't fence the source: restart it with "
-                "this one, or stop the source yourself and give --take-over --now");
-  }
-  if (promotion.aim == Aim::kTakeOver && AnySourceIs(states, SourceEnd::kUneven)) {
-    return Fail(Code::kInvalid,
-                "the archive has writes that this standby can't apply, since it has fewer shards than its source, and "
-                "some of those fell behind. The source may be fenced by now. To keep the writes, let a new cluster "
-                "with the source's number of shards follow, and take over with that. To give them up, see to it that "
-                "the source stays off, and add --now");
-  }
-  if (promotion.aim == Aim::kTakeOver && AnySourceIs(states, SourceEnd::kDeaf)) {
     return Fail(
         Code::kInvalid,
-        "the source heeds no fence, since it has not had `tercet upgrade` to this release, or has overruled this "
-        "standby's. The standby has all that "
-        "was archived: run `tercet demote` at the source, or see to it that it stays off and give --take-over --now");
-  }
-  if (promotion.aim == Aim::kTakeOver) {
-    source_silent_ = AnySourceIs(states, SourceEnd::kOpen);
-    return "";
+        "the follower or a write node is of an earlier release, and can't fence the source: restart it with this one");
   }
   // The fence comes after a first proof, so that a refusal leaves the source alone. The second proof shows that the
   // source has not taken its demotion back before it could find the fence.
@@ -175,8 +216,7 @@ void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
                              "after that, it lacks those writes",
                              FormatTime(states->front().restoration.time.wall))));
       }
-      source_silent_ |= !changed_ && promotion.aim == Aim::kTakeOver;
-      if (changed_ || was_standby) return done(Report(*states) + (source_silent_ ? kUnconfirmed : ""));
+      if (changed_ || was_standby) return done(Report(*states) + proof_);
       return done(Fail(Code::kInvalid, "the cluster is neither a standby nor demoted, and takes writes already"));
     }
     const Result<std::string> awaited = Awaited(promotion, *states);
@@ -188,10 +228,11 @@ void Switch::Promote(Promotion promotion, Callback<Result<std::string>> done) {
     const Shift open{.to = Stage::kOpen,
                      .takes_over = promotion.aim == Aim::kTakeOver,
                      .switches = promotion.aim == Aim::kSwitch,
-                     .term = TermOf(std::ranges::max(*states, {}, TermOf))};
+                     .term = TermOf(std::ranges::max(*states, {}, TermOf)),
+                     .proven = true};
     owners_.ShiftEach(std::move(*states), std::move(closed), open,
                       life_.Bind([this, promotion, done = std::move(done)](const Result<States>& shifted) mutable {
-                        shifted ? Promote({promotion.aim, true}, std::move(done)) : done(Fail(shifted.error()));
+                        shifted ? Promote(promotion, std::move(done)) : done(Fail(shifted.error()));
                       }));
   };
   owners_.Survey(life_.Bind(std::move(decide)), inspect_);

@@ -12,12 +12,13 @@ class Switch {
 
   enum class Aim : uint8_t {
     kSwitch,    // It loses nothing, or else refuses.
-    kTakeOver,  // It accepts a loss, and fences the source.
+    kTakeOver,  // It fences the source, and accepts the loss of what that has not archived.
     kDrill,     // It leaves the source alone.
   };
   struct Promotion {
     Aim aim = Aim::kSwitch;
-    bool now = false;  // It waits for no follower. Not for kSwitch.
+    bool now = false;           // It waits for no follower. Not for kSwitch.
+    bool switched_off = false;  // As in Inspect. A take-over that waits for no follower has no other proof.
   };
   // `done` gets a report for the operator. For kSwitch, a demoted cluster's archive must have got its Recall.
   void Promote(Promotion promotion, Callback<Result<std::string>> done);
@@ -45,7 +46,7 @@ class Switch {
   Inspect inspect_{.ask = runtime_.Random() | 1};
   Instant told_at_ = runtime_.Now();
   bool changed_ = false;
-  bool source_silent_ = false;  // It has taken over from a source that did not answer the fence.
+  std::string proof_;  // A line for the report: how it knows that the source has stopped.
   Ticker ticker_{runtime_, 1s, [this] {
                    if (const std::string trouble = owners_.trouble(); !trouble.empty()) Tell("Waiting for " + trouble);
                  }};

@@ -26,8 +26,6 @@ constexpr UnixMs kLookBackMs = 10 * kSecondMs;
 constexpr Duration kStuckAfter = 5s;
 // Until then the other shards may get their bases too, and all are loaded together.
 constexpr Duration kLoadsAloneAfter = 10s;
-// The archives of sound shards differ by less.
-constexpr UnixMs kUnevenFromMs = 3 * kSecondMs;
 
 // Parts that may each be applied twice, and that tear no transaction.
 std::vector<std::string> Split(std::string second) {
@@ -67,6 +65,7 @@ Tail::Tail(std::shared_ptr<const archive::Place> place, std::span<const ShardSta
   for (const ShardId shard : shards) {
     const UnixMs time = states[shard].time.wall;
     targets_[shard] = {states[shard].restoration.chains, time, {}, states[shard].restoration.round};
+    targets_[shard].ahead_until = states[shard].restoration.ahead_until;
     const Counterparts others(shard, shard_count_, place_->label().shard_count);
     for (ShardId source = others.first; source < others.end; ++source)
       sources_[source].wanted_from = std::min(sources_[source].wanted_from, time);
@@ -85,6 +84,7 @@ Result<Tail::News> Tail::Read(Instant now, std::optional<uint64_t> standby) {
   HoldBack();
   for (const auto& [shard, target] : targets_) {
     if (!news.drained && Blocked(shard, news)) news.blocked.insert(shard);
+    if (standby) news.endings[shard] = EndingOf(shard);
   }
   for (const auto& [shard, source] : sources_) news.term = std::max(news.term, source.term);
   if (standby) WeighFences(*fences, *standby, news);
@@ -108,6 +108,7 @@ void Tail::WeighFences(std::vector<std::string> fences, uint64_t standby, News& 
     const bool taken_over = digests.front() != 0 && !Contains(digests, source.overruled);
     if (!taken_over && std::ranges::none_of(fences, switched)) continue;
     news.demoted.clear();
+    news.rival = true;
     news.trouble = "another standby has been promoted";
   }
 }
@@ -147,7 +148,7 @@ void Tail::HoldBack() {
   if (shard_count_ >= place_->label().shard_count) return;
   for (auto& [shard, source] : sources_) {
     const Target& target = targets_.at(Counterparts(shard, place_->label().shard_count, shard_count_).first);
-    source.held_back = waiting_bytes > kMostWaitingBytes && source.second > target.time;
+    source.held_back = waiting_bytes > kMostWaitingBytes && source.second > std::max(target.time, target.ahead_until);
   }
 }
 
@@ -262,6 +263,7 @@ Result<> Tail::TakePiece(Source& source, const Piece& piece, const std::vector<R
   if (records.empty()) source.demoted = piece.section.end.demoted;
   source.term = piece.section.end.term;
   source.overruled = piece.section.end.overruled;
+  source.lease_ms = piece.section.end.lease_ms;
   for (const Record& stored : records) {
     if (Result<> sound = source.route->Check(*place_, stored); !sound) return sound;
     if (const auto manifest = archive::ManifestIn(stored)) source.demoted = manifest->restoration.gave_way();
@@ -283,7 +285,8 @@ Result<> Tail::TakeBatch(ShardId source, UnixMs second, std::string_view batch) 
       const auto found =
           targets_.find(ours.end - ours.first == 1 ? ours.first : ShardOf(SlotOf(entry.key), shard_count_));
       if (found != targets_.end() && second >= found->second.time)
-        found->second.seconds[second].append(start, entry.end());
+        found->second.seconds[std::max(second + kSecondMs, found->second.ahead_until) - kSecondMs].append(start,
+                                                                                                          entry.end());
     };
     if (!VisitFirst(batch, kSkipStamps, on_entry)) return Fail(archive::UnknownWrites());
   }
@@ -298,6 +301,7 @@ void Tail::CutSteps(ShardId shard, Target& target, News& news) {
     ended = std::min(ended, sources_.at(source).second);
     demoted = demoted && sources_.at(source).demoted;
   }
+  if (ended < target.ahead_until) ended = 0;
   while (!target.seconds.empty() && target.seconds.begin()->first < ended) {
     auto second = target.seconds.extract(target.seconds.begin());
     const UnixMs from = std::exchange(target.time, second.key() + kSecondMs);
@@ -308,8 +312,39 @@ void Tail::CutSteps(ShardId shard, Target& target, News& news) {
   if (ended > target.time)
     news.steps.push_back({.shard = shard, .from = std::exchange(target.time, ended), .to = ended, .last = true});
   if (demoted && target.seconds.empty()) news.demoted.insert(shard);
-  if (!target.seconds.empty() && target.seconds.rbegin()->first >= target.time + kUnevenFromMs)
-    news.uneven.insert(shard);
+}
+
+Apply Tail::Target::Rest(ShardId shard) const {
+  Apply rest{.shard = shard, .from = time};
+  for (const auto& [second, writes] : seconds) {
+    rest.to = second + kSecondMs;
+    rest.rest += writes.size();
+  }
+  return rest;
+}
+
+Tail::Ending Tail::EndingOf(ShardId shard) const {
+  Ending ending{.rest = targets_.at(shard).Rest(shard)};
+  bool leased = true;
+  const Counterparts others(shard, shard_count_, place_->label().shard_count);
+  for (ShardId id = others.first; id < others.end; ++id) {
+    const Source& source = sources_.at(id);
+    if (source.demoted) continue;
+    ending.demoted = false;
+    leased = leased && source.lease_ms != 0;
+    ending.lease_ms = leased ? std::max(ending.lease_ms, source.lease_ms) : 0;
+  }
+  return ending;
+}
+
+std::vector<Apply> Tail::RestOf(ShardId shard) const {
+  const Target& target = targets_.at(shard);
+  std::string all;
+  for (const auto& [second, writes] : target.seconds) all += writes;
+  std::vector<Apply> parts;
+  for (std::string& part : Split(std::move(all)))
+    parts.emplace_back(target.Rest(shard)).entries = Bytes(std::move(part));
+  return parts;
 }
 
 UnixMs Tail::LatestBeside(ShardId source, const Catalog& catalog) const {
@@ -354,9 +389,10 @@ Result<> Tail::LookIntoStuck(Instant now, News& news) {
     const Counterparts ours(shard, place_->label().shard_count, shard_count_);
     for (ShardId target = ours.first; target < ours.end; ++target) {
       const auto found = targets_.find(target);
-      if (found != targets_.end())
-        news.cut_off[target] = {std::max(source.second, found->second.time), set_back ? found->second.round : 0,
-                                latest};
+      // An earlier second would take back keys of its rest.
+      if (found != targets_.end() && (set_back || latest >= found->second.ahead_until))
+        news.cut_off[target] = {std::max({source.second, found->second.time, found->second.ahead_until}),
+                                set_back ? found->second.round : 0, latest};
     }
   }
   for (const ShardId shard : stuck) {

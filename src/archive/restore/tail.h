@@ -25,16 +25,23 @@ class Tail {
   Tail(std::shared_ptr<const archive::Place> place, std::span<const ShardState> states,
        std::span<const ShardId> shards);
 
+  // What a take-over needs to know of the sources of one shard of the standby.
+  struct Ending {
+    bool demoted = true;    // All of them are.
+    uint64_t lease_ms = 0;  // The longest of the others, or zero if one of those holds none.
+    Apply rest;             // With no entries. Its size is zero if the steps have all that was read.
+  };
   struct News {
     std::vector<Apply> steps;   // Each shard's are in order.
     bool more = false;          // It stopped for their size.
     bool drained = false;       // They go as far as the archive went when the call began.
     std::set<ShardId> demoted;  // With the steps, these have all that their sources took before they were demoted.
-    std::set<ShardId> uneven;   // These lack older writes of some of their sources, since another is behind.
-    std::set<ShardId> blocked;  // For that reason, these can't even be drained.
-    bool heeds_fences = false;  // As in Receipt.
-    bool overruled = false;     // The source was opened in spite of each fence of this standby's take-overs.
-    uint64_t term = 0;          // The highest of the sources.
+    std::set<ShardId> blocked;  // These can't be drained, since one of their sources is behind the others.
+    std::map<ShardId, Ending> endings;  // Only for a promotion.
+    bool rival = false;                 // Another standby's fence binds the source.
+    bool heeds_fences = false;          // As in Receipt.
+    bool overruled = false;             // The source was opened in spite of each fence of this standby's take-overs.
+    uint64_t term = 0;                  // The highest of the sources.
     // The log does not lead on for these, and the archive has a later base from which to load them again.
     Times cut_off;
     std::string trouble;  // Why some shard does not advance.
@@ -42,6 +49,8 @@ class Tail {
   // After an error that may pass, it can be called again. For a promotion it gets the `standby`'s id, and also looks at
   // the fences.
   Result<News> Read(Instant now, std::optional<uint64_t> standby);
+  // The parts of the rest that the last Read has told of.
+  std::vector<Apply> RestOf(ShardId shard) const;
 
  private:
   // A shard of the archive.
@@ -53,9 +62,10 @@ class Tail {
     LogIndex seen_upto = 0;  // In any section, taken or not.
     std::optional<Error> damage;
     std::optional<Instant> stuck_since;
-    bool demoted = false;  // These three are as in Position.
+    bool demoted = false;  // These four are as in Position.
     uint64_t term = 0;
     uint64_t overruled = 0;
+    uint64_t lease_ms = 0;
     bool held_back = false;  // It shares its target with one that is behind, and too many writes wait for that.
     bool stranded = false;   // It has seconds after its hole, and another source of its target has none of them.
 
@@ -65,8 +75,12 @@ class Tail {
   struct Target {
     uint64_t chains = 0;                    // As in Restoration.
     UnixMs time = 0;                        // Once it has applied the steps so far.
-    std::map<UnixMs, std::string> seconds;  // Later writes, by the start of their second.
-    uint64_t round = 0;                     // As in Restoration.
+    std::map<UnixMs, std::string> seconds;  // Later writes, by the start of their second. See `ahead_until`.
+    uint64_t round = 0;                     // These two are as in Restoration.
+    UnixMs ahead_until = 0;
+
+    // Those that it holds, as a request with no entries.
+    Apply Rest(ShardId shard) const;
   };
 
   struct Object {
@@ -88,6 +102,7 @@ class Tail {
   Result<> TakePiece(Source& source, const archive::Piece& piece, const std::vector<Record>& records);
   Result<> TakeBatch(ShardId source, UnixMs second, std::string_view batch);
   void CutSteps(ShardId shard, Target& target, News& news);
+  Ending EndingOf(ShardId shard) const;
   // The latest second of all the sources that share a target with this one, or zero.
   UnixMs LatestBeside(ShardId source, const archive::Catalog& catalog) const;
   Result<> LookIntoStuck(Instant now, News& news);

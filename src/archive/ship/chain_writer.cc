@@ -54,6 +54,7 @@ bool ChainWriter::Take(const Record& record) {
     taken_.round = manifest->restoration.round;
     taken_.term = manifest->restoration.term;
     taken_.overruled = DigestOf(manifest->restoration.overruled);
+    taken_.lease_ms = manifest->restoration.lease.stated_ms;
   }
   if (const std::optional<UnixMs> second = SecondOf(record); second && record.index() > chain_.timed_after) {
     const bool known = *second != kUnknownSecond;

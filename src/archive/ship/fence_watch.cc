@@ -15,7 +15,7 @@ FenceWatch::FenceWatch(Runtime& runtime, std::shared_ptr<const Place> place)
 
 restore::AskFences::Reply FenceWatch::Answer() const {
   restore::AskFences::Reply reply{.fences = fences_, .blind = failed_ || ticks_of_look_ > kHungAfterTicks};
-  if (looked_at_) reply.looked_ms_ago = (runtime_.Now() - *looked_at_) / 1ms + 1;
+  if (looked_at_) reply.looked_ms_ago = looked_at_->Age(runtime_) / 1ms + 1;
   return reply;
 }
 
@@ -23,7 +23,7 @@ void FenceWatch::Look() {
   if (ticks_of_look_++ > 0) return;
   runtime_.Compute(
       Pool::kArchive, [place = place_] { return place->ListFences(); },
-      life_.Bind([this, began = runtime_.Now()](Result<std::vector<std::string>> fences) {
+      life_.Bind([this, began = AskedAt::Now(runtime_)](Result<std::vector<std::string>> fences) {
         ticks_of_look_ = 0;
         failed_ = !fences;
         if (!fences) return;

@@ -2,6 +2,7 @@
 
 #include "archive/place.h"
 #include "archive/restore/messages.h"
+#include "cluster/owner_lease.h"
 #include "runtime/schedule.h"
 
 namespace tercet::archive {
@@ -19,7 +20,7 @@ class FenceWatch {
   Runtime& runtime_;
   const std::shared_ptr<const Place> place_;
   std::vector<std::string> fences_;
-  std::optional<Instant> looked_at_;
+  std::optional<AskedAt> looked_at_;
   int ticks_of_look_ = 0;  // Zero if none is under way. Unlike the time, it does not grow while the process is paused.
   bool failed_ = false;
   Ticker ticker_;

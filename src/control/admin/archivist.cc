@@ -66,8 +66,10 @@ void Archivist::Adopt(const ArchiveOrder& next) {
 }
 
 // The time of day puts this order after any that etcd has lost, and that only absent nodes know of.
+uint64_t Archivist::NextRevision() const { return std::max(order().revision + 1, now_); }
+
 void Archivist::Change(ArchiveOrder next) {
-  next.revision = std::max(order().revision + 1, now_);
+  next.revision = NextRevision();
   Adopt(next);
 }
 
@@ -82,6 +84,7 @@ Result<StartArchive> Archivist::WithTimesInForce(StartArchive request) const {
 
 Result<> Archivist::Begin(const StartArchive& request) {
   if (Result<> able = CheckCanArchive(context_.cluster.cluster_id, context_.upgrader.Settled()); !able) return able;
+  if (Result<> able = CheckCanLease(request.lease_ms.value_or(0), context_.upgrader.Settled()); !able) return able;
   if (order().stage != Stage::kOff && order().place != request.place) {
     return Fail(Code::kInvalid,
                 fmt::format("the cluster archives to {} already: run `tercet archive stop` first", order().place));
@@ -92,18 +95,25 @@ Result<> Archivist::Begin(const StartArchive& request) {
   ArchiveOrder next = order();
   if (order().stage == Stage::kOff || order().only_for_snapshot() || order().label_id != request.label_id) {
     if (BackupsThatAreUp().empty()) return Fail(Code::kInvalid, "backups write the archive, and none is up: start one");
+    if (order().label_id != request.label_id && LeaseStands(order().lease, ShardLeases())) {
+      return Fail(Code::kInvalid,
+                  "the cluster holds a lease through the archive that it had, so a standby may count on that: run "
+                  "`tercet archive stop` first");
+    }
     next = {.stage = Stage::kChecking,
             .run = request.id,
             .place = request.place,
             .label_id = request.label_id,
             .snapshot = order().snapshot,
             .taken = order().taken,
-            .site_closed = order().site_closed};
+            .site_closed = order().site_closed,
+            .lease = order().lease};
   }
   if (order().request != order().run) Conclude({order().request, true, "a later command has started the archive"});
   next.request = request.id;
   next.keep_for_ms = request.keep_for_ms;
   next.base_every_ms = request.base_every_ms;
+  next.lease.wanted_ms = request.lease_ms.value_or(next.lease.wanted_ms);
   Change(next);
   return {};
 }
@@ -129,6 +139,7 @@ void Archivist::TurnOff(const std::string& why) {
   for (const uint64_t request : {order().run, order().request, order().snapshot}) Conclude({request, true, why});
   ArchiveOrder next = WithoutSnapshot(order());
   next.stage = Stage::kOff;
+  next.lease.wanted_ms = next.lease.lease.stated_ms;
   Change(next);
 }
 
@@ -209,17 +220,62 @@ Result<AdminReply> Archivist::Handle(const StartArchive& request) {
   }
   if (const std::string error = ForeignHistory(); !error.empty()) return Fail(Code::kInvalid, error);
   if (const std::string awaited = Awaited(); !awaited.empty()) return Waiting(awaited);
+  if (!LeaseIsSettled(order().lease, ShardLeases()))
+    return Waiting("waiting until the archive has every shard's lease");
   const auto shown = [](uint64_t ms) { return FormatDuration(std::chrono::milliseconds(ms)); };
+  const uint64_t lease_ms = order().lease.wanted_ms;
+  const std::string lease =
+      lease_ms == 0 ? "" : fmt::format("Writes stop when no backup has read the place for {}. ", shown(lease_ms));
   return AdminReply{.finished = true,
-                    .text = fmt::format("Each second is kept for {}, and a base is taken every {}. "
-                                        "The cluster archives to {}, and can be read there as of {}.",
-                                        shown(order().keep_for_ms), shown(order().base_every_ms), order().place,
-                                        FormatTime(Latest()))};
+                    .text = lease + fmt::format("Each second is kept for {}, and a base is taken every {}. "
+                                                "The cluster archives to {}, and can be read there as of {}.",
+                                                shown(order().keep_for_ms), shown(order().base_every_ms), order().place,
+                                                FormatTime(Latest()))};
 }
 
-Result<AdminReply> Archivist::Handle(const StopArchive& /*request*/) {
+std::vector<ShardLease> Archivist::ShardLeases() const {
+  std::vector<ShardLease> leases;
+  for (const Shard& shard : context_.shards.all()) {
+    const auto heard = progress_.shards.find(static_cast<ShardId>(leases.size()));
+    ShardLease& lease = leases.emplace_back();
+    if (const ShardReport* report = shard.serving())
+      lease = {report->source_lease, heard != progress_.shards.end() && heard->second.shard.round >= report->round};
+  }
+  return leases;
+}
+
+void Archivist::ChangeLease(const LeaseOrder& lease) {
+  if (lease == order().lease) return;
+  ArchiveOrder next = order();
+  next.lease = lease;
+  Change(next);
+}
+
+Result<std::string> Archivist::EndLease(bool no_standby) {
+  const std::vector<ShardLease> shards = ShardLeases();
+  if (!LeaseStands(order().lease, shards)) return "";
+  if (no_standby) {
+    context_.runtime.Log(Severity::kWarning,
+                         "the source's lease ends on the operator's word that no standby will open");
+    ChangeLease({.void_upto = NextRevision()});
+    return "";
+  }
+  const std::string way_out = "If no standby has been or will be promoted, add --no-standby";
+  LeaseOrder lease = order().lease;
+  const bool can_archive = order().on() && ForeignHistory().empty() && !lease.IsVoid(lease.lease);
+  lease.wanted_ms = 0;
+  if (!can_archive && LeaseStands(lease, shards))
+    return Fail(Code::kInvalid, "the cluster holds a lease, and can't archive the end of that. " + way_out);
+  ChangeLease(lease);
+  return "waiting until the archive has the end of the lease. " + way_out;
+}
+
+Result<AdminReply> Archivist::Handle(const StopArchive& request) {
   // Etcd may have lost an order that the nodes still follow.
   if (!heard_a_node_ && !order().on()) return AdminReply{.text = "waiting for the nodes to report"};
+  const Result<std::string> lease = EndLease(request.no_standby);
+  if (!lease) return Fail(lease.error());
+  if (!lease->empty()) return Waiting(*lease);
   const Instant now = context_.runtime.Now();
   auto& asked = progress_.stop_asked;
   if (!asked || now - asked->second > 2 * kLongestStop) asked = {now_ + kReportInterval / 1ms, now};
@@ -258,6 +314,8 @@ void Archivist::Tick() {
   for (const Node* backup : BackupsThatAreUp()) {
     if (!reports_.at(backup->id()).checked) progress_.cut_off.push_back(backup->id());
   }
+  if (const LeaseOrder& lease = order().lease; LeaseStands(lease, {}))
+    ChangeLease(AdvanceLease(lease, ShardLeases(), NextRevision()));
   if (order().snapshot != 0) AdvanceSnapshot();
 }
 

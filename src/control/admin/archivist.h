@@ -3,6 +3,7 @@
 #include <map>
 
 #include "control/admin/archive_messages.h"
+#include "control/admin/lease_progress.h"
 #include "control/admin/operation.h"
 #include "control/admin/stored_stage.h"
 
@@ -61,6 +62,7 @@ class Archivist : public Operation {
   UnixMs Since() const { return std::min(order().since, progress_.first - kSecondMs); }
   std::string Signature(const ArchiveOrder& order) const;
   void Adopt(const ArchiveOrder& next);
+  uint64_t NextRevision() const;
   void Change(ArchiveOrder next);
   Result<StartArchive> WithTimesInForce(StartArchive request) const;
   Result<> Begin(const StartArchive& request);
@@ -75,6 +77,10 @@ class Archivist : public Operation {
   // waits.
   void Hurry(ArchiveOrder& order) const;
   void FinishCheck();
+  std::vector<ShardLease> ShardLeases() const;
+  void ChangeLease(const LeaseOrder& lease);
+  // What a stop has yet to wait for, if anything.
+  Result<std::string> EndLease(bool no_standby);
   void NoteClosure();
   std::vector<const Node*> BackupsThatAreUp() const;
   std::string FirstError() const;

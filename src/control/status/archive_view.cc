@@ -40,7 +40,8 @@ Json ArchiveJson(const std::optional<ArchiveView>& view) {
           {"bytes_per_second", view->bytes_per_second},
           {"error", view->error},
           {"foreign", view->foreign},
-          {"rounds", view->rounds}};
+          {"rounds", view->rounds},
+          {"lease_ms", view->order.lease.lease.obeyed_ms}};
 }
 
 void AddArchiveGauges(const Json& archive, Metrics& metrics) {

@@ -11,6 +11,7 @@ namespace tercet::control {
 
 RestoreView::RestoreView(const Outlook& outlook) {
   for (const Shard& shard : outlook.shards.all()) {
+    lease_lapsed_ |= shard.serving() != nullptr && shard.serving()->source_lease_lapsed;
     if (!shard.of_active || shard.of_active->report.closure == Closure::kNone) continue;
     ++counts_[shard.of_active->report.closure];
     lag_ms_ = std::max(lag_ms_, shard.of_active->report.behind_ms);
@@ -29,6 +30,11 @@ std::optional<Trouble> RestoreView::Complaint() const {
     return Trouble{"restore", "shards", "taken-over", Trouble::Gravity::kBlocking,
                    "A standby has taken over, so this cluster takes no writes. It may have writes that the standby "
                    "lacks: save them with `tercet export`."};
+  }
+  if (lease_lapsed_) {
+    return Trouble{"restore", "shards", "source-lease", Trouble::Gravity::kBlocking,
+                   "Writes are refused, since the source's lease has run out: no backup can read the archive's place. "
+                   "Mend that, or if no standby has been or will be promoted, run `tercet archive stop --no-standby`."};
   }
   const Duration lag = std::chrono::milliseconds(lag_ms_);
   if (lag < kTroublingLag) return std::nullopt;

@@ -19,6 +19,7 @@ class RestoreView {
   std::map<Closure, size_t> counts_;
   uint64_t lag_ms_ = 0;
   bool fenced_ = false;
+  bool lease_lapsed_ = false;
 };
 
 void AddRestoreGauges(const nlohmann::ordered_json& restore, Metrics& metrics);

@@ -75,6 +75,7 @@ struct Manifest {
   // The runs may already lack keys that were deleted, or had expired, by this record.
   LogIndex deleted_upto = 0;
   std::vector<KeptVersions> kept_earlier;  // See Descent.
+  bool salvaged_whole = false;             // It has been salvaged, and no salvage has accepted a loss.
 
   // The shard's times after the record `covered`.
   ShardTime logged() const { return {time, wall, forgotten}; }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "cluster/source_lease.h"
 #include "store/run_info.h"
 
 namespace tercet {
@@ -35,7 +36,8 @@ struct Restoration {
   };
 
   Stage stage = Stage::kOpen;
-  uint64_t round = 0;  // Rises whenever the stage is set. A request for another round changes nothing.
+  uint64_t round =
+      0;  // Rises whenever the stage, `lease` or `rest` is set. A request for another round changes nothing.
   Origin origin;
   LogIndex loaded = 0;  // The deep levels up to here did not come from the log.
   // While it is loading:
@@ -59,6 +61,10 @@ struct Restoration {
   bool switched = false;               // It was promoted on the proof of its source's demotion.
   uint64_t term = 0;                   // Rises whenever it opens after a demotion.
   LogIndex set_back_at = 0;  // Unless zero, its time of day fell after this record, as its source's clocks had.
+  SourceLease lease;         // As a source. Requires features::kSourceLease, and so do the next two.
+  // While it follows. See restore::Apply.
+  uint64_t rest = 0;       // Unless zero, this round takes only a rest of this many bytes.
+  UnixMs ahead_until = 0;  // It may have some of the writes between its time and this.
 
   bool filling() const { return stage == Stage::kLoading || stage == Stage::kLoaded; }
   bool refilling() const { return old_upto != 0; }

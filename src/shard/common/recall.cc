@@ -186,6 +186,7 @@ void MarkManifest(Checkpoint& checkpoint, Waiver waiver, bool site_closed) {
   if (manifest.kept_upto != 0) earlier.push_back({manifest.kept_from, manifest.kept_upto});
   if (earlier.size() > kMostCuts) earlier.erase(earlier.begin());
   if (!keeps) earlier.clear();
+  manifest.salvaged_whole = keeps && (manifest.salvaged == 0 || manifest.salvaged_whole);
   manifest.kept_from = keeps ? manifest.salvaged : 0;
   manifest.kept_upto = keeps ? manifest.version : 0;
   manifest.kept_log = keeps && !checkpoint.cuts.empty() ? checkpoint.cuts.back().kept.index : 0;

@@ -1,6 +1,7 @@
 #include "shard/write/restore_desk.h"
 
 #include "archive/format.h"
+#include "base/check.h"
 #include "cluster/features.h"
 #include "deep/common/install_check.h"
 #include "shard/common/recall.h"
@@ -96,7 +97,9 @@ void RestoreDesk::OnManifest(const Manifest& manifest, Top& top) {
     clock_.Reset();
   }
   SetGates(committed_);
-  if (owner_ != nullptr) context_.node.runtime.Post(life_.Bind([this] { AnswerWaiters(); }));
+  if (owner_ == nullptr) return;
+  context_.fences.SetLease(shard_, committed_.lease);
+  context_.node.runtime.Post(life_.Bind([this] { AnswerWaiters(); }));
 }
 
 Error RestoreDesk::RefusalOfReads() const {
@@ -112,6 +115,7 @@ void RestoreDesk::SetGates(const Restoration& restoration) {
 
 void RestoreDesk::SetManifestOwner(ManifestOwner* owner) {
   owner_ = owner;
+  context_.fences.SetLease(shard_, owner != nullptr ? std::optional(committed_.lease) : std::nullopt);
   seeks_contact_ = false;
   asked_ = {};
   drained_ = 0;
@@ -127,14 +131,28 @@ bool RestoreDesk::Fenced(const Restoration& restoration) const {
 
 void RestoreDesk::HeedFences() {
   const bool open = committed_.stage == Stage::kOpen;
-  if (!Fenced(committed_) || !(open || committed_.recalled) || (owner_ != nullptr && !settled())) return;
-  SetGates(committed_);
+  if (!Fenced(committed_) || !(open || committed_.recalled)) return;
+  // The look that found the fence has renewed the lease, so this must not wait for the log.
+  if (owner_ == nullptr || open || settled()) SetGates(owner_ != nullptr ? owner_->latest().restoration : committed_);
   if (!CheckReady()) return;
   Manifest next = owner_->latest();
   next.restoration.time = {};
   next.restoration.recalled = false;
   next.restoration.fenced = open;
   SetStage(std::move(next), Stage::kDemoted);
+}
+
+// The new round tells the leader when the archive has the change.
+void RestoreDesk::LogLease() {
+  if (owner_ == nullptr || filling_) return;
+  const SourceLease lease = context_.fences.NextLease(committed_.lease);
+  // A salvage begins a new chain, and its manifest is in no record.
+  const bool unshipped = lease.stated_ms != 0 && owner_->latest().version == owner_->latest().salvaged;
+  if ((lease == committed_.lease && !unshipped) || !CheckReady()) return;
+  TERCET_CHECK(committed_.stage != Stage::kOpen || !Fenced(committed_));  // HeedFences comes first.
+  Manifest next = owner_->latest();
+  next.restoration.lease = lease;
+  SetStage(std::move(next), committed_.stage);
 }
 
 // A standby leaves its fence and then reads the log, and this shard has had its recall archived and then looks for a
@@ -180,6 +198,7 @@ void RestoreDesk::Tick() {
   SeekContact();
   RenewManifest();
   HeedFences();
+  LogLease();
   if (!filling_ || owner_ == nullptr || context_.logs.Of(shard_).serving() == nullptr) return;
   // No install of the run is accepted once the deep levels cover its place in the log.
   if (owner_->loading() && context_.node.runtime.Now() > lent_until_) owner_->SkipTo(leader().commit(), {});
@@ -189,6 +208,9 @@ void RestoreDesk::Tick() {
 void RestoreDesk::Describe(ShardReport& report) {
   report.closure = ClosureOf(committed_.stage);
   report.fenced = committed_.fenced;
+  report.source_lease = committed_.lease;
+  report.round = committed_.round;
+  report.source_lease_lapsed = committed_.stage == Stage::kOpen && context_.fences.LeaseLapsed();
   if (const Top* top = report.closure == Closure::kFollowing ? source_.CurrentTop() : nullptr)
     report.behind_ms = std::max(context_.node.clock.Steady(), top->time().wall) - top->time().wall;
 }
@@ -213,6 +235,11 @@ Manifest RestoreDesk::Retaining(const std::function<bool(const RunInfo&)>& stays
   std::erase_if(next.runs, std::not_fn(stays));
   next.restoration.loaded = next.covered = leader().commit();
   return next;
+}
+
+bool RestoreDesk::LostSome() const {
+  const Manifest& latest = owner_->latest();
+  return !latest.salvaged_whole && !latest.descent().Includes(committed_.begun_in);
 }
 
 // A shard closes at once, and opens only when that has committed.
@@ -258,7 +285,8 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Begin& begin) {
                       .old_upto = follows ? next.covered : committed_.old_upto,
                       .time = follows ? top.time() : committed_.time,
                       .begun_in = next.version + 1,
-                      .set_back_at = falls ? next.covered : committed_.set_back_at};
+                      .set_back_at = falls ? next.covered : committed_.set_back_at,
+                      .lease = committed_.lease};
   if (falls) {
     next.wall = begin.origin.time;
     next.forgotten = 0;
@@ -301,6 +329,11 @@ Result<> RestoreDesk::Take(NodeId from, const restore::Load& load) {
 
 Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Shift& shift) {
   if (shift.round != committed_.round || !MayShift(committed_.stage, shift.to)) return {};
+  const bool replaces_source = shift.takes_over && (committed_.standby() || committed_.refilling());
+  if (replaces_source && !shift.proven && features::kSourceLease.In(context_.node.control.version()))
+    return Fail(Code::kInvalid,
+                "this command is of an earlier release, and takes silence for a proof that the source has stopped: run "
+                "that of the cluster's release");
   if (shift.to == Stage::kLoaded && committed_.BeganOtherThan(shift.base)) return {};
   if (committed_.refilling()) {
     EndRefill(shift);
@@ -357,12 +390,20 @@ void RestoreDesk::EndRefill(const restore::Shift& shift) {
 Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Apply& apply) {
   if (apply.round != committed_.round || committed_.stage != Stage::kFollowing) return {};
   const UnixMs reached = Reached();
-  if (apply.drained != 0 && reached >= apply.to) {
+  // A second follower, whose wait for the lease began later, takes no proof back.
+  const bool news = apply.drained != drained_ || apply.source != restore::SourceEnd::kLeased;
+  if (apply.drained != 0 && reached >= apply.to && news) {
     drained_ = apply.drained;
     source_end_ = apply.source;
     source_term_ = apply.term;
+    source_lease_ms_ = apply.lease_ms;
   }
   if (reached < apply.from || reached >= apply.to) return {};
+  if (apply.rest != 0 ? reached != apply.from : apply.to < committed_.ahead_until) return {};
+  if (apply.rest != committed_.rest) {
+    SetRest(apply);
+    return {};
+  }
   if (const bool spent = queue_.members_spent(); !context_.budget.Admits(false, spent))
     return Fail(Code::kOverloaded, RefusalFor(context_.budget.Limit(false, spent)).message);
   return Enter(apply.entries.view()).map([&] {
@@ -370,6 +411,13 @@ Result<> RestoreDesk::Take(NodeId /*from*/, const restore::Apply& apply) {
     clock_.NoteWall(apply.to);
     batches_.Stamp({.wall = apply.to});
   });
+}
+
+void RestoreDesk::SetRest(const restore::Apply& apply) {
+  Manifest next = owner_->latest();
+  next.restoration.rest = apply.rest;
+  if (apply.rest != 0) next.restoration.ahead_until = std::max(committed_.ahead_until, apply.to);
+  SetStage(std::move(next), Stage::kFollowing);
 }
 
 // The source measured its own time, so a deleted key's version gets its whole life again here.
@@ -428,9 +476,12 @@ void RestoreDesk::Confirm(Done done) {
                             drained_,
                             asked_.fence,
                             source_end_,
-                            !owner_->latest().descent().Includes(committed_.begun_in),
+                            LostSome(),
                             asked_.planned,
-                            source_term_};
+                            source_term_,
+                            asked_.switched_off,
+                            source_lease_ms_,
+                            features::kSourceLease.In(context_.node.control.version())};
   leader().Confirm([state = std::move(state), done = std::move(done)]() mutable { done(std::move(state)); });
 }
 

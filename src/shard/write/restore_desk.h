@@ -59,10 +59,13 @@ class RestoreDesk {
   bool Used(const Top& top) const;
   // The latest manifest with only the runs that pass `stays`, and such that every top forgets what it knew of the rest.
   Manifest Retaining(const std::function<bool(const RunInfo&)>& stays) const;
+  // Whether a salvage has accepted a loss since the shard began to load, or ever if it has not.
+  bool LostSome() const;
   void SetStage(Manifest next, restore::Stage stage);
   // Whether the place has a fence that the operator has not overruled.
   bool Fenced(const Restoration& restoration) const;
   void HeedFences();
+  void LogLease();
   void SeekContact();  // For SiteFences.
   // Archived files are named after a manifest's version, and those up to a deleted snapshot's may be banned. So each
   // run of the archive needs a new one, even of an idle shard.
@@ -71,6 +74,8 @@ class RestoreDesk {
   Result<> CheckCallOff(const restore::Shift& shift);
   void EndRefill(const restore::Shift& shift);
   void SetGates(const Restoration& restoration);
+  // Begins a round for what the request carries: a rest of another size, or seconds again.
+  void SetRest(const restore::Apply& apply);
   Result<> Enter(std::string_view entries);
   void Answer(Done done, bool awaits_load);
   void AnswerWaiters();
@@ -96,6 +101,7 @@ class RestoreDesk {
   uint64_t drained_ = 0;
   restore::SourceEnd source_end_ = restore::SourceEnd::kUnknown;
   uint64_t source_term_ = 0;
+  uint64_t source_lease_ms_ = 0;
   std::optional<Instant> reopening_since_;
   uint64_t renewed_for_ = 0;  // The run.
   Instant renewed_at_;

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kTick = 100ms;
 constexpr Duration kAskEvery = 500ms;
 constexpr Duration kAnswerTimeout = 2s;
-// Both are well within the time for which a take-over waits after it has left its fence.
+// Both are well within the time for which a take-over with --switched-off waits after it has left its fence.
 constexpr Duration kLongestPause = 4s;
 constexpr Duration kLookCountsFor = 4s;
 constexpr Duration kWaitForAnyBackup = 10s;
@@ -32,7 +32,30 @@ bool SiteFences::NoteHeld() {
 
 bool SiteFences::wants_contact() const { return node_.runtime.Now() - contact_at_ > 2 * kAskEvery; }
 
+void SiteFences::SetLease(ShardId shard, std::optional<SourceLease> logged) {
+  logged_leases_.erase(shard);
+  if (logged && logged->obeyed_ms != 0) logged_leases_[shard] = *logged;
+  // A lease that gets longer can wait for the next tick.
+  if (logged) lease_ = std::chrono::milliseconds(ShorterLease(lease_ / 1ms, lease_order_.Binding(*logged)));
+}
+
+SourceLease SiteFences::NextLease(const SourceLease& logged) const {
+  return lease_order_.Next(logged, LookedAfter(lease_order_heard_at_));
+}
+
+// The order counts too, since a salvage may have lost what a shard had logged.
+void SiteFences::FollowOrder() {
+  const ArchiveOrder& order = node_.control.archive().order();
+  if (std::exchange(label_id_, order.label_id) != order.label_id) look_.reset();
+  if (std::exchange(lease_order_, order.lease) != order.lease) lease_order_heard_at_ = node_.runtime.Now();
+  uint64_t shortest_ms = lease_order_.Binding(lease_order_.lease);
+  for (const auto& [shard, logged] : logged_leases_)
+    shortest_ms = ShorterLease(shortest_ms, lease_order_.Binding(logged));
+  lease_ = std::chrono::milliseconds(shortest_ms);
+}
+
 void SiteFences::Tick() {
+  FollowOrder();
   const Instant now = node_.runtime.Now();
   if (!Watched()) contact_at_ = now;
   if (now - std::exchange(ticked_at_, now) > kLongestPause || now - contact_at_ > kLongestPause) {
@@ -44,14 +67,15 @@ void SiteFences::Tick() {
   next_ask_ = now + kAskEvery;
   for (const auto& [id, info] : node_.map().nodes) {
     if (info.role != Role::kBackup) continue;
-    node_.peers.Call(id, restore::AskFences{node_.control.archive().order().label_id}, kAnswerTimeout,
-                     life_.Bind([this, now](const Result<restore::AskFences::Reply>& reply) {
-                       if (reply) OnAnswer(now, *reply);
+    node_.peers.Call(id, restore::AskFences{label_id_}, kAnswerTimeout,
+                     life_.Bind([this, asked = AskedAt::Now(node_.runtime),
+                                 label_id = label_id_](const Result<restore::AskFences::Reply>& reply) {
+                       if (reply && label_id == label_id_) OnAnswer(asked, *reply);
                      }));
   }
 }
 
-void SiteFences::OnAnswer(Instant asked, const restore::AskFences::Reply& reply) {
+void SiteFences::OnAnswer(AskedAt asked, const restore::AskFences::Reply& reply) {
   for (const std::string& fence : reply.fences) {
     if (Contains(found_, fence)) continue;
     node_.runtime.Log(Severity::kWarning, "a standby has been promoted: the archive has the fence " + fence);
@@ -59,10 +83,11 @@ void SiteFences::OnAnswer(Instant asked, const restore::AskFences::Reply& reply)
     on_change_();
   }
   if (reply.looked_ms_ago) {
-    const Instant looked = asked - std::chrono::milliseconds(std::min<uint64_t>(*reply.looked_ms_ago, 1h / 1ms));
-    looked_at_ = std::max(looked_at_.value_or(looked), looked);
+    const Duration ago = std::chrono::milliseconds(std::min<uint64_t>(*reply.looked_ms_ago, kLongestSourceLease / 1ms));
+    const AskedAt look{asked.boot - ago, asked.wall - ago};
+    if (!look_ || look_->boot < look.boot) look_ = look;
   }
-  if (reply.looked_ms_ago || reply.blind) NoteContact(asked);
+  if (reply.looked_ms_ago || reply.blind) NoteContact(asked.boot);
   if (!unsure_) return;
   const Instant now = node_.runtime.Now();
   if (LookedAfter(now - kLookCountsFor)) return Settle();

@@ -1,12 +1,16 @@
 #pragma once
 
+#include <map>
+
 #include "archive/restore/messages.h"
+#include "cluster/owner_lease.h"
 #include "runtime/schedule.h"
 #include "shard/common/role.h"
 
 namespace tercet {
 
 // What a write node knows of the fences that standbys have left in the archive's place. It keeps asking the backups.
+// Their looks renew the source's lease: see cluster/source_lease.h.
 class SiteFences {
  public:
   // `on_change` runs when it has found a fence, or has ceased to hold writes.
@@ -14,7 +18,7 @@ class SiteFences {
 
   const std::vector<std::string>& found() const { return found_; }
   // It knows of every fence that was there at this time.
-  bool LookedAfter(Instant time) const { return looked_at_ > time; }
+  bool LookedAfter(Instant time) const { return look_ && look_->boot > time; }
   // After a start or a pause of the process, or a time out of touch with its site, writes wait for a first look, unless
   // no backup can make one.
   bool HoldsWrites() { return unsure_ && NoteHeld(); }
@@ -22,17 +26,31 @@ class SiteFences {
   bool wants_contact() const;
   void NoteContact(Instant asked) { contact_at_ = std::max(contact_at_, asked); }
 
+  // Of a shard that it serves, or empty once it no longer does. The node obeys the shortest of these and the order's.
+  void SetLease(ShardId shard, std::optional<SourceLease> logged);
+  // What a shard that has logged this is to log.
+  SourceLease NextLease(const SourceLease& logged) const;
+  // Writes that have arrived by now must then be refused. With a lease it reads the clocks, so a pause can't deceive
+  // it.
+  bool LeaseLapsed() const { return lease_ != 0s && (!look_ || look_->Age(node_.runtime) >= lease_); }
+
  private:
   bool Watched() const;
   bool NoteHeld();
   void Tick();
-  void OnAnswer(Instant asked, const restore::AskFences::Reply& reply);
+  void FollowOrder();
+  void OnAnswer(AskedAt asked, const restore::AskFences::Reply& reply);
   void Settle();
 
   NodeContext& node_;
   Task on_change_;
   std::vector<std::string> found_;
-  std::optional<Instant> looked_at_;
+  std::optional<AskedAt> look_;  // The start of the last that succeeded,
+  uint64_t label_id_ = 0;        // in the place with this label.
+  LeaseOrder lease_order_;
+  Instant lease_order_heard_at_;
+  std::map<ShardId, SourceLease> logged_leases_;
+  Duration lease_{};  // Zero if there is none.
   bool unsure_ = true;
   std::optional<Instant> gives_up_at_;
   Instant ticked_at_ = node_.runtime.Now();
@@ -41,5 +59,11 @@ class SiteFences {
   Ticker ticker_;
   Lifetime life_;
 };
+
+inline Error SourceLeaseRanOut() {
+  return {Code::kUnavailable,
+          "the source's lease has run out, as no backup can read the archive's place, so a standby may take over; see "
+          "`tercet status`"};
+}
 
 }  // namespace tercet

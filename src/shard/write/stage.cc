@@ -165,7 +165,8 @@ void WriteStage::PassOn(Group& group) {
   group.wanted.Fetch();
   FetchRows(group);
   const bool all_queue = context_.node.map().lease.ending || context_.logs.members_spent() ||
-                         AwaitsSecond(context_.node) || context_.node.runtime.Chaos("write.look_up_needlessly");
+                         context_.fences.LeaseLapsed() || AwaitsSecond(context_.node) ||
+                         context_.node.runtime.Chaos("write.look_up_needlessly");
   const TimeOfDay now = group.clock_round != 0 ? TimeOfDayAt(context_.node).value_or(TimeOfDay()) : TimeOfDay();
   const Place* next_place = group.places.data();
   const char* next_entry = group.entries.data();

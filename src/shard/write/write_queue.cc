@@ -183,8 +183,8 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
     RefuseFirst(writes, Barred());
     return Step::kGone;
   }
-  if (refusal_) {
-    RefuseFirst(writes, *refusal_);
+  if (refusal_ || context_.fences.LeaseLapsed()) {
+    RefuseFirst(writes, refusal_.value_or(SourceLeaseRanOut()));
     return Step::kGone;
   }
   if (!refused_lanes_.empty() && RefuseIfBehindRefusal(writes)) return Step::kGone;

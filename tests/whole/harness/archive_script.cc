@@ -43,8 +43,17 @@ Result<std::string> ArchiveOperator::Start(Duration keep_for, Duration base_ever
   return Claim().and_then([&](uint64_t label_id) { return Order(label_id, keep_for, base_every); });
 }
 
-Result<std::string> ArchiveOperator::Stop() {
-  return cluster_.Await<std::string>([&](auto done) { cluster_.admin().Insist(control::StopArchive{}, done); });
+Result<std::string> ArchiveOperator::Lease(Duration length) {
+  return Claim().and_then([&](uint64_t label_id) {
+    const control::StartArchive request{runtime_.Random(), name_, label_id, 24h / 1ms,
+                                        1h / 1ms,          true,  true,     static_cast<uint64_t>(length / 1ms)};
+    return cluster_.Await<std::string>([&](auto done) { cluster_.admin().Insist(request, done); });
+  });
+}
+
+Result<std::string> ArchiveOperator::Stop(bool no_standby) {
+  return cluster_.Await<std::string>(
+      [&](auto done) { cluster_.admin().Insist(control::StopArchive{no_standby}, done); });
 }
 
 std::vector<TimeSpan> ArchiveOperator::Times() {

@@ -30,7 +30,9 @@ class ArchiveOperator {
   Result<uint64_t> Claim();
   Result<std::string> Order(uint64_t label_id, Duration keep_for = 24h, Duration base_every = 1h);
   Result<std::string> Start(Duration keep_for = 24h, Duration base_every = 1h);
-  Result<std::string> Stop();
+  // Starts the archive too. Zero ends the lease.
+  Result<std::string> Lease(Duration length);
+  Result<std::string> Stop(bool no_standby = false);
   // Returns the id.
   Result<std::string> TakeSnapshot();
   Result<> DeleteSnapshot(const std::string& id);

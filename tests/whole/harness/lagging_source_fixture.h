@@ -53,7 +53,7 @@ class LaggingSource : public testing::TestWithParam<uint32_t>, protected TwoSite
   }
   void ExpectATakeOverWithAllThatWasWritten() {
     LoseSource();
-    ASSERT_TRUE(Succeeded(Tool(target).TakeOver().Await())) << follower->output();
+    ASSERT_TRUE(Succeeded(Tool(target).TakeOverSwitchedOff().Await())) << follower->output();
     for (ShardId shard = 0; shard < kShards; ++shard) {
       const std::string key = source.TagIn(shard);
       EXPECT_EQ(Client(target).Insist(Get(key)).found, Values{Contains(written, key) ? "new" : "old"}) << shard;

@@ -16,7 +16,9 @@ class Tool {
 
   Tool& Restore(restore::Restorer::Order order);
   Tool& Promote(restore::Switch::Promotion promotion = {});
-  Tool& TakeOver(bool now = false) { return Promote({restore::Switch::Aim::kTakeOver, now}); }
+  // With `now`, the operator also says that the other site is switched off.
+  Tool& TakeOver(bool now = false) { return Promote({restore::Switch::Aim::kTakeOver, now, now}); }
+  Tool& TakeOverSwitchedOff() { return Promote({.aim = restore::Switch::Aim::kTakeOver, .switched_off = true}); }
   // The outcome of these two is the sum of the rounds, in decimal.
   Tool& Demote();
   Tool& Recall();
