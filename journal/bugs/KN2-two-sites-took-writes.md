@@ -1,6 +1,6 @@
 # KN2: Two sites took writes after an unplanned promotion
 
-**Found by** a model acting as tester, on real processes.
+**Found by** a model acting as tester, on real processes. **Fixed.**
 
 ## How it showed
 
@@ -10,7 +10,7 @@ The first site lost its power, the standby was promoted, and the power returned.
 
 Nothing told the source.
 
-## Fix
+## The first fix
 
 On `promote --take-over` the follower leaves a fence in the place. Backups list the place each second, and write nodes ask them twice a second. An owner that hears of a fence refuses writes at once and logs a demotion. It keeps its data, and status names a trouble.
 
@@ -38,7 +38,7 @@ Each way out drops 1 or 2.
 | Only a source that starts must reach the place | 1, for a restart in an outage. And it does nothing for run C. |
 | The standby opens only when the source has confirmed | 2, which is what a standby is for. A plain `promote` works in this way. |
 
-Tercet promises 1 and 2. So `promote --take-over` says which case it is in: unless every shard has logged its answer to the fence, it prints that the source has not confirmed.
+Release 0.5.0 chose 1 and 2, and opened the standby after ten seconds of silence. Since 0.6.0 point 3 always holds, and the operator chooses: [a lease](../take-over.md) drops 1, and without one a take-over from a silent source needs the word that it is switched off.
 
 ## Other ways, and wrong guesses
 
@@ -52,4 +52,4 @@ A take-over from a dead source takes ten seconds longer. Each backup makes one m
 
 ## Tests
 
-`Promotion.ATakeOver*`, `Promotion.ASourceThat*`, `Promotion.AFollowerFences*`. `test_a_source_stops_after_a_take_over_though_it_cannot_read_the_place` shows the limit.
+`Promotion.ATakeOver*`, `Promotion.ASourceThat*`, `Promotion.AFollowerFences*`. `TakeOver.*` and `test_a_source_that_is_cut_off_is_taken_over_only_once_its_lease_has_ended` hold the second fix.

@@ -21,7 +21,6 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
 | SA4 | [A second mixed shards from before and after the clocks were set back](SA4-a-second-mixed-two-times.md) |
 | ZA2 | [A shard that is down while the clocks leap ahead and back ends the archive's seconds](ZA2-a-shard-missed-a-leap-of-the-clocks.md) |
-| ZA3 | [An unused cluster refuses a restore after a salvage that lost nothing](ZA3-a-salvaged-unused-cluster-refuses-a-restore.md) |
 | XC1 | [Quick hand-offs outran a backup](XC1-quick-hand-offs-outran-a-backup.md) |
 
 ## Fixed in part
@@ -73,7 +72,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | X31 | [A new owner whose reads of the log hung kept its shards, and scans failed](X31-a-new-owner-whose-log-reads-hung.md) |
 | FA1 | [Two standbys of one source both opened](FA1-two-standbys-both-opened.md) |
 | HW7, HW2, HW12, V13 | [A time in doubt was believed](HW7-HW2-HW12-V13-a-time-in-doubt-was-believed.md) |
-| KN2 | [Two sites took writes after an unplanned promotion](KN2-two-sites-took-writes.md) |
 | KN4 | [A control plane that remembered nothing guessed (KN4, KN5, KN6)](KN4-a-blank-control-plane-guessed.md) |
 | OP6 | [A copy from disk images lost writes that a backup's image had](OP6-a-copy-lost-writes-that-an-image-had.md) |
 | TL4 | [A reload undid `CLIENT KILL`](TL4-a-reload-undid-client-kill.md) |
@@ -97,8 +95,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | SL7 | [An older etcd opened a controller's metrics again](SL7-an-older-etcd-opened-the-metrics.md) |
 | SL8 | [A controller that never knew a node purged past it](SL8-a-stale-leader-purged-past-a-node.md) |
 | ST2 to ST7 | [What the fixes of time left, and what they cost](ST2-ST7-what-the-fixes-of-time-left.md) |
-| RO3 | [A take-over by a standby with fewer shards dropped archived writes](RO3-a-smaller-standby-dropped-archived-writes.md) |
-| XO3 | [A restore filled a lost shard of an open cluster with the old state](XO3-a-restore-refilled-a-lost-shard.md) |
 | SA3 | [A standby stopped following sound shards if the clocks were set back while another was down](SA3-a-shard-that-was-down-hid-a-step-of-the-clocks.md) |
 
 ## With no page of their own
@@ -604,6 +600,10 @@ Many of these pages end with a narrower case that is left.
 | RL5 | [A refused plain write hid a lost watch](RL5-a-refused-plain-write-hid-a-lost-watch.md) |
 | RO5 | [A take-over that was refused at once still fenced the source](RO5-a-refused-take-over-fenced-the-source.md) |
 | GM2 | [The paced scans of closed connections still ran](GM2-scans-of-closed-connections-were-charged.md) |
+| ZA3 | [An unused cluster refused a restore after a salvage that lost nothing](ZA3-a-salvaged-unused-cluster-refuses-a-restore.md) |
+| KN2 | [Two sites took writes after an unplanned promotion](KN2-two-sites-took-writes.md) |
+| RO3 | [A take-over by a standby with fewer shards dropped archived writes](RO3-a-smaller-standby-dropped-archived-writes.md) |
+| XO3 | [A restore filled a lost shard of an open cluster with the old state](XO3-a-restore-refilled-a-lost-shard.md) |
 | SA1 | [A standby with fewer shards said that it had all that was archived](SA1-a-deaf-source-hid-dropped-writes.md) |
 | SA2 | [A shard that a salvage had emptied kept a late fence back](SA2-an-emptied-shard-kept-the-fence-back.md) |
 | SL1 | [A crash forgot a watch that had been handed over](SL1-a-crash-forgot-a-watch-that-had-moved.md) |
