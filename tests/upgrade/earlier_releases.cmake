@@ -2,7 +2,6 @@
 # history: `git archive COMMIT CMakeLists.txt cmake src packaging 'benchmarks/*.cc' | xz -9e`.
 
 include(ExternalProject)
-add_custom_target(earlier_releases)
 
 function(earlier_release release sha256)
   ExternalProject_Add(release_${release}
@@ -16,8 +15,9 @@ function(earlier_release release sha256)
     USES_TERMINAL_BUILD ON  # One at a time, since each takes all cores.
     INSTALL_COMMAND ""
     EXCLUDE_FROM_ALL ON)
-  add_dependencies(earlier_releases release_${release})
 endfunction()
 
-earlier_release(0.3.0 0b7404543a888786762c45bcfd30aa5bd62f74a350ce7cbb9b6dddfc3ad6b840)  # 9f8b2b7
+# The last release, which `make test` rolls to today's program. What the earlier ones wrote is stored beside this file.
+earlier_release(0.5.0 c015cef66cf2a98ac9bfd74cd4e5de8cdf3c32445c3254742966545919373152)  # 128f9466
+# Only a known issue needs this one.
 earlier_release(0.4.0 cd52a6bcf16c8040096470738de4f2d16178964ca54def78278a1030fd1e9980)  # 72d5279e

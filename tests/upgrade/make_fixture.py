@@ -5,6 +5,7 @@
 Each archive holds the folder of a local cluster, etcd's included, and two files for the tests:
 expected.json, with each key's value and version, or the version that it remembers,
 and etcd.json, with etcd's keys in hexadecimal.
+From 0.4.0 on, archived.tar.xz holds an archive, and exports of its snapshot and of its latest second.
 """
 
 import base64
@@ -15,6 +16,7 @@ import signal
 import subprocess
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 
 from redis.cluster import RedisCluster
@@ -24,6 +26,9 @@ from upgrade.stored import FOLDER, cluster_at_stored_port
 
 SETTINGS = {"memtable_bytes": "256KiB", "top_bytes": "256KiB", "log_segment_bytes": "256KiB", "hand_off_after": "1s"}
 RELEASE = tercet("--version").stdout.split()[1]
+ARCHIVES = "archive" in tercet("--help").stdout
+FAR_DEADLINE = 4_102_444_800_000
+STRAY_ZONES = {"zone-1": "Hall-A ", "zone-2": "hall-b\u200b", "zone-3": "\u201cKo\u0308ln\u201d"}
 LOG_ONLY = {"memtable_bytes": "64MiB", "top_bytes": "64MiB", "hand_off_after": "1h"}
 
 
@@ -55,7 +60,8 @@ class Writer:
                 assert self.client.execute_command("SET", key, value, "IFNEWER", self.clock)
                 self.expected[key] = {"value": value, "version": self.clock}
             else:
-                assert self.client.set(key, value)
+                expiry = ("PXAT", FAR_DEADLINE) if ARCHIVES and choice > 0.9 else ()
+                assert self.client.execute_command("SET", key, value, *expiry)
                 self.expected[key] = {"value": value}
 
 
@@ -92,18 +98,63 @@ def make(name, how, scratch):
         cluster.kill("etcd-1", how)
 
         (cluster.dir / "expected.json").write_text(json.dumps(writer.expected, indent=1, sort_keys=True))
-        shutil.rmtree(cluster.dir / "logs")
-        for made_again in ("nodes.json", "secret"):
-            (cluster.dir / made_again).unlink()
-        # etcd sets this room aside for its next log file.
-        for spare in cluster.dir.glob("etcd-1/member/wal/*.tmp"):
-            spare.unlink()
-        with tarfile.open(FOLDER / RELEASE / f"{name}.tar.xz", "w:xz", preset=9) as archive:
-            archive.add(cluster.dir, name)
+        (cluster.dir / "secret").unlink()
+        pack_cluster(cluster)
+
+
+def pack(folder):
+    with tarfile.open(FOLDER / RELEASE / f"{folder.name}.tar.xz", "x:xz", preset=9) as archive:
+        archive.add(folder, folder.name)
+
+
+def pack_cluster(cluster):
+    shutil.rmtree(cluster.dir / "logs")
+    (cluster.dir / "nodes.json").unlink()
+    # etcd sets this room aside for its next log file.
+    for spare in cluster.dir.glob("etcd-1/member/wal/*.tmp"):
+        spare.unlink()
+    pack(cluster.dir)
+
+
+def make_archived(scratch):
+    folder = scratch / "archived"
+    folder.mkdir()
+    with cluster_at_stored_port(scratch / "source", SETTINGS, shards=4) as cluster:
+        writer = Writer(cluster)
+        writer.write(1000)
+        cluster.run("archive", "start", f"--to={folder}/history")
+        writer.write(500)
+        cluster.run("snapshot", "create", f"--to={folder}/history")
+        cluster.run("export", f"--out={folder}/snapshot.jsonl")
+        writer.write(500)
+        time.sleep(3)
+        cluster.run("archive", "stop")
+        cluster.run("export", f"--out={folder}/latest.jsonl")
+    pack(folder)
+
+
+def make_stray(scratch):
+    """Release 0.3.0 kept characters in zones and in the secret that later ones read past."""
+    cluster = cluster_at_stored_port(scratch / "stray", SETTINGS, shards=4, zones=3)
+    cluster.dir.mkdir()
+    (cluster.dir / "secret").write_text("\u201ca secret that was\u200b pasted\u201d\u00a0\n")
+    with cluster:
+        cluster.stop()
+        layout = json.loads((cluster.dir / "cluster.json").read_text())
+        for member in layout["members"]:
+            member["zone"] = STRAY_ZONES[member["zone"]]
+        (cluster.dir / "cluster.json").write_text(json.dumps(layout))
+        cluster.up().wait_settled()
+        cluster.stop()
+        pack_cluster(cluster)
 
 
 if __name__ == "__main__":
-    (FOLDER / RELEASE).mkdir()
+    (FOLDER / RELEASE).mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory() as folder:
         make("stopped", signal.SIGTERM, Path(folder))
         make("killed", signal.SIGKILL, Path(folder))
+        if ARCHIVES:
+            make_archived(Path(folder))
+        if RELEASE == "0.3.0":
+            make_stray(Path(folder))

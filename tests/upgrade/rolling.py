@@ -6,13 +6,14 @@ from pathlib import Path
 from support.cluster import TERCET, tercet, wait_until
 from support.needs import need
 
-NEWEST_VERSION = 4
+NEWEST_VERSION = 5
+LAST_RELEASE, LAST_VERSION = "0.5.0", 4
 
 
-def program_of(release):
+def program_of(release=LAST_RELEASE):
     """earlier_releases.cmake builds these."""
     program = Path(TERCET).parent / f"tests/upgrade/{release}/tercet"
-    need(program.exists(), f"release {release}, which `make test` builds")
+    need(program.exists(), f"release {release}, which the target release_{release} builds")
     return program
 
 

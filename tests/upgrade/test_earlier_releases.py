@@ -1,4 +1,4 @@
-"""Clusters that real builds of earlier releases made, on this program."""
+"""A cluster that a real build of the last release made, on this program."""
 
 import subprocess
 
@@ -7,9 +7,9 @@ from redis.cluster import RedisCluster
 
 from ops.watch import SMALL, load, log_of
 from support.cluster import TERCET, Cluster
-from upgrade.rolling import NEWEST_VERSION, assert_only_redirected, in_upgrade_order, program_of, restart, upgrade
+from upgrade.rolling import (LAST_VERSION, NEWEST_VERSION, assert_only_redirected, in_upgrade_order, program_of,
+                             restart, upgrade)
 
-VERSIONS = {"0.3.0": 2, "0.4.0": 3}
 KEYS = [f"{{kept{number}}}:kwh" for number in range(200)]
 
 
@@ -17,20 +17,15 @@ def value_of(key):
     return key.encode() * (300 if "7" in key else 1)
 
 
-@pytest.fixture(params=VERSIONS)
-def release(request):
-    return request.param
-
-
 @pytest.fixture
-def cluster(tmp_path, release):
+def cluster(tmp_path):
     """Every other key has been deleted, and remembers its version."""
     made = Cluster(tmp_path / "cluster")
     try:
         settings = [f"--set={name}={value}" for name, value in SMALL.items()]
-        settings += ["--gateway=0", "--set=direct_clients=true"] * (VERSIONS[release] > 2)
-        made.run("local", "up", "--port", made.port, "--shards=16", *settings, program=program_of(release))
-        assert made.wait_settled()["version"] == VERSIONS[release]
+        settings += ["--gateway=0", "--set=direct_clients=true"]
+        made.run("local", "up", "--port", made.port, "--shards=16", *settings, program=program_of())
+        assert made.wait_settled()["version"] == LAST_VERSION
         with RedisCluster(made.host, made.port) as client:
             assert all(client.execute_command("SET", key, value_of(key), "IFNEWER", 100) for key in KEYS)
             assert all(client.delete(key) for key in KEYS[::2])
@@ -47,16 +42,16 @@ def assert_keys_kept(cluster):
         assert [client.get(key) for key in KEYS[1::2]] == [*map(value_of, KEYS[1::2])]
 
 
-def test_rolls_forth_and_back_and_forth_with_only_redirects(cluster, release):
+def test_rolls_forth_and_back_and_forth_with_only_redirects(cluster):
     subprocess.run("openssl genpkey -algorithm ed25519 | tee admin.key | openssl pkey -pubout -out admins.pem",
                    shell=True, cwd=cluster.dir, check=True)
     names = in_upgrade_order(cluster)
     with load(cluster) as report:
         cluster.wait_status(lambda status: status["healthy"] and status["deep_bytes"] > 4e6)
-        for program, order in ((TERCET, names), (program_of(release), names), (TERCET, names[::-1])):
+        for program, order in ((TERCET, names), (program_of(), names), (TERCET, names[::-1])):
             for name in order:
                 restart(cluster, name, program)
-            assert cluster.status()["version"] == VERSIONS[release]
+            assert cluster.status()["version"] == LAST_VERSION
             assert_keys_kept(cluster)
         upgrade(cluster, NEWEST_VERSION)
         # Each process then reads back what it has stored in the new formats.
@@ -67,12 +62,12 @@ def test_rolls_forth_and_back_and_forth_with_only_redirects(cluster, release):
     assert not [name for name in names if "the manifest goes back" in log_of(cluster, name)]
 
     cluster.kill("merge-1")
-    assert "no way back" in cluster.run("local", "start", "merge-1", program=program_of(release), check=False).stderr
+    assert "no way back" in cluster.run("local", "start", "merge-1", program=program_of(), check=False).stderr
     (cluster.dir / "admin.key").unlink()
     assert "needs an admin key" in cluster.run("upgrade", check=False).stderr
 
 
-def test_opens_what_was_killed_on_either_program_until_the_upgrade(cluster, release):
+def test_opens_what_was_killed_on_either_program_until_the_upgrade(cluster):
     def kill_all_and_start(program):
         for name in in_upgrade_order(cluster):
             cluster.kill(name)
@@ -80,17 +75,7 @@ def test_opens_what_was_killed_on_either_program_until_the_upgrade(cluster, rele
         cluster.wait_settled()
         assert_keys_kept(cluster)
 
-    for program in (TERCET, program_of(release), TERCET):
+    for program in (TERCET, program_of(), TERCET):
         kill_all_and_start(program)
     upgrade(cluster, NEWEST_VERSION)
     kill_all_and_start(TERCET)
-
-
-@pytest.mark.parametrize("release", ["0.3.0"])
-def test_verify_fails_while_a_log_can_not_be_read_by_its_release(cluster):
-    refused = cluster.run("verify", "--without", "write-1", check=False)
-    assert refused.returncode == 1 and "were not read, so keep every disk" in refused.stderr
-    cluster.kill("write-2")
-    cluster.wait_status(lambda status: "down" in [node["state"] for node in status["nodes"]])
-    refused = cluster.run("verify", "--without", "write-1", check=False)
-    assert refused.returncode == 1 and "write-2 is not verified" in refused.stderr

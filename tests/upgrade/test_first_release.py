@@ -12,7 +12,9 @@ import redis
 from redis.cluster import RedisCluster
 
 from support.cluster import TERCET
-from upgrade.stored import RELEASES, unpack
+from upgrade.stored import AT_STORED_PORT, RELEASES, unpack
+
+pytestmark = AT_STORED_PORT
 
 
 def contents(folder):

@@ -1,4 +1,4 @@
-"""The gateways, archives and exports of release 0.4.0."""
+"""The gateways, archives and exports of the last release."""
 
 import subprocess
 import threading
@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 
 from ops.gateways import Client
-from ops.test_archive import ROWS, export, listing, load, read, refusal, small_cluster
+from ops.test_archive import ROWS, export, listing, load, read
 from support.cluster import TERCET, Cluster, tercet, wait_until
-from upgrade.rolling import NEWEST_VERSION, in_upgrade_order, program_of, restart, upgrade
+from upgrade.rolling import LAST_RELEASE, NEWEST_VERSION, in_upgrade_order, program_of, restart, upgrade
 
 
 @pytest.fixture
@@ -19,8 +19,7 @@ def cluster(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     made = Cluster(tmp_path / "cluster", gateway=1)
     try:
-        made.run("local", "up", "--port", made.port, "--shards=8", "--set=hand_off_after=1s",
-                 program=program_of("0.4.0"))
+        made.run("local", "up", "--port", made.port, "--shards=8", "--set=hand_off_after=1s", program=program_of())
         made.wait_settled()
         load(made, ROWS)
         yield made
@@ -54,7 +53,7 @@ def counting_on_one_connection(cluster):
 
 
 def test_a_client_and_the_archive_go_on_through_the_upgrade(cluster):
-    old = program_of("0.4.0")
+    old = program_of()
     cluster.run("archive", "start", "--to=history", program=old)
     before = cluster.run("snapshot", "create", "--to=history", program=old).stdout.split()[-1]
     with counting_on_one_connection(cluster):
@@ -79,7 +78,7 @@ def test_a_snapshot_after_a_purge_does_not_wait_for_an_old_backups_next_bases(cl
     cluster.run("archive", "start", "--to=history")
     for new, old in (("backup-1", "backup-2"), ("backup-2", "backup-1")):  # Either may take the snapshots.
         restart(cluster, new, TERCET)
-        restart(cluster, old, program_of("0.4.0"))
+        restart(cluster, old, program_of())
         cluster.run("delete", "--prefix={m" + new[-1])
         cluster.run("purge")
         snapshot = cluster.run("snapshot", "create", "--to=history", timeout=60).stdout.split()[-1]
@@ -89,7 +88,7 @@ def test_a_snapshot_after_a_purge_does_not_wait_for_an_old_backups_next_bases(cl
 def test_the_first_upgrade_names_the_nodes_that_still_run_it(cluster):
     restart(cluster, "control-1", TERCET)
     refused = cluster.run("upgrade", check=False)
-    assert refused.returncode == 1 and "write-1 (0.4.0)" in refused.stderr
+    assert refused.returncode == 1 and f"write-1 ({LAST_RELEASE})" in refused.stderr
 
 
 def test_upgrade_names_an_old_controller_that_only_the_command_lists(cluster, tmp_path):
@@ -97,19 +96,19 @@ def test_upgrade_names_an_old_controller_that_only_the_command_lists(cluster, tm
         restart(cluster, name, TERCET)
     leader, etcd = cluster.node("control-1"), cluster.node("etcd-1")
     spare, secret = f"127.0.0.99:{leader['port']}", f"--secret-file={cluster.dir}/secret"
-    with subprocess.Popen([program_of("0.4.0"), "control", f"--listen={spare}", f"--data={tmp_path}/spare", secret,
+    with subprocess.Popen([program_of(), "control", f"--listen={spare}", f"--data={tmp_path}/spare", secret,
                            f"--etcd=http://{etcd['host']}:{etcd['port']}"]) as process:
         try:
             wait_until(lambda: tercet("status", f"--control={spare}", secret, check=False).returncode == 0)
             refused = tercet("upgrade", f"--control={leader['host']}:{leader['port']},{spare}", secret, check=False)
-            assert refused.returncode == 1 and f"{spare} (0.4.0)" in refused.stderr
+            assert refused.returncode == 1 and f"{spare} ({LAST_RELEASE})" in refused.stderr
         finally:
             process.kill()
 
 
 def test_its_archive_and_its_export_fill_a_new_cluster(cluster):
     for command in ("archive start --to=history", "archive stop", "export --out=old.jsonl"):
-        cluster.run(*command.split(), program=program_of("0.4.0"))
+        cluster.run(*command.split(), program=program_of())
     cluster.stop()
     assert read("old.jsonl") == ROWS
     tercet("snapshot", "verify", "--from=history")
@@ -117,19 +116,3 @@ def test_its_archive_and_its_export_fill_a_new_cluster(cluster):
         with Cluster(Path("new").absolute(), shards=4, gateway=1) as new:
             new.run(*command.split())
             assert export("--dir=new") == ROWS
-
-
-def test_no_promotion_relies_on_a_fence_that_its_cluster_would_ignore(cluster):
-    cluster.run("archive", "start", "--to=history")
-    with small_cluster("standby") as standby:
-        with subprocess.Popen([TERCET, "restore", "--dir=standby", "--from=history", "--follow"]) as follower:
-            try:
-                standby.wait_status(lambda status: status["restore"] and status["restore"]["following"] == 4)
-                assert "heeds no fence" in refusal("promote", "--dir=standby", "--take-over")
-                assert not [*Path("history").glob("taken-over-by-*")]
-                cluster.run("demote")
-                standby.run("promote")
-            finally:
-                follower.kill()
-        assert export("--dir=standby") == ROWS
-    assert "can't tell whether a standby" in refusal("promote", "--dir=cluster")
