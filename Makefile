@@ -1,7 +1,7 @@
 # make          builds build/release/tercet
 # make run      starts a local cluster and drives a meter rollout through it
-# make test     runs every test but those of the open bugs
-# make known-issues  runs the tests of the open bugs, which are expected to fail
+# make test     runs every test but those of the open bugs on real processes
+# make known-issues  runs all tests of the open bugs, which are expected to fail
 # make lint     checks format and lints
 # make golden   writes the golden files again, after a change of format that is meant
 # make fuzz     fuzzes the parsers
@@ -48,23 +48,26 @@ run: all
 test-programs: configure
 	cmake -B $(BUILD) -DTERCET_NEXT_RELEASE=ON
 	cmake --build $(BUILD) --parallel $(JOBS)
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) cmake --build $(BUILD) --target earlier_releases
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) cmake --build $(BUILD) --target release_0.5.0
 
 test: export TERCET := $(TERCET)
 test: test-programs
 	@$(INSTALL) run test package
 	scripts/timed.sh "C++ tests" ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress
-	scripts/timed.sh "real processes" pytest tests --ignore tests/faults --numprocesses $$(( ($(JOBS) + 2) / 3 )) --dist loadfile
-	scripts/timed.sh "fault suite" pytest tests/faults --numprocesses $$(( (2 * $(JOBS) + 2) / 3 ))
+	scripts/timed.sh "simulated open bugs" tests/known/run.py $(KNOWN_JOBS) $(KNOWN_SECONDS) -m simulated
+	scripts/timed.sh "real processes" pytest tests --dist loadgroup --numprocesses $$(( (2 * $(JOBS) + 2) / 3 ))
 
 known-issues: all
 	@$(INSTALL) run test
 	cmake --build $(BUILD) --parallel $(JOBS) --target known_test
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) cmake --build $(BUILD) --target release_0.4.0
 	TERCET=$(TERCET) tests/known/run.py $(KNOWN_JOBS) $(KNOWN_SECONDS) -k "$(KNOWN_TESTS)"
 
-lint: configure
-	@$(INSTALL) lint
-	scripts/lint.sh $(BUILD) $(JOBS)
+# clang-tidy sees each file alone, so that a missing include shows.
+lint:
+	@$(INSTALL) build lint
+	cmake -S . -B build/lint -G Ninja -DTERCET_UNITY_FILES=1
+	scripts/lint.sh build/lint $(JOBS)
 
 golden: configure
 	cmake --build $(BUILD) --parallel $(JOBS) --target formats_test

@@ -1,4 +1,6 @@
-"""The longest files start first, so that no worker is left to run one alone at the end."""
+"""All tests share one pool of workers. The longest start first, so that none is left to run alone at the end."""
+
+import pytest
 
 LONGEST = [
     "ops/test_runbook.py",
@@ -22,8 +24,13 @@ LONGEST = [
 ]
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     def rank(item):
         return next((at for at, name in enumerate(LONGEST) if item.path.match(name)), len(LONGEST))
 
     items.sort(key=rank)
+    # A file's tests may share a cluster, so one worker runs them all. Each fault test has a cluster of its own.
+    for item in items:
+        if item.path.parent.name != "faults" and not item.get_closest_marker("xdist_group"):
+            item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}/{item.path.stem}"))

@@ -3,6 +3,7 @@ from known.marks import BugShown
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "takes(seconds): about how long the test takes")
+    config.addinivalue_line("markers", "simulated: gives the same verdict on any machine, so CI runs it")
 
 
 def pytest_collection_modifyitems(items):

@@ -24,6 +24,8 @@ def known(bug, seconds, strict=False):
     `strict` is for a simulated test, which shows its bug every time, on a quiet machine or a busy one.
     """
     def mark(test):
+        if strict:
+            test = pytest.mark.simulated(test)
         return pytest.mark.xfail(reason=bug, raises=BugShown, strict=strict)(pytest.mark.takes(seconds)(test))
 
     return mark
