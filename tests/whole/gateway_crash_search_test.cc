@@ -1,8 +1,8 @@
 // What a gateway with a new folder concludes from the nodes' answers.
 
-#include <gtest/gtest.h>
-
 #include "gateway/crash_search.h"
+#include "resp/connection/known_gateways.h"
+#include "whole/harness/gateway_script.h"
 
 namespace tercet::whole::gateway_crash_search_test {
 namespace {
@@ -73,6 +73,42 @@ TEST(GatewayReach, OverlapsOnlyWhereAClientCouldGoOn) {
   EXPECT_TRUE(open.Overlaps(moved(open, 2)));
   EXPECT_TRUE(socket.Overlaps(moved(socket, 1)));
   EXPECT_FALSE(socket.Overlaps(moved(socket, 2)));
+}
+
+class GatewayWithANewFolder : public GatewayScript {
+ protected:
+  GatewayWithANewFolder() {
+    gateway.shared().presence = {.gateway = 1, .reach = {.open = true}};
+    EXPECT_EQ(app.Call({"SET", "k", "1"}), "OK");
+  }
+
+  // It starts on another host, and stops cleanly.
+  CrashSearch::Verdict StartAnother(Duration wait) {
+    GatewayHost next(cluster);
+    next.shared().presence = {.gateway = ++started_, .reach = {.open = true}};
+    next.shared().crash_undecided = true;
+    PlainClient client(cluster, next);
+    client.Send({"INCR", "k"});
+    world.RunFor(wait);
+    EXPECT_EQ(PlainClient(cluster, next).Call({"GET", "k"}), "1");
+    const CrashSearch::Verdict verdict = next.shared().crash_search.Judge(next.runtime().Now());
+    next.shared().stopped_cleanly = true;
+    world.RunFor(2s);
+    return verdict;
+  }
+
+  uint64_t started_ = 1;
+};
+
+TEST_F(GatewayWithANewFolder, WaitsOnlyAMomentForOneThatLives) { EXPECT_EQ(StartAnother(500ms), kNoCrash); }
+
+TEST_F(GatewayWithANewFolder, FindsOneThatDiedRightAfterItsFirstWriteUntilThatIsLongAgo) {
+  gateway.host().CutPower();
+  EXPECT_EQ(StartAnother(4s), kCrash);
+  world.RunFor(resp::link::KnownGateways::kKeptFor - 1min);
+  EXPECT_EQ(StartAnother(4s), kCrash);
+  world.RunFor(1min);
+  EXPECT_EQ(StartAnother(500ms), kNoCrash);
 }
 
 }  // namespace
