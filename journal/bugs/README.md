@@ -625,3 +625,4 @@ Many of these pages end with a narrower case that is left.
 | ZA1 | [A chain that began after the clocks were set back passed for an old one](ZA1-a-new-chain-passed-for-old.md) |
 | ZU2 | [The upgrade's steps left the follower out](ZU2-the-upgrade-steps-left-the-follower-out.md) |
 | ZC1 | [A direct client's write passed one that was refused for the time](ZC1-a-direct-write-passed-one-refused-for-the-time.md) |
+| OU1 | [A gateway's container restarted with a new folder, and repeated writes ran twice](OU1-a-new-folder-hid-a-crash.md) |

@@ -1,0 +1,36 @@
+# How a gateway with a new folder learns of a crash
+
+**The problem.** A crash was known only by a marker in `--data`. A container restarts with an empty `/tmp`, so the next process took itself for the first, and a repeated pipeline raised about 10,250 of 60,000 counters twice.
+But most new folders really are first starts, and those must not refuse writes.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Take every new folder for a crash | Ten seconds of errors for every new pod, local cluster and test |
+| Demand `--data` in a container | A container can't be recognised for sure, and a given folder can be lost as well |
+| Make writes wait ten seconds | A repeat that has waited still runs twice |
+| Ask the kernel: no connection was ever accepted in this network namespace | A true proof for a new pod, but for nothing else |
+| Ask the nodes by the gateway's name, from the notes for status | Names and addresses change. A note is at one node, is kept only after a login, and can be 2 s late |
+| Three nodes as witnesses | Needs links kept for that purpose, and a surge that adds nodes can replace all three |
+| **Every link tells of its gateway, and a new folder asks all nodes** | Chosen. The hail that opens a link comes before its first write, so there is no window |
+
+Only the last was built. `gateway/crash_search.h` has the rule.
+
+**Whose crash counts.** With no names, any lost gateway of the cluster would cost every new one ten seconds. What a restart can't change while its clients live is their kernel and, for loopback, their network namespace.
+So a gateway on loopback is matched by those and its port. For a socket only the kernel is left, and for an open port nothing. Those two pay for strangers' crashes, unless they have a volume.
+
+**Alive or not.** The first idea was "heard since I began". But a dead gateway's last hail can lie in a node's queue for seconds. Echoing the node's clock proves life, and takes up to two hails, so 2 s. A roll call takes one tick of 100 ms.
+A gateway that is stopping does not answer it: its port is free already, and it may yet cut a `MULTI` off.
+
+**Old nodes** can't tell, and that counts as a crash. The upgrade does nodes first, and a gateway that is upgraded keeps its folder.
+
+| On a busy machine | Before | After |
+|---|---|---|
+| Counters raised twice, of 60,000 | About 10,250 | 0, with 60,000 errors |
+| A first start's first write | Not measured | 0.05 s, twice |
+| Until the first refusal after a forgotten crash | | 3 s of waiting |
+
+**What is left.** Nodes forget after 15 minutes, and know no gateway of 0.5.0. A node that is down is not asked, which matters only if it alone had a link.
+A user with a login can tell nodes of gateways that don't exist, or that another has stopped.
+
+**Seen to fail.** With 0.5.0, five tests of `test_containers.py` ran the repeat or the rest of the `MULTI`. The simulator's tests were not run without the fix, as they name its types.
+The test helper's gateways now begin with a folder that looks used, since each test kills its gateway and the next takes the same port: exactly this bug's scene.
