@@ -9,6 +9,8 @@
 | HW12 | Three of five machines rebooted two hours ahead, and their link came up 4 s late. Every key expired. | A failed question counted as an answer, and the running machines then believed the newcomers. | Every start resumes from the saved time. The stop counts once all machines are heard, or after a wait. A time that was taken without some is provisional, and yields to theirs. |
 | V13 | One bad time server expired keys early for good. | The steady time followed any step of under a day after 15 minutes. | It follows 2 s at most. More is a doubt until `confirm-time`. |
 
+The rest of V13, a start with most clocks under a day off, is [fixed in 0.6.0 where a time daemon runs](../bounded-clock-error.md).
+
 A purge in such a doubt also reported success, and left expired values on disk. It now waits.
 
 The first version of this fix [had five gaps](FC1-FC2-FC4-FC6-FC7-gaps-in-the-first-fix-of-the-clock.md).

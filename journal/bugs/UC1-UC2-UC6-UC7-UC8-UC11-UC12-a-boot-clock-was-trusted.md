@@ -31,7 +31,7 @@ Correcting only the steady time fails in a large cluster, where the stale votes 
 **A slewed node that is cut off from most** had no majority to go by, and expired a key 4 s early. It now lets deadlines pass only once the machines that it does reach agree, and refuses keys while they are over 2 s apart.
 So a right node that reaches only a wrong one expires keys late. `WrongBootClocks.AnOwnerThatIsSlewedWhileItReachesOneMachine*` failed before that.
 
-**What is left.** Both of these break the promise that a minority of wrong clocks expires nothing early.
+**What was left in 0.5.0.** Both of these broke the promise that a minority of wrong clocks expires nothing early. [0.6.0 fixes them](../bounded-clock-error.md), and their tests are in `tests/whole/unconfirmed_time_test.cc`.
 
 | Id | Case | Expected failure |
 |---|---|---|

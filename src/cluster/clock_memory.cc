@@ -13,10 +13,12 @@ ClockMemory::ClockMemory(Runtime& runtime)
       saved_step_(runtime, "time-step"),
       saved_confirmations_(runtime, "time-confirmations"),
       saved_void_(runtime, "time-void"),
+      saved_synced_(runtime, "time-synced"),
       last_known_(saved_time_.saved()),
       step_(static_cast<int64_t>(saved_step_.saved()) * 1ms),
       confirmations_(step_ == 0s ? 0 : static_cast<uint32_t>(saved_confirmations_.saved())),
-      knows_of_void_(saved_void_.saved() != 0) {}
+      knows_of_void_(saved_void_.saved() != 0),
+      synced_(saved_synced_.saved() != 0) {}
 
 void ClockMemory::NoteConfirmation(uint32_t count, Duration step, UnixMs time_since) {
   TERCET_CHECK(count > confirmations_);
@@ -39,6 +41,7 @@ void ClockMemory::NoteVoid(bool knows) {
 void ClockMemory::Save() {
   const auto step = static_cast<uint64_t>(step_ / 1ms);
   saved_void_.Save(knows_of_void_ ? 1 : 0);
+  saved_synced_.Save(synced_ ? 1 : 0);
   saved_time_.Save(last_known_);
   saved_step_.Save(step);
   if (saved_step_.saved() == step && saved_time_.saved() == last_known_) saved_confirmations_.Save(confirmations_);

@@ -4,8 +4,8 @@
 
 namespace tercet {
 
-// What a node remembers of the time across a restart: the last confirmation that it knows of, a time since that, and
-// whether it waits for a void time to be replaced.
+// What a node remembers of the time across a restart: the last confirmation that it knows of, a time since that,
+// whether it waits for a void time to be replaced, and whether a time daemon kept its wall clock.
 class ClockMemory {
  public:
   static constexpr Duration kSaveEvery = 5s;
@@ -17,11 +17,13 @@ class ClockMemory {
   Duration step() const { return step_; }
   bool confirmation_saved() const { return saved_confirmations_.saved() >= confirmations_; }
   bool knows_of_void() const { return knows_of_void_; }
+  bool synced() const { return synced_; }
 
   // Requires: `count` is above confirmations().
   void NoteConfirmation(uint32_t count, Duration step, UnixMs time_since);
   void NoteTime(UnixMs steady);
   void NoteVoid(bool knows);
+  void NoteSynced(bool synced) { synced_ = synced; }
   // Starts to save what the disk lacks. Call it again and again, since a save may fail.
   void Save();
 
@@ -30,10 +32,12 @@ class ClockMemory {
   SavedNumber saved_step_;
   SavedNumber saved_confirmations_;
   SavedNumber saved_void_;
+  SavedNumber saved_synced_;
   UnixMs last_known_;
   Duration step_;
   uint32_t confirmations_;
   bool knows_of_void_;
+  bool synced_;
 };
 
 }  // namespace tercet

@@ -25,7 +25,9 @@ struct ClockReading {
   bool counts_confirmations = false;  // Release 0.4.0 obeys them, and counts none.
   int64_t step_ms = 0;                // How far the last confirmation moved the steady time.
   bool confirmation_unsaved = false;
-  bool voided = false;  // It is not settled, and knows of a time that had kept running and lacked a confirmation.
+  bool voided = false;       // It is not settled, and knows of a time that had kept running and lacked a confirmation.
+  bool awaits_sync = false;  // Its wall clock has no vote yet. See ClusterClock::WatchTimeDaemon.
+  uint64_t unconfirmed_ms = 0;  // Since most machines agreed with its time.
 
   bool settled() const { return agreed && !resumed; }
 };

@@ -62,6 +62,10 @@ void ClockPoller::AskContacts() {
   for (const MachineId machine : contacts_) Ask(machine);
 }
 
+void ClockPoller::AskNearestContacts() {
+  for (size_t i = 0; i < std::min(contacts_.size(), kContacts); ++i) Ask(contacts_[i]);
+}
+
 void ClockPoller::AskOtherNodes(const std::set<NodeId>& heard) {
   const std::set<MachineId> contacts(contacts_.begin(), contacts_.end());
   for (const auto& [id, node] : map_.nodes) {

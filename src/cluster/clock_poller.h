@@ -48,6 +48,8 @@ class ClockPoller {
   // Does nothing while that machine has a question to answer, or if it is not listed.
   void Ask(MachineId machine);
   void AskContacts();
+  // Only as many of them as a vote needs.
+  void AskNearestContacts();
   // A machine's other nodes may have kept running, though the one that votes has not.
   void AskOtherNodes(const std::set<NodeId>& heard);
   // The next few machines, or else `enough` for a vote.

@@ -10,7 +10,7 @@ namespace {
 bool IsInRange(const ClockReading& reading) {
   constexpr int64_t kMost = (kLatestClockReading + kLatestClockReading / 4) / 1ms;
   return std::max({reading.wall, reading.steady, reading.shown, reading.last_known, reading.may_lead_ms,
-                   reading.may_lag_ms}) <= kMost &&
+                   reading.may_lag_ms, reading.unconfirmed_ms}) <= kMost &&
          reading.step_ms >= -kMost && reading.step_ms <= kMost && reading.confirmations < INT32_MAX;
 }
 
@@ -28,10 +28,14 @@ ClusterClock::ClusterClock(Runtime& runtime, Peers& peers, const ControlLink& co
               [this](const Question& question, const Result<ClockReading>& reading) { OnAnswer(question, reading); }),
       machine_count_(runtime),
       memory_(runtime),
-      polled_at_(runtime.Now()),
-      own_wall_at_poll_(OwnWall()),
-      own_wall_compared_(own_wall_at_poll_),
-      ticker_(runtime, kPollEvery, [this] { Poll(); }) {
+      awaits_sync_until_(memory_.synced() ? std::optional(runtime.Now() + kLongestWait) : std::nullopt),
+      looked_at_(runtime.Now()),
+      confirmed_at_(looked_at_),
+      own_wall_at_look_(OwnWall()),
+      own_wall_compared_(own_wall_at_look_),
+      ticker_(runtime, kPollEvery / kLooksPerPoll, [this] { Look(); }) {
+  WatchTimeDaemon();
+  if (awaits_sync_until_) runtime.Log(Severity::kWarning, "this machine's clock has no vote until it is synced");
   peers.Serve<AskWallClock>(life_.Bind(
       [this](const Process&, const AskWallClock& ask, Responder<AskWallClock> respond) { respond(Answer(ask)); }));
   peers.On<TrustWallClocks>(life_.Bind([this](const Process&, const TrustWallClocks&) { OnTrust(); }));
@@ -52,6 +56,8 @@ ClockReading ClusterClock::Answer(const AskWallClock& ask) const {
   reading.step_ms = memory_.step() / 1ms;
   reading.confirmation_unsaved = !memory_.confirmation_saved();
   reading.voided = memory_.knows_of_void() && !settled();
+  reading.awaits_sync = awaits_sync_until_.has_value();
+  reading.unconfirmed_ms = (runtime_.Now() - confirmed_at_) / 1ms;
   return reading;
 }
 
@@ -70,12 +76,21 @@ void ClusterClock::OnMapChanged() {
   Seek();
 }
 
-void ClusterClock::Poll() {
+void ClusterClock::Look() {
+  const bool woke = Silence() > 0s;
   if (times_ && guards_expiry() && BootClockLeap() > 0s) ForgetTime();
-  if (Silence() > 0s) woke_at_ = runtime_.Now();
+  if (woke) silent_until_ = woke_at_ = runtime_.Now();
   unwitnessed_ = Unwitnessed();
-  polled_at_ = runtime_.Now();
-  own_wall_at_poll_ = OwnWall();
+  looked_at_ = runtime_.Now();
+  own_wall_at_look_ = OwnWall();
+  if (woke || ++looks_since_poll_ == kLooksPerPoll) Poll();
+}
+
+void ClusterClock::Poll() {
+  looks_since_poll_ = 0;
+  WatchTimeDaemon();
+  // The last machine that is up has only its own word, like the only machine of a cluster.
+  if (!settled() || !guards_expiry() || poller_.MachinesUp() == 1) confirmed_at_ = runtime_.Now();
   if (!seeking_since_) return;
   ListMachines();
   machine_count_.Save();
@@ -84,9 +99,20 @@ void ClusterClock::Poll() {
   if (!agreed()) return;
   Steer();
   Settle();
-  if (guards_expiry()) memory_.NoteTime(ToNow(times_->steady - MayLead()));
+  if (guards_expiry()) memory_.NoteTime(ToNow(times_->steady - MayLead() - MayHaveSlewed()));
   WarnOfOwnClock();
-  poller_.AskInTurn(std::exchange(asks_more_, false) || unwitnessed_ > 0s);
+  AskWitnesses();
+}
+
+// In a large cluster, those that are asked in turn are too few for a vote. Contacts cost no new links, so they are
+// asked first, and strangers only if that has not helped.
+void ClusterClock::AskWitnesses() {
+  const Duration age = runtime_.Now() - confirmed_at_;
+  if (age > kConfirmedFor / 2) {
+    poller_.ChooseContacts();
+    poller_.AskNearestContacts();
+  }
+  poller_.AskInTurn(std::exchange(asks_more_, false) || unwitnessed_ > 0s || age > kConfirmedFor * 3 / 4);
 }
 
 void ClusterClock::ListMachines() {
@@ -130,6 +156,7 @@ void ClusterClock::Hear(const Question& question, const ClockReading& reading) {
     Vote& vote = votes_[machine];
     vote.last_known = lacks_confirmation ? 0 : reading.last_known;
     vote.wall = here(reading.wall);
+    vote.awaits_sync = reading.awaits_sync;
     vote.asked_at = asked;
     vote.machines = reading.machines;
     vote.lead = own_wall - here(reading.wall);
@@ -146,7 +173,7 @@ void ClusterClock::Hear(const Question& question, const ClockReading& reading) {
     own_wall_compared_ = own_wall;
   }
   if (!outranked && !lacks_confirmation && reading.shown != 0 && (!voided_ || MayReplaceVoidTime(theirs)))
-    Learn(theirs, here(reading.wall), own_wall);
+    Learn(theirs, here(reading.wall), own_wall, static_cast<int64_t>(reading.unconfirmed_ms) * 1ms);
 }
 
 bool ClusterClock::Differs(const Times& theirs) const {
@@ -177,7 +204,9 @@ bool ClusterClock::BelievesList() const {
 
 std::optional<ClusterClock::Bounds> ClusterClock::Count(Voters voters) const {
   const Duration own = OwnWall();
-  std::vector<Bounds> heard{{own, own}};
+  const bool operators_word = voters == Voters::kAskedAnew;
+  std::vector<Bounds> heard;
+  if (!awaits_sync_until_ || operators_word) heard.push_back({own, own});
   uint32_t remembered = machine_count_.value();
   const auto is_up = [this](MachineId machine) {
     const auto vote = votes_.find(machine);
@@ -189,7 +218,7 @@ std::optional<ClusterClock::Bounds> ClusterClock::Count(Voters voters) const {
   };
   for (const auto& [machine, vote] : votes_) {
     const bool counts = voters == Voters::kUp ? is_up(machine) : voters == Voters::kAll || vote.asked_at >= ordered_at_;
-    if (vote.wall && counts) heard.push_back({*vote.wall, *vote.wall});
+    if (vote.wall && counts && (!vote.awaits_sync || operators_word)) heard.push_back({*vote.wall, *vote.wall});
     remembered = std::max(remembered, vote.machines);
   }
   if (voters == Voters::kUp) {

@@ -27,11 +27,13 @@ namespace tercet {
 //    before the move has passed, so no jump of any number of wall clocks ends one early.
 //
 // A boot clock may be slewed, or leap. So a node whose steady time most machines contradict takes their times.
-// If only half do, either side may be right, and the bounds cover both.
+// If only half do, either side may be right, and the bounds cover both. Time that most machines have not confirmed is
+// uncertain, by all of a silence and by as much of the rest as a slew can make, and the bounds cover that too.
 //
 // A node that starts takes both from one that runs, and settles that node's doubts by its own wall clock, so that its
 // vote is no mere copy. Only if none runs do the wall clocks decide alone. The list may be incomplete then, so that
-// takes most of as many machines as this node, or any that it hears, remembers.
+// takes most of as many machines as this node, or any that it hears, remembers. A wall clock that a time daemon
+// used to keep has no vote until the daemon has synced it again.
 //
 // With features::kWallTime, values expire by it and deadlines may lie years ahead. The steady time then follows only
 // drift. A step of the clocks is a doubt, which lasts until they are set right or an operator confirms them. After a
@@ -83,6 +85,10 @@ class ClusterClock {
   Duration Doubt() const;
   // How far half of the machines are from this one's steady time, if that is more than drift. Otherwise zero.
   Duration Dispute() const;
+  // How far a slew may have moved the time either way since most machines confirmed it, beyond kError.
+  Duration MayHaveSlewed() const;
+  // How far that has parted the bounds, if that is more than drift. Otherwise zero.
+  Duration Unconfirmed() const;
   void OnMapChanged();
 
   // For ClockCheck. Each listed machine but this one, with a node to ask.
@@ -99,6 +105,11 @@ class ClusterClock {
   using Question = ClockPoller::Question;
 
   static constexpr Duration kSeekEvery = 100ms;
+  static constexpr int kLooksPerPoll = 4;  // At the boot clock, so that a silence of kError is no late timer.
+  // A time daemon slews by at most a twelfth, so the boot clock is within kError for this long after most confirmed it.
+  static constexpr Duration kConfirmedFor = 12 * kError;
+  // For machines that are listed as down, and may yet be running behind a link that comes up late, or for a daemon.
+  static constexpr Duration kLongestWait = 5min;
   static constexpr Duration kLongestRoundTrip = ClockPoller::kLongestRoundTrip;
   static constexpr Duration kSplit = 10s;             // Clocks that differ by more are not just a little off.
   static constexpr Duration kMostStray = kError / 4;  // Of a node's steady time from most others'.
@@ -124,6 +135,7 @@ class ClusterClock {
     uint32_t machines = 0;
     UnixMs last_known = 0;
     bool tried = false;
+    bool awaits_sync = false;
   };
 
   // Whose majority decides: that of all machines, of those that are up, or of those as heard since `ordered_at_`.
@@ -131,7 +143,9 @@ class ClusterClock {
 
   // Gathering votes.
   ClockReading Answer(const AskWallClock& ask) const;
+  void Look();
   void Poll();
+  void AskWitnesses();
   void ListMachines();
   void OnAnswer(const Question& question, const Result<ClockReading>& reading);
   void Hear(const Question& question, const ClockReading& reading);
@@ -155,9 +169,10 @@ class ClusterClock {
   bool unbounded() const { return times_->resumed && Doubt() < 0s; }
 
   // cluster_clock_start.cc
+  void WatchTimeDaemon();
   void ForgetTime();
   void Seek();
-  void Learn(Times theirs, Duration their_wall, Duration own_wall);
+  void Learn(Times theirs, Duration their_wall, Duration own_wall, Duration unconfirmed_for);
   bool Weigh(const Times& theirs, Duration their_wall);
   void Begin(Voters voters = Voters::kAll);
   void Settle();
@@ -189,10 +204,14 @@ class ClusterClock {
   ClockPoller poller_;
   MachineCount machine_count_;
   ClockMemory memory_;
-  Instant polled_at_;
-  Duration unwitnessed_{};  // As of that poll.
+  std::optional<Instant> awaits_sync_until_;
+  Instant looked_at_;
+  int looks_since_poll_ = 0;
+  Duration unwitnessed_{};  // As of that look.
   Instant woke_at_;
-  Duration own_wall_at_poll_;
+  Instant silent_until_;  // Votes from before this say nothing of the boot clock as it is now.
+  Instant confirmed_at_;  // When most machines last agreed with the steady time.
+  Duration own_wall_at_look_;
   Duration own_wall_compared_;  // When it last compared its time with another machine's.
   std::map<MachineId, Vote> votes_;
   std::set<NodeId> heard_nodes_;  // Since `waiting_since_`.

@@ -11,7 +11,8 @@ bool ClusterClock::ready() const {
 }
 
 bool ClusterClock::lacks_votes() const {
-  return ready() && guards_expiry() && (!agreed() || Dispute() > 0s || (unwitnessed_ > 0s && !awaits_witnesses()));
+  return ready() && guards_expiry() &&
+         (!agreed() || Dispute() > 0s || ((unwitnessed_ > 0s || Unconfirmed() > 0s) && !awaits_witnesses()));
 }
 
 bool ClusterClock::awaits_witnesses() const {
@@ -20,17 +21,18 @@ bool ClusterClock::awaits_witnesses() const {
 
 UnixMs ClusterClock::Earliest() const {
   if (!times_) return 0;
-  return ToNow(std::min(times_->steady, times_->shown) - MayLead());
+  return ToNow(std::min(times_->steady, times_->shown) - MayLead() - MayHaveSlewed());
 }
 
 UnixMs ClusterClock::Steady() const {
-  if (Unwitnessed() > 0s || Dispute() > 0s) return 0;
-  return Doubt() == 0s ? Earliest() : ToNow(times_->steady - BootClockLeap());
+  if (!times_ || Unwitnessed() > 0s || Dispute() > 0s) return 0;
+  // A slew may have gone either way, so it leaves the best guess where it is.
+  return ToNow(Doubt() == 0s ? std::min(times_->steady, times_->shown) - MayLead() : times_->steady - BootClockLeap());
 }
 
 std::optional<UnixMs> ClusterClock::Latest() const {
   if (!times_ || unbounded() || MayHaveStoodStill() || Unwitnessed() > 0s) return std::nullopt;
-  return ToNow(*latest_zero() + times_->dissent.not_passed);
+  return ToNow(*latest_zero() + times_->dissent.not_passed + MayHaveSlewed());
 }
 
 UnixMs ClusterClock::UnsureUpTo() const {
@@ -38,16 +40,16 @@ UnixMs ClusterClock::UnsureUpTo() const {
   if (agreed()) {
     if (unbounded()) return UINT64_MAX;
     // After a step ahead the boot clocks still tell what has expired. In any other doubt either time may be right.
-    const bool torn = times_->resumed || Doubt() < 0s || Unwitnessed() > 0s || Dispute() > 0s;
-    return std::max(torn ? ToNow(*latest_zero() + times_->dissent.not_passed) : 0,
+    const bool torn = times_->resumed || Doubt() < 0s || Unwitnessed() > 0s || Dispute() > 0s || MayHaveSlewed() > 0s;
+    return std::max(torn ? ToNow(*latest_zero() + times_->dissent.not_passed + MayHaveSlewed()) : 0,
                     MayHaveStoodStill() ? ToNow(OwnWall()) : 0);
   }
   UnixMs latest = std::max({ToNow(OwnWall()), Latest().value_or(0), memory_.last_known()});
-  size_t heard = 1;
+  size_t heard = awaits_sync_until_ ? 0 : 1;
   size_t all = std::max<size_t>(other_machines().size() + 1, machine_count_.value());
   for (const auto& [machine, vote] : votes_) {
     if (!vote.wall) continue;
-    ++heard;
+    if (!vote.awaits_sync) ++heard;
     all = std::max<size_t>(all, vote.machines);
     latest = std::max({latest, ToNow(*vote.wall), vote.last_known});
   }
@@ -65,12 +67,22 @@ Duration ClusterClock::Dispute() const {
   return width > kMostDrift ? width : 0s;
 }
 
+Duration ClusterClock::Unconfirmed() const {
+  const Duration width = 2 * MayHaveSlewed();
+  return width > kMostDrift ? width : 0s;
+}
+
 Duration ClusterClock::MayLead() const { return std::max(BootClockLeap(), Unwitnessed()) - times_->dissent.reached; }
 
-// A poll that is long overdue means a pause, or a leap of the boot clock.
+Duration ClusterClock::MayHaveSlewed() const {
+  if (poller_.MachinesUp() == 1 || !guards_expiry() || !settled()) return 0s;
+  return std::max<Duration>((runtime_.Now() - confirmed_at_ - kConfirmedFor) / (kConfirmedFor / kError), 0s);
+}
+
+// A look that is long overdue means a pause, or a leap of the boot clock.
 Duration ClusterClock::Silence() const {
-  const Duration silence = runtime_.Now() - polled_at_;
-  return silence < 2 * kPollEvery ? 0s : silence;
+  const Duration silence = runtime_.Now() - looked_at_;
+  return silence < kError ? 0s : silence;
 }
 
 // The wall clock may have leapt too. Then only most machines can tell whether that time has passed.
@@ -83,7 +95,7 @@ Duration ClusterClock::BootClockLeap() const {
   const Duration silence = Silence();
   if (silence == 0s) return 0s;
   // A wall clock that has lost more than the whole silence was set back.
-  const Duration unseen = own_wall_at_poll_ - OwnWall();
+  const Duration unseen = own_wall_at_look_ - OwnWall();
   return unseen > kError && unseen <= silence + kError ? std::min(unseen, silence) : 0s;
 }
 

@@ -5,12 +5,17 @@
 #include "cluster/cluster_clock.h"
 
 namespace tercet {
-namespace {
 
-// For machines that are listed as down, and may yet be running behind a link that comes up late.
-constexpr Duration kLongestWait = 5min;
-
-}  // namespace
+// After a power cut, a wall clock shows what the hardware clock kept, which may be hours off on every machine alike.
+// If a daemon used to keep it, that will soon know better, so the clock has no vote until then. The wait is bounded,
+// since the daemon or its servers may be gone for good.
+void ClusterClock::WatchTimeDaemon() {
+  const std::optional<Duration> bound = runtime_.WallClockBound();
+  const bool synced = bound && *bound <= kMostDrift;
+  if (awaits_sync_until_ && !synced && runtime_.Now() < *awaits_sync_until_) return;
+  awaits_sync_until_.reset();
+  memory_.NoteSynced(bound.has_value());
+}
 
 // It then takes the time from the others, as if it had just started.
 void ClusterClock::ForgetTime() {
@@ -28,7 +33,7 @@ void ClusterClock::Seek() {
   poller_.AskOtherNodes(heard_nodes_);
 }
 
-void ClusterClock::Learn(Times theirs, Duration their_wall, Duration own_wall) {
+void ClusterClock::Learn(Times theirs, Duration their_wall, Duration own_wall, Duration unconfirmed_for) {
   const Bounds doubts = std::exchange(theirs.dissent, {});
   const Duration correction = doubts.Nearest(own_wall - theirs.steady);
   theirs.steady += correction;
@@ -40,6 +45,8 @@ void ClusterClock::Learn(Times theirs, Duration their_wall, Duration own_wall) {
   // This wall clock may be as wrong as that boot clock, as it is on the same machine.
   unwitnessed_ = correction - doubts.reached > kError ? correction - doubts.reached : 0s;
   woke_at_ = runtime_.Now();
+  // A slew is only possible, so no wall clock settles it. The copy is as uncertain as the original.
+  confirmed_at_ = runtime_.Now() - unconfirmed_for;
 }
 
 // Only a time that came from the wall clocks yields. One that has kept running is moved by no other node's guess.
@@ -65,6 +72,7 @@ void ClusterClock::Begin(Voters voters) {
   for (const auto& [machine, vote] : votes_) last_known = std::max(last_known, vote.last_known);
   times_ = Times{bounds->reached, bounds->not_passed, agree, agree && last_known != 0, true};
   unwitnessed_ = 0s;
+  confirmed_at_ = runtime_.Now();
   voided_ = false;
   // However the clocks are split, nothing expires by them yet.
   const Duration saved = static_cast<int64_t>(last_known) * 1ms - runtime_.Now().time_since_epoch();

@@ -31,9 +31,9 @@ ClusterClock::Bounds ClusterClock::SteadyRange(const Vote& vote) {
 }
 
 void ClusterClock::YieldToMost() {
-  if (!settled() || !guards_expiry()) return;
-  const auto is_fresh = [now = runtime_.Now()](const Vote& vote) {
-    return now - vote.asked_at <= kPollEvery + kLongestRoundTrip;
+  if (!settled() || !guards_expiry() || Silence() > 0s) return;
+  const auto is_fresh = [this, now = runtime_.Now()](const Vote& vote) {
+    return now - vote.asked_at <= kPollEvery + kLongestRoundTrip && vote.asked_at >= silent_until_;
   };
   const Duration own = times_->steady;
   std::vector<Bounds> steady{{own, own}};
@@ -46,14 +46,15 @@ void ClusterClock::YieldToMost() {
   const size_t voters = std::max({poller_.MachinesUp(), size_t{2}, steady.size()});
   const std::optional<Bounds> most = TallyClocks(steady, voters);
   if (!most) {
-    // Each poll has asked them all, so this node is cut off from most. Those that it reaches may be right.
-    if (steady.size() > 1 && other_machines().size() <= kMostAskedInEachPoll) {
+    // Each poll has asked enough for a vote, so this node is cut off from most. Those that it reaches may be right.
+    if (steady.size() > 1 && (other_machines().size() <= kMostAskedInEachPoll || MayHaveSlewed() > 0s)) {
       const Bounds heard = DissentFrom(own, steady, steady.size());
       Bounds& dissent = times_->dissent;
       dissent = {std::min(dissent.reached, heard.reached), std::max(dissent.not_passed, heard.not_passed)};
     }
     return;
   }
+  confirmed_at_ = runtime_.Now();
   Duration best = most->Holds(own, kMostStray) ? own : most->Nearest(own);
   // The wall clocks break a tie, if they all but agree with the other side.
   const Bounds tie = DissentFrom(best, steady, voters);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/random.h>
 #include <sys/resource.h>
+#include <sys/timex.h>
 
 #include <array>
 
@@ -72,6 +73,15 @@ class Impl final : public PosixRuntime {
 
   Instant Now() override { return BootClock(); }
   Duration WallClock() override { return std::chrono::system_clock::now().time_since_epoch(); }
+
+  // The kernel starts the bound at its highest value, and lets it grow back to that if no daemon lowers it. The flag
+  // STA_UNSYNC tells less: chrony leaves it set unless the kernel is to write the hardware clock.
+  std::optional<Duration> WallClockBound() override {
+    constexpr Duration kUnsynced = 16s;
+    timex state{};
+    if (adjtimex(&state) < 0 || state.maxerror * 1us >= kUnsynced) return std::nullopt;
+    return state.maxerror * 1us;
+  }
 
   // From the kernel's generator, as handshakes take their nonces from here.
   uint64_t Random() override {

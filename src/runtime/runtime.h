@@ -43,6 +43,8 @@ class Runtime {
   virtual Instant Now() = 0;
   // The time since 1970 by this machine's wall clock, which may be wrong and may jump. No answer may rest on it alone.
   virtual Duration WallClock() = 0;
+  // The most that it is off, by the word of this machine's time daemon. Nothing while no daemon has it synced.
+  virtual std::optional<Duration> WallClockBound() { return std::nullopt; }
   virtual uint64_t Random() = 0;
 
   // Runs `task` in this turn of the loop, after the ready input is handled and before output leaves.

@@ -43,11 +43,11 @@ bool Surroundings::Chaos(std::string_view site) {
 }
 
 Process::Process(Surroundings& surroundings, std::string host_name, Drive& drive, Duration clock_offset,
-                 const Duration& wall_clock_error, const CpuCost& cpu_cost)
+                 const WallClockState& wall_clock, const CpuCost& cpu_cost)
     : surroundings_(surroundings),
       host_name_(std::move(host_name)),
       clock_offset_(clock_offset),
-      wall_clock_error_(wall_clock_error),
+      wall_clock_(wall_clock),
       loop_(surroundings.scheduler, cpu_cost),
       disk_(drive, surroundings.scheduler.random()),
       network_(surroundings.scheduler, surroundings.fabric, loop_, host_name_),

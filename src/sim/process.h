@@ -33,16 +33,23 @@ struct Surroundings {
   std::map<std::string, bool, std::less<>> forced_chaos;
 };
 
+// A machine's wall clock, which outlasts its processes.
+struct WallClockState {
+  Duration error{};
+  std::optional<Duration> bound;
+};
+
 // One simulated process. It is kept, inert, until its world ends, so that nothing that refers to it dangles.
 class Process final : public Runtime {
  public:
   Process(Surroundings& surroundings, std::string host_name, Drive& drive, Duration clock_offset,
-          const Duration& wall_clock_error, const CpuCost& cpu_cost);
+          const WallClockState& wall_clock, const CpuCost& cpu_cost);
 
   void LoseTime(Duration length) { clock_offset_ -= length; }
 
   Instant Now() override { return surroundings_.scheduler.now() + clock_offset_; }
-  Duration WallClock() override { return surroundings_.TrueTime() + wall_clock_error_; }
+  Duration WallClock() override { return surroundings_.TrueTime() + wall_clock_.error; }
+  std::optional<Duration> WallClockBound() override { return wall_clock_.bound; }
   uint64_t Random() override { return surroundings_.scheduler.random().Next(); }
   void Post(Task task) override;
   void After(Duration delay, Task task) override;
@@ -69,7 +76,7 @@ class Process final : public Runtime {
   Surroundings& surroundings_;
   const std::string host_name_;
   Duration clock_offset_;
-  const Duration& wall_clock_error_;
+  const WallClockState& wall_clock_;
   Loop loop_;
   ProcessDisk disk_;
   ProcessNetwork network_;

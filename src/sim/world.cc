@@ -33,7 +33,7 @@ class Machine final : public Host {
     Kill();
     surroundings_.fabric.links.SetPowered(id_, true);
     return *processes_.emplace_back(
-        std::make_unique<Process>(surroundings_, name_, drive_, clock_offset_, wall_clock_error_, cpu_cost_));
+        std::make_unique<Process>(surroundings_, name_, drive_, clock_offset_, wall_clock_, cpu_cost_));
   }
 
   void Own(std::shared_ptr<void> object) override { latest().Own(std::move(object)); }
@@ -65,7 +65,8 @@ class Machine final : public Host {
     if (running()) latest().workers().Stall(pool, stalled);
   }
 
-  void SetWallClockError(Duration error) override { wall_clock_error_ = error; }
+  void SetWallClockError(Duration error) override { wall_clock_.error = error; }
+  void SetWallClockBound(std::optional<Duration> bound) override { wall_clock_.bound = bound; }
 
  private:
   Process& latest() const {
@@ -97,7 +98,7 @@ class Machine final : public Host {
   const HostId id_;
   Drive drive_;
   Duration clock_offset_{};
-  Duration wall_clock_error_{};
+  WallClockState wall_clock_;
   CpuCost cpu_cost_;
   std::vector<std::unique_ptr<Process>> processes_;
 };

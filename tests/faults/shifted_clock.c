@@ -1,9 +1,11 @@
 // For LD_PRELOAD: shifts the wall clock by the length, in days, of the file $CLOCK_AHEAD, less that of $CLOCK_BEHIND.
+// The kernel calls it synced while the file $CLOCK_SYNCED exists.
 // It allocates nothing, since jemalloc reads the clock while it starts. With libfaketime the program hangs.
 
 #include <stdlib.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/timex.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -16,4 +18,10 @@ int clock_gettime(clockid_t clock, struct timespec* now) {
   const int result = (int)syscall(SYS_clock_gettime, clock, now);
   if (clock == CLOCK_REALTIME) now->tv_sec += SecondsIn("CLOCK_AHEAD") - SecondsIn("CLOCK_BEHIND");
   return result;
+}
+
+int adjtimex(struct timex* state) {
+  const char* const synced = getenv("CLOCK_SYNCED");
+  state->maxerror = synced != NULL && access(synced, F_OK) == 0 ? 50000 : 16000000;
+  return TIME_OK;
 }

@@ -51,3 +51,26 @@ def test_keys_expire_after_a_long_stop_only_once_the_time_is_confirmed(tmp_path)
         cluster.run("confirm-time")
         wait_until(lambda: link.call("GET", "month") is None, what="the expiry")
         assert link.call("RANGE", "a", "z") == [b"decade", b"v"]
+
+
+def test_after_a_power_cut_keys_with_deadlines_wait_until_the_clocks_are_synced(tmp_path):
+    environment_of, _ = shifted_clocks(tmp_path)
+    synced = tmp_path / "synced"
+    launcher = ("env", *environment_of("all"), f"CLOCK_SYNCED={synced}")
+    with Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, Link((cluster.host, cluster.port)) as link:
+        nodes = [node for node in cluster.nodes() if node["role"] in ("write", "merge", "backup")]
+
+        def restart(change):
+            for node in nodes:
+                cluster.kill(node["name"])
+            change()
+            cluster.run("local", "up", launcher=launcher)
+
+        restart(synced.touch)
+        wait_until(lambda: link.call("SET", "k", "v", "EX", 3600) == "OK", what="the time")
+        wait_until(lambda: all(Path(node["data_dir"], "node/time-synced").exists() for node in nodes))
+        restart(synced.unlink)
+        cluster.wait_settled()
+        assert "the time is not known" in link.call("GET", "k")
+        synced.touch()
+        wait_until(lambda: link.call("GET", "k") == b"v", what="the key")

@@ -14,16 +14,6 @@ def test_status_names_a_shard_that_refuses_short_expiries():
     simulate_with_control("AShardHasLoggedTheTimeOfFastClocks")
 
 
-@known("UC8", seconds=1, strict=True)
-def test_a_small_leap_of_one_machine_expires_no_key_early():
-    simulate_with_control("BothOfAnOwnersClocksLeapByUnderTwoSeconds")
-
-
-@known("UC1", seconds=1, strict=True)
-def test_a_slewed_owner_that_reaches_few_machines_expires_no_key_early():
-    simulate_with_control("AnOwnerIsSlewedWhileItReachesOneOtherMachine")
-
-
 @known("ST4", seconds=1, strict=True)
 def test_a_minority_of_wrong_clocks_stops_no_lock_while_right_machines_are_down():
     simulate_with_control("WrongClocksBecomeMostOfThoseThatAreUp")

@@ -22,18 +22,6 @@ TEST_F(KnownTime, AShardHasLoggedTheTimeOfFastClocks) {
   Promised(Say("SET k v EX 60") == "OK" || Troubles() != "[]", "short expiries are refused, and status names nothing");
 }
 
-TEST_F(KnownTime, BothOfAnOwnersClocksLeapByUnderTwoSeconds) {
-  for (int phase = 0; phase < 10; ++phase, world.RunFor(3100ms)) {
-    ASSERT_EQ(Say("SET k v PX 1500"), "OK");
-    if (Triggered()) {
-      for (const char* node : {"merge-1", "backup-1"})
-        world.SlowLink(cluster.host("write-1"), cluster.host(node), {.delay = 5ms});
-      Move("write-1", 1600ms);
-    }
-    Promised(Say("GET k") != "nil", "one wrong clock expired a key over a second early");
-  }
-}
-
 struct KnownTimeOfSeven : MovedClocks {
   KnownTimeOfSeven() : MovedClocks({.shards = 1, .writes = 2, .merges = 4, .backups = 1}) {}
 };
@@ -94,21 +82,6 @@ TEST_F(KnownTimeOfSeven, EveryMemberRestartsJustAfterASecondAndTheOwnersTimeFall
   const bool renewed = Say("PERSIST k") == "1";
   ASSERT_TRUE(Succeeded(archive.AwaitPresent()));
   Promised(!renewed || archive.Export(deadline).value().contains("k"), "a second lacks a key that was renewed later");
-}
-
-struct KnownTimeOfTwenty : MovedClocks {
-  KnownTimeOfTwenty() : MovedClocks({.shards = 1, .writes = 1, .merges = 18, .backups = 1}) {}
-};
-
-TEST_F(KnownTimeOfTwenty, AnOwnerIsSlewedWhileItReachesOneOtherMachine) {
-  const Instant deadline = world.Now() + 80s;
-  ASSERT_EQ(Say("SET k v EX 80"), "OK");
-  for (const std::string& node : cluster.Nodes(Role::kMerge)) {
-    if (Triggered()) Cut("write-1", node);
-  }
-  Slew({"write-1"}, 4500ms);
-  world.RunFor(deadline - 3500ms - world.Now());
-  Promised(Say("GET k") != "nil", "one wrong clock expired a key over 3 s early");
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ std::optional<TimeOfDay> TimeOfDayAt(const NodeContext& node) {
   const std::optional<UnixMs> latest = node.clock.Latest();
   if (!latest || !node.clock.agreed()) return TimeOfDay();
   return TimeOfDay{std::min(node.clock.Earliest(), *latest), *latest,
-                   InMs(std::chrono::abs(node.clock.Doubt()) + node.clock.Dispute())};
+                   InMs(std::chrono::abs(node.clock.Doubt()) + node.clock.Dispute() + node.clock.Unconfirmed())};
 }
 
 bool ShardClock::measured() const { return features::kMeasuredTime.In(node_.control.version()); }

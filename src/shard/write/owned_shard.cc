@@ -170,7 +170,11 @@ ShardTime OwnedShard::OwnersTime(const Answer& /*answer*/) {
 
 void OwnedShard::LogTime(const ShardTime& due, Callback<Result<bool>> done) {
   if (!queue_.ready()) return done(Fail(Code::kUnavailable, batches_.WhyStalled().message));
-  if (HasPassed(due.wall, context_.node.clock.UnsureUpTo())) return done(Fail(TimeUnknown()));
+  if (HasPassed(due.wall, context_.node.clock.UnsureUpTo())) {
+    // That doubt may last for hours, so the next try must be refused only for deadlines that lie within it.
+    if (context_.node.clock.MayHaveSlewed() > 0s) StampIfPast(due);
+    return done(Fail(TimeUnknown()));
+  }
   if (!StampIfPast(due)) return done(false);
   batches_.WhenCommitted(context_.Deadline(), [done = std::move(done)](const Result<>& committed) mutable {
     done(committed.map([] { return true; }));

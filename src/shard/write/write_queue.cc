@@ -245,6 +245,8 @@ WriteQueue::Step WriteQueue::TryFirst(PendingWrites& writes) {
   const auto in_doubt = [this](const Row& row) {
     return row.live && row.ages() && row.expires_at <= context_.node.clock.UnsureUpTo();
   };
+  // That doubt may last for hours, and what has expired by the earliest time lies outside it.
+  if (std::ranges::any_of(rows_, in_doubt) && context_.node.clock.MayHaveSlewed() > 0s) AgeRows();
   const TimeOfDay now = write.counts_from_now() ? TimeOfDayAt(context_.node).value_or(TimeOfDay()) : TimeOfDay();
   if ((write.counts_from_now() && !now.known()) || std::ranges::any_of(rows_, in_doubt)) {
     rows_.clear();

@@ -1,0 +1,105 @@
+// After a power cut, wall clocks that a time daemon used to keep have no vote until it has synced them again.
+
+#include "whole/harness/expiry_script.h"
+
+namespace tercet::whole::time_daemon_test {
+namespace {
+
+using testing::HasSubstr;
+
+class TimeDaemon : public Expiry {
+ protected:
+  TimeDaemon() : Expiry({.shards = 1, .writes = 2, .merges = 2, .backups = 1}) {
+    Sync(cluster.Nodes());
+    EXPECT_EQ(Say("SET brief v EX 60"), "OK");
+    EXPECT_EQ(Say("SET k v EX 1800"), "OK");
+    EXPECT_EQ(Say("SET plain v"), "OK");
+  }
+
+  void SetDaemon(const std::vector<std::string>& nodes, Duration error, std::optional<Duration> bound) {
+    for (const std::string& node : nodes) {
+      cluster.host(node).SetWallClockError(error);
+      cluster.host(node).SetWallClockBound(bound);
+    }
+  }
+  void Sync(const std::vector<std::string>& nodes) {
+    SetDaemon(nodes, 0s, 50ms);
+    world.RunFor(6s);
+  }
+  // For two minutes.
+  void CutPower(Duration error_afterwards) {
+    for (const std::string& node : cluster.Nodes()) cluster.host(node).CutPower();
+    SetDaemon(cluster.Nodes(), error_afterwards, std::nullopt);
+    world.RunFor(2min);
+    for (const std::string& node : cluster.Nodes()) Start(node);
+    world.RunFor(20s);
+  }
+  void ExpectNoTime() {
+    EXPECT_EQ(Read("plain"), Values{"v"});
+    for (const char* line : {"GET brief", "GET k", "SET new v EX 60"})
+      EXPECT_THAT(Say(line), HasSubstr("the time is not known")) << line;
+    EXPECT_THAT(Troubles(), HasSubstr("time-in-doubt"));
+  }
+  void ExpectTheRightTime() {
+    ExpectValue("brief", std::nullopt);
+    ExpectValue("k", "v");
+    EXPECT_EQ(Say("SET new v EX 60"), "OK");
+    EXPECT_THAT(Troubles(), testing::Not(HasSubstr("time-in-doubt")));
+  }
+};
+
+TEST_F(TimeDaemon, ClocksThatStartAheadExpireNoKeyEarly) {
+  CutPower(1h);
+  ExpectNoTime();
+  Sync(cluster.Nodes());
+  ExpectTheRightTime();
+}
+
+// A machine with no hardware clock goes on from the time that it last saved.
+TEST_F(TimeDaemon, ClocksThatMissedTheStopServeNoExpiredKey) {
+  CutPower(-2min);
+  ExpectNoTime();
+  Sync(cluster.Nodes());
+  ExpectTheRightTime();
+}
+
+TEST_F(TimeDaemon, MostClocksSufficeAndFewerDoNot) {
+  CutPower(1h);
+  Sync({"write-1", "merge-1"});
+  ExpectNoTime();
+  Sync({"backup-1"});
+  ExpectTheRightTime();
+}
+
+TEST_F(TimeDaemon, AClockThatIsStillBeingSlewedIsNotSynced) {
+  CutPower(10s);
+  SetDaemon(cluster.Nodes(), 10s, 10s);
+  world.RunFor(6s);
+  ExpectNoTime();
+}
+
+TEST_F(TimeDaemon, ASecondPowerCutDoesNotEndTheWait) {
+  CutPower(1h);
+  CutPower(1h);
+  ExpectNoTime();
+}
+
+TEST_F(TimeDaemon, ADaemonThatIsGoneIsWaitedForOnceAndForFiveMinutes) {
+  CutPower(0s);
+  world.RunFor(4min);
+  ExpectNoTime();
+  world.RunFor(1min);
+  ExpectTheRightTime();
+  CutPower(0s);
+  ExpectTheRightTime();
+}
+
+TEST_F(TimeDaemon, AnOperatorMayVouchInItsPlace) {
+  CutPower(0s);
+  ConfirmTime(cluster);
+  world.RunFor(3s);
+  ExpectTheRightTime();
+}
+
+}  // namespace
+}  // namespace tercet::whole::time_daemon_test

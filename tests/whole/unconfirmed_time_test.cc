@@ -1,0 +1,95 @@
+// Time that most machines have not confirmed is uncertain, and no deadline passes within the uncertainty.
+
+#include "whole/harness/moved_clocks.h"
+
+namespace tercet::whole::unconfirmed_time_test {
+namespace {
+
+using testing::HasSubstr;
+
+struct SmallLeap : MovedClocks {
+  SmallLeap() : MovedClocks({.shards = 1, .writes = 1, .merges = 1, .backups = 1}) {}
+};
+
+TEST_F(SmallLeap, OneOfUnderTwoSecondsExpiresNoKeyEarly) {
+  for (int phase = 0; phase < 10; ++phase, world.RunFor(3100ms)) {
+    ASSERT_EQ(Say("SET k v PX 1500"), "OK");
+    for (const char* node : {"merge-1", "backup-1"})
+      world.SlowLink(cluster.host("write-1"), cluster.host(node), {.delay = 5ms});
+    Move("write-1", 1600ms);
+    EXPECT_NE(Say("GET k"), "nil");
+  }
+}
+
+// There are too many machines for each poll to ask them all.
+struct CutOffFromMost : MovedClocks {
+  CutOffFromMost() : MovedClocks({.shards = 1, .writes = 1, .merges = 18, .backups = 1}) {}
+
+  // A controller would list the others as down, and leave the vote to the few.
+  void CutOff() {
+    cluster.host("control-1").CutPower();
+    for (const std::string& node : cluster.Nodes(Role::kMerge)) {
+      for (const std::string& inside : few) Cut(inside, node);
+    }
+  }
+
+  const std::vector<std::string> few{"write-1", "backup-1"};
+};
+
+TEST_F(CutOffFromMost, AnOwnerThatIsSlewedAheadExpiresNoKeyEarly) {
+  const Instant deadline = world.Now() + 80s;
+  ASSERT_EQ(Say("SET k v EX 80"), "OK");
+  for (const std::string& node : cluster.Nodes(Role::kMerge)) Cut("write-1", node);
+  Slew({"write-1"}, 4500ms);
+  world.RunFor(deadline - 3500ms - world.Now());
+  EXPECT_NE(Say("GET k"), "nil");
+}
+
+TEST_F(CutOffFromMost, NorIfAllThatItReachesAreSlewedWithIt) {
+  const Instant deadline = world.Now() + 80s;
+  ASSERT_EQ(Say("SET k v EX 80"), "OK");
+  CutOff();
+  Slew(few, 4500ms, Wall::kEndsWrong);
+  world.RunFor(deadline - 3500ms - world.Now());
+  EXPECT_NE(Say("GET k"), "nil");
+}
+
+TEST_F(CutOffFromMost, ThoseThatAreSlewedBackServeNoExpiredKeyAndSetNoLockShort) {
+  const Instant deadline = world.Now() + 60s;
+  ASSERT_EQ(Say("SET k v EX 60"), "OK");
+  CutOff();
+  Slew(few, -4500ms, Wall::kEndsWrong);
+  world.RunFor(deadline + 2s - world.Now());
+  EXPECT_THAT(Say("GET k"), HasSubstr("the time is not known"));
+  EXPECT_THAT(Say("SET lock v EX 30"), HasSubstr("CLUSTERDOWN"));
+}
+
+TEST_F(CutOffFromMost, WithRightClocksOnlyWhatIsNearIsRefusedUntilTheLinksAreBack) {
+  ASSERT_EQ(Say("SET k v EX 58"), "OK");
+  CutOff();
+  world.RunFor(1min);
+  EXPECT_THAT(Say("GET k"), HasSubstr("the time is not known"));
+  EXPECT_EQ(Say("SET reading v EX 86400"), "OK");
+  EXPECT_EQ(Say("GET reading"), "v");
+  world.RunFor(10s);
+  EXPECT_EQ(Read("k"), Values{std::nullopt});
+  ASSERT_EQ(Say("SET count 5 PXAT " + UnixMsIn(30s)), "OK");
+  world.RunFor(45s);
+  EXPECT_EQ(Say("INCR count"), "1");
+  EXPECT_THAT(Say("SET lock v EX 30"), HasSubstr("CLUSTERDOWN"));
+  world.HealAll();
+  world.RunFor(10s);
+  EXPECT_EQ(Say("SET lock v EX 30"), "OK");
+}
+
+struct ManyMachines : MovedClocks {
+  ManyMachines() : MovedClocks({.shards = 1, .writes = 1, .merges = 58, .backups = 1}) {}
+};
+
+TEST_F(ManyMachines, AnIdleOwnerKeepsItsTimeConfirmed) {
+  world.RunFor(1min);
+  ExpectTimelyExpiry();
+}
+
+}  // namespace
+}  // namespace tercet::whole::unconfirmed_time_test
