@@ -44,6 +44,7 @@ std::string Rights::Limits() const {
   std::vector<std::string> rules;
   if (scan_rate != 0) rules.push_back(fmt::format("scan-rate={}", scan_rate));
   if (backups_only) rules.emplace_back("backups-only");
+  if (versioned_only) rules.emplace_back("versioned-only");
   return fmt::to_string(fmt::join(rules, " "));
 }
 

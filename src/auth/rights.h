@@ -39,7 +39,8 @@ struct Rights {
   std::vector<KeyPattern> keys;
   uint64_t scan_rate = 0;  // Bytes a second at each node. Zero: any.
   bool backups_only = false;
-  bool nopass = false;  // Any password will do, so a gateway keeps other machines out.
+  bool nopass = false;          // Any password will do, so a gateway keeps other machines out.
+  bool versioned_only = false;  // Its only writes are those that are harmless to repeat.
 
   bool Has(const Privilege& privilege) const;
   // These three give rules as a users file has them.

@@ -84,6 +84,8 @@ Result<> Apply(User& user, const std::string& rule, const UsersPolicy& policy) {
     user.passwords.clear();
   } else if (word == "backups-only") {
     user.rights.backups_only = true;
+  } else if (word == "versioned-only") {
+    user.rights.versioned_only = true;
   } else if (word.starts_with(kScanRate)) {
     user.rights.scan_rate = ParseSize(word.substr(kScanRate.size(), word.rfind("/s") - kScanRate.size())).value_or(0);
     if (user.rights.scan_rate < kLeastScanRate) return Wrong("expected 1kB a second or more, as in scan-rate=20MiB");
@@ -92,7 +94,7 @@ Result<> Apply(User& user, const std::string& rule, const UsersPolicy& policy) {
   } else {
     return Wrong(
         "expected on, off, >PASSWORD, #HASH, nopass, ~PATTERN, %R~PATTERN, %W~PATTERN, + or - with a command or a "
-        "@category, scan-rate=SIZE or backups-only");
+        "@category, scan-rate=SIZE, backups-only or versioned-only");
   }
   return {};
 }

@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "base/slot.h"
 #include "resp/commands/transaction.h"
+#include "resp/commands/versioned.h"
 #include "resp/connection/scan_commands.h"
 
 namespace tercet::gateway {
@@ -159,7 +160,7 @@ bool Dispatcher::Dispatch(Args args, std::string_view text, const Bytes& input) 
 
 inline void Dispatcher::Judge(const Command& command, Args args) {
   if (!in_transaction() && command.group == Group::kWrite) {
-    guarded_ = IsGuarded(command, args);
+    guarded_ = !resp::IsHarmlessToRepeat(command, args);
     if (!gate_.open()) verdict_ = gate_.Judge({SlotOf(args[1]), guarded_});
   } else if (command.verb == resp::Verb::kExec && in_transaction()) {
     const Unfinished begun = Begun();

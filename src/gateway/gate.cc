@@ -13,16 +13,6 @@ constexpr Duration kSiblingIsDoubtedAfter = 1500ms;
 
 }  // namespace
 
-bool IsGuarded(const resp::Command& command, resp::Args args) {
-  if (command.verb != resp::Verb::kSet) return command.name != "delifnewer";
-  bool versioned = false;
-  for (const std::string_view option : args.subspan(3)) {
-    if (resp::Is(option, "get") || resp::Is(option, "ifeq")) return true;
-    versioned |= resp::Is(option, "ifnewer");
-  }
-  return !versioned;
-}
-
 std::string_view Gate::ErrorOf(Verdict verdict) {
   switch (verdict) {
     case Verdict::kMayContinue:

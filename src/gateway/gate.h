@@ -86,7 +86,4 @@ class Gate {
   bool out_of_patience_ = false;  // The rest of the present input waits no more.
 };
 
-// Whether a repeat of this write could change anything.
-bool IsGuarded(const resp::Command& command, resp::Args args);
-
 }  // namespace tercet::gateway

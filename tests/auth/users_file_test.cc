@@ -16,8 +16,9 @@ std::string Read(std::string_view text, const UsersPolicy& policy = {}) {
 
 TEST(UsersFile, WhatItListsReadsAsTheSameUser) {
   const std::string line =
-      Read("USER a ON >p %r~x* %W~x* %W~Y +GET +@all -@Write +set -set scan-rate=2kB/s backups-only");
-  EXPECT_EQ(line, "user a on #" + ToHex(DigestOf("p")) + " ~x* %W~Y +@all -@write -set scan-rate=2000 backups-only");
+      Read("USER a ON >p %r~x* %W~x* %W~Y +GET +@all -@Write +set -set scan-rate=2kB/s Versioned-Only backups-only");
+  EXPECT_EQ(line, "user a on #" + ToHex(DigestOf("p")) +
+                      " ~x* %W~Y +@all -@write -set scan-rate=2000 backups-only versioned-only");
   EXPECT_EQ(Read(line), line);
   EXPECT_EQ(Read("\xEF\xBB\xBF# Saved on Windows\r\n\r\n\t" + line + " \r\n"), line);
 }

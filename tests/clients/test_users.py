@@ -1,10 +1,12 @@
 """The accounts of docs/users.md, made by its own commands, and rights compared with those of a real Valkey."""
 
+import itertools
 import re
 import secrets
 import socket
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -19,7 +21,7 @@ MANUAL = (Path(__file__).parents[2] / "docs/users.md").read_text()
 ACCOUNTS, TRIAL, ADD_PASSWORD, DROP_PASSWORD = re.findall(r"```sh\n(.*?)```", MANUAL, re.DOTALL)
 LIBRARY = "auth hello quit reset ping echo select asking readonly readwrite client command cluster info"
 ALLOWED = {
-    "ingest": "set mset delifnewer multi exec discard watch unwatch",
+    "ingest": "set delifnewer",
     "billing": "get mget strlen getrange substr exists type touch getversion ttl pttl expiretime pexpiretime "
                "prefix range scanfrom exportfrom",
     "operator": "acl config slowlog role",
@@ -77,9 +79,9 @@ def change_secret(cluster):
 
 
 def example(name, arity, first_key, key):
-    special = {"range": [key, key + "z"], "delrange": [key, key + "z"], "client": ["id"], "cluster": ["info"],
-               "acl": ["list"], "config": ["get", "save"], "scanfrom": [0, "", "MATCH", key + "*"],
-               "exportfrom": [0, "", "MATCH", key + "*"]}
+    special = {"set": [key, 1, "IFNEWER", 1], "range": [key, key + "z"], "delrange": [key, key + "z"],
+               "client": ["id"], "cluster": ["info"], "acl": ["list"], "config": ["get", "save"],
+               "scanfrom": [0, "", "MATCH", key + "*"], "exportfrom": [0, "", "MATCH", key + "*"]}
     return [name, *special.get(name, [key] * first_key + ["1"] * (abs(arity) - 1 - first_key))]
 
 
@@ -106,6 +108,23 @@ def test_each_account_is_refused_all_but_its_own(demo, user, way):
     assert "keys=" not in str(ask(["INFO", "keyspace"]))
 
 
+def test_no_repeat_or_reordering_changes_what_a_versioned_only_user_stores(tmp_path):
+    (tmp_path / "users").write_text("user u on >p ~* +@all versioned-only\n")
+    writes = ["SET @ a IFNEWER 1", "DELIFNEWER @ 2", "SET @ b EX 9000 IFNEWER 3", "SET @ c IFNEWER 4 KEEPTTL",
+              "APPEND @ d"]
+    with Cluster(tmp_path / "cluster", {"direct_clients": "true"}, shards=1, write=1, gateway=1,
+                 **{"users-file": tmp_path / "users"}) as cluster:
+        for way in ("gateway-1", "write-1"):
+            with Link(address(cluster, way)) as link:
+                assert link.call("AUTH", "u", "p") == "OK"
+                for number, order in enumerate(itertools.permutations(writes)):
+                    key = f"{way}:{number}"
+                    link.pipeline([line.replace("@", key).split() for line in order + order[:number % 6]])
+                    assert link.pipeline([("GET", key), ("GETVERSION", key)]) == [b"b", b"3"], order
+                replies = link.pipeline([["MULTI"], ["SET", way, "v", "IFNEWER", 1], ["EXEC"], ["GET", way]])
+                assert "versioned-only" in replies[1] and replies[2].startswith("EXECABORT") and replies[3] is None
+
+
 def test_commands_of_the_program_have_their_users_rights(demo):
     def as_user(user, *arguments):
         return tercet(*arguments, "--user", user, "--password-file", demo.dir.parent / f"{user}.password", check=False)
@@ -127,7 +146,8 @@ def test_a_password_and_the_secret_are_changed_under_load(demo):
     def writing(name):
         def write(link):
             while not stop.wait(0.002):
-                assert link.pipeline([("SET", f"{{m{meter}}}:kwh", meter) for meter in range(200)]) == ["OK"] * 200
+                readings = [("SET", f"{{m{meter}}}:{name}", meter, "IFNEWER", time.time_ns()) for meter in range(200)]
+                assert link.pipeline(readings) == ["OK"] * 200
                 wrote.set()
 
         stop, wrote = threading.Event(), threading.Event()

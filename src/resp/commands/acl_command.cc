@@ -80,7 +80,7 @@ void DryRun(const Request& request, Reply& reply) {
   if (command == nullptr) return reply.Error(fmt::format("ERR Command '{}' not found", Excerpt(args[0])));
   if (!command->Takes(args.size())) return reply.Error(WrongArity(command->name));
   uint64_t steps = 0;
-  const std::optional<Denial> denial = Permit(user->rights).Check(*command, args, steps);
+  const std::optional<Denial> denial = Permit(user->rights).Check(*command, args, false, steps);
   if (!denial) return reply.Ok();
   if (denial->error.starts_with("ERR")) return reply.Error(denial->error);
   const bool key = denial->reason == Denial::Reason::kKey;

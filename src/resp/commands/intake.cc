@@ -83,7 +83,8 @@ bool Intake::Take(const Command* command, Args args) {
 bool Intake::CheckRights(const Command& command, Args args) {
   if (client_.via_gateway && OpensOrEndsMulti(command)) return true;
   uint64_t steps = 0;
-  const std::optional<Denial> denial = client_.permit->Check(command, args, multi_ ? multi_->match_steps : steps);
+  const std::optional<Denial> denial =
+      client_.permit->Check(command, args, in_transaction(), multi_ ? multi_->match_steps : steps);
   if (!denial) return true;
   denials_.Add(*denial, client_.permit->user(), client_, in_transaction(), runtime_.WallClock());
   Reject(command, denial->error);

@@ -6,6 +6,7 @@
 
 #include "resp/commands/key_estimate.h"
 #include "resp/commands/privileges.h"
+#include "resp/commands/versioned.h"
 #include "resp/protocol/glob.h"
 #include "store/paging.h"
 
@@ -40,7 +41,8 @@ Permit::Permit(auth::Rights rights) : rights_(std::move(rights)) {
     Pattern& pattern = patterns_.emplace_back(Pattern{{read, write}, glob});
     if (glob.substr(prefix.size()) == "*") pattern.range = RangeOfPrefix(prefix);
   }
-  unrestricted_ = std::ranges::count(allowed_, false) == 0 && Covers(KeyRange(), {true, true});
+  unrestricted_ =
+      !rights_.versioned_only && std::ranges::count(allowed_, false) == 0 && Covers(KeyRange(), {true, true});
 }
 
 bool Permit::Covers(std::string_view key, Use use, uint64_t& steps) const {
@@ -57,7 +59,7 @@ bool Permit::Covers(const KeyRange& range, Use use) const {
   });
 }
 
-std::optional<Denial> Permit::Check(const Command& command, Args args, uint64_t& steps) const {
+std::optional<Denial> Permit::Check(const Command& command, Args args, bool in_transaction, uint64_t& steps) const {
   using enum Denial::Reason;
   if (command.group == Group::kLogin) return std::nullopt;
   const size_t place = PrivilegeOf(command, args);
@@ -66,6 +68,15 @@ std::optional<Denial> Permit::Check(const Command& command, Args args, uint64_t&
     const std::string& name = privilege.name;
     return Denial{kCommand, name,
                   fmt::format("NOPERM User {} has no permissions to run the '{}' command", user(), name)};
+  }
+  // A library that reconnects may send the rest of a transaction by itself, or send it without its watch. MULTI itself
+  // is allowed: were it denied, the writes behind it would run one by one.
+  if (rights_.versioned_only && command.group == Group::kWrite &&
+      (in_transaction || !IsHarmlessToRepeat(command, args))) {
+    return Denial{kCommand, privilege.name,
+                  fmt::format("NOPERM User {} is versioned-only, and may write only outside transactions, with "
+                              "DELIFNEWER, or with SET IFNEWER that has neither GET nor KEEPTTL",
+                              user())};
   }
   const Use use{privilege.reads || (command.verb == Verb::kSet && SetReads(args)), command.group == Group::kWrite};
   if (command.verb == Verb::kInfo && NamesSection(args, "keyspace") && !MayReadAll())
@@ -114,6 +125,7 @@ bool Permit::Includes(const Permit& other) const {
       return ours.glob == theirs.glob && ours.use.Includes(theirs.use);
     });
   };
+  if (rights_.versioned_only && !other.rights_.versioned_only) return false;
   return unrestricted_ ||
          (std::equal(allowed_.begin(), allowed_.end(), other.allowed_.begin(), std::greater_equal<bool>()) &&
           std::ranges::all_of(other.patterns_, has));
