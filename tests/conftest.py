@@ -10,7 +10,6 @@ LONGEST = [
     "clients/test_changes.py",
     "upgrade/test_earlier_releases.py",
     "clients/test_advice.py",
-    "clients/test_ignored_asks.py",
     "ops/test_archive.py",
     "ops/test_restore.py",
     "ops/test_hosts.py",

@@ -1,6 +1,6 @@
 # C1. redis-py keeps dialling a dead node
 
-**Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. What this page calls open now holds only where `direct_clients` is set.
+**Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. Since 0.6.0 [nodes refuse 7.4](../libraries-use-gateways.md). What this page calls open holds only for 4.3.4, which gives no name, where `direct_clients` is set.
 
 **Found by** a model testing stock clients.
 

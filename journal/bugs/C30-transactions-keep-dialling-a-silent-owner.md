@@ -1,6 +1,6 @@
 # C30. redis-py's transactions never leave an owner that has lost its power
 
-**Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. What this page calls open now holds only where `direct_clients` is set.
+**Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. Since 0.6.0 [nodes refuse this library](../libraries-use-gateways.md), and the allowances and tests below are gone.
 
 **Found by** a model testing the clients. **Open:** the fault is the library's.
 

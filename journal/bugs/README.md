@@ -15,7 +15,6 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | R35, R38, R40 | [What the controller can't do, or can't see](R35-R38-R40-what-the-controller-cannot-do.md) |
 | R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
-| W42 | [redis-py's cluster client sends a transaction again without its watch](W42-redis-py-resends-a-transaction-unwatched.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
 | V9, V10 | [A third slow node keeps its duties, and a frozen one is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
@@ -32,9 +31,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 |---|---|
 | A1 | [Repeats that the gateway did not recognise](A1-repeats-that-the-gateway-did-not-recognise.md) |
 | C1 | [redis-py keeps dialling a dead node](C1-redis-py-keeps-dialling-a-dead-node.md) |
-| C2 | [ioredis with `enableAutoPipelining` fails writes during a resize](C2-ioredis-automatic-pipelines-in-a-resize.md) |
-| C13 | [A busy slot stayed fenced after a resize, and a later kill crashed a program that used ioredis](C13-a-busy-slot-stayed-fenced-and-ioredis-crashed.md) |
-| C30 | [redis-py's transactions never leave an owner that has lost its power](C30-transactions-keep-dialling-a-silent-owner.md) |
 | D7 | [A blanked last write and a lost disk brought an old value back](D7-a-blanked-last-write.md) |
 | D8 | [An old image and a lost disk brought old values back](D8-an-old-image-and-a-lost-disk.md) |
 | E1 | [One wrong wall clock ended an owner's lease](E1-a-wrong-wall-clock-ended-the-lease.md) |
@@ -58,16 +54,7 @@ The case that first showed each of these no longer does, or only a part of it. I
 | R84 | [Five older tests had never been seen to fail](R84-tests-never-seen-to-fail.md) |
 | U2 | [A failover takes a write node's debt past its limit](U2-a-failover-passes-the-debt-limit.md) |
 | U3 | [With thousands of shards, a merge node passed the formula for memory](U3-many-shards-pass-the-memory-formula.md) |
-| W9a | [A pipeline of redis-py sends a write again with retries off](W9a-a-pipeline-repeated-with-retries-off.md) |
-| W11 | [With backup reads, a pipeline does not read its own write](W11-a-split-pipeline-misses-its-own-write.md) |
-| W15 | [redis-py's asyncio client counts twice in a resize](W15-the-asyncio-client-closes-its-own-connections.md) |
-| W17 | [redis-py goes on past a repeat that failed, and an older write can win](W17-redis-py-goes-on-past-a-failed-repeat.md) |
-| W18 | [Threads that share a redis-py client split a pipeline, and an older write wins](W18-threads-split-a-pipeline-of-redis-py.md) |
-| W20 | [After a connection ends, ioredis scatters a burst, and an older write wins](W20-ioredis-scatters-a-burst.md) |
 | W22 | [A later write passes one that got `-OVERLOADED`](W22-a-write-passes-an-overloaded-one.md) |
-| W30 | [A `pipeline()` of ioredis lost its order in a failover, and the older write won](W30-ioredis-scatters-a-pipeline-in-a-failover.md) |
-| W31 | [A pipeline of redis-py's asyncio client undoes its own write](W31-the-asyncio-client-repeats-what-gave-nothing.md) |
-| W40 | [When a write node joins or returns, a `pipeline()` of ioredis can lose its order](W40-a-late-map-scatters-a-pipeline-of-ioredis.md) |
 | W41 | [A library's default timeout repeated a pipeline that the gateway held](W41-a-default-timeout-repeated-a-pipeline.md) |
 | X31 | [A new owner whose reads of the log hung kept its shards, and scans failed](X31-a-new-owner-whose-log-reads-hung.md) |
 | FA1 | [Two standbys of one source both opened](FA1-two-standbys-both-opened.md) |
@@ -147,6 +134,9 @@ Many of these pages end with a narrower case that is left.
 | C40 | [One ignored `-ASK` made a busy slot stall for 1 s in every 2, for good](C40-later-answers-hid-an-ignored-ask.md) |
 | C41 | [After a second resize, every command of a slot failed for up to 30 s](C41-an-ignored-ask-failed-a-slot-after-a-second-resize.md) |
 | C42 | [ioredis waited 3 s for each dead owner in turn](C42-the-waits-for-dead-owners-added-up.md) |
+| C30 | [redis-py's transactions never leave an owner that has lost its power](C30-transactions-keep-dialling-a-silent-owner.md) |
+| C13 | [A busy slot stayed fenced after a resize, and a later kill crashed a program that used ioredis](C13-a-busy-slot-stayed-fenced-and-ioredis-crashed.md) |
+| C2 | [ioredis with `enableAutoPipelining` fails writes during a resize](C2-ioredis-automatic-pipelines-in-a-resize.md) |
 | D1 | [No shard counted as `zone_exposed` while its log still lay in one zone](D1-no-shard-exposed-while-its-log-lay-in-one-zone.md) |
 | D2 | [Status was `Healthy` while a holder was down, so replacing disks in turn lost everything](D2-healthy-with-a-holder-down.md) |
 | D3 | [The scrub of deep files read the page cache, and not the disk](D3-the-scrub-read-the-page-cache.md) |
@@ -377,6 +367,16 @@ Many of these pages end with a narrower case that is left.
 | W24 | [A node closed ioredis after its fence had lifted, and the next burst's older writes won](W24-ioredis-was-closed-after-its-fence-had-lifted.md) |
 | W25 | [A kept reply made redis-py time out, and it counted twice](W25-a-kept-reply-made-redis-py-time-out.md) |
 | W32 | [After a plain resize, nodes closed a busy ioredis or node-redis, and older writes won](W32-a-busy-program-was-closed-after-a-resize.md) |
+| W40 | [When a write node joins or returns, a `pipeline()` of ioredis can lose its order](W40-a-late-map-scatters-a-pipeline-of-ioredis.md) |
+| W31 | [A pipeline of redis-py's asyncio client undoes its own write](W31-the-asyncio-client-repeats-what-gave-nothing.md) |
+| W30 | [A `pipeline()` of ioredis lost its order in a failover, and the older write won](W30-ioredis-scatters-a-pipeline-in-a-failover.md) |
+| W20 | [After a connection ends, ioredis scatters a burst, and an older write wins](W20-ioredis-scatters-a-burst.md) |
+| W18 | [Threads that share a redis-py client split a pipeline, and an older write wins](W18-threads-split-a-pipeline-of-redis-py.md) |
+| W17 | [redis-py goes on past a repeat that failed, and an older write can win](W17-redis-py-goes-on-past-a-failed-repeat.md) |
+| W15 | [redis-py's asyncio client counts twice in a resize](W15-the-asyncio-client-closes-its-own-connections.md) |
+| W11 | [With backup reads, a pipeline does not read its own write](W11-a-split-pipeline-misses-its-own-write.md) |
+| W9a | [A pipeline of redis-py sends a write again with retries off](W9a-a-pipeline-repeated-with-retries-off.md) |
+| W42 | [redis-py's cluster client sends a transaction again without its watch](W42-redis-py-resends-a-transaction-unwatched.md) |
 | WA1 | [A refused `WATCH` was answered with OK](WA1-a-refused-watch-answered-ok.md) |
 | WP1 | [Replies of plain GETs escaped a node's limit on replies](WP1-replies-of-gets-escaped-the-limit.md) |
 | X2 | [A damaged list of segments hid a lost segment](X2-a-damaged-list-of-segments.md) |

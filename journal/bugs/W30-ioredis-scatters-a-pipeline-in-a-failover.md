@@ -1,6 +1,6 @@
 # W30. A `pipeline()` of ioredis lost its order in a failover, and the older write won
 
-**Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. What this page calls open now holds only where `direct_clients` is set.
+**Ended by the [gateway](../what-clients-see-of-the-gateway.md),** and tested there in `tests/clients/gateway/test_libraries.py`. Since 0.6.0 [nodes refuse this library](../libraries-use-gateways.md), and the allowances and tests below are gone.
 
 **Fixed in part.** For a failover that takes longer than twice `request_timeout`, it is **still open**.
 

@@ -1,5 +1,7 @@
 # redis-py's cluster client sends a transaction again without its watch
 
+**Ended in 0.6.0,** since [nodes refuse this library](../libraries-use-gateways.md). `tests/clients/gateway/test_watch.py` runs it through a gateway, and the test below is gone.
+
 **Found by** `test_directly_no_update_is_lost`, which failed in two runs of the whole suite and in none of eleven alone. **Still open,** for direct clients.
 
 **How it shows.** An owner was killed, and a counter stood at 17 after 52 increments, with no error. We first suspected Node.js clients and moving slots, and then a new loss in the failover.

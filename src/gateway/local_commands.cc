@@ -76,12 +76,12 @@ class Pose final : public resp::Host {
   }
 
   // The node's id comes from its address, and so outlasts a restart.
-  void DescribeCluster(Args args, const resp::Client& /*client*/, Reply& reply) const override {
+  void DescribeCluster(Args args, Reply& reply) const override {
     const Process self{.node = NodeIdOf(ToString(caller_.dialled()))};
     ClusterMap map{.control = caller_.chart().control};
     map.nodes[self.node] = {.process = self, .address = caller_.dialled(), .up = true};
     map.shards.push_back({.active = Placement{.epoch = {1}, .members = {self}}});
-    resp::Topology(map, self.node, around_.options.tls).Describe(args, false, reply);
+    resp::Topology(map, self.node, around_.options.tls).Describe(args, reply);
   }
 
  private:

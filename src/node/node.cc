@@ -120,8 +120,6 @@ class RunningNode final : public Node, ControlLink::Host {
                               .role = options_.role,
                               .users = keyring_.users(),
                               .tls = options_.tls,
-                              .alone = [this] { return MissesMostNeighbours(); },
-                              .suspected_for = [this](NodeId node) { return peers_.SuspectedFor(node); },
                               .request_timeout = options_.settings.request_timeout,
                               .serves_gateways = [this] { return features::kGatewayLinks.In(control_.version()); },
                               .serves_direct_clients = [this] { return control_.settings().direct_clients; }});
@@ -330,11 +328,6 @@ class RunningNode final : public Node, ControlLink::Host {
   }
 
   std::vector<NodeId> Neighbours() override { return neighbourhood_.Nodes(); }
-
-  bool MissesMostNeighbours() {
-    const std::vector<NodeId> nodes = Neighbours();
-    return 2 * std::ranges::count_if(nodes, [this](NodeId node) { return peers_.Suspected(node); }) > std::ssize(nodes);
-  }
 
   void CountSetAside() {
     if (std::exchange(counting_, true)) return;

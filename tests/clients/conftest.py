@@ -51,9 +51,13 @@ DRIVERS = {
     "ioredis": lambda: [node(), HERE / "driver.js", "ioredis"],
     "node-redis": lambda: [node(), HERE / "driver.js", "node-redis"],
 }
+NAMELESS = ["redis-cli", "redis-py-debian"]  # Nodes serve no others.
+_WAYS = [(0, kind) for kind in NAMELESS] + [(1, kind) for kind in ("redis-cli", *DRIVERS)]
+each_client_and_way = pytest.mark.parametrize(
+    "cluster, kind", _WAYS, ids=[f"{'gateway' if way else 'direct'}-{kind}" for way, kind in _WAYS], indirect=True)
 
 
-@pytest.fixture(params=["redis-cli", *DRIVERS])
+@pytest.fixture(scope="module", params=NAMELESS)
 def kind(request):
     return request.param
 

@@ -19,18 +19,14 @@ def client():
     waits = dict.fromkeys(["socket_timeout", "socket_connect_timeout"], OPTIONS["timeout"])
     extra = {"protocol": PROTOCOL, **waits} if CURRENT else dict(waits)
     if OPTIONS["advised"]:
-        extra["reinitialize_steps"] = 1
-    if OPTIONS["advised"] and not CURRENT:
-        extra["dynamic_startup_nodes"] = False
+        extra.update(reinitialize_steps=1, dynamic_startup_nodes=False)
         extra["startup_nodes"] = [
             ClusterNode(host, port, redis_connection=redis.Redis(host, port, password=OPTIONS["password"], **waits))
             for host, port in OPTIONS["seeds"]]
     else:
         extra.update(host=OPTIONS["host"], port=OPTIONS["port"])
-    if OPTIONS["backups"] and not CURRENT:
+    if OPTIONS["backups"]:
         extra["read_from_replicas"] = True
-    elif OPTIONS["backups"]:
-        extra["load_balancing_strategy"] = redis.cluster.LoadBalancingStrategy.ROUND_ROBIN_REPLICAS
     if OPTIONS["ca"]:
         extra.update(ssl=True, ssl_ca_certs=OPTIONS["ca"])
     return RedisCluster(password=OPTIONS["password"], decode_responses=True, **extra)
@@ -52,12 +48,7 @@ def call(words):
 def multi(commands):
     # Older versions have transactions only on one node's client.
     target = client() if CURRENT else client().get_node_from_key(commands[0][1]).redis_connection
-    try:
-        return pipeline(commands, target.pipeline(transaction=True))
-    except redis.TimeoutError:
-        if OPTIONS["advised"]:
-            client().nodes_manager.initialize()
-        raise
+    return pipeline(commands, target.pipeline(transaction=True))
 
 
 def pipeline(commands, batch=None, raise_on_error=True):

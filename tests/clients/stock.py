@@ -15,9 +15,10 @@ class Library:
     """A client library in a process of its own, which takes a request a line and gives a reply a line, in JSON."""
 
     def __init__(self, driver, cluster, password=None, backups=False, advised=False, timeout=None):
-        """With `advised` it has the settings of docs/direct-clients.md, and otherwise its defaults.
+        """The last three options are for redis-py at a node.
 
-        `timeout` is for how many seconds it waits for a silent node.
+        With `advised` it has the settings of docs/direct-clients.md, and otherwise its defaults. `timeout` is for how
+        many seconds it waits for a silent node.
         """
         options = json.dumps({"host": cluster.host, "port": cluster.port, "password": password, "backups": backups,
                               "ca": cluster.ca_file, "advised": advised, "timeout": timeout,

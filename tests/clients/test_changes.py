@@ -1,4 +1,4 @@
-"""Stock clients that stay connected while the cluster changes under them."""
+"""Direct clients that stay connected while the cluster changes under them."""
 
 import itertools
 import threading

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from clients.conftest import both_ways
+from clients.conftest import both_ways, each_client_and_way
 from clients.stock import Refused, commands_processed
 
 # '@' stands for a tag of the test's own.
@@ -39,7 +39,7 @@ SCRIPT = [
 ]
 
 
-@both_ways
+@each_client_and_way
 def test_commands_on_one_meter(cluster, kind, connect):
     client = connect(cluster)
     for meter in range(4):
@@ -49,7 +49,7 @@ def test_commands_on_one_meter(cluster, kind, connect):
             assert client.call(*line.replace("@", tag).split()) == expected, line
 
 
-@both_ways
+@each_client_and_way
 def test_transactions(cluster, kind, connect):
     client = connect(cluster)
     for meter in range(4):
@@ -57,7 +57,7 @@ def test_transactions(cluster, kind, connect):
         assert client.multi([["SET", key, "1"], ["INCR", key], ["GET", key], ["DEL", key]]) == ["OK", 2, "2", 1]
 
 
-@both_ways
+@each_client_and_way
 def test_scans_across_shards(cluster, kind, connect):
     client = connect(cluster)
     prefix = f"wide:{kind}:"
@@ -71,7 +71,7 @@ def test_scans_across_shards(cluster, kind, connect):
     assert sorted(listed if cluster.nodes("gateway") else {*listed}) == keys  # Otherwise each node lists them all.
 
 
-@both_ways
+@each_client_and_way
 def test_errors_name_their_cause(cluster, kind, connect):
     client = connect(cluster)
     with pytest.raises(Refused, match="invalid expire time"):

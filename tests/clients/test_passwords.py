@@ -6,11 +6,11 @@ from pathlib import Path
 
 import pytest
 
-from clients.conftest import both_ways
+from clients.conftest import each_client_and_way
 from clients.stock import Refused, RedisCli
 from support.cluster import wait_until
 
-pytestmark = both_ways
+pytestmark = each_client_and_way
 
 PASSWORD = "full-access-password"
 READ_ONLY_PASSWORD = "read-only-password"

@@ -2,15 +2,17 @@
 
 import pytest
 
+from clients.conftest import each_client_and_way
 from support.cluster import Cluster
 
 
-@pytest.fixture(scope="module", params=[0, 1], ids=["direct", "gateway"])
+@pytest.fixture(scope="module")
 def cluster(tmp_path_factory, request):
     with Cluster(tmp_path_factory.mktemp("tls") / "cluster", shards=16, tls=True, gateway=request.param) as started:
         yield started
 
 
+@each_client_and_way
 def test_writes_reads_and_scans_reach_every_node(cluster, kind, connect):
     client = connect(cluster)
     values = {f"{kind}:{number}": str(number) * 300 for number in range(16)}

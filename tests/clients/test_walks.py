@@ -1,7 +1,6 @@
-"""Stock clients that walk the write nodes with SCAN while shards move."""
+"""A direct client that walks the write nodes with SCAN while shards move."""
 
 import shutil
-from contextlib import ExitStack
 
 import pytest
 
@@ -39,22 +38,19 @@ def a_node_joins_and_all_restart(cluster):
 
 @pytest.mark.parametrize("change", [a_node_joins, a_node_fails_over_and_returns_empty, a_node_joins_and_all_restart])
 def test_a_walk_misses_no_key(tmp_path, change):
-    """All the clients walk one cluster. One that has lost a connection may fail, but may not end as if it were done."""
-    with Cluster(tmp_path / "cluster", write=3, shards=16) as cluster, ExitStack() as opened:
+    """If it has lost a connection it may fail, but may not end as if it were done."""
+    with Cluster(tmp_path / "cluster", write=3, shards=16) as cluster:
         cluster.wait_healthy()
-        clients = {name: opened.enter_context(Library(driver(), cluster)) for name, driver in DRIVERS.items()}
-        for key in KEYS:
-            clients["redis-py-debian"].call("SET", key, 1)
-        seen = {name: set(client.begin_walk()) for name, client in clients.items()}
-        assert all(len(keys) < len(KEYS) for keys in seen.values())
-        change(cluster)
-        for name, client in clients.items():
+        with Library(DRIVERS["redis-py-debian"](), cluster) as client:
+            for key in KEYS:
+                client.call("SET", key, 1)
+            seen = set(client.begin_walk())
+            assert len(seen) < len(KEYS)
+            change(cluster)
             try:
-                seen[name].update(client.end_walk())
+                assert not KEYS - seen - set(client.end_walk())
             except Refused:
-                assert change is not a_node_joins, name
-                del seen[name]
-        assert {name: len(KEYS - keys) for name, keys in seen.items()} == dict.fromkeys(seen, 0)
+                assert change is not a_node_joins
 
 
 def test_any_one_node_lists_every_key(tmp_path):

@@ -51,9 +51,9 @@ bool RunNode(std::string_view input) {
 }
 
 Seeds NodeSeeds() {
-  const auto request = [](uint32_t client, uint8_t flags, uint8_t room, const std::vector<resp::Strings>& commands) {
+  const auto request = [](uint32_t client, uint8_t flags, uint8_t room, const std::vector<resp::Lines>& commands) {
     std::string body;
-    for (const resp::Strings& words : commands) body += resp::EncodeCommand(words);
+    for (const resp::Lines& words : commands) body += resp::EncodeCommand(words);
     return FrameOf({.kind = kRequest, .flags = flags, .room = room, .client = client, .slot = 15495, .mark = 9}, body);
   };
   return {"\x04" + FrameOf({.kind = kHail}, Encode(link::Hail{1, 0})) + request(1, link::kLeads, 9, {}),

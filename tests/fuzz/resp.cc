@@ -37,7 +37,7 @@ bool Run(std::string_view input) {
 }
 
 Seeds MakeSeeds() {
-  const std::vector<std::vector<resp::Strings>> sessions = {
+  const std::vector<std::vector<resp::Lines>> sessions = {
       {{"SET", "{a}1", "v", "NX", "GET"}, {"SET", "{a}1", "w", "IFEQ", "v"}, {"SET", "{a}2", "x", "IFNEWER", "7"}},
       {{"MSET", "{a}1", "1", "{a}2", "2"}, {"INCRBY", "{a}1", "9223372036854775806"}, {"DECRBY", "{a}2", "-3"}},
       {{"SET", "{a}1", "1"}, {"MGET", "{a}1", "{a}2"}, {"EXISTS", "a"}, {"STRLEN", "a"}, {"TYPE", "a"}, {"DEL", "a"}},
@@ -52,7 +52,7 @@ Seeds MakeSeeds() {
   Seeds seeds{std::string(2, '\0') + "SET \"a\\x41\\n\" 'b\\'c'\r\nPING\n"};
   for (const auto& session : sessions) {
     std::string commands;
-    for (const resp::Strings& words : session) commands += resp::EncodeCommand(words);
+    for (const resp::Lines& words : session) commands += resp::EncodeCommand(words);
     for (const uint8_t mode : {0, +kOnBackup, +kWithPasswords}) {
       seeds.push_back(std::string{static_cast<char>(mode), 4} + commands);
     }

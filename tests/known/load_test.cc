@@ -13,9 +13,9 @@ class KnownLoad : public Script {
  protected:
   KnownLoad() : Script({.shards = 1, .writes = 1, .settings = {.direct_clients = true}}) {}
 
-  OpenLoad& Connect(bool as_library) {
+  OpenLoad& Connect(bool introduces_itself) {
     OpenLoad& load = loads.emplace_back(world, clients, cluster.AddressOf("write-1"), std::to_string(loads.size()));
-    if (as_library) load.Say({"CLIENT", "SETINFO", "LIB-NAME", "load"});
+    if (introduces_itself) load.Say({"CLIENT", "SETNAME", "load"});
     load.SetRate(1500);
     world.RunFor(300ms);
     return load;

@@ -34,8 +34,8 @@ class Operator : public Test, public Harness {
   }
 
   // The oldest first.
-  static Strings Logged(TestClient& reader) {
-    Strings commands;
+  static Lines Logged(TestClient& reader) {
+    Lines commands;
     for (const Received& entry : reader.Ask("SLOWLOG GET -1").items) {
       commands.insert(commands.begin(), entry.items.at(3).text);
     }
@@ -124,13 +124,13 @@ TEST_F(Operator, SeesNoPasswordInTheSlowLogAndOnlyKeysThatItMayRead) {
   admin->Call("CONFIG SET slowlog-log-slower-than 0");
   admin->Pipeline({"AUTH admin hunter2", "AUTH hunter2", "HELLO 2 AUTH admin hunter2", "ACL SETUSER x >hunter2",
                    "CONFIG SET requirepass hunter2", "hunter2", "AUHT hunter2", "ACL hunter2", "CLIENT hunter2"});
-  const Strings hidden = {"GET {w}hidden",          "MSET {m}1 1 hidden{m} 2",           "PREFIX hidden",
-                          "RANGE {m ~hidden",       "RANGE ~hidden hidden REV",          "DELPREFIX {hidden}",
-                          "PREFIX {m AFTER hidden", "SCANFROM 0 hidden MATCH {m*",       "SCAN 0 MATCH hidden*",
-                          "WATCH hidden",           "GET hidden" + std::string(200, 'x')};
+  const Lines hidden = {"GET {w}hidden",          "MSET {m}1 1 hidden{m} 2",           "PREFIX hidden",
+                        "RANGE {m ~hidden",       "RANGE ~hidden hidden REV",          "DELPREFIX {hidden}",
+                        "PREFIX {m AFTER hidden", "SCANFROM 0 hidden MATCH {m*",       "SCAN 0 MATCH hidden*",
+                        "WATCH hidden",           "GET hidden" + std::string(200, 'x')};
   admin->Pipeline(hidden);
   admin->Pipeline({"SET {m1}:a 1", "PREFIX {m1}", "CLUSTER KEYSLOT hidden"});
-  const Strings all = Logged(*admin);
+  const Lines all = Logged(*admin);
   EXPECT_THAT(all, AllOf(Each(Not(HasSubstr("hunter2"))), Contains("[AUTH (redacted)]")));
   EXPECT_THAT(all, Contains(HasSubstr("hidden")).Times(hidden.size()));
   EXPECT_THAT(Logged(As("support")), AllOf(Each(Not(HasSubstr("hidden"))), Contains("[GET (redacted)]"),
@@ -140,12 +140,12 @@ TEST_F(Operator, SeesNoPasswordInTheSlowLogAndOnlyKeysThatItMayRead) {
 TEST_F(Operator, StillFindsAScanBehindTheWritesThatItDelayed) {
   admin->Call("CONFIG SET slowlog-log-slower-than 0 slowlog-max-len 8");
   As("billing").Call("PREFIX {m");
-  admin->Pipeline(Strings(100, "SET k v"));
+  admin->Pipeline(Lines(100, "SET k v"));
   EXPECT_THAT(Logged(*admin), AllOf(SizeIs(8), Contains("[PREFIX {m]")));
 }
 
 TEST_F(Operator, GetsExactCountsAndSampledLatenciesUnderLoad) {
-  admin->Pipeline(Strings(20'000, "SET k v"));
+  admin->Pipeline(Lines(20'000, "SET k v"));
   backend.Hold(SlotOf("k"));
   for (int i = 0; i < 2000; ++i) admin->Send("SET k v");
   world.RunFor(200ms);
@@ -191,7 +191,7 @@ TEST_F(Operator, CostsNoMoreReadsByAskingForTheKeysMoreOften) {
   EXPECT_THAT(admin->Call("INFO all"), HasSubstr("db0:keys=1000,"));
   backend.calls.clear();
   backend.Put("another", "v");
-  EXPECT_THAT(admin->Pipeline(Strings(50, "INFO keyspace")), Each(HasSubstr("db0:keys=1000,")));
+  EXPECT_THAT(admin->Pipeline(Lines(50, "INFO keyspace")), Each(HasSubstr("db0:keys=1000,")));
   EXPECT_THAT(backend.calls, IsEmpty());
   world.RunFor(5s);
   EXPECT_THAT(admin->Call("INFO all"), AllOf(HasSubstr("db0:keys=1001,"), HasSubstr("keycount_standard_error:0\r")));

@@ -46,7 +46,7 @@ TEST_F(Bounds, AnOversizedValueIsRefusedAtOnceAndSkipped) {
 
 TEST_F(Bounds, AnOversizedTransactionIsAborted) {
   client.Call("MULTI");
-  Strings replies;
+  Lines replies;
   while (replies.size() < 4) replies.push_back(client.CallWords({"SET", "k", std::string(kMaxValueBytes, 'v')}));
   EXPECT_EQ(replies.back(), "-ERR a transaction may be at most 64 MiB");
   EXPECT_THAT(client.Call("EXEC"), StartsWith("-EXECABORT"));
@@ -129,7 +129,7 @@ class TooLongPipeline : public Bounds {
   static constexpr size_t kEchoes = (kMaxReadAheadBytes + 3 * kMaxQueuedOutputBytes) / kMiB;
 
   // Sends the echoes and then `last`, and only then reads the replies to the echoes.
-  void Run(const Strings& last) {
+  void Run(const Lines& last) {
     const std::string value(kMiB, 'v');
     client.StopReading(true);
     for (size_t i = 0; i < kEchoes; ++i) client.SendRaw(EncodeCommand({"ECHO", value}));
@@ -146,7 +146,7 @@ class TooLongPipeline : public Bounds {
 };
 
 TEST_F(TooLongPipeline, GetsAnErrorForEachCommandThatWasNotRunAndKeepsItsConnection) {
-  Run(Strings(20'000, "SET k v"));
+  Run(Lines(20'000, "SET k v"));
   EXPECT_EQ(client.Call("GET k"), "nil");
 }
 
@@ -167,8 +167,8 @@ TEST_F(Bounds, AConnectionThatIsEndingWaitsForItsClientToRead) {
   EXPECT_THAT(client.Next(2), ElementsAre("+OK", "closed"));
 }
 
-Strings ManyKeys(const std::string& verb, size_t words) {
-  Strings command{verb};
+Lines ManyKeys(const std::string& verb, size_t words) {
+  Lines command{verb};
   while (command.size() <= words) command.push_back(fmt::format("{{m}}{}", command.size()));
   return command;
 }
@@ -200,7 +200,7 @@ TEST_F(Bounds, HalfSentValuesFillTheNodeOnlyForAWhile) {
     Connect().SendRaw(fmt::format("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${}\r\n", kMaxValueBytes - kKiB));
   }
   world.RunFor(100ms);
-  const Strings large = {"SET", "k", std::string(kMiB, 'v')};
+  const Lines large = {"SET", "k", std::string(kMiB, 'v')};
   EXPECT_THAT(client.CallWords(large), StartsWith("-OVERLOADED"));
   EXPECT_EQ(client.Call("SET k small"), "+OK");
   world.RunFor(kStuckTimeout + 2s);

@@ -14,7 +14,7 @@ TEST(Fairness, ALongPipelineIsTakenOverSeveralTurns) {
   std::string commands;
   for (int i = 0; i < 60; ++i) commands += EncodeCommand({"SET", "k", std::string(kKiB, 'v')});
   client.SendRaw(commands);
-  EXPECT_EQ(client.Next(60), Strings(60, "+OK"));
+  EXPECT_EQ(client.Next(60), Lines(60, "+OK"));
   EXPECT_TRUE(harness.runtime.counters().contains("resp.input_paused"));
 }
 
@@ -26,7 +26,7 @@ TEST(Fairness, StrangersBookNoTurnsForBigCommands) {
   TestClient& client = harness.Connect();
   ASSERT_EQ(client.Call("AUTH secret"), "+OK");
   harness.world.RunFor(10ms);
-  Strings words(5000, "k");
+  Lines words(5000, "k");
   words[0] = "EXISTS";
   const Instant began = harness.world.Now();
   EXPECT_EQ(client.CallWords(words), ":0");

@@ -28,7 +28,7 @@ TEST_F(Ordering, ARefusalAlsoCoversWritesUnreadInAPausedSocket) {
   SendAll({"SET k first"});
   backend.SetAccepting(false);
   constexpr size_t kWrites = 50'000;  // More than the socket's buffers hold.
-  SendAll(Strings(kWrites, "SET k later"));
+  SendAll(Lines(kWrites, "SET k later"));
   backend.FailWaiting(SlotOf("k"), {Code::kMoved, ""});
   world.RunFor(1s);
   backend.SetAccepting(true);
@@ -70,139 +70,6 @@ TEST_F(Ordering, AClientThatAnswersEveryAskKeepsItsConnectionThoughOneIsAlwaysOp
   }
 }
 
-// ioredis has had an ASK open, and has answered others, for over a second.
-class BusySlot : public Ordering {
- protected:
-  BusySlot() {
-    client.Call("CLIENT SETINFO LIB-NAME ioredis");
-    BeRefused();
-    EXPECT_THAT(client.Pipeline({"SET k 1", "SET k 2"}), Each(kAsk));
-    EXPECT_THAT(client.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
-    world.RunFor(950ms);
-  }
-};
-
-TEST_F(BusySlot, NewCommandsWaitForTheRepeatsAndTheFenceLifts) {
-  SendAll({"GET k", "INCR k", "SET other 1", "ASKING", "SET k 2", "INCR k"});
-  EXPECT_THAT(client.Next(6), ElementsAre("2", ":3", "+OK", "+OK", "+OK", ":4"));
-  EXPECT_THAT(client.Pipeline({"SET k 5", "GET k"}), ElementsAre("+OK", "5"));
-}
-
-TEST_F(BusySlot, AClientThatWaitsForItsRepliesFirstGetsAskAndKeepsItsConnection) {
-  EXPECT_EQ(client.Call("INCR k"), kAsk);
-  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 2", "ASKING", "INCR k"}), ElementsAre("+OK", "+OK", "+OK", ":3"));
-}
-
-TEST_F(BusySlot, AClientThatStopsAnsweringIsClosed) {
-  for (int i = 0; i < 330; ++i) SendAll({"INCR k"});
-  EXPECT_EQ(world.counter("resp.closed_to_lift_fence"), 1);
-  EXPECT_EQ(backend.Get("k"), "1");
-}
-
-TEST_F(BusySlot, NothingWaitsForRepeatsThatCanNotBeRead) {
-  SendAll({"INCR k", "DBSIZE"});
-  EXPECT_EQ(client.replies_waiting(), 2);
-  EXPECT_EQ(client.Next().text, kAsk);
-}
-
-TEST_F(BusySlot, WhatWaitedIsNotAppliedOnceTheClientIsGone) {
-  SendAll({"INCR k"});
-  client.Close();
-  world.RunFor(2s);
-  EXPECT_TRUE(server->idle());
-  EXPECT_EQ(backend.Get("k"), "1");
-}
-
-// Its library has got an ASK in a call that answers none.
-class IgnoredAsk : public Ordering {
- protected:
-  void Ignore(const std::string& library, size_t asks = 1) {
-    client.Call("CLIENT SETINFO LIB-NAME " + library);
-    BeRefused();
-    EXPECT_THAT(client.Pipeline(Strings(asks, "SET k 1")), Each(kAsk));
-  }
-  void CallAndAnswer(int calls, Duration pause) {
-    for (int call = 0; call < calls && client.Call("SET k 2") == kAsk; ++call) {
-      SendAll({"ASKING", "SET k 2"});
-      if (closes() > 0) return;
-      client.Next(2);
-      world.RunFor(pause);
-    }
-  }
-  void BeRedirectedForFiveSeconds() {
-    SetOwner(1, "write-2");
-    EXPECT_EQ(client.Call("SET k 2"), "-MOVED 7629 write-2:6380");
-    SetOwner(1, "write-1");
-    for (int call = 0; call < 50; ++call) SendAll({"SET k 2"});
-  }
-  uint64_t closes() { return world.counter("resp.closed_to_lift_fence"); }
-};
-
-TEST_F(IgnoredAsk, NodeRedisIsClosedThoughItAnswersTheLaterOnes) {
-  Ignore("node-redis");
-  CallAndAnswer(100, 0s);
-  EXPECT_EQ(closes(), 0);
-  CallAndAnswer(100, 0s);
-  EXPECT_EQ(closes(), 1);
-}
-
-TEST_F(IgnoredAsk, EvenIfNoCommandEverWaitsForIt) {
-  Ignore("node-redis");
-  CallAndAnswer(20, 3s);
-  EXPECT_EQ(closes(), 1);
-}
-
-TEST_F(IgnoredAsk, AnswersThatComeSlowlyAreNotTakenForNone) {
-  Ignore("node-redis", 50);
-  for (int answer = 0; answer < 50; ++answer) {
-    ASSERT_THAT(client.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
-    world.RunFor(500ms);
-  }
-  EXPECT_EQ(client.Call("SET k 2"), "+OK");
-}
-
-TEST_F(IgnoredAsk, NodeRedisIsSoonClosedIfItIsRedirectedFromASlotThatIsBackAgain) {
-  Ignore("node-redis");
-  BeRedirectedForFiveSeconds();
-  EXPECT_EQ(closes(), 1);
-}
-
-TEST_F(IgnoredAsk, ButNotWhileTheSlotIsAway) {
-  Ignore("node-redis");
-  SetOwner(1, "write-2");
-  for (int call = 0; call < 50; ++call) SendAll({"SET k 2"});
-  EXPECT_EQ(closes(), 0);
-}
-
-TEST_F(IgnoredAsk, IoredisKeepsAllOfItsTime) {
-  Ignore("ioredis");
-  BeRedirectedForFiveSeconds();
-  EXPECT_EQ(closes(), 0);
-}
-
-TEST_F(Ordering, RedisPyLiftsTheFenceWithOneAskingThoughItLeavesOthersUnanswered) {
-  client.Call("CLIENT SETINFO LIB-NAME redis-py");
-  BeRefused();
-  EXPECT_THAT(client.Pipeline({"SET k 2", "SET k 3"}), Each(kAsk));
-  world.RunFor(1min);
-  EXPECT_EQ(client.Call("SET k 2"), kAsk);
-  for (const char* line : {"ASKING", "SET k 2", "SET k 3"}) EXPECT_EQ(client.Call(line), "+OK");
-  world.RunFor(1min);
-  EXPECT_EQ(client.Call("GET k"), "3");
-}
-
-TEST_F(Ordering, RedisPyLiftsTheFenceWithARepeatWhoseAskingCameOnAnotherConnection) {
-  TestClient& other = Connect();
-  for (TestClient* pooled : {&client, &other}) pooled->Call("CLIENT SETINFO LIB-NAME redis-py");
-  BeRefused();
-  for (int piece = 0; piece < 3; ++piece) EXPECT_EQ(client.Call("INCR k"), kAsk);
-  other.Call("ASKING");
-  EXPECT_EQ(client.Call("SET k 2"), kAsk);
-  other.Call("ASKING");
-  EXPECT_EQ(client.Call("SET k 2"), "+OK");
-  EXPECT_EQ(client.Call("INCR k"), ":3");
-}
-
 TEST_F(Ordering, APipelineThatBeginsAfterTheSlotIsBackIsNotSentTwoWays) {
   BeRefused();
   EXPECT_EQ(client.CallWords({"SET", "k", std::string(3000, 'v')}), kAsk);
@@ -221,47 +88,6 @@ TEST_F(Ordering, NorIsOneThatFindsAnotherSlotsCommandUnderWay) {
   EXPECT_EQ(client.Call("SET k new"), kAsk);
 }
 
-TEST_F(Ordering, AProgramOfNodeJsMayBeBusyForLongBeforeItAnswersAsk) {
-  client.Call("CLIENT SETINFO LIB-NAME ioredis");
-  BeRefused();
-  EXPECT_EQ(client.Call("SET k 1"), kAsk);
-  world.RunFor(1min);
-  EXPECT_EQ(client.Call("SET other 1"), "+OK");
-  world.RunFor(1min);
-  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 1", "INCR k"}), ElementsAre("+OK", "+OK", ":2"));
-}
-
-TEST_F(Ordering, IoredisKeepsItsConnectionIfItAnswersEveryAskAfterALongBurst) {
-  client.Call("CLIENT SETINFO LIB-NAME ioredis");
-  BeRefused();
-  for (int i = 0; i < 25; ++i) SendAll(Strings(20, "SET k 1"));
-  EXPECT_THAT(client.Next(500), Each(kAsk));
-  for (int i = 0; i < 500; ++i) ASSERT_THAT(client.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
-  world.RunFor(1min);
-  EXPECT_EQ(client.Call("INCR k"), ":2");
-}
-
-TEST_F(Ordering, NorIsEitherLibraryClosedInABurstOfManySecondsOrInAPauseBehindIt) {
-  for (const std::string library : {"ioredis", "node-redis"}) {
-    TestClient& busy = Connect();
-    busy.Call("CLIENT SETINFO LIB-NAME " + library);
-    backend.Hold(SlotOf("k"));
-    busy.Send("SET k 1");
-    world.RunFor(100ms);
-    backend.FailWaiting(SlotOf("k"), {Code::kMoved});
-    EXPECT_EQ(busy.Next().text, kMoved);
-    for (int i = 0; i < 1000; ++i) {
-      busy.Send("SET k 1");
-      world.RunFor(10ms);
-    }
-    world.RunFor(2s);
-    ASSERT_EQ(world.counter("resp.closed_to_lift_fence"), 0) << library;
-    EXPECT_THAT(busy.Next(1000), Each(kAsk));
-    for (int i = 0; i < 1000; ++i) ASSERT_THAT(busy.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
-    EXPECT_EQ(busy.Call("INCR k"), ":2");
-  }
-}
-
 TEST_F(Ordering, AnAskThatIsIgnoredBehindOneThatWasAnsweredKeepsNoRedirectForGood) {
   BeRefused();
   EXPECT_THAT(client.Pipeline({"SET k 1", "SET k 2"}), Each(kAsk));
@@ -270,23 +96,6 @@ TEST_F(Ordering, AnAskThatIsIgnoredBehindOneThatWasAnsweredKeepsNoRedirectForGoo
   backend.FailWaiting(SlotOf("k"), {Code::kMoved});
   EXPECT_THAT(client.Next(2), ElementsAre("+OK", kMoved));
   for (int calls = 0; client.Call("SET k 3") != "closed"; world.RunFor(500ms)) ASSERT_LT(++calls, 6);
-}
-
-TEST_F(Ordering, AnAskThatStandsBehindASlowCommandIsNotTakenForIgnored) {
-  client.Call("CLIENT SETINFO LIB-NAME node-redis");
-  BeRefused();
-  backend.Hold(SlotOf("a"));
-  SendAll({"SET a 1", "SET k 1"});
-  for (int i = 0; i < 40; ++i) SendAll({"SET other 1"});
-  backend.Release(SlotOf("a"));
-  EXPECT_EQ(client.Next(42)[1], kAsk);
-  EXPECT_THAT(client.Pipeline({"ASKING", "SET k 1"}), Each("+OK"));
-}
-
-TEST_F(Ordering, NodeRedisIsClosedIfItSeldomSendsAndNeverAnswersAsk) {
-  client.Call("CLIENT SETINFO LIB-NAME node-redis");
-  BeRefused();
-  for (int calls = 0; client.Call("SET k 1") != "closed"; world.RunFor(10s)) ASSERT_LT(++calls, 5);
 }
 
 TEST_F(Ordering, AskingProvesNothingAboutALaterRefusal) {

@@ -39,7 +39,7 @@ std::optional<Received> TakeReply(std::string_view& input) {
 
 }  // namespace
 
-std::string EncodeCommand(const Strings& words) {
+std::string EncodeCommand(const Lines& words) {
   std::string encoded = fmt::format("*{}\r\n", words.size());
   for (const std::string& word : words) encoded.append(fmt::format("${}\r\n", word.size())).append(word).append("\r\n");
   return encoded;
@@ -50,7 +50,7 @@ TestClient::TestClient(sim::World& world, std::unique_ptr<Stream> stream) : worl
 }
 
 void TestClient::Send(std::string_view line) {
-  Strings words;
+  Lines words;
   std::istringstream in{std::string(line)};
   for (std::string word; in >> word;) words.push_back(word == "''" ? "" : word);
   SendRaw(EncodeCommand(words));
@@ -64,8 +64,8 @@ Received TestClient::Next() {
   return reply;
 }
 
-Strings TestClient::Next(size_t count) {
-  Strings texts;
+Lines TestClient::Next(size_t count) {
+  Lines texts;
   while (texts.size() < count) texts.push_back(Next().text);
   return texts;
 }
@@ -75,12 +75,12 @@ Received TestClient::Ask(std::string_view line) {
   return Next();
 }
 
-std::string TestClient::CallWords(const Strings& words) {
+std::string TestClient::CallWords(const Lines& words) {
   SendRaw(EncodeCommand(words));
   return Next().text;
 }
 
-Strings TestClient::Pipeline(const Strings& lines) {
+Lines TestClient::Pipeline(const Lines& lines) {
   for (const std::string& line : lines) Send(line);
   return Next(lines.size());
 }
@@ -123,7 +123,7 @@ void Harness::SetOwner(ShardId shard, const std::string& name) {
   ++map.version;
 }
 
-void Harness::SetReaders(ShardId shard, const Strings& names) {
+void Harness::SetReaders(ShardId shard, const Lines& names) {
   map.shards[shard].readers.clear();
   for (const std::string& name : names) map.shards[shard].readers.push_back(NodeIdOf(name));
   ++map.version;

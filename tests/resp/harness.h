@@ -11,9 +11,9 @@
 
 namespace tercet::resp {
 
-using Strings = std::vector<std::string>;
+using Lines = std::vector<std::string>;
 
-std::string EncodeCommand(const Strings& words);
+std::string EncodeCommand(const Lines& words);
 
 // A reply in short: "+OK", "-ERR text", ":1", "nil", a string as it is, and "[a b]" for any aggregate.
 struct Received {
@@ -31,13 +31,13 @@ class TestClient final : public StreamHandler {
   void Send(std::string_view line);
   // Waits for the next reply. Its text is "closed" or "silent" if none comes.
   Received Next();
-  Strings Next(size_t count);
+  Lines Next(size_t count);
 
   Received Ask(std::string_view line);
   std::string Call(std::string_view line) { return Ask(line).text; }
-  std::string CallWords(const Strings& words);
+  std::string CallWords(const Lines& words);
   // Sends all, and then waits for all.
-  Strings Pipeline(const Strings& lines);
+  Lines Pipeline(const Lines& lines);
 
   void StopReading(bool stopped) { stream_->PauseInput(stopped); }
   void Close() { stream_.reset(); }
@@ -60,7 +60,7 @@ struct Harness {
 
   TestClient& Connect();
   void SetOwner(ShardId shard, const std::string& name);
-  void SetReaders(ShardId shard, const Strings& names);
+  void SetReaders(ShardId shard, const Lines& names);
 
   sim::World world;
   sim::Host& server_host = world.AddHost("server");

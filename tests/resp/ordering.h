@@ -10,7 +10,7 @@ namespace tercet::resp {
 
 class Ordering : public testing::Test, public Harness {
  protected:
-  void SendAll(const Strings& lines) {
+  void SendAll(const Lines& lines) {
     for (const std::string& line : lines) client.Send(line);
     world.RunFor(100ms);
   }
@@ -28,13 +28,5 @@ class Ordering : public testing::Test, public Harness {
   static constexpr const char* kMoved = "-MOVED 7629 write-1:6380";
   TestClient& client = Connect();
 };
-
-// Sends a piece every 200 ms without reading, as a slow redis-py does.
-inline void SendSlowPipeline(sim::World& world, TestClient& client, size_t pieces, const std::string& key = "k") {
-  for (size_t piece = 0; piece < pieces; ++piece) {
-    client.SendRaw(EncodeCommand({"SET", key, std::string(6000, 'v')}));
-    world.RunFor(200ms);
-  }
-}
 
 }  // namespace tercet::resp

@@ -67,12 +67,12 @@ TEST_F(Ordering, AScanAcrossShardsIsOrderedAgainstEverything) {
   EXPECT_THAT(client.Next(3), ElementsAre("+OK", "[a 1]", "+OK"));
 }
 
-Strings RandomCommands(uint64_t seed) {
+Lines RandomCommands(uint64_t seed) {
   constexpr auto kForms = std::to_array<std::string_view>(
       {"SET {0} {2}", "SET {0} {2}", "GET {0}", "GET {0}", "MGET {0} {1}", "MSET {0} {2} {1} {2}", "DEL {0} {1}",
        "INCR {0}", "SET {0} {2} NX GET", "SET {0} {2} IFNEWER {2}", "EXISTS {0}", "PREFIX {0}", "PING"});
   std::mt19937_64 random(seed);
-  Strings lines;
+  Lines lines;
   while (lines.size() < 1500) {
     const uint64_t tag = random() % 5;
     const auto key = [&] { return fmt::format("{{{}}}{}", tag, random() % 3); };
@@ -92,10 +92,10 @@ Strings RandomCommands(uint64_t seed) {
 
 TEST(RandomOrdering, APipelineGivesTheRepliesOfOneCommandAtATime) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
-    const Strings lines = RandomCommands(seed);
+    const Lines lines = RandomCommands(seed);
     Harness serial({}, seed);
     TestClient& one_by_one = serial.Connect();
-    Strings expected;
+    Lines expected;
     for (const std::string& line : lines) expected.push_back(one_by_one.Call(line));
 
     Harness pipelined({}, seed);

@@ -14,10 +14,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 // Each command as its words joined by '|', and each error as it is.
-Strings ParseInChunks(std::string_view input, size_t chunk) {
+Lines ParseInChunks(std::string_view input, size_t chunk) {
   Parser parser;
   Words words;
-  Strings found;
+  Lines found;
   std::string buffer;
   for (size_t offset = 0; offset < input.size(); offset += chunk) {
     buffer += input.substr(offset, chunk);
@@ -36,7 +36,7 @@ Strings ParseInChunks(std::string_view input, size_t chunk) {
   return found;
 }
 
-Strings Parse(std::string_view input) { return ParseInChunks(input, input.size()); }
+Lines Parse(std::string_view input) { return ParseInChunks(input, input.size()); }
 
 TEST(Parser, ReadsArraysAndInlineCommands) {
   EXPECT_THAT(Parse("*2\r\n$3\r\nGET\r\n$0\r\n\r\n*0\r\n\r\n  PING \n"), ElementsAre("GET||", "PING|"));

@@ -183,10 +183,10 @@ TEST_F(Scans, ACursorThatNamesNoShardStartsAtTheBeginning) {
 
 TEST_F(Scans, ThousandsOfWalksTakeTurnsAndAllEnd) {
   for (const char* key : {"{m}1", "{m}2", "{m}3"}) backend.Put(key, "v");
-  Strings cursors(6000, "0");
+  Lines cursors(6000, "0");
   for (int page = 0; page < 2; ++page) {
     for (const std::string& cursor : cursors) client.Send(fmt::format("SCAN {} MATCH {{m}}* COUNT 2", cursor));
-    const Strings replies = client.Next(cursors.size());
+    const Lines replies = client.Next(cursors.size());
     for (size_t i = 0; i < cursors.size(); ++i) cursors[i] = replies[i].substr(1, replies[i].find(' ') - 1);
   }
   EXPECT_EQ(std::ranges::count(cursors, "0"), 6000);
@@ -229,7 +229,7 @@ TEST_F(Scans, AForgottenCursorRepeatsKeysAndSkipsNone) {
   EXPECT_EQ(ScanAll("", cursor).size(), keys.size() - 2);
   const std::string longest = "{m}" + std::string(kMaxKeyBytes - 3, 'k');
   backend.Put(*keys.insert(longest), "v");
-  client.Pipeline(Strings(8000, "SCAN 0 MATCH {m}* COUNT 1"));
+  client.Pipeline(Lines(8000, "SCAN 0 MATCH {m}* COUNT 1"));
   EXPECT_EQ(ScanAll("", cursor), keys);
 }
 

@@ -20,14 +20,14 @@ TEST_F(StringCommands, KeepTheVersion) {
       {"APPEND k 0", ":2"}, {"SETRANGE k 0 2", ":2"}, {"INCRBYFLOAT k 0.5", "20.5"}, {"GETSET k a", "20.5"},
       {"GETDEL k", "a"},    {"SETNX k b", ":1"},      {"DELIFEQ k b", ":1"},         {"MSETNX k c", ":1"}};
   for (const auto& [command, reply] : steps) {
-    EXPECT_EQ(client.Pipeline({command, "GETVERSION k"}), Strings({reply, "7"})) << command;
+    EXPECT_EQ(client.Pipeline({command, "GETVERSION k"}), Lines({reply, "7"})) << command;
   }
 }
 
 TEST_F(StringCommands, ShortCommandsCannotMakeAHugeTransaction) {
   EXPECT_EQ(client.Call("SETRANGE {t} 16777215 x"), ":16777216");
   EXPECT_THAT(client.Call("APPEND {t} x"), HasSubstr("exceeds maximum allowed size"));
-  Strings lines = {"MULTI"};
+  Lines lines = {"MULTI"};
   for (int i = 0; i < 10'000; ++i) lines.insert(lines.end(), {"DEL {t}a", "SETRANGE {t}a 16000000 x"});
   lines.emplace_back("EXEC");
   EXPECT_EQ(client.Pipeline(lines).back(), "-ERR a transaction may write at most 64 MiB");

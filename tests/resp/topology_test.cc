@@ -13,8 +13,8 @@ using testing::StartsWith;
 class Topologies : public testing::Test, public Harness {
  protected:
   // Each range as "first last host host...".
-  Strings Slots() {
-    Strings ranges;
+  Lines Slots() {
+    Lines ranges;
     for (const Received& range : client.Ask("CLUSTER SLOTS").items) {
       std::string& text = ranges.emplace_back(range.items[0].text + " " + range.items[1].text);
       for (size_t i = 2; i < range.items.size(); ++i) text += " " + range.items[i].items[0].text;
@@ -22,7 +22,7 @@ class Topologies : public testing::Test, public Harness {
     return ranges;
   }
 
-  void SetAllReaders(const Strings& names) {
+  void SetAllReaders(const Lines& names) {
     for (ShardId shard = 0; shard < 4; ++shard) SetReaders(shard, names);
   }
 
@@ -56,16 +56,6 @@ TEST_F(Topologies, ADeadOwnerStaysListedAndADeadBackupDoesNot) {
   EXPECT_THAT(Slots(), ElementsAre(":0 :12287 write-1 backup-2", ":12288 :16383 write-2 backup-2"));
   EXPECT_THAT(client.Call("CLUSTER INFO"),
               StartsWith("cluster_state:ok\r\ncluster_slots_assigned:16384\r\ncluster_slots_ok:12288\r\n"));
-}
-
-TEST_F(Topologies, ANodeWithNoSlotListsItselfOnlyForNodeRedis) {
-  SetAllReaders({});
-  for (ShardId shard = 0; shard < 4; ++shard) SetOwner(shard, "write-2");
-  EXPECT_THAT(Slots(), ElementsAre(":0 :16383 write-2"));
-  client.Call("CLIENT SETINFO LIB-NAME node-redis");
-  EXPECT_THAT(Slots(), ElementsAre(":0 :16383 write-2", ":1 :0 write-1"));
-  SetOwner(0, "write-1");
-  EXPECT_THAT(Slots(), ElementsAre(":0 :4095 write-1", ":4096 :16383 write-2"));
 }
 
 TEST_F(Topologies, AllViewsNameNodesAlike) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "auth/users_file.h"
+#include "resp/commands/command_table.h"
 #include "resp/commands/privileges.h"
 #include "resp/harness.h"
 
@@ -56,6 +57,32 @@ TEST_F(Rights, ATransactionDoesNotOutlastTheRightsThatItNeeds) {
   Give("on >p +@all ~b");
   EXPECT_THAT(client.Call("EXEC"), StartsWith("-EXECABORT"));
   EXPECT_EQ(backend.Get("a"), "1");
+}
+
+TEST_F(Rights, AUserWhoIsVersionedOnlyHasNoOtherWrite) {
+  TestClient& client = LoggedIn("+@all ~* versioned-only");
+  for (const Command* command : AllCommands()) {
+    if (command->group != Group::kWrite || command->name == "delifnewer") continue;
+    Lines words(std::abs(command->arity), "1");
+    words[0] = command->name;
+    EXPECT_THAT(client.CallWords(words), StartsWith("-NOPERM User u is versioned-only")) << command->name;
+  }
+  EXPECT_THAT(client.Pipeline({"SET k v NX", "SET k ifnewer", "SET k v IFEQ ifnewer", "SET k v IFNEWER 1 GET",
+                               "SET k v KEEPTTL IFNEWER 1"}),
+              Each(StartsWith("-NOPERM")));
+  EXPECT_THAT(client.Pipeline({"MULTI", "SET k v IFNEWER 1", "EXEC"}),
+              ElementsAre("+OK", StartsWith("-NOPERM"), StartsWith("-EXECABORT")));
+  EXPECT_THAT(backend.calls, IsEmpty());
+  EXPECT_THAT(client.Pipeline({"set k v ifnewer 1", "MULTI", "GET k", "EXEC", "DELIFNEWER k 2"}),
+              ElementsAre("+OK", "+OK", "+QUEUED", "[v]", ":1"));
+}
+
+TEST_F(Rights, NoTransactionWritesOnceItsUserHasBecomeVersionedOnly) {
+  TestClient& client = LoggedIn("+@all ~*");
+  client.Pipeline({"MULTI", "SET k v"});
+  Give("on >p +@all ~* versioned-only");
+  EXPECT_THAT(client.Call("EXEC"), StartsWith("-EXECABORT"));
+  EXPECT_EQ(backend.Get("k"), std::nullopt);
 }
 
 TEST_F(Rights, AConnectionEndsWithItsLogin) {

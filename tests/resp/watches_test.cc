@@ -49,7 +49,7 @@ TEST(Watches, TheOldestEndWhenThereAreTooManyOrTheyAreTooOld) {
 struct DirectWatch : testing::Test {
   std::string TrySet(const std::string& key) { return client.Pipeline({"MULTI", "SET " + key + " v", "EXEC"}).back(); }
   // Gives the last reply.
-  std::string FailWith(const Error& error, const Strings& lines) {
+  std::string FailWith(const Error& error, const Lines& lines) {
     harness.backend.Hold(SlotOf("k"));
     for (const std::string& line : lines) client.Send(line);
     harness.world.RunFor(10ms);
@@ -82,7 +82,7 @@ TEST_F(DirectWatch, KeysShareASlotAndAreBounded) {
   EXPECT_THAT(client.Call("WATCH k other"), StartsWith("-CROSSSLOT"));
   EXPECT_THAT(client.Pipeline({"WATCH k", "WATCH other"}).back(), StartsWith("-CROSSSLOT"));
   EXPECT_THAT(TrySet("other"), StartsWith("-CROSSSLOT"));
-  Strings words = {"WATCH"};
+  Lines words = {"WATCH"};
   for (int i = 0; i < 300; ++i) words.push_back("{t}" + std::to_string(i) + std::string(4000, 'k'));
   EXPECT_THAT(client.CallWords(words), StartsWith("-ERR a connection may watch at most"));
   EXPECT_EQ(client.Pipeline({"WATCH k", "RESET"}).back(), "+RESET");

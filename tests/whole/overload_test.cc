@@ -24,7 +24,8 @@ class Overload : public Script, public testing::WithParamInterface<bool> {
     for (size_t i = 0; i < count; ++i)
       loads.emplace_back(world, gateway.runtime(), to, cluster.TagIn(0) + std::to_string(loads.size()));
     if (!as_libraries) return;
-    for (OpenLoad& load : loads) load.Say({"CLIENT", "SETINFO", "LIB-NAME", "load"});
+    // A node serves no client that names its library.
+    for (OpenLoad& load : loads) load.Say({"CLIENT", "SETINFO", GetParam() ? "LIB-NAME" : "LIB-VER", "load"});
   }
   void MeasureCapacity(const Address& to) {
     constexpr int64_t kWrites = 1000;

@@ -87,16 +87,6 @@ TEST_F(Leaving, ANodeWaitsForTheRestOfAPipelineThatTricklesIn) {
   EXPECT_TRUE(slow.ended);
 }
 
-TEST_F(Leaving, ANodeUsesAllItsTimeForARestingClientOfNodeRedis) {
-  const std::string owner = cluster.OwnerOf("k");
-  const PlainClient resting(cluster, "CLIENT SETINFO LIB-NAME node-redis\r\n");
-  cluster.Stop(owner);
-  world.RunFor(3900ms);
-  EXPECT_TRUE(cluster.host(owner).running());
-  world.RunFor(200ms);
-  EXPECT_FALSE(cluster.host(owner).running());
-}
-
 // Stops the owner of "k" on a slow disk. Returns how long it took to exit, and whether a client was answered that sent
 // it a scan after `send_after`. The scan needs the new owner, and a slow link makes it outlast any sync.
 std::pair<Duration, bool> StopWithALateScan(uint64_t seed, Duration send_after) {

@@ -7,7 +7,6 @@
 #include "auth/users.h"
 #include "resp/commands/permit.h"
 #include "resp/protocol/reply.h"
-#include "resp/redirects/client_quirks.h"
 
 namespace tercet::resp {
 
@@ -23,7 +22,6 @@ struct Client {
   std::string name;
   std::string library;
   std::string library_version;
-  ClientQuirks quirks = QuirksOf({}, {});  // Of that library. Only a node heeds them.
   bool quit = false;
   bool via_gateway = false;  // At a node. The gateway then deals with refusals.
   Card* card = nullptr;

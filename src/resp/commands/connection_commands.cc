@@ -114,7 +114,6 @@ void SetInfo(std::string_view field, std::string_view value, Client& client, Rep
   const bool name = Is(field, "lib-name");
   if (!name && !Is(field, "lib-ver")) return reply.Error(fmt::format("ERR Unrecognized option '{}'", Excerpt(field)));
   SetName(name ? client.library : client.library_version, value, reply);
-  client.quirks = QuirksOf(client.library, client.library_version);
 }
 
 void ClientCommand(const Request& request, Reply& reply) {
@@ -166,7 +165,6 @@ void Reset(const Request& request, Reply& reply) {
             .permit = request.host.initial_permit(),
             .library = client.library,
             .library_version = client.library_version,
-            .quirks = client.quirks,
             .via_gateway = client.via_gateway,
             .card = client.card};
   reply.Status("RESET");

@@ -45,7 +45,7 @@ class Host {
   virtual Figures figures() const = 0;
   virtual InfoSections own_sections() const { return {}; }
   // CLUSTER and its subcommands.
-  virtual void DescribeCluster(Args args, const Client& client, Reply& reply) const = 0;
+  virtual void DescribeCluster(Args args, Reply& reply) const = 0;
 };
 
 struct Credential {

@@ -140,9 +140,7 @@ void Config(const Request& request, Reply& reply) {
   }
 }
 
-void Cluster(const Request& request, Reply& reply) {
-  request.host.DescribeCluster(request.args, request.client, reply);
-}
+void Cluster(const Request& request, Reply& reply) { request.host.DescribeCluster(request.args, reply); }
 
 void Describe(const Request& request, Reply& reply) { DescribeCommands(request.args, reply); }
 

@@ -125,7 +125,8 @@ std::vector<SlotRange> SlotRanges(const ClusterMap& map) {
   return ranges;
 }
 
-void WriteRanges(const ClusterMap& map, const std::vector<SlotRange>& ranges, Reply& reply) {
+void Slots(const ClusterMap& map, Self /*self*/, Reply& reply) {
+  const std::vector<SlotRange> ranges = SlotRanges(map);
   const auto add_node = [&](NodeId id) {
     const Address& address = map.nodes.at(id).address;
     reply.Array(4);
@@ -142,22 +143,6 @@ void WriteRanges(const ClusterMap& map, const std::vector<SlotRange>& ranges, Re
     add_node(range.owner);
     std::ranges::for_each(range.replicas, add_node);
   }
-}
-
-void Slots(const ClusterMap& map, Self /*self*/, Reply& reply) { WriteRanges(map, SlotRanges(map), reply); }
-
-// No other node is listed so: the client would wait for ever to connect to one that has ended meanwhile.
-void SlotsWithSelf(const ClusterMap& map, Self self, Reply& reply) {
-  std::vector<SlotRange> ranges = SlotRanges(map);
-  const auto lists_self = [self](const SlotRange& range) {
-    return range.owner == self.id || Contains(range.replicas, self.id);
-  };
-  const NodeInfo* node = map.Find(self.id);
-  if (node != nullptr && !ranges.empty() && std::ranges::none_of(ranges, lists_self)) {
-    ranges.push_back(node->role == Role::kWrite ? SlotRange{1, 0, self.id}
-                                                : SlotRange{1, 0, ranges.front().owner, {self.id}});
-  }
-  WriteRanges(map, ranges, reply);
 }
 
 void Shards(const ClusterMap& map, Self self, Reply& reply) {
@@ -274,8 +259,7 @@ struct View {
   void (*render)(const ClusterMap&, Self, Reply&);
 };
 
-constexpr std::array<View, 5> kAll = {
-    {{"slots", SlotsWithSelf}, {"slots", Slots}, {"nodes", Nodes}, {"shards", Shards}, {"info", Info}}};
+constexpr std::array<View, 4> kAll = {{{"slots", Slots}, {"nodes", Nodes}, {"shards", Shards}, {"info", Info}}};
 
 }  // namespace
 
@@ -288,11 +272,11 @@ size_t Topology::LastSize(Args args) const {
   return size;
 }
 
-void Topology::Describe(Args args, bool list_self, Reply& reply) {
+void Topology::Describe(Args args, Reply& reply) {
   static_assert(kAll.size() == kViews);
   if (args.size() == 3 && Is(args[1], "keyslot")) return reply.Integer(SlotOf(args[2]));
   if (args.size() == 2 && Is(args[1], "myid")) return reply.Bulk(ClientId(self_));
-  for (size_t i = list_self ? 0 : 1; i < kViews && args.size() == 2; ++i) {
+  for (size_t i = 0; i < kViews && args.size() == 2; ++i) {
     if (!Is(args[1], kAll[i].name)) continue;
     if (!map_.shards.empty() && map_.Find(self_) == nullptr) {
       return reply.Error(
@@ -347,23 +331,8 @@ std::optional<std::string> Topology::Ask(Slot slot) const {
   return fmt::format("ASK {} {}:{}", slot, self->address.host, self->address.port);
 }
 
-std::optional<std::string> Topology::Detour(Slot slot, uint64_t random) const {
-  std::vector<const Address*> others;
-  for (const auto& [id, node] : map_.nodes) {
-    if (id != self_ && node.role == Role::kWrite && node.up && node.address.port != 0) others.push_back(&node.address);
-  }
-  if (others.empty()) return std::nullopt;
-  return Moved(slot, *others[random % others.size()]);
-}
-
 bool Topology::Elsewhere(Slot slot) const {
   return !map_.shards.empty() && OwnedElsewhere(map_, ShardOf(slot, shard_count()), self_);
-}
-
-std::optional<NodeId> Topology::OtherOwner(Slot slot) const {
-  if (map_.shards.empty()) return std::nullopt;
-  const std::optional<Placement>& active = map_.shards[ShardOf(slot, shard_count())].active;
-  return active && active->owner().node != self_ ? std::optional(active->owner().node) : std::nullopt;
 }
 
 bool Topology::MayBeStale() const {

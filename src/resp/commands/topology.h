@@ -17,8 +17,7 @@ class Topology {
   Topology(const ClusterMap& map, NodeId self, bool tls) : map_(map), self_(self), tls_(tls) {}
 
   // CLUSTER and its subcommands. Each description of the map is rendered once for a version, and then shared.
-  // With `list_self`, SLOTS lists this node even if it has no slot, for an empty range, which few clients accept.
-  void Describe(Args args, bool list_self, Reply& reply);
+  void Describe(Args args, Reply& reply);
   // How large the last reply to this command was, if it is a description of the map. Otherwise zero.
   size_t LastSize(Args args) const;
 
@@ -28,13 +27,8 @@ class Topology {
   std::string Refusal(const Error& error, Slot slot) const;
   // The error reply that has a command sent to this node again, unless the slot is another node's.
   std::optional<std::string> Ask(Slot slot) const;
-  // The error reply that has a command sent to some other write node, which may know better, if there is one.
-  // Any one of them may be cut off too, so `random` picks it.
-  std::optional<std::string> Detour(Slot slot, uint64_t random) const;
   // Whether the slot is another node's, with no change of owner under way.
   bool Elsewhere(Slot slot) const;
-  // The owner, unless that is this node or there is none.
-  std::optional<NodeId> OtherOwner(Slot slot) const;
   // Whether another node may have been given this one's shards without its knowledge.
   bool MayBeStale() const;
 
@@ -47,7 +41,7 @@ class Topology {
     uint64_t version = 0;
     Bytes reply;
   };
-  static constexpr size_t kViews = 5;
+  static constexpr size_t kViews = 4;
 
   const ClusterMap& map_;
   NodeId self_;

@@ -24,7 +24,6 @@
 #include "resp/protocol/door.h"
 #include "resp/protocol/parser.h"
 #include "resp/protocol/reply.h"
-#include "resp/redirects/silent_owners.h"
 
 namespace tercet::resp {
 
@@ -58,15 +57,10 @@ struct Context {
   Activity activity{};
   Recorder recorder{activity};
   std::map<std::string, ScanPace> paces;  // By user.
-  // The command may then take as long again, and clients are told to allow four times the timeout.
-  SilentOwners silent_owners{options.suspected_for, 2 * options.request_timeout};
-  bool cut_off = false;                 // It hears no controller and few neighbours, so it may have been replaced.
-  std::optional<Instant> sent_away_at;  // When it last told a client to go elsewhere for that reason.
   size_t connections = 0;
   uint64_t connections_received = 0;
   uint64_t commands_received = 0;
   uint64_t writes_refused = 0;  // At the door.
-  uint64_t lone_askings = 0;    // Of libraries that read all replies first.
   uint64_t bytes_passed = 0;    // Of requests and of replies.
   size_t request_bytes = 0;
   size_t reply_bytes = 0;

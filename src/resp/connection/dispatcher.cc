@@ -3,7 +3,6 @@
 #include <array>
 #include <utility>
 
-#include "base/slot.h"
 #include "resp/connection/node_host.h"
 #include "resp/connection/scan_commands.h"
 
@@ -12,20 +11,34 @@ namespace {
 
 constexpr std::string_view kBackupsOnly = "NOPERM this user may read only from backups, and this is a write node";
 
+bool NamesLibrary(const Command& command, Args args) {
+  return command.group == Group::kConnection && command.name == "client" && args.size() == 4 &&
+         Is(args[1], "setinfo") && Is(args[2], "lib-name") && !args[3].empty();
+}
+
 }  // namespace
 
 bool Dispatcher::Dispatch(Args args) {
   // This node can't tell that its clocks have stood still, so a local read needs a gateway's clock to vouch for it.
   if (!client_.via_gateway) client_.read_mode.local_since.reset();
   const Command* command = FindCommand(args[0]);
+  if (command != nullptr && NamesLibrary(*command, args)) named_library_ = true;
   if (!Take(command, args)) return false;
   if (!in_transaction()) asking_ = command != nullptr && command->verb == Verb::kAsking;
   ++context_.commands_received;
   return true;
 }
 
+// Every stock cluster library repeats or reorders writes, or loses a watch, when it follows redirections, and no reply
+// of a node can prevent that. So a direct connection that has named a library gets no data. The attempt counts even if
+// it was refused, as for a user who may not send CLIENT, since libraries ignore that error.
 std::string_view Dispatcher::ban() const {
-  if (client_.via_gateway || context_.options.serves_direct_clients()) return {};
+  if (client_.via_gateway) return {};
+  if (named_library_) {
+    return "ERR this is a node of Tercet, which serves client libraries only through gateways. Connect to the gateway "
+           "on your machine; `tercet gateway --cluster HOST:PORT`, with this node's address, starts one";
+  }
+  if (context_.options.serves_direct_clients()) return {};
   return "ERR this is a node of Tercet, which serves data only to gateways. Connect to the gateway on your machine; "
          "`tercet gateway --cluster HOST:PORT`, with this node's address, starts one. To use nodes directly, run "
          "`tercet config set direct_clients=true`";
@@ -76,29 +89,6 @@ void Dispatcher::Drop(Args args) {
 bool Dispatcher::EndsForLackOfRoom() {
   if (!std::exchange(lacked_room_, false)) return false;
   Skip(std::array<std::string_view, 1>{"discard"});
-  return true;
-}
-
-std::optional<Slot> Dispatcher::SlotToRun(Args args) const {
-  const Command* command = in_transaction() || !client_.permit ? nullptr : FindCommand(args[0]);
-  if (command == nullptr || !command->Takes(args.size()) || !IsOnKeys(*command)) return std::nullopt;
-  return SlotOf(args[1]);
-}
-
-// After MOVED the library would send the read to a backup again, while the write is still on its way to the owner.
-bool Dispatcher::KeepsOrderOnBackup(const Command& command, Args args) {
-  if (context_.options.role != Role::kBackup) return true;
-  redirected_.Forget(pipeline_.replies_given());
-  const bool write = command.group == Group::kWrite;
-  if (write && !client_.quirks.splits_redirected_pipelines) return true;
-  for (size_t i = 1; i < command.KeysEnd(args.size()); i += command.key_step()) {
-    if (write) {
-      redirected_.Add(args[i], pipeline_.commands_taken());
-    } else if (redirected_.Holds(args[i])) {
-      Refuse("ERR a backup would miss the write before this read: begin the pipeline with a write, or use MULTI");
-      return false;
-    }
-  }
   return true;
 }
 
@@ -158,7 +148,7 @@ std::optional<std::string> Dispatcher::AddStep(Transaction& transaction, const C
 void Dispatcher::RunOnKeys(const Command& command, Args args, Slot slot) {
   if (!InTime(command.group == Group::kWrite)) return;
   if (command.group == Group::kRead && !MayReadHere()) return;
-  if (!KeepsOrderOnBackup(command, args) || TryPlainWrite(command, args, slot)) return;
+  if (TryPlainWrite(command, args, slot)) return;
   if (command.verb == Verb::kGet && !asking_ && pipeline_.TryGet(slot, args[1])) return;
   if (command.verb == Verb::kGet) return Submit(std::make_shared<GetJob>(client_.protocol, args[1]), slot);
   if (command.job != nullptr) {

@@ -9,7 +9,6 @@
 #include "resp/commands/key_job.h"
 #include "resp/connection/context.h"
 #include "resp/connection/pipeline.h"
-#include "resp/redirects/redirected_writes.h"
 
 namespace tercet::resp {
 
@@ -31,8 +30,6 @@ class Dispatcher final : public Intake {
   // Ends the transaction without a reply, if there was no room to queue its latest command. Returns whether it did.
   bool EndsForLackOfRoom();
 
-  // The slot of a command that would be run on keys at once, and not be queued.
-  std::optional<Slot> SlotToRun(Args args) const;
   size_t queued_bytes() const { return queued_.bytes() + watched().bytes(); }
 
  private:
@@ -50,10 +47,9 @@ class Dispatcher final : public Intake {
   void RunWatch(Slot slot, uint64_t id) override;
   void ClearTransaction() override;
 
-  // These three refuse the command if they return false.
+  // These two refuse the command if they return false.
   bool InTime(bool writes);
   bool MayReadHere();
-  bool KeepsOrderOnBackup(const Command& command, Args args);
   bool TryPlainWrite(const Command& command, Args args, Slot slot);
   bool TryExpiringSet(const Command& command, Args args, Slot slot);
   std::optional<std::string> AddStep(Transaction& transaction, const Command& command, Args args);
@@ -66,7 +62,7 @@ class Dispatcher final : public Intake {
   std::shared_ptr<KeyJob> transaction_;
   Charge queued_;
   TimeOfDay now_;
-  RedirectedWrites redirected_;
+  bool named_library_ = false;
   bool lacked_room_ = false;
   bool asking_ = false;  // ASKING came before this command or transaction.
 };

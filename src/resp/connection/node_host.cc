@@ -7,13 +7,6 @@
 namespace tercet::resp {
 namespace {
 
-// A client that has just been sent away would be sent back by this node's map.
-bool HidesMap(Args args, const Client& client, const Context& context) {
-  constexpr Duration kHiddenFor = 5s;
-  return context.cut_off && client.quirks.needs_moved && Is(args[1], "slots") && context.sent_away_at &&
-         context.runtime.Now() - *context.sent_away_at < kHiddenFor;
-}
-
 class InfoJob final : public Job {
  public:
   InfoJob(Args args, Client& client, Context& context) : Job(client.protocol), client_(client), context_(context) {
@@ -73,10 +66,6 @@ Figures NodeHost::figures() const {
           fmt::format("request_bytes:{}\r\nreply_bytes:{}\r\n", context_.request_bytes, context_.reply_bytes)};
 }
 
-void NodeHost::DescribeCluster(Args args, const Client& client, Reply& reply) const {
-  if (!HidesMap(args, client, context_))
-    return context_.topology.Describe(args, client.quirks.drops_unmapped_nodes, reply);
-  reply.Error(context_.topology.Refusal({Code::kUnavailable, "this node is cut off, so ask another for the map"}, 0));
-}
+void NodeHost::DescribeCluster(Args args, Reply& reply) const { context_.topology.Describe(args, reply); }
 
 }  // namespace tercet::resp

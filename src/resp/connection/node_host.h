@@ -21,7 +21,7 @@ class NodeHost final : public Host {
   Activity& activity() const override { return context_.activity; }
   Figures figures() const override;
   InfoSections own_sections() const override { return sections_; }
-  void DescribeCluster(Args args, const Client& client, Reply& reply) const override;
+  void DescribeCluster(Args args, Reply& reply) const override;
 
  private:
   Context& context_;

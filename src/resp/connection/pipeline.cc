@@ -23,7 +23,7 @@ Pipeline::~Pipeline() {
 }
 
 Pipeline::Entry* Pipeline::PushPlainWrite(Slot slot) {
-  if (retry_order_.Holds(slot, true) || behind_repeats_.contains(slot) || reads_.AnyInSlot(slot)) return nullptr;
+  if (retry_order_.Holds(slot, true) || reads_.AnyInSlot(slot)) return nullptr;
   if (jobs_in_lanes_ > 0) {
     const auto lane = lanes_.find(slot);
     if (lane != lanes_.end() && lane->second.first != nullptr) return nullptr;
@@ -49,7 +49,7 @@ bool Pipeline::TryWriteIfNewer(Slot slot, const Mutation& mutation, Protocol pro
 
 bool Pipeline::TryGet(Slot slot, std::string_view key) {
   const size_t shards = context_.topology.shard_count();
-  if (shards == 0 || scan_outages_ || retry_order_.Holds(slot, false) || behind_repeats_.contains(slot)) return false;
+  if (shards == 0 || scan_outages_ || retry_order_.Holds(slot, false)) return false;
   PutWritesInLanes();
   if (!lanes_.empty() && lanes_.contains(slot)) return false;
   const PlainReads::Number number =
@@ -158,10 +158,6 @@ void Pipeline::Add(std::shared_ptr<Job> job) {
     return context_.wake(session_);
   }
   GiveReadsJobs(added.slot);
-  if (const auto waiting = behind_repeats_.find(added.slot); waiting != behind_repeats_.end() && !added.asking) {
-    waiting->second.push_back(&added);
-    return context_.wake(session_);
-  }
   if (added.kind != Job::Kind::kRead && jobs_in_lanes_ == 0) {
     entry.needs_lane = StartWrite(added);
     return;
@@ -208,7 +204,7 @@ void Pipeline::OnWritten(Ticket ticket, const Error* error) {
   Entry& entry = At(sequence);
   TERCET_CHECK(sequence - static_cast<uint32_t>(head_) < tail_ - head_ && !entry.done);
   entry.done = true;
-  if (error == nullptr || error->code == Code::kUncertain) ++writes_applied_;
+  if (error == nullptr || error->code == Code::kUncertain) has_written_ = true;
   if (error != nullptr) {
     if (!entry.job) Attach(entry, sequence, std::make_shared<Job>(Protocol::kResp2));
     Refuse(*entry.job, entry.slot, true, *error);
@@ -226,9 +222,9 @@ void Pipeline::OnWritten(Ticket ticket, const Error* error) {
   }
 }
 
-void Pipeline::Advance(Stream* output, bool keep_last) {
+void Pipeline::Advance(Stream* output) {
   AdvanceLanes(output != nullptr);
-  WriteReplies(output, keep_last && !empty() ? tail_ - 1 : tail_);
+  WriteReplies(output);
   // A backup takes no write that could pass another, and is there for the reads.
   if (empty() && context_.options.role == Role::kBackup) retry_order_.Clear();
   if (output == nullptr || output->queued_bytes() < kMaxQueuedOutputBytes) StartDue(output != nullptr);
@@ -327,9 +323,9 @@ std::string_view Pipeline::PlainText(const Entry& entry) {
   return entry.reply == PlainReply::kQueued ? "+QUEUED\r\n" : NullIn(entry.protocol);
 }
 
-void Pipeline::WriteReplies(Stream* output, uint64_t end) {
+void Pipeline::WriteReplies(Stream* output) {
   size_t oks = 0;
-  for (; head_ < end && HeadIsDone(); ++head_) {
+  for (; !empty() && HeadIsDone(); ++head_) {
     Entry& entry = At(head_);
     if (!entry.job && entry.reply == PlainReply::kOk) {
       ++oks;

@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -49,9 +48,8 @@ class Pipeline {
   bool at_barrier() const { return barrier_; }
   uint64_t commands_taken() const { return tail_; }
   uint64_t replies_given() const { return head_; }
-  // Those that have succeeded, or may have.
-  uint64_t writes_applied() const { return writes_applied_; }
-  const Client& client() const { return client_; }
+  // Whether a write has succeeded, or may have.
+  bool has_written() const { return has_written_; }
   // A direct connection has one, which words its refusals.
   void set_guard(RetryGuard* guard) { guard_ = guard; }
   RetryOrder& fence() { return retry_order_; }
@@ -59,10 +57,6 @@ class Pipeline {
   void OnCaughtUp() { scan_outages_.reset(); }
   // The next commands were not waiting to be read when those so far were taken.
   void EndRedirects() { retry_order_.EndRedirects(head_, tail_); }
-  // The slot's new commands wait until the repeats that it awaits have passed them.
-  void HoldBack(Slot slot) { behind_repeats_.try_emplace(slot); }
-  // Shows each such slot to `visit`, and ends their wait. Returns whether any command was waiting.
-  bool StopHoldingBack(absl::FunctionRef<void(Slot)> visit);
 
   // The commands so far were allowed by rights that the user no longer has. Those that still wait a second from now
   // are refused.
@@ -115,8 +109,7 @@ class Pipeline {
   bool Bars(Slot slot) const { return retry_order_.Bars(slot); }
 
   // Starts what can start, and writes the replies that are due to `output`, which is null once the client is gone.
-  // With `keep_last`, the newest reply is left out.
-  void Advance(Stream* output, bool keep_last);
+  void Advance(Stream* output);
   // The same for a gateway's client. `give` gets a job, or else a plain reply, which is empty for OK.
   // For a read it also gets the position of the answer.
   void Advance(bool awaited, absl::FunctionRef<void(Job* job, std::string_view plain, LogIndex position)> give);
@@ -175,8 +168,6 @@ class Pipeline {
 
   void PutWritesInLanes();
   void AddToLane(Job& job);
-  // Ends the wait of the slots whose repeats are in, or of all.
-  void EndCatchingUp(bool all);
   void AdvanceLane(Slot slot);
   void SettleReads(Lane& lane);
   // Answers the command, if it may not pass the fence.
@@ -202,8 +193,7 @@ class Pipeline {
   void RefuseReply(Job& job);
   void OnAnswer(Job& job, const Result<Answer>& answer);
   std::string_view PlainText(const Entry& entry);
-  // Of the commands before `end`.
-  void WriteReplies(Stream* output, uint64_t end);
+  void WriteReplies(Stream* output);
 
   Context& context_;
   const SessionId session_;
@@ -216,7 +206,7 @@ class Pipeline {
   uint64_t head_ = 0;
   uint64_t tail_ = 0;
   uint64_t laned_ = 0;  // Every unfinished write before this one is in its lane.
-  uint64_t writes_applied_ = 0;
+  bool has_written_ = false;
   WriteId write_id_;
   uint64_t old_rights_end_ = 0;  // The commands before this one may run until `old_rights_until_`.
   Instant old_rights_until_;
@@ -231,8 +221,7 @@ class Pipeline {
   std::vector<Slot> stirred_;  // Lanes in which something has ended.
   bool awaited_ = true;        // The client has not gone.
   bool scans_wanted_ = true;
-  bool barrier_ = false;                              // The last command is one.
-  std::map<Slot, std::vector<Job*>> behind_repeats_;  // They are in no lane yet.
+  bool barrier_ = false;  // The last command is one.
   std::unique_ptr<ScanOutages> scan_outages_;
 
   size_t reply_room_ = SIZE_MAX;

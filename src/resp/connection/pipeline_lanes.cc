@@ -18,25 +18,6 @@ void Pipeline::AddToLane(Job& job) {
   AdvanceLane(job.slot);
 }
 
-bool Pipeline::StopHoldingBack(absl::FunctionRef<void(Slot)> visit) {
-  bool any = false;
-  for (const auto& [slot, waiting] : behind_repeats_) {
-    visit(slot);
-    any |= !waiting.empty();
-  }
-  EndCatchingUp(true);
-  return any;
-}
-
-void Pipeline::EndCatchingUp(bool all) {
-  for (auto next = behind_repeats_.begin(); next != behind_repeats_.end();) {
-    const auto slot = next++;
-    if (!all && retry_order_.AwaitsRepeats(slot->first)) continue;
-    for (Job* job : slot->second) AddToLane(*job);
-    behind_repeats_.erase(slot);
-  }
-}
-
 void Pipeline::PutWritesInLanes() {
   for (uint64_t i = std::max(head_, std::exchange(laned_, tail_)); i < tail_; ++i) {
     Entry& entry = At(i);
@@ -51,7 +32,6 @@ void Pipeline::AdvanceLanes(bool awaited) {
     // Reads that are answered at once add to the list.
     for (size_t next = 0; next < stirred_.size();) AdvanceLane(stirred_[next++]);
     stirred_.clear();
-    if (!behind_repeats_.empty()) EndCatchingUp(!awaited || !has_room());
   } while (!stirred_.empty());
 }
 

@@ -179,9 +179,6 @@ class RespServer::Impl final : public WriteListener, ReadListener {
     links_.Tick();
     senders().Tick();
     watches().Tick(context_.runtime.Now());
-    context_.silent_owners.ForgetHeard();
-    context_.cut_off =
-        context_.options.role == Role::kWrite && context_.topology.MayBeStale() && context_.options.alone();
     for (const Seat& seat : seats_) {
       if (seat.occupant) seat.occupant->Tick();
     }

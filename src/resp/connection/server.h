@@ -22,10 +22,6 @@ class RespServer {
     Role role = Role::kWrite;
     std::shared_ptr<const auth::Users> users = std::make_shared<auth::Users>();
     bool tls = false;  // Whether the cluster's ports speak it.
-    // Whether most of the nodes that this one works with are silent.
-    std::function<bool()> alone = [] { return false; };
-    // For how long this node has been out of touch with another. Zero if it is not.
-    std::function<Duration(NodeId)> suspected_for = [](NodeId) { return Duration(); };
     Duration request_timeout = Settings().request_timeout;
     std::function<bool()> serves_gateways = [] { return true; };
     std::function<bool()> serves_direct_clients = [] { return true; };
@@ -52,8 +48,7 @@ class RespServer {
   const std::vector<HotTag>& hot_read_tags() const;
   // Whether every command received so far has been answered, and the answers have arrived.
   bool idle() const;
-  // Whether a client is worth waiting for: it is in the middle of a command, or fails its commands if it finds the
-  // node gone.
+  // Whether a client is worth waiting for, since it is in the middle of a command.
   bool has_fragile_client() const;
 
  private:

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/hash.h"
 #include "resp/connection/node_host.h"
 #include "resp/link/messages.h"
 
@@ -15,8 +14,6 @@ constexpr size_t kBytesPerTurn = 32 * kKiB;
 
 constexpr size_t kErrorBytesAtOnce = 256 * kKiB;
 constexpr Duration kDeliveryTick = 10ms;
-
-constexpr Duration kHeirTick = 10ms;
 
 constexpr size_t kLargeMapBytes = 16 * kKiB;
 // A client that is far away holds up the others' maps no longer than this.
@@ -47,7 +44,7 @@ size_t Session::OnInput(const Bytes& input) {
   if (dropping() && answered_all()) stage_ = Stage::kServing;
   if (card_.killed()) EndInput();
   const bool left_over = std::exchange(backlog_, false) || input_.bytes() > 0;
-  const bool piece = guard_.OnInput(input.size(), left_over, stream_->queued_bytes() > 0);
+  const bool piece = guard_.OnInput(input.size(), left_over);
   if (!piece && pipeline_.empty()) pipeline_.OnCaughtUp();
   const size_t consumed = Consume(input.view());
   using enum Door::Stop;
@@ -59,8 +56,6 @@ size_t Session::OnInput(const Bytes& input) {
   if (stream_ && paused_ && !closing()) stream_->PauseInput(!ReadsAhead());
   context_.bytes_passed += consumed;
   if (piece || consumed < input.size()) guard_.OnPiece();
-  // A reply that was kept back may be what leaves no room for this input.
-  if (paused_ && pipeline_.fence().holds_all_writes()) context_.wake(id_);
   return consumed;
 }
 
@@ -92,8 +87,7 @@ size_t Session::Consume(std::string_view input) {
       return consumed + parsed.size;
     } else if (parsed.kind == Parsed::Kind::kCommand) {
       const Args args = context_.words.args;
-      if (parsed.size == input.size()) guard_.OnLoneCommand(args, input);
-      if (!WaitsForHeir(args) && !WaitsForMap(args) && !WaitsForHeavy(args))
+      if (!WaitsForMap(args) && !WaitsForHeavy(args))
         awaits_ = dispatcher_.Dispatch(args) ? Awaits::kNothing : Awaits::kBackend;
       if (awaits_ != Awaits::kNothing) {
         Pause(true);
@@ -137,9 +131,9 @@ bool Session::AnswerDropped() {
   return dropped_ != before;
 }
 
-void Session::Yield(Duration time) {
+void Session::Yield() {
   awaits_ = Awaits::kTurn;
-  context_.runtime.After(time, life_.Bind([this] {
+  context_.runtime.After(0s, life_.Bind([this] {
     awaits_ = Awaits::kNothing;
     context_.wake(id_);
   }));
@@ -178,17 +172,6 @@ bool Session::WaitsForMap(Args args) {
   }
   context_.runtime.Count("resp.map_put_off");
   WaitAt(context_.maps, [this, bytes] { EnterWithMap(bytes); });
-  return true;
-}
-
-// ioredis takes a redirected pipeline apart. If the owner then fails it, it sends each command to any node.
-bool Session::WaitsForHeir(Args args) {
-  if (context_.options.role != Role::kWrite || !client_.quirks.splits_redirected_pipelines) return false;
-  const std::optional<Slot> slot = dispatcher_.SlotToRun(args);
-  const std::optional<NodeId> owner = slot ? context_.topology.OtherOwner(*slot) : std::nullopt;
-  if (!owner || !context_.silent_owners.AwaitsHeirOf(*owner, context_.runtime.Now())) return false;
-  context_.runtime.Count("resp.waited_for_heir");
-  Yield(kHeirTick);
   return true;
 }
 
@@ -272,12 +255,10 @@ void Session::Close() {
 
 // Input that reaches a closed socket makes the kernel throw away the replies that it still holds.
 void Session::CloseOnceDelivered() {
-  const Instant now = context_.runtime.Now();
-  if (guard_.TakeLinger()) close_after_ = now + kPauseBetweenPipelines;
-  if (input_ended_ || !client_.permit || (now >= close_after_ && stream_->delivered())) return Close();
+  if (input_ended_ || !client_.permit || stream_->delivered()) return Close();
   output_.Clear();
   if (std::exchange(awaits_delivery_, true)) return;
-  const Duration waited = now - progress_at_;
+  const Duration waited = context_.runtime.Now() - progress_at_;
   context_.runtime.After(std::max(kDeliveryTick, waited / 10), life_.Bind([this] {
     awaits_delivery_ = false;
     context_.wake(id_);
@@ -286,7 +267,7 @@ void Session::CloseOnceDelivered() {
 
 void Session::Step() {
   const uint64_t given = pipeline_.replies_given();
-  pipeline_.Advance(stream_.get(), guard_.KeepsNewestReply());
+  pipeline_.Advance(stream_.get());
   dispatcher_.meter().OnReplies(pipeline_.replies_given());
   if (!stream_) return;
   const bool wrote = AnswerDropped() || pipeline_.replies_given() != given;
@@ -305,14 +286,6 @@ void Session::WatchOutput(bool wrote) {
   if (output_.bytes() > 0 && (wrote || before == 0)) {
     context_.runtime.After(1ms, life_.Bind([this] { context_.wake(id_); }));
   }
-}
-
-Session::Input Session::input() const {
-  if (!stream_ || closing()) return Input::kEnded;
-  if (paused_) return Input::kPaused;
-  if (dropping()) return Input::kDropped;
-  if (inside_command()) return Input::kInCommand;
-  return backlog_ ? Input::kResumed : Input::kAllTaken;
 }
 
 void Session::OnUsersChanged() {
@@ -335,7 +308,10 @@ void Session::Tick() {
     context_.wake(id_);
   }
   if (!paused_) pipeline_.EndRedirects();
-  guard_.Tick();
+  if (!closing() && guard_.Tick(!paused_ && !dropping() && !inside_command())) {
+    EndInput();
+    context_.wake(id_);
+  }
   const Instant now = context_.runtime.Now();
   if (client_.permit) trusted_at_ = now;
   // The kernel takes megabytes at a time, so the queue alone can stand still for long under a steady reader.

@@ -13,7 +13,7 @@ namespace tercet::resp {
 
 // One client's connection: it feeds the input to the dispatcher, and stops reading while there is no room for more.
 // A session outlives its stream until the backend has answered everything that it was asked.
-class Session final : public StreamHandler, public Occupant, RetryGuard::Connection {
+class Session final : public StreamHandler, public Occupant {
  public:
   Session(Context& context, SessionId id, std::unique_ptr<Stream> stream);
 
@@ -21,7 +21,7 @@ class Session final : public StreamHandler, public Occupant, RetryGuard::Connect
   bool waits_for_backend() const override { return awaits_ == Awaits::kBackend; }
   bool idle() const override { return answered_all() && !(stream_ && backlog_); }
   bool delivered() const override { return !stream_ || stream_->delivered(); }
-  bool fragile() const override { return inside_command() || client_.quirks.drops_unmapped_nodes; }
+  bool fragile() const override { return inside_command(); }
   bool finished() const override { return !stream_ && pipeline_.empty(); }
   void Step() override;
   void Tick() override;
@@ -31,7 +31,7 @@ class Session final : public StreamHandler, public Occupant, RetryGuard::Connect
   enum class Stage : uint8_t {
     kServing,
     // A client that can't send the rest of its pipeline never gets to its replies. Until it has taken them all, its
-    // commands are only counted, and each gets an error. Were it cut off, its library would repeat the answered ones.
+    // commands are only counted, and each gets an error. Were it cut off, it might repeat the answered ones.
     kDropping,
     kClosing,  // No more commands will be taken.
   };
@@ -46,8 +46,7 @@ class Session final : public StreamHandler, public Occupant, RetryGuard::Connect
   bool closing() const { return stage_ == Stage::kClosing; }
   bool inside_command() const { return stream_ && input_.bytes() > 0; }
 
-  Input input() const override;
-  void EndInput() override { stage_ = Stage::kClosing; }
+  void EndInput() { stage_ = Stage::kClosing; }
 
   size_t OnInput(const Bytes& input) override;
   void OnDrained() override;
@@ -64,15 +63,13 @@ class Session final : public StreamHandler, public Occupant, RetryGuard::Connect
   bool AnswerDropped();
   // Makes room for a command that is `size` bytes or more. Returns the bytes to consume if it is refused instead.
   size_t AwaitRest(size_t size);
-  void Yield(Duration time = {});
+  void Yield();
   // Yields until it has passed, and calls `enter` then.
   void WaitAt(Turnstile& turnstile, Task enter);
   // Yields, if the command has very many keys and must wait for others like it.
   bool WaitsForHeavy(Args args);
   // Yields, if the command asks for the map and must wait for its turn.
   bool WaitsForMap(Args args);
-  // Yields, if the command would be redirected to a node that seems dead, and its library would lose its place.
-  bool WaitsForHeir(Args args);
   void EnterWithMap(size_t bytes);
   // Leaves the turnstile once the client has the map.
   void WatchMap(Instant until);
@@ -94,7 +91,7 @@ class Session final : public StreamHandler, public Occupant, RetryGuard::Connect
   Parser parser_;
   Pipeline pipeline_;
   Dispatcher dispatcher_;
-  RetryGuard guard_{context_, id_, pipeline_, *this};
+  RetryGuard guard_{context_, pipeline_};
   Door::Queue queue_{context_.door};
 
   Stage stage_ = Stage::kServing;
@@ -110,7 +107,6 @@ class Session final : public StreamHandler, public Occupant, RetryGuard::Connect
   uint64_t dropped_ = 0;  // Commands that have yet to get their error.
 
   // For the timeouts.
-  Instant close_after_;
   Instant trusted_at_;
   Instant progress_at_;
   uint64_t progress_ = 0;

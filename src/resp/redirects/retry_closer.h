@@ -2,16 +2,14 @@
 
 #include <cstdint>
 
-#include "resp/redirects/client_quirks.h"
-
 namespace tercet::resp {
 
-// Picks the moment to close a connection whose fence obstructs it. Some libraries repeat all of a pipeline of which
-// they miss a reply, and the end of a pipeline can't be seen. So while such a client's input comes in pieces, its
+// Picks the moment to close a connection whose fence obstructs it. A client may repeat all of a pipeline of which
+// it misses a reply, and the end of a pipeline can't be seen. So while a client's input comes in pieces, its
 // writes are first taken only one by one, until any pipeline that has had a write applied is long over.
 class RetryCloser {
  public:
-  enum class Step : uint8_t { kWait, kHoldAllWrites, kClose, kCloseAtRest, kCloseAfterNextCommand };
+  enum class Step : uint8_t { kWait, kHoldAllWrites, kClose, kCloseAfterNextCommand };
 
   struct State {
     bool obstructed = false;
@@ -19,15 +17,12 @@ class RetryCloser {
     bool writes = false;            // A write has been applied, or may be under way.
   };
 
-  explicit RetryCloser(const ClientQuirks& quirks) : quirks_(quirks) {}
-
   // Takes note of input that may be only a part of a pipeline.
   void OnPiece() { in_pieces_ = true; }
   // Call it about once a second.
   Step Tick(const State& state);
 
  private:
-  const ClientQuirks& quirks_;
   bool in_pieces_ = false;  // Since the last tick.
   int ticks_obstructed_ = 0;
   int ticks_between_commands_ = 0;

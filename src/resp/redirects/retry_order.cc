@@ -8,14 +8,10 @@ namespace {
 
 // One that only reads is not held back, so it keeps its connection while the outage may still last.
 constexpr Duration kOutageOverAfter = 10s;
-// A slot that is always busy has one in every 2 s.
-constexpr uint32_t kMostWaitsInVain = 15;
+// An ASK that has gone unanswered for this long never will be.
+constexpr Duration kLongestAsk = 1s;
 
 }  // namespace
-
-bool RetryOrder::Asked::Ignored(Instant overdue) const {
-  return since < overdue || waits_in_vain >= kMostWaitsInVain || misleads;
-}
 
 void RetryOrder::Asked::Time(Instant now) {
   if (owed > 0) return;
@@ -23,14 +19,10 @@ void RetryOrder::Asked::Time(Instant now) {
   owed = open + overtaken;
 }
 
-void RetryOrder::ForgetIgnoredAsks(Instant overdue) {
-  if (slots_) std::erase_if(slots_->asked, [overdue](const auto& entry) { return entry.second.Ignored(overdue); });
-}
-
-bool RetryOrder::Obstructs(Instant now, Instant overdue, const std::function<bool(Slot)>& serves) const {
+bool RetryOrder::Obstructs(Instant now, const std::function<bool(Slot)>& serves) const {
   if (!slots_) return false;
   if (slots_->all_writes) return true;
-  const auto ignored = [overdue](const auto& entry) { return entry.second.Ignored(overdue); };
+  const auto ignored = [now](const auto& entry) { return now - entry.second.since > kLongestAsk; };
   if (std::ranges::any_of(slots_->asked, ignored)) return true;
   const auto down = now - slots_->outage_at > kOutageOverAfter ? slots_->down : slots_->down & slots_->reads;
   if (down.none()) return false;
@@ -79,48 +71,12 @@ void RetryOrder::OnAsk(Slot slot, bool write, Instant now) {
   asked.Time(now);
 }
 
-bool RetryOrder::AwaitsRepeats(Slot slot) const {
-  if (!slots_) return false;
-  const auto found = slots_->asked.find(slot);
-  return found != slots_->asked.end() && found->second.overtaken == 0;
-}
-
-std::vector<Slot> RetryOrder::TakeBusySlots() {
-  std::vector<Slot> busy;
-  if (!slots_) return busy;
-  for (auto& [slot, asked] : slots_->asked) {
-    if (std::exchange(asked.busy, false)) busy.push_back(slot);
-  }
-  return busy;
-}
-
-void RetryOrder::OnWaitedForRepeats(Slot slot) {
-  if (!AwaitsRepeats(slot)) return;
-  Asked& asked = slots_->asked.at(slot);
-  const bool fell = asked.open < std::exchange(asked.open_after_wait, asked.open);
-  asked.waits_in_vain = fell ? 0 : asked.waits_in_vain + 1;
-}
-
-void RetryOrder::OnMisled(Slot slot, Instant overdue) {
-  const auto found = slots_->asked.find(slot);
-  if (found == slots_->asked.end()) return;
-  Asked& asked = found->second;
-  asked.misleads |= asked.overtaken > 0 && asked.since < overdue;
-}
-
-void RetryOrder::RestartAsks(Instant now) {
-  if (!slots_) return;
-  for (auto& [slot, asked] : slots_->asked) asked.since = now;
-}
-
 bool RetryOrder::Redeem(Slot slot, Instant now) {
   if (!slots_) return false;
   const auto found = slots_->asked.find(slot);
   if (found == slots_->asked.end()) return false;
   Asked& asked = found->second;
   const bool passes = asked.overtaken == 0;
-  asked.busy = passes;
-  asked.misleads = false;
   --(passes ? asked.open : asked.overtaken);
   --asked.owed;
   asked.Time(now);

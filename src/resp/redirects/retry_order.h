@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -21,7 +20,7 @@ namespace tercet::resp {
 // ASK, and reads its replies in order. Once a slot that had moved is here again, its commands are therefore answered
 // with ASK. Those that return behind ASKING pass, in their order, and the fence lifts with the last of them.
 //
-// After an outage it never lifts, and the connection is closed. Libraries follow MOVED and ASK at once but leave
+// After an outage it never lifts, and the connection is closed. Clients follow MOVED and ASK at once but leave
 // CLUSTERDOWN to the caller, so the later command would come first.
 class RetryOrder {
  public:
@@ -33,13 +32,12 @@ class RetryOrder {
   // Why a write was refused in an outage, if one was. What spans slots must not pass that.
   const Error* LostWrite() const { return slots_ && (slots_->down & slots_->reads).any() ? &slots_->outage : nullptr; }
   // Whether it keeps the client from a slot that can be served, here or elsewhere, and only a new connection helps.
-  // ASKs from before `overdue` count as ignored. Their times may be of a clock that stands still now and then.
-  bool Obstructs(Instant now, Instant overdue, const std::function<bool(Slot)>& serves) const;
+  bool Obstructs(Instant now, const std::function<bool(Slot)>& serves) const;
 
   // Takes note of a command that has failed. Only an error that clients retry raises the fence.
   void OnFailed(Slot slot, bool write, const Error& error, Instant now);
   // Commands that were waiting when a slot was redirected are best sent the same way, even if the slot is back: a
-  // library would bring them home ahead of the first. So are those that were told ASK before it: asked again, they
+  // client would bring them home ahead of the first. So are those that were told ASK before it: asked again, they
   // would return behind later ones. No other command gets it, or its pipeline might be sent two ways. The fence holds
   // whenever these are forgotten.
   void KeepRedirect(Slot slot, const std::string& reply) { slots_->redirects[slot] = {reply}; }
@@ -49,20 +47,6 @@ class RetryOrder {
   void EndRedirects(uint64_t answered, uint64_t next);
   // Takes note of a command that the fence held, and that is answered with ASK.
   void OnAsk(Slot slot, bool write, Instant now);
-  bool has_open_asks() const { return slots_ && !slots_->asked.empty(); }
-  // Whether ASKs are out whose commands will pass when they return.
-  bool AwaitsRepeats(Slot slot) const;
-  // The slots for which some of those have returned since the last call, and others are still out.
-  std::vector<Slot> TakeBusySlots();
-  // These two take note of signs that an ASK was ignored, which its age can't give or gives late. Neither is a proof,
-  // so they only make the fence obstruct. The slot's new commands were held back, and the wait has run out:
-  void OnWaitedForRepeats(Slot slot);
-  // A command got the kept redirect, though the slot is served here. ASKs from before `overdue` are to blame.
-  void OnMisled(Slot slot, Instant overdue);
-  // The client can't be blamed for the time until now.
-  void RestartAsks(Instant now);
-  // Stops waiting for the ASKs that have gone unanswered. Their slots stay fenced.
-  void ForgetIgnoredAsks(Instant overdue);
   // Whether a command that follows ASKING passes.
   bool Redeem(Slot slot, Instant now);
   // From now on, a write to any slot passes only behind ASKING. Requires, and keeps up: Obstructs.
@@ -87,13 +71,7 @@ class RetryOrder {
     uint32_t owed = 0;  // Those that had been given by then, and have not returned.
     uint32_t open = 0;
     uint32_t overtaken = 0;  // They were given before the latest refusal, and so prove nothing about it.
-    // Answers are only counted, so a later one passes for that of an ignored ASK. But the count then never falls.
-    uint32_t open_after_wait = 0;
-    uint32_t waits_in_vain = 0;  // Since it last fell.
-    bool busy = false;
-    bool misleads = false;
 
-    bool Ignored(Instant overdue) const;
     // Begins to time those that are out, unless earlier ones are being timed.
     void Time(Instant now);
   };

@@ -1,4 +1,4 @@
-"""Runs blocking redis-py for drivers.py. Usage: redis_py.py plain|cluster|backups|advised|impatient HOST PORT"""
+"""Runs blocking redis-py for drivers.py. Usage: redis_py.py plain|cluster|backups|impatient HOST PORT"""
 
 import logging
 import sys
@@ -45,8 +45,6 @@ def main():
     options = {}
     if WAY == "backups":
         options["load_balancing_strategy"] = redis.cluster.LoadBalancingStrategy.ROUND_ROBIN_REPLICAS
-    if WAY == "advised":  # Otherwise its transactions keep dialling a dead node, and are sent again unwatched.
-        options = {"reinitialize_steps": 1, "retry": redis.retry.Retry(redis.backoff.NoBackoff(), 0)}
     if WAY == "impatient":  # The defaults of version 8, less the pause before it sends again.
         options = {"socket_timeout": 5, "retry": redis.retry.Retry(redis.backoff.NoBackoff(), 10)}
     db = (redis.Redis if WAY in ("plain", "impatient") else redis.RedisCluster)(host=HOST, port=int(PORT), **options)

@@ -94,7 +94,7 @@ def test_kills_and_a_freeze_cause_only_pauses(tmp_path):
     with Cluster(tmp_path / "cluster", gateway=1, write=3, shards=16) as cluster, ExitStack() as opened:
         address = cluster.host, cluster.port
         crowd = opened.enter_context(Crowd(commands, address))
-        debians = opened.enter_context(running(DEBIANS_PYTHON, PROGRAMS / "sender.py", *address, "plain"))
+        debians = opened.enter_context(running(DEBIANS_PYTHON, PROGRAMS / "sender.py", *address))
 
         with crowd.through("a backup is killed"):
             cluster.kill("backup-1")

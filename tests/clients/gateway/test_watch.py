@@ -70,18 +70,11 @@ def test_through_a_gateway_no_update_is_lost_in_moves_and_failovers(tmp_path):
 
 
 def test_directly_no_update_is_lost(tmp_path):
-    commands = {name: command for name, command in drivers().items() if name.endswith(":cluster")}
     with Cluster(tmp_path / "cluster", gateway=0, write=3, shards=16) as cluster:
         cluster.wait_settled()
-        with counting(cluster, commands) as (_, errors):
+        with counting(cluster, dict.fromkeys("abc", drivers()["redis-py-debian:cluster"])) as (_, errors):
             pass
-        assert [error for error in errors if "timeout" not in error[2].lower()] == []
-        # The cluster clients of Node.js may send WATCH and MULTI to different nodes while a slot moves.
-        with counting(cluster, {name: commands[name] for name in ("redis-py:cluster", "redis-py-asyncio:cluster")}):
-            await_share(cluster, cluster.add("write"))
-        with counting(cluster, dict.fromkeys("ab", [*commands["redis-py:cluster"][:-1], "advised"])):
-            cluster.kill("write-2")
-            await_failover(cluster, "write-2")
+        assert errors == []
 
 
 def transaction_after(break_connection, address):

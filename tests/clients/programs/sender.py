@@ -1,6 +1,6 @@
 """For each line of input, writes to 16 slots through redis-py and prints what failed, in JSON.
 
-Usage: sender.py HOST PORT plain|transaction
+Usage: sender.py HOST PORT
 """
 
 import json
@@ -9,19 +9,17 @@ import sys
 from collections import Counter
 
 import redis
-from redis.backoff import NoBackoff
-from redis.retry import Retry
 
 logging.disable()
 sys.unraisablehook = lambda _: None
-host, port, way = sys.argv[1:]
-db = redis.RedisCluster(host, int(port), **({"retry": Retry(NoBackoff(), 0)} if redis.VERSION >= (6,) else {}))
+host, port = sys.argv[1:]
+db = redis.RedisCluster(host, int(port))
 
 for _ in sys.stdin:
     errors = Counter()
     for key in (f"{{m{meter}}}:reading" for meter in range(16)):
         try:
-            db.set(key, 1) if way == "plain" else db.pipeline(transaction=True).set(key, 1).get(key).execute()
+            db.set(key, 1)
         except Exception as error:
             errors[f"redis-py {redis.__version__}: {type(error).__name__}: {error}"] += 1
     print(json.dumps(errors), flush=True)
