@@ -3,8 +3,9 @@
 #
 #   cluster.sh OPTION... install BIN SECRETS   copies BIN/tercet, BIN/etcd, SECRETS/secret, SECRETS/password and the scripts
 #   cluster.sh OPTION... up SHARDS [FLAG...]   starts whatever does not run; FLAGs go to every controller and node.
-#                                              On hosts that have no data and no logs, it also creates the cluster
-#   cluster.sh OPTION... tercet COMMAND...     runs create, status, remove or salvage
+#                                              On hosts that have no data and no logs, it also creates the cluster,
+#                                              and waits until that is healthy
+#   cluster.sh OPTION... tercet COMMAND...     runs create, status, remove or salvage; run `status --wait` between restarts
 #   cluster.sh OPTION... load NAME LEAD [FLAG...]
 #                                              runs `tercet bench FLAG...` in parts; LEAD seconds are for the preload
 #   cluster.sh OPTION... fetch FOLDER          copies each host's logs and results to FOLDER/HOST
@@ -110,6 +111,7 @@ up() {
   at_once start_on "${hosts[@]}"
   remote "${controls[0]}" test -e "$order" </dev/null || return 0
   admin create --nodes $all_nodes
+  admin status --wait >/dev/null
 }
 
 load_on() {

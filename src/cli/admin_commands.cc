@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "cli/admin/public_status.h"
 #include "cli/admin/status_view.h"
+#include "cli/admin/status_wait.h"
 #include "cli/admin/verify.h"
 #include "cli/cluster_flags.h"
 #include "cli/commands.h"
@@ -29,6 +30,8 @@ struct AdminFlags {
   ClusterFlags cluster;
   bool json = false;
   bool watch = false;
+  bool wait = false;
+  Duration timeout = 10min;
   bool all = false;
   bool cancel = false;
   uint32_t nodes = 0;
@@ -39,6 +42,7 @@ struct AdminFlags {
 };
 
 Result<> ShowStatus(AdminSession& session, const AdminFlags& flags) {
+  if (flags.wait && flags.watch) return Fail(Code::kUsage, "give --wait or --watch, not both");
   // The settings file of a controller's machine may name the nodes' password file, which need not be there.
   std::string password;
   if (!flags.user.empty()) {
@@ -49,17 +53,17 @@ Result<> ShowStatus(AdminSession& session, const AdminFlags& flags) {
     return flags.cluster.Resolved().and_then(
         [&](const auto& cluster) { return FetchPublicStatus(cluster, flags.user, password); });
   };
-  const auto fetch = [&] {
-    return (flags.user.empty() ? session.Status() : as_user())
-        .and_then([&](const nlohmann::ordered_json& status) -> Result<std::string> {
-          if (flags.json) return status.dump(flags.watch ? -1 : 2) + "\n";
-          return RenderStatus(status, flags.all);
-        });
+  const auto ask = [&] { return flags.user.empty() ? session.Status() : as_user(); };
+  const auto render = [&](const nlohmann::ordered_json& status) -> Result<std::string> {
+    if (flags.json) return status.dump(flags.watch ? -1 : 2) + "\n";
+    return RenderStatus(status, flags.all);
   };
-  if (!flags.watch) return fetch().map([](const std::string& text) { fmt::print("{}", text); });
+  const auto print = [](const std::string& text) { fmt::print("{}", text); };
+  if (flags.wait) return AwaitHealthy(ask, flags.timeout).and_then(render).map(print);
+  if (!flags.watch) return ask().and_then(render).map(print);
   const std::string_view clear_screen = isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n";
   while (true) {
-    const auto text = fetch();
+    const auto text = ask().and_then(render);
     const std::string screen = fmt::format("{}{}", flags.json ? "" : clear_screen, text.value_or(""));
     if (std::fputs(screen.c_str(), stdout) < 0 || std::fflush(stdout) != 0) return {};  // The reader has gone.
     if (!text) fmt::print(stderr, "tercet: {}\n", text.error().message);
@@ -159,6 +163,8 @@ Command StatusCommand() {
       .flags = flags->cluster.With({
           {"--json", Switch(flags->json), "Print everything, as JSON."},
           {"--watch", Switch(flags->watch), "Repeat every second. With --json, one line each time."},
+          {"--wait", Switch(flags->wait), "Wait until the cluster is healthy, so that a node may be stopped."},
+          {"--timeout", Time(flags->timeout, 0s, 365 * 24h), "With --wait: exit with 1 after this long, and say why."},
           {"--all", Switch(flags->all), "List every node, not only those that stand out in a large cluster."},
           {"--user", Text(flags->user, "NAME"), "Ask as this user, who needs +status, and not with the secret."},
           {"--password-file", Text(flags->password_file, "FILE"), "That user's password."},

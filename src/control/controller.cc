@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "cluster/features.h"
 #include "cluster/map_step.h"
 #include "cluster/relay.h"
 #include "control/handover.h"
@@ -71,6 +72,10 @@ class Service : public Controller {
     peers_.Serve<AskEntry>([this](const Process& from, const AskEntry& ask, Responder<AskEntry> respond) {
       respond(leader_ ? leader_->OnAskEntry(from.node, ask)
                       : guard_.Objection().map([this] { return Admittance{Elsewhere()}; }));
+    });
+    peers_.Serve<AskReady>([this](const Process& from, AskReady, Responder<AskReady> respond) {
+      if (!leader_) return respond(Fail(Code::kUnavailable, Elsewhere().why));
+      leader_->ready_check().OnAsk(from, std::move(respond));
     });
     ServeRelayedQuestions(runtime, peers_);
     Operations::Serve(peers_, [this]() -> tl::expected<Operations*, Redirect> {
@@ -256,7 +261,18 @@ class Service : public Controller {
       return response;
     }
     if (path == "/health") return Health();
-    return {.status = 404, .body = "not found; try /, /status.json, /metrics or /health\n"};
+    if (path == "/ready") return Ready();
+    return {.status = 404, .body = "not found; try /, /status.json, /metrics, /health, /ready or /live\n"};
+  }
+
+  // The next controller may be replaced once this one can lead, and its folder has what the others' have.
+  HttpResponse Ready() {
+    const std::optional<ClusterRecord>& cluster = memory_.cluster();
+    const bool kept = !cluster || !features::kOwnerLease.In(cluster->version) || lessor_.stored();
+    ready_ = ready_ || (kept && (leader_ || election_.following()));
+    if (ready_) return {.body = "ok\n"};
+    if (!kept) return {.status = 503, .body = "no leader has filled its folder yet. Is it in the nodes' --control?\n"};
+    return {.status = 503, .body = Elsewhere().why + "\n"};
   }
 
   HttpResponse Health() {
@@ -298,6 +314,7 @@ class Service : public Controller {
   std::list<Callback<HttpResponse>> await_status_;
   std::unique_ptr<FrontDoor> door_;
   bool elected_ = false;
+  bool ready_ = false;
   std::unique_ptr<MetadataStore> metadata_store_;
   std::unique_ptr<Leader> leader_;
   Election election_;

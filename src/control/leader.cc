@@ -57,6 +57,7 @@ Leader::Leader(Runtime& runtime, Peers& peers, const ControllerOptions& options,
               [this](const NodeInfo& node) { members_.ListAbsent(node); }),
       muster_(runtime, peers, members_.roster(), members_.detector()),
       status_(runtime, muster_, [this] { return Look(); }),
+      ready_check_(runtime, muster_, [this] { return Look(); }),
       operations_({runtime, peers, options.secret, metadata_store, cluster_, members_, shards_, leases_, configurator_,
                    upgrader_, status_, [this] { return Look(); }, [this](uint32_t nodes) { return Create({nodes}); },
                    [this] { return ConfirmNodes(); }}),
@@ -89,6 +90,7 @@ void Leader::Tick() {
   }
   shards_.Tick();
   muster_.Tick();
+  ready_check_.Tick();
   operations_.Tick();
 }
 

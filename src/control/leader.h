@@ -13,6 +13,7 @@
 #include "control/shards/balancer.h"
 #include "control/state/cluster_memory.h"
 #include "control/state/legacy.h"
+#include "control/status/ready_check.h"
 
 namespace tercet::control {
 
@@ -37,6 +38,7 @@ class Leader {
   bool acting() const { return stage_ == Stage::kActing; }
 
   StatusCache& status() { return status_; }
+  ReadyCheck& ready_check() { return ready_check_; }
   std::optional<Address> AddressOf(NodeId node) const;
   // How many nodes are in touch. All, while they are still arriving. Lacking an heir counts as one less.
   size_t audience() const;
@@ -104,6 +106,7 @@ class Leader {
   LeaseWatch leases_;
   Muster muster_;
   StatusCache status_;
+  ReadyCheck ready_check_;
   Operations operations_;
   Ticker ticker_;
   Lifetime life_;

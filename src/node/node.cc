@@ -16,6 +16,7 @@
 #include "node/naming.h"
 #include "node/neighbours.h"
 #include "node/node_metrics.h"
+#include "node/ready_latch.h"
 #include "node/roles/backup_node.h"
 #include "node/roles/merge_node.h"
 #include "node/roles/write_node.h"
@@ -324,6 +325,7 @@ class RunningNode final : public Node, ControlLink::Host {
     context_.no_room_for_log = NoRoomForLog(map(), peers_.self().machine);
     role_->logs().OnMapChanged(changed);
     role_->OnMapChanged(changed);
+    ready_latch_.OnMapChanged();
     AdmitEarlyClients();
   }
 
@@ -350,9 +352,22 @@ class RunningNode final : public Node, ControlLink::Host {
     if (path == "/metrics")
       return NodeMetrics(runtime_, Report(), clients_ ? clients_->connections() : 0, options_.build, control_.version(),
                          map().lease, clients_ ? clients_->command_figures() : std::vector<CommandFigures>());
-    if (path != "/health") return {.status = 404, .body = "a node serves /metrics and /health\n"};
+    if (path == "/ready") return Ready();
+    if (path == "/health") return Health();
+    return {.status = 404, .body = "a node serves /metrics, /health, /ready and /live\n"};
+  }
+
+  HttpResponse Ready() const {
     if (control_.removed()) return {.status = 503, .body = "this node has been removed from the cluster\n"};
     if (map().shards.empty()) return {.status = 503, .body = "no controller has answered yet\n"};
+    if (context_.leaving) return {.status = 503, .body = "this node is stopping\n"};
+    if (!ready_latch_.ready()) return {.status = 503, .body = "not ready yet: " + ready_latch_.why_not() + "\n"};
+    return {.body = "ok\n"};
+  }
+
+  // It never passes while /ready fails, since scripts wait for it before they stop the next node.
+  HttpResponse Health() {
+    if (control_.removed() || map().shards.empty()) return Ready();
     if (map().lease.ending) return {.status = 503, .body = LeaseRanOut().message + "\n"};
     const NodeInfo* self = map().Find(peers_.self().node);
     const Ailment judged = self != nullptr ? self->ailment : Ailment::kNone;
@@ -363,6 +378,7 @@ class RunningNode final : public Node, ControlLink::Host {
     if (options_.role == Role::kWrite && context_.out_of_room()) {
       return {.status = 503, .body = (context_.no_room_for_files ? NoRoom() : NoRoomToLog()).message + "\n"};
     }
+    if (HttpResponse ready = Ready(); ready.status != 200) return ready;
     return {.body =
                 judged == Ailment::kNone ? "ok\n" : fmt::format("ok, with fewer duties: {}\n", TextOf(judged).cause)};
   }
@@ -375,6 +391,7 @@ class RunningNode final : public Node, ControlLink::Host {
   Neighbourhood neighbourhood_;
   ClusterClock clock_;
   SelfProbe self_probe_;
+  ReadyLatch ready_latch_{runtime_, peers_, control_.map()};
   GuestBook guest_book_;
   auth::Keyring keyring_{
       runtime_, {options_.secret, options_.password, options_.read_only_password}, options_.sources, [this] {

@@ -107,9 +107,10 @@ class HttpServer::Impl {
       }
       const std::string_view target(request.target().data(), request.target().size());
       const std::string_view path = target.substr(0, target.find('?'));
+      if (path == "/live") return Answer({.body = "ok\n"});
       if (server_.IsOpen(path)) return Show(path);
       const auto sight = server_.keyring_->MayLook(stream_->remote(), LoginIn(request[http::field::authorization]));
-      if (path == "/health" && sight != auth::Keyring::Sight::kAllowed) {
+      if ((path == "/health" || path == "/ready") && sight != auth::Keyring::Sight::kAllowed) {
         const unsigned status = server_.handler_(path).status;
         return Answer(
             {.status = status, .body = status == 200 ? "ok\n" : "not ok; a user who has +status is told why\n"});

@@ -50,12 +50,12 @@ def machines(package, tmp_path_factory):
         machines[0].run(steps("Deploy")[-1])
         for machine in machines:
             assert machine.run(steps("Gateways")[0]).endswith("OK\n")
-        machines[0].run(f"settle 6380; for n in $(seq {KEYS}); do echo SET key$n value$n; done | {REDIS}")
+        machines[0].run(f"ready 6380; t status --wait; for n in $(seq {KEYS}); do echo SET key$n value$n; done | {REDIS}")
         yield machines
 
 
 def expect_all_well(machines):
-    machines[1].run("settle 6380")
+    machines[1].run("ready 6380; t status --wait")
     replies = machines[1].run(f"for n in $(seq {KEYS}); do echo GET key$n; done | {REDIS}").splitlines()
     assert replies == [f"value{n + 1}" for n in range(KEYS)]
 
@@ -100,7 +100,7 @@ def test_a_gateway_is_reloaded_under_a_client_and_survives_a_wrong_file(machines
 
 def test_nodes_are_added_and_removed(machines):
     add, remove = steps("Add or remove a node")
-    machines[0].run(add + "settle 6381; settle 6481; settle 6581\n" + remove)
+    machines[0].run(add + "ready 6381; ready 6481; ready 6581; t status --wait\n" + remove)
     status = machines[0].run("t status")
     assert "db1-write-6381" in status and "db1-backup-6581" not in status
     expect_all_well(machines)
@@ -126,7 +126,7 @@ def test_one_etcd_member_is_replaced_and_then_all(machines):
 
 def test_a_disk_is_restored_and_then_the_cluster_becomes_a_copy(machines):
     disk, copy = steps("Restore a disk or a cluster")
-    machines[0].run(f"systemctl stop tercet-write@6380\n{disk}systemctl start tercet-write@6380; settle 6380")
+    machines[0].run(f"systemctl stop tercet-write@6380\n{disk}systemctl start tercet-write@6380; ready 6380; t status --wait")
     expect_all_well(machines)
     identity = "t status --json | grep cluster_id"
     original = machines[0].run(identity)
@@ -154,6 +154,6 @@ def test_a_cluster_in_the_clear_is_created_only_on_the_operators_word(package, t
         refusal = machines[0].run("! t create")
         assert all(gap in refusal for gap in ("no TLS", "--admins-file", "etcd is reached in the clear", "--insecure"))
         restart_controllers("1i insecure = true")
-        machines[0].run("t create; settle 6380")
+        machines[0].run("t create; ready 6380; t status --wait")
         restart_controllers("1d")
-        machines[0].run("settle 6380")
+        machines[0].run("ready 6380; t status --wait")

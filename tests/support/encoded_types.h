@@ -12,6 +12,7 @@
 #include "cluster/enactment.h"
 #include "cluster/lease_keeper.h"
 #include "cluster/map_step.h"
+#include "cluster/readiness.h"
 #include "cluster/relay.h"
 #include "cluster/saved_settings.h"
 #include "cluster/trial.h"
@@ -60,6 +61,7 @@ using EncodedTypes = std::tuple<
     control::AdminRequest, control::AskBuild, control::AskSettings, control::GetSettings, control::ChangeSetting,
     control::ConfirmTime, control::ConfirmNodes, control::AskAddress, control::OutOfReach, Introduction, Enactment,
     AskAllegiance, AskLease, control::Confer, RelayQuestion, AskPresence, control::KeepNode, control::ConfirmErased, control::OrderBook, control::Purge, PurgeNode, EmptyNode,
+    AskReady,
     LogFrame, Seal, FetchRecords, AskStanding, AskReached, AskSuccessors, CallRoll, TellMarks,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
     deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,

@@ -102,7 +102,8 @@ std::string Figures::Trouble() const {
 
 HttpResponse Figures::Page(std::string_view path, const resp::CommandStats& commands) const {
   if (path == "/metrics") return MetricsOf(*this, commands);
-  if (path != "/health") return {.status = 404, .body = "a gateway serves /metrics and /health\n"};
+  if (path != "/health" && path != "/ready")
+    return {.status = 404, .body = "a gateway serves /metrics, /health, /ready and /live\n"};
   const std::string trouble = Trouble();
   if (!health.trouble.empty() || refusing_writes) return {.status = 503, .body = trouble + "\n"};
   return {.body = trouble.empty() ? "ok\n" : fmt::format("ok, but {}\n", trouble)};

@@ -24,7 +24,7 @@ struct Figures {
   uint64_t Errors() const;
   // In words, or empty if all is well.
   std::string Trouble() const;
-  // /health and /metrics.
+  // /metrics, /health and /ready. A gateway stores nothing, so it is ready whenever it can serve.
   HttpResponse Page(std::string_view path, const resp::CommandStats& commands) const;
 };
 

@@ -61,6 +61,7 @@ void Muster::Tick() {
 void Muster::EndIfDone(uint64_t round) {
   if (!rounds_.at(round).awaited.empty()) return;
   Round ended = std::move(rounds_.extract(round).mapped());
+  if (observer_) observer_(ended.began, ended.absentees);
   ended.done(ended.absentees);
 }
 

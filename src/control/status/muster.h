@@ -25,6 +25,8 @@ class Muster {
 
   // `done` runs within about a second. Before the first Tick it runs at once, and nobody is asked.
   void Call(Callback<const Absentees&> done);
+  // `observer` is told when each round began and what it found, before the round's caller.
+  void Observe(Callback<Instant, const Absentees&> observer) { observer_ = std::move(observer); }
   // To be called about ten times a second.
   void Tick();
 
@@ -43,6 +45,7 @@ class Muster {
   Peers& peers_;
   const Roster& roster_;
   const Detector& detector_;
+  Callback<Instant, const Absentees&> observer_;
   bool ticking_ = false;
   uint64_t last_round_ = 0;
   std::map<uint64_t, Round> rounds_;

@@ -234,7 +234,10 @@ std::string RenderStatus(const Outlook& outlook, Format format) {
   if (format == Format::kHealth) {
     const size_t idle = outlook.acting ? outlook.shard_count - tally.serving : 0;
     const std::string but = tally.reads_only > 0 ? fmt::format(", though {} take reads", tally.reads_only) : "";
+    // Where there is no second machine for files, one copy is all that a shard can have.
+    const size_t exposed = std::min(tally.single_copy, tally.serving - tally.fully_copied);
     return (idle > 0 ? fmt::format("{} of {} shards do not serve{}.\n", idle, outlook.shard_count, but) : "") +
+           (exposed > 0 ? fmt::format("{} shards are down to one copy.\n", exposed) : "") +
            RenderHealth(ListTroubles(outlook));
   }
   const std::vector<NodeRow> rows = ListNodes(outlook, tally);
