@@ -2,14 +2,12 @@
 
 #include <fmt/core.h>
 
-#include <sstream>
-
-#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/data_flags.h"
 #include "cli/flags/tls_flags.h"
 #include "cli/flags/values.h"
 #include "tools/transfer/importer.h"
+#include "tools/transfer/redis_state.h"
 
 namespace tercet::cli {
 namespace {
@@ -20,6 +18,7 @@ struct RedisFlags {
   std::string user;
   std::string password;
   std::optional<TlsOptions> tls;
+  bool may_be_stale = false;
 };
 
 struct ImportFlags {
@@ -34,21 +33,6 @@ struct ImportFlags {
   Slots slots;
 };
 
-// A walk of one database on one server would otherwise look like all that there is.
-Result<> MentionOtherKeys(const RedisFlags& flags, wire::Reply info) {
-  std::istringstream lines{std::string(info[0].text)};
-  for (std::string line; lines >> line;) {
-    if (line == "cluster_enabled:1") PrintNotice("The server is one node of a cluster. Import each of its primaries.");
-    const size_t end = line.find(":keys=");
-    if (!line.starts_with("db") || end == std::string::npos) continue;
-    if (const auto database = ParseDecimal<uint32_t>(line.substr(2, end - 2));
-        database && *database != flags.database) {
-      PrintNotice(fmt::format("Database {0} has keys too. They are loaded only with --redis-db {0}.", *database));
-    }
-  }
-  return {};
-}
-
 Result<std::unique_ptr<transfer::Client>> OpenRedis(const RedisFlags& flags) {
   auto redis = Dial(flags.address, flags.tls);
   if (!redis) return redis;
@@ -60,7 +44,8 @@ Result<std::unique_ptr<transfer::Client>> OpenRedis(const RedisFlags& flags) {
     ready = client.Call({"AUTH", flags.password});
   }
   if (ready && flags.database != 0) ready = client.Call({"SELECT", std::to_string(flags.database)});
-  if (ready) ready = client.Call({"INFO"}, [&flags](wire::Reply info) { return MentionOtherKeys(flags, info); });
+  if (ready) ready = transfer::CheckRedis(client, flags.may_be_stale);
+  if (ready) ready = transfer::MentionGaps(client, flags.database, PrintNotice);
   if (!ready && ready.error().message.find("NOAUTH") != std::string::npos) {
     ready.error().message += " Give the password with --redis-password-file.";
   }
@@ -100,7 +85,7 @@ Result<> Import(const ImportFlags& flags) {
   }
   if (flags.file.empty()) {
     return OpenRedis(flags.redis).and_then([&](const auto& redis) {
-      return Load(flags, [&](transfer::Importer& importer) { return importer.LoadRedis(*redis); });
+      return Load(flags, [&](transfer::Importer& importer) { return importer.LoadRedis(*redis, flags.redis.may_be_stale); });
     });
   }
   return transfer::Input::Open(flags.file).and_then([&](transfer::Input input) {
@@ -131,6 +116,7 @@ Command ImportCommand() {
               SlotsFlag(flags->slots),
               {"--redis", Endpoint(redis.address), "A Redis or Valkey server, in place of a file."},
               {"--redis-db", Count(redis.database, 0, UINT32_MAX), "Its database."},
+              {"--redis-stale", Switch(redis.may_be_stale), "Load it though it is a replica that has lost its primary."},
               {"--redis-user", Text(redis.user, "NAME"), "Its user."},
               {"--redis-password-file", SecretFile(redis.password), "Its password."},
           }),

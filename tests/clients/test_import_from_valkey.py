@@ -1,10 +1,12 @@
 """`tercet import --redis` against a real Valkey."""
 
 import json
+import os
 import signal
 import socket
 import subprocess
 import time
+from contextlib import contextmanager
 
 import pytest
 import redis
@@ -16,11 +18,11 @@ from support.cluster import TERCET, Cluster, reserve_ports, wait_until
 PASSWORD = "sesame"
 
 
-@pytest.fixture
-def port(tmp_path):
+@contextmanager
+def valkey(tmp_path, *flags):
     number, claim = reserve_ports()
     command = [from_conda_forge("valkey-server=9.1.0", "valkey-server"), "--bind", "127.0.0.1", "--port", str(number),
-               "--save", "", "--dir", tmp_path, "--requirepass", PASSWORD]
+               "--save", "", "--dir", tmp_path, "--requirepass", PASSWORD, *flags]
 
     def listens():
         with socket.socket() as probe:
@@ -32,6 +34,12 @@ def port(tmp_path):
             yield number
         finally:
             server.terminate()
+
+
+@pytest.fixture
+def port(tmp_path):
+    with valkey(tmp_path) as number:
+        yield number
 
 
 def test_strings_come_with_their_expiries_and_all_else_is_named(port, tmp_path, monkeypatch):
@@ -82,3 +90,54 @@ def test_deadlines_stay_though_the_import_stalls(port, tmp_path):
         assert importer.returncode == 0
         found = [json.loads(line)["expires_at_ms"] for line in cluster.run("export", "--out=-").stdout.splitlines()]
     assert len(found) == len(keys) and max(abs(each - deadline) for each in found) < 250
+
+
+def import_from(cluster, port):
+    (cluster.dir / "redis-password").write_text(PASSWORD)
+    return [TERCET, "import", "--dir", cluster.dir, "--redis", f"127.0.0.1:{port}",
+            "--redis-password-file", cluster.dir / "redis-password"]
+
+
+def outcome(*command):
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def test_a_replica_is_named_and_one_that_has_lost_its_primary_is_refused(port, tmp_path):
+    follows = ["--replicaof", "127.0.0.1", str(port), "--masterauth", PASSWORD]
+    with (Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster, valkey(tmp_path, *follows) as second,
+          redis.Redis(port=port, password=PASSWORD) as primary, redis.Redis(port=second, password=PASSWORD) as replica,
+          redis.Redis(cluster.host, cluster.port) as client):
+        primary.mset({f"key{number}": "old" for number in range(100_000)})
+        wait_until(lambda: replica.dbsize() == 100_000 and replica.info()["master_link_status"] == "up")
+        with subprocess.Popen(import_from(cluster, second), stderr=subprocess.PIPE, text=True) as importer:
+            assert "is a replica of" in importer.stderr.readline()
+            importer.send_signal(signal.SIGSTOP)
+            try:
+                replica.config_set("masterauth", "wrong")
+                primary.client_kill_filter(_type="slave")
+                wait_until(lambda: replica.info()["master_link_status"] == "down")
+            finally:
+                importer.send_signal(signal.SIGCONT)
+            assert "--redis-stale" in importer.stderr.read()
+        assert importer.returncode == 1
+
+        refused = outcome(*import_from(cluster, second))
+        assert (refused.returncode, refused.stdout) == (1, "") and "link to its primary" in refused.stderr
+        assert outcome(*import_from(cluster, second), "--redis-stale").returncode == 0
+        assert client.dbsize() == 100_000
+
+
+def test_a_server_that_is_loading_is_refused_and_one_node_of_a_cluster_is_named(port, tmp_path):
+    with redis.Redis(port=port, password=PASSWORD) as source:
+        source.mset({f"key{number}": os.urandom(100) for number in range(5000)})
+        source.save()
+    slowly = ["--key-load-delay", "10000", "--loading-process-events-interval-bytes", "1024",
+              "--shutdown-on-sigterm", "nosave now"]
+    with Cluster(tmp_path / "cluster", shards=4, gateway=1) as cluster:
+        with valkey(tmp_path, *slowly) as loading:
+            refused = outcome(*import_from(cluster, loading))
+            assert refused.returncode == 1 and "is loading its data" in refused.stderr
+        (tmp_path / "member").mkdir()
+        bus, claim = reserve_ports()
+        with claim, valkey(tmp_path / "member", "--cluster-enabled", "yes", "--cluster-port", str(bus)) as member:
+            assert "one node of a cluster" in outcome(*import_from(cluster, member)).stderr

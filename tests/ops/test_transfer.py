@@ -224,6 +224,12 @@ def import_to_mock(file, answer, *flags):
     return running.returncode, errors
 
 
+def test_a_csv_file_that_may_be_cut_short_gets_a_warning(tmp_path):
+    (tmp_path / "rows.csv").write_text("key,value\na,1042\nb,10")
+    status, errors = import_to_mock(tmp_path / "rows.csv", lambda _: ":1")
+    assert status == 0 and "line 3 has no ending" in errors
+
+
 def test_an_import_that_goes_on_as_advised_sends_no_acknowledged_row_again(tmp_path):
     def answer(key):
         return "-READONLY closed" if key == refused else applied.append(key) or ":1"

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "tools/transfer/csv.h"
 #include "tools/transfer/json_lines.h"
+#include "tools/transfer/redis_state.h"
 
 namespace tercet::transfer {
 namespace {
@@ -107,7 +108,14 @@ Result<> Importer::ReadFile(Input& input, const LineSink& sink, bool may_be_part
                             "`jq -c '.[]'` makes that of a list, and `jq -c .` of long objects"));
   }
   input.Repeat();
-  return start.starts_with("{\"") ? ReadJsonLines(input, sink, may_be_part) : ReadCsv(input, sink, notice_);
+  if (start.starts_with("{\"")) return ReadJsonLines(input, sink, may_be_part);
+  // CSV has no end mark, so this is the only sign of a cut.
+  const auto take = [&](const Row& row, uint64_t line) {
+    if (input.ending().empty())
+      notice_(fmt::format("warning: line {} has no ending. If the file was cut short, so is that row.", input.number()));
+    return sink(row, line);
+  };
+  return ReadCsv(input, take, notice_);
 }
 
 Result<> Importer::LoadFile(Input input, uint64_t from_line, bool may_be_part) {
@@ -138,7 +146,7 @@ std::string Importer::HowToGoOn(uint64_t line) const {
       writes_.DoneOutOfTurn(true), flags);
 }
 
-Result<> Importer::LoadRedis(Client& redis) {
+Result<> Importer::LoadRedis(Client& redis, bool may_be_stale) {
   const Result<int64_t> lag = ClockLag(redis);
   if (!lag) return Fail(lag.error());
   std::map<std::string, uint64_t> left_out;  // By type.
@@ -170,11 +178,12 @@ Result<> Importer::LoadRedis(Client& redis) {
     }
     return {};
   };
+  // A replica can lose its primary during the walk.
+  const auto check = [&] { return CheckRedis(redis, may_be_stale); };
   Result<> read;
   do {
-    read = redis.Call({"SCAN", cursor, "COUNT", "1000"}, on_page);
+    read = redis.Call({"SCAN", cursor, "COUNT", "1000"}, on_page).and_then(check);
   } while (read && cursor != "0");
-  read = read.and_then([&] { return redis.Await(); });
   for (const auto& [type, count] : left_out) {
     notice_(fmt::format("Keys of the type {} that are left out, since Tercet has only strings: {}.", type, count));
   }

@@ -17,8 +17,8 @@ class Importer {
   Result<> LoadFile(Input input, uint64_t from_line, bool may_be_part);
   // The rows after that line that the failure named as done.
   Result<> PassOver(std::string_view done) { return writes_.PassOver(done); }
-  // The strings of the database that the client has selected.
-  Result<> LoadRedis(Client& redis);
+  // The strings of the database that the client has selected. `may_be_stale` is as in CheckRedis.
+  Result<> LoadRedis(Client& redis, bool may_be_stale);
 
   uint64_t loaded() const { return writes_.applied(); }
   uint64_t skipped() const { return writes_.skipped(); }
