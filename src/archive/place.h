@@ -33,6 +33,7 @@ class Place {
 
   const Label& label() const { return label_; }
   std::string Describe(const std::string& path) const { return name_ + "/" + path; }
+  bool keeps_old_versions() const { return store_->keeps_old_versions(); }
   // Whether the label is there. It is not if a folder is not shared, or is no longer mounted.
   Result<> CheckLabel() const;
   // Makes later listings and reads fail, so that work whose result is no longer wanted ends soon.

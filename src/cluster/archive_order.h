@@ -91,6 +91,7 @@ struct ArchiveReport {
   RefusedSnapshot refused_snapshot;  // The last.
   std::string sweep_error;           // Of an object that the operator must see to.
   uint64_t awaits_bases = 0;         // The id of the command whose snapshot needs bases from after a purge, if any.
+  bool keeps_old_versions = false;   // As in ObjectStore.
 };
 
 // The same seconds, in the fewest spans, in order.

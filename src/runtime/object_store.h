@@ -37,6 +37,9 @@ class ObjectStore {
   // Of an object or an empty folder. Succeeds if there is none.
   virtual Result<> Remove(const std::string& name) = 0;
 
+  // Whether the server has shown, in a reply so far, that it keeps what is removed. This one never blocks.
+  virtual bool keeps_old_versions() const { return false; }
+
   // How many calls are worth making at once.
   virtual size_t width() const { return 1; }
   // Runs `work` on at least one thread and at most `threads`, and waits for them.

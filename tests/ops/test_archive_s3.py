@@ -42,6 +42,15 @@ def test_with_many_shards_and_slow_requests_a_restarted_backup_soon_ships_again_
         assert s3.requests < 8 * 1024
 
 
+@pytest.mark.parametrize("version_id", [b"", b"null", b"3HL4kqtJlcpXroDTDmJ"])
+def test_a_bucket_that_keeps_old_versions_is_named(version_id):
+    with MockS3() as s3:
+        s3.version_id, versioned = version_id, len(version_id) > 4
+        with Cluster(Path("cluster").absolute(), shards=4, **dict(flag[2:].split("=") for flag in s3.flags)) as cluster:
+            for command in (["archive", "start", f"--to={s3.place}", *s3.flags], ["purge"], ["status"]):
+                assert ("keeps old versions" in cluster.run(*command).stdout) == versioned, command
+
+
 @pytest.mark.parametrize("way", ["interim", "unframed", "cuts_lists", "times_out"])
 def test_an_export_is_whole_or_fails_however_the_server_answers(way):
     with archiving() as (cluster, s3, place):

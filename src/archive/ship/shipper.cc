@@ -69,6 +69,7 @@ Shipper::~Shipper() {
 void Shipper::Describe(ArchiveReport& report) const {
   report.run = run();
   report.checked = checked_ && !foreign_ && !behind_ && !NeedsStandIn();
+  report.keeps_old_versions = place_->keeps_old_versions();
   report.snapshot = snapshot_;
   report.awaits_bases = awaits_bases_;
   report.refused_snapshot = refused_snapshot_;

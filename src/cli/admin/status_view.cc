@@ -155,6 +155,7 @@ std::string Archive(const Json& archive, size_t most) {
                   FormatSize(archive.at("bytes_per_second").get<double>() * Seconds(24h)));
   const std::string error = Word(archive.at("error"));
   return Line("Archive", error.empty() ? state : state + "; " + error) +
+         Line("", archive.value("keeps_old_versions", false) ? "Its bucket keeps old versions" : "") +
          Lines("Holes in it", archive.at("holes"), most,
                [](const Json& hole) { return Word(hole.at("first")) + " to " + Word(hole.at("last")); });
 }

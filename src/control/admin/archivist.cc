@@ -226,8 +226,10 @@ Result<AdminReply> Archivist::Handle(const StartArchive& request) {
   const uint64_t lease_ms = order().lease.wanted_ms;
   const std::string lease =
       lease_ms == 0 ? "" : fmt::format("Writes stop when no backup has read the place for {}. ", shown(lease_ms));
+  const std::optional<ArchiveView> view = context_.look().archive;
+  const std::string warning = view && view->keeps_old_versions ? fmt::format("{} ", kOldVersionsWarning) : "";
   return AdminReply{.finished = true,
-                    .text = lease + fmt::format("Each second is kept for {}, and a base is taken every {}. "
+                    .text = warning + lease + fmt::format("Each second is kept for {}, and a base is taken every {}. "
                                                 "The cluster archives to {}, and can be read there as of {}.",
                                                 shown(order().keep_for_ms), shown(order().base_every_ms), order().place,
                                                 FormatTime(Latest()))};
@@ -393,6 +395,7 @@ void Archivist::Describe(Outlook& outlook) const {
   for (const Node* backup : BackupsThatAreUp()) {
     const ArchiveReport& report = reports_.at(backup->id());
     view.bytes_per_second += report.bytes_per_second;
+    view.keeps_old_versions |= report.keeps_old_versions;
     if (view.sweep_error.empty()) view.sweep_error = report.sweep_error;
   }
 }

@@ -40,6 +40,7 @@ Json ArchiveJson(const std::optional<ArchiveView>& view) {
           {"bytes_per_second", view->bytes_per_second},
           {"error", view->error},
           {"foreign", view->foreign},
+          {"keeps_old_versions", view->keeps_old_versions},
           {"rounds", view->rounds},
           {"lease_ms", view->order.lease.lease.obeyed_ms}};
 }

@@ -131,7 +131,8 @@ Result<HttpReply> HttpConnection::Exchange(const HttpRequest& request) {
     auto& reply = parser.get();
     if (reply.result_int() / 100 == 1) continue;  // The last reply is still to come.
     usable_ = sent && parser.keep_alive();
-    return HttpReply{reply.result_int(), std::string(reply[http::field::etag]), std::move(reply.body())};
+    return HttpReply{reply.result_int(), std::string(reply[http::field::etag]), std::move(reply.body()),
+                     std::string(reply["x-amz-version-id"])};
   }
 }
 

@@ -23,6 +23,7 @@ struct HttpReply {
   unsigned status = 0;
   std::string etag;
   std::string body;
+  std::string version_id;  // Of an object in S3.
 };
 
 // A connection to a web server, for a worker: each call blocks, until the server has been silent for some seconds.

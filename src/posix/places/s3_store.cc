@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <atomic>
 #include <boost/property_tree/xml_parser.hpp>
 #include <mutex>
 #include <sstream>
@@ -104,6 +105,7 @@ class S3Store final : public ObjectStore {
     return reply || reply.error().code == Code::kNotFound ? Result<>() : Fail(reply.error());
   }
 
+  bool keeps_old_versions() const override { return keeps_old_versions_; }
   size_t width() const override { return kRequestsAtOnce; }
 
   void SideBySide(size_t threads, const std::function<void()>& work) override {
@@ -129,6 +131,8 @@ class S3Store final : public ObjectStore {
       HttpRequest request = Signed(*credentials, options_.region, now, server->authority, method, path, query, body);
       if (!range.empty()) request.headers["range"] = range;
       auto reply = Exchange(*server, request).and_then([&](HttpReply got) { return Judge(method, std::move(got)); });
+      // Some servers give the id "null" to objects that have no versions.
+      if (reply && !reply->version_id.empty() && reply->version_id != "null") keeps_old_versions_ = true;
       if (reply) return reply;
       if (reply.error().code != Code::kTimeout || tries == kTries)
         return Fail(reply.error().code, fmt::format("{}/{}: {}", place_, name.value_or(""), reply.error().message));
@@ -187,6 +191,7 @@ class S3Store final : public ObjectStore {
   const std::string place_;
   std::string bucket_;
   std::string prefix_;  // Empty, or it ends in a slash.
+  std::atomic<bool> keeps_old_versions_ = false;
   std::mutex mutex_;    // Guards the rest.
   bool reached_ = false;
   std::vector<HttpConnection> idle_;
