@@ -178,6 +178,7 @@ Result<> RunController(ControlFlags flags) {
   if (!etcd) return Fail(etcd.error());
   GuardPort(listen, flags.controller.sources);
   flags.controller.exposure = ExposureOf(flags, *etcd);
+  flags.controller.lacks_admins = !IsLoopback(listen.host) && !flags.controller.sources.admins && !flags.insecure;
   const bool etcd_in_the_clear = !std::ranges::all_of(*etcd, &control::HttpClient::Server::tls);
   if (flags.runtime.etcd_tls && etcd_in_the_clear) {
     return Fail(Code::kUsage, "the --etcd-*-file flags would go unused: start every URL of --etcd with https://");
@@ -274,7 +275,8 @@ Command ControlCommand() {
                    "Shards of a new cluster: a power of two, fixed for good."},
                   {"--expected-nodes", Text(flags->expected_nodes, "N"), ""},
                   {"--insecure", Switch(flags->insecure),
-                   "Allow a new cluster beyond loopback with no TLS, no admins, a short secret or an open etcd."},
+                   "Beyond loopback, allow `upgrade` with no admins, and `create` with no TLS, no admins, a short secret "
+                   "or an open etcd."},
                   SecretFileFlag(controller.secret, controller.sources),
                   AdminsFileFlag(controller.sources),
                   UsersFileFlag(controller.sources,

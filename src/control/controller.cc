@@ -62,6 +62,7 @@ class Service : public Controller {
     });
     peers_.Serve<CheckIn>([this](const Process&, const CheckIn& check_in, Responder<CheckIn> respond) {
       watch_.NoteControllers(check_in.controllers);
+      memory_.HearNode(check_in.cluster_id, check_in.settings);
       if (check_in.leaderless || check_in.lost_leader) Plead(check_in.node, Canvass::Plea::kUnanswered);
       if (leader_) return leader_->OnCheckIn(check_in, std::move(respond));
       respond(CheckInReply{.redirect = Elsewhere()});
@@ -76,6 +77,10 @@ class Service : public Controller {
     peers_.Serve<AskReady>([this](const Process& from, AskReady, Responder<AskReady> respond) {
       if (!leader_) return respond(Fail(Code::kUnavailable, Elsewhere().why));
       leader_->ready_check().OnAsk(from, std::move(respond));
+    });
+    peers_.Serve<AskErased>([this](const Process&, AskErased ask, Responder<AskErased> respond) {
+      std::erase_if(ask.nodes, [this](const KnownNode& node) { return !leader_ || !leader_->roster().IsErased(node); });
+      respond(AskErased::Reply{std::move(ask.nodes)});
     });
     ServeRelayedQuestions(runtime, peers_);
     Operations::Serve(peers_, [this]() -> tl::expected<Operations*, Redirect> {
@@ -111,12 +116,18 @@ class Service : public Controller {
     if (leader_) leader_->SignCluster();
   }
 
+  // etcd and this folder may both be from before the metrics were closed, so a node must have had its say.
   bool MetricsAreOpen() const {
     const auto allow = [](const SharedSettings& settings) {
       const SharedSetting* open = Find(settings, "open_metrics");
       return open == nullptr || open->value != 0;  // A cluster that lacks the setting is older than it.
     };
-    return memory_.shown_settings() && allow(*memory_.shown_settings()) && allow(memory_.settings());
+    if (!memory_.shown_settings() || !allow(*memory_.shown_settings())) return false;
+    SharedSettings latest = memory_.settings();
+    // Leaders of a cluster that has no settings yet pass nothing on.
+    if (!memory_.nodes_settings()) return latest.empty();
+    Merge(latest, *memory_.nodes_settings());
+    return allow(latest);
   }
 
   void Load(const Registry::Expect& election_key) {

@@ -19,6 +19,8 @@ struct ControllerOptions {
   uint32_t shards = 1024;  // Used only when this controller creates the cluster.
   // Why a new cluster would be open to its network, and the cure. If set, none is created.
   std::string exposure;
+  // It listens beyond loopback with no admin key, and the operator has not allowed that. The version then stays.
+  bool lacks_admins = false;
   Settings settings;
   Build build = ThisBuild();
   auth::Sources sources;

@@ -13,6 +13,7 @@
 #include "node/bookkeeping.h"
 #include "node/doorstep.h"
 #include "node/guest_book.h"
+#include "node/known_nodes.h"
 #include "node/naming.h"
 #include "node/neighbours.h"
 #include "node/node_metrics.h"
@@ -127,7 +128,7 @@ class RunningNode final : public Node, ControlLink::Host {
     }
     room_watch_.emplace(context_, *role_);
     self_check_.emplace(context_, *role_);
-    self_purge_.emplace(context_, *role_);
+    self_purge_.emplace(context_, *role_, known_nodes_);
     runtime_.Post(life_.Bind(
         [this] { runtime_.After(options_.settings.request_timeout, life_.Bind([this] { AdmitEarlyClients(); })); }));
     return RecoverLog().and_then([this] { return RecordIncarnation(); });
@@ -326,6 +327,7 @@ class RunningNode final : public Node, ControlLink::Host {
     role_->logs().OnMapChanged(changed);
     role_->OnMapChanged(changed);
     ready_latch_.OnMapChanged();
+    known_nodes_.OnMapChanged();
     AdmitEarlyClients();
   }
 
@@ -392,6 +394,7 @@ class RunningNode final : public Node, ControlLink::Host {
   ClusterClock clock_;
   SelfProbe self_probe_;
   ReadyLatch ready_latch_{runtime_, peers_, control_.map()};
+  KnownNodes known_nodes_{runtime_, peers_, control_.map()};
   GuestBook guest_book_;
   auth::Keyring keyring_{
       runtime_, {options_.secret, options_.password, options_.read_only_password}, options_.sources, [this] {

@@ -12,7 +12,8 @@ constexpr int kMostLooks = 25;
 
 }  // namespace
 
-SelfPurge::SelfPurge(NodeContext& node, RoleService& role) : node_(node), role_(role) {
+SelfPurge::SelfPurge(NodeContext& node, RoleService& role, const KnownNodes& known_nodes)
+    : node_(node), role_(role), known_nodes_(known_nodes) {
   node.peers.Serve<PurgeNode>(
       life_.Bind([this](const Process&, const PurgeNode& ask, Responder<PurgeNode> respond) { respond(Answer(ask)); }));
   node.peers.Serve<EmptyNode>(life_.Bind([this](const Process&, const EmptyNode& ask, Responder<EmptyNode> respond) {
@@ -36,6 +37,7 @@ Result<PurgeProgress> SelfPurge::Answer(const PurgeNode& ask) {
   progress.step = Advance(for_purge_, ask.sweep, progress.kept);
   progress.set_aside_files = for_purge_.old_files->set_aside_files();
   progress.awaits_wal_folder = for_purge_.old_files->awaits_wal_folder();
+  if (progress.step == PurgeStep::kDone && ask.listed != 0) progress.others = known_nodes_.Besides(ask.listed);
   return progress;
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "node/known_nodes.h"
 #include "node/old_files.h"
 
 namespace tercet {
@@ -10,7 +11,7 @@ namespace tercet {
 // again.
 class SelfPurge {
  public:
-  SelfPurge(NodeContext& node, RoleService& role);
+  SelfPurge(NodeContext& node, RoleService& role, const KnownNodes& known_nodes);
 
  private:
   struct Sweep {
@@ -30,6 +31,7 @@ class SelfPurge {
 
   NodeContext& node_;
   RoleService& role_;
+  const KnownNodes& known_nodes_;
   Sweep for_purge_{Duration::max()};
   // The leader has waited for the archive, unless that has no backup left.
   Sweep for_removal_{30s};

@@ -1,8 +1,6 @@
 // Open bugs that need the simulator's exact timing. test_simulated.py runs each. As there, only Promised may break.
 
-#include "control/admin/purger.h"
 #include "known/promised.h"
-#include "whole/harness/keyrings_fixture.h"
 #include "whole/harness/salvage_script.h"
 
 namespace tercet::whole::simulated_test {
@@ -144,60 +142,6 @@ TEST_F(KnownWithNoMemory, NodesThatNobodyReachesAreSaidToBeSwitchedOff) {
   SalvageOnceStuck({.accept_loss = true, .switched_off = true});
   Promised(!client.Run(Set("k", "doomed"), members[0]).error.empty(),
            "the owner that was given up acknowledges a write");
-}
-
-class KnownWithTwoControllers : public Script {
- protected:
-  KnownWithTwoControllers() : Script({.controllers = 2}) {}
-};
-
-TEST_F(KnownWithTwoControllers, EtcdAndTheLeadersFolderAreBothOlderThanANodeThatIsDown) {
-  cluster.host("control-2").Kill();
-  world.RunFor(30s);
-  const sim::FakeEtcd::Image image = cluster.etcd().Snapshot();
-  const std::string late = cluster.Add(Role::kWrite);
-  world.RunFor(2min);
-  cluster.host(late).Kill();
-  world.RunFor(1min);
-  cluster.host("control-1").Kill();
-  if (Triggered()) cluster.etcd().RollBack(image);
-  for (const std::string& node : cluster.Nodes()) {
-    if (node != late) Start(node);
-  }
-  Start("control-2");
-  world.RunFor(1min);
-  Put("k", "v");
-  const auto purged =
-      cluster.Await<std::string>([this](auto done) { cluster.admin().Insist(control::Purge{1}, done); }, 2min);
-  Promised(!purged, "the purge has passed over " + late);
-}
-
-class KnownWithUsers : public Keyrings {
- protected:
-  KnownWithUsers() : Keyrings({.controllers = 2}) {}
-};
-
-TEST_F(KnownWithUsers, AControllerMissesTheClosingOfMetricsAndStartsOnAnOlderEtcd) {
-  ASSERT_TRUE(Succeeded(cluster.Configure("open_metrics", true)));
-  world.RunFor(5s);
-  ASSERT_EQ(HttpStatus("control-2", "/metrics"), "200");
-  const sim::FakeEtcd::Image image = cluster.etcd().Snapshot();
-  if (Triggered()) cluster.host("control-2").Kill();
-  world.RunFor(30s);
-  ASSERT_TRUE(Succeeded(cluster.Configure("open_metrics", false)));
-  world.RunFor(5s);
-  ASSERT_EQ(HttpStatus("control-1", "/metrics"), "401");
-  for (const std::string& name : Processes()) cluster.host(name).CutPower();
-  cluster.etcd().RollBack(image);
-  Start("control-2");
-  world.RunFor(30s);
-  const std::string status = HttpStatus("control-2", "/metrics");
-  ASSERT_THAT(status, testing::AnyOf("200", "401"));
-  Promised(status == "401", "the controller shows its metrics to a stranger");
-
-  for (const std::string& node : cluster.Nodes()) Start(node);
-  world.RunFor(30s);
-  EXPECT_EQ(HttpStatus("control-2", "/metrics"), "401");
 }
 
 }  // namespace

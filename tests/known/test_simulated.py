@@ -68,13 +68,3 @@ def test_a_link_that_floods_at_once_is_named_within_six_seconds():
 @known("O52", seconds=3, strict=True)
 def test_a_backup_sheds_the_files_that_its_link_is_too_thin_for():
     simulate("ABackupsLinkHoldsButIsTooThinForItsFiles")
-
-
-@known("SL8", seconds=2, strict=True)
-def test_a_purge_waits_for_a_node_that_is_newer_than_etcd_and_the_leaders_folder():
-    simulate_with_control("EtcdAndTheLeadersFolderAreBothOlderThanANodeThatIsDown")
-
-
-@known("SL7", seconds=1, strict=True)
-def test_a_controller_that_missed_the_closing_of_metrics_keeps_them_closed_on_an_older_etcd():
-    simulate_with_control("AControllerMissesTheClosingOfMetricsAndStartsOnAnOlderEtcd")

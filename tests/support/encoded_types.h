@@ -38,6 +38,7 @@
 #include "log/recovery/mark_courier.h"
 #include "log/recovery/roll_call.h"
 #include "log/wal/identity.h"
+#include "node/known_nodes.h"
 #include "resp/connection/known_gateways.h"
 #include "resp/link/chart.h"
 #include "resp/link/messages.h"
@@ -54,14 +55,14 @@ namespace tercet {
 using EncodedTypes = std::tuple<
     // Stored.
     Identity, Opening, Checkpoint, CarriedReceipts, ShardMemory, SavedMarks, Manifest, deep::SavedManifest, SavedTopList, deep::ScrubPosition,
-    SavedSettings::File,
+    SavedSettings::File, KnownNodes::File,
     control::ClusterRecord, control::NodeRecord, control::ShardRecord, control::Election::Claim, control::Keepsake,
     // Messages.
     Error, MapStep, MapUpdate, CheckIn, AskEntry, Refusal, Probe, AskWallClock, TrustWallClocks, Echo, PingFor, LinkTrial,
     control::AdminRequest, control::AskBuild, control::AskSettings, control::GetSettings, control::ChangeSetting,
     control::ConfirmTime, control::ConfirmNodes, control::AskAddress, control::OutOfReach, Introduction, Enactment,
     AskAllegiance, AskLease, control::Confer, RelayQuestion, AskPresence, control::KeepNode, control::ConfirmErased, control::OrderBook, control::Purge, PurgeNode, EmptyNode,
-    AskReady,
+    AskReady, AskErased,
     LogFrame, Seal, FetchRecords, AskStanding, AskReached, AskSuccessors, CallRoll, TellMarks,
     deep::Publish, deep::HolderState, deep::Offer, deep::Stage, deep::Staged, deep::Install, deep::AskRelease,
     deep::ListFiles, deep::FetchChunk, deep::DoubtFile, deep::DeepQueries, VerifyFiles,

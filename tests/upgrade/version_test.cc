@@ -66,6 +66,26 @@ TEST_F(Versions, WithNoNewerProgramThereIsNothingToDo) {
   EXPECT_EQ(version(), now_);
 }
 
+TEST_F(Versions, ControllersThatAreOpenToEverySecretHoldTheUpgradeBack) {
+  RenewAllBut("");
+  for (const std::string& name : cluster.controllers()) {
+    cluster.programs[name].start_controller = [start = cluster.programs[name].start_controller](
+                                                  Runtime& runtime, auto registry, ControllerOptions options) {
+      options.lacks_admins = true;
+      return start(runtime, std::move(registry), std::move(options));
+    };
+    Start(name);
+  }
+  ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
+  const Result<std::string> refused = cluster.Upgrade();
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("--admins-file"));
+  EXPECT_EQ(version(), now_);
+  RenewAllBut("");
+  ASSERT_TRUE(Succeeded(cluster.Upgrade()));
+  EXPECT_EQ(version(), next_);
+}
+
 TEST_F(Versions, AnOldNodeHoldsTheUpgradeBackEvenWhileItIsDown) {
   RenewAllBut("backup-2");
   EXPECT_THAT(Refusal(), testing::AllOf(HasSubstr("backup-2"), Not(HasSubstr("backup-1"))));

@@ -432,6 +432,76 @@ TEST_F(PurgeUnderAStaleLeader, GoesOnAtAnOperatorsWordThatAllNodesAreUp) {
   ExpectErased(purge);
 }
 
+// Only the other nodes' folders know of the victim, which is down.
+class PurgeOfAForgottenNode : public Purge {
+ protected:
+  // etcd and control-2 are left as they were before `late` ran.
+  void Forget(const std::function<void()>& late) {
+    cluster.host("control-2").Kill();
+    world.RunFor(30s);
+    const sim::FakeEtcd::Image image = cluster.etcd().Snapshot();
+    late();
+    world.RunFor(2min);
+    PlantAndErase();
+    cluster.host(victim).Kill();
+    world.RunFor(1min);
+    cluster.host("control-1").Kill();
+    cluster.etcd().RollBack(image);
+    for (const std::string& node : cluster.Nodes()) {
+      if (node != victim) Start(node);
+    }
+    Start("control-2");
+    world.RunFor(1min);
+  }
+  void AddAndForget() {
+    Forget([this] { victim = cluster.Add(Role::kWrite); });
+  }
+
+  std::string victim;
+};
+
+TEST_F(PurgeOfAForgottenNode, NamesItUntilItIsBack) {
+  AddAndForget();
+  EXPECT_THAT(Failure(), HasSubstr("nodes: " + victim + "."));
+  EXPECT_THAT(Failure(), HasSubstr("nodes: " + victim + "."));
+  Start(victim);
+  world.RunFor(10s);
+  PurgeCommand purge(cluster);
+  ExpectErased(purge, 2min);
+}
+
+TEST_F(PurgeOfAForgottenNode, NamesItUntilItsDiskIsErased) {
+  AddAndForget();
+  EXPECT_THAT(Failure(), HasSubstr("nodes: " + victim + "."));
+  Wipe(victim);
+  ASSERT_TRUE(ConfirmErased(victim));
+  ExpectErased();
+}
+
+TEST_F(PurgeOfAForgottenNode, NamesItThoughAnEarlierNodeOfThatNameWasErased) {
+  victim = cluster.Add(Role::kWrite);
+  world.RunFor(30s);
+  ASSERT_TRUE(Succeeded(cluster.Remove(victim)));
+  world.RunFor(5s);
+  Forget([this] { Start(victim); });
+  EXPECT_THAT(Failure(), HasSubstr("nodes: " + victim + "."));
+}
+
+TEST_F(Purge, DoesNotNameANodeThatRestartedAndWasErasedWhileAnotherWasAway) {
+  const std::string passing = cluster.Add(Role::kWrite);
+  world.RunFor(30s);
+  cluster.Stop("merge-1");
+  Start(passing);
+  world.RunFor(30s);
+  ASSERT_TRUE(Succeeded(cluster.Remove(passing)));
+  Start("merge-1");
+  world.RunFor(5s);
+  ExpectErased();
+  world.RunFor(2min);
+  for (const std::string& node : cluster.Nodes())
+    EXPECT_THAT(cluster.host(node).drive().Save().files.at("node/known"), testing::Not(HasSubstr(passing))) << node;
+}
+
 struct PurgeOfOneShard : Purge {
   PurgeOfOneShard() : Purge({.shards = 1, .merges = 1, .backups = 1}) {}
 };

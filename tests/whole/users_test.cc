@@ -488,6 +488,36 @@ TEST_F(Keyrings, AnOlderEtcdDoesNotOpenAControllersMetricsAgain) {
   EXPECT_EQ(HttpStatus("control-1", "/metrics"), "401");
 }
 
+class KeyringsOfTwoControllers : public Keyrings {
+ protected:
+  KeyringsOfTwoControllers() : Keyrings({.controllers = 2}) {}
+};
+
+TEST_F(KeyringsOfTwoControllers, OneThatMissedTheClosingOfMetricsKeepsThemClosedOnAnOlderEtcd) {
+  ASSERT_TRUE(Succeeded(cluster.Configure("open_metrics", true)));
+  world.RunFor(5s);
+  ASSERT_EQ(HttpStatus("control-2", "/metrics"), "200");
+  const sim::FakeEtcd::Image image = cluster.etcd().Snapshot();
+  cluster.host("control-2").Kill();
+  world.RunFor(30s);
+  ASSERT_TRUE(Succeeded(cluster.Configure("open_metrics", false)));
+  world.RunFor(5s);
+  ASSERT_EQ(HttpStatus("control-1", "/metrics"), "401");
+  for (const std::string& name : Processes()) cluster.host(name).CutPower();
+  cluster.etcd().RollBack(image);
+  Start("control-2");
+  world.RunFor(30s);
+  EXPECT_EQ(HttpStatus("control-2", "/metrics"), "401");
+
+  for (const std::string& node : cluster.Nodes()) Start(node);
+  world.RunFor(30s);
+  EXPECT_EQ(HttpStatus("control-2", "/metrics"), "401");
+  ASSERT_TRUE(Succeeded(cluster.Configure("open_metrics", true)));
+  Start("control-1");
+  world.RunFor(5s);
+  for (const std::string& name : cluster.controllers()) EXPECT_EQ(HttpStatus(name, "/metrics"), "200") << name;
+}
+
 TEST_F(Keyrings, AStrangerLearnsOnlyTheCodeOfHealth) {
   Spread(users, "user app on >old +status");
   users["write-1"] += " frobnicate";

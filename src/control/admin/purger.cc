@@ -81,11 +81,12 @@ void Purger::Tick() {
   if (run_ && now - run_->wanted_at > kGoesOnUnaskedFor) run_.reset();
   if (!run_ || run_->unanswered > 0 || now < run_->next_round) return;
   run_->answers.clear();
-  for (const auto& [id, node] : context_.members.roster().nodes()) Ask(id);
+  const uint64_t listed = DigestOfIds(context_.members.roster().nodes());
+  for (const auto& [id, node] : context_.members.roster().nodes()) Ask(id, listed);
 }
 
-void Purger::Ask(NodeId node) {
-  PurgeNode ask{.id = run_->id, .sweep = run_->sweep};
+void Purger::Ask(NodeId node, uint64_t listed) {
+  PurgeNode ask{.id = run_->id, .sweep = run_->sweep, .listed = listed};
   if (run_->goals.size() == context_.cluster.shard_count) {
     for (const ShardId shard : run_->kept[node]) {
       if (run_->goals.contains(shard)) ask.goals.push_back(run_->goals.at(shard));
@@ -94,6 +95,7 @@ void Purger::Ask(NodeId node) {
   ++run_->unanswered;
   context_.peers.Call(node, ask, kAnswerTimeout, run_->life.Bind([this, node](Result<PurgeProgress> answer) {
     if (answer) {
+      for (const KnownNode& other : std::exchange(answer->others, {})) context_.members.RecallFolder(other);
       run_->kept[node] = std::move(answer->kept);
       run_->answers[node] = std::move(*answer);
     }
@@ -171,7 +173,7 @@ std::string Purger::Unreached() const {
   if (!removed.empty()) {
     text += fmt::format(
         " The data may still be in the folders of these removed nodes: {}. Erase those, and run `tercet confirm-erased "
-        "NAME` for each.",
+        "NAME` for each. If etcd has only forgotten one, you can start it instead.",
         fmt::join(removed, ", "));
   }
   return text;
@@ -181,18 +183,19 @@ Result<AdminReply> Purger::Outcome() const {
   if (const std::string rest = Unreached(); !rest.empty())
     return Fail(Code::kInvalid, "the purge has erased all that it can reach, which is not enough." + rest);
   const Outlook outlook = context_.look();
-  const std::string archive =
+  std::string archive =
       outlook.archive ? fmt::format(
                             "The archive in {} still holds it, until its --keep-for has passed and its older "
                             "bases have gone.",
                             outlook.archive->order.place)
                       : "The archive is off. Whatever it wrote earlier is unchanged.";
+  if (outlook.archive && outlook.archive->keeps_old_versions) archive += fmt::format("\n{}", kOldVersionsWarning);
   const std::string text = fmt::format(
       "Purged. What was deleted, overwritten or expired before this command has left the logs, tops and deep files of "
       "all {} nodes.\nNo node has files in set-aside/.\n{}\nEarlier snapshots hold it until you delete them.\n"
       "A deleted or expired key whose version is still remembered keeps its key, but no value.\n"
-      "No node is known to have been removed with data in its files. Only etcd and the controllers' folders keep that "
-      "record.\nA disk that was replaced holds it until you erase it.",
+      "No node is known to have been removed with data in its files."
+      "\nA disk that was replaced holds it until you erase it.",
       run_->answers.size(), archive);
   return AdminReply{.finished = true, .text = text};
 }

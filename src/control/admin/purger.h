@@ -38,7 +38,7 @@ class Purger final : public Operation {
     Lifetime life;
   };
 
-  void Ask(NodeId node);
+  void Ask(NodeId node, uint64_t listed);
   void EndRound();
   // Returns how many shards are merged, by the answers of this round.
   size_t TakeGoals();

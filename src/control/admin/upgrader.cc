@@ -12,14 +12,15 @@ constexpr size_t kMostNamed = 10;
 }  // namespace
 
 Upgrader::Upgrader(Runtime& runtime, MetadataStore& metadata_store, const Roster& roster, const ControlWatch& watch,
-                   const Configurator& configurator, const Build& own, ClusterRecord& cluster)
+                   const Configurator& configurator, const ControllerOptions& options, ClusterRecord& cluster)
     : runtime_(runtime),
       metadata_store_(metadata_store),
       roster_(roster),
       watch_(watch),
       configurator_(configurator),
       cluster_(cluster),
-      own_(own.versions) {}
+      own_(options.build.versions),
+      lacks_admins_(options.lacks_admins) {}
 
 std::vector<std::pair<std::string, Build>> Upgrader::Builds() const {
   std::vector<std::pair<std::string, Build>> builds;
@@ -106,6 +107,11 @@ Result<AdminReply> Upgrader::Upgrade() {
     return AdminReply{
         .finished = true,
         .text = fmt::format("The cluster is at version {}, the newest that its programs speak.", cluster_.version)};
+  }
+  if (lacks_admins_) {
+    return Fail(Code::kInvalid,
+                "the cluster stays at its version, since any node's secret allows orders from its network. Restart the "
+                "controllers and write nodes with --admins-file, or the controllers with --insecure");
   }
   upgrading_ = std::move(disputes);
   cluster_.settings = std::move(raised.settings);

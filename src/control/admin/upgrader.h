@@ -2,6 +2,7 @@
 
 #include "control/admin/admin_messages.h"
 #include "control/admin/configurator.h"
+#include "control/controller.h"
 #include "control/nodes/control_watch.h"
 #include "control/nodes/roster.h"
 
@@ -14,7 +15,7 @@ class Upgrader {
  public:
   // `cluster` is the leader's, and has no id until the cluster is found or founded.
   Upgrader(Runtime& runtime, MetadataStore& metadata_store, const Roster& roster, const ControlWatch& watch,
-           const Configurator& configurator, const Build& own, ClusterRecord& cluster);
+           const Configurator& configurator, const ControllerOptions& options, ClusterRecord& cluster);
 
   // The newest version that every listed node and every running controller speaks.
   Version Attainable() const;
@@ -44,6 +45,7 @@ class Upgrader {
   const Configurator& configurator_;
   ClusterRecord& cluster_;
   const VersionRange own_;
+  const bool lacks_admins_;
   Version settled_ = 0;
   std::optional<std::string> upgrading_;  // Until etcd has the rise: what there is to say of the settings.
 };

@@ -186,7 +186,7 @@ void LeaseWatch::KeepNodeList() {
 
 void LeaseWatch::ConferWith(Colleague& colleague) {
   if (std::exchange(colleague.asking, true)) return;
-  Confer confer{parts_.lessor.stamp()};
+  Confer confer = parts_.lessor.Greeting();
   if (remembers_ && (!colleague.last || colleague.last->stamp != confer.stamp)) confer.news = parts_.lessor.keepsake();
   peers_.Call(
       peers_.Alias(colleague.address), confer, kAnswerTimeout,

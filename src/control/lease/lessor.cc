@@ -32,7 +32,7 @@ Result<> SaveKeepsake(Disk& disk, const Keepsake& keepsake) {
   return WriteSmallFile(disk, kControllerFolder, kFile, kVersion, Encode(keepsake));
 }
 
-Lessor::Lessor(Runtime& runtime, Peers& peers, const ClusterMemory& memory)
+Lessor::Lessor(Runtime& runtime, Peers& peers, ClusterMemory& memory)
     : runtime_(runtime), memory_(memory), started_at_(runtime.Now()) {
   peers.Serve<AskLease>(life_.Bind(
       [this](const Process& from, const AskLease& ask, Responder<AskLease> respond) { respond(OnAsk(from, ask)); }));
@@ -51,6 +51,11 @@ void Lessor::Open() {
   keepsake_ = std::move(*stored);
   Restamp();
   stored_stamp_ = stamp_;
+}
+
+Confer Lessor::Greeting() const {
+  const std::optional<SharedSettings>& heard = memory_.nodes_settings();
+  return {.stamp = stamp_, .heard_no_node = !heard, .nodes_settings = heard.value_or(SharedSettings())};
 }
 
 void Lessor::Keep(const Keepsake& news) {
@@ -98,6 +103,7 @@ void Lessor::OnConfer(const Confer& confer, Responder<Confer> respond) {
     had = keepsake_;
     if (confer.news) Keep(*confer.news);
   }
+  if (!confer.heard_no_node) memory_.HearNode(keepsake_.cluster_id, confer.nodes_settings);
   // Votes that follow this moment carry the marks, so they need not be told of.
   Confer::Reply reply = Testify();
   reply.had = std::move(had);

@@ -17,7 +17,7 @@ Result<> SaveKeepsake(Disk& disk, const Keepsake& keepsake);
 // It votes only once a leader has given it a keepsake, since an empty folder may have lost marks.
 class Lessor {
  public:
-  Lessor(Runtime& runtime, Peers& peers, const ClusterMemory& memory);
+  Lessor(Runtime& runtime, Peers& peers, ClusterMemory& memory);
 
   // Blocks. Requires: `memory` is open.
   void Open();
@@ -27,6 +27,8 @@ class Lessor {
   bool stored() const { return stamp_ != 0 && stored_stamp_ == stamp_; }
   uint64_t stamp() const { return stamp_; }
   uint64_t marks_stamp() const { return marks_stamp_; }
+  // What this controller, as the leader, tells each of the others.
+  Confer Greeting() const;
   // Adds the marks and orders, and takes the list of nodes if there is one. It is stored in the background.
   void Keep(const Keepsake& news);
 
@@ -48,7 +50,7 @@ class Lessor {
   void Store(Callback<Result<>> done);
 
   Runtime& runtime_;
-  const ClusterMemory& memory_;
+  ClusterMemory& memory_;
   const Instant started_at_;
   Keepsake keepsake_;
   uint64_t stamp_ = 0;

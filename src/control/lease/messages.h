@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_map.h"
 #include "cluster/owner_lease.h"
+#include "cluster/shared_settings.h"
 #include "control/state/order_book.h"
 
 namespace tercet::control {
@@ -43,6 +44,9 @@ struct Confer {
 
   uint64_t stamp = 0;  // Of the leader's keepsake.
   std::optional<Keepsake> news;
+  // The leader's ClusterMemory::nodes_settings. Release 0.5.0 sends neither, and confers only once a node has reported.
+  bool heard_no_node = false;
+  SharedSettings nodes_settings;
 };
 
 }  // namespace tercet::control

@@ -49,6 +49,7 @@ class Membership {
   void Remove(NodeId id, bool emptied);
   void RecallRemoval(const NodeInfo& info);
   void ConfirmErased(const OrderBook::Entry& folder) { roster_.ConfirmErased(folder); }
+  void RecallFolder(const KnownNode& known) { roster_.RecallFolder(known); }
   // Drops a node as if it had never been listed.
   void Expel(NodeId id);
   // Drops the nodes that carry the id of another cluster.

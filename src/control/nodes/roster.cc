@@ -335,6 +335,27 @@ std::vector<OrderBook::Entry> Roster::Unerased() const {
 // It gets the least number that overrules the entry, so it says nothing of the node's later folders.
 void Roster::ConfirmErased(const OrderBook::Entry& folder) { Enter(orders_.unerased, {folder.node, folder.run}); }
 
+// Whoever knew the node may have been away while it restarted, so a later removal of any of its processes counts too.
+const OrderBook::Entry* Roster::RemovalOf(const KnownNode& known) const {
+  const OrderBook::Entry* later = nullptr;
+  for (const OrderBook::Entry& folder : std::ranges::equal_range(orders_.unerased.entries, known.node, {}, &OrderBook::Entry::node)) {
+    if (folder.run == known.run) return &folder;
+    if (folder.number > (later != nullptr ? later->number : known.seen_at)) later = &folder;
+  }
+  return later;
+}
+
+void Roster::RecallFolder(const KnownNode& known) {
+  if (Find(known.node) != nullptr || RemovalOf(known) != nullptr) return;
+  runtime_.Count("control.folder_recalled");
+  NoteErasure({.process = {known.node, known.run}, .name = known.name}, /*erased=*/false, /*witnessed=*/false);
+}
+
+bool Roster::IsErased(const KnownNode& known) const {
+  const OrderBook::Entry* removal = RemovalOf(known);
+  return Find(known.node) == nullptr && removal != nullptr && !removal->stands && removal->name.empty();
+}
+
 // The time of day decides only between orders of leaders that knew nothing of each other's.
 uint64_t Roster::NextNumber() const { return std::max<int64_t>(runtime_.WallClock() / 1ms, 1); }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/messages.h"
+#include "cluster/purge.h"
 #include "cluster/role_name.h"
 #include "control/nodes/copy_pace.h"
 #include "control/nodes/meter.h"
@@ -100,6 +101,9 @@ class Roster {
   std::vector<OrderBook::Entry> Unerased() const;
   // Takes an operator's word for one of them.
   void ConfirmErased(const OrderBook::Entry& folder);
+  // Counts a folder that only other nodes remember as unerased, unless its node is listed or its removal is recorded.
+  void RecallFolder(const KnownNode& known);
+  bool IsErased(const KnownNode& known) const;
   // Leaves no trace.
   void Expel(NodeId id);
 
@@ -119,6 +123,7 @@ class Roster {
   void Enter(OrderBook::Page& page, OrderBook::Entry entry);
   void EndDrainCommands(NodeId id);
   void NoteErasure(const NodeInfo& info, bool erased, bool witnessed);
+  const OrderBook::Entry* RemovalOf(const KnownNode& known) const;
   uint64_t NextNumber() const;
   void Enrol(NodeRecord record);
   void Store(const NodeRecord& record);

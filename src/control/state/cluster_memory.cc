@@ -84,6 +84,12 @@ void ClusterMemory::Judge(const Records& records) {
   if (judged_) std::exchange(judged_, nullptr)();
 }
 
+void ClusterMemory::HearNode(uint64_t cluster_id, const SharedSettings& settings) {
+  if (!cluster_ || cluster_->cluster_id != cluster_id) return;
+  if (!nodes_settings_) nodes_settings_.emplace();
+  if (*nodes_settings_ != settings) Merge(*nodes_settings_, settings);
+}
+
 // On the log's thread, which keeps the saves in order.
 void ClusterMemory::KeepSettings() {
   if (!cluster_ || !Merge(cluster_->settings, settings_)) return;

@@ -31,6 +31,9 @@ class ClusterMemory {
   const SharedSettings& settings() const { return settings_; }
   // As etcd last showed them, if it has since this process started.
   const std::optional<SharedSettings>& shown_settings() const { return shown_settings_; }
+  // The latest that nodes of the cluster have told this process or a leader, if any has since this process started.
+  const std::optional<SharedSettings>& nodes_settings() const { return nodes_settings_; }
+  void HearNode(uint64_t cluster_id, const SharedSettings& settings);
   void set_secret(std::string secret) { secret_ = std::move(secret); }
   // Whether this controller may take part in etcd's election, as of about a second ago.
   const Result<>& verdict() const { return verdict_; }
@@ -56,6 +59,7 @@ class ClusterMemory {
   std::optional<ClusterRecord> cluster_;
   SharedSettings settings_;
   std::optional<SharedSettings> shown_settings_;
+  std::optional<SharedSettings> nodes_settings_;
   Result<> verdict_ = Fail(Code::kUnavailable, "the controller has yet to read etcd");
   Lifetime life_;
 };
