@@ -61,7 +61,8 @@ The expected failure `test_no_node_joins_on_the_secret_alone` shows the join.
 Each added node and each replaced disk would also wait for the admin key. Scripts that add write nodes in a surge would put it on the servers, which undoes the fix above.
 
 **Why an upgraded cluster is open until it has a key.** Its operators have only what its nodes have, so no rule can tell them apart. A key that the first caller sets goes to whoever calls first.
-Refusing `tercet upgrade` with no `--admins-file` would stop upgrades that follow the older manual, and leave those clusters just as open.
+At first we did not refuse `tercet upgrade` with no `--admins-file`, since that stops upgrades that follow the older manual and leaves those clusters just as open. But then nothing ever told their operators.
+From 0.6.0 the leader refuses it beyond loopback, unless it has `--insecure` (`Versions.ControllersThatAreOpenToEverySecretHoldTheUpgradeBack`). It looks only at its own flags, as for a creation.
 
 ## R48. Whoever could write to etcd could stop failovers
 

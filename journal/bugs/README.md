@@ -79,8 +79,6 @@ The case that first showed each of these no longer does, or only a part of it. I
 | JO5 | [A key that was renewed at its deadline expired in the archive](JO5-a-renewed-key-expired-in-the-archive.md) |
 | RL6 | [Many open files slow the search for a sender](RL6-many-open-files-slow-the-search-for-a-sender.md) |
 | SL2 | [The rest of a `MULTI` ran alone on a connection that opened late](SL2-the-rest-of-a-multi-ran-on-a-late-connection.md) |
-| SL7 | [An older etcd opened a controller's metrics again](SL7-an-older-etcd-opened-the-metrics.md) |
-| SL8 | [A controller that never knew a node purged past it](SL8-a-stale-leader-purged-past-a-node.md) |
 | ST2 to ST7 | [What the fixes of time left, and what they cost](ST2-ST7-what-the-fixes-of-time-left.md) |
 | SA3 | [A standby stopped following sound shards if the clocks were set back while another was down](SA3-a-shard-that-was-down-hid-a-step-of-the-clocks.md) |
 
@@ -117,6 +115,11 @@ Many of these pages end with a narrower case that is left.
 | C6 | [Busy node-redis clients get errors from an orderly stop and from `remove`](C6-node-redis-drops-commands-to-a-leaving-node.md) |
 | C7 | [When the node itself ends a connection, redis-py applies an answered write again](C7-redis-py-repeats-a-pipeline-that-the-node-ended.md) |
 | C8 | [A busy slot that came back got its connection closed](C8-a-busy-slot-got-its-connection-closed.md) |
+| SL7 | [An older etcd opened a controller's metrics again](SL7-an-older-etcd-opened-the-metrics.md) |
+| SL8 | [A controller that never knew a node purged past it](SL8-a-stale-leader-purged-past-a-node.md) |
+| OU5, US3 | [A rolling replacement that waited for `/health` lost every shard](OU5-a-rolling-replacement-lost-every-shard.md) |
+| OU10 | [A bucket with versions kept purged values, and nothing said so](OU10-a-versioned-bucket-kept-purged-values.md) |
+| RI1 | [An import took a replica that had lost its primary](RI1-an-import-took-a-stale-replica.md) |
 | C9 | [After an outage, a client that filled its link was refused for good](C9-a-full-link-was-refused-for-good.md) |
 | C10 | [Stock clients never left an owner that was cut off and replaced](C10-clients-never-left-a-cut-off-owner.md) |
 | C11 | [After one outage, redis-py got `-CLUSTERDOWN` for good](C11-redis-py-was-refused-for-good-after-an-outage.md) |

@@ -8,9 +8,10 @@
 
 **Cost.** One small write for each change of a setting. If it fails, it is tried again, and the controller goes on.
 
-**What is left.** A controller that was down during the change, or has lost its folder, has only etcd's word until a node reports. It can't tell an older etcd from a current one.
-Closing the metrics until a node reports would close them in the very outage that they should show.
-`test_a_controller_that_missed_the_closing_of_metrics_keeps_them_closed_on_an_older_etcd` is expected to fail. It shows the first case in the simulator, and passes if the controller was up during the change.
+**The rest, in 0.6.0.** A controller that was down during the change, or had lost its folder, still had only etcd's word. It now keeps the metrics closed until a node of the cluster has told it the settings, or a leader passes on what nodes have told it.
+We had rejected that, since it closes the metrics in an outage of all nodes. But that holds only for a controller that starts in the outage, and only for a scraper with no user.
+A leader of 0.5.0 passes nothing on, and its call counts as before. A node that missed the change too can't help.
+`KeyringsOfTwoControllers.OneThatMissedTheClosingOfMetricsKeepsThemClosedOnAnOlderEtcd` was the expected failure of 0.5.0.
 
 **Test.** `Keyrings.AnOlderEtcdDoesNotOpenAControllersMetricsAgain`.
 
