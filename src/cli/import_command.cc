@@ -85,7 +85,8 @@ Result<> Import(const ImportFlags& flags) {
   }
   if (flags.file.empty()) {
     return OpenRedis(flags.redis).and_then([&](const auto& redis) {
-      return Load(flags, [&](transfer::Importer& importer) { return importer.LoadRedis(*redis, flags.redis.may_be_stale); });
+      return Load(flags,
+                  [&](transfer::Importer& importer) { return importer.LoadRedis(*redis, flags.redis.may_be_stale); });
     });
   }
   return transfer::Input::Open(flags.file).and_then([&](transfer::Input input) {
@@ -116,7 +117,8 @@ Command ImportCommand() {
               SlotsFlag(flags->slots),
               {"--redis", Endpoint(redis.address), "A Redis or Valkey server, in place of a file."},
               {"--redis-db", Count(redis.database, 0, UINT32_MAX), "Its database."},
-              {"--redis-stale", Switch(redis.may_be_stale), "Load it though it is a replica that has lost its primary."},
+              {"--redis-stale", Switch(redis.may_be_stale),
+               "Load it though it is a replica that has lost its primary."},
               {"--redis-user", Text(redis.user, "NAME"), "Its user."},
               {"--redis-password-file", SecretFile(redis.password), "Its password."},
           }),

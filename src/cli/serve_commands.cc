@@ -275,7 +275,8 @@ Command ControlCommand() {
                    "Shards of a new cluster: a power of two, fixed for good."},
                   {"--expected-nodes", Text(flags->expected_nodes, "N"), ""},
                   {"--insecure", Switch(flags->insecure),
-                   "Beyond loopback, allow `upgrade` with no admins, and `create` with no TLS, no admins, a short secret "
+                   "Beyond loopback, allow `upgrade` with no admins, and `create` with no TLS, no admins, a short "
+                   "secret "
                    "or an open etcd."},
                   SecretFileFlag(controller.secret, controller.sources),
                   AdminsFileFlag(controller.sources),

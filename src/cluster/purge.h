@@ -54,7 +54,7 @@ struct PurgeProgress {
   PurgeStep step = PurgeStep::kUnknown;
   uint64_t set_aside_files = 0;    // With kDone.
   bool awaits_wal_folder = false;  // An abandoned move has left copies of the log there.
-  std::vector<KnownNode> others;  // With kDone: at least those that it has known, and that the leader does not list.
+  std::vector<KnownNode> others;   // With kDone: at least those that it has known, and that the leader does not list.
 };
 
 // Leader to node, a few times a second. A node takes its next steps only when it is asked.

@@ -50,7 +50,7 @@ def machines(package, tmp_path_factory):
         machines[0].run(steps("Deploy")[-1])
         for machine in machines:
             assert machine.run(steps("Gateways")[0]).endswith("OK\n")
-        machines[0].run(f"ready 6380; t status --wait; for n in $(seq {KEYS}); do echo SET key$n value$n; done | {REDIS}")
+        machines[0].run(f"t status --wait; for n in $(seq {KEYS}); do echo SET key$n value$n; done | {REDIS}")
         yield machines
 
 
@@ -126,7 +126,7 @@ def test_one_etcd_member_is_replaced_and_then_all(machines):
 
 def test_a_disk_is_restored_and_then_the_cluster_becomes_a_copy(machines):
     disk, copy = steps("Restore a disk or a cluster")
-    machines[0].run(f"systemctl stop tercet-write@6380\n{disk}systemctl start tercet-write@6380; ready 6380; t status --wait")
+    machines[0].run(f"systemctl stop tercet-write@6380\n{disk}systemctl start tercet-write@6380; ready 6380")
     expect_all_well(machines)
     identity = "t status --json | grep cluster_id"
     original = machines[0].run(identity)

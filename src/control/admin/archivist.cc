@@ -229,10 +229,11 @@ Result<AdminReply> Archivist::Handle(const StartArchive& request) {
   const std::optional<ArchiveView> view = context_.look().archive;
   const std::string warning = view && view->keeps_old_versions ? fmt::format("{} ", kOldVersionsWarning) : "";
   return AdminReply{.finished = true,
-                    .text = warning + lease + fmt::format("Each second is kept for {}, and a base is taken every {}. "
-                                                "The cluster archives to {}, and can be read there as of {}.",
-                                                shown(order().keep_for_ms), shown(order().base_every_ms), order().place,
-                                                FormatTime(Latest()))};
+                    .text = warning + lease +
+                            fmt::format("Each second is kept for {}, and a base is taken every {}. "
+                                        "The cluster archives to {}, and can be read there as of {}.",
+                                        shown(order().keep_for_ms), shown(order().base_every_ms), order().place,
+                                        FormatTime(Latest()))};
 }
 
 std::vector<ShardLease> Archivist::ShardLeases() const {

@@ -12,15 +12,15 @@ constexpr size_t kMostNamed = 10;
 }  // namespace
 
 Upgrader::Upgrader(Runtime& runtime, MetadataStore& metadata_store, const Roster& roster, const ControlWatch& watch,
-                   const Configurator& configurator, const ControllerOptions& options, ClusterRecord& cluster)
+                   const Configurator& configurator, const Build& own, bool lacks_admins, ClusterRecord& cluster)
     : runtime_(runtime),
       metadata_store_(metadata_store),
       roster_(roster),
       watch_(watch),
       configurator_(configurator),
       cluster_(cluster),
-      own_(options.build.versions),
-      lacks_admins_(options.lacks_admins) {}
+      own_(own.versions),
+      lacks_admins_(lacks_admins) {}
 
 std::vector<std::pair<std::string, Build>> Upgrader::Builds() const {
   std::vector<std::pair<std::string, Build>> builds;

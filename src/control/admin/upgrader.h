@@ -2,7 +2,6 @@
 
 #include "control/admin/admin_messages.h"
 #include "control/admin/configurator.h"
-#include "control/controller.h"
 #include "control/nodes/control_watch.h"
 #include "control/nodes/roster.h"
 
@@ -13,9 +12,10 @@ namespace tercet::control {
 // Invariant: every node that is admitted speaks it, and nodes learn of a rise only once etcd has it.
 class Upgrader {
  public:
-  // `cluster` is the leader's, and has no id until the cluster is found or founded.
+  // `cluster` is the leader's, and has no id until the cluster is found or founded. `lacks_admins` is as in
+  // ControllerOptions.
   Upgrader(Runtime& runtime, MetadataStore& metadata_store, const Roster& roster, const ControlWatch& watch,
-           const Configurator& configurator, const ControllerOptions& options, ClusterRecord& cluster);
+           const Configurator& configurator, const Build& own, bool lacks_admins, ClusterRecord& cluster);
 
   // The newest version that every listed node and every running controller speaks.
   Version Attainable() const;

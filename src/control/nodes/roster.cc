@@ -338,7 +338,8 @@ void Roster::ConfirmErased(const OrderBook::Entry& folder) { Enter(orders_.unera
 // Whoever knew the node may have been away while it restarted, so a later removal of any of its processes counts too.
 const OrderBook::Entry* Roster::RemovalOf(const KnownNode& known) const {
   const OrderBook::Entry* later = nullptr;
-  for (const OrderBook::Entry& folder : std::ranges::equal_range(orders_.unerased.entries, known.node, {}, &OrderBook::Entry::node)) {
+  for (const OrderBook::Entry& folder :
+       std::ranges::equal_range(orders_.unerased.entries, known.node, {}, &OrderBook::Entry::node)) {
     if (folder.run == known.run) return &folder;
     if (folder.number > (later != nullptr ? later->number : known.seen_at)) later = &folder;
   }

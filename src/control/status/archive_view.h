@@ -12,7 +12,8 @@ class Metrics;
 namespace tercet::control {
 
 inline constexpr const char* kOldVersionsWarning =
-    "Warning: the bucket keeps old versions, so what the archive removes stays there, deleted values included. It needs "
+    "Warning: the bucket keeps old versions, so what the archive removes stays there, deleted values included. It "
+    "needs "
     "a lifecycle rule that expires noncurrent versions and delete markers.";
 
 // How an archive that is on is doing.
@@ -23,9 +24,9 @@ struct ArchiveView {
   std::vector<TimeSpan> holes;  // The last of each shard.
   uint64_t bytes_per_second = 0;
   std::string error;
-  bool foreign = false;     // As in ArchiveReport. `error` then tells of it.
-  uint64_t rounds = 0;      // The sum of the shards' Restoration::round at `latest`, or less.
-  std::string sweep_error;  // As in ArchiveReport.
+  bool foreign = false;             // As in ArchiveReport. `error` then tells of it.
+  uint64_t rounds = 0;              // The sum of the shards' Restoration::round at `latest`, or less.
+  std::string sweep_error;          // As in ArchiveReport.
   bool keeps_old_versions = false;  // Likewise.
 
   // What an operator should mend, in whole sentences, or nothing.

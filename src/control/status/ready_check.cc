@@ -54,8 +54,10 @@ bool ReadyCheck::Answer(const Outlook& outlook, std::optional<Instant> muster_be
   for (auto next = questions_.begin(); next != questions_.end();) {
     const auto each = next++;
     Question& question = each->second;
-    const std::string why_not = Present(outlook, question.process) ? unhealthy : "the leader does not count on this node";
-    const bool due = why_not.empty() ? muster_began >= question.asked : outlook.now - question.asked >= AskReady::kHeldFor;
+    const std::string why_not =
+        Present(outlook, question.process) ? unhealthy : "the leader does not count on this node";
+    const bool due =
+        why_not.empty() ? muster_began >= question.asked : outlook.now - question.asked >= AskReady::kHeldFor;
     awaits_muster |= why_not.empty() && !due;
     if (!due) continue;
     question.respond(AskReady::Reply{why_not.empty(), why_not});

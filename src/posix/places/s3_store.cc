@@ -192,7 +192,7 @@ class S3Store final : public ObjectStore {
   std::string bucket_;
   std::string prefix_;  // Empty, or it ends in a slash.
   std::atomic<bool> keeps_old_versions_ = false;
-  std::mutex mutex_;    // Guards the rest.
+  std::mutex mutex_;  // Guards the rest.
   bool reached_ = false;
   std::vector<HttpConnection> idle_;
   std::optional<S3Credentials> credentials_;  // The last that could be read.

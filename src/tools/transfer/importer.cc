@@ -112,7 +112,8 @@ Result<> Importer::ReadFile(Input& input, const LineSink& sink, bool may_be_part
   // CSV has no end mark, so this is the only sign of a cut.
   const auto take = [&](const Row& row, uint64_t line) {
     if (input.ending().empty())
-      notice_(fmt::format("warning: line {} has no ending. If the file was cut short, so is that row.", input.number()));
+      notice_(
+          fmt::format("warning: line {} has no ending. If the file was cut short, so is that row.", input.number()));
     return sink(row, line);
   };
   return ReadCsv(input, take, notice_);

@@ -44,7 +44,8 @@ Result<> CheckRedis(Client& redis, bool may_be_stale) {
 Result<> MentionGaps(Client& redis, uint32_t database, const Notice& notice) {
   return AskInfo(redis).map([&](InfoFields info) {
     if (info["cluster_enabled"] == "1")
-      notice("warning: the server is one node of a cluster, and has only some of its keys. Import each of its primaries.");
+      notice(
+          "warning: the server is one node of a cluster, and has only some of its keys. Import each of its primaries.");
     // It calls the link up for a minute after a cut.
     if (IsReplica(info)) {
       notice(fmt::format("warning: the server is a replica of {}:{}, and may lack that one's last writes.",
