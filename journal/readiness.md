@@ -36,4 +36,13 @@ The last part can go when 0.5.0 may no longer run beside this program. Nothing h
 
 ## Seen to fail
 
-SEEN
+| Test | Without the fix |
+|---|---|
+| `test_a_rolling_replacement_by_empty_nodes_loses_nothing[health]` | On 0.5.0, shards are down to one copy when the probe passes. |
+| The rest of `test_ready.py`, `PacedByAProbe.*` and `Probes*` | 0.5.0 has neither the pages nor the flag. They were not run against builds that lack only the muster or the latch. |
+
+## A seed that moved
+
+The new messages changed the draws of `Fleet.OutlivesAMassFailureAndCostsANodeNoMoreWhenLarger`, which then failed once, with 116 shards serving where 115 should.
+Three shards had lost both holders of a file. At the instant that the test judges, status still counted one of them as serving. It no longer did a second later, and listed all three as stuck after two.
+No client's answer was in question. We changed neither the test nor the count, so other draws can meet this lag again.
