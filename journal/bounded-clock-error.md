@@ -1,0 +1,58 @@
+# The clock's error has a bound
+
+**The problem.** Three cases let a key expire early, each with an expected failure in `tests/known`.
+
+| Id | Case | Early by | Now |
+|---|---|---|---|
+| UC8 | Both of an owner's clocks leap | Up to 2 s | Under 1 s, which is assumed anyway |
+| UC1 | An owner is slewed while it is cut off from most of over 15 machines | A twelfth of that time, with no limit | The same 1 s |
+| V13 | The whole cluster starts with most hardware clocks off | Up to a day | Not at all, if a time daemon syncs within five minutes |
+
+**The rule.** Time that most machines have not confirmed is uncertain, and no deadline passes within the uncertainty. Each part cures its own row alone.
+
+## A leap
+
+A node looks at its boot clock four times in each poll, so a gap of one second is a silence, where it took two. Votes from before a silence don't count. The price is that a stall of 0.75 to 1 s now
+holds expiries for a round trip.
+
+## A slew
+
+The bounds part by a twelfth of the time since most machines confirmed it, less the second that is allowed. In a large cluster, those that are asked in turn never make a majority, so a node asks 14 contacts
+once 6 s have passed. That is two questions a second for each node, on links that mostly exist. It was not timed at 1,000 machines.
+
+| Choice | What we tried or weighed |
+|---|---|
+| Both ways | A first prototype only lowered the earlier bound. A clock that is slewed back then serves expired keys, and sets locks that end early after the repair. |
+| It is a doubt | Only raising the later bound would lengthen a lock of 30 s by 49 s after ten minutes, with every clock right. So from 24 s on, spans under a thousand times the width are refused, as in any doubt. A day's expiry is taken for nine minutes, and a month's for four hours. |
+| The archive keeps the best guess | The prototype named seconds by the earlier bound, which with right clocks would be off by the whole uncertainty. A hole would cost the restore points of a disaster. Machines in reach that disagree make a hole, now in large clusters too. |
+| A copy inherits the age | We first sent the uncertainty as `may_lead_ms` and `may_lag_ms`, which a learner settles by its own wall clock. `DoubtedTime.RebootedMachinesThatHaveStoppedWaitingYieldToThoseThatKeptRunning` then lost its key: machines two hours ahead moved the copy by 29 s, found that it no longer fitted its sender's wall clock, and kept their own time. |
+| What surely expired is logged | We expected refusals only near a deadline. But in a doubt, every overdue key with no stamp was refused. Now the refusal of a read logs the earlier bound, and a write ages its rows first. Other doubts are as they were. |
+| The last machine that is up trusts itself | Otherwise the survivor of two would refuse locks for good. |
+| Only the nearest contacts | Three machines have all others as contacts, for the first count, and would have asked a thousand every 7 s. |
+
+**What is assumed.** As before, the machines that are listed as up vote. Our first tests of two slewed machines failed for that reason: the controller listed the 18 others as down, and the two confirmed each other.
+
+## A power cut
+
+A wall clock that a daemon used to keep has no vote until the daemon has it within 2 s again. The time is then unknown, which is a state that the clock had already, with its trouble and `tercet confirm-time`.
+
+| Option | Verdict |
+|---|---|
+| Order the units after `time-sync.target` | Done too (OU11). But it waits only if a wait service is enabled, helps no container, and holds back keys with no deadline. |
+| Let unsynced clocks vote, and only put off counting the stop | A machine with no hardware clock resumes from its saved time, so the stop looks like none and expired keys are served. |
+| Read `STA_UNSYNC` | chrony leaves it set without `rtcsync`. We read the kernel's highest error, as systemd does. |
+| Always wait for a sync | Every start on machines with no daemon would cost five minutes. |
+
+With no daemon V13 remains, as an assumption, and keeps its test.
+
+## Tests
+
+One build had all three parts switched off.
+
+| Test | In that build |
+|---|---|
+| `SmallLeap.*` and the four of `CutOffFromMost` | Fail. Two of them were the expected failures of UC8 and UC1 |
+| `TimeDaemon.*` | Six fail. The seventh only shows that an operator can end the wait |
+| `ManyMachines.AnIdleOwnerKeepsItsTimeConfirmed` | Not run. It guards against a doubt in a healthy cluster |
+
+`test_clocks.py` repeats the power cut on real processes, with a preloaded `adjtimex`. No real time daemon was tried.
