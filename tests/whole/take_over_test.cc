@@ -1,7 +1,9 @@
 // A take-over's proof that the source has stopped, and the archived writes that it keeps.
 
+#include <array>
 #include <list>
 
+#include "control/admin/archive_messages.h"
 #include "whole/harness/lagging_source_fixture.h"
 
 namespace tercet::whole::take_over_test {
@@ -13,7 +15,7 @@ constexpr Duration kLease = 20s;
 
 class TakeOver : public testing::Test, protected TwoSites {
  protected:
-  TakeOver() : TwoSites(1, {.shards = 4}, {.shards = 2}) {}
+  explicit TakeOver(uint64_t seed = 1) : TwoSites(seed, {.shards = 4}, {.shards = 2}) {}
 
   void SetUp() override {
     ASSERT_TRUE(Succeeded(archive.Start()));
@@ -207,6 +209,52 @@ TEST(SourceOfVersion4, RefusesALease) {
   }
   ASSERT_TRUE(Succeeded(cluster.AwaitHealthy()));
   EXPECT_THAT(ErrorOf(ArchiveOperator(cluster).Lease(kLease)), HasSubstr("tercet upgrade"));
+}
+
+class TakeOverSeeds : public TakeOver, public testing::WithParamInterface<uint64_t> {
+ protected:
+  TakeOverSeeds() : TakeOver(GetParam()) {}
+
+  // The command is not awaited, so it may be at any of its steps when the site is cut off.
+  void ChangeTheLease() {
+    const Duration lease = std::array<Duration, 3>{0s, kLease, 3 * kLease}.at(world.random().Below(3));
+    const control::StartArchive start{world.random().Next(), "/archive", label_id, 0, 0, true, true,
+                                      static_cast<uint64_t>(lease / 1ms)};
+    source.admin().Insist(start, [](const Result<std::string>&) {});
+  }
+  void DisturbANode() {
+    const std::vector<std::string> nodes = source.Nodes();
+    const std::string& name = nodes.at(world.random().Below(nodes.size()));
+    const bool restarts = world.random().Below(2) == 0;
+    restarts ? source.host(name).CutPower() : source.host(name).Pause(true);
+    world.RunFor(world.random().Between(0s, 3s));
+    if (!restarts) return source.host(name).Pause(false);
+    ASSERT_TRUE(Succeeded(source.Start(name)));
+  }
+
+  uint64_t label_id = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seed, TakeOverSeeds, testing::Range<uint64_t>(1, 9));
+
+TEST_P(TakeOverSeeds, NeverLeaveTwoSitesThatTakeWrites) {
+  ASSERT_TRUE(Succeeded(archive.Lease(kLease)));
+  label_id = archive.Claim().value();
+  ChangeTheLease();
+  if (world.random().Below(2) == 0) DisturbANode();
+  world.RunFor(world.random().Between(0s, 6s));
+  CutOffThePlace();
+  Tool tool(target);
+  tool.TakeOver();
+  for (int i = 0; i < 4; ++i) {
+    DisturbANode();
+    CutOffThePlace();
+  }
+  if (const Result<std::string> outcome = tool.Await(); !outcome) {
+    ASSERT_THAT(outcome.error().message, HasSubstr("holds no lease"));
+    ASSERT_EQ(ShardsThatTakeWrites(target), 0);
+    return;
+  }
+  EXPECT_EQ(ShardsThatTakeWrites(source), 0);
 }
 
 using SourceWithALease = TakeOver;
