@@ -165,10 +165,18 @@ TEST_F(TakeOver, DoesNotCountOnALeaseThatWasTurnedOff) {
   ExpectARefusalForLackOfALease();
 }
 
-TEST_F(TakeOver, KnowsOfTheLeaseAfterASalvageOfTheSource) {
+// The parameter says whether the merge nodes keep their disks, and so the manifests.
+class TakeOverAfterASalvage : public TakeOver, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WithManifests, TakeOverAfterASalvage, testing::Bool());
+
+TEST_P(TakeOverAfterASalvage, KnowsOfTheSourcesLease) {
   ASSERT_TRUE(Succeeded(archive.Lease(kLease)));
+  ASSERT_EQ(ShardsThatTakeWrites(source), 4);
+  world.RunFor(30s);
   for (const std::string& name : source.Nodes()) source.host(name).CutPower();
-  for (const std::string& name : source.Nodes()) source.host(name).drive().Wipe();
+  for (const std::string& name : source.Nodes()) {
+    if (!GetParam() || !name.starts_with("merge")) source.host(name).drive().Wipe();
+  }
   for (const std::string& name : source.Nodes()) ASSERT_TRUE(Succeeded(source.Start(name)));
   world.RunFor(20s);
   ASSERT_TRUE(Succeeded(source.Salvage({.accept_loss = true})));
