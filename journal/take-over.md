@@ -49,9 +49,10 @@ waiting for the archive, the later look, the fence before the read, the rest's r
 | That obeys a longer lease at once | `TakeOver.IsSafeFromALongerLease*`, `TakeOver.IsSafeFromAStop*` |
 | Whose `archive stop` does not wait | `TakeOver.IsSafeFromAStop*` |
 | That ignores another standby's fence | `TakeOver.IsRefusedIfAnotherStandby*` |
-| That does not log the lease again after a salvage | `TakeOverAfterASalvage.*`, with the manifests |
 | That sends no rest | `TakeOver.KeepsTheArchivedStart*`, three of four `UnevenSource.*`, and two of `LaggingSourceOfASmallerStandby.*` |
 | That does not join the seconds | `InterruptedTakeOver.TakesNoKeyBack*` |
+
+The owner first logged its lease again after each salvage, in case the new chain held no manifest. `TakeOverAfterASalvage.*` passed without that, and a follower that sees no lease only refuses, so it went.
 
 The later look has only the model and a test of the rule itself, `LeaseOrder.*`.
 

@@ -8,4 +8,4 @@
 
 **Fix.** It tells for any source, and that refusal comes first. So the refusal no longer says that the source is fenced, and asks to keep it off before `--now`.
 
-**Test.** `LaggingSourceOfASmallerStandby.IsNotSaidToHaveAll*`, whose source has overruled the fence. It fails with the code of 7e721c43.
+**Test.** `LaggingSourceOfASmallerStandby.KeepsAllThatWasArchived*`, whose source has overruled the fence. Its first form failed with the code of 7e721c43. Since 0.6.0 the standby keeps those writes.

@@ -10,4 +10,4 @@
 
 **Cost.** A take-over from a living source is also refused while one source of a shard has its new base after a hole and another still copies its own. It can be repeated. A drill still waits.
 
-**Test.** `LaggingSourceOfASmallerStandby.GetsItRefusedToo*`, which fails in a build whose follower does not tell. The case of 400 MiB was checked on real processes, and has no test: values that compress did not show it, and others are too much for the simulator under a sanitizer.
+**Test.** `LaggingSourceOfASmallerStandby.GetsATakeOverRefusedIf*`, which fails in a build whose follower does not tell. The case of 400 MiB was checked on real processes, and has no test: values that compress did not show it, and others are too much for the simulator under a sanitizer.

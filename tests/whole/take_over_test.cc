@@ -226,8 +226,8 @@ class TakeOverSeeds : public TakeOver, public testing::WithParamInterface<uint64
   // The command is not awaited, so it may be at any of its steps when the site is cut off.
   void ChangeTheLease() {
     const Duration lease = std::array<Duration, 3>{0s, kLease, 3 * kLease}.at(world.random().Below(3));
-    const control::StartArchive start{world.random().Next(), "/archive", label_id, 0, 0, true, true,
-                                      static_cast<uint64_t>(lease / 1ms)};
+    const control::StartArchive start{
+        world.random().Next(), "/archive", label_id, 0, 0, true, true, static_cast<uint64_t>(lease / 1ms)};
     source.admin().Insist(start, [](const Result<std::string>&) {});
   }
   void DisturbANode() {
@@ -302,6 +302,21 @@ TEST_F(SourceWithALease, KeepsItThroughAnotherStartAndRefusesNoWriteInItsChanges
   EXPECT_EQ(diary.failures(), 0);
 }
 
+TEST_F(SourceWithALease, KeepsItAndEndsItThoughItsControllersAndEtcdLoseAll) {
+  ASSERT_TRUE(Succeeded(archive.Lease(kLease)));
+  for (const std::string& name : source.controllers()) source.host(name).CutPower();
+  source.etcd().Wipe();
+  for (const std::string& name : source.controllers()) ASSERT_TRUE(Succeeded(source.Start(name)));
+  ASSERT_TRUE(Succeeded(source.AwaitHealthy()));
+  CutOffThePlace();
+  world.RunFor(kLease);
+  ASSERT_EQ(ShardsThatTakeWrites(source), 0);
+  CutOffThePlace(false);
+  ASSERT_TRUE(Succeeded(archive.Stop()));
+  world.RunFor(2 * kLease);
+  EXPECT_EQ(ShardsThatTakeWrites(source), 4);
+}
+
 TEST(LeaseOrder, RelaxesALeaseOnlyOnceThatIsArchivedAndALaterLookHasFoundNoFence) {
   const SourceLease logged{2, 60'000, 10'000};
   const LeaseOrder order{.wanted_ms = 60'000, .lease = {2, 60'000, 60'000}, .archived = true};
@@ -347,6 +362,37 @@ TEST_P(UnevenSource, IsTakenOverByItsLeaseWhileItsOtherShardsRun) {
   Follow(other);
   ASSERT_THAT(Tool(target).TakeOver().Await().value(), HasSubstr("its lease has ended"));
   for (const std::string& key : written) EXPECT_EQ(Client(target).Insist(Get(key)).found, Values{"new"});
+}
+
+TEST_P(UnevenSource, GivesALargeRestToTwoFollowersThoughTheStandbysOwnerFails) {
+  ASSERT_NO_FATAL_FAILURE(StopSomeShards());
+  std::map<std::string, std::string> large;
+  for (int i = 0; i < 96; ++i) {
+    std::string noise(60 * kKiB, '\0');
+    for (char& byte : noise) byte = static_cast<char>(world.random().Next());
+    const std::string key = "large" + std::to_string(i);
+    if (Client(source).Insist(Set(key, noise), 100ms).error.empty()) large[key] = noise;
+  }
+  ASSERT_GT(large.size(), 10);
+  world.RunFor(5s);
+  LoseSource();
+  std::optional<Tool> other;
+  Follow(other);
+  const std::string owner = target.OwnerOf(written.front());
+  for (Tool* tool : {&*follower, &*other}) world.SlowLink(tool->host(), target.host(owner), {.delay = 100ms});
+  Tool tool(target);
+  tool.TakeOverSwitchedOff();
+  const auto has = [&](const auto& entry) {
+    return Client(target).Run(Get(entry.first)).found == Values{entry.second};
+  };
+  while (std::ranges::none_of(large, has)) {
+    ASSERT_FALSE(tool.ended());
+    world.RunFor(20ms);
+  }
+  target.host(owner).CutPower();
+  ASSERT_TRUE(Succeeded(target.Start(owner)));
+  ASSERT_TRUE(Succeeded(tool.Await()));
+  for (const auto& [key, value] : large) EXPECT_TRUE(Client(target).Insist(Get(key)).found == Values{value}) << key;
 }
 
 // The take-over is cut short once a shard has its rest.

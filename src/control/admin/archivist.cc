@@ -240,9 +240,11 @@ std::vector<ShardLease> Archivist::ShardLeases() const {
   std::vector<ShardLease> leases;
   for (const Shard& shard : context_.shards.all()) {
     const auto heard = progress_.shards.find(static_cast<ShardId>(leases.size()));
+    // After a salvage, an old report may have a round that the shard has lost.
+    const bool fresh = heard != progress_.shards.end() && context_.runtime.Now() - heard->second.at <= kReportCountsFor;
     ShardLease& lease = leases.emplace_back();
     if (const ShardReport* report = shard.serving())
-      lease = {report->source_lease, heard != progress_.shards.end() && heard->second.shard.round >= report->round};
+      lease = {report->source_lease, fresh && heard->second.shard.round >= report->round};
   }
   return leases;
 }

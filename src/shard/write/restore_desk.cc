@@ -146,9 +146,7 @@ void RestoreDesk::HeedFences() {
 void RestoreDesk::LogLease() {
   if (owner_ == nullptr || filling_) return;
   const SourceLease lease = context_.fences.NextLease(committed_.lease);
-  // A salvage begins a new chain, and its manifest is in no record.
-  const bool unshipped = lease.stated_ms != 0 && owner_->latest().version == owner_->latest().salvaged;
-  if ((lease == committed_.lease && !unshipped) || !CheckReady()) return;
+  if (lease == committed_.lease || !CheckReady()) return;
   TERCET_CHECK(committed_.stage != Stage::kOpen || !Fenced(committed_));  // HeedFences comes first.
   Manifest next = owner_->latest();
   next.restoration.lease = lease;
