@@ -36,8 +36,7 @@ struct Restoration {
   };
 
   Stage stage = Stage::kOpen;
-  uint64_t round =
-      0;  // Rises whenever the stage, `lease` or `rest` is set. A request for another round changes nothing.
+  uint64_t round = 0;  // Rises when the stage, `lease` or `rest` is set. A request for another changes nothing.
   Origin origin;
   LogIndex loaded = 0;  // The deep levels up to here did not come from the log.
   // While it is loading:
