@@ -47,10 +47,14 @@ class Locality : public Planning {
     return fleet->Of(node).shards(Duty::kMerger).size() + fleet->Of(node).shards(Duty::kBackup).size();
   }
 
+  static double Mean(const std::multiset<size_t>& peers) {
+    return static_cast<double>(std::reduce(peers.begin(), peers.end())) / static_cast<double>(peers.size());
+  }
+
   void ExpectFewPeersAndEvenShares(double mean_peers, size_t most_peers) {
     const std::multiset<size_t> peers = PeerCounts();
-    EXPECT_LE(static_cast<double>(std::reduce(peers.begin(), peers.end())) / static_cast<double>(peers.size()),
-              mean_peers);
+    RecordProperty(fmt::format("peers_of_{}", peers.size()), fmt::format("{:.1f}, {}", Mean(peers), *peers.rbegin()));
+    EXPECT_LE(Mean(peers), mean_peers);
     EXPECT_LE(*peers.rbegin(), most_peers);
     for (const auto& [role, duty] :
          {std::pair(Role::kWrite, Duty::kOwner), {Role::kMerge, Duty::kMerger}, {Role::kBackup, Duty::kBackup}}) {
@@ -66,7 +70,7 @@ class Locality : public Planning {
   std::mt19937 random_{1};
 };
 
-TEST_F(Locality, ShortAbsencesLeaveNoTrace) {
+TEST_F(Locality, ShortAbsencesCopyNothingAndAddNoPeers) {
   for (const auto& [size, shards] : sizes) {
     Begin(size, shards);
     const std::multiset<size_t> before = PeerCounts();
@@ -77,7 +81,7 @@ TEST_F(Locality, ShortAbsencesLeaveNoTrace) {
       Set(node, Presence::kUp);
       ASSERT_EQ(SettleAndCountCopies(), 0);
     }
-    EXPECT_EQ(PeerCounts(), before);
+    ExpectFewPeersAndEvenShares(Mean(before), *before.rbegin() + 1);
   }
 }
 
@@ -91,7 +95,7 @@ TEST_F(Locality, LongAbsencesLeaveFewPeers) {
         Settle();
       }
     }
-    ExpectFewPeersAndEvenShares(10, 14);
+    ExpectFewPeersAndEvenShares(12, 16);
   }
 }
 
@@ -109,7 +113,7 @@ TEST_F(Locality, ReplacingNodesLeavesFewPeersAndCopiesLittleElse) {
       copies += SettleAndCountCopies();
       needed += Held(nodes.back());
     }
-    ExpectFewPeersAndEvenShares(10, 24);
+    ExpectFewPeersAndEvenShares(12, 24);
     EXPECT_LE(copies, needed * 11 / 10);
   }
 }
@@ -121,7 +125,7 @@ TEST_F(Locality, GrowingNodeByNodeLeavesFewPeers) {
       Join(kRoles[count % kRoles.size()]);
       Settle();
     }
-    ExpectFewPeersAndEvenShares(10, 24);
+    ExpectFewPeersAndEvenShares(12, 24);
   }
 }
 

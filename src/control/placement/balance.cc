@@ -10,6 +10,11 @@
 namespace tercet::control {
 namespace {
 
+// No client waits for a better standby, but each change of one pauses a shard and copies its log. So one begins only
+// while few shards are changing: one in this many, or the least number.
+constexpr size_t kShardsForEachStandbyMove = 128;
+constexpr size_t kLeastStandbyMoves = 4;
+
 // Gives the duty of `from` to the node that suits it best, if that need not wait. Returns whether it did.
 template <class Judge>
 bool PassOn(Round& round, ShardId shard, Duty duty, const Worker& from, Judge judge) {
@@ -45,14 +50,14 @@ void Separate(Round& round) {
   }
 }
 
-// Gives shards another standby where one would take over more than half of an owner's.
+// Gives shards another standby where one would take over too many of an owner's.
 void SplitStandbys(Round& round) {
   const Fleet& fleet = round.fleet();
   for (ShardId shard = 0; shard < fleet.shard_count() && !round.full(); ++shard) {
     if (!round.Ready(shard, Duty::kMember)) continue;
     const Worker& owner = round.OwnerOf(shard);
     const Worker& standby = fleet.Of(round.PlacementOf(shard).members[1].node);
-    if (standby.role == Role::kWrite && owner.BackedBy(standby.id()) > owner.standby_limit()) {
+    if (standby.role == Role::kWrite && owner.BackedBy(standby.id()) > fleet.QuotaOfStandbys(owner).limit) {
       PassOn(round, shard, Duty::kMember, standby, [](const Worker&) { return Penalty(0); });
     }
   }
@@ -78,6 +83,7 @@ std::vector<ShardId> Balance(Fleet& fleet, std::vector<Readiness> readiness, con
   Level(round, Role::kBackup, Duty::kBackup);
   // A new standby unsettles its shard for a while, which must not hold up a move of ownership.
   if (owners_level) {
+    round.LimitUnderWay(std::max(kLeastStandbyMoves, fleet.shard_count() / kShardsForEachStandbyMove));
     SplitStandbys(round);
     Level(round, Role::kWrite, Duty::kMember);
   }

@@ -19,6 +19,12 @@ constexpr double kMostFill = 0.8;
 
 Duty FileDutyOf(Role role) { return role == Role::kMerge ? Duty::kMerger : Duty::kBackup; }
 
+// In whole parts of a node, so that sums are exact.
+constexpr size_t kPartsOfANode = 1024;
+size_t StandbyCapacity(const Worker& node) {
+  return node.role == Role::kWrite && node.sound() ? static_cast<size_t>(node.capacity * kPartsOfANode) : 0;
+}
+
 uint32_t CountOf(const Worker::Tally& counts, NodeId node) {
   const auto found = counts.find(node);
   return found == counts.end() ? 0 : found->second;
@@ -71,11 +77,18 @@ void Fleet::Enter(const Worker& worker) {
   auto& alive = alive_[static_cast<size_t>(worker.role)];
   alive.insert(std::ranges::lower_bound(alive, worker.id(), {}, &Worker::id), &worker);
   ++zones_[ZoneKey(worker.process)];
+  standby_capacity_ += StandbyCapacity(worker);
+  standby_capacity_in_[ZoneKey(worker.process)] += StandbyCapacity(worker);
 }
 
 void Fleet::Leave(const Worker& worker) {
   std::erase(alive_[static_cast<size_t>(worker.role)], &worker);
-  if (--zones_.at(ZoneKey(worker.process)) == 0) zones_.erase(ZoneKey(worker.process));
+  const uint64_t zone = ZoneKey(worker.process);
+  standby_capacity_ -= StandbyCapacity(worker);
+  standby_capacity_in_.at(zone) -= StandbyCapacity(worker);
+  if (--zones_.at(zone) > 0) return;
+  zones_.erase(zone);
+  standby_capacity_in_.erase(zone);
 }
 
 void Fleet::NoteShardBytes(uint64_t bytes) {
@@ -233,6 +246,17 @@ bool Fleet::Overlaps(const Worker& node, const std::vector<Process>& backups, No
     return CountOf(node.fellows, other.node) * kSpread >= in_common && other.node != replaced &&
            Of(other.node).staying();
   });
+}
+
+Fleet::StandbyQuota Fleet::QuotaOfStandbys(const Worker& owner) const {
+  const auto beside = standby_capacity_in_.find(ZoneKey(owner.process));
+  size_t parts = standby_capacity_ - (beside == standby_capacity_in_.end() ? 0 : beside->second);
+  if (parts == 0) parts = standby_capacity_ - StandbyCapacity(owner);  // They are all in its zone.
+  parts = std::clamp(parts, kPartsOfANode, kStandbys * kPartsOfANode);
+  const size_t owned = owner.shards(Duty::kOwner).size();
+  const size_t share = (owned * kPartsOfANode + parts - 1) / parts;
+  // A quarter more than the share, but no heir is to gain over a quarter where that can be helped.
+  return {share, std::max(share, std::min(share + (share + 3) / 4, owned / 4))};
 }
 
 double Fleet::AmpleRoom(Role role) const {

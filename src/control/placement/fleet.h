@@ -53,6 +53,9 @@ inline constexpr ptrdiff_t kFullLog = 3;
 // A backup shares its shards with about this many others, which all send at once when it is lost. More would cost
 // peers, and make more sets of machines fatal to lose together. See journal/spread.md.
 inline constexpr size_t kSpread = 8;
+// An owner's shards have about this many standbys among them, so that each takes over an eighth when it fails. Each is
+// a peer, and makes the log's batches smaller. See journal/standbys.md.
+inline constexpr size_t kStandbys = 8;
 
 // kMember is a place in the log other than the owner's, and kMerger includes standing in.
 enum class Duty : uint8_t { kOwner, kMember, kMerger, kBackup };
@@ -86,8 +89,6 @@ struct Worker : Condition {
   const Tally& ties(Duty duty) const { return duty == Duty::kMember ? log_ties : file_ties; }
   uint32_t TiesTo(NodeId other, Duty duty) const;
   uint32_t BackedBy(NodeId standby) const;
-  // The most of its shards that should have one standby. With two, each takes over half when it fails.
-  size_t standby_limit() const { return (shards(Duty::kOwner).size() + 1) / 2; }
 };
 
 // What placement is decided from: the condition of each node, and where each shard is or is about to be.
@@ -144,6 +145,13 @@ class Fleet {
   // Whether the backup has as many shards in common with one of `backups` as kSpread allows. Only those count that
   // stay, and are not `replaced`.
   bool Overlaps(const Worker& node, const std::vector<Process>& backups, NodeId replaced = {}) const;
+  // How many of an owner's shards may have one standby. The gap between the two keeps standbys from moving whenever the
+  // owner gains or loses a shard.
+  struct StandbyQuota {
+    size_t share = 0;  // A standby is given no more, unless that is more even.
+    size_t limit = 0;  // It is relieved of those beyond this.
+  };
+  StandbyQuota QuotaOfStandbys(const Worker& owner) const;
   // How much of a duty the node should have, from 0 to 1, against the others of its role. Every share follows this.
   double Capacity(const Worker& node, Duty duty) const;
   // Whether its disk has room for one more shard's files.
@@ -199,6 +207,9 @@ class Fleet {
   uint64_t version_ = 1;
   uint64_t shard_bytes_ = 0;
   std::map<uint64_t, size_t> zones_;  // The nodes that are alive in each.
+  // Of the write nodes that could become standbys, in all and in each zone. See StandbyCapacity.
+  size_t standby_capacity_ = 0;
+  std::map<uint64_t, size_t> standby_capacity_in_;
   NodeTable<Worker> workers_;
   std::array<std::vector<const Worker*>, 3> alive_;
   std::vector<Shard> shards_;

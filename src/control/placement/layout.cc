@@ -27,9 +27,7 @@ class Ring {
     if (!nodes_.empty()) places.push_back(At(shard, Offset(turn, turns)));
   }
 
-  // The shard's node when the ring is turned back by one of `turns` parts. Requires: the ring has a node.
-  const Process& Behind(ShardId shard, size_t turns) const { return At(shard, nodes_.size() - Offset(1, turns)); }
-  bool InSecondHalf(ShardId shard) const { return (2 * shard * nodes_.size() / shard_count_) % 2 == 1; }
+  const std::vector<const Worker*>& nodes() const { return nodes_; }
 
  private:
   size_t Offset(size_t turn, size_t turns) const {
@@ -42,6 +40,64 @@ class Ring {
   size_t shard_count_;
   std::vector<const Worker*> nodes_;
 };
+
+// The write nodes by zone, or by machine if there is one zone.
+using Domains = std::vector<std::vector<Process>>;
+
+Domains DomainsOf(const Ring& writers) {
+  const std::vector<const Worker*>& nodes = writers.nodes();
+  const bool one_zone = SameZone(nodes.front()->process, nodes.back()->process);
+  Domains domains;
+  for (const Worker* node : nodes) {
+    const Process* last = domains.empty() ? nullptr : &domains.back().back();
+    if (last == nullptr || !(one_zone ? last->machine == node->process.machine : SameZone(*last, node->process)))
+      domains.emplace_back();
+    domains.back().push_back(node->process);
+  }
+  return domains;
+}
+
+// The element that is 0, 1, -1, 2, -2 and so on from `centre`, around a ring of `size`, as `turn` counts up.
+size_t Around(size_t centre, size_t turn, size_t size, bool mirrored = false) {
+  const size_t distance = (turn + 1) / 2;
+  return (centre + ((turn % 2 == 1) != mirrored ? distance : size - distance)) % size;
+}
+
+// Up to `count` standbys for an owner, none of which displaces the voter of `draft`. The other domains take turns, so
+// that they share the shards of a lost one. Within each, those nearest to the owner's own rank come first. So owners
+// back each other, and a standby is no further peer.
+std::vector<Process> StandbysFor(const Domains& domains, size_t home, size_t rank, const Placement& draft,
+                                 size_t count) {
+  std::vector<Process> standbys;
+  for (size_t step = 0, seen = 1; std::exchange(seen, 0) > 0; ++step) {
+    for (size_t turn = 1; turn < domains.size(); ++turn) {
+      const size_t other = Around(home, turn, domains.size());
+      const std::vector<Process>& nodes = domains[other];
+      if (step >= nodes.size()) continue;
+      ++seen;
+      const Process& node = nodes[Around(rank * nodes.size() / domains[home].size(), step, nodes.size(), other < home)];
+      if (!DisplacesVoter(draft, node)) standbys.push_back(node);
+      if (standbys.size() == count) return standbys;
+    }
+  }
+  return standbys;
+}
+
+// Cuts each owner's range into one batch for each of its standbys.
+void SeatStandbys(const Ring& writers, std::vector<Placement>& drafts) {
+  const Domains domains = DomainsOf(writers);
+  auto draft = drafts.begin();
+  for (size_t home = 0; home < domains.size(); ++home) {
+    for (size_t rank = 0; rank < domains[home].size(); ++rank) {
+      const auto anothers = [&](const Placement& each) { return each.owner() != domains[home][rank]; };
+      const size_t owned = std::find_if(draft, drafts.end(), anothers) - draft;
+      for (size_t i = 0; i < owned; ++i, ++draft) {
+        const std::vector<Process> standbys = StandbysFor(domains, home, rank, *draft, std::min(kStandbys, owned));
+        if (!standbys.empty()) draft->members.push_back(standbys[i * standbys.size() / owned]);
+      }
+    }
+  }
+}
 
 // Of every shard, or of none if there is no write node.
 std::vector<Placement> Drafts(const Fleet& fleet) {
@@ -57,14 +113,8 @@ std::vector<Placement> Drafts(const Fleet& fleet) {
     mergers.Seat(draft.mergers, shard);
     for (size_t copy = 1; copy <= fleet.backup_copies(); ++copy)
       backups.Seat(draft.backups, shard, turns - copy, turns);
-    // Two owners back each other, so a second standby is no further peer.
-    const Process behind = writers.Behind(shard, turns);
-    if (writers.InSecondHalf(shard) && !DisplacesVoter(draft, behind)) {
-      draft.members.push_back(behind);
-    } else {
-      writers.Seat(draft.members, shard, 1, turns);
-    }
   }
+  if (!drafts.empty()) SeatStandbys(writers, drafts);
   return drafts;
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <optional>
 #include <ranges>
 #include <utility>
 
@@ -20,7 +19,12 @@ constexpr double kGapAmongFew = 1000;  // From the fullest to the emptiest takes
 constexpr double kHasTheLog = 1;
 constexpr double kAdjacent = 0.01;  // Neighbouring shards keep the slot map short.
 constexpr double kOverlap = 3;      // More than a new owner and a new merger.
+// An owner in a backup's zone leaves one backup that can vote. With three zones, that leaves one for the standby.
+constexpr double kBesideBackup = 4;
 constexpr double kAnotherMove = 8;
+// The least gain for which an owner or a standby moves for the sake of peers alone. So the last few shards of a batch
+// follow the rest, but the batches that heirs have taken over stay.
+constexpr double kWorthGathering = 0.5;
 
 }  // namespace
 
@@ -141,6 +145,8 @@ double Leveller::Cost(const Option& option) const {
   const auto& taken = to->worker->shards(duty_);
   if (taken.contains(shard - 1) || taken.contains(shard + 1)) cost -= kAdjacent;
   if (duty_ == Duty::kOwner && placement.HasMember(taker)) cost -= kHasTheLog;
+  if (duty_ == Duty::kOwner && InZoneOf(placement.backups, taker)) cost += kBesideBackup;
+  if (duty_ == Duty::kOwner && InZoneOf(placement.backups, from->worker->process)) cost -= kBesideBackup;
   if (duty_ == Duty::kMerger && InZoneOf(placement.backups, taker)) cost += kAnotherMove;
   if (duty_ == Duty::kBackup && round_.fleet().Overlaps(*to->worker, placement.backups, from->worker->id()))
     cost += kOverlap;
@@ -190,27 +196,7 @@ bool Leveller::MayGather(const Option& option) const {
   const auto& [shard, from, to] = option;
   const Harm harm = HarmOf(option);
   if (HoldsFiles(duty_)) return harm == Harm::kBringsBackFiles && Helps(1, *from, *to);
-  return harm != Harm::kLeavesBand && (duty_ == Duty::kMember || to->pressure(Weight(shard)) <= from->pressure());
-}
-
-// The shard that the taker could give in return, so that both nodes together have looser ties.
-std::optional<Leveller::Option> Leveller::FindTrade(const Option& option) const {
-  if (HoldsFiles(duty_) || !weights_.empty() || !option.from->takes) return std::nullopt;
-  const Partners given = PartnersOf(round_.PlacementOf(option.shard), duty_);
-  const auto without = [](Partners partners, const Partners& others) {
-    const auto shared = [&](NodeId node) { return std::ranges::find(others, node) != others.end(); };
-    partners.erase(std::remove_if(partners.begin(), partners.end(), shared), partners.end());
-    return partners;
-  };
-  const Worker& from = *option.from->worker;
-  const Worker& to = *option.to->worker;
-  for (const ShardId shard : to.shards(duty_)) {
-    const Option back{shard, option.to, option.from};
-    const Partners taken = PartnersOf(round_.PlacementOf(shard), duty_);
-    const double change = TieChange(without(given, taken), from, to) + TieChange(without(taken, given), to, from);
-    if (change < -kRoundingError && round_.Allows(MoveOf(back)) && round_.Plan(MoveOf(back))) return back;
-  }
-  return std::nullopt;
+  return harm != Harm::kLeavesBand && (duty_ == Duty::kMember || Helps(Weight(shard), *from, *to));
 }
 
 void Leveller::Gather() {
@@ -224,21 +210,16 @@ void Leveller::Gather() {
 
 void Leveller::Gather(ShardId shard, Node& from) {
   const Partners partners = PartnersOf(round_.PlacementOf(shard), duty_);
+  const double least_gain = HoldsFiles(duty_) ? kRoundingError : kWorthGathering - kRoundingError;
   std::vector<std::pair<double, Node*>> takers;
   for (Node* to : Near(shard)) {
-    const double change = TieChange(partners, *from.worker, *to->worker);
-    if (change < -kRoundingError && round_.Allows(MoveOf({shard, &from, to}))) takers.emplace_back(change, to);
-  }
-  std::ranges::stable_sort(takers, {}, &std::pair<double, Node*>::first);
-  for (const auto& [change, to] : takers) {
     const Option option{shard, &from, to};
-    const bool alone = MayGather(option);
-    const std::optional<Option> trade = alone ? std::nullopt : FindTrade(option);
-    if (!alone && !trade) continue;
-    if (round_.Holds(MoveOf(option)) || (trade && round_.Holds(MoveOf(*trade)))) return;
-    if (Make(option) && trade) Make(*trade);
-    return;
+    const double change = TieChange(partners, *from.worker, *to->worker);
+    if (-change > least_gain && MayGather(option) && round_.Allows(MoveOf(option))) takers.emplace_back(change, to);
   }
+  if (takers.empty()) return;
+  const Option best{shard, &from, std::ranges::min_element(takers, {}, &std::pair<double, Node*>::first)->second};
+  if (!round_.Holds(MoveOf(best))) Make(best);
 }
 
 }  // namespace tercet::control

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "control/placement/band.h"
@@ -21,7 +20,7 @@ class Leveller {
 
   // Returns false if a move that is needed has had to wait.
   bool Level();
-  // Moves or trades shards to nodes that have their like already, where that costs no evenness.
+  // Moves shards to nodes that have their like already, where that costs no evenness.
   void Gather();
 
  private:
@@ -58,7 +57,6 @@ class Leveller {
   bool Make(const Option& option);
   void Gather(ShardId shard, Node& from);
   bool MayGather(const Option& option) const;
-  std::optional<Option> FindTrade(const Option& option) const;
 
   Round& round_;
   Duty duty_;

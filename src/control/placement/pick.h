@@ -33,11 +33,12 @@ const Worker* Pick(const Fleet& fleet, const Vacancy& vacancy, Judge judge) {
   Partners partners = placement ? PartnersOf(*placement, vacancy.duty) : Partners();
   if (vacancy.duty != Duty::kOwner && placement) partners.front() = vacancy.owner;
   const bool standby = vacancy.role == Role::kWrite && vacancy.duty == Duty::kMember;
+  const size_t standby_share = standby ? fleet.QuotaOfStandbys(owner).share : 0;
   // Ties go to the next node after the owner, so that owners form a ring and not a crowd.
   const size_t start = std::ranges::upper_bound(nodes, vacancy.owner, {}, &Worker::id) - nodes.begin();
 
   const Worker* best = nullptr;
-  std::tuple<int, size_t, bool, bool, bool, bool, double, double> best_rank;
+  std::tuple<int, size_t, bool, size_t, bool, bool, double, double> best_rank;
   for (size_t i = start; i < start + nodes.size(); ++i) {
     const Worker& node = *nodes[i < nodes.size() ? i : i - nodes.size()];
     const Penalty penalty = node.presence == Presence::kUp ? Penalty(judge(node)) : std::nullopt;
@@ -47,11 +48,11 @@ const Worker* Pick(const Fleet& fleet, const Vacancy& vacancy, Judge judge) {
     const bool unfit = capacity == 0 || (HoldsFiles(vacancy.duty) && !fleet.HasSpace(node));
     const size_t trouble = node.unreachable.size() + (node.shaky ? 1 : 0) + (unfit ? 2 : 0);
     const bool has_files = HoldsFiles(vacancy.duty) && fleet.OnceHeld(vacancy.shard, node.id());
-    const bool overused = standby && owner.BackedBy(node.id()) >= owner.standby_limit();
+    const size_t overuse = standby ? std::max<size_t>(owner.BackedBy(node.id()) + 1, standby_share) : 0;
     const bool overlaps = vacancy.duty == Duty::kBackup && placement && fleet.Overlaps(node, placement->backups);
     const bool full =
         unfit || load >= BandAround(places * capacity / capacities, vacancy.role, vacancy.duty, nodes.size()).high;
-    const std::tuple rank(*penalty, trouble, !has_files, overused, full, !full && overlaps,
+    const std::tuple rank(*penalty, trouble, !has_files, overuse, full, !full && overlaps,
                           full ? 0 : TieCost(node, vacancy.duty, partners), Pressure(load + 1, capacity));
     if (best == nullptr || rank < best_rank) {
       best = &node;

@@ -22,9 +22,15 @@ std::vector<Process>& Places(Placement& placement, Duty duty) {
 }  // namespace
 
 Round::Round(Fleet& fleet, std::vector<Readiness> readiness, const Brake& brake)
-    : fleet_(fleet), readiness_(std::move(readiness)), brake_(brake) {}
+    : fleet_(fleet), readiness_(std::move(readiness)), brake_(brake), most_moves_(kMovesPerRound) {}
 
-bool Round::full() const { return moved_.size() >= kMovesPerRound || weighed_ >= kWeighedPerRound; }
+bool Round::full() const { return moved_.size() >= most_moves_ || weighed_ >= kWeighedPerRound; }
+
+void Round::LimitUnderWay(size_t shards) {
+  const auto changing = [](Readiness readiness) { return readiness < Readiness::kCopyingFiles; };
+  const size_t under_way = std::ranges::count_if(readiness_, changing);
+  most_moves_ = std::min(most_moves_, moved_.size() + shards - std::min(shards, under_way));
+}
 
 bool Round::Ready(ShardId shard, Duty duty) const {
   return readiness_[shard] >= (HoldsFiles(duty) ? Readiness::kSettled : Readiness::kCopyingFiles);
@@ -53,7 +59,9 @@ bool Round::Allows(const Move& move) const {
         return member != move.from->process && clashes &&
                (!placement.HasBackup(member) || DisplacesVoter(placement, to));
       };
-      return owner.BackedBy(move.to->id()) < owner.standby_limit() &&
+      // So no move makes the excess over the share less even, and moves that spread it end.
+      const size_t backed = owner.BackedBy(move.to->id());
+      return (backed + 1 < owner.BackedBy(move.from->id()) || backed < fleet_.QuotaOfStandbys(owner).share) &&
              std::ranges::none_of(placement.members, in_the_way);
     }
     case Duty::kMerger:

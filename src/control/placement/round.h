@@ -42,6 +42,8 @@ class Round {
   const std::vector<ShardId>& moved() const { return moved_; }
   // It has made as many moves, or weighed as many, as one call has time for.
   bool full() const;
+  // From now on it is also full while this many shards are changing or copying their logs, for whatever reason.
+  void LimitUnderWay(size_t shards);
   // Only for a search that ended in a move or at the brake, so that those that never can don't shut others out.
   void NoteWeighed(size_t moves) { weighed_ += moves; }
 
@@ -68,6 +70,7 @@ class Round {
   std::vector<Readiness> readiness_;
   const Brake& brake_;
   std::vector<ShardId> moved_;
+  size_t most_moves_;
   size_t weighed_ = 0;
 };
 
