@@ -129,6 +129,32 @@ TEST(WholeCall, AClientThatKeepsSendingWhileItIsOwedRepliesIsNotClosedForGoRedis
   }
 }
 
+// Its input always ends inside a command, as that of a busy stream does, so no new pipeline ever begins.
+TEST_F(GatewayWaits, AStreamGetsItsNilsAtOnce) {
+  const std::string absent = KeyElsewhere("k");
+  ASSERT_EQ(app.Call({"GET", absent}), "(nil)");
+  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf(absent)), {.delay = 2ms});
+  app.Send({"GET", absent});
+  world.RunFor(1ms);
+  app.stream().Write("GET ");
+  for (size_t sent = 1; sent < 200; ++sent, world.RunFor(1ms)) {
+    ASSERT_LT(sent, app.replies_waiting() + 10);
+    app.stream().Write(absent + "\r\nGET ");
+  }
+}
+
+TEST_F(GatewayWaits, ANilWaitsAgainOnAConnectionThatOncePassedForAStream) {
+  const std::string absent = KeyElsewhere("k");
+  ASSERT_EQ(app.Call({"GET", "k"}), "(nil)");
+  world.SlowLink(gateway.host(), cluster.host(cluster.OwnerOf("k")), {.delay = 5ms});
+  for (int i = 0; i < 5; ++i, world.RunFor(1ms)) app.Send({"GET", "k"});
+  for (int i = 0; i < 5; ++i) ASSERT_EQ(app.Next(), "(nil)");
+  cluster.host("control-1").Pause(true);
+  cluster.host(cluster.OwnerOf("k")).Kill();
+  app.stream().Write("GET " + absent + "\r\nGET k\r\n");
+  EXPECT_EQ(app.Next(3s), "(no reply)");
+}
+
 TEST_F(GatewayWaits, AMalformedWriteVouchesForNoBackup) {
   ASSERT_EQ(app.Call({"SET", "k", "v"}), "OK");
   ASSERT_EQ(app.Call({"READONLY", "LOCAL"}), "OK");
