@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/check.h"
 #include "base/hash.h"
 #include "scan/limits.h"
 #include "store/batch.h"
@@ -21,6 +22,10 @@ constexpr size_t kShardsPerListing = 16;
 constexpr size_t kFewShards = 8;
 // It is dropped when no scan has asked for this long, and begun again this often if it is full.
 constexpr Duration kKeptFor = 1h;
+// Shards that did not fit are listed again once one part in this many of the room is free.
+constexpr uint64_t kRoomToRetry = 16;
+constexpr size_t kStemsPerSweep = 1024;
+constexpr Duration kSweepEvery = 1ms;
 
 std::string_view StemOf(std::string_view key) {
   const std::string_view tagged = TagPrefix(key);
@@ -63,10 +68,11 @@ void Directory::Open() {
 }
 
 void Directory::CloseIfStale() {
-  if (content_->bytes < most_bytes_ && runtime_.Now() - asked_at_ < kKeptFor) {
+  if (std::ranges::count(content_->states, State::kTooLarge) == 0 && runtime_.Now() - asked_at_ < kKeptFor) {
     return runtime_.After(kKeptFor, life_.Bind([this] { CloseIfStale(); }));
   }
   content_->listing.clear();
+  sweep_.Reset();
   runtime_.Offload(
       Pool::kCopy, [content = std::move(content_)]() mutable { content.reset(); }, [] {});
 }
@@ -77,14 +83,16 @@ Directory::Found Directory::Find(const KeyRange& range, std::span<const ShardId>
   AddSeen();
   const std::optional<std::vector<Stem>> stems = StemsIn(range);
   const bool listed_many = ListsMany();
+  const bool has_room = content_->bytes < most_bytes_ - most_bytes_ / kRoomToRetry;
   std::vector<ShardId> whole;
   for (const ShardId shard : shards) {
     State& state = content_->states[shard];
     if (state != State::kListed || !stems) whole.push_back(shard);
+    if (state == State::kTooLarge && has_room) StopListing(shard);
     if (state != State::kUnlisted) continue;
     state = State::kQueued;
     content_->queue.push_back(shard);
-    if (content_->known.size() <= shard) content_->known.resize(shard + 1);
+    if (content_->parts.size() <= shard) content_->parts.resize(shard + 1);
   }
   listing_width_ = 1 + shards.size() / kShardsPerListing;
   ListMore();
@@ -144,7 +152,7 @@ std::optional<std::vector<std::string>> Directory::FirstTags(const Locate& locat
   return tags;
 }
 
-void Directory::OnCommitted(ShardId shard, std::string_view batch) {
+void Directory::OnWritten(ShardId shard, std::string_view batch) {
   if (!content_ || content_->states[shard] == State::kUnlisted) return;
   VisitBatch(batch, kSkipStamps, [&](const Entry& entry) { Note(shard, StemOf(entry.key)); });
 }
@@ -160,16 +168,17 @@ void Directory::Note(ShardId shard, std::string_view stem) {
 void Directory::AddSeen() {
   Content& content = *content_;
   const auto seen = std::span(content.seen).first(std::exchange(content.seen_count, 0));
-  for (const Seen& each : seen) content.known[each.shard].Prefetch(each.print);
+  for (const Seen& each : seen) content.parts[each.shard].known.Prefetch(each.print);
   const char* next = content.seen_stems.data();
   content.seen_stems.Clear();
   for (const auto& [print, shard, bytes] : seen) {
     const std::string_view stem(std::exchange(next, next + bytes), bytes);
-    PrintSet& known = content.known[shard];
-    if (known.Contains(print)) continue;
+    Part& part = content.parts[shard];
+    if (part.known.Contains(print)) continue;
     if (content.bytes < most_bytes_) {
-      known.Add(print);
-      content.stems.emplace(stem, shard);
+      part.known.Add(print);
+      content.stems.emplace(stem, shard).second ? ++part.stored : --content.unswept;
+      part.bytes += kBytesPerStem + stem.size();
       content.bytes += kBytesPerStem + stem.size();
     } else if (std::exchange(content.states[shard], State::kTooLarge) != State::kTooLarge) {
       runtime_.Count("scan.directory_full");
@@ -181,8 +190,38 @@ void Directory::AddSeen() {
   }
 }
 
-void Directory::Unlist(ShardId shard) {
-  if (!content_) return;
+void Directory::Forget(ShardId shard) {
+  if (!content_ || content_->parts.size() <= shard) return;
+  AddSeen();
+  StopListing(shard);
+  Part& part = content_->parts[shard];
+  content_->bytes -= std::exchange(part.bytes, 0);
+  content_->unswept += std::exchange(part.known, {}).size();
+  sweep_.Reset();
+  runtime_.After(kSweepEvery, sweep_.Bind([this] { Sweep(); }));
+}
+
+// The stems are in the order of their keys, so those of one shard lie everywhere. A stem that its shard has come to
+// know again stays.
+void Directory::Sweep() {
+  Content& content = *content_;
+  TERCET_CHECK(content.unswept <= content.stems.size());
+  auto at = content.stems.lower_bound(content.sweep_at);
+  for (size_t left = kStemsPerSweep; left > 0 && at != content.stems.end(); --left) {
+    Part& part = content.parts[at->second];
+    if (part.stored == part.known.size() || part.known.Contains(PrintSet::PrintOf(at->first, seed_))) {
+      ++at;
+      continue;
+    }
+    at = content.stems.erase(at);
+    --part.stored;
+    --content.unswept;
+  }
+  content.sweep_at = at == content.stems.end() ? Stem() : *at;
+  if (content.unswept > 0) runtime_.After(kSweepEvery, sweep_.Bind([this] { Sweep(); }));
+}
+
+void Directory::StopListing(ShardId shard) {
   std::erase(content_->queue, shard);
   EndListing(shard, State::kUnlisted);
 }

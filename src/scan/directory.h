@@ -22,6 +22,7 @@ namespace tercet::scan {
 //
 // It holds stems. A key's stem is its start through the end of its {tag}, or its first few bytes if it has none.
 // Invariant: every committed, live key of a listed shard has its stem here. Stems of keys that have gone may stay.
+// A listing outlives an epoch, so the owner must tell of every write that may commit, or else forget the shard.
 //
 // It costs nothing until a scan asks. It then notes the stem of every write, and lists each shard by reading through
 // it once. A shard that is not listed, or whose stems do not fit in memory, is searched by every scan.
@@ -44,9 +45,10 @@ class Directory {
   // tagged.
   std::optional<std::vector<std::string>> FirstTags(const Locate& locate);
 
-  void OnCommitted(ShardId shard, std::string_view batch);
-  // Records may commit that OnCommitted is not told of.
-  void Unlist(ShardId shard);
+  // The batch has committed, or may yet.
+  void OnWritten(ShardId shard, std::string_view batch);
+  // Unlists the shard. The room of its stems is free at once, and their memory within seconds.
+  void Forget(ShardId shard);
 
  private:
   using Stem = std::pair<std::string, ShardId>;
@@ -59,9 +61,18 @@ class Directory {
     uint32_t bytes = 0;
   };
 
+  // One shard's part of the stems.
+  struct Part {
+    PrintSet known;      // For the one look-up that each write needs.
+    uint64_t bytes = 0;  // Of those that are known.
+    size_t stored = 0;   // With those that were forgotten, and are not yet swept.
+  };
+
   struct Content {
     absl::btree_set<Stem> stems;
-    std::vector<PrintSet> known;  // The same by shard, for the one look-up that each write needs.
+    std::vector<Part> parts;  // By shard.
+    size_t unswept = 0;       // Stems that no part knows.
+    Stem sweep_at;
     std::array<Seen, 32> seen;
     size_t seen_count = 0;
     Buffer seen_stems;
@@ -78,8 +89,10 @@ class Directory {
   std::optional<std::vector<Stem>> StemsIn(const KeyRange& range) const;
   void Note(ShardId shard, std::string_view stem);
   void AddSeen();
+  void Sweep();
   bool ListsMany() const;
   void EndWaitAfter(Duration delay);
+  void StopListing(ShardId shard);
   void ListMore();
   void ListFrom(ShardId shard, std::string start);
   void OnListed(ShardId shard, Result<Answer> page);
@@ -95,6 +108,7 @@ class Directory {
   size_t listing_width_ = 1;
   std::optional<std::vector<Task>> waiting_;  // While scans wait.
   Lifetime wait_;
+  Lifetime sweep_;
   Lifetime life_;
 };
 

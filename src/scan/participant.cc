@@ -41,15 +41,15 @@ class ScanParticipant::Impl {
   }
 
   scan::Holds& holds() { return holds_; }
+  scan::Directory& directory() { return directory_; }
 
   void SetEpoch(ShardId shard, Epoch epoch) {
     if (serving_.size() <= shard) serving_.resize(shard + 1);
     serving_[shard] = epoch;
-    directory_.Unlist(shard);
   }
 
   void OnCommitted(ShardId shard, std::string_view batch) {
-    directory_.OnCommitted(shard, batch);
+    directory_.OnWritten(shard, batch);
     if (cuts_.empty()) return;
     UnixMs stamped = 0;
     VisitBatch(
@@ -211,6 +211,12 @@ ScanParticipant::~ScanParticipant() = default;
 void ScanParticipant::OnServing(ShardId shard, Epoch epoch) { impl_->SetEpoch(shard, epoch); }
 
 void ScanParticipant::OnSealed(ShardId shard) { impl_->SetEpoch(shard, {}); }
+
+void ScanParticipant::OnLeftInDoubt(ShardId shard, std::string_view batch) {
+  impl_->directory().OnWritten(shard, batch);
+}
+
+void ScanParticipant::ForgetKeys(ShardId shard) { impl_->directory().Forget(shard); }
 
 bool ScanParticipant::MayCommit(ShardId shard, std::string_view batch) { return !impl_->holds().Blocks(shard, batch); }
 

@@ -26,6 +26,8 @@ class PrintSet {
   void Prefetch(const Print& print) const { PrefetchLine(&cells_[print.low & (cells_.size() - 1)]); }
   bool Contains(const Print& print) const { return cells_[Probe(print)] == print; }
 
+  size_t size() const { return size_; }
+
   // Requires: it is not here yet.
   void Add(const Print& print) {
     if (++size_ * 4 > cells_.size() * 3) {

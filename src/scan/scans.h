@@ -25,6 +25,9 @@ class ScanHost : public ScanSource {
 };
 
 // An owner's part in scans across shards. It knows which of its shards have keys in a range, cuts them, and reads them.
+//
+// What it knows of a shard's keys outlives an epoch. So every key that the shard gains must come by OnCommitted or
+// OnLeftInDoubt, or be preceded by ForgetKeys. Otherwise scans would miss it.
 class ScanParticipant {
  public:
   ScanParticipant(Runtime& runtime, const Settings& settings, Peers& peers, ScanHost& host);
@@ -33,6 +36,10 @@ class ScanParticipant {
   // The node has begun to serve an epoch of the shard, or has ceased to.
   void OnServing(ShardId shard, Epoch epoch);
   void OnSealed(ShardId shard);
+  // The batch had not committed when its epoch was sealed, and the next may take it over.
+  void OnLeftInDoubt(ShardId shard, std::string_view batch);
+  // The shard has left, or may have gained keys that this node did not write.
+  void ForgetKeys(ShardId shard);
   // Whether a batch that two members have synced may count as committed. If not, nobody may learn of it yet.
   bool MayCommit(ShardId shard, std::string_view batch);
   size_t shards_put_off() const;

@@ -34,6 +34,7 @@ class FakeOwner : public ScanHost {
   }
 
   void Serve(ShardId id, Shard shard) {
+    participant.ForgetKeys(id);
     participant.OnServing(id, shard.epoch);
     shards[id] = std::move(shard);
   }

@@ -60,6 +60,11 @@ void OwnedShard::OnCommitted(const Record& record) {
 }
 
 void OwnedShard::BeginServing(const Leader& leader) {
+  const Lineage& lineage = leader.opening().lineage;
+  // The log goes straight on from the epoch last served here. Another owner's epoch, or a salvage's leap, would lie
+  // between the two.
+  const bool continues = std::exchange(served_, leader.epoch()) == lineage.At(leader.opening().index() - 1).epoch;
+  if (!continues || leader.opening().salvaged) context_.scans.ForgetKeys(shard_);
   context_.scans.OnServing(shard_, leader.epoch());
   serving_since_ = context_.node.runtime.Now();
   if (!top_) {
@@ -87,10 +92,8 @@ void OwnedShard::BeginServing(const Leader& leader) {
   TERCET_CHECK(std::exchange(state_, State::kServing) == State::kWaiting && batches_.logged() == 0);
   OfferTop();
 
-  const Lineage& lineage = leader.opening().lineage;
   batches_.Resolve(leader.epoch(), lineage);
-  if (std::exchange(served_, leader.epoch()) != lineage.At(leader.opening().index() - 1).epoch)
-    queue_.BarGatewaysWrites();
+  if (!continues) queue_.BarGatewaysWrites();
   if (read_queue_.awaits_confirmation()) AskForConfirmation();
   read_queue_.Advance();
   context_.on_progress(shard_);
@@ -212,8 +215,10 @@ void OwnedShard::OnMapChanged() {
   readers_.Flush();
   lookups_.Flush();
   read_queue_.FailAll(Moved());
-  if (top_) receipts_.Clear();
-  if (const std::unique_ptr<Applier> top = std::move(top_)) top->FailWaiting(Moved());
+  if (!top_) return;
+  context_.scans.ForgetKeys(shard_);
+  receipts_.Clear();
+  std::exchange(top_, nullptr)->FailWaiting(Moved());
 }
 
 void OwnedShard::Tick() {

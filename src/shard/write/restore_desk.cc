@@ -90,9 +90,10 @@ void RestoreDesk::OnManifest(const Manifest& manifest, Top& top) {
   top.NoteSetBack(committed_.set_back_at);
   if (before.set_back_at != committed_.set_back_at) batches_.ForgetTimeOfDay();
   if (owner_ != nullptr && before == committed_) return;
-  if (owner_ != nullptr && (before.filling() || committed_.filling())) {
-    // None of what this epoch has learnt of the shard's keys and times still holds.
-    context_.scans.OnServing(shard_, leader().epoch());
+  const bool fills = before.filling() || committed_.filling();
+  if (fills) context_.scans.ForgetKeys(shard_);  // Loaded runs bring keys that no write tells of.
+  if (owner_ != nullptr && fills) {
+    // None of what this epoch has learnt of the shard's versions and times still holds.
     context_.open.line(shard_).unseen_versions = {};
     clock_.Reset();
   }

@@ -1,0 +1,89 @@
+#include "scan/directory.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "scan/rig.h"
+
+namespace tercet::test::directory_test {
+namespace {
+
+class TagDirectory : public testing::Test, ScanSource {
+ protected:
+  static constexpr size_t kTags = 3000;  // Of each shard.
+  static constexpr uint64_t kBytesOfAShard = kTags * 88;
+
+  TagDirectory() {
+    for (ShardId shard = 0; shard < 4; ++shard) {
+      for (size_t tag = 0; tag < kTags; ++tag) data_[shard][KeyOf(shard, tag)] = "v";
+    }
+  }
+
+  static std::string KeyOf(ShardId shard, size_t tag) { return fmt::format("{{{:04}-{}}}", tag, shard); }
+
+  void List(const std::vector<ShardId>& shards) {
+    directory.Find(RangeOfPrefix("{"), shards);
+    world.RunFor(100us);
+  }
+  // Whether each key of the shards is found, and by its tag.
+  bool FindsAll(const std::vector<ShardId>& shards) {
+    for (size_t tag = 0; tag < kTags; ++tag) {
+      const scan::Directory::Found found = directory.Find(RangeOfPrefix(fmt::format("{{{:04}", tag)), shards);
+      if (!found.by_tag || found.pieces.size() != shards.size()) return false;
+    }
+    return true;
+  }
+
+  sim::World world{1};
+  scan::Directory directory{world.AddHost("owner").Boot(), *this, 5 * kBytesOfAShard / 2, 1s};
+
+ private:
+  void Read(ShardId shard, Query query, AnswerCallback done) override { done(Ask(data_[shard], query)); }
+  void Pin(ShardId, LogIndex, Query, SnapshotCallback) override { FAIL(); }
+
+  std::map<ShardId, Model> data_;
+};
+
+TEST_F(TagDirectory, AShardThatLeavesMakesRoomAtOnce) {
+  for (ShardId guest = 1; guest < 4; ++guest) {
+    List({0, guest});
+    EXPECT_TRUE(FindsAll({0, guest}));
+    directory.Forget(guest);
+  }
+  EXPECT_EQ(world.counter("scan.directory_full"), 0);
+}
+
+TEST_F(TagDirectory, AShardThatDidNotFitIsListedOnceThereIsRoom) {
+  List({0, 1, 2});
+  ASSERT_FALSE(FindsAll({2}));
+  directory.Forget(0);
+  List({1, 2});
+  EXPECT_TRUE(FindsAll({1, 2}));
+}
+
+TEST_F(TagDirectory, TheStemsOfAShardThatLeftAreSwept) {
+  List({0, 1});
+  directory.Forget(1);
+  // With the stems of both shards, this range has too many to be read by tag.
+  const KeyRange range{KeyOf(0, 0), KeyOf(0, 200)};
+  ASSERT_FALSE(directory.Find(range, std::vector<ShardId>{0}).by_tag);
+  world.RunFor(1s);
+  EXPECT_EQ(directory.Find(range, std::vector<ShardId>{0}).pieces.size(), 200);
+  EXPECT_TRUE(FindsAll({0}));
+}
+
+TEST_F(TagDirectory, ASweepSparesAShardThatHasReturned) {
+  for (Duration away = 0ms; away < 8ms; away += 700us) {
+    List({0, 1});
+    directory.Forget(0);
+    directory.Forget(1);
+    world.RunFor(away);
+    List({1});
+    world.RunFor(1s);
+    EXPECT_TRUE(FindsAll({1}));
+  }
+}
+
+}  // namespace
+}  // namespace tercet::test::directory_test
