@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <set>
-
 #include "scan/rig.h"
 
 namespace tercet::test::directory_test {
@@ -73,9 +71,12 @@ TEST_F(TagDirectory, TheStemsOfAShardThatLeftAreSwept) {
   EXPECT_TRUE(FindsAll({0}));
 }
 
-TEST_F(TagDirectory, ASweepSparesAShardThatHasReturned) {
+TEST_F(TagDirectory, ASweepSparesTheKeysOfAShardThatHasReturned) {
   for (Duration away = 0ms; away < 8ms; away += 700us) {
     List({0, 1});
+    std::string batch;
+    AppendMutation(batch, {"{gone by its return}", "v"}, kKiB);
+    directory.OnWritten(1, batch);
     directory.Forget(0);
     directory.Forget(1);
     world.RunFor(away);
