@@ -93,6 +93,8 @@ void Publisher::RemoveNode(NodeId node) {
 
 void Publisher::SetShard(ShardId shard, ShardEntry entry) {
   if (!started_ || map_.shards[shard] == entry) return;
+  const ShardEntry& old = map_.shards[shard];
+  if (old.active != entry.active || old.proposal != entry.proposal) changed_epochs_.insert(shard);
   map_.shards[shard] = std::move(entry);
   changed_shards_.insert(shard);
   changed_in_[shard] = number_ + 1;
@@ -151,7 +153,8 @@ void Publisher::Flush() {
     step_bytes_ += steps_.back().element.size();
     const size_t limit = runtime_.Chaos("control.short_history") ? 0 : kHistoryBytes;
     while (BytesSince(oldest_base()) > limit && steps_.size() > 1) steps_.pop_front();
-    for (const ShardId shard : shards) EnqueueInvolved(shard);
+    // Other news, such as of readers, would put every owner ahead of the heirs of one that has failed.
+    for (const ShardId shard : shards) EnqueueInvolved(shard, changed_epochs_.erase(shard) > 0 ? kOwner : kNamed);
     SpreadSoon();
   }
   // Writes wait for the owners.
@@ -163,9 +166,9 @@ void Publisher::Flush() {
   rounds_paid_at_ = std::max(rounds_paid_at_, runtime_.Now()) + kSustainedGap * static_cast<int64_t>(served);
 }
 
-void Publisher::EnqueueInvolved(ShardId shard) {
+void Publisher::EnqueueInvolved(ShardId shard, Rank owners) {
   for (const Placement* placement : PlacementsOf(map_.shards[shard])) {
-    Enqueue(placement->owner().node, kOwner);
+    Enqueue(placement->owner().node, owners);
     for (const Process& process : Everyone(*placement)) Enqueue(process.node, kNamed);
   }
 }

@@ -61,7 +61,7 @@ class Publisher {
 
   void Unsubscribe(NodeId node);
   void Flush();
-  void EnqueueInvolved(ShardId shard);
+  void EnqueueInvolved(ShardId shard, Rank owners);
   void Enqueue(NodeId node, Rank rank);
   void SpreadSoon();
   void Spread();
@@ -86,6 +86,7 @@ class Publisher {
   bool changed_settings_ = false;
   std::set<NodeId> changed_nodes_;
   std::set<ShardId> changed_shards_;
+  std::set<ShardId> changed_epochs_;  // Those of them whose owners have to act.
   std::vector<uint64_t> changed_in_;  // For each shard, the step of its latest change.
 
   std::deque<Step> steps_;   // The last leads to `number_`.
