@@ -16,7 +16,7 @@ at once, and then replaces half as many nodes as there are. Peers of a node, mea
 | 80 | 16.3, 45 | 30.6, 44 | 5.2, 9 | 8.8, 17 |
 | 160 | 16.0, 55 | 36.3, 60 | 5.5, 11 | 8.2, 16 |
 
-The counts below are from before copies were [spread](spread.md), which adds up to four peers on purpose.
+The counts below are from before copies were [spread](spread.md), which adds up to four peers on purpose, and before [eight standbys](standbys.md), which add six more and ended trades.
 
 ## Options
 

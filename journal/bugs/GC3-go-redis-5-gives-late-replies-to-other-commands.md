@@ -29,6 +29,10 @@ So a reply that is kept back now counts as progress, a pipeline that makes progr
 
 One gateway seed in 500 then showed that close for a client that plainly streamed, in pieces of over 1 KiB. One that begins three pipelines while it is owed replies now counts as streaming, whatever their size.
 
+**Streams.** Under the old rule a stream's nil still waited for all dispatched commands, or for the next pipeline to begin. A busy stream always has commands under way, and its input seldom ends between two, so replies stood for up to 0.8 s.
+Now nothing is held from the moment that a client is seen to stream until it has had all its replies. Never holding again on that connection was simpler, but the packets of one long call of go-redis can pass for a stream, and the connection then stays in its pool.
+`GatewayWaits.AStreamGetsItsNilsAtOnce` failed with the old rule, and `ANilWaitsAgainOnAConnectionThatOncePassedForAStream` with the simpler one. The price is that a pipeline which passes for a stream has no guard from that point on.
+
 **Cost.** In an outage, a client with no name gets nothing from its first nil on until its pipeline is done. If the nil had already left, it may lose its connection.
 
 **What remains.** A pipeline that times out while its replies flow. Replies are then in the library's socket whenever it gives up, as with any server. Only closing every such pipeline after 2.6 s would help, and that would end all bulk reads by hiredis.
