@@ -174,7 +174,7 @@ def run_event(event: str, rate: int, options: argparse.Namespace) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("program", type=os.path.abspath, help="the tercet to measure, which also supplies the generator")
+    add("program", help="the tercet to measure, which also supplies the generator")
     add("events", nargs="+", choices=EVENTS, metavar="EVENT", help="some of: %(choices)s")
     add("--share", type=float, default=0.5, help="of the capacity, which is measured first (default: %(default)s)")
     add("--rate", type=int, help="writes a second, in place of a share")
@@ -188,8 +188,8 @@ def main() -> None:
         add(f"--{name}-cores", type=core_list, default=cores, help="(default: %(default)s)")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting for every node")
     options = parser.parse_args()
-    if options.program != TERCET:  # The helpers read it as they are imported.
-        os.execve(sys.executable, [sys.executable, *sys.argv], os.environ | {"TERCET": options.program})
+    if (program := os.path.abspath(options.program)) != TERCET:  # The helpers read it as they are imported.
+        os.execve(sys.executable, [sys.executable, *sys.argv], os.environ | {"TERCET": program})
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     rate = options.rate
     if rate is None:
