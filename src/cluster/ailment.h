@@ -5,7 +5,7 @@
 
 namespace tercet {
 
-// Why a node that is up has less than its share of duties. In order of worsening news.
+// What is wrong with a node that is up, which may cost it duties. In order of worsening news.
 enum class Ailment : uint8_t {
   kNone,
   // It works, more slowly than its peers.

@@ -99,6 +99,7 @@ struct Vitals {
   std::string disk_error;      // Why the last few have all failed.
   LoopStalls stalls;
   bool log_syncs = false;  // The probe beside its log works, whatever else fails or hangs.
+  uint64_t stall_wait_us = 0;  // See StallMeter. Release 0.5.0 leaves it out.
 };
 
 inline constexpr uint64_t kHungAfterUs = 2'000'000;

@@ -382,7 +382,7 @@ class RunningNode final : public Node, ControlLink::Host {
     }
     if (HttpResponse ready = Ready(); ready.status != 200) return ready;
     return {.body =
-                judged == Ailment::kNone ? "ok\n" : fmt::format("ok, with fewer duties: {}\n", TextOf(judged).cause)};
+                judged == Ailment::kNone ? "ok\n" : fmt::format("ok, but {}\n", TextOf(judged).cause)};
   }
 
   Runtime& runtime_;

@@ -76,7 +76,8 @@ Vitals SelfProbe::vitals() const {
           .disk_wait_us = Microseconds(std::max(ProbeWait(), work_wait_)),
           .disk_error = DiskError(),
           .stalls = {Microseconds(stalls[0]), Microseconds(stalls[1])},
-          .log_syncs = log_disk_failures_.in_a_row == 0 && Microseconds(ProbeWait()) <= kHungAfterUs};
+          .log_syncs = log_disk_failures_.in_a_row == 0 && Microseconds(ProbeWait()) <= kHungAfterUs,
+          .stall_wait_us = Microseconds(stall_meter_.Wait(runtime_.Now()))};
 }
 
 void SelfProbe::Failures::Note(const Result<>& written) {
@@ -123,6 +124,7 @@ void SelfProbe::SampleLoop() {
     const Duration late = runtime_.Now() - due;
     Duration& worst = stalls_[beats_ % stalls_.size()];
     worst = std::max(worst, late);
+    stall_meter_.Note(late, runtime_.Now());
     lateness_ += late;
     ++loop_samples_;
     SampleLoop();

@@ -9,6 +9,7 @@
 #include "cluster/report.h"
 #include "cluster/trial.h"
 #include "node/burst_allowance.h"
+#include "node/stall_meter.h"
 #include "peer/peers.h"
 #include "runtime/schedule.h"
 
@@ -70,6 +71,7 @@ class SelfProbe {
 
   Readings loop_, link_, disk_;
   std::array<Duration, 20> stalls_{};  // The worst lateness of the loop in each of the last beats.
+  StallMeter stall_meter_;
   size_t beats_ = 0;
   // Since the last beat.
   Duration lateness_{};

@@ -27,15 +27,37 @@ class Examination : public testing::Test {
     for (const auto& [name, seat] : rig.seats()) rig[name].node->base.load.commit_p99_us = p99 / 1us;
   }
 
+  void StartClients() {
+    for (ShardId shard = 0; shard < 64; ++shard) rig.stage.writes_per_second[shard] = 100;
+    SetCommits(10ms);
+    rig.world.RunFor(2s);
+  }
+  // Its probes show the round trip, and so do its commits.
+  void SlowLinkOf(const std::string& name, Duration round_trip) {
+    VitalsOf(name).link_delay_us = rig[name].node->base.load.commit_p99_us = round_trip / 1us;
+  }
+  void ChangeLeader() {
+    rig.StartController(0);
+    ASSERT_TRUE(rig.Await([this] { return rig.Leader().has_value(); }, 15s));
+    rig.world.RunFor(3s);
+  }
+  uint64_t cuts() const { return rig.world.counter("control.share_cut"); }
+
   const Vitals kCalm{.loop_delay_us = 300, .link_delay_us = 600, .disk_delay_us = 2000};
   Rig rig;
   uint64_t settled = 0;
 };
 
-TEST_F(Examination, TwoSlowWriteNodesAreNamedAndRelievedAndGetTheirShardsBackBySteps) {
-  VitalsOf("write-1").link_delay_us = 80'000;
+TEST_F(Examination, TwoSlowWriteNodesAreNamedAndRelievedInTurnAndGetTheirShardsBackBySteps) {
+  StartClients();
+  SlowLinkOf("write-1", 80ms);
   VitalsOf("write-3") = {.loop_delay_us = 200'000, .link_delay_us = 150'000, .disk_delay_us = 150'000};
   rig.world.RunFor(4s);
+  EXPECT_EQ(rig.Naming("write-3"), 0);
+  rig.world.RunFor(1s);
+  EXPECT_EQ(rig.StatusOf("write-1")["relief"], "awaits-trial");
+  EXPECT_THAT(rig.Status()["troubles"].dump(), HasSubstr("It keeps its duties, as the last relief"));
+  rig.world.RunFor(5s);
   EXPECT_EQ(rig.Naming("write-1") + rig.Naming("write-3"), 0);
   EXPECT_EQ(rig.StatusOf("write-1")["ailment"], "slow-link");
   EXPECT_EQ(rig.StatusOf("write-3")["ailment"], "slow-cpu");
@@ -47,6 +69,7 @@ TEST_F(Examination, TwoSlowWriteNodesAreNamedAndRelievedAndGetTheirShardsBackByS
   EXPECT_EQ(rig.proposals(), proposals);
 
   VitalsOf("write-1") = VitalsOf("write-3") = kCalm;
+  SetCommits(10ms);
   rig.world.RunFor(8s);
   EXPECT_THAT(rig.Owned("write-1"), testing::AllOf(testing::Gt(0), testing::Lt(8)));
   rig.world.RunFor(25s);
@@ -55,10 +78,12 @@ TEST_F(Examination, TwoSlowWriteNodesAreNamedAndRelievedAndGetTheirShardsBackByS
 }
 
 TEST_F(Examination, ANodeThatIsSlowOnlyUnderItsFullShareSettlesAtHalf) {
+  StartClients();
   int slow_seconds = 0;
   for (int second = 0; second < 900; ++second) {
     const bool overloaded = rig.Owned("write-2") > 11;
-    VitalsOf("write-2").loop_delay_us = overloaded ? 15'000 : 800;
+    VitalsOf("write-2").loop_delay_us = overloaded ? 60'000 : 800;
+    rig["write-2"].node->base.load.commit_p99_us = overloaded ? 250'000 : 10'000;
     slow_seconds += overloaded ? 1 : 0;
     rig.world.RunFor(1s);
     ASSERT_GE(rig.Owned("write-2"), 8) << second;
@@ -69,6 +94,7 @@ TEST_F(Examination, ANodeThatIsSlowOnlyUnderItsFullShareSettlesAtHalf) {
 }
 
 TEST_F(Examination, ASurgeThatSlowsEveryoneMovesNothing) {
+  StartClients();
   for (uint64_t second = 0; second < 120; ++second) {
     const uint64_t strain = second % 40 < 25 ? 50 : 1;
     for (const auto& [name, seat] : rig.seats()) {
@@ -80,10 +106,10 @@ TEST_F(Examination, ASurgeThatSlowsEveryoneMovesNothing) {
   EXPECT_EQ(rig.proposals(), settled);
 }
 
-TEST_F(Examination, WhileMostCommitsAreSlowALateLoopMustStandOutFurtherButAFailingDiskIsRelieved) {
-  rig.world.RunFor(3s);
+TEST_F(Examination, WhileMostCommitsAreSlowALateLoopKeepsItsShardsButAFailingDiskIsRelieved) {
+  StartClients();
   SetCommits(400ms);
-  VitalsOf("write-1").loop_delay_us = 4000;
+  VitalsOf("write-1").loop_delay_us = 60'000;
   rig.world.RunFor(10s);
   EXPECT_EQ(rig.proposals(), settled);
   VitalsOf("write-2").disk_error = "input/output error";
@@ -91,36 +117,95 @@ TEST_F(Examination, WhileMostCommitsAreSlowALateLoopMustStandOutFurtherButAFaili
   EXPECT_EQ(rig.Owned("write-2"), 0);
 }
 
-TEST_F(Examination, NoShareComesBackIntoADisturbanceUnlessThatLasts) {
+TEST_F(Examination, AShareComesBackWhileAllNodesAreBusyAndLate) {
+  StartClients();
   VitalsOf("write-1").loop_delay_us = 200'000;
   rig.world.RunFor(4s);
-  VitalsOf("write-1") = kCalm;
+  ASSERT_EQ(rig.Owned("write-1"), 0);
   SetCommits(400ms);
+  for (const auto& [name, seat] : rig.seats()) VitalsOf(name) = {.loop_delay_us = 3000, .link_delay_us = 7000};
+  VitalsOf("write-1").loop_delay_us = 15'000;
   rig.world.RunFor(30s);
-  EXPECT_EQ(rig.Owned("write-1"), 0);
-  rig.world.RunFor(2min);
   EXPECT_EQ(rig.Owned("write-1"), 16);
+}
+
+TEST_F(Examination, ASlowNodeWithNoClientsIsNamedAndKeepsItsShards) {
+  VitalsOf("write-1").loop_delay_us = 200'000;
+  rig.world.RunFor(1min);
+  EXPECT_EQ(rig.StatusOf("write-1")["ailment"], "slow-cpu");
+  EXPECT_EQ(rig.StatusOf("write-1")["relief"], "no-harm");
+  EXPECT_EQ(rig.proposals(), settled);
+  StartClients();
+  rig.world.RunFor(3s);
+  EXPECT_EQ(rig.Owned("write-1"), 0);
 }
 
 class ExaminationOfMany : public Examination {
  protected:
   ExaminationOfMany() : Examination(12) {}
+
+  // As in a cluster at its limit: whoever is relieved, the next node runs as late.
+  void PassTheHarmOn(int seconds) {
+    for (int tenth = 0; tenth < 10 * seconds; ++tenth, rig.world.RunFor(100ms)) {
+      for (uint64_t node = 1; node <= 12; ++node)
+        VitalsOf("write-" + std::to_string(node)).loop_delay_us = node == 1 + cuts() ? 200'000 : 300;
+    }
+  }
 };
 
-TEST_F(ExaminationOfMany, MildSlownessCostsTwoSharesAtMostAndHoldsBackNoUrgentRelief) {
-  const std::vector<std::string> late = {"write-1", "write-2", "write-3", "write-4"};
-  for (const std::string& name : late) VitalsOf(name).loop_delay_us = 10'000;
+TEST_F(ExaminationOfMany, MildSlownessCostsNoShareAndHoldsBackNoUrgentRelief) {
+  StartClients();
+  for (const char* name : {"write-1", "write-2", "write-3", "write-4"}) VitalsOf(name).loop_delay_us = 10'000;
   rig.world.RunFor(30s);
-  double left = 0;
-  for (const std::string& name : late) {
-    EXPECT_EQ(rig.StatusOf(name)["ailment"], "slow-cpu");
-    left += rig.StatusOf(name)["capacity"].get<double>();
-  }
-  EXPECT_EQ(left, 2);
+  EXPECT_EQ(rig.proposals(), settled);
+  EXPECT_THAT(rig.Status()["troubles"], IsEmpty());
   VitalsOf("write-5").loop_delay_us = 200'000;
   VitalsOf("write-6").disk_error = "input/output error";
   rig.world.RunFor(5s);
   EXPECT_EQ(rig.Owned("write-5") + rig.Owned("write-6"), 0);
+}
+
+TEST_F(ExaminationOfMany, AReliefThatDoesNotHelpIsTheLastForFiveMinutesWhoeverLeads) {
+  StartClients();
+  PassTheHarmOn(10);
+  EXPECT_EQ(cuts(), 1);
+  ChangeLeader();
+  PassTheHarmOn(40);
+  EXPECT_EQ(rig.StatusOf("write-2")["relief"], "futile");
+  EXPECT_EQ(rig.StatusOf("write-1")["capacity"], 1);
+  for (int change = 0; change < 2; ++change) {
+    ChangeLeader();
+    PassTheHarmOn(120);
+  }
+  EXPECT_EQ(cuts(), 1);
+  VitalsOf("write-9").disk_error = "input/output error";
+  rig.world.RunFor(4s);
+  EXPECT_EQ(rig.Owned("write-9"), 0);
+  rig.world.RunFor(70s);
+  EXPECT_EQ(rig.Owned("write-2"), 0);
+}
+
+TEST_F(Examination, AnHeirThatRunsLateIsNotRelievedByThisLeaderOrTheNext) {
+  StartClients();
+  rig.Kill("write-1");
+  rig.world.RunFor(1s);
+  VitalsOf("write-2").loop_delay_us = 80'000;
+  rig.world.RunFor(10s);
+  EXPECT_EQ(rig.StatusOf("write-2")["relief"], "busy");
+  ChangeLeader();
+  rig.world.RunFor(15s);
+  EXPECT_EQ(cuts(), 0);
+  rig.world.RunFor(30s);
+  EXPECT_GT(cuts(), 0);
+}
+
+TEST_F(Examination, AnOwnerWhoseCommitsAreSlowForNoFaultOfItsOwnIsNotRelieved) {
+  StartClients();
+  rig["write-1"].node->base.load.commit_p99_us = 900'000;
+  VitalsOf("write-1").loop_delay_us = 30'000;
+  rig.world.RunFor(1min);
+  EXPECT_EQ(rig.StatusOf("write-1")["relief"], "not-its-fault");
+  EXPECT_EQ(cuts(), 0);
 }
 
 TEST_F(Examination, ADiskThatAllShareMayHang) {
@@ -140,18 +225,19 @@ TEST_F(Examination, ANodeThatIsLateBecauseItHasAHotShardIsNotBlamed) {
   for (int tenth = 0; tenth < 200; ++tenth) {
     for (const char* name : {"write-1", "write-2", "write-3", "write-4"}) rig[name].node->base.load.writes += 5000;
     rig["write-1"].node->base.load.writes += 5000;
-    if (tenth == 20) VitalsOf("write-1").loop_delay_us = 30'000;
+    if (tenth == 20) VitalsOf("write-1").loop_delay_us = 120'000;
     rig.world.RunFor(100ms);
   }
   EXPECT_EQ(rig.world.counter("control.share_cut"), 0);
 }
 
 TEST_F(Examination, ANodeThatIsLateBecauseItsFewRequestsAreLargeIsNotBlamed) {
+  StartClients();
   for (int tenth = 0; tenth < 200; ++tenth) {
     NodeLoad& load = rig["write-1"].node->base.load;
     ++load.reads;
     load.client_bytes += kMiB;
-    if (tenth == 20) VitalsOf("write-1").loop_delay_us = 30'000;
+    if (tenth == 20) VitalsOf("write-1").loop_delay_us = 120'000;
     rig.world.RunFor(100ms);
   }
   EXPECT_EQ(rig.world.counter("control.share_cut"), 0);
@@ -159,15 +245,20 @@ TEST_F(Examination, ANodeThatIsLateBecauseItsFewRequestsAreLargeIsNotBlamed) {
   EXPECT_EQ(rig.Owned("write-1"), 0);
 }
 
-TEST_F(Examination, ASlowBackupLosesItsVotesAtOnceAndItsFilesOnlyIfItIsWeak) {
+TEST_F(Examination, ASlowBackupLosesItsVotesIfCommitsWaitAndItsFilesIfItsReadersDo) {
+  StartClients();
   const auto files = rig.StatusOf("backup-1")["shards"];
-  VitalsOf("backup-1").link_delay_us = 80'000;
+  VitalsOf("backup-1").link_delay_us = 250'000;
+  rig.world.RunFor(1min);
+  EXPECT_EQ(rig.proposals(), settled);
+  SetCommits(250ms);
   rig.world.RunFor(4s);
   EXPECT_EQ(rig.StatusOf("backup-1")["log_shards"], 0);
-  rig.world.RunFor(1min);
-  EXPECT_EQ(rig.StatusOf("backup-1")["shards"], files);
+  SetCommits(10ms);
   VitalsOf("backup-1").loop_delay_us = 200'000;
   rig.world.RunFor(1min);
+  EXPECT_EQ(rig.StatusOf("backup-1")["shards"], files);
+  for (int second = 0; second < 60; ++second, rig.world.RunFor(1s)) rig["backup-1"].node->base.load.reads += 100;
   EXPECT_EQ(rig.StatusOf("backup-1")["shards"], 0);
 }
 

@@ -41,10 +41,9 @@ def await_trouble(cluster, kind, cause, subject=None):
 
 
 def await_relieved(cluster, name):
-    """A backup keeps its files, and a merge node too unless it can't work."""
+    """A backup keeps its files."""
     def relieved(node):
-        keeps = node["role"] == "backup" or (node["role"] == "merge" and node["ailment"].startswith("slow"))
-        return node["capacity"] == 0 and node["log_shards"] == 0 and (keeps or node["shards"] == 0)
+        return node["capacity"] == 0 and node["log_shards"] == 0 and (node["role"] == "backup" or node["shards"] == 0)
 
     cluster.await_node(name, relieved, "to lose its duties")
     cluster.await_service()
@@ -98,7 +97,11 @@ def test_slow_node_is_named_and_relieved(tmp_path, monkeypatch, victim, cause):
         with {"slow-cpu": stutter(cluster, victim, 0.02, 0.25), "slow-link": slow_link(cluster, victim, delay_ms=80),
               "slow-disk": disks.spoiled(cluster.node(victim), "slow")}[cause]:
             await_trouble(cluster, "node", cause, victim)
-            await_relieved(cluster, victim)
+            if victim == "write-1":
+                await_relieved(cluster, victim)
+            cluster.await_service()
+            cluster.await_merges("merge-2")
+            cluster.wait_status(lambda status: 0 < status["commit_p99_us"] < 80_000, DEADLINE, "commits to go around it")
         cluster.await_node(victim, lambda node: node["capacity"] > 0, "to get duties again")
 
 

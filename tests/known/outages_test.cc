@@ -129,14 +129,6 @@ class KnownWithManyWriteNodes : public KnownOutage {
   KnownWithManyWriteNodes() : KnownOutage({.shards = 32, .writes = 8, .backups = 3}) {}
 };
 
-TEST_F(KnownWithManyWriteNodes, ThreeOfEightAreSlow) {
-  std::vector<std::string> slow = cluster.Nodes(Role::kWrite);
-  slow.resize(Triggered() ? 3 : 2);
-  for (const std::string& name : slow) world.SlowHost(cluster.host(name), {12ms});
-  world.RunFor(30s);
-  for (const std::string& name : slow) Promised(Row(name).at("shards") == 0, name + " keeps its shards");
-}
-
 TEST_F(KnownWithManyWriteNodes, ANodeFreezesAfterMostHaveStalledOnce) {
   for (const bool paused : {Triggered(), false}) {
     for (const std::string& name : cluster.Nodes()) cluster.host(name).Pause(paused);

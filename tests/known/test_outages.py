@@ -4,11 +4,6 @@ from known.marks import known
 from known.test_simulated import simulate_with_control
 
 
-@known("V9", seconds=2, strict=True)
-def test_a_third_slow_node_loses_its_duties_too():
-    simulate_with_control("ThreeOfEightAreSlow")
-
-
 @known("V10", seconds=1, strict=True)
 def test_a_frozen_node_is_found_down_in_time_after_a_common_stall():
     simulate_with_control("ANodeFreezesAfterMostHaveStalledOnce")

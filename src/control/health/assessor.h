@@ -15,7 +15,7 @@ inline constexpr Duration kLongestAbsence = 10min;
 // Turns what is known of a node into the condition that placement goes by.
 class Assessor {
  public:
-  Assessor(Runtime& runtime, const Roster& roster, const Detector& detector);
+  Assessor(Runtime& runtime, const Roster& roster, const Detector& detector, const Fleet& fleet);
 
   const SlowNodeDetector& slow_node_detector() const { return slow_node_detector_; }
   Condition Assess(const Node& node) const;

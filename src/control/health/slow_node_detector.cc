@@ -22,16 +22,15 @@ constexpr Duration kFullProbation = 3s;
 constexpr Duration kLongestStallProbation = 1min;
 constexpr Duration kReportLife = 2 * kReportInterval;
 
-// A node is slow when a delay of its own is this many times the usual one, and above the floor for its kind.
-constexpr double kOutlier = 4;
-// A ping waits for a few turns of the loop that answers it, and a timer for half a turn. So where a whole role is busy,
-// a round trip of this many times its lateness says nothing of the link.
-constexpr double kRoundTripPerLateness = 8;
-// In a disturbed cluster a late loop must stand out this many times further.
-constexpr double kDisturbedLeeway = 3;
-// Slowness may cost a role this many shares, or this part of all if that is more.
-constexpr double kLeastBound = 2;
-constexpr double kBoundPerNode = 0.125;
+// A ping waits for a few turns of the loop that answers it. So where a whole role is busy, a round trip of this many
+// times its loop's delay says nothing of the link.
+constexpr int kRoundTripPerLoopDelay = 4;
+// A link on trial fails above this, since its pings carry the traffic of less time.
+constexpr Duration kLateRoundTrip = 10ms;
+// Replays, copies of logs and listings of tags follow a gain of shards.
+constexpr Duration kWorkingIn = 30s;
+// Figures swing, and a stalling node serves in bursts, so a spell of slowness, harm or traffic outlasts such a gap.
+constexpr Duration kSpellGap = 1500ms;
 // Nodes measure and report at different moments, so one is always the first to tell of a spell that they all have.
 constexpr Duration kStandsOutFor = 2 * kReportInterval + 200ms;
 // Roles differ in their work, so only a severe delay that lasts counts against those of other roles.
@@ -57,38 +56,21 @@ constexpr Duration kReturnTrial = kOutageEcho + kStandsOutFor + kReportInterval;
 constexpr double kLeastReturnTrialRate = 128.0 * kKiB;
 constexpr double kMostReturnTrialRate = 8.0 * kMiB;
 
-struct DelayKind {
-  Ailment ailment;
-  uint64_t Vitals::*us;
-  Duration floor;
-  Duration severe;  // No client should wait for the node at all.
-  // Queues grow much faster than load, so the delay that is allowed grows with this power of it.
-  double load_exponent;
-  const char* words;
-};
-
-// A late loop delays the other two probes as well, so it is blamed first.
-constexpr std::array<DelayKind, 3> kDelayKinds = {{
-    {Ailment::kSlowCpu, &Vitals::loop_delay_us, 1500us, 25ms, 6,
-     "its event loop runs {} late, against {} for its peers"},
-    {Ailment::kSlowLink, &Vitals::link_delay_us, 10ms, 50ms, 4, "a round trip takes {}, against {} for its peers"},
-    {Ailment::kSlowDisk, &Vitals::disk_delay_us, 50ms, 250ms, 4, "a sync takes {}, against {} for its peers"},
-}};
-
-double Microseconds(Duration duration) { return Seconds(duration) * 1e6; }
-std::string Words(double us) { return FormatDuration(std::llround(us) * 1us); }
-
 // The lower one, so that of two nodes the better is the norm.
-double Median(std::vector<double> values) {
-  if (values.empty()) return 0;
+template <class T>
+T Median(std::vector<T> values) {
+  if (values.empty()) return {};
   const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
   std::ranges::nth_element(values, middle);
   return *middle;
 }
 
-void UpdateUsual(double& usual, double median, Duration elapsed) {
-  usual = std::max(median, usual * std::exp2(-Seconds(elapsed) / Seconds(kUsualHalfLife)));
+void UpdateUsual(Duration& usual, Duration median, Duration elapsed) {
+  const double kept = std::exp2(-Seconds(elapsed) / Seconds(kUsualHalfLife));
+  usual = std::max(median, std::chrono::duration_cast<Duration>(usual * kept));
 }
+
+Duration FromMicroseconds(uint64_t us) { return std::chrono::microseconds(std::min<uint64_t>(us, 24h / 1us)); }
 
 double RequestsOf(const Node& node) { return node.writes.rate() + node.reads.rate(); }
 double BytesOf(const Node& node) {
@@ -116,16 +98,23 @@ void Blame(Diagnosis& diagnosis, Ailment ailment, std::string evidence = "") {
 
 SlowNodeDetector::Chart::Chart() : duties(kDutyPace), files(kFilePace) {}
 
-SlowNodeDetector::SlowNodeDetector(Runtime& runtime, const Roster& roster, const Detector& detector)
-    : runtime_(runtime), roster_(roster), detector_(detector), ticked_at_(runtime.Now()) {
+SlowNodeDetector::SlowNodeDetector(Runtime& runtime, const Roster& roster, const Detector& detector, const Fleet& fleet)
+    : runtime_(runtime), roster_(roster), detector_(detector), fleet_(fleet), ticked_at_(runtime.Now()) {
   for (Norm& norm : norms_) norm.files_tight_at = ticked_at_;
-  for (const auto& [id, node] : roster.nodes()) ChartOf(node);
+  for (const auto& [id, node] : roster.nodes()) {
+    trial_.Resume(id, node.record.ration.trial, ticked_at_);
+    // The last leader may have just given it shards.
+    Chart& chart = ChartOf(node);
+    chart.gaining_since = ticked_at_;
+    chart.gaining_until = ticked_at_ + kWorkingIn;
+  }
 }
 
 Ration SlowNodeDetector::RationOf(NodeId node) const {
   const Chart& chart = charts_.at(node);
-  if (chart.duties.full() && chart.files.full()) return {};
-  return {chart.diagnosis.ailment, chart.duties.Keep(), chart.files.Keep()};
+  const bool full = chart.duties.full() && chart.files.full();
+  return {full ? Ailment::kNone : chart.diagnosis.ailment, chart.duties.Keep(), chart.files.Keep(),
+          trial_.node() == node ? trial_.Keep() : KeptTrial()};
 }
 
 const Diagnosis& SlowNodeDetector::Of(NodeId node) const {
@@ -143,6 +132,7 @@ SlowNodeDetector::Chart& SlowNodeDetector::ChartOf(const Node& node) {
     chart.process = process;
     chart.usual_at = chart.fed_at = runtime_.Now();
     const Ration& ration = node.record.ration;
+    chart.relieved_for = ration.ailment;
     chart.duties.Resume(ration.duties, runtime_.Now());
     chart.files.Resume(ration.files, runtime_.Now());
     chart.diagnosis = {
@@ -180,23 +170,37 @@ uint64_t SlowNodeDetector::LinkDelayOf(const Node& node, const Chart& chart) con
              : 0;
 }
 
+// A request crosses the link, waits to be read, and waits for its commit. Only then does the node time it.
 SlowNodeDetector::Patient SlowNodeDetector::Admit(const Node& node) {
-  Patient patient{&node, &ChartOf(node)};
+  const Instant now = runtime_.Now();
+  Chart& chart = ChartOf(node);
   Vitals vitals = node.report.load.vitals;
-  vitals.link_delay_us = LinkDelayOf(node, *patient.chart);
-  for (size_t i = 0; i < kDelays; ++i) patient.delays_us[i] = static_cast<double>(vitals.*kDelayKinds[i].us);
+  vitals.link_delay_us = LinkDelayOf(node, chart);
+  Patient patient{&node, &chart, DelaysOf(vitals)};
+  const Role role = node.info().role;
+  // What a holder answers to owners is not counted, since they go around one that is named.
+  const bool asked = RequestsOf(node) > 0 || node.refused_writes.rate() > 0 || detector_.Choked(node.id());
+  if (asked && role != Role::kMerge) chart.clients_until = now + 2 * kSpellGap;
+  if (now < chart.clients_until && chart.shards > 0)
+    patient.wait = patient.delays.link + patient.delays.loop + FromMicroseconds(node.report.load.commit_p99_us);
   return patient;
+}
+
+void SlowNodeDetector::NoteGains(const Node& node, Chart& chart) {
+  const Instant now = runtime_.Now();
+  const Worker& worker = fleet_.Of(node.id());
+  const size_t shards =
+      worker.shards(Duty::kOwner).size() + worker.shards(Duty::kMerger).size() + worker.shards(Duty::kBackup).size();
+  if (std::exchange(chart.shards, shards) >= shards || !laid_out_) return;
+  if (now >= chart.gaining_until) chart.gaining_since = now;
+  chart.gaining_until = now + kWorkingIn;
 }
 
 void SlowNodeDetector::OnReport(NodeId node, const NodeReport& report) {
   const Instant now = runtime_.Now();
   Chart& chart = ChartOf(*roster_.Find(node));
-  const bool replaying = std::ranges::any_of(report.shards, &ShardReport::replaying) ||
-                         (Shows(report, Symptom::kStaleBackup) && NewlyBack(node));
-  // Not every report tells of every shard.
-  if (replaying && now - std::exchange(chart.replaying_at, now) > kReportLife) chart.replaying_since = now;
-  // The vitals remember a long replay for a little while.
-  if (replaying) chart.replaying_until = now + std::min(now - chart.replaying_since, 2 * kReportLife);
+  if (now < chart.gaining_until && std::ranges::any_of(report.shards, &ShardReport::replaying))
+    chart.gaining_until = now + kWorkingIn;
   const bool in_outage = InOutage(node);
   chart.outage_link_delay_us = in_outage ? std::max(chart.outage_link_delay_us, report.load.vitals.link_delay_us) : 0;
   // The word of an owner that is slow, or was cut off, says little of others.
@@ -213,11 +217,13 @@ void SlowNodeDetector::Tick() {
   const Duration elapsed = std::min(runtime_.Now() - std::exchange(ticked_at_, runtime_.Now()), kReportLife);
   std::array<std::vector<Patient>, 3> by_role;
   std::vector<Patient> all;
-  std::vector<double> disk_waits;
-  std::vector<double> commits_us;
+  std::vector<Duration> disk_waits;
+  bool laid_out = false;
   withholders_ = 0;
   for (const auto& [id, node] : roster_.nodes()) {
     if (MayWithholdFiles(node)) ++withholders_;
+    NoteGains(node, ChartOf(node));
+    laid_out = laid_out || ChartOf(node).shards > 0;
     const bool reports = node.reported() && detector_.Of(id).health == Detector::Health::kUp;
     // One that has said that it is leaving stops answering pings too, and its link is not why.
     if (!reports && (!detector_.Choked(id) || node.report.leaving)) {
@@ -226,23 +232,28 @@ void SlowNodeDetector::Tick() {
       chart.duties.Hold(ticked_at_);
       chart.files.Hold(ticked_at_);
       chart.fed_at = ticked_at_;
-      if (InOutage(id)) chart.lone_slow_since.reset();
       if (ticked_at_ - chart.examined_at > kLongestFlood) chart.diagnosis.explains_silence = false;
       continue;
     }
     by_role[static_cast<size_t>(node.info().role)].push_back(all.emplace_back(Admit(node)));
     const Vitals& vitals = node.report.load.vitals;
-    disk_waits.push_back(static_cast<double>(std::max(vitals.disk_wait_us, vitals.disk_delay_us)));
-    if (node.info().role == Role::kWrite) commits_us.push_back(static_cast<double>(node.report.load.commit_p99_us));
+    disk_waits.push_back(FromMicroseconds(std::max(vitals.disk_wait_us, vitals.disk_delay_us)));
   }
-  disturbance_.Note(std::llround(Median(std::move(commits_us))) * 1us, elapsed);
-  UpdateUsual(usual_disk_wait_us_, Median(std::move(disk_waits)), elapsed);
+  laid_out_ = laid_out;
+  UpdateUsual(usual_disk_wait_, Median(std::move(disk_waits)), elapsed);
 
   Survey(all, elapsed, norm_of_all_);
-  surge_us_ = 0;
+  surge_ = {};
   for (size_t role = 0; role < by_role.size(); ++role) {
     Survey(by_role[role], elapsed, norms_[role]);
-    if (norms_[role].nodes > 1) surge_us_ = std::max(surge_us_, norms_[role].delays_us[0]);
+    if (norms_[role].nodes > 1) surge_ = std::max(surge_, norms_[role].delays.loop);
+  }
+  const std::vector<Patient>& owners = by_role[static_cast<size_t>(Role::kWrite)];
+  if (trial_.Note(Harm(owners, trial_.node(), trial_.began()), elapsed, ticked_at_)) {
+    runtime_.Count("control.relief_futile");
+    runtime_.Log(Severity::kWarning,
+                 fmt::format("relieving {} did not help clients, so slow nodes keep their duties for a while",
+                             roster_.NameOf(trial_.node())));
   }
   for (size_t role = 0; role < by_role.size(); ++role) {
     for (const Patient& patient : by_role[role]) {
@@ -250,10 +261,10 @@ void SlowNodeDetector::Tick() {
       const Ailment before = diagnosis.current();
       diagnosis.symptoms.Note(patient.node->report, elapsed);
       diagnosis.recovering = true;
+      diagnosis.relief = Relief::kSound;
       CheckAbility(patient);
-      if (!diagnosis.disabled()) RationDuties(patient, norms_[role]);
+      if (!diagnosis.disabled()) RationDuties(patient, norms_[role], owners, elapsed);
       if (patient.node->info().role != Role::kWrite) RationFiles(patient, norms_[role]);
-      CheckLoneNode(patient, norms_[role]);
       Conclude(patient, norms_[role], before);
       patient.chart->examined_at = ticked_at_;
     }
@@ -265,8 +276,7 @@ void SlowNodeDetector::Survey(const std::vector<Patient>& patients, Duration ela
   std::vector<const Patient*> working;
   bool room = false;
   bool copying = false;
-  norm.nodes = norm.sound = 0;
-  norm.lost = norm.severely_lost = 0;
+  norm.nodes = norm.sound = norm.trailing = 0;
   for (const Patient& patient : patients) {
     const Node* node = patient.node;
     const Chart* chart = patient.chart;
@@ -274,9 +284,7 @@ void SlowNodeDetector::Survey(const std::vector<Patient>& patients, Duration ela
     copying = copying || node->copied_bytes.rate() > 0;
     if (chart->diagnosis.disabled() || node->record.draining) continue;
     ++norm.nodes;
-    const double lost = Disables(chart->diagnosis.ailment) ? 0 : 1 - chart->duties.share();
-    norm.lost += lost;
-    if (chart->severe) norm.severely_lost += lost;
+    if (chart->diagnosis.ailment == Ailment::kTrailingLog && !chart->duties.full()) ++norm.trailing;
     if (chart->duties.share() < 0.5) continue;
     working.push_back(&patient);
     if (!chart->slow_since && runtime_.Now() >= chart->trailing_until) ++norm.sound;
@@ -284,7 +292,7 @@ void SlowNodeDetector::Survey(const std::vector<Patient>& patients, Duration ela
   if (!room || copying) norm.files_tight_at = runtime_.Now();
 
   const auto median = [&working](const auto& figure) {
-    std::vector<double> values;
+    std::vector<decltype(figure(Patient()))> values;
     values.reserve(working.size());
     for (const Patient* patient : working) values.push_back(figure(*patient));
     return Median(std::move(values));
@@ -292,10 +300,9 @@ void SlowNodeDetector::Survey(const std::vector<Patient>& patients, Duration ela
   norm.requests = median([](const Patient& patient) { return RequestsOf(*patient.node); });
   norm.bytes = median([](const Patient& patient) { return BytesOf(*patient.node); });
   norm.client_bytes = median([](const Patient& patient) { return patient.node->client_bytes.rate(); });
-  for (size_t i = 0; i < kDelays; ++i) {
-    const auto delay = [i](const Patient& patient) { return patient.delays_us[i]; };
-    UpdateUsual(norm.delays_us[i], median(delay), elapsed);
-  }
+  UpdateUsual(norm.wait, median([](const Patient& patient) { return patient.wait; }), elapsed);
+  for (const auto kind : {&Delays::loop, &Delays::link, &Delays::disk})
+    UpdateUsual(norm.delays.*kind, median([kind](const Patient& patient) { return patient.delays.*kind; }), elapsed);
 }
 
 void SlowNodeDetector::CheckAbility(const Patient& patient) {
@@ -304,19 +311,19 @@ void SlowNodeDetector::CheckAbility(const Patient& patient) {
   Chart& chart = *patient.chart;
   Diagnosis& diagnosis = chart.diagnosis;
   const Vitals& vitals = node.report.load.vitals;
-  const auto wait_us = static_cast<double>(vitals.disk_wait_us);
-  const bool hung = DiskAilment(vitals) == Ailment::kHungDisk && wait_us > kOutlier * usual_disk_wait_us_;
+  const Duration wait = FromMicroseconds(vitals.disk_wait_us);
+  const bool hung = DiskAilment(vitals) == Ailment::kHungDisk && StandsOut(wait, usual_disk_wait_, {});
 
   if (node.report.load.disk_full) chart.full_until = now + kFullProbation;
   if (hung || !vitals.disk_error.empty()) {
     chart.duties.Cut(now, true);
     chart.stalled_until = now + std::min(chart.duties.patience() / 4, kLongestStallProbation);
-    hung ? Blame(diagnosis, Ailment::kHungDisk, fmt::format("a call to its disk has waited for {}", Words(wait_us)))
+    hung ? Blame(diagnosis, Ailment::kHungDisk, fmt::format("a call to its disk has waited for {}", FormatDuration(wait)))
          : Blame(diagnosis, Ailment::kFailingDisk, vitals.disk_error);
   } else if (!node.record.address_fault.empty()) {
     // A dial also times out on a link that is flooded, as a thin one is by its trial.
     const bool flooded = diagnosis.trial_bytes_per_second > 0 || detector_.Choked(node.id()) ||
-                         static_cast<double>(vitals.link_delay_us) >= Microseconds(kReportInterval);
+                         FromMicroseconds(vitals.link_delay_us) >= kReportInterval;
     Blame(diagnosis, flooded && diagnosis.ailment == Ailment::kSlowLink ? Ailment::kSlowLink : Ailment::kWrongAddress,
           node.record.address_fault);
   } else if (now < chart.full_until && now >= chart.stalled_until) {
@@ -331,82 +338,143 @@ void SlowNodeDetector::CheckAbility(const Patient& patient) {
   chart.stalled_since = diagnosis.stalled ? chart.stalled_since.value_or(now) : std::optional<Instant>();
 }
 
-SlowNodeDetector::Sign SlowNodeDetector::WorstSign(const Patient& patient, const Norm& norm) {
+Duration SlowNodeDetector::Harm(const std::vector<Patient>& owners, NodeId node, Instant relieved_at) const {
+  Duration harm{};
+  for (const Patient& owner : owners) {
+    const bool slow_before = owner.chart->slow_since && owner.chart->usual_at < relieved_at;
+    if (Harms(owner.wait) && (owner.node->id() == node || !slow_before)) harm += owner.wait;
+  }
+  return harm;
+}
+
+// A commit waits for the faster of two members, so one that is slow mostly delays nobody.
+Duration SlowNodeDetector::WaitForVotes(const Node& node, Duration delay) const {
+  Duration commit{};
+  for (const ShardId shard : fleet_.Of(node.id()).shards(Duty::kMember)) {
+    const Node* owner = roster_.Find(fleet_.placement(shard)->owner().node);
+    if (owner == nullptr || InOutage(owner->id()) || charts_.at(owner->id()).slow_since) continue;
+    commit = std::max(commit, FromMicroseconds(owner->report.load.commit_p99_us));
+  }
+  return std::min(commit, delay);
+}
+
+Slowness SlowNodeDetector::SlownessOf(const Patient& patient, const Norm& norm) {
+  const Instant now = runtime_.Now();
   const Node& node = *patient.node;
-  const double load = std::max({1.0, (RequestsOf(node) + kTriflingRequests) / (norm.requests + kTriflingRequests),
-                                (BytesOf(node) + kTriflingBytes) / (norm.bytes + kTriflingBytes),
-                                (node.client_bytes.rate() + kTriflingBytes) / (norm.client_bytes + kTriflingBytes)});
-  const bool replaying = runtime_.Now() < patient.chart->replaying_until;
-  Sign worst;
-  for (size_t i = 0; i < kDelays; ++i) {
-    const DelayKind& kind = kDelayKinds[i];
-    const double us = patient.delays_us[i];
-    const double leeway = std::pow(load, kind.load_exponent) * (replaying ? kOutlier : 1) *
-                          (disturbance_.on() && kind.ailment == Ailment::kSlowCpu ? kDisturbedLeeway : 1);
-    const double explained = kind.ailment == Ailment::kSlowLink ? kRoundTripPerLateness * surge_us_ : 0;
-    const double excess =
-        us / std::max(explained, leeway * std::max(Microseconds(kind.floor), kOutlier * norm.delays_us[i]));
-    if (excess > 1) {
-      return {kind.ailment, excess, us > Microseconds(kind.severe),
-              fmt::format(fmt::runtime(kind.words), Words(us), Words(norm.delays_us[i]))};
-    }
-    worst.excess = std::max(worst.excess, excess);
-  }
-  // A backup's votes cost nothing to move. A write node's go with its shards.
-  const bool owns = node.info().role == Role::kWrite;
-  if (runtime_.Now() < patient.chart->trailing_until && !(owns && disturbance_.on()))
-    return {Ailment::kTrailingLog, 2, !owns};
-  return worst;
-}
-
-// Milder cases must not use up the relief of a severe one. A node that can't work is relieved whatever the bound.
-void SlowNodeDetector::CutWithinBound(Chart& chart, bool severe, Norm& norm) {
-  const Instant now = runtime_.Now();
-  const double bound = std::max(kLeastBound, kBoundPerNode * static_cast<double>(norm.nodes));
-  if ((severe ? norm.severely_lost : norm.lost) >= bound) return chart.duties.Hold(now);
-  const double before = chart.duties.share();
-  // If half the load has not helped, load is not the cause.
-  chart.duties.Cut(now, severe || now - *chart.slow_since >= kDutyPace.step);
-  chart.severe = severe;
-  norm.lost += before - chart.duties.share();
-  if (severe) norm.severely_lost += before - chart.duties.share();
-}
-
-void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm) {
-  const Instant now = runtime_.Now();
   Chart& chart = *patient.chart;
-  Sign sign = WorstSign(patient, norm);
-  const bool counted = !chart.slow_since && now >= chart.trailing_until && chart.duties.share() >= 0.5;
-  const size_t other_sound = norm.sound - std::min<size_t>(norm.sound, counted ? 1 : 0);
-  const bool trailing = sign.ailment == Ailment::kTrailingLog;
-  if (sign.excess <= 1) chart.usual_at = now;
-  // Rounds of late pings have taken their time already, and a node that floods on is soon taken for dead.
-  const bool choked = sign.ailment == Ailment::kSlowLink && detector_.Choked(patient.node->id());
-  if ((trailing || choked || now - chart.usual_at > kStandsOutFor) &&
-      other_sound >= std::max<size_t>(norm.nodes / 2, 1)) {
-    norm.sound = other_sound;
-    chart.slow_since = chart.slow_since.value_or(now);
-    CutWithinBound(chart, sign.severe || (sign.ailment == Ailment::kSlowLink && Unproven(*patient.node)), norm);
-    chart.probation_until = trailing ? now + kTrailingProbation : now;
-    Blame(chart.diagnosis, sign.ailment, std::move(sign.evidence));
-    return;
-  }
-  chart.slow_since.reset();
-  const bool waits = now < chart.probation_until || (disturbance_.on() && !Disables(chart.diagnosis.ailment));
-  sign.excess > 0.5 || waits ? chart.duties.Hold(now) : chart.duties.Climb(now);
-}
-
-void SlowNodeDetector::CheckLoneNode(const Patient& patient, const Norm& norm) {
-  const Instant now = runtime_.Now();
-  Chart& chart = *patient.chart;
-  Sign sign = norm.nodes == 1 && !patient.node->record.draining ? WorstSign(patient, norm_of_all_) : Sign();
+  const bool lone = norm.nodes <= 1 && !node.record.draining;
+  const Delays& usual = lone ? norm_of_all_.delays : norm.delays;
+  Delays own = patient.delays;
   // The only backup may be far away by design.
-  const bool distant = sign.ailment == Ailment::kSlowLink && patient.node->info().role == Role::kBackup;
-  const bool slow = sign.severe && sign.ailment != Ailment::kTrailingLog && !distant;
-  chart.lone_slow_since = slow ? chart.lone_slow_since.value_or(now) : std::optional<Instant>();
-  const bool lasts = now - chart.lone_slow_since.value_or(now) > kLoneStandsOutFor;
-  chart.diagnosis.lone_ailment = lasts ? sign.ailment : Ailment::kNone;
-  chart.diagnosis.lone_evidence = std::move(sign.evidence);
+  if (own.link < kRoundTripPerLoopDelay * surge_ || (lone && node.info().role == Role::kBackup)) own.link = {};
+  chart.diagnosis.link_stands_out = StandsOut(own.link, usual.link, kLateRoundTrip);
+  Slowness slowness = FindSlowness(own, usual);
+  const bool on_trial = chart.diagnosis.trial_bytes_per_second > 0;
+  if (!slowness && on_trial && chart.diagnosis.link_stands_out) slowness = {Ailment::kSlowLink, own.link, usual.link};
+  if (!slowness) chart.usual_at = now;
+  // Rounds of late pings have taken their time already, and a node that floods on is soon taken for dead.
+  const bool choked = slowness.cause == Ailment::kSlowLink && detector_.Choked(node.id());
+  const Duration needed = lone ? kLoneStandsOutFor : chart.slow_since || choked ? 0s : kStandsOutFor;
+  return now - chart.usual_at > needed ? slowness : Slowness();
+}
+
+ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, Duration elapsed) {
+  const Instant now = runtime_.Now();
+  const Node& node = *patient.node;
+  Chart& chart = *patient.chart;
+  ReliefFacts facts{.slowness = SlownessOf(patient, norm),
+                    .wait = node.info().role == Role::kWrite ? patient.wait : Duration(),
+                    .usual_wait = norm.wait,
+                    .relieved = !chart.duties.full(),
+                    .restraint = trial_.restraint()};
+  if (facts.slowness && !Harms(facts.wait)) {
+    facts.wait = std::max(facts.wait, WaitForVotes(node, facts.slowness.delay));
+    facts.usual_wait = {};
+  }
+  if (Harms(facts.wait, facts.usual_wait)) {
+    chart.harmed_for += elapsed;
+    chart.harmed_at = now;
+  } else if (now - chart.harmed_at > kSpellGap) {
+    chart.harmed_for = {};
+  }
+  facts.harmed_for = detector_.Choked(node.id()) ? Duration::max() : chart.harmed_for;
+
+  const auto ratio = [](double own, double usual, double trifle) { return (own + trifle) / (usual + trifle); };
+  facts.load = std::max({1.0, ratio(BytesOf(node), norm.bytes, kTriflingBytes),
+                         ratio(node.client_bytes.rate(), norm.client_bytes, kTriflingBytes)});
+  if (facts.slowness.cause == Ailment::kSlowCpu)
+    facts.load = std::max(facts.load, ratio(RequestsOf(node), norm.requests, kTriflingRequests));
+  // The shards that a relieved node gets back are its test, and no excuse for the same trouble.
+  const bool relapse = facts.slowness.cause == chart.relieved_for && now - chart.duties.changed_at() < 2 * kWorkingIn;
+  const Instant turned_slow = chart.slow_since.value_or(chart.usual_at);
+  facts.gained = now < chart.gaining_until && chart.gaining_since <= turned_slow && !relapse;
+
+  const bool counted = !chart.slow_since && now >= chart.trailing_until && chart.duties.share() >= 0.5;
+  facts.spared = norm.sound - std::min<size_t>(norm.sound, counted ? 1 : 0) >= std::max<size_t>(norm.nodes / 2, 1);
+  // If half of its share has not helped by now, load is not the cause.
+  if (trial_.node() == node.id() && trial_.restraint() == Restraint::kOnTrial &&
+      now - chart.duties.changed_at() >= kDutyPace.step)
+    facts.restraint = Restraint::kNone;
+  return facts;
+}
+
+// Its logs are one failure away from a stop, and its votes cost nothing to move. Those of a write node go with its
+// shards, and one that trails is more likely busy with those.
+bool SlowNodeDetector::TakeVotesOfTrailer(const Patient& patient, Norm& norm, bool spared) {
+  const Instant now = runtime_.Now();
+  Chart& chart = *patient.chart;
+  if (patient.node->info().role != Role::kBackup || now >= chart.trailing_until || !spared) return false;
+  if (chart.duties.full() && (norm.trailing > 0 || trial_.restraint() != Restraint::kNone)) return false;
+  ++norm.trailing;
+  chart.duties.Cut(now, true);
+  return true;
+}
+
+void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const std::vector<Patient>& owners,
+                                    Duration elapsed) {
+  const Instant now = runtime_.Now();
+  const Node& node = *patient.node;
+  Chart& chart = *patient.chart;
+  Diagnosis& diagnosis = chart.diagnosis;
+  const ReliefFacts facts = FactsOf(patient, norm, elapsed);
+  const Ailment cause = facts.slowness.cause;
+  diagnosis.relief = JudgeRelief(facts);
+  diagnosis.wait = facts.wait;
+
+  const double share = chart.duties.share();
+  // A node that is back from an outage has lost its duties already, so it costs nothing to keep them away.
+  const unsigned outages = detector_.Of(node.id()).outages;
+  const bool bad_return = cause == Ailment::kSlowLink && (Unproven(node) || (outages > 1 && NewlyBack(node.id())));
+  if (bad_return && facts.spared) {
+    chart.duties.Cut(now, true);
+  } else if (diagnosis.relief >= Relief::kHalf) {
+    const bool halved = !chart.duties.full() && chart.slow_since && *chart.slow_since <= chart.duties.changed_at();
+    chart.duties.Cut(now, diagnosis.relief == Relief::kAll || halved);
+    if (chart.duties.share() < share) {
+      runtime_.Count("control.relieved");
+      if (trial_.restraint() == Restraint::kNone) trial_.Begin(node.id(), Harm(owners, node.id(), now), facts.wait, now);
+    }
+  }
+  if (chart.duties.share() < share) chart.relieved_for = cause;
+  if (facts.slowness && chart.duties.share() == 0) diagnosis.relief = Relief::kAll;
+  const bool trails = TakeVotesOfTrailer(patient, norm, facts.spared);
+
+  // A loop that is late with work is no ailment.
+  if (facts.slowness && (cause != Ailment::kSlowCpu || diagnosis.relief != Relief::kBusy)) {
+    if (!chart.slow_since && norm.sound > 0) --norm.sound;
+    chart.slow_since = chart.slow_since.value_or(chart.usual_at);
+    chart.named_until = now + kSpellGap;
+    chart.probation_until = now;
+    Blame(diagnosis, cause, Describe(facts.slowness));
+  } else if (trails) {
+    chart.probation_until = now + kTrailingProbation;
+    Blame(diagnosis, Ailment::kTrailingLog);
+  } else if (now < chart.named_until) {
+    diagnosis.recovering = false;
+  }
+  if (now >= chart.named_until) chart.slow_since.reset();
+  // Nothing else holds a share back, so it returns under any load.
+  chart.usual_at < now || trails || now < chart.probation_until ? chart.duties.Hold(now) : chart.duties.Climb(now);
 }
 
 // Files that a merge node lacks may be lost.
@@ -442,9 +510,9 @@ void SlowNodeDetector::RationFiles(const Patient& patient, const Norm& norm) {
   }
   // Moving files would be more work than what is left, and they would only come back.
   const bool catching_up = !merges && behind && (!lags || !chart.backlog.stuck() || NewlyBack(patient.node->id()));
-  // A distant backup that keeps up is a good one.
-  const bool weak = chart.slow_since && now - *chart.slow_since > kFileGrace &&
-                    (merges || diagnosis.ailment == Ailment::kSlowCpu || diagnosis.ailment == Ailment::kSlowDisk);
+  // Only its files draw readers to a backup. A distant one that keeps up is a good one.
+  const bool weak = chart.slow_since && now - *chart.slow_since > kFileGrace && Harms(patient.wait, norm.wait) &&
+                    diagnosis.ailment == Ailment::kSlowCpu && trial_.restraint() == Restraint::kNone;
   // Its link has cost it every file, and copying them back at once is what would break the link again.
   const Detector::Finding& finding = detector_.Of(patient.node->id());
   const bool cut_off = InOutage(patient.node->id()) || !finding.unreachable.empty();
@@ -472,7 +540,11 @@ void SlowNodeDetector::Conclude(const Patient& patient, const Norm& norm, Ailmen
   Diagnosis& diagnosis = patient.chart->diagnosis;
   const double capacity = std::exchange(diagnosis.capacity, chart.duties.share());
   const double file_capacity = std::exchange(diagnosis.file_capacity, chart.files.share());
-  if (diagnosis.capacity < capacity || diagnosis.file_capacity < file_capacity) runtime_.Count("control.share_cut");
+  const std::string& name = patient.node->info().name;
+  if (diagnosis.capacity < capacity || diagnosis.file_capacity < file_capacity) {
+    runtime_.Count("control.share_cut");
+    runtime_.Log(Severity::kWarning, fmt::format("{} loses duties: {}", name, Describe(diagnosis)));
+  }
   if (diagnosis.recovering && !diagnosis.stalled && chart.duties.full() && chart.files.full()) {
     Blame(diagnosis, Ailment::kNone);
   }
@@ -483,10 +555,9 @@ void SlowNodeDetector::Conclude(const Patient& patient, const Norm& norm, Ailmen
   diagnosis.trial_bytes_per_second = static_cast<uint64_t>(rate);
   diagnosis.news = diagnosis.current() != before;
   if (!diagnosis.news) return;
-  const std::string& name = patient.node->info().name;
   if (diagnosis.current() == Ailment::kNone) return runtime_.Log(Severity::kInfo, name + " is well again");
   runtime_.Count(fmt::format("control.ailment.{}", TextOf(diagnosis.ailment).name));
-  runtime_.Log(Severity::kWarning, fmt::format("{} loses duties: {}", name, Describe(diagnosis)));
+  runtime_.Log(Severity::kWarning, fmt::format("{} is unwell: {}", name, Describe(diagnosis)));
 }
 
 std::string Describe(const Diagnosis& diagnosis) {

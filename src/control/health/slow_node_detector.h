@@ -7,10 +7,12 @@
 
 #include "control/health/backlog.h"
 #include "control/health/detector.h"
-#include "control/health/disturbance.h"
 #include "control/health/load_share.h"
+#include "control/health/relief.h"
+#include "control/health/relief_trial.h"
 #include "control/health/symptoms.h"
 #include "control/nodes/roster.h"
+#include "control/placement/fleet.h"
 
 namespace tercet::control {
 
@@ -28,9 +30,9 @@ struct Diagnosis {
   uint64_t room_bytes = 0;
   Symptoms symptoms;
   uint64_t trial_bytes_per_second = 0;  // See LinkTrial. Zero for none.
-  // Of the only node of a role. Nobody could take its duties, so only status goes by these.
-  Ailment lone_ailment = Ailment::kNone;
-  std::string lone_evidence;
+  Relief relief = Relief::kSound;
+  Duration wait{};               // As in ReliefFacts.
+  bool link_stands_out = false;  // Perhaps by too little to be an ailment.
 
   bool disabled() const { return stalled || disk_full; }
   // What other nodes should go by. A slow node counts as slow until it has carried a full share again.
@@ -41,13 +43,11 @@ struct Diagnosis {
 std::string Describe(const Diagnosis& diagnosis);
 
 // Judges how much each node that is up can do, and why not more.
-//
-// A node is slow only by comparison with the others of its role, and after allowing for its load. So a surge or a busy
-// disk that slows them all moves nothing, and at least half of a role always keeps its share. Near a cluster's limit
-// the node that takes over a share is the next to look slow, so slowness may cost a role only so much.
+// It gathers the facts for JudgeRelief, carries out its verdicts, and has the rules for disks that can't work and for
+// holders that fall behind.
 class SlowNodeDetector {
  public:
-  SlowNodeDetector(Runtime& runtime, const Roster& roster, const Detector& detector);
+  SlowNodeDetector(Runtime& runtime, const Roster& roster, const Detector& detector, const Fleet& fleet);
 
   void OnReport(NodeId node, const NodeReport& report);
   // To be called about ten times a second.
@@ -61,8 +61,6 @@ class SlowNodeDetector {
   bool Unproven(const Node& node) const;
 
  private:
-  static constexpr size_t kDelays = 3;
-
   struct Chart {
     Chart();
 
@@ -71,45 +69,44 @@ class SlowNodeDetector {
     LoadShare duties;
     LoadShare files;
     Backlog backlog;
-    bool severe = false;  // Its last cut was for a severe delay.
     Instant examined_at;
     Instant usual_at;  // When it last did not stand out.
+    Instant named_until;
     Instant fed_at;    // When it last got a file, had most of them, or had an excuse.
     uint64_t deep_bytes = 0;
-    std::optional<Instant> lone_slow_since;
-    std::optional<Instant> slow_since;
+    std::optional<Instant> slow_since;  // While it is named.
+    Ailment relieved_for = Ailment::kNone;
+    Instant clients_until;  // It counts as having clients.
+    Duration harmed_for{};
+    Instant harmed_at;
+    size_t shards = 0;  // That it owns, merges or backs up.
+    // It has been gaining shards since then, and is working them in until then.
+    Instant gaining_since;
+    Instant gaining_until;
     std::optional<Instant> stalled_since;
     Instant stalled_until;
     Instant full_until;
     Instant trailing_until;
     Instant probation_until;
-    Instant replaying_since;
-    Instant replaying_at;
-    Instant replaying_until;
     uint64_t outage_link_delay_us = 0;  // The most that it reported in its last outage.
   };
   struct Patient {
     const Node* node;
     Chart* chart;
-    std::array<double, kDelays> delays_us{};
+    Delays delays;
+    Duration wait{};  // Of its own clients.
   };
   // What is usual for the nodes of one role.
   struct Norm {
-    std::array<double, kDelays> delays_us{};
+    Delays delays;
+    Duration wait{};
     double requests = 0;
     double bytes = 0;
     double client_bytes = 0;
     size_t nodes = 0;
     size_t sound = 0;  // Those that show nothing, and have half a share or more.
-    double lost = 0;   // The shares that slowness has taken, and that have not come back.
-    double severely_lost = 0;
+    size_t trailing = 0;  // Those that have lost their votes for it.
     Instant files_tight_at;  // When files last moved, or no node had room for more.
-  };
-  struct Sign {
-    Ailment ailment = Ailment::kNone;
-    double excess = 0;  // Against what is allowed, so over 1 if the node is slow.
-    bool severe = false;
-    std::string evidence;
   };
 
   Chart& ChartOf(const Node& node);
@@ -121,11 +118,16 @@ class SlowNodeDetector {
   Patient Admit(const Node& node);
   void CheckAbility(const Patient& patient);
   void Survey(const std::vector<Patient>& patients, Duration elapsed, Norm& norm);
-  Sign WorstSign(const Patient& patient, const Norm& norm);
-  // Takes duties from a slow node, as far as its role can spare them.
-  void CutWithinBound(Chart& chart, bool severe, Norm& norm);
-  void RationDuties(const Patient& patient, Norm& norm);
-  void CheckLoneNode(const Patient& patient, const Norm& norm);
+  void NoteGains(const Node& node, Chart& chart);
+  // The sum that a ReliefTrial goes by. It leaves out other owners that were slow before the relief of `node`.
+  Duration Harm(const std::vector<Patient>& owners, NodeId node, Instant relieved_at) const;
+  // How much of their commits' time the owners may be waiting for this member.
+  Duration WaitForVotes(const Node& node, Duration delay) const;
+  // Empty until it has lasted.
+  Slowness SlownessOf(const Patient& patient, const Norm& norm);
+  ReliefFacts FactsOf(const Patient& patient, const Norm& norm, Duration elapsed);
+  void RationDuties(const Patient& patient, Norm& norm, const std::vector<Patient>& owners, Duration elapsed);
+  bool TakeVotesOfTrailer(const Patient& patient, Norm& norm, bool spared);
   // Whether the holder may be why another gets no files.
   bool MayWithholdFiles(const Node& node) const;
   bool GetsNoFiles(const Patient& patient);
@@ -135,13 +137,15 @@ class SlowNodeDetector {
   Runtime& runtime_;
   const Roster& roster_;
   const Detector& detector_;
+  const Fleet& fleet_;
   NodeTable<Chart> charts_;
   std::array<Norm, 3> norms_;  // By role.
   Norm norm_of_all_;
   size_t withholders_ = 0;
-  Disturbance disturbance_;
-  double usual_disk_wait_us_ = 0;
-  double surge_us_ = 0;  // How late the loops of the busiest role run, of those that have several nodes.
+  ReliefTrial trial_;
+  Duration usual_disk_wait_{};
+  Duration surge_{};  // How late the loops of the busiest role run, of those that have several nodes.
+  bool laid_out_ = false;  // Shards had owners at the last tick.
   Instant ticked_at_;
 };
 

@@ -21,7 +21,7 @@ Membership::Membership(Runtime& runtime, Peers& peers, Duration suspect_after, c
       roster_(runtime, peers, parts.metadata_store, records),
       detector_(runtime, peers, suspect_after, [this](NodeId id) { OnChanged(id); }),
       machines_(runtime, roster_, detector_),
-      assessor_(runtime, roster_, detector_),
+      assessor_(runtime, roster_, detector_, parts.fleet),
       addresses_(runtime, peers, roster_),
       refresh_(runtime, [this] { RefreshChanged(); }) {
   shards_.Consult(detector_);

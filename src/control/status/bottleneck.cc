@@ -155,7 +155,9 @@ class Finder {
     }
     const auto ailing = [&](const Node* node) { return Of(*node).ailment != Ailment::kNone; };
     if (std::ranges::all_of(group.nodes, ailing) && !group.most()) {
-      return {.words = words + fmt::format("Its peers are taking over. {}", TextOf(Of(*group.nodes[0]).ailment).cure)};
+      const Diagnosis& first = Of(*group.nodes[0]);
+      const bool sheds = first.disabled() || first.capacity < 1 || first.file_capacity < 1;
+      return {.words = fmt::format("{}{}{}", words, sheds ? "Its peers are taking over. " : "", TextOf(first.ailment).cure)};
     }
     return {role, words + fmt::format("Add {}.", Plural(role))};
   }

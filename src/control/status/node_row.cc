@@ -64,6 +64,8 @@ void AppendRow(const Outlook& outlook, const NodeRow& row, std::string& out) {
   const Diagnosis& diagnosis = outlook.slow_node_detector.Of(node.id());
   const Ailment ailment = row.down() && !diagnosis.explains_silence ? Ailment::kNone : diagnosis.ailment;
   object.Add("ailment", TextOf(ailment).name);
+  object.Add("relief", TextOf(row.down() ? Relief::kSound : diagnosis.relief).name);
+  object.Add("client_wait_us", row.down() ? 0 : diagnosis.wait / 1us);
   object.Add("capacity", worker.stalled ? 0.0 : worker.capacity);
   object.Add("file_capacity", worker.stalled ? 0.0 : worker.file_capacity);
   object.Add("loop_delay_us", load.vitals.loop_delay_us);

@@ -25,7 +25,8 @@ using Gravity = Trouble::Gravity;
 std::string ShareWords(const Node& node, const Diagnosis& diagnosis) {
   const auto part = [](double share) { return share == 0 ? "no" : fmt::format("1/{:.0f} of its", 1 / share); };
   if (diagnosis.file_capacity < 1) return fmt::format("It gets {} files. ", part(diagnosis.file_capacity));
-  if (diagnosis.capacity == 1) return "";
+  const std::string_view why = TextOf(diagnosis.relief).words;
+  if (diagnosis.capacity == 1) return why.empty() ? "" : fmt::format("It keeps its duties, as {}. ", why);
   if (node.info().role == Role::kWrite) return fmt::format("It gets {} shards. ", part(diagnosis.capacity));
   return "Requests go around it. ";
 }
@@ -90,13 +91,6 @@ Trouble TroubleOf(const Outlook& outlook, const Node& node, const Diagnosis& dia
   }
   trouble.words += LastCopyWords(outlook.fleet, node);
   return trouble;
-}
-
-Trouble LoneTrouble(const Node& node, const Diagnosis& diagnosis) {
-  const AilmentText text = TextOf(diagnosis.lone_ailment);
-  return {"node", node.info().name, text.name, Gravity::kCovered,
-          fmt::format("{}: {} ({}), and no other node of its role can take over. {}", node.info().name, text.cause,
-                      diagnosis.lone_evidence, text.cure)};
 }
 
 // Repair goes around a broken link where it can, so one that a placement still needs is for the operator.
@@ -238,8 +232,6 @@ std::vector<Trouble> ListTroubles(const Outlook& outlook) {
     const Diagnosis& diagnosis = outlook.slow_node_detector.Of(id);
     if (diagnosis.ailment != Ailment::kNone && (diagnosis.explains_silence || !outlook.detector.SeemsDown(id))) {
       troubles.push_back(TroubleOf(outlook, node, diagnosis));
-    } else if (diagnosis.lone_ailment != Ailment::kNone && !outlook.detector.SeemsDown(id)) {
-      troubles.push_back(LoneTrouble(node, diagnosis));
     }
     if (const uint64_t shards = node.report.load.loss_notes; shards > 0) {
       troubles.push_back({"node", node.info().name, "lost-writes", Gravity::kCovered,

@@ -1,0 +1,111 @@
+#include "control/health/relief.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/quantity.h"
+
+namespace tercet::control {
+namespace {
+
+using std::chrono::microseconds;
+
+constexpr int kOutlierFactor = 4;
+// Virtual machines that share their cores and links have lasting delays of up to about 20 ms.
+constexpr Duration kLeastSlowness = 50ms;
+constexpr Duration kLeastHarm = 100ms;
+// A request meets a node's delay this often at most: on its way in and out, and in its commit.
+constexpr int kDelaysPerWait = 4;
+// No probe of a link shows more.
+constexpr Duration kLongestProbe = kReportInterval;
+// The balancer evens out anything above this.
+constexpr double kFairLoad = 1.1;
+// A loop at its limit still reads each socket in every turn, and a CPU quota stops it for under 100 ms at a time.
+constexpr Duration kMostDelayOfLoad = 200ms;
+constexpr Duration kMostPatience = 10s;
+constexpr Duration kLeastPatience = 2s;
+
+// It falls with the square of the wait, since more requests wait, and each for longer.
+Duration PatienceWith(Duration wait) {
+  const double ratio = Seconds(kLeastHarm) / Seconds(wait);
+  return std::max(std::chrono::duration_cast<Duration>(kMostPatience * ratio * ratio), kLeastPatience);
+}
+
+}  // namespace
+
+// Of the requests that arrive during a stall, the first waits twice as long as the mean. That is all that a node of
+// release 0.5.0 tells, and all that shows in a loop of many short turns.
+Delays DelaysOf(const Vitals& vitals) {
+  const auto time = [](uint64_t us) { return microseconds(std::min<uint64_t>(us, 1h / 1us)); };
+  return {std::max(time(vitals.stall_wait_us), 2 * time(vitals.loop_delay_us)), time(vitals.link_delay_us),
+          time(vitals.disk_delay_us)};
+}
+
+bool StandsOut(Duration delay, Duration usual, Duration floor) {
+  return delay > std::max(floor, kOutlierFactor * usual);
+}
+
+// A late loop delays the other two probes as well, so it is blamed first.
+Slowness FindSlowness(const Delays& own, const Delays& usual) {
+  for (const Slowness& each : {Slowness{Ailment::kSlowCpu, own.loop, usual.loop},
+                               Slowness{Ailment::kSlowLink, own.link, usual.link},
+                               Slowness{Ailment::kSlowDisk, own.disk, usual.disk}}) {
+    if (StandsOut(each.delay, each.usual, kLeastSlowness)) return each;
+  }
+  return {};
+}
+
+std::string Describe(const Slowness& slowness) {
+  const char* what = slowness.cause == Ailment::kSlowCpu    ? "input waits for its event loop for"
+                     : slowness.cause == Ailment::kSlowLink ? "a round trip takes"
+                                                            : "a sync takes";
+  return fmt::format("{} {}, against {} for its peers", what, FormatDuration(slowness.delay),
+                     FormatDuration(slowness.usual));
+}
+
+bool Harms(Duration wait, Duration usual) { return StandsOut(wait, usual, kLeastHarm); }
+
+Relief JudgeRelief(const ReliefFacts& facts) {
+  const auto [cause, delay, usual] = facts.slowness;
+  if (!facts.slowness) return Relief::kSound;
+  const bool burdened = facts.gained || facts.load > kFairLoad;
+  if (burdened && Seconds(delay) < Seconds(kMostDelayOfLoad) * facts.load) return Relief::kBusy;
+  if (!facts.spared) return Relief::kIndispensable;
+  if (!Harms(facts.wait, facts.usual_wait)) return Relief::kNoHarm;
+  if (kDelaysPerWait * delay < std::min(facts.wait, kLongestProbe)) return Relief::kNotItsFault;
+  if (facts.harmed_for < PatienceWith(facts.wait)) return Relief::kTooBrief;
+  if (facts.restraint == Restraint::kOnTrial) return Relief::kAwaitsTrial;
+  // A share that has come back in part must be able to go again.
+  if (facts.restraint == Restraint::kQuiet && !facts.relieved) return Relief::kFutile;
+  // Less work may be all that a weak CPU needs. No amount of it makes a link or a disk prompt.
+  return cause == Ailment::kSlowCpu && delay < kMostDelayOfLoad ? Relief::kHalf : Relief::kAll;
+}
+
+ReliefText TextOf(Relief relief) {
+  switch (relief) {
+    case Relief::kSound:
+      break;
+    case Relief::kBusy:
+      return {"busy", "its load, or the shards that it has just gained, may be why"};
+    case Relief::kNoHarm:
+      return {"no-harm", "no client waits much longer for it than for others"};
+    case Relief::kNotItsFault:
+      return {"not-its-fault", "its clients mostly wait for something else"};
+    case Relief::kTooBrief:
+      return {"too-brief", "a move would cost clients more than this has so far"};
+    case Relief::kIndispensable:
+      return {"indispensable", "too few other nodes of its role can take over"};
+    case Relief::kAwaitsTrial:
+      return {"awaits-trial", "the last relief of a slow node has yet to show that it helps"};
+    case Relief::kFutile:
+      return {"futile", "the last relief of a slow node did not help"};
+    case Relief::kHalf:
+    case Relief::kAll:
+      return {"relieved", ""};
+  }
+  return {};
+}
+
+}  // namespace tercet::control

@@ -1,0 +1,94 @@
+#pragma once
+
+// When a node that works, but slowly, loses its duties.
+//
+// A relief pauses shards and loads the nodes that take them, which are then the next to run late. So it must gain more
+// than it costs, and must not be able to feed itself. A node is relieved only if all of this holds:
+//
+//  1. Clients are harmed. They wait for it for over 100 ms, and four times as long as for its peers.
+//  2. The cause is its own. A probe of its loop, link or disk stands out as far, and accounts for the wait. An owner that
+//     waits for a slow member or holder has no such probe.
+//  3. Load does not explain that. A node that does more than its peers, or has just gained shards, is left to the
+//     balancer, unless it is later than load makes any node.
+//  4. The harm has lasted for long enough to outweigh a move: from 10 s at 100 ms down to 2 s.
+//  5. Half of its role is left, no other relief has yet to show that it helps, and none has lately failed to.
+
+#include <cstdint>
+#include <string>
+
+#include "base/units.h"
+#include "cluster/ailment.h"
+#include "cluster/report.h"
+
+namespace tercet::control {
+
+// What a request meets at a node, by the node's probes.
+struct Delays {
+  Duration loop{};  // Before it is read.
+  Duration link{};
+  Duration disk{};
+};
+
+Delays DelaysOf(const Vitals& vitals);
+
+// A delay in which a node stands out.
+struct Slowness {
+  Ailment cause = Ailment::kNone;
+  Duration delay{};
+  Duration usual{};
+
+  explicit operator bool() const { return cause != Ailment::kNone; }
+};
+
+// Whether the delay is over `floor`, and far over what is usual.
+bool StandsOut(Duration delay, Duration usual, Duration floor);
+Slowness FindSlowness(const Delays& own, const Delays& usual);
+std::string Describe(const Slowness& slowness);
+
+// Whether clients that wait for so long are harmed, if they wait for `usual` at other nodes.
+bool Harms(Duration wait, Duration usual = {});
+
+// What the reliefs so far allow.
+enum class Restraint : uint8_t {
+  kNone,
+  kOnTrial,  // One has yet to show that it helps.
+  kQuiet,    // One did not.
+};
+
+struct ReliefFacts {
+  Slowness slowness;
+  Duration wait{};        // How long the slowest requests wait for the node. Zero if none depends on it.
+  Duration usual_wait{};  // For its peers.
+  Duration harmed_for{};  // For how long Harms has held of those two.
+  double load = 1;        // Against its peers'.
+  bool gained = false;    // It had just gained shards when it turned slow.
+  bool spared = true;     // Half of its role is sound without it.
+  bool relieved = false;  // It lacks a part of its share already.
+  Restraint restraint = Restraint::kNone;
+};
+
+enum class Relief : uint8_t {
+  // It keeps what it has.
+  kSound,
+  kBusy,
+  kNoHarm,
+  kNotItsFault,
+  kTooBrief,
+  kIndispensable,
+  kAwaitsTrial,
+  kFutile,
+  // It loses this much of it.
+  kHalf,
+  kAll,
+};
+
+Relief JudgeRelief(const ReliefFacts& facts);
+
+struct ReliefText {
+  std::string_view name;   // For programs.
+  std::string_view words;  // Why a slow node keeps its duties. Empty if it is not slow, or does not.
+};
+
+ReliefText TextOf(Relief relief);
+
+}  // namespace tercet::control

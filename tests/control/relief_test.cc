@@ -1,0 +1,78 @@
+// The rule for relieving a slow node, and the figures that it goes by.
+
+#include "control/health/relief.h"
+
+#include <gtest/gtest.h>
+
+#include "node/stall_meter.h"
+
+namespace tercet::control {
+namespace {
+
+ReliefFacts Stalling(Duration delay, Duration wait, Duration harmed_for = 1min) {
+  return {.slowness = FindSlowness({.loop = delay}, {.loop = 1ms}),
+          .wait = wait,
+          .usual_wait = 20ms,
+          .harmed_for = harmed_for};
+}
+
+TEST(ReliefRule, NeedsHarmAndACauseOfTheNodesOwn) {
+  EXPECT_EQ(JudgeRelief(Stalling(15ms, 40ms)), Relief::kSound);
+  EXPECT_EQ(JudgeRelief(Stalling(15ms, 2s)), Relief::kSound);
+  EXPECT_EQ(JudgeRelief(Stalling(300ms, 0s)), Relief::kNoHarm);
+  EXPECT_EQ(JudgeRelief(Stalling(60ms, 90ms)), Relief::kNoHarm);
+  EXPECT_EQ(JudgeRelief(Stalling(60ms, 2s)), Relief::kNotItsFault);
+  EXPECT_EQ(JudgeRelief(Stalling(60ms, 150ms)), Relief::kHalf);
+  EXPECT_EQ(JudgeRelief(Stalling(300ms, 5s)), Relief::kAll);
+  ReliefFacts like_its_peers = Stalling(60ms, 200ms);
+  like_its_peers.usual_wait = 100ms;
+  EXPECT_EQ(JudgeRelief(like_its_peers), Relief::kNoHarm);
+}
+
+TEST(ReliefRule, IsTheMorePatientTheLessTheHarm) {
+  EXPECT_EQ(JudgeRelief(Stalling(60ms, 101ms, 9s)), Relief::kTooBrief);
+  EXPECT_EQ(JudgeRelief(Stalling(60ms, 101ms, 10s)), Relief::kHalf);
+  EXPECT_EQ(JudgeRelief(Stalling(500ms, 5s, 1900ms)), Relief::kTooBrief);
+  EXPECT_EQ(JudgeRelief(Stalling(250ms, 250ms, 2s)), Relief::kAll);
+}
+
+TEST(ReliefRule, LetsLoadExcuseOnlySoMuch) {
+  for (const auto& [load, gained] : {std::pair(1.2, false), {1.0, true}}) {
+    for (const auto& [delay, verdict] : {std::pair(150ms, Relief::kBusy), {300ms, Relief::kAll}}) {
+      ReliefFacts facts = Stalling(delay, 400ms);
+      facts.load = load;
+      facts.gained = gained;
+      EXPECT_EQ(JudgeRelief(facts), verdict) << load;
+    }
+  }
+}
+
+TEST(ReliefRule, KeepsToItsRestraintsHoweverGreatTheHarm) {
+  ReliefFacts facts = Stalling(1s, 5s);
+  facts.restraint = Restraint::kOnTrial;
+  EXPECT_EQ(JudgeRelief(facts), Relief::kAwaitsTrial);
+  facts.restraint = Restraint::kQuiet;
+  EXPECT_EQ(JudgeRelief(facts), Relief::kFutile);
+  facts.relieved = true;
+  EXPECT_EQ(JudgeRelief(facts), Relief::kAll);
+  facts.spared = false;
+  EXPECT_EQ(JudgeRelief(facts), Relief::kIndispensable);
+}
+
+Duration WaitBeside(Duration stall, Duration period, Duration length, Duration calm = {}) {
+  StallMeter meter;
+  Instant now;
+  for (; now - Instant() < length; meter.Note(stall, now)) now += period;
+  return meter.Wait(now + calm);
+}
+
+TEST(StallMeter, TellsWhatTheSlowestTenthOfRequestsWaitUnlessTheStallsAreFewOrOver) {
+  EXPECT_NEAR(Seconds(WaitBeside(250ms, 270ms, 10s)), 0.22, 0.01);
+  EXPECT_NEAR(Seconds(WaitBeside(400ms, 1s, 10s)), 0.3, 0.05);
+  EXPECT_LT(WaitBeside(15ms, 45ms, 10s), 15ms);
+  EXPECT_EQ(WaitBeside(900ms, 1s, 2s), 0s);
+  EXPECT_EQ(WaitBeside(250ms, 270ms, 10s, 1500ms), 0s);
+}
+
+}  // namespace
+}  // namespace tercet::control

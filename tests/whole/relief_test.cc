@@ -1,0 +1,155 @@
+// Which faults cost a write node its shards, under load.
+
+#include <list>
+
+#include "whole/harness/gateway_script.h"
+#include "whole/harness/open_load.h"
+#include "whole/harness/script.h"
+
+namespace tercet::whole {
+namespace {
+
+// Each shard has a client of its own, behind one gateway.
+class UnderLoad : public Script {
+ protected:
+  static constexpr ShardId kShards = 12;
+
+  UnderLoad()
+      : Script({.shards = kShards,
+                .writes = 6,
+                .merges = 2,
+                .backups = 3,
+                .settings = {.log_segment_bytes = 4 * kMiB, .direct_clients = true}}) {}
+
+  void SetUp() override {
+    Script::SetUp();
+    for (ShardId shard = 0; shard < kShards; ++shard)
+      loads.emplace_back(world, gateway.runtime(), gateway.address(), cluster.TagIn(shard));
+    SetRate(40);
+    world.RunFor(2s);
+  }
+
+  void SetRate(int64_t per_shard) {
+    for (OpenLoad& load : loads) load.SetRate(per_shard);
+  }
+  void Stutter(const std::string& name, Duration run, Duration stop) {
+    sim::Host& host = cluster.host(name);
+    host.Pause(true);
+    world.After(stop, [&host] { host.Pause(false); });
+    world.After(stop + run, stutters.Bind([this, name, run, stop] { Stutter(name, run, stop); }));
+  }
+  size_t Owned(const std::string& name) {
+    size_t owned = 0;
+    for (ShardId shard = 0; shard < kShards; ++shard) owned += cluster.OwnerOf(cluster.TagIn(shard)) == name ? 1 : 0;
+    return owned;
+  }
+  // Of the writes that are answered within that time from now.
+  Duration LongestWaitIn(Duration time) {
+    OpenLoad::Tally before;
+    OpenLoad::Tally during;
+    for (OpenLoad& load : loads) load.MoveTallyTo(before);
+    world.RunFor(time);
+    for (OpenLoad& load : loads) load.MoveTallyTo(during);
+    return during.longest;
+  }
+  uint64_t cuts() const { return world.counter("control.share_cut"); }
+
+  GatewayHost gateway{cluster};
+  std::list<OpenLoad> loads;
+  Lifetime stutters;
+};
+
+TEST_F(UnderLoad, AStutterOfOneNodeAfterAnotherMovesNothing) {
+  const uint64_t proposals = world.counter("control.proposed");
+  for (const std::string& name : cluster.Nodes()) {
+    Stutter(name, 30ms, 15ms);
+    EXPECT_LT(LongestWaitIn(5s), 50ms) << name;
+    EXPECT_EQ(cluster.Status().value().at("degraded"), false) << name;
+    stutters.Reset();
+  }
+  EXPECT_EQ(world.counter("control.proposed"), proposals);
+}
+
+TEST_F(UnderLoad, ASecondOfLongStallsMovesNothing) {
+  for (const std::string& name : cluster.Nodes(Role::kWrite)) {
+    Stutter(name, 20ms, 250ms);
+    world.RunFor(1s);
+    stutters.Reset();
+    world.RunFor(5s);
+  }
+  EXPECT_EQ(cuts(), 0);
+}
+
+class Stalls : public UnderLoad, public testing::WithParamInterface<std::pair<int, int>> {};
+
+// Its commits are quick, since it reads, logs and answers between two stalls.
+TEST_P(Stalls, BeforeANodeReadsItsSocketsCostItItsShardsWithinFiveSecondsUntilTheyEnd) {
+  Stutter("write-1", 1ms * GetParam().first, 1ms * GetParam().second);
+  world.RunFor(5s);
+  EXPECT_EQ(Owned("write-1"), 0);
+  world.RunFor(2s);
+  EXPECT_LT(LongestWaitIn(20s), 50ms);
+  EXPECT_EQ(cuts(), 1);
+  stutters.Reset();
+  world.RunFor(35s);
+  EXPECT_EQ(Owned("write-1"), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Stalls, testing::Values(std::pair(20, 250), std::pair(200, 300), std::pair(20, 400)));
+
+TEST_F(UnderLoad, ThreeSlowLinksAreRelievedOneAfterAnother) {
+  const std::vector<std::string> slow = {"write-1", "write-2", "write-3"};
+  for (const std::string& name : slow) world.SlowHost(cluster.host(name), {40ms});
+  for (uint64_t relieved = 1; relieved <= slow.size(); ++relieved) {
+    ASSERT_TRUE(world.RunUntil([&] { return cuts() >= relieved; }, 15s)) << relieved;
+    world.RunFor(4s);
+    ASSERT_EQ(cuts(), relieved);
+  }
+  for (const std::string& name : slow) EXPECT_EQ(Owned(name), 0) << name;
+  EXPECT_LT(LongestWaitIn(10s), 50ms);
+}
+
+TEST_F(UnderLoad, AnOwnerThatWaitsForItsMembersKeepsItsShards) {
+  const std::string tag = cluster.TagIn(0);
+  const std::vector<std::string> members = Names(cluster.PlacementOf(tag).members);
+  Stutter(members[0], 30ms, 15ms);
+  for (const std::string& name : {members[1], members[2]}) cluster.host(name).drive().faults().delay = 150ms;
+  EXPECT_GT(LongestWaitIn(2s), 150ms);
+  for (int second = 0; second < 30; ++second, world.RunFor(1s)) ASSERT_EQ(cluster.OwnerOf(tag), members[0]);
+  EXPECT_LT(LongestWaitIn(5s), 50ms);
+}
+
+// A write costs a write node about 0.3 ms.
+class NearTheLimit : public UnderLoad {
+ protected:
+  void SetUp() override {
+    UnderLoad::SetUp();
+    for (const std::string& name : cluster.Nodes(Role::kWrite)) cluster.host(name).ChargeForCpu(sim::CpuCost::Times(40));
+  }
+};
+
+TEST_F(NearTheLimit, NoHeirIsRelievedAfterAKill) {
+  SetRate(200);
+  world.RunFor(3s);
+  cluster.host("write-1").Kill();
+  EXPECT_GT(LongestWaitIn(20s), 100ms);
+  EXPECT_EQ(cuts(), 0);
+}
+
+TEST_F(NearTheLimit, NoNodeIsRelievedInASurge) {
+  for (const int64_t rate : {200, 300, 400, 600}) {
+    SetRate(rate);
+    world.RunFor(4s);
+  }
+  EXPECT_GT(LongestWaitIn(1s), 500ms);
+  EXPECT_EQ(cuts(), 0);
+}
+
+TEST_F(NearTheLimit, TheOwnerOfAHotShardIsNotRelieved) {
+  loads.front().SetRate(2000);
+  EXPECT_GT(LongestWaitIn(20s), 500ms);
+  EXPECT_EQ(cuts(), 0);
+}
+
+}  // namespace
+}  // namespace tercet::whole
