@@ -6,7 +6,7 @@
 
 #include "node/stall_meter.h"
 
-namespace tercet::control {
+namespace tercet::control::relief_test {
 namespace {
 
 ReliefFacts Stalling(Duration delay, Duration wait, Duration harmed_for = 1min) {
@@ -75,4 +75,4 @@ TEST(StallMeter, TellsWhatTheSlowestTenthOfRequestsWaitUnlessTheStallsAreFewOrOv
 }
 
 }  // namespace
-}  // namespace tercet::control
+}  // namespace tercet::control::relief_test

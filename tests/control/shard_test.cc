@@ -11,7 +11,9 @@ TEST(Shard, ReadersAreNewsThoughTheOwnerNamedThemBeforeItsEpochWasActive) {
   const Placement next{.epoch = {2, 7}, .members = {owner, backup}, .backups = {backup}};
   const ShardReport report{.epoch = next.epoch, .phase = ShardPhase::kServing, .readers = {backup.node}};
   // As activation leaves it, when the owner had begun to serve by itself.
-  Shard shard{.record = {.active = next}, .of_active = Shard::Word{report, Instant()}};
+  Shard shard;
+  shard.record.active = next;
+  shard.of_active = Shard::Word{report, Instant()};
 
   EXPECT_TRUE(shard.Hear(owner, report, 0s, Instant()).news);
   EXPECT_EQ(shard.readers, std::vector{backup});

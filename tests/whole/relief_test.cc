@@ -6,17 +6,17 @@
 #include "whole/harness/open_load.h"
 #include "whole/harness/script.h"
 
-namespace tercet::whole {
+namespace tercet::whole::relief_test {
 namespace {
 
 // Each shard has a client of its own, behind one gateway.
 class UnderLoad : public Script {
  protected:
-  static constexpr ShardId kShards = 12;
+  static constexpr ShardId kShards = 16;
 
   UnderLoad()
       : Script({.shards = kShards,
-                .writes = 6,
+                .writes = 8,
                 .merges = 2,
                 .backups = 3,
                 .settings = {.log_segment_bytes = 4 * kMiB, .direct_clients = true}}) {}
@@ -152,4 +152,4 @@ TEST_F(NearTheLimit, TheOwnerOfAHotShardIsNotRelieved) {
 }
 
 }  // namespace
-}  // namespace tercet::whole
+}  // namespace tercet::whole::relief_test
