@@ -99,7 +99,9 @@ struct Vitals {
   std::string disk_error;      // Why the last few have all failed.
   LoopStalls stalls;
   bool log_syncs = false;  // The probe beside its log works, whatever else fails or hangs.
-  uint64_t stall_wait_us = 0;  // See StallMeter. Release 0.5.0 leaves it out.
+  // Release 0.5.0 leaves these out.
+  std::optional<uint64_t> stall_wait_us;  // See StallMeter.
+  uint64_t loop_busy_percent = 0;
 };
 
 inline constexpr uint64_t kHungAfterUs = 2'000'000;

@@ -77,7 +77,8 @@ Vitals SelfProbe::vitals() const {
           .disk_error = DiskError(),
           .stalls = {Microseconds(stalls[0]), Microseconds(stalls[1])},
           .log_syncs = log_disk_failures_.in_a_row == 0 && Microseconds(ProbeWait()) <= kHungAfterUs,
-          .stall_wait_us = Microseconds(stall_meter_.Wait(runtime_.Now()))};
+          .stall_wait_us = Microseconds(stall_meter_.Wait(runtime_.Now())),
+          .loop_busy_percent = work_.lasting_us() / Microseconds(kBeat / 100)};
 }
 
 void SelfProbe::Failures::Note(const Result<>& written) {
@@ -120,20 +121,29 @@ void SelfProbe::JudgeRealWork() {
 // At random times, as requests come, so that it can't fall in step with a stutter.
 void SelfProbe::SampleLoop() {
   const Duration gap(runtime_.Random() % static_cast<uint64_t>(2 * kMeanLoopSampleGap.count()));
-  runtime_.After(gap, life_.Bind([this, due = runtime_.Now() + gap] {
+  runtime_.After(gap, life_.Bind([this, due = runtime_.Now() + gap, worked = runtime_.LoopCpuTime()] {
     const Duration late = runtime_.Now() - due;
     Duration& worst = stalls_[beats_ % stalls_.size()];
     worst = std::max(worst, late);
-    stall_meter_.Note(late, runtime_.Now());
+    stall_meter_.Note(late - (runtime_.LoopCpuTime() - worked), runtime_.Now());
     lateness_ += late;
     ++loop_samples_;
     SampleLoop();
   }));
 }
 
+// A busy loop's beats come late, so the reading is scaled to the length of one.
+void SelfProbe::NoteWork() {
+  const Duration length = runtime_.Now() - beat_at_;
+  beat_at_ += length;
+  const Duration before = std::exchange(worked_, runtime_.LoopCpuTime());
+  work_.Add(std::chrono::duration_cast<Duration>((worked_ - before) * (Seconds(kBeat) / Seconds(std::max(length, kBeat)))));
+}
+
 void SelfProbe::Beat() {
   stalls_[++beats_ % stalls_.size()] = {};
   if (loop_samples_ > 0) loop_.Add(std::exchange(lateness_, {}) / std::exchange(loop_samples_, 0));
+  NoteWork();
   PingPeers();
   JudgeRealWork();
   if (!disk_probed_at_) ProbeLogDisk();

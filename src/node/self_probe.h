@@ -51,6 +51,7 @@ class SelfProbe {
 
   void SampleLoop();
   void Beat();
+  void NoteWork();
   void ProbeLogDisk();
   void ProbeDataDisk();
   void JudgeRealWork();
@@ -72,6 +73,9 @@ class SelfProbe {
   Readings loop_, link_, disk_;
   std::array<Duration, 20> stalls_{};  // The worst lateness of the loop in each of the last beats.
   StallMeter stall_meter_;
+  Readings work_;  // The loop's CPU time in a beat.
+  Instant beat_at_ = runtime_.Now();
+  Duration worked_ = runtime_.LoopCpuTime();  // As of then.
   size_t beats_ = 0;
   // Since the last beat.
   Duration lateness_{};

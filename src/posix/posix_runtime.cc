@@ -6,6 +6,7 @@
 #include <sys/timex.h>
 
 #include <array>
+#include <ctime>
 
 #include "base/check.h"
 #include "posix/data_folder.h"
@@ -73,6 +74,11 @@ class Impl final : public PosixRuntime {
 
   Instant Now() override { return BootClock(); }
   Duration WallClock() override { return std::chrono::system_clock::now().time_since_epoch(); }
+  Duration LoopCpuTime() override {
+    timespec used{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+    return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+  }
 
   // The kernel starts the bound at its highest value, and lets it grow back to that if no daemon lowers it. The flag
   // STA_UNSYNC tells less: chrony leaves it set unless the kernel is to write the hardware clock.

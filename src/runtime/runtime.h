@@ -45,6 +45,8 @@ class Runtime {
   virtual Duration WallClock() = 0;
   // The most that it is off, by the word of this machine's time daemon. Nothing while no daemon has it synced.
   virtual std::optional<Duration> WallClockBound() { return std::nullopt; }
+  // The CPU time that the event loop has used so far.
+  virtual Duration LoopCpuTime() = 0;
   virtual uint64_t Random() = 0;
 
   // Runs `task` in this turn of the loop, after the ready input is handled and before output leaves.

@@ -82,7 +82,9 @@ void Loop::RunChargedTurn() {
   }
   EndTurn();
   entered_ = false;
-  scheduler_.After(std::exchange(owed_, {}), nullptr, [this] {
+  const Duration owed = std::exchange(owed_, {});
+  scheduler_.After(owed, nullptr, [this, owed] {
+    paid_ += owed;
     busy_ = false;
     SendOutput();
     RunHeld();

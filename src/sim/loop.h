@@ -19,6 +19,8 @@ class Loop final : public Executor {
   bool alive() const { return alive_; }
   bool paused() const { return paused_; }
   bool charged() const { return cost_ != CpuCost(); }
+  // For the turns that are over.
+  Duration paid() const { return paid_; }
   // Whether one of its tasks is on the stack.
   bool entered() const { return entered_; }
 
@@ -46,6 +48,7 @@ class Loop final : public Executor {
   Scheduler& scheduler_;
   const CpuCost& cost_;
   Duration owed_{};    // For this turn.
+  Duration paid_{};
   bool busy_ = false;  // The last turn is being paid for.
   bool alive_ = true;
   bool paused_ = false;

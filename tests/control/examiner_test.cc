@@ -11,6 +11,9 @@ namespace {
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+// A loop that is late, and never short of a core. Other vitals here lack that figure, as those of release 0.5.0 do.
+Vitals Working(Duration late) { return {.loop_delay_us = static_cast<uint64_t>(late / 1us), .stall_wait_us = 0}; }
+
 class Examination : public testing::Test {
  protected:
   explicit Examination(unsigned write_nodes = 4) : rig({.write = write_nodes, .merge = 2, .backup = 3}) {}
@@ -82,7 +85,7 @@ TEST_F(Examination, ANodeThatIsSlowOnlyUnderItsFullShareSettlesAtHalf) {
   int slow_seconds = 0;
   for (int second = 0; second < 900; ++second) {
     const bool overloaded = rig.Owned("write-2") > 11;
-    VitalsOf("write-2").loop_delay_us = overloaded ? 60'000 : 800;
+    VitalsOf("write-2") = Working(overloaded ? 60ms : 800us);
     rig["write-2"].node->base.load.commit_p99_us = overloaded ? 250'000 : 10'000;
     slow_seconds += overloaded ? 1 : 0;
     rig.world.RunFor(1s);
@@ -189,7 +192,7 @@ TEST_F(Examination, AnHeirThatRunsLateIsNotRelievedByThisLeaderOrTheNext) {
   StartClients();
   rig.Kill("write-1");
   rig.world.RunFor(1s);
-  VitalsOf("write-2").loop_delay_us = 80'000;
+  VitalsOf("write-2") = Working(200ms);
   rig.world.RunFor(10s);
   EXPECT_EQ(rig.StatusOf("write-2")["relief"], "busy");
   ChangeLeader();
@@ -225,7 +228,7 @@ TEST_F(Examination, ANodeThatIsLateBecauseItHasAHotShardIsNotBlamed) {
   for (int tenth = 0; tenth < 200; ++tenth) {
     for (const char* name : {"write-1", "write-2", "write-3", "write-4"}) rig[name].node->base.load.writes += 5000;
     rig["write-1"].node->base.load.writes += 5000;
-    if (tenth == 20) VitalsOf("write-1").loop_delay_us = 120'000;
+    if (tenth == 20) VitalsOf("write-1") = Working(200ms);
     rig.world.RunFor(100ms);
   }
   EXPECT_EQ(rig.world.counter("control.share_cut"), 0);
@@ -237,7 +240,7 @@ TEST_F(Examination, ANodeThatIsLateBecauseItsFewRequestsAreLargeIsNotBlamed) {
     NodeLoad& load = rig["write-1"].node->base.load;
     ++load.reads;
     load.client_bytes += kMiB;
-    if (tenth == 20) VitalsOf("write-1").loop_delay_us = 120'000;
+    if (tenth == 20) VitalsOf("write-1") = Working(200ms);
     rig.world.RunFor(100ms);
   }
   EXPECT_EQ(rig.world.counter("control.share_cut"), 0);

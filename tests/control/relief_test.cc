@@ -10,7 +10,7 @@ namespace tercet::control::relief_test {
 namespace {
 
 ReliefFacts Stalling(Duration delay, Duration wait, Duration harmed_for = 1min) {
-  return {.slowness = FindSlowness({.loop = delay}, {.loop = 1ms}),
+  return {.slowness = FindSlowness({.loop = delay, .stall = delay}, {.loop = 1ms}),
           .wait = wait,
           .usual_wait = 20ms,
           .harmed_for = harmed_for};
@@ -37,12 +37,14 @@ TEST(ReliefRule, IsTheMorePatientTheLessTheHarm) {
 }
 
 TEST(ReliefRule, LetsLoadExcuseOnlySoMuch) {
-  for (const auto& [load, gained] : {std::pair(1.2, false), {1.0, true}}) {
-    for (const auto& [delay, verdict] : {std::pair(150ms, Relief::kBusy), {300ms, Relief::kAll}}) {
-      ReliefFacts facts = Stalling(delay, 400ms);
+  for (const auto& [load, peers_busy, gained] : {std::tuple(3.0, 0.0, false), {1.0, 0.8, false}, {1.0, 0.0, true}}) {
+    for (const auto& [stall, verdict] : {std::pair(90ms, Relief::kBusy), {200ms, Relief::kAll}}) {
+      ReliefFacts facts = Stalling(1s, 2s);
+      facts.slowness.idle = stall;
       facts.load = load;
+      facts.peers_busy = peers_busy;
       facts.gained = gained;
-      EXPECT_EQ(JudgeRelief(facts), verdict) << load;
+      EXPECT_EQ(JudgeRelief(facts), verdict) << load << " " << gained;
     }
   }
 }

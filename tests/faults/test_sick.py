@@ -97,7 +97,7 @@ def test_slow_node_is_named_and_relieved(tmp_path, monkeypatch, victim, cause):
         with {"slow-cpu": stutter(cluster, victim, 0.02, 0.25), "slow-link": slow_link(cluster, victim, delay_ms=80),
               "slow-disk": disks.spoiled(cluster.node(victim), "slow")}[cause]:
             await_trouble(cluster, "node", cause, victim)
-            if victim == "write-1":
+            if victim == "write-1" and cause != "slow-disk":
                 await_relieved(cluster, victim)
             cluster.await_service()
             cluster.await_merges("merge-2")

@@ -151,5 +151,21 @@ TEST_F(NearTheLimit, TheOwnerOfAHotShardIsNotRelieved) {
   EXPECT_EQ(cuts(), 0);
 }
 
+TEST_F(NearTheLimit, TheOwnerOfAHotShardIsRelievedIfItStallsToo) {
+  loads.front().SetRate(600);
+  world.RunFor(10s);
+  const std::string owner = cluster.OwnerOf(cluster.TagIn(0));
+  Stutter(owner, 20ms, 300ms);
+  world.RunFor(5s);
+  EXPECT_EQ(Owned(owner), 0);
+}
+
+TEST_F(NearTheLimit, ANodeWhoseCpuIsFarSlowerIsRelieved) {
+  cluster.host("write-1").ChargeForCpu(sim::CpuCost::Times(1000));
+  EXPECT_TRUE(world.RunUntil([&] { return cuts() > 0; }, 8s));
+  world.RunFor(10s);
+  EXPECT_LT(LongestWaitIn(2s), 100ms);
+}
+
 }  // namespace
 }  // namespace tercet::whole::relief_test

@@ -22,8 +22,12 @@ constexpr int kDelaysPerWait = 4;
 constexpr Duration kLongestProbe = kReportInterval;
 // The balancer evens out anything above this.
 constexpr double kFairLoad = 1.1;
-// A loop at its limit still reads each socket in every turn, and a CPU quota stops it for under 100 ms at a time.
-constexpr Duration kMostDelayOfLoad = 200ms;
+// Loops that are so busy have no room for another's share.
+constexpr double kBusyLoop = 0.7;
+// A CPU quota stops a busy process for under 100 ms at a time.
+constexpr Duration kMostIdleOfLoad = 150ms;
+// Half the work would not bring a loop that is this late under kLeastHarm.
+constexpr Duration kHopelessDelay = 250ms;
 constexpr Duration kMostPatience = 10s;
 constexpr Duration kLeastPatience = 2s;
 
@@ -39,8 +43,9 @@ Duration PatienceWith(Duration wait) {
 // release 0.5.0 tells, and all that shows in a loop of many short turns.
 Delays DelaysOf(const Vitals& vitals) {
   const auto time = [](uint64_t us) { return microseconds(std::min<uint64_t>(us, 1h / 1us)); };
-  return {std::max(time(vitals.stall_wait_us), 2 * time(vitals.loop_delay_us)), time(vitals.link_delay_us),
-          time(vitals.disk_delay_us)};
+  const Duration late = 2 * time(vitals.loop_delay_us);
+  const Duration stall = vitals.stall_wait_us ? time(*vitals.stall_wait_us) : late;
+  return {std::max(late, stall), time(vitals.link_delay_us), time(vitals.disk_delay_us), stall};
 }
 
 bool StandsOut(Duration delay, Duration usual, Duration floor) {
@@ -49,9 +54,9 @@ bool StandsOut(Duration delay, Duration usual, Duration floor) {
 
 // A late loop delays the other two probes as well, so it is blamed first.
 Slowness FindSlowness(const Delays& own, const Delays& usual) {
-  for (const Slowness& each : {Slowness{Ailment::kSlowCpu, own.loop, usual.loop},
-                               Slowness{Ailment::kSlowLink, own.link, usual.link},
-                               Slowness{Ailment::kSlowDisk, own.disk, usual.disk}}) {
+  for (const Slowness& each : {Slowness{Ailment::kSlowCpu, own.loop, usual.loop, own.stall},
+                               Slowness{Ailment::kSlowLink, own.link, usual.link, own.link},
+                               Slowness{Ailment::kSlowDisk, own.disk, usual.disk, own.disk}}) {
     if (StandsOut(each.delay, each.usual, kLeastSlowness)) return each;
   }
   return {};
@@ -68,10 +73,12 @@ std::string Describe(const Slowness& slowness) {
 bool Harms(Duration wait, Duration usual) { return StandsOut(wait, usual, kLeastHarm); }
 
 Relief JudgeRelief(const ReliefFacts& facts) {
-  const auto [cause, delay, usual] = facts.slowness;
+  const auto [cause, delay, usual, idle] = facts.slowness;
   if (!facts.slowness) return Relief::kSound;
-  const bool burdened = facts.gained || facts.load > kFairLoad;
-  if (burdened && Seconds(delay) < Seconds(kMostDelayOfLoad) * facts.load) return Relief::kBusy;
+  const bool burdened =
+      facts.gained || facts.load > kFairLoad || (cause == Ailment::kSlowCpu && facts.peers_busy > kBusyLoop);
+  // More requests make no stall longer, but they do fill the queue of a link or a disk.
+  if (burdened && idle < kMostIdleOfLoad * (cause == Ailment::kSlowCpu ? 1 : facts.load)) return Relief::kBusy;
   if (!facts.spared) return Relief::kIndispensable;
   if (!Harms(facts.wait, facts.usual_wait)) return Relief::kNoHarm;
   if (kDelaysPerWait * delay < std::min(facts.wait, kLongestProbe)) return Relief::kNotItsFault;
@@ -79,8 +86,8 @@ Relief JudgeRelief(const ReliefFacts& facts) {
   if (facts.restraint == Restraint::kOnTrial) return Relief::kAwaitsTrial;
   // A share that has come back in part must be able to go again.
   if (facts.restraint == Restraint::kQuiet && !facts.relieved) return Relief::kFutile;
-  // Less work may be all that a weak CPU needs. No amount of it makes a link or a disk prompt.
-  return cause == Ailment::kSlowCpu && delay < kMostDelayOfLoad ? Relief::kHalf : Relief::kAll;
+  // Less work may be all that a weak CPU needs. It ends no stall, and makes no link or disk prompt.
+  return cause == Ailment::kSlowCpu && idle < kLeastHarm && delay < kHopelessDelay ? Relief::kHalf : Relief::kAll;
 }
 
 ReliefText TextOf(Relief relief) {
@@ -88,7 +95,7 @@ ReliefText TextOf(Relief relief) {
     case Relief::kSound:
       break;
     case Relief::kBusy:
-      return {"busy", "its load, or the shards that it has just gained, may be why"};
+      return {"busy", "load, or the shards that it has just gained, may be why"};
     case Relief::kNoHarm:
       return {"no-harm", "no client waits much longer for it than for others"};
     case Relief::kNotItsFault:

@@ -9,7 +9,7 @@
 //  2. The cause is its own. A probe of its loop, link or disk stands out as far, and accounts for the wait. An owner that
 //     waits for a slow member or holder has no such probe.
 //  3. Load does not explain that. A node that does more than its peers, or has just gained shards, is left to the
-//     balancer, unless it is later than load makes any node.
+//     balancer, and so is a late loop among busy ones. That ends only where it stands idle for longer than load makes it.
 //  4. The harm has lasted for long enough to outweigh a move: from 10 s at 100 ms down to 2 s.
 //  5. Half of its role is left, no other relief has yet to show that it helps, and none has lately failed to.
 
@@ -27,6 +27,7 @@ struct Delays {
   Duration loop{};  // Before it is read.
   Duration link{};
   Duration disk{};
+  Duration stall{};  // The part of `loop` in which the loop gets no CPU.
 };
 
 Delays DelaysOf(const Vitals& vitals);
@@ -36,6 +37,7 @@ struct Slowness {
   Ailment cause = Ailment::kNone;
   Duration delay{};
   Duration usual{};
+  Duration idle{};  // The part of the delay that is not known to be spent on work.
 
   explicit operator bool() const { return cause != Ailment::kNone; }
 };
@@ -61,6 +63,7 @@ struct ReliefFacts {
   Duration usual_wait{};  // For its peers.
   Duration harmed_for{};  // For how long Harms has held of those two.
   double load = 1;        // Against its peers'.
+  double peers_busy = 0;  // The share of the time that their loops work.
   bool gained = false;    // It had just gained shards when it turned slow.
   bool spared = true;     // Half of its role is sound without it.
   bool relieved = false;  // It lacks a part of its share already.

@@ -33,6 +33,7 @@ constexpr Duration kWorkingIn = 30s;
 constexpr Duration kSpellGap = 1500ms;
 // Nodes measure and report at different moments, so one is always the first to tell of a spell that they all have.
 constexpr Duration kStandsOutFor = 2 * kReportInterval + 200ms;
+constexpr Duration kProbesLag = 4 * kReportInterval;
 // Roles differ in their work, so only a severe delay that lasts counts against those of other roles.
 constexpr Duration kLoneStandsOutFor = 15s;
 // No probe shows whether a node without votes would still trail, unless one has found the cause.
@@ -300,6 +301,9 @@ void SlowNodeDetector::Survey(const std::vector<Patient>& patients, Duration ela
   norm.requests = median([](const Patient& patient) { return RequestsOf(*patient.node); });
   norm.bytes = median([](const Patient& patient) { return BytesOf(*patient.node); });
   norm.client_bytes = median([](const Patient& patient) { return patient.node->client_bytes.rate(); });
+  norm.busy = median([](const Patient& patient) {
+    return static_cast<double>(patient.node->report.load.vitals.loop_busy_percent) / 100;
+  });
   UpdateUsual(norm.wait, median([](const Patient& patient) { return patient.wait; }), elapsed);
   for (const auto kind : {&Delays::loop, &Delays::link, &Delays::disk})
     UpdateUsual(norm.delays.*kind, median([kind](const Patient& patient) { return patient.delays.*kind; }), elapsed);
@@ -370,7 +374,7 @@ Slowness SlowNodeDetector::SlownessOf(const Patient& patient, const Norm& norm) 
   chart.diagnosis.link_stands_out = StandsOut(own.link, usual.link, kLateRoundTrip);
   Slowness slowness = FindSlowness(own, usual);
   const bool on_trial = chart.diagnosis.trial_bytes_per_second > 0;
-  if (!slowness && on_trial && chart.diagnosis.link_stands_out) slowness = {Ailment::kSlowLink, own.link, usual.link};
+  if (!slowness && on_trial && chart.diagnosis.link_stands_out) slowness = {Ailment::kSlowLink, own.link, usual.link, own.link};
   if (!slowness) chart.usual_at = now;
   // Rounds of late pings have taken their time already, and a node that floods on is soon taken for dead.
   const bool choked = slowness.cause == Ailment::kSlowLink && detector_.Choked(node.id());
@@ -385,6 +389,7 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
   ReliefFacts facts{.slowness = SlownessOf(patient, norm),
                     .wait = node.info().role == Role::kWrite ? patient.wait : Duration(),
                     .usual_wait = norm.wait,
+                    .peers_busy = norm.busy,
                     .relieved = !chart.duties.full(),
                     .restraint = trial_.restraint()};
   if (facts.slowness && !Harms(facts.wait)) {
@@ -393,6 +398,9 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
   }
   if (Harms(facts.wait, facts.usual_wait)) {
     chart.harmed_for += elapsed;
+    // A link's part of the wait shows only once it has lasted for that long.
+    if (chart.diagnosis.link_stands_out && facts.slowness.cause == Ailment::kSlowLink)
+      chart.harmed_for = std::max(chart.harmed_for, kProbesLag + kStandsOutFor);
     chart.harmed_at = now;
   } else if (now - chart.harmed_at > kSpellGap) {
     chart.harmed_for = {};

@@ -100,6 +100,7 @@ class SlowNodeDetector {
   struct Norm {
     Delays delays;
     Duration wait{};
+    double busy = 0;
     double requests = 0;
     double bytes = 0;
     double client_bytes = 0;
