@@ -84,7 +84,7 @@ void Loop::RunChargedTurn() {
   entered_ = false;
   const Duration owed = std::exchange(owed_, {});
   scheduler_.After(owed, nullptr, [this, owed] {
-    paid_ += owed;
+    if (!paused_) paid_ += owed;
     busy_ = false;
     SendOutput();
     RunHeld();

@@ -19,7 +19,7 @@ class Loop final : public Executor {
   bool alive() const { return alive_; }
   bool paused() const { return paused_; }
   bool charged() const { return cost_ != CpuCost(); }
-  // For the turns that are over.
+  // For the turns that are over, but for those that a pause has overlaid.
   Duration paid() const { return paid_; }
   // Whether one of its tasks is on the stack.
   bool entered() const { return entered_; }

@@ -56,9 +56,9 @@ TEST_F(Examination, TwoSlowWriteNodesAreNamedAndRelievedInTurnAndGetTheirShardsB
   SlowLinkOf("write-1", 80ms);
   VitalsOf("write-3") = {.loop_delay_us = 200'000, .link_delay_us = 150'000, .disk_delay_us = 150'000};
   rig.world.RunFor(4s);
-  EXPECT_EQ(rig.Naming("write-3"), 0);
+  EXPECT_EQ(rig.Naming("write-1"), 0);
   rig.world.RunFor(1s);
-  EXPECT_EQ(rig.StatusOf("write-1")["relief"], "awaits-trial");
+  EXPECT_EQ(rig.StatusOf("write-3")["relief"], "awaits-trial");
   EXPECT_THAT(rig.Status()["troubles"].dump(), HasSubstr("It keeps its duties, as the last relief"));
   rig.world.RunFor(5s);
   EXPECT_EQ(rig.Naming("write-1") + rig.Naming("write-3"), 0);

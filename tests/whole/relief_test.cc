@@ -119,7 +119,7 @@ TEST_F(UnderLoad, AnOwnerThatWaitsForItsMembersKeepsItsShards) {
   EXPECT_LT(LongestWaitIn(5s), 50ms);
 }
 
-// A write costs a write node about 0.3 ms.
+// Write nodes are forty times slower than real ones.
 class NearTheLimit : public UnderLoad {
  protected:
   void SetUp() override {
@@ -133,6 +133,7 @@ TEST_F(NearTheLimit, NoHeirIsRelievedAfterAKill) {
   world.RunFor(3s);
   cluster.host("write-1").Kill();
   EXPECT_GT(LongestWaitIn(20s), 100ms);
+  std::cout << cluster.Status().value().at("nodes")[1].at("loop_busy_percent") << "DEBUG\n";
   EXPECT_EQ(cuts(), 0);
 }
 
@@ -161,7 +162,8 @@ TEST_F(NearTheLimit, TheOwnerOfAHotShardIsRelievedIfItStallsToo) {
 }
 
 TEST_F(NearTheLimit, ANodeWhoseCpuIsFarSlowerIsRelieved) {
-  cluster.host("write-1").ChargeForCpu(sim::CpuCost::Times(1000));
+  SetRate(100);
+  cluster.host("write-1").ChargeForCpu(sim::CpuCost::Times(300));
   EXPECT_TRUE(world.RunUntil([&] { return cuts() > 0; }, 8s));
   world.RunFor(10s);
   EXPECT_LT(LongestWaitIn(2s), 100ms);
