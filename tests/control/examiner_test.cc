@@ -192,7 +192,7 @@ TEST_F(Examination, AnHeirThatRunsLateIsNotRelievedByThisLeaderOrTheNext) {
   StartClients();
   rig.Kill("write-1");
   rig.world.RunFor(1s);
-  VitalsOf("write-2") = Working(200ms);
+  VitalsOf("write-2") = Working(100ms);
   rig.world.RunFor(10s);
   EXPECT_EQ(rig.StatusOf("write-2")["relief"], "busy");
   ChangeLeader();

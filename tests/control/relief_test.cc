@@ -39,7 +39,7 @@ TEST(ReliefRule, IsTheMorePatientTheLessTheHarm) {
 TEST(ReliefRule, LetsLoadExcuseOnlySoMuch) {
   for (const auto& [load, peers_busy, gained] : {std::tuple(3.0, 0.0, false), {1.0, 0.8, false}, {1.0, 0.0, true}}) {
     for (const auto& [stall, verdict] : {std::pair(90ms, Relief::kBusy), {200ms, Relief::kAll}}) {
-      ReliefFacts facts = Stalling(1s, 2s);
+      ReliefFacts facts = Stalling(gained ? 200ms : 1s, 2s);
       facts.slowness.idle = stall;
       facts.load = load;
       facts.peers_busy = peers_busy;

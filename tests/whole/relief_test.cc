@@ -133,7 +133,6 @@ TEST_F(NearTheLimit, NoHeirIsRelievedAfterAKill) {
   world.RunFor(3s);
   cluster.host("write-1").Kill();
   EXPECT_GT(LongestWaitIn(20s), 100ms);
-  std::cout << cluster.Status().value().at("nodes")[1].at("loop_busy_percent") << "DEBUG\n";
   EXPECT_EQ(cuts(), 0);
 }
 

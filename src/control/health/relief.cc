@@ -75,8 +75,9 @@ bool Harms(Duration wait, Duration usual) { return StandsOut(wait, usual, kLeast
 Relief JudgeRelief(const ReliefFacts& facts) {
   const auto [cause, delay, usual, idle] = facts.slowness;
   if (!facts.slowness) return Relief::kSound;
-  const bool burdened =
-      facts.gained || facts.load > kFairLoad || (cause == Ailment::kSlowCpu && facts.peers_busy > kBusyLoop);
+  // Replays and listings take turns with requests, so alone they make no loop hopelessly late.
+  const bool burdened = (facts.gained && delay < kHopelessDelay) || facts.load > kFairLoad ||
+                        (cause == Ailment::kSlowCpu && facts.peers_busy > kBusyLoop);
   // More requests make no stall longer, but they do fill the queue of a link or a disk.
   if (burdened && idle < kMostIdleOfLoad * (cause == Ailment::kSlowCpu ? 1 : facts.load)) return Relief::kBusy;
   if (!facts.spared) return Relief::kIndispensable;

@@ -133,7 +133,7 @@ SlowNodeDetector::Chart& SlowNodeDetector::ChartOf(const Node& node) {
     chart.process = process;
     chart.usual_at = chart.fed_at = runtime_.Now();
     const Ration& ration = node.record.ration;
-    chart.relieved_for = ration.ailment;
+    chart.relieved = !Disables(ration.ailment) && ration.duties.steps_down > 0;
     chart.duties.Resume(ration.duties, runtime_.Now());
     chart.files.Resume(ration.files, runtime_.Now());
     chart.diagnosis = {
@@ -321,6 +321,7 @@ void SlowNodeDetector::CheckAbility(const Patient& patient) {
   if (node.report.load.disk_full) chart.full_until = now + kFullProbation;
   if (hung || !vitals.disk_error.empty()) {
     chart.duties.Cut(now, true);
+    chart.relieved = false;
     chart.stalled_until = now + std::min(chart.duties.patience() / 4, kLongestStallProbation);
     hung ? Blame(diagnosis, Ailment::kHungDisk, fmt::format("a call to its disk has waited for {}", FormatDuration(wait)))
          : Blame(diagnosis, Ailment::kFailingDisk, vitals.disk_error);
@@ -412,8 +413,8 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
                          ratio(node.client_bytes.rate(), norm.client_bytes, kTriflingBytes)});
   if (facts.slowness.cause == Ailment::kSlowCpu)
     facts.load = std::max(facts.load, ratio(RequestsOf(node), norm.requests, kTriflingRequests));
-  // The shards that a relieved node gets back are its test, and no excuse for the same trouble.
-  const bool relapse = facts.slowness.cause == chart.relieved_for && now - chart.duties.changed_at() < 2 * kWorkingIn;
+  // The shards that a relieved node gets back are its test, and no excuse.
+  const bool relapse = chart.relieved && now - chart.duties.changed_at() < 2 * kWorkingIn;
   const Instant turned_slow = chart.slow_since.value_or(chart.usual_at);
   facts.gained = now < chart.gaining_until && chart.gaining_since <= turned_slow && !relapse;
 
@@ -463,7 +464,7 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
       if (trial_.restraint() == Restraint::kNone) trial_.Begin(node.id(), Harm(owners, node.id(), now), facts.wait, now);
     }
   }
-  if (chart.duties.share() < share) chart.relieved_for = cause;
+  if (chart.duties.share() < share) chart.relieved = true;
   if (facts.slowness && chart.duties.share() == 0) diagnosis.relief = Relief::kAll;
   const bool trails = TakeVotesOfTrailer(patient, norm, facts.spared);
 

@@ -75,7 +75,7 @@ class SlowNodeDetector {
     Instant fed_at;    // When it last got a file, had most of them, or had an excuse.
     uint64_t deep_bytes = 0;
     std::optional<Instant> slow_since;  // While it is named.
-    Ailment relieved_for = Ailment::kNone;
+    bool relieved = false;  // Its last cut was for slowness.
     Instant clients_until;  // It counts as having clients.
     Duration harmed_for{};
     Instant harmed_at;
