@@ -36,6 +36,7 @@ GOAL_SECONDS = 10
 def faults(cluster: Any, disks: Any, link_bytes: float) -> dict[str, Callable[[str], Any]]:
     return {"none": lambda name: contextlib.nullcontext(),
             "half-cpu": lambda name: stutter(cluster, name, 0.01, 0.01),
+            "noise": lambda name: stutter(cluster, name, 0.03, 0.015),
             "stutter": lambda name: stutter(cluster, name, 0.02, 0.25),
             "delay": lambda name: slow_link(cluster, name, delay_ms=40),
             "thin-link": lambda name: slow_link(cluster, name, bytes_per_second=link_bytes),
@@ -46,12 +47,16 @@ def faults(cluster: Any, disks: Any, link_bytes: float) -> dict[str, Callable[[s
 
 
 def watch(cluster: Any, seconds: float) -> dict[str, float]:
-    """Returns when status first told of each trouble."""
+    """Returns when status first told of each trouble, and of each loss of duties."""
     began = time.time()
     told: dict[str, float] = {}
     while (elapsed := time.time() - began) < seconds:
-        for trouble in cluster.status().get("troubles", []):
+        status = cluster.status()
+        for trouble in status.get("troubles", []):
             told.setdefault(f"{trouble['subject']} {trouble['cause']}", elapsed)
+        for node in status.get("nodes", []):
+            if node["capacity"] < 1:
+                told.setdefault(f"{node['name']} cut to {node['capacity']:g}", elapsed)
         time.sleep(0.5)
     return told
 
