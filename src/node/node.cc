@@ -381,8 +381,7 @@ class RunningNode final : public Node, ControlLink::Host {
       return {.status = 503, .body = (context_.no_room_for_files ? NoRoom() : NoRoomToLog()).message + "\n"};
     }
     if (HttpResponse ready = Ready(); ready.status != 200) return ready;
-    return {.body =
-                judged == Ailment::kNone ? "ok\n" : fmt::format("ok, but {}\n", TextOf(judged).cause)};
+    return {.body = judged == Ailment::kNone ? "ok\n" : fmt::format("ok, but {}\n", TextOf(judged).cause)};
   }
 
   Runtime& runtime_;

@@ -137,7 +137,8 @@ void SelfProbe::NoteWork() {
   const Duration length = runtime_.Now() - beat_at_;
   beat_at_ += length;
   const Duration before = std::exchange(worked_, runtime_.LoopCpuTime());
-  work_.Add(std::chrono::duration_cast<Duration>((worked_ - before) * (Seconds(kBeat) / Seconds(std::max(length, kBeat)))));
+  work_.Add(
+      std::chrono::duration_cast<Duration>((worked_ - before) * (Seconds(kBeat) / Seconds(std::max(length, kBeat)))));
 }
 
 void SelfProbe::Beat() {

@@ -10,7 +10,8 @@
 namespace tercet {
 
 // Tells how long the slowest tenth of requests wait in their sockets while a loop gets no CPU. The
-// node can't time that wait, since it has not read them. But they arrive at any time, so it follows from the lengths of the stalls.
+// node can't time that wait, since it has not read them. But they arrive at any time, so it follows from the lengths of
+// the stalls.
 class StallMeter {
  public:
   void Note(Duration stall, Instant now) {

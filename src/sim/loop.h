@@ -47,7 +47,7 @@ class Loop final : public Executor {
 
   Scheduler& scheduler_;
   const CpuCost& cost_;
-  Duration owed_{};    // For this turn.
+  Duration owed_{};  // For this turn.
   Duration paid_{};
   bool busy_ = false;  // The last turn is being paid for.
   bool alive_ = true;

@@ -120,6 +120,14 @@ TEST_F(Examination, WhileMostCommitsAreSlowALateLoopKeepsItsShardsButAFailingDis
   EXPECT_EQ(rig.Owned("write-2"), 0);
 }
 
+TEST_F(Examination, ANodeThatMakesItsPeersWaitAsLongAsItsOwnClientsIsRelieved) {
+  StartClients();
+  SetCommits(400ms);
+  VitalsOf("write-1").loop_delay_us = 150'000;
+  rig.world.RunFor(5s);
+  EXPECT_EQ(rig.Owned("write-1"), 0);
+}
+
 TEST_F(Examination, AShareComesBackWhileAllNodesAreBusyAndLate) {
   StartClients();
   VitalsOf("write-1").loop_delay_us = 200'000;

@@ -124,7 +124,8 @@ class NearTheLimit : public UnderLoad {
  protected:
   void SetUp() override {
     UnderLoad::SetUp();
-    for (const std::string& name : cluster.Nodes(Role::kWrite)) cluster.host(name).ChargeForCpu(sim::CpuCost::Times(40));
+    for (const std::string& name : cluster.Nodes(Role::kWrite))
+      cluster.host(name).ChargeForCpu(sim::CpuCost::Times(40));
   }
 };
 

@@ -6,10 +6,12 @@
 // than it costs, and must not be able to feed itself. A node is relieved only if all of this holds:
 //
 //  1. Clients are harmed. They wait for it for over 100 ms, and four times as long as for its peers.
-//  2. The cause is its own. A probe of its loop, link or disk stands out as far, and accounts for the wait. An owner that
+//  2. The cause is its own. A probe of its loop, link or disk stands out as far, and accounts for the wait. An owner
+//  that
 //     waits for a slow member or holder has no such probe.
 //  3. Load does not explain that. A node that does more than its peers, or has just gained shards, is left to the
-//     balancer, and so is a late loop among busy ones. That ends only where it stands idle for longer than load makes it.
+//     balancer, and so is a late loop among busy ones. That ends only where it stands idle for longer than load makes
+//     it.
 //  4. The harm has lasted for long enough to outweigh a move: from 10 s at 100 ms down to 2 s.
 //  5. Half of its role is left, no other relief has yet to show that it helps, and none has lately failed to.
 

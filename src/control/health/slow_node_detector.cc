@@ -25,6 +25,8 @@ constexpr Duration kReportLife = 2 * kReportInterval;
 // A ping waits for a few turns of the loop that answers it. So where a whole role is busy, a round trip of this many
 // times its loop's delay says nothing of the link.
 constexpr int kRoundTripPerLoopDelay = 4;
+// A commit that takes this many times a member's delay waits for something else.
+constexpr int kVotesPerCommit = 3;
 // A link on trial fails above this, since its pings carry the traffic of less time.
 constexpr Duration kLateRoundTrip = 10ms;
 // Replays, copies of logs and listings of tags follow a gain of shards.
@@ -220,6 +222,7 @@ void SlowNodeDetector::Tick() {
   std::vector<Patient> all;
   std::vector<Duration> disk_waits;
   bool laid_out = false;
+  bool owner_unheard = false;  // Its clients may be the worst off.
   withholders_ = 0;
   for (const auto& [id, node] : roster_.nodes()) {
     if (MayWithholdFiles(node)) ++withholders_;
@@ -229,6 +232,7 @@ void SlowNodeDetector::Tick() {
     // One that has said that it is leaving stops answering pings too, and its link is not why.
     if (!reports && (!detector_.Choked(id) || node.report.leaving)) {
       Chart& chart = ChartOf(node);
+      owner_unheard = owner_unheard || (node.info().role == Role::kWrite && chart.shards > 0);
       chart.diagnosis.news = false;
       chart.duties.Hold(ticked_at_);
       chart.files.Hold(ticked_at_);
@@ -250,7 +254,7 @@ void SlowNodeDetector::Tick() {
     if (norms_[role].nodes > 1) surge_ = std::max(surge_, norms_[role].delays.loop);
   }
   const std::vector<Patient>& owners = by_role[static_cast<size_t>(Role::kWrite)];
-  if (trial_.Note(Harm(owners, trial_.node(), trial_.began()), elapsed, ticked_at_)) {
+  if (trial_.Note(owner_unheard ? Duration::max() : Harm(owners, trial_.node(), trial_.began()), elapsed, ticked_at_)) {
     runtime_.Count("control.relief_futile");
     runtime_.Log(Severity::kWarning,
                  fmt::format("relieving {} did not help clients, so slow nodes keep their duties for a while",
@@ -323,7 +327,8 @@ void SlowNodeDetector::CheckAbility(const Patient& patient) {
     chart.duties.Cut(now, true);
     chart.relieved = false;
     chart.stalled_until = now + std::min(chart.duties.patience() / 4, kLongestStallProbation);
-    hung ? Blame(diagnosis, Ailment::kHungDisk, fmt::format("a call to its disk has waited for {}", FormatDuration(wait)))
+    hung ? Blame(diagnosis, Ailment::kHungDisk,
+                 fmt::format("a call to its disk has waited for {}", FormatDuration(wait)))
          : Blame(diagnosis, Ailment::kFailingDisk, vitals.disk_error);
   } else if (!node.record.address_fault.empty()) {
     // A dial also times out on a link that is flooded, as a thin one is by its trial.
@@ -358,7 +363,8 @@ Duration SlowNodeDetector::WaitForVotes(const Node& node, Duration delay) const 
   for (const ShardId shard : fleet_.Of(node.id()).shards(Duty::kMember)) {
     const Node* owner = roster_.Find(fleet_.placement(shard)->owner().node);
     if (owner == nullptr || InOutage(owner->id()) || charts_.at(owner->id()).slow_since) continue;
-    commit = std::max(commit, FromMicroseconds(owner->report.load.commit_p99_us));
+    const Duration p99 = FromMicroseconds(owner->report.load.commit_p99_us);
+    if (p99 < kVotesPerCommit * delay) commit = std::max(commit, p99);
   }
   return std::min(commit, delay);
 }
@@ -375,7 +381,8 @@ Slowness SlowNodeDetector::SlownessOf(const Patient& patient, const Norm& norm) 
   chart.diagnosis.link_stands_out = StandsOut(own.link, usual.link, kLateRoundTrip);
   Slowness slowness = FindSlowness(own, usual);
   const bool on_trial = chart.diagnosis.trial_bytes_per_second > 0;
-  if (!slowness && on_trial && chart.diagnosis.link_stands_out) slowness = {Ailment::kSlowLink, own.link, usual.link, own.link};
+  if (!slowness && on_trial && chart.diagnosis.link_stands_out)
+    slowness = {Ailment::kSlowLink, own.link, usual.link, own.link};
   if (!slowness) chart.usual_at = now;
   // Rounds of late pings have taken their time already, and a node that floods on is soon taken for dead.
   const bool choked = slowness.cause == Ailment::kSlowLink && detector_.Choked(node.id());
@@ -393,9 +400,11 @@ ReliefFacts SlowNodeDetector::FactsOf(const Patient& patient, const Norm& norm, 
                     .peers_busy = norm.busy,
                     .relieved = !chart.duties.full(),
                     .restraint = trial_.restraint()};
-  if (facts.slowness && !Harms(facts.wait)) {
-    facts.wait = std::max(facts.wait, WaitForVotes(node, facts.slowness.delay));
-    facts.usual_wait = {};
+  if (facts.slowness && !Harms(facts.wait, facts.usual_wait)) {
+    if (const Duration wait = WaitForVotes(node, facts.slowness.delay); Harms(wait)) {
+      facts.wait = wait;
+      facts.usual_wait = {};
+    }
   }
   if (Harms(facts.wait, facts.usual_wait)) {
     chart.harmed_for += elapsed;
@@ -461,7 +470,8 @@ void SlowNodeDetector::RationDuties(const Patient& patient, Norm& norm, const st
     chart.duties.Cut(now, diagnosis.relief == Relief::kAll || halved);
     if (chart.duties.share() < share) {
       runtime_.Count("control.relieved");
-      if (trial_.restraint() == Restraint::kNone) trial_.Begin(node.id(), Harm(owners, node.id(), now), facts.wait, now);
+      if (trial_.restraint() == Restraint::kNone)
+        trial_.Begin(node.id(), Harm(owners, node.id(), now), facts.wait, now);
     }
   }
   if (chart.duties.share() < share) chart.relieved = true;

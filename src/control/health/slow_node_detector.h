@@ -72,11 +72,11 @@ class SlowNodeDetector {
     Instant examined_at;
     Instant usual_at;  // When it last did not stand out.
     Instant named_until;
-    Instant fed_at;    // When it last got a file, had most of them, or had an excuse.
+    Instant fed_at;  // When it last got a file, had most of them, or had an excuse.
     uint64_t deep_bytes = 0;
     std::optional<Instant> slow_since;  // While it is named.
-    bool relieved = false;  // Its last cut was for slowness.
-    Instant clients_until;  // It counts as having clients.
+    bool relieved = false;              // Its last cut was for slowness.
+    Instant clients_until;              // It counts as having clients.
     Duration harmed_for{};
     Instant harmed_at;
     size_t shards = 0;  // That it owns, merges or backs up.
@@ -105,8 +105,8 @@ class SlowNodeDetector {
     double bytes = 0;
     double client_bytes = 0;
     size_t nodes = 0;
-    size_t sound = 0;  // Those that show nothing, and have half a share or more.
-    size_t trailing = 0;  // Those that have lost their votes for it.
+    size_t sound = 0;        // Those that show nothing, and have half a share or more.
+    size_t trailing = 0;     // Those that have lost their votes for it.
     Instant files_tight_at;  // When files last moved, or no node had room for more.
   };
 
@@ -145,7 +145,7 @@ class SlowNodeDetector {
   size_t withholders_ = 0;
   ReliefTrial trial_;
   Duration usual_disk_wait_{};
-  Duration surge_{};  // How late the loops of the busiest role run, of those that have several nodes.
+  Duration surge_{};       // How late the loops of the busiest role run, of those that have several nodes.
   bool laid_out_ = false;  // Shards had owners at the last tick.
   Instant ticked_at_;
 };

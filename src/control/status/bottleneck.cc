@@ -157,7 +157,8 @@ class Finder {
     if (std::ranges::all_of(group.nodes, ailing) && !group.most()) {
       const Diagnosis& first = Of(*group.nodes[0]);
       const bool sheds = first.disabled() || first.capacity < 1 || first.file_capacity < 1;
-      return {.words = fmt::format("{}{}{}", words, sheds ? "Its peers are taking over. " : "", TextOf(first.ailment).cure)};
+      return {.words =
+                  fmt::format("{}{}{}", words, sheds ? "Its peers are taking over. " : "", TextOf(first.ailment).cure)};
     }
     return {role, words + fmt::format("Add {}.", Plural(role))};
   }
