@@ -1,5 +1,7 @@
 # Taking duties from a node that is alive
 
+The rule for slow nodes that this entry describes has since been [replaced](relief.md).
+
 ## The problem
 
 On 0.1.0 a merge node with a hung, read-only or full disk kept its shards, and writes stopped while status said `Healthy`. A write
