@@ -16,7 +16,7 @@ Each page says what was tried, or that nothing was. The [README](../../README.md
 | R71 | [The bound for naming a thin link holds on most seeds only](R71-a-thin-link-may-first-pass-for-an-outage.md) |
 | R75 | [Random seeds missed some planted faults](R75-faults-that-only-scripts-catch.md) |
 | K37 | [A restore can't go on once its second has expired](K37-a-restore-outlasted-its-second.md) |
-| V9, V10 | [A third slow node keeps its duties, and a frozen one is found late](V9-V10-the-price-of-calm-under-overload.md) |
+| V10 | [A frozen node is found late](V9-V10-the-price-of-calm-under-overload.md) |
 | GJ1 | [A nameless client that reads its replies and resets is fenced](GJ1-a-nameless-client-that-resets-is-fenced.md) |
 | SA4 | [A second mixed shards from before and after the clocks were set back](SA4-a-second-mixed-two-times.md) |
 | ZA2 | [A shard that is down while the clocks leap ahead and back ends the archive's seconds](ZA2-a-shard-missed-a-leap-of-the-clocks.md) |
