@@ -34,6 +34,7 @@ Real figures are single runs of `benchmarks/slow_nodes.py` at 40,000 writes a se
 | A link's harm counts from when its probes began to see it | 80 ms round trips: relieved in the seventh second | In the fifth or sixth |
 | The loop's CPU time | The owner of a hot shard, in the simulator, ran 286 ms late and was relieved | It is not, and still is if it also stalls |
 | A gain of shards excuses at most 250 ms | A node with a CPU 7 times slower fell, came back, "gained" its own shards, and kept them with waits of 8 s | Relieved after about 6 s |
+| A wait 250 ms above the peers' counts, even if it is not four times theirs | At a load average of 150, the stall of 250 ms was relieved after 9 and 11 s, and in a rerun after 4. We suspect the peers' p99 of over 100 ms | Not measured again |
 
 **Wrong guesses.** We thought that load could make a loop only so late, and capped its excuse at 200 ms times the node's load. A saturated loop is as late as its turns are long, which has no bound.
 We also expected an owner with syncs of 150 ms to harm its clients. Its two members commit without it, and p99 went from 41 to 62 ms, so it is now only named.

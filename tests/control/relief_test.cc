@@ -27,6 +27,9 @@ TEST(ReliefRule, NeedsHarmAndACauseOfTheNodesOwn) {
   ReliefFacts like_its_peers = Stalling(60ms, 200ms);
   like_its_peers.usual_wait = 100ms;
   EXPECT_EQ(JudgeRelief(like_its_peers), Relief::kNoHarm);
+  ReliefFacts among_noisy_peers = Stalling(300ms, 600ms);
+  among_noisy_peers.usual_wait = 200ms;
+  EXPECT_EQ(JudgeRelief(among_noisy_peers), Relief::kAll);
 }
 
 TEST(ReliefRule, IsTheMorePatientTheLessTheHarm) {

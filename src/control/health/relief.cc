@@ -70,7 +70,10 @@ std::string Describe(const Slowness& slowness) {
                      FormatDuration(slowness.usual));
 }
 
-bool Harms(Duration wait, Duration usual) { return StandsOut(wait, usual, kLeastHarm); }
+// Among noisy peers, four times their slowest requests would hide even a node that mostly stands still.
+bool Harms(Duration wait, Duration usual) {
+  return StandsOut(wait, usual, kLeastHarm) || wait > usual + kHopelessDelay;
+}
 
 Relief JudgeRelief(const ReliefFacts& facts) {
   const auto [cause, delay, usual, idle] = facts.slowness;

@@ -5,7 +5,7 @@
 // A relief pauses shards and loads the nodes that take them, which are then the next to run late. So it must gain more
 // than it costs, and must not be able to feed itself. A node is relieved only if all of this holds:
 //
-//  1. Clients are harmed. They wait for it for over 100 ms, and four times as long as for its peers.
+//  1. Clients are harmed. They wait for it for over 100 ms, and far longer than for its peers.
 //  2. The cause is its own. A probe of its loop, link or disk stands out as far, and accounts for the wait. An owner
 //  that
 //     waits for a slow member or holder has no such probe.
