@@ -128,7 +128,9 @@ def longest(seconds: list[Json], kind: str) -> str:
 def clients_view(load: Json, lone: Json, struck_at: float) -> str:
     calm, after, into = split(load, struck_at)
     usual = median(map(p99, calm))
-    bad = [at + 1 for at, second in enumerate(after) if second["errors"] or p99(second) > usual + NORMAL_MARGIN_MS]
+    # A backlog is the generator's own: a meter's ten keys all had a write in flight. It counts only towards the p99.
+    bad = [at + 1 for at, second in enumerate(after)
+           if second["errors"].keys() - {"BACKLOG"} or p99(second) > usual + NORMAL_MARGIN_MS]
     normal = "at once" if not bad else "never" if bad[-1] == len(after) else f"after {bad[-1] - into:.1f} s"
     print("write p99 by second:", *(f"{p99(second):.0f}" for second in calm), "|",
           *(f"{p99(second):.0f}" for second in after), file=sys.stderr)

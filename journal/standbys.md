@@ -42,6 +42,13 @@ With the third row's code, the worst heir of nine nodes rose to 32% after three 
 | Two standbys, with trades | 8.5, 10 | 8.9, 14 | 8.5, 15 | 8.5, 21 |
 | Now | 10.9, 14 | 10.7, 16 | 10.5, 18 | 11.9, 24 |
 
+`benchmarks/tails.py --meters 300000 --rate 100000 --threads 2 --hold 10 ... kill`, once each on a busy machine, gave these counts. Times are still owed from a quiet one.
+
+| | The busiest heir gains | Shards that change owner | Epochs |
+|---|---|---|---|
+| Release 0.5.0 | 50% | 199 | 320 |
+| Now | 17% | 142 | 255 |
+
 ## Existing clusters
 
 Spreading two standbys to eight takes 590 to 900 changes of 1,024 shards. The [pace](pace.md) would make those within about four seconds, and each copies a log. So standbys change for balance only while under one shard in 128 is changing. The rule keeps no state, so it outlasts a change of leader.
