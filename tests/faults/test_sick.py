@@ -101,7 +101,7 @@ def test_slow_node_is_named_and_relieved(tmp_path, monkeypatch, victim, cause):
                 await_relieved(cluster, victim)
             cluster.await_service()
             cluster.await_merges("merge-2")
-            cluster.wait_status(lambda status: 0 < status["commit_p99_us"] < 80_000, DEADLINE, "commits to go around it")
+            cluster.wait_status(lambda status: 0 < status["commit_p99_us"] < 80_000, DEADLINE, "prompt commits")
         cluster.await_node(victim, lambda node: node["capacity"] > 0, "to get duties again")
 
 

@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "base/quantity.h"
+#include "cluster/messages.h"
 
 namespace tercet::control {
 namespace {
